@@ -13,6 +13,7 @@
   X(kOperationsApplied, "operations_applied")             \
   X(kDuplicateOperations, "duplicate_operations")         \
   X(kSequenceGaps, "sequence_gaps")                       \
+  X(kFramesReordered, "frames_reordered")                 \
   X(kRetransmissions, "retransmissions")                  \
   X(kFencedFrames, "fenced_frames")                       \
   X(kRedirects, "redirects")                              \

@@ -13,6 +13,14 @@ namespace cutover {
 // Numbers the operations of one stream, from 1.
 using Sequence = uint64_t;
 
+// Includes both ends.
+struct SequenceRange {
+  Sequence first = 0;
+  Sequence last = 0;
+
+  bool operator==(const SequenceRange&) const = default;
+};
+
 enum class FrameKind : uint16_t { kStream = 1, kControl = 2 };
 
 struct FramePrefix {
@@ -37,7 +45,7 @@ struct StreamHeader {
 
   uint16_t operation_count = 0;
   uint16_t result_bytes = 0;
-  // The sender has dropped operations that arrived out of order.
+  // The sender has dropped operations that arrived out of order, as it does during a handoff.
   uint32_t has_gap = 0;
 };
 

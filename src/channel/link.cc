@@ -13,9 +13,13 @@ Link::Link(LinkTable& table, HostRef host, TimePoint now)
     : table_(table), is_local_(host.id == table.self_), last_used_(now), host_(std::move(host)) {}
 
 void Link::SendControl(const wire::Control& control, Urgency urgency) {
+  ScheduleFlush(urgency);
+  AppendControl(control);
+}
+
+void Link::AppendControl(const wire::Control& control) {
   const size_t body_bytes = control.ByteSizeLong();
   CUTOVER_CHECK(sizeof(FramePrefix) + body_bytes <= kMaxPacketBytes);
-  ScheduleFlush(urgency);
   ByteQueue& packet = ReservePacketSpace(sizeof(FramePrefix) + body_bytes);
   packet.Append(FramePrefix{FrameKind::kControl, static_cast<uint16_t>(body_bytes)});
   control.SerializeWithCachedSizesToArray(packet.Extend(body_bytes).data());

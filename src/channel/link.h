@@ -34,6 +34,8 @@ class Link {
   bool IsLocal() const { return is_local_; }
 
   void SendControl(const wire::Control& control, Urgency urgency);
+  // For a stream that is writing its frames: it schedules no flush.
+  void AppendControl(const wire::Control& control);
 
   // Has `stream` write its frames at the next flush.
   void QueueStream(Stream& stream);

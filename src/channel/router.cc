@@ -137,6 +137,9 @@ bool Router::DispatchControl(Link& from, ByteSpan body, TimePoint now) {
       if (control.urgent_pong() < 0) return false;
       from.GetQueueEstimator().AddSample(now - TimePoint(Duration(control.urgent_pong())));
       break;
+    case wire::Control::kGaps:
+      OnGapReport(control.gaps(), now);
+      break;
     case wire::Control::kRouteQuery:
       SendRedirect(from, VmId{control.route_query()});
       break;
@@ -181,6 +184,15 @@ void Router::OnMarker(Link& from, const wire::Announcement& marker) {
   // Only an aligned cut waits for the reply, and its marker comes from the host that the VM leaves.
   const bool is_aligned = marker.route().host().name() != from.GetHost().name;
   from.SendControl(control, is_aligned ? Urgency::kUrgent : Urgency::kBatched);
+}
+
+void Router::OnGapReport(const wire::GapReport& report, TimePoint now) {
+  Endpoint* endpoint = FindEndpoint(VmId{report.sender()});
+  const VmId remote{report.receiver()};
+  if (endpoint == nullptr || endpoint->FindStream(remote) == nullptr) return;
+  std::vector<SequenceRange> gaps;
+  for (const auto& range : report.ranges()) gaps.push_back({range.first(), range.last()});
+  endpoint->GetStream(remote).Retransmit(gaps, now);
 }
 
 void Router::OnRouteCheck(Link& from, const wire::VmList& check) {

@@ -1,5 +1,6 @@
 #include "channel/send_log.h"
 
+#include <algorithm>
 #include <cstddef>
 #include <cstring>
 
@@ -26,17 +27,46 @@ void SendLog::Append(const LoggedOperation& logged, ByteSpan payload) {
 uint16_t SendLog::Transmit(ByteQueue& packet, size_t max_packet_bytes, uint32_t window_bytes) {
   uint16_t operation_count = 0;
   for (; CanTransmit(window_bytes); ++operation_count) {
-    const Operation operation = ReadRecordAt(transmitted_bytes_).operation;
-    const size_t payload_bytes = operation.GetPayloadBytes();
-    if (packet.GetSize() + sizeof(operation) + payload_bytes > max_packet_bytes) break;
-    packet.Append(operation);
-    packet.Append(
-        records_.GetBytes().subspan(transmitted_bytes_ + sizeof(LoggedOperation), payload_bytes));
-    ++transmitted_count_;
-    transmitted_bytes_ += GetRecordSize(operation);
+    const Operation operation = ReadRecordAt(transmitted_.offset).operation;
+    if (!CopyOperation(transmitted_, operation, packet, max_packet_bytes)) break;
     window_used_bytes_ += GetWindowCost(operation);
   }
   return operation_count;
+}
+
+uint16_t SendLog::Retransmit(Cursor& cursor, SequenceRange range, ByteQueue& packet,
+                             size_t max_packet_bytes) const {
+  for (; acknowledged_ + cursor.count + 1 < range.first; ++cursor.count) {
+    cursor.offset += GetRecordSize(ReadRecordAt(cursor.offset).operation);
+  }
+  uint16_t operation_count = 0;
+  while (acknowledged_ + cursor.count < range.last &&
+         CopyOperation(cursor, ReadRecordAt(cursor.offset).operation, packet, max_packet_bytes)) {
+    ++operation_count;
+  }
+  return operation_count;
+}
+
+Sequence SendLog::FindLastWithin(uint32_t size_bytes) const {
+  Sequence last = acknowledged_;
+  for (uint32_t offset = 0; offset < std::min(size_bytes, transmitted_.offset); ++last) {
+    offset += GetRecordSize(ReadRecordAt(offset).operation);
+  }
+  return last;
+}
+
+bool SendLog::CopyOperation(Cursor& cursor, const Operation& operation, ByteQueue& packet,
+                            size_t max_packet_bytes) const {
+  // The payload follows the operation in the log as it does in a frame.
+  static_assert(offsetof(LoggedOperation, operation) + sizeof(Operation) ==
+                sizeof(LoggedOperation));
+  const size_t size_bytes = sizeof(operation) + operation.GetPayloadBytes();
+  if (packet.GetSize() + size_bytes > max_packet_bytes) return false;
+  packet.Append(records_.GetBytes().subspan(cursor.offset + offsetof(LoggedOperation, operation),
+                                            size_bytes));
+  ++cursor.count;
+  cursor.offset += GetRecordSize(operation);
+  return true;
 }
 
 LoggedOperation SendLog::PopAcknowledged() {
@@ -47,9 +77,9 @@ LoggedOperation SendLog::PopAcknowledged() {
   --count_;
   if (logged.operation.AccessesGrant()) --grant_access_count_;
   // After a rewind, an earlier copy can be acknowledged ahead of the cursor.
-  if (transmitted_count_ > 0) {
-    --transmitted_count_;
-    transmitted_bytes_ -= record_bytes;
+  if (transmitted_.count > 0) {
+    --transmitted_.count;
+    transmitted_.offset -= record_bytes;
     window_used_bytes_ -= GetWindowCost(logged.operation);
   }
   return logged;

@@ -64,8 +64,8 @@ void Stream::ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now) {
   const StreamHeader& header = frame.header;
   if (header.acknowledged > log_.GetLastAppended()) return;
   if (header.result_base > log_.GetAcknowledged()) {
-    // A lost frame held results that this one does not repeat. Duplicates will fetch them.
-    RewindForLoss();
+    // A lost frame held results that this one does not repeat. A duplicate will fetch them.
+    RetransmitOldest(log_.GetAcknowledged() + 1, now);
     return;
   }
   if (header.acknowledged > log_.GetAcknowledged()) {
@@ -77,13 +77,14 @@ void Stream::ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now) {
     timer_start_ = now;
     unanswered_since_ = log_.IsEmpty() ? kNever : now;
     timeout_count_ = 0;
-    has_answered_gap_ = false;
     if (is_blocked_ && log_.GetSizeBytes() <= endpoint_.GetContext().options.send_log_bytes / 2) {
       is_blocked_ = false;
       endpoint_.GetHandler().OnWritable();
     }
   }
-  if (header.has_gap != 0 && header.acknowledged == log_.GetAcknowledged()) RewindForLoss();
+  if (header.has_gap != 0 && header.acknowledged == log_.GetAcknowledged()) {
+    RetransmitOldest(log_.GetLastTransmitted(), now);
+  }
 }
 
 void Stream::EndAcknowledgedOperations(const StreamFrame& frame) {
@@ -101,32 +102,27 @@ void Stream::EndAcknowledgedOperations(const StreamFrame& frame) {
   }
 }
 
-// Once per loss: the frames that were already in flight report the same one.
-void Stream::RewindForLoss() {
-  if (!log_.HasTransmitted() || std::exchange(has_answered_gap_, true)) return;
-  sampled_sequence_ = 0;
-  log_.Rewind();
-}
-
 void Stream::ReceiveOperations(const StreamFrame& frame) {
   const StreamHeader& header = frame.header;
   const ChannelContext& context = endpoint_.GetContext();
   results_.DropConfirmed(header.confirmed);
-  if (header.operation_count == 0) return;
-  is_acknowledgment_due_ = true;
-
   if (context.skips_missing_operations) applied_ = std::max(applied_, header.confirmed);
   if (header.first_sequence > applied_ + 1 && context.mutation != Mutation::kApplyOutOfOrder) {
-    context.counters.Add(Counter::kSequenceGaps);
-    has_gap_ = true;
-    return;
+    HoldFrame(frame);
+  } else if (header.operation_count > 0) {
+    is_acknowledgment_due_ = true;
+    // The sender has not seen our results, or it would not repeat itself.
+    if (header.first_sequence <= applied_) results_.Rewind();
+    ApplyOperations(header.first_sequence, frame.operations);
   }
-  // The sender has not seen our results, or it would not repeat itself.
-  if (header.first_sequence <= applied_) results_.Rewind();
+  if (held_frames_ != nullptr) ApplyHeldFrames();
+}
 
-  ByteReader reader(frame.operations);
+void Stream::ApplyOperations(Sequence first_sequence, ByteSpan operations) {
+  const ChannelContext& context = endpoint_.GetContext();
+  ByteReader reader(operations);
   OperationView view;
-  for (Sequence sequence = header.first_sequence; ReadOperation(reader, view); ++sequence) {
+  for (Sequence sequence = first_sequence; ReadOperation(reader, view); ++sequence) {
     if (sequence <= applied_ && context.mutation != Mutation::kNoDeduplication) {
       context.counters.Add(Counter::kDuplicateOperations);
       continue;
@@ -151,6 +147,7 @@ void Stream::WriteQueuedFrames(TimePoint now) {
 void Stream::WriteFrames(TimePoint now) {
   if (!endpoint_.IsOpen() || route_.link == nullptr) return;
   const uint32_t window_bytes = endpoint_.GetContext().options.window_bytes;
+  const bool has_gap_report = held_frames_ != nullptr && is_acknowledgment_due_;
   while (HasFramesDue()) {
     if (!log_.HasTransmitted() && !log_.IsEmpty()) {
       timer_start_ = now;
@@ -158,31 +155,39 @@ void Stream::WriteFrames(TimePoint now) {
       sampled_sequence_ = unanswered_since_ == kNever ? log_.GetAcknowledged() + 1 : 0;
       WatchForTimeout(now);
     }
-    WriteFrame(endpoint_.GetEpoch(), window_bytes);
+    WriteNextFrame(endpoint_.GetEpoch(), window_bytes);
   }
+  if (has_gap_report) ReportGaps();
 }
 
 void Stream::WriteAcknowledgment(Epoch epoch) {
   if (!is_acknowledgment_due_ || route_.link == nullptr) return;
   route_.link->ScheduleFlush(Urgency::kUrgent);
   do {
-    WriteFrame(epoch, /*window_bytes=*/0);
+    WriteNextFrame(epoch, /*window_bytes=*/0);
   } while (results_.HasUntransmitted());
 }
 
-void Stream::WriteFrame(Epoch epoch, uint32_t window_bytes) {
+void Stream::WriteNextFrame(Epoch epoch, uint32_t window_bytes) {
+  is_acknowledgment_due_ = false;
+  WriteFrame(epoch, log_.GetLastTransmitted() + 1, [&](ByteQueue& packet) {
+    return log_.Transmit(packet, kMaxPacketBytes, window_bytes);
+  });
+}
+
+void Stream::WriteFrame(Epoch epoch, Sequence first_sequence,
+                        absl::FunctionRef<uint16_t(ByteQueue&)> write_operations) {
   StreamHeader header{.sender = endpoint_.GetVmId(),
                       .receiver = GetRemote(),
                       .sender_epoch = epoch,
-                      .first_sequence = log_.GetLastTransmitted() + 1,
+                      .first_sequence = first_sequence,
                       .confirmed = log_.GetAcknowledged(),
                       .has_gap = std::exchange(has_gap_, false) ? 1U : 0U};
   ByteQueue& packet = route_.link->ReservePacketSpace(kMinFrameBytes);
   const size_t start = packet.GetSize();
   packet.Extend(sizeof(FramePrefix) + sizeof(header));
   results_.Transmit(applied_, packet, kMaxPacketBytes, header);
-  header.operation_count = log_.Transmit(packet, kMaxPacketBytes, window_bytes);
-  is_acknowledgment_due_ = false;
+  header.operation_count = write_operations(packet);
 
   const FramePrefix prefix{FrameKind::kStream,
                            static_cast<uint16_t>(packet.GetSize() - start - sizeof(FramePrefix))};
@@ -193,15 +198,15 @@ void Stream::WriteFrame(Epoch epoch, uint32_t window_bytes) {
 
 void Stream::OnRouteChanged() {
   LeaveLinkQueue();
+  held_frames_ = nullptr;
   if (endpoint_.IsClosed()) return;
   if (route_.is_gone) {
     FailLog();
     return;
   }
   log_.Rewind();
-  sampled_sequence_ = 0;
+  sampled_sequence_ = last_retransmitted_ = 0;
   timeout_count_ = 0;
-  has_answered_gap_ = false;
   QueueOnLink();
   SkipBatch();
 }
@@ -216,35 +221,6 @@ void Stream::FailLog() {
   results_.DropConfirmed(applied_);
   handler.OnRemoteGone(GetRemote());
   if (std::exchange(is_blocked_, false)) handler.OnWritable();
-}
-
-bool Stream::CheckTimeout(TimePoint now) {
-  if (log_.IsEmpty() || !endpoint_.IsOpen()) {
-    is_watched_ = false;
-    unanswered_since_ = kNever;
-    return false;
-  }
-  if (unanswered_since_ == kNever) return true;
-  Link* link = route_.link;
-  const ChannelContext& context = endpoint_.GetContext();
-  if (link != nullptr) {
-    const Duration base = link->GetRetransmitTimeout();
-    const Duration timeout = std::max(
-        base, std::min(base * (1 << timeout_count_), context.options.max_retransmit_timeout));
-    if (now - timer_start_ < timeout) return true;
-    // Toward a silent host, one probe per link stands in for the logs of all its streams.
-    if (timeout_count_ == 0 || link->GetLastHeard() > timer_start_) {
-      context.counters.Add(Counter::kRetransmissions);
-      timeout_count_ = std::min<uint8_t>(timeout_count_ + 1, 8);
-      timer_start_ = now;
-      sampled_sequence_ = 0;
-      log_.Rewind();
-      QueueOnLink();
-    }
-    link->Probe(now);
-  }
-  endpoint_.GetRouter().GetRoutes().Repair(route_, now - unanswered_since_, now);
-  return true;
 }
 
 void Stream::ForgetExports() { exported_sequence_ = exported_version_ = 0; }
@@ -297,11 +273,6 @@ void Stream::QueueOnLink() {
 
 void Stream::LeaveLinkQueue() {
   if (queued_link_ != nullptr) std::exchange(queued_link_, nullptr)->ForgetStream(*this);
-}
-
-void Stream::WatchForTimeout(TimePoint now) {
-  unanswered_since_ = std::min(unanswered_since_, now);
-  if (!std::exchange(is_watched_, true)) endpoint_.GetRouter().WatchStream(*this, now);
 }
 
 // Each term only grows, so the sum changes whenever one does.

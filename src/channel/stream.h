@@ -1,9 +1,13 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
-#include <vector>
+#include <memory>
+#include <span>
 
 #include "channel/link.h"
+#include "channel/reorder_buffer.h"
 #include "channel/result_cache.h"
 #include "channel/route_table.h"
 #include "channel/send_log.h"
@@ -59,6 +63,9 @@ class Stream {
   // Sends the whole log and the cached results again, or fails the log if the remote VM is gone.
   void OnRouteChanged();
 
+  // Sends the transmitted operations in `gaps` again, each at most once between two timeouts.
+  void Retransmit(std::span<const SequenceRange> gaps, TimePoint now);
+
   // Retransmits, and repairs the route, if an acknowledgment is overdue. Returns false, and is not
   // called again, once nothing is unacknowledged.
   bool CheckTimeout(TimePoint now);
@@ -74,8 +81,15 @@ class Stream {
   void ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now);
   void EndAcknowledgedOperations(const StreamFrame& frame);
   void ReceiveOperations(const StreamFrame& frame);
-  void WriteFrame(Epoch epoch, uint32_t window_bytes);
-  void RewindForLoss();
+  void ApplyOperations(Sequence first_sequence, ByteSpan operations);
+  void HoldFrame(const StreamFrame& frame);
+  void ApplyHeldFrames();
+  void ReportGaps();
+  void RetransmitOldest(Sequence last, TimePoint now);
+  void WriteNextFrame(Epoch epoch, uint32_t window_bytes);
+  // `write_operations` appends the operations from `first_sequence` on, and returns their count.
+  void WriteFrame(Epoch epoch, Sequence first_sequence,
+                  absl::FunctionRef<uint16_t(ByteQueue&)> write_operations);
   void FailLog();
   bool HasFramesDue() const;
   void QueueOnLink();
@@ -95,15 +109,17 @@ class Stream {
   bool is_watched_ = false;
   bool is_blocked_ = false;
   bool is_remote_gone_ = false;
-  // The log was rewound for a reported gap, and nothing has been acknowledged since.
-  bool has_answered_gap_ = false;
   uint8_t timeout_count_ = 0;
   // When the oldest unacknowledged operation was last transmitted, or the last progress since.
   TimePoint timer_start_{};
   TimePoint unanswered_since_ = kNever;
   // The operation whose round trip is being measured from timer_start_; 0 if none.
   Sequence sampled_sequence_ = 0;
+  // The highest operation that has been sent again since the last timeout.
+  Sequence last_retransmitted_ = 0;
 
+  // Null unless operations are missing.
+  std::unique_ptr<ReorderBuffer> held_frames_;
   ResultCache results_;
   Sequence exported_sequence_ = 0;
   uint64_t exported_version_ = 0;
