@@ -1,5 +1,9 @@
 #include "transport/transport.h"
 
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -11,6 +15,17 @@ namespace cutover {
 namespace {
 
 constexpr Duration kCredentialCheckInterval = 1s;
+
+// Each time that Linux doubles the descriptor table of a process with threads, it waits for an RCU
+// grace period of tens of milliseconds, and so does every thread that opens a descriptor meanwhile.
+// The table never shrinks.
+void GrowDescriptorTable(const FileDescriptor& open_descriptor) {
+  constexpr rlim_t kTableSize = 8192;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const auto last_index = static_cast<int>(std::min(limit.rlim_cur, kTableSize) - 1);
+  const FileDescriptor copy(fcntl(open_descriptor.Get(), F_DUPFD_CLOEXEC, last_index));
+}
 
 class SocketTransport final : public Transport {
  public:
@@ -75,6 +90,7 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::Create(EventLoop& loop,
                                                              BoundEndpoint endpoint,
                                                              const HostRef& self,
                                                              const TransportOptions& options) {
+  GrowDescriptorTable(endpoint.listener);
   auto local = std::make_unique<LocalHost>(self, options);
   CUTOVER_RETURN_IF_ERROR(local->RefreshCredentials());
   const int socket = endpoint.data_socket.Get();
