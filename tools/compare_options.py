@@ -59,7 +59,8 @@ def list_options(key: str, *values: str) -> list[Option]:
 CUTS = [Option(cut, flags=("--cut", cut)) for cut in ("unaligned", "aligned")]
 LATE_FRAMES = list_options("tuning.late_frames", "both-apply", "peers-resend", "source-forwards")
 TRANSPORTS = list_options("cluster.channel_transport", "udp", "udp-io-uring", "tcp")
-MAPPINGS = list_options("tuning.direct_mappings", "fence-at-prepare", "resend-at-cut")
+MAPPINGS = list_options(
+    "tuning.direct_mappings", "fence-at-prepare", "resend-at-cut", "hash-at-cut")
 PRECOPY = [
     Option("default"),
     Option("equal shares", {"tuning.link_sharing": "equal"}),

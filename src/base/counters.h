@@ -31,6 +31,7 @@
   X(kThrottleSteps, "throttle_steps")                     \
   X(kPausesBeforeSeal, "pauses_before_seal")              \
   X(kPauseTimeouts, "pause_timeouts")                     \
+  X(kUnchangedMappedPages, "unchanged_mapped_pages")      \
   X(kHandoffTimeouts, "handoff_timeouts")                 \
   X(kAbortsByReject, "aborts_by_reject")                  \
   X(kAbortsByDirectory, "aborts_by_directory")            \

@@ -38,11 +38,12 @@ GuestMemory& TrackedMemory::MapDirectly(PageIndex page) {
   return *memory_;
 }
 
+PageIndex TrackedMemory::FindMappedPage(PageIndex start) const {
+  return directly_mapped_pages_ ? directly_mapped_pages_->FindNext(start) : GetPageCount();
+}
+
 void TrackedMemory::MarkDirectMappingsDirty() {
-  if (!directly_mapped_pages_) return;
-  const Bitmap& pages = *directly_mapped_pages_;
-  for (PageIndex page = pages.FindNext(0); page < pages.GetSize();
-       page = pages.FindNext(page + 1)) {
+  for (PageIndex page = FindMappedPage(0); page < GetPageCount(); page = FindMappedPage(page + 1)) {
     GetDirtyLog().MarkGuestPage(page);
   }
 }

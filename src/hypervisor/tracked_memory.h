@@ -37,6 +37,10 @@ class TrackedMemory {
   // counts as mapped until the next UnmapDirectMappings.
   GuestMemory& MapDirectly(PageIndex page);
   void UnmapDirectMappings() { directly_mapped_pages_.reset(); }
+  // `page` must count as mapped.
+  void UnmapPage(PageIndex page) { directly_mapped_pages_.value().Erase(page); }
+  // The lowest page at or above `start` that counts as mapped, or GetPageCount().
+  PageIndex FindMappedPage(PageIndex start) const;
   // Marks as dirty each page that counts as mapped.
   void MarkDirectMappingsDirty();
 

@@ -22,6 +22,10 @@ enum class DirectMappingPolicy : uint8_t {
   // Same-host peers keep their plain stores until the pause. Off, because every mapped page is then
   // sent during the blackout; use it only to measure that (journal/direct-mappings.md).
   kResendAtCut,
+  // Like kResendAtCut, but only the pages whose hash has changed since a late copy are sent again.
+  // Off, because the blackout still grows with the mapped memory; use it if a same-host peer must
+  // keep its plain stores until the pause (journal/direct-mappings.md).
+  kHashAtCut,
 };
 
 // What becomes of the frames that reach the source after the cut (journal/late-frames.md).

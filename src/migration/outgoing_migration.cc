@@ -144,9 +144,7 @@ void OutgoingMigration::OnFirstBatch() {
 }
 
 void OutgoingMigration::OnFirstRoundSent() {
-  if (context_.options.direct_mapping_policy == DirectMappingPolicy::kFenceAtPrepare) {
-    vm_->GetDomain().FenceDirectMappings();
-  }
+  if (!FencesAtCut()) vm_->GetDomain().FenceDirectMappings();
   prepare_.emplace(context_, PeerBroadcast::Kind::kPrepare, vm_->GetEndpoint(),
                    attempt_.GetDestinationRoute(), Urgency::kBatched);
   tick_timer_.StartAfter(Duration::zero());
@@ -219,7 +217,10 @@ void OutgoingMigration::Advance() {
     StartRound();
     return;
   }
-  switch (convergence_.ChooseStep(round)) {
+  if (is_hashing_ && StartHashRound()) return;
+  const Step step = convergence_.ChooseStep(round);
+  if ((step == Step::kCut || step == Step::kPause) && StartHashRound()) return;
+  switch (step) {
     case Step::kCut:
       Cut();
       return;
@@ -244,6 +245,10 @@ bool OutgoingMigration::IsCutBlocked() const {
               context_.options.host_final_budget_bytes);
 }
 
+bool OutgoingMigration::FencesAtCut() const {
+  return context_.options.direct_mapping_policy != DirectMappingPolicy::kFenceAtPrepare;
+}
+
 RoundResult OutgoingMigration::MeasureRound() const {
   Domain& domain = vm_->GetDomain();
   const DirtyLog& log = domain.GetMemory().GetDirtyLog();
@@ -262,13 +267,22 @@ void OutgoingMigration::StartRound() {
                            : RoundContent::kPagesAndTables);
 }
 
+// As late as possible, so that peers have the least time to change the hashed pages.
+bool OutgoingMigration::StartHashRound() {
+  is_hashing_ = context_.options.direct_mapping_policy == DirectMappingPolicy::kHashAtCut &&
+                !precopy_->IsInRound() && precopy_->HasUnhashedPages();
+  if (is_hashing_) precopy_->StartRound(RoundContent::kMappedPages);
+  return is_hashing_;
+}
+
 void OutgoingMigration::Pause() {
   if (phase_ != Phase::kCopying) return;
   phase_ = Phase::kPaused;
   timeline_.pause = context_.timers.Now();
   vm_->Pause();
   attempt_.Report(MigrationPhase::kPaused);
-  if (context_.options.direct_mapping_policy == DirectMappingPolicy::kResendAtCut) {
+  if (FencesAtCut()) {
+    precopy_->UnmapUnchangedPages();
     vm_->GetDomain().FenceDirectMappings();
   }
   pause_timer_.StartAfter(context_.options.pause_timeout + 2 * attempt_.GetLink().GetRoundTrip());
@@ -293,7 +307,7 @@ void OutgoingMigration::Throttle() {
 void OutgoingMigration::Cut() {
   const bool was_running = phase_ == Phase::kCopying;
   Pause();
-  if (was_running && context_.options.direct_mapping_policy == DirectMappingPolicy::kResendAtCut &&
+  if (was_running && FencesAtCut() &&
       MeasureRound().guest_bytes > context_.options.final_budget_bytes) {
     StartRound();
     return;

@@ -72,8 +72,11 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Takes the next step, if no round is in flight.
   void Advance();
   bool IsCutBlocked() const;
+  bool FencesAtCut() const;
   RoundResult MeasureRound() const;
   void StartRound();
+  // Returns false if no directly mapped page is left to hash.
+  bool StartHashRound();
   void Pause();
   void OnPauseTimeout();
   void Throttle();
@@ -109,6 +112,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   std::optional<PeerBroadcast> prepare_;
   bool is_prepared_ = false;
   bool has_sent_tables_ = false;
+  bool is_hashing_ = false;
   bool is_destination_connecting_ = false;
   uint32_t host_round_count_ = 0;
   uint64_t final_budget_used_ = 0;

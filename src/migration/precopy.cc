@@ -33,6 +33,7 @@ void Precopy::StartRound(RoundContent content) {
     wire::VmState state;
     vm_.GetDomain().ExportChanges(state);
     if (content == RoundContent::kWritesAndTables) ExportPeerWrites(kMaxForwardedBytes, state);
+    if (content == RoundContent::kMappedPages) ExportMappedPages(state);
     wire_bytes_ += state_sender_.Start(state);
   }
   cursor_ = 0;
@@ -51,6 +52,11 @@ uint64_t Precopy::GetRemainingBytes() const {
   const uint64_t pages =
       unsent_pages + log.GetGuestPages().GetCount() + log.GetPeerPages().GetCount();
   return std::min<uint64_t>(pages, page_count_) * kPageSize;
+}
+
+void Precopy::UnmapUnchangedPages() {
+  attempt_.GetContext().counters.Add(Counter::kUnchangedMappedPages,
+                                     hashes_.UnmapUnchangedPages(GetMemory()));
 }
 
 wire::VmState Precopy::ExportFinal() {
@@ -76,7 +82,7 @@ std::optional<PageBatch> Precopy::TakeBatch(uint32_t max_pages) {
     if (round_count_ == 1) listener_.OnFirstBatch();
   }
   PageBatch batch{.attempt = attempt_.GetId(),
-                  .memory = vm_.GetDomain().GetMemory().GetMemory(),
+                  .memory = GetMemory().GetMemory(),
                   .is_first_copy = round_count_ == 1,
                   .is_urgent = is_urgent_};
   batch.pages.reserve(max_pages);
@@ -89,6 +95,7 @@ std::optional<PageBatch> Precopy::TakeBatch(uint32_t max_pages) {
           : page_count_;
   while (cursor_ < end && batch.pages.size() < max_pages) {
     GetDirtyLog().ClearPage(cursor_);
+    if (cursor_ < hash_cursor_) hashes_.ForgetCopy(cursor_);
     batch.pages.push_back(cursor_);
     cursor_ = FindNextPage(cursor_ + 1);
   }
@@ -133,12 +140,26 @@ PageIndex Precopy::FindNextPage(PageIndex start) const {
   return page;
 }
 
-void Precopy::ExportExtent(const Extent& extent, wire::VmState& state) const {
+ByteSpan Precopy::ExportExtent(const Extent& extent, wire::VmState& state) {
   std::string& output = *state.mutable_memory();
   AppendRecord(output, extent);
   output.resize(output.size() + extent.length);
   auto* end = reinterpret_cast<uint8_t*>(output.data() + output.size());
-  vm_.GetDomain().GetMemory().Read(extent.GetAddress(), {end - extent.length, end});
+  GetMemory().Read(extent.GetAddress(), {end - extent.length, end});
+  hashes_.ForgetCopy(extent.page);
+  return {end - extent.length, end};
+}
+
+// They travel in the state, because a page thread would read them while a peer stores to them.
+void Precopy::ExportMappedPages(wire::VmState& state) {
+  pages_in_state_ = Bitmap(page_count_);
+  for (hash_cursor_ = GetMemory().FindMappedPage(hash_cursor_);
+       hash_cursor_ < page_count_ && state.memory().size() < kMaxForwardedBytes;
+       hash_cursor_ = GetMemory().FindMappedPage(hash_cursor_ + 1)) {
+    GetDirtyLog().ClearPage(hash_cursor_);
+    pages_in_state_.Insert(hash_cursor_);
+    hashes_.RecordCopy(hash_cursor_, ExportExtent({hash_cursor_, 0, kPageSize}, state));
+  }
 }
 
 void Precopy::ExportPeerWrites(uint64_t max_bytes, wire::VmState& state) {

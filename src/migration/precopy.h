@@ -5,6 +5,7 @@
 
 #include "base/bitmap.h"
 #include "migration/attempt.h"
+#include "migration/mapped_page_hashes.h"
 #include "migration/page_scheduler.h"
 #include "migration/state_transfer.h"
 
@@ -27,6 +28,7 @@ enum class RoundContent : uint8_t {
   kEveryPage,        // The first round.
   kPagesAndTables,   // The pages that peers have written to, and changes to tables and streams.
   kWritesAndTables,  // Those changes, and only the bytes that peers have written.
+  kMappedPages,      // Like kPagesAndTables, and hashed copies of the next directly mapped pages.
 };
 
 // Copies a VM's memory and tables in rounds. A round starts only when the last is acknowledged, and
@@ -55,6 +57,11 @@ class Precopy final : private PageSource {
   uint64_t GetRoundPageBytes() const { return round_page_bytes_; }
   Duration GetRoundDuration() const { return round_duration_; }
 
+  // True until kMappedPages rounds have passed over every directly mapped page once.
+  bool HasUnhashedPages() const { return GetMemory().FindMappedPage(hash_cursor_) < page_count_; }
+  // Call just before the direct mappings are fenced, between rounds.
+  void UnmapUnchangedPages();
+
   // All that has changed since the last round. The VM must be paused.
   wire::VmState ExportFinal();
 
@@ -66,10 +73,13 @@ class Precopy final : private PageSource {
   void OnBatchEnded(const absl::StatusOr<uint64_t>& wire_bytes) override;
 
   PageIndex FindNextPage(PageIndex start) const;
-  void ExportExtent(const Extent& extent, wire::VmState& state) const;
+  // Returns the exported bytes.
+  ByteSpan ExportExtent(const Extent& extent, wire::VmState& state);
+  void ExportMappedPages(wire::VmState& state);
   void ExportPeerWrites(uint64_t max_bytes, wire::VmState& state);
   void EndRoundIfAcknowledged();
-  DirtyLog& GetDirtyLog() const { return vm_.GetDomain().GetMemory().GetDirtyLog(); }
+  TrackedMemory& GetMemory() const { return vm_.GetDomain().GetMemory(); }
+  DirtyLog& GetDirtyLog() const { return GetMemory().GetDirtyLog(); }
 
   const Attempt& attempt_;
   Vm& vm_;
@@ -86,6 +96,8 @@ class Precopy final : private PageSource {
   uint32_t batches_in_flight_ = 0;
   // Pages with bytes in this round's state, which could arrive after a newer copy of the page.
   Bitmap pages_in_state_;
+  MappedPageHashes hashes_;
+  PageIndex hash_cursor_ = 0;
 
   uint64_t wire_bytes_ = 0;
   uint64_t round_page_bytes_ = 0;

@@ -20,7 +20,7 @@ using Field = std::variant<bool*, uint32_t*, uint64_t*, Duration*, DirectMapping
 
 // Each in the order of its enumerators.
 auto GetNames(DirectMappingPolicy /*type*/) {
-  return std::array{"fence-at-prepare", "resend-at-cut"};
+  return std::array{"fence-at-prepare", "resend-at-cut", "hash-at-cut"};
 }
 auto GetNames(LateFramePolicy /*type*/) {
   return std::array{"both-apply", "peers-resend", "source-forwards"};

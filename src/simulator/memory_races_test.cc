@@ -106,5 +106,71 @@ TEST_F(MemoryRacesTest, DirectMappingWaitsForTheUnacknowledgedWritesOfItsStream)
   EXPECT_EQ(ReadPage(kSharedPage), "new");
 }
 
+// The peer writes through a direct mapping. Each migration is held in its first round for a first
+// store, which makes the page count as mapped.
+class HashAtCutTest : public TranscriptTest {
+ protected:
+  HashAtCutTest() : TranscriptTest(kSource, CreateHashingOptions()) {}
+
+  static WorldOptions CreateHashingOptions() {
+    WorldOptions options = CreateOptions();
+    for (auto& host : options.hosts) {
+      host.core.migration.direct_mapping_policy = DirectMappingPolicy::kHashAtCut;
+      // Each dirty page then takes a round.
+      host.core.migration.final_budget_bytes = kPageSize - 1;
+    }
+    return options;
+  }
+
+  void StoreDirectly(const std::string& data) {
+    EXPECT_THAT(Call(peer_, calls::WriteGrant(handle_, 0, data)), Succeeded());
+  }
+
+  // Returns once the page has been hashed with `data`. Its copy is held until Deliver.
+  Future<v1::AttemptSummary> MigrateUntilHashed(const std::string& data) {
+    const auto migration = StartStalledMigration();
+    StoreDirectly(data);
+    Deliver();
+    GetFabric().SetFilter([](const Transmission& transmission) {
+      return transmission.packet.size() > kPageSize ? FilterAction::kHold : FilterAction::kDeliver;
+    });
+    EXPECT_TRUE(GetWorld().RunUntil([&] { return GetFabric().GetHeldCount() > 0; }, 1s));
+    return migration;
+  }
+
+  uint64_t GetUnchangedPageCount() {
+    return GetHost(kSource).GetCore().GetCounters().Get(Counter::kUnchangedMappedPages);
+  }
+};
+
+TEST_F(HashAtCutTest, UnchangedPageIsNotSentAgain) {
+  const auto migration = MigrateUntilHashed("old");
+  Deliver();
+  EXPECT_THAT(Await(migration), IsCompleted());
+  EXPECT_EQ(ReadPage(kSharedPage), "old");
+  EXPECT_EQ(GetUnchangedPageCount(), 1);
+}
+
+TEST_F(HashAtCutTest, StoreAfterTheHashIsSent) {
+  const auto migration = MigrateUntilHashed("old");
+  StoreDirectly("new");
+  Deliver();
+  EXPECT_THAT(Await(migration), IsCompleted());
+  EXPECT_EQ(ReadPage(kSharedPage), "new");
+  EXPECT_EQ(GetUnchangedPageCount(), 0);
+}
+
+TEST_F(HashAtCutTest, PageThatReturnsToItsHashAfterAnotherCopyIsSent) {
+  const auto migration = MigrateUntilHashed("old");
+  WritePage(kSharedPage, "new");
+  Deliver();
+  HoldPage(kSharedPage);
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return GetFabric().GetHeldCount() > 0; }, 1s));
+  StoreDirectly("old");
+  Deliver();
+  EXPECT_THAT(Await(migration), IsCompleted());
+  EXPECT_EQ(ReadPage(kSharedPage), "old");
+}
+
 }  // namespace
 }  // namespace cutover::simulator

@@ -33,7 +33,10 @@ ChannelOptions DrawChannelOptions(Random& random) {
 MigrationOptions DrawMigrationOptions(Random& random) {
   MigrationOptions options;
   options.cut_mode = random.DrawBool(0.25) ? CutMode::kAligned : CutMode::kUnaligned;
-  if (random.DrawBool(0.2)) options.direct_mapping_policy = DirectMappingPolicy::kResendAtCut;
+  if (random.DrawBool(0.3)) {
+    options.direct_mapping_policy = DrawOneOf<DirectMappingPolicy>(
+        random, {DirectMappingPolicy::kResendAtCut, DirectMappingPolicy::kHashAtCut});
+  }
   options.late_frame_policy = DrawOneOf<LateFramePolicy>(
       random, {LateFramePolicy::kBothApply, LateFramePolicy::kBothApply,
                LateFramePolicy::kPeersResend, LateFramePolicy::kSourceForwards});
