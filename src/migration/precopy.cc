@@ -25,7 +25,7 @@ Precopy::~Precopy() { attempt_.GetContext().scheduler.Remove(*this); }
 
 void Precopy::StartRound(RoundContent content) {
   content_ = content;
-  ++round_count_;
+  if (++round_count_ == 2) attempt_.GetContext().scheduler.OnFirstRoundEnded(*this);
   round_page_bytes_ = 0;
   round_start_ = attempt_.GetContext().timers.Now();
   if (pages_in_state_.GetCount() > 0) pages_in_state_ = Bitmap();

@@ -43,6 +43,8 @@ void VirtualPageTransport::SetBandwidthLimit(uint64_t bytes_per_second) {
   bytes_per_second_ = bytes_per_second;
 }
 
+bool VirtualPageTransport::HasUnusedBandwidth() { return bytes_per_second_ != 0 && queue_.empty(); }
+
 Duration VirtualPageTransport::GetTransferTime(uint64_t size_bytes) const {
   const uint64_t rate = bytes_per_second_ == 0 ? kLineRateBytesPerSecond : bytes_per_second_;
   return FromSeconds(static_cast<double>(size_bytes) / static_cast<double>(rate));

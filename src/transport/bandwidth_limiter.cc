@@ -42,6 +42,15 @@ Duration BandwidthLimiter::GetDelay(const Ticket& ticket, TimePoint now) {
   return missing_bytes > 0 ? FromSeconds(missing_bytes / bytes_per_second_) : Duration::zero();
 }
 
+std::optional<Duration> BandwidthLimiter::GetTimeUntilUnused(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  Refill(now);
+  if (bytes_per_second_ == 0) return std::nullopt;
+  const Duration unused =
+      FromSeconds((all_.granted_bytes - all_.reserved_bytes) / bytes_per_second_);
+  return std::max(kBurst / 2 - unused, Duration::zero());
+}
+
 // Threads read the clock before they take the lock, so `now` may be slightly out of order.
 void BandwidthLimiter::Refill(TimePoint now) {
   now = std::max(now, refill_time_);

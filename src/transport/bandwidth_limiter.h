@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <mutex>
+#include <optional>
 
 #include "base/clock.h"
 
@@ -35,6 +36,9 @@ class BandwidthLimiter {
 
   // Zero if the batch may start. Ask again after the delay, or sooner to notice a changed rate.
   Duration GetDelay(const Ticket& ticket, TimePoint now);
+
+  // The least time until half of kBurst has gone unused. Nullopt if there is no limit.
+  std::optional<Duration> GetTimeUntilUnused(TimePoint now);
 
  private:
   // Both counts are totals since the start.

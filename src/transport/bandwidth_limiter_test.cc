@@ -67,6 +67,15 @@ TEST_F(BandwidthLimiterTest, UrgentBatchesBorrowButAreBoundedToo) {
   EXPECT_NEAR(GetDelaySeconds(1), 3, 1e-6);
 }
 
+TEST_F(BandwidthLimiterTest, TimeCountsAsUnusedOnlyAfterTheReservedBytes) {
+  limiter_.Reserve(kRate, false, now_);
+  const Duration delay = limiter_.GetTimeUntilUnused(now_).value();
+  EXPECT_NEAR(ToSeconds(delay), 1 + ToSeconds(BandwidthLimiter::kBurst / 2), 1e-6);
+  EXPECT_EQ(limiter_.GetTimeUntilUnused(now_ + delay + 1us), Duration::zero());
+  limiter_.SetRate(0, now_);
+  EXPECT_EQ(limiter_.GetTimeUntilUnused(now_), std::nullopt);
+}
+
 TEST_F(BandwidthLimiterTest, NewRateAppliesToWaitingBatches) {
   limiter_.Reserve(10 * kRate, false, now_);
   const BandwidthLimiter::Ticket ticket = limiter_.Reserve(1, false, now_);

@@ -12,11 +12,13 @@ namespace cutover {
 namespace {
 
 constexpr size_t kMaxUnsentReplyBytes = size_t{1} << 20;
+// Short enough that the source does not take the connection for stalled.
+constexpr Duration kMaxYieldTime = 50ms;
 
 }  // namespace
 
 PageReceiver::PageReceiver(EventLoop& loop, EstablishedStream established, LocalHost& local,
-                           BandwidthLimiter& limiter, const ReceiveTable& table,
+                           BandwidthLimiter& limiter, ReceiveTable& table,
                            std::function<void()> on_closed)
     : loop_(loop),
       local_(local),
@@ -37,7 +39,7 @@ void PageReceiver::Run() {
   if (status.ok()) {
     // An urgent frame is decrypted while its sender still encrypts, at the price of more wake-ups.
     if (!IsUrgent()) stream_.ExpectInput(unfilled_.GetRemainingBytes());
-    stream_.Wait(/*wants_input=*/state_ != State::kThrottled);
+    stream_.Wait(/*wants_input=*/state_ != State::kYielding && state_ != State::kThrottled);
     if (state_ == State::kHeader) stream_.ReleaseBuffers();
     return;
   }
@@ -61,6 +63,13 @@ absl::Status PageReceiver::ReadFrame() {
         CUTOVER_RETURN_IF_ERROR(ExpectIndexes());
         break;
       case State::kIndexes:
+        StartYielding(now);
+        break;
+      case State::kYielding:
+        if (const Duration delay = GetYieldDelay(now); delay > Duration::zero()) {
+          timer_.StartAt(now + delay);
+          return absl::OkStatus();
+        }
         ticket_ = limiter_.ReserveInTurn(header_.GetFrameBytes(), IsUrgent(), turn_bytes_, now);
         state_ = State::kThrottled;
         break;
@@ -87,6 +96,20 @@ absl::Status PageReceiver::ExpectIndexes() {
   reply_time_ = loop_.Now();
   unfilled_.Append(GetIndexBytes(std::span(pages_).first(header_.GetPageCount())));
   return local_.CheckTrust(*stream_.GetSession().tls);
+}
+
+void PageReceiver::StartYielding(TimePoint now) {
+  state_ = State::kYielding;
+  const bool has_other_leader = table_.RecordFrame(header_.attempt, stream_.GetSession().peer.id,
+                                                   header_.GetPageCount(), now);
+  yield_deadline_ = has_other_leader && !IsUrgent() ? now + kMaxYieldTime : now;
+}
+
+// A frame that yields takes only the bandwidth that the leader leaves unused.
+Duration PageReceiver::GetYieldDelay(TimePoint now) {
+  if (now >= yield_deadline_) return Duration::zero();
+  return std::min(limiter_.GetTimeUntilUnused(now).value_or(Duration::zero()),
+                  yield_deadline_ - now);
 }
 
 void PageReceiver::ExpectData() {

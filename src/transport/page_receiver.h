@@ -18,17 +18,18 @@ class PageReceiver {
  public:
   // `on_closed` must destroy the receiver.
   PageReceiver(EventLoop& loop, EstablishedStream established, LocalHost& local,
-               BandwidthLimiter& limiter, const ReceiveTable& table,
-               std::function<void()> on_closed);
+               BandwidthLimiter& limiter, ReceiveTable& table, std::function<void()> on_closed);
 
  private:
-  enum class State : uint8_t { kHeader, kIndexes, kThrottled, kData };
+  enum class State : uint8_t { kHeader, kIndexes, kYielding, kThrottled, kData };
 
   bool IsUrgent() const { return stream_.GetSession().purpose == Purpose::kUrgentPages; }
 
   void Run();
   absl::Status ReadFrame();
   absl::Status ExpectIndexes();
+  void StartYielding(TimePoint now);
+  Duration GetYieldDelay(TimePoint now);
   void ExpectData();
   void FinishFrame();
   void Reply(PageReply reply);
@@ -37,7 +38,7 @@ class PageReceiver {
   EventLoop& loop_;
   LocalHost& local_;
   BandwidthLimiter& limiter_;
-  const ReceiveTable& table_;
+  ReceiveTable& table_;
   std::function<void()> on_closed_;
   SecureStream stream_;
   Timer timer_;
@@ -48,6 +49,7 @@ class PageReceiver {
   SegmentList unfilled_;
   PageFrameHeader header_;
   std::array<PageIndex, kMaxBatchPages> pages_{};
+  TimePoint yield_deadline_;
   BandwidthLimiter::Ticket ticket_;
   uint64_t turn_bytes_ = 0;
   // Null for a refused frame, whose data is read into `discarded_page_`.

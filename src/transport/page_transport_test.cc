@@ -98,6 +98,29 @@ TEST_P(PageTransportTest, CopiesScatteredBatchesOfEverySize) {
   ExpectEqualMemories();
 }
 
+TEST_P(PageTransportTest, SourceThatYieldsToAnotherStillDeliversEveryPage) {
+  const AttemptId leading_attempt{VmId{8}, 2};
+  const std::unique_ptr<TestHost> leader = cluster_.StartHost("leader");
+  const auto leader_copy = allocator_->Allocate(kMaxBatchPages * kPageSize).value();
+  destination_->GetPages().StartReceiving(leading_attempt, leader->self.id, leader_copy);
+  destination_->GetPages().SetBandwidthLimit(64 << 20);
+  // The leader never ends, and always has a batch waiting.
+  size_t leader_batch_count = 0;
+  std::function<void()> send_leader_batch = [&] {
+    leader->GetPages().Send(destination_->self,
+                            {leading_attempt, original_, ListPages(0, kMaxBatchPages)},
+                            [&](const auto& result) {
+                              leader_batch_count += result.ok() ? 1 : 0;
+                              send_leader_batch();
+                            });
+  };
+  for (int index = 0; index < 4; ++index) send_leader_batch();
+  ASSERT_TRUE(cluster_.RunUntil([&] { return leader_batch_count >= 4; }));
+  SendAllPages();
+  ExpectEqualMemories();
+  leader->GetPages().CancelSending(leading_attempt);
+}
+
 TEST_P(PageTransportTest, ZeroesPageThatBecameZeroWithoutSendingItsBytes) {
   SendAllPages();
   ASSERT_TRUE(WaitForLastResult().ok());

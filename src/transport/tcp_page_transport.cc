@@ -114,6 +114,10 @@ void TcpPageTransport::SetBandwidthLimit(uint64_t bytes_per_second) {
   workers_.SetBandwidthLimit(bytes_per_second);
 }
 
+bool TcpPageTransport::HasUnusedBandwidth() {
+  return send_limiter_.GetTimeUntilUnused(SteadyClock().Now()) == Duration::zero();
+}
+
 TcpPageTransport::Destination& TcpPageTransport::UseDestination(const HostRef& host) {
   const auto [entry, is_new] = destinations_.try_emplace({host.id, host.incarnation});
   Destination& destination = entry->second;

@@ -30,6 +30,7 @@ class TcpPageTransport final : public PageTransport {
                       std::shared_ptr<GuestMemory> memory) override;
   void StopReceiving(AttemptId attempt) override;
   void SetBandwidthLimit(uint64_t bytes_per_second) override;
+  bool HasUnusedBandwidth() override;
 
  private:
   // A host's id and incarnation.

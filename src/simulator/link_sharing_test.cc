@@ -1,0 +1,71 @@
+// How a source divides its bandwidth cap among its attempts. All times are virtual.
+#include "simulator/compact_memory.h"
+#include "simulator/transcript_test.h"
+
+namespace cutover::simulator {
+namespace {
+
+constexpr uint64_t kGuestBytes = uint64_t{64} << 20;
+constexpr uint32_t kSlowHost = 2;
+
+// Each host's cap carries one guest per second, and kSlowHost's a quarter of that.
+class LinkSharingTest : public testing::Test, protected Testbed {
+ protected:
+  LinkSharingTest() : Testbed(CreateOptions()) {}
+
+  static WorldOptions CreateOptions() {
+    WorldOptions options = CreateWorldOptions(4);
+    for (auto& host : options.hosts) host.bandwidth_bytes_per_second = kGuestBytes;
+    options.hosts[kSlowHost].bandwidth_bytes_per_second /= 4;
+    return options;
+  }
+
+  VmId CreateFullVm() {
+    const auto image = std::make_shared<CompactMemory>(kGuestBytes);
+    for (uint64_t address = 0; address < kGuestBytes; address += kPageSize) {
+      image->Fill(address, kPageSize, address + 1);
+    }
+    v1::VmSpec spec;
+    spec.set_memory_bytes(kGuestBytes);
+    return CreateVm(kSource, spec, image);
+  }
+
+  // Returns how many seconds each of two migrations from kSource takes.
+  std::pair<double, double> MigrateTwoVms(uint32_t older_destination,
+                                          uint32_t younger_destination) {
+    const VmId older_vm = CreateFullVm();
+    const VmId younger_vm = CreateFullVm();
+    const auto older = StartMigration(older_vm, older_destination);
+    GetWorld().RunFor(10ms);
+    const auto younger = StartMigration(younger_vm, younger_destination);
+    return {AwaitSeconds(older), AwaitSeconds(younger)};
+  }
+
+  double AwaitSeconds(const Future<v1::AttemptSummary>& migration) {
+    const v1::AttemptSummary summary = Await(migration);
+    EXPECT_THAT(summary, IsCompleted());
+    return static_cast<double>(summary.queued_us() + summary.precopy_us() + summary.prepared_us()) /
+           1e6;
+  }
+};
+
+TEST_F(LinkSharingTest, OldestAttemptGetsTheWholeLink) {
+  const auto [older_seconds, younger_seconds] = MigrateTwoVms(kDestination, kSpareHost);
+  EXPECT_NEAR(older_seconds, 1, 0.05);
+  EXPECT_NEAR(younger_seconds, 2, 0.05);
+}
+
+TEST_F(LinkSharingTest, AttemptThatItsDestinationLimitsYieldsTheRestOfTheLink) {
+  const auto [older_seconds, younger_seconds] = MigrateTwoVms(kSlowHost, kDestination);
+  EXPECT_NEAR(older_seconds, 4, 0.1);
+  EXPECT_NEAR(younger_seconds, 4.0 / 3, 0.1);
+}
+
+TEST_F(LinkSharingTest, AttemptsToOneSlowDestinationStayInOrder) {
+  const auto [older_seconds, younger_seconds] = MigrateTwoVms(kSlowHost, kSlowHost);
+  EXPECT_NEAR(older_seconds, 4, 0.1);
+  EXPECT_NEAR(younger_seconds, 8, 0.1);
+}
+
+}  // namespace
+}  // namespace cutover::simulator
