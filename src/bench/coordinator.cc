@@ -9,9 +9,6 @@
 namespace cutover {
 namespace {
 
-// More would queue in etcd past the hosts' request timeout; see journal/real-machines.md.
-constexpr size_t kMaxCreatingHostCount = 40;
-
 std::string DescribeStatus(const runner::HostStatus& status) {
   const uint64_t attempt_count =
       status.completed_count() + status.in_flight_count() + status.failed_attempt_count();
@@ -66,8 +63,7 @@ absl::Status Coordinator::CreateRunner() {
                                     .store = *store_,
                                     .timers = loop_.GetTimers(),
                                     .log = std::bind_front(&ProgressDisplay::Log, &display_),
-                                    .get_unix_ms = [] { return absl::ToUnixMillis(absl::Now()); },
-                                    .max_creating_host_count = kMaxCreatingHostCount});
+                                    .get_unix_ms = [] { return absl::ToUnixMillis(absl::Now()); }});
   for (const uint32_t host : early_exits_) runner_->OnHostDied(host, loop_.Now());
   status_timer_.StartAfter(display_.GetRefreshInterval());
   return absl::OkStatus();

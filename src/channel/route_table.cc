@@ -14,6 +14,7 @@ constexpr Duration kRetention = 60s;
 constexpr uint64_t kHeartbeatsPerRouteCheck = 4;
 // Fits one packet.
 constexpr int kMaxCheckedRoutes = 1000;
+constexpr size_t kMaxSpeculativeLookups = 16;
 
 // A higher epoch alone does not show it: attempts that abort before their intent is recorded raise
 // the epoch too, on the owner, or on a destination that has not yet recorded `settled`.
@@ -39,6 +40,7 @@ RouteTable::RouteTable(const ChannelContext& context, LinkTable& links, VmDirect
     : context_(context),
       links_(links),
       directory_(directory),
+      lookup_timer_(context.timers, [this] { StartQueuedLookups(); }),
       heartbeat_timer_(context.timers, [this] { CheckIdleRoutes(); }) {
   heartbeat_timer_.StartAfter(context_.options.heartbeat_interval);
 }
@@ -133,13 +135,13 @@ void RouteTable::Repair(Route& route, Duration unanswered_for, TimePoint now) {
     control.set_route_query(static_cast<uint64_t>(route.vm));
     route.alternate->SendControl(control, Urgency::kBatched);
   }
-  // A host that is heard from redirects if it can, so it is more likely slow than wrong. Look-ups
-  // would then only add to the load.
+  // A host that is heard from redirects if it can, and one never heard from is probably still in
+  // its handshake. Both are more likely slow than wrong, and look-ups would only add to the load.
   const ChannelOptions& options = context_.options;
   if (route.link == nullptr || route.needs_lookup || unanswered_for >= options.max_lookup_delay ||
-      (unanswered_for >= options.first_lookup_delay &&
+      (unanswered_for >= options.first_lookup_delay && route.link->GetLastHeard() != TimePoint{} &&
        route.link->GetLastHeard() <= now - options.first_lookup_delay)) {
-    LookUp(route, now);
+    RequestLookup(route, now);
   }
 }
 
@@ -155,6 +157,38 @@ void RouteTable::OnHostRestarted(const Link& link) {
 void RouteTable::OnMiss(const Link& from, VmId vm) {
   const auto found = routes_.find(vm);
   if (found != routes_.end() && found->second.link == &from) found->second.needs_lookup = true;
+}
+
+void RouteTable::RequestLookup(Route& route, TimePoint now) {
+  if (route.link == nullptr || route.needs_lookup) return LookUp(route, now);
+  if (route.lookup != nullptr || now < route.next_lookup) return;
+  if (std::exchange(route.last_lookup_request, now) != kNever) return;
+  lookup_queue_.push_back(route.vm);
+  if (!lookup_timer_.IsActive()) lookup_timer_.StartAt(now);
+}
+
+void RouteTable::StartQueuedLookups() {
+  const TimePoint now = context_.timers.Now();
+  std::erase_if(lookup_batch_, [&](VmId vm) {
+    const Route* route = Find(vm);
+    return route == nullptr || route->lookup == nullptr;
+  });
+  for (; !lookup_queue_.empty() && lookup_batch_.size() < kMaxSpeculativeLookups;
+       lookup_queue_.pop_front()) {
+    const auto found = routes_.find(lookup_queue_.front());
+    if (found == routes_.end()) continue;
+    Route& route = found->second;
+    // A stream that is still unanswered keeps asking, and so does a heartbeat while the host is
+    // silent.
+    const TimePoint last_request = std::exchange(route.last_lookup_request, kNever);
+    if (route.is_gone || route.link == nullptr ||
+        (last_request < now - context_.options.first_lookup_delay &&
+         route.link->GetLastHeard() > last_request))
+      continue;
+    LookUp(route, now);
+    lookup_batch_.push_back(route.vm);
+  }
+  if (!lookup_batch_.empty()) lookup_timer_.StartAfter(context_.options.first_lookup_delay);
 }
 
 void RouteTable::LookUp(Route& route, TimePoint now) {
@@ -187,7 +221,7 @@ void RouteTable::CheckIdleRoutes() {
     }
     if (route.streams.empty() || route.is_gone) continue;
     if (route.link == nullptr || route.needs_lookup || route.link->GetSilence(now) >= interval) {
-      LookUp(route, now);
+      RequestLookup(route, now);
     }
     if (route.link != nullptr && route.link->GetLastHeard() < now - interval / 2) {
       route.link->Probe(now);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -29,6 +30,8 @@ struct Route {
   // The host has restarted or the route is unknown, so only the directory can repair it.
   bool needs_lookup = false;
   RequestHandle lookup;
+  // kNever unless the route is in the queue of speculative look-ups.
+  TimePoint last_lookup_request = kNever;
   TimePoint next_lookup{};
   Duration lookup_backoff{};
   TimePoint next_alternate_query{};
@@ -61,6 +64,8 @@ class RouteTable {
   void OnMiss(const Link& from, VmId vm);
 
  private:
+  void RequestLookup(Route& route, TimePoint now);
+  void StartQueuedLookups();
   void LookUp(Route& route, TimePoint now);
   void CheckIdleRoutes();
   void SendRouteChecks();
@@ -69,6 +74,10 @@ class RouteTable {
   LinkTable& links_;
   VmDirectory& directory_;
   std::map<VmId, Route> routes_;
+  // Routes whose host is only silent or slow. They are looked up a batch at a time.
+  std::deque<VmId> lookup_queue_;
+  std::vector<VmId> lookup_batch_;
+  Timer lookup_timer_;
   Timer heartbeat_timer_;
   uint64_t heartbeat_count_ = 0;
 };

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "directory/request_handle.h"
 
 namespace cutover {
@@ -62,22 +63,37 @@ struct StoreOperation {
   int64_t limit = 0;
 };
 
+enum class Priority : uint8_t {
+  // A switchover may be waiting for it, so it is never queued and is repeated sooner.
+  kUrgent,
+  kNormal,
+  // No migration and no peer waits for it, so it is paused while the store is slow.
+  kBackground,
+};
+
 // Runs `on_success` if every compare holds and `on_failure` otherwise, atomically and in order.
 // One list may not put a key twice, or both put and delete it.
 struct Transaction {
   // A transaction with only gets does not pass through the consensus log, so its result is a hint.
   bool IsPlainRead() const;
   bool ReadsRange() const;
+  bool IsUrgent() const { return priority == Priority::kUrgent; }
   size_t GetLongestListSize() const;
   size_t CountBytes() const;
 
   std::vector<Compare> compares;
   std::vector<StoreOperation> on_success;
   std::vector<StoreOperation> on_failure;
-  // A switchover may be waiting for it, so it is not held for a batch and is repeated sooner.
-  bool is_urgent = false;
-  // An earlier copy is unanswered or has failed, so a replicated store prefers another member.
+  Priority priority = Priority::kNormal;
+  // For kBackground: how long it may wait to share a request with another transaction.
+  Duration max_hold{};
+
+  // StoreClient sets the rest, as hints to the store.
   bool is_retry = false;
+  // When the latest copy that is still unanswered was sent.
+  std::optional<TimePoint> outstanding_since;
+  // Another transaction follows at once.
+  bool is_followed = false;
 };
 
 struct StoreOperationResult {

@@ -42,7 +42,8 @@ void RecordRepair::RequestPass() {
 
 void RecordRepair::StartPass() {
   own_record_request_ =
-      client_.Commit({.on_success = {StoreOperation::Get(GetHostKey(self_.record.ref().name()))}},
+      client_.Commit({.on_success = {StoreOperation::Get(GetHostKey(self_.record.ref().name()))},
+                      .priority = Priority::kBackground},
                      kNoTimeout, [this](const absl::StatusOr<TransactionResult>& result) {
                        if (result.ok()) OnOwnEntry(result->GetEntry(0));
                      });
@@ -72,7 +73,8 @@ void RecordRepair::RepairVms() {
   vms_ = list_running_vms_();
   for (size_t index = 0; index < vms_.size(); ++index) {
     vm_requests_.push_back(
-        client_.Commit({.on_success = {StoreOperation::Get(GetVmKey(VmId{vms_[index].spec.id()}))}},
+        client_.Commit({.on_success = {StoreOperation::Get(GetVmKey(VmId{vms_[index].spec.id()}))},
+                        .priority = Priority::kBackground},
                        kNoTimeout, [this, index](const absl::StatusOr<TransactionResult>& result) {
                          if (result.ok()) RepairVm(index, result->GetEntry(0));
                        }));

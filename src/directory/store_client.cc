@@ -35,23 +35,44 @@ class StoreClient::Call {
       : client_(client),
         transaction_(std::move(transaction)),
         done_(std::move(done)),
-        start_time_(client.timers_.Now()),
-        deadline_(timeout == kNoTimeout ? kNever : start_time_ + timeout),
-        timer_(client.timers_, [this] { OnTimer(); }) {
+        timeout_(timeout),
+        deadline_(timeout == kNoTimeout ? kNever : client.timers_.Now() + timeout),
+        timer_(client.timers_, [this] { OnTimer(); }),
+        ticket_(client.admission_, transaction_.priority,
+                [this](bool is_followed) { Start(is_followed); }) {}
+
+  void Enqueue() {
+    timer_.StartNoLaterThan(deadline_);
+    ticket_.Enqueue(transaction_.max_hold);
+  }
+
+  void Start(bool is_followed) {
+    start_time_ = client_.timers_.Now();
     timer_.StartAt(std::min(deadline_, start_time_ + DrawDelay()));
+    transaction_.is_followed = is_followed;
     SendCopy();
+    transaction_.is_followed = false;
   }
 
  private:
+  struct Copy {
+    RequestHandle request;
+    TimePoint send_time;
+  };
+
   void SendCopy() {
     const TimePoint now = client_.timers_.Now();
     const uint32_t index = copy_count_++;
     last_send_time_ = now;
     transaction_.is_retry = index > 0;
-    copies_[index] = client_.store_.Commit(
-        transaction_, [this, index, now](absl::StatusOr<TransactionResult> result) {
-          OnResult(index, now, std::move(result));
-        });
+    transaction_.outstanding_since =
+        copies_.empty() ? std::nullopt : std::optional(copies_.rbegin()->second.send_time);
+    copies_[index] = {
+        client_.store_.Commit(transaction_,
+                              [this, index, now](absl::StatusOr<TransactionResult> result) {
+                                OnResult(index, now, std::move(result));
+                              }),
+        now};
   }
 
   Duration DrawDelay() const {
@@ -61,22 +82,26 @@ class StoreClient::Call {
   void Retry() {
     const TimePoint next_time = client_.timers_.Now() + DrawDelay();
     timer_.StartAt(std::min(deadline_, next_time));
-    if (std::exchange(is_fast_retry_due_, false) || transaction_.is_urgent ||
+    if (std::exchange(is_fast_retry_due_, false) || transaction_.IsUrgent() ||
         client_.AdmitCopy(last_send_time_, next_time))
       SendCopy();
   }
 
   void OnTimer() {
-    if (this != client_.probe_.get()) client_.RecordSilence(start_time_);
+    if (copy_count_ > 0 && this != client_.probe_.get()) client_.RecordSilence(start_time_);
     if (client_.timers_.Now() < deadline_) return Retry();
-    Finish(absl::UnavailableError(fmt::format(
-        "the directory (etcd) did not answer within {:g} s{}{}", ToSeconds(deadline_ - start_time_),
-        last_error_.empty() ? "" : ": ", last_error_)));
+    Finish(absl::UnavailableError(
+        fmt::format("the directory (etcd) did not answer within {:g} s{}{}", ToSeconds(timeout_),
+                    last_error_.empty() ? "" : ": ", last_error_)));
   }
 
   void OnResult(uint32_t index, TimePoint send_time, absl::StatusOr<TransactionResult> result) {
     const TimePoint now = client_.timers_.Now();
     if (result.ok()) client_.RecordAnswer(send_time);
+    // A range's latency follows its size, and the probe has no ticket.
+    if (result.ok() && !transaction_.ReadsRange() && this != client_.probe_.get()) {
+      ticket_.RecordAnswer();
+    }
     if (result.ok() || absl::IsInvalidArgument(result.status())) return Finish(std::move(result));
     last_error_ = std::string(result.status().message());
     if (copy_count_ <= kFastRetryCount && client_.IsAvailable()) {
@@ -89,18 +114,21 @@ class StoreClient::Call {
   void Finish(absl::StatusOr<TransactionResult> result) {
     timer_.Stop();
     copies_.clear();
+    ticket_.Release();
     std::exchange(done_, nullptr)(std::move(result));
   }
 
   StoreClient& client_;
   Transaction transaction_;
   ResultCallback<TransactionResult> done_;
-  TimePoint start_time_;
+  Duration timeout_;
   TimePoint deadline_;
+  TimePoint start_time_;
   TimePoint last_send_time_;
   Timer timer_;
+  AdmissionQueue::Ticket ticket_;
   // Bounded, since the store ends each copy within a few seconds.
-  std::map<uint32_t, RequestHandle> copies_;
+  std::map<uint32_t, Copy> copies_;
   uint32_t copy_count_ = 0;
   bool is_fast_retry_due_ = false;
   std::string last_error_;
@@ -201,11 +229,13 @@ class KeyUpdateLoop {
 }  // namespace
 
 StoreClient::StoreClient(KeyValueStore& store, TimerQueue& timers, uint64_t seed)
-    : store_(store), timers_(timers), random_(seed) {}
+    : store_(store), timers_(timers), random_(seed), admission_(timers, random_) {}
 
 RequestHandle StoreClient::Commit(Transaction transaction, Duration timeout,
                                   ResultCallback<TransactionResult> done) {
-  return std::make_shared<Call>(*this, std::move(transaction), timeout, std::move(done));
+  const auto call = std::make_shared<Call>(*this, std::move(transaction), timeout, std::move(done));
+  call->Enqueue();
+  return call;
 }
 
 RequestHandle StoreClient::ReadPrefix(const std::string& prefix, Duration timeout,
@@ -226,14 +256,18 @@ RequestHandle StoreClient::Schedule(Duration delay, std::function<void()> callba
   return timer;
 }
 
+Duration StoreClient::GetLatencyBound() const {
+  return smoothed_latency_ + std::max(smoothed_latency_, 4 * latency_deviation_);
+}
+
 // A quarter of the call's age, so an outage is prolonged by at most that share. The latency term
 // keeps a store that is merely slow from receiving every transaction twice.
 Duration StoreClient::DrawRetryDelay(const Transaction& transaction, Duration age) {
-  const Duration least = transaction.is_urgent      ? kUrgentRetryInterval
+  const Duration least = transaction.IsUrgent()     ? kUrgentRetryInterval
                          : transaction.ReadsRange() ? kMaxRetryInterval
                                                     : kRetryInterval;
   const Duration interval =
-      std::min(kMaxRetryInterval, std::max({least, age / 4, 2 * smoothed_latency_}));
+      std::min(kMaxRetryInterval, std::max({least, age / 4, GetLatencyBound()}));
   return interval * 3 / 4 + Duration(random_.DrawBelow(interval.count() / 2));
 }
 
@@ -251,6 +285,7 @@ void StoreClient::RecordAnswer(TimePoint send_time) {
   latest_answered_send_time_ = std::max(latest_answered_send_time_, send_time);
   // The cap keeps one copy that waited out an election from slowing the next failover.
   const Duration sample = std::min(latency, 2 * smoothed_latency_ + kUrgentRetryInterval);
+  latency_deviation_ += (std::chrono::abs(sample - smoothed_latency_) - latency_deviation_) / 4;
   smoothed_latency_ += (sample - smoothed_latency_) / 8;
   last_answer_time_ = timers_.Now();
   is_available_ = true;
@@ -261,8 +296,11 @@ void StoreClient::RecordSilence(TimePoint since) {
     return;
   }
   is_available_ = false;
-  probe_ = Commit({.on_success = {StoreOperation::Get(std::string(kKeyPrefix))}}, kNoTimeout,
-                  [](const absl::StatusOr<TransactionResult>&) {});
+  const auto probe = std::make_shared<Call>(
+      *this, Transaction{.on_success = {StoreOperation::Get(std::string(kKeyPrefix))}}, kNoTimeout,
+      [](const absl::StatusOr<TransactionResult>&) {});
+  probe_ = probe;
+  probe->Start(/*is_followed=*/false);
 }
 
 }  // namespace cutover

@@ -10,6 +10,7 @@
 
 #include "base/random.h"
 #include "base/timer.h"
+#include "directory/admission_queue.h"
 #include "directory/key_value_store.h"
 
 namespace cutover {
@@ -21,8 +22,9 @@ using DirectoryStatusCallback = std::function<void(absl::Status)>;
 // Retry until the result is known.
 inline constexpr Duration kNoTimeout = Duration::max();
 
-// Adds retries to a KeyValueStore, and tracks whether it answers. An unanswered transaction is sent
-// again while its earlier copies stay outstanding, and the first answer wins, so a dead member
+// Adds admission control and retries to a KeyValueStore, and tracks whether it answers.
+// Transactions wait in an AdmissionQueue, and may overtake each other. An unanswered transaction is
+// sent again while its earlier copies stay outstanding, and the first answer wins, so a dead member
 // costs one short interval and a slow store still makes progress.
 //
 // It belongs to the thread of `timers` and must outlive its handles. Callbacks never run from
@@ -76,6 +78,7 @@ class StoreClient {
  private:
   class Call;
 
+  Duration GetLatencyBound() const;
   Duration DrawRetryDelay(const Transaction& transaction, Duration age);
   bool AdmitCopy(TimePoint last_send_time, TimePoint interval_end);
   void RecordAnswer(TimePoint send_time);
@@ -84,7 +87,9 @@ class StoreClient {
   KeyValueStore& store_;
   TimerQueue& timers_;
   Random random_;
+  AdmissionQueue admission_;
   Duration smoothed_latency_{0};
+  Duration latency_deviation_{0};
   TimePoint last_answer_time_;
   TimePoint latest_answered_send_time_;
   TimePoint next_shared_copy_time_;

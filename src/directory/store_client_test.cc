@@ -13,7 +13,8 @@ namespace {
 class StoreClientTest : public DirectoryTest {
  protected:
   absl::Status Write(Duration timeout) {
-    const Transaction write{.on_success = {StoreOperation::Put("key", "")}, .is_urgent = true};
+    const Transaction write{.on_success = {StoreOperation::Put("key", "")},
+                            .priority = Priority::kUrgent};
     return Await<absl::StatusOr<TransactionResult>>(host_.client, &StoreClient::Commit, write,
                                                     timeout)
         .status();

@@ -19,6 +19,7 @@ constexpr size_t kCacheCapacity = 1024;
 // Long enough for StoreClient to try a second member and to outlast an election.
 constexpr Duration kReadTimeout = 1500ms;
 constexpr Duration kHistoryTimeout = 30s;
+constexpr Duration kMaxHistoryHold = 1s;
 // Further summaries are dropped while this many wait for the store.
 constexpr size_t kMaxHistoryWrites = 1024;
 constexpr Duration kFirstPollInterval = 5ms;
@@ -45,7 +46,7 @@ class StoreVmDirectory::TransitionCall {
 
   void StartRound(const StoredVm* expected) {
     Transaction transaction{.compares = {RequireUnfenced(self_)}};
-    transaction.is_urgent = request_.is_urgent;
+    transaction.priority = request_.is_urgent ? Priority::kUrgent : Priority::kNormal;
     query_ = VmSnapshotQuery(request_.attempt.vm);
     query_.AddHost(self_.name);
     TransitionPlan plan;
@@ -143,7 +144,8 @@ RequestHandle StoreVmDirectory::CreateVm(const v1::VmSpec& spec,
       .on_success = {StoreOperation::Put(vm_key, stored.value),
                      StoreOperation::Put(name_key, EncodeNameRecord(vm))},
       .on_failure = {StoreOperation::Get(GetHostKey(options_.self.name)),
-                     StoreOperation::Get(vm_key), StoreOperation::Get(name_key)}};
+                     StoreOperation::Get(vm_key), StoreOperation::Get(name_key)},
+      .priority = Priority::kBackground};
   return client_.Commit(
       std::move(transaction), kNoTimeout,
       [this, vm, stored, done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
@@ -183,11 +185,16 @@ RequestHandle StoreVmDirectory::ReadVm(VmId vm, ReadCallback done) {
                         });
 }
 
+void StoreVmDirectory::OfferRecord(VmId vm, const std::string& value) {
+  absl::StatusOr<records::VmRecord> record = ParseRecord<records::VmRecord>(GetVmKey(vm), value);
+  if (record.ok() && VmId{record->spec().id()} == vm) cache_.Store(vm, {*std::move(record), value});
+}
+
 RequestHandle StoreVmDirectory::Apply(const TransitionRequest& request, ViewCallback done) {
   return std::make_shared<TransitionCall>(*this, request, std::move(done));
 }
 
-void StoreVmDirectory::RecordAttempt(const v1::AttemptSummary& summary) {
+void StoreVmDirectory::RecordAttempt(const v1::AttemptSummary& summary, bool is_followed) {
   if (history_writes_.size() >= kMaxHistoryWrites) return;
   const VmId vm{summary.vm_id()};
   records::AttemptRecord record;
@@ -200,8 +207,10 @@ void StoreVmDirectory::RecordAttempt(const v1::AttemptSummary& summary) {
   Transaction transaction{
       .compares = {RequireUnfenced(options_.self),
                    Compare::ValueEquals(GetNameKey(summary.vm_name()), EncodeNameRecord(vm))},
-      .on_success = {
-          StoreOperation::Put(GetHistoryKey(vm, summary.epoch()), record.SerializeAsString())}};
+      .on_success = {StoreOperation::Put(GetHistoryKey(vm, summary.epoch()),
+                                         record.SerializeAsString())},
+      .priority = Priority::kBackground,
+      .max_hold = is_followed ? kMaxHistoryHold : Duration::zero()};
   // Each attempt reserves two epochs.
   if (summary.epoch() > 2 * kHistoryLength) {
     transaction.on_success.push_back(StoreOperation::DeleteRange(

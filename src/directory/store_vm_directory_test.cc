@@ -36,7 +36,7 @@ class VmDirectoryTest : public DirectoryTest {
     summary.set_vm_id(static_cast<uint64_t>(kVm));
     summary.set_vm_name("web");
     summary.set_epoch(epoch);
-    source_.GetVms().RecordAttempt(summary);
+    source_.GetVms().RecordAttempt(summary, /*is_followed=*/false);
     RunFor(10ms);
   }
 
@@ -49,6 +49,18 @@ TEST_F(VmDirectoryTest, CreateRefusesATakenNameOrIdAndABadName) {
   EXPECT_TRUE(absl::IsAlreadyExists(CreateVm(destination_, kVm, "other")));
   EXPECT_TRUE(absl::IsInvalidArgument(CreateVm(destination_, VmId{8}, "../hosts/a")));
   EXPECT_TRUE(absl::IsNotFound(ReadVm(destination_, VmId{8}).status()));
+}
+
+TEST_F(VmDirectoryTest, OfferedRecordSavesARoundTripAndAWrongOneChangesNothing) {
+  VmRecord record = Apply(source_, CreateBegin()).record;
+  const uint64_t commit_count = destination_.store.GetCommitCount();
+  destination_.GetVms().OfferRecord(kVm, record.SerializeAsString());
+  EXPECT_EQ(Apply(destination_, {Transition::kSettle, kAttempt}).record.epoch(), 2);
+  EXPECT_EQ(destination_.store.GetCommitCount(), commit_count + 1);
+
+  source_.GetVms().OfferRecord(kVm, "malformed");
+  source_.GetVms().OfferRecord(kVm, record.SerializeAsString());
+  EXPECT_EQ(Apply(source_, {Transition::kAbort, kAttempt}).record.state(), VmRecord::SETTLED);
 }
 
 TEST_F(VmDirectoryTest, CachedTransitionTakesOneRoundTrip) {

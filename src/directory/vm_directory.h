@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <string>
 
 #include "base/ids.h"
 #include "cutover/internal/records.pb.h"
@@ -75,8 +76,13 @@ class VmDirectory {
   [[nodiscard]] virtual RequestHandle Apply(const TransitionRequest& request,
                                             ViewCallback done) = 0;
 
-  // Adds to the VM's bounded history, best effort.
-  virtual void RecordAttempt(const v1::AttemptSummary& summary) = 0;
+  // Adds to the VM's bounded history, best effort. With `is_followed`, other attempts are in
+  // progress, and the summary may wait up to 1 s to share a request with theirs.
+  virtual void RecordAttempt(const v1::AttemptSummary& summary, bool is_followed) = 0;
+
+  // Says what the serialized record probably is, which saves the next transition a round trip. A
+  // wrong `value` changes no outcome.
+  virtual void OfferRecord(VmId vm, const std::string& value) = 0;
 
   // False while the directory is known to be down. It becomes true again without further calls.
   virtual bool IsAvailable() const = 0;

@@ -154,6 +154,7 @@ class DrainAgentImpl final : public DrainAgent {
         usage.set_vm_count(usage.vm_count() + 1);
       }
     }
+    current.expects_transition = !IsDraining() && usage.incoming_bytes() > 0;
     usage.set_used_bytes(capacity.used_bytes);
     for (const std::string& group : capacity.anti_affinity_groups) {
       usage.add_anti_affinity_groups(group);

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kLivenessInterval = 2s;
 constexpr Duration kMaxCheckDelay = 1s;
 constexpr Duration kGuardRetryInterval = 500ms;
+constexpr Duration kMaxHold = 250ms;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ UsagePublisher::UsagePublisher(DrainEnvironment environment, HostRef self,
       timer_(environment_.timers, [this] { Write(); }) {}
 
 void UsagePublisher::RequestWrite(Duration min_interval) {
+  if (min_interval == Duration::zero()) next_priority_ = Priority::kNormal;
   timer_.StartNoLaterThan(std::max(environment_.timers.Now(), write_time_ + min_interval));
 }
 
@@ -33,8 +35,9 @@ void UsagePublisher::RequestCheck() {
 
 void UsagePublisher::Check() {
   check_ = environment_.store.Commit(
-      {.on_success = {StoreOperation::Get(GetUsageKey(self_.name))}}, kNoTimeout,
-      [this](const absl::StatusOr<TransactionResult>& result) {
+      {.on_success = {StoreOperation::Get(GetUsageKey(self_.name))},
+       .priority = Priority::kBackground},
+      kNoTimeout, [this](const absl::StatusOr<TransactionResult>& result) {
         const KeyValue expected{GetUsageKey(self_.name), written_usage_, revision_};
         if (result.ok() && result->GetEntry(0) == expected) return;
         written_content_.clear();
@@ -43,8 +46,14 @@ void UsagePublisher::Check() {
 }
 
 void UsagePublisher::Write() {
+  // The dropped write may still apply. This one's compare then fails, and it is repeated.
+  if (request_ != nullptr && next_priority_ < request_priority_) {
+    request_ = nullptr;
+    written_content_.clear();
+  }
   is_write_due_ = request_ != nullptr;
   if (is_write_due_) return;
+  request_priority_ = std::exchange(next_priority_, Priority::kBackground);
   Records current = collect_();
   current.usage.set_format_version(kRecordFormatVersion);
   current.usage.set_incarnation(self_.incarnation);
@@ -66,7 +75,9 @@ void UsagePublisher::Write() {
        .on_success = {StoreOperation::Put(key, usage),
                       StoreOperation::Put(GetReportKey(self_.name),
                                           current.report.SerializeAsString())},
-       .on_failure = {StoreOperation::Get(key)}},
+       .on_failure = {StoreOperation::Get(key)},
+       .priority = request_priority_,
+       .max_hold = current.expects_transition ? kMaxHold : Duration::zero()},
       kNoTimeout, [this](const auto& result) { FinishWrite(result); });
 }
 
@@ -81,7 +92,7 @@ void UsagePublisher::FinishWrite(const absl::StatusOr<TransactionResult>& result
     RequestWrite(std::exchange(revision_, found) == found ? kGuardRetryInterval : 0s);
     written_content_.clear();
   }
-  if (is_write_due_) RequestWrite(0s);
+  if (is_write_due_) timer_.StartNoLaterThan(environment_.timers.Now());
   request_ = nullptr;
   if (is_written) on_written_();
 }

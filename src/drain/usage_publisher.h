@@ -19,12 +19,15 @@ class UsagePublisher {
     // Write even unchanged records every few seconds, so that operators can tell a blocked host
     // from a dead one. Only a host that is draining does so.
     bool shows_liveness = false;
+    // The host is about to record a transition, so the write may wait to share its request.
+    bool expects_transition = false;
   };
 
   UsagePublisher(DrainEnvironment environment, HostRef self, std::function<Records()> collect,
                  std::function<void()> on_written);
 
   // Collects and writes the records once `min_interval` has passed since the last write began.
+  // Unless that is 0, the write has background priority.
   void RequestWrite(Duration min_interval);
 
   // Reads the usage back after a random delay, and writes it again if it is not this host's last
@@ -46,6 +49,8 @@ class UsagePublisher {
   RequestHandle check_;
   // The timer fired during a write.
   bool is_write_due_ = false;
+  Priority next_priority_ = Priority::kBackground;
+  Priority request_priority_ = Priority::kBackground;
   TimePoint write_time_ = TimePoint::min();
   std::string written_usage_;
   // The usage and the report without its time; empty if they must be written again.

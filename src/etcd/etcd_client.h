@@ -21,8 +21,8 @@ struct EtcdOptions {
   std::string ca_file;
   std::string certificate_file;
   std::string key_file;
-  // Ends a try whose result is then unknown. StoreClient sends another copy long before.
-  Duration request_timeout = 3s;
+  // Ends a try whose result is then unknown. A silent member or an election is noticed long before.
+  Duration request_timeout = 5s;
   // The most transactions in one request. 1 turns batching off, which makes bursts about four times
   // slower and serves only to measure that (journal/etcd-batching.md).
   size_t max_batch_size = kMaxTransactionOperations;

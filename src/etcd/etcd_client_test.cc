@@ -26,7 +26,7 @@ struct Connection {
   absl::Status Create(const std::string& key, Duration timeout = 60s) {
     return Commit({.compares = {Compare::RevisionEquals(key, 0)},
                    .on_success = {StoreOperation::Put(key, "value")},
-                   .is_urgent = true},
+                   .priority = Priority::kUrgent},
                   timeout)
         .status();
   }
@@ -70,6 +70,39 @@ TEST(EtcdClientTest, WritesAndWatchesContinueWhileAnyOneMemberIsKilledOrPaused) 
     }
   }
   EXPECT_GT(connection.etcd->GetStatistics().member_switch_count, 0);
+}
+
+TEST(EtcdClientTest, NormalWritesContinueWhileAnyOneMemberIsPaused) {
+  TestEtcdCluster cluster(3);
+  Connection connection(cluster->GetEtcdOptions());
+  const Transaction write{.on_success = {StoreOperation::Put("key", "")}};
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(connection.Commit(write).ok());
+    ASSERT_EQ(cluster->SignalNode(GetMemberName(index), SIGSTOP), absl::OkStatus());
+    EXPECT_EQ(connection.Commit(write).status(), absl::OkStatus());
+    ASSERT_EQ(cluster->SignalNode(GetMemberName(index), SIGCONT), absl::OkStatus());
+  }
+  EXPECT_GT(connection.etcd->GetStatistics().member_switch_count, 0);
+}
+
+// With the other two paused and a long election timeout, the member is as one with a long queue:
+// it has a leader and answers probes, but no write.
+TEST(EtcdClientTest, SlowMemberCausesNoCopiesAndNoSwitch) {
+  TestEtcdCluster cluster(3, {.election_timeout = 3s});
+  const size_t leader = cluster.FindLeader();
+  EtcdOptions options = cluster->GetEtcdOptions();
+  options.endpoints.assign(3, std::string(options.endpoints[leader]));
+  Connection connection(options);
+  const Transaction write{.on_success = {StoreOperation::Put("key", "")}};
+  ASSERT_TRUE(connection.Commit(write).ok());
+  for (const size_t offset : {1, 2}) {
+    ASSERT_EQ(cluster->SignalNode(GetMemberName((leader + offset) % 3), SIGSTOP), absl::OkStatus());
+  }
+  const EtcdStatistics before = connection.etcd->GetStatistics();
+  EXPECT_TRUE(absl::IsUnavailable(connection.Commit(write, 700ms).status()));
+  const EtcdStatistics after = connection.etcd->GetStatistics();
+  EXPECT_EQ(after.request_count, before.request_count + 1);
+  EXPECT_EQ(after.member_switch_count, before.member_switch_count);
 }
 
 TEST(EtcdClientTest, RecoversByItselfAfterAnOutage) {

@@ -3,20 +3,29 @@
 #include <fmt/format.h>
 #include <grpcpp/create_channel.h>
 
+#include <algorithm>
 #include <chrono>
 #include <fstream>
 #include <random>
 #include <sstream>
 
 #include "base/check.h"
+#include "etcd/rpc.pb.h"
 
 namespace cutover {
 namespace {
 
 // Below StoreClient's shortest retry interval, so that its first retry already moves on.
 constexpr Duration kSilenceThreshold = 10ms;
+// A call is late after twice the latency of the last one, and its probes follow each other after
+// its age, within these bounds.
+constexpr Duration kMinProbeInterval = 150ms;
+constexpr Duration kMaxProbeInterval = 2s;
+constexpr Duration kMinProbeTimeout = 600ms;
 // Handshakes are slow when a fleet connects at once, and leaving one early would only add another.
-constexpr Duration kHandshakeThreshold = 1500ms;
+constexpr Duration kHandshakeProbeTimeout = 1500ms;
+// Longer than an election, after which the other members would be no better.
+constexpr Duration kLeaderlessTimeout = 1s;
 constexpr Duration kTlsReloadInterval = 1s;
 constexpr int kMaxResponseBytes = 256 << 20;
 
@@ -46,32 +55,35 @@ absl::StatusOr<grpc::SslCredentialsOptions> ReadTlsFiles(const EtcdOptions& opti
 }
 
 MemberSet::MemberSet(CompletionLoop& loop, EtcdOptions options, grpc::SslCredentialsOptions tls,
-                     std::function<void(size_t)> on_timeout)
+                     std::function<void(size_t)> on_unresponsive)
     : loop_(loop),
       options_(std::move(options)),
-      on_timeout_(std::move(on_timeout)),
+      on_unresponsive_(std::move(on_unresponsive)),
       members_(options_.endpoints.size()),
       // A random start spreads a fleet's connections over the members.
       current_index_(std::random_device()() % members_.size()),
       pacer_(std::random_device()()),
+      probe_timer_(loop.GetTimers(), [this] { ProbeIfLate(); }),
       tls_(std::move(tls)) {}
 
-void MemberSet::LeaveSilentMember(bool is_urgent) {
-  const Member& member = members_[current_index_];
-  if (member.silent_since == kNever) return;
-  const bool is_connecting = member.channel->GetState(false) != GRPC_CHANNEL_READY;
-  const Duration threshold = is_connecting && !is_urgent ? kHandshakeThreshold : kSilenceThreshold;
-  if (loop_.GetTimers().Now() - member.silent_since >= threshold) SwitchMember();
+void MemberSet::LeaveSilentMember() {
+  if (members_[current_index_].silent_since <= loop_.GetTimers().Now() - kSilenceThreshold) {
+    SwitchMember();
+  }
 }
 
 void MemberSet::ReportFailure(size_t index) {
-  if (index == current_index_) SwitchMember();
+  if (index == current_index_ && !IsConnected(index)) SwitchMember();
+}
+
+bool MemberSet::IsConnected(size_t index) const {
+  const std::shared_ptr<grpc::Channel>& channel = members_[index].channel;
+  return channel && channel->GetState(false) == GRPC_CHANNEL_READY;
 }
 
 const std::shared_ptr<grpc::Channel>& MemberSet::GetChannel(size_t index) {
   Member& member = members_[index];
-  if (member.channel && member.channel->GetState(false) == GRPC_CHANNEL_READY)
-    return member.channel;
+  if (IsConnected(index)) return member.channel;
   ReloadTlsFiles();
   if (!member.channel || member.tls_version != tls_version_) {
     member.channel = CreateChannel(options_.endpoints[index]);
@@ -80,30 +92,93 @@ const std::shared_ptr<grpc::Channel>& MemberSet::GetChannel(size_t index) {
   return member.channel;
 }
 
-void MemberSet::BeginCall(size_t index, grpc::ClientContext& context, Duration timeout) {
-  context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
-                                    gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
-  pacer_.OnCall(loop_.GetTimers().Now());
-  TimePoint& silent_since = members_[index].silent_since;
-  if (silent_since == kNever) silent_since = loop_.GetTimers().Now();
+TimePoint MemberSet::BeginCall(size_t index) {
+  const TimePoint now = loop_.GetTimers().Now();
+  pacer_.OnCall(now);
+  Member& member = members_[index];
+  member.silent_since = std::min(member.silent_since, now);
+  member.pending_calls.insert(now);
+  if (!is_probing_ && !probe_timer_.IsActive()) probe_timer_.StartAfter(kMinProbeInterval);
+  return now;
 }
 
-absl::Status MemberSet::EndCall(size_t index, const grpc::Status& status) {
+absl::Status MemberSet::EndCall(size_t index, TimePoint send_time, const grpc::Status& status) {
+  Member& member = members_[index];
+  member.pending_calls.erase(member.pending_calls.find(send_time));
   if (status.ok()) {
     pacer_.OnAnswer();
-    members_[index].silent_since = kNever;
-    if (members_[current_index_].silent_since != kNever) current_index_ = index;
+    member.silent_since = leaderless_since_ = kNever;
+    member.last_answer_time = loop_.GetTimers().Now();
+    call_latency_ = member.last_answer_time - send_time;
+    if (members_[current_index_].silent_since != kNever) {
+      current_index_ = index;
+      RecordChange();
+    }
     return absl::OkStatus();
   }
   const std::string message =
       fmt::format("etcd member {}: {}", options_.endpoints[index], status.error_message());
   if (status.error_code() == grpc::INVALID_ARGUMENT) return absl::InvalidArgumentError(message);
-  if (members_[index].channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
-    pacer_.OnConnectionFailure();
-  }
+  if (member.channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) pacer_.AllowNextRetry();
   ReportFailure(index);
-  if (status.error_code() == grpc::DEADLINE_EXCEEDED) on_timeout_(index);
+  // A member can answer probes and serve nothing, as when its disk hangs.
+  const TimePoint last_sign_of_life =
+      index == current_index_ ? member.last_answer_time
+                              : std::max(member.last_answer_time, member.last_probe_answer_time);
+  const bool has_timed_out = status.error_code() == grpc::DEADLINE_EXCEEDED;
+  if (has_timed_out && last_sign_of_life < send_time) {
+    if (index == current_index_) SwitchMember();
+    on_unresponsive_(index);
+  }
   return absl::UnavailableError(message);
+}
+
+void MemberSet::ProbeIfLate() {
+  const size_t index = current_index_;
+  const std::multiset<TimePoint>& pending_calls = members_[index].pending_calls;
+  if (pending_calls.empty()) return;
+  const TimePoint now = loop_.GetTimers().Now();
+  const TimePoint due_time =
+      *pending_calls.begin() + std::clamp(2 * call_latency_, kMinProbeInterval, kMaxProbeInterval);
+  if (now < due_time) return probe_timer_.StartAt(due_time);
+  is_probing_ = true;
+  const Duration least = IsConnected(index) ? kMinProbeTimeout : kHandshakeProbeTimeout;
+  StartCall<etcdserverpb::StatusResponse>(
+      index, "/etcdserverpb.Maintenance/Status", etcdserverpb::StatusRequest(),
+      std::min(least + 4 * probe_latency_ + call_latency_, options_.request_timeout),
+      [this, index, now](const grpc::Status& status, const etcdserverpb::StatusResponse& response) {
+        RecordTerm(response.header().raft_term());
+        EndProbe(index, now, status.ok(), response.leader() != 0);
+      });
+}
+
+void MemberSet::EndProbe(size_t index, TimePoint send_time, bool is_answered, bool has_leader) {
+  const TimePoint now = loop_.GetTimers().Now();
+  Member& member = members_[index];
+  is_probing_ = false;
+  if (is_answered) {
+    probe_latency_ = now - send_time;
+    member.last_probe_answer_time = now;
+    leaderless_since_ = has_leader ? kNever : std::min(leaderless_since_, now);
+  }
+  const bool has_failed = is_answered ? leaderless_since_ <= now - kLeaderlessTimeout
+                                      : member.last_answer_time < send_time;
+  if (has_failed && index == current_index_) SwitchMember();
+  const std::multiset<TimePoint>& pending_calls = members_[current_index_].pending_calls;
+  if (pending_calls.empty()) return;
+  probe_timer_.StartAfter(
+      std::clamp(now - *pending_calls.begin(), kMinProbeInterval, kMaxProbeInterval));
+}
+
+void MemberSet::RecordTerm(uint64_t term) {
+  if (term <= term_) return;
+  term_ = term;
+  RecordChange();
+}
+
+void MemberSet::RecordChange() {
+  last_change_time_ = loop_.GetTimers().Now();
+  pacer_.AllowNextRetry();
 }
 
 // Prefers the next member whose connection is not known to be failing.
@@ -119,7 +194,8 @@ void MemberSet::SwitchMember() {
   }
   if (next_index != current_index_) ++switch_count_;
   current_index_ = next_index;
-  members_[current_index_].silent_since = kNever;
+  members_[current_index_].silent_since = leaderless_since_ = kNever;
+  RecordChange();
 }
 
 // The earlier credentials stay in use while a file cannot be read.

@@ -10,6 +10,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -22,22 +23,29 @@ namespace cutover {
 
 absl::StatusOr<grpc::SslCredentialsOptions> ReadTlsFiles(const EtcdOptions& options);
 
-// The channels to etcd's members, and the choice among them. It belongs to the loop's thread.
+// The channels to etcd's members, and the choice among them. A slow member must not be mistaken for
+// a dead one, since a fleet's handshakes with the other members would add to the overload. So while
+// a call is late, it probes the member with a request that bypasses the consensus log, and leaves
+// only if that fails. It belongs to the loop's thread.
 class MemberSet {
  public:
-  // `on_timeout` runs when a member has left a call unanswered until its deadline.
+  // `on_unresponsive` runs when a member has answered nothing until the deadline of a call.
   MemberSet(CompletionLoop& loop, EtcdOptions options, grpc::SslCredentialsOptions tls,
-            std::function<void(size_t)> on_timeout);
+            std::function<void(size_t)> on_unresponsive);
 
   size_t GetCount() const { return members_.size(); }
   // Thread-safe.
   uint64_t GetSwitchCount() const { return switch_count_; }
 
   size_t GetCurrentMember() const { return current_index_; }
-  // Call it before a retry, to move on from a member that has left a call unanswered.
-  void LeaveSilentMember(bool is_urgent);
+  // For an urgent retry: moves on, with no probe, from a member that has left a call unanswered.
+  void LeaveSilentMember();
+  // Whether the member or the leader has changed since `send_time`. If neither has, an unanswered
+  // call is only queued.
+  bool MayHaveLostCall(TimePoint send_time) const { return send_time <= last_change_time_; }
   // Whether a retry that is not urgent may be sent now.
   bool AdmitRetry() { return pacer_.AdmitRetry(loop_.GetTimers().Now()); }
+  // Moves on if the connection to the member is broken.
   void ReportFailure(size_t index);
 
   const std::shared_ptr<grpc::Channel>& GetChannel(size_t index);
@@ -46,23 +54,15 @@ class MemberSet {
   template <typename Response, typename Request>
   void Call(size_t index, const std::string& method, const Request& request, Duration timeout,
             std::function<void(absl::StatusOr<Response>)> done) {
-    struct State {
-      grpc::ClientContext context;
-      std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> reader;
-      Response response;
-      grpc::Status status;
-    };
-    const auto state = std::make_shared<State>();
-    BeginCall(index, state->context, timeout);
-    state->reader = grpc::TemplatedGenericStub<Request, Response>(GetChannel(index))
-                        .PrepareUnaryCall(&state->context, method, request, loop_.GetQueue());
-    state->reader->StartCall();
-    const auto finish = [this, index, state, done = std::move(done)](bool /*is_ok*/) {
-      const absl::Status status = EndCall(index, state->status);
-      status.ok() ? done(std::move(state->response)) : done(status);
-    };
-    state->reader->Finish(&state->response, &state->status,
-                          loop_.CreateTag({state, &state->context}, finish));
+    const TimePoint send_time = BeginCall(index);
+    StartCall<Response>(index, method, request, timeout,
+                        [this, index, send_time, done = std::move(done)](
+                            const grpc::Status& grpc_status, Response& response) {
+                          if constexpr (requires { response.header(); })
+                            RecordTerm(response.header().raft_term());
+                          const absl::Status status = EndCall(index, send_time, grpc_status);
+                          status.ok() ? done(std::move(response)) : done(status);
+                        });
   }
 
  private:
@@ -72,21 +72,61 @@ class MemberSet {
     uint64_t tls_version = 0;
     // When the first call since the member's last answer was sent.
     TimePoint silent_since = kNever;
+    // The send times of its unanswered calls.
+    std::multiset<TimePoint> pending_calls;
+    TimePoint last_answer_time;
+    TimePoint last_probe_answer_time;
   };
 
-  void BeginCall(size_t index, grpc::ClientContext& context, Duration timeout);
-  absl::Status EndCall(size_t index, const grpc::Status& status);
+  template <typename Response, typename Request>
+  void StartCall(size_t index, const std::string& method, const Request& request, Duration timeout,
+                 std::function<void(const grpc::Status&, Response&)> done) {
+    struct State {
+      grpc::ClientContext context;
+      std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> reader;
+      Response response;
+      grpc::Status status;
+    };
+    const auto state = std::make_shared<State>();
+    state->context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                                             gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
+    state->reader = grpc::TemplatedGenericStub<Request, Response>(GetChannel(index))
+                        .PrepareUnaryCall(&state->context, method, request, loop_.GetQueue());
+    state->reader->StartCall();
+    const auto finish = [state, done = std::move(done)](bool /*is_ok*/) {
+      done(state->status, state->response);
+    };
+    state->reader->Finish(&state->response, &state->status,
+                          loop_.CreateTag({state, &state->context}, finish));
+  }
+
+  TimePoint BeginCall(size_t index);
+  absl::Status EndCall(size_t index, TimePoint send_time, const grpc::Status& status);
+  void ProbeIfLate();
+  void EndProbe(size_t index, TimePoint send_time, bool is_answered, bool has_leader);
+  void RecordTerm(uint64_t term);
+  void RecordChange();
+  bool IsConnected(size_t index) const;
   void SwitchMember();
   void ReloadTlsFiles();
   std::shared_ptr<grpc::Channel> CreateChannel(const std::string& endpoint) const;
 
   CompletionLoop& loop_;
   const EtcdOptions options_;
-  const std::function<void(size_t)> on_timeout_;
+  const std::function<void(size_t)> on_unresponsive_;
   std::vector<Member> members_;
   size_t current_index_;
   std::atomic<uint64_t> switch_count_ = 0;
   RetryPacer pacer_;
+
+  Timer probe_timer_;
+  bool is_probing_ = false;
+  // Of the last call and the last probe that were answered.
+  Duration call_latency_{};
+  Duration probe_latency_{};
+  TimePoint leaderless_since_ = kNever;
+  uint64_t term_ = 0;
+  TimePoint last_change_time_;
 
   grpc::SslCredentialsOptions tls_;
   uint64_t tls_version_ = 0;

@@ -25,8 +25,8 @@ class RetryPacer {
     next_retry_time_ = {};
   }
 
-  // A call that reached no member cost etcd nothing.
-  void OnConnectionFailure() { next_retry_time_ = {}; }
+  // For when the last call cost etcd nothing, or was lost to a fault that is now over.
+  void AllowNextRetry() { next_retry_time_ = {}; }
 
   // Returns true, and starts the next interval, if a retry may be sent now.
   bool AdmitRetry(TimePoint now) {

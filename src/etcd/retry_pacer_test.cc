@@ -32,7 +32,7 @@ TEST_F(RetryPacerTest, SlowsDownWithTheSilenceButNeverStops) {
 
 TEST_F(RetryPacerTest, AnswerEndsThePacingAndAConnectionFailureRefundsOneRetry) {
   CountAdmitted(10s);
-  pacer_.OnConnectionFailure();
+  pacer_.AllowNextRetry();
   EXPECT_EQ(CountAdmitted(200ms), 1);
   pacer_.OnAnswer();
   EXPECT_EQ(CountAdmitted(200ms), 20);

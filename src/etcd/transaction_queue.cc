@@ -12,7 +12,16 @@ namespace {
 constexpr Duration kMaxHoldTime = 10ms;
 
 bool IsPaced(const PendingTransaction& pending) {
-  return pending.transaction.is_retry && !pending.transaction.is_urgent;
+  return pending.transaction.is_retry && !pending.transaction.IsUrgent();
+}
+
+// Fails the transactions that `should_refuse` selects, and removes them from `queue`.
+template <typename Predicate>
+void RefuseIf(std::deque<PendingTransaction>& queue, const Predicate& should_refuse) {
+  for (const PendingTransaction& pending : queue) {
+    if (should_refuse(pending)) pending.done(absl::UnavailableError("no etcd member is answering"));
+  }
+  std::erase_if(queue, should_refuse);
 }
 
 }  // namespace
@@ -27,18 +36,22 @@ TransactionQueue::TransactionQueue(MemberSet& members, TimerQueue& timers,
 
 // Even an urgent transaction goes through the timer, to share a request with those posted with it.
 void TransactionQueue::Push(PendingTransaction pending) {
-  flush_timer_.StartNoLaterThan(pending.transaction.is_urgent ? timers_.Now() : hold_deadline_);
+  const Transaction& transaction = pending.transaction;
+  flush_timer_.StartNoLaterThan(transaction.IsUrgent()    ? timers_.Now()
+                                : transaction.is_followed ? timers_.Now() + kMaxHoldTime
+                                                          : hold_deadline_);
   queue_.push_back(std::move(pending));
 }
 
 void TransactionQueue::Flush() {
   std::erase_if(queue_, [](const PendingTransaction& pending) { return pending.handle.expired(); });
-  if (std::ranges::any_of(queue_, IsPaced) && !members_.AdmitRetry()) {
-    for (const PendingTransaction& pending : queue_) {
-      if (IsPaced(pending)) pending.done(absl::UnavailableError("no etcd member is answering"));
-    }
-    std::erase_if(queue_, IsPaced);
-  }
+  RefuseIf(queue_, [this](const PendingTransaction& pending) {
+    const std::optional<TimePoint>& send_time = pending.transaction.outstanding_since;
+    return IsPaced(pending) && send_time.has_value() && !members_.MayHaveLostCall(*send_time);
+  });
+  if (std::ranges::any_of(queue_, IsPaced) && !members_.AdmitRetry()) RefuseIf(queue_, IsPaced);
+  std::ranges::stable_partition(
+      queue_, [](const PendingTransaction& pending) { return pending.transaction.IsUrgent(); });
   while (!queue_.empty()) SendBatch();
 }
 
@@ -54,7 +67,8 @@ void TransactionQueue::SendBatch() {
     if (result == TransactionBatch::AddResult::kConflict) {
       conflicting.push_back(std::move(pending));
     } else {
-      if (pending.transaction.is_retry) members_.LeaveSilentMember(pending.transaction.is_urgent);
+      if (pending.transaction.is_retry && pending.transaction.IsUrgent())
+        members_.LeaveSilentMember();
       callbacks.push_back(std::move(pending.done));
     }
     queue_.pop_front();

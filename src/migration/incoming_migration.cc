@@ -91,10 +91,6 @@ bool IncomingMigration::ConnectToPeerHosts() {
 
 void IncomingMigration::OnStateChunk(const Message& message) {
   state_start_ = context_.timers.Now();
-  if (prefetch_ == nullptr) {
-    // With the record's revision cached, a commit or a settle takes one round trip.
-    prefetch_ = context_.directory.ReadVm(attempt_.GetId().vm, [](const auto& /*view*/) {});
-  }
   const std::optional<std::string> encoded = state_receiver_.OnChunk(message);
   if (!encoded) return;
   wire::VmState state;

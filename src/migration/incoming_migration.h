@@ -83,7 +83,6 @@ class IncomingMigration {
   Epoch source_epoch_ = 0;
   uint64_t next_forward_sequence_ = 1;
   RequestHandle request_;
-  RequestHandle prefetch_;
   Timer timer_;
 };
 

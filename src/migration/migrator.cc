@@ -159,6 +159,7 @@ absl::Status Migrator::Reserve(const Link& from, AttemptId id, const Message& me
   }
   absl::StatusOr<std::shared_ptr<GuestMemory>> memory = reserve_(message.spec());
   if (!memory.ok()) return memory.status();
+  context_.directory.OfferRecord(id.vm, message.record());
   incoming_[id] =
       std::make_unique<IncomingMigration>(context_, static_cast<IncomingOwner&>(*this), id,
                                           message.spec(), from.GetHost(), *std::move(memory));
@@ -210,7 +211,7 @@ void Migrator::RemoveFinished() {
     cleanup_timer_.StartAfter(kCleanupInterval);
   }
   for (const v1::AttemptSummary& summary : std::exchange(ended_, {})) {
-    context_.directory.RecordAttempt(summary);
+    context_.directory.RecordAttempt(summary, /*is_followed=*/callbacks_.size() > 1);
     callbacks_.extract({VmId{summary.vm_id()}, summary.epoch()}).mapped()(summary);
   }
 }

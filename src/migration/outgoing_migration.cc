@@ -113,6 +113,7 @@ void OutgoingMigration::RecordIntent() {
             fmt::format("{} is fenced", attempt_.GetDestination().name));
     } else {
       phase_ = Phase::kReserving;
+      intent_record_ = view.record.SerializeAsString();
       last_heard_ = context_.timers.Now();
       OnTick();
     }
@@ -124,6 +125,7 @@ void OutgoingMigration::SendReserve() {
   message.set_kind(Message::RESERVE);
   *message.mutable_spec() = attempt_.GetSpec();
   message.set_state_version(kVmStateVersion);
+  if (phase_ == Phase::kReserving) message.set_record(intent_record_);
   attempt_.Send(std::move(message), Urgency::kBatched);
   const TimePoint now = context_.timers.Now();
   const Duration keepalive = context_.options.silence_timeout / kKeepalivesPerSilenceTimeout;

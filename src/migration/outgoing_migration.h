@@ -103,6 +103,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   MigrationRequest request_;
   Phase phase_ = Phase::kWaiting;
   RequestHandle intent_;
+  std::string intent_record_;
   TimePoint last_heard_;
   TimePoint next_reserve_;
 

@@ -147,20 +147,20 @@ void NodeController::FenceAfterDelay(uint32_t host_index) {
 }
 
 void NodeController::Broadcast(const runner::HostCommand& command, const RepliesCallback& done) {
-  CallEachHost([command](uint32_t) { return command; }, SIZE_MAX, done);
+  CallEachHost([command](uint32_t) { return command; }, done);
 }
 
 void NodeController::CallEachHost(
-    const std::function<runner::HostCommand(uint32_t)>& create_command, size_t max_concurrency,
+    const std::function<runner::HostCommand(uint32_t)>& create_command,
     const RepliesCallback& done) {
-  CallHosts(create_command, /*includes_paused=*/true, max_concurrency, done);
+  CallHosts(create_command, /*includes_paused=*/true, done);
 }
 
 void NodeController::GetStatus(
     const std::function<void(const runner::HostStatus&, const absl::Status&)>& done) {
   runner::HostCommand command;
   command.mutable_get_status();
-  CallHosts([command](uint32_t) { return command; }, /*includes_paused=*/false, SIZE_MAX,
+  CallHosts([command](uint32_t) { return command; }, /*includes_paused=*/false,
             [this, done](const Replies& replies) {
               runner::HostStatus total;
               for (const auto& [index, reply] : replies) {
@@ -171,8 +171,7 @@ void NodeController::GetStatus(
 }
 
 void NodeController::CallHosts(const std::function<runner::HostCommand(uint32_t)>& create_command,
-                               bool includes_paused, size_t max_concurrency,
-                               const RepliesCallback& done) {
+                               bool includes_paused, const RepliesCallback& done) {
   std::vector<uint32_t> hosts;
   for (uint32_t index = 0; index < GetHostCount(); ++index) {
     const NodeState state = GetState(Node::CreateHost(index));
@@ -181,17 +180,15 @@ void NodeController::CallHosts(const std::function<runner::HostCommand(uint32_t)
     }
   }
   const auto replies = std::make_shared<Replies>();
-  const auto call = [this, hosts, replies, create_command](size_t position,
-                                                           const Fleet::StatusCallback& finish) {
-    const uint32_t index = hosts[position];
+  const Fleet::StatusCallback barrier =
+      CreateBarrier(hosts.size(), [replies, done](const absl::Status&) { done(*replies); });
+  for (const uint32_t index : hosts) {
     fleet_.CallHost(index, create_command(index),
-                    [replies, finish, index](const absl::StatusOr<runner::HostReply>& reply) {
+                    [replies, barrier, index](const absl::StatusOr<runner::HostReply>& reply) {
                       replies->emplace(index, reply);
-                      finish(absl::OkStatus());
+                      barrier(absl::OkStatus());
                     });
-  };
-  RunConcurrently(hosts.size(), max_concurrency, call,
-                  [replies, done](const absl::Status&) { done(*replies); });
+  }
 }
 
 absl::Status NodeController::GetFirstError(const Replies& replies) const {

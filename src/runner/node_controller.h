@@ -56,9 +56,8 @@ class NodeController {
 
   // Sends a command to each host that is running or paused.
   void Broadcast(const runner::HostCommand& command, const RepliesCallback& done);
-  // Keeps `create_command` until the last host has been called.
   void CallEachHost(const std::function<runner::HostCommand(uint32_t)>& create_command,
-                    size_t max_concurrency, const RepliesCallback& done);
+                    const RepliesCallback& done);
 
   // The sums over the running hosts, and the first error of any that failed to answer.
   void GetStatus(const std::function<void(const runner::HostStatus&, const absl::Status&)>& done);
@@ -75,7 +74,7 @@ class NodeController {
  private:
   void ApplyToNode(Node node, NodeAction action, const Fleet::StatusCallback& done);
   void CallHosts(const std::function<runner::HostCommand(uint32_t)>& create_command,
-                 bool includes_paused, size_t max_concurrency, const RepliesCallback& done);
+                 bool includes_paused, const RepliesCallback& done);
   void StartNode(Node node, const Fleet::StatusCallback& done);
 
   Fleet& fleet_;

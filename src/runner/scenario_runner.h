@@ -25,8 +25,6 @@ struct RunnerEnvironment {
   std::function<void(const std::string&)> log;
   // As in DrainEnvironment.
   std::function<int64_t()> get_unix_ms;
-  // How many hosts create their VMs at a time.
-  size_t max_creating_host_count = SIZE_MAX;
 };
 
 // Runs a scenario on a fleet: it creates and boots the VMs, starts the traffic, takes the steps,

@@ -49,7 +49,6 @@ void WorkloadDriver::StartTraffic(const TimeCallback& done) {
 void WorkloadDriver::CreateVms(const Fleet::StatusCallback& done) {
   context_.Log(fmt::format("creating {} VMs", FormatCount(context_.topology.GetVmCount())));
   CallEachHost([this](uint32_t host) { return GetCreateCommand(host); },
-               context_.max_creating_host_count,
                [this, done](const NodeController::Replies& replies) {
                  done(AddContext("cannot create the VMs", context_.nodes.GetFirstError(replies)));
                });
@@ -160,7 +159,6 @@ void WorkloadDriver::CheckVms(RunRecord& record, const std::function<void()>& do
         command.set_check_claims(record.ExportClaims(host));
         return command;
       },
-      SIZE_MAX,
       [this, &record, done](const NodeController::Replies& replies) {
         context_.RecordError("cannot check the VMs", context_.nodes.GetFirstError(replies));
         for (const auto& [host, reply] : replies) {
@@ -174,16 +172,15 @@ void WorkloadDriver::CheckVms(RunRecord& record, const std::function<void()>& do
 }
 
 void WorkloadDriver::CallEachHost(
-    const std::function<runner::HostCommand(uint32_t)>& create_command, size_t max_concurrency,
+    const std::function<runner::HostCommand(uint32_t)>& create_command,
     const NodeController::RepliesCallback& done) {
   const auto commands = std::make_shared<std::vector<runner::HostCommand>>();
   context_.ScheduleLoop(
       context_.nodes.GetHostCount(),
       [commands, create_command](size_t host) { commands->push_back(create_command(host)); },
-      [this, commands, max_concurrency, done] {
+      [this, commands, done] {
         context_.nodes.CallEachHost(
-            [commands](uint32_t host) { return std::move((*commands)[host]); }, max_concurrency,
-            done);
+            [commands](uint32_t host) { return std::move((*commands)[host]); }, done);
       });
 }
 

@@ -45,7 +45,7 @@ class WorkloadDriver {
   void CollectLedgers(RunRecord& record, const std::function<void()>& done);
   void CheckVms(RunRecord& record, const std::function<void()>& done);
   void CallEachHost(const std::function<runner::HostCommand(uint32_t)>& create_command,
-                    size_t max_concurrency, const NodeController::RepliesCallback& done);
+                    const NodeController::RepliesCallback& done);
 
   RunContext& context_;
   std::optional<runner::HostCommand> stop_command_;
