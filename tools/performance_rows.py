@@ -25,6 +25,7 @@ QEMU_FLAGS = ("--machine microvm --preallocate --multifd-channels 8 --downtime-l
 MIN_QEMU_VERSION = 10
 SINGLE_VM_GIB = 2
 API_VM_COUNT = 80_000
+API_CLIENT_COUNT = 128
 IDLE_SECONDS = 10
 MILLISECONDS_PER_UNIT = {"ns": 1e-6, "us": 1e-3, "ms": 1.0, "s": 1e3, "m": 6e4}
 
@@ -142,7 +143,8 @@ def measure_idle_host() -> Figures:
 def measure_api() -> Figures:
     program = build_benchmark("client", "api_benchmark")
     with start_cluster() as (directory, figures):
-        output = subprocess.check_output([program, directory, str(API_VM_COUNT)], text=True)
+        output = subprocess.check_output(
+            [program, directory, str(API_VM_COUNT), str(API_CLIENT_COUNT)], text=True)
         start_time = time.monotonic()
         subprocess.run([CUTOVER, "vm", "list", "--cluster", directory],
                        stdout=subprocess.DEVNULL, check=True)

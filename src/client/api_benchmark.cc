@@ -1,6 +1,6 @@
 // Times API calls on a running cluster of at least two hosts, and leaves its VMs behind.
 //
-//   api_benchmark CLUSTER_DIRECTORY VM_COUNT
+//   api_benchmark CLUSTER_DIRECTORY VM_COUNT CLIENT_COUNT
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
@@ -22,7 +22,6 @@ namespace {
 
 constexpr size_t kCallCount = 2000;
 constexpr size_t kListCount = 5;
-constexpr size_t kCreatorCount = 16;
 
 void Measure(std::string_view name, size_t count, const std::function<void()>& call) {
   std::vector<Duration> times;
@@ -40,7 +39,7 @@ std::string CreateSmallVm(ClusterClient& client, const HostReport& host) {
   v1::VmSpec spec;
   spec.set_name(fmt::format("vm-{:x}", DrawRandomId()));
   spec.set_memory_bytes(kPageSize);
-  return CreateVm(client, spec, host.status.info().name()).value().spec().name();
+  return CreateVm(client, spec, host.status.info()).value().spec().name();
 }
 
 uint32_t CallGuest(GuestSession& session, v1::GuestCall::Operation operation, uint32_t port,
@@ -76,26 +75,26 @@ void MeasureGuestCalls(ClusterClient& client, const std::vector<HostReport>& hos
 }
 
 void CreateManyVms(const std::string& directory, const std::vector<HostReport>& hosts,
-                   size_t vm_count) {
+                   size_t vm_count, size_t client_count) {
   std::vector<std::jthread> creators;
-  for (size_t first = 0; first < kCreatorCount; ++first) {
+  for (size_t first = 0; first < client_count; ++first) {
     creators.emplace_back([&, first] {
       const std::unique_ptr<ClusterClient> client = ClusterClient::Open(directory).value();
-      for (size_t index = first; index < vm_count; index += kCreatorCount) {
-        CreateSmallVm(*client, hosts[index * hosts.size() / vm_count]);
+      for (size_t index = first; index < vm_count; index += client_count) {
+        CreateSmallVm(*client, hosts[index % hosts.size()]);
       }
     });
   }
 }
 
-void RunBenchmark(const std::string& directory, size_t vm_count) {
+void RunBenchmark(const std::string& directory, size_t vm_count, size_t client_count) {
   ForwardGrpcLog(false);
   const std::unique_ptr<ClusterClient> client = ClusterClient::Open(directory).value();
   const std::vector<HostReport> hosts = ListHosts(*client).value();
   MeasureGuestCalls(*client, hosts);
   Measure("create one VM", 100, [&] { CreateSmallVm(*client, hosts[0]); });
   Measure(fmt::format("create {} VMs", vm_count), 1,
-          [&] { CreateManyVms(directory, hosts, vm_count); });
+          [&] { CreateManyVms(directory, hosts, vm_count, client_count); });
   Measure("list VMs", kListCount, [&] { CUTOVER_CHECK(ListVms(*client)->size() >= vm_count); });
   Measure(fmt::format("list {} hosts", hosts.size()), kListCount,
           [&] { CUTOVER_CHECK(ListHosts(*client)->size() == hosts.size()); });
@@ -106,9 +105,11 @@ void RunBenchmark(const std::string& directory, size_t vm_count) {
 
 int main(int argument_count, char** arguments) {
   size_t vm_count = 0;
-  if (argument_count != 3 || !absl::SimpleAtoi(arguments[2], &vm_count)) {
-    fmt::print(stderr, "usage: api_benchmark CLUSTER_DIRECTORY VM_COUNT\n");
+  size_t client_count = 0;
+  if (argument_count != 4 || !absl::SimpleAtoi(arguments[2], &vm_count) ||
+      !absl::SimpleAtoi(arguments[3], &client_count) || client_count == 0) {
+    fmt::print(stderr, "usage: api_benchmark CLUSTER_DIRECTORY VM_COUNT CLIENT_COUNT\n");
     return 2;
   }
-  cutover::RunBenchmark(arguments[1], vm_count);
+  cutover::RunBenchmark(arguments[1], vm_count, client_count);
 }

@@ -70,16 +70,22 @@ absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
   CUTOVER_RETURN_IF_ERROR(ValidateName("VM", spec.name()));
   const absl::StatusOr<v1::HostInfo> host = GetHost(client, host_name);
   if (!host.ok()) return host.status();
-  if (host->is_fenced()) {
+  return CreateVm(client, std::move(spec), *host);
+}
+
+absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
+                                    const v1::HostInfo& host) {
+  const std::string& host_name = host.name();
+  if (host.is_fenced()) {
     return absl::FailedPreconditionError(fmt::format("host {} is fenced", host_name));
   }
   spec.set_id(DrawRandomId());
-  if (spec.pool().empty()) spec.set_pool(host->pool());
+  if (spec.pool().empty()) spec.set_pool(host.pool());
   v1::CreateVmRequest request;
   *request.mutable_spec() = spec;
   request.set_host(host_name);
   const auto reply =
-      client.GetRpc().Call<v1::CreateVmReply>(host->api_address(), request, kDefaultCallTimeout);
+      client.GetRpc().Call<v1::CreateVmReply>(host.api_address(), request, kDefaultCallTimeout);
   if (reply.ok()) return reply->vm();
   if (!IsConnectionError(reply.status())) return reply.status();
   return absl::UnavailableError(

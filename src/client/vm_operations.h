@@ -13,6 +13,9 @@ namespace cutover {
 // Draws the id. A VM with no pool takes its host's.
 absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
                                     const std::string& host_name);
+// The same without the look-up of the host, for callers that create many VMs.
+absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
+                                    const v1::HostInfo& host);
 
 absl::Status DestroyVm(ClusterClient& client, const std::string& name);
 

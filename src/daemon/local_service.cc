@@ -50,13 +50,6 @@ void LocalService::OnMigrationStarted(const MigrationEvent& event) {
       });
 }
 
-std::optional<LocalVm> LocalService::FindVm(VmId vm) const {
-  for (LocalVm& local : context_.host.ListVms()) {
-    if (VmId{local.spec->id()} == vm) return std::move(local);
-  }
-  return std::nullopt;
-}
-
 v1::HostStatus LocalService::GetHostStatus(const v1::GetHostStatusRequest& request) const {
   v1::HostStatus status;
   *status.mutable_info() = ConvertHost(context_.session.GetView());
@@ -79,7 +72,7 @@ v1::FindLocalVmReply LocalService::FindLocalVm(const v1::FindLocalVmRequest& req
       request.id() != 0 ? VmId{request.id()} : context_.host.FindVmByName(request.name());
   if (!vm.has_value()) return reply;
   reply.set_id(static_cast<uint64_t>(*vm));
-  const std::optional<LocalVm> local = FindVm(*vm);
+  const std::optional<LocalVm> local = context_.host.FindVm(*vm);
   if (local.has_value()) reply.set_presence(ConvertResidency(local->residency));
   const std::string next_host =
       local.has_value() ? local->destination : context_.host.FindOwner(*vm).value_or("");
@@ -113,7 +106,7 @@ void LocalService::CreateVm(const v1::CreateVmRequest& request,
   info.set_epoch(1);
   info.set_state(v1::VmInfo::RUNNING);
 
-  const std::optional<LocalVm> earlier = FindVm(VmId{spec.id()});
+  const std::optional<LocalVm> earlier = context_.host.FindVm(VmId{spec.id()});
   if (earlier.has_value() && earlier->spec->name() == spec.name()) {
     if (earlier->residency == Residency::kResident) return responder.Send(reply);
     return responder.Send(
@@ -130,7 +123,7 @@ void LocalService::CreateVm(const v1::CreateVmRequest& request,
 }
 
 void LocalService::DestroyVm(VmId vm, const Responder<v1::DestroyVmReply>& responder) {
-  const std::optional<LocalVm> local = FindVm(vm);
+  const std::optional<LocalVm> local = context_.host.FindVm(vm);
   if (!local.has_value()) return destroy_elsewhere_(vm, responder);
   if (local->residency == Residency::kSettling) {
     return responder.Send(absl::UnavailableError(

@@ -32,7 +32,6 @@ class LocalService {
     std::string api_address;
   };
 
-  std::optional<LocalVm> FindVm(VmId vm) const;
   v1::HostStatus GetHostStatus(const v1::GetHostStatusRequest& request) const;
   v1::FindLocalVmReply FindLocalVm(const v1::FindLocalVmRequest& request) const;
   absl::Status ValidateCreation(const v1::CreateVmRequest& request) const;

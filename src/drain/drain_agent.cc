@@ -23,6 +23,11 @@ constexpr Duration kFirstEmptyPollInterval = 1ms;
 constexpr Duration kWriteInterval = 20ms;
 constexpr Duration kWriteIntervalWhileMigrating = 500ms;
 
+// An update lists every VM, and a write holds them all. These bound the share of the host's loop
+// and of the directory that a host with thousands of VMs spends on them.
+constexpr Duration kUpdateIntervalPerVm = 10us;
+constexpr Duration kWriteIntervalPerVm = 200us;
+
 bool IsMigrating(const LocalVm& vm) {
   return vm.residency != Residency::kResident && vm.residency != Residency::kSettling;
 }
@@ -56,12 +61,14 @@ class DrainAgentImpl final : public DrainAgent {
     if (IsCordoned()) {
       return absl::FailedPreconditionError(fmt::format("host {} is cordoned", GetName()));
     }
-    HostCapacity capacity{.pool = self_.pool(), .capacity_bytes = self_.memory_bytes()};
-    for (const LocalVm& vm : vms_->ListVms()) {
-      capacity.Add(*vm.spec);
-      // A VM that returns while its sealed copy is still here does not conflict with itself.
-      if (vm.spec->id() == spec.id()) {
-        capacity.anti_affinity_groups.erase(spec.anti_affinity_group());
+    HostCapacity capacity{.pool = self_.pool(),
+                          .capacity_bytes = self_.memory_bytes(),
+                          .used_bytes = vms_->GetUsedBytes()};
+    if (!spec.anti_affinity_group().empty()) {
+      for (const LocalVm& vm : vms_->ListVms()) {
+        // A VM that returns while its sealed copy is still here does not conflict with itself.
+        if (vm.spec->id() == spec.id()) continue;
+        capacity.anti_affinity_groups.insert(vm.spec->anti_affinity_group());
       }
     }
     NotifyVmsChanged();
@@ -89,7 +96,8 @@ class DrainAgentImpl final : public DrainAgent {
 
   void NotifyVmsChanged() override {
     empty_poll_interval_ = kFirstEmptyPollInterval;
-    if (is_directive_known_) update_timer_.StartNoLaterThan(environment_.timers.Now());
+    if (!is_directive_known_) return;
+    update_timer_.StartNoLaterThan(std::max(environment_.timers.Now(), next_update_time_));
   }
 
   bool IsCordoned() const override { return directive_.cordon_generation() != 0; }
@@ -123,14 +131,17 @@ class DrainAgentImpl final : public DrainAgent {
   void Update() {
     const TimePoint next_event_time = evacuator_->Advance();
     const std::vector<LocalVm> vms = vms_->ListVms();
+    const TimePoint now = environment_.timers.Now();
+    // A drain refills its slots at once.
+    next_update_time_ = IsDraining() ? now : now + std::ssize(vms) * kUpdateIntervalPerVm;
     if (IsSafeToReboot()) {
       publisher_.RequestWrite(0s);
       return;
     }
     const bool is_migrating = IsDraining() || std::ranges::any_of(vms, IsMigrating);
-    publisher_.RequestWrite(is_migrating ? kWriteIntervalWhileMigrating : kWriteInterval);
+    publisher_.RequestWrite(std::max(is_migrating ? kWriteIntervalWhileMigrating : kWriteInterval,
+                                     std::ssize(vms) * kWriteIntervalPerVm));
 
-    const TimePoint now = environment_.timers.Now();
     update_timer_.StartNoLaterThan(next_event_time);
     if (IsCordoned() && vms.empty()) {
       update_timer_.StartNoLaterThan(now + empty_poll_interval_);
@@ -150,11 +161,12 @@ class DrainAgentImpl final : public DrainAgent {
       capacity.Add(*vm.spec);
       if (vm.residency == Residency::kIncoming) {
         usage.set_incoming_bytes(usage.incoming_bytes() + vm.spec->memory_bytes());
+        // A VM that is being created has no epoch yet.
+        current.expects_transition |= vm.epoch > 0 && !IsDraining();
       } else {
         usage.set_vm_count(usage.vm_count() + 1);
       }
     }
-    current.expects_transition = !IsDraining() && usage.incoming_bytes() > 0;
     usage.set_used_bytes(capacity.used_bytes);
     for (const std::string& group : capacity.anti_affinity_groups) {
       usage.add_anti_affinity_groups(group);
@@ -182,6 +194,7 @@ class DrainAgentImpl final : public DrainAgent {
   std::map<uint64_t, RequestHandle> migrations_;
   uint64_t next_migration_id_ = 0;
   Timer update_timer_;
+  TimePoint next_update_time_;
   Duration empty_poll_interval_ = kFirstEmptyPollInterval;
   RequestHandle watch_;
 };

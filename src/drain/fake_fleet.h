@@ -45,6 +45,7 @@ class FakeFleet {
     Host(FakeFleet& fleet, const records::HostRecord& host_record, FakeHostOptions host_options);
 
     std::vector<LocalVm> ListVms() const override;
+    uint64_t GetUsedBytes() const override;
     bool IsEmpty() const override { return vms.empty() && !has_unfenced_peer; }
     absl::Status StartMigration(VmId vm, const HostRef& destination,
                                 const MigrationRequest& request, MigrationCallback done) override;

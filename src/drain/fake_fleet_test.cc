@@ -36,6 +36,12 @@ FakeFleet::Host::Host(FakeFleet& fleet, const records::HostRecord& host_record,
   agent->Start(*this, [this] { is_ready = true; });
 }
 
+uint64_t FakeFleet::Host::GetUsedBytes() const {
+  uint64_t size_bytes = 0;
+  for (const auto& [id, vm] : vms) size_bytes += vm.first.memory_bytes();
+  return size_bytes;
+}
+
 std::vector<LocalVm> FakeFleet::Host::ListVms() const {
   std::vector<LocalVm> list;
   for (const auto& [id, vm] : vms) list.push_back({.spec = &vm.first, .residency = vm.second});

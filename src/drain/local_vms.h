@@ -42,6 +42,8 @@ class LocalVms {
 
   // Everything that takes memory on this host, in ascending order of id.
   virtual std::vector<LocalVm> ListVms() const = 0;
+  // The sum of their sizes, at a cost that does not grow with the number of resident VMs.
+  virtual uint64_t GetUsedBytes() const = 0;
 
   // True if the host holds no VM, sealed copy or reservation, every attempt that it took part in is
   // recorded as settled or aborted, and the reachable peers of each VM that left have fenced.

@@ -38,6 +38,13 @@ absl::Status ValidateSpec(const v1::VmSpec& spec, bool has_program) {
   return absl::OkStatus();
 }
 
+LocalVm DescribeIncoming(const Attempt& attempt) {
+  return {.spec = &attempt.GetSpec(),
+          .residency = Residency::kIncoming,
+          .epoch = attempt.GetId().epoch,
+          .wait_reason = "arriving from " + attempt.GetSource().name};
+}
+
 class ComposedHost final : public Host, private RouterDelegate {
  public:
   ComposedHost(HostRef self, const HostOptions& options, const HostEnvironment& environment)
@@ -214,14 +221,25 @@ class ComposedHost final : public Host, private RouterDelegate {
     std::vector<LocalVm> list;
     for (const auto& [id, vm] : vms_.GetAll()) list.push_back(DescribeVm(*vm));
     for (const auto& [id, incoming] : migrator_.GetIncoming()) {
-      if (!incoming->IsReceiving()) continue;
-      list.push_back({.spec = &incoming->GetAttempt().GetSpec(),
-                      .residency = Residency::kIncoming,
-                      .epoch = id.epoch,
-                      .wait_reason = "arriving from " + incoming->GetAttempt().GetSource().name});
+      if (incoming->IsReceiving()) list.push_back(DescribeIncoming(incoming->GetAttempt()));
     }
     std::ranges::sort(list, {}, [](const LocalVm& vm) { return vm.spec->id(); });
     return list;
+  }
+
+  std::optional<LocalVm> FindVm(VmId id) const override {
+    if (const Vm* vm = vms_.Find(id)) return DescribeVm(*vm);
+    const IncomingMigration* incoming = migrator_.FindReceiving(id);
+    if (incoming == nullptr) return std::nullopt;
+    return DescribeIncoming(incoming->GetAttempt());
+  }
+
+  uint64_t GetUsedBytes() const override {
+    uint64_t size_bytes = vms_.GetMemoryBytes();
+    for (const auto& [id, incoming] : migrator_.GetIncoming()) {
+      if (incoming->IsReceiving()) size_bytes += incoming->GetAttempt().GetSpec().memory_bytes();
+    }
+    return size_bytes;
   }
 
   bool IsEmpty() const override { return vms_.GetAll().empty() && migrator_.IsIdle(); }

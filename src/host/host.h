@@ -96,6 +96,9 @@ class Host : public PacketReceiver, public LocalVms {
   virtual void CallGuest(VmId vm, const v1::GuestCall& call, VmId remote, GuestCallback done,
                          std::function<bool()> is_abandoned) = 0;
 
+  // The first entry of ListVms with that id.
+  virtual std::optional<LocalVm> FindVm(VmId vm) const = 0;
+
   // The id of a VM that is here, or that one of them has named in a call. It needs no directory.
   virtual std::optional<VmId> FindVmByName(const std::string& name) const = 0;
 

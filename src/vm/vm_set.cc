@@ -22,12 +22,14 @@ Vm* VmSet::Find(VmId vm) const {
 Vm& VmSet::Add(std::unique_ptr<Vm> vm) {
   const auto [entry, is_new] = vms_.emplace(vm->GetId(), std::move(vm));
   CUTOVER_CHECK(is_new);
+  memory_bytes_ += entry->second->GetSpec().memory_bytes();
   return *entry->second;
 }
 
 void VmSet::Remove(VmId vm) {
   auto node = vms_.extract(vm);
   CUTOVER_CHECK(!node.empty());
+  memory_bytes_ -= node.mapped()->GetSpec().memory_bytes();
   node.mapped()->Seal();
   Discard(std::move(node.mapped()));
 }

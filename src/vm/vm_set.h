@@ -19,6 +19,7 @@ class VmSet {
   bool HasProgram() const { return program_ != nullptr; }
   Vm* Find(VmId vm) const;
   const std::map<VmId, std::unique_ptr<Vm>>& GetAll() const { return vms_; }
+  uint64_t GetMemoryBytes() const { return memory_bytes_; }
 
   Vm& Add(std::unique_ptr<Vm> vm);
   // Seals the VM and takes it out of the set.
@@ -42,6 +43,7 @@ class VmSet {
   std::vector<Vm*> run_queue_;
   std::vector<Vm*> running_;
   std::map<VmId, std::unique_ptr<Vm>> vms_;
+  uint64_t memory_bytes_ = 0;
   std::vector<std::unique_ptr<Vm>> discarded_;
   Timer discard_timer_;
 };
