@@ -41,6 +41,9 @@
   X(kCopiesFreedByDirectory, "copies_freed_by_directory") \
   X(kReclaims, "reclaims")                                \
   X(kReservationsExpired, "reservations_expired")         \
+  X(kTombstonesForgotten, "tombstones_forgotten")         \
+  X(kStreamsForgotten, "streams_forgotten")               \
+  X(kUnconfirmedFrames, "unconfirmed_frames")             \
   X(kOrphanedAttempts, "orphaned_attempts")
 
 namespace cutover {

@@ -42,6 +42,9 @@ enum class Mutation : uint8_t {
   kConfirmWhileReclaiming,
   kNoReclaim,
   kUnknownResultIsSuccess,
+  // State that a host has forgotten.
+  kTrustForgottenAttempts,
+  kTrustForgottenPeers,
   kCount,
 };
 

@@ -9,7 +9,11 @@
 namespace cutover {
 
 Endpoint::Endpoint(Router& router, VmId vm, StreamHandler& handler)
-    : router_(router), context_(router.GetContext()), handler_(handler), vm_(vm) {}
+    : router_(router),
+      context_(router.GetContext()),
+      handler_(handler),
+      vm_(vm),
+      has_forgotten_streams_(context_.options.assumes_forgotten_streams) {}
 
 Endpoint::~Endpoint() {
   if (!IsClosed()) router_.Detach(*this);
@@ -62,7 +66,53 @@ Stream& Endpoint::CreateStream(VmId remote) {
   Stream& stream = *streams_.emplace_back(std::make_unique<Stream>(*this, route));
   streams_by_remote_.emplace(remote, &stream);
   if (route.is_gone) stream.OnRouteChanged();
+  if (has_forgotten_streams_ && IsOpen() && !route.is_gone) StartConfirmation(remote);
   return stream;
+}
+
+bool Endpoint::HasExcessGoneStreams() const {
+  const auto is_gone = [](const auto& stream) { return stream->GetRoute().is_gone; };
+  const uint32_t limit = context_.options.max_gone_streams;
+  return streams_.size() > limit && std::ranges::count_if(streams_, is_gone) > limit;
+}
+
+std::vector<VmId> Endpoint::ForgetGoneStreams(const absl::flat_hash_set<VmId>& pinned) {
+  std::vector<VmId> remotes;
+  for (const auto& stream : streams_) {
+    const VmId remote = stream->GetRemote();
+    if (stream->GetRoute().is_gone && !pinned.contains(remote)) remotes.push_back(remote);
+  }
+  remotes.resize(remotes.size() -
+                 std::min<size_t>(remotes.size(), context_.options.max_gone_streams));
+  for (const VmId remote : remotes) {
+    streams_by_remote_.erase(remote);
+    confirmations_.erase(remote);
+    has_forgotten_streams_ = true;
+    context_.counters.Add(Counter::kStreamsForgotten);
+  }
+  std::erase_if(streams_,
+                [&](const auto& stream) { return FindStream(stream->GetRemote()) == nullptr; });
+  return remotes;
+}
+
+// A VM never returns from being gone. So if it exists after its stream was created, here or on an
+// earlier host, no stream toward it has been forgotten.
+bool Endpoint::ConfirmStream(const Stream& stream) {
+  const bool has_admitted_frame = stream.GetApplied() > 0 || stream.GetLog().GetAcknowledged() > 0;
+  if (has_admitted_frame || context_.mutation == Mutation::kTrustForgottenPeers) return true;
+  StartConfirmation(stream.GetRemote());
+  if (confirmations_.at(stream.GetRemote()) == nullptr) return true;
+  context_.counters.Add(Counter::kUnconfirmedFrames);
+  return false;
+}
+
+void Endpoint::StartConfirmation(VmId remote) {
+  const auto [entry, is_new] = confirmations_.try_emplace(remote);
+  if (!is_new) return;
+  entry->second = router_.GetRoutes().ConfirmVm(remote, [this, remote](bool exists) {
+    const RequestHandle finished = std::exchange(confirmations_.at(remote), nullptr);
+    if (!exists) confirmations_.erase(remote);
+  });
 }
 
 void Endpoint::ForgetExports() {
@@ -88,6 +138,7 @@ bool Endpoint::HasUnexportedHosts() const {
 }
 
 void Endpoint::ExportChanges(wire::VmState& state) {
+  state.set_has_forgotten_streams(has_forgotten_streams_);
   absl::flat_hash_map<const Link*, uint32_t> host_indexes;
   const auto get_host_index = [&](const Link* link) {
     if (link == nullptr) return StreamRecord::kNoHost;
@@ -109,6 +160,7 @@ void Endpoint::ExportChanges(wire::VmState& state) {
 }
 
 bool Endpoint::ImportChanges(const wire::VmState& state) {
+  has_forgotten_streams_ |= state.has_forgotten_streams();
   std::vector<Link*> links;
   for (const v1::HostRef& host : state.hosts()) {
     links.push_back(&router_.GetLinks().GetLink(HostRef::FromProto(host)));

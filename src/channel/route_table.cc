@@ -90,7 +90,7 @@ void RouteTable::Update(const VmView& view) {
   const VmId vm{record.spec().id()};
   // A directory that was restored from a backup can call a VM lost that has moved on since.
   if (view.IsLost() && HasMovedSince(Find(vm), record)) return;
-  if (view.IsLost() || record.state() == records::VmRecord::DESTROYED) {
+  if (view.IsGone()) {
     MarkGone(vm);
     return;
   }
@@ -103,17 +103,18 @@ void RouteTable::Update(const VmView& view) {
   Link& destination = links_.GetLink(HostRef::FromProto(record.destination()));
   if (route.link != &destination) route.alternate = &destination;
   if (view.is_owner_fenced) {
-    // Only the destination can say whether a copy survives, and it may never have been told.
-    wire::Control control;
-    wire::AttemptMessage& inquiry = *control.mutable_to_destination();
-    inquiry.set_kind(wire::AttemptMessage::INQUIRE);
-    inquiry.set_vm(record.spec().id());
-    inquiry.set_epoch(record.attempt_epoch());
-    inquiry.set_destination_incarnation(record.destination().incarnation());
-    destination.SendControl(control, Urgency::kBatched);
+    if (on_orphan_) on_orphan_(record);
     route.lookup_backoff = {};
     route.next_lookup = context_.timers.Now() + context_.options.first_lookup_delay;
   }
+}
+
+RequestHandle RouteTable::ConfirmVm(VmId vm, std::function<void(bool)> done) {
+  return directory_.Apply({Transition::kNone, {vm, 0}},
+                          [this, done = std::move(done)](const VmView& view) {
+                            Update(view);
+                            done(!view.IsGone());
+                          });
 }
 
 void RouteTable::MarkGone(VmId vm) {

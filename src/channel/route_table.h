@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -45,6 +46,10 @@ class RouteTable {
  public:
   RouteTable(const ChannelContext& context, LinkTable& links, VmDirectory& directory);
 
+  // `handler` is given each record that shows an open attempt whose source is fenced.
+  using OrphanHandler = std::function<void(const records::VmRecord&)>;
+  void SetOrphanHandler(OrphanHandler handler) { on_orphan_ = std::move(handler); }
+
   const Route* Find(VmId vm) const;
   // The reference stays valid while the route has a stream, or else for a minute.
   Route& GetRoute(VmId vm);
@@ -55,6 +60,8 @@ class RouteTable {
   void Update(const wire::Route& route);
   void Update(const VmView& view);
   void MarkGone(VmId vm);
+  // Updates the route from a view that is not stale. `done` receives false if the VM is gone.
+  [[nodiscard]] RequestHandle ConfirmVm(VmId vm, std::function<void(bool)> done);
 
   // Asks the other end of the migration, and after first_lookup_delay the directory, at a bounded
   // rate however many streams ask.
@@ -73,6 +80,7 @@ class RouteTable {
   const ChannelContext& context_;
   LinkTable& links_;
   VmDirectory& directory_;
+  OrphanHandler on_orphan_;
   std::map<VmId, Route> routes_;
   // Routes whose host is only silent or slow. They are looked up a batch at a time.
   std::deque<VmId> lookup_queue_;

@@ -1,16 +1,23 @@
 #include "daemon/api.h"
 
+#include <spdlog/spdlog.h>
+
 #include <random>
 
 #include "daemon/drain_service.h"
 #include "daemon/health.h"
 #include "daemon/wall_clock.h"
+#include "directory/retired_ids.h"
 
 namespace cutover {
 namespace {
 
 constexpr size_t kMaxWorkerCount = 32;
 constexpr Duration kDrainCallTimeout = 3s;
+// The mean number of destructions in the fleet between two passes that retire their records.
+constexpr uint64_t kRetirementPeriod = 4096;
+// The latest records stay, for hosts that are too old to read retired ids.
+constexpr size_t kKeptDestroyedCount = 4096;
 
 template <typename Target>
 RpcServer::Executor CreateExecutor(Target& target) {
@@ -21,7 +28,8 @@ RpcServer::Executor CreateExecutor(Target& target) {
 
 Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
          LoopThread& control_thread, const CredentialStore* credentials)
-    : control_store_(etcd.CreateStore(CreateExecutor(control_thread))),
+    : control_thread_(control_thread),
+      control_store_(etcd.CreateStore(CreateExecutor(control_thread))),
       control_store_client_(*control_store_, control_thread.GetLoop().GetTimers(),
                             std::random_device()()),
       control_drain_client_(DrainClient::Create(
@@ -31,8 +39,9 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
                      [context](const VmView& view) {
                        context.loop.Post([&host = context.host, view] { host.OfferView(view); });
                      }),
-      local_service_(context,
-                     [this](VmId vm, const auto& responder) { DestroyLostVm(vm, responder); }),
+      local_service_(
+          context, [this](VmId vm, const auto& responder) { DestroyLostVm(vm, responder); },
+          [this](VmId vm) { OnVmDestroyed(vm); }),
       guest_service_(context),
       workers_(kMaxWorkerCount) {
   server.SetExecutor(CreateExecutor(workers_));
@@ -51,7 +60,22 @@ void Api::DestroyLostVm(VmId vm, const Responder<v1::DestroyVmReply>& responder)
   workers_.Post([this, vm, responder] {
     const absl::Status status = fleet_service_.DestroyLostVm(vm);
     if (!status.ok()) return responder.Send(status);
+    OnVmDestroyed(vm);
     responder.Send(v1::DestroyVmReply());
+  });
+}
+
+// Choosing by id needs no coordinator and no counter that outlives a restart.
+void Api::OnVmDestroyed(VmId vm) {
+  if (MixBits(static_cast<uint64_t>(vm)) % kRetirementPeriod != 0) return;
+  control_thread_.Post([this] {
+    if (retirement_ != nullptr) return;
+    retirement_ = RetireDestroyedVms(
+        control_store_client_, kKeptDestroyedCount, [this](const absl::Status& status) {
+          if (!status.ok())
+            spdlog::warn("cannot retire the records of destroyed VMs: {}", status.ToString());
+          retirement_ = nullptr;
+        });
   });
 }
 

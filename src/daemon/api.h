@@ -25,10 +25,15 @@ class Api {
 
  private:
   void DestroyLostVm(VmId vm, const Responder<v1::DestroyVmReply>& responder);
+  // Thread-safe.
+  void OnVmDestroyed(VmId vm);
 
+  LoopThread& control_thread_;
   std::unique_ptr<KeyValueStore> control_store_;
   StoreClient control_store_client_;
   std::unique_ptr<DrainClient> control_drain_client_;
+  // Belongs to the control thread.
+  RequestHandle retirement_;
   FleetService fleet_service_;
   LocalService local_service_;
   GuestService guest_service_;

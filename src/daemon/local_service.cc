@@ -13,8 +13,11 @@ constexpr size_t kMaxKnownHosts = 1024;
 
 }  // namespace
 
-LocalService::LocalService(const DaemonContext& context, DestroyFallback destroy_elsewhere)
-    : context_(context), destroy_elsewhere_(std::move(destroy_elsewhere)) {}
+LocalService::LocalService(const DaemonContext& context, DestroyFallback destroy_elsewhere,
+                           std::function<void(VmId)> on_destroyed)
+    : context_(context),
+      destroy_elsewhere_(std::move(destroy_elsewhere)),
+      on_destroyed_(std::move(on_destroyed)) {}
 
 void LocalService::AddMethods(RpcServer& server) {
   server.AddMethod<v1::GetHostStatusRequest, v1::HostStatus>(
@@ -130,10 +133,11 @@ void LocalService::DestroyVm(VmId vm, const Responder<v1::DestroyVmReply>& respo
         fmt::format("VM {} waits for the directory: {}", local->spec->name(), local->wait_reason)));
   }
   context_.host.DestroyVm(
-      vm, [this, name = local->spec->name(), responder](const absl::Status& status) {
+      vm, [this, vm, name = local->spec->name(), responder](const absl::Status& status) {
         if (!status.ok()) return responder.Send(status);
         context_.drain_agent.NotifyVmsChanged();
         LogEvent(spdlog::level::info, "VM destroyed", {{"vm", name}});
+        on_destroyed_(vm);
         responder.Send(v1::DestroyVmReply());
       });
 }

@@ -18,7 +18,8 @@ class LocalService {
   // Ends a DestroyVm call for a VM that is not here.
   using DestroyFallback = std::function<void(VmId, const Responder<v1::DestroyVmReply>&)>;
 
-  LocalService(const DaemonContext& context, DestroyFallback destroy_elsewhere);
+  LocalService(const DaemonContext& context, DestroyFallback destroy_elsewhere,
+               std::function<void(VmId)> on_destroyed);
 
   void AddMethods(RpcServer& server);
 
@@ -42,6 +43,7 @@ class LocalService {
 
   DaemonContext context_;
   DestroyFallback destroy_elsewhere_;
+  std::function<void(VmId)> on_destroyed_;
   // The destinations of earlier attempts, by name.
   std::map<std::string, KnownHost> known_hosts_;
   PendingRequests requests_;

@@ -81,13 +81,14 @@ absl::StatusOr<std::vector<v1::AttemptSummary>> DecodeHistory(
   return summaries;
 }
 
-// A lost VM's record changes only by being destroyed, so a changed value means success too.
+// A lost VM's record changes only by being destroyed and retired, so a changed value means success
+// too.
 absl::Status CheckDestruction(const StoredVm& lost, const TransactionResult& result) {
   if (result.succeeded) return absl::OkStatus();
-  if (const std::optional<KeyValue> entry = result.GetEntry(0)) {
-    const auto record = ParseRecord<records::VmRecord>(entry->key, entry->value);
-    if (!record.ok() || record->state() == records::VmRecord::DESTROYED) return record.status();
-  }
+  const std::optional<KeyValue> entry = result.GetEntry(0);
+  if (!entry) return absl::OkStatus();
+  const auto record = ParseRecord<records::VmRecord>(entry->key, entry->value);
+  if (!record.ok() || record->state() == records::VmRecord::DESTROYED) return record.status();
   return absl::FailedPreconditionError(
       fmt::format("cannot destroy VM '{}': its record changed, or this host is fenced",
                   lost.record.spec().name()));

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "directory/retired_ids.h"
 #include "directory/transitions.h"
 
 namespace cutover {
@@ -76,31 +77,37 @@ void RecordRepair::RepairVms() {
         client_.Commit({.on_success = {StoreOperation::Get(GetVmKey(VmId{vms_[index].spec.id()}))},
                         .priority = Priority::kBackground},
                        kNoTimeout, [this, index](const absl::StatusOr<TransactionResult>& result) {
-                         if (result.ok()) RepairVm(index, result->GetEntry(0));
+                         if (result.ok()) RepairVm(index, result->GetEntry(0), std::nullopt);
                        }));
   }
 }
 
-void RecordRepair::RepairVm(size_t index, const std::optional<KeyValue>& entry) {
+void RecordRepair::RepairVm(size_t index, const std::optional<KeyValue>& entry,
+                            const std::optional<KeyValue>& retired_ids) {
   const OwnedVm& vm = vms_[index];
-  if (!IsBehind(entry, vm)) return;
   const VmId id{vm.spec.id()};
+  // The VM may have been destroyed and retired since it was listed.
+  if (!IsBehind(entry, vm) || IsRetired(retired_ids, id).value_or(true)) return;
   const std::string key = GetVmKey(id);
   const records::VmRecord record = CreateRestingRecord(vm.spec, self_.GetRef(), vm.epoch);
   // The name may be recorded for a VM that was destroyed after the backup.
   Transaction transaction{
-      .compares = {RequireUnfenced(self_.GetRef()), entry ? Compare::ValueEquals(key, entry->value)
-                                                          : Compare::RevisionEquals(key, 0)},
+      .compares = {RequireUnfenced(self_.GetRef()),
+                   entry ? Compare::ValueEquals(key, entry->value)
+                         : Compare::RevisionEquals(key, 0),
+                   Compare::RevisionEquals(GetRetiredKey(id),
+                                           retired_ids ? retired_ids->revision : 0)},
       .on_success = {StoreOperation::Put(key, record.SerializeAsString()),
                      StoreOperation::Put(GetNameKey(vm.spec.name()), EncodeNameRecord(id))},
-      .on_failure = {StoreOperation::Get(key)}};
-  vm_requests_[index] =
-      client_.Commit(std::move(transaction), kNoTimeout,
-                     [this, index, entry](const absl::StatusOr<TransactionResult>& result) {
-                       if (result.ok() && !result->succeeded && result->GetEntry(0) != entry) {
-                         RepairVm(index, result->GetEntry(0));
-                       }
-                     });
+      .on_failure = {StoreOperation::Get(key), StoreOperation::Get(GetRetiredKey(id))}};
+  vm_requests_[index] = client_.Commit(
+      std::move(transaction), kNoTimeout,
+      [this, index, entry, retired_ids](const absl::StatusOr<TransactionResult>& result) {
+        if (!result.ok() || result->succeeded) return;
+        if (result->GetEntry(0) != entry || result->GetEntry(1) != retired_ids) {
+          RepairVm(index, result->GetEntry(0), result->GetEntry(1));
+        }
+      });
 }
 
 }  // namespace cutover

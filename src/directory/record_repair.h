@@ -32,7 +32,9 @@ class RecordRepair {
   void OnOwnEntry(const std::optional<KeyValue>& entry);
   void RepairOwnRecord();
   void RepairVms();
-  void RepairVm(size_t index, const std::optional<KeyValue>& entry);
+  // `retired_ids` is the VM's shard, as far as it is known.
+  void RepairVm(size_t index, const std::optional<KeyValue>& entry,
+                const std::optional<KeyValue>& retired_ids);
 
   StoreClient& client_;
   HostView self_;

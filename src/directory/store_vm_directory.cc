@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "directory/names.h"
+#include "directory/retired_ids.h"
 #include "directory/schema.h"
 #include "directory/transitions.h"
 #include "directory/vm_snapshot.h"
@@ -36,7 +37,7 @@ class StoreVmDirectory::TransitionCall {
       : directory_(directory),
         self_(directory.options_.self),
         request_(std::move(request)),
-        query_(request_.attempt.vm),
+        query_(request_.attempt.vm, false),
         done_(std::move(done)) {
     StartRound(directory_.cache_.Find(request_.attempt.vm));
   }
@@ -47,7 +48,7 @@ class StoreVmDirectory::TransitionCall {
   void StartRound(const StoredVm* expected) {
     Transaction transaction{.compares = {RequireUnfenced(self_)}};
     transaction.priority = request_.is_urgent ? Priority::kUrgent : Priority::kNormal;
-    query_ = VmSnapshotQuery(request_.attempt.vm);
+    query_ = VmSnapshotQuery(request_.attempt.vm, is_record_missing_);
     query_.AddHost(self_.name);
     TransitionPlan plan;
     if (expected != nullptr) {
@@ -84,6 +85,7 @@ class StoreVmDirectory::TransitionCall {
     const absl::StatusOr<VmSnapshotQuery::Result> snapshot = query_.Decode(*result);
     if (!snapshot.ok()) return WaitForOperator(snapshot.status());
     const auto& [stored, view] = *snapshot;
+    if (!stored && !std::exchange(is_record_missing_, true)) return StartRound(nullptr);
     if (!stored) return WaitForOperator(CreateMissingVmError(request_.attempt.vm));
     if (!own_entry || !DecodeHost(*own_entry).ok()) {
       return WaitForOperator(absl::NotFoundError(
@@ -123,6 +125,79 @@ class StoreVmDirectory::TransitionCall {
   RequestHandle step_;
   Duration poll_interval_ = kFirstPollInterval;
   bool has_reported_error_ = false;
+  bool is_record_missing_ = false;
+};
+
+// The compare on the shard of retired ids also stops a late copy from reviving a retired VM.
+class StoreVmDirectory::CreationCall {
+ public:
+  CreationCall(StoreVmDirectory& directory, const v1::VmSpec& spec,
+               std::function<void(absl::Status)> done)
+      : directory_(directory),
+        self_(directory.options_.self),
+        vm_{spec.id()},
+        stored_{CreateRestingRecord(spec, self_, 1)},
+        done_(std::move(done)) {
+    stored_.value = stored_.record.SerializeAsString();
+    StartRound();
+  }
+
+ private:
+  void StartRound() {
+    const std::string vm_key = GetVmKey(vm_);
+    const std::string name_key = GetNameKey(stored_.record.spec().name());
+    step_ = directory_.client_.Commit(
+        {.compares = {RequireUnfenced(self_), Compare::RevisionEquals(vm_key, 0),
+                      Compare::RevisionEquals(name_key, 0),
+                      Compare::RevisionEquals(GetRetiredKey(vm_), shard_revision_)},
+         .on_success = {StoreOperation::Put(vm_key, stored_.value),
+                        StoreOperation::Put(name_key, EncodeNameRecord(vm_))},
+         .on_failure = {StoreOperation::Get(GetHostKey(self_.name)), StoreOperation::Get(vm_key),
+                        StoreOperation::Get(name_key), StoreOperation::Get(GetRetiredKey(vm_))},
+         .priority = Priority::kBackground},
+        kNoTimeout, [this](const absl::StatusOr<TransactionResult>& result) {
+          if (result.ok() && !result->succeeded) return OnFailedCompare(*result);
+          Finish(result.status());
+        });
+  }
+
+  void OnFailedCompare(const TransactionResult& result) {
+    if (IsIncarnationFenced(result.GetEntry(0), self_.incarnation)) {
+      return directory_.options_.on_fenced();
+    }
+    const v1::VmSpec& spec = stored_.record.spec();
+    const std::optional<KeyValue> entry = result.GetEntry(1);
+    const bool is_own_write = entry && entry->value == stored_.value;
+    if (is_own_write) return Finish(absl::OkStatus());
+    if (result.GetEntry(2)) {
+      return Finish(
+          absl::AlreadyExistsError(fmt::format("a VM named '{}' already exists", spec.name())));
+    }
+    const std::optional<KeyValue> shard = result.GetEntry(3);
+    const absl::StatusOr<bool> is_retired = IsRetired(shard, vm_);
+    if (!is_retired.ok()) return Finish(is_retired.status());
+    if (entry || *is_retired) {
+      return Finish(
+          absl::AlreadyExistsError(fmt::format("VM id {:016x} has been used before", spec.id())));
+    }
+    const Revision revision = shard ? shard->revision : 0;
+    if (std::exchange(shard_revision_, revision) != revision) return StartRound();
+    Finish(absl::FailedPreconditionError(
+        fmt::format("the directory has no usable record of this host, '{}'", self_.name)));
+  }
+
+  void Finish(const absl::Status& status) {
+    if (status.ok()) directory_.cache_.Store(vm_, stored_);
+    std::exchange(done_, nullptr)(status);
+  }
+
+  StoreVmDirectory& directory_;
+  const HostRef& self_;
+  VmId vm_;
+  StoredVm stored_;
+  std::function<void(absl::Status)> done_;
+  Revision shard_revision_ = 0;
+  RequestHandle step_;
 };
 
 StoreVmDirectory::StoreVmDirectory(StoreClient& client, Options options)
@@ -133,46 +208,7 @@ RequestHandle StoreVmDirectory::CreateVm(const v1::VmSpec& spec,
   if (absl::Status status = ValidateName("VM", spec.name()); !status.ok()) {
     return client_.Schedule(Duration::zero(), [done = std::move(done), status] { done(status); });
   }
-  const VmId vm{spec.id()};
-  const records::VmRecord record = CreateRestingRecord(spec, options_.self, 1);
-  const StoredVm stored{record, record.SerializeAsString()};
-  const std::string vm_key = GetVmKey(vm);
-  const std::string name_key = GetNameKey(spec.name());
-  Transaction transaction{
-      .compares = {RequireUnfenced(options_.self), Compare::RevisionEquals(vm_key, 0),
-                   Compare::RevisionEquals(name_key, 0)},
-      .on_success = {StoreOperation::Put(vm_key, stored.value),
-                     StoreOperation::Put(name_key, EncodeNameRecord(vm))},
-      .on_failure = {StoreOperation::Get(GetHostKey(options_.self.name)),
-                     StoreOperation::Get(vm_key), StoreOperation::Get(name_key)},
-      .priority = Priority::kBackground};
-  return client_.Commit(
-      std::move(transaction), kNoTimeout,
-      [this, vm, stored, done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
-        if (!result.ok()) return done(result.status());
-        if (!result->succeeded) {
-          if (IsIncarnationFenced(result->GetEntry(0), options_.self.incarnation)) {
-            return options_.on_fenced();
-          }
-          const std::optional<KeyValue> entry = result->GetEntry(1);
-          const bool is_own_write = entry && entry->value == stored.value;
-          if (!is_own_write) return done(ExplainFailedCreation(stored.record.spec(), *result));
-        }
-        cache_.Store(vm, stored);
-        done(absl::OkStatus());
-      });
-}
-
-absl::Status StoreVmDirectory::ExplainFailedCreation(const v1::VmSpec& spec,
-                                                     const TransactionResult& result) const {
-  if (result.GetEntry(2)) {
-    return absl::AlreadyExistsError(fmt::format("a VM named '{}' already exists", spec.name()));
-  }
-  if (result.GetEntry(1)) {
-    return absl::AlreadyExistsError(fmt::format("VM id {:016x} has been used before", spec.id()));
-  }
-  return absl::FailedPreconditionError(
-      fmt::format("the directory has no usable record of this host, '{}'", options_.self.name));
+  return std::make_shared<CreationCall>(*this, spec, std::move(done));
 }
 
 RequestHandle StoreVmDirectory::ReadVm(VmId vm, ReadCallback done) {

@@ -42,9 +42,8 @@ class StoreVmDirectory final : public VmDirectory {
   bool IsAvailable() const override { return client_.IsAvailable(); }
 
  private:
+  class CreationCall;
   class TransitionCall;
-
-  absl::Status ExplainFailedCreation(const v1::VmSpec& spec, const TransactionResult& result) const;
 
   StoreClient& client_;
   Options options_;

@@ -84,6 +84,7 @@ bool IsRecordBehind(const VmRecord& record, Epoch epoch) {
 
 TransitionPlan PlanTransition(const VmRecord& record, const TransitionRequest& request,
                               const HostRef& requester) {
+  if (request.transition == Transition::kNone) return {};
   if (request.transition == Transition::kDestroy) {
     const Action action = CheckOwnership(record, requester);
     return action == Action::kWrite ? PlanState(record, VmRecord::DESTROYED)

@@ -31,6 +31,8 @@ struct VmView {
     return record.state() != records::VmRecord::DESTROYED && is_owner_fenced &&
            (!IsInHandoff() || is_destination_fenced);
   }
+
+  bool IsGone() const { return IsLost() || record.state() == records::VmRecord::DESTROYED; }
 };
 
 // A change to a VM's record. It does nothing unless its condition holds. Except for kBegin and
@@ -42,6 +44,7 @@ enum class Transition : uint8_t {
   kSettle,   // MIGRATING | COMMITTED -> SETTLED at the destination, at attempt_epoch
   kReclaim,  // MIGRATING | COMMITTED -> ABORTED
   kDestroy,  // SETTLED | ABORTED at the requester -> DESTROYED, which frees the name
+  kNone,     // No change. Unlike ReadVm's, its view is never stale. The epoch is 0.
 };
 
 struct TransitionRequest {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "directory/retired_ids.h"
 #include "directory/schema.h"
 
 namespace cutover {
@@ -16,13 +17,13 @@ class SnapshotRead {
  public:
   SnapshotRead(StoreClient& client, VmId vm, const records::VmRecord* expected, Duration timeout,
                ResultCallback<VmSnapshot> done)
-      : client_(client), vm_(vm), query_(vm), timeout_(timeout), done_(std::move(done)) {
+      : client_(client), vm_(vm), query_(vm, false), timeout_(timeout), done_(std::move(done)) {
     Read(expected);
   }
 
  private:
   void Read(const records::VmRecord* expected) {
-    query_ = VmSnapshotQuery(vm_);
+    query_ = VmSnapshotQuery(vm_, is_record_missing_);
     if (expected != nullptr) query_.AddHostsOf(*expected);
     Transaction transaction;
     query_.AppendGets(transaction.on_success);
@@ -35,6 +36,7 @@ class SnapshotRead {
   void OnResult(absl::StatusOr<VmSnapshotQuery::Result> result) {
     if (!result.ok()) return Finish(result.status());
     auto& [stored, view] = *result;
+    if (!stored && !std::exchange(is_record_missing_, true)) return Read(nullptr);
     if (!stored) return Finish(CreateMissingVmError(vm_));
     if (!view) return Read(&stored->record);
     Finish(VmSnapshot{*std::move(stored), *std::move(view)});
@@ -50,6 +52,7 @@ class SnapshotRead {
   Duration timeout_;
   ResultCallback<VmSnapshot> done_;
   RequestHandle step_;
+  bool is_record_missing_ = false;
 };
 
 }  // namespace
@@ -64,6 +67,7 @@ void VmSnapshotQuery::AddHostsOf(const records::VmRecord& record) {
 }
 
 void VmSnapshotQuery::AppendGets(std::vector<StoreOperation>& operations) const {
+  if (reads_retired_ids_) operations.push_back(StoreOperation::Get(GetRetiredKey(vm_)));
   for (const std::string& name : host_names_) {
     operations.push_back(StoreOperation::Get(GetHostKey(name)));
   }
@@ -73,7 +77,15 @@ void VmSnapshotQuery::AppendGets(std::vector<StoreOperation>& operations) const 
 absl::StatusOr<VmSnapshotQuery::Result> VmSnapshotQuery::Decode(
     const TransactionResult& result) const {
   std::optional<KeyValue> entry = result.GetEntry(result.results.size() - 1);
-  if (!entry) return Result{};
+  if (!entry) {
+    if (!reads_retired_ids_) return Result{};
+    const absl::StatusOr<bool> is_retired =
+        IsRetired(result.GetEntry(result.results.size() - 2 - host_names_.size()), vm_);
+    if (!is_retired.ok()) return is_retired.status();
+    if (!*is_retired) return Result{};
+    const VmView view = CreateRetiredView(vm_);
+    return Result{StoredVm{view.record}, view};
+  }
   auto record = ParseRecord<records::VmRecord>(entry->key, entry->value);
   if (!record.ok()) return record.status();
   Result decoded{.stored = StoredVm{*record, std::move(entry->value)}};
@@ -101,6 +113,14 @@ std::optional<KeyValue> VmSnapshotQuery::GetHostEntry(const TransactionResult& r
 RequestHandle ReadVmSnapshot(StoreClient& client, VmId vm, const records::VmRecord* expected,
                              Duration timeout, ResultCallback<VmSnapshot> done) {
   return std::make_shared<SnapshotRead>(client, vm, expected, timeout, std::move(done));
+}
+
+VmView CreateRetiredView(VmId vm) {
+  VmView view;
+  view.record.set_state(records::VmRecord::DESTROYED);
+  view.record.mutable_spec()->set_id(static_cast<uint64_t>(vm));
+  view.record.mutable_spec()->set_name(fmt::format("{:016x}", static_cast<uint64_t>(vm)));
+  return view;
 }
 
 std::vector<StoreOperation> BuildRecordWrite(const records::VmRecord& record) {

@@ -22,13 +22,15 @@ struct StoredVm {
 class VmSnapshotQuery {
  public:
   struct Result {
-    // Nullopt if the VM has no record.
+    // Nullopt if the VM has no record. A retired VM has one with only its id and state.
     std::optional<StoredVm> stored;
     // Nullopt also if the record names a host that the query did not read.
     std::optional<VmView> view;
   };
 
-  explicit VmSnapshotQuery(VmId vm) : vm_(vm) {}
+  // The retired ids are large, so they are read only once the record has been found missing.
+  VmSnapshotQuery(VmId vm, bool reads_retired_ids)
+      : vm_(vm), reads_retired_ids_(reads_retired_ids) {}
 
   void AddHost(const std::string& name);
   void AddHostsOf(const records::VmRecord& record);
@@ -43,6 +45,7 @@ class VmSnapshotQuery {
 
  private:
   VmId vm_;
+  bool reads_retired_ids_;
   std::vector<std::string> host_names_;
 };
 
@@ -56,6 +59,9 @@ struct VmSnapshot {
 [[nodiscard]] RequestHandle ReadVmSnapshot(StoreClient& client, VmId vm,
                                            const records::VmRecord* expected, Duration timeout,
                                            ResultCallback<VmSnapshot> done);
+
+// What stands in for the record of a retired VM.
+VmView CreateRetiredView(VmId vm);
 
 // The operations that replace a VM's record. A destroyed VM also loses its name and its history.
 std::vector<StoreOperation> BuildRecordWrite(const records::VmRecord& record);

@@ -81,6 +81,9 @@ struct MigrationOptions {
   // The most that a destination logs for one VM. Senders repeat the frames that it drops.
   uint64_t frame_log_bytes = uint64_t{8} << 20;
   uint32_t max_batch_pages = 256;
+  // How many VMs' ended attempts a destination remembers. Once it has forgotten one, each
+  // reservation costs a request to the directory.
+  uint32_t max_tombstones = 16384;
 };
 
 // The choices of one migration.

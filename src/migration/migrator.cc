@@ -25,8 +25,12 @@ auto GetAttemptsOf(Attempts& attempts, VmId vm) {
 Migrator::Migrator(MigrationContext& context, Reserver reserve)
     : context_(context),
       reserve_(std::move(reserve)),
+      tombstones_(context),
       prepare_responder_(context),
-      cleanup_timer_(context.timers, [this] { RemoveFinished(); }) {}
+      cleanup_timer_(context.timers, [this] { RemoveFinished(); }) {
+  context_.router.GetRoutes().SetOrphanHandler(
+      [this](const records::VmRecord& record) { InquireOfDestination(record); });
+}
 
 void Migrator::Start(Vm& vm, const HostRef& destination, const MigrationRequest& request,
                      Callback done) {
@@ -69,13 +73,24 @@ void Migrator::OnAttemptEnded(const v1::AttemptSummary& summary) {
   cleanup_timer_.StartAfter(Duration::zero());
 }
 
+void Migrator::InquireOfDestination(const records::VmRecord& record) {
+  wire::Control control;
+  Message& inquiry = *control.mutable_to_destination();
+  inquiry.set_kind(Message::INQUIRE);
+  inquiry.set_vm(record.spec().id());
+  inquiry.set_epoch(record.attempt_epoch());
+  inquiry.set_destination_incarnation(record.destination().incarnation());
+  Link& link = context_.router.GetLinks().GetLink(HostRef::FromProto(record.destination()));
+  link.SendControl(control, Urgency::kBatched);
+}
+
 void Migrator::OnControl(Link& from, const wire::Control& control) {
   const auto find_outgoing = [&](const auto& message) {
     const auto found = outgoing_.find({VmId{message.vm()}, message.epoch()});
     return found == outgoing_.end() ? nullptr : found->second.get();
   };
   if (control.has_to_destination()) {
-    OnDestinationMessage(from, control.to_destination());
+    OnDestinationMessage(from, control.to_destination(), /*is_checked=*/false);
   } else if (control.has_to_source()) {
     if (OutgoingMigration* outgoing = find_outgoing(control.to_source())) {
       outgoing->OnMessage(from.GetHost(), control.to_source());
@@ -95,7 +110,7 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
   }
 }
 
-void Migrator::OnDestinationMessage(Link& from, const Message& message) {
+void Migrator::OnDestinationMessage(Link& from, const Message& message, bool is_checked) {
   const AttemptId id{VmId{message.vm()}, message.epoch()};
   const bool is_inquiry = message.kind() == Message::INQUIRE;
   if (message.destination_incarnation() != context_.self.incarnation) {
@@ -114,7 +129,7 @@ void Migrator::OnDestinationMessage(Link& from, const Message& message) {
   }
 
   // Nothing is known of an attempt before the tombstone's, so only the directory can answer for it.
-  Tombstone& tombstone = tombstones_[id.vm];
+  Tombstone tombstone = tombstones_.Find(id.vm);
   if (id.epoch < tombstone.epoch) {
     // Either it is settled, or this host will never run it. Its record may still be open, because a
     // later attempt that was cancelled before its intent leaves a tombstone too.
@@ -122,11 +137,21 @@ void Migrator::OnDestinationMessage(Link& from, const Message& message) {
     return;
   }
   if (id.epoch > tombstone.epoch) {
+    if (!is_checked && tombstones_.MayHaveForgotten(id)) {
+      // An attempt that has ended gets no answer: its source learns the result from the directory.
+      tombstones_.CheckAttempt(id, [this, sender = from.GetHost(), message] {
+        Link& link = context_.router.GetLinks().GetLink(sender);
+        if (link.GetHost().IsSameIncarnation(sender))
+          OnDestinationMessage(link, message, /*is_checked=*/true);
+      });
+      return;
+    }
     const absl::Status status = message.kind() == Message::RESERVE
                                     ? Reserve(from, id, message)
                                     : absl::AbortedError("the destination has no reservation");
     if (status.ok()) return;
     tombstone = {id.epoch, false, std::string(status.message())};
+    tombstones_.Add(id.vm, tombstone);
   }
   if (is_inquiry) {
     if (!tombstone.has_run) RecordOrphanedAttempt(id);
@@ -175,11 +200,8 @@ void Migrator::RetireIncoming(VmId vm) {
       ++entry;
       continue;
     }
-    Tombstone& tombstone = tombstones_[vm];
-    if (entry->first.epoch > tombstone.epoch) {
-      tombstone = {entry->first.epoch, entry->second->HasRun(),
-                   "the destination discarded its copy"};
-    }
+    tombstones_.Add(
+        vm, {entry->first.epoch, entry->second->HasRun(), "the destination discarded its copy"});
     entry = incoming_.erase(entry);
   }
 }

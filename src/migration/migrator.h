@@ -10,6 +10,7 @@
 #include "migration/outgoing_migration.h"
 #include "migration/peer_broadcast.h"
 #include "migration/prepare_responder.h"
+#include "migration/tombstone_table.h"
 
 namespace cutover {
 
@@ -44,21 +45,18 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   bool IsIdle() const;
 
  private:
-  // The VM's latest attempt that has ended here, with this host as its destination.
-  struct Tombstone {
-    Epoch epoch = 0;
-    bool has_run = false;
-    std::string reason;
-  };
-
   void AnnounceRoute(const Vm& vm) override;
   bool HaveReachablePeersFenced(VmId vm) const override;
   void OnAttemptEnded(const v1::AttemptSummary& summary) override;
 
   // Replaces the broadcast of the VM's earlier marker.
   void StartMarkers(const Vm& vm, const wire::Route& route, Urgency urgency);
-  void OnDestinationMessage(Link& from, const wire::AttemptMessage& message);
+  // `is_checked` says that the directory has just shown the attempt as open.
+  void OnDestinationMessage(Link& from, const wire::AttemptMessage& message, bool is_checked);
   absl::Status Reserve(const Link& from, AttemptId id, const wire::AttemptMessage& message);
+  // The source of the attempt in `record` is fenced. Only its destination can say whether a copy
+  // survives, and it may never have been told.
+  void InquireOfDestination(const records::VmRecord& record);
   void RetireIncoming(VmId vm);
   void RecordOrphanedAttempt(AttemptId id);
   void RemoveFinished();
@@ -69,8 +67,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   std::map<AttemptId, std::unique_ptr<IncomingMigration>> incoming_;
   std::map<AttemptId, Callback> callbacks_;
   std::vector<v1::AttemptSummary> ended_;
-  // Never pruned: without one, a late RELEASE for a guest that has run here would get a REJECT.
-  std::map<VmId, Tombstone> tombstones_;
+  TombstoneTable tombstones_;
   std::map<VmId, PeerBroadcast> markers_;
   std::map<AttemptId, RequestHandle> orphan_requests_;
   PrepareResponder prepare_responder_;

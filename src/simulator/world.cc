@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "directory/retired_ids.h"
+#include "directory/vm_snapshot.h"
 
 namespace cutover::simulator {
 
@@ -61,7 +63,10 @@ void World::FenceHost(uint32_t index) {
 std::optional<VmView> World::ReadVm(VmId vm) const {
   const MemoryDatabase& database = directory_.GetDatabase();
   const std::optional<KeyValue> entry = database.Get(GetVmKey(vm));
-  if (!entry) return std::nullopt;
+  if (!entry) {
+    if (IsRetired(database.Get(GetRetiredKey(vm)), vm).value()) return CreateRetiredView(vm);
+    return std::nullopt;
+  }
   VmView view;
   CUTOVER_CHECK(view.record.ParseFromString(entry->value));
   const auto is_fenced = [&](const v1::HostRef& host) {

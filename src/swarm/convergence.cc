@@ -8,10 +8,6 @@ namespace {
 using simulator::Testbed;
 using simulator::VirtualHost;
 
-bool IsGone(const VmView& view) {
-  return view.IsLost() || view.record.state() == records::VmRecord::DESTROYED;
-}
-
 Blocker FindUnsettledHost(const VirtualHost& host, std::map<VmId, const VirtualHost*>& owners) {
   if (!host.IsReady()) return fmt::format("{} has not started", host.GetName());
   const std::vector<LocalVm> vms = host.GetCore().ListVms();
@@ -35,7 +31,7 @@ Blocker FindUnsettledHost(const VirtualHost& host, std::map<VmId, const VirtualH
 
 bool IsLostOrDestroyed(const simulator::World& world, VmId vm) {
   const std::optional<VmView> view = world.ReadVm(vm);
-  return view && IsGone(*view);
+  return view && view->IsGone();
 }
 
 Blocker FindUnsettledVm(Testbed& testbed, std::span<const VmId> vms) {
@@ -53,7 +49,7 @@ Blocker FindUnsettledVm(Testbed& testbed, std::span<const VmId> vms) {
     const bool is_recorded_at_owner =
         owner != nullptr && !view.IsInHandoff() &&
         owner->GetRef().IsSameIncarnation(HostRef::FromProto(view.record.owner()));
-    if (IsGone(view) ? owner != nullptr : !is_recorded_at_owner) {
+    if (view.IsGone() ? owner != nullptr : !is_recorded_at_owner) {
       return fmt::format("vm {} runs on {}, and its record is {{{}}}", vm,
                          owner == nullptr ? "no host" : owner->GetName(),
                          view.record.ShortDebugString());

@@ -155,6 +155,20 @@ void DrawOperator(Random& random, Plan& plan) {
   plan.phase_signal_probability = DrawOneOf(random, {0.05, 0.2, 0.6});
 }
 
+// Hosts forget ended attempts and gone peers at once, and more VMs are destroyed.
+void DrawForgetting(Random& random, Plan& plan) {
+  const uint32_t max_tombstones = DrawBetween(random, 0, 1);
+  const bool assumes_forgotten_streams = random.DrawBool(0.3);
+  for (simulator::VirtualHostOptions& host : plan.world.hosts) {
+    host.core.channel.assumes_forgotten_streams = assumes_forgotten_streams;
+    host.core.migration.max_tombstones = max_tombstones;
+    host.core.channel.max_gone_streams = 0;
+  }
+  if (random.DrawBool(0.5))
+    plan.operator_weights[static_cast<size_t>(OperatorAction::kDestroy)] = 2;
+  plan.retires_destroyed_vms = true;
+}
+
 }  // namespace
 
 Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
@@ -166,6 +180,7 @@ Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
   plan.duration = DrawLogDuration(random, 80ms, 600ms);
   DrawFaults(random, plan);
   DrawOperator(random, plan);
+  if (random.DrawBool(0.3)) DrawForgetting(random, plan);
   return plan;
 }
 

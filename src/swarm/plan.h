@@ -70,6 +70,7 @@ struct Plan {
   Duration mean_operator_interval{};
   std::array<uint32_t, static_cast<size_t>(OperatorAction::kCount)> operator_weights{};
   double require_peers_probability = 0;
+  bool retires_destroyed_vms = false;
 
   Duration mean_fault_interval{};
   Duration max_fault_duration{};

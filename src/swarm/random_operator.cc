@@ -1,5 +1,6 @@
 #include "swarm/random_operator.h"
 
+#include "directory/retired_ids.h"
 #include "swarm/draw.h"
 
 namespace cutover::swarm {
@@ -133,12 +134,22 @@ void RandomOperator::StartDestroy(VmId vm) {
   if (owner == nullptr) return;
   world_.GetFabric().Trace(owner->GetProcess().GetMachine(), "OPERATOR destroys vm {}", vm);
   const auto request = destroy_requests_.insert(vm);
+  if (plan_.retires_destroyed_vms) ScheduleRetirement();
   PostToCore(*owner, [this, vm, owner, request](Host& core) {
     core.DestroyVm(vm, [this, owner, request](const absl::Status& status) {
       if (!status.ok()) destroy_requests_.erase(request);
       if (drain_client_) owner->GetDrainAgent().NotifyVmsChanged();
     });
   });
+}
+
+void RandomOperator::ScheduleRetirement() {
+  world_.GetOperator().Post(
+      [this] {
+        retirements_.push_back(RetireDestroyedVms(world_.GetOperatorEnvironment().store, 0,
+                                                  [](const absl::Status&) {}));
+      },
+      DrawLogDuration(random_, 1ms, 50ms));
 }
 
 void RandomOperator::StartDrain(uint32_t host_index) {

@@ -32,6 +32,7 @@ class RandomOperator {
   void PerformAction(VmId vm);
   void StartMigration(VmId vm, uint32_t destination);
   void SuspendMigrations(simulator::VirtualHost& host);
+  void ScheduleRetirement();
   void StartDrain(uint32_t host_index);
   void CancelDrains();
   void UncordonWhenIdle();
@@ -45,6 +46,7 @@ class RandomOperator {
   std::vector<VmId> vms_;
   // Those that have not been refused.
   std::multiset<VmId> destroy_requests_;
+  std::vector<RequestHandle> retirements_;
   std::unique_ptr<DrainClient> drain_client_;
   uint32_t unfinished_request_count_ = 0;
   bool is_stopped_ = false;

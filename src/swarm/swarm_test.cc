@@ -49,6 +49,8 @@ std::vector<int> ListSwarmMutations() {
   // simulator/mutation_test.cc catches these.
   std::erase(numbers, static_cast<int>(Mutation::kNoDestinationMarker));
   std::erase(numbers, static_cast<int>(Mutation::kConfirmWhileReclaiming));
+  // simulator/forgotten_state_test.cc catches this.
+  std::erase(numbers, static_cast<int>(Mutation::kTrustForgottenPeers));
   return numbers;
 }
 

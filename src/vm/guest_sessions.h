@@ -37,6 +37,7 @@ class GuestSessions {
   void FailCalls();
 
   std::optional<VmId> FindPeer(const std::string& name) const;
+  void ForgetPeer(VmId vm) { names_.erase(vm); }
 
   void Export(wire::GuestSessions& output) const;
   void Import(const wire::GuestSessions& input);

@@ -84,6 +84,18 @@ void Vm::Signal(Cookie value) {
   domain_.QueueEvent({value, Caller::Kind::kSignal}, {}, 0);
 }
 
+void Vm::ForgetGonePeers() {
+  // An export cannot say that a stream was dropped.
+  const bool is_exporting = domain_.GetMemory().HasDirtyLog();
+  if (is_exporting || !GetEndpoint().IsOpen() || !GetEndpoint().HasExcessGoneStreams()) return;
+  absl::flat_hash_set<VmId> port_remotes;
+  for (PortNumber port = 0; port < domain_.GetPorts().GetSize(); ++port) {
+    const PortStatus status = domain_.GetPorts().GetStatus(port);
+    if (status.state != PortState::kFree) port_remotes.insert(status.remote);
+  }
+  for (const VmId peer : GetEndpoint().ForgetGoneStreams(port_remotes)) sessions_.ForgetPeer(peer);
+}
+
 void Vm::ExportFinal(wire::VmState& state) const {
   state.set_is_final(true);
   state.set_source_epoch(GetEpoch());

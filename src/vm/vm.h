@@ -50,6 +50,9 @@ class Vm final : private DomainOwner {
             std::function<bool()> is_abandoned);
   void Signal(Cookie value);
 
+  // Bounds what the VM keeps of peers that are lost or destroyed. Does nothing while it migrates.
+  void ForgetGonePeers();
+
   // Starts FINAL with what only it carries. A Domain's export adds the rest.
   void ExportFinal(wire::VmState& state) const;
   // Returns false if `state` is malformed. The copy must then be discarded.

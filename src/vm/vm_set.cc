@@ -10,9 +10,21 @@ VmSet::VmSet(Router& router, GuestProgram* program, std::function<void(const Vm&
     : router_(router),
       program_(program),
       on_vcpu_change_(std::move(on_vcpu_change)),
-      discard_timer_(router.GetContext().timers, [this] {
-        for (const auto& vm : std::exchange(discarded_, {})) vm->GetSessions().FailCalls();
-      }) {}
+      discard_timer_(router.GetContext().timers,
+                     [this] {
+                       for (const auto& vm : std::exchange(discarded_, {}))
+                         vm->GetSessions().FailCalls();
+                     }),
+      sweep_timer_(router.GetContext().timers, [this] {
+        for (const auto& [id, vm] : vms_) vm->ForgetGonePeers();
+        ScheduleSweep();
+      }) {
+  ScheduleSweep();
+}
+
+void VmSet::ScheduleSweep() {
+  sweep_timer_.StartAfter(router_.GetContext().options.heartbeat_interval);
+}
 
 Vm* VmSet::Find(VmId vm) const {
   const auto found = vms_.find(vm);

@@ -36,6 +36,7 @@ class VmSet {
   friend class Vm;
 
   void Dequeue(Vm& vm);
+  void ScheduleSweep();
 
   Router& router_;
   GuestProgram* program_;
@@ -46,6 +47,7 @@ class VmSet {
   uint64_t memory_bytes_ = 0;
   std::vector<std::unique_ptr<Vm>> discarded_;
   Timer discard_timer_;
+  Timer sweep_timer_;
 };
 
 }  // namespace cutover
