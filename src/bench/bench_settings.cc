@@ -1,6 +1,5 @@
 #include "bench/bench_settings.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <xxhash.h>
@@ -53,26 +52,23 @@ absl::StatusOr<Topology> CreateTopology(const ScenarioSource& source) {
   return Topology::Create(*std::move(scenario));
 }
 
-absl::StatusOr<std::vector<MachineAddress>> ParseMachineList(std::string_view text,
-                                                             uint16_t default_port) {
-  std::vector<MachineAddress> addresses;
+absl::StatusOr<std::vector<HostPort>> ParseMachineList(std::string_view text,
+                                                       uint16_t default_port) {
+  std::vector<HostPort> addresses;
   std::set<std::pair<std::string, uint32_t>> seen_addresses;
   const std::vector<std::string> entries =
       absl::StrSplit(std::string(text), absl::ByAnyChar(", \t\r\n"), absl::SkipEmpty());
   for (const std::string& entry : entries) {
-    const size_t colon = entry.find(':');
-    const std::string host = entry.substr(0, colon);
-    uint32_t port = default_port;
-    if (host.empty() ||
-        (colon != std::string::npos && !absl::SimpleAtoi(entry.substr(colon + 1), &port)) ||
-        port == 0 || port > UINT16_MAX) {
+    const absl::StatusOr<HostPort> address = ParseHostPort(
+        entry.find(':') == std::string::npos ? HostPort{entry, default_port}.Format() : entry);
+    if (!address.ok() || address->port == 0) {
       return absl::InvalidArgumentError(
           fmt::format("the machine \"{}\" is neither HOST nor HOST:PORT", entry));
     }
-    if (!seen_addresses.emplace(host, port).second) {
+    if (!seen_addresses.emplace(address->host, address->port).second) {
       return absl::InvalidArgumentError(fmt::format("the machine \"{}\" is listed twice", entry));
     }
-    addresses.push_back({host, static_cast<uint16_t>(port)});
+    addresses.push_back(*address);
   }
   if (addresses.empty() || addresses.size() > kMaxMachineCount) {
     return absl::InvalidArgumentError(fmt::format("the list has {} machines; it must have 1 to {}",
@@ -87,7 +83,7 @@ uint64_t HashSharedSettings(const BenchSettings& settings) {
       fmt::format("{} {} {} {} {}", settings.scenario.seed.has_value(),
                   settings.scenario.seed.value_or(0), static_cast<int>(settings.cut_mode),
                   machines.is_first_dedicated, machines.silence_timeout.count());
-  for (const MachineAddress& address : machines.addresses) {
+  for (const HostPort& address : machines.addresses) {
     text += fmt::format(" {}:{}", address.host, address.port);
   }
   text += '\n' + settings.scenario.text;

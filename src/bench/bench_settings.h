@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/host_port.h"
 #include "migration/migration_options.h"
 #include "workload/topology.h"
 
@@ -35,15 +36,9 @@ struct ScenarioSource {
   bool is_distributed = false;
 };
 
-struct MachineAddress {
-  std::string host;
-  // The first of the machine's consecutive ports.
-  uint16_t port = 0;
-};
-
 struct MachineSettings {
   // Empty for a run on loopback.
-  std::vector<MachineAddress> addresses;
+  std::vector<HostPort> addresses;
   uint32_t index = 0;
   // An IP address. Empty means that of this machine's entry in `addresses`.
   std::string listen_address;
@@ -74,8 +69,8 @@ struct BenchSettings {
 absl::StatusOr<Topology> CreateTopology(const ScenarioSource& source);
 
 // Parses entries of the form HOST or HOST:PORT, separated by commas or white space.
-absl::StatusOr<std::vector<MachineAddress>> ParseMachineList(std::string_view text,
-                                                             uint16_t default_port);
+absl::StatusOr<std::vector<HostPort>> ParseMachineList(std::string_view text,
+                                                       uint16_t default_port);
 
 // Equal on two machines if they can take part in the same run.
 uint64_t HashSharedSettings(const BenchSettings& settings);

@@ -1,11 +1,11 @@
 #include "bench/directory_relay.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/host_port.h"
 #include "bench/process_usage.h"
 #include "bench/run_and_wait.h"
 #include "runner/fault_kinds.h"
@@ -64,7 +64,7 @@ absl::Status DirectoryRelay::Interpose(const Scenario& scenario,
 
 absl::Status DirectoryRelay::ChoosePort(std::string& address) {
   if (!address.ends_with(":0")) return absl::OkStatus();
-  const std::string host = address.substr(0, address.rfind(':'));
+  const std::string host = ParseHostPort(address).value().host;
   absl::StatusOr<PortReservation> reservation = ReservePort(host);
   if (!reservation.ok()) return reservation.status();
   address = fmt::format("{}:{}", host, reservation->port);
@@ -75,11 +75,8 @@ absl::Status DirectoryRelay::ChoosePort(std::string& address) {
 absl::StatusOr<std::string> DirectoryRelay::AddRoute(
     uint32_t member_index, const std::string& address,
     const TcpRelay::ClientResolver& resolve_client) {
-  const size_t colon = address.rfind(':');
-  uint32_t member_port = 0;
-  CUTOVER_CHECK(absl::SimpleAtoi(address.substr(colon + 1), &member_port));
-  const absl::StatusOr<SocketAddress> resolved =
-      ResolveTcpAddress(address.substr(0, colon), member_port);
+  const HostPort member = ParseHostPort(address).value();
+  const absl::StatusOr<SocketAddress> resolved = ResolveTcpAddress(member.host, member.port);
   if (!resolved.ok()) return resolved.status();
   absl::StatusOr<uint16_t> port;
   RunAndWait(thread_, [&] {

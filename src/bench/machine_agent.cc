@@ -50,7 +50,7 @@ MachineAgent::MachineAgent(EventLoop& loop, ProgressDisplay& display, const Topo
 }
 
 void MachineAgent::Connect() {
-  const MachineAddress& first = settings_.machines.addresses[0];
+  const HostPort& first = settings_.machines.addresses[0];
   const absl::StatusOr<SocketAddress> address = ResolveTcpAddress(first.host, first.port);
   if (!address.ok()) {
     done_(address.status());

@@ -22,14 +22,14 @@ constexpr uint32_t kPortsPerNode = 2;
 constexpr std::array kChannelProtocols = {ChannelProtocol::kUdp, ChannelProtocol::kTcp,
                                           ChannelProtocol::kUdpIoUring};
 
-uint32_t GetNodePort(const MachineAddress& machine, size_t slot) {
+uint32_t GetNodePort(const HostPort& machine, size_t slot) {
   return machine.port + 1 + kPortsPerNode * static_cast<uint32_t>(slot);
 }
 
 MemberSpec CreateMemberSpec(const MachineSettings& machines, uint32_t member_index) {
   if (machines.addresses.empty()) return {};
   const uint32_t machine_index = machines.GetMemberMachine(member_index);
-  const MachineAddress& machine = machines.addresses[machine_index];
+  const HostPort& machine = machines.addresses[machine_index];
   const uint32_t port = GetNodePort(machine, member_index);
   return {.client_address = fmt::format("{}:{}", machines.listen_address, port),
           .peer_address = fmt::format("{}:{}", machines.listen_address, port + 1),
@@ -46,7 +46,7 @@ HostSpec CreateHostSpec(const ScenarioCluster& cluster, const HostPlan& plan,
   config.migration.bytes_per_second = cluster.migration_bandwidth;
   config.channel_protocol = kChannelProtocols.at(static_cast<size_t>(cluster.channel_transport));
   if (machines.addresses.empty()) return host;
-  const MachineAddress& machine = machines.addresses[machines.index];
+  const HostPort& machine = machines.addresses[machines.index];
   const uint32_t port = GetNodePort(machine, cluster.directory_members + slot);
   config.listen = {.peer = fmt::format("{}:{}", machines.listen_address, port),
                    .api = fmt::format("{}:{}", machines.listen_address, port + 1),
@@ -134,7 +134,7 @@ absl::Status ValidateMachines(const Topology& topology, const MachineSettings& m
         "a partition or delay of a directory member needs every member on one machine; add "
         "--dedicated-first");
   }
-  const MachineAddress& machine = machines.addresses[machines.index];
+  const HostPort& machine = machines.addresses[machines.index];
   const size_t node_count = scenario.cluster.directory_members +
                             ListMachineHosts(topology, machines, machines.index).size();
   if (GetNodePort(machine, node_count) > UINT16_MAX) {

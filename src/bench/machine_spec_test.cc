@@ -59,7 +59,7 @@ TEST(MachineSpecTest, RefusesPortsPastTheLast) {
 }
 
 TEST(MachineListTest, ParsesHostsWithOptionalPorts) {
-  const std::vector<MachineAddress> addresses = *ParseMachineList("a, b:9000\nc", 7000);
+  const std::vector<HostPort> addresses = *ParseMachineList("a, b:9000\nc", 7000);
   ASSERT_EQ(addresses.size(), 3);
   EXPECT_EQ(addresses[1].host, "b");
   EXPECT_EQ(addresses[1].port, 9000);

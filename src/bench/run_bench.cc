@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "base/host_port.h"
 #include "bench/coordinator.h"
 #include "bench/machine_agent.h"
 #include "bench/machine_spec.h"
@@ -120,8 +121,7 @@ class Session {
                                                           : machines.listen_address,
                           0);
     if (!address.ok()) return absl::InvalidArgumentError(address.status().message());
-    const std::string text = address->ToString();
-    machines.listen_address = text.substr(0, text.rfind(':'));
+    machines.listen_address = ParseHostPort(address->ToString()).value().host;
     return absl::OkStatus();
   }
 

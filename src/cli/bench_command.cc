@@ -41,7 +41,7 @@ absl::Status ParseTimeout(const std::string& flag, const std::string& text, Dura
 absl::StatusOr<MachineSettings> GetMachineSettings(const BenchOptions& options) {
   MachineSettings machines = options.machines;
   if (options.secret_file.empty()) return machines;
-  absl::StatusOr<std::vector<MachineAddress>> addresses =
+  absl::StatusOr<std::vector<HostPort>> addresses =
       ParseMachineList(options.machine_list, options.port);
   if (!addresses.ok()) return AddContext("--machines", addresses.status());
   machines.addresses = *std::move(addresses);

@@ -11,6 +11,7 @@
 
 #include "base/atomic_file.h"
 #include "base/check.h"
+#include "base/host_port.h"
 #include "client/cluster_config.h"
 #include "transport/system_error.h"
 
@@ -21,8 +22,9 @@ namespace {
 constexpr std::string_view kMemberCertificateName = "etcd-member";
 constexpr int kHeartbeatsPerElectionTimeout = 10;
 
+// Empty if `address` is malformed, which the node that is given it then reports.
 std::string GetHostPart(const std::string& address) {
-  return address.substr(0, address.rfind(':'));
+  return ParseHostPort(address).value_or(HostPort()).host;
 }
 
 std::string FormatUrl(const ClusterSpec& spec, const std::string& address) {
@@ -86,7 +88,7 @@ absl::Status IssueCredentials(const ClusterSpec& spec, Identity identity,
   std::set<std::string> addresses = {"127.0.0.1", "localhost"};
   for (const std::string& host : hosts) {
     if (host.empty()) continue;
-    addresses.insert(host.front() == '[' ? host.substr(1, host.size() - 2) : host);
+    addresses.insert(HostPort{host}.GetBareHost());
   }
   absl::StatusOr<KeyPair> pair = IssueCertificate(
       *spec.authority,

@@ -4,9 +4,9 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/host_port.h"
 #include "daemon/wall_clock.h"
 #include "etcd/process_identity.h"
-#include "rpc/address.h"
 #include "transport/socket_address.h"
 
 namespace cutover {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/host_port.h"
 #include "cutover/v1/api.pb.h"
-#include "rpc/address.h"
 #include "rpc/method.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -130,14 +130,6 @@ TEST(RpcTest, CallerCanCancelWhileWaiting) {
       silent.GetAddress(), CreateRequest("a"), kTimeout, [&] { return ++poll_count == 3; }, 1ms);
   EXPECT_TRUE(absl::IsCancelled(result.status()));
   EXPECT_EQ(poll_count, 3);
-}
-
-TEST(AddressTest, ParsesOnlyHostAndPort) {
-  EXPECT_EQ(ParseHostPort("[::1]:7400")->Format(), "[::1]:7400");
-  EXPECT_EQ(ParseHostPort("etcd-0.example:0")->port, 0);
-  for (const char* text : {"", "host", ":1", "host:", "host:65536", "host:-1", "unix:/a:1"}) {
-    EXPECT_THAT(std::string(ParseHostPort(text).status().message()), HasSubstr("HOST:PORT"));
-  }
 }
 
 }  // namespace

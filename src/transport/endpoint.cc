@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/host_port.h"
 #include "transport/socket_address.h"
 #include "transport/system_error.h"
 
@@ -78,7 +79,7 @@ absl::StatusOr<BoundEndpoint> BindEndpoint(std::string_view address) {
     BoundEndpoint endpoint;
     const absl::Status status = BindSockets(*resolved, endpoint);
     if (status.ok()) {
-      endpoint.address = fmt::format("{}:{}", address.substr(0, address.rfind(':')), endpoint.port);
+      endpoint.address = HostPort{ParseHostPort(address)->host, endpoint.port}.Format();
       return endpoint;
     }
     if (resolved->GetPort() != 0 || attempt == kMaxBindAttempts) return status;

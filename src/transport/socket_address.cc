@@ -1,39 +1,33 @@
 #include "transport/socket_address.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <netdb.h>
 
 #include <array>
 #include <cstring>
 
+#include "base/host_port.h"
+
 namespace cutover {
 
 absl::StatusOr<SocketAddress> SocketAddress::Resolve(std::string_view text, int family,
                                                      Lookup lookup) {
-  const size_t colon = text.rfind(':');
-  uint32_t port = 0;
-  if (colon == std::string_view::npos || colon == 0 ||
-      !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &port) || port > UINT16_MAX) {
-    return absl::InvalidArgumentError(
-        fmt::format("address \"{}\" is not HOST:PORT with a port from 0 to 65535", text));
-  }
-  std::string_view host = text.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const absl::StatusOr<HostPort> parsed = ParseHostPort(text);
+  if (!parsed.ok()) return parsed.status();
 
   const addrinfo hints{
       .ai_flags = AI_V4MAPPED | (lookup == Lookup::kNumericOnly ? AI_NUMERICHOST : 0),
       .ai_family = family,
       .ai_socktype = SOCK_DGRAM};
   addrinfo* results = nullptr;
-  const int error = getaddrinfo(std::string(host).c_str(), nullptr, &hints, &results);
+  const int error = getaddrinfo(parsed->GetBareHost().c_str(), nullptr, &hints, &results);
   if (error != 0) {
     return absl::UnavailableError(
         fmt::format("cannot resolve address \"{}\": {}", text, gai_strerror(error)));
   }
   SocketAddress address;
   std::memcpy(&address.storage_, results->ai_addr, results->ai_addrlen);
-  address.storage_.sin6_port = htons(port);
+  address.storage_.sin6_port = htons(parsed->port);
   freeaddrinfo(results);
   return address;
 }

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace cutover {
+
+struct HostPort {
+  // A DNS name, an IPv4 address, or an IPv6 address in brackets.
+  std::string host;
+  uint16_t port = 0;
+
+  // `host` without its brackets.
+  std::string GetBareHost() const;
+  std::string Format() const;
+};
+
+// Parses HOST:PORT or [IPV6]:PORT, without resolving it.
+absl::StatusOr<HostPort> ParseHostPort(std::string_view address);
+
+}  // namespace cutover
