@@ -54,7 +54,8 @@ void PageReceiver::Run() {
 absl::Status PageReceiver::ReadFrame() {
   while (true) {
     const size_t missing_bytes = unfilled_.GetRemainingBytes();
-    CUTOVER_RETURN_IF_ERROR(stream_.Read(unfilled_));
+    CUTOVER_RETURN_IF_ERROR(state_ == State::kData ? stream_.ReadPages(unfilled_)
+                                                   : stream_.Read(unfilled_));
     const TimePoint now = loop_.Now();
     if (unfilled_.GetRemainingBytes() < missing_bytes || missing_bytes == 0) progress_time_ = now;
     if (!unfilled_.IsEmpty()) return absl::OkStatus();

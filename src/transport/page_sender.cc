@@ -17,6 +17,9 @@ namespace cutover {
 namespace {
 
 constexpr size_t kMaxRepliesPerRead = 256;
+// Replies wait for a wake-up that is due within this time. The host then sends the next batch while
+// the thread is awake, which saves two wake-ups per batch under a bandwidth cap.
+constexpr Duration kMaxReplyDelay = 5ms;
 
 // Runs `read`, whose reads of guest memory race with the guest on purpose (docs/threading.md).
 template <typename Function>
@@ -63,7 +66,9 @@ void PageSender::Run() {
     callbacks_.on_failed(status);
     return;
   }
-  stream_->Wait(/*wants_input=*/true, !unsent_pages_.IsEmpty());
+  const bool wakes_soon = next_frame_.has_value() && !next_frame_->ticket.is_urgent &&
+                          timer_.GetDeadline() <= loop_.Now() + kMaxReplyDelay;
+  stream_->Wait(/*wants_input=*/!wakes_soon, !unsent_pages_.IsEmpty());
   if (!unanswered_.empty()) timer_.StartNoLaterThan(loop_.Now() + kPagePollInterval);
   if (unanswered_.empty()) stream_->ReleaseBuffers();
 }

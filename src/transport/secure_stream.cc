@@ -1,9 +1,11 @@
 #include "transport/secure_stream.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/check.h"
+#include "transport/uncached_copy.h"
 
 namespace cutover {
 namespace {
@@ -15,6 +17,15 @@ constexpr size_t kMinSpliceBytes = size_t{64} << 10;
 
 absl::Status MakeTlsError() {
   return absl::DataLossError("the TLS session received an alert or a record that is not authentic");
+}
+
+std::optional<size_t> DecryptUncached(TlsSession& tls, ByteSpan& ciphertext,
+                                      MutableByteSpan output) {
+  alignas(64) std::array<uint8_t, kMaxRecordBytes> plaintext;
+  const std::optional<size_t> size =
+      tls.Decrypt(ciphertext, std::span(plaintext).first(std::min(output.size(), kMaxRecordBytes)));
+  CopyUncached(std::span(plaintext).first(size.value_or(0)), output.data());
+  return size;
 }
 
 }  // namespace
@@ -29,6 +40,16 @@ SecureStream::SecureStream(EventLoop& loop, EstablishedStream established, const
 }
 
 absl::Status SecureStream::Read(SegmentList& segments) {
+  return FillSegments(segments, /*is_uncached=*/false);
+}
+
+absl::Status SecureStream::ReadPages(SegmentList& pages) {
+  absl::Status status = FillSegments(pages, /*is_uncached=*/true);
+  FenceUncachedCopies();
+  return status;
+}
+
+absl::Status SecureStream::FillSegments(SegmentList& segments, bool is_uncached) {
   TlsSession& tls = *session_.tls;
   while (!segments.IsEmpty()) {
     if (input_.IsEmpty() && tls.IsPlaintext()) return socket_.Receive(segments);
@@ -39,7 +60,9 @@ absl::Status SecureStream::Read(SegmentList& segments) {
       if (input_.IsEmpty()) break;
     }
     ByteSpan ciphertext = input_.GetBytes();
-    const std::optional<size_t> size = tls.Decrypt(ciphertext, segments.GetFront());
+    const std::optional<size_t> size = is_uncached
+                                           ? DecryptUncached(tls, ciphertext, segments.GetFront())
+                                           : tls.Decrypt(ciphertext, segments.GetFront());
     if (!size.has_value()) return MakeTlsError();
     input_.Consume(input_.GetSize() - ciphertext.size());
     segments.Consume(*size);

@@ -32,6 +32,8 @@ class SecureStream {
 
   // Fills a prefix of `segments` and removes it.
   absl::Status Read(SegmentList& segments);
+  // The same for guest memory, which nothing reads soon.
+  absl::Status ReadPages(SegmentList& pages);
   // Appends up to `max_bytes`.
   absl::Status Read(ByteBuffer& buffer, size_t max_bytes);
 
@@ -52,6 +54,8 @@ class SecureStream {
   void ReleaseBuffers();
 
  private:
+  absl::Status FillSegments(SegmentList& segments, bool is_uncached);
+
   Session session_;
   TcpSocket socket_;
   ByteBuffer input_;
