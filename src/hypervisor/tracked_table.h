@@ -15,6 +15,9 @@ namespace cutover {
 template <Record Entry, uint32_t MaxIndex = kMaxTableIndex>
 class TrackedTable {
  public:
+  // Bounds how long one export and its import hold their hosts' threads.
+  static constexpr uint32_t kMaxInitialEntriesPerExport = 4096;
+
   // One more than the highest index in use.
   uint32_t GetSize() const { return static_cast<uint32_t>(entries_.size()); }
 
@@ -42,23 +45,29 @@ class TrackedTable {
     lowest_free_ = std::min(lowest_free_, index);
   }
 
-  // Every entry counts as changed, so the first export is complete.
+  // Every entry counts as changed. A large table takes several exports, until GetChangedBytes() is
+  // 0 after one.
   void StartTracking() {
     StopTracking();
     is_tracking_ = true;
-    for (uint32_t index = 1; index < GetSize(); ++index) MarkChanged(index);
+    initial_end_ = std::max(GetSize(), initial_index_);
   }
 
   void StopTracking() {
     is_tracking_ = false;
     changed_ = {};
     is_changed_ = {};
+    initial_index_ = initial_end_ = 1;
   }
 
-  uint64_t GetChangedBytes() const { return changed_.size() * (sizeof(uint32_t) + sizeof(Entry)); }
+  uint64_t GetChangedBytes() const {
+    return (changed_.size() + initial_end_ - initial_index_) * kExportedEntryBytes;
+  }
 
   void ExportChanges(std::string& output) {
-    output.reserve(GetChangedBytes());
+    const uint32_t end = std::min(initial_end_, initial_index_ + kMaxInitialEntriesPerExport);
+    for (; initial_index_ < end; ++initial_index_) MarkChanged(initial_index_);
+    output.reserve(output.size() + (changed_.size() * kExportedEntryBytes));
     for (const uint32_t index : changed_) {
       AppendRecord(output, index);
       AppendRecord(output, entries_[index]);
@@ -84,6 +93,8 @@ class TrackedTable {
   }
 
  private:
+  static constexpr size_t kExportedEntryBytes = sizeof(uint32_t) + sizeof(Entry);
+
   void Grow(uint32_t index) {
     if (index >= entries_.size()) entries_.resize(index + 1);
   }
@@ -100,6 +111,9 @@ class TrackedTable {
   bool is_tracking_ = false;
   std::vector<uint32_t> changed_;
   std::vector<bool> is_changed_;
+  // The entries that StartTracking found and no export has reached.
+  uint32_t initial_index_ = 1;
+  uint32_t initial_end_ = 1;
 };
 
 }  // namespace cutover

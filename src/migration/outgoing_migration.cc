@@ -201,15 +201,16 @@ void OutgoingMigration::Advance() {
   if (phase_ != Phase::kCopying && phase_ != Phase::kPaused) return;
   const bool skips_batches = context_.mutation == Mutation::kSealWithPagesInFlight &&
                              precopy_->HasSentAllPages() && !state_sender_.IsBusy();
-  if (precopy_->IsInRound() && !(skips_batches && has_sent_tables_ && is_prepared_)) return;
+  if (precopy_->IsInRound() && !(skips_batches && precopy_->HasSentTables() && is_prepared_))
+    return;
 
   const RoundResult round = MeasureRound();
-  if (phase_ == Phase::kCopying && (!has_sent_tables_ || IsCutBlocked())) {
+  if (phase_ == Phase::kCopying && (!precopy_->HasSentTables() || IsCutBlocked())) {
     // While the cut must wait, rounds only keep the remainder from growing large.
     const bool is_large =
         round.guest_bytes + round.peer_bytes > context_.options.final_budget_bytes;
     const bool is_useful = !context_.is_suspended && context_.directory.IsAvailable();
-    if (!has_sent_tables_ || (is_large && is_useful)) StartRound();
+    if (!precopy_->HasSentTables() || (is_large && is_useful)) StartRound();
     return;
   }
   // Bounded, because the peers of a backend never stop moving during a drain.
@@ -262,7 +263,6 @@ RoundResult OutgoingMigration::MeasureRound() const {
 
 void OutgoingMigration::StartRound() {
   if (precopy_->IsInRound()) return;
-  has_sent_tables_ = true;
   const uint64_t peer_bytes = vm_->GetDomain().GetMemory().GetDirtyLog().GetPeerBytes();
   precopy_->StartRound(convergence_.ShouldForwardWrites(peer_bytes)
                            ? RoundContent::kWritesAndTables

@@ -112,7 +112,6 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   Convergence convergence_;
   std::optional<PeerBroadcast> prepare_;
   bool is_prepared_ = false;
-  bool has_sent_tables_ = false;
   bool is_hashing_ = false;
   bool is_destination_connecting_ = false;
   uint32_t host_round_count_ = 0;

@@ -32,12 +32,14 @@ void Precopy::StartRound(RoundContent content) {
   if (content != RoundContent::kEveryPage) {
     wire::VmState state;
     vm_.GetDomain().ExportChanges(state);
-    if (content == RoundContent::kWritesAndTables) ExportPeerWrites(kMaxForwardedBytes, state);
+    has_sent_tables_ = has_sent_tables_ || vm_.GetDomain().GetUnexportedBytes() == 0;
+    if (content == RoundContent::kWritesAndTables && has_sent_tables_)
+      ExportPeerWrites(kMaxForwardedBytes, state);
     if (content == RoundContent::kMappedPages) ExportMappedPages(state);
     wire_bytes_ += state_sender_.Start(state);
   }
   cursor_ = 0;
-  is_sweep_done_ = round_count_ > 1 && FindNextPage(0) == page_count_;
+  is_sweep_done_ = round_count_ > 1 && (!has_sent_tables_ || FindNextPage(0) == page_count_);
   is_in_round_ = true;
   // A round this small is bound by latency, so it overtakes other migrations' batches.
   is_urgent_ = round_count_ > 1 &&
@@ -60,6 +62,7 @@ void Precopy::UnmapUnchangedPages() {
 }
 
 wire::VmState Precopy::ExportFinal() {
+  CUTOVER_CHECK(has_sent_tables_);
   wire::VmState state;
   vm_.ExportFinal(state);
   vm_.GetDomain().ExportChanges(state);

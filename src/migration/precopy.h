@@ -43,12 +43,14 @@ class Precopy final : private PageSource {
   ~Precopy() override;
 
   // The first round sends every page but those that the guest has already dirtied again: hot pages
-  // would only be sent twice.
+  // would only be sent twice. Tables that take several exports then go first, in rounds without
+  // memory.
   void StartRound(RoundContent content);
   void OnStateAcknowledged() { EndRoundIfAcknowledged(); }
 
   bool IsInRound() const { return is_in_round_; }
   bool HasSentAllPages() const { return is_sweep_done_; }
+  bool HasSentTables() const { return has_sent_tables_; }
   uint32_t GetRoundCount() const { return round_count_; }
   uint64_t GetWireBytes() const { return wire_bytes_; }
   uint64_t GetRemainingBytes() const;
@@ -62,7 +64,7 @@ class Precopy final : private PageSource {
   // Call just before the direct mappings are fenced, between rounds.
   void UnmapUnchangedPages();
 
-  // All that has changed since the last round. The VM must be paused.
+  // All that has changed since the last round. The VM must be paused, and HasSentTables() true.
   wire::VmState ExportFinal();
 
  private:
@@ -92,6 +94,7 @@ class Precopy final : private PageSource {
   bool is_in_round_ = false;
   bool is_sweep_done_ = true;
   bool is_urgent_ = false;
+  bool has_sent_tables_ = false;
   PageIndex cursor_ = 0;
   uint32_t batches_in_flight_ = 0;
   // Pages with bytes in this round's state, which could arrive after a newer copy of the page.

@@ -1,4 +1,5 @@
 // Ways in which a pre-copy can lose a write.
+#include "hypervisor/grant_table.h"
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {
@@ -104,6 +105,17 @@ TEST_F(MemoryRacesTest, DirectMappingWaitsForTheUnacknowledgedWritesOfItsStream)
   EXPECT_THAT(Await(first_write), Succeeded());
   EXPECT_THAT(Await(second_write), Succeeded());
   EXPECT_EQ(ReadPage(kSharedPage), "new");
+}
+
+TEST_F(MemoryRacesTest, TableThatTakesSeveralRoundsArrivesWhole) {
+  constexpr uint32_t kGrantCount = (2 * GrantTable::kMaxInitialEntriesPerExport) + 1;
+  std::vector<uint32_t> refs;
+  while (refs.size() < kGrantCount)
+    refs.push_back(Call(guest_, calls::Grant(peer_, kPrivatePage)).ref());
+  const v1::AttemptSummary summary = Migrate(guest_, kDestination);
+  EXPECT_THAT(summary, IsCompleted());
+  EXPECT_GE(summary.round_count(), 1 + 3);
+  for (const uint32_t ref : refs) ASSERT_THAT(Call(guest_, calls::Revoke(ref)), Succeeded());
 }
 
 // The peer writes through a direct mapping. Each migration is held in its first round for a first
