@@ -67,7 +67,7 @@ void Api::DestroyLostVm(VmId vm, const Responder<v1::DestroyVmReply>& responder)
 
 // Choosing by id needs no coordinator and no counter that outlives a restart.
 void Api::OnVmDestroyed(VmId vm) {
-  if (MixBits(static_cast<uint64_t>(vm)) % kRetirementPeriod != 0) return;
+  if (static_cast<uint64_t>(vm) % kRetirementPeriod != 0) return;
   control_thread_.Post([this] {
     if (retirement_ != nullptr) return;
     retirement_ = RetireDestroyedVms(

@@ -127,7 +127,12 @@ void Migrator::OnDestinationMessage(Link& from, const Message& message, bool is_
     if (is_inquiry && incoming.IsFinished() && !incoming.HasRun()) RecordOrphanedAttempt(id);
     return;
   }
+  OnInactiveAttemptMessage(from, id, message, is_checked);
+}
 
+void Migrator::OnInactiveAttemptMessage(Link& from, AttemptId id, const Message& message,
+                                        bool is_checked) {
+  const bool is_inquiry = message.kind() == Message::INQUIRE;
   // Nothing is known of an attempt before the tombstone's, so only the directory can answer for it.
   Tombstone tombstone = tombstones_.Find(id.vm);
   if (id.epoch < tombstone.epoch) {
@@ -138,12 +143,7 @@ void Migrator::OnDestinationMessage(Link& from, const Message& message, bool is_
   }
   if (id.epoch > tombstone.epoch) {
     if (!is_checked && tombstones_.MayHaveForgotten(id)) {
-      // An attempt that has ended gets no answer: its source learns the result from the directory.
-      tombstones_.CheckAttempt(id, [this, sender = from.GetHost(), message] {
-        Link& link = context_.router.GetLinks().GetLink(sender);
-        if (link.GetHost().IsSameIncarnation(sender))
-          OnDestinationMessage(link, message, /*is_checked=*/true);
-      });
+      CheckUnknownAttempt(from.GetHost(), id, message);
       return;
     }
     const absl::Status status = message.kind() == Message::RESERVE
@@ -159,6 +159,16 @@ void Migrator::OnDestinationMessage(Link& from, const Message& message, bool is_
     SendToSource(from, id, tombstone.has_run ? Message::SETTLED : Message::REJECT,
                  tombstone.reason);
   }
+}
+
+// An attempt that has ended gets no answer: its source learns the result from the directory.
+void Migrator::CheckUnknownAttempt(const HostRef& sender, AttemptId id, const Message& message) {
+  tombstones_.CheckAttempt(id, [this, sender, message] {
+    Link& link = context_.router.GetLinks().GetLink(sender);
+    if (link.GetHost().IsSameIncarnation(sender)) {
+      OnDestinationMessage(link, message, /*is_checked=*/true);
+    }
+  });
 }
 
 absl::Status Migrator::Reserve(const Link& from, AttemptId id, const Message& message) {

@@ -53,6 +53,10 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   void StartMarkers(const Vm& vm, const wire::Route& route, Urgency urgency);
   // `is_checked` says that the directory has just shown the attempt as open.
   void OnDestinationMessage(Link& from, const wire::AttemptMessage& message, bool is_checked);
+  void OnInactiveAttemptMessage(Link& from, AttemptId id, const wire::AttemptMessage& message,
+                                bool is_checked);
+  void CheckUnknownAttempt(const HostRef& sender, AttemptId id,
+                           const wire::AttemptMessage& message);
   absl::Status Reserve(const Link& from, AttemptId id, const wire::AttemptMessage& message);
   // The source of the attempt in `record` is fenced. Only its destination can say whether a copy
   // survives, and it may never have been told.

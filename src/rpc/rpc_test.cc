@@ -11,8 +11,6 @@
 namespace cutover {
 namespace {
 
-using ::testing::HasSubstr;
-
 constexpr Duration kTimeout = 30s;
 
 Credentials IssueCredentials(const KeyPair& authority, Role role) {

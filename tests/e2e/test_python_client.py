@@ -4,10 +4,13 @@ import importlib
 import os
 import shutil
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
-from harness import CUTOVER, SOURCE_DIRECTORY, fill_memory, read_memory, run_program, wait_until
+from harness import (CUTOVER, SOURCE_DIRECTORY, TIMEOUT_SECONDS, fill_memory, read_memory,
+                     run_program, wait_until)
 
 CLIENT_DIRECTORY = SOURCE_DIRECTORY / "clients/python"
 
@@ -55,6 +58,47 @@ def test_client_controls_a_drain_after_its_first_endpoint_dies(api, cluster):
         with pytest.raises(api.CutoverError, match="r9h9") as error:
             client.start_drain(["r9h9"])
         assert error.value.code == "NOT_FOUND"
+
+
+def test_old_destroyed_vms_are_retired_and_their_ids_stay_used(api, start_cluster):
+    cluster = start_cluster("--racks", "1", "--hosts-per-rack", "1")
+    messages = importlib.import_module("cutover.v1.api_pb2")
+    thread_count = 32
+
+    def connect():
+        return closing(api.connection.Connection(cluster.directory, TIMEOUT_SECONDS))
+
+    def create_vm(connection, vm_id):
+        spec = {"id": vm_id, "name": f"vm{vm_id}", "memory_bytes": 4096}
+        request = messages.CreateVmRequest(spec=spec, host="r0h0")
+        connection.call_method("Cutover/CreateVm", request, messages.CreateVmReply)
+
+    def create_and_destroy_vms(vm_ids):
+        with connect() as connection:
+            for vm_id in vm_ids:
+                create_vm(connection, vm_id)
+                request = messages.DestroyVmRequest(id=vm_id)
+                connection.call_method("Cutover/DestroyVm", request, messages.DestroyVmReply)
+
+    def get_lookup_error(connection, vm_id):
+        with pytest.raises(api.CutoverError) as error:
+            request = messages.GetVmRequest(id=vm_id)
+            connection.call_method("Cutover/GetVm", request, messages.GetVmReply)
+        return str(error.value)
+
+    create_and_destroy_vms([1])
+    with ThreadPoolExecutor(thread_count) as pool:
+        shares = [range(4097 + first, 8192, thread_count) for first in range(thread_count)]
+        list(pool.map(create_and_destroy_vms, shares))
+    # A multiple of 4,096 starts a pass, which keeps the latest 4,096 records.
+    create_and_destroy_vms([8192])
+    with connect() as connection:
+        wait_until(lambda: get_lookup_error(connection, 1) == "VM 0000000000000001 was destroyed",
+                   "only the first VM's id is left")
+        assert get_lookup_error(connection, 4097) == "VM vm4097 was destroyed"
+        with pytest.raises(api.CutoverError, match="has been used before"):
+            create_vm(connection, 1)
+        create_vm(connection, 1025)
 
 
 def test_example_patches_every_rack(library_directory, cluster):
