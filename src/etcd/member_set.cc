@@ -110,6 +110,7 @@ absl::Status MemberSet::EndCall(size_t index, TimePoint send_time, const grpc::S
     member.silent_since = leaderless_since_ = kNever;
     member.last_answer_time = loop_.GetTimers().Now();
     call_latency_ = member.last_answer_time - send_time;
+    probe_latency_ = std::min(probe_latency_, call_latency_);
     if (members_[current_index_].silent_since != kNever) {
       current_index_ = index;
       RecordChange();
@@ -156,8 +157,9 @@ void MemberSet::EndProbe(size_t index, TimePoint send_time, bool is_answered, bo
   const TimePoint now = loop_.GetTimers().Now();
   Member& member = members_[index];
   is_probing_ = false;
+  // After a timeout the next member gets longer, since all of them may be slow.
+  probe_latency_ = now - send_time;
   if (is_answered) {
-    probe_latency_ = now - send_time;
     member.last_probe_answer_time = now;
     leaderless_since_ = has_leader ? kNever : std::min(leaderless_since_, now);
   }

@@ -121,7 +121,7 @@ class MemberSet {
 
   Timer probe_timer_;
   bool is_probing_ = false;
-  // Of the last call and the last probe that were answered.
+  // Of the last call that was answered, and of the last probe.
   Duration call_latency_{};
   Duration probe_latency_{};
   TimePoint leaderless_since_ = kNever;
