@@ -158,7 +158,9 @@ class ProcessCluster final : public LocalCluster {
     CUTOVER_RETURN_IF_ERROR(directory_.WriteManifest(manifest_));
     CUTOVER_RETURN_IF_ERROR(WriteMemberFiles(spec_, directory_));
     for (const NodeManifest& node : manifest_.nodes) {
-      if (!node.IsHost()) CUTOVER_RETURN_IF_ERROR(StartNode(node.name));
+      if (node.IsHost()) continue;
+      CUTOVER_RETURN_IF_ERROR(StartNode(node.name));
+      CUTOVER_RETURN_IF_ERROR(WaitForBootstrap(node.name));
     }
     CUTOVER_RETURN_IF_ERROR(WriteHostFiles(spec_, directory_));
     for (const NodeManifest& node : manifest_.nodes) {
@@ -252,6 +254,18 @@ class ProcessCluster final : public LocalCluster {
       }
       std::this_thread::sleep_for(interval);
     }
+  }
+
+  // Before it creates its log, a new member queries each of the others, and waits 1 s for any that
+  // listens but is at the same step.
+  absl::Status WaitForBootstrap(const std::string& name) const {
+    return RetryUntilAvailable(name, kHostPollInterval, [&] {
+      std::error_code error;
+      if (fs::exists(directory_.GetDataDirectory(name) / "member/wal", error))
+        return absl::OkStatus();
+      CUTOVER_RETURN_IF_ERROR(CheckRunning(name));
+      return absl::UnavailableError("it has not created its log");
+    });
   }
 
   absl::Status WaitForHost(const std::string& name) {
