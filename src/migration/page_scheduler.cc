@@ -117,7 +117,11 @@ void PageScheduler::FillSpareWindow(size_t window_index, TimePoint now) {
                       CountBytesInFlight(window_index, now) < windows_.at(window_index).GetBytes();
        ++count) {
     const auto flow = std::ranges::find_if(flows_, can_use_window);
-    if (flow == flows_.end() || !SendBatch(*flow, window_index, now)) return;
+    if (flow == flows_.end()) return;
+    // A cap above the link's real rate is never reached, and only the queue shows the limit.
+    Link& link = links_.GetLink(flow->destination);
+    link.ProbeQueue(now);
+    if (HasNetworkQueue(link.GetQueueEstimator()) || !SendBatch(*flow, window_index, now)) return;
   }
 }
 

@@ -25,6 +25,10 @@ constexpr Duration kPeakRateDecayTime = 15s;
 
 }  // namespace
 
+bool HasNetworkQueue(const QueueEstimator& network) {
+  return network.GetQueueDelay() > kMaxNetworkQueueDelay + network.GetBaseRoundTrip() / 2;
+}
+
 void PageWindow::MeasureRate(TimePoint now, uint64_t batch_bytes, Duration latency) {
   if (interval_bytes_ == 0) interval_start_ = now - latency;
   interval_bytes_ += batch_bytes;
@@ -42,8 +46,7 @@ void PageWindow::Adapt(TimePoint now, uint64_t batch_bytes, Duration latency, bo
   // The minimum drifts upward, so that it follows a change of destination.
   min_latency_ = latency < min_latency_ ? latency : min_latency_ + (latency - min_latency_) / 4096;
 
-  const bool has_network_queue =
-      network.GetQueueDelay() > kMaxNetworkQueueDelay + network.GetBaseRoundTrip() / 2;
+  const bool has_network_queue = HasNetworkQueue(network);
   has_seen_network_queue_ |= has_network_queue;
   const Duration max_wait = window_bytes_ <= kSmallWindowBytes ? kMaxWaitInSmallWindow : kMaxWait;
   // The allowance, too, enlarges only a window that is full.

@@ -7,6 +7,9 @@
 
 namespace cutover {
 
+// True if packets wait so long on this path that pages should not add to the queue.
+bool HasNetworkQueue(const QueueEstimator& network);
+
 // How many bytes of pages a host keeps in flight: enough to fill its link, and few enough that they
 // form no queue in the network, where handoff messages would wait behind them
 // (journal/pre-copy.md).
