@@ -84,6 +84,7 @@ uint64_t PageScheduler::CountBytesInFlight(size_t window_index, TimePoint now) c
 void PageScheduler::FillMainWindow(TimePoint now) {
   const uint64_t window_bytes = GetWindowBytes();
   uint64_t bytes_in_flight = CountBytesInFlight(kMainWindow, now);
+  uint64_t limit_bytes = window_bytes;
   bool is_older_flow_waiting = false;
   for (Flow& flow : flows_) {
     if (IsStalled(flow, now)) continue;
@@ -92,10 +93,13 @@ void PageScheduler::FillMainWindow(TimePoint now) {
         flow.source->IsUrgent() && (!is_older_flow_waiting || flow.source->IsGuestPaused());
     const uint64_t& flow_bytes = flow.bytes_in_flight[kMainWindow];
     bytes_in_flight -= flow_bytes;
-    while ((skips_window || bytes_in_flight + flow_bytes < window_bytes) &&
+    while ((skips_window || bytes_in_flight + flow_bytes < limit_bytes) &&
            SendBatch(flow, kMainWindow, now)) {
     }
     bytes_in_flight += flow_bytes;
+    // Its next round would queue behind a whole window, and so never get shorter than that.
+    if (!flow.is_in_first_round && flow_bytes > 0 && !flow.source->IsUrgent())
+      limit_bytes = window_bytes / 2;
     is_older_flow_waiting |= flow.source->HasPages() && sharing_ == LinkSharing::kOldestFirst;
   }
   is_window_full_[kMainWindow] = bytes_in_flight >= window_bytes;

@@ -25,7 +25,8 @@ BandwidthLimiter::Ticket BandwidthLimiter::ReserveInTurn(uint64_t size_bytes, bo
                                                          uint64_t& turn_bytes, TimePoint now) {
   Ticket ticket = Reserve(size_bytes, is_urgent, now);
   const std::lock_guard lock(mutex_);
-  if (static_cast<double>(turn_bytes + size_bytes) <= bytes_per_second_ * ToSeconds(kTurn)) {
+  if (static_cast<double>(turn_bytes + size_bytes) <=
+      std::min(bytes_per_second_ * ToSeconds(kTurn), kMaxTurnBytes)) {
     ticket.offset_bytes = 0;
   } else {
     turn_bytes = 0;

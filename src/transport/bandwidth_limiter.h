@@ -24,6 +24,8 @@ class BandwidthLimiter {
   static constexpr Duration kBurst = 20ms;
   static constexpr Duration kUrgentBurst = 100ms;
   static constexpr Duration kTurn = 8ms;
+  // A fast link has many connections, whose long turns would add up to a long wait for each.
+  static constexpr double kMaxTurnBytes = 1 << 20;
 
   // 0 means unlimited. It also applies to existing tickets.
   void SetRate(uint64_t bytes_per_second, TimePoint now);
@@ -31,7 +33,8 @@ class BandwidthLimiter {
   Ticket Reserve(uint64_t size_bytes, bool is_urgent, TimePoint now);
 
   // Like Reserve, for a connection whose share must not depend on the size of its batches. After
-  // each wait it continues for kTurn of the rate. `turn_bytes` is its state, initially 0.
+  // each wait it continues for kTurn of the rate, or kMaxTurnBytes. `turn_bytes` is its state,
+  // initially 0.
   Ticket ReserveInTurn(uint64_t size_bytes, bool is_urgent, uint64_t& turn_bytes, TimePoint now);
 
   // Zero if the batch may start. Ask again after the delay, or sooner to notice a changed rate.

@@ -54,6 +54,17 @@ TEST_F(BandwidthLimiterTest, ConnectionsWithSmallAndLargeBatchesGetEqualShares) 
   }
 }
 
+TEST_F(BandwidthLimiterTest, TurnOnAFastLinkEndsAfterItsByteLimit) {
+  constexpr auto kBatchBytes = static_cast<uint64_t>(BandwidthLimiter::kMaxTurnBytes / 2);
+  limiter_.SetRate(1000 * kRate, now_);
+  limiter_.Reserve(1000 * kRate, false, now_);
+  uint64_t turn_bytes = 0;
+  for (const bool expects_wait : {false, false, true}) {
+    const auto ticket = limiter_.ReserveInTurn(kBatchBytes, false, turn_bytes, now_);
+    EXPECT_EQ(limiter_.GetDelay(ticket, now_) > Duration::zero(), expects_wait);
+  }
+}
+
 TEST_F(BandwidthLimiterTest, IdleTimeEarnsOnlyTheBurst) {
   now_ += 3600s;
   EXPECT_EQ(GetDelaySeconds(kRate), 0);
