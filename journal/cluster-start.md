@@ -29,6 +29,12 @@ thread per core, so a host had 45 threads and about 700 hosts would have used ev
 2,000 hosts therefore need a higher `pid_max`. Since running out breaks every other program too, the
 launcher counts the threads of its first host and refuses a cluster that cannot fit.
 
+## Members that start together wait for each other
+
+For 2 s of a 2.3 s start, etcd used no CPU. A new member asks each of the others whether it is already known, and one that listens but is at the same
+step answers only by a timeout of 1 s. Starting each member once the one before has created its log took `cluster up` with eight hosts from 2.28, 2.25 and 2.22 s to
+0.44, 0.48 and 0.51, alternating.
+
 ## Ports and process ids
 
 Hosts bind port 0 and report their addresses. An etcd member's ports must be known beforehand and

@@ -72,3 +72,5 @@ A call is now sent again only if a later request has been answered, which sugges
 Otherwise it may be in a queue, and all such calls of a host share one copy per interval. That gave 262
 transactions per host, and 7.9 s in place of 8.2, against a floor of 6.5. The rest are calls that the
 model shed, which do have to be sent again. The tables above predate this change.
+
+Requests that are not urgent have since stopped being copied to a member that is merely slow: see [etcd-overload.md](etcd-overload.md).

@@ -60,3 +60,5 @@ In `fleet-10000`, ten racks drain at once among 10,250 hosts. The other racks ha
 and a hundredth of the traffic, before the scale. A draining host read at most 121 records a second,
 as in the smaller fleets. The fleet as a whole made about 20,000 directory requests a second, reads
 included, so ten such racks are near the limit of one etcd cluster.
+
+These runs predate [admission control](etcd-overload.md).
