@@ -4,8 +4,10 @@ cutover_add_component(transport
   DEPENDS cutover_migration cutover_hello_proto OpenSSL::SSL PkgConfig::LIBURING
           spdlog::spdlog Threads::Threads)
 
-add_executable(transport_benchmark transport_benchmark.cc)
-target_link_libraries(transport_benchmark PRIVATE cutover_transport)
+foreach(benchmark transport_benchmark roofline_benchmark)
+  add_executable(${benchmark} ${benchmark}.cc)
+  target_link_libraries(${benchmark} PRIVATE cutover_transport)
+endforeach()
 
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
