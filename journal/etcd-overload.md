@@ -14,7 +14,7 @@ the first three runs.
 | admission and probes | 15.4, 17.5, 34.3 | 6,400, 7,600, 10,700 | 58, 23, 371 | 0, 0, 258 |
 | and a longer probe after one that timed out | 14.6, 14.9, 14.9 | 5,700 to 6,300 | 42 to 110 | 0 |
 
-The old hosts had already opened about twice as many connections as there are hosts while they registered. Three loops fed the overload:
+The old hosts had already opened 1,000 to 1,600 connections while they registered, and the new ones 620 to 700. Three loops fed the overload:
 
 - A request that waited 250 ms was copied to the next member, which cost a TLS handshake and a second trip through the log.
 - One that waited 3 s was cancelled, though etcd still applied it, and was sent again.
