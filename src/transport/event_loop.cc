@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <thread>
 
 #include "base/check.h"
 
@@ -30,12 +31,16 @@ EventLoop::EventLoop(const Clock& clock)
   CUTOVER_CHECK(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, wake_event_.Get(), &event) == 0);
 }
 
+// A task may lead to the destruction of the loop before the call that posted it has returned.
+EventLoop::~EventLoop() {
+  while (active_post_count_ > 0) std::this_thread::yield();
+}
+
 void EventLoop::Post(std::function<void()> task) {
-  // The lock also covers the write: the task may lead to the destruction of the loop.
-  const std::lock_guard lock(mutex_);
-  posted_tasks_.push_back(std::move(task));
-  has_posted_tasks_ = true;
+  ++active_post_count_;
+  posted_tasks_.Push(std::move(task));
   if (is_waiting_.exchange(false)) eventfd_write(wake_event_.Get(), 1);
+  --active_post_count_;
 }
 
 void EventLoop::WaitAndDispatch(TimePoint deadline, WakeMode mode) {
@@ -46,9 +51,10 @@ void EventLoop::WaitAndDispatch(TimePoint deadline, WakeMode mode) {
   if (mode == WakeMode::kImmediate) deadline = std::min(deadline, timers_.GetNextDeadline());
   const bool may_sleep = deadline > Now();
   const size_t event_count = WaitForEvents(deadline, events);
-  const TimePoint wake_time = Now();
+  last_wake_time_ = Now();
+  if (may_sleep) last_sleep_end_ = last_wake_time_;
   last_wake_delay_.reset();
-  if (may_sleep && wake_time >= deadline) last_wake_delay_ = wake_time - deadline;
+  if (may_sleep && last_wake_time_ >= deadline) last_wake_delay_ = last_wake_time_ - deadline;
 
   ready_events_.assign(events.begin(), events.begin() + event_count);
   if (mode == WakeMode::kBatched) {
@@ -61,7 +67,7 @@ void EventLoop::WaitAndDispatch(TimePoint deadline, WakeMode mode) {
     callback();
   }
   ready_events_.clear();
-  RunPostedTasks();
+  posted_tasks_.RunTasks();
   timers_.FireDueTimers();
 }
 
@@ -77,26 +83,16 @@ size_t EventLoop::WaitForEvents(TimePoint deadline, std::span<epoll_event> event
   const TimePoint now = Now();
   timespec timeout{};
   if (deadline > now) {
-    // Post stores and loads these two flags in the opposite order, so one side sees the other.
+    // Post stores and loads the flag and the queue in the opposite order, so one side sees the
+    // other.
     is_waiting_ = true;
-    if (!has_posted_tasks_) timeout = ToTimespec(std::min<Duration>(deadline - now, 3600s));
+    if (posted_tasks_.IsEmpty()) timeout = ToTimespec(std::min<Duration>(deadline - now, 3600s));
   }
   const int count =
       epoll_pwait2(epoll_.Get(), events.data(), static_cast<int>(events.size()), &timeout, nullptr);
   is_waiting_.store(false, std::memory_order_relaxed);
   CUTOVER_CHECK(count >= 0 || errno == EINTR);
   return std::max(count, 0);
-}
-
-void EventLoop::RunPostedTasks() {
-  if (!has_posted_tasks_) return;
-  std::vector<std::function<void()>> tasks;
-  {
-    const std::lock_guard lock(mutex_);
-    tasks.swap(posted_tasks_);
-    has_posted_tasks_ = false;
-  }
-  for (std::function<void()>& task : tasks) std::exchange(task, nullptr)();
 }
 
 void EventLoop::SetWakeMode(WakeMode mode) {

@@ -6,7 +6,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -14,6 +13,7 @@
 #include "base/clock.h"
 #include "base/timer.h"
 #include "transport/file_descriptor.h"
+#include "transport/task_queue.h"
 
 namespace cutover {
 
@@ -34,6 +34,7 @@ class EventLoop {
   explicit EventLoop(const Clock& clock);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
+  ~EventLoop();
 
   TimerQueue& GetTimers() { return timers_; }
   TimePoint Now() const { return timers_.Now(); }
@@ -50,6 +51,9 @@ class EventLoop {
   // short of cores, this is the time that the thread spent waiting for one.
   std::optional<Duration> GetLastWakeDelay() const { return last_wake_delay_; }
 
+  // True if every wait has been only a poll for longer than a batch takes, so there is a backlog.
+  bool IsSaturated() const { return last_wake_time_ - last_sleep_end_ >= 10ms; }
+
   // Makes the next wait only poll, because a deferrable watch has left input unread.
   void SkipNextSleep() { skips_next_sleep_ = true; }
 
@@ -65,7 +69,6 @@ class EventLoop {
   void UpdateInterest(FdWatch& watch);
   void RemoveWatch(FdWatch& watch);
   size_t WaitForEvents(TimePoint deadline, std::span<epoll_event> events);
-  void RunPostedTasks();
 
   TimerQueue timers_;
   FileDescriptor epoll_;
@@ -74,14 +77,15 @@ class EventLoop {
   bool has_timer_slack_ = false;
   bool skips_next_sleep_ = false;
   std::optional<Duration> last_wake_delay_;
+  TimePoint last_wake_time_;
+  TimePoint last_sleep_end_;
   std::vector<FdWatch*> deferrable_watches_;
   // The events of the current dispatch.
   std::vector<epoll_event> ready_events_;
   std::atomic<bool> is_stopped_ = false;
 
-  std::mutex mutex_;
-  std::vector<std::function<void()>> posted_tasks_;
-  std::atomic<bool> has_posted_tasks_ = false;
+  TaskQueue posted_tasks_;
+  std::atomic<int> active_post_count_ = 0;
   std::atomic<bool> is_waiting_ = false;
 };
 

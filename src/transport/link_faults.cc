@@ -5,14 +5,17 @@ namespace cutover {
 void LinkFaults::SetForAllHosts(const LinkFault& fault) {
   const std::lock_guard lock(mutex_);
   common_fault_ = fault;
+  if (fault != LinkFault{}) is_used_ = true;
 }
 
 void LinkFaults::SetForHost(std::string_view host_name, const LinkFault& fault) {
   const std::lock_guard lock(mutex_);
   host_faults_[GetHostId(host_name)] = fault;
+  if (fault != LinkFault{}) is_used_ = true;
 }
 
 LinkFault LinkFaults::GetFault(HostId host) const {
+  if (!is_used_) return {};
   const std::lock_guard lock(mutex_);
   const auto found = host_faults_.find(host);
   if (found == host_faults_.end()) return common_fault_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <string_view>
@@ -18,6 +19,8 @@ struct LinkFault {
   Duration inbound_delay{};
   // The probability that an outbound datagram is lost. It does not apply to TCP.
   double loss_probability = 0;
+
+  bool operator==(const LinkFault&) const = default;
 };
 
 // Faults that a benchmark injects into a Transport. Thread-safe. A change applies to every packet
@@ -32,6 +35,8 @@ class LinkFaults {
   LinkFault GetFault(HostId host) const;
 
  private:
+  // Until the first fault, readers need no lock.
+  std::atomic<bool> is_used_ = false;
   mutable std::mutex mutex_;
   LinkFault common_fault_;
   std::map<HostId, LinkFault> host_faults_;

@@ -12,9 +12,10 @@ namespace {
 constexpr int kBackgroundNiceIncrement = 5;
 
 // On Linux, both calls affect only the calling thread.
-void LowerThreadPriority() {
+void SetThreadPriority(ThreadPriority priority) {
+  if (priority == ThreadPriority::kNormal) return;
   const sched_param parameters{};
-  sched_setscheduler(0, SCHED_BATCH, &parameters);
+  sched_setscheduler(0, priority == ThreadPriority::kIdle ? SCHED_IDLE : SCHED_BATCH, &parameters);
   std::ignore = nice(kBackgroundNiceIncrement);
 }
 
@@ -42,7 +43,7 @@ void LoopThread::Start() {
   pthread_sigmask(SIG_SETMASK, &all_signals, &old_signals);
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), name_.c_str());
-    if (priority_ == ThreadPriority::kBackground) LowerThreadPriority();
+    SetThreadPriority(priority_);
     loop_.Run();
   });
   pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);

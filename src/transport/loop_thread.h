@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <mutex>
 #include <string>
 #include <thread>
 
@@ -13,6 +14,8 @@ enum class ThreadPriority : uint8_t {
   kNormal,
   // Gets a smaller share of a busy core, and does not preempt other threads when it wakes.
   kBackground,
+  // Runs on cores that would otherwise be idle, which still count as idle for a thread that wakes.
+  kIdle,
 };
 
 // An event loop on its own thread, which starts with the first task and has every signal blocked.

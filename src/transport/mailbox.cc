@@ -5,23 +5,10 @@
 namespace cutover {
 
 void Mailbox::Post(std::function<void()> task) {
-  {
-    const std::lock_guard lock(queue_->mutex);
-    queue_->tasks.push_back(std::move(task));
-    if (queue_->tasks.size() > 1) return;
-  }
+  if (!queue_->Push(std::move(task))) return;
   loop_.Post([weak_queue = std::weak_ptr(queue_)] {
-    if (const std::shared_ptr<Queue> queue = weak_queue.lock()) RunTasks(*queue);
+    if (const std::shared_ptr<TaskQueue> queue = weak_queue.lock()) queue->RunTasks();
   });
-}
-
-void Mailbox::RunTasks(Queue& queue) {
-  std::vector<std::function<void()>> tasks;
-  {
-    const std::lock_guard lock(queue.mutex);
-    tasks.swap(queue.tasks);
-  }
-  for (const std::function<void()>& task : tasks) task();
 }
 
 }  // namespace cutover

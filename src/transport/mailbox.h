@@ -2,8 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
-#include <vector>
 
 #include "transport/event_loop.h"
 
@@ -19,18 +17,11 @@ class Mailbox {
   void Post(std::function<void()> task);
 
   // Runs the queued tasks now, ahead of the loop's dispatch.
-  void RunTasks() { RunTasks(*queue_); }
+  void RunTasks() { queue_->RunTasks(); }
 
  private:
-  struct Queue {
-    std::mutex mutex;
-    std::vector<std::function<void()>> tasks;
-  };
-
-  static void RunTasks(Queue& queue);
-
   EventLoop& loop_;
-  std::shared_ptr<Queue> queue_ = std::make_shared<Queue>();
+  std::shared_ptr<TaskQueue> queue_ = std::make_shared<TaskQueue>();
 };
 
 }  // namespace cutover

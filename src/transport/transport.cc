@@ -76,7 +76,7 @@ class SocketTransport final : public Transport {
 
   BoundEndpoint endpoint_;
   std::unique_ptr<LocalHost> local_;
-  LoopThread handshake_thread_{"handshake", ThreadPriority::kNormal};
+  LoopThread handshake_thread_{"handshake", ThreadPriority::kBackground};
   Timer credential_timer_;
   Resolver resolver_;
   StreamHandshaker stream_handshaker_;
