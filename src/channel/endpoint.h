@@ -29,6 +29,8 @@ class StreamHandler {
  public:
   virtual ~StreamHandler() = default;
 
+  // A hint that ApplyOperation is about to be called with `operation`.
+  virtual void PrefetchTarget(const Operation& operation) const = 0;
   virtual OperationResult ApplyOperation(VmId sender, const OperationView& view) = 0;
   virtual void OnOperationEnded(const Route& receiver, const LoggedOperation& logged,
                                 ResultCode code, ByteSpan data) = 0;
@@ -75,6 +77,7 @@ class Endpoint {
   }
 
   const Stream* FindStream(VmId remote) const;
+  void PrefetchStreamSlot(VmId remote) const { streams_by_remote_.prefetch(remote); }
   const std::vector<std::unique_ptr<Stream>>& GetStreams() const { return streams_; }
 
   // Drops the oldest streams toward VMs that are gone, beyond max_gone_streams, and returns those

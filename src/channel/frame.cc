@@ -10,6 +10,13 @@ constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
 
 }  // namespace
 
+bool ReadFrame(ByteReader& reader, FrameView& view) {
+  FramePrefix prefix;
+  if (!reader.Read(prefix) || !reader.ReadBytes(prefix.body_bytes, view.body)) return false;
+  view.kind = prefix.kind;
+  return view.kind == FrameKind::kStream || view.kind == FrameKind::kControl;
+}
+
 bool ReadOperation(ByteReader& reader, OperationView& view) {
   return reader.Read(view.operation) && view.operation.kind <= OperationKind::kRead &&
          view.operation.length <= kPageSize &&

@@ -72,6 +72,11 @@ struct ResultHeader {
   uint32_t code = 0;
 };
 
+struct FrameView {
+  FrameKind kind{};
+  ByteSpan body;
+};
+
 struct OperationView {
   Operation operation;
   ByteSpan payload;
@@ -83,6 +88,7 @@ struct ResultView {
 };
 
 // Each returns false if the next record is truncated or out of range.
+bool ReadFrame(ByteReader& reader, FrameView& view);
 bool ReadOperation(ByteReader& reader, OperationView& view);
 bool ReadResult(ByteReader& reader, ResultView& view);
 

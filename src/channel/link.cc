@@ -94,22 +94,25 @@ Duration Link::GetRetransmitTimeout() const {
 }
 
 void Link::Flush(TimePoint now) {
+  ByteQueue own_buffer = std::exchange(packet_, std::move(table_.flush_buffer_));
+  packet_.Append(own_buffer.GetBytes());
+  own_buffer.Consume(own_buffer.GetSize());
   for (Stream* stream : streams_) stream->WriteQueuedFrames(now);
   streams_.clear();
   SendPacket();
-  packet_.Consume(0);  // Frees a large buffer.
+  table_.flush_buffer_ = std::exchange(packet_, std::move(own_buffer));
   is_urgent_ = false;
 }
 
 void Link::SendPacket() {
   if (packet_.IsEmpty()) return;
   if (is_local_) {
-    table_.local_packets_.push_back(std::exchange(packet_, {}));
-    return;
+    table_.local_packets_.emplace_back(AsText(packet_.GetBytes()));
+  } else {
+    table_.network_.Send(host_, packet_.GetBytes(), is_urgent_);
+    table_.has_unflushed_packets_ = true;
+    table_.context_.counters.Add(Counter::kPacketsSent);
   }
-  table_.network_.Send(host_, packet_.GetBytes(), is_urgent_);
-  table_.has_unflushed_packets_ = true;
-  table_.context_.counters.Add(Counter::kPacketsSent);
   packet_.Clear();
 }
 
@@ -133,6 +136,11 @@ Link& LinkTable::GetLink(const HostRef& host) {
     on_restart_(link);
   }
   return link;
+}
+
+const Link* LinkTable::FindLink(HostId host) const {
+  const auto found = links_by_host_.find(host);
+  return found == links_by_host_.end() ? nullptr : found->second;
 }
 
 Link* LinkTable::AcceptPacketFrom(const HostRef& host, TimePoint now) {
@@ -160,7 +168,7 @@ void LinkTable::FlushLinks(std::vector<Link*>& links) {
   if (std::exchange(has_unflushed_packets_, false)) network_.Flush();
 }
 
-std::vector<ByteQueue> LinkTable::TakeLocalPackets() {
+std::vector<std::string> LinkTable::TakeLocalPackets() {
   if (std::exchange(local_link_->is_scheduled_, false)) local_link_->Flush(context_.timers.Now());
   return std::exchange(local_packets_, {});
 }

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "base/bytes.h"
@@ -100,6 +101,8 @@ class LinkTable {
   // until RemoveLinksUnusedSince removes the link.
   Link& GetLink(const HostRef& host);
 
+  const Link* FindLink(HostId host) const;
+
   // Notes that a packet has arrived. Null if it is from an incarnation that has been replaced.
   Link* AcceptPacketFrom(const HostRef& host, TimePoint now);
 
@@ -108,7 +111,7 @@ class LinkTable {
   bool HasUnsentFrames() const { return !scheduled_.empty(); }
 
   // Flushes the link to this host, and returns the packets that it holds.
-  std::vector<ByteQueue> TakeLocalPackets();
+  std::vector<std::string> TakeLocalPackets();
   bool HasLocalPackets() const { return local_link_->is_scheduled_; }
 
   void MarkUsed(Link& link, TimePoint now) { link.last_used_ = now; }
@@ -128,7 +131,9 @@ class LinkTable {
   Link* local_link_;
   std::vector<Link*> scheduled_;
   std::vector<Link*> urgent_;
-  std::vector<ByteQueue> local_packets_;
+  std::vector<std::string> local_packets_;
+  // Lent to each link for its flush, so that packets are built in memory that is in the cache.
+  ByteQueue flush_buffer_;
   Duration typical_round_trip_{};
   bool has_unflushed_packets_ = false;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 
 #include "base/ids.h"
 
@@ -27,9 +28,17 @@ class Network {
   virtual void Disconnect(HostId host) = 0;
 };
 
+struct ReceivedPacket {
+  HostId from{};
+  ByteSpan bytes;
+};
+
 class PacketReceiver {
  public:
   virtual ~PacketReceiver() = default;
+
+  // A hint that OnPacket is about to be called with each of `packets`.
+  virtual void PrefetchFor(std::span<const ReceivedPacket> /*packets*/) {}
 
   // The name in `from` is authenticated. The receiver may call the Network.
   virtual void OnPacket(const HostRef& from, ByteSpan packet) = 0;

@@ -13,6 +13,25 @@ Router::Router(const ChannelContext& context, Network& network, VmDirectory& dir
       routes_(context, links_, directory),
       timeout_timer_(context.timers, [this] { CheckTimeouts(); }) {}
 
+void Router::PrefetchFor(std::span<const ReceivedPacket> packets) {
+  for (const ReceivedPacket& packet : packets) {
+    Prefetch(links_.FindLink(packet.from));
+    FrameView frame;
+    for (ByteReader frames(packet.bytes); ReadFrame(frames, frame);) {
+      ByteReader reader(frame.body);
+      StreamHeader header;
+      if (frame.kind != FrameKind::kStream || !reader.Read(header)) continue;
+      ByteSpan results;
+      Operation operation;
+      if (reader.ReadBytes(header.result_bytes, results)) reader.Read(operation);
+      if (const Endpoint* endpoint = FindEndpoint(header.receiver)) {
+        prefetcher_.Add(*endpoint, header.sender, operation);
+      }
+    }
+  }
+  prefetcher_.Run();
+}
+
 void Router::OnPacket(const HostRef& from, ByteSpan packet) {
   const TimePoint now = context_.timers.Now();
   context_.counters.Add(Counter::kPacketsReceived);
@@ -23,8 +42,8 @@ void Router::OnPacket(const HostRef& from, ByteSpan packet) {
 }
 
 void Router::DeliverLocalPackets() {
-  for (const ByteQueue& packet : links_.TakeLocalPackets()) {
-    if (!DispatchPacket(links_.GetLocalLink(), packet.GetBytes(), context_.timers.Now())) {
+  for (const std::string& packet : links_.TakeLocalPackets()) {
+    if (!DispatchPacket(links_.GetLocalLink(), AsBytes(packet), context_.timers.Now())) {
       context_.counters.Add(Counter::kMalformedPackets);
     }
   }
@@ -73,12 +92,11 @@ void Router::CheckTimeouts() {
 bool Router::DispatchPacket(Link& from, ByteSpan packet, TimePoint now) {
   last_redirected_ = {};
   for (ByteReader reader(packet); !reader.IsEmpty();) {
-    FramePrefix prefix;
-    ByteSpan body;
-    if (!reader.Read(prefix) || !reader.ReadBytes(prefix.body_bytes, body)) return false;
-    const bool is_valid = prefix.kind == FrameKind::kStream ? DispatchStreamFrame(from, body, now)
-                                                            : prefix.kind == FrameKind::kControl &&
-                                                                  DispatchControl(from, body, now);
+    FrameView frame;
+    if (!ReadFrame(reader, frame)) return false;
+    const bool is_valid = frame.kind == FrameKind::kStream
+                              ? DispatchStreamFrame(from, frame.body, now)
+                              : DispatchControl(from, frame.body, now);
     if (!is_valid) return false;
   }
   return true;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "channel/endpoint.h"
+#include "channel/frame_prefetcher.h"
 #include "channel/link.h"
 #include "channel/route_table.h"
 
@@ -41,6 +42,7 @@ class Router {
   RouteTable& GetRoutes() { return routes_; }
   const RouteTable& GetRoutes() const { return routes_; }
 
+  void PrefetchFor(std::span<const ReceivedPacket> packets);
   void OnPacket(const HostRef& from, ByteSpan packet);
   void DeliverLocalPackets();
 
@@ -82,6 +84,7 @@ class Router {
   absl::flat_hash_map<VmId, Endpoint*> endpoints_;
   std::vector<Stream*> watched_streams_;
   Timer timeout_timer_;
+  FramePrefetcher prefetcher_;
   // So that one packet causes one redirect per VM.
   VmId last_redirected_{};
 };

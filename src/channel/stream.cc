@@ -1,9 +1,11 @@
 #include "channel/stream.h"
 
 #include <algorithm>
+#include <cstddef>
 #include <cstring>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "channel/endpoint.h"
 #include "channel/router.h"
 
@@ -27,6 +29,11 @@ Stream::~Stream() {
   LeaveLinkQueue();
   if (is_watched_) endpoint_.GetRouter().UnwatchStream(*this);
   std::erase(route_.streams, this);
+}
+
+void Stream::PrefetchRouteAndLog() const {
+  Prefetch(&route_, offsetof(Route, alternate));
+  Prefetch(log_.GetRecordsAfter(0).data(), sizeof(LoggedOperation));
 }
 
 ResultCode Stream::CheckWritable() {

@@ -45,6 +45,8 @@ class Stream {
   const SendLog& GetLog() const { return log_; }
   Sequence GetApplied() const { return applied_; }
 
+  void PrefetchRouteAndLog() const;
+
   // kOk if Send may be called, else kRemoteGone or kWouldBlock.
   ResultCode CheckWritable();
   void Send(const LoggedOperation& logged, ByteSpan payload = {});

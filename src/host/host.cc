@@ -72,6 +72,10 @@ class ComposedHost final : public Host, private RouterDelegate {
           for (const auto& task : std::exchange(deferred_, {})) task();
         }) {}
 
+  void PrefetchFor(std::span<const ReceivedPacket> packets) override {
+    router_.PrefetchFor(packets);
+  }
+
   void OnPacket(const HostRef& from, ByteSpan packet) override {
     router_.OnPacket(from, packet);
     migrator_.OnPacket();

@@ -48,6 +48,7 @@ class PortTable {
   PortTable(VmId owner, Mutation mutation) : owner_(owner), mutation_(mutation) {}
 
   const Port* Find(PortNumber port) const { return ports_.Find(port); }
+  void PrefetchEntry(PortNumber port) const { ports_.PrefetchEntry(port); }
   PortStatus GetStatus(PortNumber port) const;
   uint32_t GetSize() const { return ports_.GetSize(); }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "hypervisor/vcpu.h"
 
 namespace cutover {
@@ -24,6 +25,10 @@ class TrackedTable {
   // Null if the entry is free or out of range.
   const Entry* Find(uint32_t index) const {
     return index < entries_.size() && !entries_[index].IsFree() ? &entries_[index] : nullptr;
+  }
+
+  void PrefetchEntry(uint32_t index) const {
+    if (index < entries_.size()) Prefetch(&entries_[index]);
   }
 
   Entry& Modify(uint32_t index) {

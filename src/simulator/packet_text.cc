@@ -49,13 +49,13 @@ bool DecodedPacket::Contains(wire::Control::MessageCase message) const {
 DecodedPacket DecodePacket(ByteSpan packet) {
   DecodedPacket decoded;
   for (ByteReader reader(packet); !reader.IsEmpty();) {
-    FramePrefix prefix;
-    ByteSpan body;
-    CUTOVER_CHECK(reader.Read(prefix) && reader.ReadBytes(prefix.body_bytes, body));
-    if (prefix.kind == FrameKind::kStream) {
-      decoded.stream_frames.push_back(ParseStreamFrame(body).value());
+    FrameView frame;
+    CUTOVER_CHECK(ReadFrame(reader, frame));
+    if (frame.kind == FrameKind::kStream) {
+      decoded.stream_frames.push_back(ParseStreamFrame(frame.body).value());
     } else {
-      CUTOVER_CHECK(decoded.controls.emplace_back().ParseFromArray(body.data(), prefix.body_bytes));
+      CUTOVER_CHECK(decoded.controls.emplace_back().ParseFromArray(
+          frame.body.data(), static_cast<int>(frame.body.size())));
     }
   }
   return decoded;

@@ -35,11 +35,13 @@ DatagramHandshaker::DatagramHandshaker(EventLoop& loop, int socket, LocalHost& l
       resolver_(resolver),
       callbacks_(std::move(callbacks)),
       socket_(loop, socket, CreateMmsgIo(socket), local, FdWatch::Priority::kNormal,
-              [this](const DatagramPeer& from, const DatagramHeader& header, ByteSpan payload) {
-                if (header.type == DatagramType::kRequest) {
-                  HandleRequest(from, header, payload);
-                } else {
-                  HandleReply(header, payload);
+              [this](std::span<const ReceivedDatagram> datagrams) {
+                for (const auto& [from, header, payload] : datagrams) {
+                  if (header.type == DatagramType::kRequest) {
+                    HandleRequest(from, header, payload);
+                  } else {
+                    HandleReply(header, payload);
+                  }
                 }
               }),
       timer_(loop.GetTimers(), [this] { HandleTimeouts(); }) {

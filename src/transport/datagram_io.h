@@ -18,7 +18,13 @@ inline constexpr size_t kMaxDatagramsPerDispatch = 256;
 // outlive this object. It belongs to the thread that created it.
 class DatagramIo {
  public:
-  using Receiver = absl::FunctionRef<void(const SocketAddress& from, ByteSpan datagram)>;
+  struct Message {
+    SocketAddress from;
+    ByteSpan bytes;
+  };
+
+  // Takes up to kDatagramBatchSize messages at a time.
+  using Receiver = absl::FunctionRef<void(std::span<const Message>)>;
 
   virtual ~DatagramIo() = default;
 

@@ -17,7 +17,8 @@ constexpr int kIpv6AndUdpHeaderBytes = 48;
 DatagramSocket::DatagramSocket(EventLoop& loop, int socket, std::unique_ptr<DatagramIo> io,
                                const LocalHost& local, FdWatch::Priority priority,
                                Receiver receiver)
-    : socket_(socket),
+    : loop_(loop),
+      socket_(socket),
       io_(std::move(io)),
       local_(local),
       receiver_(std::move(receiver)),
@@ -28,62 +29,53 @@ DatagramSocket::DatagramSocket(EventLoop& loop, int socket, std::unique_ptr<Data
           },
           priority),
       delay_queue_(loop.GetTimers()),
-      loss_random_(CombineSeeds(static_cast<uint64_t>(local.GetSelf().id), socket_)) {}
+      loss_random_(CombineSeeds(static_cast<uint64_t>(local.GetSelf().id), socket_)),
+      sender_(socket_, *io_) {}
 
 void DatagramSocket::Queue(const DatagramPeer& to, DatagramHeader header, ByteSpan payload) {
-  if (queue_.size() == kDatagramBatchSize) Flush();
   header.sender = local_.GetSelf().id;
-  queued_bytes_.Append(GetRecordBytes(header));
-  queued_bytes_.Append(payload);
-  queue_.push_back({to, sizeof(header) + payload.size()});
+  if (ApplyOutboundFault(to, header, payload)) return;
+  if (sender_.GetBatch().IsFull()) Flush();
+  sender_.GetBatch().Add(to.address, header, payload);
 }
 
-void DatagramSocket::Flush() {
-  std::array<iovec, kDatagramBatchSize> vectors;
-  std::array<mmsghdr, kDatagramBatchSize> messages;
-  size_t message_count = 0;
-  ByteSpan rest = queued_bytes_.GetBytes();
-  for (QueuedDatagram& queued : queue_) {
-    const ByteSpan datagram = rest.first(queued.size);
-    rest = rest.subspan(queued.size);
-    if (ApplyOutboundFault(queued.to, datagram)) continue;
-    vectors[message_count] = {const_cast<uint8_t*>(datagram.data()), datagram.size()};
-    messages[message_count].msg_hdr = {.msg_name = queued.to.address.Get(),
-                                       .msg_namelen = queued.to.address.GetSize(),
-                                       .msg_iov = &vectors[message_count],
-                                       .msg_iovlen = 1};
-    ++message_count;
-  }
-  io_->Send(std::span(messages).first(message_count));
-  queue_.clear();
-  queued_bytes_.Clear();
-}
+void DatagramSocket::Flush() { sender_.Flush(/*prefers_second_thread=*/loop_.IsSaturated()); }
 
 // Returns true if the datagram was dropped or delayed.
-bool DatagramSocket::ApplyOutboundFault(const DatagramPeer& to, ByteSpan datagram) {
+bool DatagramSocket::ApplyOutboundFault(const DatagramPeer& to, const DatagramHeader& header,
+                                        ByteSpan payload) {
   const LinkFault fault = local_.GetFault(to.id);
   if (fault.drop_outbound || loss_random_.DrawBool(fault.loss_probability)) return true;
   if (fault.outbound_delay == Duration::zero()) return false;
-  delay_queue_.Schedule(fault.outbound_delay, [this, to, bytes = std::string(AsText(datagram))] {
+  std::string datagram(AsText(GetRecordBytes(header)));
+  datagram += AsText(payload);
+  delay_queue_.Schedule(fault.outbound_delay, [this, to, bytes = std::move(datagram)] {
     sendto(socket_, bytes.data(), bytes.size(), 0, to.address.Get(), to.address.GetSize());
   });
   return true;
 }
 
-void DatagramSocket::Deliver(const SocketAddress& address, ByteSpan datagram) {
-  DatagramHeader header;
-  if (!ConsumeRecord(datagram, header)) return;
-  const DatagramPeer from{header.sender, address};
-  const LinkFault fault = local_.GetFault(from.id);
-  if (fault.drop_inbound) return;
-  if (fault.inbound_delay == Duration::zero()) {
-    receiver_(from, header, datagram);
-    return;
+// Returns true if the datagram was dropped or delayed.
+bool DatagramSocket::ApplyInboundFault(const ReceivedDatagram& datagram) {
+  const LinkFault fault = local_.GetFault(datagram.from.id);
+  if (fault.drop_inbound) return true;
+  if (fault.inbound_delay == Duration::zero()) return false;
+  delay_queue_.Schedule(
+      fault.inbound_delay, [this, datagram, payload = std::string(AsText(datagram.payload))] {
+        receiver_(std::array{ReceivedDatagram{datagram.from, datagram.header, AsBytes(payload)}});
+      });
+  return true;
+}
+
+void DatagramSocket::Deliver(std::span<const DatagramIo::Message> messages) {
+  received_.clear();
+  for (const DatagramIo::Message& message : messages) {
+    ReceivedDatagram datagram{.payload = message.bytes};
+    if (!ConsumeRecord(datagram.payload, datagram.header)) continue;
+    datagram.from = {datagram.header.sender, message.from};
+    if (!ApplyInboundFault(datagram)) received_.push_back(datagram);
   }
-  delay_queue_.Schedule(fault.inbound_delay,
-                        [this, from, header, payload = std::string(AsText(datagram))] {
-                          receiver_(from, header, AsBytes(payload));
-                        });
+  receiver_(received_);
 }
 
 // Connecting a UDP socket sends nothing, and looks up the route.

@@ -2,12 +2,13 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/random.h"
-#include "transport/byte_buffer.h"
 #include "transport/datagram.h"
 #include "transport/datagram_io.h"
+#include "transport/datagram_sender.h"
 #include "transport/delay_queue.h"
 #include "transport/event_loop.h"
 #include "transport/local_host.h"
@@ -21,11 +22,17 @@ struct DatagramPeer {
   SocketAddress address;
 };
 
+struct ReceivedDatagram {
+  DatagramPeer from;
+  DatagramHeader header;
+  ByteSpan payload;
+};
+
 // A UDP socket that sends and receives in batches, and applies the injected link faults. It belongs
 // to the thread of its loop.
 class DatagramSocket {
  public:
-  using Receiver = std::function<void(const DatagramPeer& from, const DatagramHeader&, ByteSpan)>;
+  using Receiver = std::function<void(std::span<const ReceivedDatagram>)>;
 
   // `io` works on `socket`, which must outlive this object. What `receiver` queues is transmitted
   // by the next Flush.
@@ -39,14 +46,11 @@ class DatagramSocket {
   void Flush();
 
  private:
-  struct QueuedDatagram {
-    DatagramPeer to;
-    size_t size = 0;
-  };
+  bool ApplyOutboundFault(const DatagramPeer& to, const DatagramHeader& header, ByteSpan payload);
+  bool ApplyInboundFault(const ReceivedDatagram& datagram);
+  void Deliver(std::span<const DatagramIo::Message> messages);
 
-  bool ApplyOutboundFault(const DatagramPeer& to, ByteSpan datagram);
-  void Deliver(const SocketAddress& address, ByteSpan datagram);
-
+  const EventLoop& loop_;
   int socket_;
   std::unique_ptr<DatagramIo> io_;
   const LocalHost& local_;
@@ -55,8 +59,8 @@ class DatagramSocket {
   DelayQueue delay_queue_;
   Random loss_random_;
 
-  std::vector<QueuedDatagram> queue_;
-  ByteBuffer queued_bytes_;
+  DatagramSender sender_;
+  std::vector<ReceivedDatagram> received_;
 };
 
 // The largest UDP payload that reaches `address` without IP fragmentation.

@@ -15,7 +15,7 @@ class MmsgIo final : public DatagramIo {
     const MutableByteSpan storage = storage_.Prepare(kDatagramBatchSize * kMaxDatagramBytes);
     for (size_t index = 0; index < kDatagramBatchSize; ++index) {
       vectors_[index] = {&storage[index * kMaxDatagramBytes], kMaxDatagramBytes};
-      messages_[index].msg_hdr = {.msg_name = addresses_[index].Get(),
+      messages_[index].msg_hdr = {.msg_name = received_[index].from.Get(),
                                   .msg_namelen = SocketAddress::kCapacity,
                                   .msg_iov = &vectors_[index],
                                   .msg_iovlen = 1};
@@ -35,10 +35,11 @@ class MmsgIo final : public DatagramIo {
       const int count = recvmmsg(socket_, messages_.data(), messages_.size(), 0, nullptr);
       for (int index = 0; index < count; ++index) {
         const mmsghdr& message = messages_[index];
-        if ((message.msg_hdr.msg_flags & MSG_TRUNC) != 0) continue;
-        receiver(addresses_[index],
-                 {static_cast<const uint8_t*>(vectors_[index].iov_base), message.msg_len});
+        const bool is_truncated = (message.msg_hdr.msg_flags & MSG_TRUNC) != 0;
+        received_[index].bytes = {static_cast<const uint8_t*>(vectors_[index].iov_base),
+                                  is_truncated ? 0 : message.msg_len};
       }
+      if (count > 0) receiver(std::span(received_).first(count));
       if (std::cmp_less(count, kDatagramBatchSize)) return false;
     }
     return true;
@@ -47,7 +48,7 @@ class MmsgIo final : public DatagramIo {
  private:
   int socket_;
   ByteBuffer storage_;
-  std::array<SocketAddress, kDatagramBatchSize> addresses_;
+  std::array<Message, kDatagramBatchSize> received_;
   std::array<iovec, kDatagramBatchSize> vectors_{};
   std::array<mmsghdr, kDatagramBatchSize> messages_{};
 };

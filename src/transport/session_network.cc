@@ -91,6 +91,10 @@ const SessionNetwork::SessionPair* SessionNetwork::FindSessions(HostId host) con
   return found != peers_.end() ? &found->second.sessions : nullptr;
 }
 
+void SessionNetwork::PrefetchFor(std::span<const ReceivedPacket> packets) {
+  if (receiver_ != nullptr) receiver_->PrefetchFor(packets);
+}
+
 void SessionNetwork::Deliver(ChannelSession& session, ByteSpan packet) {
   ++session.recent_packet_count_;
   if (receiver_ != nullptr) receiver_->OnPacket(session.GetSession().peer, packet);

@@ -60,9 +60,11 @@ class SessionNetwork : public Network {
   void HandleConnectFailure(const HostRef& target, const absl::Status& status);
   void RemoveSession(const ChannelSession& session);
   bool IsConnecting(HostId host) const;
+  void PrefetchPeer(HostId host) const { peers_.prefetch(host); }
   // Null for an unknown host. Any other call invalidates the result.
   const SessionPair* FindSessions(HostId host) const;
 
+  void PrefetchFor(std::span<const ReceivedPacket> packets);
   // The caller holds a reference to `session`, because the receiver may disconnect it.
   void Deliver(ChannelSession& session, ByteSpan packet);
 

@@ -1,7 +1,9 @@
 #include "transport/udp_network.h"
 
+#include <array>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "transport/reassembler.h"
 
 namespace cutover {
@@ -70,7 +72,7 @@ UdpNetwork::UdpNetwork(EventLoop& loop, const BoundEndpoint& endpoint,
       handshake_thread_(handshake_thread),
       mailbox_(loop),
       socket_(loop, endpoint.data_socket.Get(), std::move(io), local,
-              FdWatch::Priority::kDeferrable, std::bind_front(&UdpNetwork::HandleDatagram, this)),
+              FdWatch::Priority::kDeferrable, std::bind_front(&UdpNetwork::HandleDatagrams, this)),
       wake_socket_(endpoint.wake_socket.Get()),
       wake_watch_(loop, wake_socket_, [this] { DiscardWakeDatagrams(); }),
       handshaker_(
@@ -101,11 +103,12 @@ void UdpNetwork::AdoptSession(EstablishedDatagramSession established) {
   AddSession(session);
   for (EarlyDatagram& datagram : std::exchange(early_datagrams_, {})) {
     if (FindSession(datagram.header) == session) {
-      HandleFragment(*session, datagram.header, AsBytes(datagram.payload));
+      HandleFragment(session, datagram.header, AsBytes(datagram.payload));
     } else if (IsConnecting(datagram.header.sender)) {
       early_datagrams_.push_back(std::move(datagram));
     }
   }
+  DeliverPackets();
 }
 
 std::shared_ptr<UdpNetwork::UdpSession> UdpNetwork::FindSession(
@@ -120,6 +123,26 @@ std::shared_ptr<UdpNetwork::UdpSession> UdpNetwork::FindSession(
   return nullptr;
 }
 
+// Each pass takes one dependent load for the whole batch, so that the cache misses overlap.
+void UdpNetwork::PrefetchSessions(std::span<const ReceivedDatagram> datagrams) const {
+  const auto find_session = [this](const ReceivedDatagram& datagram) {
+    const SessionPair* const sessions = FindSessions(datagram.from.id);
+    return sessions == nullptr ? nullptr : static_cast<const UdpSession*>(sessions->front().get());
+  };
+  for (const ReceivedDatagram& datagram : datagrams) PrefetchPeer(datagram.from.id);
+  for (const ReceivedDatagram& datagram : datagrams) Prefetch(find_session(datagram));
+  for (const ReceivedDatagram& datagram : datagrams) {
+    if (const UdpSession* session = find_session(datagram))
+      Prefetch(session->GetSession().tls.get());
+  }
+}
+
+void UdpNetwork::HandleDatagrams(std::span<const ReceivedDatagram> datagrams) {
+  if (datagrams.size() > 1) PrefetchSessions(datagrams);
+  for (const auto& [from, header, payload] : datagrams) HandleDatagram(from, header, payload);
+  DeliverPackets();
+}
+
 void UdpNetwork::HandleDatagram(const DatagramPeer& from, const DatagramHeader& header,
                                 ByteSpan payload) {
   std::shared_ptr<UdpSession> session = FindSession(header);
@@ -130,7 +153,7 @@ void UdpNetwork::HandleDatagram(const DatagramPeer& from, const DatagramHeader& 
   if (session == nullptr) {
     if (header.type == DatagramType::kPacket) HandleUnknownSession(from, header, payload);
   } else if (header.type == DatagramType::kPacket) {
-    HandleFragment(*session, header, payload);
+    HandleFragment(session, header, payload);
   } else if (header.type == DatagramType::kReset) {
     RemoveSession(*session);
   }
@@ -147,23 +170,39 @@ void UdpNetwork::HandleUnknownSession(const DatagramPeer& from, const DatagramHe
   socket_.Flush();
 }
 
-void UdpNetwork::HandleFragment(UdpSession& session, const DatagramHeader& header,
-                                ByteSpan fragment) {
+void UdpNetwork::HandleFragment(const std::shared_ptr<UdpSession>& session,
+                                const DatagramHeader& header, ByteSpan fragment) {
   if (header.fragment_count == 1) {
     HandleRecord(session, fragment);
-  } else if (const auto record = session.GetReassembler().AddFragment(header, fragment)) {
+  } else if (const auto record = session->GetReassembler().AddFragment(header, fragment)) {
     HandleRecord(session, AsBytes(*record));
   }
 }
 
-void UdpNetwork::HandleRecord(UdpSession& session, ByteSpan record) {
-  const std::optional<size_t> size = session.GetSession().tls->Decrypt(record, packet_);
-  session.ReleaseBuffersUnlessBusy();
+void UdpNetwork::HandleRecord(const std::shared_ptr<UdpSession>& session, ByteSpan record) {
+  const MutableByteSpan space = packet_bytes_.Prepare(kMaxRecordBytes);
+  const std::optional<size_t> size = session->GetSession().tls->Decrypt(record, space);
+  session->ReleaseBuffersUnlessBusy();
   if (!size.has_value()) {
-    RemoveSession(session);
+    RemoveSession(*session);
   } else if (*size > 0 && *size <= kMaxPacketBytes) {
-    Deliver(session, ByteSpan(packet_).first(*size));
+    packet_bytes_.Commit(*size);
+    packets_.push_back({session->GetSession().peer.id, space.first(*size)});
+    packet_sessions_.push_back(session);
   }
+}
+
+void UdpNetwork::DeliverPackets() {
+  // The buffer may have moved as it grew.
+  ByteReader reader(packet_bytes_.GetBytes());
+  for (ReceivedPacket& packet : packets_) reader.ReadBytes(packet.bytes.size(), packet.bytes);
+  if (packets_.size() > 1) PrefetchFor(packets_);
+  for (size_t index = 0; index < packets_.size(); ++index) {
+    Deliver(*packet_sessions_[index], packets_[index].bytes);
+  }
+  packets_.clear();
+  packet_sessions_.clear();
+  packet_bytes_.Clear();
 }
 
 void UdpNetwork::DiscardWakeDatagrams() {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <deque>
 #include <memory>
 #include <string>
@@ -37,10 +36,14 @@ class UdpNetwork final : public SessionNetwork {
   void AdoptSession(EstablishedDatagramSession established);
   void HandleUnknownSession(const DatagramPeer& from, const DatagramHeader& header,
                             ByteSpan payload);
-  void HandleFragment(UdpSession& session, const DatagramHeader& header, ByteSpan fragment);
+  void HandleFragment(const std::shared_ptr<UdpSession>& session, const DatagramHeader& header,
+                      ByteSpan fragment);
   std::shared_ptr<UdpSession> FindSession(const DatagramHeader& header) const;
+  void PrefetchSessions(std::span<const ReceivedDatagram> datagrams) const;
+  void HandleDatagrams(std::span<const ReceivedDatagram> datagrams);
   void HandleDatagram(const DatagramPeer& from, const DatagramHeader& header, ByteSpan payload);
-  void HandleRecord(UdpSession& session, ByteSpan record);
+  void HandleRecord(const std::shared_ptr<UdpSession>& session, ByteSpan record);
+  void DeliverPackets();
   void DiscardWakeDatagrams();
 
   LoopThread& handshake_thread_;
@@ -53,7 +56,10 @@ class UdpNetwork final : public SessionNetwork {
   std::vector<DatagramPeer> hosts_to_wake_;
   std::deque<EarlyDatagram> early_datagrams_;
   ByteBuffer record_;
-  std::array<uint8_t, kMaxRecordBytes> packet_{};
+  // The decrypted packets of one batch, their bytes, and the session of each.
+  std::vector<ReceivedPacket> packets_;
+  ByteBuffer packet_bytes_;
+  std::vector<std::shared_ptr<UdpSession>> packet_sessions_;
 };
 
 }  // namespace cutover

@@ -103,10 +103,11 @@ class UringIo final : public DatagramIo {
     io_uring_recvmsg_out* const message =
         io_uring_recvmsg_validate(GetBuffer(index), completion.res, &layout_);
     if (message != nullptr && (message->flags & MSG_TRUNC) == 0) {
-      SocketAddress address;
-      std::memcpy(address.Get(), io_uring_recvmsg_name(message), message->namelen);
-      receiver(address, {static_cast<const uint8_t*>(io_uring_recvmsg_payload(message, &layout_)),
-                         message->payloadlen});
+      Message received{
+          .bytes = {static_cast<const uint8_t*>(io_uring_recvmsg_payload(message, &layout_)),
+                    message->payloadlen}};
+      std::memcpy(received.from.Get(), io_uring_recvmsg_name(message), message->namelen);
+      receiver({&received, 1});
     }
     ProvideBuffer(index);
   }

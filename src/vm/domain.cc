@@ -27,6 +27,14 @@ void Domain::QueueEvent(const Caller& caller, CallResult result, Epoch remote_ep
   owner_.Wake();
 }
 
+void Domain::PrefetchTarget(const Operation& operation) const {
+  if (operation.AccessesGrant()) {
+    grants_.PrefetchEntry(operation.target);
+  } else {
+    ports_.PrefetchEntry(operation.target);
+  }
+}
+
 OperationResult Domain::ApplyOperation(VmId sender, const OperationView& view) {
   const Operation& operation = view.operation;
   const Binding binding{operation.target, sender, operation.generation};

@@ -95,6 +95,7 @@ class Domain final : private StreamHandler {
     bool IsFree() const { return unfinished_count == 0; }
   };
 
+  void PrefetchTarget(const Operation& operation) const override;
   OperationResult ApplyOperation(VmId sender, const OperationView& view) override;
   void OnOperationEnded(const Route& receiver, const LoggedOperation& logged, ResultCode code,
                         ByteSpan data) override;
