@@ -17,13 +17,19 @@ class BatchPolicy {
   TimePoint GetNextFlush() const { return is_batching_ ? next_flush_ : TimePoint(); }
 
   // `round_trip` is the host's typical one, or zero if the flush had nothing to send.
-  void OnFlush(TimePoint start, TimePoint end, Duration round_trip) {
+  void OnFlush(TimePoint start, TimePoint end, Duration round_trip, bool is_saturated) {
     flush_cost_ += (LimitOutlier(end - start, flush_cost_) - flush_cost_) / 8;
     Duration charge = flush_cost_ * kCostFactor;
+    if (is_saturated) {
+      charge =
+          std::max(charge, std::min(flush_cost_ * kSaturatedCostFactor, kMaxSaturatedInterval));
+    }
     if (round_trip > Duration::zero()) {
       charge = std::max({charge, round_trip * kRoundTripPercent / 100,
                          (wake_delay_ - kIdleWakeDelay) * kContentionFactor});
     }
+    // Each wake-up is a little late. Credit for that would soon be spent on many small packets.
+    if (is_batching_ && charge >= kMinInterval) paid_until_ = std::max(paid_until_, start);
     paid_until_ = std::min(std::max(paid_until_, start - kBurst) + charge, start + kMaxInterval);
     // Each change of mode costs system calls, so batching ends only with credit to spare.
     is_batching_ = paid_until_ > (is_batching_ ? start - kBurst / 2 : start);
@@ -36,7 +42,10 @@ class BatchPolicy {
   }
 
  private:
-  static constexpr int kCostFactor = 3;
+  static constexpr int kCostFactor = 2;
+  // Behind a backlog, an operation waits for the CPU time that flushes take and not for the batch.
+  static constexpr int kSaturatedCostFactor = 16;
+  static constexpr Duration kMaxSaturatedInterval = 2ms;
   static constexpr int kRoundTripPercent = 15;
   static constexpr int kContentionFactor = 10;
   // What it takes to wake an idle core.

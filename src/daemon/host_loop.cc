@@ -13,6 +13,8 @@ constexpr Duration kRereadAfter = 200us;
 void RunHostLoop(EventLoop& loop, Host& host) {
   BatchPolicy policy;
   while (!loop.IsStopped()) {
+    // A handoff's reply must not wait for the guests.
+    host.Flush(FlushScope::kUrgent);
     bool has_more_work = host.Poll();
     if (policy.IsBatching() && loop.Now() >= policy.GetNextFlush() + kRereadAfter) {
       // Otherwise their acknowledgments would wait for a whole interval.
@@ -23,7 +25,7 @@ void RunHostLoop(EventLoop& loop, Host& host) {
     if (const TimePoint now = loop.Now(); now >= policy.GetNextFlush()) {
       const Duration round_trip = host.HasUnsentFrames() ? host.GetTypicalRoundTrip() : Duration{};
       host.Flush(FlushScope::kAll);
-      policy.OnFlush(now, loop.Now(), round_trip);
+      policy.OnFlush(now, loop.Now(), round_trip, loop.IsSaturated());
     } else {
       host.Flush(FlushScope::kUrgent);
     }
