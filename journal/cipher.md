@@ -25,6 +25,11 @@ call stores to a global error variable that all page threads would contend for. 
 that uses OpenSSL's own cipher, over TLS and DTLS, and another alters each byte of a DTLS record. On other architectures, and on a CPU
 without AES-NI, OpenSSL's cipher is used.
 
+## CPUs without AVX-512
+
+The library's version 1.3 uses VAES only with AVX-512. On a Zen 3, which has VAES on 256 bits, it runs its AES-NI code at 2.6 to 3.7
+GiB/s, against 10 to 11 on a Zen 5. The cipher is then 44% of a transfer's CPU time, and sets its [roofline](page-transfer.md#the-roofline-and-the-gap-to-it).
+
 ## A wrong guess
 
 The first measurement with the provider was 1.84 to 2.07 CPU s/GiB against 2.28 to 2.91 without, and I blamed memory bandwidth. The

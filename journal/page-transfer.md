@@ -33,6 +33,61 @@ rose whenever the throughput did. A short capped run can exceed the cap by its f
 
 The gain of `SO_RCVLOWAT` is within the noise of these runs. It was kept because wake-ups fell from 15% to 5% of the plaintext profile.
 
+## The roofline, and the gap to it
+
+Against QEMU, one machine gave 1.9 CPU s/GiB with TLS where another gave 1.0, and the gap was put down to headroom in the transport.
+That was mostly wrong. Both call themselves "AMD EPYC", but one is a Zen 5 and the other a Zen 3, for which Debian's IPsec library has
+no VAES code ([the cipher](cipher.md#cpus-without-avx-512)). The 0.30 of bare TCP was too low as well: a probe reaches it only when
+it receives into a buffer that stays in the cache.
+
+CPU s/GiB of both ends, on otherwise idle machines with 32 virtual cores. The probes have eight connections, no framing and no TLS
+library; `roofline_benchmark` repeats the second and the last.
+
+| | Zen 5 | Zen 3 |
+| --- | --- | --- |
+| `vmsplice`, received into a cached buffer | 0.34 to 0.41 | 0.30 to 0.31 |
+| **`vmsplice`, received into guest memory** | 0.32 to 0.47 | 0.35 to 0.37 |
+| `single-vm` in plaintext | 0.50 to 0.54 | 0.65 to 0.68 |
+| AES-128-GCM alone, one end, in the cache | 0.09 to 0.11 | 0.27 to 0.44 |
+| **AES-128-GCM from guest memory, TCP, and AES-128-GCM into guest memory** | 0.86 to 1.06 | 1.40 to 1.51 |
+| `single-vm` with TLS | 1.00 to 1.03 | 1.94 to 2.25 |
+
+The Zen 5's figures follow the load of its outer host: within one hour the same binary took 0.97 to 1.44 with TLS.
+
+Half of QEMU's plaintext cost is 0.38 to 0.43, which bare TCP barely reaches with no guest, no host loop and no replies. Of the
+transport's plaintext profile, 31% is the receiver's one copy, 14% is wake-ups, and most of the rest is TCP and page references. With TLS on
+the Zen 3, the cipher is 44%, the kernel's two copies 15%, the four copies in and out of OpenSSL 12%, and libssl 4%.
+
+| attempt | before | after | kept |
+| --- | --- | --- | --- |
+| Grow the descriptor table at start-up: `single-vm` in plaintext, GiB/s, Zen 3 | 10.6, 11.8, 11.9 | 18.4, 18.1, 17.5 | yes |
+| The same, Zen 5 | 16.9, 15.5, 16.3 | 21.2, 23.0, 19.3 | |
+| Non-temporal stores of decrypted pages: median and range of 12 runs, CPU s/GiB | 1.06 (0.98 to 1.13) | 1.01 (0.94 to 1.05) | yes |
+| A paced sender reads replies at its next wake-up: 256 KiB batches at 64 MiB/s | 2.32, 2.38, 2.85, 2.35 | 2.28, 1.97, 1.94, 2.20 | yes |
+| `vmsplice` the ciphertext from buffers that are reused after the reply, on 4 KiB pages | 1.09, 1.14, 1.07, 1.23 | 1.31, 1.32, 1.29, 1.34 | no |
+| The same on huge pages | | 1.19, 1.31, 1.17, 1.11 | no |
+| Prefetch the start of each page of the next record | 1.07, 1.04, 1.09, 1.06 | 0.99, 1.00, 1.15, 1.11 | no |
+| Writes of 500 KiB instead of 240 | | 1.09, 1.17, 0.99, 1.14 | no |
+| A receive threshold of at most 256 KiB, so that the bytes are still cached | | 1.06, 1.16, 1.07, 1.20 | no |
+| One write for a 256 KiB batch instead of two, at 64 MiB/s | 2.32, 2.38, 2.85, 2.35 | 3.36, 2.27, 2.66, 2.60 | no |
+| 6 connections instead of 12, in plaintext | 0.49, 0.56, 0.54, 0.56 | 0.50, 0.48, 0.48, 0.48, at two thirds of the speed | no |
+| The same with TLS: `single-vm`, Zen 3 | 2.00, 1.99 | 2.03, 1.72, at two thirds of the speed | no |
+
+Unless a row says otherwise, it is `transport_benchmark pages --prefault` on the Zen 5, with the variants alternating in one process.
+The two rows of the descriptor table compare whole commits, and the later one also makes fewer directory requests.
+
+- **The descriptor table.** A profile over time showed one connection at work for the first 30 to 50 ms, and an idle handshake thread.
+  It was waiting in `socket()`: Linux waits for an RCU grace period when it doubles the table of a process with threads, here at 64
+  descriptors.
+- **Non-temporal stores** are too small a gain to show in `single-vm`: 0.98, 1.03, 0.97 before and 1.00, 1.03, 1.00 after, with the other changes.
+- **Splicing the ciphertext** gained 18% in the bare probe, which reused 2 MiB per connection. In the transport a buffer is free only once
+  its batch is answered, so the buffers were cold, and the copy into them cost what the kernel's had. They also raised a host's
+  overhead from 37 to 108 MiB.
+- **At 64 MiB/s**, wake-ups were a quarter of the page threads' time. A sender woke three times per batch: for the batch, for the
+  limiter and for the reply.
+- OpenSSL 3.0 copies each record once on the way in and once on the way out, and has no call that avoids it. Only a record layer of
+  our own would, and encryption is to come from a library.
+
 ## First touch
 
 Without `--prefault`, the same TLS copy ran at 1.5 to 2.5 GiB/s and 3.3 to 6.6 CPU s/GiB, because this machine hands idle memory back to
@@ -50,7 +105,7 @@ host loop would save two of those, but would put encryption and page faults on t
 
 - **Starvation at a shared destination.** Its limiter gave each connection one batch per round. A source with small batches got a small
   share, took the delay for congestion and made its batches smaller: 16 MiB took 4 to 9 s where a fair share is 1 s. A connection's turn
-  is now 8 ms of bytes.
+  is now 8 ms of bytes, and at most 1 MiB ([why](pre-copy.md#two-sources-and-one-destination)).
 - **One guest used under two cores.** Another connection was opened only when a full batch was queued, but the scheduler starts with
   small ones. Batches were also assigned to connections that were still in their handshake, which looked like congestion. Connections
   now open when none is idle, and take batches once they are established. The machine was too busy to measure this change by itself.

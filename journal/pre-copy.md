@@ -53,7 +53,62 @@ Every run moved all 40 guests with no violation.
   | **follows the network's queue** (`page_window.cc`) | 24 / 45, 28 / 59 | 13.1, 11.1 |
   | ignores it | 68 / 112, 64 / 126 | 9.9, 9.8 |
 
+## Two sources and one destination
+
+`heavy-precopy` throttled its guests, although each dirties only a third of the link. The worst attempts had one thing in common: the
+oldest attempts of two sources had the same destination. Each got half of its link, and the sources' other halves were idle.
+
+`heavy-precopy` with 512 MiB guests, on an idle 32-core machine, one run each. Destinations are drawn at random, so the seconds also
+depend on the draw.
+
+| | seconds | sent | progress |
+| --- | --- | --- | --- |
+| Before | 4.16 | 1.59 | 0.905 |
+| A source gives unused bandwidth to other destinations | 4.42 | 1.62 | 0.892 |
+| **And a destination serves the attempt that is furthest along** | 2.44 | 1.23 | 0.992 |
+
+The first change alone gained nothing here: four guests at half the rate converge no better than two. It is what lets the second
+source work while it waits for its turn. In the simulator, with a destination that takes a quarter of the link, the next attempt ends
+after 1.3 s, and the limited one still after 4 (`link_sharing_test.cc`).
+
+How a source knows that it has bandwidth to spare:
+
+| signal | result |
+| --- | --- |
+| The next attempt's batches return sooner than the oldest's | Not built. The limiter and `fq` both serve connections in turn, so a second connection always looks faster, and the link would be shared equally |
+| The scheduler counts what it sends against the limit | Not built. Its count and the limiter's drift apart after any pause |
+| The destination says that it is the limit | Not built. It needs a new protocol version, and also works only with a limit |
+| **The source's limiter has 10 ms of unused time** | Chosen |
+
+Spare batches have windows of their own, because the limited destination's latency shrinks the main one.
+
+With one destination for all, guests were still throttled. A log of the rounds showed them stop shrinking at 20 MiB and 50 ms, where
+the link needs 17 ms. Each round queued behind a whole window of the next attempt's pages. And the 8 ms turns of twelve connections
+made some batches wait for 100 ms. Six guests of 512 MiB and two backends, from two hosts to one; one run each, and two of the last:
+
+| | seconds | sent | progress |
+| --- | --- | --- | --- |
+| Before | 4.28 | 1.42 | 0.959 |
+| Younger attempts get half the window while an older one is in a long later round | 4.14 | 1.33 | 0.985 |
+| No turns at the destination | 3.80 | 1.24 | 0.992 |
+| Both | 3.75 | 1.19 | 1.000 |
+| **Half the window, and turns of at most 1 MiB**, which leaves slow links as they were | 3.58, 3.59 | 1.18 | 1.000 |
+
+## The tail of the stall
+
+A trace of every handoff message and every turn of the host loops, in shortened `heavy-precopy` and `host-drain-2gib`:
+
+- The worst stalls of `heavy-precopy` were its backends'. Their 60,000 mappings left in one 1.2 MiB state, 5 ms before the cut, which
+  held the source's loop for 2.6 to 3.5 ms and made it repeat chunks that the destination was too busy to acknowledge. A table now
+  leaves 4,096 entries to a round. This was not timed by itself.
+- In `host-drain-2gib` the median blackout is 0.3 ms, of three one-way messages. In the worst of 40, the destination's loop woke 0.5 ms
+  after RELEASE had been flushed. In the next two, the source ran its vCPUs and sent other frames for 0.2 ms before RELEASE left. FINAL
+  was 8 to 12 KiB in all three, so the pre-copy has nothing to gain there.
+
 ## Not solved
 
-- An attempt that is limited by its destination does not yield the spare link to another. With one dead destination, a simulated
-  `rack-drain` takes 14.7 to 16 s where 12.5 is possible.
+- Without a bandwidth limit, a source does not notice spare bandwidth, and a destination prefers no source.
+- The simulator's destinations serve batches in order of arrival, so it overstates throttling where sources share one.
+- Single migrations that start together choose their destinations independently. One run of `heavy-precopy` in three took 16 s instead of 10,
+  and in a shortened run that was as slow, six of the seven guests that the report lists had drawn the same host.
+- At 10 Gbit/s the window settles at 10 to 30 ms of the link, and not at the 4 ms that it aims for. The cause was not traced.
