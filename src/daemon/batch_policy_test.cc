@@ -1,0 +1,72 @@
+#include "daemon/batch_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace cutover {
+namespace {
+
+constexpr Duration kRoundTrip = 100us;
+
+class BatchPolicyTest : public testing::Test {
+ protected:
+  // Flushes `gap` after the last flush began, or as soon after as the policy allows.
+  void Flush(Duration cost, Duration gap, Duration round_trip = kRoundTrip,
+             bool is_saturated = false) {
+    now_ = std::max(now_ + gap, policy_.GetNextFlush() + kWakeDelay);
+    policy_.OnFlush(now_, now_ + cost, round_trip, is_saturated);
+  }
+
+  void BecomeBusy(Duration cost) {
+    for (int count = 0; count < 200; ++count) Flush(cost, cost);
+    ASSERT_TRUE(policy_.IsBatching());
+  }
+
+  double GetIntervalMicroseconds() const { return ToSeconds(policy_.GetNextFlush() - now_) * 1e6; }
+
+  static constexpr Duration kWakeDelay = 50us;
+  BatchPolicy policy_;
+  TimePoint now_{1s};
+};
+
+TEST_F(BatchPolicyTest, CheapAndInfrequentFlushesNeverWait) {
+  for (int count = 0; count < 1000; ++count) {
+    Flush(10us, 60us);
+    ASSERT_FALSE(policy_.IsBatching());
+  }
+}
+
+TEST_F(BatchPolicyTest, LateWakeUpsDoNotEndBatching) {
+  BecomeBusy(200us);
+  for (int count = 0; count < 1000; ++count) {
+    Flush(200us, 200us);
+    ASSERT_TRUE(policy_.IsBatching());
+  }
+  EXPECT_NEAR(GetIntervalMicroseconds(), 400, 1);
+}
+
+TEST_F(BatchPolicyTest, BatchingEndsWhenOnlyAPingPongRemains) {
+  BecomeBusy(200us);
+  for (int count = 0; count < 100; ++count) Flush(10us, 60us);
+  EXPECT_FALSE(policy_.IsBatching());
+}
+
+TEST_F(BatchPolicyTest, IntervalFollowsASlowNetworkABacklogAndTheWaitForACore) {
+  BecomeBusy(200us);
+  Flush(200us, 0us, /*round_trip=*/10ms);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 1500, 1);
+  Flush(200us, 0us, kRoundTrip, /*is_saturated=*/true);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 2000, 1);
+  for (int count = 0; count < 1000; ++count) policy_.OnWake(20ms);
+  Flush(200us, 0us);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 5000, 1);
+}
+
+TEST_F(BatchPolicyTest, OnePauseBarelyChangesTheInterval) {
+  BecomeBusy(200us);
+  policy_.OnWake(3s);
+  Flush(3s, 0us);
+  EXPECT_LT(GetIntervalMicroseconds(), 500);
+}
+
+}  // namespace
+}  // namespace cutover
