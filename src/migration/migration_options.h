@@ -62,6 +62,9 @@ struct MigrationOptions {
   // Late rounds carry only the bytes that peers wrote, and not their whole pages.
   bool sends_peer_writes_as_ranges = true;
 
+  // The least time between the starts of a host's attempts, and so about between their cuts. It
+  // binds only for VMs that are copied faster than this (journal/scheduling.md).
+  Duration attempt_interval = 5ms;
   // Interval between copies of an unanswered handoff message, until a round trip is measured.
   Duration repeat_interval = 10ms;
   // How long either side waits for the other during the handoff before it asks the directory.

@@ -41,6 +41,7 @@ std::map<std::string_view, Field> ListFields(HostOptions& options) {
       {"link_sharing", &migration.link_sharing},
       {"sends_hot_pages_last", &migration.sends_hot_pages_last},
       {"sends_peer_writes_as_ranges", &migration.sends_peer_writes_as_ranges},
+      {"attempt_interval", &migration.attempt_interval},
       {"handoff_timeout", &migration.handoff_timeout},
       {"pause_timeout", &migration.pause_timeout},
       {"prepare_timeout", &migration.prepare_timeout},

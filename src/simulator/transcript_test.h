@@ -45,8 +45,8 @@ class TranscriptTest : public testing::Test, protected Testbed {
   static constexpr PageIndex kLastPage = kPageCount - 1;
 
   static WorldOptions CreateOptions(Mutation mutation = Mutation::kNone) {
-    WorldOptions options =
-        CreateWorldOptions(4, {.migration = {.max_batch_pages = 1}, .mutation = mutation});
+    WorldOptions options = CreateWorldOptions(
+        4, {.migration = {.attempt_interval = {}, .max_batch_pages = 1}, .mutation = mutation});
     if (std::getenv("CUTOVER_TRACE") != nullptr) {
       options.trace_sink = [](std::string_view line) { std::cerr << line << '\n'; };
     }

@@ -78,5 +78,18 @@ TEST(ProcessTest, TimersFollowTheSkewedClock) {
   EXPECT_NEAR(ToSeconds(firing_time.value() - kStartTime), 4, 1e-5);
 }
 
+TEST(AttemptIntervalTest, HostSpacesTheCutsOfSmallVms) {
+  Testbed testbed(CreateWorldOptions(2));
+  const std::array vms = {testbed.CreateVm(0), testbed.CreateVm(0), testbed.CreateVm(0)};
+  std::vector<TimePoint> cut_times;
+  testbed.OnEveryPhase([&](const MigrationEvent& event) {
+    if (event.phase == MigrationPhase::kCut) cut_times.push_back(testbed.GetWorld().Now());
+  });
+  for (const VmId vm : vms) testbed.StartMigration(vm, 1);
+  testbed.GetWorld().RunFor(1s);
+  ASSERT_EQ(cut_times.size(), vms.size());
+  EXPECT_GE(cut_times[2] - cut_times[0], MigrationOptions().attempt_interval * 3 / 2);
+}
+
 }  // namespace
 }  // namespace cutover::simulator

@@ -48,6 +48,7 @@ MigrationOptions DrawMigrationOptions(Random& random) {
   options.host_final_budget_bytes = options.final_budget_bytes * DrawBetween(random, 1, 4);
   options.frame_log_bytes = DrawOneOf<uint64_t>(random, {0, 200, options.frame_log_bytes});
   options.max_batch_pages = DrawOneOf<uint32_t>(random, {1, 2, 4, options.max_batch_pages});
+  if (random.DrawBool(0.8)) options.attempt_interval = {};
   if (random.DrawBool(0.2)) return options;
   options.repeat_interval = DrawLogDuration(random, 1ms, 10ms);
   options.handoff_timeout = DrawLogDuration(random, 1ms, 50ms);
