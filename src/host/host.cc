@@ -55,6 +55,7 @@ class ComposedHost final : public Host, private RouterDelegate {
         router_(channel_context_, environment.network, environment.directory, self_, *this),
         vms_(router_, environment.program, [this](const Vm& vm) { ReportVcpu(vm); }),
         scheduler_(environment.timers, environment.pages, router_.GetLinks(), options.migration),
+        introducer_(environment.timers, router_.GetLinks(), options.migration),
         migration_context_{self_,
                            options.migration,
                            options.mutation,
@@ -65,6 +66,7 @@ class ComposedHost final : public Host, private RouterDelegate {
                            environment.directory,
                            environment.pages,
                            scheduler_,
+                           introducer_,
                            environment.observer},
         migrator_(migration_context_,
                   [this](const v1::VmSpec& spec) { return Reserve(spec, nullptr); }),
@@ -345,6 +347,7 @@ class ComposedHost final : public Host, private RouterDelegate {
   Router router_;
   VmSet vms_;
   PageScheduler scheduler_;
+  PeerIntroducer introducer_;
   MigrationContext migration_context_;
   Migrator migrator_;
   // The VMs whose creation or destruction is being recorded.

@@ -8,6 +8,7 @@
 #include "migration/migration_observer.h"
 #include "migration/migration_options.h"
 #include "migration/page_scheduler.h"
+#include "migration/peer_introducer.h"
 #include "vm/vm_set.h"
 
 namespace cutover {
@@ -24,6 +25,7 @@ struct MigrationContext {
   VmDirectory& directory;
   PageTransport& pages;
   PageScheduler& scheduler;
+  PeerIntroducer& introducer;
   MigrationObserver& observer;
 
   // The operator has paused this host's drain.

@@ -139,6 +139,10 @@ void OutgoingMigration::StartCopying() {
   phase_ = Phase::kCopying;
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),
                    timeline_.start);
+  context_.introducer.Start(vm_->GetEndpoint(), attempt_.GetDestination(), [this] {
+    are_peers_introduced_ = true;
+    PrepareIfDue();
+  });
   precopy_->StartRound(RoundContent::kEveryPage);
 }
 
@@ -149,6 +153,12 @@ void OutgoingMigration::OnFirstBatch() {
 
 void OutgoingMigration::OnFirstRoundSent() {
   if (!FencesAtCut()) vm_->GetDomain().FenceDirectMappings();
+  is_first_round_sent_ = true;
+  PrepareIfDue();
+}
+
+void OutgoingMigration::PrepareIfDue() {
+  if (!is_first_round_sent_ || !are_peers_introduced_) return;
   prepare_.emplace(context_, PeerBroadcast::Kind::kPrepare, vm_->GetEndpoint(),
                    attempt_.GetDestinationRoute(), Urgency::kBatched);
   tick_timer_.StartAfter(Duration::zero());
@@ -440,6 +450,7 @@ void OutgoingMigration::End(v1::MigrationOutcome outcome, const std::string& rea
   pause_timer_.Stop();
   state_sender_.Stop();
   precopy_.reset();
+  context_.introducer.Cancel(attempt_.GetId().vm);
   prepare_.reset();
   alignment_.reset();
   ReleaseFinalBudget();
@@ -462,7 +473,7 @@ std::string OutgoingMigration::GetWaitReason() const {
   if (phase_ != Phase::kCopying) return "paused for the cut";
   if (context_.is_suspended) return "the drain is paused";
   if (timeline_.precopy == kNever) return "waiting for the link";
-  if (!prepare_ || (is_prepared_ && !IsCutBlocked())) return "copying memory";
+  if (!is_first_round_sent_ || (is_prepared_ && !IsCutBlocked())) return "copying memory";
   return is_prepared_ && !is_destination_connecting_
              ? "waiting for the directory before the cut"
              : "waiting for its peers to connect to the destination";

@@ -67,6 +67,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   void OnFirstBatch() override;
   void OnFirstRoundSent() override;
   void OnRoundEnded(const absl::Status& status) override;
+  void PrepareIfDue();
   void CheckPrepare();
 
   // Takes the next step, if no round is in flight.
@@ -111,6 +112,8 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   std::optional<Precopy> precopy_;
   Convergence convergence_;
   std::optional<PeerBroadcast> prepare_;
+  bool are_peers_introduced_ = false;
+  bool is_first_round_sent_ = false;
   bool is_prepared_ = false;
   bool is_hashing_ = false;
   bool is_destination_connecting_ = false;
