@@ -70,7 +70,7 @@ void Migrator::OnAttemptEnded(const v1::AttemptSummary& summary) {
   if (summary.outcome() == v1::MIGRATION_OUTCOME_COMPLETED) markers_.erase(VmId{summary.vm_id()});
   context_.observer.OnAttemptEnded(summary);
   ended_.push_back(summary);
-  cleanup_timer_.StartAfter(Duration::zero());
+  cleanup_timer_.StartNoLaterThan(context_.timers.Now() + kTeardownDelay);
 }
 
 void Migrator::InquireOfDestination(const records::VmRecord& record) {

@@ -10,6 +10,10 @@
 
 namespace cutover {
 
+// Teardown wakes threads that can preempt the host's. This delay lets the last message of a handoff
+// be flushed first (journal/pre-copy.md).
+inline constexpr Duration kTeardownDelay = 500us;
+
 // The VMs that a host owns or has sealed, and the queue of their runnable vCPUs.
 class VmSet {
  public:
