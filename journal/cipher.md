@@ -29,6 +29,8 @@ without AES-NI, OpenSSL's cipher is used.
 
 The library's version 1.3 uses VAES only with AVX-512. On a Zen 3, which has VAES on 256 bits, it runs its AES-NI code at 2.6 to 3.7
 GiB/s, against 10 to 11 on a Zen 5. The cipher is then 44% of a transfer's CPU time, and sets its [roofline](page-transfer.md#the-roofline-and-the-gap-to-it).
+Debian's libgcrypt 1.10 took 0.21 to 0.28 s/GiB there, against 0.26 to 0.35 in six alternating runs. That would save about a tenth of a
+transfer, on some CPUs, for a second cipher library, and was not built.
 
 ## A wrong guess
 

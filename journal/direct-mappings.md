@@ -12,9 +12,15 @@ has 28 MiB mapped in this way, and any of it may have changed since it was copie
    pay after the cut anyway.
 2. `resend-at-cut`. The peer keeps its stores until the pause, and every mapped page is sent during the blackout: 23 ms for 28 MiB at
    10 Gbit/s.
-3. Hash the mapped pages at the cut, and resend those that differ. Not built. 28 MiB at XXH3's 17.6 GB/s is 1.7 ms of blackout before
-   any resend, which alone exceeds the whole blackout of option 1. A hash must also cover exactly the bytes that were sent, while the
-   peer goes on storing to them, so each page would first have to be copied.
+3. `hash-at-cut`. The peer keeps its stores until the pause. When the attempt would otherwise pause, it first sends each mapped page
+   once more and records its XXH3 hash. At the pause it hashes them again, and resends those that differ.
+
+A hash must cover exactly the bytes that were sent, while the peer goes on storing to them. Hashing a page before and after a page
+thread reads it is not enough, since it may change and change back. So the host's loop copies these pages into the state, 2 MiB to a
+round. Any other copy of a page discards its hash, for the same reason.
+
+The simulated hypervisor counts a page as mapped from its first direct store in the attempt. A real one knows only which pages are
+mapped, so it would hash or resend more of them, under all three options.
 
 ## Figures
 
@@ -23,14 +29,21 @@ and threefold bursts. Seeds 1, 2 and 3; times in ms.
 
 | | option | blackout p50 | blackout max | stall max | seconds |
 | --- | --- | --- | --- | --- | --- |
-| simulator | **fence-at-prepare** | 0.15, 0.15, 0.15 | 0.45, 0.44, 0.41 | 0.75, 0.75, 0.75 | 1.4, 1.2, 1.4 |
-| | resend-at-cut | 3.8, 6.0, 5.7 | 7.9, 8.2, 8.9 | 3.7, 7.6, 2.8 | 1.1, 1.1, 1.3 |
-| processes, on 8 idle cores | **fence-at-prepare** | 0.93, 0.90, 0.68 | 2.5, 2.5, 1.1 | 6.5, 5.2, 5.3 | 0.8, 1.7, 0.8 |
-| | resend-at-cut | 10.4, 6.5, 8.1 | 16, 12, 23 | 12, 5.8, 7.2 | 2.2, 1.5, 1.1 |
+| simulator | **fence-at-prepare** | 0.15, 0.15, 0.15 | 0.38, 0.43, 0.15 | 0.75, 0.75, 0.75 | 1.1, 1.2, 1.4 |
+| | resend-at-cut | 3.8, 5.4, 5.0 | 7.7, 8.4, 8.2 | 6.5, 0.75, 4.5 | 1.3, 1.2, 1.3 |
+| | hash-at-cut | 0.15, 0.36, 0.15 | 0.41, 0.47, 0.48 | 0.75, 0.75, 1.1 | 1.1, 1.2, 1.3 |
+| processes, on 8 cores each | **fence-at-prepare** | 0.31, 0.49, 0.33 | 0.47, 1.4, 0.76 | 3.9, 4.2, 4.7 | 1.4, 1.0, 1.5 |
+| | resend-at-cut | 3.2, 2.8, 2.7 | 4.7, 6.8, 6.8 | 4.5, 2.2, 2.6 | 0.8, 1.0, 1.0 |
+| | hash-at-cut | 2.8, 3.1, 2.2 | 5.2, 5.1, 2.5 | 7.5, 6.0, 6.5 | 1.1, 0.8, 1.0 |
 
-No run had a violation. The stall differs less than the blackout, because the source still serves its peers while the guest is paused.
+No run had a violation. In the simulator, which charges no CPU time, hashing is nearly as good as fencing. On processes its blackout
+is that of resending, and it has the worst stall, because the loop hashes where page threads would send. Resending stalls peers less
+than it pauses the guest, because the source still serves them.
 
-An earlier set, with four runs at once on a machine that lost up to 4 cores to its outer host, had the same order (blackout p50 of 3.5 to
+Two other sets on processes had the same winner. Their blackout p50, in the table's order, was 0.7 to 1.1, 3.3 to 4.6 and 3.2 to 4.1,
+and in the worse set 1.3 to 2.5, 4.7 to 7.1 and 3.7 to 5.4. In that set all three had a stall max of 8 to 19.
+
+An earlier set without hashing, with four runs at once on a machine that lost up to 4 cores to its outer host, had the same order (blackout p50 of 3.5 to
 12 against 17 to 25), but five of its six runs exceeded the 200 ms bound.
 
 ## Choice

@@ -46,10 +46,10 @@ library; `roofline_benchmark` repeats the second and the last.
 | | Zen 5 | Zen 3 |
 | --- | --- | --- |
 | `vmsplice`, received into a cached buffer | 0.34 to 0.41 | 0.30 to 0.31 |
-| **`vmsplice`, received into guest memory** | 0.32 to 0.47 | 0.35 to 0.37 |
+| **`vmsplice`, received into guest memory** | 0.32 to 0.47 | 0.35 to 0.45 |
 | `single-vm` in plaintext | 0.50 to 0.54 | 0.65 to 0.68 |
 | AES-128-GCM alone, one end, in the cache | 0.09 to 0.11 | 0.27 to 0.44 |
-| **AES-128-GCM from guest memory, TCP, and AES-128-GCM into guest memory** | 0.86 to 1.06 | 1.40 to 1.51 |
+| **AES-128-GCM from guest memory, TCP, and AES-128-GCM into guest memory** | 0.86 to 1.29 | 1.29 to 1.52 |
 | `single-vm` with TLS | 1.00 to 1.03 | 1.94 to 2.25 |
 
 The Zen 5's figures follow the load of its outer host: within one hour the same binary took 0.97 to 1.44 with TLS.
@@ -87,6 +87,18 @@ The two rows of the descriptor table compare whole commits, and the later one al
   limiter and for the reply.
 - OpenSSL 3.0 copies each record once on the way in and once on the way out, and has no call that avoids it. Only a record layer of
   our own would, and encryption is to come from a library.
+
+## The priority of page threads
+
+All but the first page thread at `SCHED_IDLE`, against all at `SCHED_BATCH` and nice 5, alternating:
+
+| | `SCHED_IDLE` | `SCHED_BATCH` | `SCHED_BATCH` with a 10 ms slice |
+| --- | --- | --- | --- |
+| `single-vm`, Zen 3, GiB/s, six runs | 5.5 to 5.8 | 7.6 to 8.0 | 7.6 to 8.2 |
+| The same, Zen 5 | 12.5, 14.4, 13.2 | 13.8, 13.7, 12.9 | 14.2, 13.3, 13.2 |
+| `host-drain-2gib` with 128 MiB guests, Zen 3: worst blackout, ms | 0.68, 0.34, 0.52 | 0.58, 1.48, 0.85 | 1.01, 1.23, 1.07 |
+| The same: worst stall, ms | 3.7, 3.1, 3.4 | 3.1, 2.2, 2.3 | 5.0, 2.4, 1.9 |
+| `heavy-precopy` with 512 MiB guests beside 32 busy loops, one run: seconds, progress | 23.8, 0.92 | 3.9, 0.995 | 4.1, 0.98 |
 
 ## First touch
 

@@ -82,6 +82,9 @@ How a source knows that it has bandwidth to spare:
 
 Spare batches have windows of their own, because the limited destination's latency shrinks the main one.
 
+A simulated `rack-drain` in which one destination dies after 1 s took 14.8, 14.8 and 14.9 s before these changes, and 10.9, 11.0 and 11.0
+after them (seeds 1 to 3, traffic scaled by 0.005).
+
 With one destination for all, guests were still throttled. A log of the rounds showed them stop shrinking at 20 MiB and 50 ms, where
 the link needs 17 ms. Each round queued behind a whole window of the next attempt's pages. And the 8 ms turns of twelve connections
 made some batches wait for 100 ms. Six guests of 512 MiB and two backends, from two hosts to one; one run each, and two of the last:
@@ -104,6 +107,10 @@ A trace of every handoff message and every turn of the host loops, in shortened 
 - In `host-drain-2gib` the median blackout is 0.3 ms, of three one-way messages. In the worst of 40, the destination's loop woke 0.5 ms
   after RELEASE had been flushed. In the next two, the source ran its vCPUs and sent other frames for 0.2 ms before RELEASE left. FINAL
   was 8 to 12 KiB in all three, so the pre-copy has nothing to gain there.
+- Its worst stalls were mostly gated for 2 ms, where a round trip is 0.1. Between queueing CONFIRM and flushing it, the source logged the
+  attempt, freed the copy and started the next attempt, and each of these wakes a thread. The last two now wait for 0.5 ms. With 256 MiB
+  guests, alternating, the worst stall of 40 went from 2.7, 2.6 and 2.4 ms to 1.8, 2.4 and 1.7, and the worst blackout from 0.89, 0.45 and 0.93
+  to 1.07, 0.55 and 1.03. Flushing from within the packet's handler was not built: over TCP it would re-enter the session that is delivering.
 
 ## Not solved
 

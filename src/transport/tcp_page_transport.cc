@@ -115,7 +115,7 @@ void TcpPageTransport::SetBandwidthLimit(uint64_t bytes_per_second) {
 }
 
 bool TcpPageTransport::HasUnusedBandwidth() {
-  return send_limiter_.GetTimeUntilUnused(SteadyClock().Now()) == Duration::zero();
+  return send_limiter_.HasUnusedTime(SteadyClock().Now());
 }
 
 TcpPageTransport::Destination& TcpPageTransport::UseDestination(const HostRef& host) {
