@@ -14,6 +14,8 @@
 namespace cutover {
 namespace {
 
+// A machine's heartbeats queue behind a chunk, and it kills its nodes if they are late.
+constexpr size_t kLedgerChunkBytes = 256 << 10;
 // How often each host's overhead is read.
 constexpr Duration kSamplePeriod = 1s;
 
@@ -64,8 +66,8 @@ void Machine::HandleRequest(const bench::Request& request, const RpcCallback& re
     case bench::Request::kMeasureUsage:
       respond(MeasureUsage());
       return;
-    case bench::Request::kCollectLedgers:
-      respond(CollectLedgers());
+    case bench::Request::kReadLedger:
+      respond(ReadLedger(request.read_ledger()));
       return;
     default:
       break;
@@ -180,11 +182,21 @@ bench::Reply Machine::MeasureUsage() {
   return reply;
 }
 
-bench::Reply Machine::CollectLedgers() const {
-  bench::Reply reply;
-  for (const auto& [index, host] : hosts_) {
-    for (std::string& ledger : host->ExportLedgers()) reply.add_ledgers(std::move(ledger));
+bench::Reply Machine::ReadLedger(const bench::LedgerPosition& position) {
+  if (position.index() == 0 && position.offset() == 0) {
+    ledgers_.clear();
+    for (const auto& [index, host] : hosts_) {
+      for (std::string& ledger : host->ExportLedgers()) ledgers_.push_back(std::move(ledger));
+    }
   }
+  bench::Reply reply;
+  reply.set_ledger_count(ledgers_.size());
+  if (position.index() >= ledgers_.size()) return reply;
+  std::string& ledger = ledgers_[position.index()];
+  const size_t offset = std::min<size_t>(position.offset(), ledger.size());
+  reply.set_ledger_bytes(ledger.size());
+  reply.set_ledger_chunk(ledger.substr(offset, kLedgerChunkBytes));
+  if (offset + kLedgerChunkBytes >= ledger.size()) std::string().swap(ledger);
   return reply;
 }
 

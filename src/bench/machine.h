@@ -32,7 +32,7 @@ class Machine {
   absl::Status ControlMember(uint32_t index, NodeAction action);
   void SetLinkRules(const std::vector<LinkFaultRule>& rules, const Fleet::StatusCallback& done);
   bench::Reply MeasureUsage();
-  bench::Reply CollectLedgers() const;
+  bench::Reply ReadLedger(const bench::LedgerPosition& position);
   void SampleOverhead();
 
   EventLoop& loop_;
@@ -43,6 +43,7 @@ class Machine {
   std::unique_ptr<LocalCluster> cluster_;
   std::vector<uint32_t> members_;
   std::map<uint32_t, std::unique_ptr<HostProcess>> hosts_;
+  std::vector<std::string> ledgers_;
   RpcConnection coordinator_;
   Timer sample_timer_;
   uint32_t last_sampled_host_ = 0;

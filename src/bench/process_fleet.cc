@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kLeaderPollInterval = 50ms;
 constexpr Duration kLeaderTimeout = 200ms;
-// A machine's heartbeats queue behind its ledgers, so each reply needs a large share of the link.
+// Bounds the queue on the first machine's link, which heartbeats share.
 constexpr uint32_t kMaxConcurrentLedgerCalls = 16;
 
 }  // namespace
@@ -108,27 +108,46 @@ void ProcessFleet::MeasureUsage(std::function<void(const FleetUsage&)> done) {
     usage_.cpu_seconds += reply->cpu_seconds() - (reply->cpu_seconds() < previous ? 0 : previous);
     usage_.max_overhead_bytes = std::max(usage_.max_overhead_bytes, reply->max_overhead_bytes());
   };
-  CallEachMachine(request, machines_.GetCount(), add_usage,
-                  [this, done = std::move(done)] { done(usage_); });
+  CallEachMachine(request, add_usage, [this, done = std::move(done)] { done(usage_); });
 }
 
 void ProcessFleet::CollectLedgers(std::function<void(const CollectedLedgers&)> done) {
-  bench::Request request;
-  request.mutable_collect_ledgers();
   const auto collected = std::make_shared<CollectedLedgers>();
-  const auto add_ledgers = [this, collected](uint32_t machine, absl::StatusOr<bench::Reply> reply) {
-    if (!reply.ok() || !roster_.HasKeptLedgers(machine)) {
-      std::ranges::copy(ListMachineHosts(topology_, machines_, machine),
-                        std::back_inserter(collected->incomplete_hosts));
-    }
-    if (reply.ok())
-      std::ranges::move(*reply->mutable_ledgers(), std::back_inserter(collected->ledgers));
+  const auto read_machine = [this, collected](size_t machine, const StatusCallback& finish) {
+    const auto ledgers = std::make_shared<std::vector<std::string>>();
+    ReadLedgers(machine, {}, ledgers,
+                [this, collected, machine, ledgers, finish](const absl::Status& status) {
+                  if (!status.ok() || !roster_.HasKeptLedgers(machine)) {
+                    std::ranges::copy(ListMachineHosts(topology_, machines_, machine),
+                                      std::back_inserter(collected->incomplete_hosts));
+                  }
+                  if (status.ok())
+                    std::ranges::move(*ledgers, std::back_inserter(collected->ledgers));
+                  finish(absl::OkStatus());
+                });
   };
-  CallEachMachine(request, kMaxConcurrentLedgerCalls, add_ledgers,
-                  [collected, done = std::move(done)] { done(*collected); });
+  RunConcurrently(machines_.GetCount(), kMaxConcurrentLedgerCalls, read_machine,
+                  [collected, done = std::move(done)](const absl::Status&) { done(*collected); });
 }
 
-void ProcessFleet::CallEachMachine(const bench::Request& request, uint32_t max_concurrent_calls,
+void ProcessFleet::ReadLedgers(uint32_t machine, const bench::LedgerPosition& position,
+                               const std::shared_ptr<std::vector<std::string>>& ledgers,
+                               const StatusCallback& done) {
+  bench::Request request;
+  *request.mutable_read_ledger() = position;
+  roster_.Call(machine, request, [=, this](const absl::StatusOr<bench::Reply>& reply) {
+    if (!reply.ok() || position.index() >= reply->ledger_count()) return done(reply.status());
+    if (position.offset() == 0) ledgers->emplace_back();
+    ledgers->back() += reply->ledger_chunk();
+    const bool is_whole = ledgers->back().size() >= reply->ledger_bytes();
+    bench::LedgerPosition next;
+    next.set_index(position.index() + (is_whole ? 1 : 0));
+    next.set_offset(is_whole ? 0 : ledgers->back().size());
+    ReadLedgers(machine, next, ledgers, done);
+  });
+}
+
+void ProcessFleet::CallEachMachine(const bench::Request& request,
                                    const MachineReplyCallback& on_reply,
                                    const std::function<void()>& done) {
   const auto call = [this, request, on_reply](size_t machine, const StatusCallback& finish) {
@@ -137,7 +156,7 @@ void ProcessFleet::CallEachMachine(const bench::Request& request, uint32_t max_c
       finish(absl::OkStatus());
     });
   };
-  RunConcurrently(machines_.GetCount(), max_concurrent_calls, call,
+  RunConcurrently(machines_.GetCount(), machines_.GetCount(), call,
                   [done](const absl::Status&) { done(); });
 }
 

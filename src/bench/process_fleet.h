@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <functional>
+#include <memory>
+#include <string>
 #include <thread>
 #include <vector>
 
@@ -34,8 +36,12 @@ class ProcessFleet final : public Fleet {
   static constexpr int kNoLeader = -1;
 
   // Runs `on_reply` for each machine, also for one that is down, and then `done`.
-  void CallEachMachine(const bench::Request& request, uint32_t max_concurrent_calls,
-                       const MachineReplyCallback& on_reply, const std::function<void()>& done);
+  void CallEachMachine(const bench::Request& request, const MachineReplyCallback& on_reply,
+                       const std::function<void()>& done);
+  // Appends the machine's ledgers from `position` on, a chunk at a time.
+  void ReadLedgers(uint32_t machine, const bench::LedgerPosition& position,
+                   const std::shared_ptr<std::vector<std::string>>& ledgers,
+                   const StatusCallback& done);
   void TrackLeader(const std::stop_token& stop);
 
   const Topology& topology_;

@@ -54,14 +54,14 @@ TEST_F(RpcConnectionTest, CarriesMessagesLargerThanTheSocketBuffers) {
   Connect("secret", "secret");
   serve_ = [](const bench::Request& request, const RpcCallback& respond) {
     bench::Reply reply;
-    reply.add_ledgers(request.finish().error());
+    reply.set_ledger_chunk(request.finish().error());
     respond(reply);
   };
   bench::Request request;
   request.mutable_finish()->mutable_error()->resize(20'000'000, 'x');
   const absl::StatusOr<bench::Reply> reply = CallAndWait(request);
   ASSERT_TRUE(reply.ok()) << reply.status();
-  EXPECT_TRUE(reply->ledgers(0) == request.finish().error());
+  EXPECT_TRUE(reply->ledger_chunk() == request.finish().error());
 }
 
 TEST_F(RpcConnectionTest, ReturnsTheHandlersError) {
