@@ -1,6 +1,6 @@
 # What broke on real machines
 
-[docs/real-machines.md](../docs/real-machines.md) describes the machines and lists every run. Their network is a tunnel that
+[docs/real-machines.md](../docs/real-machines.md) describes the machines and lists the latest runs. Their network is a tunnel that
 costs about 30 µs of CPU a packet, so it is slow, uneven, and slower under load.
 
 ## 8 machines: batching ignored the round trip
@@ -18,6 +18,30 @@ drain had a p50 of 3 to 7 ms, and spikes of 46 to 57 ms on the path from source 
 larger runs therefore have such a ping beside them.
 
 ## 94 machines
+
+With version 0.1.0:
+
+| network | idle | beside the channel traffic |
+| --- | --- | --- |
+| median round trip, source to destination | 2.6 ms | 3.7 ms |
+| TCP on all 40 paths at once: least, median, most | 51, 160, 437 MiB/s (4 streams) | 18, 55, 223 MiB/s (1 stream) |
+
+With the scenario's cap of 64 MiB/s, the loaded paths carry 1,960 MiB/s together, and the slowest needs 36 s for one host's guests.
+
+| run | stall | baseline | bare ping | blackout | longest operation | drain, s | exit status |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 35 / 111 | 20 / 57 | 8 / 77 | 10 / 71 | 226 | 33.5 | 3 |
+| 2 | 35 / 112 | 21 / 53 | 8 / 76 | 9 / 62 | 201 | 28.9 | 3 |
+| 3, with retuned batching | 38 / 122 | 22 / 40 | 7 / 67 | 10 / 71 | 251 | 47.4 | 3 |
+| `late_frames = "peers-resend"` | 38 / 106 | 23 / 42 | 8 / 81 | 13 / 70 | 213 | 30.9 | 3 |
+| `--cut aligned` | 81 / 210 | 23 / 42 | 8 / 71 | 56 / 165 | 349 | 50.2 | 3 |
+| no migration, bare TCP for 4 s | | 23 / 86 | 8 / 70 | | 136 | | 0 |
+| earlier build | 31 / 98 | 20 / 110 | 7 / 64 | 8 / 45 | 186 | 41.6 | 1 |
+| earlier build | 29 / 101 | 22 / 90 | 6 / 66 | 8 / 42 | 201 | 43.4 | 1 |
+
+The first five moved all 1,600 guests with no violation. The earlier build had a fixed minimum page window, and its runner killed
+a healthy backend host during verification, which the checker reported as about 5,700 `channel_state` violations and one VM lost
+with a live copy. A third run of that build was stopped after 91 s of draining, with no report.
 
 ### The runner killed a healthy host
 
@@ -56,22 +80,30 @@ during it, and afterwards no longer had one each.
 
 ## 254 machines
 
+With version 0.1.0, on 1,228 cores:
+
+| tenants' factor | loaded round trip | stall | baseline | bare ping | longest operation | moved | drain, s | exit status |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.005 | 3.1 | 34 / 116 | 5 / 38 | 7 / 41 | 287 | 1,600 | 66.3 | 3 |
+| 0.02 | 7.8 | 48 / 156 | 14 / 54 | 15 / 45 | 46,227 | 1,544 | timeout at 90 | 1 |
+| 0.02, `window_bytes = "1MiB"` | 5.7 | 48 / 150 | 10 / 40 | 12 / 41 | 20,852 | 1,585 | timeout at 160 | 1 |
+
 ### Creating 80,640 VMs overloaded etcd
 
 Five members shared 8 cores. With every host creating its 40 VMs at once, transactions waited past the 3 s request timeout, so
 etcd worked mostly for callers that had given up: one member answered 4,215 and failed 31,412. There were 8 further elections,
 each of which restarted watches. After 185 s about 72,000 VMs existed, and the run was stopped.
 
-`cutover bench` now lets 40 hosts create at a time. That takes 53 s, with no election and 71 failures in 18,600 transactions on
-one member. This paces the caller and does not fix the hosts: they share one retry among queued calls, but do not limit first
-attempts, so a fleet that creates everything at once on a small etcd will see the same. The simulator still creates all at once.
+`cutover bench` then let 40 hosts create at a time. That took 53 s, with no election and 71 failures in 18,600 transactions on
+one member. It paced the caller and did not fix the hosts, which shared one retry among queued calls but did not limit first
+attempts.
 
 ### The start of traffic overloads it again
 
 For about 10 s from the start of traffic, etcd's machine was saturated with almost no writes. Its log had reads of single VM
 records, one member had about as many descriptors as there are hosts, and there were 4 elections. The likely chain is that late
 first acknowledgments caused look-ups, and slow look-ups caused TLS handshakes with the other members. The first migration began
-about 6 s late. Not fixed.
+about 6 s late.
 
 ### A backend's stream fell behind
 
@@ -80,6 +112,40 @@ a backend to a guest that had moved, and ended only when the traffic stopped, so
 stream's window of 256 KiB per round trip. With 1 MiB the p999 fell to 129 ms, but the longest delivery stayed at 9.3 s, from the same
 backend, so the window is at most part of it, and one run each cannot separate it from noise. At a twentieth of the traffic the
 longest operation was 287 ms. That points at the tunnel on that backend's machine or on a 4-core destination, which was not
-measured. Not fixed.
+measured.
 
 Both drains at a fifth timed out with a few sources still copying slowly.
+
+## The same machines after the fixes
+
+The builds differ in [admission to etcd](etcd-overload.md), [loss recovery](loss-recovery.md), the page transport and batching. The machines were
+rented anew, so old and new did not alternate, and no gain below can be credited to one change.
+
+| | 0.1.0 | after |
+| --- | --- | --- |
+| rack-drain: stall p99, ms | 111, 112, 122 | 114, 107, 95 |
+| rack-drain: drain, s | 33.5, 28.9, 47.4 | 23.2, 26.9, 27.8 |
+| fleet: creating the VMs | stopped after 185 s; 45 to 57 s when paced | 21.3 and 21.6 s |
+| fleet: the start of traffic | etcd saturated for 10 s; 4 elections | about 2 of its 8 cores; none |
+| fleet at 0.02: longest operation, and delivery | 46 and 21 s; 9.6 and 9.3 s | 0.73 s; 0.53 s |
+| fleet at 0.02: drain | timeouts at 90 and 160 s | 108.7 s |
+
+On the rack, the longest operation of each run was 28 to 55 ms above the longest bare ping. The median operation took 9.5 ms on a round trip of 4, with the machines half
+idle; batching is the likely cause, and was not varied. A few machines dropped up to 46 datagrams a run from a full receive buffer, of a socket that was not identified.
+
+The slowest path still sets the drain time. On the rack the slowest source was a different one in each run. In the fleet the sources ended evenly between 12 and 109 s, at
+6 to 55 MiB/s. Whether the tunnel or the page window limits them there was not measured. Not fixed.
+
+### A small rehearsal promised too much
+
+63 hosts on 7 machines carried the fleet's full tenant traffic with a round trip of 4.8 ms, at 41,000 packets a second a machine. On 254 machines the same traffic had a round
+trip of 19 ms at 22,000. Presumably the tunnel is less efficient when it has many peers.
+
+### Verification killed healthy hosts again
+
+The run at full traffic also had a planned fault. That lowers the threshold for logging single operations from 100 ms back to 10, below the bare round trip. The coordinator held 17 GiB
+of ledgers, and about half of the machines were still to come when the run was stopped. Each machine's ledgers were one message, its heartbeats waited 15 s behind that, and it killed its
+hosts. Sending 16 at a time had only hidden this.
+
+Ledgers now travel in chunks of 256 KiB. On a link of 4 Mbit/s between two network namespaces, with a silence timeout of 2 s, the old build lost its machine and the new one did not
+(one run each). That has not run on real machines, and the ledgers are as large as before.
