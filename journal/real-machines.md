@@ -136,6 +136,9 @@ idle; batching is the likely cause, and was not varied. A few machines dropped u
 The slowest path still sets the drain time. On the rack the slowest source was a different one in each run. In the fleet the sources ended evenly between 12 and 109 s, at
 6 to 55 MiB/s. Whether the tunnel or the page window limits them there was not measured. Not fixed.
 
+By the end of registration etcd had about two descriptors a host, and kept them. Hosts on other machines start while the members do, so
+they probably leave a member that is not yet listening and keep both connections. Not investigated further.
+
 ### A small rehearsal promised too much
 
 63 hosts on 7 machines carried the fleet's full tenant traffic with a round trip of 4.8 ms, at 41,000 packets a second a machine. On 254 machines the same traffic had a round
