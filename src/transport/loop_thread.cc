@@ -12,10 +12,9 @@ namespace {
 constexpr int kBackgroundNiceIncrement = 5;
 
 // On Linux, both calls affect only the calling thread.
-void SetThreadPriority(ThreadPriority priority) {
-  if (priority == ThreadPriority::kNormal) return;
+void LowerThreadPriority() {
   const sched_param parameters{};
-  sched_setscheduler(0, priority == ThreadPriority::kIdle ? SCHED_IDLE : SCHED_BATCH, &parameters);
+  sched_setscheduler(0, SCHED_BATCH, &parameters);
   std::ignore = nice(kBackgroundNiceIncrement);
 }
 
@@ -43,7 +42,7 @@ void LoopThread::Start() {
   pthread_sigmask(SIG_SETMASK, &all_signals, &old_signals);
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), name_.c_str());
-    SetThreadPriority(priority_);
+    if (priority_ == ThreadPriority::kBackground) LowerThreadPriority();
     loop_.Run();
   });
   pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);

@@ -14,8 +14,6 @@ enum class ThreadPriority : uint8_t {
   kNormal,
   // Gets a smaller share of a busy core, and does not preempt other threads when it wakes.
   kBackground,
-  // Runs on cores that would otherwise be idle, which still count as idle for a thread that wakes.
-  kIdle,
 };
 
 // An event loop on its own thread, which starts with the first task and has every signal blocked.

@@ -16,10 +16,7 @@ PageWorkers::PageWorkers() : max_connection_count_(kMaxConnectionsPerHost) {
   const size_t worker_count =
       std::clamp<size_t>(std::thread::hardware_concurrency(), 1, kMaxConnectionsPerHost);
   while (workers_.size() < worker_count) {
-    // One thread guarantees progress. The others must not delay a host loop
-    // (journal/scheduling.md).
-    workers_.push_back(std::make_unique<PageWorker>(
-        "pages", workers_.empty() ? ThreadPriority::kBackground : ThreadPriority::kIdle));
+    workers_.push_back(std::make_unique<PageWorker>("pages", ThreadPriority::kBackground));
   }
 }
 
