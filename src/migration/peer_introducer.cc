@@ -26,16 +26,15 @@ PeerIntroducer::PeerIntroducer(TimerQueue& timers, LinkTable& links,
 
 void PeerIntroducer::Start(const Endpoint& endpoint, const HostRef& destination,
                            std::function<void()> done) {
-  std::erase_if(introduction_times_, [now = timers_.Now()](const auto& entry) {
-    return now - entry.second > kIntroductionLifetime;
-  });
+  const TimePoint now = timers_.Now();
+  std::erase_if(introduction_times_,
+                [now](const auto& entry) { return now - entry.second > kIntroductionLifetime; });
   Job& job = jobs_.emplace_back(Job{endpoint.GetVmId(), destination, {}, std::move(done)});
   absl::flat_hash_set<HostId> seen_hosts = {destination.id};
   for (const auto& stream : endpoint.GetStreams()) {
     const Link* link = stream->GetRoute().link;
-    if (link != nullptr && !link->IsLocal() && seen_hosts.insert(link->GetHost().id).second) {
-      job.hosts.push_back(link->GetHost());
-    }
+    if (link == nullptr || link->IsLocal() || link->GetSilence(now) >= reply_timeout_) continue;
+    if (seen_hosts.insert(link->GetHost().id).second) job.hosts.push_back(link->GetHost());
   }
   Advance();
 }
