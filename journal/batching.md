@@ -28,6 +28,34 @@ below about a third are noise. `docs/performance.md` has the repeated ones.
 | Interval at least 10 x the wait for a core, at most 5 ms, with the handshake fix below | 27/65 |
 | And read the socket again before a flush that is late | 21/42. Kept |
 | Interval at least 15 to 25% of the round trip | On rented machines, CPU per operation fell from 12 to 6 us. No effect on loopback. Kept |
+| Cost x 2, and no credit while batching | See below. Kept |
+
+Each wake-up is a little late, so a batching host earned credit, spent it on about 30 unbatched flushes, and started over. I found it
+because a fixed 300 us tick, run for comparison, used a quarter less CPU than the policy at a *longer* interval. On a shortened
+`quarter-rack`, one run each:
+
+| policy | hosts' CPU s | stall p50, p99 |
+| --- | --- | --- |
+| Cost x 3 | 169 | 2.1, 3.8 |
+| Cost x 2 | 186 | 1.5, 4.4 |
+| Cost x 2, no credit while batching | 127 | 1.6, 2.7 |
+| Cost x 1.5 and x 2.5, no credit | 117 and 116 | 1.5, 4.4 and 1.9, 3.8 |
+| A fixed 300 us | 93 | 1.4, 2.8 |
+
+A fixed tick is no answer: it would make a lone operation wait, and is far too short for a whole rack.
+
+## The cost of a batch
+
+`rack-drain`'s traffic frozen at its midpoint, with a fixed 4.9 ms tick, costs 7.4 to 8.6 us of CPU per operation, and 5.8 in plaintext.
+Of a host loop's time the kernel took 36%, our code 34% and OpenSSL with its cipher 22%, nearly all in cache misses.
+
+| change | result | kept |
+| --- | --- | --- |
+| Prefetch a receive batch's sessions, links, streams and ports, one step at a time, and build packets in one shared buffer | Our code over the kernel's, which does not change: 0.95 to 0.73, a tenth of the loop | yes |
+| The same, as first written | No gain. g++ 12 had removed the calls of a function that only prefetches | |
+| Huge pages for the heap, with glibc and with jemalloc; jemalloc alone | 7.2, 6.9 and 7.5 us, between runs of 7.4 and 8.1; jemalloc's cost 18 MiB a host | no |
+| Wake three times per packet, and hold an acknowledgment for one tick and an operation for two, so that two hosts send in alternation | Worst latency per window 11.0 ms at 9.4 us, against 11.8 ms at 9.3 us for a shorter plain tick. In theory it gains a third, but a cold wake-up costs 90 us. In the whole drain it was no better | no |
+| SRTP keyed by DTLS, whose library touches far less memory per packet than libssl | Not built. It could gain a quarter of the loop, but Debian's libsrtp loads NSS modules at run time, which the relocatable tarball cannot carry, and its index does not survive a long partition | no |
 
 ## What the tail was
 
@@ -52,12 +80,11 @@ below about a third are noise. `docs/performance.md` has the repeated ones.
 
 ## Tried and not kept
 
+[Scheduling](scheduling.md) has the later work on the tail, and [catch-up](catch-up.md) that on a backlog.
+
 | idea | result | why not |
 | --- | --- | --- |
 | Pin each loop to a core, on `quarter-rack` | Stall p50 3.1-3.6 to 2.1-2.3, blackout p99 1.8-2.1 to 1.0-1.2; stall p99 unchanged near 6 | A pinned loop waits behind any other program on its core, and two benchmarks would collide |
 | A 100 us scheduler slice for the loop | No clear gain on `quarter-rack`; `rack-drain` p99 97 to 271 | Worse |
 | One scheduler group for all hosts | About 10% better on an idle machine; `quarter-rack` p99 14 to 161 beside other work | Fragile |
-| A low priority for handshakes | No gain seen | It would slow reconnection after a restart |
-| Longer intervals while the loop has a backlog, and keeping a busy send log's storage | Seeds 1, 2 and 10 of `faults-at-peak`: 212, 236 and 244 ms, against 192, 198 and 205 on another machine of the same kind | No gain. The catch-up after a pause has a flat profile: the guest program and its hypercalls 45%, sending 35%, receiving 15% |
-| A 1 MiB window, or a 40 ms least retransmission timeout, for that catch-up | 227-301 and 267-283 ms, against 234-342, with the busiest backend paused | Within the noise |
 | Send a VM's frames unbatched for 100 ms after its cut | Not built | It would lower the reported stall without helping any peer outside that window |

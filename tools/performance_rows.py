@@ -62,6 +62,16 @@ def measure_quarter_rack() -> Figures:
     return figures | {"stall_p99_over_limit": figures["switchover_stall_ms.p99"] / limit_ms}
 
 
+def measure_midpoint(scenario_name: str) -> Figures:
+    """Runs a rack's traffic as it is spread half-way through the drain, with no migration."""
+    return run_scenario(scenario_name, {
+        "guests.0.racks": [0, 1], "guests.0.per_host": 20, "guests.0.sibling_scope": "fleet",
+        "guests.0.memory": "2MiB", "steps": [{"action": "wait", "duration": "100ms"}],
+        "traffic": {"notifications_per_host": 25000, "grant_writes_per_host": 2500,
+                    "ring_requests_per_host": 1000, "rebinds_per_host": 10, "warmup": "8s"},
+    })
+
+
 def measure_storm(scenario_name: str) -> Figures:
     figures = run_scenario(scenario_name, {})
     ratio = figures["worst_backend.bystander_p99_ms"] / figures["worst_backend.baseline_p99_ms"]
@@ -160,6 +170,12 @@ def create_scenario_row(name: str, min_core_count: int, *metrics: Metric) -> Row
     return Row(partial(run_scenario, name, {}), list(metrics), min_core_count)
 
 
+def create_midpoint_row(name: str, min_core_count: int) -> Row:
+    return Row(partial(measure_midpoint, name), [
+        Metric("baseline_stall_ms.p50"), NOISE_FLOOR, Metric("baseline_latency_ms.max"),
+    ], min_core_count)
+
+
 def create_storm_row(name: str, max_ratio: float) -> Row:
     return Row(partial(measure_storm, name), [
         Metric("bystander_over_baseline", max_ratio), Metric("worst_backend.bystander_p99_ms"),
@@ -193,6 +209,8 @@ ROWS = {
         "rack-drain", 32, Metric(STALL_P50), Metric(STALL_P99, 20), NOISE_FLOOR,
         Metric("blackout_ms.p99", 20), Metric("peer_latency_ms.max", 50),
         Metric("drain_seconds", 12), PROGRESS, Metric("hosts.max_overhead_mib")),
+    "quarter-rack-midpoint": create_midpoint_row("quarter-rack", 24),
+    "rack-midpoint": create_midpoint_row("rack-drain", 32),
     "backend-storm": create_storm_row("backend-storm", 1.25),
     "backend-storm-50000": create_storm_row("backend-storm-50000", 2),
     "qemu-tls": create_qemu_row(True, speed=3, cpu=3, blackout=5),
