@@ -47,7 +47,7 @@ class BatchPolicy {
   static constexpr int kSaturatedCostFactor = 16;
   static constexpr Duration kMaxSaturatedInterval = 2ms;
   static constexpr int kRoundTripPercent = 15;
-  static constexpr int kContentionFactor = 10;
+  static constexpr int kContentionFactor = 15;
   // What it takes to wake an idle core.
   static constexpr Duration kIdleWakeDelay = 100us;
   static constexpr Duration kBurst = 2ms;

@@ -9,7 +9,7 @@
 namespace cutover {
 namespace {
 
-constexpr int kBackgroundNiceIncrement = 5;
+constexpr int kBackgroundNiceIncrement = 10;
 
 // On Linux, both calls affect only the calling thread.
 void LowerThreadPriority() {
