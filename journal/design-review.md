@@ -52,7 +52,7 @@ in text, and were found by listing functions and types with the same name or job
 | --- | --- |
 | The check of a `VmSpec`; of a list of host names; `IsInHandoff`; a random id; starting a marker broadcast | One of each remains |
 | Grouping VMs by link, for route checks and for announcements | `LinkBatches` |
-| `ByteQueue` and `ByteBuffer` | Both stay. One has 32-bit offsets and frees itself when empty, since a host has thousands; the other lends space to a read and keeps it |
+| `ByteQueue` and `ByteBuffer` | First both stayed: one frees itself when empty, since a host has thousands, and the other lends space to a read and keeps it. `ByteQueue` now does both, and the caller chooses |
 | `ParseHostPort` and the parsing in `SocketAddress::Resolve` | Both stay, although about five lines are the same. One checks configuration, with stricter rules for names; the other is in a lower layer |
 | `GuestCall.is_retry`, `SourceHandoff::IsAwaitingReady` | Never read; removed |
 

@@ -54,7 +54,17 @@ class ByteReader {
   ByteSpan remaining_;
 };
 
-// A contiguous first-in, first-out buffer. Any change invalidates the spans taken from it.
+// Moves the first bytes of `input` into `record`. Returns false if `input` is too short.
+template <Record T>
+bool ConsumeRecord(ByteSpan& input, T& record) {
+  ByteReader reader(input);
+  const bool is_read = reader.Read(record);
+  input = reader.GetRemaining();
+  return is_read;
+}
+
+// A contiguous first-in, first-out buffer of less than 2 GiB. A call that adds space or frees
+// storage invalidates the spans taken from it.
 class ByteQueue {
  public:
   bool IsEmpty() const { return head_ == tail_; }
@@ -64,36 +74,53 @@ class ByteQueue {
 
   // Returns the new, uninitialized bytes.
   MutableByteSpan Extend(size_t size) {
-    if (tail_ + size > capacity_) Reallocate(GetSize() + size);
+    if (tail_ + size > capacity_) Reallocate(2 * (GetSize() + size));
     tail_ += static_cast<uint32_t>(size);
     return {data_.get() + tail_ - size, size};
   }
+
+  // Returns uninitialized space after the last byte, for a read whose size is not yet known. Commit
+  // appends a prefix of it.
+  MutableByteSpan Prepare(size_t size) {
+    if (tail_ + size > capacity_) Reallocate((size_t{2} * GetSize()) + size);
+    return {data_.get() + tail_, size};
+  }
+  void Commit(size_t size) { tail_ += static_cast<uint32_t>(size); }
 
   void Append(ByteSpan bytes) {
     if (!bytes.empty()) std::memcpy(Extend(bytes.size()).data(), bytes.data(), bytes.size());
   }
 
+  // A span counts as a Record too, and must not be appended as a pointer and a size.
   template <Record T>
+    requires(!std::is_convertible_v<const T&, ByteSpan>)
   void Append(const T& record) {
     std::memcpy(Extend(sizeof(T)).data(), &record, sizeof(T));
   }
 
-  // Keeps the storage.
+  // Both keep the storage.
   void Clear() { head_ = tail_ = 0; }
-
-  // Frees large storage once the queue is empty, since a host has thousands of idle queues.
   void Consume(size_t size) {
     head_ += static_cast<uint32_t>(size);
-    if (!IsEmpty()) return;
-    Clear();
-    if (capacity_ > kRetainedBytes) *this = ByteQueue();
+    if (IsEmpty()) Clear();
+  }
+
+  // Frees the storage of an empty queue, if it is larger than `retained_bytes`.
+  void Shrink(uint32_t retained_bytes = 0) {
+    if (IsEmpty() && capacity_ > retained_bytes) *this = ByteQueue();
+  }
+
+  // For the queues that a host has thousands of, most of them idle.
+  void ConsumeAndShrink(size_t size) {
+    Consume(size);
+    Shrink(kRetainedBytes);
   }
 
  private:
   static constexpr uint32_t kRetainedBytes = 512;
 
-  void Reallocate(size_t required_bytes) {
-    const size_t capacity = std::max<size_t>(required_bytes * 2, 128);
+  void Reallocate(size_t min_capacity) {
+    const size_t capacity = std::max<size_t>(min_capacity, 128);
     auto data = std::make_unique_for_overwrite<uint8_t[]>(capacity);  // NOLINT(*-c-arrays)
     std::copy_n(GetBytes().data(), GetSize(), data.get());
     data_ = std::move(data);

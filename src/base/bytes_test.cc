@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
 #include <string>
 
 #include "base/random.h"
@@ -16,16 +18,28 @@ TEST(ByteQueueTest, MatchesAString) {
   for (int step = 0; step < 5000; ++step) {
     if (random.DrawBool(0.6)) {
       const std::string bytes(random.DrawBelow(400), static_cast<char>(step));
-      queue.Append(AsBytes(bytes));
+      if (random.DrawBool(0.5)) {
+        queue.Append(AsBytes(bytes));
+      } else {
+        std::ranges::copy(bytes, queue.Prepare(bytes.size() + random.DrawBelow(100)).begin());
+        queue.Commit(bytes.size());
+      }
       model += bytes;
     } else {
       const size_t size = random.DrawBool(0.2) ? model.size() : random.DrawBelow(model.size() + 1);
-      queue.Consume(size);
+      queue.ConsumeAndShrink(size);
       model.erase(0, size);
     }
     ASSERT_EQ(AsText(queue.GetBytes()), model);
     ASSERT_EQ(queue.IsEmpty(), model.empty());
   }
+}
+
+TEST(ByteQueueTest, AppendsTheContentsOfAMutableSpan) {
+  std::array<uint8_t, 2> bytes = {'a', 'b'};
+  ByteQueue queue;
+  queue.Append(MutableByteSpan(bytes));
+  EXPECT_EQ(AsText(queue.GetBytes()), "ab");
 }
 
 TEST(ByteReaderTest, ReadPastTheEndConsumesNothing) {

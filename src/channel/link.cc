@@ -96,7 +96,7 @@ Duration Link::GetRetransmitTimeout() const {
 void Link::Flush(TimePoint now) {
   ByteQueue own_buffer = std::exchange(packet_, std::move(table_.flush_buffer_));
   packet_.Append(own_buffer.GetBytes());
-  own_buffer.Consume(own_buffer.GetSize());
+  own_buffer.ConsumeAndShrink(own_buffer.GetSize());
   for (Stream* stream : streams_) stream->WriteQueuedFrames(now);
   streams_.clear();
   SendPacket();

@@ -25,7 +25,7 @@ void ResultCache::DropConfirmed(Sequence confirmed) {
        ReadResult(reader, result) && result.header.sequence <= confirmed;) {
     dropped_bytes += sizeof(ResultHeader) + result.header.length;
   }
-  records_.Consume(dropped_bytes);
+  records_.ConsumeAndShrink(dropped_bytes);
   transmitted_bytes_ -= std::min(transmitted_bytes_, dropped_bytes);
 }
 

@@ -72,7 +72,7 @@ bool SendLog::CopyOperation(Cursor& cursor, const Operation& operation, ByteQueu
 LoggedOperation SendLog::PopAcknowledged() {
   const LoggedOperation logged = ReadRecordAt(0);
   const uint32_t record_bytes = GetRecordSize(logged.operation);
-  records_.Consume(record_bytes);
+  records_.ConsumeAndShrink(record_bytes);
   ++acknowledged_;
   --count_;
   if (logged.operation.AccessesGrant()) --grant_access_count_;

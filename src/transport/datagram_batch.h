@@ -5,7 +5,7 @@
 #include <array>
 #include <span>
 
-#include "transport/byte_buffer.h"
+#include "base/bytes.h"
 #include "transport/datagram.h"
 #include "transport/datagram_io.h"
 
@@ -43,7 +43,7 @@ class DatagramBatch {
 
  private:
   size_t count_ = 0;
-  ByteBuffer bytes_;
+  ByteQueue bytes_;
   std::array<iovec, kDatagramBatchSize> vectors_{};
   std::array<SocketAddress, kDatagramBatchSize> addresses_;
 };

@@ -182,7 +182,7 @@ void DatagramHandshaker::ContinueServer(Server& server, const DatagramPeer& from
 
 uint64_t DatagramHandshaker::ComputeCookie(const SocketAddress& address,
                                            uint64_t session_id) const {
-  ByteBuffer message;
+  ByteQueue message;
   message.Append(GetRecordBytes(session_id));
   message.Append(address.GetBytes());
   std::array<uint64_t, 4> digest{};

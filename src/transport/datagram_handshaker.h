@@ -47,7 +47,7 @@ class DatagramHandshaker {
     uint64_t session_id = 0;
     uint64_t cookie = 0;
     uint32_t flight = 0;
-    ByteBuffer request;
+    ByteQueue request;
     TimePoint next_retransmission;
     TimePoint deadline;
     std::optional<Handshake> handshake;
@@ -55,7 +55,7 @@ class DatagramHandshaker {
 
   struct Server {
     uint32_t flight = 0;
-    ByteBuffer reply;
+    ByteQueue reply;
     TimePoint deadline;
     // Null once it has ended. The entry then only repeats the last reply.
     std::unique_ptr<Handshake> handshake;

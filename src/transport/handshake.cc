@@ -26,7 +26,7 @@ Handshake::Handshake(LocalHost& local, TlsProtocol protocol, const HostRef& targ
       session_{.purpose = purpose,
                .tls = local.CreateSession(protocol, TlsSession::Side::kClient)} {}
 
-absl::Status Handshake::Continue(ByteSpan& input, ByteBuffer& output) {
+absl::Status Handshake::Continue(ByteSpan& input, ByteQueue& output) {
   const absl::StatusOr<bool> is_secured = session_.tls->ContinueHandshake(input, output);
   if (!is_secured.ok() || !*is_secured) return is_secured.status();
   if (target_.has_value() && !has_sent_hello_) {
@@ -46,7 +46,7 @@ absl::Status Handshake::VerifyName(std::string_view host_name) const {
                                                  FormatIdentityUri(expected)));
 }
 
-void Handshake::WriteHello(ByteBuffer& output) {
+void Handshake::WriteHello(ByteQueue& output) {
   internal::Hello hello;
   *hello.mutable_sender() = local_.GetSelf().ToProto();
   hello.set_min_version(local_.GetOptions().versions.min);
@@ -59,7 +59,7 @@ void Handshake::WriteHello(ByteBuffer& output) {
 }
 
 // Decrypts no byte beyond the hello, because the session's own traffic may follow it.
-absl::Status Handshake::ReadHello(ByteSpan& input, ByteBuffer& output) {
+absl::Status Handshake::ReadHello(ByteSpan& input, ByteQueue& output) {
   while (true) {
     ByteSpan received = received_hello_.GetBytes();
     HelloSize hello_size = 0;
@@ -80,7 +80,7 @@ absl::Status Handshake::ReadHello(ByteSpan& input, ByteBuffer& output) {
   }
 }
 
-absl::Status Handshake::AcceptHello(ByteSpan bytes, ByteBuffer& output) {
+absl::Status Handshake::AcceptHello(ByteSpan bytes, ByteQueue& output) {
   internal::Hello hello;
   if (!hello.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       !internal::Hello::Purpose_IsValid(hello.purpose()) ||

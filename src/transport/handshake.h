@@ -32,21 +32,21 @@ class Handshake {
 
   // Uses a prefix of `input`. `output` is to be sent after a failure too, so that both sides can
   // log the cause. The client's first call has no input.
-  absl::Status Continue(ByteSpan& input, ByteBuffer& output);
+  absl::Status Continue(ByteSpan& input, ByteQueue& output);
 
   bool IsComplete() const { return is_complete_; }
   Session TakeSession() { return std::move(session_); }
 
  private:
   absl::Status VerifyName(std::string_view host_name) const;
-  void WriteHello(ByteBuffer& output);
-  absl::Status ReadHello(ByteSpan& input, ByteBuffer& output);
-  absl::Status AcceptHello(ByteSpan bytes, ByteBuffer& output);
+  void WriteHello(ByteQueue& output);
+  absl::Status ReadHello(ByteSpan& input, ByteQueue& output);
+  absl::Status AcceptHello(ByteSpan bytes, ByteQueue& output);
 
   LocalHost& local_;
   std::optional<HostRef> target_;
   Session session_;
-  ByteBuffer received_hello_;
+  ByteQueue received_hello_;
   bool has_sent_hello_ = false;
   bool is_complete_ = false;
 };

@@ -6,7 +6,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   cutover::LocalHost local(cutover::HostRef::Create("server", 1, ""), {});
   cutover::Handshake handshake(local, cutover::TlsProtocol::kTls);
   cutover::ByteSpan input(data, size);
-  cutover::ByteBuffer output;
+  cutover::ByteQueue output;
   if (!handshake.Continue(input, output).ok()) return 0;
   if (!handshake.IsComplete()) {
     CUTOVER_CHECK(input.empty() && output.IsEmpty());

@@ -72,7 +72,7 @@ class MalformedInputTest : public testing::TestWithParam<bool> {
     const TestHostOptions options = cluster_.CreateOptions("source");
     LocalHost local(HostRef::Create("source", 1, ""), {.credentials = options.credentials.get()});
     Handshake handshake(local, TlsProtocol::kTls, host_->self, Purpose::kPages);
-    ByteBuffer output;
+    ByteQueue output;
     for (ByteSpan input; handshake.Continue(input, output).ok() && !handshake.IsComplete();) {
       socket.Send(output.GetBytes());
       output.Clear();

@@ -2,7 +2,7 @@
 #include <array>
 #include <utility>
 
-#include "transport/byte_buffer.h"
+#include "base/bytes.h"
 #include "transport/datagram.h"
 #include "transport/datagram_io.h"
 
@@ -47,7 +47,7 @@ class MmsgIo final : public DatagramIo {
 
  private:
   int socket_;
-  ByteBuffer storage_;
+  ByteQueue storage_;
   std::array<Message, kDatagramBatchSize> received_;
   std::array<iovec, kDatagramBatchSize> vectors_{};
   std::array<mmsghdr, kDatagramBatchSize> messages_{};

@@ -54,7 +54,7 @@ class PageReceiver {
   uint64_t turn_bytes_ = 0;
   // Null for a refused frame, whose data is read into `discarded_page_`.
   std::shared_ptr<GuestMemory> memory_;
-  ByteBuffer discarded_page_;
+  ByteQueue discarded_page_;
   TimePoint progress_time_;
   TimePoint reply_time_;
 };

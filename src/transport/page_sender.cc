@@ -155,7 +155,7 @@ absl::Status PageSender::StartFrame() {
   for (const PageIndex page : std::span(frame.pages).first(frame.header.data_page_count)) {
     unsent_pages_.Append(GetPage(memory, page));
   }
-  ByteBuffer prefix;
+  ByteQueue prefix;
   prefix.Append(GetRecordBytes(frame.header));
   prefix.Append(GetIndexBytes(frame.pages));
   return stream_->Write(prefix.GetBytes());

@@ -72,7 +72,7 @@ class PageSender {
   std::optional<Frame> next_frame_;
   SegmentList unsent_pages_;
   std::deque<SentBatch> unanswered_;
-  ByteBuffer replies_;
+  ByteQueue replies_;
   TimePoint silence_start_;
 };
 

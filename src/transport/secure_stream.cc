@@ -70,7 +70,7 @@ absl::Status SecureStream::FillSegments(SegmentList& segments, bool is_uncached)
   return absl::OkStatus();
 }
 
-absl::Status SecureStream::Read(ByteBuffer& buffer, size_t max_bytes) {
+absl::Status SecureStream::Read(ByteQueue& buffer, size_t max_bytes) {
   SegmentList segments;
   segments.Append(buffer.Prepare(max_bytes));
   absl::Status status = Read(segments);

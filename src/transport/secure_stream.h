@@ -14,8 +14,8 @@ struct EstablishedStream {
   Session session;
   FileDescriptor socket;
   // Bytes that were received after the handshake, and its own bytes that are not yet sent.
-  ByteBuffer input;
-  ByteBuffer output;
+  ByteQueue input;
+  ByteQueue output;
 };
 
 // An authenticated byte stream to a host. It belongs to the thread of its loop, and no call blocks.
@@ -35,7 +35,7 @@ class SecureStream {
   // The same for guest memory, which nothing reads soon.
   absl::Status ReadPages(SegmentList& pages);
   // Appends up to `max_bytes`.
-  absl::Status Read(ByteBuffer& buffer, size_t max_bytes);
+  absl::Status Read(ByteQueue& buffer, size_t max_bytes);
 
   // Copies 1 to kMaxRecordBytes bytes, which Flush or WritePages then sends.
   absl::Status Write(ByteSpan bytes);
@@ -58,8 +58,8 @@ class SecureStream {
 
   Session session_;
   TcpSocket socket_;
-  ByteBuffer input_;
-  ByteBuffer output_;
+  ByteQueue input_;
+  ByteQueue output_;
 };
 
 }  // namespace cutover

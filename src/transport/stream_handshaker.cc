@@ -102,8 +102,8 @@ class StreamHandshaker::Connection {
   Handshake handshake_;
   Callback done_;
   Timer timeout_timer_;
-  ByteBuffer input_;
-  ByteBuffer output_;
+  ByteQueue input_;
+  ByteQueue output_;
 };
 
 StreamHandshaker::StreamHandshaker(EventLoop& loop, int listener, LocalHost& local,

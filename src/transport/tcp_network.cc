@@ -53,7 +53,7 @@ class TcpNetwork::TcpSession final : public ChannelSession,
 
   void WritePacket(ByteSpan packet) {
     if (stream_.GetUnsentBytes() > kMaxUnsentBytes) return;
-    ByteBuffer& frame = network_.frame_;
+    ByteQueue& frame = network_.frame_;
     frame.Clear();
     frame.Append(GetRecordBytes(static_cast<PacketSize>(packet.size())));
     frame.Append(packet);
@@ -101,7 +101,7 @@ class TcpNetwork::TcpSession final : public ChannelSession,
 
   TcpNetwork& network_;
   SecureStream stream_;
-  ByteBuffer input_;
+  ByteQueue input_;
   bool is_flush_pending_ = false;
   bool is_closed_ = false;
 };

@@ -34,7 +34,7 @@ class TcpNetwork final : public SessionNetwork {
   Mailbox mailbox_;
   DelayQueue delay_queue_;
   std::vector<std::shared_ptr<TcpSession>> sessions_to_flush_;
-  ByteBuffer frame_;
+  ByteQueue frame_;
 };
 
 }  // namespace cutover

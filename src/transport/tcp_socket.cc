@@ -43,7 +43,7 @@ absl::Status TcpSocket::Receive(SegmentList& segments) {
   return size.status();
 }
 
-absl::Status TcpSocket::Receive(ByteBuffer& buffer, size_t max_bytes) {
+absl::Status TcpSocket::Receive(ByteQueue& buffer, size_t max_bytes) {
   if (is_drained_) return absl::OkStatus();
   const iovec vector{buffer.Prepare(max_bytes).data(), max_bytes};
   const absl::StatusOr<size_t> size = ReceiveVectors({&vector, 1}, max_bytes);
@@ -60,7 +60,7 @@ absl::StatusOr<size_t> TcpSocket::ReceiveVectors(std::span<const iovec> vectors,
   return CheckTransfer(result, "read from the connection");
 }
 
-absl::Status TcpSocket::Send(ByteBuffer& buffer, bool has_more) {
+absl::Status TcpSocket::Send(ByteQueue& buffer, bool has_more) {
   if (buffer.IsEmpty() || GetFault().drop_outbound) return absl::OkStatus();
   const absl::StatusOr<size_t> size =
       CheckTransfer(send(socket_.Get(), buffer.GetBytes().data(), buffer.GetSize(),

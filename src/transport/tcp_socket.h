@@ -5,7 +5,7 @@
 #include <functional>
 #include <optional>
 
-#include "transport/byte_buffer.h"
+#include "base/bytes.h"
 #include "transport/event_loop.h"
 #include "transport/local_host.h"
 #include "transport/segment_list.h"
@@ -24,10 +24,10 @@ class TcpSocket {
 
   absl::Status Receive(SegmentList& segments);
   // Appends up to `max_bytes`.
-  absl::Status Receive(ByteBuffer& buffer, size_t max_bytes);
+  absl::Status Receive(ByteQueue& buffer, size_t max_bytes);
 
   // With `has_more`, the kernel waits for the next bytes before it transmits a partial segment.
-  absl::Status Send(ByteBuffer& buffer, bool has_more = false);
+  absl::Status Send(ByteQueue& buffer, bool has_more = false);
   absl::Status Splice(SegmentList& segments, SplicePipe& pipe);
 
   // Says when to run `on_ready`; it may also run spuriously.

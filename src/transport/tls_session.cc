@@ -44,7 +44,7 @@ TlsSession::TlsSession(const TlsContext* context, TlsProtocol protocol, Side sid
   }
 }
 
-absl::StatusOr<bool> TlsSession::ContinueHandshake(ByteSpan& input, ByteBuffer& output) {
+absl::StatusOr<bool> TlsSession::ContinueHandshake(ByteSpan& input, ByteQueue& output) {
   if (IsPlaintext() || peer_.has_value()) return true;
   input_ = &input;
   output_ = &output;
@@ -76,7 +76,7 @@ absl::Status TlsSession::ReadPeerCertificate() {
   return absl::OkStatus();
 }
 
-bool TlsSession::Encrypt(ByteSpan plaintext, ByteBuffer& output) {
+bool TlsSession::Encrypt(ByteSpan plaintext, ByteQueue& output) {
   if (IsPlaintext()) {
     output.Append(plaintext);
     return true;
@@ -149,7 +149,7 @@ int TlsSession::ReadFromInput(BIO* bio, char* data, int capacity) {
 
 // Alerts that Decrypt raises have no output, and are discarded.
 int TlsSession::WriteToOutput(BIO* bio, const char* data, int size) {
-  ByteBuffer* const output = static_cast<TlsSession*>(BIO_get_data(bio))->output_;
+  ByteQueue* const output = static_cast<TlsSession*>(BIO_get_data(bio))->output_;
   if (output != nullptr) output->Append(AsBytes({data, static_cast<size_t>(size)}));
   return size;
 }

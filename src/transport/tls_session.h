@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "transport/byte_buffer.h"
+#include "base/bytes.h"
 #include "transport/tls_context.h"
 
 namespace cutover {
@@ -36,13 +36,13 @@ class TlsSession {
   bool IsPlaintext() const { return session_ == nullptr; }
 
   // Returns true once the handshake is complete. It never retransmits: the caller repeats `output`.
-  absl::StatusOr<bool> ContinueHandshake(ByteSpan& input, ByteBuffer& output);
+  absl::StatusOr<bool> ContinueHandshake(ByteSpan& input, ByteQueue& output);
 
   // Set by a completed handshake, unless in plaintext.
   const std::optional<PeerCertificate>& GetPeerCertificate() const { return peer_; }
 
   // Appends one record of 1 to kMaxRecordBytes bytes. Returns false if the session has failed.
-  bool Encrypt(ByteSpan plaintext, ByteBuffer& output);
+  bool Encrypt(ByteSpan plaintext, ByteQueue& output);
 
   // Returns the size of the plaintext, which is 0 if more input is needed, or nullopt if the
   // session has failed. DTLS discards a forged or repeated record without failing.
@@ -66,7 +66,7 @@ class TlsSession {
   bool has_released_buffers_ = false;
   // The arguments of the current call, for the BIO.
   ByteSpan* input_ = nullptr;
-  ByteBuffer* output_ = nullptr;
+  ByteQueue* output_ = nullptr;
   std::optional<PeerCertificate> peer_;
 };
 

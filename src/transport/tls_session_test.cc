@@ -37,7 +37,7 @@ class StockClient {
   SSL* Get() const { return session_.get(); }
 
   // Moves the contents of `bytes` to the client's input.
-  void Feed(ByteBuffer& bytes) const {
+  void Feed(ByteQueue& bytes) const {
     BIO_write(SSL_get_rbio(Get()), bytes.GetBytes().data(), static_cast<int>(bytes.GetSize()));
     bytes.Clear();
   }
@@ -67,7 +67,7 @@ class TlsSessionTest : public testing::TestWithParam<TlsProtocol> {
       ERR_clear_error();
       const std::string request = client.TakeOutput();
       ByteSpan input = AsBytes(request);
-      ByteBuffer reply;
+      ByteQueue reply;
       is_complete = server_.ContinueHandshake(input, reply);
       if (!is_complete.ok()) return is_complete.status();
       client.Feed(reply);
@@ -106,7 +106,7 @@ TEST_P(TlsSessionTest, ExchangesRecordsOfEveryLengthWithTheStockCipher) {
     ASSERT_EQ(Decrypt(client.Encrypt(AsText(text))), AsText(text)) << size;
 
     if (size % 5 == 0) server_.ReleaseBuffers();
-    ByteBuffer record;
+    ByteQueue record;
     ASSERT_TRUE(server_.Encrypt(text, record));
     client.Feed(record);
     ASSERT_EQ(SSL_read(client.Get(), buffer_.data(), buffer_.size()), size);
@@ -120,7 +120,7 @@ TEST_P(TlsSessionTest, NeverRepeatsACiphertext) {
   std::set<std::string> ciphertexts;
   constexpr size_t kRecordCount = 1000;
   for (size_t index = 0; index < kRecordCount; ++index) {
-    ByteBuffer record;
+    ByteQueue record;
     ASSERT_TRUE(server_.Encrypt(AsBytes(text), record));
     // Bytes of the text alone, without the header and the tag.
     ciphertexts.emplace(AsText(record.GetBytes().subspan(32, 16)));

@@ -11,7 +11,7 @@
 #include <numeric>
 #include <thread>
 
-#include "transport/byte_buffer.h"
+#include "base/bytes.h"
 #include "transport/mapped_memory.h"
 #include "transport/test_hosts.h"
 

@@ -55,10 +55,10 @@ class UdpNetwork final : public SessionNetwork {
   // The hosts that were sent an urgent packet since the last Flush.
   std::vector<DatagramPeer> hosts_to_wake_;
   std::deque<EarlyDatagram> early_datagrams_;
-  ByteBuffer record_;
+  ByteQueue record_;
   // The decrypted packets of one batch, their bytes, and the session of each.
   std::vector<ReceivedPacket> packets_;
-  ByteBuffer packet_bytes_;
+  ByteQueue packet_bytes_;
   std::vector<std::shared_ptr<UdpSession>> packet_sessions_;
 };
 

@@ -3,8 +3,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/bytes.h"
 #include "base/check.h"
-#include "transport/byte_buffer.h"
 #include "transport/datagram.h"
 #include "transport/datagram_io.h"
 #include "transport/system_error.h"
@@ -118,7 +118,7 @@ class UringIo final : public DatagramIo {
   uint16_t buffer_tail_ = 0;
   bool is_open_ = false;
   bool is_receiving_ = false;
-  ByteBuffer storage_;
+  ByteQueue storage_;
   MutableByteSpan buffers_;
   msghdr layout_{.msg_namelen = SocketAddress::kCapacity};
   io_uring ring_{};

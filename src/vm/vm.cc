@@ -177,7 +177,7 @@ void Vm::DeliverEvents(ProgramVcpu& vcpu) {
     }
   }
   if (!domain_.GetEvents().IsEmpty()) return;
-  batch.Consume(batch.GetSize());
+  batch.ConsumeAndShrink(batch.GetSize());
   domain_.GetEvents() = std::move(batch);
 }
 
