@@ -4,13 +4,14 @@
 
 #include <algorithm>
 
+#include "migration/frame_forwarder.h"
+
 namespace cutover {
 namespace {
 
 using Message = wire::AttemptMessage;
 using Step = Convergence::Step;
 
-constexpr int kKeepalivesPerSilenceTimeout = 8;
 // How many rounds may be spent only on naming new peer hosts to the destination.
 constexpr uint32_t kMaxHostRounds = 3;
 
@@ -24,6 +25,7 @@ OutgoingMigration::OutgoingMigration(MigrationContext& context, OutgoingOwner& o
       vm_(&vm),
       attempt_(context, id, vm.GetSpec(), context.self, destination),
       request_(request),
+      reservation_(attempt_),
       state_sender_(attempt_),
       convergence_(context.options),
       handoff_(attempt_, *this),
@@ -45,7 +47,7 @@ void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
       context_.mutation != Mutation::kRejectForPredecessor) {
     return;
   }
-  last_heard_ = context_.timers.Now();
+  reservation_.OnDestinationHeard();
   if (message.kind() == Message::STATE_ACK) {
     if (!state_sender_.OnAcknowledgment(message)) return;
     handoff_.OnProgress();
@@ -76,30 +78,24 @@ void OutgoingMigration::Cancel() {
 }
 
 void OutgoingMigration::OnTick() {
-  const MigrationOptions& options = context_.options;
-  const TimePoint now = context_.timers.Now();
   if (phase_ == Phase::kWaiting && !owner_.HasUnrecordedAttempt(attempt_.GetId())) {
     RecordIntent();
     return;
   }
-  const bool is_only_copying = phase_ == Phase::kCopying && !prepare_;
-  tick_timer_.StartAt(is_only_copying ? now + options.silence_timeout / kKeepalivesPerSilenceTimeout
-                                      : now + options.repeat_interval);
+  const bool is_prepare_sent = preparation_ && preparation_->IsPrepareSent();
+  const bool is_only_copying = phase_ == Phase::kCopying && !is_prepare_sent;
+  tick_timer_.StartAfter(is_only_copying ? reservation_.GetKeepaliveInterval()
+                                         : context_.options.repeat_interval);
   if (phase_ == Phase::kWaiting) return;
 
-  const HostRef& destination = attempt_.GetDestination();
-  if (attempt_.GetLink().GetHost().incarnation > destination.incarnation) {
-    Abort(v1::MIGRATION_OUTCOME_ABORTED, fmt::format("{} has restarted", destination.name));
+  if (const absl::Status status = reservation_.CheckDestination(); !status.ok()) {
+    Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(status.message()));
     return;
   }
-  if (now - last_heard_ >= options.silence_timeout) {
-    Abort(v1::MIGRATION_OUTCOME_ABORTED, fmt::format("{} does not answer", destination.name));
-    return;
-  }
-  if (now >= next_reserve_ || is_destination_connecting_) SendReserve();
+  if (reservation_.IsReserveDue() || is_destination_connecting_) reservation_.SendReserve();
   if (phase_ == Phase::kAligning) {
     CheckAlignment();
-  } else if (prepare_) {
+  } else if (is_prepare_sent) {
     CheckPrepare();
   }
 }
@@ -115,34 +111,19 @@ void OutgoingMigration::RecordIntent() {
             fmt::format("{} is fenced", attempt_.GetDestination().name));
     } else {
       phase_ = Phase::kReserving;
-      intent_record_ = view.record.SerializeAsString();
-      last_heard_ = context_.timers.Now();
+      reservation_.Start(view.record);
       OnTick();
     }
   });
 }
 
-void OutgoingMigration::SendReserve() {
-  Message message;
-  message.set_kind(Message::RESERVE);
-  *message.mutable_spec() = attempt_.GetSpec();
-  message.set_state_version(kVmStateVersion);
-  if (phase_ == Phase::kReserving) message.set_record(intent_record_);
-  attempt_.Send(std::move(message), Urgency::kBatched);
-  const TimePoint now = context_.timers.Now();
-  const Duration keepalive = context_.options.silence_timeout / kKeepalivesPerSilenceTimeout;
-  next_reserve_ = now + (phase_ == Phase::kReserving ? std::min((now - last_heard_) / 2, keepalive)
-                                                     : keepalive / 2);
-}
-
 void OutgoingMigration::StartCopying() {
   phase_ = Phase::kCopying;
+  reservation_.OnAccepted();
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),
                    timeline_.start);
-  context_.introducer.Start(vm_->GetEndpoint(), attempt_.GetDestination(), [this] {
-    are_peers_introduced_ = true;
-    PrepareIfDue();
-  });
+  preparation_.emplace(attempt_, vm_->GetEndpoint(), request_.require_peers,
+                       [this] { tick_timer_.StartAfter(Duration::zero()); });
   precopy_->StartRound(RoundContent::kEveryPage);
 }
 
@@ -153,15 +134,7 @@ void OutgoingMigration::OnFirstBatch() {
 
 void OutgoingMigration::OnFirstRoundSent() {
   if (!FencesAtCut()) vm_->GetDomain().FenceDirectMappings();
-  is_first_round_sent_ = true;
-  PrepareIfDue();
-}
-
-void OutgoingMigration::PrepareIfDue() {
-  if (!is_first_round_sent_ || !are_peers_introduced_) return;
-  prepare_.emplace(context_, PeerBroadcast::Kind::kPrepare, vm_->GetEndpoint(),
-                   attempt_.GetDestinationRoute(), Urgency::kBatched);
-  tick_timer_.StartAfter(Duration::zero());
+  preparation_->OnFirstRoundSent();
 }
 
 void OutgoingMigration::OnRoundEnded(const absl::Status& status) {
@@ -170,12 +143,12 @@ void OutgoingMigration::OnRoundEnded(const absl::Status& status) {
           fmt::format("page transfer failed: {}", status.ToString()));
     return;
   }
-  last_heard_ = context_.timers.Now();
+  reservation_.OnDestinationHeard();
   Advance();
 }
 
 void OutgoingMigration::OnPrepareReply(const HostRef& from, const wire::PeerReply& reply) {
-  if (!prepare_ || phase_ >= Phase::kSealed || !prepare_->OnReply(reply)) return;
+  if (!preparation_ || !preparation_->OnReply(reply)) return;
   if (!reply.is_veto()) {
     CheckPrepare();
     return;
@@ -186,23 +159,12 @@ void OutgoingMigration::OnPrepareReply(const HostRef& from, const wire::PeerRepl
 }
 
 void OutgoingMigration::CheckPrepare() {
-  const MigrationOptions& options = context_.options;
-  if (!is_prepared_ && !prepare_->IsComplete()) {
-    if (request_.require_peers) {
-      if (prepare_->GetAge() >= options.peer_timeout) {
-        Abort(v1::MIGRATION_OUTCOME_ABORTED,
-              fmt::format("peers on {} are unreachable, and peers are required",
-                          prepare_->DescribePendingHosts()));
-      }
-      return;
-    }
-    if (prepare_->GetAge() < options.prepare_timeout + 2 * attempt_.GetLink().GetRoundTrip() &&
-        !prepare_->HaveReachablePeersReplied(options.prepare_timeout)) {
-      return;
-    }
-    context_.counters.Add(Counter::kPrepareTimeouts);
+  if (const absl::Status status = preparation_->CheckReplies(); !status.ok()) {
+    Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(status.message()));
+    return;
   }
-  if (!std::exchange(is_prepared_, true)) {
+  if (!preparation_->IsComplete()) return;
+  if (timeline_.prepared == kNever) {
     timeline_.prepared = context_.timers.Now();
     attempt_.Report(MigrationPhase::kPrepared);
   }
@@ -213,7 +175,8 @@ void OutgoingMigration::Advance() {
   if (phase_ != Phase::kCopying && phase_ != Phase::kPaused) return;
   const bool skips_batches = context_.mutation == Mutation::kSealWithPagesInFlight &&
                              precopy_->HasSentAllPages() && !state_sender_.IsBusy();
-  if (precopy_->IsInRound() && !(skips_batches && precopy_->HasSentTables() && is_prepared_))
+  if (precopy_->IsInRound() &&
+      !(skips_batches && precopy_->HasSentTables() && preparation_->IsComplete()))
     return;
 
   const RoundResult round = MeasureRound();
@@ -253,7 +216,7 @@ void OutgoingMigration::Advance() {
 }
 
 bool OutgoingMigration::IsCutBlocked() const {
-  return !is_prepared_ || is_destination_connecting_ || context_.is_suspended ||
+  return !preparation_->IsComplete() || is_destination_connecting_ || context_.is_suspended ||
          !context_.directory.IsAvailable() ||
          (context_.final_bytes_in_flight > 0 &&
           context_.final_bytes_in_flight + context_.options.final_budget_bytes >
@@ -358,13 +321,12 @@ void OutgoingMigration::Seal() {
   phase_ = Phase::kSealed;
   timeline_.seal = context_.timers.Now();
   tick_timer_.Stop();
-  prepare_.reset();
+  preparation_.reset();
   alignment_.reset();
   if (mode == CutMode::kOneSided || context_.mutation == Mutation::kApplyAfterSeal) {
     // The source goes on acknowledging what FINAL does not hold.
   } else if (ForwardsLateFrames()) {
-    vm_->GetEndpoint().StartTap(
-        [this](const Link& from, ByteSpan body) { ForwardFrame(from, body); });
+    vm_->GetEndpoint().StartTap(CreateFrameForwarder(attempt_));
   } else {
     vm_->Seal();
   }
@@ -381,18 +343,6 @@ void OutgoingMigration::Seal() {
 bool OutgoingMigration::ForwardsLateFrames() const {
   return context_.options.cut_mode == CutMode::kUnaligned &&
          context_.options.late_frame_policy != LateFramePolicy::kPeersResend;
-}
-
-void OutgoingMigration::ForwardFrame(const Link& from, ByteSpan body) {
-  Message message;
-  message.set_kind(Message::FORWARD);
-  message.set_forward_sequence(++forward_count_);
-  *message.mutable_forwarded_from() = from.GetHost().ToProto();
-  message.set_data(std::string(AsText(body)));
-  // A frame that is left out is like one that is lost: its sender repeats it after the marker.
-  if (message.ByteSizeLong() <= kMaxAttemptMessageBytes) {
-    attempt_.Send(std::move(message), Urgency::kUrgent);
-  }
 }
 
 void OutgoingMigration::OnReleased() {
@@ -450,8 +400,7 @@ void OutgoingMigration::End(v1::MigrationOutcome outcome, const std::string& rea
   pause_timer_.Stop();
   state_sender_.Stop();
   precopy_.reset();
-  context_.introducer.Cancel(attempt_.GetId().vm);
-  prepare_.reset();
+  preparation_.reset();
   alignment_.reset();
   ReleaseFinalBudget();
 
@@ -473,8 +422,9 @@ std::string OutgoingMigration::GetWaitReason() const {
   if (phase_ != Phase::kCopying) return "paused for the cut";
   if (context_.is_suspended) return "the drain is paused";
   if (timeline_.precopy == kNever) return "waiting for the link";
-  if (!is_first_round_sent_ || (is_prepared_ && !IsCutBlocked())) return "copying memory";
-  return is_prepared_ && !is_destination_connecting_
+  if (!preparation_->IsFirstRoundSent() || (preparation_->IsComplete() && !IsCutBlocked()))
+    return "copying memory";
+  return preparation_->IsComplete() && !is_destination_connecting_
              ? "waiting for the directory before the cut"
              : "waiting for its peers to connect to the destination";
 }

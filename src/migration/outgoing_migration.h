@@ -6,8 +6,9 @@
 #include "migration/aligned_cut.h"
 #include "migration/attempt_timeline.h"
 #include "migration/convergence.h"
-#include "migration/peer_broadcast.h"
+#include "migration/peer_preparation.h"
 #include "migration/precopy.h"
+#include "migration/reservation.h"
 #include "migration/source_handoff.h"
 
 namespace cutover {
@@ -61,13 +62,11 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Checks the timeouts of the phases before the seal, and repeats RESERVE.
   void OnTick();
   void RecordIntent();
-  void SendReserve();
   void StartCopying();
 
   void OnFirstBatch() override;
   void OnFirstRoundSent() override;
   void OnRoundEnded(const absl::Status& status) override;
-  void PrepareIfDue();
   void CheckPrepare();
 
   // Takes the next step, if no round is in flight.
@@ -85,7 +84,6 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   void CheckAlignment();
   void Seal();
   bool ForwardsLateFrames() const;
-  void ForwardFrame(const Link& from, ByteSpan body);
   void SendMarkers();
   void ReleaseFinalBudget();
 
@@ -104,24 +102,19 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   MigrationRequest request_;
   Phase phase_ = Phase::kWaiting;
   RequestHandle intent_;
-  std::string intent_record_;
-  TimePoint last_heard_;
-  TimePoint next_reserve_;
+  Reservation reservation_;
 
   StateSender state_sender_;
   std::optional<Precopy> precopy_;
   Convergence convergence_;
-  std::optional<PeerBroadcast> prepare_;
-  bool are_peers_introduced_ = false;
-  bool is_first_round_sent_ = false;
-  bool is_prepared_ = false;
+  // From the first round to the seal.
+  std::optional<PeerPreparation> preparation_;
   bool is_hashing_ = false;
   bool is_destination_connecting_ = false;
   uint32_t host_round_count_ = 0;
   uint64_t final_budget_used_ = 0;
 
   std::optional<AlignedCut> alignment_;
-  uint64_t forward_count_ = 0;
 
   SourceHandoff handoff_;
   Timer tick_timer_;

@@ -1,0 +1,55 @@
+#include "migration/peer_preparation.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace cutover {
+
+PeerPreparation::PeerPreparation(const Attempt& attempt, const Endpoint& endpoint,
+                                 bool requires_peers, std::function<void()> on_prepare_sent)
+    : attempt_(attempt),
+      endpoint_(endpoint),
+      requires_peers_(requires_peers),
+      on_prepare_sent_(std::move(on_prepare_sent)) {
+  attempt_.GetContext().introducer.Start(endpoint_, attempt_.GetDestination(), [this] {
+    are_hosts_introduced_ = true;
+    SendPrepareIfDue();
+  });
+}
+
+PeerPreparation::~PeerPreparation() {
+  attempt_.GetContext().introducer.Cancel(attempt_.GetId().vm);
+}
+
+void PeerPreparation::OnFirstRoundSent() {
+  is_first_round_sent_ = true;
+  SendPrepareIfDue();
+}
+
+void PeerPreparation::SendPrepareIfDue() {
+  if (!is_first_round_sent_ || !are_hosts_introduced_) return;
+  prepare_.emplace(attempt_.GetContext(), PeerBroadcast::Kind::kPrepare, endpoint_,
+                   attempt_.GetDestinationRoute(), Urgency::kBatched);
+  on_prepare_sent_();
+}
+
+absl::Status PeerPreparation::CheckReplies() {
+  const MigrationContext& context = attempt_.GetContext();
+  const MigrationOptions& options = context.options;
+  const PeerBroadcast& prepare = prepare_.value();
+  is_complete_ = is_complete_ || prepare.IsComplete();
+  if (is_complete_) return absl::OkStatus();
+  if (requires_peers_) {
+    if (prepare.GetAge() < options.peer_timeout) return absl::OkStatus();
+    return absl::UnavailableError(fmt::format("peers on {} are unreachable, and peers are required",
+                                              prepare.DescribePendingHosts()));
+  }
+  is_complete_ =
+      prepare.GetAge() >= options.prepare_timeout + 2 * attempt_.GetLink().GetRoundTrip() ||
+      prepare.HaveReachablePeersReplied(options.prepare_timeout);
+  if (is_complete_) context.counters.Add(Counter::kPrepareTimeouts);
+  return absl::OkStatus();
+}
+
+}  // namespace cutover
