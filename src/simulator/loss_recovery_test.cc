@@ -72,6 +72,33 @@ TEST_F(LossRecoveryTest, SpuriousTimeoutRepeatsOneOperation) {
   EXPECT_EQ(GetCount(kSource, Counter::kDuplicateOperations), 1);
 }
 
+TEST_F(LossRecoveryTest, GapReportWithInvalidRangesRepeatsEachOperationAtMostOnce) {
+  FilterStreamFramesFrom(kPeerHost, FilterAction::kDrop);
+  StartWrites();
+  RunFor(2ms);
+  wire::Control control;
+  control.mutable_gaps()->set_sender(static_cast<uint64_t>(peer_));
+  control.mutable_gaps()->set_receiver(static_cast<uint64_t>(guest_));
+  const std::vector<SequenceRange> ranges = {
+      {0, 0}, {UINT64_MAX, UINT64_MAX}, {9, 5}, {0, 8}, {2, 6}, {0, UINT64_MAX}, {0, UINT64_MAX}};
+  for (const SequenceRange& range : ranges) {
+    wire::GapReport::Range& encoded = *control.mutable_gaps()->add_ranges();
+    encoded.set_first(range.first);
+    encoded.set_last(range.last);
+  }
+  std::string packet;
+  AppendRecord(packet,
+               FramePrefix{FrameKind::kControl, static_cast<uint16_t>(control.ByteSizeLong())});
+  packet += control.SerializeAsString();
+
+  FilterWrites(FilterAction::kDrop, {});
+  GetHost(kPeerHost).GetProcess().Post(
+      [&] { GetHost(kPeerHost).GetCore().OnPacket(GetHost(kSource).GetRef(), AsBytes(packet)); });
+  ExpectWritesApplied();
+  EXPECT_EQ(sent_operation_count_, kWriteCount);
+  EXPECT_EQ(GetCount(kPeerHost, Counter::kRetransmissions), 0);
+}
+
 TEST_F(LossRecoveryTest, OperationsHeldBehindAGapSurviveAMigration) {
   // Every copy of the first write is lost until the guest has moved.
   FilterPackets(FilterAction::kDrop, [this](const auto& transmission, const auto& packet) {
