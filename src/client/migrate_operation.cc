@@ -18,7 +18,7 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kPollInterval = 20ms;
 // How long the source may be silent, or the record undecided, before the result counts as unknown.
 constexpr Duration kSilenceTimeout = 30s;
-// How long a known result waits for the directory to record it.
+// How long a known result waits for a directory that does not answer.
 constexpr Duration kRecordTimeout = 2s;
 
 class MigrateOperation {
@@ -114,13 +114,13 @@ bool MigrateOperation::IsRecordedAsMoved(const v1::VmInfo& vm) const {
   return settled_host != initial_.host();
 }
 
-// Lets the caller's next command see the result.
+// Lets the caller's next command see the result. If the host that would record it has died, the
+// other one does so, which takes as long as that host is slow or paused.
 void MigrateOperation::WaitForRecord(const v1::AttemptSummary& attempt) {
-  const TimePoint deadline = GetSteadyTime() + kRecordTimeout;
+  const TimePoint deadline = GetSteadyTime() + kSilenceTimeout;
   for (Duration delay = 1ms; GetSteadyTime() < deadline;
        delay = std::min(2 * delay, kPollInterval)) {
-    const absl::StatusOr<v1::GetVmReply> record =
-        locator_.ReadDirectory(deadline - GetSteadyTime());
+    const absl::StatusOr<v1::GetVmReply> record = locator_.ReadDirectory(kRecordTimeout);
     if (!record.ok()) return;
     const v1::VmInfo& vm = record->vm();
     if (vm.state() == v1::VmInfo::RUNNING || vm.source() != attempt.source() ||
