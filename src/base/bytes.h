@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <type_traits>
+#include <utility>
 
 #include "base/ids.h"
 
@@ -74,7 +75,7 @@ class ByteQueue {
 
   // Returns the new, uninitialized bytes.
   MutableByteSpan Extend(size_t size) {
-    if (tail_ + size > capacity_) Reallocate(2 * (GetSize() + size));
+    if (tail_ + size > capacity_) MakeRoom(2 * (GetSize() + size));
     tail_ += static_cast<uint32_t>(size);
     return {data_.get() + tail_ - size, size};
   }
@@ -82,7 +83,7 @@ class ByteQueue {
   // Returns uninitialized space after the last byte, for a read whose size is not yet known. Commit
   // appends a prefix of it.
   MutableByteSpan Prepare(size_t size) {
-    if (tail_ + size > capacity_) Reallocate((size_t{2} * GetSize()) + size);
+    if (tail_ + size > capacity_) MakeRoom((size_t{2} * GetSize()) + size);
     return {data_.get() + tail_, size};
   }
   void Commit(size_t size) { tail_ += static_cast<uint32_t>(size); }
@@ -119,7 +120,13 @@ class ByteQueue {
  private:
   static constexpr uint32_t kRetainedBytes = 512;
 
-  void Reallocate(size_t min_capacity) {
+  void MakeRoom(size_t min_capacity) {
+    // A queue that is in steady use keeps its memory, which is in the cache.
+    if (min_capacity <= capacity_) {
+      std::memmove(data_.get(), GetBytes().data(), GetSize());
+      tail_ -= std::exchange(head_, 0);
+      return;
+    }
     const size_t capacity = std::max<size_t>(min_capacity, 128);
     auto data = std::make_unique_for_overwrite<uint8_t[]>(capacity);  // NOLINT(*-c-arrays)
     std::copy_n(GetBytes().data(), GetSize(), data.get());

@@ -45,7 +45,7 @@ class BatchPolicy {
   static constexpr int kCostFactor = 2;
   // Behind a backlog, an operation waits for the CPU time that flushes take and not for the batch.
   static constexpr int kSaturatedCostFactor = 16;
-  static constexpr Duration kMaxSaturatedInterval = 2ms;
+  static constexpr Duration kMaxSaturatedInterval = 1ms;
   static constexpr int kRoundTripPercent = 15;
   static constexpr int kContentionFactor = 15;
   // What it takes to wake an idle core.

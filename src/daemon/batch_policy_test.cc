@@ -55,7 +55,7 @@ TEST_F(BatchPolicyTest, IntervalFollowsASlowNetworkABacklogAndTheWaitForACore) {
   Flush(200us, 0us, /*round_trip=*/10ms);
   EXPECT_NEAR(GetIntervalMicroseconds(), 1500, 1);
   Flush(200us, 0us, kRoundTrip, /*is_saturated=*/true);
-  EXPECT_NEAR(GetIntervalMicroseconds(), 2000, 1);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 1000, 1);
   for (int count = 0; count < 1000; ++count) policy_.OnWake(20ms);
   Flush(200us, 0us);
   EXPECT_NEAR(GetIntervalMicroseconds(), 5000, 1);

@@ -13,8 +13,9 @@ constexpr Duration kRereadAfter = 200us;
 void RunHostLoop(EventLoop& loop, Host& host) {
   BatchPolicy policy;
   while (!loop.IsStopped()) {
-    // A handoff's reply must not wait for the guests.
-    host.Flush(FlushScope::kUrgent);
+    // A handoff's reply must not wait for the guests. Behind a backlog, this flush would mostly
+    // split the packets of bulk streams.
+    if (!loop.IsSaturated()) host.Flush(FlushScope::kUrgent);
     bool has_more_work = host.Poll();
     if (policy.IsBatching() && loop.Now() >= policy.GetNextFlush() + kRereadAfter) {
       // Otherwise their acknowledgments would wait for a whole interval.

@@ -27,7 +27,7 @@ class DatagramSender {
 
   int socket_;
   DatagramIo& io_;
-  std::array<DatagramBatch, 8> batches_;
+  std::array<DatagramBatch, 4> batches_;
   uint32_t handed_over_count_ = 0;
   std::atomic<uint32_t> sent_count_ = 0;
   // Both are created on first use. The thread ends first.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
 namespace cutover {
 namespace {
@@ -94,7 +95,9 @@ LatencyRecorder::LatencyRecorder(const Topology& topology, Ledger& ledger)
 void LatencyRecorder::AggregateRecentCalls() {
   const std::span<const AcknowledgedCall> calls = std::span(recent_.calls).first(recent_.count);
   for (const AcknowledgedCall& call : calls) targets_.prefetch(call.target);
+  VmIndex last_target = kMaxVmCount;
   for (const AcknowledgedCall& call : calls) {
+    if (std::exchange(last_target, call.target) == call.target) continue;
     if (const auto entry = targets_.find(call.target); entry != targets_.end()) {
       __builtin_prefetch(entry->second.track);
       __builtin_prefetch(&entry->second.track->suffix_maxima[6]);
@@ -140,13 +143,17 @@ Histogram& LatencyRecorder::GetHistogram(LatencyClass latency_class) {
 }
 
 LatencyRecorder::Target& LatencyRecorder::GetTarget(VmIndex vm) {
+  if (last_target_.second != nullptr && last_target_.first == vm) return *last_target_.second;
   Target& target = targets_[vm];
+  last_target_ = {vm, &target};
   if (target.track == nullptr) target.track = &ledger_.Append(TargetTrack{.baseline{.target = vm}});
   return target;
 }
 
 LatencyRecorder::Backend& LatencyRecorder::GetBackend(VmIndex vm) {
+  if (last_backend_.second != nullptr && last_backend_.first == vm) return *last_backend_.second;
   const auto [entry, is_new] = backends_.try_emplace(vm);
+  last_backend_ = {vm, &entry->second};
   if (is_new) {
     entry->second.has_migrating_guest = std::ranges::any_of(
         topology_.GetBackendGuests(vm), [&](VmIndex guest) { return topology_.MayMigrate(guest); });

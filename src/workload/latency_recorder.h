@@ -73,6 +73,9 @@ class LatencyRecorder {
   std::vector<TimeSlice*> slices_;
   absl::flat_hash_map<VmIndex, Target> targets_;
   absl::flat_hash_map<VmIndex, Backend> backends_;
+  // One acknowledgment completes a run of calls. Set again after each insertion.
+  std::pair<VmIndex, Target*> last_target_{};
+  std::pair<VmIndex, Backend*> last_backend_{};
 };
 
 }  // namespace cutover
