@@ -82,3 +82,11 @@ A fence is permanent, so it seemed safe to take one from a read, although the de
 only from transactions. It is, but only for the incarnation that the stale record names. The source
 now requires the record to show its own attempt. The swarm's lagging member now also falls further
 behind, up to 2 s and not 200 ms.
+
+## `vm list` shows an older epoch than `migrate` reported
+
+The history check found this `epoch_decreased` with seed 770151 at commit 230a4f1: a destination was
+killed before etcd had recorded its handoff, and then the source was paused. `migrate` stopped waiting
+for the record after 2 s and reported epoch 20, and the next `vm list` showed epoch 18. It now waits up
+to 30 s while the directory answers, so a stale list remains possible only after that timeout or a
+failed directory read (2 s timeout).
