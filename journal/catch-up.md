@@ -23,7 +23,21 @@ Four backends are paused for 3 s, 300 ms apart, and the figure is how long each 
 The thread alone gained little because the batch policy saw cheaper flushes and made 60% more of them. Longer intervals alone had gained
 nothing either (212, 236 and 244 ms in the three seeds), nor had link-time optimization, a 1 MiB window or a 40 ms retransmission timeout.
 
-The interval is 16 times a flush's cost, up to 2 ms, so a loop that is saturated by a guest's stores and sends little does not wait.
+An hour later the machine was slower, and the longest healthy operation of the same run was 192 to 223 ms, against 245 to 302 before these
+changes. Seed 2 of `faults-at-peak` then failed at 219 ms. A second set of changes, three alternating runs each:
+
+| change | longest healthy operation, ms |
+| --- | --- |
+| none | 165, 214, 202 |
+| Busy queues keep their memory, the thread's ring is halved, and the recorder caches its last target | 163, 185, 210 |
+| And malloc keeps its heap, on huge pages | 198, 167, 211 |
+| **The first, and 1 ms in place of 2** | 174, 176, 182 |
+
+With that, seed 2 took 146 ms and seed 1 failed at 210, so **the problem is not solved**. The guest and its hypercalls are now over half of
+the time. What is left is to run them on another thread than the streams, which would end the simple barriers of
+[the threading model](../docs/threading.md), or to encrypt on the send thread, for about a tenth.
+
+The interval is 16 times a flush's cost, up to 1 ms, so a loop that is saturated by a guest's stores and sends little does not wait.
 A loop that sleeps never starts the thread, because its wake-up would be added to every operation.
 
 Making the guest serve new operations before old ones would have met the bound too, but only by changing the workload.
