@@ -34,3 +34,16 @@ failed operation.
 
 The machine matters. On another instance of the same size, whose virtual CPUs waited 88 s for the outer host during the two scenarios, an
 intermediate commit had a `rack-drain` noise floor of 20 ms, where these runs have 8.5.
+
+## After the scheduling work
+
+`quarter-rack` again, in two series of three alternating runs. The outer host withheld CPU time during the second, most in its first runs.
+
+| | baseline | `727c9c9` | baseline | `a02619a` |
+| --- | --- | --- | --- | --- |
+| stall p50 (baseline overstated) | 4.8, 4.4, 4.4 | 1.7, 1.8, 1.7 | 11, 7.0, 5.0 | 4.6, 2.4, 2.1 |
+| stall p99 (baseline overstated) | 7.4, 6.7, 7.4 | 4.8, 5.0, 5.6 | 33, 13, 9.4 | 7.4, 5.6, 5.8 |
+| blackout p99 | 1.8, 2.0, 2.0 | 1.2, 1.4, 1.2 | 7.6, 4.3, 2.8 | 3.5, 2.1, 1.7 |
+| peer latency p99 | 4.8, 4.4, 4.3 | 1.7, 1.7, 1.6 | 12, 7.8, 4.9 | 5.0, 2.6, 2.0 |
+| longest operation | 12, 11, 11 | 7.3, 7.0, 6.9 | 44, 16, 13 | 16, 11, 12 |
+| CPU per operation, µs | 12.3, 12.1, 12.2 | 17.7, 17.9, 17.6 | 12.5, 12.4, 12.3 | 17.5, 18.0, 17.9 |
