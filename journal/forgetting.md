@@ -20,18 +20,28 @@ The question goes through the consensus log, since a stale read could show a for
 answer, because its source can read the result itself. The cost is one request per reservation, before pre-copy, on a host that has
 received more than 16,384 VMs since it started.
 
+A VM with no record gets no answer either. At first that question waited for the record as a transition does, which for an id that
+never existed was once a second, without end. Treating the attempt as open would be unsafe after a restore to an empty directory.
+
 ## Streams
 
 The first idea was to drop a stream once no port or grant names its peer, since that peer's operations are then all refused. That
 is not enough: the guest can name the peer again. The new stream starts at sequence 0, and a late first frame binds the new port.
 
-Keeping only the ids costs 8 bytes a peer, without bound. A Bloom filter saturates, and then needs the directory anyway. So a VM keeps
-1,024 such streams, plus those that a port names. Once it has dropped one, a flag that migrates with it makes each stream with no history
-drop frames until the directory has shown that its peer exists. That is checked per stream and not per route: a route on the VM's next
-host may have been confirmed before the peer was destroyed.
+| option | verdict |
+| --- | --- |
+| A Bloom filter of gone peers | It saturates, and then needs the directory anyway |
+| Keep 1,024 streams. After dropping one, admit a new stream's first frame only once the directory shows that its peer exists | Built first, and removed |
+| Let the guest's own naming of a peer be that confirmation | Only API calls name a peer through the directory. A guest's program names it by id |
+| A nonce that the peer must echo before its first frame counts | Bounded, and needs no directory. But it adds a round trip and a message that a 0.1.0 peer cannot answer |
+| Keep the ids exactly, in a sorted array | Chosen |
 
-The price, for such a VM only, is that the first operation from a new peer waits for one request, or for the end of an outage of the
-directory. Naming a new peer through the API needs the directory in any case.
+The directory check was chosen first because it is bounded, which was the wrong thing to weigh most. It put etcd on the data path: in
+`NewPeerNeedsNoDirectory`, a new peer's bind waited for the whole outage, against P5. Its flag also meant nothing to a 0.1.0 host, so a
+migration to one silently removed the protection. And the bound saved little, since the directory keeps the same 8 bytes an id.
+
+A million ids take 8 MB. They travel as the records of empty streams toward gone VMs, 4,096 to a pre-copy round. That is 56 bytes an id
+where 8 would do, but it is the format that 0.1.0 reads: such a host keeps them as streams, and fences the same frames.
 
 ## Records
 
@@ -49,7 +59,6 @@ the shard's revision.
 
 ## Checks
 
-In 30% of the swarm's seeds the limits are 0 or 1, and destroyed VMs are retired within 50 ms. Only 15 frames in 20,000 seeds then met an unconfirmed
-stream, because its guests have few peers. With `assumes_forgotten_streams` in some seeds, 132,877 did in 100,000. The swarm catches the mutation that trusts a
+In 30% of the swarm's seeds the limits are 0 or 1, and destroyed VMs are retired within 50 ms. The swarm catches the mutation that trusts a
 forgotten attempt. The one that trusts a forgotten peer needs a frame that is over a minute late, and has a transcript in
 `src/simulator/forgotten_state_test.cc`.

@@ -43,7 +43,6 @@
   X(kReservationsExpired, "reservations_expired")         \
   X(kTombstonesForgotten, "tombstones_forgotten")         \
   X(kStreamsForgotten, "streams_forgotten")               \
-  X(kUnconfirmedFrames, "unconfirmed_frames")             \
   X(kOrphanedAttempts, "orphaned_attempts")
 
 namespace cutover {

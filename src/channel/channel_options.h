@@ -21,12 +21,8 @@ struct ChannelOptions {
   Duration first_lookup_delay = 80ms;
   Duration max_lookup_delay = 1s;
 
-  // How many streams toward lost or destroyed VMs one VM keeps. Once it has forgotten one, each of
-  // its new streams costs a request to the directory.
+  // Beyond this many streams toward lost or destroyed VMs, a VM replaces them with their ids.
   uint32_t max_gone_streams = 1024;
-  // Every VM starts as if it had forgotten one. Off, because that only costs requests; the swarm
-  // sets it, since its VMs have too few peers to get there often (journal/forgetting.md).
-  bool assumes_forgotten_streams = false;
 
   // An idle link is probed this often, and is unreachable after two intervals of silence.
   Duration heartbeat_interval = 1s;

@@ -9,11 +9,7 @@
 namespace cutover {
 
 Endpoint::Endpoint(Router& router, VmId vm, StreamHandler& handler)
-    : router_(router),
-      context_(router.GetContext()),
-      handler_(handler),
-      vm_(vm),
-      has_forgotten_streams_(context_.options.assumes_forgotten_streams) {}
+    : router_(router), context_(router.GetContext()), handler_(handler), vm_(vm) {}
 
 Endpoint::~Endpoint() {
   if (!IsClosed()) router_.Detach(*this);
@@ -62,11 +58,13 @@ const Stream* Endpoint::FindStream(VmId remote) const {
 }
 
 Stream& Endpoint::CreateStream(VmId remote) {
+  if (gone_peers_.Contains(remote) && context_.mutation != Mutation::kTrustForgottenPeers) {
+    router_.GetRoutes().MarkGone(remote);
+  }
   Route& route = router_.ResolveRoute(remote, /*may_look_up=*/!IsClosed());
   Stream& stream = *streams_.emplace_back(std::make_unique<Stream>(*this, route));
   streams_by_remote_.emplace(remote, &stream);
   if (route.is_gone) stream.OnRouteChanged();
-  if (has_forgotten_streams_ && IsOpen() && !route.is_gone) StartConfirmation(remote);
   return stream;
 }
 
@@ -78,50 +76,26 @@ bool Endpoint::HasExcessGoneStreams() const {
 
 std::vector<VmId> Endpoint::ForgetGoneStreams(const absl::flat_hash_set<VmId>& pinned) {
   std::vector<VmId> remotes;
-  for (const auto& stream : streams_) {
+  std::erase_if(streams_, [&](const auto& stream) {
     const VmId remote = stream->GetRemote();
-    if (stream->GetRoute().is_gone && !pinned.contains(remote)) remotes.push_back(remote);
-  }
-  remotes.resize(remotes.size() -
-                 std::min<size_t>(remotes.size(), context_.options.max_gone_streams));
-  for (const VmId remote : remotes) {
+    if (!stream->GetRoute().is_gone || pinned.contains(remote)) return false;
     streams_by_remote_.erase(remote);
-    confirmations_.erase(remote);
-    has_forgotten_streams_ = true;
-    context_.counters.Add(Counter::kStreamsForgotten);
-  }
-  std::erase_if(streams_,
-                [&](const auto& stream) { return FindStream(stream->GetRemote()) == nullptr; });
-  return remotes;
-}
-
-// A VM never returns from being gone. So if it exists after its stream was created, here or on an
-// earlier host, no stream toward it has been forgotten.
-bool Endpoint::ConfirmStream(const Stream& stream) {
-  const bool has_admitted_frame = stream.GetApplied() > 0 || stream.GetLog().GetAcknowledged() > 0;
-  if (has_admitted_frame || context_.mutation == Mutation::kTrustForgottenPeers) return true;
-  StartConfirmation(stream.GetRemote());
-  if (confirmations_.at(stream.GetRemote()) == nullptr) return true;
-  context_.counters.Add(Counter::kUnconfirmedFrames);
-  return false;
-}
-
-void Endpoint::StartConfirmation(VmId remote) {
-  const auto [entry, is_new] = confirmations_.try_emplace(remote);
-  if (!is_new) return;
-  entry->second = router_.GetRoutes().ConfirmVm(remote, [this, remote](bool exists) {
-    const RequestHandle finished = std::exchange(confirmations_.at(remote), nullptr);
-    if (!exists) confirmations_.erase(remote);
+    remotes.push_back(remote);
+    return true;
   });
+  gone_peers_.Add(remotes);
+  context_.counters.Add(Counter::kStreamsForgotten, remotes.size());
+  return remotes;
 }
 
 void Endpoint::ForgetExports() {
   exported_hosts_.clear();
+  gone_peers_.StartExport();
   for (const auto& stream : streams_) stream->ForgetExports();
 }
 
 uint64_t Endpoint::GetUnexportedLogBytes() const {
-  uint64_t size_bytes = 0;
+  uint64_t size_bytes = gone_peers_.GetUnexportedBytes();
   for (const auto& stream : streams_) size_bytes += stream->GetUnexportedBytes();
   return size_bytes;
 }
@@ -138,7 +112,7 @@ bool Endpoint::HasUnexportedHosts() const {
 }
 
 void Endpoint::ExportChanges(wire::VmState& state) {
-  state.set_has_forgotten_streams(has_forgotten_streams_);
+  gone_peers_.Export(*state.mutable_streams());
   absl::flat_hash_map<const Link*, uint32_t> host_indexes;
   const auto get_host_index = [&](const Link* link) {
     if (link == nullptr) return StreamRecord::kNoHost;
@@ -160,7 +134,6 @@ void Endpoint::ExportChanges(wire::VmState& state) {
 }
 
 bool Endpoint::ImportChanges(const wire::VmState& state) {
-  has_forgotten_streams_ |= state.has_forgotten_streams();
   std::vector<Link*> links;
   for (const v1::HostRef& host : state.hosts()) {
     links.push_back(&router_.GetLinks().GetLink(HostRef::FromProto(host)));
@@ -172,6 +145,10 @@ bool Endpoint::ImportChanges(const wire::VmState& state) {
     if (!reader.Read(record) || !reader.ReadBytes(record.log_bytes, log_records) ||
         !reader.ReadBytes(record.result_bytes, results)) {
       return false;
+    }
+    if (GonePeers::IsOwnRecord(record)) {
+      if (!gone_peers_.Import(record)) return false;
+      continue;
     }
     Stream& stream = GetStream(record.remote);
     if (!stream.Import(record, log_records, results)) return false;

@@ -4,10 +4,10 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <vector>
 
+#include "channel/gone_peers.h"
 #include "channel/stream.h"
 
 namespace cutover {
@@ -80,15 +80,10 @@ class Endpoint {
   void PrefetchStreamSlot(VmId remote) const { streams_by_remote_.prefetch(remote); }
   const std::vector<std::unique_ptr<Stream>>& GetStreams() const { return streams_; }
 
-  // Drops the oldest streams toward VMs that are gone, beyond max_gone_streams, and returns those
-  // VMs. Streams toward `pinned` VMs are neither dropped nor counted. Only while the endpoint is
-  // open and not being exported.
   bool HasExcessGoneStreams() const;
+  // Replaces each stream toward a VM that is gone, and not `pinned`, with that VM's id, and returns
+  // the ids. Only while the endpoint is open and not being exported.
   std::vector<VmId> ForgetGoneStreams(const absl::flat_hash_set<VmId>& pinned);
-
-  // False if the frame must be dropped, because `stream` may have replaced a forgotten one: a late
-  // frame would then be applied again. The directory is asked, and the sender repeats the frame.
-  bool AdmitFrame(const Stream& stream) { return !has_forgotten_streams_ || ConfirmStream(stream); }
 
   // An export holds the streams that changed since the last, or since ForgetExports.
   void ForgetExports();
@@ -103,8 +98,6 @@ class Endpoint {
   enum class Mode : uint8_t { kClosed, kGated, kOpen };
 
   Stream& CreateStream(VmId remote);
-  bool ConfirmStream(const Stream& stream);
-  void StartConfirmation(VmId remote);
   void WriteDueFrames();
   bool HasUnexportedHost(const Route& route) const;
 
@@ -118,9 +111,7 @@ class Endpoint {
   absl::flat_hash_set<HostId> exported_hosts_;
   absl::flat_hash_map<VmId, Stream*> streams_by_remote_;
   std::vector<std::unique_ptr<Stream>> streams_;
-  bool has_forgotten_streams_;
-  // By remote VM. A null request means that the VM outlived the creation of its stream.
-  std::map<VmId, RequestHandle> confirmations_;
+  GonePeers gone_peers_;
 };
 
 }  // namespace cutover

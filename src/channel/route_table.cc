@@ -109,14 +109,6 @@ void RouteTable::Update(const VmView& view) {
   }
 }
 
-RequestHandle RouteTable::ConfirmVm(VmId vm, std::function<void(bool)> done) {
-  return directory_.Apply({Transition::kNone, {vm, 0}},
-                          [this, done = std::move(done)](const VmView& view) {
-                            Update(view);
-                            done(!view.IsGone());
-                          });
-}
-
 void RouteTable::MarkGone(VmId vm) {
   Route& route = GetRoute(vm);
   if (std::exchange(route.is_gone, true)) return;

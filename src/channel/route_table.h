@@ -60,8 +60,6 @@ class RouteTable {
   void Update(const wire::Route& route);
   void Update(const VmView& view);
   void MarkGone(VmId vm);
-  // Updates the route from a view that is not stale. `done` receives false if the VM is gone.
-  [[nodiscard]] RequestHandle ConfirmVm(VmId vm, std::function<void(bool)> done);
 
   // Asks the other end of the migration, and after first_lookup_delay the directory, at a bounded
   // rate however many streams ask.

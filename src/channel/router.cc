@@ -131,7 +131,6 @@ Stream* Router::Receive(Endpoint& endpoint, Link& from, const StreamFrame& frame
     context_.counters.Add(Counter::kFencedFrames);
     return nullptr;
   }
-  if (!endpoint.AdmitFrame(stream)) return nullptr;
   stream.Receive(frame, now);
   return &stream;
 }

@@ -86,6 +86,7 @@ class StoreVmDirectory::TransitionCall {
     if (!snapshot.ok()) return WaitForOperator(snapshot.status());
     const auto& [stored, view] = *snapshot;
     if (!stored && !std::exchange(is_record_missing_, true)) return StartRound(nullptr);
+    if (!stored && request_.transition == Transition::kNone) return Finish({});
     if (!stored) return WaitForOperator(CreateMissingVmError(request_.attempt.vm));
     if (!own_entry || !DecodeHost(*own_entry).ok()) {
       return WaitForOperator(absl::NotFoundError(

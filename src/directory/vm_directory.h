@@ -44,7 +44,7 @@ enum class Transition : uint8_t {
   kSettle,   // MIGRATING | COMMITTED -> SETTLED at the destination, at attempt_epoch
   kReclaim,  // MIGRATING | COMMITTED -> ABORTED
   kDestroy,  // SETTLED | ABORTED at the requester -> DESTROYED, which frees the name
-  kNone,     // No change. Unlike ReadVm's, its view is never stale. The epoch is 0.
+  kNone,     // No change. Its view is never stale, and is empty if the VM has no record.
 };
 
 struct TransitionRequest {

@@ -1,5 +1,4 @@
 // Input from a peer or an API client that a host must refuse without harm to its VMs.
-#include "base/bytes.h"
 #include "channel/frame.h"
 #include "simulator/transcript_test.h"
 
@@ -15,19 +14,6 @@ constexpr uint64_t kMaxWaitingCalls = 4096;
 
 class HostTest : public TranscriptTest {
  protected:
-  // Delivers `control` to kDestination as a packet from kSource.
-  void InjectControl(const wire::Control& control) {
-    const std::string body = control.SerializeAsString();
-    std::string packet;
-    AppendRecord(packet, FramePrefix{FrameKind::kControl, static_cast<uint16_t>(body.size())});
-    packet += body;
-    ASSERT_LE(packet.size(), kMaxPacketBytes);
-    GetHost(kDestination).GetProcess().Post([this, packet] {
-      GetHost(kDestination).GetCore().OnPacket(GetHost(kSource).GetRef(), AsBytes(packet));
-    });
-    RunFor(10ms);
-  }
-
   // Lengthens `text`, a field of `control`, until the control fills a packet.
   static void FillPacket(const wire::Control& control, std::string& text) {
     text.assign(kMaxPacketBytes / 2, 'x');

@@ -46,12 +46,15 @@ void TombstoneTable::CheckAttempt(AttemptId attempt, std::function<void()> on_op
   Check& check = checks_[attempt];
   check.on_open = std::move(on_open);
   if (check.request != nullptr) return;
-  check.request = context_.directory.Apply({Transition::kNone, {attempt.vm, 0}},
-                                           [this, attempt](const VmView& view) {
-                                             const auto finished = checks_.extract(attempt);
-                                             if (!HasAttemptEnded(view, attempt.epoch))
-                                               finished.mapped().on_open();
-                                           });
+  check.request = context_.directory.Apply(
+      {Transition::kNone, {attempt.vm, 0}}, [this, attempt](const VmView& view) {
+        const auto finished = checks_.extract(attempt);
+        // A restore may have removed the record of an attempt that ran here. The VM's owner then
+        // rewrites it, and the sender repeats its message.
+        if (view.record.has_spec() && !HasAttemptEnded(view, attempt.epoch)) {
+          finished.mapped().on_open();
+        }
+      });
 }
 
 void TombstoneTable::Prune() {
@@ -69,7 +72,8 @@ void TombstoneTable::Prune() {
         }
         order_.push_back(order_.front());
         order_.pop_front();
-        prune_timer_.StartAfter(kPruneRetryDelay);
+        // A record that is missing may stay so. The next Add continues.
+        if (!absl::IsNotFound(view.status())) prune_timer_.StartAfter(kPruneRetryDelay);
       });
 }
 

@@ -29,8 +29,8 @@ class TombstoneTable {
   void Add(VmId vm, Tombstone tombstone);
 
   bool MayHaveForgotten(AttemptId attempt) const;
-  // Asks the directory, and runs `on_open` unless the attempt has ended. While that is in progress,
-  // a further call for the attempt replaces `on_open`.
+  // Asks the directory, and runs `on_open` unless the attempt has ended or its VM has no record.
+  // While that is in progress, a further call for the attempt replaces `on_open`.
   void CheckAttempt(AttemptId attempt, std::function<void()> on_open);
 
  private:

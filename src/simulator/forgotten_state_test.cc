@@ -1,5 +1,6 @@
 // Late packets that arrive after a host has forgotten what they belong to. Each transcript runs
 // with and without the check that makes forgetting safe.
+#include "channel/gone_peers.h"
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {
@@ -23,6 +24,29 @@ class ForgottenStateTest : public TranscriptTest, public testing::WithParamInter
   uint64_t GetCount(uint32_t host, Counter counter) {
     return GetHost(host).GetCore().GetCounters().Get(counter);
   }
+
+  void DestroyVm(uint32_t host, VmId vm) {
+    GetHost(host).GetProcess().Post(
+        [=, this] { GetHost(host).GetCore().DestroyVm(vm, [](const absl::Status&) {}); });
+  }
+
+  // Gives the guest `count` peers that are destroyed, and that no port names.
+  void OutlivePeers(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      const VmId visitor = CreateVm(kSpareHost, 1);
+      const uint32_t port = Call(guest_, calls::AllocatePort(visitor)).port();
+      ASSERT_THAT(Call(visitor, calls::Bind(guest_, port)), Succeeded());
+      ASSERT_THAT(Call(guest_, calls::Close(port)), Succeeded());
+      DestroyVm(kSpareHost, visitor);
+    }
+    RunFor(3s);
+    ASSERT_EQ(GetCount(kSource, Counter::kStreamsForgotten), count);
+  }
+
+  uint64_t CutOffFromDirectory(uint32_t host) {
+    return GetFabric().AddFault(
+        {&GetWorld().GetMachine(host), &GetWorld().GetDirectory().GetMachine()});
+  }
 };
 
 using ForgottenAttemptTest = ForgottenStateTest;
@@ -31,8 +55,7 @@ INSTANTIATE_TEST_SUITE_P(KeptAndBroken, ForgottenAttemptTest,
 
 TEST_P(ForgottenAttemptTest, LateReleaseIsNotRejected) {
   OnNextPhase(MigrationPhase::kReleased, [&](const MigrationEvent&) {
-    GetFabric().AddFault(
-        {&GetWorld().GetMachine(kSource), &GetWorld().GetDirectory().GetMachine()});
+    CutOffFromDirectory(kSource);
     FilterPackets(FilterAction::kDrop, [](const auto&, const DecodedPacket& packet) {
       return packet.Contains(wire::AttemptMessage::RESUMED) ||
              packet.Contains(wire::AttemptMessage::SETTLED);
@@ -60,9 +83,7 @@ TEST_P(ForgottenPeerTest, LateFrameIsNotAppliedAgain) {
                          !packet.stream_frames.empty() && std::exchange(*is_first, false);
                 });
   ASSERT_THAT(Call(visitor, calls::Bind(guest_, port)), Succeeded());
-  GetHost(kSpareHost).GetProcess().Post([&] {
-    GetHost(kSpareHost).GetCore().DestroyVm(visitor, [](const absl::Status&) {});
-  });
+  DestroyVm(kSpareHost, visitor);
   RunFor(3s);
   EXPECT_EQ(GetCount(kSource, Counter::kStreamsForgotten), 0) << "a port still names the visitor";
   ASSERT_THAT(Call(guest_, calls::Close(port)), Succeeded());
@@ -74,9 +95,8 @@ TEST_P(ForgottenPeerTest, LateFrameIsNotAppliedAgain) {
   ASSERT_THAT(Migrate(guest_, kSource), IsCompleted());
   RunFor(1s);
 
-  const uint64_t fault = GetFabric().AddFault(
-      {&GetWorld().GetMachine(kSource), &GetWorld().GetDirectory().GetMachine()});
-  ASSERT_EQ(Call(guest_, calls::AllocatePort(visitor)).port(), port);
+  const uint64_t fault = CutOffFromDirectory(kSource);
+  EXPECT_EQ(Call(guest_, calls::AllocatePort(visitor)).error(), IsRuleKept() ? "remote_gone" : "");
   const uint64_t applied_count = GetCount(kSource, Counter::kOperationsApplied);
   GetFabric().ReleaseHeld();
   RunFor(1ms);
@@ -84,10 +104,52 @@ TEST_P(ForgottenPeerTest, LateFrameIsNotAppliedAgain) {
   GetFabric().RemoveFault(fault);
   RunFor(5s);
   EXPECT_EQ(Call(guest_, calls::AllocatePort(visitor)).error(), "remote_gone");
+}
 
+using ForgetfulHostTest = ForgottenStateTest;
+INSTANTIATE_TEST_SUITE_P(Kept, ForgetfulHostTest, testing::Values(Mutation::kNone));
+
+TEST_P(ForgetfulHostTest, NewPeerNeedsNoDirectory) {
+  OutlivePeers(1);
   const VmId newcomer = CreateVm(kSpareHost);
-  const uint32_t new_port = Call(guest_, calls::AllocatePort(newcomer)).port();
-  EXPECT_THAT(Call(newcomer, calls::Bind(guest_, new_port)), Succeeded());
+  CutOffFromDirectory(kSource);
+  const uint32_t port = Call(guest_, calls::AllocatePort(newcomer)).port();
+  EXPECT_THAT(Await(StartCall(newcomer, calls::Bind(guest_, port)), 200ms), Succeeded());
+}
+
+TEST_P(ForgetfulHostTest, MoreIdsThanOneExportHoldsAllMigrateAndNoneAtTheCut) {
+  constexpr size_t kPeerCount = GonePeers::kMaxIdsPerExport * 5 / 2;
+  OutlivePeers(kPeerCount);
+  const v1::AttemptSummary summary = Migrate(guest_, kDestination);
+  ASSERT_THAT(summary, IsCompleted());
+  EXPECT_LT(summary.final_bytes(), 16 << 10) << "most of that is API sessions";
+
+  RunFor(1s);
+  CutOffFromDirectory(kDestination);
+  const auto first_id = static_cast<uint64_t>(peer_) + 1;
+  for (const uint64_t id : {first_id, first_id + (kPeerCount / 2), first_id + kPeerCount - 1}) {
+    EXPECT_EQ(Call(guest_, calls::AllocatePort(VmId{id})).error(), "remote_gone") << id;
+  }
+}
+
+TEST_P(ForgetfulHostTest, VmWithNoRecordIsNotPolled) {
+  ASSERT_THAT(Migrate(guest_, kDestination), IsCompleted());
+  RunFor(1s);
+  ASSERT_EQ(GetCount(kDestination, Counter::kTombstonesForgotten), 1);
+  wire::Control control;
+  wire::AttemptMessage& release = *control.mutable_to_destination();
+  release.set_kind(wire::AttemptMessage::RELEASE);
+  release.set_vm(999);
+  release.set_destination_incarnation(GetHost(kDestination).GetRef().incarnation);
+  // An epoch that the host may have forgotten is checked. A higher one leaves a tombstone to prune.
+  for (const Epoch epoch : {2, 4}) {
+    release.set_epoch(epoch);
+    InjectControl(control);
+    RunFor(5s);
+    const uint64_t request_count = GetHost(kDestination).GetStore().GetRequestCount();
+    RunFor(30s);
+    EXPECT_EQ(GetHost(kDestination).GetStore().GetRequestCount(), request_count) << epoch;
+  }
 }
 
 }  // namespace

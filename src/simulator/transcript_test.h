@@ -134,6 +134,19 @@ class TranscriptTest : public testing::Test, protected Testbed {
     return migration;
   }
 
+  // Delivers `control` to kDestination as a packet from kSource.
+  void InjectControl(const wire::Control& control) {
+    const std::string body = control.SerializeAsString();
+    std::string packet;
+    AppendRecord(packet, FramePrefix{FrameKind::kControl, static_cast<uint16_t>(body.size())});
+    packet += body;
+    ASSERT_LE(packet.size(), kMaxPacketBytes);
+    GetHost(kDestination).GetProcess().Post([this, packet] {
+      GetHost(kDestination).GetCore().OnPacket(GetHost(kSource).GetRef(), AsBytes(packet));
+    });
+    RunFor(10ms);
+  }
+
   void KillAtPhase(MigrationPhase phase, uint32_t host) {
     OnNextPhase(phase, [this, host](const MigrationEvent&) { GetHost(host).Kill(); });
   }

@@ -159,9 +159,7 @@ void DrawOperator(Random& random, Plan& plan) {
 // Hosts forget ended attempts and gone peers at once, and more VMs are destroyed.
 void DrawForgetting(Random& random, Plan& plan) {
   const uint32_t max_tombstones = DrawBetween(random, 0, 1);
-  const bool assumes_forgotten_streams = random.DrawBool(0.3);
   for (simulator::VirtualHostOptions& host : plan.world.hosts) {
-    host.core.channel.assumes_forgotten_streams = assumes_forgotten_streams;
     host.core.migration.max_tombstones = max_tombstones;
     host.core.channel.max_gone_streams = 0;
   }
