@@ -32,7 +32,6 @@ struct MigrationContext {
   bool is_suspended = false;
   // The memory in the FINALs that are not yet answered.
   uint64_t final_bytes_in_flight = 0;
-  TimePoint next_attempt_start;
 };
 
 // Leaves room in a packet for the fields that Attempt::Send adds.

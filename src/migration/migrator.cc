@@ -27,6 +27,7 @@ Migrator::Migrator(MigrationContext& context, Reserver reserve)
       reserve_(std::move(reserve)),
       tombstones_(context),
       prepare_responder_(context),
+      begin_timer_(context.timers, [this] { BeginNextAttempt(); }),
       cleanup_timer_(context.timers, [this] { RemoveFinished(); }) {
   context_.router.GetRoutes().SetOrphanHandler(
       [this](const records::VmRecord& record) { InquireOfDestination(record); });
@@ -39,6 +40,22 @@ void Migrator::Start(Vm& vm, const HostRef& destination, const MigrationRequest&
   callbacks_[id] = std::move(done);
   outgoing_[id] = std::make_unique<OutgoingMigration>(context_, static_cast<OutgoingOwner&>(*this),
                                                       vm, id, destination, request);
+  if (waiting_attempts_.empty()) {
+    next_begin_time_ = std::max(next_begin_time_, context_.timers.Now());
+    begin_timer_.StartAt(next_begin_time_);
+  }
+  waiting_attempts_.push_back(id);
+}
+
+// An attempt that was cancelled while it waited uses no interval.
+void Migrator::BeginNextAttempt() {
+  const auto found = outgoing_.find(waiting_attempts_.front());
+  waiting_attempts_.pop_front();
+  if (found != outgoing_.end() && found->second->IsActive()) {
+    next_begin_time_ += context_.options.attempt_interval;
+    found->second->Begin();
+  }
+  if (!waiting_attempts_.empty()) begin_timer_.StartAt(next_begin_time_);
 }
 
 void Migrator::AnnounceRoute(const Vm& vm) {

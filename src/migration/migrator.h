@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -49,6 +50,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   bool HaveReachablePeersFenced(VmId vm) const override;
   void OnAttemptEnded(const v1::AttemptSummary& summary) override;
 
+  void BeginNextAttempt();
   // Replaces the broadcast of the VM's earlier marker.
   void StartMarkers(const Vm& vm, const wire::Route& route, Urgency urgency);
   // `is_checked` says that the directory has just shown the attempt as open.
@@ -69,12 +71,16 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   Reserver reserve_;
   std::map<AttemptId, std::unique_ptr<OutgoingMigration>> outgoing_;
   std::map<AttemptId, std::unique_ptr<IncomingMigration>> incoming_;
+  // Outgoing attempts that wait for attempt_interval, oldest first.
+  std::deque<AttemptId> waiting_attempts_;
+  TimePoint next_begin_time_;
   std::map<AttemptId, Callback> callbacks_;
   std::vector<v1::AttemptSummary> ended_;
   TombstoneTable tombstones_;
   std::map<VmId, PeerBroadcast> markers_;
   std::map<AttemptId, RequestHandle> orphan_requests_;
   PrepareResponder prepare_responder_;
+  Timer begin_timer_;
   Timer cleanup_timer_;
 };
 

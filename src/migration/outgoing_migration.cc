@@ -36,9 +36,6 @@ OutgoingMigration::OutgoingMigration(MigrationContext& context, OutgoingOwner& o
   // Both handshakes overlap the directory's write.
   attempt_.GetLink().Probe(timeline_.start);
   context_.pages.Connect(destination);
-  const TimePoint start = std::max(timeline_.start, context_.next_attempt_start);
-  context_.next_attempt_start = start + context_.options.attempt_interval;
-  tick_timer_.StartAt(start);
 }
 
 void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {

@@ -32,6 +32,9 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   OutgoingMigration(MigrationContext& context, OutgoingOwner& owner, Vm& vm, AttemptId id,
                     const HostRef& destination, const MigrationRequest& request);
 
+  // Until this call, the attempt only connects to its destination.
+  void Begin() { tick_timer_.StartAfter(Duration::zero()); }
+
   void OnMessage(const HostRef& from, const wire::AttemptMessage& message);
   void OnPrepareReply(const HostRef& from, const wire::PeerReply& reply);
   void OnMarkerReply(const wire::PeerReply& reply);

@@ -91,5 +91,20 @@ TEST(AttemptIntervalTest, HostSpacesTheCutsOfSmallVms) {
   EXPECT_GE(cut_times[2] - cut_times[0], MigrationOptions().attempt_interval * 3 / 2);
 }
 
+TEST(AttemptIntervalTest, CancelledAttemptsDoNotDelayALaterOne) {
+  Testbed testbed(CreateWorldOptions(2, {.migration = {.attempt_interval = 1s}}));
+  std::vector<VmId> vms(10);
+  for (VmId& vm : vms) vm = testbed.CreateVm(0);
+  for (const VmId vm : vms) testbed.StartMigration(vm, 1);
+  testbed.GetWorld().RunFor(100ms);
+  testbed.GetHost(0).GetProcess().Post([&] {
+    for (const VmId vm : vms) testbed.GetHost(0).GetCore().CancelMigration(vm);
+  });
+  testbed.GetWorld().RunFor(100ms);
+
+  // Only the first attempt began, so the next may begin 1 s after it.
+  EXPECT_THAT(testbed.Await(testbed.StartMigration(vms.back(), 1), 1s), IsCompleted());
+}
+
 }  // namespace
 }  // namespace cutover::simulator
