@@ -86,6 +86,20 @@ bottleneck.
   then went to a busy link. Any failure now invalidates the read, and failures are remembered per
   incarnation, so the source returns to its own destination.
 
+## Single migrations
+
+`migrate` without a destination has no plan. It took the least loaded host by the usage records, which lag by up to 0.5 s, so commands
+that ran together all took the same one. Destinations used, in `ConcurrentMigrationTest`:
+
+| choice | 8 VMs from one source, 8 hosts | 12 VMs from 12 sources, 12 hosts |
+| --- | --- | --- |
+| The emptiest host | 1 | 1 |
+| Count the source's own attempts, and draw among free links in proportion to free memory | 8 | 7 |
+
+The better of two random hosts was not built: with two or three destinations it is the old rule. A destination that refuses while it is
+busy would be exact, but costs an attempt and two directory writes for each collision. Several sources can still all choose a lone
+patched host, which is the one choice that spares their VMs a second move.
+
 ## Rolling patch
 
 Four racks of 18 VMs, patched in turn, take 90 moves: only the first rack's VMs move twice, which is

@@ -15,6 +15,8 @@ namespace cutover {
 namespace {
 
 constexpr uint64_t kAssumedBytesPerSecond = 1'250'000'000;
+// A patched host is preferred until its link has this many times the VM's size to receive.
+constexpr uint64_t kMaxPatchedCopyCount = 4;
 
 // The index of the first candidate with the lowest key among those that can hold `vm`.
 template <typename KeyFunction>
@@ -73,6 +75,21 @@ std::optional<size_t> FindLeastLoaded(std::span<const Candidate> candidates, con
     const bool leaves_pool = candidate.capacity.pool != vm.pool();
     return std::tuple(leaves_pool, !is_preferred, seconds, ~candidate.last_drained_id,
                       ~candidate.capacity.GetFreeBytes());
+  });
+}
+
+std::optional<size_t> DrawLeastLoaded(std::span<const Candidate> candidates, const v1::VmSpec& vm,
+                                      Random& random, const CandidateFilter& filter) {
+  return FindMinimum(candidates, vm, filter, [&](const Candidate& candidate) {
+    const bool is_preferred =
+        candidate.is_patched && candidate.inbound_bytes < kMaxPatchedCopyCount * vm.memory_bytes();
+    const double copy_seconds =
+        GetTransferSeconds(vm.memory_bytes(), candidate.bandwidth_bytes_per_second);
+    // The least of several exponential values is each one in proportion to its rate.
+    const double draw = random.DrawExponential(
+        copy_seconds / static_cast<double>(candidate.capacity.GetFreeBytes()));
+    return std::tuple(candidate.capacity.pool != vm.pool(), !is_preferred,
+                      candidate.GetInboundSeconds(), draw);
   });
 }
 

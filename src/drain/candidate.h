@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "base/random.h"
 #include "drain/host_capacity.h"
 
 namespace cutover {
@@ -54,6 +55,12 @@ uint64_t GetLowerLimit(uint64_t first, uint64_t second);
 std::optional<size_t> FindLeastLoaded(std::span<const Candidate> candidates, const v1::VmSpec& vm,
                                       double patched_limit_seconds,
                                       const CandidateFilter& filter = nullptr);
+
+// As FindLeastLoaded, for a choice that other hosts may be making from the same usage records.
+// Among the candidates whose links are free first, it draws one in proportion to its free memory
+// and its link's rate.
+std::optional<size_t> DrawLeastLoaded(std::span<const Candidate> candidates, const v1::VmSpec& vm,
+                                      Random& random, const CandidateFilter& filter);
 
 // The index of the candidate that has the least memory left after it takes `vm`.
 std::optional<size_t> FindBestFit(std::span<const Candidate> candidates, const v1::VmSpec& vm,

@@ -55,6 +55,13 @@ Candidate* CandidateCache::FindCandidate(const std::string& name) {
   return found == candidates_.end() ? nullptr : &*found;
 }
 
+void CandidateCache::ReserveOutgoing(const LocalVms& vms) {
+  for (const LocalVm& vm : vms.ListVms()) {
+    if (vm.residency != Residency::kOutgoing) continue;
+    if (Candidate* candidate = FindCandidate(vm.destination)) candidate->Reserve(*vm.spec);
+  }
+}
+
 void CandidateCache::Store(const DrainSnapshot& snapshot, const PatchLevel& source_level) {
   candidates_.clear();
   for (const auto& [name, host] : snapshot.hosts) {

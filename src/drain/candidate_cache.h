@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "drain/local_vms.h"
 #include "drain/snapshot_io.h"
 
 namespace cutover {
@@ -34,6 +35,10 @@ class CandidateCache {
   // In random order, so that sources break ties differently.
   std::vector<Candidate>& GetCandidates() { return candidates_; }
   Candidate* FindCandidate(const std::string& name);
+
+  // Counts this host's attempts, which a destination's usage may not yet show. Counting one twice
+  // only delays a choice until the attempt ends. Call it once after each Refresh.
+  void ReserveOutgoing(const LocalVms& vms);
 
  private:
   void Store(const DrainSnapshot& snapshot, const PatchLevel& source_level);

@@ -135,14 +135,9 @@ void DestinationChooser::Refresh() {
                  [this](const absl::Status& status) { FinishRefresh(status); });
 }
 
-// A destination's usage may not yet show this host's attempts. Counting one twice only delays a
-// choice until the attempt ends.
 void DestinationChooser::FinishRefresh(const absl::Status& status) {
   refresh_status_ = status;
-  for (const LocalVm& vm : vms_.ListVms()) {
-    if (vm.residency != Residency::kOutgoing) continue;
-    if (Candidate* candidate = cache_.FindCandidate(vm.destination)) candidate->Reserve(*vm.spec);
-  }
+  cache_.ReserveOutgoing(vms_);
   on_refreshed_();
 }
 

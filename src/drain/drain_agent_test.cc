@@ -1,3 +1,5 @@
+#include <set>
+
 #include "drain/drain_fixture.h"
 #include "drain/drain_snapshot.h"
 
@@ -123,6 +125,55 @@ TEST_F(DrainAgentTest, MigrateRetriesOnAnotherDestination) {
   const v1::AttemptSummary summary = fleet_.MigrateVm("r0h0", {.vm = vm}).value();
   EXPECT_EQ(summary.outcome(), v1::MIGRATION_OUTCOME_COMPLETED);
   EXPECT_NE(summary.destination(), fleet_.GetHistory().front().destination());
+}
+
+class ConcurrentMigrationTest : public DrainFixture {
+ protected:
+  // Rack 1 has the destinations, and its last host has the most memory.
+  void AddHosts(int source_count, int destination_count) {
+    fleet_.AddRack(0, source_count);
+    fleet_.AddRack(1, destination_count - 1, {.capacity_bytes = 60 * kMiB});
+    fleet_.StartHost("largest", {.rack = 1, .capacity_bytes = 64 * kMiB});
+  }
+
+  // Moves one new VM from each source at once, and returns the destinations.
+  std::set<std::string> MigrateFrom(const std::vector<std::string>& sources) {
+    std::vector<VmId> vms;
+    for (const std::string& source : sources) {
+      vms.push_back(fleet_.CreateVm(source, 4 * kMiB).value());
+    }
+    EXPECT_TRUE(fleet_.SetCordon(sources, true).ok());
+    fleet_.RunFor(1s);
+    std::set<std::string> destinations;
+    for (size_t index = 0; index < vms.size(); ++index) {
+      fleet_.GetHost(sources[index]).agent->MigrateVm({.vm = vms[index]}, [&](const auto& summary) {
+        destinations.insert(summary.value().destination());
+      });
+    }
+    fleet_.RunFor(10s);
+    EXPECT_EQ(CountAttempts(v1::MIGRATION_OUTCOME_COMPLETED), sources.size());
+    return destinations;
+  }
+};
+
+TEST_F(ConcurrentMigrationTest, OneSourceGivesEachVmItsOwnDestination) {
+  AddHosts(1, 8);
+  EXPECT_EQ(MigrateFrom(std::vector<std::string>(8, "r0h0")).size(), 8);
+}
+
+TEST_F(ConcurrentMigrationTest, SourcesThatReadTheSameUsageSpreadOut) {
+  AddHosts(12, 12);
+  std::vector<std::string> sources(12);
+  for (size_t index = 0; index < sources.size(); ++index)
+    sources[index] = "r0h" + std::to_string(index);
+  EXPECT_GE(MigrateFrom(sources).size(), 5);
+}
+
+TEST_F(ConcurrentMigrationTest, PatchedHostIsPreferredForFourCopies) {
+  AddHosts(1, 8);
+  fleet_.StartHost("patched", {.version = "2.0"});
+  MigrateFrom(std::vector<std::string>(8, "r0h0"));
+  EXPECT_EQ(CountVms("patched"), 4);
 }
 
 TEST_F(DrainAgentTest, MigratePagesThroughTheFleet) {

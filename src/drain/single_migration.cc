@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "directory/names.h"
@@ -74,9 +73,10 @@ void SingleMigration::ChooseFromPage(const absl::Status& status) {
     Finish(status);
     return;
   }
+  cache_.ReserveOutgoing(vms_);
   const std::vector<Candidate>& candidates = cache_.GetCandidates();
   const auto find = [&](const CandidateFilter& filter) {
-    return FindLeastLoaded(candidates, spec_, std::numeric_limits<double>::infinity(), filter);
+    return DrawLeastLoaded(candidates, spec_, store_.GetRandom(), filter);
   };
   const auto is_untried = [this](const Candidate& candidate) {
     return !failures_.HasFailedAt(candidate.host);
