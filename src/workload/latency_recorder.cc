@@ -11,8 +11,9 @@ constexpr int64_t kSliceNanoseconds = kSliceDuration.count();
 // Past this, slow operations count as healthy, which can only overstate healthy_latency_ms.
 constexpr uint64_t kMaxSlowRecordCount = 2'000'000;
 // An unplanned fault is an outage of seconds, on a network whose ordinary latency is unknown. A
-// lower threshold could log most operations.
+// lower threshold could log most operations, so it ends after kMaxShortRecordCount records.
 constexpr Duration kUnplannedFaultThreshold = 100ms;
+constexpr uint64_t kMaxShortRecordCount = 20'000;
 
 // Faster operations count as healthy without a look at the faults.
 Duration GetSlowThreshold(const Scenario& scenario) {
@@ -256,6 +257,10 @@ bool LatencyRecorder::LogSlowOperation(const AcknowledgedCall& call) {
     }
   }
   if (slow_record_count_ == kMaxSlowRecordCount) return false;
+  if (latency < kUnplannedFaultThreshold.count() && topology_.GetScenario().has_unplanned_faults) {
+    if (short_record_count_ == kMaxShortRecordCount) return false;
+    ++short_record_count_;
+  }
   ++slow_record_count_;
   group = &ledger_.Append(
       SlowOperations{call.sender, call.target, 1, latency, call.scheduled_time, call.end_time});

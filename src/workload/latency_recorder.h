@@ -69,6 +69,8 @@ class LatencyRecorder {
   // 0 if no fault is planned, and so no operation can be excused.
   const int64_t slow_threshold_;
   uint64_t slow_record_count_ = 0;
+  // Those of them that only a planned fault's lower threshold admitted.
+  uint64_t short_record_count_ = 0;
   std::array<Histogram*, static_cast<size_t>(LatencyClass::kCount)> histograms_{};
   std::vector<TimeSlice*> slices_;
   absl::flat_hash_map<VmIndex, Target> targets_;

@@ -74,6 +74,29 @@ TEST(LatencyRecorderTest, ABatchOfCompletionsDoesNotCarryAnOldMaximumForward) {
   }
 }
 
+TEST(LatencyRecorderTest, ASlowNetworkFillsABoundedLogAndLongOperationsAreStillLogged) {
+  const Scenario scenario{.guests = {{.name = "web"}},
+                          .steps = {{.racks = {0}}},
+                          .faults = {{.action = FaultAction::kPause}},
+                          .has_unplanned_faults = true};
+  const Topology topology = *Topology::Create(scenario);
+  Ledger ledger;
+  LatencyRecorder recorder(topology, ledger);
+  int64_t time = scenario.traffic.warmup.count();
+  const auto record_call = [&](Duration latency) {
+    time += Duration(2ms).count();
+    recorder.RecordCall({0, kTarget, 1, time, time + latency.count()});
+  };
+  for (int index = 0; index < 100'000; ++index) record_call(12ms);
+  record_call(150ms);
+  recorder.AggregateRecentCalls();
+
+  std::vector<SlowOperations> records;
+  LedgerReader::Parse(ledger.Export())->CopyRecords(records);
+  EXPECT_EQ(records.size(), 20'001);
+  EXPECT_EQ(Duration(records.back().max_latency), 150ms);
+}
+
 TEST(CoarseHistogramTest, ErrsUpwardAndKeepsTheMaximum) {
   for (const uint32_t value : {0U, 1U, 31U, 32U, 100U, 999U, 123'456U, 4'000'000U}) {
     CoarseHistogram<5> coarse{};
