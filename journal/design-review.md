@@ -53,19 +53,21 @@ in text, and were found by listing functions and types with the same name or job
 | The check of a `VmSpec`; of a list of host names; `IsInHandoff`; a random id; starting a marker broadcast | One of each remains |
 | Grouping VMs by link, for route checks and for announcements | `LinkBatches` |
 | `ByteQueue` and `ByteBuffer` | First both stayed: one frees itself when empty, since a host has thousands, and the other lends space to a read and keeps it. `ByteQueue` now does both, and the caller chooses |
-| `ParseHostPort` and the parsing in `SocketAddress::Resolve` | Both stay, although about five lines are the same. One checks configuration, with stricter rules for names; the other is in a lower layer |
+| `ParseHostPort` and the parsing in `SocketAddress::Resolve` | First both stayed, because they were in different layers. `ParseHostPort` moved to `base`, and `Resolve` calls it |
 | `GuestCall.is_retry`, `SourceHandoff::IsAwaitingReady` | Never read; removed |
 
 No file is above 600 lines, and no library includes a header of a later one; only tests do.
 
-## Left as it is
+## First left as it was, and fixed later
 
-- **State that only grows.** A destination keeps one tombstone for each VM that ever arrived, until
-  it restarts. Without it, a late RELEASE for a guest that has run would get a REJECT, and the source
-  would run a second copy. A VM keeps a stream and a name for each peer that it ever had, gone or
-  not, and they migrate with it. A backend that outlives a million guests would carry an estimated 400 MB;
-  removing a stream needs a count of the ports, grants and mappings that still name its peer.
-- **`RouteTable` builds INQUIRE**, a message of the migration layer. Moving ten lines up would need a
-  callback through two classes.
-- **`OutgoingMigration`** is the largest class of the core. Its phases share most of their state, and
-  pre-copy, convergence, the broadcasts and the handoff are already separate.
+| finding | fix | test |
+| --- | --- | --- |
+| Tombstones and streams toward gone peers only grew | [Forgetting](forgetting.md) | `forgotten_state_test.cc` |
+| `RouteTable` built INQUIRE, a message of the migration layer | It calls a handler that `Migrator` sets | |
+| `OutgoingMigration` was the largest class of the core | The reservation, PREPARE and frame forwarding are separate | |
+| A VM that had outlived 1,024 peers needed etcd for each new one, and lost its protection on a 0.1.0 host | It keeps their ids, in a format that 0.1.0 reads | `NewPeerNeedsNoDirectory`, `GonePeersTest` |
+| A message about a VM with no record made a host poll etcd without end | The check ends, and pruning waits for the next tombstone | `VmWithNoRecordIsNotPolled` |
+| A cancelled attempt kept its place in the 5 ms pacing, so a cancelled drain of 1,024 delayed the next attempt by 5 s | An attempt takes its interval when it begins | `CancelledAttemptsDoNotDelayALaterOne` |
+| Concurrent single migrations all chose the emptiest host | [Placement](placement.md#single-migrations) | `ConcurrentMigrationTest` |
+| On a network slower than 10 ms, a planned fault made hosts log nearly every operation | At most 20,000 records under 100 ms. Later ones count as healthy, which cannot reach the 200 ms bound | `LatencyRecorderTest` |
+| `migrate`'s wait for the directory had no test | A scripted server delays the record | `MigrateOperationTest` |
