@@ -1,14 +1,16 @@
 #include "transport/bandwidth_limiter.h"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 namespace cutover {
 
 void BandwidthLimiter::SetRate(uint64_t bytes_per_second, TimePoint now) {
-  const std::lock_guard lock(mutex_);
-  Refill(now);
-  bytes_per_second_ = static_cast<double>(bytes_per_second);
+  mutex_.RunOrDefer([this, bytes_per_second, now] {
+    Refill(now);
+    bytes_per_second_ = static_cast<double>(bytes_per_second);
+  });
 }
 
 BandwidthLimiter::Ticket BandwidthLimiter::Reserve(uint64_t size_bytes, bool is_urgent,

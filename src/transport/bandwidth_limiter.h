@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <optional>
 
 #include "base/clock.h"
+#include "transport/deferring_mutex.h"
 
 namespace cutover {
 
@@ -27,7 +27,7 @@ class BandwidthLimiter {
   // A fast link has many connections, whose long turns would add up to a long wait for each.
   static constexpr double kMaxTurnBytes = 1 << 20;
 
-  // 0 means unlimited. It also applies to existing tickets.
+  // 0 means unlimited. It also applies to existing tickets. It never waits for the lock.
   void SetRate(uint64_t bytes_per_second, TimePoint now);
 
   Ticket Reserve(uint64_t size_bytes, bool is_urgent, TimePoint now);
@@ -57,7 +57,7 @@ class BandwidthLimiter {
   void Refill(TimePoint now);
   std::optional<Duration> ComputeTimeUntilUnused(TimePoint now);
 
-  std::mutex mutex_;
+  DeferringMutex mutex_;
   double bytes_per_second_ = 0;
   TimePoint refill_time_;
   Bucket all_;

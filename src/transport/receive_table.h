@@ -1,34 +1,41 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
 
 #include "base/clock.h"
 #include "hypervisor/guest_memory.h"
+#include "transport/deferring_mutex.h"
 
 namespace cutover {
 
-// The attempts whose pages a host accepts. Thread-safe. A page thread calls Find again after it has
-// stored a batch, which orders its stores before the host thread's call of Remove.
+// The attempts whose pages a host accepts. Thread-safe; Add and Remove, which are the host
+// thread's, never wait. A page thread calls Find again after it has stored a batch, which orders
+// its stores before the host thread's call of Remove.
 class ReceiveTable {
  public:
   // How long an attempt stays the leader after its last frame.
   static constexpr Duration kLeaderTimeout = 50ms;
 
   void Add(AttemptId attempt, HostId source, std::shared_ptr<GuestMemory> memory) {
-    const std::lock_guard lock(mutex_);
-    entries_[attempt] = {source, memory->GetPageCount(), std::move(memory)};
+    mutex_.RunOrDefer([this, attempt, source, memory = std::move(memory)] {
+      entries_[attempt] = {source, memory->GetPageCount(), memory};
+    });
   }
 
   void Remove(AttemptId attempt) {
-    const std::lock_guard lock(mutex_);
-    entries_.erase(attempt);
-    if (leader_.attempt == attempt) leader_ = {};
+    mutex_.RunOrDefer([this, attempt] {
+      entries_.erase(attempt);
+      if (leader_.attempt == attempt) leader_ = {};
+    });
+    access_count_.fetch_add(1, std::memory_order_acq_rel);
   }
 
   // Null unless `source` may store the attempt's pages.
-  std::shared_ptr<GuestMemory> Find(AttemptId attempt, HostId source) const {
+  std::shared_ptr<GuestMemory> Find(AttemptId attempt, HostId source) {
+    access_count_.fetch_add(1, std::memory_order_acq_rel);
     const std::lock_guard lock(mutex_);
     const auto found = entries_.find(attempt);
     if (found == entries_.end() || found->second.source != source) return nullptr;
@@ -65,7 +72,9 @@ class ReceiveTable {
     TimePoint expiry;
   };
 
-  mutable std::mutex mutex_;
+  // Orders Find and Remove even if Remove does not get the lock. Its value is unused.
+  std::atomic<uint64_t> access_count_ = 0;
+  DeferringMutex mutex_;
   std::map<AttemptId, Entry> entries_;
   Leader leader_;
 };
