@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <string>
 
 namespace cutover {
@@ -29,6 +30,7 @@ absl::Status LocalHost::RefreshCredentials() {
   if (!context.ok()) return context.status();
   const std::lock_guard lock(mutex_);
   context_.swap(*context);
+  authorities_ = &*authority_lists_.insert(context_->GetAuthorities()).first;
   return absl::OkStatus();
 }
 
@@ -43,7 +45,7 @@ absl::Status LocalHost::CheckTrust(const TlsSession& session) const {
   if (std::chrono::system_clock::now() >= peer.expiry) {
     return absl::UnauthenticatedError("the peer's certificate has expired");
   }
-  if (!GetContext()->IsTrusted(peer.authority)) {
+  if (std::ranges::count(*authorities_.load(), peer.authority) == 0) {
     return absl::UnauthenticatedError("the CA of the peer's certificate is no longer trusted");
   }
   return absl::OkStatus();

@@ -2,9 +2,12 @@
 
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string_view>
+#include <vector>
 
 #include "transport/tls_session.h"
 #include "transport/transport.h"
@@ -27,7 +30,8 @@ class LocalHost {
 
   std::unique_ptr<TlsSession> CreateSession(TlsProtocol protocol, TlsSession::Side side);
 
-  // Fails once the peer's certificate has expired, or a reload has removed its CA.
+  // Fails once the peer's certificate has expired, or a reload has removed its CA. It takes no
+  // lock, since both the host loop and background threads call it.
   absl::Status CheckTrust(const TlsSession& session) const;
 
   // Logs a failure that a peer can cause, at a bounded rate.
@@ -42,6 +46,9 @@ class LocalHost {
   mutable std::mutex mutex_;
   std::shared_ptr<const Credentials> credentials_;
   std::shared_ptr<const TlsContext> context_;
+  // Each distinct list that has been loaded. None is freed, because a reader may still be using it.
+  std::set<std::vector<AuthorityId>> authority_lists_;
+  std::atomic<const std::vector<AuthorityId>*> authorities_ = nullptr;
   TimePoint log_window_end_;
   int logged_failure_count_ = 0;
 };

@@ -89,8 +89,4 @@ absl::StatusOr<std::shared_ptr<const TlsContext>> TlsContext::Create(
   return context;
 }
 
-bool TlsContext::IsTrusted(const AuthorityId& authority) const {
-  return std::ranges::find(authorities_, authority) != authorities_.end();
-}
-
 }  // namespace cutover

@@ -29,7 +29,7 @@ class TlsContext {
   SSL_CTX* Get(TlsProtocol protocol) const {
     return protocol == TlsProtocol::kTls ? tls_.get() : dtls_.get();
   }
-  bool IsTrusted(const AuthorityId& authority) const;
+  const std::vector<AuthorityId>& GetAuthorities() const { return authorities_; }
 
  private:
   OpenSslPtr<SSL_CTX> tls_;
