@@ -110,6 +110,11 @@ def measure_host_pair() -> Figures:
     return figures | {"millions_per_core_second": figures["notifications_per_core_second"] / 1e6}
 
 
+def measure_roofline(command: str) -> Figures:
+    return flatten_numbers(
+        run_json_command([build_benchmark("transport", "roofline_benchmark"), command]))
+
+
 def measure_scaling() -> Figures:
     figures = run_scenario("repeated-moves", {})
     for name, path, value in (("channels_10x", "guests.0.backend_channels", 600),
@@ -215,6 +220,15 @@ ROWS = {
     "backend-storm-50000": create_storm_row("backend-storm-50000", 2),
     "qemu-tls": create_qemu_row(True, speed=3, cpu=3, blackout=5),
     "qemu-plaintext": create_qemu_row(False, speed=None, cpu=2, blackout=2),
+    "copy-roofline": Row(partial(measure_roofline, "copy"), [
+        Metric(f"{name}.{figure}", None, figure == "gib_per_second")
+        for name in ("plaintext", "plaintext_12_connections", "aes_gcm", "aes_gcm_12_connections")
+        for figure in ("gib_per_second", "cpu_seconds_per_gib")
+    ] + [Metric("aes_gcm_64_mib_per_second.cpu_seconds_per_gib")], 16),
+    "exchange-roofline": Row(partial(measure_roofline, "exchange"), [
+        Metric(f"{name}.{figure}")
+        for name in ("sleeping_handoff_ms", "polling_handoff_ms", "stall_ms")
+        for figure in ("p50", "worst_of_10", "worst_of_40")], 8),
     "host-drain-2gib": create_scenario_row(
         "host-drain-2gib", 8, Metric("drain_seconds", 74), Metric("blackout_ms.p99", 1),
         Metric(STALL_P50), Metric(STALL_P99, 2), NOISE_FLOOR, PROGRESS),

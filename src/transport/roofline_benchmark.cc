@@ -1,15 +1,21 @@
-// The least that copying guest memory over loopback TCP costs: blocking threads with no framing, no
-// replies and no TLS library. It prints the roofline of `transport_benchmark pages --prefault`.
+// What the machine allows at best, from blocking threads with no framing and no TLS library. `copy`
+// measures the CPU time of copying guest memory over loopback TCP. `exchange` measures the latency
+// of UDP messages beside such a copy at 10 Gbit/s. Both print JSON.
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <openssl/evp.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <ctime>
+#include <iostream>
+#include <nlohmann/json.hpp>
 #include <string_view>
 #include <thread>
 #include <utility>
@@ -17,6 +23,7 @@
 
 #include "base/check.h"
 #include "base/clock.h"
+#include "base/units.h"
 #include "transport/cipher_provider.h"
 #include "transport/endpoint.h"
 #include "transport/mapped_memory.h"
@@ -29,8 +36,18 @@ namespace {
 
 constexpr size_t kMemoryBytes = size_t{1} << 30;
 constexpr size_t kChunkBytes = size_t{256} << 10;
-constexpr size_t kConnectionCount = 8;
-constexpr size_t kBytesPerConnection = kMemoryBytes / kConnectionCount;
+constexpr size_t kSampleCount = 120;
+constexpr Duration kHandoffInterval = 10ms;
+// As in a report's switchover_stall_ms.
+constexpr Duration kStallWindow = 100ms;
+// About how long a loaded host's loop sleeps, and with the same slack.
+constexpr Duration kRequestInterval = 200us;
+constexpr uint64_t kTimerSlackNanoseconds = 5000;
+
+double GetMedian(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
 
 // The transport's AES-128-GCM. Both ends encrypt, which costs what decrypting does.
 class RecordCipher {
@@ -72,57 +89,214 @@ std::pair<FileDescriptor, FileDescriptor> ConnectSockets() {
   return {std::move(client), FileDescriptor(accept(endpoint.listener.Get(), nullptr, nullptr))};
 }
 
-void SendMemory(const FileDescriptor& socket, const uint8_t* memory, bool encrypts) {
+struct CopyOptions {
+  bool encrypts = false;
+  size_t connection_count = 8;
+  size_t size_bytes = kMemoryBytes;
+  // 0 means unlimited.
+  double bytes_per_second = 0;
+
+  size_t GetBytesPerConnection() const {
+    return size_bytes / connection_count / kChunkBytes * kChunkBytes;
+  }
+};
+
+void SendMemory(const FileDescriptor& socket, const uint8_t* memory, const CopyOptions& options) {
   SplicePipe pipe;
-  SegmentList unsent;
   RecordCipher cipher;
   std::vector<uint8_t> buffer(kChunkBytes);
-  for (unsent.Append({memory, kBytesPerConnection}); !unsent.IsEmpty();) {
-    if (encrypts) cipher.EncryptChunk(unsent.GetFront().data(), buffer.data());
-    const ssize_t size = encrypts ? send(socket.Get(), buffer.data(), kChunkBytes, 0)
-                                  : pipe.Send(socket.Get(), unsent);
-    CUTOVER_CHECK(size > 0);
-    unsent.Consume(size);
-  }
-}
-
-void ReceiveMemory(const FileDescriptor& socket, uint8_t* memory, bool encrypts) {
-  RecordCipher cipher;
-  std::vector<uint8_t> buffer(kChunkBytes);
-  for (size_t offset = 0; offset < kBytesPerConnection; offset += kChunkBytes) {
-    uint8_t* const output = encrypts ? buffer.data() : memory + offset;
-    CUTOVER_CHECK(recv(socket.Get(), output, kChunkBytes, MSG_WAITALL) == kChunkBytes);
-    if (encrypts) cipher.EncryptChunk(buffer.data(), memory + offset);
-  }
-}
-
-void MeasureCopy(const GuestMemory& original, const GuestMemory& copy, bool encrypts) {
   const TimePoint start = SteadyClock().Now();
-  const std::clock_t start_cpu = std::clock();
-  std::vector<std::jthread> threads;
-  for (size_t offset = 0; offset < kMemoryBytes; offset += kBytesPerConnection) {
-    auto [client, server] = ConnectSockets();
-    threads.emplace_back(SendMemory, std::move(client), original.GetData() + offset, encrypts);
-    threads.emplace_back(ReceiveMemory, std::move(server), copy.GetData() + offset, encrypts);
+  for (size_t offset = 0; offset < options.GetBytesPerConnection(); offset += kChunkBytes) {
+    if (options.bytes_per_second > 0) {
+      std::this_thread::sleep_until(
+          start + FromSeconds(static_cast<double>(offset * options.connection_count) /
+                              options.bytes_per_second));
+    }
+    if (options.encrypts) {
+      cipher.EncryptChunk(memory + offset, buffer.data());
+      CUTOVER_CHECK(send(socket.Get(), buffer.data(), kChunkBytes, 0) == kChunkBytes);
+      continue;
+    }
+    SegmentList unsent;
+    for (unsent.Append({memory + offset, kChunkBytes}); !unsent.IsEmpty();) {
+      const ssize_t size = pipe.Send(socket.Get(), unsent);
+      CUTOVER_CHECK(size > 0);
+      unsent.Consume(size);
+    }
   }
-  threads.clear();
-  fmt::print("{}: {:.1f} GiB/s, {:.3f} CPU s/GiB\n", encrypts ? "AES-GCM" : "plaintext",
-             1 / ToSeconds(SteadyClock().Now() - start),
-             static_cast<double>(std::clock() - start_cpu) / CLOCKS_PER_SEC);
+}
+
+void ReceiveMemory(const FileDescriptor& socket, uint8_t* memory, const CopyOptions& options) {
+  RecordCipher cipher;
+  std::vector<uint8_t> buffer(kChunkBytes);
+  for (size_t offset = 0; offset < options.GetBytesPerConnection(); offset += kChunkBytes) {
+    uint8_t* const output = options.encrypts ? buffer.data() : memory + offset;
+    CUTOVER_CHECK(recv(socket.Get(), output, kChunkBytes, MSG_WAITALL) == kChunkBytes);
+    if (options.encrypts) cipher.EncryptChunk(buffer.data(), memory + offset);
+  }
+}
+
+// Two guests' worth of touched memory, and copies from one to the other.
+class BareCopy {
+ public:
+  BareCopy() {
+    std::fill_n(original_->GetData(), kMemoryBytes, 1);
+    std::fill_n(copy_->GetData(), kMemoryBytes, 2);
+  }
+
+  void CopyMemory(const CopyOptions& options) const {
+    std::vector<std::jthread> threads;
+    for (size_t index = 0; index < options.connection_count; ++index) {
+      const size_t offset = index * options.GetBytesPerConnection();
+      auto [client, server] = ConnectSockets();
+      threads.emplace_back(SendMemory, std::move(client), original_->GetData() + offset, options);
+      threads.emplace_back(ReceiveMemory, std::move(server), copy_->GetData() + offset, options);
+    }
+  }
+
+  nlohmann::ordered_json MeasureCopy(const CopyOptions& options, int run_count) const {
+    const double gibibytes =
+        static_cast<double>(options.GetBytesPerConnection() * options.connection_count) / kGiB;
+    std::vector<double> rates;
+    std::vector<double> costs;
+    for (int run = 0; run < run_count; ++run) {
+      const TimePoint start = SteadyClock().Now();
+      const std::clock_t start_cpu = std::clock();
+      CopyMemory(options);
+      rates.push_back(gibibytes / ToSeconds(SteadyClock().Now() - start));
+      costs.push_back(static_cast<double>(std::clock() - start_cpu) / CLOCKS_PER_SEC / gibibytes);
+    }
+    return {{"gib_per_second", GetMedian(rates)}, {"cpu_seconds_per_gib", GetMedian(costs)}};
+  }
+
+ private:
+  std::unique_ptr<MemoryAllocator> allocator_ = CreateMappedMemoryAllocator();
+  std::shared_ptr<GuestMemory> original_ = allocator_->Allocate(kMemoryBytes).value();
+  std::shared_ptr<GuestMemory> copy_ = allocator_->Allocate(kMemoryBytes).value();
+};
+
+// Two UDP sockets that are connected to each other.
+std::array<FileDescriptor, 2> ConnectDatagramSockets() {
+  std::array<FileDescriptor, 2> sockets;
+  for (FileDescriptor& descriptor : sockets) {
+    descriptor = FileDescriptor(socket(AF_INET, SOCK_DGRAM, 0));
+    const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    CUTOVER_CHECK(
+        bind(descriptor.Get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0);
+  }
+  for (const size_t index : {0, 1}) {
+    const SocketAddress address = SocketAddress::GetLocalAddress(sockets.at(1 - index).Get());
+    CUTOVER_CHECK(connect(sockets.at(index).Get(), address.Get(), address.GetSize()) == 0);
+  }
+  return sockets;
+}
+
+void SendTime(const FileDescriptor& socket, TimePoint time) {
+  CUTOVER_CHECK(send(socket.Get(), &time, sizeof(time), 0) == sizeof(time));
+}
+
+TimePoint ReceiveTime(const FileDescriptor& socket, bool polls = false) {
+  TimePoint time;
+  while (recv(socket.Get(), &time, sizeof(time), polls ? MSG_DONTWAIT : 0) < 0) {
+    CUTOVER_CHECK(errno == EAGAIN || errno == EINTR);
+  }
+  return time;
+}
+
+double GetMillisecondsSince(TimePoint time) { return 1e3 * ToSeconds(SteadyClock().Now() - time); }
+
+// The floor of a blackout: three one-way datagrams, like FINAL, READY and RELEASE. Each follows a
+// round trip, like the last round.
+std::vector<double> MeasureHandoffs(bool polls) {
+  const auto sockets = ConnectDatagramSockets();
+  const std::jthread source([&] {
+    for (size_t index = 0; index < kSampleCount; ++index) {
+      std::this_thread::sleep_for(kHandoffInterval);
+      SendTime(sockets[0], TimePoint());
+      ReceiveTime(sockets[0], polls);
+      SendTime(sockets[0], SteadyClock().Now());
+      SendTime(sockets[0], ReceiveTime(sockets[0], polls));
+    }
+  });
+  std::vector<double> samples;
+  while (samples.size() < kSampleCount) {
+    SendTime(sockets[1], ReceiveTime(sockets[1]));
+    SendTime(sockets[1], ReceiveTime(sockets[1], polls));
+    samples.push_back(GetMillisecondsSince(ReceiveTime(sockets[1], polls)));
+  }
+  return samples;
+}
+
+// The floor of a stall: the longest round trip in each window, from the time that it was due.
+std::vector<double> MeasureStalls() {
+  const auto sockets = ConnectDatagramSockets();
+  const std::jthread server([&] {
+    for (TimePoint time; (time = ReceiveTime(sockets[1])) != kNever;) SendTime(sockets[1], time);
+  });
+  std::vector<double> samples(kSampleCount);
+  TimePoint due_time = SteadyClock().Now();
+  for (double& sample : samples) {
+    for (const TimePoint end = due_time + kStallWindow; due_time < end;) {
+      std::this_thread::sleep_until(due_time);
+      SendTime(sockets[0], due_time);
+      sample = std::max(sample, GetMillisecondsSince(ReceiveTime(sockets[0])));
+      due_time = std::max(due_time + kRequestInterval, SteadyClock().Now());
+    }
+  }
+  SendTime(sockets[0], kNever);
+  return samples;
+}
+
+// A run's worst migration is the worst of so many samples. Each group is spread over the whole
+// measurement, as a run's migrations are, and the median group is reported.
+nlohmann::ordered_json SummarizeSamples(const std::vector<double>& samples) {
+  nlohmann::ordered_json summary{{"p50", GetMedian(samples)}};
+  for (const size_t group_size : {10, 40}) {
+    std::vector<double> maxima(samples.size() / group_size);
+    for (size_t index = 0; index < samples.size(); ++index) {
+      double& maximum = maxima[index % maxima.size()];
+      maximum = std::max(maximum, samples[index]);
+    }
+    summary[fmt::format("worst_of_{}", group_size)] = GetMedian(maxima);
+  }
+  return summary;
+}
+
+nlohmann::ordered_json MeasureCopies() {
+  const BareCopy copy;
+  const CopyOptions capped{.encrypts = true,
+                           .connection_count = 1,
+                           .size_bytes = 64 * kMiB,
+                           .bytes_per_second = 64 * kMiB};
+  return {
+      {"plaintext", copy.MeasureCopy({}, 5)},
+      {"plaintext_12_connections", copy.MeasureCopy({.connection_count = 12}, 5)},
+      {"aes_gcm", copy.MeasureCopy({.encrypts = true}, 5)},
+      {"aes_gcm_12_connections", copy.MeasureCopy({.encrypts = true, .connection_count = 12}, 5)},
+      {"aes_gcm_64_mib_per_second", copy.MeasureCopy(capped, 3)}};
+}
+
+nlohmann::ordered_json MeasureExchanges() {
+  const BareCopy copy;
+  const std::jthread copier([&](const std::stop_token& stop) {
+    while (!stop.stop_requested())
+      copy.CopyMemory({.encrypts = true, .bytes_per_second = 10e9 / 8});
+  });
+  prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
+  return {{"sleeping_handoff_ms", SummarizeSamples(MeasureHandoffs(/*polls=*/false))},
+          {"polling_handoff_ms", SummarizeSamples(MeasureHandoffs(/*polls=*/true))},
+          {"stall_ms", SummarizeSamples(MeasureStalls())}};
 }
 
 }  // namespace
 }  // namespace cutover
 
-int main() {
-  const auto allocator = cutover::CreateMappedMemoryAllocator();
-  const auto original = allocator->Allocate(cutover::kMemoryBytes).value();
-  const auto copy = allocator->Allocate(cutover::kMemoryBytes).value();
-  std::fill_n(original->GetData(), cutover::kMemoryBytes, 1);
-  std::fill_n(copy->GetData(), cutover::kMemoryBytes, 2);
-  for (int run = 0; run < 5; ++run) {
-    cutover::MeasureCopy(*original, *copy, /*encrypts=*/false);
-    cutover::MeasureCopy(*original, *copy, /*encrypts=*/true);
+int main(int argc, char** argv) {
+  const std::string_view command = argc == 2 ? argv[1] : "";
+  if (command != "copy" && command != "exchange") {
+    std::cerr << "usage: roofline_benchmark copy|exchange\n";
+    return 2;
   }
+  std::cout << (command == "copy" ? cutover::MeasureCopies() : cutover::MeasureExchanges()) << '\n';
   return 0;
 }
