@@ -30,6 +30,7 @@
   X(kPrepareTimeouts, "prepare_timeouts")                 \
   X(kThrottleSteps, "throttle_steps")                     \
   X(kPausesBeforeSeal, "pauses_before_seal")              \
+  X(kInlineRounds, "inline_rounds")                       \
   X(kPauseTimeouts, "pause_timeouts")                     \
   X(kUnchangedMappedPages, "unchanged_mapped_pages")      \
   X(kHandoffTimeouts, "handoff_timeouts")                 \

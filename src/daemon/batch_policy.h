@@ -15,6 +15,8 @@ class BatchPolicy {
   // False while frames are sent, and packets read, as they come.
   bool IsBatching() const { return is_batching_; }
   TimePoint GetNextFlush() const { return is_batching_ ? next_flush_ : TimePoint(); }
+  // True if sleeps end about on time, so no other thread is waiting for this one's core.
+  bool HasIdleCores() const { return wake_delay_ <= kIdleWakeDelay; }
 
   // `round_trip` is the host's typical one, or zero if the flush had nothing to send.
   void OnFlush(TimePoint start, TimePoint end, Duration round_trip, bool is_saturated) {

@@ -1,6 +1,7 @@
 #include "daemon/daemon.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
@@ -16,7 +17,9 @@
 #include "daemon/shutdown_drain.h"
 #include "daemon/wall_clock.h"
 #include "rpc/enum_names.h"
+#include "transport/delay_queue.h"
 #include "transport/mapped_memory.h"
+#include "vm/vm_set.h"
 
 namespace cutover {
 namespace {
@@ -46,6 +49,14 @@ void LogAttempt(const v1::AttemptSummary& attempt) {
             {"paused_us", attempt.paused_us()},
             {"handoff_us", attempt.handoff_us()},
             {"wire_bytes", attempt.wire_bytes()}});
+}
+
+// By default glibc returns a freed buffer of a few hundred KiB to the kernel. Each late round and
+// FINAL would then take longer to fault their buffers in than to send them (journal/blackout.md).
+void RetainFreedBuffers() {
+  constexpr int kMaxBufferBytes = 4 << 20;
+  mallopt(M_MMAP_THRESHOLD, kMaxBufferBytes);
+  mallopt(M_TRIM_THRESHOLD, 2 * kMaxBufferBytes);
 }
 
 std::vector<OwnedVm> ListRunningVms(const Host& host) {
@@ -102,6 +113,7 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   MigrationObserver default_observer_;
   MigrationObserver& observer_ = hooks_.observer != nullptr ? *hooks_.observer : default_observer_;
   bool is_fenced_ = false;
+  DelayQueue delayed_logs_{loop_.GetTimers()};
 
   // Each member may use those before it.
   LoopThread control_thread_{"control", ThreadPriority::kNormal};
@@ -269,13 +281,15 @@ void RealDaemon::OnMigrationEvent(const MigrationEvent& event) {
 void RealDaemon::OnAttemptEnded(const v1::AttemptSummary& summary) {
   observer_.OnAttemptEnded(summary);
   if (metrics_ != nullptr) metrics_->RecordAttempt(summary);
-  LogAttempt(summary);
+  // Logging wakes a thread, which would delay CONFIRM.
+  delayed_logs_.Schedule(kTeardownDelay, [summary] { LogAttempt(summary); });
 }
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Daemon>> Daemon::Create(EventLoop& loop, const DaemonConfig& config,
                                                        const DaemonHooks& hooks) {
+  RetainFreedBuffers();
   auto daemon = std::make_unique<RealDaemon>(loop, config, hooks);
   CUTOVER_RETURN_IF_ERROR(daemon->Start());
   return daemon;

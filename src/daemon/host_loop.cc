@@ -12,10 +12,12 @@ constexpr Duration kRereadAfter = 200us;
 
 void RunHostLoop(EventLoop& loop, Host& host) {
   BatchPolicy policy;
+  TimePoint reply_poll_end;
   while (!loop.IsStopped()) {
     // A handoff's reply must not wait for the guests. Behind a backlog, this flush would mostly
-    // split the packets of bulk streams.
-    if (!loop.IsSaturated()) host.Flush(FlushScope::kUrgent);
+    // split the packets of bulk streams, unless there is such a reply.
+    const bool has_handoff_message = host.GetReplyPollEnd() > reply_poll_end;
+    if (has_handoff_message || !loop.IsSaturated()) host.Flush(FlushScope::kUrgent);
     bool has_more_work = host.Poll();
     if (policy.IsBatching() && loop.Now() >= policy.GetNextFlush() + kRereadAfter) {
       // Otherwise their acknowledgments would wait for a whole interval.
@@ -30,6 +32,8 @@ void RunHostLoop(EventLoop& loop, Host& host) {
     } else {
       host.Flush(FlushScope::kUrgent);
     }
+    reply_poll_end = host.GetReplyPollEnd();
+    if (policy.HasIdleCores()) loop.PollUntil(reply_poll_end);
     const TimePoint deadline = policy.IsBatching() ? policy.GetNextFlush() : kNever;
     loop.WaitAndDispatch(has_more_work ? TimePoint() : deadline,
                          policy.IsBatching() ? WakeMode::kBatched : WakeMode::kImmediate);

@@ -80,6 +80,9 @@ class Host : public PacketReceiver, public LocalVms {
   // About the median time from sending an operation to its acknowledgment.
   virtual Duration GetTypicalRoundTrip() const = 0;
 
+  // Until this time, the reply to a handoff message is so likely that sleeping would only delay it.
+  virtual TimePoint GetReplyPollEnd() const = 0;
+
   // Admits, records and starts a VM. `image` is its initial memory; null means zeroes. A program
   // first runs when it is signalled.
   virtual void CreateVm(const v1::VmSpec& spec, std::shared_ptr<GuestMemory> image,

@@ -33,6 +33,9 @@ wire::Route Attempt::GetDestinationRoute() const {
 
 void Attempt::Send(wire::AttemptMessage message, Urgency urgency) const {
   if (is_source_) message.set_destination_incarnation(destination_.incarnation);
+  if (urgency == Urgency::kUrgent) {
+    context_.reply_poll_end = context_.timers.Now() + context_.options.reply_poll_time;
+  }
   SendAttemptMessage(GetLink(), id_, std::move(message), is_source_, urgency);
 }
 

@@ -1,6 +1,7 @@
 #include "migration/convergence.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "hypervisor/guest_memory.h"
 
@@ -13,6 +14,13 @@ constexpr double kPlateauRatio = 0.8;
 constexpr uint32_t kPlateauRounds = 2;
 // A remainder below this share of the budget is not worth another round.
 constexpr uint64_t kSmallBudgetDivisor = 8;
+// In a longer round, the page threads' wake-ups do not matter, or the host's thread is busy.
+constexpr Duration kMaxRoundBeforeInline = 2ms;
+// Inline rounds go on only while the remainder is at most this many of them.
+constexpr uint64_t kMaxInlineBacklogRounds = 4;
+// The remainder that is accepted for the cut doubles after every second inline round that does not
+// shrink it, and this many end them.
+constexpr uint32_t kMaxInlinePlateauRounds = 6;
 constexpr uint64_t kMaxEagerlyForwardedBytes = uint64_t{256} << 10;
 constexpr uint64_t kMinAllowanceBytes = uint64_t{32} << 10;
 constexpr uint64_t kMaxAllowanceBytes = uint64_t{256} << 20;
@@ -39,6 +47,9 @@ Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
   TrackPeers(round, /*is_guest_small=*/guest_bytes <= budget_bytes / 2);
   const uint64_t peer_bytes = round.peer_bytes - std::min(round.peer_bytes, peer_allowance_);
 
+  if (!round.is_guest_paused) {
+    if (const std::optional<Step> step = ChooseInlineStep(round)) return *step;
+  }
   if (guest_bytes + peer_bytes <= budget_bytes) {
     const bool is_worth_a_round =
         guest_bytes + peer_bytes > budget_bytes / kSmallBudgetDivisor &&
@@ -54,6 +65,26 @@ Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
   }
   TightenLimit(round);
   return Step::kThrottle;
+}
+
+// An inline round has half the wake-ups of one on the page threads, so it leaves less. It also
+// touches the buffers that FINAL will use, while the guest still runs.
+std::optional<Convergence::Step> Convergence::ChooseInlineStep(const RoundResult& round) {
+  const uint64_t size_bytes = round.guest_bytes + round.peer_bytes;
+  const uint64_t small_bytes = options_.final_budget_bytes / kSmallBudgetDivisor;
+  const std::optional<uint64_t> last_bytes = std::exchange(bytes_before_inline_, std::nullopt);
+  if (last_bytes && size_bytes + small_bytes >= *last_bytes) ++inline_plateau_count_;
+  const bool prefers_batches = !last_bytes && guest_plateau_count_ == 0;
+  if (options_.sends_last_rounds_inline && inline_plateau_count_ < kMaxInlinePlateauRounds &&
+      round.duration <= kMaxRoundBeforeInline &&
+      size_bytes > small_bytes << (inline_plateau_count_ / 2) &&
+      size_bytes <= GetMaxInlineBytes(options_) * (prefers_batches ? 1 : kMaxInlineBacklogRounds)) {
+    bytes_before_inline_ = size_bytes;
+    return Step::kContinueInline;
+  }
+  if (!last_bytes) return std::nullopt;
+  // What a round of bounded size has left is no reason to pause or throttle.
+  return size_bytes <= options_.final_budget_bytes ? Step::kCut : Step::kContinue;
 }
 
 // While the guest's pages set the length of a round, what peers write in it says nothing about

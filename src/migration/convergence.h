@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
 #include "migration/migration_options.h"
@@ -10,6 +11,11 @@ namespace cutover {
 // State is encoded on the host's thread, so a round carries only this much of the peers' writes.
 inline constexpr uint64_t kMaxForwardedBytes = uint64_t{2} << 20;
 
+// The most memory that an inline round carries.
+inline uint64_t GetMaxInlineBytes(const MigrationOptions& options) {
+  return 2 * options.final_budget_bytes;
+}
+
 // What is left to send after a round, and how that round went.
 struct RoundResult {
   uint64_t guest_bytes = 0;
@@ -17,6 +23,7 @@ struct RoundResult {
   uint64_t peer_bytes = 0;
   uint64_t sent_page_bytes = 0;
   Duration duration{};
+  bool is_guest_paused = false;
 };
 
 // Decides after each round whether to cut, pause, throttle or go on (journal/pre-copy.md).
@@ -24,6 +31,8 @@ class Convergence {
  public:
   enum class Step : uint8_t {
     kContinue,
+    // Continue with a round that carries its pages in the state.
+    kContinueInline,
     // Limit the guest to GetDirtyRateLimit(), and continue.
     kThrottle,
     // Rounds are as short as they get and FINAL cannot hold the rest: send it with the guest
@@ -44,6 +53,8 @@ class Convergence {
   double GetDirtyRateLimit() const { return pages_per_second_; }
 
  private:
+  // Nullopt if neither the last round nor the next is inline.
+  std::optional<Step> ChooseInlineStep(const RoundResult& round);
   void TightenLimit(const RoundResult& round);
   void TrackPeers(const RoundResult& round, bool is_guest_small);
 
@@ -56,6 +67,9 @@ class Convergence {
   uint64_t last_peer_bytes_ = UINT64_MAX;
   uint32_t guest_plateau_count_ = 0;
   uint32_t peer_plateau_count_ = 0;
+  uint32_t inline_plateau_count_ = 0;
+  // The remainder before the last round, if that was inline.
+  std::optional<uint64_t> bytes_before_inline_;
   double pages_per_second_ = 0;
 };
 

@@ -12,10 +12,11 @@ using Step = Convergence::Step;
 
 class ConvergenceTest : public testing::Test {
  protected:
-  // Repeats `round` until the step is not kContinue, or 100 times.
+  // Repeats `round` until the step does more than continue, or 100 times.
   Step RepeatRound(const RoundResult& round) {
     Step step = Step::kContinue;
-    for (int count = 0; count < 100 && step == Step::kContinue; ++count) {
+    for (int count = 0; count < 100 && (step == Step::kContinue || step == Step::kContinueInline);
+         ++count) {
       step = convergence_.ChooseStep(round);
     }
     return step;
@@ -38,6 +39,29 @@ TEST_F(ConvergenceTest, ShrinkingRemainderReachesTheCutWithoutThrottleOrPause) {
 
 TEST_F(ConvergenceTest, PlateauOfShortRoundsPausesTheGuest) {
   EXPECT_EQ(RepeatRound({kMiB, 0, kMiB, 1ms}), Step::kPause);
+}
+
+TEST_F(ConvergenceTest, ShortRoundsGoInlineWhileTheyShrinkTheRemainder) {
+  for (const uint64_t page_count : {60, 110, 80, 50, 20, 10}) {
+    EXPECT_EQ(convergence_.ChooseStep({page_count * kPageSize, 0, 0, 500us}),
+              Step::kContinueInline);
+  }
+  EXPECT_EQ(convergence_.ChooseStep({kPageSize, 0, 0, 500us}), Step::kCut);
+}
+
+TEST_F(ConvergenceTest, InlineRoundsThatGainNothingEndInTheCut) {
+  EXPECT_EQ(RepeatRound({options_.final_budget_bytes, 0, 0, 500us}), Step::kCut);
+}
+
+TEST_F(ConvergenceTest, LongRoundOrPausedGuestGetsNoInlineRound) {
+  EXPECT_EQ(convergence_.ChooseStep({30 * kPageSize, 0, 0, 10ms}), Step::kContinue);
+  EXPECT_EQ(convergence_.ChooseStep({0, 10 * kPageSize, 0, 500us, /*is_guest_paused=*/true}),
+            Step::kContinue);
+}
+
+TEST_F(ConvergenceTest, BacklogOfAnInlineRoundGoesToThePageThreadsBeforeAnyPause) {
+  EXPECT_EQ(convergence_.ChooseStep({60 * kPageSize, 0, 0, 500us}), Step::kContinueInline);
+  EXPECT_EQ(convergence_.ChooseStep({300 * kPageSize, 0, 0, 500us}), Step::kContinue);
 }
 
 TEST_F(ConvergenceTest, PlateauOfLongRoundsHalvesTheDirtyRateUntilAPause) {

@@ -157,8 +157,7 @@ void IncomingMigration::Enter(State state) {
     request_ = nullptr;
     timer_.Stop();
   } else {
-    timer_.StartAfter(state == State::kOpen ? context_.options.repeat_interval
-                                            : attempt_.GetRepeatInterval());
+    timer_.StartAfter(attempt_.GetRepeatInterval());
   }
 }
 
@@ -177,6 +176,7 @@ void IncomingMigration::OnTimer() {
     if (request_ == nullptr && age >= context_.options.repeat_interval)
       Request(Transition::kSettle);
   } else if (state_ == State::kOpen) {
+    if (!is_settled_ && request_ == nullptr) Request(Transition::kSettle);
     FinishIfSettled();
   } else if (age < attempt_.GetHandoffTimeout()) {
     attempt_.Send(Message::READY);
@@ -248,7 +248,8 @@ void IncomingMigration::OpenGate() {
   Vm& vm = *context_.vms.Find(attempt_.GetId().vm);
   vm.Run(attempt_.GetId().epoch);
   if (context_.mutation != Mutation::kNoDestinationMarker) owner_.AnnounceRoute(vm);
-  if (!is_settled_ && request_ == nullptr) Request(Transition::kSettle);
+  // The directory's call wakes threads, which would delay the acknowledgments that the gate held.
+  timer_.StartAfter(kTeardownDelay);
 }
 
 void IncomingMigration::FinishIfSettled() {

@@ -61,6 +61,8 @@ struct MigrationOptions {
   bool sends_hot_pages_last = true;
   // Late rounds carry only the bytes that peers wrote, and not their whole pages.
   bool sends_peer_writes_as_ranges = true;
+  // The last short rounds carry their pages as FINAL does (journal/blackout.md).
+  bool sends_last_rounds_inline = true;
 
   // The least time between the starts of a host's attempts, and so about between their cuts. It
   // binds only for VMs that are copied faster than this (journal/scheduling.md).
@@ -69,6 +71,9 @@ struct MigrationOptions {
   Duration repeat_interval = 10ms;
   // How long either side waits for the other during the handoff before it asks the directory.
   Duration handoff_timeout = 50ms;
+  // How long after a handoff message a host with idle cores polls for the reply, and does not sleep
+  // (journal/blackout.md).
+  Duration reply_poll_time = 500us;
   // How long the vCPU may stay paused before the seal. Then it runs again and pre-copy continues.
   Duration pause_timeout = 40ms;
   // How long the source waits for silent peers after PREPARE.

@@ -206,6 +206,11 @@ void OutgoingMigration::Advance() {
     case Step::kThrottle:
       Throttle();
       break;
+    case Step::kContinueInline:
+      if (precopy_->IsInRound()) return;
+      context_.counters.Add(Counter::kInlineRounds);
+      precopy_->StartRound(RoundContent::kInlinePages);
+      return;
     case Step::kContinue:
       break;
   }
@@ -230,7 +235,8 @@ RoundResult OutgoingMigration::MeasureRound() const {
   return {.guest_bytes = log.GetGuestBytes(),
           .peer_bytes = log.GetPeerBytes() + domain.GetUnexportedBytes(),
           .sent_page_bytes = precopy_->GetRoundPageBytes(),
-          .duration = precopy_->GetRoundDuration()};
+          .duration = precopy_->GetRoundDuration(),
+          .is_guest_paused = phase_ == Phase::kPaused};
 }
 
 void OutgoingMigration::StartRound() {

@@ -35,11 +35,19 @@ void Precopy::StartRound(RoundContent content) {
     has_sent_tables_ = has_sent_tables_ || vm_.GetDomain().GetUnexportedBytes() == 0;
     if (content == RoundContent::kWritesAndTables && has_sent_tables_)
       ExportPeerWrites(kMaxForwardedBytes, state);
+    if (content == RoundContent::kInlinePages) {
+      const uint64_t max_bytes = GetMaxInlineBytes(attempt_.GetContext().options);
+      ExportGuestPages(max_bytes, state);
+      ExportPeerWrites(max_bytes, state);
+      round_page_bytes_ = state.memory().size();
+    }
     if (content == RoundContent::kMappedPages) ExportMappedPages(state);
     wire_bytes_ += state_sender_.Start(state);
   }
   cursor_ = 0;
-  is_sweep_done_ = round_count_ > 1 && (!has_sent_tables_ || FindNextPage(0) == page_count_);
+  is_sweep_done_ =
+      round_count_ > 1 && (!has_sent_tables_ || content == RoundContent::kInlinePages ||
+                           FindNextPage(0) == page_count_);
   is_in_round_ = true;
   // A round this small is bound by latency, so it overtakes other migrations' batches.
   is_urgent_ = round_count_ > 1 &&
@@ -66,13 +74,7 @@ wire::VmState Precopy::ExportFinal() {
   wire::VmState state;
   vm_.ExportFinal(state);
   vm_.GetDomain().ExportChanges(state);
-  DirtyLog& log = GetDirtyLog();
-  state.mutable_memory()->reserve(GetRemainingBytes() + 1024);
-  const Bitmap& pages = log.GetGuestPages();
-  for (PageIndex page = pages.FindNext(0); page < page_count_; page = pages.FindNext(page + 1)) {
-    log.ClearPage(page);
-    ExportExtent({page, 0, kPageSize}, state);
-  }
+  ExportGuestPages(UINT64_MAX, state);
   ExportPeerWrites(UINT64_MAX, state);
   return state;
 }
@@ -153,6 +155,17 @@ ByteSpan Precopy::ExportExtent(const Extent& extent, wire::VmState& state) {
   return {end - extent.length, end};
 }
 
+void Precopy::ExportGuestPages(uint64_t max_bytes, wire::VmState& state) {
+  DirtyLog& log = GetDirtyLog();
+  state.mutable_memory()->reserve(std::min(GetRemainingBytes(), max_bytes) + (2 * kPageSize));
+  const Bitmap& pages = log.GetGuestPages();
+  for (PageIndex page = pages.FindNext(0); page < page_count_ && state.memory().size() < max_bytes;
+       page = pages.FindNext(page + 1)) {
+    log.ClearPage(page);
+    ExportExtent({page, 0, kPageSize}, state);
+  }
+}
+
 // They travel in the state, because a page thread would read them while a peer stores to them.
 void Precopy::ExportMappedPages(wire::VmState& state) {
   pages_in_state_ = Bitmap(page_count_);
@@ -168,11 +181,12 @@ void Precopy::ExportMappedPages(wire::VmState& state) {
 void Precopy::ExportPeerWrites(uint64_t max_bytes, wire::VmState& state) {
   DirtyLog& log = GetDirtyLog();
   const Bitmap& pages = log.GetPeerPages();
-  if (pages.GetCount() > 0 && !state.is_final()) pages_in_state_ = Bitmap(page_count_);
+  const bool has_batches = !state.is_final() && content_ != RoundContent::kInlinePages;
+  if (pages.GetCount() > 0 && has_batches) pages_in_state_ = Bitmap(page_count_);
   for (PageIndex page = pages.FindNext(0); page < page_count_ && state.memory().size() < max_bytes;
        page = pages.FindNext(page + 1)) {
     if (log.GetGuestPages().Contains(page)) continue;  // The whole page is about to be sent.
-    if (!state.is_final()) pages_in_state_.Insert(page);
+    if (has_batches) pages_in_state_.Insert(page);
     ExportExtent(log.TakePeerExtent(page), state);
   }
 }

@@ -28,6 +28,7 @@ enum class RoundContent : uint8_t {
   kEveryPage,        // The first round.
   kPagesAndTables,   // The pages that peers have written to, and changes to tables and streams.
   kWritesAndTables,  // Those changes, and only the bytes that peers have written.
+  kInlinePages,      // Like kWritesAndTables, with no batch: some guest pages are in the state.
   kMappedPages,      // Like kPagesAndTables, and hashed copies of the next directly mapped pages.
 };
 
@@ -77,6 +78,7 @@ class Precopy final : private PageSource {
   PageIndex FindNextPage(PageIndex start) const;
   // Returns the exported bytes.
   ByteSpan ExportExtent(const Extent& extent, wire::VmState& state);
+  void ExportGuestPages(uint64_t max_bytes, wire::VmState& state);
   void ExportMappedPages(wire::VmState& state);
   void ExportPeerWrites(uint64_t max_bytes, wire::VmState& state);
   void EndRoundIfAcknowledged();

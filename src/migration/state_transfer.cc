@@ -74,6 +74,7 @@ std::optional<std::string> StateReceiver::OnChunk(const wire::AttemptMessage& me
     state_bytes_ = message.state_bytes();
     has_chunk_.assign(GetChunkCount(state_bytes_), false);
     contiguous_count_ = 0;
+    encoded_.reserve(std::min(state_bytes_, kWindowChunks * kChunkBytes));
   }
   const uint32_t index = message.chunk_index();
   const size_t offset = index * kChunkBytes;

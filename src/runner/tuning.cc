@@ -41,6 +41,8 @@ std::map<std::string_view, Field> ListFields(HostOptions& options) {
       {"link_sharing", &migration.link_sharing},
       {"sends_hot_pages_last", &migration.sends_hot_pages_last},
       {"sends_peer_writes_as_ranges", &migration.sends_peer_writes_as_ranges},
+      {"sends_last_rounds_inline", &migration.sends_last_rounds_inline},
+      {"reply_poll_time", &migration.reply_poll_time},
       {"attempt_interval", &migration.attempt_interval},
       {"handoff_timeout", &migration.handoff_timeout},
       {"pause_timeout", &migration.pause_timeout},

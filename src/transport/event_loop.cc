@@ -50,7 +50,11 @@ void EventLoop::WaitAndDispatch(TimePoint deadline, WakeMode mode) {
   std::array<epoll_event, kMaxEventsPerDispatch> events;
   if (mode == WakeMode::kImmediate) deadline = std::min(deadline, timers_.GetNextDeadline());
   const bool may_sleep = deadline > Now();
-  const size_t event_count = WaitForEvents(deadline, events);
+  size_t event_count = 0;
+  while (event_count == 0 && posted_tasks_.IsEmpty() && Now() < std::min(deadline, poll_end_)) {
+    event_count = WaitForEvents(TimePoint(), events);
+  }
+  if (event_count == 0) event_count = WaitForEvents(deadline, events);
   last_wake_time_ = Now();
   if (may_sleep) last_sleep_end_ = last_wake_time_;
   last_wake_delay_.reset();

@@ -57,6 +57,9 @@ class EventLoop {
   // Makes the next wait only poll, because a deferrable watch has left input unread.
   void SkipNextSleep() { skips_next_sleep_ = true; }
 
+  // Until `time`, a wait keeps its core and polls, so that ending it takes no wake-up.
+  void PollUntil(TimePoint time) { poll_end_ = time; }
+
   // Dispatches until Stop is called.
   void Run();
   void Stop();
@@ -77,6 +80,7 @@ class EventLoop {
   bool has_timer_slack_ = false;
   bool skips_next_sleep_ = false;
   std::optional<Duration> last_wake_delay_;
+  TimePoint poll_end_;
   TimePoint last_wake_time_;
   TimePoint last_sleep_end_;
   std::vector<FdWatch*> deferrable_watches_;

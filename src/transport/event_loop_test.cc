@@ -49,6 +49,24 @@ TEST_F(EventLoopTest, FiresTimersInOrderAndNotEarly) {
   EXPECT_GE(loop_.Now(), deadline);
 }
 
+TEST_F(EventLoopTest, PollingWaitEndsForATaskATimerAWatchOrItsDeadline) {
+  loop_.PollUntil(kNever);
+  int call_count = 0;
+  const std::jthread poster([&] { loop_.Post([&] { ++call_count; }); });
+  loop_.WaitAndDispatch(kNever);
+  EXPECT_EQ(call_count, 1);
+
+  Timer timer(loop_.GetTimers(), [&] { ++call_count; });
+  timer.StartAfter(100us);
+  loop_.WaitAndDispatch(kNever);
+  EXPECT_EQ(call_count, 2);
+
+  loop_.WaitAndDispatch(loop_.Now() + 100us);
+  const FdWatch watch(loop_, ready_.Get(), [&] { ++call_count; });
+  loop_.WaitAndDispatch(kNever);
+  EXPECT_EQ(call_count, 3);
+}
+
 TEST_F(EventLoopTest, CallbackMayDestroyWatchesThatAreReady) {
   const FileDescriptor other(eventfd(1, EFD_CLOEXEC));
   std::optional<FdWatch> first;
