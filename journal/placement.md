@@ -95,8 +95,10 @@ that ran together all took the same one. Destinations used, in `ConcurrentMigrat
 | --- | --- | --- |
 | The emptiest host | 1 | 1 |
 | Count the source's own attempts, and draw among free links in proportion to free memory | 8 | 7 |
+| The same, but only among the emptiest third, and in proportion to the link's rate (chosen) | 8 | 5 |
 
-The better of two random hosts was not built: with two or three destinations it is the old rule. A destination that refuses while it is
+The second rule lets a free link outweigh any difference in memory. In `heavy-precopy` the two sources would then send VMs to each other
+while two hosts are empty. The better of two random hosts was not built: with two or three destinations it is the old rule. A destination that refuses while it is
 busy would be exact, but costs an attempt and two directory writes for each collision. Several sources can still all choose a lone
 patched host, which is the one choice that spares their VMs a second move.
 

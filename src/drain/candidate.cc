@@ -18,6 +18,10 @@ constexpr uint64_t kAssumedBytesPerSecond = 1'250'000'000;
 // A patched host is preferred until its link has this many times the VM's size to receive.
 constexpr uint64_t kMaxPatchedCopyCount = 4;
 
+bool IsEligible(const Candidate& candidate, const v1::VmSpec& vm, const CandidateFilter& filter) {
+  return candidate.capacity.CanHold(vm) && (!filter || filter(candidate));
+}
+
 // The index of the first candidate with the lowest key among those that can hold `vm`.
 template <typename KeyFunction>
 std::optional<size_t> FindMinimum(std::span<const Candidate> candidates, const v1::VmSpec& vm,
@@ -25,7 +29,7 @@ std::optional<size_t> FindMinimum(std::span<const Candidate> candidates, const v
   std::optional<size_t> best_index;
   decltype(get_key(candidates.front())) best_key{};
   for (size_t index = 0; index < candidates.size(); ++index) {
-    if (!candidates[index].capacity.CanHold(vm) || (filter && !filter(candidates[index]))) continue;
+    if (!IsEligible(candidates[index], vm, filter)) continue;
     const auto key = get_key(candidates[index]);
     if (!best_index || key < best_key) {
       best_index = index;
@@ -33,6 +37,21 @@ std::optional<size_t> FindMinimum(std::span<const Candidate> candidates, const v
     }
   }
   return best_index;
+}
+
+// Of the candidates that can hold `vm`, and at least two of them. Ties go to the earlier one.
+std::vector<const Candidate*> ListEmptiestThird(std::span<const Candidate> candidates,
+                                                const v1::VmSpec& vm,
+                                                const CandidateFilter& filter) {
+  std::vector<const Candidate*> eligible;
+  for (const Candidate& candidate : candidates) {
+    if (IsEligible(candidate, vm, filter)) eligible.push_back(&candidate);
+  }
+  std::ranges::stable_sort(eligible, std::greater(), [](const Candidate* candidate) {
+    return candidate->capacity.GetFreeBytes();
+  });
+  if (eligible.size() > 2) eligible.resize(std::max<size_t>(eligible.size() / 3, 2));
+  return eligible;
 }
 
 }  // namespace
@@ -80,16 +99,16 @@ std::optional<size_t> FindLeastLoaded(std::span<const Candidate> candidates, con
 
 std::optional<size_t> DrawLeastLoaded(std::span<const Candidate> candidates, const v1::VmSpec& vm,
                                       Random& random, const CandidateFilter& filter) {
+  const std::vector<const Candidate*> emptiest = ListEmptiestThird(candidates, vm, filter);
   return FindMinimum(candidates, vm, filter, [&](const Candidate& candidate) {
     const bool is_preferred =
         candidate.is_patched && candidate.inbound_bytes < kMaxPatchedCopyCount * vm.memory_bytes();
-    const double copy_seconds =
-        GetTransferSeconds(vm.memory_bytes(), candidate.bandwidth_bytes_per_second);
     // The least of several exponential values is each one in proportion to its rate.
     const double draw = random.DrawExponential(
-        copy_seconds / static_cast<double>(candidate.capacity.GetFreeBytes()));
+        GetTransferSeconds(vm.memory_bytes(), candidate.bandwidth_bytes_per_second));
     return std::tuple(candidate.capacity.pool != vm.pool(), !is_preferred,
-                      candidate.GetInboundSeconds(), draw);
+                      std::ranges::count(emptiest, &candidate) == 0, candidate.GetInboundSeconds(),
+                      draw);
   });
 }
 

@@ -57,8 +57,8 @@ std::optional<size_t> FindLeastLoaded(std::span<const Candidate> candidates, con
                                       const CandidateFilter& filter = nullptr);
 
 // As FindLeastLoaded, for a choice that other hosts may be making from the same usage records.
-// Among the candidates whose links are free first, it draws one in proportion to its free memory
-// and its link's rate.
+// Of the third of the candidates that have the most free memory, it takes those whose links are
+// free first, and draws one in proportion to its link's rate.
 std::optional<size_t> DrawLeastLoaded(std::span<const Candidate> candidates, const v1::VmSpec& vm,
                                       Random& random, const CandidateFilter& filter);
 

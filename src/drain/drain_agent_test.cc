@@ -166,7 +166,14 @@ TEST_F(ConcurrentMigrationTest, SourcesThatReadTheSameUsageSpreadOut) {
   std::vector<std::string> sources(12);
   for (size_t index = 0; index < sources.size(); ++index)
     sources[index] = "r0h" + std::to_string(index);
-  EXPECT_GE(MigrateFrom(sources).size(), 5);
+  EXPECT_GE(MigrateFrom(sources).size(), 4);
+}
+
+TEST_F(ConcurrentMigrationTest, AFreeLinkDoesNotAttractVmsToAFullerHost) {
+  AddHosts(1, 2);
+  fleet_.StartHost("fuller", {.capacity_bytes = 16 * kMiB});
+  EXPECT_THAT(MigrateFrom(std::vector<std::string>(6, "r0h0")),
+              testing::ElementsAre("largest", "r1h0"));
 }
 
 TEST_F(ConcurrentMigrationTest, PatchedHostIsPreferredForFourCopies) {
