@@ -12,7 +12,7 @@
 namespace cutover {
 namespace {
 
-constexpr size_t kMaxMembers = 7;
+constexpr size_t kMaxMembers = 9;
 
 absl::Status ValidateListenAddress(const std::string& address) {
   return SocketAddress::Resolve(address, AF_UNSPEC, SocketAddress::Lookup::kNumericOnly).status();

@@ -4,6 +4,7 @@
 
 #include "daemon/api_conversions.h"
 #include "daemon/logging.h"
+#include "daemon/wall_clock.h"
 #include "directory/names.h"
 
 namespace cutover {
@@ -155,6 +156,7 @@ void LocalService::MigrateVm(const v1::MigrateVmRequest& request,
                                    if (!attempt.ok()) return responder.Send(attempt.status());
                                    v1::MigrateVmReply reply;
                                    *reply.mutable_attempt() = *attempt;
+                                   reply.mutable_attempt()->set_end_unix_ms(GetUnixMilliseconds());
                                    responder.Send(reply);
                                  });
 }

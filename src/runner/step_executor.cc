@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "drain/drain_settings.h"
 #include "workload/topology.h"
 
 namespace cutover {
@@ -102,7 +104,9 @@ void StepExecutor::Drain(const ScenarioStep& step, const StepCallbacks& callback
     cordoned_hosts_.insert(host);
   }
   v1::DrainSettings& settings = *request.mutable_settings();
-  if (step.max_in_flight_per_host != 0) settings.set_max_in_flight(step.max_in_flight_per_host);
+  if (step.max_in_flight_per_host != 0) {
+    settings.set_max_in_flight(std::min(step.max_in_flight_per_host, kMaxInFlightLimit));
+  }
   settings.set_require_peers(step.require_peers);
   // The scenario's timeout is the only limit on retries.
   settings.set_max_aborts(0);

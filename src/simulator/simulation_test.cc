@@ -21,6 +21,13 @@ TEST(SimulationTest, SmokeDrainsWithoutAViolationAndRepeatsExactly) {
   EXPECT_EQ(RenderJson(report), RenderJson(Simulate(LoadExample("smoke"), {}).value()));
 }
 
+TEST(SimulationTest, DrainStepMayAllowMoreInFlightThanADrainCanHave) {
+  Scenario scenario = LoadExample("smoke");
+  scenario.steps.front().max_in_flight_per_host = 100'000;
+  const Report report = Simulate(scenario, {.traffic_scale = 0.02}).value();
+  EXPECT_EQ(GetExitStatus(report), 0) << RenderText(report, false);
+}
+
 TEST(SimulationTest, OneSidedCutLosesChanges) {
   const Report report = Simulate(LoadExample("smoke"), {.cut_mode = CutMode::kOneSided}).value();
   EXPECT_GT(report.violations.GetTotal(), 0);

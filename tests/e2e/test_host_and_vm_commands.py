@@ -75,6 +75,7 @@ def test_migrate_moves_memory_and_records_history(shared_cluster):
     for destination, epoch in (("r1h0", 2), ("r0h0", 4)):
         result = shared_cluster.run_json("migrate", "web", "--to", destination)
         assert (result["moved"], result["host"], result["epoch"]) == (True, destination, epoch)
+        assert result["attempt"]["end_unix_ms"] > 0
         vm = shared_cluster.get_vm("web")
         assert (vm["host"], vm["epoch"], vm["state"]) == (destination, epoch, "running")
         assert read_memory(guest, 4 * MEBIBYTE) == contents + bytes(MEBIBYTE)
