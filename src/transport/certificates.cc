@@ -28,15 +28,6 @@ struct CertificateTemplate {
   std::vector<std::pair<int, std::string>> extensions;
 };
 
-template <typename Writer>
-std::string WritePem(Writer write) {
-  const OpenSslPtr<BIO> output(BIO_new(BIO_s_mem()));
-  CUTOVER_CHECK(write(output.get()) == 1);
-  char* data = nullptr;
-  const size_t size = BIO_get_mem_data(output.get(), &data);
-  return {data, size};
-}
-
 bool SetFields(X509* certificate, const CertificateTemplate& fields) {
   uint64_t serial_number = 0;
   const ByteSpan name = AsBytes(fields.common_name);

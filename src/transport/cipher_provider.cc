@@ -15,6 +15,8 @@
 
 #include "base/check.h"
 #include "base/ids.h"
+#include "transport/algorithm_filter.h"
+#include "transport/openssl_support.h"
 
 #ifdef CUTOVER_HAS_IPSEC_MB
 #include <intel-ipsec-mb.h>
@@ -226,11 +228,6 @@ int GetAlgorithmParameters(OSSL_PARAM* parameters) {
   return GetCipherParameters(nullptr, parameters);
 }
 
-template <typename Function>
-OSSL_DISPATCH MakeDispatch(int id, Function* function) {
-  return {id, reinterpret_cast<void (*)()>(function)};
-}
-
 const OSSL_ALGORITHM* QueryAlgorithms(void* /*provider*/, int operation, int* is_uncacheable) {
   static const std::array kFunctions = {
       MakeDispatch(OSSL_FUNC_CIPHER_NEWCTX, CreateCipher),
@@ -277,7 +274,8 @@ void LoadBuiltInProvider(OSSL_LIB_CTX* /*library*/) {}
 OSSL_LIB_CTX* GetCipherLibrary() {
   static OSSL_LIB_CTX* const kLibrary = [] {
     OSSL_LIB_CTX* library = OSSL_LIB_CTX_new();
-    CUTOVER_CHECK(library != nullptr && OSSL_PROVIDER_load(library, "default") != nullptr);
+    CUTOVER_CHECK(library != nullptr);
+    LoadFilteredDefaultProvider(library);
     LoadBuiltInProvider(library);
     return library;
   }();

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <string>
 
+#include "transport/self_handshake.h"
+
 namespace cutover {
 namespace {
 
@@ -28,6 +30,11 @@ absl::Status LocalHost::RefreshCredentials() {
   }
   absl::StatusOr<std::shared_ptr<const TlsContext>> context = TlsContext::Create(*credentials);
   if (!context.ok()) return context.status();
+  absl::Status status = RunSelfHandshake(**context, TlsProtocol::kTls);
+  if (options_.channel_protocol != ChannelProtocol::kTcp) {
+    status.Update(RunSelfHandshake(**context, TlsProtocol::kDtls));
+  }
+  LogFailure("a test handshake with the host's own certificate failed", status);
   const std::lock_guard lock(mutex_);
   context_.swap(*context);
   authorities_ = &*authority_lists_.insert(context_->GetAuthorities()).first;

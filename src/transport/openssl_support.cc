@@ -6,6 +6,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include "base/check.h"
 #include "base/ids.h"
 
 namespace cutover {
@@ -36,6 +37,14 @@ absl::Status TakeOpenSslError(std::string_view operation) {
   ERR_clear_error();
   return absl::InvalidArgumentError(
       fmt::format("cannot {}: {}", operation, reason != nullptr ? reason : "invalid data"));
+}
+
+std::string WritePem(const std::function<int(BIO*)>& write) {
+  const OpenSslPtr<BIO> output(BIO_new(BIO_s_mem()));
+  CUTOVER_CHECK(write(output.get()) == 1);
+  char* data = nullptr;
+  const size_t size = BIO_get_mem_data(output.get(), &data);
+  return {data, size};
 }
 
 absl::StatusOr<std::vector<OpenSslPtr<X509>>> ParseCertificates(std::string_view pem) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <openssl/core.h>
 #include <openssl/types.h>
 #include <openssl/x509v3.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -29,8 +31,17 @@ struct OpenSslDeleter {
 template <typename Object>
 using OpenSslPtr = std::unique_ptr<Object, OpenSslDeleter>;
 
+// An entry of a provider's function table.
+template <typename Function>
+OSSL_DISPATCH MakeDispatch(int id, Function* function) {
+  return {id, reinterpret_cast<void (*)()>(function)};
+}
+
 // Empties this thread's OpenSSL error queue into a status that says that `operation` failed.
 absl::Status TakeOpenSslError(std::string_view operation);
+
+// Returns the output of `write`, which calls one of OpenSSL's PEM_write_bio functions.
+std::string WritePem(const std::function<int(BIO*)>& write);
 
 // Returns at least one certificate.
 absl::StatusOr<std::vector<OpenSslPtr<X509>>> ParseCertificates(std::string_view pem);

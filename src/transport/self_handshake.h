@@ -1,0 +1,15 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "transport/tls_context.h"
+
+namespace cutover {
+
+// Runs a handshake in memory, with `context` on both sides. Thread-safe.
+//
+// OpenSSL builds its algorithm tables on first use. Without this call, every destination would do
+// that at the start of a drain (journal/handshakes.md).
+absl::Status RunSelfHandshake(const TlsContext& context, TlsProtocol protocol);
+
+}  // namespace cutover
