@@ -55,7 +55,7 @@ class ComposedHost final : public Host, private RouterDelegate {
         router_(channel_context_, environment.network, environment.directory, self_, *this),
         vms_(router_, environment.program, [this](const Vm& vm) { ReportVcpu(vm); }),
         scheduler_(environment.timers, environment.pages, router_.GetLinks(), options.migration),
-        introducer_(environment.timers, router_.GetLinks(), options.migration),
+        introducer_(environment.timers, router_.GetLinks(), environment.pages, options.migration),
         migration_context_{self_,
                            options.migration,
                            options.mutation,

@@ -115,7 +115,7 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
   } else if (control.has_prepare()) {
     prepare_responder_.OnPrepare(from, control.prepare());
   } else if (control.has_prepare_reply()) {
-    if (control.prepare_reply().epoch() == PeerIntroducer::kEpoch) {
+    if (IsIntroductionReply(control.prepare_reply())) {
       context_.introducer.OnReply(from.GetHost().id, control.prepare_reply());
     } else if (OutgoingMigration* outgoing = find_outgoing(control.prepare_reply())) {
       outgoing->OnPrepareReply(from.GetHost(), control.prepare_reply());

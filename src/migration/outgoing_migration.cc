@@ -176,6 +176,9 @@ void OutgoingMigration::Advance() {
       !(skips_batches && precopy_->HasSentTables() && preparation_->IsComplete()))
     return;
 
+  // The tables name the peers' hosts, and the destination would connect to all of them at once.
+  if (!preparation_->IsPrepareSent()) return;
+
   const RoundResult round = MeasureRound();
   if (phase_ == Phase::kCopying && (!precopy_->HasSentTables() || IsCutBlocked())) {
     // While the cut must wait, rounds only keep the remainder from growing large.

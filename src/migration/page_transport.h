@@ -53,6 +53,7 @@ class PageTransport {
 
   // Caps the host's page traffic in each direction; 0 means unlimited.
   virtual void SetBandwidthLimit(uint64_t bytes_per_second) = 0;
+  virtual uint64_t GetBandwidthLimit() const = 0;
   // True if there is a cap, and the batches that were sent lately have not reached it.
   virtual bool HasUnusedBandwidth() = 0;
 };

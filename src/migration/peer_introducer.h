@@ -8,36 +8,48 @@
 
 #include "channel/endpoint.h"
 #include "migration/migration_options.h"
+#include "migration/page_transport.h"
 
 namespace cutover {
 
 namespace wire {
+class Announcement;
 class PeerReply;
-}
+}  // namespace wire
+
+// An introduction and its reply share the encoding of PREPARE and its reply (wire.proto).
+bool IsIntroduction(const wire::Announcement& prepare);
+bool IsIntroductionReply(const wire::PeerReply& prepare_reply);
 
 // Has the hosts of a VM's peers connect to its destination during pre-copy, one after another and
 // one attempt at a time. If PREPARE started the handshakes, the first cuts of a drain would compete
-// with thousands of them (journal/scheduling.md). Only PREPARE decides whether a peer is connected.
+// with thousands of them. Only PREPARE decides whether a peer is connected.
+//
+// The first VMs need nearly all introductions, and the link copies later ones meanwhile. Under a
+// bandwidth limit, the jobs of those end at intervals, or they would all cut at once
+// (journal/handshakes.md).
 class PeerIntroducer {
  public:
-  // An introduction is a PREPARE for this epoch, which no attempt has.
-  static constexpr Epoch kEpoch = 0;
+  PeerIntroducer(TimerQueue& timers, LinkTable& links, const PageTransport& pages,
+                 const MigrationOptions& options);
 
-  PeerIntroducer(TimerQueue& timers, LinkTable& links, const MigrationOptions& options);
-
-  // Calls `done` once each host has replied or has had its time, perhaps from within this call.
-  void Start(const Endpoint& endpoint, const HostRef& destination, std::function<void()> done);
+  // Calls `done` after each host has replied or timed out, perhaps from within this call.
+  void Start(const Endpoint& endpoint, uint64_t memory_bytes, const HostRef& destination,
+             std::function<void()> done);
   // Its `done` is not called afterwards.
   void Cancel(VmId vm);
 
+  void OnFirstRoundSent(VmId vm);
   void OnReply(HostId from, const wire::PeerReply& reply);
 
  private:
   struct Job {
     VmId vm{};
+    uint64_t memory_bytes = 0;
     HostRef destination;
     std::vector<HostRef> hosts;
     std::function<void()> done;
+    bool is_first_round_sent = false;
   };
 
   // The destination, and the peer's host.
@@ -45,14 +57,18 @@ class PeerIntroducer {
 
   void Advance();
   void SendIntroductions(Job& job);
+  Duration ComputeEndInterval() const;
 
   TimerQueue& timers_;
   LinkTable& links_;
+  const PageTransport& pages_;
   Duration reply_timeout_;
   std::list<Job> jobs_;
   // The hosts that the first job is waiting for.
   std::vector<HostId> awaited_hosts_;
+  TimePoint last_end_time_;
   std::map<HostPair, TimePoint> introduction_times_;
+  // The timeout of `awaited_hosts_`, or else the time at which the first job may end.
   Timer timer_;
 };
 

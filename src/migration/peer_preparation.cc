@@ -12,10 +12,11 @@ PeerPreparation::PeerPreparation(const Attempt& attempt, const Endpoint& endpoin
       endpoint_(endpoint),
       requires_peers_(requires_peers),
       on_prepare_sent_(std::move(on_prepare_sent)) {
-  attempt_.GetContext().introducer.Start(endpoint_, attempt_.GetDestination(), [this] {
-    are_hosts_introduced_ = true;
-    SendPrepareIfDue();
-  });
+  attempt_.GetContext().introducer.Start(endpoint_, attempt_.GetSpec().memory_bytes(),
+                                         attempt_.GetDestination(), [this] {
+                                           are_hosts_introduced_ = true;
+                                           SendPrepareIfDue();
+                                         });
 }
 
 PeerPreparation::~PeerPreparation() {
@@ -24,6 +25,7 @@ PeerPreparation::~PeerPreparation() {
 
 void PeerPreparation::OnFirstRoundSent() {
   is_first_round_sent_ = true;
+  attempt_.GetContext().introducer.OnFirstRoundSent(attempt_.GetId().vm);
   SendPrepareIfDue();
 }
 

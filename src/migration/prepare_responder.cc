@@ -17,9 +17,11 @@ void PrepareResponder::OnPrepare(const Link& from, const wire::Announcement& pre
   const wire::Route& next = prepare.route();
   if (prepare.peers_size() > kMaxAnnouncedPeers || pending_.size() >= kMaxPending) return;
   Pending pending{from.GetHost(), HostRef::FromProto(next.host()), context_.timers.Now()};
-  Route& route = context_.router.GetRoutes().GetRoute(VmId{next.vm()});
-  if (route.epoch < next.epoch() && !route.is_gone) {
-    route.alternate = &context_.router.GetLinks().GetLink(pending.destination);
+  if (!IsIntroduction(prepare)) {
+    Route& route = context_.router.GetRoutes().GetRoute(VmId{next.vm()});
+    if (route.epoch < next.epoch() && !route.is_gone) {
+      route.alternate = &context_.router.GetLinks().GetLink(pending.destination);
+    }
   }
   pending.reply.set_vm(next.vm());
   pending.reply.set_epoch(next.epoch());

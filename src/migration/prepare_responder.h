@@ -6,8 +6,8 @@
 
 namespace cutover {
 
-// The peers' side of PREPARE: connects to the destination, and tells the source whether it
-// answered.
+// The peers' side of PREPARE and of an introduction: connects to the destination, and tells the
+// source whether it answered.
 class PrepareResponder {
  public:
   explicit PrepareResponder(MigrationContext& context);

@@ -19,11 +19,9 @@ class IntroductionTest : public TranscriptTest {
       bool has_reply = false;
       for (const wire::Control& control : packet.controls) {
         if (control.has_prepare()) {
-          ++(control.prepare().route().epoch() == PeerIntroducer::kEpoch ? introduction_count_
-                                                                         : prepare_count_);
+          ++(IsIntroduction(control.prepare()) ? introduction_count_ : prepare_count_);
         }
-        has_reply |= control.has_prepare_reply() &&
-                     control.prepare_reply().epoch() == PeerIntroducer::kEpoch;
+        has_reply |= control.has_prepare_reply() && IsIntroductionReply(control.prepare_reply());
       }
       return has_reply;
     });
@@ -74,6 +72,77 @@ TEST_F(IntroductionTest, CancelledAttemptDoesNotHoldUpTheNext) {
   RunFor(20ms);
   EXPECT_TRUE(migration->has_value());
   EXPECT_THAT(Await(cancelled), IsAborted());
+}
+
+TEST_F(IntroductionTest, DestinationContactsNoHostBeforeItsIntroduction) {
+  int ping_count = 0;
+  const Machine* destination = &GetWorld().GetMachine(kDestination);
+  const Machine* source = &GetWorld().GetMachine(kSource);
+  FilterPackets(FilterAction::kHold, [&](const Transmission& sent, const DecodedPacket& packet) {
+    if (&sent.from == destination && &sent.to != source) ++ping_count;
+    return std::ranges::any_of(packet.controls, &wire::Control::has_prepare);
+  });
+  const auto migration = StartMigration(guest_, kDestination);
+  RunFor(50ms);
+  EXPECT_EQ(ping_count, 0);
+  Deliver();
+  EXPECT_THAT(Await(migration), IsCompleted());
+}
+
+// Hosts of earlier versions recognize only this encoding.
+TEST_F(IntroductionTest, IntroductionIsAPrepareWithEpochZero) {
+  std::vector<uint64_t> epochs;
+  FilterPackets(FilterAction::kDeliver, [&](const auto&, const DecodedPacket& packet) {
+    for (const wire::Control& control : packet.controls) {
+      if (control.has_prepare()) epochs.push_back(control.prepare().route().epoch());
+    }
+    return false;
+  });
+  EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
+  EXPECT_THAT(epochs, testing::ElementsAre(0, 0, 2, 2));
+  Deliver();
+}
+
+// The link copies one VM in 20 ms.
+class LimitedIntroductionTest : public TranscriptTest {
+ protected:
+  static constexpr Duration kCopyTime = 20ms;
+
+  static WorldOptions CreateLimitedOptions() {
+    WorldOptions options = CreateOptions();
+    options.hosts[kSource].bandwidth_bytes_per_second = kPageCount * kPageSize * (1s / kCopyTime);
+    return options;
+  }
+
+  LimitedIntroductionTest() : TranscriptTest(kPeerHost, CreateLimitedOptions()) {}
+};
+
+TEST_F(LimitedIntroductionTest, VmsThatWereCopiedMeanwhileCutAtIntervals) {
+  constexpr int kVmCount = 20;
+  std::vector<VmId> vms = {guest_};
+  while (vms.size() < kVmCount) vms.push_back(CreateVm(kSource, kPageCount));
+  for (const VmId vm : vms) {
+    for (PageIndex page = 0; page < kPageCount; ++page) {
+      Call(vm, calls::WriteMemory(uint64_t{page} * kPageSize, "data"));
+    }
+  }
+  FilterPackets(FilterAction::kHold, [](const auto&, const DecodedPacket& packet) {
+    return std::ranges::any_of(packet.controls, &wire::Control::has_prepare_reply);
+  });
+  std::vector<Future<v1::AttemptSummary>> migrations;
+  migrations.reserve(vms.size());
+  for (const VmId vm : vms) migrations.push_back(StartMigration(vm, kDestination));
+  const auto count_moved_vms = [&] {
+    return std::ranges::count_if(vms,
+                                 [&](VmId vm) { return FindOwner(vm) == &GetHost(kDestination); });
+  };
+  RunFor(9 * kCopyTime / 2);
+  Deliver();
+  RunFor(kCopyTime / 2);
+  EXPECT_EQ(count_moved_vms(), 1);
+  // The intervals add no time to the copy of all VMs.
+  RunFor((kVmCount - 4) * kCopyTime);
+  EXPECT_EQ(count_moved_vms(), kVmCount);
 }
 
 }  // namespace

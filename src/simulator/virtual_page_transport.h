@@ -24,6 +24,7 @@ class VirtualPageTransport final : public PageTransport {
                       std::shared_ptr<GuestMemory> memory) override;
   void StopReceiving(AttemptId attempt) override { receptions_.erase(attempt); }
   void SetBandwidthLimit(uint64_t bytes_per_second) override;
+  uint64_t GetBandwidthLimit() const override { return bytes_per_second_; }
   bool HasUnusedBandwidth() override;
 
   // True if no batch is unfinished and no attempt is being received.

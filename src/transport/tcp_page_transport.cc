@@ -112,6 +112,7 @@ void TcpPageTransport::SetBandwidthLimit(uint64_t bytes_per_second) {
   send_limiter_.SetRate(bytes_per_second, now);
   receive_limiter_.SetRate(bytes_per_second, now);
   workers_.SetBandwidthLimit(bytes_per_second);
+  bandwidth_limit_ = bytes_per_second;
 }
 
 bool TcpPageTransport::HasUnusedBandwidth() {

@@ -30,6 +30,7 @@ class TcpPageTransport final : public PageTransport {
                       std::shared_ptr<GuestMemory> memory) override;
   void StopReceiving(AttemptId attempt) override;
   void SetBandwidthLimit(uint64_t bytes_per_second) override;
+  uint64_t GetBandwidthLimit() const override { return bandwidth_limit_; }
   bool HasUnusedBandwidth() override;
 
  private:
@@ -81,6 +82,7 @@ class TcpPageTransport final : public PageTransport {
   std::map<DestinationKey, Destination> destinations_;
   std::map<uint64_t, PendingBatch> pending_batches_;
   uint64_t last_batch_id_ = 0;
+  uint64_t bandwidth_limit_ = 0;
 
   // Shared with the page threads, which are last so that they stop first.
   BandwidthLimiter send_limiter_;
