@@ -14,6 +14,7 @@ namespace cutover {
 namespace {
 
 constexpr size_t kMaxEventsPerDispatch = 64;
+constexpr Duration kMaxUncontendedYield = 10us;
 constexpr uint64_t kTimerSlackNanoseconds = 5000;
 
 timespec ToTimespec(Duration duration) {
@@ -50,10 +51,7 @@ void EventLoop::WaitAndDispatch(TimePoint deadline, WakeMode mode) {
   std::array<epoll_event, kMaxEventsPerDispatch> events;
   if (mode == WakeMode::kImmediate) deadline = std::min(deadline, timers_.GetNextDeadline());
   const bool may_sleep = deadline > Now();
-  size_t event_count = 0;
-  while (event_count == 0 && posted_tasks_.IsEmpty() && Now() < std::min(deadline, poll_end_)) {
-    event_count = WaitForEvents(TimePoint(), events);
-  }
+  size_t event_count = may_sleep ? PollForEvents(deadline, events) : 0;
   if (event_count == 0) event_count = WaitForEvents(deadline, events);
   last_wake_time_ = Now();
   if (may_sleep) last_sleep_end_ = last_wake_time_;
@@ -81,6 +79,18 @@ void EventLoop::Run() {
 
 void EventLoop::Stop() {
   Post([this] { is_stopped_ = true; });
+}
+
+// Linux often wakes a thread on its waker's core, so the sender of the awaited event may be queued
+// behind this thread. Polling yields to it, and ends once the core turns out to be shared.
+size_t EventLoop::PollForEvents(TimePoint deadline, std::span<epoll_event> events) {
+  while (posted_tasks_.IsEmpty() && Now() < std::min(deadline, poll_end_)) {
+    if (const size_t count = WaitForEvents(TimePoint(), events); count > 0) return count;
+    const TimePoint yield_start = Now();
+    std::this_thread::yield();
+    if (Now() - yield_start > kMaxUncontendedYield) break;
+  }
+  return 0;
 }
 
 size_t EventLoop::WaitForEvents(TimePoint deadline, std::span<epoll_event> events) {

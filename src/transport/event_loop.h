@@ -57,7 +57,7 @@ class EventLoop {
   // Makes the next wait only poll, because a deferrable watch has left input unread.
   void SkipNextSleep() { skips_next_sleep_ = true; }
 
-  // Until `time`, a wait keeps its core and polls, so that ending it takes no wake-up.
+  // Until `time`, a wait polls while it has its core to itself, so that ending it takes no wake-up.
   void PollUntil(TimePoint time) { poll_end_ = time; }
 
   // Dispatches until Stop is called.
@@ -71,6 +71,7 @@ class EventLoop {
   void SetWakeMode(WakeMode mode);
   void UpdateInterest(FdWatch& watch);
   void RemoveWatch(FdWatch& watch);
+  size_t PollForEvents(TimePoint deadline, std::span<epoll_event> events);
   size_t WaitForEvents(TimePoint deadline, std::span<epoll_event> events);
 
   TimerQueue timers_;

@@ -199,6 +199,7 @@ TimePoint ReceiveTime(const FileDescriptor& socket, bool polls = false) {
   TimePoint time;
   while (recv(socket.Get(), &time, sizeof(time), polls ? MSG_DONTWAIT : 0) < 0) {
     CUTOVER_CHECK(errno == EAGAIN || errno == EINTR);
+    std::this_thread::yield();
   }
   return time;
 }
