@@ -181,10 +181,10 @@ def create_midpoint_row(name: str, min_core_count: int) -> Row:
     ], min_core_count)
 
 
-def create_storm_row(name: str, max_ratio: float) -> Row:
+def create_storm_row(name: str, max_ratio: float | None, max_ms: float | None = 5) -> Row:
     return Row(partial(measure_storm, name), [
         Metric("bystander_over_baseline", max_ratio), Metric("worst_backend.bystander_p99_ms"),
-        Metric("worst_backend.baseline_p99_ms"), Metric("worst_backend.bystander_max_ms", 5),
+        Metric("worst_backend.baseline_p99_ms"), Metric("worst_backend.bystander_max_ms", max_ms),
         Metric(STALL_P99), Metric("drain_seconds"),
     ], 16)
 
@@ -218,6 +218,7 @@ ROWS = {
     "rack-midpoint": create_midpoint_row("rack-drain", 32),
     "backend-storm": create_storm_row("backend-storm", 1.25),
     "backend-storm-50000": create_storm_row("backend-storm-50000", 2),
+    "backend-storm-floor": create_storm_row("backend-storm-floor", None, None),
     "qemu-tls": create_qemu_row(True, speed=3, cpu=3, blackout=5),
     "qemu-plaintext": create_qemu_row(False, speed=None, cpu=2, blackout=2),
     "copy-roofline": Row(partial(measure_roofline, "copy"), [
