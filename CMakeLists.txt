@@ -22,4 +22,7 @@ foreach(component
   endif()
 endforeach()
 
+if(NOT CUTOVER_SANITIZERS)
+  cutover_optimize_at_link_time(base hypervisor channel vm host transport workload)
+endif()
 include(cmake/install.cmake)

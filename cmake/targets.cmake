@@ -71,3 +71,15 @@ function(cutover_add_proto target)
     target_link_libraries(${target} PUBLIC PkgConfig::GRPC)
   endif()
 endfunction()
+
+# cutover_optimize_at_link_time(NAME...)
+#
+# An operation crosses many small functions of these components, and inlining them saves a tenth of
+# its time (journal/catch-up.md). The others are left out, because each link repeats the work.
+function(cutover_optimize_at_link_time)
+  foreach(name ${ARGN})
+    target_compile_options(cutover_${name} PRIVATE -flto=auto)
+    # mold 1.10 drops symbols when only some objects are optimized this way.
+    target_link_options(cutover_${name} INTERFACE -flto=auto -fuse-ld=gold)
+  endforeach()
+endfunction()

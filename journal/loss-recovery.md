@@ -23,8 +23,9 @@ Longest operation in ms, two alternating runs each. The first two rows use that 
 Repairing only the first gap needs no new message, but mends one gap per round trip, and 5% loss makes more than that. Go-back-N is
 as good as the gap report while the link has capacity to waste.
 
-A gap report is a control message and only a hint, so a host that does not know it recovers by its timeout. A timeout repeats 4 KiB,
-followed by a frame that says how far the stream has been transmitted. If the timeout was spurious, that is all that it costs.
+A gap report is a control message and only a hint, so a host that does not know it recovers by its timeout. A timeout repeats the oldest
+4 KiB and the newest operation. If the timeout was spurious, that is all that it costs. At first an empty frame stood in for the newest
+operation. A review found that a 0.1.0 receiver ignores such a frame, and so got a lost window at 4 KiB per timeout.
 
 ## Not built
 

@@ -99,6 +99,14 @@ class ByteQueue {
     std::memcpy(Extend(sizeof(T)).data(), &record, sizeof(T));
   }
 
+  // Appends a record that is given as its fields. Building it on the stack first would stall the
+  // copy, whose wide loads cannot be forwarded from narrower stores (journal/catch-up.md).
+  template <Record... Fields>
+  void AppendFields(const Fields&... fields) {
+    uint8_t* next = Extend((sizeof(Fields) + ...)).data();
+    ((std::memcpy(next, &fields, sizeof(Fields)), next += sizeof(Fields)), ...);
+  }
+
   // Both keep the storage.
   void Clear() { head_ = tail_ = 0; }
   void Consume(size_t size) {

@@ -13,7 +13,7 @@ void Prefetch(const T* object, size_t size_bytes = sizeof(T)) {
   // The last byte counts too, since the object need not start a line.
   for (size_t offset = 0; offset < size_bytes; offset += kCacheLineBytes)
     __builtin_prefetch(bytes + offset);
-  __builtin_prefetch(bytes + size_bytes - 1);
+  if (size_bytes > alignof(T)) __builtin_prefetch(bytes + size_bytes - 1);
   // Otherwise g++ 12 finds that the function has no effect, and removes its calls.
   asm volatile("");
 }

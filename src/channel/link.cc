@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "channel/stream.h"
 #include "cutover/internal/wire.pb.h"
 
@@ -97,6 +98,8 @@ void Link::Flush(TimePoint now) {
   ByteQueue own_buffer = std::exchange(packet_, std::move(table_.flush_buffer_));
   packet_.Append(own_buffer.GetBytes());
   own_buffer.ConsumeAndShrink(own_buffer.GetSize());
+  for (const Stream* stream : streams_) Prefetch(stream);
+  for (const Stream* stream : streams_) stream->GetLog().PrefetchUntransmitted();
   for (Stream* stream : streams_) stream->WriteQueuedFrames(now);
   streams_.clear();
   SendPacket();

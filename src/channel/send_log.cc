@@ -4,30 +4,34 @@
 #include <cstddef>
 #include <cstring>
 
+#include "base/prefetch.h"
+
 namespace cutover {
 namespace {
 
-uint32_t GetRecordSize(const Operation& operation) {
-  return static_cast<uint32_t>(sizeof(LoggedOperation) + operation.GetPayloadBytes());
-}
+// The processor's own prefetcher takes over after this much.
+constexpr size_t kMaxPrefetchBytes = 320;
 
 // A read is charged for its result, which bounds the receiver's cache too.
 uint32_t GetWindowCost(const Operation& operation) { return sizeof(Operation) + operation.length; }
 
+void PrefetchStart(ByteSpan bytes) {
+  if (!bytes.empty()) Prefetch(bytes.data(), std::min(bytes.size(), kMaxPrefetchBytes));
+}
+
 }  // namespace
 
-void SendLog::Append(const LoggedOperation& logged, ByteSpan payload) {
-  uint8_t* record = records_.Extend(sizeof(logged) + payload.size()).data();
-  std::memcpy(record, &logged, sizeof(logged));
-  if (!payload.empty()) std::memcpy(record + sizeof(logged), payload.data(), payload.size());
+void SendLog::Append(const Caller& caller, const Operation& operation, ByteSpan payload) {
+  records_.AppendFields(caller.cookie[0], caller.cookie[1], caller.kind, operation.kind, operation.length, operation.target, operation.argument, operation.generation);
+  payloads_.Append(payload);
   ++count_;
-  if (logged.operation.AccessesGrant()) ++grant_access_count_;
+  if (operation.AccessesGrant()) ++grant_access_count_;
 }
 
 uint16_t SendLog::Transmit(ByteQueue& packet, size_t max_packet_bytes, uint32_t window_bytes) {
   uint16_t operation_count = 0;
   for (; CanTransmit(window_bytes); ++operation_count) {
-    const Operation operation = ReadRecordAt(transmitted_.offset).operation;
+    const Operation operation = ReadOperationAt(transmitted_.count);
     if (!CopyOperation(transmitted_, operation, packet, max_packet_bytes)) break;
     window_used_bytes_ += GetWindowCost(operation);
   }
@@ -36,61 +40,63 @@ uint16_t SendLog::Transmit(ByteQueue& packet, size_t max_packet_bytes, uint32_t 
 
 uint16_t SendLog::Retransmit(Cursor& cursor, SequenceRange range, ByteQueue& packet,
                              size_t max_packet_bytes) const {
-  for (; acknowledged_ + cursor.count + 1 < range.first; ++cursor.count) {
-    cursor.offset += GetRecordSize(ReadRecordAt(cursor.offset).operation);
-  }
+  SeekPast(cursor, range.first - 1);
   uint16_t operation_count = 0;
   while (acknowledged_ + cursor.count < range.last &&
-         CopyOperation(cursor, ReadRecordAt(cursor.offset).operation, packet, max_packet_bytes)) {
+         CopyOperation(cursor, ReadOperationAt(cursor.count), packet, max_packet_bytes)) {
     ++operation_count;
   }
   return operation_count;
 }
 
 Sequence SendLog::FindLastWithin(uint32_t size_bytes) const {
-  Sequence last = acknowledged_;
-  for (uint32_t offset = 0; offset < std::min(size_bytes, transmitted_.offset); ++last) {
-    offset += GetRecordSize(ReadRecordAt(offset).operation);
+  Cursor cursor;
+  while (cursor.count < transmitted_.count && cursor.GetSizeBytes() < size_bytes) {
+    cursor.Advance(ReadOperationAt(cursor.count));
   }
-  return last;
-}
-
-bool SendLog::CopyOperation(Cursor& cursor, const Operation& operation, ByteQueue& packet,
-                            size_t max_packet_bytes) const {
-  // The payload follows the operation in the log as it does in a frame.
-  static_assert(offsetof(LoggedOperation, operation) + sizeof(Operation) ==
-                sizeof(LoggedOperation));
-  const size_t size_bytes = sizeof(operation) + operation.GetPayloadBytes();
-  if (packet.GetSize() + size_bytes > max_packet_bytes) return false;
-  packet.Append(records_.GetBytes().subspan(cursor.offset + offsetof(LoggedOperation, operation),
-                                            size_bytes));
-  ++cursor.count;
-  cursor.offset += GetRecordSize(operation);
-  return true;
+  return acknowledged_ + cursor.count;
 }
 
 LoggedOperation SendLog::PopAcknowledged() {
-  const LoggedOperation logged = ReadRecordAt(0);
-  const uint32_t record_bytes = GetRecordSize(logged.operation);
-  records_.ConsumeAndShrink(record_bytes);
+  LoggedOperation logged;
+  std::memcpy(&logged, records_.GetBytes().data(), sizeof(logged));
+  const auto payload_bytes = static_cast<uint32_t>(logged.operation.GetPayloadBytes());
+  records_.ConsumeAndShrink(sizeof(logged));
+  if (payload_bytes > 0) payloads_.ConsumeAndShrink(payload_bytes);
   ++acknowledged_;
   --count_;
   if (logged.operation.AccessesGrant()) --grant_access_count_;
   // After a rewind, an earlier copy can be acknowledged ahead of the cursor.
   if (transmitted_.count > 0) {
     --transmitted_.count;
-    transmitted_.offset -= record_bytes;
+    transmitted_.payload_offset -= payload_bytes;
     window_used_bytes_ -= GetWindowCost(logged.operation);
   }
   return logged;
 }
 
-ByteSpan SendLog::GetRecordsAfter(Sequence sequence) const {
-  size_t offset = 0;
-  for (Sequence skipped = acknowledged_; skipped < sequence; ++skipped) {
-    offset += GetRecordSize(ReadRecordAt(offset).operation);
+void SendLog::PrefetchOldest() const { PrefetchStart(records_.GetBytes()); }
+
+void SendLog::PrefetchUntransmitted() const {
+  PrefetchStart(records_.GetBytes().subspan(transmitted_.count * sizeof(LoggedOperation)));
+  PrefetchStart(payloads_.GetBytes().subspan(transmitted_.payload_offset));
+}
+
+uint32_t SendLog::GetExportBytes(Sequence sequence) const {
+  Cursor cursor;
+  SeekPast(cursor, sequence);
+  return GetSizeBytes() - cursor.GetSizeBytes();
+}
+
+void SendLog::Export(Sequence sequence, std::string& output) const {
+  Cursor cursor;
+  for (SeekPast(cursor, sequence); cursor.count < count_;) {
+    const Operation operation = ReadOperationAt(cursor.count);
+    output += AsText(records_.GetBytes().subspan(cursor.count * sizeof(LoggedOperation),
+                                                 sizeof(LoggedOperation)));
+    output += AsText(GetPayload(cursor, operation));
+    cursor.Advance(operation);
   }
-  return records_.GetBytes().subspan(offset);
 }
 
 bool SendLog::Import(Sequence acknowledged, ByteSpan records) {
@@ -101,15 +107,34 @@ bool SendLog::Import(Sequence acknowledged, ByteSpan records) {
     Caller caller;
     OperationView view;
     if (!reader.Read(caller) || !ReadOperation(reader, view)) return false;
-    Append({caller, view.operation}, view.payload);
+    Append(caller, view.operation, view.payload);
   }
   return true;
 }
 
-LoggedOperation SendLog::ReadRecordAt(size_t offset) const {
-  LoggedOperation logged;
-  std::memcpy(&logged, records_.GetBytes().data() + offset, sizeof(logged));
-  return logged;
+Operation SendLog::ReadOperationAt(uint32_t index) const {
+  const uint8_t* record = records_.GetBytes().data() + (index * sizeof(LoggedOperation));
+  Operation operation;
+  std::memcpy(&operation, record + offsetof(LoggedOperation, operation), sizeof(operation));
+  return operation;
+}
+
+ByteSpan SendLog::GetPayload(const Cursor& cursor, const Operation& operation) const {
+  return payloads_.GetBytes().subspan(cursor.payload_offset, operation.GetPayloadBytes());
+}
+
+void SendLog::SeekPast(Cursor& cursor, Sequence sequence) const {
+  while (acknowledged_ + cursor.count < sequence) cursor.Advance(ReadOperationAt(cursor.count));
+}
+
+bool SendLog::CopyOperation(Cursor& cursor, const Operation& operation, ByteQueue& packet,
+                            size_t max_packet_bytes) const {
+  const ByteSpan payload = GetPayload(cursor, operation);
+  if (packet.GetSize() + sizeof(operation) + payload.size() > max_packet_bytes) return false;
+  packet.Append(operation);
+  packet.Append(payload);
+  cursor.Advance(operation);
+  return true;
 }
 
 }  // namespace cutover

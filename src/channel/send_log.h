@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "base/bytes.h"
 #include "channel/frame.h"
@@ -22,18 +23,27 @@ struct LoggedOperation {
 };
 
 // The operations of one stream that are not yet acknowledged, with a cursor between those that have
-// been transmitted and those that have not.
+// been transmitted and those that have not. Payloads are kept apart, so that an acknowledgment
+// reads only adjacent records.
 class SendLog {
  public:
-  // A position, counted from the oldest operation.
+  // A position, counted from the oldest operation and from its payload.
   struct Cursor {
     uint32_t count = 0;
-    uint32_t offset = 0;
+    uint32_t payload_offset = 0;
+
+    uint32_t GetSizeBytes() const {
+      return (count * uint32_t{sizeof(LoggedOperation)}) + payload_offset;
+    }
+    void Advance(const Operation& operation) {
+      ++count;
+      payload_offset += static_cast<uint32_t>(operation.GetPayloadBytes());
+    }
   };
 
-  bool IsEmpty() const { return records_.IsEmpty(); }
-  uint32_t GetSizeBytes() const { return records_.GetSize(); }
-  uint32_t GetUntransmittedBytes() const { return records_.GetSize() - transmitted_.offset; }
+  bool IsEmpty() const { return count_ == 0; }
+  uint32_t GetSizeBytes() const { return records_.GetSize() + payloads_.GetSize(); }
+  uint32_t GetUntransmittedBytes() const { return GetSizeBytes() - transmitted_.GetSizeBytes(); }
   Sequence GetAcknowledged() const { return acknowledged_; }
   Sequence GetLastTransmitted() const { return acknowledged_ + transmitted_.count; }
   Sequence GetLastAppended() const { return acknowledged_ + count_; }
@@ -44,7 +54,7 @@ class SendLog {
     return transmitted_.count < count_ && window_used_bytes_ < window_bytes;
   }
 
-  void Append(const LoggedOperation& logged, ByteSpan payload);
+  void Append(const Caller& caller, const Operation& operation, ByteSpan payload);
 
   // Appends the next operations to `packet` while they fit the window and `max_packet_bytes`.
   // Returns how many.
@@ -67,20 +77,29 @@ class SendLog {
   // Removes the oldest operation, which must exist.
   LoggedOperation PopAcknowledged();
 
-  // The records of the operations above `sequence`.
-  ByteSpan GetRecordsAfter(Sequence sequence) const;
+  // They load the memory that PopAcknowledged and Transmit will touch first.
+  void PrefetchOldest() const;
+  void PrefetchUntransmitted() const;
+
+  // An export holds each operation above `sequence`, followed by its payload.
+  uint32_t GetExportBytes(Sequence sequence) const;
+  void Export(Sequence sequence, std::string& output) const;
 
   // Follows another log: drops operations up to `acknowledged`, then appends `records`. Returns
   // false if they are malformed.
   bool Import(Sequence acknowledged, ByteSpan records);
 
  private:
-  LoggedOperation ReadRecordAt(size_t offset) const;
+  Operation ReadOperationAt(uint32_t index) const;
+  ByteSpan GetPayload(const Cursor& cursor, const Operation& operation) const;
+  // Moves `cursor` forward until it is past the operations up to `sequence`.
+  void SeekPast(Cursor& cursor, Sequence sequence) const;
   // Copies the operation at `cursor` and advances it. Returns false if it does not fit.
   bool CopyOperation(Cursor& cursor, const Operation& operation, ByteQueue& packet,
                      size_t max_packet_bytes) const;
 
   ByteQueue records_;
+  ByteQueue payloads_;
   uint32_t count_ = 0;
   Sequence acknowledged_ = 0;
   Cursor transmitted_;

@@ -14,6 +14,13 @@ namespace {
 constexpr uint32_t kWindowBytes = 600;
 constexpr size_t kPacketBytes = 400;
 
+std::string ExportLog(const SendLog& log, Sequence after) {
+  std::string bytes;
+  log.Export(after, bytes);
+  EXPECT_EQ(bytes.size(), log.GetExportBytes(after));
+  return bytes;
+}
+
 // Each operation is a write whose target is its sequence, so the model holds only the payloads.
 class SendLogTest : public testing::Test {
  protected:
@@ -21,8 +28,8 @@ class SendLogTest : public testing::Test {
     const auto sequence = static_cast<uint32_t>(acknowledged_ + payloads_.size() + 1);
     const std::string& payload =
         payloads_.emplace_back(random_.DrawBelow(200), static_cast<char>(sequence));
-    log_.Append({{.cookie = {sequence, 0}},
-                 {OperationKind::kWrite, static_cast<uint16_t>(payload.size()), sequence}},
+    log_.Append({.cookie = {sequence, 0}},
+                 {OperationKind::kWrite, static_cast<uint16_t>(payload.size()), sequence},
                 AsBytes(payload));
   }
 
@@ -91,22 +98,22 @@ TEST_F(SendLogTest, CopyFollowsIncrementalImports) {
   SendLog copy;
   for (int round = 0; round < 500; ++round) {
     for (uint64_t count = random_.DrawBelow(30); count > 0; --count) TakeRandomStep();
-    ASSERT_TRUE(copy.Import(log_.GetAcknowledged(), log_.GetRecordsAfter(copy.GetLastAppended())));
+    ASSERT_TRUE(copy.Import(log_.GetAcknowledged(), AsBytes(ExportLog(log_, copy.GetLastAppended()))));
     ASSERT_EQ(copy.GetLastAppended(), log_.GetLastAppended());
-    ASSERT_EQ(AsText(copy.GetRecordsAfter(0)), AsText(log_.GetRecordsAfter(0)));
+    ASSERT_EQ(ExportLog(copy, 0), ExportLog(log_, 0));
   }
 }
 
 TEST_F(SendLogTest, ImportRefusesATruncatedRecordAndALowerAcknowledgment) {
   Append();
-  const ByteSpan records = log_.GetRecordsAfter(0);
+  const std::string records = ExportLog(log_, 0);
   SendLog copy;
-  EXPECT_FALSE(copy.Import(5, records.first(records.size() - 1)));
+  EXPECT_FALSE(copy.Import(5, AsBytes(records).first(records.size() - 1)));
   EXPECT_FALSE(copy.Import(4, {}));
 }
 
 TEST_F(SendLogTest, ReadIsChargedToTheWindowForItsResult) {
-  for (int index = 0; index < 3; ++index) log_.Append({{}, {OperationKind::kRead, kPageSize}}, {});
+  for (int index = 0; index < 3; ++index) log_.Append({}, {OperationKind::kRead, kPageSize}, {});
   ByteQueue packet;
   EXPECT_EQ(log_.Transmit(packet, kPacketBytes, 2 * kPageSize), 2);
 }

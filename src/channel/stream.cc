@@ -33,7 +33,7 @@ Stream::~Stream() {
 
 void Stream::PrefetchRouteAndLog() const {
   Prefetch(&route_, offsetof(Route, alternate));
-  Prefetch(log_.GetRecordsAfter(0).data(), sizeof(LoggedOperation));
+  log_.PrefetchOldest();
 }
 
 ResultCode Stream::CheckWritable() {
@@ -44,10 +44,10 @@ ResultCode Stream::CheckWritable() {
   return ResultCode::kWouldBlock;
 }
 
-void Stream::Send(const LoggedOperation& logged, ByteSpan payload) {
-  log_.Append(logged, payload);
+void Stream::Send(const Caller& caller, const Operation& operation, ByteSpan payload) {
+  log_.Append(caller, operation, payload);
   if (endpoint_.GetContext().mutation == Mutation::kAcknowledgeFromSendLog) {
-    endpoint_.GetHandler().OnOperationEnded(route_, logged, ResultCode::kOk, {});
+    endpoint_.GetHandler().OnOperationEnded(route_, {caller, operation}, ResultCode::kOk, {});
   }
   QueueOnLink();
   if (log_.GetUntransmittedBytes() >= kBulkBytes) SkipBatch();
@@ -232,25 +232,22 @@ void Stream::FailLog() {
 
 void Stream::ForgetExports() { exported_sequence_ = exported_version_ = 0; }
 
-uint64_t Stream::GetUnexportedBytes() const {
-  return log_.GetRecordsAfter(exported_sequence_).size();
-}
+uint64_t Stream::GetUnexportedBytes() const { return log_.GetExportBytes(exported_sequence_); }
 
 void Stream::Export(StreamRecord record, std::string& output) {
   const Mutation mutation = endpoint_.GetContext().mutation;
   const bool omits_log = mutation == Mutation::kOmitSendLog;
-  const ByteSpan log_records = omits_log ? ByteSpan{} : log_.GetRecordsAfter(exported_sequence_);
   const ByteSpan results =
       mutation == Mutation::kForgetResults ? ByteSpan{} : results_.GetRecords();
   record.remote = GetRemote();
   record.route_epoch = route_.epoch;
   record.acknowledged = omits_log ? log_.GetLastAppended() : log_.GetAcknowledged();
   record.applied = applied_;
-  record.log_bytes = static_cast<uint32_t>(log_records.size());
+  record.log_bytes = omits_log ? 0 : log_.GetExportBytes(exported_sequence_);
   record.result_bytes = static_cast<uint32_t>(results.size());
   record.is_remote_gone = is_remote_gone_ ? 1 : 0;
   AppendRecord(output, record);
-  output += AsText(log_records);
+  if (!omits_log) log_.Export(exported_sequence_, output);
   output += AsText(results);
   exported_sequence_ = log_.GetLastAppended();
   exported_version_ = GetVersion();

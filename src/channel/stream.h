@@ -49,7 +49,7 @@ class Stream {
 
   // kOk if Send may be called, else kRemoteGone or kWouldBlock.
   ResultCode CheckWritable();
-  void Send(const LoggedOperation& logged, ByteSpan payload = {});
+  void Send(const Caller& caller, const Operation& operation, ByteSpan payload = {});
 
   // `frame` has passed the epoch check.
   void Receive(const StreamFrame& frame, TimePoint now);
@@ -88,6 +88,8 @@ class Stream {
   void ApplyHeldFrames();
   void ReportGaps();
   void RetransmitOldest(Sequence last, TimePoint now);
+  void WriteTimeoutProbe(TimePoint now);
+  void WriteRange(SendLog::Cursor& cursor, SequenceRange range);
   void WriteNextFrame(Epoch epoch, uint32_t window_bytes);
   // `write_operations` appends the operations from `first_sequence` on, and returns their count.
   void WriteFrame(Epoch epoch, Sequence first_sequence,

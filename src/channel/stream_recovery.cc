@@ -66,13 +66,27 @@ void Stream::Retransmit(std::span<const SequenceRange> gaps, TimePoint now) {
     if (range.first == log_.GetAcknowledged() + 1) timer_start_ = now;
     sampled_sequence_ = 0;
     last_retransmitted_ = range.last;
-    route_.link->ScheduleFlush(Urgency::kBatched);
-    for (; range.first <= range.last; range.first = log_.GetAcknowledged() + cursor.count + 1) {
-      WriteFrame(endpoint_.GetEpoch(), range.first, [&](ByteQueue& packet) {
-        return log_.Retransmit(cursor, range, packet, kMaxPacketBytes);
-      });
-    }
+    WriteRange(cursor, range);
   }
+}
+
+void Stream::WriteRange(SendLog::Cursor& cursor, SequenceRange range) {
+  route_.link->ScheduleFlush(Urgency::kBatched);
+  for (; range.first <= range.last; range.first = log_.GetAcknowledged() + cursor.count + 1) {
+    WriteFrame(endpoint_.GetEpoch(), range.first, [&](ByteQueue& packet) {
+      return log_.Retransmit(cursor, range, packet, kMaxPacketBytes);
+    });
+  }
+}
+
+// The oldest operations, and then the newest, which shows the receiver every gap between them.
+void Stream::WriteTimeoutProbe(TimePoint now) {
+  last_retransmitted_ = 0;
+  RetransmitOldest(log_.FindLastWithin(kTimeoutProbeBytes), now);
+  const Sequence newest = log_.GetLastTransmitted();
+  if (newest <= std::max(last_retransmitted_, log_.GetAcknowledged())) return;
+  SendLog::Cursor cursor;
+  WriteRange(cursor, {newest, newest});
 }
 
 // Once per loss: the frames that were already in flight report the same one.
@@ -100,10 +114,7 @@ bool Stream::CheckTimeout(TimePoint now) {
       context.counters.Add(Counter::kRetransmissions);
       timeout_count_ = std::min<uint8_t>(timeout_count_ + 1, 8);
       timer_start_ = now;
-      last_retransmitted_ = 0;
-      RetransmitOldest(log_.FindLastWithin(kTimeoutProbeBytes), now);
-      // One more frame, even if empty, tells the receiver how far the stream has been transmitted.
-      if (last_retransmitted_ < log_.GetLastTransmitted()) is_acknowledgment_due_ = true;
+      WriteTimeoutProbe(now);
       QueueOnLink();
     }
     link->Probe(now);

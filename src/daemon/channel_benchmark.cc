@@ -62,7 +62,11 @@ class NotifyProgram final : public GuestProgram {
     vcpu.TakePending(ports);
   }
 
-  void OnCompletion(Vcpu& vcpu, const Completion& completion) override {
+  void OnCompletions(Vcpu& vcpu, std::span<const Completion> completions) override {
+    for (const Completion& completion : completions) HandleCompletion(vcpu, completion);
+  }
+
+  void HandleCompletion(Vcpu& vcpu, const Completion& completion) {
     CUTOVER_CHECK(completion.result.IsOk());
     const TimePoint now = vcpu.GetTime();
     if (completion.cookie[0] == 0 || on_done_ == nullptr) return;

@@ -81,8 +81,12 @@ class ExchangeProgram final : public GuestProgram {
     EXPECT_GE(seen_sequence, previous_sequence);
   }
 
+  void OnCompletions(Vcpu& vcpu, std::span<const Completion> completions) override {
+    for (const Completion& completion : completions) HandleCompletion(vcpu, completion);
+  }
+
   // cookie[0] is 1 for the last call of an exchange, and cookie[1] is its sequence number.
-  void OnCompletion(Vcpu& vcpu, const Completion& completion) override {
+  void HandleCompletion(Vcpu& vcpu, const Completion& completion) {
     EXPECT_TRUE(completion.result.IsOk()) << GetResultName(completion.result.code);
     if (completion.cookie[0] == 0) return;
     VcpuRegisters& registers = vcpu.GetRegisters();

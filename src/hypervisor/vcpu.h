@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/clock.h"
@@ -45,6 +46,8 @@ struct Completion {
   Epoch remote_epoch = 0;
 };
 
+inline constexpr size_t kMaxCompletionsPerCall = 128;
+
 // What a guest program can do. Valid only during a GuestProgram callback.
 class Vcpu {
  public:
@@ -85,6 +88,11 @@ class Vcpu {
   virtual CallResult Grant(VmId remote, PageIndex page, bool is_writable) = 0;
   virtual CallResult Revoke(GrantRef ref) = 0;
 
+  // Hints that a call on the port or handle will follow, so that the cache misses of a batch of
+  // calls overlap. Any value is allowed.
+  virtual void PrefetchPort(PortNumber /*port*/) const {}
+  virtual void PrefetchMapping(MappingHandle /*handle*/) const {}
+
   // Calls that reach another VM, in order for each remote VM. One that returns kOk has exactly one
   // completion later, perhaps on another host; any other result means that nothing happened. After
   // kWouldBlock, OnWritable is called when the stream has room again.
@@ -112,7 +120,8 @@ class GuestProgram {
   virtual void OnTimer(Vcpu& vcpu) = 0;
   // A port has become pending and unmasked since the last TakePending.
   virtual void OnInterrupt(Vcpu& vcpu) = 0;
-  virtual void OnCompletion(Vcpu& vcpu, const Completion& completion) = 0;
+  // At most kMaxCompletionsPerCall, in the order in which the calls ended.
+  virtual void OnCompletions(Vcpu& vcpu, std::span<const Completion> completions) = 0;
   virtual void OnWritable(Vcpu& vcpu) = 0;
   // See Host::SignalVm.
   virtual void OnSignal(Vcpu& vcpu, Cookie value) = 0;

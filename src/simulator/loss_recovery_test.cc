@@ -63,13 +63,13 @@ TEST_F(LossRecoveryTest, OneTimeoutRecoversALostWindow) {
   EXPECT_EQ(GetCount(kSource, Counter::kDuplicateOperations), 0);
 }
 
-TEST_F(LossRecoveryTest, SpuriousTimeoutRepeatsOneOperation) {
+TEST_F(LossRecoveryTest, SpuriousTimeoutRepeatsOnlyTheOldestAndTheNewestOperation) {
   FilterStreamFramesFrom(kSource, FilterAction::kHold);
   StartWrites();
   GetWorld().RunUntil([&] { return GetCount(kSource, Counter::kDuplicateOperations) > 0; }, 1s);
   Deliver();
   ExpectWritesApplied();
-  EXPECT_EQ(GetCount(kSource, Counter::kDuplicateOperations), 1);
+  EXPECT_EQ(GetCount(kSource, Counter::kDuplicateOperations), 2);
 }
 
 TEST_F(LossRecoveryTest, GapReportWithInvalidRangesRepeatsEachOperationAtMostOnce) {

@@ -56,8 +56,8 @@ class VirtualHost::Adapters final : public MigrationObserver,
   void OnInterrupt(Vcpu& vcpu) override {
     if (!host_.IsDead()) program_->OnInterrupt(vcpu);
   }
-  void OnCompletion(Vcpu& vcpu, const Completion& completion) override {
-    if (!host_.IsDead()) program_->OnCompletion(vcpu, completion);
+  void OnCompletions(Vcpu& vcpu, std::span<const Completion> completions) override {
+    if (!host_.IsDead()) program_->OnCompletions(vcpu, completions);
   }
   void OnWritable(Vcpu& vcpu) override {
     if (!host_.IsDead()) program_->OnWritable(vcpu);

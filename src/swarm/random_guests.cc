@@ -174,7 +174,11 @@ void RandomGuests::OnInterrupt(Vcpu& vcpu) {
   }
 }
 
-void RandomGuests::OnCompletion(Vcpu& vcpu, const Completion& completion) {
+void RandomGuests::OnCompletions(Vcpu& vcpu, std::span<const Completion> completions) {
+  for (const Completion& completion : completions) HandleCompletion(vcpu, completion);
+}
+
+void RandomGuests::HandleCompletion(Vcpu& vcpu, const Completion& completion) {
   const GuestContext guest = EnterGuest(vcpu);
   ++completion_count_;
   const auto entry =

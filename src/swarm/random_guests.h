@@ -49,11 +49,12 @@ class RandomGuests final : public GuestProgram {
 
   void OnTimer(Vcpu& vcpu) override;
   void OnInterrupt(Vcpu& vcpu) override;
-  void OnCompletion(Vcpu& vcpu, const Completion& completion) override;
+  void OnCompletions(Vcpu& vcpu, std::span<const Completion> completions) override;
   void OnWritable(Vcpu& vcpu) override;
   void OnSignal(Vcpu& vcpu, Cookie value) override;
 
  private:
+  void HandleCompletion(Vcpu& vcpu, const Completion& completion);
   struct Guest {
     GuestBehavior behavior;
     GuestModel model;

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <functional>
 #include <span>
 
 #include "base/bytes.h"
@@ -14,6 +15,8 @@ namespace cutover {
 // Copies of up to kDatagramBatchSize datagrams, for one system call.
 class DatagramBatch {
  public:
+  using SendFunction = std::function<void(std::span<mmsghdr>)>;
+
   bool IsEmpty() const { return count_ == 0; }
   bool IsFull() const { return count_ == kDatagramBatchSize; }
 
@@ -25,7 +28,7 @@ class DatagramBatch {
   }
 
   // Leaves the batch empty.
-  void Send(DatagramIo& io) {
+  void Send(const SendFunction& send) {
     std::array<mmsghdr, kDatagramBatchSize> messages;
     auto* next = const_cast<uint8_t*>(bytes_.GetBytes().data());
     for (size_t index = 0; index < count_; ++index) {
@@ -36,7 +39,7 @@ class DatagramBatch {
                                  .msg_iov = &vectors_[index],
                                  .msg_iovlen = 1};
     }
-    io.Send(std::span(messages).first(count_));
+    send(std::span(messages).first(count_));
     count_ = 0;
     bytes_.Clear();
   }

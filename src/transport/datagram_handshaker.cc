@@ -195,13 +195,13 @@ uint64_t DatagramHandshaker::ComputeCookie(const SocketAddress& address,
 // `flight` supplies the sequence and the session id.
 void DatagramHandshaker::Send(const DatagramPeer& to, DatagramType type,
                               const DatagramHeader& flight, ByteSpan data) {
-  socket_.Queue(to,
-                {.socket = SocketIndex::kHandshake,
-                 .type = type,
-                 .sequence = flight.sequence,
-                 .session_id = flight.session_id},
-                data);
-  socket_.Flush();
+  socket_.GetWriter().Queue(to,
+                            {.socket = SocketIndex::kHandshake,
+                             .type = type,
+                             .sequence = flight.sequence,
+                             .session_id = flight.session_id},
+                            data);
+  socket_.GetWriter().Flush();
 }
 
 void DatagramHandshaker::Establish(Session session, uint64_t session_id,

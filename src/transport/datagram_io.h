@@ -36,6 +36,9 @@ class DatagramIo {
   virtual bool Receive(Receiver receiver) = 0;
 };
 
+// DatagramIo::Send through sendmmsg, for any thread.
+void SendDatagrams(int socket, std::span<mmsghdr> messages);
+
 // Uses sendmmsg and recvmmsg, and may move to another thread.
 std::unique_ptr<DatagramIo> CreateMmsgIo(int socket);
 

@@ -17,43 +17,17 @@ constexpr int kIpv6AndUdpHeaderBytes = 48;
 DatagramSocket::DatagramSocket(EventLoop& loop, int socket, std::unique_ptr<DatagramIo> io,
                                const LocalHost& local, FdWatch::Priority priority,
                                Receiver receiver)
-    : loop_(loop),
-      socket_(socket),
-      io_(std::move(io)),
+    : io_(std::move(io)),
       local_(local),
       receiver_(std::move(receiver)),
       watch_(
-          loop, socket_,
+          loop, socket,
           [this, &loop] {
             if (io_->Receive(std::bind_front(&DatagramSocket::Deliver, this))) loop.SkipNextSleep();
           },
           priority),
       delay_queue_(loop.GetTimers()),
-      loss_random_(CombineSeeds(static_cast<uint64_t>(local.GetSelf().id), socket_)),
-      sender_(socket_, *io_) {}
-
-void DatagramSocket::Queue(const DatagramPeer& to, DatagramHeader header, ByteSpan payload) {
-  header.sender = local_.GetSelf().id;
-  if (ApplyOutboundFault(to, header, payload)) return;
-  if (sender_.GetBatch().IsFull()) Flush();
-  sender_.GetBatch().Add(to.address, header, payload);
-}
-
-void DatagramSocket::Flush() { sender_.Flush(/*prefers_second_thread=*/loop_.IsSaturated()); }
-
-// Returns true if the datagram was dropped or delayed.
-bool DatagramSocket::ApplyOutboundFault(const DatagramPeer& to, const DatagramHeader& header,
-                                        ByteSpan payload) {
-  const LinkFault fault = local_.GetFault(to.id);
-  if (fault.drop_outbound || loss_random_.DrawBool(fault.loss_probability)) return true;
-  if (fault.outbound_delay == Duration::zero()) return false;
-  std::string datagram(AsText(GetRecordBytes(header)));
-  datagram += AsText(payload);
-  delay_queue_.Schedule(fault.outbound_delay, [this, to, bytes = std::move(datagram)] {
-    sendto(socket_, bytes.data(), bytes.size(), 0, to.address.Get(), to.address.GetSize());
-  });
-  return true;
-}
+      writer_(loop.GetTimers(), socket, std::bind_front(&DatagramIo::Send, io_.get()), local) {}
 
 // Returns true if the datagram was dropped or delayed.
 bool DatagramSocket::ApplyInboundFault(const ReceivedDatagram& datagram) {

@@ -5,22 +5,15 @@
 #include <span>
 #include <vector>
 
-#include "base/random.h"
 #include "transport/datagram.h"
 #include "transport/datagram_io.h"
-#include "transport/datagram_sender.h"
+#include "transport/datagram_writer.h"
 #include "transport/delay_queue.h"
 #include "transport/event_loop.h"
 #include "transport/local_host.h"
 #include "transport/socket_address.h"
 
 namespace cutover {
-
-// A remote host and its address.
-struct DatagramPeer {
-  HostId id{};
-  SocketAddress address;
-};
 
 struct ReceivedDatagram {
   DatagramPeer from;
@@ -35,31 +28,22 @@ class DatagramSocket {
   using Receiver = std::function<void(std::span<const ReceivedDatagram>)>;
 
   // `io` works on `socket`, which must outlive this object. What `receiver` queues is transmitted
-  // by the next Flush.
+  // by the writer's next Flush.
   DatagramSocket(EventLoop& loop, int socket, std::unique_ptr<DatagramIo> io,
                  const LocalHost& local, FdWatch::Priority priority, Receiver receiver);
 
-  // Copies the datagram, and fills in its sender. A full queue is flushed.
-  void Queue(const DatagramPeer& to, DatagramHeader header, ByteSpan payload);
-
-  // Datagrams that the kernel refuses are lost.
-  void Flush();
+  DatagramWriter& GetWriter() { return writer_; }
 
  private:
-  bool ApplyOutboundFault(const DatagramPeer& to, const DatagramHeader& header, ByteSpan payload);
   bool ApplyInboundFault(const ReceivedDatagram& datagram);
   void Deliver(std::span<const DatagramIo::Message> messages);
 
-  const EventLoop& loop_;
-  int socket_;
   std::unique_ptr<DatagramIo> io_;
   const LocalHost& local_;
   Receiver receiver_;
   FdWatch watch_;
   DelayQueue delay_queue_;
-  Random loss_random_;
-
-  DatagramSender sender_;
+  DatagramWriter writer_;
   std::vector<ReceivedDatagram> received_;
 };
 

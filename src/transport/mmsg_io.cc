@@ -22,13 +22,7 @@ class MmsgIo final : public DatagramIo {
     }
   }
 
-  // An error applies to the first message only, which is skipped.
-  void Send(std::span<mmsghdr> messages) override {
-    while (!messages.empty()) {
-      const int count = sendmmsg(socket_, messages.data(), messages.size(), 0);
-      messages = messages.subspan(std::max(count, 1));
-    }
-  }
+  void Send(std::span<mmsghdr> messages) override { SendDatagrams(socket_, messages); }
 
   bool Receive(Receiver receiver) override {
     for (size_t total = 0; total < kMaxDatagramsPerDispatch; total += kDatagramBatchSize) {
@@ -54,6 +48,14 @@ class MmsgIo final : public DatagramIo {
 };
 
 }  // namespace
+
+// An error applies to the first message only, which is skipped.
+void SendDatagrams(int socket, std::span<mmsghdr> messages) {
+  while (!messages.empty()) {
+    const int count = sendmmsg(socket, messages.data(), messages.size(), 0);
+    messages = messages.subspan(std::max(count, 1));
+  }
+}
 
 std::unique_ptr<DatagramIo> CreateMmsgIo(int socket) { return std::make_unique<MmsgIo>(socket); }
 

@@ -1,6 +1,7 @@
 #include "transport/udp_network.h"
 
 #include <array>
+#include <mutex>
 #include <utility>
 
 #include "base/prefetch.h"
@@ -14,7 +15,9 @@ constexpr uint64_t kBusyPacketCount = 16;
 
 }  // namespace
 
-class UdpNetwork::UdpSession final : public ChannelSession {
+class UdpNetwork::UdpSession final : public ChannelSession,
+                                     public PacketEncoder,
+                                     public std::enable_shared_from_this<UdpSession> {
  public:
   UdpSession(UdpNetwork& network, EstablishedDatagramSession established)
       : network_(network),
@@ -27,40 +30,61 @@ class UdpNetwork::UdpSession final : public ChannelSession {
   const Session& GetSession() const override { return session_; }
   Reassembler& GetReassembler() { return reassembler_; }
 
-  // The record buffers are 33 of a session's 76 KiB, but allocating them costs 1 us per packet.
-  void ReleaseBuffersUnlessBusy() {
-    if (GetRecentPacketCount() < kBusyPacketCount) session_.tls->ReleaseBuffers();
+  void Send(ByteSpan packet, bool is_urgent) override {
+    if (network_.loop_.IsSaturated() || !network_.send_thread_.IsIdle()) {
+      // What this thread has queued goes first.
+      network_.socket_.GetWriter().Flush();
+      network_.send_thread_.Queue(shared_from_this(), packet, is_urgent);
+    } else {
+      EncodePacket(packet, is_urgent, network_.socket_.GetWriter());
+      ReleaseBuffersUnlessBusy();
+    }
   }
 
-  void Send(ByteSpan packet, bool is_urgent) override {
-    network_.record_.Clear();
-    if (!session_.tls->Encrypt(packet, network_.record_)) return;
-    ReleaseBuffersUnlessBusy();
-    ByteSpan rest = network_.record_.GetBytes();
-    DatagramHeader header{
-        .type = DatagramType::kPacket,
-        .fragment_count = static_cast<uint8_t>(((rest.size() - 1) / max_fragment_bytes_) + 1),
-        .sequence = ++packet_count_,
-        .session_id = id_};
-    for (; !rest.empty(); ++header.fragment_index) {
+  void EncodePacket(ByteSpan packet, bool is_urgent, DatagramWriter& writer) override {
+    ByteQueue& record = writer.GetScratchBuffer();
+    record.Clear();
+    DatagramHeader header{.type = DatagramType::kPacket, .session_id = id_};
+    {
+      const std::scoped_lock lock(mutex_);
+      if (!session_.tls->Encrypt(packet, record)) return;
+      header.sequence = ++packet_count_;
+    }
+    header.fragment_count =
+        static_cast<uint8_t>(((record.GetSize() - 1) / max_fragment_bytes_) + 1);
+    for (ByteSpan rest = record.GetBytes(); !rest.empty(); ++header.fragment_index) {
       const size_t size = std::min(rest.size(), max_fragment_bytes_);
-      network_.socket_.Queue(peer_, header, rest.first(size));
+      writer.Queue(peer_, header, rest.first(size));
       rest = rest.subspan(size);
     }
-    std::vector<DatagramPeer>& hosts = network_.hosts_to_wake_;
-    if (is_urgent && (hosts.empty() || hosts.back().id != peer_.id)) hosts.push_back(peer_);
+    if (is_urgent) writer.RequestWake(peer_);
+  }
+
+  std::optional<size_t> Decrypt(ByteSpan record, MutableByteSpan packet) {
+    const std::scoped_lock lock(mutex_);
+    return session_.tls->Decrypt(record, packet);
+  }
+
+  // The record buffers are 33 of a session's 76 KiB, but allocating them costs 1 us per packet.
+  void ReleaseBuffersUnlessBusy() {
+    if (GetRecentPacketCount() >= kBusyPacketCount) return;
+    const std::scoped_lock lock(mutex_);
+    session_.tls->ReleaseBuffers();
   }
 
   void Close() override {
-    network_.socket_.Queue(peer_, {.type = DatagramType::kReset, .session_id = id_}, {});
+    network_.socket_.GetWriter().Queue(peer_, {.type = DatagramType::kReset, .session_id = id_},
+                                       {});
   }
 
  private:
   UdpNetwork& network_;
   uint64_t id_;
   DatagramPeer peer_;
-  uint32_t packet_count_ = 0;
   size_t max_fragment_bytes_;
+  // Guards packet_count_ and the TLS state, which the send thread uses too.
+  std::mutex mutex_;
+  uint32_t packet_count_ = 0;
   Session session_;
   Reassembler reassembler_;
 };
@@ -69,10 +93,12 @@ UdpNetwork::UdpNetwork(EventLoop& loop, const BoundEndpoint& endpoint,
                        std::unique_ptr<DatagramIo> io, LocalHost& local,
                        LoopThread& handshake_thread, Resolver& resolver)
     : SessionNetwork(loop.GetTimers(), local),
+      loop_(loop),
       handshake_thread_(handshake_thread),
       mailbox_(loop),
       socket_(loop, endpoint.data_socket.Get(), std::move(io), local,
               FdWatch::Priority::kDeferrable, std::bind_front(&UdpNetwork::HandleDatagrams, this)),
+      send_thread_(endpoint.data_socket.Get(), local),
       wake_socket_(endpoint.wake_socket.Get()),
       wake_watch_(loop, wake_socket_, [this] { DiscardWakeDatagrams(); }),
       handshaker_(
@@ -87,11 +113,8 @@ UdpNetwork::UdpNetwork(EventLoop& loop, const BoundEndpoint& endpoint,
                }}) {}
 
 void UdpNetwork::Flush() {
-  for (const DatagramPeer& peer : hosts_to_wake_) {
-    socket_.Queue(peer, {.socket = SocketIndex::kWake, .type = DatagramType::kWake}, {});
-  }
-  hosts_to_wake_.clear();
-  socket_.Flush();
+  socket_.GetWriter().Flush();
+  send_thread_.Flush();
 }
 
 void UdpNetwork::Connect(const HostRef& target) {
@@ -166,8 +189,9 @@ void UdpNetwork::HandleUnknownSession(const DatagramPeer& from, const DatagramHe
     early_datagrams_.push_back({header, std::string(AsText(payload))});
     return;
   }
-  socket_.Queue(from, {.type = DatagramType::kReset, .session_id = header.session_id}, {});
-  socket_.Flush();
+  socket_.GetWriter().Queue(from, {.type = DatagramType::kReset, .session_id = header.session_id},
+                            {});
+  socket_.GetWriter().Flush();
 }
 
 void UdpNetwork::HandleFragment(const std::shared_ptr<UdpSession>& session,
@@ -181,7 +205,7 @@ void UdpNetwork::HandleFragment(const std::shared_ptr<UdpSession>& session,
 
 void UdpNetwork::HandleRecord(const std::shared_ptr<UdpSession>& session, ByteSpan record) {
   const MutableByteSpan space = packet_bytes_.Prepare(kMaxRecordBytes);
-  const std::optional<size_t> size = session->GetSession().tls->Decrypt(record, space);
+  const std::optional<size_t> size = session->Decrypt(record, space);
   session->ReleaseBuffersUnlessBusy();
   if (!size.has_value()) {
     RemoveSession(*session);

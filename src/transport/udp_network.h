@@ -8,6 +8,7 @@
 #include "transport/datagram_handshaker.h"
 #include "transport/datagram_socket.h"
 #include "transport/mailbox.h"
+#include "transport/send_thread.h"
 #include "transport/session_network.h"
 
 namespace cutover {
@@ -46,16 +47,15 @@ class UdpNetwork final : public SessionNetwork {
   void DeliverPackets();
   void DiscardWakeDatagrams();
 
+  const EventLoop& loop_;
   LoopThread& handshake_thread_;
   Mailbox mailbox_;
   DatagramSocket socket_;
+  SendThread send_thread_;
   int wake_socket_;
   FdWatch wake_watch_;
   DatagramHandshaker handshaker_;
-  // The hosts that were sent an urgent packet since the last Flush.
-  std::vector<DatagramPeer> hosts_to_wake_;
   std::deque<EarlyDatagram> early_datagrams_;
-  ByteQueue record_;
   // The decrypted packets of one batch, their bytes, and the session of each.
   std::vector<ReceivedPacket> packets_;
   ByteQueue packet_bytes_;

@@ -300,7 +300,7 @@ class TestVm final : public Vcpu {
       PostCallback(world_.delay, [=, this, remote_epoch = target->epoch] {
         --unfinished_count_;
         const bool was_full = outstanding_counts_[remote]-- == world_.stream_capacity;
-        program->OnCompletion(*this, {cookie, {code}, data, remote_epoch});
+        program->OnCompletions(*this, std::array{Completion{cookie, {code}, data, remote_epoch}});
         if (was_full) program->OnWritable(*this);
       });
     });

@@ -7,11 +7,6 @@
 
 namespace cutover {
 
-bool ReadGuestEvent(ByteReader& reader, GuestEvent& event, ByteSpan& data) {
-  return reader.Read(event) && event.code < static_cast<uint16_t>(ResultCode::kCount) &&
-         reader.ReadBytes(event.length, data);
-}
-
 Domain::Domain(Router& router, VmId id, std::shared_ptr<GuestMemory> memory, DomainOwner& owner)
     : owner_(owner),
       mutation_(router.GetContext().mutation),
@@ -21,8 +16,8 @@ Domain::Domain(Router& router, VmId id, std::shared_ptr<GuestMemory> memory, Dom
 
 void Domain::QueueEvent(const Caller& caller, CallResult result, Epoch remote_epoch,
                         ByteSpan data) {
-  events_.Append(GuestEvent{caller, remote_epoch, result.value, static_cast<uint16_t>(result.code),
-                            static_cast<uint16_t>(data.size())});
+  events_.AppendFields(caller.cookie[0], caller.cookie[1], caller.kind, remote_epoch, result.value,
+                       static_cast<uint16_t>(result.code), static_cast<uint16_t>(data.size()));
   events_.Append(data);
   owner_.Wake();
 }

@@ -33,7 +33,10 @@ struct GuestEvent {
 };
 
 // Returns false if the next record is truncated or out of range.
-bool ReadGuestEvent(ByteReader& reader, GuestEvent& event, ByteSpan& data);
+inline bool ReadGuestEvent(ByteReader& reader, GuestEvent& event, ByteSpan& data) {
+  return reader.Read(event) && event.code < static_cast<uint16_t>(ResultCode::kCount) &&
+         reader.ReadBytes(event.length, data);
+}
 
 // What a VM shares with its peers (memory, ports, grants and streams), the hypercalls on it, and
 // the effect of the peers' operations. Vcpu documents the calls.
@@ -47,6 +50,8 @@ class Domain final : private StreamHandler {
   const PortTable& GetPorts() const { return ports_; }
   Endpoint& GetEndpoint() { return endpoint_; }
   const Endpoint& GetEndpoint() const { return endpoint_; }
+
+  void PrefetchMapping(MappingHandle handle) const { mappings_.PrefetchEntry(handle); }
 
   CallResult AllocatePort(VmId remote);
   CallResult SetMasked(PortNumber port, bool is_masked);

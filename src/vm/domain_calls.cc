@@ -88,7 +88,7 @@ CallResult Domain::Map(VmId remote, GrantRef ref, const Caller& caller) {
   const CallResult handle = ToAllocationResult(
       mappings_.Insert({.remote = remote, .ref = ref, .state = Mapping::State::kMapping}));
   if (handle.IsOk()) {
-    stream.Send({caller, {.kind = OperationKind::kMap, .target = ref, .argument = handle.value}});
+    stream.Send(caller, {.kind = OperationKind::kMap, .target = ref, .argument = handle.value});
   }
   return handle;
 }
@@ -104,7 +104,7 @@ CallResult Domain::Unmap(MappingHandle handle, const Caller& caller) {
   if (code == ResultCode::kRemoteGone) {
     QueueEvent(caller, {}, stream.GetRoute().epoch);
   } else {
-    stream.Send({caller, {.kind = OperationKind::kUnmap, .target = mapping->ref}});
+    stream.Send(caller, {.kind = OperationKind::kUnmap, .target = mapping->ref});
   }
   mappings_.Erase(handle);
   return {};
@@ -130,17 +130,16 @@ CallResult Domain::ReadGrant(MappingHandle handle, uint32_t offset, uint32_t len
 void Domain::SendBind(PortNumber port, Stream& stream, PortNumber remote_port,
                       const Caller& caller) {
   const Generation generation = ports_.StartBind(port, stream.GetRemote(), remote_port);
-  stream.Send({caller,
-               {.kind = OperationKind::kBind,
-                .target = remote_port,
-                .argument = port,
-                .generation = generation}});
+  stream.Send(caller, {.kind = OperationKind::kBind,
+                       .target = remote_port,
+                       .argument = port,
+                       .generation = generation});
 }
 
 CallResult Domain::SendToOtherEnd(const Port& port, OperationKind kind, const Caller& caller) {
   Stream& stream = endpoint_.GetStream(port.remote);
   if (const ResultCode code = stream.CheckWritable(); code != ResultCode::kOk) return {code};
-  stream.Send({caller, {.kind = kind, .target = port.remote_port, .generation = port.generation}});
+  stream.Send(caller, {.kind = kind, .target = port.remote_port, .generation = port.generation});
   return {};
 }
 
@@ -160,7 +159,7 @@ CallResult Domain::AccessGrant(MappingHandle handle, Operation operation, ByteSp
     return {};
   }
   if (const ResultCode code = stream.CheckWritable(); code != ResultCode::kOk) return {code};
-  stream.Send({caller, operation}, payload);
+  stream.Send(caller, operation, payload);
   return {};
 }
 

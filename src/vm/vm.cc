@@ -162,6 +162,11 @@ void Vm::DeliverEvents(ProgramVcpu& vcpu) {
   if (domain_.GetEvents().IsEmpty()) return;
   // The callbacks queue further events, which wait for the next slice.
   ByteQueue batch = std::exchange(domain_.GetEvents(), {});
+  std::vector<Completion>& completions = set_.completions_;
+  const auto deliver_completions = [&] {
+    if (!completions.empty()) program_->OnCompletions(vcpu, completions);
+    completions.clear();
+  };
   GuestEvent event;
   ByteSpan data;
   for (ByteReader reader(batch.GetBytes()); ReadGuestEvent(reader, event, data);) {
@@ -170,12 +175,15 @@ void Vm::DeliverEvents(ProgramVcpu& vcpu) {
     } else if (program_ == nullptr) {
       continue;
     } else if (event.caller.kind == Caller::Kind::kSignal) {
+      deliver_completions();
       program_->OnSignal(vcpu, event.caller.cookie);
     } else {
       const CallResult result{static_cast<ResultCode>(event.code), event.value};
-      program_->OnCompletion(vcpu, {event.caller.cookie, result, data, event.remote_epoch});
+      completions.push_back({event.caller.cookie, result, data, event.remote_epoch});
+      if (completions.size() == kMaxCompletionsPerCall) deliver_completions();
     }
   }
+  deliver_completions();
   if (!domain_.GetEvents().IsEmpty()) return;
   batch.ConsumeAndShrink(batch.GetSize());
   domain_.GetEvents() = std::move(batch);

@@ -47,6 +47,8 @@ class VmSet {
   std::function<void(const Vm&)> on_vcpu_change_;
   std::vector<Vm*> run_queue_;
   std::vector<Vm*> running_;
+  // The batch that the running VM is delivering.
+  std::vector<Completion> completions_;
   std::map<VmId, std::unique_ptr<Vm>> vms_;
   uint64_t memory_bytes_ = 0;
   std::vector<std::unique_ptr<Vm>> discarded_;

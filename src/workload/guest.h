@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "hypervisor/vcpu.h"
 #include "workload/content.h"
 #include "workload/latency_recorder.h"
@@ -108,7 +109,7 @@ class Guest {
   }
 
   void Prefetch(uint64_t address) const {
-    if (memory_data_ != nullptr) __builtin_prefetch(memory_data_ + address);
+    if (memory_data_ != nullptr) cutover::Prefetch(memory_data_ + address);
   }
 
   // Every store to the tables goes through here. `before` is what the address holds.

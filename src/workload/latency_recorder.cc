@@ -4,6 +4,8 @@
 #include <atomic>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace cutover {
 namespace {
 
@@ -14,6 +16,9 @@ constexpr uint64_t kMaxSlowRecordCount = 2'000'000;
 // lower threshold could log most operations, so it ends after kMaxShortRecordCount records.
 constexpr Duration kUnplannedFaultThreshold = 100ms;
 constexpr uint64_t kMaxShortRecordCount = 20'000;
+
+// A track's header and its first suffix maxima, which are all that most calls touch.
+constexpr size_t kTrackPrefetchBytes = 72;
 
 // Faster operations count as healthy without a look at the faults.
 Duration GetSlowThreshold(const Scenario& scenario) {
@@ -100,8 +105,7 @@ void LatencyRecorder::AggregateRecentCalls() {
   for (const AcknowledgedCall& call : calls) {
     if (std::exchange(last_target, call.target) == call.target) continue;
     if (const auto entry = targets_.find(call.target); entry != targets_.end()) {
-      __builtin_prefetch(entry->second.track);
-      __builtin_prefetch(&entry->second.track->suffix_maxima[6]);
+      Prefetch(entry->second.track, kTrackPrefetchBytes);
     }
   }
   for (const AcknowledgedCall& call : calls) AggregateCall(call);

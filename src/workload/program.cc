@@ -1,5 +1,7 @@
 #include "workload/program.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "workload/backlog.h"
@@ -53,6 +55,29 @@ void RequestStage(Guest& guest, WorkloadStage stage, TimePoint time) {
   }
 }
 
+void HandleCompletion(Guest& guest, const Completion& completion) {
+  const Call call = Call::Decode(completion.cookie);
+  const ResultCode code = completion.result.code;
+  --guest.registers.outstanding_call_count;
+  if (call.kind == CallKind::kConnect) {
+    CompleteConnectCall(guest, call, completion.result);
+    return;
+  }
+  // A kick that crossed the initiator's close is refused, which is a right answer.
+  if (code == ResultCode::kOk ||
+      (call.kind == CallKind::kKick && code == ResultCode::kPortNotBound)) {
+    guest.host.latency.RecordCall({guest.layout.vm, call.remote, completion.remote_epoch,
+                                   call.scheduled_time, guest.GetTime()});
+  } else {
+    guest.RecordFailure(call.remote, code);
+  }
+  if (call.kind == CallKind::kRingRead) {
+    CompleteRingRead(guest, call, completion);
+  } else if (call.kind <= CallKind::kRebind) {
+    CompleteOperation(guest, call, completion.result);
+  }
+}
+
 }  // namespace
 
 void HandleTimer(Guest& guest) {
@@ -79,10 +104,15 @@ void HandleInterrupt(Guest& guest) {
   guest.vcpu.TakePending(ports);
   if (guest.registers.stage < WorkloadStage::kConnected) return;
   const VmLayout& layout = guest.layout;
+  absl::InlinedVector<uint32_t, kMaxCompletionsPerCall> rings;
   for (const PortNumber port : ports) {
-    if (port > layout.inbound.GetCount()) continue;
-    guest.Prefetch(layout.GetRingAddress(port - 1) + offsetof(SharedRing, header));
+    if (port <= layout.inbound.GetCount()) {
+      guest.Prefetch(layout.GetRingAddress(port - 1) + offsetof(SharedRing, header));
+    } else if (port <= layout.GetEndCount()) {
+      rings.push_back(guest.Load<uint32_t>(layout.GetPortMapAddress(port)));
+    }
   }
+  PrefetchRings(guest, rings);
   for (const PortNumber port : ports) {
     if (port <= layout.inbound.GetCount()) {
       ReadInboundChannel(guest, port - 1);
@@ -92,27 +122,17 @@ void HandleInterrupt(Guest& guest) {
   }
 }
 
-void HandleCompletion(Guest& guest, const Completion& completion) {
-  const Call call = Call::Decode(completion.cookie);
-  const ResultCode code = completion.result.code;
-  --guest.registers.outstanding_call_count;
-  if (call.kind == CallKind::kConnect) {
-    CompleteConnectCall(guest, call, completion.result);
-    return;
+void HandleCompletions(Guest& guest, std::span<const Completion> completions) {
+  absl::InlinedVector<uint32_t, kMaxCompletionsPerCall> rings;
+  for (const Completion& completion : completions) {
+    const Call call = Call::Decode(completion.cookie);
+    if (call.kind == CallKind::kRingRead) rings.push_back(call.channel);
+    if (call.kind == CallKind::kWrite || call.kind == CallKind::kStampedNotify) {
+      Prefetch(&guest.GetClaim(call.channel));
+    }
   }
-  // A kick that crossed the initiator's close is refused, which is a right answer.
-  if (code == ResultCode::kOk ||
-      (call.kind == CallKind::kKick && code == ResultCode::kPortNotBound)) {
-    guest.host.latency.RecordCall({guest.layout.vm, call.remote, completion.remote_epoch,
-                                   call.scheduled_time, guest.GetTime()});
-  } else {
-    guest.RecordFailure(call.remote, code);
-  }
-  if (call.kind == CallKind::kRingRead) {
-    CompleteRingRead(guest, call, completion);
-  } else if (call.kind <= CallKind::kRebind) {
-    CompleteOperation(guest, call, completion.result);
-  }
+  PrefetchRings(guest, rings);
+  for (const Completion& completion : completions) HandleCompletion(guest, completion);
 }
 
 void HandleWritable(Guest& guest) {

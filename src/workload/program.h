@@ -8,7 +8,7 @@ namespace cutover {
 
 void HandleTimer(Guest& guest);
 void HandleInterrupt(Guest& guest);
-void HandleCompletion(Guest& guest, const Completion& completion);
+void HandleCompletions(Guest& guest, std::span<const Completion> completions);
 void HandleWritable(Guest& guest);
 void HandleSignal(Guest& guest, Cookie value);
 

@@ -102,6 +102,18 @@ void ProcessRing(Guest& guest, const Outbound& outbound, SharedRing& ring,
 
 }  // namespace
 
+void PrefetchRings(const Guest& guest, std::span<const uint32_t> outbound_indexes) {
+  for (const uint32_t index : outbound_indexes) {
+    guest.Prefetch(guest.layout.GetOutboundAddress(index));
+    guest.Prefetch(guest.layout.GetProgressAddress(index));
+  }
+  for (const uint32_t index : outbound_indexes) {
+    const OutboundChannel channel = guest.LoadOutbound(index);
+    guest.vcpu.PrefetchPort(channel.port);
+    guest.vcpu.PrefetchMapping(channel.first_handle);
+  }
+}
+
 void ServeRing(Guest& guest, uint32_t outbound_index) {
   guest.ModifyProgress(outbound_index, [&](ChannelProgress& progress) {
     if (progress.is_reading != 0) {

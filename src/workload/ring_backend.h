@@ -10,6 +10,9 @@
 
 namespace cutover {
 
+// Loads what ServeRing or CompleteRingRead will touch for each of these channels.
+void PrefetchRings(const Guest& guest, std::span<const uint32_t> outbound_indexes);
+
 // On an interrupt, or to resume a read that had to wait for room.
 void ServeRing(Guest& guest, uint32_t outbound_index);
 void RetryRingRead(Guest& guest, uint32_t outbound_index);

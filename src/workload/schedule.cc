@@ -107,6 +107,19 @@ void ResolveAlias(const Guest& guest, const ArrivalRates& rates, Arrival& arriva
   }
 }
 
+// Prefetches what the hypercall and its claim will touch.
+void PrefetchCall(const Guest& guest, const ArrivalRates& rates, const Arrival& arrival) {
+  if (arrival.kind >= rates.rebind_limit) return;
+  const OutboundChannel channel = guest.LoadOutbound(arrival.slot);
+  if (arrival.kind < rates.notify_limit) {
+    guest.vcpu.PrefetchPort(channel.port);
+    if (arrival.is_stamped) guest.vcpu.PrefetchMapping(channel.first_handle);
+  } else {
+    guest.vcpu.PrefetchMapping(channel.first_handle + 1);
+    Prefetch(&guest.GetClaim(arrival.slot));
+  }
+}
+
 void RunArrival(Guest& guest, const ArrivalRates& rates, const Arrival& arrival) {
   if (arrival.kind >= rates.rebind_limit) {
     SendRingRequest(guest, arrival.slot, arrival.time);
@@ -184,8 +197,10 @@ int64_t RunArrivals(Guest& guest) {
     registers.next_arrival += random.DrawExponential(mean_interval);
     time = GetArrivalTime(traffic, registers.next_arrival);
   }
-  for (Arrival& arrival : std::span(arrivals).first(count)) ResolveAlias(guest, rates, arrival);
-  for (const Arrival& arrival : std::span(arrivals).first(count)) RunArrival(guest, rates, arrival);
+  const std::span<Arrival> due = std::span(arrivals).first(count);
+  for (Arrival& arrival : due) ResolveAlias(guest, rates, arrival);
+  for (const Arrival& arrival : due) PrefetchCall(guest, rates, arrival);
+  for (const Arrival& arrival : due) RunArrival(guest, rates, arrival);
   registers.random_state = random.GetState();
   return time <= registers.stop_time ? time : kNoDeadline;
 }

@@ -23,8 +23,8 @@ class HostWorkload final : public Workload {
   void OnInterrupt(Vcpu& vcpu) override { RunCallback(vcpu, HandleInterrupt); }
   void OnWritable(Vcpu& vcpu) override { RunCallback(vcpu, HandleWritable); }
 
-  void OnCompletion(Vcpu& vcpu, const Completion& completion) override {
-    RunCallback(vcpu, [&](Guest& guest) { HandleCompletion(guest, completion); });
+  void OnCompletions(Vcpu& vcpu, std::span<const Completion> completions) override {
+    RunCallback(vcpu, [&](Guest& guest) { HandleCompletions(guest, completions); });
   }
 
   void OnSignal(Vcpu& vcpu, Cookie value) override {
