@@ -103,14 +103,17 @@ TEST_F(IntroductionTest, IntroductionIsAPrepareWithEpochZero) {
   Deliver();
 }
 
-// The link copies one VM in 20 ms.
 class LimitedIntroductionTest : public TranscriptTest {
  protected:
+  // More than the page scheduler's window, so that first rounds end one after another.
+  static constexpr PageIndex kLargePageCount = 256;
+  // For one such VM.
   static constexpr Duration kCopyTime = 20ms;
 
   static WorldOptions CreateLimitedOptions() {
     WorldOptions options = CreateOptions();
-    options.hosts[kSource].bandwidth_bytes_per_second = kPageCount * kPageSize * (1s / kCopyTime);
+    options.hosts[kSource].bandwidth_bytes_per_second =
+        uint64_t{kLargePageCount} * kPageSize * (1s / kCopyTime);
     return options;
   }
 
@@ -120,10 +123,10 @@ class LimitedIntroductionTest : public TranscriptTest {
 TEST_F(LimitedIntroductionTest, VmsThatWereCopiedMeanwhileCutAtIntervals) {
   constexpr int kVmCount = 20;
   std::vector<VmId> vms = {guest_};
-  while (vms.size() < kVmCount) vms.push_back(CreateVm(kSource, kPageCount));
-  for (const VmId vm : vms) {
-    for (PageIndex page = 0; page < kPageCount; ++page) {
-      Call(vm, calls::WriteMemory(uint64_t{page} * kPageSize, "data"));
+  while (vms.size() < kVmCount) {
+    vms.push_back(CreateVm(kSource, kLargePageCount));
+    for (PageIndex page = 0; page < kLargePageCount; ++page) {
+      Call(vms.back(), calls::WriteMemory(uint64_t{page} * kPageSize, "data"));
     }
   }
   FilterPackets(FilterAction::kHold, [](const auto&, const DecodedPacket& packet) {
@@ -138,10 +141,10 @@ TEST_F(LimitedIntroductionTest, VmsThatWereCopiedMeanwhileCutAtIntervals) {
   };
   RunFor(9 * kCopyTime / 2);
   Deliver();
-  RunFor(kCopyTime / 2);
+  RunFor(kCopyTime / 4);
   EXPECT_EQ(count_moved_vms(), 1);
   // The intervals add no time to the copy of all VMs.
-  RunFor((kVmCount - 4) * kCopyTime);
+  RunFor((kVmCount - 5) * kCopyTime);
   EXPECT_EQ(count_moved_vms(), kVmCount);
 }
 
