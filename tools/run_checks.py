@@ -36,6 +36,8 @@ PRESET_TARGETS = {"release": ["all"], "asan": ["all"], "fuzz": ["fuzzers"],
                   "tsan": [f"{name}_test" for name in TSAN_TESTS]}
 # The cores that each of the test suites that run side by side may count on.
 CORES_PER_SUITE = 8
+# With fewer jobs, the costly stages take over an hour, and run only when they are named.
+MIN_JOBS_FOR_COSTLY_STAGES = 4
 SHELL_SCRIPTS = ("dev", ".ci/run", "packaging/build-packages", "packaging/debian/postinst",
                  "packaging/debian/prerm", "packaging/debian/postrm")
 PYTEST = (sys.executable, "-m", "pytest", "--durations=10", "--tb=short")
@@ -229,19 +231,29 @@ class Stage:
     preset: str | None = None
     # True if its processes have timeouts on the real clock.
     is_real_time: bool = False
+    # True if it takes tens of CPU-minutes, mostly to compile.
+    is_costly: bool = False
 
 
 STAGES = {
     "style": Stage(Checks.check_style),
     "model": Stage(Checks.check_model),
-    "tidy": Stage(Checks.check_tidy, "release"),
-    "fuzz": Stage(Checks.check_fuzzers, "fuzz"),
+    "tidy": Stage(Checks.check_tidy, "release", is_costly=True),
+    "fuzz": Stage(Checks.check_fuzzers, "fuzz", is_costly=True),
     "e2e": Stage(Checks.check_end_to_end, "release", is_real_time=True),
-    "asan": Stage(Checks.check_asan, "asan", is_real_time=True),
+    "asan": Stage(Checks.check_asan, "asan", is_real_time=True, is_costly=True),
     "unit": Stage(Checks.check_units, "release", is_real_time=True),
     "tsan": Stage(Checks.check_tsan, "tsan", is_real_time=True),
     "history": Stage(Checks.check_history, "release", is_real_time=True),
 }
+
+
+def select_default_stages() -> list[str]:
+    if JOB_COUNT >= MIN_JOBS_FOR_COSTLY_STAGES:
+        return list(STAGES)
+    costly = [name for name, stage in STAGES.items() if stage.is_costly]
+    print(f"Skipped with {JOB_COUNT} jobs; to run them: ./dev test {' '.join(costly)}", flush=True)
+    return [name for name in STAGES if name not in costly]
 
 
 def run_stages(checks: Checks, stages: list[Stage]) -> None:
@@ -274,7 +286,8 @@ def main() -> int:
         parser.error(f"unknown stage {min(unknown)}; expected any of {', '.join(STAGES)}")
 
     checks = Checks(arguments.fuzz_seconds, arguments.fuzz_seed)
-    run_stages(checks, [STAGES[name] for name in dict.fromkeys(arguments.stages or STAGES)])
+    names = dict.fromkeys(arguments.stages or select_default_stages())
+    run_stages(checks, [STAGES[name] for name in names])
     failed_count = sum(tally.failed for _, tally in checks.results)
     if failed_count:
         print("Failed:", ", ".join(name for name, tally in checks.results if tally.failed))

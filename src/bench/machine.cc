@@ -18,6 +18,8 @@ namespace {
 constexpr size_t kLedgerChunkBytes = 256 << 10;
 // How often each host's overhead is read.
 constexpr Duration kSamplePeriod = 1s;
+// A sample takes about 4 ms, so this bounds them to a tenth of a core.
+constexpr Duration kMinSampleInterval = 40ms;
 
 Fleet::StatusCallback RespondWithStatus(const RpcCallback& respond) {
   return [respond](const absl::Status& status) { respond(ConvertToReply(status)); };
@@ -203,7 +205,7 @@ bench::Reply Machine::ReadLedger(const bench::LedgerPosition& position) {
 // On another thread, because the read waits for the host's address space lock, and a phase hit must
 // not wait behind it.
 void Machine::SampleOverhead() {
-  sample_timer_.StartAfter(kSamplePeriod / hosts_.size());
+  sample_timer_.StartAfter(std::max<Duration>(kSamplePeriod / hosts_.size(), kMinSampleInterval));
   if (is_sampling_) return;
   auto host = hosts_.upper_bound(last_sampled_host_);
   if (host == hosts_.end()) host = hosts_.begin();

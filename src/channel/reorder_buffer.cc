@@ -12,17 +12,18 @@ bool ReorderBuffer::Add(const StreamFrame& frame) {
   last_announced_ = std::max(last_announced_, last);
   if (header.operation_count == 0) return is_new;
   if (size_bytes_ + frame.operations.size() > max_bytes_) return true;
-  HeldFrame& held = frames_[header.first_sequence];
-  if (last > held.range.last) {
+  Entry& held = frames_[header.first_sequence];
+  if (last > held.last) {
     size_bytes_ = size_bytes_ - held.operations.size() + frame.operations.size();
-    held = {{header.first_sequence, last}, std::string(AsText(frame.operations))};
+    held = {last, std::string(AsText(frame.operations))};
   }
   return true;
 }
 
 std::optional<ReorderBuffer::HeldFrame> ReorderBuffer::TakeNext(Sequence applied) {
   if (frames_.empty() || frames_.begin()->first > applied + 1) return std::nullopt;
-  HeldFrame held = std::move(frames_.extract(frames_.begin()).mapped());
+  auto node = frames_.extract(frames_.begin());
+  HeldFrame held{{node.key(), node.mapped().last}, std::move(node.mapped().operations)};
   size_bytes_ -= held.operations.size();
   return held;
 }
@@ -33,7 +34,7 @@ std::vector<SequenceRange> ReorderBuffer::ListGaps(Sequence applied) const {
   for (const auto& [first, held] : frames_) {
     if (first > covered + 1) gaps.push_back({covered + 1, first - 1});
     if (gaps.size() == kMaxReportedGaps) return gaps;
-    covered = std::max(covered, held.range.last);
+    covered = std::max(covered, held.last);
   }
   if (last_announced_ > covered) gaps.push_back({covered + 1, last_announced_});
   return gaps;

@@ -36,8 +36,13 @@ class ReorderBuffer {
   std::vector<SequenceRange> ListGaps(Sequence applied) const;
 
  private:
+  struct Entry {
+    Sequence last = 0;
+    std::string operations;
+  };
+
   // By first sequence. They may overlap.
-  std::map<Sequence, HeldFrame> frames_;
+  std::map<Sequence, Entry> frames_;
   size_t max_bytes_;
   size_t size_bytes_ = 0;
   Sequence last_announced_ = 0;

@@ -1,5 +1,6 @@
 // Measures notifications between one pair of hosts, each on its own thread with the daemon's loop
-// and DTLS on loopback: saturated, and one at a time beside a bare UDP round trip. Prints JSON.
+// and DTLS on loopback: saturated, and one at a time beside bare UDP and DTLS round trips. Prints
+// JSON.
 
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -9,10 +10,12 @@
 #include <future>
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <thread>
 
 #include "base/histogram.h"
 #include "daemon/test_loopback_host.h"
+#include "transport/self_handshake.h"
 
 namespace cutover {
 namespace {
@@ -115,39 +118,75 @@ Measurement MeasureNotifications(uint32_t depth) {
   return program.GetMeasurement();
 }
 
-// Blocking sockets, with no encryption and no logic.
-Histogram MeasureBareRoundTrip() {
-  std::array<FileDescriptor, 2> sockets;
-  std::array<sockaddr_in, 2> addresses{};
-  const auto get_address = [&](size_t index) {
-    return reinterpret_cast<sockaddr*>(&addresses.at(index));
-  };
-  for (size_t index = 0; index < 2; ++index) {
-    sockets.at(index) = FileDescriptor(socket(AF_INET, SOCK_DGRAM, 0));
-    addresses.at(index) = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    socklen_t size = sizeof(sockaddr_in);
-    CUTOVER_CHECK(bind(sockets.at(index).Get(), get_address(index), size) == 0);
-    CUTOVER_CHECK(getsockname(sockets.at(index).Get(), get_address(index), &size) == 0);
+// One side of an exchange with no logic. With a context it uses DTLS and waits as a host does, in
+// an event loop. Without, it blocks on the socket.
+class BarePeer {
+ public:
+  BarePeer(const TlsContext* context, TlsSession::Side side)
+      : session_(context, TlsProtocol::kDtls, side) {
+    const sockaddr_in loopback{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    CUTOVER_CHECK(
+        bind(socket_.Get(), reinterpret_cast<const sockaddr*>(&loopback), sizeof(loopback)) == 0);
+    address_ = SocketAddress::GetLocalAddress(socket_.Get());
+    if (context != nullptr) watch_.emplace(loop_, socket_.Get(), [] {});
   }
-  const auto send_byte = [&](size_t from, char byte) {
-    sendto(sockets.at(from).Get(), &byte, 1, 0, get_address(1 - from), sizeof(sockaddr_in));
-  };
+
+  TlsSession& GetSession() { return session_; }
+
+  void Send(const BarePeer& to, uint8_t byte) {
+    output_.Clear();
+    CUTOVER_CHECK(session_.Encrypt({&byte, 1}, output_));
+    sendto(socket_.Get(), output_.GetBytes().data(), output_.GetSize(), 0, to.address_.Get(),
+           to.address_.GetSize());
+  }
+
+  uint8_t Receive() {
+    if (watch_.has_value()) loop_.WaitAndDispatch(clock_.Now() + 5ms);
+    std::array<uint8_t, 64> buffer{};
+    const ssize_t size = recv(socket_.Get(), buffer.data(), buffer.size(), 0);
+    CUTOVER_CHECK(size > 0);
+    ByteSpan record(buffer.data(), size);
+    uint8_t byte = 0;
+    CUTOVER_CHECK(session_.Decrypt(record, {&byte, 1}) == 1);
+    return byte;
+  }
+
+ private:
+  FileDescriptor socket_{socket(AF_INET, SOCK_DGRAM, 0)};
+  SocketAddress address_;
+  SteadyClock clock_;
+  EventLoop loop_{clock_};
+  std::optional<FdWatch> watch_;
+  TlsSession session_;
+  ByteQueue output_;
+};
+
+Histogram MeasureBareRoundTrip(const TlsContext* context) {
+  BarePeer client(context, TlsSession::Side::kClient);
+  BarePeer server(context, TlsSession::Side::kServer);
+  if (context != nullptr)
+    CUTOVER_CHECK(CompleteHandshake(client.GetSession(), server.GetSession()).ok());
   std::thread echo([&] {
-    for (char byte = 0; recv(sockets[1].Get(), &byte, 1, 0) == 1 && byte != 0;) send_byte(1, byte);
+    while (server.Receive() != 0) server.Send(client, 1);
   });
   const SteadyClock clock;
   Histogram latency;
   for (const TimePoint end = clock.Now() + kRunTime; clock.Now() < end;) {
     std::this_thread::sleep_for(kLoneInterval);
     const TimePoint start = clock.Now();
-    char byte = 1;
-    send_byte(0, byte);
-    CUTOVER_CHECK(recv(sockets[0].Get(), &byte, 1, 0) == 1);
+    client.Send(server, 1);
+    CUTOVER_CHECK(client.Receive() == 1);
     latency.Record(clock.Now() - start);
   }
-  send_byte(0, 0);
+  client.Send(server, 0);
   echo.join();
   return latency;
+}
+
+Histogram MeasureDtlsRoundTrip() {
+  const Credentials credentials = IssueCredentials(CreateCertificateAuthority("bare CA").value(),
+                                                   {.identity = {Role::kHost, "bare"}});
+  return MeasureBareRoundTrip(TlsContext::Create(credentials).value().get());
 }
 
 double GetMedianMicroseconds(const Histogram& latency) {
@@ -160,7 +199,8 @@ double GetMedianMicroseconds(const Histogram& latency) {
 int main() {
   const cutover::Measurement saturated = cutover::MeasureNotifications(8192);
   const double lone_us = cutover::GetMedianMicroseconds(cutover::MeasureNotifications(1).latency);
-  const double bare_us = cutover::GetMedianMicroseconds(cutover::MeasureBareRoundTrip());
+  const double bare_us = cutover::GetMedianMicroseconds(cutover::MeasureBareRoundTrip(nullptr));
+  const double dtls_us = cutover::GetMedianMicroseconds(cutover::MeasureDtlsRoundTrip());
   const auto count = static_cast<double>(saturated.count);
   std::cout << nlohmann::ordered_json{{"notifications_per_second",
                                        count / cutover::ToSeconds(cutover::kRunTime)},
@@ -168,6 +208,7 @@ int main() {
                                        count / saturated.cpu_seconds},
                                       {"lone_p50_us", lone_us},
                                       {"bare_p50_us", bare_us},
+                                      {"bare_dtls_p50_us", dtls_us},
                                       {"lone_over_bare", lone_us / bare_us}}
             << '\n';
 }

@@ -2,9 +2,12 @@
 
 #include <absl/status/status.h>
 
-#include "transport/tls_context.h"
+#include "transport/tls_session.h"
 
 namespace cutover {
+
+// Runs the handshake of two new sessions in memory.
+absl::Status CompleteHandshake(TlsSession& client, TlsSession& server);
 
 // Runs a handshake in memory, with `context` on both sides. Thread-safe.
 //
