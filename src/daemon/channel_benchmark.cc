@@ -16,6 +16,7 @@
 #include "base/histogram.h"
 #include "daemon/test_loopback_host.h"
 #include "transport/self_handshake.h"
+#include "transport/socket_address.h"
 
 namespace cutover {
 namespace {
