@@ -9,7 +9,8 @@
 namespace cutover {
 namespace {
 
-constexpr int kBackgroundNiceIncrement = 10;
+// At 10, a migration starves beside busy threads (journal/page-transfer.md).
+constexpr int kBackgroundNiceIncrement = 5;
 
 // On Linux, both calls affect only the calling thread.
 void LowerThreadPriority() {
