@@ -6,8 +6,6 @@
 namespace cutover {
 namespace {
 
-constexpr uint64_t kBatchesPerWindow = 8;
-
 // A flow with no progress for this long releases its part of the window.
 constexpr Duration kMinStallTime = 100ms;
 
@@ -130,8 +128,8 @@ void PageScheduler::FillSpareWindow(size_t window_index, TimePoint now) {
 }
 
 bool PageScheduler::SendBatch(Flow& flow, size_t window_index, TimePoint now) {
-  const auto max_pages = static_cast<uint32_t>(std::min<uint64_t>(
-      windows_.at(window_index).GetBytes() / kBatchesPerWindow / kPageSize, max_batch_pages_));
+  const auto max_pages = static_cast<uint32_t>(
+      std::min<uint64_t>(windows_.at(window_index).GetBatchBytes() / kPageSize, max_batch_pages_));
   std::optional<PageBatch> batch = flow.source->TakeBatch(max_pages);
   if (!batch) return false;
   const uint64_t size_bytes = batch->pages.size() * kPageSize;

@@ -29,6 +29,11 @@ bool HasNetworkQueue(const QueueEstimator& network) {
   return network.GetQueueDelay() > kMaxNetworkQueueDelay + network.GetBaseRoundTrip() / 2;
 }
 
+// Each batch costs several wake-ups, but leaves as one burst, which a slow network would queue.
+uint64_t PageWindow::GetBatchBytes() const {
+  return window_bytes_ / (has_seen_network_queue_ ? 8 : 3);
+}
+
 void PageWindow::MeasureRate(TimePoint now, uint64_t batch_bytes, Duration latency) {
   if (interval_bytes_ == 0) interval_start_ = now - latency;
   interval_bytes_ += batch_bytes;

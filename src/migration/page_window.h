@@ -16,6 +16,7 @@ bool HasNetworkQueue(const QueueEstimator& network);
 class PageWindow {
  public:
   uint64_t GetBytes() const { return window_bytes_; }
+  uint64_t GetBatchBytes() const;
   Duration GetSmoothedLatency() const { return smoothed_latency_; }
 
   // Call for each acknowledged batch. `network` measures the path that it took.

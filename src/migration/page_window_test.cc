@@ -39,6 +39,14 @@ TEST_F(PageWindowTest, StandingNetworkQueueShrinksItButNotBelowEightPages) {
   EXPECT_GE(window_.GetBytes(), 32 * kKiB) << "a batch is an eighth of the window";
 }
 
+TEST_F(PageWindowTest, BatchesAreLargeUntilTheNetworkHasShownAQueue) {
+  AcknowledgeBatches(100, 1ms, 1ms);
+  EXPECT_EQ(window_.GetBatchBytes(), window_.GetBytes() / 3);
+  AcknowledgeBatches(100, 1ms, 20ms);
+  AcknowledgeBatches(100, 1ms, 1ms);
+  EXPECT_EQ(window_.GetBatchBytes(), window_.GetBytes() / 8);
+}
+
 TEST_F(PageWindowTest, OneLateRoundTripSampleDoesNotShrinkIt) {
   const uint64_t size_bytes = AcknowledgeBatches(4, 1ms, 1ms);
   EXPECT_GE(AcknowledgeBatches(1, 1ms, 50ms), size_bytes);
