@@ -14,8 +14,12 @@ constexpr double kPlateauRatio = 0.8;
 constexpr uint32_t kPlateauRounds = 2;
 // A remainder below this share of the budget is not worth another round.
 constexpr uint64_t kSmallBudgetDivisor = 8;
-// In a longer round, the page threads' wake-ups do not matter, or the host's thread is busy.
-constexpr Duration kMaxRoundBeforeInline = 2ms;
+// If a round with many peer writes takes longer, the host's thread is too busy for inline rounds.
+constexpr Duration kMaxPeerRoundBeforeInline = 2ms;
+// A round that takes at most this share of the pause timeout is short.
+constexpr int kShortRoundDivisor = 8;
+// Peers' writes do not count as load if the guest dirties this many times more.
+constexpr uint64_t kGuestToPeerRatio = 8;
 // Inline rounds go on only while the remainder is at most this many of them.
 constexpr uint64_t kMaxInlineBacklogRounds = 4;
 // The remainder that is accepted for the cut doubles after every second inline round that does not
@@ -60,7 +64,8 @@ Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
     return Step::kContinue;
   }
   if (pages_per_second_ == kMinPagesPerSecond ||
-      (round.duration <= options_.pause_timeout / 8 && round.peer_bytes <= kMaxForwardedBytes)) {
+      (round.duration <= options_.pause_timeout / kShortRoundDivisor &&
+       round.peer_bytes <= kMaxForwardedBytes)) {
     return Step::kPause;
   }
   TightenLimit(round);
@@ -74,10 +79,12 @@ std::optional<Convergence::Step> Convergence::ChooseInlineStep(const RoundResult
   const uint64_t small_bytes = options_.final_budget_bytes / kSmallBudgetDivisor;
   const std::optional<uint64_t> last_bytes = std::exchange(bytes_before_inline_, std::nullopt);
   if (last_bytes && size_bytes + small_bytes >= *last_bytes) ++inline_plateau_count_;
+  const Duration max_duration = round.guest_bytes > round.peer_bytes * kGuestToPeerRatio
+                                    ? options_.pause_timeout / kShortRoundDivisor
+                                    : kMaxPeerRoundBeforeInline;
   const bool prefers_batches = !last_bytes && guest_plateau_count_ == 0;
   if (options_.sends_last_rounds_inline && inline_plateau_count_ < kMaxInlinePlateauRounds &&
-      round.duration <= kMaxRoundBeforeInline &&
-      size_bytes > small_bytes << (inline_plateau_count_ / 2) &&
+      round.duration <= max_duration && size_bytes > small_bytes << (inline_plateau_count_ / 2) &&
       size_bytes <= GetMaxInlineBytes(options_) * (prefers_batches ? 1 : kMaxInlineBacklogRounds)) {
     bytes_before_inline_ = size_bytes;
     return Step::kContinueInline;
