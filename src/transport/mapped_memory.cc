@@ -7,6 +7,7 @@
 #include <cstring>
 #include <utility>
 
+#include "transport/core_yielder.h"
 #include "transport/loop_thread.h"
 #include "transport/system_error.h"
 
@@ -19,11 +20,13 @@ constexpr size_t kReleaseStepBytes = 4 * kHugePageSize;
 // faults on older kernels. MADV_DONTNEED shares that lock, and releases it after each step.
 void ReleaseMapping(MutableByteSpan mapping) {
   const size_t misalignment = reinterpret_cast<uintptr_t>(mapping.data()) % kHugePageSize;
+  CoreYielder yielder;
   size_t step_bytes = kReleaseStepBytes - misalignment;
   for (MutableByteSpan rest = mapping; !rest.empty(); step_bytes = kReleaseStepBytes) {
     const size_t length = std::min(step_bytes, rest.size());
     madvise(rest.data(), length, MADV_DONTNEED);
     rest = rest.subspan(length);
+    yielder.YieldCore();
   }
   munmap(mapping.data(), mapping.size());
 }

@@ -52,8 +52,9 @@ absl::Status SecureStream::ReadPages(SegmentList& pages) {
 absl::Status SecureStream::FillSegments(SegmentList& segments, bool is_uncached) {
   TlsSession& tls = *session_.tls;
   while (!segments.IsEmpty()) {
-    if (input_.IsEmpty() && tls.IsPlaintext()) return socket_.Receive(segments);
     if (input_.IsEmpty() && !tls.HasPendingPlaintext()) {
+      if (is_uncached) YieldUnlessUrgent();
+      if (tls.IsPlaintext()) return socket_.Receive(segments);
       const size_t max_bytes =
           std::min(segments.GetRemainingBytes() + kMaxRecordBytes, kChunkBytes);
       CUTOVER_RETURN_IF_ERROR(socket_.Receive(input_, max_bytes));
@@ -86,6 +87,7 @@ absl::Status SecureStream::Write(ByteSpan bytes) {
 // ciphertext and its tag disagree.
 absl::Status SecureStream::WritePages(SegmentList& pages, SplicePipe& pipe) {
   if (session_.tls->IsPlaintext() && pages.GetRemainingBytes() >= kMinSpliceBytes) {
+    YieldUnlessUrgent();
     CUTOVER_RETURN_IF_ERROR(socket_.Send(output_, /*has_more=*/true));
     return output_.IsEmpty() ? socket_.Splice(pages, pipe) : absl::OkStatus();
   }
@@ -102,8 +104,13 @@ absl::Status SecureStream::WritePages(SegmentList& pages, SplicePipe& pipe) {
       pages.Consume(record.size());
     }
     CUTOVER_RETURN_IF_ERROR(Flush());
+    YieldUnlessUrgent();
   } while (output_.IsEmpty() && !pages.IsEmpty());
   return absl::OkStatus();
+}
+
+void SecureStream::YieldUnlessUrgent() {
+  if (session_.purpose == Purpose::kPages) yielder_.YieldCore();
 }
 
 void SecureStream::Wait(bool wants_input, bool has_unsent_pages) {

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "transport/core_yielder.h"
 #include "transport/handshake.h"
 #include "transport/tcp_socket.h"
 
@@ -55,11 +56,13 @@ class SecureStream {
 
  private:
   absl::Status FillSegments(SegmentList& segments, bool is_uncached);
+  void YieldUnlessUrgent();
 
   Session session_;
   TcpSocket socket_;
   ByteQueue input_;
   ByteQueue output_;
+  CoreYielder yielder_;
 };
 
 }  // namespace cutover
