@@ -33,9 +33,39 @@ changes. Seed 2 of `faults-at-peak` then failed at 219 ms. A second set of chang
 | And malloc keeps its heap, on huge pages | 198, 167, 211 |
 | **The first, and 1 ms in place of 2** | 174, 176, 182 |
 
-With that, seed 2 took 146 ms and seed 1 failed at 210, so **the problem is not solved**. The guest and its hypercalls are now over half of
-the time. What is left is to run them on another thread than the streams, which would end the simple barriers of
-[the threading model](../docs/threading.md), or to encrypt on the send thread, for about a tenth.
+With that, seed 2 took 146 ms and seed 1 failed at 210. The guest and its hypercalls were now over half of the time.
+
+## A better measurement
+
+Three runs could not resolve a tenth, so several verdicts above were wrong. The noise is the machine's: a pointer chase through 4 MiB
+takes from 35 to 190 ns a load, depending on its other tenants. From here on, two builds run at the same time, with 28 or 32 pauses each,
+and the figure is the loop's mean time in ms, with a standard error of 2 to 6. Each row is its own comparison.
+
+| change | before | after | kept |
+| --- | --- | --- | --- |
+| Deliver completions in batches; prefetch ports, mappings and claims; append records field by field | 152 of CPU | 131 | yes |
+| Only the last of those, which a profile had blamed for 8% (medians of 12) | 156 | 157 | yes |
+| Optimize the data path at link time | 126 of CPU | 116 | yes |
+| Keep a send log's payloads apart from its records, and prefetch a link's logs before a flush | 139 | 126 | yes |
+| Encrypt on the send thread | 137 | 126 | yes |
+| A ring of 2 MiB for that thread, in place of 1 MiB. With the smaller one, encrypting there had been a loss | 114 | 103 | yes |
+| Spin before waiting for a session's mutex, which the loop does 16 times | 98 | 97 | no |
+| Also prefetch each call's stream and the end of its log | 100 | 101 | no |
+| `-fno-tree-slp-vectorize` | 100 | 98 | no |
+| 5 ms between flushes; and a higher threshold for bulk streams (medians of 12) | 124 | 142; 165 | no |
+| And the heap on huge pages (medians of 12) | 165 | 193 | no |
+| **All that was kept** | 173 | 126 | |
+
+I had expected longer intervals to win, since each flush pays a few cache misses per stream. They lose because more bytes wait in the
+logs, and each new page of heap is a fault.
+
+A trace of the system calls shows two phases. The first 25 ms read 3,400 queued packets and serve every ring, with 2,000 page faults.
+The rest sends at 600 MB/s. The profile is flat: drawing the arrivals takes a tenth, recording their latency another, and receiving an
+eighth. The time is still proportional to the pause, at about 40 ms a second for such a backend, so **one that was paused for over 5 s
+misses the bound**, and in the machine's slowest minutes 1 pause of 3 s in 32 did. Only running vCPUs on other threads than the streams
+would change that by a factor, and it would end the simple barriers of [the threading model](../docs/threading.md).
+
+## Notes
 
 The interval is 16 times a flush's cost, up to 1 ms, so a loop that is saturated by a guest's stores and sends little does not wait.
 A loop that sleeps never starts the thread, because its wake-up would be added to every operation.
