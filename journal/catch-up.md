@@ -52,6 +52,7 @@ and the figure is the loop's mean time in ms, with a standard error of 2 to 6. E
 | Spin before waiting for a session's mutex, which the loop does 16 times | 98 | 97 | no |
 | Also prefetch each call's stream and the end of its log | 100 | 101 | no |
 | `-fno-tree-slp-vectorize` | 100 | 98 | no |
+| Read at most 128 KiB between slices, so that the guest's events stay in the cache | 164 | 160 | no |
 | 5 ms between flushes; and a higher threshold for bulk streams (medians of 12) | 124 | 142; 165 | no |
 | And the heap on huge pages (medians of 12) | 165 | 193 | no |
 | **All that was kept** | 173 | 126 | |
