@@ -15,7 +15,9 @@ class SummaryEncoder final : public PacketEncoder {
   explicit SummaryEncoder(const SocketAddress& address) : peer_{HostId{2}, address} {}
 
   void EncodePacket(ByteSpan packet, bool is_urgent, DatagramWriter& writer) override {
-    writer.Queue(peer_, {.type = DatagramType::kPacket, .sequence = static_cast<uint32_t>(packet.size())}, packet.last(1));
+    writer.Queue(peer_,
+                 {.type = DatagramType::kPacket, .sequence = static_cast<uint32_t>(packet.size())},
+                 packet.last(1));
     if (is_urgent) writer.RequestWake(peer_);
   }
 
@@ -27,7 +29,8 @@ class SendThreadTest : public testing::Test {
  protected:
   void SetUp() override {
     const sockaddr_in loopback{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    ASSERT_EQ(bind(receiver_.Get(), reinterpret_cast<const sockaddr*>(&loopback), sizeof(loopback)), 0);
+    ASSERT_EQ(bind(receiver_.Get(), reinterpret_cast<const sockaddr*>(&loopback), sizeof(loopback)),
+              0);
     encoder_ = std::make_shared<SummaryEncoder>(SocketAddress::GetLocalAddress(receiver_.Get()));
   }
 
@@ -51,7 +54,8 @@ TEST_F(SendThreadTest, PacketsStayInOrderAcrossFullAndFlushedBatches) {
   constexpr uint32_t kPacketCount = 100;
   constexpr uint32_t kFirstSizeBytes = 100'000;
   for (uint32_t index = 0; index < kPacketCount; ++index) {
-    thread_.Queue(encoder_, AsBytes(std::string(kFirstSizeBytes + index, static_cast<char>(index))), /*is_urgent=*/false);
+    thread_.Queue(encoder_, AsBytes(std::string(kFirstSizeBytes + index, static_cast<char>(index))),
+                  /*is_urgent=*/false);
     if (index % 5 == 4) thread_.Flush();
   }
   for (uint32_t index = 0; index < kPacketCount; ++index) {
