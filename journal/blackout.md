@@ -11,3 +11,63 @@ showed two kinds of cut.
 | A FINAL of 18 pages | 1.5 ms | 0.24 to encode it and 0.6 to receive it, into buffers that had never been touched. One send that woke a core took 0.44 |
 
 The guest dirties a page every 16 µs. A round on the page threads has four wake-ups and takes 0.5 to 1 ms, so it leaves 30 to 60 pages.
+
+## Options
+
+`single-vm` on a Zen 5 with the trace compiled in. Each row includes the kept rows above it, and each figure is one run.
+
+| option | blackout, ms | kept |
+| --- | --- | --- |
+| Before | 0.87, 1.2, 1.4, 1.5 | |
+| Poll for replies, and send rounds of up to 256 KiB **inline**, in the state as FINAL is | 1.29, 0.18, 1.09 | both |
+| Inline rounds of up to 512 KiB | 0.21, 1.33, 0.21, 1.94 | no |
+| And keep freed buffers (`mallopt`) | 0.19, 0.18, 0.20, 0.28 | the buffers |
+| **Inline rounds of at most 256 KiB each, from a remainder of up to 1 MiB** | 0.23, 0.19, 0.31, 0.30 | yes |
+| Also after rounds of 2 to 5 ms, if few of the bytes are peers'; at 400 MiB/s | 0.17, 0.18, 0.23 | yes |
+
+- A warm inline round takes 0.15 to 0.4 ms, so three to ten of them leave nothing for FINAL.
+- I expected inline rounds to be enough. But glibc returned their buffers to the kernel after each round, and a page then cost more in
+  page faults than the 16 µs in which the guest dirties the next. The remainder grew, and the attempt ended in a pause.
+- A first round is still cold. Bounding a round's size bounds that cost, and how long it holds the host's thread.
+- Running the guest on FINAL, or sending RELEASE with it, would save two of the three messages. Neither was built: the first lets two
+  hosts run the VM, and with the second a source could not take the VM back from a paused destination.
+- Of the 0.2 ms that remain, 0.06 are the benchmark's own observer. Three bare datagrams take 0.02 ms between threads that poll, and
+  0.17 between threads that sleep on different cores (`roofline_benchmark exchange`).
+
+## Polling
+
+The first version polled for 0.5 ms and kept its core. On a Zen 3 with Linux 6.18 the other host was often woken on that same core, so
+each message waited for a whole poll: 1.6 and 1.8 ms, against about 1.0 with no polling. The bare probe showed it too, with 8 ms.
+Polling now yields, and ends when a yield shows that the core is shared. A host does not poll while its wake-ups are late.
+
+## Host loops behind page threads
+
+The worst stalls and blackouts of `host-drain-2gib` were not in the handoff. Each wait of a host loop for a core was recorded, with the
+thread that held it. Nearly all were behind a page thread, which Linux lets finish its slice. Hosts are separate scheduler groups, so a
+nice level or `SCHED_IDLE` does not act between them.
+
+Zen 3, 40 guests of 128 MiB, three alternating runs. Rows after the second include polling.
+
+| option | waits over 0.7 ms behind a page thread | worst blackout, ms | worst stall, ms |
+| --- | --- | --- | --- |
+| No polling | 116, 97, 80 | 1.12, 0.83, 1.80 | 3.2, 2.4, 2.0 |
+| Polling | 69, 60, 82 | 1.57, 1.07, 0.93 | 3.0, 2.8, 1.8 |
+| A 0.4 ms slice for page threads | 50, 71, 72 | 0.55, 1.14, 0.67 | 2.1, 1.9, 1.7 |
+| A 20 ms slice for page threads, so that the loop preempts them | 19, 18, 14 | 0.48, 0.60, 0.98 | 4.1, 2.5, 2.3 |
+| A 0.5 ms slice for the loop | 80, 58, 106 | 1.45, 2.56, 0.99 | 1.8, 2.9, 1.9 |
+| **Page threads yield after each 240 KiB** | 0, 1, 0 | 0.52, 0.49, 0.59 | 2.0, 3.4, 1.6 |
+
+In a shortened `heavy-precopy`, yielding took those waits from 33, 42 and 46 to 0, 0 and 1. A yield forfeits the thread's slice, so a
+thread yields only while it spends less time in the run queue than on a core. That rule was reasoned: the starvation that first
+suggested it turned out to be [the handshake thread's](page-transfer.md#beside-busy-cores).
+
+Three smaller delays went too, and were not timed by themselves. A saturated loop held FINAL and RELEASE back for its guests' slices,
+which was 2 ms each in the worst cut of a `heavy-precopy` trace. Logging the attempt held CONFIRM back for 0.1 ms, and the directory's
+call held the gate's acknowledgments for 0.15.
+
+## Not solved
+
+- With TLS on the Zen 3, `single-vm` has a blackout of 0.2 to 0.3 ms in some runs and 1.2 to 2.5 in others. Probably its slower cipher
+  keeps inline rounds from converging, but that was not traced.
+- A few waits of 3 to 4 ms remain in each drain, behind a thread that is neither a page thread nor a host loop. One of them sets the worst
+  stall in about one run of three. The benchmark's own reader of `/proc/PID/smaps` is a candidate.

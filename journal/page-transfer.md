@@ -100,6 +100,48 @@ All but the first page thread at `SCHED_IDLE`, against all at `SCHED_BATCH` and 
 | The same: worst stall, ms | 3.7, 3.1, 3.4 | 3.1, 2.2, 2.3 | 5.0, 2.4, 1.9 |
 | `heavy-precopy` with 512 MiB guests beside 32 busy loops, one run: seconds, progress | 23.8, 0.92 | 3.9, 0.995 | 4.1, 0.98 |
 
+## Beside busy cores
+
+Background threads were later moved to nice 10, and that was not measured beside other work. A local cluster hides the effect, because
+each host has its own session and so its own scheduler group: beside 32 busy loops, `single-vm` takes 0.65 s at nice 10 and 0.74 at nice 0.
+With everything in one group, as in a container, it starved.
+
+| page threads | handshake thread | `single-vm` beside 32 busy loops, s |
+| --- | --- | --- |
+| nice 10 | nice 10 | 35 |
+| The same with a 0.3 ms slice | | over 6, twice |
+| nice 5 | nice 10 | 5.7, and over 3 |
+| nice 10 | nice 5 | over 3 |
+| **nice 5** | **nice 5** | 1.12, 1.13, 1.15 |
+| nice 0 | nice 0 | 0.88 |
+
+In the runs that were cut off, half of the twelve connections had carried almost nothing.
+
+The host loop also shared three mutexes with these threads: the receive table's, the limiter's and the one for the trusted CAs. Linux
+lends a waiter's priority only if that is a real-time one, so `PTHREAD_PRIO_INHERIT` would not help. The loop now leaves its changes to
+the holder, and the CAs are read with no lock. No stall was traced to them. The urgent page thread still takes the first two.
+
+## The size of a batch
+
+At 64 MiB/s a batch was an eighth of a 2 MiB window. In a profile of `rack-drain`, the cipher and the copies were only a third of the page
+threads' time. The bare probe at that rate, with 256 KiB writes, takes 2.5 CPU s/GiB on the Zen 5 and 1.1 to 1.5 on the Zen 3.
+
+Page threads' CPU s/GiB on the Zen 5, with 8 MiB guests:
+
+| batch | `rack-drain` | `quarter-rack` | kept |
+| --- | --- | --- | --- |
+| An eighth of the window | 2.15, 2.15 | 3.59, 3.45 | |
+| The same, with one write for each batch | 2.16 | | no |
+| Half | 1.80 | | no: a slow network would queue each 1 MiB burst in front of handoff messages |
+| **A third, until the network has shown a queue** | 2.04, 1.99 | 2.55, 2.08 | yes |
+
+On a saturated machine, late wake-ups look like a queue, so most hosts of `rack-drain` return to small batches. The runs of
+`quarter-rack` also differ by the changes of [the blackout](blackout.md). None of this was run on a real network.
+
+Two more attempts at the CPU time of an unlimited copy failed. Four sending threads for twelve connections took 0.55 and 0.61 s/GiB in
+plaintext against 0.59 and 0.64, at two thirds of the speed. Eight threads at each end took 1.87, 2.02 and 1.60 with TLS on the Zen 3 against
+about 2.0, at four fifths of the speed. Kernel TLS would remove OpenSSL's copies, but the kernel here is built without it.
+
 ## First touch
 
 Without `--prefault`, the same TLS copy ran at 1.5 to 2.5 GiB/s and 3.3 to 6.6 CPU s/GiB, because this machine hands idle memory back to

@@ -112,6 +112,8 @@ A trace of every handoff message and every turn of the host loops, in shortened 
   guests, alternating, the worst stall of 40 went from 2.7, 2.6 and 2.4 ms to 1.8, 2.4 and 1.7, and the worst blackout from 0.89, 0.45 and 0.93
   to 1.07, 0.55 and 1.03. Flushing from within the packet's handler was not built: over TCP it would re-enter the session that is delivering.
 
+[The blackout](blackout.md) has what was found later.
+
 ## Not solved
 
 - Without a bandwidth limit, a source does not notice spare bandwidth, and a destination prefers no source.
