@@ -65,6 +65,17 @@ Three smaller delays went too, and were not timed by themselves. A saturated loo
 which was 2 ms each in the worst cut of a `heavy-precopy` trace. Logging the attempt held CONFIRM back for 0.1 ms, and the directory's
 call held the gate's acknowledgments for 0.15.
 
+## Result
+
+On the Zen 3, before and after, in separate series. In the first run of the later one, the outer host withheld a sixth to a quarter of the
+CPU time, and the bare probe's stall rose with ours.
+
+| worst of a run, ms | before | after | bare UDP beside a bare copy |
+| --- | --- | --- | --- |
+| `heavy-precopy`, stall | 6.4, 7.0, 11.4 | 20.4, 3.8, 3.7 | 5.2, 0.70, 0.39 |
+| `host-drain-2gib`, stall | | 22.7, 1.6, 3.8 | 7.7, 1.7, 1.5 |
+| `host-drain-2gib`, blackout | | 10.5, 0.74, 0.73 | 0.73, 0.16, 0.23 |
+
 ## Not solved
 
 - With TLS on the Zen 3, `single-vm` has a blackout of 0.2 to 0.3 ms in some runs and 1.2 to 2.5 in others. Probably its slower cipher

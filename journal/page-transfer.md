@@ -115,7 +115,12 @@ With everything in one group, as in a container, it starved.
 | **nice 5** | **nice 5** | 1.12, 1.13, 1.15 |
 | nice 0 | nice 0 | 0.88 |
 
-In the runs that were cut off, half of the twelve connections had carried almost nothing.
+In the runs that were cut off, half of the twelve connections had carried almost nothing. A shortened `heavy-precopy` beside the same loops
+ends in 7.4 s at nice 5 and 4.7 at nice 0, where an idle machine needs 1.3.
+
+What nice 5 costs `rack-drain` is not settled. For the page threads, the stall p99 was 32 to 38 ms against 31 and 36. The handshake thread was
+compared only while the outer host withheld much CPU time: 131, 96, 333 and 215 ms at nice 5 against 102, 60, 242 and 213 at nice 10, but with 46
+aborted attempts in all against 426.
 
 The host loop also shared three mutexes with these threads: the receive table's, the limiter's and the one for the trusted CAs. Linux
 lends a waiter's priority only if that is a real-time one, so `PTHREAD_PRIO_INHERIT` would not help. The loop now leaves its changes to

@@ -21,7 +21,7 @@ Figures are stall p99 in ms on 32 virtual cores. The *small rack* is `rack-drain
 | A 2 ms slice for the loop, so that it preempts all other threads | 30 against 23 | no |
 | **Introduce one peer host at a time, during pre-copy** | Small rack: 16 to 29 in seven runs, median 22, against 23 to 38 in six, median 26. See below | yes |
 | And wait between introductions for one or three times the last one's duration | 20, 19 and 19, 17, against 18, 16 | no |
-| Background threads at nice 10; an interval of 16 times the wait for a core in place of 10. Small rack on a faster link | 28, 30; 39, 27; against 48, 35. At nice 15, attempts aborted on a contended machine | nice 10, and 15 times |
+| Background threads at nice 10; an interval of 16 times the wait for a core in place of 10. Small rack on a faster link | 28, 30; 39, 27; against 48, 35. At nice 15, attempts aborted on a contended machine | 15 times; nice 10 [starved a copy](page-transfer.md#beside-busy-cores) |
 
 An introduction waits for the last one's reply, so the pace follows the load with no constant to tune. It costs a drain nothing, because the
 link copies the next VMs meanwhile. It matters most where all hosts share one scheduler group, as in a container with a CPU limit:
