@@ -99,11 +99,12 @@ class ByteQueue {
     std::memcpy(Extend(sizeof(T)).data(), &record, sizeof(T));
   }
 
-  // Appends a record that is given as its fields. Building it on the stack first would stall the
-  // copy, whose wide loads cannot be forwarded from narrower stores (journal/catch-up.md).
-  template <Record... Fields>
+  // Appends a T that is given as its fields, in order. Building it on the stack first would stall
+  // the copy, whose wide loads cannot be forwarded from narrower stores (journal/catch-up.md).
+  template <Record T, Record... Fields>
   void AppendFields(const Fields&... fields) {
-    uint8_t* next = Extend((sizeof(Fields) + ...)).data();
+    static_assert((sizeof(Fields) + ...) == sizeof(T));
+    uint8_t* next = Extend(sizeof(T)).data();
     ((std::memcpy(next, &fields, sizeof(Fields)), next += sizeof(Fields)), ...);
   }
 

@@ -22,7 +22,9 @@ void PrefetchStart(ByteSpan bytes) {
 }  // namespace
 
 void SendLog::Append(const Caller& caller, const Operation& operation, ByteSpan payload) {
-  records_.AppendFields(caller.cookie[0], caller.cookie[1], caller.kind, operation.kind, operation.length, operation.target, operation.argument, operation.generation);
+  records_.AppendFields<LoggedOperation>(caller.cookie[0], caller.cookie[1], caller.kind,
+                                         operation.kind, operation.length, operation.target,
+                                         operation.argument, operation.generation);
   payloads_.Append(payload);
   ++count_;
   if (operation.AccessesGrant()) ++grant_access_count_;

@@ -29,7 +29,7 @@ class SendLogTest : public testing::Test {
     const std::string& payload =
         payloads_.emplace_back(random_.DrawBelow(200), static_cast<char>(sequence));
     log_.Append({.cookie = {sequence, 0}},
-                 {OperationKind::kWrite, static_cast<uint16_t>(payload.size()), sequence},
+                {OperationKind::kWrite, static_cast<uint16_t>(payload.size()), sequence},
                 AsBytes(payload));
   }
 
@@ -98,7 +98,8 @@ TEST_F(SendLogTest, CopyFollowsIncrementalImports) {
   SendLog copy;
   for (int round = 0; round < 500; ++round) {
     for (uint64_t count = random_.DrawBelow(30); count > 0; --count) TakeRandomStep();
-    ASSERT_TRUE(copy.Import(log_.GetAcknowledged(), AsBytes(ExportLog(log_, copy.GetLastAppended()))));
+    ASSERT_TRUE(
+        copy.Import(log_.GetAcknowledged(), AsBytes(ExportLog(log_, copy.GetLastAppended()))));
     ASSERT_EQ(copy.GetLastAppended(), log_.GetLastAppended());
     ASSERT_EQ(ExportLog(copy, 0), ExportLog(log_, 0));
   }

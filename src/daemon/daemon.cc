@@ -19,7 +19,6 @@
 #include "rpc/enum_names.h"
 #include "transport/delay_queue.h"
 #include "transport/mapped_memory.h"
-#include "vm/vm_set.h"
 
 namespace cutover {
 namespace {
@@ -50,6 +49,9 @@ void LogAttempt(const v1::AttemptSummary& attempt) {
             {"handoff_us", attempt.handoff_us()},
             {"wire_bytes", attempt.wire_bytes()}});
 }
+
+// Logging wakes a thread, which would delay CONFIRM.
+constexpr Duration kAttemptLogDelay = 500us;
 
 // By default glibc returns a freed buffer of a few hundred KiB to the kernel. Each late round and
 // FINAL would then take longer to fault their buffers in than to send them (journal/blackout.md).
@@ -281,8 +283,7 @@ void RealDaemon::OnMigrationEvent(const MigrationEvent& event) {
 void RealDaemon::OnAttemptEnded(const v1::AttemptSummary& summary) {
   observer_.OnAttemptEnded(summary);
   if (metrics_ != nullptr) metrics_->RecordAttempt(summary);
-  // Logging wakes a thread, which would delay CONFIRM.
-  delayed_logs_.Schedule(kTeardownDelay, [summary] { LogAttempt(summary); });
+  delayed_logs_.Schedule(kAttemptLogDelay, [summary] { LogAttempt(summary); });
 }
 
 }  // namespace

@@ -36,8 +36,8 @@ class CandidateCache {
   std::vector<Candidate>& GetCandidates() { return candidates_; }
   Candidate* FindCandidate(const std::string& name);
 
-  // Counts this host's attempts, which a destination's usage may not yet show. Counting one twice
-  // only delays a choice until the attempt ends. Call it once after each Refresh.
+  // Counts this host's attempts, which a destination's usage may or may not show yet.
+  // Call it once after each Refresh.
   void ReserveOutgoing(const LocalVms& vms);
 
  private:

@@ -183,6 +183,18 @@ TEST_F(ConcurrentMigrationTest, PatchedHostIsPreferredForFourCopies) {
   EXPECT_EQ(CountVms("patched"), 4);
 }
 
+TEST_F(DrainAgentTest, MigrateFillsADestinationWhoseUsageShowsAnEarlierAttempt) {
+  fleet_.AddRack(0, 1);
+  fleet_.AddRack(1, 1, {.capacity_bytes = 8 * kMiB, .bandwidth_bytes_per_second = kMiB});
+  const VmId first = fleet_.CreateVm("r0h0", 4 * kMiB).value();
+  const VmId second = fleet_.CreateVm("r0h0", 4 * kMiB).value();
+  fleet_.GetHost("r0h0").agent->MigrateVm({.vm = first}, [](const auto& /*summary*/) {});
+  fleet_.RunFor(2s);
+  ASSERT_EQ(fleet_.GetAttempts().size(), 1);
+  EXPECT_EQ(fleet_.MigrateVm("r0h0", {.vm = second}).status(), absl::OkStatus());
+  EXPECT_EQ(CountVms("r1h0"), 2);
+}
+
 TEST_F(DrainAgentTest, MigratePagesThroughTheFleet) {
   fleet_.AddRack(0, 300, {.capacity_bytes = kMiB});
   fleet_.AddRack(1, 2);

@@ -73,10 +73,14 @@ void SingleMigration::ChooseFromPage(const absl::Status& status) {
     Finish(status);
     return;
   }
+  const std::vector<Candidate> reported = cache_.GetCandidates();
   cache_.ReserveOutgoing(vms_);
   const std::vector<Candidate>& candidates = cache_.GetCandidates();
   const auto find = [&](const CandidateFilter& filter) {
-    return DrawLeastLoaded(candidates, spec_, store_.GetRandom(), filter);
+    const std::optional<size_t> index =
+        DrawLeastLoaded(candidates, spec_, store_.GetRandom(), filter);
+    // An attempt that was counted twice must not refuse a VM that fits. Admission decides.
+    return index ? index : DrawLeastLoaded(reported, spec_, store_.GetRandom(), filter);
   };
   const auto is_untried = [this](const Candidate& candidate) {
     return !failures_.HasFailedAt(candidate.host);
@@ -91,8 +95,8 @@ void SingleMigration::ChooseFromPage(const absl::Status& status) {
   } else if (const std::optional<HostRef> fallback = std::exchange(fallback_, std::nullopt)) {
     StartAttempt(*fallback);
   } else {
-    Finish(absl::ResourceExhaustedError(fmt::format("VM {} cannot move: {}", spec_.name(),
-                                                    DescribeWhyNoneFits(candidates, spec_))));
+    Finish(absl::ResourceExhaustedError(
+        fmt::format("VM {} cannot move: {}", spec_.name(), DescribeWhyNoneFits(reported, spec_))));
   }
 }
 

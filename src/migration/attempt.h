@@ -32,6 +32,8 @@ struct MigrationContext {
   bool is_suspended = false;
   // The memory in the FINALs that are not yet answered.
   uint64_t final_bytes_in_flight = 0;
+  // Those that are not yet acknowledged.
+  uint32_t inline_round_count = 0;
   // Until when the reply to the last urgent message is worth polling for.
   TimePoint reply_poll_end;
 };

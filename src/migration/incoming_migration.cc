@@ -249,7 +249,7 @@ void IncomingMigration::OpenGate() {
   vm.Run(attempt_.GetId().epoch);
   if (context_.mutation != Mutation::kNoDestinationMarker) owner_.AnnounceRoute(vm);
   // The directory's call wakes threads, which would delay the acknowledgments that the gate held.
-  timer_.StartAfter(kTeardownDelay);
+  timer_.StartAfter(kPostHandoffDelay);
 }
 
 void IncomingMigration::FinishIfSettled() {

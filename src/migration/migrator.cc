@@ -87,7 +87,7 @@ void Migrator::OnAttemptEnded(const v1::AttemptSummary& summary) {
   if (summary.outcome() == v1::MIGRATION_OUTCOME_COMPLETED) markers_.erase(VmId{summary.vm_id()});
   context_.observer.OnAttemptEnded(summary);
   ended_.push_back(summary);
-  cleanup_timer_.StartNoLaterThan(context_.timers.Now() + kTeardownDelay);
+  cleanup_timer_.StartNoLaterThan(context_.timers.Now() + kPostHandoffDelay);
 }
 
 void Migrator::InquireOfDestination(const records::VmRecord& record) {

@@ -14,6 +14,8 @@ using Step = Convergence::Step;
 
 // How many rounds may be spent only on naming new peer hosts to the destination.
 constexpr uint32_t kMaxHostRounds = 3;
+// Inline rounds bypass the bandwidth limit, and share their socket with the peers' frames.
+constexpr uint32_t kMaxInlineRoundsPerHost = 2;
 
 }  // namespace
 
@@ -135,6 +137,7 @@ void OutgoingMigration::OnFirstRoundSent() {
 }
 
 void OutgoingMigration::OnRoundEnded(const absl::Status& status) {
+  ReleaseInlineRound();
   if (!status.ok()) {
     Abort(v1::MIGRATION_OUTCOME_ABORTED,
           fmt::format("page transfer failed: {}", status.ToString()));
@@ -211,6 +214,9 @@ void OutgoingMigration::Advance() {
       break;
     case Step::kContinueInline:
       if (precopy_->IsInRound()) return;
+      if (context_.inline_round_count == kMaxInlineRoundsPerHost) break;
+      ++context_.inline_round_count;
+      is_in_inline_round_ = true;
       context_.counters.Add(Counter::kInlineRounds);
       precopy_->StartRound(RoundContent::kInlinePages);
       return;
@@ -367,6 +373,10 @@ void OutgoingMigration::ReleaseFinalBudget() {
   context_.final_bytes_in_flight -= std::exchange(final_budget_used_, 0);
 }
 
+void OutgoingMigration::ReleaseInlineRound() {
+  if (std::exchange(is_in_inline_round_, false)) --context_.inline_round_count;
+}
+
 void OutgoingMigration::Abort(v1::MigrationOutcome outcome, const std::string& reason) {
   intent_ = nullptr;
   handoff_.AbortBeforeSeal();
@@ -409,6 +419,7 @@ void OutgoingMigration::End(v1::MigrationOutcome outcome, const std::string& rea
   preparation_.reset();
   alignment_.reset();
   ReleaseFinalBudget();
+  ReleaseInlineRound();
 
   timeline_.Summarize(attempt_, summary_);
   summary_.set_outcome(outcome);

@@ -89,6 +89,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   bool ForwardsLateFrames() const;
   void SendMarkers();
   void ReleaseFinalBudget();
+  void ReleaseInlineRound();
 
   void Abort(v1::MigrationOutcome outcome, const std::string& reason);
   void ResumeOnSource(v1::MigrationOutcome outcome, const std::string& reason) override;
@@ -113,6 +114,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // From the first round to the seal.
   std::optional<PeerPreparation> preparation_;
   bool is_hashing_ = false;
+  bool is_in_inline_round_ = false;
   bool is_destination_connecting_ = false;
   uint32_t host_round_count_ = 0;
   uint64_t final_budget_used_ = 0;

@@ -8,6 +8,7 @@ foreach(benchmark transport_benchmark roofline_benchmark)
   add_executable(${benchmark} ${benchmark}.cc)
   target_link_libraries(${benchmark} PRIVATE cutover_transport)
 endforeach()
+target_sources(roofline_benchmark PRIVATE bare_copy_benchmark.cc)
 target_link_libraries(roofline_benchmark PRIVATE nlohmann_json::nlohmann_json)
 
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")

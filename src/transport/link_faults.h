@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
+#include <list>
 #include <map>
 #include <mutex>
 #include <string_view>
@@ -35,11 +38,19 @@ class LinkFaults {
   LinkFault GetFault(HostId host) const;
 
  private:
-  // Until the first fault, readers need no lock.
-  std::atomic<bool> is_used_ = false;
-  mutable std::mutex mutex_;
-  LinkFault common_fault_;
-  std::map<HostId, LinkFault> host_faults_;
+  struct Snapshot {
+    LinkFault common_fault;
+    std::map<HostId, LinkFault> host_faults;
+
+    bool operator==(const Snapshot&) const = default;
+  };
+
+  void Publish(absl::FunctionRef<void(Snapshot&)> modify);
+
+  // For writers. Readers take no lock, so each distinct snapshot is kept and never changes.
+  std::mutex mutex_;
+  std::list<Snapshot> snapshots_{1};
+  std::atomic<const Snapshot*> current_ = &snapshots_.front();
 };
 
 // `faults` may be null.

@@ -59,6 +59,34 @@ TEST_P(NetworkTest, DeliversHeldPacketsInOrderWithTheSender) {
   EXPECT_EQ(from.address, first_->self.address);
 }
 
+TEST_P(NetworkTest, EchoesStayInOrderWhileTheLoopIsSaturatedAndAfterwards) {
+  ConnectHosts();
+  second_->on_packet = [&](const HostRef& from) {
+    second_->Send(from, second_->packets.back().bytes);
+  };
+  EventLoop& loop = cluster_.GetLoop();
+  constexpr size_t kMaxUnansweredCount = 4;
+  const TimePoint deadline = loop.Now() + 60s;
+  size_t sent_count = 0;
+  // A loop that never sleeps is saturated, and decrypts while its send thread encrypts.
+  for (const bool is_saturated : {true, false, true, false}) {
+    while (loop.IsSaturated() != is_saturated) {
+      loop.WaitAndDispatch(is_saturated ? TimePoint() : loop.Now() + 1ms);
+    }
+    for (const size_t end = sent_count + 200; sent_count < end && loop.Now() < deadline;) {
+      if (sent_count - first_->packets.size() < kMaxUnansweredCount) {
+        first_->Send(second_->self, std::to_string(sent_count++) + std::string(2000, ' '));
+      }
+      loop.WaitAndDispatch(is_saturated ? TimePoint() : loop.Now() + 100us);
+    }
+  }
+  ASSERT_TRUE(cluster_.RunUntil([&] { return first_->packets.size() == sent_count; }));
+  ASSERT_EQ(sent_count, 800);
+  for (size_t index = 0; index < sent_count; ++index) {
+    ASSERT_EQ(std::stoul(first_->packets[index].bytes), index);
+  }
+}
+
 TEST_P(NetworkTest, DeliversPacketsLargerThanTheMtu) {
   TestHostOptions options = cluster_.CreateOptions("first");
   options.transport.max_mtu = 1500;

@@ -2,11 +2,8 @@
 // measures the CPU time of copying guest memory over loopback TCP. `exchange` measures the latency
 // of UDP messages beside such a copy at 10 Gbit/s. Both print JSON.
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <openssl/evp.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
@@ -24,18 +21,13 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "base/units.h"
-#include "transport/cipher_provider.h"
-#include "transport/endpoint.h"
-#include "transport/mapped_memory.h"
+#include "transport/bare_copy.h"
+#include "transport/file_descriptor.h"
 #include "transport/socket_address.h"
-#include "transport/splice_pipe.h"
-#include "transport/tls_session.h"
 
 namespace cutover {
 namespace {
 
-constexpr size_t kMemoryBytes = size_t{1} << 30;
-constexpr size_t kChunkBytes = size_t{256} << 10;
 constexpr size_t kSampleCount = 120;
 constexpr Duration kHandoffInterval = 10ms;
 // As in a report's switchover_stall_ms.
@@ -49,131 +41,21 @@ double GetMedian(std::vector<double> values) {
   return values[values.size() / 2];
 }
 
-// The transport's AES-128-GCM. Both ends encrypt, which costs what decrypting does.
-class RecordCipher {
- public:
-  RecordCipher() {
-    EVP_CIPHER* const cipher =
-        EVP_CIPHER_fetch(GetCipherLibrary(), "AES-128-GCM", kCipherProviderQuery);
-    CUTOVER_CHECK(EVP_EncryptInit_ex2(context_.get(), cipher, kZeroes.data(), nullptr, nullptr) ==
-                  1);
-    EVP_CIPHER_free(cipher);
+nlohmann::ordered_json MeasureCopy(const BareCopy& copy, const BareCopy::Options& options,
+                                   int run_count) {
+  const double gibibytes =
+      static_cast<double>(options.GetBytesPerConnection() * options.connection_count) / kGiB;
+  std::vector<double> rates;
+  std::vector<double> costs;
+  for (int run = 0; run < run_count; ++run) {
+    const TimePoint start = SteadyClock().Now();
+    const std::clock_t start_cpu = std::clock();
+    copy.CopyMemory(options);
+    rates.push_back(gibibytes / ToSeconds(SteadyClock().Now() - start));
+    costs.push_back(static_cast<double>(std::clock() - start_cpu) / CLOCKS_PER_SEC / gibibytes);
   }
-
-  void EncryptChunk(const uint8_t* input, uint8_t* output) {
-    for (size_t offset = 0; offset < kChunkBytes; offset += kMaxRecordBytes) {
-      int size = 0;
-      CUTOVER_CHECK(
-          EVP_EncryptInit_ex2(context_.get(), nullptr, nullptr, kZeroes.data(), nullptr) == 1 &&
-          EVP_EncryptUpdate(context_.get(), output + offset, &size, input + offset,
-                            kMaxRecordBytes) == 1);
-    }
-  }
-
- private:
-  static constexpr std::array<uint8_t, 16> kZeroes{};
-
-  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_{EVP_CIPHER_CTX_new(),
-                                                                           EVP_CIPHER_CTX_free};
-};
-
-std::pair<FileDescriptor, FileDescriptor> ConnectSockets() {
-  const BoundEndpoint endpoint = BindEndpoint("127.0.0.1:0").value();
-  const SocketAddress address = SocketAddress::GetLocalAddress(endpoint.listener.Get());
-  FileDescriptor client(socket(AF_INET, SOCK_STREAM, 0));
-  constexpr std::string_view kAlgorithm = "reno";
-  CUTOVER_CHECK(setsockopt(client.Get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(),
-                           kAlgorithm.size()) == 0 &&
-                connect(client.Get(), address.Get(), address.GetSize()) == 0 &&
-                fcntl(endpoint.listener.Get(), F_SETFL, 0) == 0);
-  return {std::move(client), FileDescriptor(accept(endpoint.listener.Get(), nullptr, nullptr))};
+  return {{"gib_per_second", GetMedian(rates)}, {"cpu_seconds_per_gib", GetMedian(costs)}};
 }
-
-struct CopyOptions {
-  bool encrypts = false;
-  size_t connection_count = 8;
-  size_t size_bytes = kMemoryBytes;
-  // 0 means unlimited.
-  double bytes_per_second = 0;
-
-  size_t GetBytesPerConnection() const {
-    return size_bytes / connection_count / kChunkBytes * kChunkBytes;
-  }
-};
-
-void SendMemory(const FileDescriptor& socket, const uint8_t* memory, const CopyOptions& options) {
-  SplicePipe pipe;
-  RecordCipher cipher;
-  std::vector<uint8_t> buffer(kChunkBytes);
-  const TimePoint start = SteadyClock().Now();
-  for (size_t offset = 0; offset < options.GetBytesPerConnection(); offset += kChunkBytes) {
-    if (options.bytes_per_second > 0) {
-      std::this_thread::sleep_until(
-          start + FromSeconds(static_cast<double>(offset * options.connection_count) /
-                              options.bytes_per_second));
-    }
-    if (options.encrypts) {
-      cipher.EncryptChunk(memory + offset, buffer.data());
-      CUTOVER_CHECK(send(socket.Get(), buffer.data(), kChunkBytes, 0) == kChunkBytes);
-      continue;
-    }
-    SegmentList unsent;
-    for (unsent.Append({memory + offset, kChunkBytes}); !unsent.IsEmpty();) {
-      const ssize_t size = pipe.Send(socket.Get(), unsent);
-      CUTOVER_CHECK(size > 0);
-      unsent.Consume(size);
-    }
-  }
-}
-
-void ReceiveMemory(const FileDescriptor& socket, uint8_t* memory, const CopyOptions& options) {
-  RecordCipher cipher;
-  std::vector<uint8_t> buffer(kChunkBytes);
-  for (size_t offset = 0; offset < options.GetBytesPerConnection(); offset += kChunkBytes) {
-    uint8_t* const output = options.encrypts ? buffer.data() : memory + offset;
-    CUTOVER_CHECK(recv(socket.Get(), output, kChunkBytes, MSG_WAITALL) == kChunkBytes);
-    if (options.encrypts) cipher.EncryptChunk(buffer.data(), memory + offset);
-  }
-}
-
-// Two guests' worth of touched memory, and copies from one to the other.
-class BareCopy {
- public:
-  BareCopy() {
-    std::fill_n(original_->GetData(), kMemoryBytes, 1);
-    std::fill_n(copy_->GetData(), kMemoryBytes, 2);
-  }
-
-  void CopyMemory(const CopyOptions& options) const {
-    std::vector<std::jthread> threads;
-    for (size_t index = 0; index < options.connection_count; ++index) {
-      const size_t offset = index * options.GetBytesPerConnection();
-      auto [client, server] = ConnectSockets();
-      threads.emplace_back(SendMemory, std::move(client), original_->GetData() + offset, options);
-      threads.emplace_back(ReceiveMemory, std::move(server), copy_->GetData() + offset, options);
-    }
-  }
-
-  nlohmann::ordered_json MeasureCopy(const CopyOptions& options, int run_count) const {
-    const double gibibytes =
-        static_cast<double>(options.GetBytesPerConnection() * options.connection_count) / kGiB;
-    std::vector<double> rates;
-    std::vector<double> costs;
-    for (int run = 0; run < run_count; ++run) {
-      const TimePoint start = SteadyClock().Now();
-      const std::clock_t start_cpu = std::clock();
-      CopyMemory(options);
-      rates.push_back(gibibytes / ToSeconds(SteadyClock().Now() - start));
-      costs.push_back(static_cast<double>(std::clock() - start_cpu) / CLOCKS_PER_SEC / gibibytes);
-    }
-    return {{"gib_per_second", GetMedian(rates)}, {"cpu_seconds_per_gib", GetMedian(costs)}};
-  }
-
- private:
-  std::unique_ptr<MemoryAllocator> allocator_ = CreateMappedMemoryAllocator();
-  std::shared_ptr<GuestMemory> original_ = allocator_->Allocate(kMemoryBytes).value();
-  std::shared_ptr<GuestMemory> copy_ = allocator_->Allocate(kMemoryBytes).value();
-};
 
 // Two UDP sockets that are connected to each other.
 std::array<FileDescriptor, 2> ConnectDatagramSockets() {
@@ -265,16 +147,16 @@ nlohmann::ordered_json SummarizeSamples(const std::vector<double>& samples) {
 
 nlohmann::ordered_json MeasureCopies() {
   const BareCopy copy;
-  const CopyOptions capped{.encrypts = true,
-                           .connection_count = 1,
-                           .size_bytes = 64 * kMiB,
-                           .bytes_per_second = 64 * kMiB};
+  const BareCopy::Options capped{.encrypts = true,
+                                 .connection_count = 1,
+                                 .size_bytes = 64 * kMiB,
+                                 .bytes_per_second = 64 * kMiB};
   return {
-      {"plaintext", copy.MeasureCopy({}, 5)},
-      {"plaintext_12_connections", copy.MeasureCopy({.connection_count = 12}, 5)},
-      {"aes_gcm", copy.MeasureCopy({.encrypts = true}, 5)},
-      {"aes_gcm_12_connections", copy.MeasureCopy({.encrypts = true, .connection_count = 12}, 5)},
-      {"aes_gcm_64_mib_per_second", copy.MeasureCopy(capped, 3)}};
+      {"plaintext", MeasureCopy(copy, {}, 5)},
+      {"plaintext_12_connections", MeasureCopy(copy, {.connection_count = 12}, 5)},
+      {"aes_gcm", MeasureCopy(copy, {.encrypts = true}, 5)},
+      {"aes_gcm_12_connections", MeasureCopy(copy, {.encrypts = true, .connection_count = 12}, 5)},
+      {"aes_gcm_64_mib_per_second", MeasureCopy(copy, capped, 3)}};
 }
 
 nlohmann::ordered_json MeasureExchanges() {

@@ -16,8 +16,9 @@ Domain::Domain(Router& router, VmId id, std::shared_ptr<GuestMemory> memory, Dom
 
 void Domain::QueueEvent(const Caller& caller, CallResult result, Epoch remote_epoch,
                         ByteSpan data) {
-  events_.AppendFields(caller.cookie[0], caller.cookie[1], caller.kind, remote_epoch, result.value,
-                       static_cast<uint16_t>(result.code), static_cast<uint16_t>(data.size()));
+  events_.AppendFields<GuestEvent>(caller.cookie[0], caller.cookie[1], caller.kind, remote_epoch,
+                                   result.value, static_cast<uint16_t>(result.code),
+                                   static_cast<uint16_t>(data.size()));
   events_.Append(data);
   owner_.Wake();
 }

@@ -48,7 +48,7 @@ void VmSet::Remove(VmId vm) {
 
 void VmSet::Discard(std::unique_ptr<Vm> vm) {
   discarded_.push_back(std::move(vm));
-  if (!discard_timer_.IsActive()) discard_timer_.StartAfter(kTeardownDelay);
+  if (!discard_timer_.IsActive()) discard_timer_.StartAfter(kPostHandoffDelay);
 }
 
 void VmSet::RunSlices() {

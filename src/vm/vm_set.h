@@ -10,9 +10,9 @@
 
 namespace cutover {
 
-// Teardown wakes threads that can preempt the host's. This delay lets the last message of a handoff
-// be flushed first (journal/pre-copy.md).
-inline constexpr Duration kTeardownDelay = 500us;
+// The work that follows a handoff wakes threads that can preempt the host's. This delay lets the
+// handoff's last message be flushed first (journal/pre-copy.md).
+inline constexpr Duration kPostHandoffDelay = 500us;
 
 // The VMs that a host owns or has sealed, and the queue of their runnable vCPUs.
 class VmSet {
