@@ -8,6 +8,7 @@
 #include <fstream>
 #include <sstream>
 #include <string>
+#include <thread>
 
 #include "base/units.h"
 
@@ -39,6 +40,8 @@ uint64_t ParseOverheadBytes(std::istream& smaps) {
       const bool is_guest =
           line.find(" dd") != std::string::npos && line.find(" hg") != std::string::npos;
       if (!is_guest) overhead_bytes += resident_bytes;
+      // The whole file takes about 4 ms, for which a host loop that woke on this core would wait.
+      std::this_thread::yield();
     }
   }
   return overhead_bytes;
