@@ -14,7 +14,7 @@ Figures are stall p99 in ms on 32 virtual cores. The *small rack* is `rack-drain
 
 | option | result | kept |
 | --- | --- | --- |
-| Cheaper handshakes | One takes 1.1 ms with warm caches and 3.6 in a drain. The profile is flat; OpenSSL 3.0's key decoder is a quarter | no |
+| Cheaper handshakes | One takes 1.1 ms with warm caches and 3.6 in a drain. The profile is flat; OpenSSL 3.0's key decoder is a quarter | [later](handshakes.md) |
 | Handshakes as `SCHED_IDLE` | 27, but 243 attempts were vetoed and the drain took 22 s | no |
 | Handshakes at nice 5, with 6 ms slices for them and for pages | 43, 31, 26 against 50, 45, 41, alternating | the priority |
 | The same without the slices, small rack | 23, 27, against 33 at nice 0 | yes |

@@ -180,7 +180,7 @@ void OutgoingMigration::Advance() {
     return;
 
   // The tables name the peers' hosts, and the destination would connect to all of them at once.
-  if (!preparation_->IsPrepareSent()) return;
+  if (context_.options.spreads_handshakes && !preparation_->IsPrepareSent()) return;
 
   const RoundResult round = MeasureRound();
   if (phase_ == Phase::kCopying && (!precopy_->HasSentTables() || IsCutBlocked())) {

@@ -33,6 +33,7 @@ PeerIntroducer::PeerIntroducer(TimerQueue& timers, LinkTable& links, const PageT
     : timers_(timers),
       links_(links),
       pages_(pages),
+      spreads_handshakes_(options.spreads_handshakes),
       reply_timeout_(options.prepare_timeout / 6),
       timer_(timers, [this] {
         awaited_hosts_.clear();
@@ -56,7 +57,9 @@ void PeerIntroducer::Start(const Endpoint& endpoint, uint64_t memory_bytes,
 }
 
 void PeerIntroducer::Cancel(VmId vm) {
-  if (!jobs_.empty() && jobs_.front().vm == vm) timer_.StartAfter(Duration::zero());
+  // Without this job, the interval before the first job's end may be shorter.
+  if (!jobs_.empty() && (jobs_.front().vm == vm || awaited_hosts_.empty()))
+    timer_.StartAfter(Duration::zero());
   std::erase_if(jobs_, [vm](const Job& job) { return job.vm == vm; });
 }
 
@@ -98,7 +101,8 @@ void PeerIntroducer::Advance() {
 Duration PeerIntroducer::ComputeEndInterval() const {
   const auto bytes_per_second = static_cast<double>(pages_.GetBandwidthLimit());
   const Job& first_job = jobs_.front();
-  if (bytes_per_second == 0 || !first_job.is_first_round_sent) return Duration::zero();
+  if (!spreads_handshakes_ || bytes_per_second == 0 || !first_job.is_first_round_sent)
+    return Duration::zero();
   // The oldest unfinished first round may be nearly sent, so it does not count.
   uint64_t queued_bytes = 0;
   bool has_unfinished_round = false;

@@ -25,9 +25,9 @@ bool IsIntroductionReply(const wire::PeerReply& prepare_reply);
 // one attempt at a time. If PREPARE started the handshakes, the first cuts of a drain would compete
 // with thousands of them. Only PREPARE decides whether a peer is connected.
 //
-// The first VMs need nearly all introductions, and the link copies later ones meanwhile. Under a
-// bandwidth limit, the jobs of those end at intervals, or they would all cut at once
-// (journal/handshakes.md).
+// The first VMs need nearly all introductions, and the link copies later ones meanwhile. With
+// spreads_handshakes and a bandwidth limit, the jobs of those end at intervals, or they would all
+// cut at once (journal/handshakes.md).
 class PeerIntroducer {
  public:
   PeerIntroducer(TimerQueue& timers, LinkTable& links, const PageTransport& pages,
@@ -62,6 +62,7 @@ class PeerIntroducer {
   TimerQueue& timers_;
   LinkTable& links_;
   const PageTransport& pages_;
+  bool spreads_handshakes_;
   Duration reply_timeout_;
   std::list<Job> jobs_;
   // The hosts that the first job is waiting for.

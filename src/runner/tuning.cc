@@ -39,6 +39,7 @@ std::map<std::string_view, Field> ListFields(HostOptions& options) {
       {"direct_mappings", &migration.direct_mapping_policy},
       {"late_frames", &migration.late_frame_policy},
       {"link_sharing", &migration.link_sharing},
+      {"spreads_handshakes", &migration.spreads_handshakes},
       {"sends_hot_pages_last", &migration.sends_hot_pages_last},
       {"sends_peer_writes_as_ranges", &migration.sends_peer_writes_as_ranges},
       {"sends_last_rounds_inline", &migration.sends_last_rounds_inline},

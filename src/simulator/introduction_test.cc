@@ -74,21 +74,6 @@ TEST_F(IntroductionTest, CancelledAttemptDoesNotHoldUpTheNext) {
   EXPECT_THAT(Await(cancelled), IsAborted());
 }
 
-TEST_F(IntroductionTest, DestinationContactsNoHostBeforeItsIntroduction) {
-  int ping_count = 0;
-  const Machine* destination = &GetWorld().GetMachine(kDestination);
-  const Machine* source = &GetWorld().GetMachine(kSource);
-  FilterPackets(FilterAction::kHold, [&](const Transmission& sent, const DecodedPacket& packet) {
-    if (&sent.from == destination && &sent.to != source) ++ping_count;
-    return std::ranges::any_of(packet.controls, &wire::Control::has_prepare);
-  });
-  const auto migration = StartMigration(guest_, kDestination);
-  RunFor(50ms);
-  EXPECT_EQ(ping_count, 0);
-  Deliver();
-  EXPECT_THAT(Await(migration), IsCompleted());
-}
-
 // Hosts of earlier versions recognize only this encoding.
 TEST_F(IntroductionTest, IntroductionIsAPrepareWithEpochZero) {
   std::vector<uint64_t> epochs;
@@ -103,7 +88,7 @@ TEST_F(IntroductionTest, IntroductionIsAPrepareWithEpochZero) {
   Deliver();
 }
 
-class LimitedIntroductionTest : public TranscriptTest {
+class SpreadHandshakesTest : public TranscriptTest {
  protected:
   // More than the page scheduler's window, so that first rounds end one after another.
   static constexpr PageIndex kLargePageCount = 256;
@@ -114,38 +99,72 @@ class LimitedIntroductionTest : public TranscriptTest {
     WorldOptions options = CreateOptions();
     options.hosts[kSource].bandwidth_bytes_per_second =
         uint64_t{kLargePageCount} * kPageSize * (1s / kCopyTime);
+    options.hosts[kSource].core.migration.spreads_handshakes = true;
     return options;
   }
 
-  LimitedIntroductionTest() : TranscriptTest(kPeerHost, CreateLimitedOptions()) {}
+  SpreadHandshakesTest() : TranscriptTest(kPeerHost, CreateLimitedOptions()) {}
+
+  // Returns when four first rounds are sent, and the first introduction has just been answered.
+  void StartWithLateIntroductions() {
+    vms_ = {guest_};
+    while (vms_.size() < kVmCount) {
+      vms_.push_back(CreateVm(kSource, kLargePageCount));
+      for (PageIndex page = 0; page < kLargePageCount; ++page) {
+        Call(vms_.back(), calls::WriteMemory(uint64_t{page} * kPageSize, "data"));
+      }
+    }
+    FilterPackets(FilterAction::kHold, [](const auto&, const DecodedPacket& packet) {
+      return std::ranges::any_of(packet.controls, &wire::Control::has_prepare_reply);
+    });
+    for (const VmId vm : vms_) StartMigration(vm, kDestination);
+    RunFor(9 * kCopyTime / 2);
+    Deliver();
+  }
+
+  int64_t CountMovedVms() {
+    return std::ranges::count_if(vms_,
+                                 [&](VmId vm) { return FindOwner(vm) == &GetHost(kDestination); });
+  }
+
+  static constexpr int kVmCount = 20;
+  std::vector<VmId> vms_;
 };
 
-TEST_F(LimitedIntroductionTest, VmsThatWereCopiedMeanwhileCutAtIntervals) {
-  constexpr int kVmCount = 20;
-  std::vector<VmId> vms = {guest_};
-  while (vms.size() < kVmCount) {
-    vms.push_back(CreateVm(kSource, kLargePageCount));
-    for (PageIndex page = 0; page < kLargePageCount; ++page) {
-      Call(vms.back(), calls::WriteMemory(uint64_t{page} * kPageSize, "data"));
-    }
-  }
-  FilterPackets(FilterAction::kHold, [](const auto&, const DecodedPacket& packet) {
-    return std::ranges::any_of(packet.controls, &wire::Control::has_prepare_reply);
+TEST_F(SpreadHandshakesTest, DestinationContactsNoHostBeforeItsIntroduction) {
+  int ping_count = 0;
+  const Machine* destination = &GetWorld().GetMachine(kDestination);
+  const Machine* source = &GetWorld().GetMachine(kSource);
+  FilterPackets(FilterAction::kHold, [&](const Transmission& sent, const DecodedPacket& packet) {
+    if (&sent.from == destination && &sent.to != source) ++ping_count;
+    return std::ranges::any_of(packet.controls, &wire::Control::has_prepare);
   });
-  std::vector<Future<v1::AttemptSummary>> migrations;
-  migrations.reserve(vms.size());
-  for (const VmId vm : vms) migrations.push_back(StartMigration(vm, kDestination));
-  const auto count_moved_vms = [&] {
-    return std::ranges::count_if(vms,
-                                 [&](VmId vm) { return FindOwner(vm) == &GetHost(kDestination); });
-  };
-  RunFor(9 * kCopyTime / 2);
+  const auto migration = StartMigration(guest_, kDestination);
+  RunFor(50ms);
+  EXPECT_EQ(ping_count, 0);
   Deliver();
+  EXPECT_THAT(Await(migration), IsCompleted());
+}
+
+TEST_F(SpreadHandshakesTest, VmsThatWereCopiedMeanwhileCutAtIntervals) {
+  StartWithLateIntroductions();
   RunFor(kCopyTime / 4);
-  EXPECT_EQ(count_moved_vms(), 1);
+  EXPECT_EQ(CountMovedVms(), 1);
   // The intervals add no time to the copy of all VMs.
   RunFor((kVmCount - 5) * kCopyTime);
-  EXPECT_EQ(count_moved_vms(), kVmCount);
+  EXPECT_EQ(CountMovedVms(), kVmCount);
+}
+
+TEST_F(SpreadHandshakesTest, CancellingTheQueuedVmsEndsTheInterval) {
+  StartWithLateIntroductions();
+  RunFor(2ms);
+  GetHost(kSource).GetProcess().Post([&] {
+    for (size_t index = 2; index < vms_.size(); ++index) {
+      GetHost(kSource).GetCore().CancelMigration(vms_[index]);
+    }
+  });
+  RunFor(kCopyTime / 4);
+  EXPECT_EQ(CountMovedVms(), 2);
 }
 
 }  // namespace

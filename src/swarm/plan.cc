@@ -41,6 +41,7 @@ MigrationOptions DrawMigrationOptions(Random& random) {
       random, {LateFramePolicy::kBothApply, LateFramePolicy::kBothApply,
                LateFramePolicy::kPeersResend, LateFramePolicy::kSourceForwards});
   if (random.DrawBool(0.1)) options.link_sharing = LinkSharing::kEqual;
+  options.spreads_handshakes = random.DrawBool(0.3);
   options.sends_hot_pages_last = random.DrawBool(0.9);
   options.sends_peer_writes_as_ranges = random.DrawBool(0.9);
   options.final_budget_bytes =

@@ -8,7 +8,9 @@
 #include <string>
 
 #include "transport/cipher_provider.h"
+#include "transport/local_host.h"
 #include "transport/self_handshake.h"
+#include "transport/test_directory.h"
 #include "transport/test_hosts.h"
 
 namespace cutover {
@@ -45,29 +47,27 @@ std::string ReplaceKey(const std::string& certificate_pem, EVP_PKEY* key, EVP_PK
   return WritePem([&](BIO* bio) { return PEM_write_bio_X509(bio, certificate.get()); });
 }
 
-class AlgorithmFilterTest : public testing::TestWithParam<KeyType> {
- protected:
-  static Credentials CreateCredentials(bool is_signed_by_authority) {
-    const OpenSslPtr<EVP_PKEY> authority_key = GenerateKey(GetParam());
-    const OpenSslPtr<EVP_PKEY> key = GenerateKey(GetParam().is_host_key_type ? GetParam() : kP256);
-    Credentials credentials =
-        IssueCredentials(CreateCertificateAuthority("test CA").value(), {{Role::kHost, "r0h0"}});
-    credentials.ca_pem =
-        ReplaceKey(credentials.ca_pem, authority_key.get(), authority_key.get(), GetParam().digest);
-    credentials.certificate_pem =
-        ReplaceKey(credentials.certificate_pem, key.get(),
-                   is_signed_by_authority ? authority_key.get() : GenerateKey(GetParam()).get(),
-                   GetParam().digest);
-    credentials.key_pem = WritePem([&](BIO* bio) {
-      return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-    });
-    return credentials;
-  }
-};
+Credentials CreateCredentials(const KeyType& type, bool is_signed_by_authority) {
+  const OpenSslPtr<EVP_PKEY> authority_key = GenerateKey(type);
+  const OpenSslPtr<EVP_PKEY> key = GenerateKey(type.is_host_key_type ? type : kP256);
+  Credentials credentials =
+      IssueCredentials(CreateCertificateAuthority("test CA").value(), {{Role::kHost, "r0h0"}});
+  credentials.ca_pem =
+      ReplaceKey(credentials.ca_pem, authority_key.get(), authority_key.get(), type.digest);
+  credentials.certificate_pem = ReplaceKey(
+      credentials.certificate_pem, key.get(),
+      is_signed_by_authority ? authority_key.get() : GenerateKey(type).get(), type.digest);
+  credentials.key_pem = WritePem([&](BIO* bio) {
+    return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+  return credentials;
+}
+
+class AlgorithmFilterTest : public testing::TestWithParam<KeyType> {};
 
 TEST_P(AlgorithmFilterTest, AcceptsCertificate) {
   const auto context =
-      TlsContext::Create(CreateCredentials(/*is_signed_by_authority=*/true)).value();
+      TlsContext::Create(CreateCredentials(GetParam(), /*is_signed_by_authority=*/true)).value();
   for (const TlsProtocol protocol : {TlsProtocol::kTls, TlsProtocol::kDtls}) {
     EXPECT_EQ(RunSelfHandshake(*context, protocol), absl::OkStatus());
   }
@@ -75,7 +75,7 @@ TEST_P(AlgorithmFilterTest, AcceptsCertificate) {
 
 TEST_P(AlgorithmFilterTest, RefusesSignatureOfAnotherKey) {
   const auto context =
-      TlsContext::Create(CreateCredentials(/*is_signed_by_authority=*/false)).value();
+      TlsContext::Create(CreateCredentials(GetParam(), /*is_signed_by_authority=*/false)).value();
   for (const TlsProtocol protocol : {TlsProtocol::kTls, TlsProtocol::kDtls}) {
     EXPECT_THAT(RunSelfHandshake(*context, protocol).ToString(),
                 testing::HasSubstr("certificate signature failure"));
@@ -88,6 +88,20 @@ INSTANTIATE_TEST_SUITE_P(KeyTypes, AlgorithmFilterTest,
                                          KeyType{"RsaPss", "RSA-PSS", nullptr, "SHA256", false},
                                          KeyType{"Ed25519", "ED25519", nullptr, nullptr, false}),
                          [](const auto& info) { return info.param.test_name; });
+
+TEST(SelfHandshakeTest, ReloadKeepsTheOldCertificateIfDtlsCannotUseTheNew) {
+  CredentialDirectory directory;
+  directory.Write(CreateCredentials(kP256, /*is_signed_by_authority=*/true));
+  const auto store = CredentialStore::Open(directory.GetFiles()).value();
+  LocalHost local(HostRef::Create("r0h0", 1, "127.0.0.1:1"), {.credentials = store.get()});
+  ASSERT_EQ(local.RefreshCredentials(), absl::OkStatus());
+  directory.Write(CreateCredentials({"Ed25519", "ED25519"}, /*is_signed_by_authority=*/true));
+  ASSERT_TRUE(store->Reload().value());
+  EXPECT_FALSE(local.RefreshCredentials().ok());
+  EXPECT_EQ(CompleteHandshake(*local.CreateSession(TlsProtocol::kDtls, TlsSession::Side::kClient),
+                              *local.CreateSession(TlsProtocol::kDtls, TlsSession::Side::kServer)),
+            absl::OkStatus());
+}
 
 TEST(FilteredProviderTest, OffersOnlyTheTransportsCipher) {
   const auto has_cipher = [](const char* name) {

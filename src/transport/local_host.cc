@@ -34,6 +34,7 @@ absl::Status LocalHost::RefreshCredentials() {
   if (options_.channel_protocol != ChannelProtocol::kTcp) {
     status.Update(RunSelfHandshake(**context, TlsProtocol::kDtls));
   }
+  if (!status.ok() && GetContext() != nullptr) return status;
   LogFailure("a test handshake with the host's own certificate failed", status);
   const std::lock_guard lock(mutex_);
   context_.swap(*context);
