@@ -66,6 +66,16 @@ eighth. The time is still proportional to the pause, at about 40 ms a second for
 misses the bound**, and in the machine's slowest minutes 1 pause of 3 s in 32 did. Only running vCPUs on other threads than the streams
 would change that by a factor, and it would end the simple barriers of [the threading model](../docs/threading.md).
 
+`faults-at-peak` then failed three seeds of ten, at 201 to 227 ms, while the outer host was withholding CPU time. Three more changes
+gained nothing, so **the problem is still not solved**:
+
+| change | before | after |
+| --- | --- | --- |
+| Copy into the send thread's ring with non-temporal stores | 162 | 154 |
+| Send to a host that has been silent for 200 ms only with each probe, so that it wakes to fewer packets | 162 | 148 |
+| Both | 162 | 160 |
+| Both, and 12 MiB of heap touched beforehand, which left 113 page faults of 2,100 (48 pauses each) | 115 | 115 |
+
 ## Notes
 
 The interval is 16 times a flush's cost, up to 1 ms, so a loop that is saturated by a guest's stores and sends little does not wait.

@@ -71,3 +71,20 @@ No file is above 600 lines, and no library includes a header of a later one; onl
 | Concurrent single migrations all chose the emptiest host | [Placement](placement.md#single-migrations) | `ConcurrentMigrationTest` |
 | On a network slower than 10 ms, a planned fault made hosts log nearly every operation | At most 20,000 records under 100 ms. Later ones count as healthy, which cannot reach the 200 ms bound | `LatencyRecorderTest` |
 | `migrate`'s wait for the directory had no test | A scripted server delays the record | `MigrateOperationTest` |
+| A 0.1.0 receiver got a lost window at 4 KiB per timeout | [The timeout repeats the newest operation](loss-recovery.md) | None with such a receiver; traced by reading |
+| Page threads at a low priority shared mutexes with the host loop | `DeferringMutex`, and snapshots of the trusted CAs and the injected faults | `DeferringMutexTest` |
+
+## The changes for 0.2.0
+
+A further reading, of everything above and of the work on the blackout and the catch-up, found nothing that loses an operation or runs a VM twice.
+
+| finding | fix | test |
+| --- | --- | --- |
+| `migrate` counted its host's attempts on top of a usage record that showed them, and refused a VM that fit | It falls back to the reported usage | `MigrateFillsADestination…` |
+| Forty attempts that continued at once could send 10 MiB of inline rounds through the peers' socket | Two at a time | `InlineRoundTest` |
+| Nothing made the loop decrypt while the send thread encrypted | | `EchoesStayInOrder…`, also under ThreadSanitizer |
+| Cancelled attempts left a paced one waiting for their share of the link | The interval is computed again | `introduction_test.cc` |
+| A reload installed a certificate whose test handshake had failed | The old one stays | `algorithm_filter_test.cc` |
+| `AppendFields` repeated two layouts with no check; one constant served two purposes; one benchmark file had two jobs | A `static_assert`; two constants; two files | |
+
+It also noted that `./dev test` leaves out three stages below four cores. That is intended, and it says so when it does.
