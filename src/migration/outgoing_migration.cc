@@ -213,13 +213,8 @@ void OutgoingMigration::Advance() {
       Throttle();
       break;
     case Step::kContinueInline:
-      if (precopy_->IsInRound()) return;
-      if (context_.inline_round_count == kMaxInlineRoundsPerHost) break;
-      ++context_.inline_round_count;
-      is_in_inline_round_ = true;
-      context_.counters.Add(Counter::kInlineRounds);
-      precopy_->StartRound(RoundContent::kInlinePages);
-      return;
+      if (StartInlineRound()) return;
+      break;
     case Step::kContinue:
       break;
   }
@@ -254,6 +249,15 @@ void OutgoingMigration::StartRound() {
   precopy_->StartRound(convergence_.ShouldForwardWrites(peer_bytes)
                            ? RoundContent::kWritesAndTables
                            : RoundContent::kPagesAndTables);
+}
+
+bool OutgoingMigration::StartInlineRound() {
+  if (precopy_->IsInRound() || context_.inline_round_count == kMaxInlineRoundsPerHost) return false;
+  ++context_.inline_round_count;
+  is_in_inline_round_ = true;
+  context_.counters.Add(Counter::kInlineRounds);
+  precopy_->StartRound(RoundContent::kInlinePages);
+  return true;
 }
 
 // As late as possible, so that peers have the least time to change the hashed pages.

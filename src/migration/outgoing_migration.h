@@ -78,6 +78,8 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   bool FencesAtCut() const;
   RoundResult MeasureRound() const;
   void StartRound();
+  // Returns false if this attempt is in a round, or the host is at its limit of inline ones.
+  bool StartInlineRound();
   // Returns false if no directly mapped page is left to hash.
   bool StartHashRound();
   void Pause();
