@@ -47,3 +47,31 @@ intermediate commit had a `rack-drain` noise floor of 20 ms, where these runs ha
 | peer latency p99 | 4.8, 4.4, 4.3 | 1.7, 1.7, 1.6 | 12, 7.8, 4.9 | 5.0, 2.6, 2.0 |
 | longest operation | 12, 11, 11 | 7.3, 7.0, 6.9 | 44, 16, 13 | 16, 11, 12 |
 | CPU per operation, µs | 12.3, 12.1, 12.2 | 17.7, 17.9, 17.6 | 12.5, 12.4, 12.3 | 17.5, 18.0, 17.9 |
+
+## Version 0.2.0
+
+Three alternating runs each. The outer host withheld CPU time during the baseline's third run and the candidate's first.
+
+| `quarter-rack` | baseline | `2cdc2a7` |
+| --- | --- | --- |
+| stall p50 (baseline overstated) | 5.1, 4.8, 6.8 | 22, 1.6, 2.0 |
+| stall p99 (baseline overstated) | 8.8, 8.8, 30 | 46, 3.1, 4.3 |
+| blackout p99 | 1.8, 2.7, 8.7 | 16, 0.9, 2.1 |
+| peer latency p99 | 4.9, 4.8, 16 | 25, 1.6, 2.0 |
+| longest operation | 10, 15, 38 | 56, 9, 9 |
+| CPU per operation, µs | 12.5, 12.2, 13.6 | 8.3, 17.6, 18.5 |
+
+A quieter series alternated with `c93edcc`, which is before the work on the [blackout](blackout.md), the [handshakes](handshakes.md)
+and the [cost per operation](catch-up.md). Only the longest operations of the rack and the storm differ by about as much as their ranges,
+so that work did not measurably shorten the racks' stalls.
+
+| | `c93edcc` | `2cdc2a7` |
+| --- | --- | --- |
+| `quarter-rack`, stall p99 | 19, 4.3, 5.0 | 4.4, 2.7, 4.9 |
+| `rack-drain`, stall p99 | 33, 29, 22 | 27, 30, 26 |
+| `rack-drain`, longest operation | 60, 66, 60 | 47, 65, 46 |
+| `backend-storm`, bystander p99 over its baseline | 1.28, 1.17, 1.31 | 1.24, 1.39, 1.26 |
+| `backend-storm`, longest bystander | 4.5, 4.5, 5.4 | 3.2, 3.3, 2.7 |
+
+On the Zen 5, `single-vm` with TLS had blackouts of 2.7, 1.7 and 1.1 ms before and 0.33, 0.28 and 0.30 after, but copied at 8.3, 8.6 and 9.8 GiB/s
+before and 7.8, 8.0 and 7.1 after. The page threads' yields are not the cause (9.2 with them and 8.9 without, medians of four), and no other was looked for.

@@ -88,3 +88,5 @@ Of a host loop's time the kernel took 36%, our code 34% and OpenSSL with its cip
 | A 100 us scheduler slice for the loop | No clear gain on `quarter-rack`; `rack-drain` p99 97 to 271 | Worse |
 | One scheduler group for all hosts | About 10% better on an idle machine; `quarter-rack` p99 14 to 161 beside other work | Fragile |
 | Send a VM's frames unbatched for 100 ms after its cut | Not built | It would lower the reported stall without helping any peer outside that window |
+| Read again after a long flush, so that an acknowledgment that crossed it does not wait for an interval | The rack's midpoint: noise floor 14.3, 14.3 and 14.8, against 12.6, 15.6 and 15.9 | No gain |
+| An interval of 8 times the wait for a core, in place of 15 | One small drain had a stall p99 of 22 against 23, but the midpoint 17, 17 and 34 | Too close to saturation |

@@ -66,7 +66,8 @@ eighth. The time is still proportional to the pause, at about 40 ms a second for
 misses the bound**, and in the machine's slowest minutes 1 pause of 3 s in 32 did. Only running vCPUs on other threads than the streams
 would change that by a factor, and it would end the simple barriers of [the threading model](../docs/threading.md).
 
-`faults-at-peak` then failed three seeds of ten, at 201 to 227 ms, while the outer host was withholding CPU time. Three more changes
+`faults-at-peak` then failed three seeds of ten, at 201 to 227 ms, while the outer host was withholding CPU time. To see whether that
+was the cause, the same commit ran on a second machine, and failed two, at 220 and 227; that outer host was busy at times too. Three more changes
 gained nothing, so **the problem is still not solved**:
 
 | change | before | after |
