@@ -2,7 +2,6 @@
 // and DTLS on loopback: saturated, and one at a time beside bare UDP and DTLS round trips. Prints
 // JSON.
 
-#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -17,6 +16,7 @@
 #include "daemon/test_loopback_host.h"
 #include "transport/self_handshake.h"
 #include "transport/socket_address.h"
+#include "transport/test_sockets.h"
 
 namespace cutover {
 namespace {
@@ -125,10 +125,6 @@ class BarePeer {
  public:
   BarePeer(const TlsContext* context, TlsSession::Side side)
       : session_(context, TlsProtocol::kDtls, side) {
-    const sockaddr_in loopback{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    CUTOVER_CHECK(
-        bind(socket_.Get(), reinterpret_cast<const sockaddr*>(&loopback), sizeof(loopback)) == 0);
-    address_ = SocketAddress::GetLocalAddress(socket_.Get());
     if (context != nullptr) watch_.emplace(loop_, socket_.Get(), [] {});
   }
 
@@ -153,8 +149,8 @@ class BarePeer {
   }
 
  private:
-  FileDescriptor socket_{socket(AF_INET, SOCK_DGRAM, 0)};
-  SocketAddress address_;
+  FileDescriptor socket_ = BindLoopbackDatagramSocket();
+  SocketAddress address_ = SocketAddress::GetLocalAddress(socket_.Get());
   SteadyClock clock_;
   EventLoop loop_{clock_};
   std::optional<FdWatch> watch_;

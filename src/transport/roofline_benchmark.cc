@@ -3,7 +3,6 @@
 // of UDP messages beside such a copy at 10 Gbit/s. Both print JSON.
 
 #include <fmt/format.h>
-#include <netinet/in.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
@@ -24,6 +23,7 @@
 #include "transport/bare_copy.h"
 #include "transport/file_descriptor.h"
 #include "transport/socket_address.h"
+#include "transport/test_sockets.h"
 
 namespace cutover {
 namespace {
@@ -59,13 +59,7 @@ nlohmann::ordered_json MeasureCopy(const BareCopy& copy, const BareCopy::Options
 
 // Two UDP sockets that are connected to each other.
 std::array<FileDescriptor, 2> ConnectDatagramSockets() {
-  std::array<FileDescriptor, 2> sockets;
-  for (FileDescriptor& descriptor : sockets) {
-    descriptor = FileDescriptor(socket(AF_INET, SOCK_DGRAM, 0));
-    const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    CUTOVER_CHECK(
-        bind(descriptor.Get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0);
-  }
+  std::array sockets = {BindLoopbackDatagramSocket(), BindLoopbackDatagramSocket()};
   for (const size_t index : {0, 1}) {
     const SocketAddress address = SocketAddress::GetLocalAddress(sockets.at(1 - index).Get());
     CUTOVER_CHECK(connect(sockets.at(index).Get(), address.Get(), address.GetSize()) == 0);

@@ -6,6 +6,8 @@
 #include <string>
 #include <thread>
 
+#include "transport/test_sockets.h"
+
 namespace cutover {
 namespace {
 
@@ -27,13 +29,6 @@ class SummaryEncoder final : public PacketEncoder {
 
 class SendThreadTest : public testing::Test {
  protected:
-  void SetUp() override {
-    const sockaddr_in loopback{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    ASSERT_EQ(bind(receiver_.Get(), reinterpret_cast<const sockaddr*>(&loopback), sizeof(loopback)),
-              0);
-    encoder_ = std::make_shared<SummaryEncoder>(SocketAddress::GetLocalAddress(receiver_.Get()));
-  }
-
   std::pair<DatagramHeader, std::string> ReceiveDatagram() const {
     std::array<uint8_t, 100> buffer{};
     ByteSpan datagram(buffer.data(), recv(receiver_.Get(), buffer.data(), buffer.size(), 0));
@@ -42,9 +37,10 @@ class SendThreadTest : public testing::Test {
     return {header, std::string(AsText(datagram))};
   }
 
-  FileDescriptor receiver_{socket(AF_INET, SOCK_DGRAM, 0)};
+  FileDescriptor receiver_ = BindLoopbackDatagramSocket();
   FileDescriptor source_{socket(AF_INET, SOCK_DGRAM, 0)};
-  std::shared_ptr<PacketEncoder> encoder_;
+  std::shared_ptr<PacketEncoder> encoder_ =
+      std::make_shared<SummaryEncoder>(SocketAddress::GetLocalAddress(receiver_.Get()));
   LocalHost local_{HostRef{.id = HostId{1}}, TransportOptions{}};
   SendThread thread_{source_.Get(), local_};
 };
