@@ -28,6 +28,8 @@ The guest dirties a page every 16 µs. A round on the page threads has four wake
 - A warm inline round takes 0.15 to 0.4 ms, so three to ten of them leave nothing for FINAL.
 - I expected inline rounds to be enough. But glibc returned their buffers to the kernel after each round, and a page then cost more in
   page faults than the 16 µs in which the guest dirties the next. The remainder grew, and the attempt ended in a pause.
+- A host sends two inline rounds at a time, after [a review](design-review.md#the-changes-for-020). Charging them to FINAL's budget was
+  rejected unmeasured, since rounds toward a paused destination would then block every other cut.
 - A first round is still cold. Bounding a round's size bounds that cost, and how long it holds the host's thread.
 - Running the guest on FINAL, or sending RELEASE with it, would save two of the three messages. Neither was built: the first lets two
   hosts run the VM, and with the second a source could not take the VM back from a paused destination.
@@ -81,4 +83,6 @@ CPU time, and the bare probe's stall rose with ours.
 - With TLS on the Zen 3, `single-vm` has a blackout of 0.2 to 0.3 ms in some runs and 1.2 to 2.5 in others. Probably its slower cipher
   keeps inline rounds from converging, but that was not traced.
 - A few waits of 3 to 4 ms remain in each drain, behind a thread that is neither a page thread nor a host loop. One of them sets the worst
-  stall in about one run of three. The benchmark's own reader of `/proc/PID/smaps` is a candidate.
+  stall in about one run of three. The benchmark's own reader of `/proc/PID/smaps` was a candidate: a sample takes 4 ms, and it used
+  0.4 cores in a rack's drain. It now yields after each mapping, and samples at most every 40 ms. Neither change was timed by itself, and
+  the worst stalls of `host-drain-2gib` were then 1.2, 3.1 and 3.0 ms, so it was not the only cause.
