@@ -22,9 +22,15 @@ constexpr int kShortRoundDivisor = 8;
 constexpr uint64_t kGuestToPeerRatio = 8;
 // Inline rounds go on only while the remainder is at most this many of them.
 constexpr uint64_t kMaxInlineBacklogRounds = 4;
-// The remainder that is accepted for the cut doubles after every second inline round that does not
-// shrink it, and this many end them.
+// Once FINAL could hold the remainder, the size that is accepted for the cut doubles after every
+// second inline round that does not shrink it, and this many end them.
 constexpr uint32_t kMaxInlinePlateauRounds = 6;
+// Cold buffers or a late wake-up make a short round regress. This many regressions end the inline
+// rounds, and a few more are tolerated so that the pause starts from a typical remainder.
+constexpr uint32_t kMaxInlineRegressions = 10;
+constexpr uint32_t kMaxRegressions = 14;
+// A round that takes more than this share of the pause timeout is no mere outlier.
+constexpr int kOutlierRoundDivisor = 4;
 constexpr uint64_t kMaxEagerlyForwardedBytes = uint64_t{256} << 10;
 constexpr uint64_t kMinAllowanceBytes = uint64_t{32} << 10;
 constexpr uint64_t kMaxAllowanceBytes = uint64_t{256} << 20;
@@ -47,11 +53,19 @@ void GrowAllowance(uint64_t& size_bytes) {
 Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
   const uint64_t budget_bytes = options_.final_budget_bytes;
   const uint64_t guest_bytes = round.guest_bytes - std::min(round.guest_bytes, guest_allowance_);
-  guest_plateau_count_ = CountPlateau(guest_plateau_count_, round.guest_bytes, least_guest_bytes_);
+  if (!bytes_before_inline_) {
+    guest_plateau_count_ =
+        CountPlateau(guest_plateau_count_, round.guest_bytes, least_guest_bytes_);
+  }
   TrackPeers(round, /*is_guest_small=*/guest_bytes <= budget_bytes / 2);
   const uint64_t peer_bytes = round.peer_bytes - std::min(round.peer_bytes, peer_allowance_);
 
   if (!round.is_guest_paused) {
+    if (IsOutlier(round)) {
+      ++regression_count_;
+      bytes_before_inline_.reset();
+      return Step::kContinue;
+    }
     if (const std::optional<Step> step = ChooseInlineStep(round)) return *step;
   }
   if (guest_bytes + peer_bytes <= budget_bytes) {
@@ -72,26 +86,52 @@ Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
   return Step::kThrottle;
 }
 
+// The page threads have left much less before. They remove a backlog faster than inline rounds do,
+// and a pause would last for all of it.
+bool Convergence::IsOutlier(const RoundResult& round) const {
+  const uint64_t inline_bytes = GetMaxInlineBytes(options_);
+  return regression_count_ < kMaxRegressions &&
+         round.duration <= options_.pause_timeout / kOutlierRoundDivisor &&
+         least_guest_bytes_ <= inline_bytes * kMaxInlineBacklogRounds &&
+         round.guest_bytes > least_guest_bytes_ + inline_bytes;
+}
+
 // An inline round has half the wake-ups of one on the page threads, so it leaves less. It also
 // touches the buffers that FINAL will use, while the guest still runs.
 std::optional<Convergence::Step> Convergence::ChooseInlineStep(const RoundResult& round) {
   const uint64_t size_bytes = round.guest_bytes + round.peer_bytes;
-  const uint64_t small_bytes = options_.final_budget_bytes / kSmallBudgetDivisor;
+  const uint64_t budget_bytes = options_.final_budget_bytes;
   const std::optional<uint64_t> last_bytes = std::exchange(bytes_before_inline_, std::nullopt);
-  if (last_bytes && size_bytes + small_bytes >= *last_bytes) ++inline_plateau_count_;
-  const Duration max_duration = round.guest_bytes > round.peer_bytes * kGuestToPeerRatio
-                                    ? options_.pause_timeout / kShortRoundDivisor
-                                    : kMaxPeerRoundBeforeInline;
-  const bool prefers_batches = !last_bytes && guest_plateau_count_ == 0;
-  if (options_.sends_last_rounds_inline && inline_plateau_count_ < kMaxInlinePlateauRounds &&
-      round.duration <= max_duration && size_bytes > small_bytes << (inline_plateau_count_ / 2) &&
-      size_bytes <= GetMaxInlineBytes(options_) * (prefers_batches ? 1 : kMaxInlineBacklogRounds)) {
+  if (last_bytes && size_bytes + (budget_bytes / kSmallBudgetDivisor) >= *last_bytes) {
+    ++(size_bytes <= budget_bytes ? inline_plateau_count_ : regression_count_);
+  }
+  if (IsInlineRoundUseful(round, /*was_inline=*/last_bytes.has_value())) {
     bytes_before_inline_ = size_bytes;
     return Step::kContinueInline;
   }
   if (!last_bytes) return std::nullopt;
-  // What a round of bounded size has left is no reason to pause or throttle.
-  return size_bytes <= options_.final_budget_bytes ? Step::kCut : Step::kContinue;
+  if (size_bytes <= budget_bytes) return Step::kCut;
+  if (regression_count_ >= kMaxInlineRegressions && size_bytes <= GetMaxInlineBytes(options_) &&
+      round.peer_bytes <= budget_bytes / 2) {
+    return Step::kPauseInline;
+  }
+  // What a round of bounded size has left is no reason for a longer pause, or to throttle.
+  return Step::kContinue;
+}
+
+bool Convergence::IsInlineRoundUseful(const RoundResult& round, bool was_inline) const {
+  const uint64_t size_bytes = round.guest_bytes + round.peer_bytes;
+  const uint64_t accepted_bytes = options_.final_budget_bytes / kSmallBudgetDivisor
+                                  << (inline_plateau_count_ / 2);
+  const Duration max_duration = round.guest_bytes > round.peer_bytes * kGuestToPeerRatio
+                                    ? options_.pause_timeout / kShortRoundDivisor
+                                    : kMaxPeerRoundBeforeInline;
+  const bool prefers_batches = !was_inline && guest_plateau_count_ == 0;
+  return options_.sends_last_rounds_inline && inline_plateau_count_ < kMaxInlinePlateauRounds &&
+         regression_count_ < kMaxInlineRegressions && round.duration <= max_duration &&
+         size_bytes > accepted_bytes &&
+         size_bytes <=
+             GetMaxInlineBytes(options_) * (prefers_batches ? 1 : kMaxInlineBacklogRounds);
 }
 
 // While the guest's pages set the length of a round, what peers write in it says nothing about

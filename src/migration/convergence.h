@@ -38,6 +38,8 @@ class Convergence {
     // Rounds are as short as they get and FINAL cannot hold the rest: send it with the guest
     // paused.
     kPause,
+    // The same, for a rest that one inline round can carry.
+    kPauseInline,
     kCut,
   };
 
@@ -53,8 +55,10 @@ class Convergence {
   double GetDirtyRateLimit() const { return pages_per_second_; }
 
  private:
+  bool IsOutlier(const RoundResult& round) const;
   // Nullopt if neither the last round nor the next is inline.
   std::optional<Step> ChooseInlineStep(const RoundResult& round);
+  bool IsInlineRoundUseful(const RoundResult& round, bool was_inline) const;
   void TightenLimit(const RoundResult& round);
   void TrackPeers(const RoundResult& round, bool is_guest_small);
 
@@ -62,12 +66,16 @@ class Convergence {
   // What FINAL may carry beyond its budget. Each is 0 unless rounds cannot get below that.
   uint64_t guest_allowance_ = 0;
   uint64_t peer_allowance_ = 0;
+  // Only rounds on the page threads count for this and for guest_plateau_count_.
   uint64_t least_guest_bytes_ = UINT64_MAX;
   uint64_t least_peer_bytes_ = UINT64_MAX;
   uint64_t last_peer_bytes_ = UINT64_MAX;
   uint32_t guest_plateau_count_ = 0;
   uint32_t peer_plateau_count_ = 0;
+  // The inline rounds that did not shrink a remainder that FINAL could hold.
   uint32_t inline_plateau_count_ = 0;
+  // Those that did not shrink a larger one, and the outliers.
+  uint32_t regression_count_ = 0;
   // The remainder before the last round, if that was inline.
   std::optional<uint64_t> bytes_before_inline_;
   double pages_per_second_ = 0;

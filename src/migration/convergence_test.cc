@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+#include <vector>
+
 #include "base/units.h"
 #include "hypervisor/guest_memory.h"
 
@@ -62,6 +65,31 @@ TEST_F(ConvergenceTest, LongRoundOrPausedGuestGetsNoInlineRound) {
 TEST_F(ConvergenceTest, BacklogOfAnInlineRoundGoesToThePageThreadsBeforeAnyPause) {
   EXPECT_EQ(convergence_.ChooseStep({60 * kPageSize, 0, 0, 500us}), Step::kContinueInline);
   EXPECT_EQ(convergence_.ChooseStep({300 * kPageSize, 0, 0, 500us}), Step::kContinue);
+}
+
+TEST_F(ConvergenceTest, ColdInlineRoundsAndLateWakeUpsCauseNoPause) {
+  const std::vector<std::pair<uint64_t, Step>> rounds = {
+      {190, Step::kContinueInline}, {740, Step::kContinue},
+      {1440, Step::kContinue},      {370, Step::kContinueInline},
+      {700, Step::kContinue},       {300, Step::kContinueInline},
+      {320, Step::kContinueInline}, {250, Step::kContinueInline},
+      {260, Step::kContinueInline}, {160, Step::kContinueInline},
+      {190, Step::kContinueInline}, {140, Step::kContinueInline},
+      {100, Step::kContinueInline}, {12, Step::kCut}};
+  for (const auto& [kibibytes, expected_step] : rounds) {
+    EXPECT_EQ(convergence_.ChooseStep({kibibytes * kKiB, 0, 0, 3ms}), expected_step) << kibibytes;
+  }
+}
+
+TEST_F(ConvergenceTest, RemainderThatStaysJustAboveTheBudgetEndsInAPausedInlineRound) {
+  EXPECT_EQ(RepeatRound({options_.final_budget_bytes * 3 / 2, 0, 0, 500us}), Step::kPauseInline);
+  EXPECT_EQ(convergence_.ChooseStep({0, 0, 0, 500us, /*is_guest_paused=*/true}), Step::kCut);
+}
+
+TEST_F(ConvergenceTest, GuestThatStaysFasterThanItWasIsPausedOrThrottled) {
+  EXPECT_EQ(convergence_.ChooseStep({60 * kPageSize, 0, 0, 500us}), Step::kContinueInline);
+  EXPECT_EQ(RepeatRound({4 * kMiB, 0, 4 * kMiB, 4ms}), Step::kPause);
+  EXPECT_EQ(RepeatRound({64 * kMiB, 0, 64 * kMiB, 50ms}), Step::kThrottle);
 }
 
 TEST_F(ConvergenceTest, PlateauOfLongRoundsHalvesTheDirtyRateUntilAPause) {

@@ -199,15 +199,21 @@ void OutgoingMigration::Advance() {
     return;
   }
   if (is_hashing_ && StartHashRound()) return;
-  const Step step = convergence_.ChooseStep(round);
-  if ((step == Step::kCut || step == Step::kPause) && StartHashRound()) return;
+  TakeStep(convergence_.ChooseStep(round));
+}
+
+void OutgoingMigration::TakeStep(Step step) {
+  const bool pauses = step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
+  if (pauses && StartHashRound()) return;
   switch (step) {
     case Step::kCut:
       Cut();
       return;
     case Step::kPause:
+    case Step::kPauseInline:
       context_.counters.Add(Counter::kPausesBeforeSeal);
       Pause();
+      if (step == Step::kPauseInline && StartInlineRound()) return;
       break;
     case Step::kThrottle:
       Throttle();

@@ -74,6 +74,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
 
   // Takes the next step, if no round is in flight.
   void Advance();
+  void TakeStep(Convergence::Step step);
   bool IsCutBlocked() const;
   bool FencesAtCut() const;
   RoundResult MeasureRound() const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "migration/convergence.h"
 
 namespace cutover {
@@ -159,8 +160,13 @@ void Precopy::ExportGuestPages(uint64_t max_bytes, wire::VmState& state) {
   DirtyLog& log = GetDirtyLog();
   state.mutable_memory()->reserve(std::min(GetRemainingBytes(), max_bytes) + (2 * kPageSize));
   const Bitmap& pages = log.GetGuestPages();
+  const uint8_t* const data = GetMemory().GetMemory()->GetData();
   for (PageIndex page = pages.FindNext(0); page < page_count_ && state.memory().size() < max_bytes;
        page = pages.FindNext(page + 1)) {
+    // Dirty pages are scattered, so the processor's own prefetcher starts again at each.
+    if (const PageIndex next = pages.FindNext(page + 1); data != nullptr && next < page_count_) {
+      Prefetch(data + (uint64_t{next} * kPageSize), kPageSize);
+    }
     log.ClearPage(page);
     ExportExtent({page, 0, kPageSize}, state);
   }

@@ -28,7 +28,7 @@ StateSender::StateSender(const Attempt& attempt)
 
 size_t StateSender::Start(const wire::VmState& state) {
   CUTOVER_CHECK(!IsBusy());
-  encoded_ = state.SerializeAsString();
+  state.SerializeToString(&encoded_);
   ++sequence_;
   chunk_count_ = GetChunkCount(encoded_.size());
   acknowledged_count_ = sent_count_ = repeat_count_ = 0;
