@@ -1,5 +1,7 @@
 #include "workload/latency_recorder.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <atomic>
 #include <utility>
@@ -34,19 +36,52 @@ Duration GetSlowThreshold(const Scenario& scenario) {
   return scenario.cluster.round_trip + std::max<Duration>(excess, 1ms);
 }
 
-uint32_t DivideRoundingUp(int64_t value, int64_t divisor) {
-  return static_cast<uint32_t>(std::min<int64_t>((value + divisor - 1) / divisor, UINT32_MAX));
+uint32_t DivideRoundingUp(uint64_t value, uint64_t divisor) {
+  return static_cast<uint32_t>(std::min<uint64_t>((value + divisor - 1) / divisor, UINT32_MAX));
 }
 
-template <typename Slice>
-Slice& GetSlice(std::vector<Slice*>& slices, int64_t time, Ledger& ledger) {
-  const auto index = static_cast<uint32_t>(time / kSliceNanoseconds);
-  if (index >= slices.size()) slices.resize(index + 1);
-  if (slices[index] == nullptr) {
-    slices[index] = ledger.AppendZeroed<Slice>(1).data();
-    slices[index]->slice = index;
+uint64_t GetLatency(const AcknowledgedCall& call) {
+  return std::max<int64_t>(call.end_time - call.scheduled_time, 0);
+}
+
+uint32_t GetLatencyMicroseconds(const AcknowledgedCall& call) {
+  return DivideRoundingUp(GetLatency(call), 1000);
+}
+
+bool IsSameRun(const AcknowledgedCall& first, const AcknowledgedCall& second) {
+  return first.sender == second.sender && first.target == second.target &&
+         first.target_epoch == second.target_epoch && first.end_time == second.end_time;
+}
+
+// Records each call in the slice in which it was scheduled. `initialize` completes a new slice.
+template <typename Slice, typename Initialize>
+void RecordInSlices(std::span<const AcknowledgedCall> calls, uint64_t max_slice,
+                    std::vector<Slice*>& slices, Ledger& ledger, const Initialize& initialize) {
+  for (const AcknowledgedCall& call : calls) {
+    const uint64_t index = static_cast<uint64_t>(call.scheduled_time) / kSliceNanoseconds;
+    if (index >= slices.size() || slices[index] == nullptr) {
+      if (index > max_slice) continue;
+      slices.resize(std::max(slices.size(), index + 1));
+      slices[index] = ledger.AppendZeroed<Slice>(1).data();
+      slices[index]->slice = static_cast<uint32_t>(index);
+      initialize(*slices[index]);
+    }
+    slices[index]->latency.Record(GetLatencyMicroseconds(call));
   }
-  return *slices[index];
+}
+
+// Returns false if the interval that they share would no longer be nearly all of each operation.
+bool JoinSlowGroup(SlowOperations& group, const AcknowledgedCall& call) {
+  const int64_t latest_start = std::max(group.latest_start, call.scheduled_time);
+  const int64_t max_latency = std::max(group.max_latency, call.end_time - call.scheduled_time);
+  if (group.sender != call.sender ||
+      group.earliest_end - latest_start < max_latency - (max_latency / 16)) {
+    return false;
+  }
+  group.latest_start = latest_start;
+  group.max_latency = max_latency;
+  ++group.count;
+  return true;
 }
 
 // Two neighbours become one that is as long as the first and as late as the second. A window that
@@ -99,37 +134,43 @@ LatencyRecorder::LatencyRecorder(const Topology& topology, Ledger& ledger)
       slow_threshold_(GetSlowThreshold(topology.GetScenario()).count()) {}
 
 void LatencyRecorder::AggregateRecentCalls() {
-  const std::span<const AcknowledgedCall> calls = std::span(recent_.calls).first(recent_.count);
-  for (const AcknowledgedCall& call : calls) targets_.prefetch(call.target);
-  VmIndex last_target = kMaxVmCount;
-  for (const AcknowledgedCall& call : calls) {
-    if (std::exchange(last_target, call.target) == call.target) continue;
-    if (const auto entry = targets_.find(call.target); entry != targets_.end()) {
+  absl::InlinedVector<CallRun, std::tuple_size_v<decltype(recent_.calls)>> runs;
+  for (CallRun rest = std::span(recent_.calls).first(recent_.count); !rest.empty();) {
+    size_t length = 1;
+    while (length < rest.size() && IsSameRun(rest.front(), rest[length])) ++length;
+    targets_.prefetch(rest.front().target);
+    runs.push_back(rest.first(length));
+    rest = rest.subspan(length);
+  }
+  for (const CallRun calls : runs) {
+    if (const auto entry = targets_.find(calls.front().target); entry != targets_.end()) {
       Prefetch(entry->second.track, kTrackPrefetchBytes);
     }
   }
-  for (const AcknowledgedCall& call : calls) AggregateCall(call);
+  for (const CallRun calls : runs) AggregateRun(calls);
   std::atomic_signal_fence(std::memory_order_seq_cst);
   recent_.count = 0;
 }
 
-void LatencyRecorder::AggregateCall(const AcknowledgedCall& call) {
-  const int64_t latency = std::max<int64_t>(call.end_time - call.scheduled_time, 0);
-  const uint32_t latency_us = DivideRoundingUp(latency, 1000);
-  RecordSlice(call.scheduled_time, latency_us);
-  if (call.scheduled_time < warmup_) RecordBaseline(call, latency_us);
-  const bool may_target_migrate = topology_.MayMigrate(call.target);
-  if (may_target_migrate) RecordStallCandidate(call, latency_us);
-  if (call.end_time < warmup_) return;
+void LatencyRecorder::AggregateRun(CallRun calls) {
+  RecordInSlices(calls, max_slice_, slices_, ledger_, [](TimeSlice& /*slice*/) {});
+  const AcknowledgedCall& longest =
+      *std::ranges::min_element(calls, {}, &AcknowledgedCall::scheduled_time);
+  if (longest.scheduled_time < warmup_) {
+    for (const AcknowledgedCall& call : calls) {
+      if (call.scheduled_time < warmup_) RecordBaseline(call);
+    }
+  }
+  const bool may_target_migrate = topology_.MayMigrate(longest.target);
+  if (may_target_migrate) RecordStallCandidate(longest);
+  if (longest.end_time < warmup_) return;
 
-  if (may_target_migrate || topology_.MayMigrate(call.sender)) {
-    GetHistogram(LatencyClass::kInvolved).Record(latency);
-  } else {
-    RecordBystander(call, latency_us);
-  }
-  if (slow_threshold_ > 0 && (latency < slow_threshold_ || !LogSlowOperation(call))) {
-    GetHistogram(LatencyClass::kUnlogged).Record(latency);
-  }
+  const bool is_involved = may_target_migrate || topology_.MayMigrate(longest.sender);
+  Histogram& histogram =
+      GetHistogram(is_involved ? LatencyClass::kInvolved : LatencyClass::kBystander);
+  for (const AcknowledgedCall& call : calls) histogram.Record(GetLatency(call));
+  if (!is_involved) RecordBystanders(calls);
+  if (slow_threshold_ > 0) RecordExcusableCalls(calls);
 }
 
 void LatencyRecorder::RecordInterval(LatencyClass latency_class, int64_t start_time,
@@ -148,17 +189,13 @@ Histogram& LatencyRecorder::GetHistogram(LatencyClass latency_class) {
 }
 
 LatencyRecorder::Target& LatencyRecorder::GetTarget(VmIndex vm) {
-  if (last_target_.second != nullptr && last_target_.first == vm) return *last_target_.second;
   Target& target = targets_[vm];
-  last_target_ = {vm, &target};
   if (target.track == nullptr) target.track = &ledger_.Append(TargetTrack{.baseline{.target = vm}});
   return target;
 }
 
 LatencyRecorder::Backend& LatencyRecorder::GetBackend(VmIndex vm) {
-  if (last_backend_.second != nullptr && last_backend_.first == vm) return *last_backend_.second;
   const auto [entry, is_new] = backends_.try_emplace(vm);
-  last_backend_ = {vm, &entry->second};
   if (is_new) {
     entry->second.has_migrating_guest = std::ranges::any_of(
         topology_.GetBackendGuests(vm), [&](VmIndex guest) { return topology_.MayMigrate(guest); });
@@ -166,12 +203,7 @@ LatencyRecorder::Backend& LatencyRecorder::GetBackend(VmIndex vm) {
   return entry->second;
 }
 
-void LatencyRecorder::RecordSlice(int64_t scheduled_time, uint32_t latency_us) {
-  if (scheduled_time / kSliceNanoseconds > max_slice_) return;
-  GetSlice(slices_, scheduled_time, ledger_).latency.Record(latency_us);
-}
-
-void LatencyRecorder::RecordBaseline(const AcknowledgedCall& call, uint32_t latency_us) {
+void LatencyRecorder::RecordBaseline(const AcknowledgedCall& call) {
   if (call.end_time < baseline_start_) return;
   if (call.scheduled_time >= baseline_start_) {
     const Duration latency(call.end_time - call.scheduled_time);
@@ -189,6 +221,7 @@ void LatencyRecorder::RecordBaseline(const AcknowledgedCall& call, uint32_t late
   }
 
   // An operation counts in every window in which it was outstanding.
+  const uint32_t latency_us = GetLatencyMicroseconds(call);
   BaselineWindow& open = GetTarget(call.target).track->baseline;
   const int64_t first =
       std::max<int64_t>(call.scheduled_time - baseline_start_, 0) / kSliceNanoseconds;
@@ -207,19 +240,17 @@ void LatencyRecorder::RecordBaseline(const AcknowledgedCall& call, uint32_t late
   }
 }
 
-void LatencyRecorder::RecordBystander(const AcknowledgedCall& call, uint32_t latency_us) {
-  GetHistogram(LatencyClass::kBystander).Record(Duration(call.end_time - call.scheduled_time));
-  if (!topology_.IsBackend(call.sender) || call.scheduled_time / kSliceNanoseconds > max_slice_) {
-    return;
-  }
-  Backend& backend = GetBackend(call.sender);
+void LatencyRecorder::RecordBystanders(CallRun calls) {
+  const VmIndex sender = calls.front().sender;
+  if (!topology_.IsBackend(sender)) return;
+  Backend& backend = GetBackend(sender);
   if (!backend.has_migrating_guest) return;
-  BackendSlice& slice = GetSlice(backend.slices, call.scheduled_time, ledger_);
-  slice.backend = call.sender;
-  slice.latency.Record(latency_us);
+  RecordInSlices(calls, max_slice_, backend.slices, ledger_,
+                 [&](BackendSlice& slice) { slice.backend = sender; });
 }
 
-void LatencyRecorder::RecordStallCandidate(const AcknowledgedCall& call, uint32_t latency_us) {
+void LatencyRecorder::RecordStallCandidate(const AcknowledgedCall& call) {
+  const uint32_t latency_us = GetLatencyMicroseconds(call);
   Target& target = GetTarget(call.target);
   TargetTrack& track = *target.track;
   const auto epoch = static_cast<uint32_t>(call.target_epoch);
@@ -246,20 +277,20 @@ void LatencyRecorder::RecordStallCandidate(const AcknowledgedCall& call, uint32_
   PushSuffixMaximum(track, point);
 }
 
-bool LatencyRecorder::LogSlowOperation(const AcknowledgedCall& call) {
-  SlowOperations*& group = GetTarget(call.target).slow_operations;
-  const int64_t latency = call.end_time - call.scheduled_time;
-  if (group != nullptr && group->sender == call.sender) {
-    const int64_t latest_start = std::max(group->latest_start, call.scheduled_time);
-    const int64_t max_latency = std::max(group->max_latency, latency);
-    // The shared interval must remain nearly all of each operation.
-    if (group->earliest_end - latest_start >= max_latency - (max_latency / 16)) {
-      group->latest_start = latest_start;
-      group->max_latency = max_latency;
-      ++group->count;
-      return true;
+void LatencyRecorder::RecordExcusableCalls(CallRun calls) {
+  SlowOperations** group = nullptr;
+  for (const AcknowledgedCall& call : calls) {
+    if (call.end_time - call.scheduled_time >= slow_threshold_) {
+      if (group == nullptr) group = &GetTarget(call.target).slow_operations;
+      if ((*group != nullptr && JoinSlowGroup(**group, call)) || StartSlowGroup(call, *group))
+        continue;
     }
+    GetHistogram(LatencyClass::kUnlogged).Record(GetLatency(call));
   }
+}
+
+bool LatencyRecorder::StartSlowGroup(const AcknowledgedCall& call, SlowOperations*& group) {
+  const int64_t latency = call.end_time - call.scheduled_time;
   if (slow_record_count_ == kMaxSlowRecordCount) return false;
   if (latency < kUnplannedFaultThreshold.count() && topology_.GetScenario().has_unplanned_faults) {
     if (short_record_count_ == kMaxShortRecordCount) return false;

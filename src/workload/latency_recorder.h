@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "workload/ledger_records.h"
@@ -49,15 +50,18 @@ class LatencyRecorder {
     bool has_migrating_guest = false;
   };
 
-  void AggregateCall(const AcknowledgedCall& call);
+  // Calls that differ only in their scheduled time, as those of one acknowledgment do.
+  using CallRun = std::span<const AcknowledgedCall>;
+
+  void AggregateRun(CallRun calls);
   Histogram& GetHistogram(LatencyClass latency_class);
   Target& GetTarget(VmIndex vm);
   Backend& GetBackend(VmIndex vm);
-  void RecordSlice(int64_t scheduled_time, uint32_t latency_us);
-  void RecordBaseline(const AcknowledgedCall& call, uint32_t latency_us);
-  void RecordBystander(const AcknowledgedCall& call, uint32_t latency_us);
-  void RecordStallCandidate(const AcknowledgedCall& call, uint32_t latency_us);
-  bool LogSlowOperation(const AcknowledgedCall& call);
+  void RecordBaseline(const AcknowledgedCall& call);
+  void RecordBystanders(CallRun calls);
+  void RecordStallCandidate(const AcknowledgedCall& call);
+  void RecordExcusableCalls(CallRun calls);
+  bool StartSlowGroup(const AcknowledgedCall& call, SlowOperations*& group);
 
   const Topology& topology_;
   Ledger& ledger_;
@@ -75,9 +79,6 @@ class LatencyRecorder {
   std::vector<TimeSlice*> slices_;
   absl::flat_hash_map<VmIndex, Target> targets_;
   absl::flat_hash_map<VmIndex, Backend> backends_;
-  // One acknowledgment completes a run of calls. Set again after each insertion.
-  std::pair<VmIndex, Target*> last_target_{};
-  std::pair<VmIndex, Backend*> last_backend_{};
 };
 
 }  // namespace cutover
