@@ -78,7 +78,7 @@ endfunction()
 # its time (journal/catch-up.md). The others are left out, because each link repeats the work.
 function(cutover_optimize_at_link_time)
   foreach(name ${ARGN})
-    target_compile_options(cutover_${name} PRIVATE -flto=auto)
+    target_compile_options(cutover_${name} PRIVATE -flto=auto -O3)
     # mold 1.10 drops symbols when only some objects are optimized this way.
     target_link_options(cutover_${name} INTERFACE -flto=auto -fuse-ld=gold)
   endforeach()

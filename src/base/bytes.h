@@ -129,7 +129,8 @@ class ByteQueue {
  private:
   static constexpr uint32_t kRetainedBytes = 512;
 
-  void MakeRoom(size_t min_capacity) {
+  // Out of line, so that the appends are small enough to be inlined.
+  [[gnu::noinline]] void MakeRoom(size_t min_capacity) {
     // A queue that is in steady use keeps its memory, which is in the cache.
     if (min_capacity <= capacity_) {
       std::memmove(data_.get(), GetBytes().data(), GetSize());

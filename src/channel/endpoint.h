@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "channel/gone_peers.h"
@@ -32,8 +33,9 @@ class StreamHandler {
   // A hint that ApplyOperation is about to be called with `operation`.
   virtual void PrefetchTarget(const Operation& operation) const = 0;
   virtual OperationResult ApplyOperation(VmId sender, const OperationView& view) = 0;
-  virtual void OnOperationEnded(const Route& receiver, const LoggedOperation& logged,
-                                ResultCode code, ByteSpan data) = 0;
+  // Each of `operations` has ended with `code` and `data`.
+  virtual void OnOperationsEnded(const Route& receiver, std::span<const LoggedOperation> operations,
+                                 ResultCode code, ByteSpan data) = 0;
   // A stream that returned kWouldBlock has room again.
   virtual void OnWritable() = 0;
   // Follows the failure of every unacknowledged operation toward `remote`.
@@ -97,7 +99,7 @@ class Endpoint {
  private:
   enum class Mode : uint8_t { kClosed, kGated, kOpen };
 
-  Stream& CreateStream(VmId remote);
+  [[gnu::noinline]] Stream& CreateStream(VmId remote);
   void WriteDueFrames();
   bool HasUnexportedHost(const Route& route) const;
 

@@ -31,50 +31,52 @@ void SendLog::Append(const Caller& caller, const Operation& operation, ByteSpan 
 }
 
 uint16_t SendLog::Transmit(ByteQueue& packet, size_t max_packet_bytes, uint32_t window_bytes) {
-  uint16_t operation_count = 0;
-  for (; CanTransmit(window_bytes); ++operation_count) {
-    const Operation operation = ReadOperationAt(transmitted_.count);
-    if (!CopyOperation(transmitted_, operation, packet, max_packet_bytes)) break;
-    window_used_bytes_ += GetWindowCost(operation);
-  }
-  return operation_count;
+  if (!CanTransmit(window_bytes)) return 0;
+  const uint32_t first = transmitted_.count;
+  window_used_bytes_ += CopyOperations(transmitted_, count_, window_bytes - window_used_bytes_,
+                                       packet, max_packet_bytes);
+  return static_cast<uint16_t>(transmitted_.count - first);
 }
 
 uint16_t SendLog::Retransmit(Cursor& cursor, SequenceRange range, ByteQueue& packet,
                              size_t max_packet_bytes) const {
   SeekPast(cursor, range.first - 1);
-  uint16_t operation_count = 0;
-  while (acknowledged_ + cursor.count < range.last &&
-         CopyOperation(cursor, ReadOperationAt(cursor.count), packet, max_packet_bytes)) {
-    ++operation_count;
-  }
-  return operation_count;
+  const uint32_t first = cursor.count;
+  CopyOperations(cursor, static_cast<uint32_t>(range.last - acknowledged_), UINT32_MAX, packet,
+                 max_packet_bytes);
+  return static_cast<uint16_t>(cursor.count - first);
 }
 
 Sequence SendLog::FindLastWithin(uint32_t size_bytes) const {
   Cursor cursor;
   while (cursor.count < transmitted_.count && cursor.GetSizeBytes() < size_bytes) {
-    cursor.Advance(ReadOperationAt(cursor.count));
+    cursor.Advance(GetOperationAt(cursor));
   }
   return acknowledged_ + cursor.count;
 }
 
-LoggedOperation SendLog::PopAcknowledged() {
-  LoggedOperation logged;
-  std::memcpy(&logged, records_.GetBytes().data(), sizeof(logged));
-  const auto payload_bytes = static_cast<uint32_t>(logged.operation.GetPayloadBytes());
-  records_.ConsumeAndShrink(sizeof(logged));
-  if (payload_bytes > 0) payloads_.ConsumeAndShrink(payload_bytes);
-  ++acknowledged_;
-  --count_;
-  if (logged.operation.AccessesGrant()) --grant_access_count_;
-  // After a rewind, an earlier copy can be acknowledged ahead of the cursor.
-  if (transmitted_.count > 0) {
-    --transmitted_.count;
-    transmitted_.payload_offset -= payload_bytes;
-    window_used_bytes_ -= GetWindowCost(logged.operation);
+void SendLog::RemoveOldest(uint32_t count) {
+  uint32_t payload_bytes = 0;
+  uint32_t window_cost = 0;
+  uint32_t grant_access_count = 0;
+  for (const LoggedOperation& logged : GetOperations().first(count)) {
+    payload_bytes += logged.operation.GetPayloadBytes();
+    window_cost += GetWindowCost(logged.operation);
+    grant_access_count += logged.operation.AccessesGrant() ? 1 : 0;
   }
-  return logged;
+  records_.ConsumeAndShrink(count * sizeof(LoggedOperation));
+  payloads_.ConsumeAndShrink(payload_bytes);
+  acknowledged_ += count;
+  count_ -= count;
+  grant_access_count_ -= grant_access_count;
+  // After a rewind, an earlier copy can be acknowledged ahead of the cursor.
+  if (count >= transmitted_.count) {
+    Rewind();
+    return;
+  }
+  transmitted_.count -= count;
+  transmitted_.payload_offset -= payload_bytes;
+  window_used_bytes_ -= window_cost;
 }
 
 void SendLog::PrefetchOldest() const { PrefetchStart(records_.GetBytes()); }
@@ -93,17 +95,17 @@ uint32_t SendLog::GetExportBytes(Sequence sequence) const {
 void SendLog::Export(Sequence sequence, std::string& output) const {
   Cursor cursor;
   for (SeekPast(cursor, sequence); cursor.count < count_;) {
-    const Operation operation = ReadOperationAt(cursor.count);
-    output += AsText(records_.GetBytes().subspan(cursor.count * sizeof(LoggedOperation),
-                                                 sizeof(LoggedOperation)));
-    output += AsText(GetPayload(cursor, operation));
+    const Operation& operation = GetOperationAt(cursor);
+    AppendRecord(output, GetOperations()[cursor.count]);
+    output +=
+        AsText(payloads_.GetBytes().subspan(cursor.payload_offset, operation.GetPayloadBytes()));
     cursor.Advance(operation);
   }
 }
 
 bool SendLog::Import(Sequence acknowledged, ByteSpan records) {
   if (acknowledged < acknowledged_) return false;
-  while (acknowledged_ < acknowledged && !IsEmpty()) PopAcknowledged();
+  RemoveOldest(static_cast<uint32_t>(std::min<Sequence>(acknowledged - acknowledged_, count_)));
   acknowledged_ = acknowledged;
   for (ByteReader reader(records); !reader.IsEmpty();) {
     Caller caller;
@@ -114,29 +116,34 @@ bool SendLog::Import(Sequence acknowledged, ByteSpan records) {
   return true;
 }
 
-Operation SendLog::ReadOperationAt(uint32_t index) const {
-  const uint8_t* record = records_.GetBytes().data() + (index * sizeof(LoggedOperation));
-  Operation operation;
-  std::memcpy(&operation, record + offsetof(LoggedOperation, operation), sizeof(operation));
-  return operation;
-}
-
-ByteSpan SendLog::GetPayload(const Cursor& cursor, const Operation& operation) const {
-  return payloads_.GetBytes().subspan(cursor.payload_offset, operation.GetPayloadBytes());
-}
-
 void SendLog::SeekPast(Cursor& cursor, Sequence sequence) const {
-  while (acknowledged_ + cursor.count < sequence) cursor.Advance(ReadOperationAt(cursor.count));
+  while (acknowledged_ + cursor.count < sequence) cursor.Advance(GetOperationAt(cursor));
 }
 
-bool SendLog::CopyOperation(Cursor& cursor, const Operation& operation, ByteQueue& packet,
-                            size_t max_packet_bytes) const {
-  const ByteSpan payload = GetPayload(cursor, operation);
-  if (packet.GetSize() + sizeof(operation) + payload.size() > max_packet_bytes) return false;
-  packet.Append(operation);
-  packet.Append(payload);
-  cursor.Advance(operation);
-  return true;
+// The loop works on local variables, since each byte that it stores could alias any member.
+uint32_t SendLog::CopyOperations(Cursor& cursor, uint32_t end_count, uint32_t window_bytes,
+                                 ByteQueue& packet, size_t max_packet_bytes) const {
+  const MutableByteSpan space = packet.Prepare(max_packet_bytes - packet.GetSize());
+  const LoggedOperation* const operations = GetOperations().data();
+  const uint8_t* const payloads = payloads_.GetBytes().data();
+  Cursor next = cursor;
+  size_t size_bytes = 0;
+  uint32_t window_cost = 0;
+  while (next.count < end_count && window_cost < window_bytes) {
+    const Operation operation = operations[next.count].operation;
+    const size_t payload_bytes = operation.GetPayloadBytes();
+    if (size_bytes + sizeof(operation) + payload_bytes > space.size()) break;
+    std::memcpy(&space[size_bytes], &operations[next.count].operation, sizeof(operation));
+    size_bytes += sizeof(operation);
+    if (payload_bytes > 0)
+      std::memcpy(&space[size_bytes], payloads + next.payload_offset, payload_bytes);
+    size_bytes += payload_bytes;
+    window_cost += GetWindowCost(operation);
+    next.Advance(operation);
+  }
+  packet.Commit(size_bytes);
+  cursor = next;
+  return window_cost;
 }
 
 }  // namespace cutover

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 
 #include "base/bytes.h"
@@ -50,6 +51,11 @@ class SendLog {
   bool HasTransmitted() const { return transmitted_.count > 0; }
   bool HasGrantAccess() const { return grant_access_count_ > 0; }
 
+  // From the oldest on. Valid until the log is changed.
+  std::span<const LoggedOperation> GetOperations() const {
+    return {reinterpret_cast<const LoggedOperation*>(records_.GetBytes().data()), count_};
+  }
+
   bool CanTransmit(uint32_t window_bytes) const {
     return transmitted_.count < count_ && window_used_bytes_ < window_bytes;
   }
@@ -74,10 +80,10 @@ class SendLog {
     window_used_bytes_ = 0;
   }
 
-  // Removes the oldest operation, which must exist.
-  LoggedOperation PopAcknowledged();
+  // Removes the oldest `count` operations, which must exist.
+  void RemoveOldest(uint32_t count);
 
-  // They load the memory that PopAcknowledged and Transmit will touch first.
+  // They load the memory that an acknowledgment and Transmit will touch first.
   void PrefetchOldest() const;
   void PrefetchUntransmitted() const;
 
@@ -90,13 +96,15 @@ class SendLog {
   bool Import(Sequence acknowledged, ByteSpan records);
 
  private:
-  Operation ReadOperationAt(uint32_t index) const;
-  ByteSpan GetPayload(const Cursor& cursor, const Operation& operation) const;
+  const Operation& GetOperationAt(const Cursor& cursor) const {
+    return GetOperations()[cursor.count].operation;
+  }
   // Moves `cursor` forward until it is past the operations up to `sequence`.
   void SeekPast(Cursor& cursor, Sequence sequence) const;
-  // Copies the operation at `cursor` and advances it. Returns false if it does not fit.
-  bool CopyOperation(Cursor& cursor, const Operation& operation, ByteQueue& packet,
-                     size_t max_packet_bytes) const;
+  // Appends operations from `cursor` to `packet` and advances it, while they are among the first
+  // `end_count`, fit the packet, and have used less than `window_bytes`. Returns what they used.
+  uint32_t CopyOperations(Cursor& cursor, uint32_t end_count, uint32_t window_bytes,
+                          ByteQueue& packet, size_t max_packet_bytes) const;
 
   ByteQueue records_;
   ByteQueue payloads_;

@@ -34,10 +34,14 @@ class SendLogTest : public testing::Test {
   }
 
   void Acknowledge() {
-    if (payloads_.empty()) return;
-    EXPECT_EQ(log_.PopAcknowledged().caller.cookie[0], ++acknowledged_);
-    payloads_.pop_front();
-    transmitted_count_ -= std::min<size_t>(transmitted_count_, 1);
+    const auto count =
+        static_cast<uint32_t>(std::min<size_t>(random_.DrawBelow(3), payloads_.size()));
+    for (const LoggedOperation& logged : log_.GetOperations().first(count)) {
+      EXPECT_EQ(logged.caller.cookie[0], ++acknowledged_);
+      payloads_.pop_front();
+    }
+    log_.RemoveOldest(count);
+    transmitted_count_ -= std::min<size_t>(transmitted_count_, count);
   }
 
   std::string EncodeOperation(size_t index) const {

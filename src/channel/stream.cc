@@ -47,7 +47,8 @@ ResultCode Stream::CheckWritable() {
 void Stream::Send(const Caller& caller, const Operation& operation, ByteSpan payload) {
   log_.Append(caller, operation, payload);
   if (endpoint_.GetContext().mutation == Mutation::kAcknowledgeFromSendLog) {
-    endpoint_.GetHandler().OnOperationEnded(route_, {caller, operation}, ResultCode::kOk, {});
+    endpoint_.GetHandler().OnOperationsEnded(route_, log_.GetOperations().last(1), ResultCode::kOk,
+                                             {});
   }
   QueueOnLink();
   if (log_.GetUntransmittedBytes() >= kBulkBytes) SkipBatch();
@@ -95,18 +96,22 @@ void Stream::ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now) {
 }
 
 void Stream::EndAcknowledgedOperations(const StreamFrame& frame) {
-  ByteReader reader(frame.results);
   ResultView result;
-  while (log_.GetAcknowledged() < frame.header.acknowledged) {
-    const LoggedOperation logged = log_.PopAcknowledged();
-    while (result.header.sequence < log_.GetAcknowledged() && ReadResult(reader, result)) {
-    }
-    const bool has_result = result.header.sequence == log_.GetAcknowledged();
-    if (endpoint_.GetContext().mutation == Mutation::kAcknowledgeFromSendLog) continue;
-    endpoint_.GetHandler().OnOperationEnded(
-        route_, logged, has_result ? static_cast<ResultCode>(result.header.code) : ResultCode::kOk,
-        has_result ? result.data : ByteSpan{});
+  for (ByteReader reader(frame.results); ReadResult(reader, result);) {
+    if (result.header.sequence <= log_.GetAcknowledged()) continue;
+    EndOperations(result.header.sequence - 1, ResultCode::kOk);
+    EndOperations(result.header.sequence, static_cast<ResultCode>(result.header.code), result.data);
   }
+  EndOperations(frame.header.acknowledged, ResultCode::kOk);
+}
+
+void Stream::EndOperations(Sequence last, ResultCode code, ByteSpan data) {
+  const auto count = static_cast<uint32_t>(last - log_.GetAcknowledged());
+  if (count == 0) return;
+  if (endpoint_.GetContext().mutation != Mutation::kAcknowledgeFromSendLog) {
+    endpoint_.GetHandler().OnOperationsEnded(route_, log_.GetOperations().first(count), code, data);
+  }
+  log_.RemoveOldest(count);
 }
 
 void Stream::ReceiveOperations(const StreamFrame& frame) {
@@ -222,9 +227,7 @@ void Stream::FailLog() {
   if (std::exchange(is_remote_gone_, true)) return;
   endpoint_.GetContext().counters.Add(Counter::kPeersLost);
   StreamHandler& handler = endpoint_.GetHandler();
-  while (!log_.IsEmpty()) {
-    handler.OnOperationEnded(route_, log_.PopAcknowledged(), ResultCode::kOutcomeUnknown, {});
-  }
+  EndOperations(log_.GetLastAppended(), ResultCode::kOutcomeUnknown);
   results_.DropConfirmed(applied_);
   handler.OnRemoteGone(GetRemote());
   if (std::exchange(is_blocked_, false)) handler.OnWritable();

@@ -82,6 +82,8 @@ class Stream {
  private:
   void ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now);
   void EndAcknowledgedOperations(const StreamFrame& frame);
+  // Reports and removes the operations up to `last`.
+  void EndOperations(Sequence last, ResultCode code, ByteSpan data = {});
   void ReceiveOperations(const StreamFrame& frame);
   void ApplyOperations(Sequence first_sequence, ByteSpan operations);
   void HoldFrame(const StreamFrame& frame);
@@ -96,8 +98,9 @@ class Stream {
                   absl::FunctionRef<uint16_t(ByteQueue&)> write_operations);
   void FailLog();
   bool HasFramesDue() const;
-  void QueueOnLink();
-  void SkipBatch();
+  // Out of line, since most calls of Send need neither.
+  [[gnu::noinline]] void QueueOnLink();
+  [[gnu::noinline]] void SkipBatch();
   void LeaveLinkQueue();
   void WatchForTimeout(TimePoint now);
   uint64_t GetVersion() const;

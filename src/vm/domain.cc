@@ -16,11 +16,16 @@ Domain::Domain(Router& router, VmId id, std::shared_ptr<GuestMemory> memory, Dom
 
 void Domain::QueueEvent(const Caller& caller, CallResult result, Epoch remote_epoch,
                         ByteSpan data) {
+  AppendEvent(caller, result, remote_epoch, data);
+  owner_.Wake();
+}
+
+void Domain::AppendEvent(const Caller& caller, CallResult result, Epoch remote_epoch,
+                         ByteSpan data) {
   events_.AppendFields<GuestEvent>(caller.cookie[0], caller.cookie[1], caller.kind, remote_epoch,
                                    result.value, static_cast<uint16_t>(result.code),
                                    static_cast<uint16_t>(data.size()));
   events_.Append(data);
-  owner_.Wake();
 }
 
 void Domain::PrefetchTarget(const Operation& operation) const {
@@ -80,28 +85,35 @@ OperationResult Domain::ApplyAccess(VmId sender, const OperationView& view, bool
   return {};
 }
 
-void Domain::OnOperationEnded(const Route& receiver, const LoggedOperation& logged, ResultCode code,
-                              ByteSpan data) {
-  const Operation& operation = logged.operation;
-  CallResult result{code};
+void Domain::OnOperationsEnded(const Route& receiver, std::span<const LoggedOperation> operations,
+                               ResultCode code, ByteSpan data) {
+  const Epoch epoch = receiver.epoch;
+  for (const auto& [caller, operation] : operations) {
+    CallResult result{code};
+    if (operation.kind == OperationKind::kBind || operation.kind == OperationKind::kMap) {
+      result = FinishBindOrMap(receiver.vm, operation, code);
+    }
+    if (caller.kind == Caller::Kind::kRebind) {
+      // A binding to a VM that is gone is closed in any case.
+      FinishRebindHalf(caller.cookie[0],
+                       operation.kind == OperationKind::kClose ? ResultCode::kOk : code, epoch);
+    } else {
+      AppendEvent(caller, result, epoch, data);
+    }
+  }
+  owner_.Wake();
+}
+
+CallResult Domain::FinishBindOrMap(VmId remote, const Operation& operation, ResultCode code) {
+  const CallResult result{code, operation.argument};
   if (operation.kind == OperationKind::kBind) {
-    result.value = operation.argument;
-    ports_.FinishBind({operation.argument, receiver.vm, operation.generation}, result.IsOk());
-    if (ports_.HasInterrupt()) owner_.Wake();
-  } else if (operation.kind == OperationKind::kMap &&
-             mappings_.Find(operation.argument) != nullptr) {
-    result.value = operation.argument;
-    mappings_.Modify(operation.argument).state = Mapping::State::kMapped;
-    if (!result.IsOk()) mappings_.Erase(operation.argument);
+    ports_.FinishBind({operation.argument, remote, operation.generation}, result.IsOk());
+    return result;
   }
-  if (logged.caller.kind != Caller::Kind::kRebind) {
-    QueueEvent(logged.caller, result, receiver.epoch, data);
-    return;
-  }
-  // A binding to a VM that is gone is closed in any case.
-  FinishRebindHalf(logged.caller.cookie[0],
-                   operation.kind == OperationKind::kClose ? ResultCode::kOk : code,
-                   receiver.epoch);
+  if (mappings_.Find(operation.argument) == nullptr) return {code};
+  mappings_.Modify(operation.argument).state = Mapping::State::kMapped;
+  if (!result.IsOk()) mappings_.Erase(operation.argument);
+  return result;
 }
 
 void Domain::FinishRebindHalf(uint64_t index, ResultCode code, Epoch remote_epoch) {

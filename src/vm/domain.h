@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -102,8 +103,8 @@ class Domain final : private StreamHandler {
 
   void PrefetchTarget(const Operation& operation) const override;
   OperationResult ApplyOperation(VmId sender, const OperationView& view) override;
-  void OnOperationEnded(const Route& receiver, const LoggedOperation& logged, ResultCode code,
-                        ByteSpan data) override;
+  void OnOperationsEnded(const Route& receiver, std::span<const LoggedOperation> operations,
+                         ResultCode code, ByteSpan data) override;
   void OnWritable() override;
   void OnRemoteGone(VmId remote) override;
 
@@ -113,6 +114,8 @@ class Domain final : private StreamHandler {
                          const Caller& caller);
   Domain* FindDirectTarget(const Stream& stream);
   OperationResult ApplyAccess(VmId sender, const OperationView& view, bool is_direct);
+  void AppendEvent(const Caller& caller, CallResult result, Epoch remote_epoch, ByteSpan data);
+  CallResult FinishBindOrMap(VmId remote, const Operation& operation, ResultCode code);
   void FinishRebindHalf(uint64_t index, ResultCode code, Epoch remote_epoch);
 
   DomainOwner& owner_;

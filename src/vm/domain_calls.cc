@@ -75,7 +75,8 @@ CallResult Domain::Close(PortNumber port, const Caller& caller) {
   return {};
 }
 
-CallResult Domain::Notify(PortNumber port, const Caller& caller) {
+// The most frequent call. Its five levels of functions would each save and restore registers.
+[[gnu::flatten]] CallResult Domain::Notify(PortNumber port, const Caller& caller) {
   const Port* entry = ports_.Find(port);
   if (entry == nullptr) return {ResultCode::kInvalidPort};
   if (!entry->HasBinding()) return {ResultCode::kPortNotBound};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "vm/vm_set.h"
 
 namespace cutover {
@@ -32,6 +33,23 @@ bool AreEventsValid(ByteSpan events) {
     if (!ReadGuestEvent(reader, event, data)) return false;
   }
   return true;
+}
+
+// Reads the program's completions up to the next other event, and returns their count.
+size_t ReadCompletions(ByteReader& reader, std::span<Completion> completions) {
+  ByteReader next = reader;
+  size_t count = 0;
+  GuestEvent event;
+  ByteSpan data;
+  for (ByteReader ahead = next; count < completions.size() && ReadGuestEvent(ahead, event, data);
+       next = ahead) {
+    if (event.caller.kind == Caller::Kind::kApi || event.caller.kind == Caller::Kind::kSignal)
+      break;
+    const CallResult result{static_cast<ResultCode>(event.code), event.value};
+    completions[count++] = {event.caller.cookie, result, data, event.remote_epoch};
+  }
+  reader = next;
+  return count;
 }
 
 }  // namespace
@@ -162,28 +180,21 @@ void Vm::DeliverEvents(ProgramVcpu& vcpu) {
   if (domain_.GetEvents().IsEmpty()) return;
   // The callbacks queue further events, which wait for the next slice.
   ByteQueue batch = std::exchange(domain_.GetEvents(), {});
-  std::vector<Completion>& completions = set_.completions_;
-  const auto deliver_completions = [&] {
-    if (!completions.empty()) program_->OnCompletions(vcpu, completions);
-    completions.clear();
-  };
-  GuestEvent event;
-  ByteSpan data;
-  for (ByteReader reader(batch.GetBytes()); ReadGuestEvent(reader, event, data);) {
+  for (ByteReader reader(batch.GetBytes()); !reader.IsEmpty();) {
+    GuestEvent event;
+    ByteSpan data;
+    if (const size_t count = ReadCompletions(reader, set_.completions_); count > 0) {
+      if (program_ != nullptr)
+        program_->OnCompletions(vcpu, std::span(set_.completions_).first(count));
+      continue;
+    }
+    CUTOVER_CHECK(ReadGuestEvent(reader, event, data));
     if (event.caller.kind == Caller::Kind::kApi) {
       sessions_.OnCompletion(event, data);
-    } else if (program_ == nullptr) {
-      continue;
-    } else if (event.caller.kind == Caller::Kind::kSignal) {
-      deliver_completions();
+    } else if (program_ != nullptr) {
       program_->OnSignal(vcpu, event.caller.cookie);
-    } else {
-      const CallResult result{static_cast<ResultCode>(event.code), event.value};
-      completions.push_back({event.caller.cookie, result, data, event.remote_epoch});
-      if (completions.size() == kMaxCompletionsPerCall) deliver_completions();
     }
   }
-  deliver_completions();
   if (!domain_.GetEvents().IsEmpty()) return;
   batch.ConsumeAndShrink(batch.GetSize());
   domain_.GetEvents() = std::move(batch);

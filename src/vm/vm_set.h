@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -48,7 +49,7 @@ class VmSet {
   std::vector<Vm*> run_queue_;
   std::vector<Vm*> running_;
   // The batch that the running VM is delivering.
-  std::vector<Completion> completions_;
+  std::array<Completion, kMaxCompletionsPerCall> completions_;
   std::map<VmId, std::unique_ptr<Vm>> vms_;
   uint64_t memory_bytes_ = 0;
   std::vector<std::unique_ptr<Vm>> discarded_;
