@@ -7,6 +7,8 @@ namespace {
 
 // Half this ring made the loop wait, and each page of a larger one costs it a fault.
 constexpr size_t kBatchBytes = 256 << 10;
+// A saturated loop posts again within this time, and waking a thread costs it a tenth of its time.
+constexpr Duration kPollDuration = 1500us;
 
 }  // namespace
 
@@ -40,6 +42,7 @@ void SendThread::SendBatch(Batch& batch) {
   batch.packets.clear();
   ++sent_count_;
   sent_count_.notify_one();
+  thread_.GetLoop().PollUntil(thread_.GetLoop().Now() + kPollDuration);
 }
 
 }  // namespace cutover
