@@ -15,6 +15,7 @@
   X(kSequenceGaps, "sequence_gaps")                       \
   X(kFramesReordered, "frames_reordered")                 \
   X(kRetransmissions, "retransmissions")                  \
+  X(kLinkOutages, "link_outages")                         \
   X(kFencedFrames, "fenced_frames")                       \
   X(kRedirects, "redirects")                              \
   X(kRouteLookups, "route_lookups")                       \

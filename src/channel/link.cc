@@ -50,11 +50,62 @@ void Link::Probe(TimePoint now) {
       std::clamp(GetSilence(now) / 4, options.min_retransmit_timeout,
                  std::max(options.min_retransmit_timeout, options.max_retransmit_timeout));
   if (is_local_ || (first_unanswered_probe_ != kNever && now - last_probe_ < interval)) return;
+  // A host that was never heard from is probably in its handshake, and has no known round trip.
+  if (last_heard_ != TimePoint{} &&
+      GetSilence(now) >= options.max_retransmit_timeout + 2 * GetRoundTrip()) {
+    StartOutage();
+  }
   last_probe_ = now;
   first_unanswered_probe_ = std::min(first_unanswered_probe_, now);
   wire::Control control;
   control.set_ping(now.time_since_epoch().count());
   SendControl(control, Urgency::kBatched);
+}
+
+void Link::StartOutage() {
+  if (std::exchange(outage_end_, kNever) == kNever) return;
+  table_.context_.counters.Add(Counter::kLinkOutages);
+  const RecoveryWindow window(smoothed_round_trip_, table_.context_.options.window_bytes / 2);
+  if (recovery_ == nullptr) recovery_ = std::make_unique<Recovery>(Recovery{window});
+  recovery_->window = window;
+}
+
+// The window opens only with a pong, since a host that was paused must first empty its buffer.
+void Link::OnHeard(TimePoint now) {
+  first_unanswered_probe_ = kNever;
+  if (outage_end_ != kNever) return;
+  outage_end_ = now - GetRetransmitTimeout();
+  Probe(now);
+}
+
+void Link::ChargeWindow(size_t size_bytes, TimePoint now) {
+  if (recovery_ == nullptr) return;
+  if (const std::optional<TimePoint> time = recovery_->window.AddSentBytes(size_bytes, now)) {
+    wire::Control control;
+    control.set_ping(time->time_since_epoch().count());
+    AppendControl(control);
+  }
+}
+
+void Link::OnPong(TimePoint ping_time, TimePoint now) {
+  if (ping_time < outage_end_) return;
+  AddRoundTripSample(now - ping_time, now);
+  if (recovery_ == nullptr) return;
+  recovery_->window.OnPong(ping_time, now);
+  if (!recovery_->waiting_streams.empty()) {
+    ScheduleFlush(Urgency::kUrgent);
+  } else if (!recovery_->window.HasUnansweredPings()) {
+    recovery_ = nullptr;
+  }
+}
+
+void Link::WriteWaitingStreams(TimePoint now) {
+  std::vector<Stream*>& streams = recovery_->waiting_streams;
+  // A stream that fills the window appends itself again.
+  size_t served_count = 0;
+  while (served_count < streams.size() && HasRoom())
+    streams[served_count++]->WriteWaitingFrames(now);
+  streams.erase(streams.begin(), streams.begin() + static_cast<ptrdiff_t>(served_count));
 }
 
 void Link::ProbeQueue(TimePoint now) {
@@ -90,14 +141,18 @@ void Link::AddRoundTripSample(Duration sample, TimePoint now) {
 }
 
 Duration Link::GetRetransmitTimeout() const {
-  const Duration margin = table_.context_.options.min_retransmit_timeout;
-  return smoothed_round_trip_ + std::max(margin, 4 * round_trip_deviation_);
+  // A spurious timeout repeats only a few operations, so jitter is worth no more than this margin.
+  const ChannelOptions& options = table_.context_.options;
+  return smoothed_round_trip_ +
+         std::max(options.min_retransmit_timeout,
+                  std::min(4 * round_trip_deviation_, options.max_retransmit_timeout));
 }
 
 void Link::Flush(TimePoint now) {
   ByteQueue own_buffer = std::exchange(packet_, std::move(table_.flush_buffer_));
   packet_.Append(own_buffer.GetBytes());
   own_buffer.ConsumeAndShrink(own_buffer.GetSize());
+  if (recovery_ != nullptr) WriteWaitingStreams(now);
   for (const Stream* stream : streams_) Prefetch(stream);
   for (const Stream* stream : streams_) stream->GetLog().PrefetchUntransmitted();
   for (Stream* stream : streams_) stream->WriteQueuedFrames(now);
@@ -135,7 +190,7 @@ Link& LinkTable::GetLink(const HostRef& host) {
   Link& link = *slot;
   if (host.incarnation > link.host_.incarnation && !link.is_local_) {
     link.host_ = host;
-    link.first_unanswered_probe_ = kNever;
+    link.OnHeard(context_.timers.Now());
     on_restart_(link);
   }
   return link;
@@ -150,7 +205,7 @@ Link* LinkTable::AcceptPacketFrom(const HostRef& host, TimePoint now) {
   Link& link = GetLink(host);
   if (link.is_local_ || host.incarnation < link.host_.incarnation) return nullptr;
   link.last_heard_ = link.last_used_ = now;
-  link.first_unanswered_probe_ = kNever;
+  link.OnHeard(now);
   return &link;
 }
 

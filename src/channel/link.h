@@ -12,6 +12,7 @@
 #include "channel/frame.h"
 #include "channel/network.h"
 #include "channel/queue_estimator.h"
+#include "channel/recovery_window.h"
 
 namespace cutover {
 
@@ -43,6 +44,14 @@ class Link {
   void ForgetStream(const Stream& stream) { std::erase(streams_, &stream); }
   void ScheduleFlush(Urgency urgency);
 
+  // False during an outage, and at times while its backlog is sent. Streams then send no new
+  // operation, and wait for a call of their WriteWaitingFrames.
+  bool HasRoom() const { return recovery_ == nullptr || recovery_->window.HasRoom(); }
+  void WaitForRoom(Stream& stream) { recovery_->waiting_streams.push_back(&stream); }
+  void StopWaiting(const Stream& stream) { std::erase(recovery_->waiting_streams, &stream); }
+  // Follows each frame of new operations.
+  void ChargeWindow(size_t size_bytes, TimePoint now);
+
   // The packet being filled, with room for at least `size_bytes` more.
   ByteQueue& ReservePacketSpace(size_t size_bytes);
 
@@ -52,6 +61,7 @@ class Link {
   // How long probes have gone unanswered.
   Duration GetSilence(TimePoint now) const { return now - std::min(now, first_unanswered_probe_); }
 
+  void OnPong(TimePoint ping_time, TimePoint now);
   void AddRoundTripSample(Duration sample, TimePoint now);
   Duration GetRoundTrip() const { return smoothed_round_trip_; }
   Duration GetRetransmitTimeout() const;
@@ -63,6 +73,15 @@ class Link {
  private:
   friend class LinkTable;
 
+  struct Recovery {
+    RecoveryWindow window;
+    // In the order in which they are served.
+    std::vector<Stream*> waiting_streams;
+  };
+
+  void StartOutage();
+  void OnHeard(TimePoint now);
+  void WriteWaitingStreams(TimePoint now);
   void Flush(TimePoint now);
   void SendPacket();
 
@@ -72,11 +91,16 @@ class Link {
   bool is_urgent_ = false;
   ByteQueue packet_;
   std::vector<Stream*> streams_;
+  // Null except from an outage until the end of its backlog.
+  std::unique_ptr<Recovery> recovery_;
   TimePoint last_heard_{};
   TimePoint first_unanswered_probe_ = kNever;
   Duration smoothed_round_trip_{};
   Duration round_trip_deviation_{};
   TimePoint next_outlier_{};
+  // Earlier pings waited for the last outage to end, and their pongs are ignored. kNever during
+  // one.
+  TimePoint outage_end_{};
   TimePoint last_probe_{};
   TimePoint next_queue_probe_{};
   QueueEstimator queue_estimator_;

@@ -145,7 +145,7 @@ bool Router::DispatchControl(Link& from, ByteSpan body, TimePoint now) {
       break;
     case wire::Control::kPong:
       if (control.pong() < 0) return false;
-      from.AddRoundTripSample(now - TimePoint(Duration(control.pong())), now);
+      from.OnPong(TimePoint(Duration(control.pong())), now);
       break;
     case wire::Control::kUrgentPing:
       control.set_urgent_pong(control.urgent_ping());

@@ -50,7 +50,7 @@ void Stream::Send(const Caller& caller, const Operation& operation, ByteSpan pay
     endpoint_.GetHandler().OnOperationsEnded(route_, log_.GetOperations().last(1), ResultCode::kOk,
                                              {});
   }
-  QueueOnLink();
+  if (queued_link_ == nullptr) QueueOnLink();
   if (log_.GetUntransmittedBytes() >= kBulkBytes) SkipBatch();
 }
 
@@ -156,20 +156,35 @@ void Stream::WriteQueuedFrames(TimePoint now) {
   WriteFrames(now);
 }
 
+void Stream::WriteWaitingFrames(TimePoint now) {
+  waiting_link_ = nullptr;
+  WriteFrames(now);
+}
+
 void Stream::WriteFrames(TimePoint now) {
   if (!endpoint_.IsOpen() || route_.link == nullptr) return;
+  Link& link = *route_.link;
   const uint32_t window_bytes = endpoint_.GetContext().options.window_bytes;
   const bool has_gap_report = held_frames_ != nullptr && is_acknowledgment_due_;
-  while (HasFramesDue()) {
-    if (!log_.HasTransmitted() && !log_.IsEmpty()) {
+  while (link.HasRoom() && log_.CanTransmit(window_bytes)) {
+    if (!log_.HasTransmitted()) {
       timer_start_ = now;
       // Karn's rule: an acknowledgment after a retransmission could be for either copy.
       sampled_sequence_ = unanswered_since_ == kNever ? log_.GetAcknowledged() + 1 : 0;
       WatchForTimeout(now);
     }
-    WriteNextFrame(endpoint_.GetEpoch(), window_bytes);
+    link.ChargeWindow(WriteNextFrame(endpoint_.GetEpoch(), window_bytes), now);
   }
+  while (HasFramesDue(/*window_bytes=*/0)) WriteNextFrame(endpoint_.GetEpoch(), /*window_bytes=*/0);
+  if (log_.CanTransmit(window_bytes)) WaitForLinkRoom(now);
   if (has_gap_report) ReportGaps();
+}
+
+void Stream::WaitForLinkRoom(TimePoint now) {
+  if (std::exchange(waiting_link_, route_.link) == nullptr) route_.link->WaitForRoom(*this);
+  // Its timeouts probe the link and repair the route.
+  if (unanswered_since_ == kNever) timer_start_ = now;
+  WatchForTimeout(now);
 }
 
 void Stream::WriteAcknowledgment(Epoch epoch) {
@@ -180,15 +195,15 @@ void Stream::WriteAcknowledgment(Epoch epoch) {
   } while (results_.HasUntransmitted());
 }
 
-void Stream::WriteNextFrame(Epoch epoch, uint32_t window_bytes) {
+size_t Stream::WriteNextFrame(Epoch epoch, uint32_t window_bytes) {
   is_acknowledgment_due_ = false;
-  WriteFrame(epoch, log_.GetLastTransmitted() + 1, [&](ByteQueue& packet) {
+  return WriteFrame(epoch, log_.GetLastTransmitted() + 1, [&](ByteQueue& packet) {
     return log_.Transmit(packet, kMaxPacketBytes, window_bytes);
   });
 }
 
-void Stream::WriteFrame(Epoch epoch, Sequence first_sequence,
-                        absl::FunctionRef<uint16_t(ByteQueue&)> write_operations) {
+size_t Stream::WriteFrame(Epoch epoch, Sequence first_sequence,
+                          absl::FunctionRef<uint16_t(ByteQueue&)> write_operations) {
   StreamHeader header{.sender = endpoint_.GetVmId(),
                       .receiver = GetRemote(),
                       .sender_epoch = epoch,
@@ -206,6 +221,7 @@ void Stream::WriteFrame(Epoch epoch, Sequence first_sequence,
   uint8_t* frame = packet.GetMutableBytes().data() + start;
   std::memcpy(frame, &prefix, sizeof(prefix));
   std::memcpy(frame + sizeof(prefix), &header, sizeof(header));
+  return packet.GetSize() - start;
 }
 
 void Stream::OnRouteChanged() {
@@ -263,13 +279,14 @@ bool Stream::Import(const StreamRecord& record, ByteSpan log_records, ByteSpan r
          (!is_remote_gone_ || log_.IsEmpty());
 }
 
-bool Stream::HasFramesDue() const {
-  return is_acknowledgment_due_ || results_.HasUntransmitted() ||
-         log_.CanTransmit(endpoint_.GetContext().options.window_bytes);
+bool Stream::HasFramesDue(uint32_t window_bytes) const {
+  return is_acknowledgment_due_ || results_.HasUntransmitted() || log_.CanTransmit(window_bytes);
 }
 
 void Stream::QueueOnLink() {
-  if (queued_link_ != nullptr || !endpoint_.IsOpen() || !HasFramesDue()) return;
+  if (queued_link_ != nullptr || !endpoint_.IsOpen()) return;
+  if (!HasFramesDue(waiting_link_ == nullptr ? endpoint_.GetContext().options.window_bytes : 0))
+    return;
   if (route_.link == nullptr) {
     WatchForTimeout(endpoint_.GetContext().timers.Now());
     return;
@@ -280,6 +297,7 @@ void Stream::QueueOnLink() {
 
 void Stream::LeaveLinkQueue() {
   if (queued_link_ != nullptr) std::exchange(queued_link_, nullptr)->ForgetStream(*this);
+  if (waiting_link_ != nullptr) std::exchange(waiting_link_, nullptr)->StopWaiting(*this);
 }
 
 // Each term only grows, so the sum changes whenever one does.

@@ -56,6 +56,7 @@ class Stream {
 
   // Writes what is due into the packet of the route's link.
   void WriteQueuedFrames(TimePoint now);
+  void WriteWaitingFrames(TimePoint now);
   void WriteFrames(TimePoint now);
 
   // Acknowledges what has been applied, at once and as the owner at `epoch` would, although the
@@ -92,12 +93,14 @@ class Stream {
   void RetransmitOldest(Sequence last, TimePoint now);
   void WriteTimeoutProbe(TimePoint now);
   void WriteRange(SendLog::Cursor& cursor, SequenceRange range);
-  void WriteNextFrame(Epoch epoch, uint32_t window_bytes);
+  void WaitForLinkRoom(TimePoint now);
+  // Returns the size of the frame, as WriteFrame does.
+  size_t WriteNextFrame(Epoch epoch, uint32_t window_bytes);
   // `write_operations` appends the operations from `first_sequence` on, and returns their count.
-  void WriteFrame(Epoch epoch, Sequence first_sequence,
-                  absl::FunctionRef<uint16_t(ByteQueue&)> write_operations);
+  size_t WriteFrame(Epoch epoch, Sequence first_sequence,
+                    absl::FunctionRef<uint16_t(ByteQueue&)> write_operations);
   void FailLog();
-  bool HasFramesDue() const;
+  bool HasFramesDue(uint32_t window_bytes) const;
   // Out of line, since most calls of Send need neither.
   [[gnu::noinline]] void QueueOnLink();
   [[gnu::noinline]] void SkipBatch();
@@ -125,6 +128,8 @@ class Stream {
   // The highest operation that has been sent again since the last timeout.
   Sequence last_retransmitted_ = 0;
 
+  // The link for whose room it waits, or null.
+  Link* waiting_link_ = nullptr;
   // Null unless operations are missing.
   std::unique_ptr<ReorderBuffer> held_frames_;
   ResultCache results_;

@@ -110,7 +110,7 @@ bool Stream::CheckTimeout(TimePoint now) {
         base, std::min(base * (1 << timeout_count_), context.options.max_retransmit_timeout));
     if (now - timer_start_ < timeout) return true;
     // Toward a silent host, one probe per link stands in for the logs of all its streams.
-    if (timeout_count_ == 0 || link->GetLastHeard() > timer_start_) {
+    if (log_.HasTransmitted() && (timeout_count_ == 0 || link->GetLastHeard() > timer_start_)) {
       context.counters.Add(Counter::kRetransmissions);
       timeout_count_ = std::min<uint8_t>(timeout_count_ + 1, 8);
       timer_start_ = now;

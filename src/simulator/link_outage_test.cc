@@ -1,0 +1,129 @@
+// What a host sends to another during an outage of their link, and after it.
+#include "simulator/transcript_test.h"
+
+namespace cutover::simulator {
+namespace {
+
+// Each stream has two writes in flight, and each write is one segment of the link's window.
+constexpr uint32_t kWindowBytes = 2 * kPageSize;
+constexpr uint32_t kPeerCount = 6;
+
+class LinkOutageTest : public TranscriptTest {
+ protected:
+  LinkOutageTest() : TranscriptTest(kPeerHost, CreateSmallWindowOptions()) {
+    for (uint32_t index = 0; index < kPeerCount; ++index) {
+      const VmId peer = CreateVm(kPeerHost);
+      const uint32_t ref = Call(guest_, calls::Grant(peer, kSharedPage)).ref();
+      handles_.emplace_back(peer, Call(peer, calls::Map(guest_, ref)).handle());
+    }
+  }
+
+  static WorldOptions CreateSmallWindowOptions() {
+    return CreateWorldOptions(4, {.channel = {.window_bytes = kWindowBytes}});
+  }
+
+  // Applies `action` to the packets from kSource to kPeerHost, or only to those with the pong of a
+  // ping that followed a write. Counts the writes in the other direction.
+  void FilterReplies(FilterAction action, bool is_only_after_write = false) {
+    FilterPackets(action, [=, this](const auto& transmission, const auto& packet) {
+      if (&transmission.from == &GetWorld().GetMachine(kPeerHost)) {
+        for (const StreamFrame& frame : packet.stream_frames) {
+          sent_write_count_ += frame.operations.size() / kPageSize;
+        }
+      }
+      return &transmission.from == &GetWorld().GetMachine(kSource) &&
+             &transmission.to == &GetWorld().GetMachine(kPeerHost) &&
+             (!is_only_after_write || sent_write_count_ > 0);
+    });
+  }
+
+  void StartOutage(FilterAction action) {
+    FilterReplies(action);
+    calls_.push_back(StartCall(peer_, calls::Notify(peer_port_)));
+    RunFor(500ms);
+    ASSERT_EQ(GetHost(kPeerHost).GetCounters().Get(Counter::kLinkOutages), 1);
+  }
+
+  void StartWrites() {
+    for (const auto& [peer, handle] : handles_) {
+      for (int index = 0; index < 4; ++index) {
+        calls_.push_back(
+            StartCall(peer, calls::WriteGrant(handle, 0, std::string(kPageSize, 'x'))));
+      }
+    }
+    RunFor(10ms);
+  }
+
+  void ExpectWritesApplied() {
+    for (const auto& call : calls_) EXPECT_THAT(Await(call), Succeeded());
+    EXPECT_EQ(ReadPage(kSharedPage), "xxx");
+  }
+
+  std::vector<std::pair<VmId, uint32_t>> handles_;
+  std::vector<Future<v1::GuestReply>> calls_;
+  size_t sent_write_count_ = 0;
+};
+
+TEST_F(LinkOutageTest, NewOperationsWaitForItsEndAndAreSentOnce) {
+  StartOutage(FilterAction::kDrop);
+  StartWrites();
+  RunFor(200ms);
+  EXPECT_EQ(sent_write_count_, 0);
+  FilterReplies(FilterAction::kDeliver);
+  RunFor(60ms);
+  EXPECT_EQ(sent_write_count_, 4 * kPeerCount);
+  ExpectWritesApplied();
+}
+
+TEST_F(LinkOutageTest, BacklogInFlightIsBoundedAcrossStreams) {
+  StartOutage(FilterAction::kDrop);
+  StartWrites();
+  FilterReplies(FilterAction::kHold, /*is_only_after_write=*/true);
+  GetWorld().RunUntil([&] { return sent_write_count_ > 0; }, 1s);
+  RunFor(5ms);
+  // Four segments and two for the round trip, where the streams' own windows allow twelve.
+  EXPECT_EQ(sent_write_count_, 6);
+  Deliver();
+  ExpectWritesApplied();
+}
+
+TEST_F(LinkOutageTest, LostPongsOfTheBacklogDoNotCloseTheWindowForGood) {
+  StartOutage(FilterAction::kDrop);
+  StartWrites();
+  FilterReplies(FilterAction::kDrop, /*is_only_after_write=*/true);
+  GetWorld().RunUntil([&] { return sent_write_count_ > 0; }, 1s);
+  RunFor(5ms);
+  Deliver();
+  ExpectWritesApplied();
+}
+
+TEST_F(LinkOutageTest, WaitingOperationsFollowTheirTargetToAnotherHost) {
+  StartOutage(FilterAction::kDrop);
+  StartWrites();
+  EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
+  ExpectWritesApplied();
+}
+
+TEST_F(LinkOutageTest, WaitingOperationsMoveWithTheirSender) {
+  StartOutage(FilterAction::kDrop);
+  StartWrites();
+  for (const auto& [peer, handle] : handles_)
+    EXPECT_THAT(Migrate(peer, kDestination), IsCompleted());
+  calls_.erase(calls_.begin());
+  ExpectWritesApplied();
+}
+
+TEST_F(LinkOutageTest, LatePongsDoNotLengthenTheRetransmissionTimeout) {
+  StartOutage(FilterAction::kHold);
+  Deliver();
+  RunFor(5ms);
+  FilterStreamFramesFrom(kPeerHost, FilterAction::kDrop);
+  const Future<v1::GuestReply> notify = StartCall(peer_, calls::Notify(peer_port_));
+  RunFor(2ms);
+  Deliver();
+  RunFor(15ms);
+  EXPECT_TRUE(notify->has_value());
+}
+
+}  // namespace
+}  // namespace cutover::simulator
