@@ -13,6 +13,7 @@ target_link_libraries(roofline_benchmark PRIVATE nlohmann_json::nlohmann_json)
 
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
-  target_link_libraries(cutover_transport PRIVATE ${IPSEC_MB_LIBRARY})
+  pkg_check_modules(GCRYPT REQUIRED IMPORTED_TARGET libgcrypt)
+  target_link_libraries(cutover_transport PRIVATE ${IPSEC_MB_LIBRARY} PkgConfig::GCRYPT)
   target_compile_definitions(cutover_transport PUBLIC CUTOVER_HAS_IPSEC_MB)
 endif()

@@ -9,43 +9,28 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <utility>
 
 #include "base/check.h"
 #include "base/ids.h"
+#include "transport/aes_gcm.h"
 #include "transport/algorithm_filter.h"
 #include "transport/openssl_support.h"
-
-#ifdef CUTOVER_HAS_IPSEC_MB
-#include <intel-ipsec-mb.h>
-#endif
+#include "transport/out_of_place.h"
 
 namespace cutover {
 namespace {
 
 #ifdef CUTOVER_HAS_IPSEC_MB
 
-constexpr size_t kKeyBytes = 16;
-constexpr size_t kNonceBytes = 12;
-constexpr size_t kTagBytes = 16;
 // RFC 5288: a (D)TLS 1.2 record carries the last 8 bytes of its nonce. Its associated data is the
 // 8-byte sequence number, the type, the version and the 2-byte length.
 constexpr size_t kExplicitNonceBytes = 8;
-constexpr size_t kFixedNonceBytes = kNonceBytes - kExplicitNonceBytes;
+constexpr size_t kFixedNonceBytes = kGcmNonceBytes - kExplicitNonceBytes;
 constexpr size_t kTls12AssociatedBytes = 13;
-
-// Selects the code for this CPU. Null if the CPU lacks AES-NI.
-const IMB_MGR* GetManager() {
-  static const IMB_MGR* const kManager = [] {
-    IMB_MGR* manager = alloc_mb_mgr(0);
-    IMB_ARCH architecture = IMB_ARCH_NONE;
-    if (manager != nullptr) init_mb_mgr_auto(manager, &architecture);
-    return architecture >= IMB_ARCH_SSE ? manager : nullptr;
-  }();
-  return kManager;
-}
 
 // One direction of a session. Each method returns false for a call that libssl never makes.
 class GcmCipher {
@@ -53,7 +38,7 @@ class GcmCipher {
   GcmCipher() = default;
   GcmCipher(const GcmCipher&) = delete;
   GcmCipher& operator=(const GcmCipher&) = delete;
-  ~GcmCipher() { OPENSSL_cleanse(&key_, sizeof(key_)); }
+  ~GcmCipher() { OPENSSL_cleanse(key_.data(), key_.size()); }
 
   // An empty `key` or `nonce` keeps the earlier one.
   bool Initialize(bool is_encrypting, ByteSpan key, ByteSpan nonce) {
@@ -61,8 +46,8 @@ class GcmCipher {
     associated_size_ = 0;
     is_authentic_ = has_tag_ = is_tls12_record_ = false;
     if (!key.empty()) {
-      has_key_ = key.size() == kKeyBytes;
-      if (has_key_) IMB_AES128_GCM_PRE(GetManager(), key.data(), &key_);
+      has_key_ = CopyExactly(key, key_);
+      ciphers_ = {};
     }
     if (!nonce.empty()) has_nonce_ = CopyExactly(nonce, nonce_);
     return (key.empty() || has_key_) && (nonce.empty() || has_nonce_);
@@ -81,7 +66,7 @@ class GcmCipher {
     }
     size_t size = 0;
     return name != OSSL_CIPHER_PARAM_AEAD_IVLEN ||
-           (OSSL_PARAM_get_size_t(&parameter, &size) == 1 && size == kNonceBytes);
+           (OSSL_PARAM_get_size_t(&parameter, &size) == 1 && size == kGcmNonceBytes);
   }
 
   bool GetTag(OSSL_PARAM& parameter) const {
@@ -105,7 +90,10 @@ class GcmCipher {
     if (!is_encrypting_ && !has_tag_) return std::nullopt;
     // A nonce encrypts one message.
     has_nonce_ = false;
-    is_authentic_ = Transform(input, output, tag_.data());
+    is_authentic_ =
+        is_encrypting_
+            ? Transform(input, OutOfPlaceWrite::ReserveCiphertext({output, input.size()}), tag_)
+            : Transform(OutOfPlaceRead::TakeCiphertext(input), output, tag_);
     return input.size();
   }
 
@@ -120,31 +108,30 @@ class GcmCipher {
 
   // Transforms the explicit nonce, the text and the tag in place.
   std::optional<size_t> TransformTls12Record(MutableByteSpan record) {
-    if (record.size() < kExplicitNonceBytes + kTagBytes) return std::nullopt;
+    if (record.size() < kExplicitNonceBytes + kGcmTagBytes) return std::nullopt;
     const MutableByteSpan text =
-        record.subspan(kExplicitNonceBytes, record.size() - kExplicitNonceBytes - kTagBytes);
+        record.subspan(kExplicitNonceBytes, record.size() - kExplicitNonceBytes - kGcmTagBytes);
     associated_data_[kTls12AssociatedBytes - 2] = text.size() >> 8;
     associated_data_[kTls12AssociatedBytes - 1] = text.size() & 0xff;
     // The sequence number is never repeated under one key, so it serves as the explicit nonce.
     if (is_encrypting_) std::copy_n(associated_data_.data(), kExplicitNonceBytes, record.data());
     std::copy_n(record.data(), kExplicitNonceBytes, nonce_.data() + kFixedNonceBytes);
-    if (!Transform(text, text.data(), record.last(kTagBytes).data())) return std::nullopt;
+    if (!Transform(text, text.data(), record.last<kGcmTagBytes>())) return std::nullopt;
     return is_encrypting_ ? record.size() : text.size();
   }
 
   // Writes `tag` when encrypting, and checks it when decrypting.
-  bool Transform(ByteSpan input, uint8_t* output, uint8_t* tag) {
-    gcm_context_data context;
+  bool Transform(ByteSpan input, uint8_t* output, std::span<uint8_t, kGcmTagBytes> tag) {
+    const AesGcm::Library library = AesGcm::SelectLibrary(input.size());
+    std::unique_ptr<AesGcm>& cipher = ciphers_.at(static_cast<size_t>(library));
+    if (cipher == nullptr) cipher = AesGcm::Create(library, key_);
+    const GcmMessage message{nonce_, std::span(associated_data_).first(associated_size_), input,
+                             output, tag};
     if (is_encrypting_) {
-      IMB_AES128_GCM_ENC(GetManager(), &key_, &context, output, input.data(), input.size(),
-                         nonce_.data(), associated_data_.data(), associated_size_, tag, kTagBytes);
+      cipher->Encrypt(message);
       return true;
     }
-    std::array<uint8_t, kTagBytes> expected_tag{};
-    IMB_AES128_GCM_DEC(GetManager(), &key_, &context, output, input.data(), input.size(),
-                       nonce_.data(), associated_data_.data(), associated_size_,
-                       expected_tag.data(), kTagBytes);
-    if (CRYPTO_memcmp(expected_tag.data(), tag, kTagBytes) == 0) return true;
+    if (cipher->Decrypt(message)) return true;
     OPENSSL_cleanse(output, input.size());
     return false;
   }
@@ -157,9 +144,11 @@ class GcmCipher {
   bool is_authentic_ = false;
   size_t associated_size_ = 0;
   std::array<uint8_t, kTls12AssociatedBytes> associated_data_{};
-  std::array<uint8_t, kNonceBytes> nonce_{};
-  std::array<uint8_t, kTagBytes> tag_{};
-  alignas(64) gcm_key_data key_{};
+  std::array<uint8_t, kGcmNonceBytes> nonce_{};
+  std::array<uint8_t, kGcmTagBytes> tag_{};
+  std::array<uint8_t, kGcmKeyBytes> key_{};
+  // By library. Each is created for its first record.
+  std::array<std::unique_ptr<AesGcm>, 2> ciphers_;
 };
 
 // The functions of provider-cipher(7).
@@ -199,10 +188,10 @@ int FinishCipher(void* cipher, uint8_t* /*output*/, size_t* output_size, size_t 
 
 bool GetConstant(OSSL_PARAM& parameter) {
   static constexpr auto kConstants = std::to_array<std::pair<std::string_view, size_t>>({
-      {OSSL_CIPHER_PARAM_AEAD_TLS1_AAD_PAD, kTagBytes},
-      {OSSL_CIPHER_PARAM_IVLEN, kNonceBytes},
-      {OSSL_CIPHER_PARAM_KEYLEN, kKeyBytes},
-      {OSSL_CIPHER_PARAM_AEAD_TAGLEN, kTagBytes},
+      {OSSL_CIPHER_PARAM_AEAD_TLS1_AAD_PAD, kGcmTagBytes},
+      {OSSL_CIPHER_PARAM_IVLEN, kGcmNonceBytes},
+      {OSSL_CIPHER_PARAM_KEYLEN, kGcmKeyBytes},
+      {OSSL_CIPHER_PARAM_AEAD_TAGLEN, kGcmTagBytes},
       {OSSL_CIPHER_PARAM_BLOCK_SIZE, 1},
       {OSSL_CIPHER_PARAM_MODE, EVP_CIPH_GCM_MODE},
       {OSSL_CIPHER_PARAM_AEAD, 1},
@@ -258,7 +247,7 @@ int InitializeProvider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*
 }
 
 void LoadBuiltInProvider(OSSL_LIB_CTX* library) {
-  if (GetManager() == nullptr) return;
+  if (!AesGcm::IsSupported()) return;
   CUTOVER_CHECK(OSSL_PROVIDER_add_builtin(library, "cutover", InitializeProvider) == 1 &&
                 OSSL_PROVIDER_load(library, "cutover") != nullptr);
 }

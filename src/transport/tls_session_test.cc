@@ -160,6 +160,59 @@ INSTANTIATE_TEST_SUITE_P(BothProtocols, TlsSessionTest,
                            return info.param == TlsProtocol::kTls ? "Tls" : "Dtls";
                          });
 
+// Large TLS records take the path of out_of_place.h.
+class LargeRecordTest : public TlsSessionTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(RunHandshake(client_).ok());
+    GeneratePattern(1, text_);
+  }
+
+  void ExpectClientReadsText(ByteQueue& records) {
+    client_.Feed(records);
+    ASSERT_EQ(SSL_read(client_.Get(), buffer_.data(), buffer_.size()), text_.size());
+    EXPECT_TRUE(buffer_ == text_);
+  }
+
+  const StockClient client_{GetParam(), &client_credentials_};
+  std::array<uint8_t, kMaxRecordBytes> text_{};
+};
+
+TEST_P(LargeRecordTest, DecryptsARecordThatIsSplitAnywhere) {
+  for (const size_t offset : {1, 4, 5, 6, 2000, 15366, 15367, 16389, 16390, 16391, 16405}) {
+    GeneratePattern(offset, text_);
+    const std::string record = client_.Encrypt(AsText(text_));
+    ASSERT_EQ(Decrypt(record.substr(0, offset)), "") << offset;
+    ASSERT_EQ(Decrypt(record.substr(offset)), AsText(text_)) << offset;
+  }
+}
+
+TEST_P(LargeRecordTest, RefusesAnAlteredRecord) {
+  std::string record = client_.Encrypt(AsText(text_));
+  record[9000] ^= 1;
+  EXPECT_EQ(Decrypt(record), std::nullopt);
+}
+
+TEST_P(LargeRecordTest, KeepsEarlierOutputWhileTheQueueGrows) {
+  ByteQueue records;
+  constexpr int kRecordCount = 5;
+  for (int index = 0; index < kRecordCount; ++index) ASSERT_TRUE(server_.Encrypt(text_, records));
+  EXPECT_EQ(AsText(records.GetBytes()).find(AsText(text_).substr(100, 16)), std::string::npos);
+  for (int index = 0; index < kRecordCount; ++index) ExpectClientReadsText(records);
+}
+
+TEST_P(LargeRecordTest, FollowsAKeyUpdateInBothDirections) {
+  for (int update = 0; update < 2; ++update) {
+    ASSERT_EQ(SSL_key_update(client_.Get(), SSL_KEY_UPDATE_REQUESTED), 1);
+    ASSERT_EQ(Decrypt(client_.Encrypt(AsText(text_))), AsText(text_));
+    ByteQueue records;
+    ASSERT_TRUE(server_.Encrypt(text_, records));
+    ExpectClientReadsText(records);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Tls, LargeRecordTest, testing::Values(TlsProtocol::kTls));
+
 #ifdef CUTOVER_HAS_IPSEC_MB
 TEST(CipherProviderTest, SuppliesTheCipherThatLibsslFetches) {
   if (!__builtin_cpu_supports("aes")) GTEST_SKIP() << "the CPU lacks AES-NI";
