@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/host_port.h"
+#include "transport/file_descriptor.h"
 
 namespace cutover {
 
@@ -44,6 +45,15 @@ std::string SocketAddress::ToString() const {
   getnameinfo(Get(), GetSize(), host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
   return GetFamily() == AF_INET ? fmt::format("{}:{}", host.data(), GetPort())
                                 : fmt::format("[{}]:{}", host.data(), GetPort());
+}
+
+// The route to one of the machine's own addresses has that address as its source.
+bool SocketAddress::IsLocal() const {
+  const FileDescriptor probe(socket(GetFamily(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (connect(probe.Get(), Get(), GetSize()) != 0) return false;
+  SocketAddress source = GetLocalAddress(probe.Get());
+  source.storage_.sin6_port = storage_.sin6_port;
+  return source == *this;
 }
 
 bool SetSocketOption(int socket, int level, int option, int value) {

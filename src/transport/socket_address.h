@@ -32,10 +32,8 @@ class SocketAddress {
   uint16_t GetPort() const { return ntohs(storage_.sin6_port); }
   std::string ToString() const;
 
-  bool HasSameHost(SocketAddress other) const {
-    other.storage_.sin6_port = storage_.sin6_port;
-    return *this == other;
-  }
+  // True if a connection to this address would stay within the machine. It sends nothing.
+  bool IsLocal() const;
 
   bool operator==(const SocketAddress& other) const {
     return AsText(GetBytes()) == AsText(other.GetBytes());

@@ -32,8 +32,9 @@ void ConfigureSocket(int socket, const SocketAddress& peer) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveSeconds);
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
   // Within one machine nothing is congested, and BBR's pacing would double the CPU time. Between
-  // machines the system's algorithm stays, because reno is slow on a lossy link.
-  if (SocketAddress::GetLocalAddress(socket).HasSameHost(peer)) {
+  // machines the system's algorithm stays, because reno is slow on a lossy link. A socket that
+  // has connected with BBR stays paced, so a client's is configured before it connects.
+  if (peer.IsLocal()) {
     constexpr std::string_view kAlgorithm = "reno";
     setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
   }
@@ -43,12 +44,11 @@ absl::StatusOr<FileDescriptor> OpenConnection(const absl::StatusOr<SocketAddress
   if (!address.ok()) return address.status();
   FileDescriptor connection(
       socket(address->GetFamily(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!connection.IsValid() ||
-      (connect(connection.Get(), address->Get(), address->GetSize()) != 0 &&
-       errno != EINPROGRESS)) {
+  if (!connection.IsValid()) return MakeSystemError("connect");
+  ConfigureSocket(connection.Get(), *address);
+  if (connect(connection.Get(), address->Get(), address->GetSize()) != 0 && errno != EINPROGRESS) {
     return MakeSystemError("connect");
   }
-  ConfigureSocket(connection.Get(), *address);
   return connection;
 }
 
