@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 #ifdef ABSL_HAVE_THREAD_SANITIZER
 extern "C" void AnnotateIgnoreReadsBegin(const char* file, int line);
@@ -133,7 +134,7 @@ absl::Status PageSender::WriteNextBatch() {
 
 PageSender::Frame PageSender::BuildFrame(const PageBatch& batch) {
   Frame frame{.header = {.attempt = batch.attempt}, .pages = batch.pages};
-  for (const PageIndex page : frame.pages) __builtin_prefetch(GetPage(*batch.memory, page).data());
+  for (const PageIndex page : frame.pages) Prefetch(GetPage(*batch.memory, page).data());
   const auto zero_pages = ReadRacingMemory([&] {
     return std::ranges::stable_partition(
         frame.pages, [&](PageIndex page) { return !IsZeroPage(GetPage(*batch.memory, page)); });

@@ -7,14 +7,18 @@ namespace cutover {
 namespace {
 
 constexpr size_t kMaxConnectionsPerHost = 12;
+// Without TLS, this many saturate the memory. More add CPU time and little speed
+// (journal/page-transfer.md).
+constexpr size_t kMaxPlaintextThreadCount = 6;
 // What one TCP stream can be relied on to carry between machines.
 constexpr uint64_t kStreamBytesPerSecond = uint64_t{64} << 20;
 
 }  // namespace
 
-PageWorkers::PageWorkers() : max_connection_count_(kMaxConnectionsPerHost) {
+PageWorkers::PageWorkers(bool uses_tls) : max_connection_count_(kMaxConnectionsPerHost) {
   const size_t worker_count =
-      std::clamp<size_t>(std::thread::hardware_concurrency(), 1, kMaxConnectionsPerHost);
+      std::clamp<size_t>(std::thread::hardware_concurrency(), 1,
+                         uses_tls ? kMaxConnectionsPerHost : kMaxPlaintextThreadCount);
   while (workers_.size() < worker_count) {
     workers_.push_back(std::make_unique<PageWorker>("pages", ThreadPriority::kBackground));
   }

@@ -26,7 +26,7 @@ struct PageWorker {
 // their own at normal priority, so that they never wait for a large batch. Thread-safe.
 class PageWorkers {
  public:
-  PageWorkers();
+  explicit PageWorkers(bool uses_tls);
   PageWorkers(const PageWorkers&) = delete;
   PageWorkers& operator=(const PageWorkers&) = delete;
   ~PageWorkers() { Stop(); }

@@ -83,9 +83,16 @@ absl::Status SecureStream::Write(ByteSpan bytes) {
   return session_.tls->Encrypt(bytes, output_) ? absl::OkStatus() : MakeTlsError();
 }
 
+absl::Status SecureStream::WritePages(SegmentList& pages, SplicePipe& pipe) {
+  if (pages.GetRemainingBytes() > kChunkBytes) socket_.SetCorked(true);
+  absl::Status status = SendPages(pages, pipe);
+  if (pages.IsEmpty()) socket_.SetCorked(false);
+  return status;
+}
+
 // OpenSSL copies a record's plaintext before it encrypts it, so a concurrent store cannot make the
 // ciphertext and its tag disagree.
-absl::Status SecureStream::WritePages(SegmentList& pages, SplicePipe& pipe) {
+absl::Status SecureStream::SendPages(SegmentList& pages, SplicePipe& pipe) {
   if (session_.tls->IsPlaintext() && pages.GetRemainingBytes() >= kMinSpliceBytes) {
     YieldUnlessUrgent();
     CUTOVER_RETURN_IF_ERROR(socket_.Send(output_, /*has_more=*/true));

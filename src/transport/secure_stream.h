@@ -56,6 +56,7 @@ class SecureStream {
 
  private:
   absl::Status FillSegments(SegmentList& segments, bool is_uncached);
+  absl::Status SendPages(SegmentList& pages, SplicePipe& pipe);
   void YieldUnlessUrgent();
 
   Session session_;

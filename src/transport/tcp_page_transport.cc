@@ -51,7 +51,8 @@ TcpPageTransport::TcpPageTransport(EventLoop& loop, LocalHost& local, LoopThread
       handshaker_(handshaker),
       mailbox_(loop),
       delayed_results_(loop.GetTimers()),
-      idle_timer_(loop.GetTimers(), [this] { CloseIdleDestinations(); }) {}
+      idle_timer_(loop.GetTimers(), [this] { CloseIdleDestinations(); }),
+      workers_(/*uses_tls=*/local.GetOptions().credentials != nullptr) {}
 
 void TcpPageTransport::AddStream(const StreamHandshaker::StreamPtr& stream) {
   PageWorker& worker = workers_.SelectWorker(stream->session.purpose);

@@ -1,5 +1,6 @@
 #include "transport/tcp_socket.h"
 
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <utility>
@@ -78,6 +79,11 @@ absl::Status TcpSocket::Splice(SegmentList& segments, SplicePipe& pipe) {
     segments.Consume(*size);
   }
   return absl::OkStatus();
+}
+
+void TcpSocket::SetCorked(bool is_corked) {
+  if (std::exchange(is_corked_, is_corked) == is_corked) return;
+  SetSocketOption(socket_.Get(), IPPROTO_TCP, TCP_CORK, is_corked ? 1 : 0);
 }
 
 void TcpSocket::SetInterest(bool wants_input, bool wants_output) {

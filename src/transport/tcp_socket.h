@@ -30,6 +30,10 @@ class TcpSocket {
   absl::Status Send(ByteQueue& buffer, bool has_more = false);
   absl::Status Splice(SegmentList& segments, SplicePipe& pipe);
 
+  // While corked, the socket transmits only full segments. An arriving ACK overrides `has_more`,
+  // but not this.
+  void SetCorked(bool is_corked);
+
   // Says when to run `on_ready`; it may also run spuriously.
   void SetInterest(bool wants_input, bool wants_output);
   // Input counts as ready once this many bytes have arrived, or the stream has ended.
@@ -53,6 +57,7 @@ class TcpSocket {
   Timer timer_;
   // A read returned less than it asked for, so another is pointless until the next callback.
   bool is_drained_ = false;
+  bool is_corked_ = false;
   size_t input_threshold_ = 1;
 };
 
