@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -26,6 +27,9 @@ struct ChannelOptions {
 
   // An idle link is probed this often, and is unreachable after two intervals of silence.
   Duration heartbeat_interval = 1s;
+
+  // The window of a stream whose link paces a backlog.
+  uint32_t GetMaxWindowBytes() const { return std::max(window_bytes, send_log_bytes); }
 };
 
 }  // namespace cutover

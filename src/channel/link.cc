@@ -78,6 +78,11 @@ void Link::OnHeard(TimePoint now) {
   Probe(now);
 }
 
+uint32_t Link::GetStreamWindowBytes() const {
+  const ChannelOptions& options = table_.context_.options;
+  return recovery_ == nullptr ? options.window_bytes : options.GetMaxWindowBytes();
+}
+
 void Link::ChargeWindow(size_t size_bytes, TimePoint now) {
   if (recovery_ == nullptr) return;
   if (const std::optional<TimePoint> time = recovery_->window.AddSentBytes(size_bytes, now)) {

@@ -44,6 +44,9 @@ class Link {
   void ForgetStream(const Stream& stream) { std::erase(streams_, &stream); }
   void ScheduleFlush(Urgency urgency);
 
+  // The bound of one stream's operations in flight. The whole log may be, while the link has a
+  // window.
+  uint32_t GetStreamWindowBytes() const;
   // False during an outage, and at times while its backlog is sent. Streams then send no new
   // operation, and wait for a call of their WriteWaitingFrames.
   bool HasRoom() const { return recovery_ == nullptr || recovery_->window.HasRoom(); }

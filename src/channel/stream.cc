@@ -164,7 +164,7 @@ void Stream::WriteWaitingFrames(TimePoint now) {
 void Stream::WriteFrames(TimePoint now) {
   if (!endpoint_.IsOpen() || route_.link == nullptr) return;
   Link& link = *route_.link;
-  const uint32_t window_bytes = endpoint_.GetContext().options.window_bytes;
+  const uint32_t window_bytes = link.GetStreamWindowBytes();
   const bool has_gap_report = held_frames_ != nullptr && is_acknowledgment_due_;
   while (link.HasRoom() && log_.CanTransmit(window_bytes)) {
     if (!log_.HasTransmitted()) {
@@ -285,12 +285,11 @@ bool Stream::HasFramesDue(uint32_t window_bytes) const {
 
 void Stream::QueueOnLink() {
   if (queued_link_ != nullptr || !endpoint_.IsOpen()) return;
-  if (!HasFramesDue(waiting_link_ == nullptr ? endpoint_.GetContext().options.window_bytes : 0))
-    return;
   if (route_.link == nullptr) {
-    WatchForTimeout(endpoint_.GetContext().timers.Now());
+    if (HasFramesDue(UINT32_MAX)) WatchForTimeout(endpoint_.GetContext().timers.Now());
     return;
   }
+  if (!HasFramesDue(waiting_link_ == nullptr ? route_.link->GetStreamWindowBytes() : 0)) return;
   queued_link_ = route_.link;
   queued_link_->QueueStream(*this);
 }

@@ -25,7 +25,8 @@ void Stream::HoldFrame(const StreamFrame& frame) {
     return;
   }
   if (held_frames_ == nullptr) {
-    held_frames_ = std::make_unique<ReorderBuffer>(context.options.window_bytes + kMaxPacketBytes);
+    held_frames_ =
+        std::make_unique<ReorderBuffer>(context.options.GetMaxWindowBytes() + kMaxPacketBytes);
   }
   if (held_frames_->Add(frame)) is_acknowledgment_due_ = true;
 }

@@ -4,7 +4,7 @@
 namespace cutover::simulator {
 namespace {
 
-// Each stream has two writes in flight, and each write is one segment of the link's window.
+// Each write is one segment of the link's window.
 constexpr uint32_t kWindowBytes = 2 * kPageSize;
 constexpr uint32_t kPeerCount = 6;
 
@@ -81,7 +81,7 @@ TEST_F(LinkOutageTest, BacklogInFlightIsBoundedAcrossStreams) {
   FilterReplies(FilterAction::kHold, /*is_only_after_write=*/true);
   GetWorld().RunUntil([&] { return sent_write_count_ > 0; }, 1s);
   RunFor(5ms);
-  // Four segments and two for the round trip, where the streams' own windows allow twelve.
+  // Four segments and two for the round trip.
   EXPECT_EQ(sent_write_count_, 6);
   Deliver();
   ExpectWritesApplied();
