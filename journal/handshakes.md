@@ -97,3 +97,5 @@ bystanders of 3.4 and 2.7 ms. So the storm's ratio is that of a backend which on
 
 `backend-storm-50000` had 1.6× (1.4 to 2.9) and a longest bystander of 5.5 ms (3.7 to 8.2). Its longest operation before any migration was
 already 5.8 to 6.6 ms in those runs.
+
+## Pauses between introductions

@@ -63,11 +63,9 @@ struct MigrationOptions {
   bool sends_peer_writes_as_ranges = true;
   // The last short rounds carry their pages as FINAL does (journal/blackout.md).
   bool sends_last_rounds_inline = true;
-  // The tables wait for the introductions, and the VMs that were copied meanwhile cut at intervals,
-  // which halves a drain's peak of handshakes. Off, because on a quiet machine a rack's longest
-  // operation was longer with it; use it where many hosts share cores that are nearly all busy
-  // (journal/handshakes.md).
-  bool spreads_handshakes = false;
+  // While the link has copies queued, introductions pause, the tables wait for them, and the VMs
+  // that were copied meanwhile cut at intervals (journal/handshakes.md).
+  bool spreads_handshakes = true;
 
   // The least time between the starts of a host's attempts, and so about between their cuts. It
   // binds only for VMs that are copied faster than this (journal/scheduling.md).

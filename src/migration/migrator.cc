@@ -113,7 +113,7 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
       outgoing->OnMessage(from.GetHost(), control.to_source());
     }
   } else if (control.has_prepare()) {
-    prepare_responder_.OnPrepare(from, control.prepare());
+    OnPrepare(from, control.prepare());
   } else if (control.has_prepare_reply()) {
     if (IsIntroductionReply(control.prepare_reply())) {
       context_.introducer.OnReply(from.GetHost().id, control.prepare_reply());
@@ -127,6 +127,15 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
       found->second.OnReply(reply);
     }
   }
+}
+
+void Migrator::OnPrepare(const Link& from, const wire::Announcement& prepare) {
+  prepare_responder_.OnPrepare(from, prepare);
+  if (!IsIntroduction(prepare)) return;
+  const auto active =
+      std::ranges::find_if(outgoing_, [](const auto& entry) { return entry.second->IsActive(); });
+  if (active == outgoing_.end()) return;
+  context_.introducer.RelayIntroduction(prepare, active->second->GetAttempt().GetDestination());
 }
 
 void Migrator::OnDestinationMessage(Link& from, const Message& message, bool is_checked) {

@@ -26,8 +26,8 @@ bool IsIntroductionReply(const wire::PeerReply& prepare_reply);
 // with thousands of them. Only PREPARE decides whether a peer is connected.
 //
 // The first VMs need nearly all introductions, and the link copies later ones meanwhile. With
-// spreads_handshakes and a bandwidth limit, the jobs of those end at intervals, or they would all
-// cut at once (journal/handshakes.md).
+// spreads_handshakes and a bandwidth limit, that time pays for pauses between introductions, and
+// the later jobs end at intervals, or they would all cut at once (journal/handshakes.md).
 class PeerIntroducer {
  public:
   PeerIntroducer(TimerQueue& timers, LinkTable& links, const PageTransport& pages,
@@ -41,6 +41,10 @@ class PeerIntroducer {
 
   void OnFirstRoundSent(VmId vm);
   void OnReply(HostId from, const wire::PeerReply& reply);
+
+  // For a host that is introduced while it has VMs leaving for `own_destination`. Their peers will
+  // soon be on the other destination, and two siblings that cut at once could not wait for that.
+  void RelayIntroduction(const wire::Announcement& introduction, const HostRef& own_destination);
 
  private:
   struct Job {
@@ -56,8 +60,13 @@ class PeerIntroducer {
   using HostPair = std::pair<HostId, HostId>;
 
   void Advance();
-  void SendIntroductions(Job& job);
+  Duration ComputeQueuedTime() const;
+  Duration ComputePause() const;
   Duration ComputeEndInterval() const;
+  void SendIntroductions(Job& job);
+  void SendIntroduction(VmId vm, const HostRef& destination, const HostRef& host);
+  bool WasIntroduced(const HostRef& destination, const HostRef& host) const;
+  void ForgetOldIntroductions();
 
   TimerQueue& timers_;
   LinkTable& links_;
@@ -67,9 +76,11 @@ class PeerIntroducer {
   std::list<Job> jobs_;
   // The hosts that the first job is waiting for.
   std::vector<HostId> awaited_hosts_;
+  TimePoint last_send_time_;
+  TimePoint next_send_time_;
   TimePoint last_end_time_;
   std::map<HostPair, TimePoint> introduction_times_;
-  // The timeout of `awaited_hosts_`, or else the time at which the first job may end.
+  // The timeout of `awaited_hosts_`, or else the time at which the first job may go on or end.
   Timer timer_;
 };
 

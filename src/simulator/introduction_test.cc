@@ -74,6 +74,27 @@ TEST_F(IntroductionTest, CancelledAttemptDoesNotHoldUpTheNext) {
   EXPECT_THAT(Await(cancelled), IsAborted());
 }
 
+TEST_F(IntroductionTest, HostWithALeavingVmRelaysAnIntroductionToItsDestination) {
+  const Machine* spare = &GetWorld().GetMachine(kSpareHost);
+  const Machine* peer = &GetWorld().GetMachine(kPeerHost);
+  std::vector<std::string> relayed_hosts;
+  // Without replies, both attempts stay in their pre-copy.
+  FilterPackets(FilterAction::kDrop, [&](const Transmission& sent, const DecodedPacket& packet) {
+    for (const wire::Control& control : packet.controls) {
+      if (&sent.from != peer || &sent.to != spare || !control.has_prepare()) continue;
+      relayed_hosts.push_back(control.prepare().route().host().name());
+    }
+    return std::ranges::any_of(packet.controls, &wire::Control::has_prepare_reply);
+  });
+  const auto peer_migration = StartMigration(peer_, kSpareHost);
+  const auto migration = StartMigration(guest_, kDestination);
+  RunFor(150ms);
+  EXPECT_THAT(relayed_hosts, testing::ElementsAre(GetHost(kDestination).GetCore().GetSelf().name));
+  Deliver();
+  EXPECT_THAT(Await(peer_migration), IsCompleted());
+  EXPECT_THAT(Await(migration), IsCompleted());
+}
+
 // Hosts of earlier versions recognize only this encoding.
 TEST_F(IntroductionTest, IntroductionIsAPrepareWithEpochZero) {
   std::vector<uint64_t> epochs;
@@ -99,7 +120,6 @@ class SpreadHandshakesTest : public TranscriptTest {
     WorldOptions options = CreateOptions();
     options.hosts[kSource].bandwidth_bytes_per_second =
         uint64_t{kLargePageCount} * kPageSize * (1s / kCopyTime);
-    options.hosts[kSource].core.migration.spreads_handshakes = true;
     return options;
   }
 
