@@ -10,6 +10,13 @@ namespace {
 
 constexpr int kSpareHostCount = 8;
 
+// Bounds of a source's start delay: as a share of the time to copy one of its VMs, so that every
+// source has started before the first cut; as a share of the time to copy all of them, which is
+// what the drain loses; and for each earlier source, which is more than one cut's work lasts.
+constexpr double kMaxDelayPerVmTime = 0.9;
+constexpr double kMaxDelayPerSourceTime = 0.03;
+constexpr double kMaxDelaySecondsPerSource = 0.05;
+
 // A VM that is migrating already has a reservation.
 std::vector<v1::VmSpec> ListWaitingVms(const HostEntry& host) {
   std::vector<v1::VmSpec> vms;
@@ -124,11 +131,31 @@ std::map<std::string, records::EvacuationPlan> DrainPlanner::BuildEvacuationPlan
     target->add_vm_ids(move.vm->id());
   }
   AddSpareHosts(plans);
+  SetStartDelays(plans);
   std::map<std::string, records::EvacuationPlan> plans_by_name;
   for (size_t index = 0; index < plans.size(); ++index) {
     plans_by_name[source_names_[index]] = std::move(plans[index]);
   }
   return plans_by_name;
+}
+
+// Sources with like VMs that start together also cut together, for the whole drain. Their peers and
+// the directory would get each round of cuts as one burst (journal/staggered-start.md).
+void DrainPlanner::SetStartDelays(std::vector<records::EvacuationPlan>& plans) const {
+  const auto source_count = static_cast<double>(
+      std::ranges::count_if(sources_, [](const auto& source) { return !source.vms.empty(); }));
+  double earlier_count = 0;
+  for (size_t index = 0; index < plans.size(); ++index) {
+    const PlacementSource& source = sources_[index];
+    if (source.vms.empty()) continue;
+    const double copy_seconds =
+        GetTransferSeconds(source.GetTotalBytes(), source.bandwidth_bytes_per_second);
+    const double spread_seconds =
+        std::min({kMaxDelayPerVmTime * copy_seconds / static_cast<double>(source.vms.size()),
+                  kMaxDelayPerSourceTime * copy_seconds, kMaxDelaySecondsPerSource * source_count});
+    plans[index].set_start_delay_ms(
+        static_cast<uint32_t>(1e3 * spread_seconds * earlier_count++ / source_count));
+  }
 }
 
 // Each source starts at its own offset among the best hosts, so that sources fall back apart.

@@ -30,6 +30,7 @@ class DrainPlanner {
  private:
   void EstimateTime(v1::DrainPlan& plan) const;
   void AddSpareHosts(std::vector<records::EvacuationPlan>& plans) const;
+  void SetStartDelays(std::vector<records::EvacuationPlan>& plans) const;
 
   // Parallel vectors. placement_ points into sources_.
   std::vector<std::string> source_names_;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "drain/drain_settings.h"
+#include "drain/migration_order.h"
 
 namespace cutover {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 constexpr size_t kMaxReportBytes = kMaxTransactionBytes / 2;
 constexpr int64_t kMaxDeadlineWaitMs = 60'000;
 constexpr Duration kStalledHandoffTime = 2s;
+// Ordering more would hold up the host loop for over a millisecond.
+constexpr size_t kMaxOrderedVms = 128;
 
 bool IsLeaving(const LocalVm& vm) {
   return vm.residency == Residency::kOutgoing || vm.residency == Residency::kSealed;
@@ -37,6 +40,9 @@ void Evacuator::SetDirective(const records::HostDirective& directive, const Patc
   if (!is_same_drain) {
     ResetDrainState();
     chooser_.SetPlan(directive.plan(), patch_level);
+    OrderPlannedVms(directive.plan());
+    start_time_ =
+        environment_.timers.Now() + std::chrono::milliseconds(directive.plan().start_delay_ms());
   }
   if (directive.resume_generation() != resume_generation_) {
     stop_reason_.clear();
@@ -61,13 +67,37 @@ void Evacuator::ResetDrainState() {
   stop_reason_.clear();
 }
 
+// Only VMs of one size and one destination trade their turns, so each link carries what the plan
+// expects at each time.
+void Evacuator::OrderPlannedVms(const records::EvacuationPlan& plan) {
+  sort_keys_.clear();
+  std::map<VmId, int> target_indexes;
+  for (int index = 0; index < plan.targets_size(); ++index) {
+    for (const uint64_t id : plan.targets(index).vm_ids()) target_indexes[VmId{id}] = index;
+  }
+  if (target_indexes.size() > kMaxOrderedVms) return;
+  std::map<std::pair<int, uint64_t>, std::vector<VmId>> groups;
+  for (const LocalVm& vm : vms_.ListVms()) {
+    const auto target = target_indexes.find(VmId{vm.spec->id()});
+    if (target == target_indexes.end()) continue;
+    groups[{target->second, vm.spec->memory_bytes()}].push_back(target->first);
+  }
+  for (const auto& [key, ids] : groups) {
+    if (ids.size() <= 2) continue;
+    std::vector<PeerTraffic> traffic;
+    for (const VmId id : ids) traffic.push_back(vms_.CountPeerTraffic(id));
+    const std::vector<size_t> order = OrderByCommonPeers(traffic);
+    for (size_t turn = 0; turn < ids.size(); ++turn) sort_keys_[ids[order[turn]]] = ids[turn];
+  }
+}
+
 TimePoint Evacuator::Advance() {
   const bool is_active = IsInDrain() && !HasDeadlinePassed(settings_, environment_.get_unix_ms());
   if (!is_active) CancelAttempts();
   SetSuspended(is_active && is_paused_);
   if (!IsInDrain()) return kNever;
 
-  if (GetHoldReason().empty()) StartAttempts(vms_.ListVms());
+  if (GetHoldReason().empty() && !IsStartDelayed()) StartAttempts(vms_.ListVms());
   const v1::DrainProgress progress = MeasureProgress(vms_.ListVms());
   rate_.AddSample(environment_.timers.Now(), progress.moved_bytes(),
                   progress.in_flight_count() > 0 && !is_suspended_);
@@ -119,8 +149,11 @@ std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<L
     VmState& state = vm_states_[VmId{vm.spec->id()}];
     if (state.failures.retry_time <= environment_.timers.Now()) queue.push_back({*vm.spec, &state});
   }
-  std::ranges::sort(queue, {}, [](const QueuedVm& vm) {
-    return std::tuple(vm.state->failures.count, ~vm.spec.memory_bytes(), vm.spec.id());
+  std::ranges::sort(queue, {}, [this](const QueuedVm& vm) {
+    const VmId id{vm.spec.id()};
+    const auto key = sort_keys_.find(id);
+    return std::tuple(vm.state->failures.count, ~vm.spec.memory_bytes(),
+                      key == sort_keys_.end() ? id : key->second);
   });
   return queue;
 }
@@ -181,10 +214,11 @@ void Evacuator::CheckAbortLimit(const std::string& last_reason) {
 
 TimePoint Evacuator::GetNextEventTime() const {
   const TimePoint now = environment_.timers.Now();
-  TimePoint next_time = kNever;
+  TimePoint next_time = IsStartDelayed() ? start_time_ : kNever;
   if (settings_.deadline_unix_ms() != 0) {
     const int64_t wait_ms = settings_.deadline_unix_ms() - environment_.get_unix_ms();
-    next_time = now + std::chrono::milliseconds(std::min(wait_ms, kMaxDeadlineWaitMs));
+    next_time =
+        std::min(next_time, now + std::chrono::milliseconds(std::min(wait_ms, kMaxDeadlineWaitMs)));
   }
   for (const auto& [id, state] : vm_states_) {
     if (state.failures.retry_time > now) next_time = std::min(next_time, state.failures.retry_time);
@@ -243,6 +277,8 @@ void Evacuator::DescribeWait(const LocalVm& vm, v1::VmDrainStatus& status) const
     set_wait(v1::WAIT_REASON_NO_DESTINATION, state.no_fit_reason);
   } else if (state.failures.retry_time > environment_.timers.Now()) {
     set_wait(v1::WAIT_REASON_BACKOFF, state.failures.last_reason);
+  } else if (IsStartDelayed()) {
+    set_wait(v1::WAIT_REASON_QUEUED, "the hosts of a drain start one after another");
   } else {
     set_wait(v1::WAIT_REASON_QUEUED, fmt::format("max_in_flight is {}", settings_.max_in_flight()));
   }

@@ -23,7 +23,7 @@ class Evacuator {
   void SetDirective(const records::HostDirective& directive, const PatchLevel& patch_level,
                     uint64_t bandwidth_bytes_per_second);
 
-  // Starts or cancels attempts. Returns the time at which a backoff or the deadline next ends.
+  // Starts or cancels attempts. Returns when the start delay, a backoff or the deadline next ends.
   TimePoint Advance();
 
   bool IsInDrain() const { return !drain_ids_.empty(); }
@@ -49,7 +49,9 @@ class Evacuator {
     VmState* state = nullptr;
   };
 
+  bool IsStartDelayed() const { return environment_.timers.Now() < start_time_; }
   void ResetDrainState();
+  void OrderPlannedVms(const records::EvacuationPlan& plan);
   void SetSuspended(bool is_suspended);
   void CancelAttempts();
   size_t CountUsedSlots(const std::vector<LocalVm>& vms);
@@ -76,6 +78,7 @@ class Evacuator {
 
   std::vector<uint64_t> drain_ids_;
   v1::DrainSettings settings_;
+  TimePoint start_time_;
   uint64_t bandwidth_bytes_per_second_ = 0;
   uint64_t resume_generation_ = 0;
   bool is_paused_ = false;
@@ -83,6 +86,8 @@ class Evacuator {
   std::string stop_reason_;
 
   std::map<VmId, VmState> vm_states_;
+  // VMs of one size start in ascending order of id. An entry gives a VM the turn of another id.
+  std::map<VmId, VmId> sort_keys_;
   // The counts of finished attempts.
   v1::DrainProgress totals_;
   RateEstimator rate_;

@@ -23,7 +23,7 @@ class EvacuatorTest : public DrainFixture {
   std::string GetFirstDestination() { return fleet_.GetAttempts().front().destination.name; }
 };
 
-TEST_F(EvacuatorTest, RackStartsAtOnceAndFinishesAtTheLinkFloor) {
+TEST_F(EvacuatorTest, RackStartsBeforeItsFirstCutAndFinishesNearTheLinkFloor) {
   fleet_.AddRack(0, 40);
   fleet_.AddRack(1, 40);
   for (int index = 0; index < 40; ++index) {
@@ -33,10 +33,45 @@ TEST_F(EvacuatorTest, RackStartsAtOnceAndFinishesAtTheLinkFloor) {
   const TimePoint start_time = fleet_.Now();
   const uint64_t id = StartDrain(SelectRack(0));
 
-  EXPECT_TRUE(fleet_.RunUntil([&] { return fleet_.GetAttempts().size() == 1600; }, 10ms));
+  EXPECT_TRUE(fleet_.RunUntil([&] { return fleet_.GetAttempts().size() == 1600; }, 70ms));
+  EXPECT_TRUE(fleet_.GetHistory().empty());
   EXPECT_EQ(WaitForDrain(id).progress().moved_vm_count(), 1600);
-  EXPECT_LT(fleet_.Now() - start_time, 2550ms);
+  EXPECT_LT(fleet_.Now() - start_time, 2610ms);
   for (int index = 0; index < 40; ++index) EXPECT_EQ(CountVms(fmt::format("r1h{}", index)), 40);
+}
+
+TEST_F(EvacuatorTest, SourcesStartOneAfterAnother) {
+  fleet_.AddRack(0, 5);
+  fleet_.AddRack(1, 5);
+  // r0h0 is empty and takes no turn.
+  for (int index = 1; index < 5; ++index) {
+    fleet_.CreateVms(fmt::format("r0h{}", index), 40, 64 * kMiB);
+  }
+  settings_.set_max_in_flight(1);
+  const uint64_t id = StartDrain(SelectRack(0));
+  fleet_.RunFor(25ms);
+  EXPECT_THAT(GetStatus(id).hosts(4).vms(0).wait_detail(), HasSubstr("one after another"));
+  for (size_t source_count = 1; source_count <= 4; ++source_count) {
+    EXPECT_EQ(fleet_.GetAttempts().size(), source_count);
+    fleet_.RunFor(50ms);
+  }
+}
+
+TEST_F(EvacuatorTest, VmsOfOneSizeWithCommonPeersMoveConsecutively) {
+  fleet_.AddRack(0, 2);
+  std::vector<VmId> vms;
+  for (int index = 0; index < 4; ++index) vms.push_back(fleet_.CreateVm("r0h0", kMiB).value());
+  std::ranges::sort(vms);
+  vms.push_back(fleet_.CreateVm("r0h0", 2 * kMiB).value());
+  for (size_t index = 0; index < vms.size(); ++index) {
+    fleet_.GetHost("r0h0").peer_traffic[vms[index]] = {{HostId{index % 2}, 100}};
+  }
+  settings_.set_max_in_flight(1);
+  WaitForDrain(StartDrain(SelectHosts({"r0h0"})));
+
+  std::vector<VmId> moved_vms;
+  for (const auto& summary : fleet_.GetHistory()) moved_vms.push_back(VmId{summary.vm_id()});
+  EXPECT_THAT(moved_vms, testing::ElementsAre(vms[4], vms[0], vms[2], vms[1], vms[3]));
 }
 
 TEST_F(EvacuatorTest, ReportsWaitReasonsAndTimeLeft) {

@@ -46,6 +46,9 @@ class FakeFleet {
 
     std::vector<LocalVm> ListVms() const override;
     uint64_t GetUsedBytes() const override;
+    PeerTraffic CountPeerTraffic(VmId vm) const override {
+      return peer_traffic.contains(vm) ? peer_traffic.at(vm) : PeerTraffic();
+    }
     bool IsEmpty() const override { return vms.empty() && !has_unfenced_peer; }
     absl::Status StartMigration(VmId vm, const HostRef& destination,
                                 const MigrationRequest& request, MigrationCallback done) override;
@@ -56,6 +59,7 @@ class FakeFleet {
     FakeHostOptions options;
     uint64_t bandwidth_limit;
     std::map<VmId, std::pair<v1::VmSpec, Residency>> vms;
+    std::map<VmId, PeerTraffic> peer_traffic;
     bool is_ready = false;
     bool is_suspended = false;
     bool has_unfenced_peer = false;

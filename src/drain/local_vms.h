@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,9 @@ struct LocalVm {
   std::string wait_reason;
 };
 
+// How many operations a VM has exchanged with the VMs that are now on each other host.
+using PeerTraffic = std::map<HostId, uint64_t>;
+
 // What admission and evacuation need from their host. Callbacks never run from within a call.
 class LocalVms {
  public:
@@ -44,6 +48,8 @@ class LocalVms {
   virtual std::vector<LocalVm> ListVms() const = 0;
   // The sum of their sizes, at a cost that does not grow with the number of resident VMs.
   virtual uint64_t GetUsedBytes() const = 0;
+  // Empty for a VM that is not here.
+  virtual PeerTraffic CountPeerTraffic(VmId vm) const = 0;
 
   // True if the host holds no VM, sealed copy or reservation, every attempt that it took part in is
   // recorded as settled or aborted, and the reachable peers of each VM that left have fenced.

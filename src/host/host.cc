@@ -249,6 +249,18 @@ class ComposedHost final : public Host, private RouterDelegate {
     return size_bytes;
   }
 
+  PeerTraffic CountPeerTraffic(VmId id) const override {
+    PeerTraffic traffic;
+    const Vm* vm = vms_.Find(id);
+    if (vm == nullptr) return traffic;
+    for (const auto& stream : vm->GetEndpoint().GetStreams()) {
+      const Link* link = stream->GetRoute().link;
+      if (link == nullptr || link->IsLocal()) continue;
+      traffic[link->GetHost().id] += stream->GetLog().GetLastAppended() + stream->GetApplied();
+    }
+    return traffic;
+  }
+
   bool IsEmpty() const override { return vms_.GetAll().empty() && migrator_.IsIdle(); }
 
   absl::Status StartMigration(VmId vm, const HostRef& destination, const MigrationRequest& request,
