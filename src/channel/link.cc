@@ -209,6 +209,7 @@ const Link* LinkTable::FindLink(HostId host) const {
 Link* LinkTable::AcceptPacketFrom(const HostRef& host, TimePoint now) {
   Link& link = GetLink(host);
   if (link.is_local_ || host.incarnation < link.host_.incarnation) return nullptr;
+  active_links_.OnPacket(link.last_heard_, now);
   link.last_heard_ = link.last_used_ = now;
   link.OnHeard(now);
   return &link;

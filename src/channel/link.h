@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "channel/active_link_counter.h"
 #include "channel/channel_context.h"
 #include "channel/frame.h"
 #include "channel/network.h"
@@ -121,6 +122,9 @@ class LinkTable {
   Link& GetLocalLink() { return *local_link_; }
   size_t GetRemoteCount() const { return links_.size() - 1; }
 
+  // How many links were heard from within a few milliseconds.
+  uint32_t GetActiveCount() const { return active_links_.GetCount(); }
+
   // About the median of the latest round trips on all links; 0 before the first.
   Duration GetTypicalRoundTrip() const { return typical_round_trip_; }
 
@@ -162,6 +166,7 @@ class LinkTable {
   // Lent to each link for its flush, so that packets are built in memory that is in the cache.
   ByteQueue flush_buffer_;
   Duration typical_round_trip_{};
+  ActiveLinkCounter active_links_;
   bool has_unflushed_packets_ = false;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "base/clock.h"
 
@@ -21,7 +22,7 @@ class BatchPolicy {
   // `round_trip` is the host's typical one, or zero if the flush had nothing to send.
   void OnFlush(TimePoint start, TimePoint end, Duration round_trip, bool is_saturated) {
     flush_cost_ += (LimitOutlier(end - start, flush_cost_) - flush_cost_) / 8;
-    Duration charge = flush_cost_ * kCostFactor;
+    Duration charge = std::max(flush_cost_ * kCostFactor, wake_charge_);
     if (is_saturated) {
       charge =
           std::max(charge, std::min(flush_cost_ * kSaturatedCostFactor, kMaxSaturatedInterval));
@@ -38,6 +39,12 @@ class BatchPolicy {
     next_flush_ = start + std::clamp(charge, kMinInterval, kMaxInterval);
   }
 
+  // A host that reads packets as they come makes their senders pay for its wake-ups, which costs a
+  // sender with many such peers more than the packets do (journal/stall-tail.md).
+  void SetActiveLinkCount(uint32_t count) {
+    wake_charge_ = std::min(count * kWakeChargePerLink, kMaxWakeCharge);
+  }
+
   // `delay` is how long after its deadline a sleep ended.
   void OnWake(Duration delay) {
     wake_delay_ += (LimitOutlier(delay, 4 * wake_delay_) - wake_delay_) / 32;
@@ -52,6 +59,8 @@ class BatchPolicy {
   static constexpr int kContentionFactor = 15;
   // What it takes to wake an idle core.
   static constexpr Duration kIdleWakeDelay = 100us;
+  static constexpr Duration kWakeChargePerLink = 10us;
+  static constexpr Duration kMaxWakeCharge = 180us;
   static constexpr Duration kBurst = 2ms;
   // A shorter sleep costs more than it saves.
   static constexpr Duration kMinInterval = 100us;
@@ -64,6 +73,7 @@ class BatchPolicy {
 
   Duration flush_cost_{};
   Duration wake_delay_{};
+  Duration wake_charge_{};
   TimePoint paid_until_;
   TimePoint next_flush_;
   bool is_batching_ = false;

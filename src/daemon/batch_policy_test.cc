@@ -35,6 +35,16 @@ TEST_F(BatchPolicyTest, CheapAndInfrequentFlushesNeverWait) {
   }
 }
 
+TEST_F(BatchPolicyTest, CheapFlushesAreBatchedOnlyWhileManyPeersWakeTheHost) {
+  policy_.SetActiveLinkCount(90);
+  for (int count = 0; count < 100; ++count) Flush(10us, 60us);
+  EXPECT_TRUE(policy_.IsBatching());
+  EXPECT_NEAR(GetIntervalMicroseconds(), 180, 1);
+  policy_.SetActiveLinkCount(2);
+  for (int count = 0; count < 100; ++count) Flush(10us, 60us);
+  EXPECT_FALSE(policy_.IsBatching());
+}
+
 TEST_F(BatchPolicyTest, LateWakeUpsDoNotEndBatching) {
   BecomeBusy(200us);
   for (int count = 0; count < 1000; ++count) {

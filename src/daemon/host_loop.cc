@@ -1,6 +1,7 @@
 #include "daemon/host_loop.h"
 
 #include "daemon/batch_policy.h"
+#include "transport/thread_priority.h"
 
 namespace cutover {
 namespace {
@@ -11,6 +12,7 @@ constexpr Duration kRereadAfter = 200us;
 }  // namespace
 
 void RunHostLoop(EventLoop& loop, Host& host) {
+  SetThreadPriority(ThreadPriority::kPrompt);
   BatchPolicy policy;
   TimePoint reply_poll_end;
   while (!loop.IsStopped()) {
@@ -28,6 +30,7 @@ void RunHostLoop(EventLoop& loop, Host& host) {
     if (const TimePoint now = loop.Now(); now >= policy.GetNextFlush()) {
       const Duration round_trip = host.HasUnsentFrames() ? host.GetTypicalRoundTrip() : Duration{};
       host.Flush(FlushScope::kAll);
+      policy.SetActiveLinkCount(host.GetActiveLinkCount());
       policy.OnFlush(now, loop.Now(), round_trip, loop.IsSaturated());
     } else {
       host.Flush(FlushScope::kUrgent);

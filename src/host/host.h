@@ -79,6 +79,8 @@ class Host : public PacketReceiver, public LocalVms {
   virtual bool HasUnsentFrames() const = 0;
   // About the median time from sending an operation to its acknowledgment.
   virtual Duration GetTypicalRoundTrip() const = 0;
+  // How many hosts were heard from within a few milliseconds.
+  virtual uint32_t GetActiveLinkCount() const = 0;
 
   // Until this time, the reply to a handoff message is so likely that sleeping would only delay it.
   virtual TimePoint GetReplyPollEnd() const = 0;

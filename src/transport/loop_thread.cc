@@ -1,25 +1,11 @@
 #include "transport/loop_thread.h"
 
 #include <pthread.h>
-#include <sched.h>
 
 #include <csignal>
 #include <utility>
 
 namespace cutover {
-namespace {
-
-// At 10, a migration starves beside busy threads (journal/page-transfer.md).
-constexpr int kBackgroundNiceIncrement = 5;
-
-// On Linux, both calls affect only the calling thread.
-void LowerThreadPriority() {
-  const sched_param parameters{};
-  sched_setscheduler(0, SCHED_BATCH, &parameters);
-  std::ignore = nice(kBackgroundNiceIncrement);
-}
-
-}  // namespace
 
 LoopThread::LoopThread(std::string name, ThreadPriority priority)
     : name_(std::move(name)), priority_(priority) {}
@@ -43,7 +29,7 @@ void LoopThread::Start() {
   pthread_sigmask(SIG_SETMASK, &all_signals, &old_signals);
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), name_.c_str());
-    if (priority_ == ThreadPriority::kBackground) LowerThreadPriority();
+    SetThreadPriority(priority_);
     loop_.Run();
   });
   pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);

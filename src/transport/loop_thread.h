@@ -1,20 +1,14 @@
 #pragma once
 
-#include <cstdint>
 #include <functional>
 #include <mutex>
 #include <string>
 #include <thread>
 
 #include "transport/event_loop.h"
+#include "transport/thread_priority.h"
 
 namespace cutover {
-
-enum class ThreadPriority : uint8_t {
-  kNormal,
-  // Gets a smaller share of a busy core, and does not preempt other threads when it wakes.
-  kBackground,
-};
 
 // An event loop on its own thread, which starts with the first task and has every signal blocked.
 class LoopThread {
