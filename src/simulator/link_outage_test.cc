@@ -4,9 +4,10 @@
 namespace cutover::simulator {
 namespace {
 
-// Each write is one segment of the link's window.
-constexpr uint32_t kWindowBytes = 2 * kPageSize;
-constexpr uint32_t kPeerCount = 6;
+// Each peer makes as many writes as fill one segment of the link's window.
+constexpr uint32_t kWritesPerPeer = 6;
+constexpr uint32_t kWindowBytes = 2 * kWritesPerPeer * kPageSize;
+constexpr uint32_t kPeerCount = 10;
 
 class LinkOutageTest : public TranscriptTest {
  protected:
@@ -46,7 +47,7 @@ class LinkOutageTest : public TranscriptTest {
 
   void StartWrites() {
     for (const auto& [peer, handle] : handles_) {
-      for (int index = 0; index < 4; ++index) {
+      for (uint32_t index = 0; index < kWritesPerPeer; ++index) {
         calls_.push_back(
             StartCall(peer, calls::WriteGrant(handle, 0, std::string(kPageSize, 'x'))));
       }
@@ -71,7 +72,7 @@ TEST_F(LinkOutageTest, NewOperationsWaitForItsEndAndAreSentOnce) {
   EXPECT_EQ(sent_write_count_, 0);
   FilterReplies(FilterAction::kDeliver);
   RunFor(60ms);
-  EXPECT_EQ(sent_write_count_, 4 * kPeerCount);
+  EXPECT_EQ(sent_write_count_, kWritesPerPeer * kPeerCount);
   ExpectWritesApplied();
 }
 
@@ -81,8 +82,7 @@ TEST_F(LinkOutageTest, BacklogInFlightIsBoundedAcrossStreams) {
   FilterReplies(FilterAction::kHold, /*is_only_after_write=*/true);
   GetWorld().RunUntil([&] { return sent_write_count_ > 0; }, 1s);
   RunFor(5ms);
-  // Four segments and two for the round trip.
-  EXPECT_EQ(sent_write_count_, 6);
+  EXPECT_EQ(sent_write_count_, 4 * kWritesPerPeer);
   Deliver();
   ExpectWritesApplied();
 }
