@@ -68,7 +68,7 @@ would change that by a factor, and it would end the simple barriers of [the thre
 
 `faults-at-peak` then failed three seeds of ten, at 201 to 227 ms, while the outer host was withholding CPU time. To see whether that
 was the cause, the same commit ran on a second machine, and failed two, at 220 and 227; that outer host was busy at times too. Three more changes
-gained nothing, so **the problem is still not solved**:
+gained nothing:
 
 | change | before | after |
 | --- | --- | --- |
@@ -76,6 +76,57 @@ gained nothing, so **the problem is still not solved**:
 | Send to a host that has been silent for 200 ms only with each probe, so that it wakes to fewer packets | 162 | 148 |
 | Both | 162 | 160 |
 | Both, and 12 MiB of heap touched beforehand, which left 113 page faults of 2,100 (48 pauses each) | 115 | 115 |
+
+## A paused guest host
+
+I had taken every failure for the backend's, and two of the three were not. In seeds 5 and 6 the paused host holds 40 guests. A timeline of its
+packets showed all work done after 90 ms, then silence, and then megabytes from one backend at 130 to 170 ms. The causes were two:
+
+- The peers had filled its socket buffer with 4,600 small packets, and sent their whole windows, 30 MB, as soon as they heard from it.
+- It then answered three seconds of pings, over 45 ms. One late pong counts per timeout, but each raises that timeout two- or threefold,
+  and three fitted. So a packet that the full buffer dropped was repeated after more than 100 ms.
+
+Longest healthy operation in ms, for a source that is paused for 3 s in the middle of a drain. Each figure is one run.
+
+| change | ms | kept |
+| --- | --- | --- |
+| None | 129, 128 | |
+| No new operations toward a silent host, and a window for the link when it is heard again | 148, 166, 75, 207 | yes |
+| **And pongs of the outage are ignored, jitter adds at most 40 ms to a timeout, and the window opens with a pong** | 84, 104, 83 | yes |
+
+The window alone was worse, since a lost ping now held the whole link for that long timeout. Seeds 5 and 6 then took 59 and 66 ms.
+A partition of 3 s gained too, in alternating runs: 70 and 64 ms became 60 and 49 for a source, and 89 and 89 became 76 and 87 for a backend.
+
+The window applies only after an outage. One that always applies must find each link's rate by itself, and would cap a healthy link over a
+long round trip; that was rejected unmeasured. While it applies, a stream may have its whole log in flight. In the simulator, at a round
+trip of 20 ms, that shortened 7 of 12 faults of 4 s by 13 to 37%, and left the others as they were.
+
+## The backend again
+
+Callgrind counted 1,700 instructions for each operation, which no sampling profile had shown, since none of them stood out.
+
+| instructions for each operation | before | after |
+| --- | --- | --- |
+| Ending it, and delivering its completion: one call and one removal for each acknowledgment | 257 | 130 |
+| Handling the completion and recording it: look-ups once for each acknowledgment | 320 | 240 |
+| The hypercall: inlined, at `-O3` | 333 | 170 |
+| Copying it to a packet, apart from its payload | 55 | 30 |
+
+Three to five clusters ran at once, so the machine was busy. Each figure is the mean of 12 or 20 pauses in ms, with a standard error of 3 to 7
+unless marked.
+
+| change | before | after | kept |
+| --- | --- | --- | --- |
+| **Those four, and no new operations toward a silent host** | 141 | 116 | yes |
+| **The send thread polls for 1.5 ms after a batch**, so that the loop need not wake it | 115 | 104 | yes |
+| Two send threads; one is three quarters busy | 116 | 112 | no |
+| And reading at most 128 KiB between slices | 112 | 118 | no |
+| Prefetch the end of a log after each append | 104 | 102 | no |
+| Two threads with rings of 768 KiB; and 0.4 ms between flushes (error 10) | 142 | 148; 145 | no |
+
+The same work still takes from 53 to 105 ms, by the core that it lands on, and is still proportional to the pause. At about 500 ns for
+1,100 instructions, what remains is mostly cache misses: 2 MiB of ring and as much of logs pass through a cache of 1 MiB each few
+milliseconds. A thread for receiving could take another tenth, and was not built.
 
 ## Notes
 

@@ -29,5 +29,5 @@ operation. A review found that a 0.1.0 receiver ignores such a frame, and so got
 
 ## Not built
 
-A congestion window. The second row could reach about 60 ms with one, since a window of 256 KiB still overflows a queue of 100 KB. It
+A congestion window, other than the one that follows [an outage](catch-up.md#a-paused-guest-host). The second row could reach about 60 ms with one, since a window of 256 KiB still overflows a queue of 100 KB. It
 would also halve a stream's rate on each random loss, where the third row is already limited by the window.

@@ -76,8 +76,8 @@ class Backend {
       const uint64_t vm =
           (group * kBackendCount) + ((index_ + random_.DrawBelow(kBackendsPerVm)) % kBackendCount);
       batches.at(group % kHostCount).push_back({next_arrival_, vm});
-      next_arrival_ +=
-          Duration(static_cast<int64_t>(random_.DrawExponential(1e9 / kOperationsPerBackendSecond)));
+      next_arrival_ += Duration(
+          static_cast<int64_t>(random_.DrawExponential(1e9 / kOperationsPerBackendSecond)));
     }
     for (size_t host = 0; host < kHostCount; ++host) {
       for (std::span<const Operation> rest = batches.at(host); !rest.empty();) {
@@ -162,6 +162,8 @@ Distribution MeasureStalls() {
 int main() {
   prctl(PR_SET_TIMERSLACK, cutover::kTimerSlackNanoseconds);
   const cutover::Distribution stalls = cutover::MeasureStalls();
-  std::cout << nlohmann::json{{"stall_ms", {{"p50", stalls.p50}, {"p99", stalls.p99}, {"max", stalls.max}}}} << '\n';
+  std::cout << nlohmann::json{{"stall_ms",
+                               {{"p50", stalls.p50}, {"p99", stalls.p99}, {"max", stalls.max}}}}
+            << '\n';
   return 0;
 }
