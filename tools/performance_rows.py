@@ -56,8 +56,12 @@ def prefix_keys(prefix: str, figures: Figures) -> Figures:
     return {f"{prefix}.{key}": value for key, value in figures.items()}
 
 
+def measure_stall_floor() -> Figures:
+    return flatten_numbers(run_json_command([build_benchmark("bench", "stall_floor_benchmark")]))
+
+
 def measure_quarter_rack() -> Figures:
-    figures = run_scenario("quarter-rack", {})
+    figures = prefix_keys("bare", measure_stall_floor()) | run_scenario("quarter-rack", {})
     limit_ms = max(2, 1.5 * figures["baseline_stall_ms.p99"])
     return figures | {"stall_p99_over_limit": figures["switchover_stall_ms.p99"] / limit_ms}
 
@@ -208,6 +212,7 @@ PROGRESS = Metric("guest_progress_ratio", None, True)
 ROWS = {
     "quarter-rack": Row(measure_quarter_rack, [
         Metric(STALL_P50), Metric(STALL_P99), NOISE_FLOOR, Metric("stall_p99_over_limit", 1),
+        Metric("bare.stall_ms.p50"), Metric("bare.stall_ms.p99"),
         Metric("blackout_ms.p99", 2), Metric("peer_latency_ms.max", 20), Metric("drain_seconds"),
         PROGRESS], 24),
     "rack-drain": create_scenario_row(
