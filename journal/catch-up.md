@@ -79,12 +79,12 @@ gained nothing:
 
 ## A paused guest host
 
-I had taken every failure for the backend's, and two of the three were not. In seeds 5 and 6 the paused host holds 40 guests. A timeline of its
-packets showed all work done after 90 ms, then silence, and then megabytes from one backend at 130 to 170 ms. The causes were two:
+I had taken every failure for the backend's, and two of the three were not. In seeds 5 and 6 the paused host holds guests. A timeline of such a
+host's packets showed the work done after 90 ms, then silence, and a last burst at 120 ms or later. The causes were two:
 
 - The peers had filled its socket buffer with 4,600 small packets, and sent their whole windows, 30 MB, as soon as they heard from it.
 - It then answered three seconds of pings, over 45 ms. One late pong counts per timeout, but each raises that timeout two- or threefold,
-  and three fitted. So a packet that the full buffer dropped was repeated after more than 100 ms.
+  so three of them take it past 100 ms. A packet that the full buffer had dropped then waited that long.
 
 Longest healthy operation in ms, for a source that is paused for 3 s in the middle of a drain. Each figure is one run.
 
