@@ -53,8 +53,8 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   void BeginNextAttempt();
   // Replaces the broadcast of the VM's earlier marker.
   void StartMarkers(const Vm& vm, const wire::Route& route, Urgency urgency);
-  // `is_checked` says that the directory has just shown the attempt as open.
   void OnPrepare(const Link& from, const wire::Announcement& prepare);
+  // `is_checked` says that the directory has just shown the attempt as open.
   void OnDestinationMessage(Link& from, const wire::AttemptMessage& message, bool is_checked);
   void OnInactiveAttemptMessage(Link& from, AttemptId id, const wire::AttemptMessage& message,
                                 bool is_checked);
