@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
+#include "daemon/core_wait_estimator.h"
 
 namespace cutover {
 
@@ -16,27 +17,36 @@ class BatchPolicy {
   // False while frames are sent, and packets read, as they come.
   bool IsBatching() const { return is_batching_; }
   TimePoint GetNextFlush() const { return is_batching_ ? next_flush_ : TimePoint(); }
-  // True if sleeps end about on time, so no other thread is waiting for this one's core.
-  bool HasIdleCores() const { return wake_delay_ <= kIdleWakeDelay; }
+  // True while the loop should wait its turn for a core. Where many loops share few cores, one that
+  // is preempted in the middle of its batch may not run again for several intervals.
+  bool AreCoresShort() const { return are_cores_short_; }
 
   // `round_trip` is the host's typical one, or zero if the flush had nothing to send.
-  void OnFlush(TimePoint start, TimePoint end, Duration round_trip, bool is_saturated) {
+  // `core_wait` is a CoreWaitEstimator's.
+  void OnFlush(TimePoint start, TimePoint end, Duration round_trip, Duration core_wait,
+               bool is_saturated) {
+    const Duration lateness = is_batching_ ? start - next_flush_ : Duration::zero();
     flush_cost_ += (LimitOutlier(end - start, flush_cost_) - flush_cost_) / 8;
     Duration charge = std::max(flush_cost_ * kCostFactor, wake_charge_);
     if (is_saturated) {
       charge =
           std::max(charge, std::min(flush_cost_ * kSaturatedCostFactor, kMaxSaturatedInterval));
     }
-    if (round_trip > Duration::zero()) {
-      charge = std::max({charge, round_trip * kRoundTripPercent / 100,
-                         (wake_delay_ - kIdleWakeDelay) * kContentionFactor});
+    charge = std::max(charge, round_trip * kRoundTripPercent / 100);
+    // After an empty flush, only a host with many peers can expect to be woken again soon.
+    if (round_trip > Duration::zero() || wake_charge_ >= kMinInterval) {
+      charge = std::max(charge, ChargeCoreWait(core_wait));
     }
     // Each wake-up is a little late. Credit for that would soon be spent on many small packets.
     if (is_batching_ && charge >= kMinInterval) paid_until_ = std::max(paid_until_, start);
     paid_until_ = std::min(std::max(paid_until_, start - kBurst) + charge, start + kMaxInterval);
     // Each change of mode costs system calls, so batching ends only with credit to spare.
     is_batching_ = paid_until_ > (is_batching_ ? start - kBurst / 2 : start);
-    next_flush_ = start + std::clamp(charge, kMinInterval, kMaxInterval);
+    are_cores_short_ = is_batching_ && core_wait >= kShortageWait / (are_cores_short_ ? 2 : 1);
+    const Duration interval = std::clamp(charge, kMinInterval, kMaxInterval);
+    next_flush_ = start + interval;
+    // An operation spans three intervals, so their waits for a core would add up.
+    if (are_cores_short_ && !is_saturated) next_flush_ -= std::min(lateness, interval / 2);
   }
 
   // A host that reads packets as they come makes their senders pay for its wake-ups, which costs a
@@ -45,20 +55,19 @@ class BatchPolicy {
     wake_charge_ = std::min(count * kWakeChargePerLink, kMaxWakeCharge);
   }
 
-  // `delay` is how long after its deadline a sleep ended.
-  void OnWake(Duration delay) {
-    wake_delay_ += (LimitOutlier(delay, 4 * wake_delay_) - wake_delay_) / 32;
-  }
-
  private:
   static constexpr int kCostFactor = 2;
   // Behind a backlog, an operation waits for the CPU time that flushes take and not for the batch.
   static constexpr int kSaturatedCostFactor = 16;
   static constexpr Duration kMaxSaturatedInterval = 1ms;
   static constexpr int kRoundTripPercent = 15;
-  static constexpr int kContentionFactor = 15;
-  // What it takes to wake an idle core.
-  static constexpr Duration kIdleWakeDelay = 100us;
+  // Cores count as short from this wait for one, until it falls to half.
+  static constexpr Duration kShortageWait = 90us;
+  // The charge for that wait rises steeply up to kSteepWaitLimit, and then slowly. The estimate is
+  // noisy, and the host with the longest interval sets the latency of all its peers.
+  static constexpr Duration kSteepWaitLimit = 170us;
+  static constexpr int kSteepWaitFactor = 15;
+  static constexpr int kExcessWaitFactor = 5;
   static constexpr Duration kWakeChargePerLink = 10us;
   static constexpr Duration kMaxWakeCharge = 180us;
   static constexpr Duration kBurst = 2ms;
@@ -66,17 +75,17 @@ class BatchPolicy {
   static constexpr Duration kMinInterval = 100us;
   static constexpr Duration kMaxInterval = 5ms;
 
-  // One outlier, such as a pause of the process, must not set the interval for long.
-  static Duration LimitOutlier(Duration sample, Duration average) {
-    return std::min(sample, 2 * average + 100us);
+  static Duration ChargeCoreWait(Duration wait) {
+    const Duration excess = std::max(wait - kSteepWaitLimit, Duration::zero());
+    return (wait - excess) * kSteepWaitFactor + excess * kExcessWaitFactor;
   }
 
   Duration flush_cost_{};
-  Duration wake_delay_{};
   Duration wake_charge_{};
   TimePoint paid_until_;
   TimePoint next_flush_;
   bool is_batching_ = false;
+  bool are_cores_short_ = false;
 };
 
 }  // namespace cutover

@@ -13,7 +13,7 @@ class BatchPolicyTest : public testing::Test {
   void Flush(Duration cost, Duration gap, Duration round_trip = kRoundTrip,
              bool is_saturated = false) {
     now_ = std::max(now_ + gap, policy_.GetNextFlush() + kWakeDelay);
-    policy_.OnFlush(now_, now_ + cost, round_trip, is_saturated);
+    policy_.OnFlush(now_, now_ + cost, round_trip, core_wait_, is_saturated);
   }
 
   void BecomeBusy(Duration cost) {
@@ -25,6 +25,7 @@ class BatchPolicyTest : public testing::Test {
 
   static constexpr Duration kWakeDelay = 50us;
   BatchPolicy policy_;
+  Duration core_wait_{};
   TimePoint now_{1s};
 };
 
@@ -66,14 +67,50 @@ TEST_F(BatchPolicyTest, IntervalFollowsASlowNetworkABacklogAndTheWaitForACore) {
   EXPECT_NEAR(GetIntervalMicroseconds(), 1500, 1);
   Flush(200us, 0us, kRoundTrip, /*is_saturated=*/true);
   EXPECT_NEAR(GetIntervalMicroseconds(), 1000, 1);
-  for (int count = 0; count < 1000; ++count) policy_.OnWake(20ms);
+  core_wait_ = 80us;
   Flush(200us, 0us);
-  EXPECT_NEAR(GetIntervalMicroseconds(), 5000, 1);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 1200, 1);
+  EXPECT_FALSE(policy_.AreCoresShort());
+}
+
+TEST_F(BatchPolicyTest, ShortageOfCoresLengthensTheIntervalSlowly) {
+  BecomeBusy(200us);
+  core_wait_ = 370us;
+  Flush(200us, 0us);
+  EXPECT_TRUE(policy_.AreCoresShort());
+  EXPECT_NEAR(GetIntervalMicroseconds(), 3550 - 50, 1);
+  core_wait_ = 20ms;
+  Flush(200us, 0us);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 5000 - 50, 1);
+  core_wait_ = 50us;
+  Flush(200us, 0us);
+  EXPECT_TRUE(policy_.AreCoresShort());
+  core_wait_ = 40us;
+  Flush(200us, 0us);
+  EXPECT_FALSE(policy_.AreCoresShort());
+}
+
+TEST_F(BatchPolicyTest, EmptyFlushIsChargedTheWaitForACoreOnlyWithManyPeers) {
+  BecomeBusy(200us);
+  core_wait_ = 80us;
+  Flush(200us, 0us, /*round_trip=*/0us);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 400, 1);
+  policy_.SetActiveLinkCount(90);
+  Flush(200us, 0us, /*round_trip=*/0us);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 1200, 1);
+}
+
+TEST_F(BatchPolicyTest, LateFlushShortensTheNextIntervalByAtMostHalf) {
+  core_wait_ = 20ms;
+  BecomeBusy(200us);
+  Flush(200us, 4950us + 1ms);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 4000, 1);
+  Flush(200us, 1s);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 2500, 1);
 }
 
 TEST_F(BatchPolicyTest, OnePauseBarelyChangesTheInterval) {
   BecomeBusy(200us);
-  policy_.OnWake(3s);
   Flush(3s, 0us);
   EXPECT_LT(GetIntervalMicroseconds(), 500);
 }

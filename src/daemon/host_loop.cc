@@ -1,6 +1,8 @@
 #include "daemon/host_loop.h"
 
 #include "daemon/batch_policy.h"
+#include "daemon/core_wait_estimator.h"
+#include "transport/scheduler_times.h"
 #include "transport/thread_priority.h"
 
 namespace cutover {
@@ -9,11 +11,26 @@ namespace {
 // Work that has taken this long has let further packets arrive.
 constexpr Duration kRereadAfter = 200us;
 
+void FlushBatch(EventLoop& loop, Host& host, BatchPolicy& policy, CoreWaitEstimator& estimator,
+                TimePoint now) {
+  const Duration round_trip = host.HasUnsentFrames() ? host.GetTypicalRoundTrip() : Duration{};
+  host.Flush(FlushScope::kAll);
+  policy.SetActiveLinkCount(host.GetActiveLinkCount());
+  const bool were_cores_short = policy.AreCoresShort();
+  policy.OnFlush(now, loop.Now(), round_trip, estimator.GetWait(), loop.IsSaturated());
+  if (policy.AreCoresShort() != were_cores_short) SetPromptnessSuspended(!were_cores_short);
+  estimator.OnFlush();
+  if ((round_trip > Duration::zero() || policy.IsBatching()) && estimator.IsSampleDue(now)) {
+    estimator.AddSample(ReadSchedulerTimes(), now);
+  }
+}
+
 }  // namespace
 
 void RunHostLoop(EventLoop& loop, Host& host) {
   SetThreadPriority(ThreadPriority::kPrompt);
   BatchPolicy policy;
+  CoreWaitEstimator estimator;
   TimePoint reply_poll_end;
   while (!loop.IsStopped()) {
     // A handoff's reply must not wait for the guests. Behind a backlog, this flush would mostly
@@ -28,19 +45,16 @@ void RunHostLoop(EventLoop& loop, Host& host) {
       has_more_work = host.Poll();
     }
     if (const TimePoint now = loop.Now(); now >= policy.GetNextFlush()) {
-      const Duration round_trip = host.HasUnsentFrames() ? host.GetTypicalRoundTrip() : Duration{};
-      host.Flush(FlushScope::kAll);
-      policy.SetActiveLinkCount(host.GetActiveLinkCount());
-      policy.OnFlush(now, loop.Now(), round_trip, loop.IsSaturated());
+      FlushBatch(loop, host, policy, estimator, now);
     } else {
       host.Flush(FlushScope::kUrgent);
     }
     reply_poll_end = host.GetReplyPollEnd();
-    if (policy.HasIdleCores()) loop.PollUntil(reply_poll_end);
+    if (estimator.HasIdleCores()) loop.PollUntil(reply_poll_end);
     const TimePoint deadline = policy.IsBatching() ? policy.GetNextFlush() : kNever;
     loop.WaitAndDispatch(has_more_work ? TimePoint() : deadline,
                          policy.IsBatching() ? WakeMode::kBatched : WakeMode::kImmediate);
-    if (const std::optional<Duration> delay = loop.GetLastWakeDelay()) policy.OnWake(*delay);
+    if (const std::optional<Duration> delay = loop.GetLastWakeDelay()) estimator.OnWake(*delay);
   }
 }
 

@@ -175,6 +175,24 @@ TEST_F(SpreadHandshakesTest, VmsThatWereCopiedMeanwhileCutAtIntervals) {
   EXPECT_EQ(CountMovedVms(), kVmCount);
 }
 
+TEST_F(SpreadHandshakesTest, SlowIntroductionIsFollowedByAPause) {
+  const VmId other_peer = CreateVm(kSpareHost);
+  Call(other_peer, calls::Bind(guest_, Call(guest_, calls::AllocatePort(other_peer)).port()));
+  StartWithLateIntroductions();
+  int introduction_count = 0;
+  FilterPackets(FilterAction::kDeliver, [&](const auto&, const DecodedPacket& packet) {
+    introduction_count += std::ranges::any_of(packet.controls, [](const wire::Control& control) {
+      return control.has_prepare() && IsIntroduction(control.prepare());
+    });
+    return false;
+  });
+  // The pause is a hundredth of the queued copies' time.
+  RunFor(2ms);
+  EXPECT_EQ(introduction_count, 0);
+  RunFor(3ms);
+  EXPECT_EQ(introduction_count, 1);
+}
+
 TEST_F(SpreadHandshakesTest, CancellingTheQueuedVmsEndsTheInterval) {
   StartWithLateIntroductions();
   RunFor(2ms);

@@ -1,7 +1,5 @@
 #include "transport/core_yielder.h"
 
-#include <cstdint>
-#include <fstream>
 #include <thread>
 
 namespace cutover {
@@ -10,13 +8,6 @@ namespace {
 // Contention is noticed quickly, and its end slowly.
 constexpr Duration kSampleInterval = 20ms;
 constexpr Duration kContendedSampleInterval = 100ms;
-
-SchedulerTimes ReadSchedulerTimes() {
-  int64_t run_nanoseconds = 0;
-  int64_t run_queue_nanoseconds = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> run_nanoseconds >> run_queue_nanoseconds;
-  return {Duration(run_nanoseconds), Duration(run_queue_nanoseconds)};
-}
 
 }  // namespace
 

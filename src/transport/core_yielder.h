@@ -1,14 +1,9 @@
 #pragma once
 
 #include "base/clock.h"
+#include "transport/scheduler_times.h"
 
 namespace cutover {
-
-// A thread's totals since its start.
-struct SchedulerTimes {
-  Duration run_time{};
-  Duration run_queue_time{};
-};
 
 // Lets a thread with bulk work give way between short steps. Linux often wakes a host loop on such
 // a thread's core, and then lets that thread run on for milliseconds (journal/blackout.md).

@@ -27,11 +27,13 @@ void LoopThread::Start() {
   sigset_t old_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &old_signals);
+  const bool was_suspended = SetPromptnessSuspended(false);
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), name_.c_str());
     SetThreadPriority(priority_);
     loop_.Run();
   });
+  if (was_suspended) SetPromptnessSuspended(true);
   pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);
 }
 

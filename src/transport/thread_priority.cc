@@ -55,4 +55,19 @@ void SetThreadPriority(ThreadPriority priority) {
   if (priority == ThreadPriority::kBackground) LowerPriority();
 }
 
+bool SetPromptnessSuspended(bool is_suspended) {
+  SchedulerAttributes attributes;
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return false;
+  const bool was_suspended = attributes.policy == SCHED_BATCH;
+  if ((attributes.flags & kResetOnForkFlag) == 0 || attributes.nice < 0 ||
+      (!was_suspended && attributes.policy != SCHED_OTHER)) {
+    return false;
+  }
+  if (is_suspended == was_suspended) return was_suspended;
+  attributes.policy = is_suspended ? SCHED_BATCH : SCHED_OTHER;
+  attributes.runtime_nanoseconds = is_suspended ? 0 : kPromptSlice.count();
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  return was_suspended;
+}
+
 }  // namespace cutover

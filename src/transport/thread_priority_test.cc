@@ -27,5 +27,17 @@ TEST(ThreadPriorityTest, PromptThreadKeepsItsNiceLevelAndStartsOtherKindsOfThrea
   }).join();
 }
 
+TEST(ThreadPriorityTest, OnlyAPromptThreadIsSuspended) {
+  std::jthread([] {
+    SetPromptnessSuspended(true);
+    EXPECT_EQ(sched_getscheduler(0), SCHED_OTHER);
+    SetThreadPriority(ThreadPriority::kPrompt);
+    EXPECT_FALSE(SetPromptnessSuspended(true));
+    EXPECT_EQ(sched_getscheduler(0), SCHED_BATCH | SCHED_RESET_ON_FORK);
+    EXPECT_TRUE(SetPromptnessSuspended(false));
+    EXPECT_EQ(sched_getscheduler(0), SCHED_OTHER | SCHED_RESET_ON_FORK);
+  }).join();
+}
+
 }  // namespace
 }  // namespace cutover
