@@ -41,6 +41,9 @@ inline ByteSpan GetIndexBytes(std::span<const PageIndex> pages) {
   return {reinterpret_cast<const uint8_t*>(pages.data()), pages.size_bytes()};
 }
 
+// The word that IsZeroPage reads first.
+const uint64_t* GetProbedWord(ByteSpan page);
+
 bool IsZeroPage(ByteSpan page);
 
 }  // namespace cutover

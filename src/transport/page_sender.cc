@@ -134,7 +134,7 @@ absl::Status PageSender::WriteNextBatch() {
 
 PageSender::Frame PageSender::BuildFrame(const PageBatch& batch) {
   Frame frame{.header = {.attempt = batch.attempt}, .pages = batch.pages};
-  for (const PageIndex page : frame.pages) Prefetch(GetPage(*batch.memory, page).data());
+  for (const PageIndex page : frame.pages) Prefetch(GetProbedWord(GetPage(*batch.memory, page)));
   const auto zero_pages = ReadRacingMemory([&] {
     return std::ranges::stable_partition(
         frame.pages, [&](PageIndex page) { return !IsZeroPage(GetPage(*batch.memory, page)); });
