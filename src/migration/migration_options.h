@@ -91,7 +91,7 @@ struct MigrationOptions {
   uint64_t host_final_budget_bytes = uint64_t{512} << 10;
   // The most that a destination logs for one VM. Senders repeat the frames that it drops.
   uint64_t frame_log_bytes = uint64_t{8} << 20;
-  uint32_t max_batch_pages = 256;
+  uint32_t max_batch_pages = 512;
   // How many VMs' ended attempts a destination remembers. Once it has forgotten one, each
   // reservation costs a request to the directory.
   uint32_t max_tombstones = 16384;

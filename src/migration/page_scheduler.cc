@@ -14,6 +14,9 @@ constexpr int kSpareBatchesPerDispatch = 2;
 // How soon unused bandwidth is noticed if no batch ends.
 constexpr Duration kSparePollInterval = 5ms;
 
+// One thread sends an urgent round.
+constexpr uint64_t kMaxUrgentBytes = uint64_t{16} << 20;
+
 }  // namespace
 
 PageScheduler::PageScheduler(TimerQueue& timers, PageTransport& transport, LinkTable& links,
@@ -24,6 +27,10 @@ PageScheduler::PageScheduler(TimerQueue& timers, PageTransport& transport, LinkT
       max_batch_pages_(std::clamp<uint32_t>(options.max_batch_pages, 1, kMaxBatchPages)),
       sharing_(options.link_sharing),
       dispatch_timer_(timers, [this] { Dispatch(); }) {}
+
+uint64_t PageScheduler::GetMaxUrgentBytes() const {
+  return std::min(windows_[kMainWindow].GetBytes() / 2, kMaxUrgentBytes);
+}
 
 void PageScheduler::Add(PageSource& source, AttemptId attempt, const HostRef& destination,
                         TimePoint rank) {
@@ -80,7 +87,7 @@ uint64_t PageScheduler::CountBytesInFlight(size_t window_index, TimePoint now) c
 }
 
 void PageScheduler::FillMainWindow(TimePoint now) {
-  const uint64_t window_bytes = GetWindowBytes();
+  const uint64_t window_bytes = windows_[kMainWindow].GetBytes();
   uint64_t bytes_in_flight = CountBytesInFlight(kMainWindow, now);
   uint64_t limit_bytes = window_bytes;
   bool is_older_flow_waiting = false;
@@ -129,7 +136,8 @@ void PageScheduler::FillSpareWindow(size_t window_index, TimePoint now) {
 
 bool PageScheduler::SendBatch(Flow& flow, size_t window_index, TimePoint now) {
   const auto max_pages = static_cast<uint32_t>(
-      std::min<uint64_t>(windows_.at(window_index).GetBatchBytes() / kPageSize, max_batch_pages_));
+      std::min<uint64_t>({windows_.at(window_index).GetBatchBytes() / kPageSize, max_batch_pages_,
+                          transport_.GetMaxBatchPages(flow.destination)}));
   std::optional<PageBatch> batch = flow.source->TakeBatch(max_pages);
   if (!batch) return false;
   const uint64_t size_bytes = batch->pages.size() * kPageSize;

@@ -38,8 +38,8 @@ class PageScheduler {
   PageScheduler(TimerQueue& timers, PageTransport& transport, LinkTable& links,
                 const MigrationOptions& options);
 
-  // How many bytes the link carries while a batch queues for a few milliseconds.
-  uint64_t GetWindowBytes() const { return windows_[kMainWindow].GetBytes(); }
+  // The largest round that is bound by latency, and so goes ahead of other batches.
+  uint64_t GetMaxUrgentBytes() const;
 
   // A lower `rank` is served first.
   void Add(PageSource& source, AttemptId attempt, const HostRef& destination, TimePoint rank);

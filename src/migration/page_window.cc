@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "migration/page_transport.h"
+
 namespace cutover {
 namespace {
 
 constexpr uint64_t kMinWindowBytes = uint64_t{128} << 10;
-constexpr uint64_t kMaxWindowBytes = uint64_t{32} << 20;
+constexpr uint64_t kMaxWindowBytes = uint64_t{64} << 20;
+// Only a link of several GiB/s fills this window, and there a batch's wake-ups cost the most.
+constexpr uint64_t kLargeWindowBytes = uint64_t{32} << 20;
 constexpr Duration kMaxNetworkQueueDelay = 2ms;
 
 // Batches also wait in the transport, for the bandwidth cap, which delays only later rounds. A
@@ -31,7 +35,8 @@ bool HasNetworkQueue(const QueueEstimator& network) {
 
 // Each batch costs several wake-ups, but leaves as one burst, which a slow network would queue.
 uint64_t PageWindow::GetBatchBytes() const {
-  return window_bytes_ / (has_seen_network_queue_ ? 8 : 3);
+  const uint64_t max_pages = window_bytes_ < kLargeWindowBytes ? kBasicBatchPages : kMaxBatchPages;
+  return std::min(window_bytes_ / (has_seen_network_queue_ ? 8 : 3), max_pages * kPageSize);
 }
 
 void PageWindow::MeasureRate(TimePoint now, uint64_t batch_bytes, Duration latency) {

@@ -40,11 +40,18 @@ TEST_F(PageWindowTest, StandingNetworkQueueShrinksItButNotBelowEightPages) {
 }
 
 TEST_F(PageWindowTest, BatchesAreLargeUntilTheNetworkHasShownAQueue) {
-  AcknowledgeBatches(100, 1ms, 1ms);
+  AcknowledgeBatches(10, 1ms, 1ms);
   EXPECT_EQ(window_.GetBatchBytes(), window_.GetBytes() / 3);
   AcknowledgeBatches(100, 1ms, 20ms);
   AcknowledgeBatches(100, 1ms, 1ms);
   EXPECT_EQ(window_.GetBatchBytes(), window_.GetBytes() / 8);
+}
+
+TEST_F(PageWindowTest, OnlyALargeWindowSendsAHugePageInOneBatch) {
+  ASSERT_LT(AcknowledgeBatches(200, 1ms, 1ms), 32 * kMiB);
+  EXPECT_EQ(window_.GetBatchBytes(), kMiB);
+  ASSERT_GT(AcknowledgeBatches(100, 1ms, 1ms), 32 * kMiB);
+  EXPECT_EQ(window_.GetBatchBytes(), 2 * kMiB);
 }
 
 TEST_F(PageWindowTest, OneLateRoundTripSampleDoesNotShrinkIt) {

@@ -50,10 +50,9 @@ void Precopy::StartRound(RoundContent content) {
       round_count_ > 1 && (!has_sent_tables_ || content == RoundContent::kInlinePages ||
                            FindNextPage(0) == page_count_);
   is_in_round_ = true;
-  // A round this small is bound by latency, so it overtakes other migrations' batches.
   is_urgent_ = round_count_ > 1 &&
                (vm_.IsPaused() ||
-                GetRemainingBytes() <= attempt_.GetContext().scheduler.GetWindowBytes() / 2);
+                GetRemainingBytes() <= attempt_.GetContext().scheduler.GetMaxUrgentBytes());
   if (!is_sweep_done_) attempt_.GetContext().scheduler.Dispatch();
 }
 

@@ -227,16 +227,16 @@ TEST_P(NetworkTest, BatchedWaitDoesNotSleepOnABacklog) {
 
 TEST_P(NetworkTest, NeedsOverlappingProtocolVersions) {
   TestHostOptions options = cluster_.CreateOptions("newer");
-  options.transport.versions = {2, 3};
+  options.transport.versions = {3, 4};
   const auto newer = cluster_.StartHost(options);
   EXPECT_FALSE(cluster_.SendUntilReceived(*first_, *newer, "too old", 100ms));
   EXPECT_FALSE(cluster_.SendUntilReceived(*newer, *first_, "too new", 100ms));
 
   options = cluster_.CreateOptions("bridge");
-  options.transport.versions = {1, 2};
+  options.transport.versions = {1, 3};
   const auto bridge = cluster_.StartHost(options);
-  EXPECT_TRUE(cluster_.SendUntilReceived(*bridge, *first_, "version 1"));
-  EXPECT_TRUE(cluster_.SendUntilReceived(*bridge, *newer, "version 2"));
+  EXPECT_TRUE(cluster_.SendUntilReceived(*bridge, *first_, "version 2"));
+  EXPECT_TRUE(cluster_.SendUntilReceived(*bridge, *newer, "version 3"));
 }
 
 TEST_P(NetworkTest, DeliversNothingToAnotherHostAtTheAddress) {

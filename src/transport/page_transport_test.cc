@@ -44,8 +44,8 @@ class PageTransportTest : public testing::TestWithParam<bool> {
   }
 
   void SendAllPages() {
-    for (PageIndex page = 0; page < original_->GetPageCount(); page += kMaxBatchPages) {
-      SendBatch({.pages = ListPages(page, kMaxBatchPages)});
+    for (PageIndex page = 0; page < original_->GetPageCount(); page += kBasicBatchPages) {
+      SendBatch({.pages = ListPages(page, kBasicBatchPages)});
     }
   }
 
@@ -84,13 +84,34 @@ TEST_P(PageTransportTest, CopiesLargeGuestOverSeveralConnections) {
   ExpectEqualMemories();
 }
 
+TEST_P(PageTransportTest, AllowsLargeBatchesOnceTheDestinationsVersionIsKnown) {
+  EXPECT_EQ(source_->GetPages().GetMaxBatchPages(destination_->self), kBasicBatchPages);
+  SendBatch({.pages = {0}});
+  ASSERT_TRUE(WaitForLastResult().ok());
+  ASSERT_TRUE(cluster_.RunUntil(
+      [&] { return source_->GetPages().GetMaxBatchPages(destination_->self) == kMaxBatchPages; }));
+  SendBatch({.pages = ListPages(1, kMaxBatchPages)});
+  SendBatch({.pages = ListPages(1 + kMaxBatchPages, kPageCount - kMaxBatchPages - 1)});
+  ExpectEqualMemories();
+}
+
+TEST_P(PageTransportTest, AllowsNoLargeBatchForADestinationOfVersionOne) {
+  TestHostOptions options = cluster_.CreateOptions("older");
+  options.transport.versions = {1, 1};
+  destination_ = cluster_.StartHost(options);
+  AllocateMemories(kPageCount);
+  SendAllPages();
+  ExpectEqualMemories();
+  EXPECT_EQ(source_->GetPages().GetMaxBatchPages(destination_->self), kBasicBatchPages);
+}
+
 TEST_P(PageTransportTest, CopiesScatteredBatchesOfEverySize) {
   std::vector<PageIndex> pages = ListPages(0, kPageCount);
   Random random(1);
   for (size_t index = 1; index < pages.size(); ++index) {
     std::swap(pages[index], pages[random.DrawBelow(index + 1)]);
   }
-  for (size_t size = 0; !pages.empty(); size = std::min((2 * size) + 1, kMaxBatchPages)) {
+  for (size_t size = 0; !pages.empty(); size = std::min((2 * size) + 1, kBasicBatchPages)) {
     const auto first = pages.end() - std::min(size, pages.size());
     SendBatch({.pages = {first, pages.end()}, .is_urgent = random.DrawBool(0.5)});
     pages.erase(first, pages.end());
@@ -101,14 +122,14 @@ TEST_P(PageTransportTest, CopiesScatteredBatchesOfEverySize) {
 TEST_P(PageTransportTest, SourceThatYieldsToAnotherStillDeliversEveryPage) {
   const AttemptId leading_attempt{VmId{8}, 2};
   const std::unique_ptr<TestHost> leader = cluster_.StartHost("leader");
-  const auto leader_copy = allocator_->Allocate(kMaxBatchPages * kPageSize).value();
+  const auto leader_copy = allocator_->Allocate(kBasicBatchPages * kPageSize).value();
   destination_->GetPages().StartReceiving(leading_attempt, leader->self.id, leader_copy);
   destination_->GetPages().SetBandwidthLimit(64 << 20);
   // The leader never ends, and always has a batch waiting.
   size_t leader_batch_count = 0;
   std::function<void()> send_leader_batch = [&] {
     leader->GetPages().Send(destination_->self,
-                            {leading_attempt, original_, ListPages(0, kMaxBatchPages)},
+                            {leading_attempt, original_, ListPages(0, kBasicBatchPages)},
                             [&](const auto& result) {
                               leader_batch_count += result.ok() ? 1 : 0;
                               send_leader_batch();
@@ -156,7 +177,7 @@ TEST_P(PageTransportTest, RefusesOtherAttemptsSourcesAndPagesButKeepsTheConnecti
   const auto untouched = allocator_->Allocate(kPageSize).value();
   destination_->GetPages().StartReceiving(foreign_attempt, GetHostId("other"), untouched);
   destination_->GetPages().StartReceiving(small_attempt, source_->self.id, untouched);
-  SendBatch({.attempt = {kAttempt.vm, 4}, .pages = ListPages(0, kMaxBatchPages)});
+  SendBatch({.attempt = {kAttempt.vm, 4}, .pages = ListPages(0, kBasicBatchPages)});
   SendBatch({.attempt = foreign_attempt, .pages = {0}});
   SendBatch({.attempt = small_attempt, .pages = {0, 1}});
   ASSERT_FALSE(WaitForLastResult().ok());

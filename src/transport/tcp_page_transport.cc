@@ -72,8 +72,15 @@ void TcpPageTransport::Connect(const HostRef& to) {
   }
 }
 
+size_t TcpPageTransport::GetMaxBatchPages(const HostRef& to) const {
+  const auto found = destinations_.find({to.id, to.incarnation});
+  return found != destinations_.end() && found->second.protocol_version >= kLargeFrameVersion
+             ? kMaxBatchPages
+             : kBasicBatchPages;
+}
+
 void TcpPageTransport::Send(const HostRef& to, PageBatch batch, Callback done) {
-  CUTOVER_CHECK(batch.pages.size() <= kMaxBatchPages && batch.memory->GetData() != nullptr);
+  CUTOVER_CHECK(batch.pages.size() <= GetMaxBatchPages(to) && batch.memory->GetData() != nullptr);
   Connect(to);
   Destination& destination = UseDestination(to);
   if (NeedsAnotherConnection(destination, batch)) OpenConnection(destination, Purpose::kPages);
@@ -179,10 +186,14 @@ void TcpPageTransport::OpenConnection(Destination& destination, Purpose purpose)
       callbacks.on_failed(status);
       return;
     }
+    const uint32_t version = (*stream)->session.version;
     PostToSender(worker, id,
                  [stream](PageSender& sender) { sender.SetStream(std::move(**stream)); });
-    mailbox_.Post([this, host, id] {
-      if (Connection* connection = FindConnection(host, id)) connection->is_established = true;
+    mailbox_.Post([this, host, id, version] {
+      Connection* const connection = FindConnection(host, id);
+      if (connection == nullptr) return;
+      connection->is_established = true;
+      destinations_.at({host.id, host.incarnation}).protocol_version = version;
     });
   };
   handshake_thread_.Post([=, this] { handshaker_.Connect(host, purpose, done); });

@@ -26,9 +26,12 @@ enum class ChannelProtocol : uint8_t {
   kUdpIoUring,
 };
 
+// From this version on, a page frame may have kMaxBatchPages pages.
+inline constexpr uint32_t kLargeFrameVersion = 2;
+
 struct VersionRange {
   uint32_t min = 1;
-  uint32_t max = 1;
+  uint32_t max = kLargeFrameVersion;
 };
 
 struct TransportOptions {

@@ -26,7 +26,7 @@ struct Options {
   bool prefaults = false;
   uint64_t memory_mib = 2048;
   uint64_t limit_mib_per_second = 0;
-  size_t window_batches = 48;
+  size_t window_batches = 32;
   size_t host_count = 32;
   size_t packet_bytes = 200;
   size_t page_count = 8;
@@ -77,6 +77,10 @@ class PageCopy {
 
   PageIndex GetPageCount() const { return original_->GetPageCount(); }
 
+  size_t GetMaxBatchPages() const {
+    return source_->GetPages().GetMaxBatchPages(destination_->self);
+  }
+
   void Send(PageBatch batch) {
     batch.attempt = kAttempt;
     batch.memory = original_;
@@ -109,9 +113,11 @@ class PageCopy {
 void MeasurePageThroughput(const Options& options) {
   PageCopy copy(options);
   const Stopwatch stopwatch;
-  for (PageIndex page = 0; page < copy.GetPageCount(); page += kMaxBatchPages) {
-    std::vector<PageIndex> pages(kMaxBatchPages);
+  for (PageIndex page = 0; page < copy.GetPageCount();) {
+    std::vector<PageIndex> pages(
+        std::min<size_t>(copy.GetMaxBatchPages(), copy.GetPageCount() - page));
     std::iota(pages.begin(), pages.end(), page);
+    page += pages.size();
     copy.WaitUntilPendingBelow(options.window_batches);
     copy.Send({.pages = std::move(pages), .is_first_copy = true});
   }
@@ -290,7 +296,7 @@ int main(int argc, char** argv) {
   app.add_option("--packet-bytes", options.packet_bytes)
       ->check(CLI::Range(size_t{1}, cutover::kMaxPacketBytes));
   app.add_option("--pages", options.page_count)
-      ->check(CLI::Range(size_t{0}, cutover::kMaxBatchPages));
+      ->check(CLI::Range(size_t{0}, cutover::kBasicBatchPages));
   app.add_option("--tick-us", options.tick_us)->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.seconds)->check(CLI::Range(0.1, 3600.0));
   const auto add_command = [&](const char* name, const char* description, auto measure) {
