@@ -19,7 +19,6 @@
 #include "transport/aes_gcm.h"
 #include "transport/algorithm_filter.h"
 #include "transport/openssl_support.h"
-#include "transport/out_of_place.h"
 
 namespace cutover {
 namespace {
@@ -90,10 +89,7 @@ class GcmCipher {
     if (!is_encrypting_ && !has_tag_) return std::nullopt;
     // A nonce encrypts one message.
     has_nonce_ = false;
-    is_authentic_ =
-        is_encrypting_
-            ? Transform(input, OutOfPlaceWrite::ReserveCiphertext({output, input.size()}), tag_)
-            : Transform(OutOfPlaceRead::TakeCiphertext(input), output, tag_);
+    is_authentic_ = Transform(input, output, tag_);
     return input.size();
   }
 

@@ -8,8 +8,6 @@
 #include <string>
 
 #include "base/check.h"
-#include "transport/aes_gcm.h"
-#include "transport/out_of_place.h"
 
 namespace cutover {
 namespace {
@@ -29,7 +27,6 @@ std::chrono::system_clock::time_point GetExpiry(const X509& certificate) {
 
 TlsSession::TlsSession(const TlsContext* context, TlsProtocol protocol, Side side) {
   if (context == nullptr) return;
-  is_out_of_place_ = protocol == TlsProtocol::kTls && AesGcm::IsSupported();
   session_.reset(SSL_new(context->Get(protocol)));
   BIO* const bio = BIO_new(GetBioMethod());
   CUTOVER_CHECK(session_ != nullptr && bio != nullptr);
@@ -85,8 +82,6 @@ bool TlsSession::Encrypt(ByteSpan plaintext, ByteQueue& output) {
     return true;
   }
   AllocateBuffers();
-  std::optional<OutOfPlaceWrite> out_of_place;
-  if (is_out_of_place_) out_of_place.emplace(output);
   output_ = &output;
   const int size = SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size()));
   output_ = nullptr;
@@ -102,8 +97,6 @@ std::optional<size_t> TlsSession::Decrypt(ByteSpan& input, MutableByteSpan plain
     return size;
   }
   AllocateBuffers();
-  std::optional<OutOfPlaceRead> out_of_place;
-  if (is_out_of_place_) out_of_place.emplace();
   size_t size = 0;
   input_ = &input;
   const int result = SSL_read_ex(session_.get(), plaintext.data(), plaintext.size(), &size);
@@ -149,8 +142,7 @@ int TlsSession::ReadFromInput(BIO* bio, char* data, int capacity) {
     return -1;
   }
   const size_t size = std::min<size_t>(capacity, input->size());
-  OutOfPlaceRead::CopyInput(input->first(size),
-                            {reinterpret_cast<uint8_t*>(data), static_cast<size_t>(capacity)});
+  std::copy_n(input->data(), size, reinterpret_cast<uint8_t*>(data));
   *input = input->subspan(size);
   return static_cast<int>(size);
 }
@@ -158,9 +150,7 @@ int TlsSession::ReadFromInput(BIO* bio, char* data, int capacity) {
 // Alerts that Decrypt raises have no output, and are discarded.
 int TlsSession::WriteToOutput(BIO* bio, const char* data, int size) {
   ByteQueue* const output = static_cast<TlsSession*>(BIO_get_data(bio))->output_;
-  if (output != nullptr) {
-    OutOfPlaceWrite::AppendOutput(AsBytes({data, static_cast<size_t>(size)}), *output);
-  }
+  if (output != nullptr) output->Append(AsBytes({data, static_cast<size_t>(size)}));
   return size;
 }
 

@@ -63,8 +63,6 @@ class TlsSession {
   void AllocateBuffers();
 
   OpenSslPtr<SSL> session_;
-  // True for TLS with the built-in cipher.
-  bool is_out_of_place_ = false;
   bool has_released_buffers_ = false;
   // The arguments of the current call, for the BIO.
   ByteSpan* input_ = nullptr;
