@@ -29,8 +29,49 @@ without AES-NI, OpenSSL's cipher is used.
 
 The library's version 1.3 uses VAES only with AVX-512. On a Zen 3, which has VAES on 256 bits, it runs its AES-NI code at 2.6 to 3.7
 GiB/s, against 10 to 11 on a Zen 5. The cipher is then 44% of a transfer's CPU time, and sets its [roofline](page-transfer.md#the-roofline-and-the-gap-to-it).
-Debian's libgcrypt 1.10 took 0.21 to 0.28 s/GiB there, against 0.26 to 0.35 in six alternating runs. That would save about a tenth of a
-transfer, on some CPUs, for a second cipher library, and was not built.
+Debian's libgcrypt 1.10 took 0.21 to 0.28 s/GiB there, against 0.26 to 0.35 in six alternating runs.
+
+It now takes records of 8 KiB or more on such CPUs. It cannot replace the IPsec library: its AES uses VAES but its hash does not, and
+on a Zen 5 a transfer took 1.45 CPU s/GiB with it against 1.02. The threshold of 8 KiB was reasoned, not measured. In FIPS mode
+libgcrypt refuses to encrypt with a caller's nonce, which aborted the first version under `LIBGCRYPT_FORCE_FIPS_MODE`, so it is then not used.
+
+## The copies around the cipher
+
+OpenSSL copies a record into its buffer and out of it at each end. The provider can skip a copy if it is told, through a thread-local
+variable, where the bytes really are. CPU s/GiB of both ends, for 2 GiB through the page transport: medians of seven runs that
+alternated in one process. A second figure is from a second series.
+
+| variant | Zen 3 | Zen 5 | kept |
+| --- | --- | --- | --- |
+| The bare probe | 1.47 | 0.89 | |
+| The transport, with the IPsec library | 1.85, 1.83 | 1.00 to 1.02 | |
+| **libgcrypt** | 1.77 | 1.45 | on a Zen 3 |
+| Encrypt into the BIO's output | 1.84 | 1.00 | no |
+| Decrypt from the BIO's input | 1.80 | 1.00 | no |
+| Both | 1.71, 1.74 | 1.00 against 1.03 | no |
+| Both, with libgcrypt | 1.59, 1.56 | | no |
+| Both, and straight from and into guest memory, while OpenSSL copies dummy bytes | 1.61 | 1.09 | no |
+| The same with libgcrypt | 1.54 | | no |
+| Both with libgcrypt, prefetching guest memory between 2 KiB steps of the cipher | 1.58 | | no |
+| Both with libgcrypt, and `vmsplice` of the ciphertext from huge pages | 1.57 | 1.10 against 1.00, with the IPsec library | no |
+| Writes and reads of 120 KiB; of 60 KiB | 1.89; 1.98 | 0.84; 0.88, against 0.81 | no |
+| 10 connections; 8 | 1.76; 1.73, at 90% and 79% of the speed | 0.94 with 8, at 84% | no |
+
+Skipping both BIO copies was built, with tests of split records and key updates, and then removed. With it `single-vm` took 1.72 to 1.82
+on the Zen 3, which still misses the target of 1.6. It also depended on libssl's private use of its buffers: plaintext stayed in the
+buffer that libssl meant to send, and only an abort of the host kept a different libssl from sending it. The target was reached only with
+that, libgcrypt and 8 connections together (1.43 to 1.65), at 7.2 GiB/s, which misses the target for speed.
+
+So what separates the transport from the bare probe on a Zen 3 is mostly OpenSSL's record layer:
+
+| component, under `perf`, with the IPsec library | transport | bare probe |
+| --- | --- | --- |
+| AES-GCM | 0.89 | 0.87, which includes its reads and writes of guest memory |
+| The kernel's two copies, and clearing the socket's pages | 0.36 | 0.39 |
+| Four copies in and out of OpenSSL, which include guest memory | 0.32 | |
+| libssl, libcrypto and their allocations | 0.14 | 0.01 |
+| TCP, wake-ups and the rest | 0.47 | 0.34 |
+| total | 2.18 | 1.61 |
 
 ## A wrong guess
 

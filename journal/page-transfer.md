@@ -88,6 +88,49 @@ The two rows of the descriptor table compare whole commits, and the later one al
 - OpenSSL 3.0 copies each record once on the way in and once on the way out, and has no call that avoids it. Only a record layer of
   our own would, and encryption is to come from a library.
 
+## Plaintext against QEMU
+
+`single-vm` took 0.71 CPU s/GiB in one series and 0.50 in an earlier one, and its speed with TLS had fallen by a tenth. I suspected the
+yields and the polling. Neither was a regression: alternating, the two commits took 0.49 and 0.48 in plaintext, and ran at 12.3 and 11.9 GiB/s
+with TLS. Within an hour one binary took 0.46 to 0.67 as the outer host's load changed, and QEMU 0.76 to 1.25.
+
+CPU s/GiB by thread under `perf`, on the Zen 5, where the run's total was 0.62:
+
+| threads | CPU s/GiB | largest items |
+| --- | --- | --- |
+| senders | 0.27 | TCP for both directions; page references 0.06; wake-ups and timers 0.03; the test for zero pages 0.008 |
+| receivers | 0.27 | the copy 0.16; wake-ups 0.02 |
+| the source's host loop | 0.024 | waking senders 0.009; selecting pages 0.004 |
+| reclaim | 0.008 | |
+| etcd clients, handshakes and urgent pages | 0.009 | |
+
+Pages that are sent twice add 0.3%. So the page threads were the gap. Each row below is the transport alone, with the variants alternating
+in one process: medians of 7 to 15 runs, before and after.
+
+| attempt | Zen 5 | Zen 3 | kept |
+| --- | --- | --- | --- |
+| Set reno before `connect` | 0.40, 0.40 | 0.65, 0.59 | yes |
+| `TCP_CORK` during a frame | 0.46, 0.45; 0.40, 0.39 | 0.59, 0.64 with 12 threads; 0.53, 0.52 in `single-vm` with 6 | yes |
+| **6 threads at each end** for 12 connections | 0.42, 0.34, at 72% of the speed | 0.64, 0.44, at 86% | yes |
+| 6 senders and 12 receivers | 0.67, 0.61, where 6 and 6 took 0.50 | 0.64, 0.59 | no |
+| 4 threads instead of 6 | 0.41, 0.39, at 74% of the speed | 0.52, 0.46 in `single-vm`, at 89% | no |
+| Probe for zero pages at a varying offset | 0.408, 0.392; with no probe 0.387 | | yes |
+| Batches of 2 MiB | 0.408, 0.387 | | yes |
+| The same with a window of 64 MiB | 0.408, 0.368 | | yes |
+| Batches of 4 MiB | 0.368, 0.368 | | no |
+| A window of 64 MiB alone | 0.410, 0.406 | 0.44, 0.44 | |
+| Read replies only when the queue is short | 0.410, 0.406 | 0.44, 0.45 | no |
+| No yields | 0.348, 0.348; 0.408, 0.395 | | no |
+| A 1 MiB pipe | 0.445, 0.450; 0.408, 0.385 | 0.42, 0.44 | no |
+| Fixed socket buffers of 4 MiB; no quick ACKs | 0.408, 0.404; 0.405 | | no |
+
+- **Threads.** Twelve copies at once wait for memory, and waiting counts as CPU time: the bare probe takes 0.53 with 12 connections and 0.41
+  with 8 on the Zen 3. An earlier attempt lost a third of the transport's speed and was dropped, but `single-vm` also has 30 ms that
+  no thread count changes, and loses only 9 to 15%. Cold memory, where receivers mostly fault, was not measured with 6.
+- **Pacing.** A loopback `connect` completes within the call, under the system's BBR, and the socket kept BBR's pacing timers after the
+  change to reno. They were 0.018 s/GiB in a call graph.
+- **Corking.** Without it the machine sent 46,000 data segments during a run whose pages need 33,000. Its gain is within the noise of any one series.
+
 ## The priority of page threads
 
 All but the first page thread at `SCHED_IDLE`, against all at `SCHED_BATCH` and nice 5, alternating:
