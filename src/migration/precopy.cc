@@ -7,6 +7,14 @@
 #include "migration/convergence.h"
 
 namespace cutover {
+namespace {
+
+// An urgent round is divided, so that idle page threads can share it. A smaller batch would take
+// less time than waking its threads (journal/blackout.md).
+constexpr uint32_t kUrgentRoundBatchCount = 12;
+constexpr uint32_t kMinUrgentBatchPages = 64;
+
+}  // namespace
 
 Precopy::Precopy(const Attempt& attempt, Vm& vm, StateSender& state_sender,
                  PrecopyListener& listener, TimePoint rank)
@@ -53,6 +61,8 @@ void Precopy::StartRound(RoundContent content) {
   is_urgent_ = round_count_ > 1 &&
                (vm_.IsPaused() ||
                 GetRemainingBytes() <= attempt_.GetContext().scheduler.GetMaxUrgentBytes());
+  urgent_batch_pages_ = std::max<uint32_t>(
+      kMinUrgentBatchPages, (GetRemainingBytes() / kPageSize / kUrgentRoundBatchCount) + 1);
   if (!is_sweep_done_) attempt_.GetContext().scheduler.Dispatch();
 }
 
@@ -90,6 +100,7 @@ std::optional<PageBatch> Precopy::TakeBatch(uint32_t max_pages) {
                   .memory = GetMemory().GetMemory(),
                   .is_first_copy = round_count_ == 1,
                   .is_urgent = is_urgent_};
+  if (is_urgent_) max_pages = std::min(max_pages, urgent_batch_pages_);
   batch.pages.reserve(max_pages);
   cursor_ = FindNextPage(cursor_);
   // The transport keeps a first copy of one huge page on one connection. Batches that straddled

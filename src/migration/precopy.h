@@ -97,6 +97,7 @@ class Precopy final : private PageSource {
   bool is_sweep_done_ = true;
   bool is_urgent_ = false;
   bool has_sent_tables_ = false;
+  uint32_t urgent_batch_pages_ = 0;
   PageIndex cursor_ = 0;
   uint32_t batches_in_flight_ = 0;
   // Pages with bytes in this round's state, which could arrive after a newer copy of the page.

@@ -84,6 +84,21 @@ TEST_P(PageTransportTest, CopiesLargeGuestOverSeveralConnections) {
   ExpectEqualMemories();
 }
 
+TEST_P(PageTransportTest, CopiesUrgentRoundOverTheConnectionsOfAnEarlierOne) {
+  constexpr PageIndex kBatchPages = 64;
+  AllocateMemories(24 * kPageCount);
+  SendAllPages();
+  ExpectEqualMemories();
+  destination_->GetPages().StartReceiving(kAttempt, source_->self.id, copy_);
+  for (PageIndex page = 0; page < kPageCount; ++page) {
+    original_->Fill(uint64_t{page} * kPageSize, kPageSize, page + 1);
+  }
+  for (PageIndex page = 0; page < kPageCount; page += kBatchPages) {
+    SendBatch({.pages = ListPages(page, kBatchPages), .is_urgent = true});
+  }
+  ExpectEqualMemories();
+}
+
 TEST_P(PageTransportTest, AllowsLargeBatchesOnceTheDestinationsVersionIsKnown) {
   EXPECT_EQ(source_->GetPages().GetMaxBatchPages(destination_->self), kBasicBatchPages);
   SendBatch({.pages = {0}});

@@ -146,14 +146,21 @@ TcpPageTransport::Connection* TcpPageTransport::FindConnection(const HostRef& ho
 }
 
 TcpPageTransport::Connection& TcpPageTransport::SelectConnection(Destination& destination,
-                                                                 const PageBatch& batch) {
+                                                                 const PageBatch& batch) const {
   const Purpose purpose = batch.is_urgent ? Purpose::kUrgentPages : Purpose::kPages;
+  // One thread would bound a hot guest's last rounds, and the others are free to share them.
+  const bool may_use_any =
+      batch.is_urgent && std::ranges::all_of(pending_batches_, [](const auto& entry) {
+        return entry.second.outbound->batch.is_urgent;
+      });
   const auto get_rank = [&](const Connection& connection) {
     // Two threads that fault in the same huge page would each allocate and clear one.
     const bool has_region = batch.is_first_copy && !batch.pages.empty() &&
                             connection.last_region == GetRegion(batch.attempt, batch.pages.front());
-    return std::tuple(connection.purpose != purpose, !connection.is_established, !has_region,
-                      connection.is_established ? connection.pending_page_count : 0);
+    const bool has_other_purpose = connection.purpose != purpose;
+    return std::tuple(has_other_purpose && !may_use_any, !connection.is_established, !has_region,
+                      connection.is_established ? connection.pending_page_count : 0,
+                      has_other_purpose);
   };
   return *std::ranges::min_element(destination.connections, {}, get_rank);
 }

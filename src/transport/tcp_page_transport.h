@@ -67,7 +67,7 @@ class TcpPageTransport final : public PageTransport {
 
   Destination& UseDestination(const HostRef& host);
   Connection* FindConnection(const HostRef& host, uint64_t connection_id);
-  static Connection& SelectConnection(Destination& destination, const PageBatch& batch);
+  Connection& SelectConnection(Destination& destination, const PageBatch& batch) const;
   bool NeedsAnotherConnection(const Destination& destination, const PageBatch& batch) const;
   void OpenConnection(Destination& destination, Purpose purpose);
   PageSender::Callbacks CreateCallbacks(const HostRef& host, uint64_t connection_id);
