@@ -69,8 +69,10 @@ Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
     if (const std::optional<Step> step = ChooseInlineStep(round)) return *step;
   }
   if (guest_bytes + peer_bytes <= budget_bytes) {
+    // Another round would add more to a pause than it takes from FINAL.
+    const uint64_t small_bytes = budget_bytes / (round.is_guest_paused ? 2 : kSmallBudgetDivisor);
     const bool is_worth_a_round =
-        guest_bytes + peer_bytes > budget_bytes / kSmallBudgetDivisor &&
+        guest_bytes + peer_bytes > small_bytes &&
         (guest_bytes >= peer_bytes ? guest_plateau_count_ : peer_plateau_count_) == 0;
     return is_worth_a_round ? Step::kContinue : Step::kCut;
   }

@@ -58,8 +58,13 @@ TEST_F(ConvergenceTest, InlineRoundsThatGainNothingEndInTheCut) {
 
 TEST_F(ConvergenceTest, LongRoundOrPausedGuestGetsNoInlineRound) {
   EXPECT_EQ(convergence_.ChooseStep({30 * kPageSize, 0, 0, 10ms}), Step::kContinue);
-  EXPECT_EQ(convergence_.ChooseStep({0, 10 * kPageSize, 0, 500us, /*is_guest_paused=*/true}),
+  EXPECT_EQ(convergence_.ChooseStep({0, 20 * kPageSize, 0, 500us, /*is_guest_paused=*/true}),
             Step::kContinue);
+}
+
+TEST_F(ConvergenceTest, PausedGuestIsCutOnceHalfOfFinalHoldsThePeersWrites) {
+  EXPECT_EQ(convergence_.ChooseStep({0, 10 * kPageSize, 0, 500us, /*is_guest_paused=*/true}),
+            Step::kCut);
 }
 
 TEST_F(ConvergenceTest, BacklogOfAnInlineRoundGoesToThePageThreadsBeforeAnyPause) {
