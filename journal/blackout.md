@@ -78,11 +78,38 @@ CPU time, and the bare probe's stall rose with ours.
 | `host-drain-2gib`, stall | | 22.7, 1.6, 3.8 | 7.7, 1.7, 1.5 |
 | `host-drain-2gib`, blackout | | 10.5, 0.74, 0.73 | 0.73, 0.16, 0.23 |
 
-## Not solved
+## The slow mode
 
-- With TLS on the Zen 3, `single-vm` has a blackout of 0.2 to 0.3 ms in some runs and 1.2 to 2.5 in others. Probably its slower cipher
-  keeps inline rounds from converging, but that was not traced.
-- A few waits of 3 to 4 ms remain in each drain, behind a thread that is neither a page thread nor a host loop. One of them sets the worst
-  stall in about one run of three. The benchmark's own reader of `/proc/PID/smaps` was a candidate: a sample takes 4 ms, and it used
-  0.4 cores in a rack's drain. It now yields after each mapping, and samples at most every 40 ms. Neither change was timed by itself, and
-  the worst stalls of `host-drain-2gib` were then 1.2, 3.1 and 3.0 ms, so it was not the only cause.
+With TLS on the Zen 3, `single-vm` had a blackout of 0.2 to 0.3 ms in some runs and 1.2 to 2.5 in others. I had blamed the slower cipher. In
+eight traced runs, on a busy outer host, three ended in a cut, after 0.45 to 0.77 ms, and five in a **pause** for one more round, after 0.9 to 3.5.
+
+- The first two inline rounds are cold. Each took 1.3 to 3.8 ms, as it first touched its buffers, and left up to 1.2 MiB.
+- A warm one took 0.6 to 1 ms for 256 KiB, in which the guest dirties 200. On the Zen 5, encryption is a seventh of a round and `sendmmsg` half. So a backlog
+  took ten rounds to remove, and any late wake-up among them counted as a plateau. After six, the guest was paused for whatever was left.
+- Inline rounds also counted toward the page threads' plateau, so one late round could throttle the guest.
+
+| change | result | kept |
+| --- | --- | --- |
+| A short round that leaves 256 KiB more than the best one is an outlier, and the page threads take its backlog. Ten regressions end the inline rounds, and only the page threads' rounds make a plateau | Zen 5 with a busy outer host: 0.41, 0.22 and 0.29 ms, each after two to four outliers | yes |
+| Prefetch the next page while one is exported | 90 to 55 µs of a round's 420 | yes |
+| A pause for at most 256 KiB sends it inline | A blackout of 0.70 ms in the one traced case; not compared | yes |
+| Throttle the guest during the last rounds | Not built: it would shorten the longest pause and lose more of the guest's time | no |
+
+## Hotter guests
+
+All of a round of up to 16 MiB went through the one urgent thread, at 1.3 GB/s, while twelve others were idle. A guest that dirties nearly
+that much stayed at 2 to 5 MiB, and was paused for it. An urgent round is now divided into up to twelve batches of at least 256 KiB, which use
+every connection while the host has no other batch to send. `single-vm` on the Zen 5, blackout in ms:
+
+| dirty rate | one urgent thread | shared |
+| --- | --- | --- |
+| 500 MiB/s | 0.28, 0.21, 1.10 | 0.18, 0.20, 0.18 |
+| 1,000 MiB/s | 2.2, 3.7, 4.8 | 0.71, 0.72, 0.83 |
+| 2,000 MiB/s | not run | 1.08, 1.07, 0.90 |
+
+On a lossy network, each further connection is a further chance that the round waits for TCP's timer. That was not measured.
+
+In a shortened `heavy-precopy`, a paused guest waited for one more round, of 0.09 to 0.57 ms, to send 22 to 31 KiB of its peers' writes. It is now
+cut once the rest fits half of FINAL.
+
+[The stall's tail](stall-tail.md) has the waits of host loops that remained.
