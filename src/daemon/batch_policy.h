@@ -21,13 +21,20 @@ class BatchPolicy {
   // is preempted in the middle of its batch may not run again for several intervals.
   bool AreCoresShort() const { return are_cores_short_; }
 
+  // True if replies have probably arrived during the last flush. They would
+  // otherwise wait for a third interval (journal/stall-tail.md).
+  bool ShouldReadAfterFlush() const {
+    return is_batching_ && !are_cores_short_ && last_flush_cost_ > kLongFlush;
+  }
+
   // `round_trip` is the host's typical one, or zero if the flush had nothing to send.
   // `core_wait` is a CoreWaitEstimator's.
   void OnFlush(TimePoint start, TimePoint end, Duration round_trip, Duration core_wait,
                bool is_saturated) {
     const Duration lateness = is_batching_ ? start - next_flush_ : Duration::zero();
-    flush_cost_ += (LimitOutlier(end - start, flush_cost_) - flush_cost_) / 8;
-    Duration charge = std::max(flush_cost_ * kCostFactor, wake_charge_);
+    last_flush_cost_ = end - start;
+    flush_cost_ += (LimitOutlier(last_flush_cost_, flush_cost_) - flush_cost_) / 8;
+    Duration charge = std::max(flush_cost_ * kCostPercent / 100, wake_charge_);
     if (is_saturated) {
       charge =
           std::max(charge, std::min(flush_cost_ * kSaturatedCostFactor, kMaxSaturatedInterval));
@@ -56,7 +63,8 @@ class BatchPolicy {
   }
 
  private:
-  static constexpr int kCostFactor = 2;
+  static constexpr int kCostPercent = 150;
+  static constexpr Duration kLongFlush = 80us;
   // Behind a backlog, an operation waits for the CPU time that flushes take and not for the batch.
   static constexpr int kSaturatedCostFactor = 16;
   static constexpr Duration kMaxSaturatedInterval = 1ms;
@@ -81,6 +89,7 @@ class BatchPolicy {
   }
 
   Duration flush_cost_{};
+  Duration last_flush_cost_{};
   Duration wake_charge_{};
   TimePoint paid_until_;
   TimePoint next_flush_;

@@ -52,7 +52,7 @@ TEST_F(BatchPolicyTest, LateWakeUpsDoNotEndBatching) {
     Flush(200us, 200us);
     ASSERT_TRUE(policy_.IsBatching());
   }
-  EXPECT_NEAR(GetIntervalMicroseconds(), 400, 1);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 300, 1);
 }
 
 TEST_F(BatchPolicyTest, BatchingEndsWhenOnlyAPingPongRemains) {
@@ -94,7 +94,7 @@ TEST_F(BatchPolicyTest, EmptyFlushIsChargedTheWaitForACoreOnlyWithManyPeers) {
   BecomeBusy(200us);
   core_wait_ = 80us;
   Flush(200us, 0us, /*round_trip=*/0us);
-  EXPECT_NEAR(GetIntervalMicroseconds(), 400, 1);
+  EXPECT_NEAR(GetIntervalMicroseconds(), 300, 1);
   policy_.SetActiveLinkCount(90);
   Flush(200us, 0us, /*round_trip=*/0us);
   EXPECT_NEAR(GetIntervalMicroseconds(), 1200, 1);
@@ -109,10 +109,20 @@ TEST_F(BatchPolicyTest, LateFlushShortensTheNextIntervalByAtMostHalf) {
   EXPECT_NEAR(GetIntervalMicroseconds(), 2500, 1);
 }
 
+TEST_F(BatchPolicyTest, ReadFollowsALongFlushUnlessCoresAreShort) {
+  BecomeBusy(200us);
+  EXPECT_TRUE(policy_.ShouldReadAfterFlush());
+  Flush(20us, 0us);
+  EXPECT_FALSE(policy_.ShouldReadAfterFlush());
+  core_wait_ = 370us;
+  Flush(200us, 0us);
+  EXPECT_FALSE(policy_.ShouldReadAfterFlush());
+}
+
 TEST_F(BatchPolicyTest, OnePauseBarelyChangesTheInterval) {
   BecomeBusy(200us);
   Flush(3s, 0us);
-  EXPECT_LT(GetIntervalMicroseconds(), 500);
+  EXPECT_LT(GetIntervalMicroseconds(), 400);
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ void FlushBatch(EventLoop& loop, Host& host, BatchPolicy& policy, CoreWaitEstima
   const bool were_cores_short = policy.AreCoresShort();
   policy.OnFlush(now, loop.Now(), round_trip, estimator.GetWait(), loop.IsSaturated());
   if (policy.AreCoresShort() != were_cores_short) SetPromptnessSuspended(!were_cores_short);
+  if (policy.ShouldReadAfterFlush()) loop.SkipNextSleep();
   estimator.OnFlush();
   if ((round_trip > Duration::zero() || policy.IsBatching()) && estimator.IsSampleDue(now)) {
     estimator.AddSample(ReadSchedulerTimes(), now);

@@ -54,7 +54,7 @@ class EventLoop {
   // True if every wait has been only a poll for longer than a batch takes, so there is a backlog.
   bool IsSaturated() const { return last_wake_time_ - last_sleep_end_ >= 10ms; }
 
-  // Makes the next wait only poll, because a deferrable watch has left input unread.
+  // Makes the next wait only poll, because a deferrable watch may have unread input.
   void SkipNextSleep() { skips_next_sleep_ = true; }
 
   // Until `time`, a wait polls while it has its core to itself, so that ending it takes no wake-up.
