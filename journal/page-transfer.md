@@ -131,6 +131,18 @@ in one process: medians of 7 to 15 runs, before and after.
   change to reno. They were 0.018 s/GiB in a call graph.
 - **Corking.** Without it the machine sent 46,000 data segments during a run whose pages need 33,000. Its gain is within the noise of any one series.
 
+With all that was kept, and [libgcrypt](cipher.md#cpus-without-avx-512), `single-vm` alternated with QEMU:
+
+| | CPU s/GiB | QEMU's | gain in each pair | GiB/s | QEMU's |
+| --- | --- | --- | --- | --- | --- |
+| plaintext, Zen 5 | 0.37 to 0.43 | 0.75 to 0.80 | 1.95, 2.02, 2.03, 1.73, 2.07 | 18.1 to 20.3 | 12.2 to 12.7 |
+| plaintext, Zen 3 | 0.44 to 0.48 | 0.90 to 0.94 | 1.97, 1.95, 2.11, 1.91 | 15.1 to 16.9 | 10.5 to 10.9 |
+| TLS, Zen 5 | 1.03, 1.10 | 5.3, 5.6 | 5.1, 5.1 | 12.8, 12.1 | 2.6, 2.4 |
+| TLS, Zen 3 | 1.73 to 1.94 | 4.4 to 6.2 | 3.3, 3.2, 3.2, 2.6 | 7.5 to 8.6 | 2.1 to 2.9 |
+
+In that series on the Zen 3, the bare probe took 0.43 in plaintext and 1.44 with AES-GCM. The gain with TLS there is above 3 only while QEMU is slow:
+on another instance it took 4.7 to 4.8.
+
 ## The priority of page threads
 
 All but the first page thread at `SCHED_IDLE`, against all at `SCHED_BATCH` and nice 5, alternating:
