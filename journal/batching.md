@@ -90,3 +90,45 @@ Of a host loop's time the kernel took 36%, our code 34% and OpenSSL with its cip
 | Send a VM's frames unbatched for 100 ms after its cut | Not built | It would lower the reported stall without helping any peer outside that window |
 | Read again after a long flush, so that an acknowledgment that crossed it does not wait for an interval | The rack's midpoint: noise floor 14.3, 14.3 and 14.8, against 12.6, 15.6 and 15.9 | No gain |
 | An interval of 8 times the wait for a core, in place of 15 | One small drain had a stall p99 of 22 against 23, but the midpoint 17, 17 and 34 | Too close to saturation |
+
+## When cores are short
+
+A scheduler trace of `rack-drain` showed no lock and no blocked loop. The long iterations were all in the run queue, three quarters of it behind other
+loops, and half of it after a preemption in mid-batch. A fixed 3 ms also gave a lower median than the policy, whose mean was 3.3 ms.
+My explanation is that 15 times a noisy estimate gives some hosts short intervals, which use the cores, and others long ones, which set the latency.
+
+This machine's speed drifts by a third between runs, so all hosts switched variants together every 400 ms of one drain. The figure is the longest
+operation that a host saw in 20 ms, as p50 and p99 in ms; compare within a column.
+
+| variant | first drain | second | kept |
+| --- | --- | --- | --- |
+| 15 times the wait | 12.1, 19.1 | 12.5, 18.4 | |
+| And no preemption (`SCHED_BATCH`) | 13.1, 18.8 | 13.2, 18.8 | |
+| 15 times up to a knee, then 5 times | 9.0, 14.2 | 10.3, 21.3 | |
+| The knee and no preemption | 9.3, 16.5 | 10.7, 18.1 | |
+| **A higher knee, no preemption, and a late flush shortens the next interval by up to half** | 9.2, 14.3 | 9.9, 14.4 | yes |
+
+With the loop's [short slice](stall-tail.md), a lightly loaded host preempts the others, sees no wait itself, and goes on waking every 0.3 ms. So the
+estimate also counts half of the time in the run queue, which includes preemptions, and the slice ends at a wait of 90 us.
+
+| variant | 32 cores | 28 cores |
+| --- | --- | --- |
+| **As kept** | 10.8, 17.3 | 14.3, 29.7 |
+| The short slice stays | 13.3, 25.8 | 16.7, 40.4 |
+| No making up for a late flush | 12.8, 20.1 | 14.2, 28.8 |
+| It ends at 170 us; at 40 us | 11.4, 19.7; 12.1, 18.3 | 13.7, 25.4; 15.0, 29.2 |
+| At least 40% of the round trip, in place of 15% | 11.5, 18.7 | 14.1, 36.9 |
+
+The run queue's time also bounds the estimate from above. While the outer host withheld idle cores, late wake-ups alone had set 4 ms intervals on a
+machine where no thread waited for another. The cost of the new estimate is a longer interval before the drain: on a Zen 3, the noise floor's p99
+rose from between 5.8 and 6.9 to between 7.1 and 8.2, together with other changes.
+
+On 20 cores, one run each and together with other changes, the stall p99 fell from 163 ms to 53, the longest operation from 210 to 82, and the drain from 14.1 s to 10.8.
+A run with 49 s of steal on 32 cores had a longest operation of 93 ms. That does not show the collapse to be gone: steal cannot be reproduced at will, and nothing
+slows the page copy for the loops' sake.
+
+| not kept | result |
+| --- | --- |
+| Real-time priority for the loops, at a fixed 4 ms | Stall p99 17 against 30 and blackout p99 2.7 against 8.9. But the loops took 23 cores against 20, handshakes starved, 11 attempts aborted and the drain took 13 s. With the adaptive interval the loops took every core. It also needs a privilege |
+| `/proc/pressure/cpu` as one signal for all hosts | With one reader it followed the load well, from 25% to 80%. With 93 readers it showed 0 to 2% |
+| The run queue's time alone | Equal in the middle of the drain, and worse early: idle destinations took the cores from the sources |

@@ -45,7 +45,7 @@ On a quiet machine, five alternating pairs of the real `rack-drain` compared non
 
 The stall gained 5%, and the longest operation lost more. My guess is that the mesh of sessions stays incomplete for 5 s and not 1.5, so
 that more operations wait for a handshake. The runs that were to show it fell on a machine whose outer host withheld its cores, and say
-nothing. So the two rows marked "a switch" are `spreads_handshakes`, which is **off**, and the cheaper handshakes were not timed alone in a drain.
+nothing. So the two rows marked "a switch" are `spreads_handshakes`, which was off until [the pauses](#pauses-between-introductions), and the cheaper handshakes were not timed alone in a drain.
 
 The first wave is a burst of about 0.7 CPU-seconds in 60 ms on 10 spare cores. Attempts 30 ms apart gave longest operations of 31 and 48 in the
 first 100 ms, against 48 and 62; opening page connections with the first batch only moved the burst to the next 100 ms. Neither was kept.
@@ -99,3 +99,35 @@ bystanders of 3.4 and 2.7 ms. So the storm's ratio is that of a backend which on
 already 5.8 to 6.6 ms in those runs.
 
 ## Pauses between introductions
+
+A later trace of each flush and each session showed that 14 and 15 of the 32 worst stalls of two runs fell in the first 1.1 s, while handshakes took seven cores. One
+introduction at a time is still forty at once in a rack. It also showed an operation of 58 ms between two siblings that had cut 7 ms apart, onto
+destinations that had no session yet.
+
+| option | result | kept |
+| --- | --- | --- |
+| **After each introduction, pause for as long as it took**, at most a hundredth of the copy time that is queued; with `spreads_handshakes` | 1,500 handshakes a second at the peak against 2,200. The first cuts come at about 0.8 s and not 0.3, and the drain is no longer | yes, and the switch is now on |
+| **A host with a leaving VM relays an introduction to its own destination** | The 780 sessions among destinations open with the others. Not timed alone; the later traces that I read had no handshake in their longest operations | yes |
+| A pre-shared key from the source, or from static keys | Not built. The source could then speak for either host, and the second is no construction of the library | no |
+
+Three alternating runs on a quiet Zen 3, with every other change on:
+
+| | switch off | on |
+| --- | --- | --- |
+| stall p99 | 18.7, 15.9, 15.1 | 14.3, 15.5, 15.2 |
+| worst stall | 29, 26, 19 | 18, 18, 17 |
+| stall p99 of the cuts before 1.6 s | 23.8, 19.5, 17.0 | 17.4, 17.0, 15.7 |
+| of the later ones | 15.2, 12.2, 12.3 | 14.0, 14.9, 15.2 |
+
+So it moves load from the start to the next seconds, and gains more in the worst stalls than in the p99.
+
+I hoped for one large cost inside OpenSSL, and there is none. Of a handshake thread's time, parsing the certificate is 18%, verifying it 12%, the
+handshake's own signatures and key generation 14%, the kernel 14%, and the cookie 2%.
+
+| not kept | result |
+| --- | --- |
+| Hide the key types that TLS does not use from the decoder's set-up | `transport_benchmark sessions` on one core, five alternating runs: 1.8 to 2.2 ms against 1.9 to 2.3 |
+| Hold the intents of queued attempts for up to 60 ms, so that they share an etcd request | etcd and its clients took 2.2 CPU-seconds in the first 0.75 s against 2.1, one run each. I had it in for a while without measuring it, and the Zen 3 runs above include it |
+
+The longest operation of a drain is now in its first 0.35 s, before any cut. Handshakes rise to five cores there and etcd to three, and a source's loop
+can wait behind several handshake threads that Linux has woken on one core.

@@ -23,3 +23,16 @@ On separate machines the same burst reaches the backends and the directory.
 | A spread of several VMs' time, to thin out the handshakes too | Not built. It buys them with drain time, and [pauses](handshakes.md#pauses-between-introductions) do it for nothing | no |
 
 The spread is at most 3% of a source's copy time, and 50 ms for each source. An earlier version ignores the delay, and starts at once.
+
+## What it gains alone
+
+Less than I expected, once [the introductions paused](handshakes.md#pauses-between-introductions) and [the interval was steadier](batching.md#when-cores-are-short).
+Three alternating runs on a quiet Zen 3, with every other change on:
+
+| | together | staggered |
+| --- | --- | --- |
+| stall p99, ms | 17.2, 14.8, 15.2 | 14.3, 15.5, 15.2 |
+| worst stall | 24, 20, 21 | 18, 18, 17 |
+| blackout p99 | 5.9, 5.9, 5.5 | 5.0, 5.2, 4.6 |
+| longest operation | 52, 38, 41 | 49, 36, 37 |
+| drain, s | 10.2 | 10.4 |
