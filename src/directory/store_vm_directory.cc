@@ -48,10 +48,6 @@ class StoreVmDirectory::TransitionCall {
   void StartRound(const StoredVm* expected) {
     Transaction transaction{.compares = {RequireUnfenced(self_)}};
     transaction.priority = request_.is_urgent ? Priority::kUrgent : Priority::kNormal;
-    if (request_.max_hold > Duration::zero()) {
-      transaction.priority = Priority::kBackground;
-      transaction.max_hold = std::exchange(request_.max_hold, Duration::zero());
-    }
     query_ = VmSnapshotQuery(request_.attempt.vm, is_record_missing_);
     query_.AddHost(self_.name);
     TransitionPlan plan;

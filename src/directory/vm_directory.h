@@ -6,7 +6,6 @@
 #include <functional>
 #include <string>
 
-#include "base/clock.h"
 #include "base/ids.h"
 #include "cutover/internal/records.pb.h"
 #include "directory/request_handle.h"
@@ -55,8 +54,6 @@ struct TransitionRequest {
   HostRef destination;
   // Peers are waiting for the result, so copies go to other members without delay.
   bool is_urgent = false;
-  // If positive, nothing waits for the result, and the request may be held this long for others.
-  Duration max_hold{};
 };
 
 // The VM records, as one incarnation of a host uses them. Every write is conditional on that

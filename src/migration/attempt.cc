@@ -6,9 +6,6 @@
 namespace cutover {
 namespace {
 
-// Longer holds would make larger bursts of reservations.
-constexpr Duration kMaxIntentHold = 60ms;
-
 void SendAttemptMessage(Link& link, AttemptId id, wire::AttemptMessage message,
                         bool is_to_destination, Urgency urgency) {
   message.set_vm(static_cast<uint64_t>(id.vm));
@@ -63,12 +60,6 @@ Duration Attempt::GetHandoffTimeout() const {
 RequestHandle Attempt::Request(Transition transition, Urgency urgency,
                                VmDirectory::ViewCallback done) const {
   return context_.directory.Apply({transition, id_, destination_, urgency == Urgency::kUrgent},
-                                  std::move(done));
-}
-
-RequestHandle Attempt::RequestIntent(VmDirectory::ViewCallback done) const {
-  const Duration max_hold = std::min(context_.introducer.ComputeQueuedTime() / 4, kMaxIntentHold);
-  return context_.directory.Apply({Transition::kBegin, id_, destination_, false, max_hold},
                                   std::move(done));
 }
 

@@ -67,8 +67,6 @@ class Attempt {
 
   [[nodiscard]] RequestHandle Request(Transition transition, Urgency urgency,
                                       VmDirectory::ViewCallback done) const;
-  // Requests kBegin. While the link has copies queued, it may share a request with later intents.
-  [[nodiscard]] RequestHandle RequestIntent(VmDirectory::ViewCallback done) const;
   void Report(MigrationPhase phase) const;
 
   // What a view proves about this attempt. kLater: it has ended, and another has begun.

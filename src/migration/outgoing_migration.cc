@@ -101,7 +101,7 @@ void OutgoingMigration::OnTick() {
 
 void OutgoingMigration::RecordIntent() {
   phase_ = Phase::kRecordingIntent;
-  intent_ = attempt_.RequestIntent([this](const VmView& view) {
+  intent_ = attempt_.Request(Transition::kBegin, Urgency::kBatched, [this](const VmView& view) {
     if (view.record.attempt_epoch() != attempt_.GetId().epoch ||
         view.record.state() != records::VmRecord::MIGRATING) {
       Abort(v1::MIGRATION_OUTCOME_REFUSED, "the VM's record does not allow a new attempt");

@@ -117,6 +117,7 @@ void PeerIntroducer::Advance() {
   }
 }
 
+// The time that the link needs for the first rounds that it has not begun; 0 if that is unknown.
 Duration PeerIntroducer::ComputeQueuedTime() const {
   const uint64_t bytes_per_second = pages_.GetBandwidthLimit();
   if (!spreads_handshakes_ || bytes_per_second == 0) return Duration::zero();

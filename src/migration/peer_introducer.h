@@ -46,10 +46,6 @@ class PeerIntroducer {
   // soon be on the other destination, and two siblings that cut at once could not wait for that.
   void RelayIntroduction(const wire::Announcement& introduction, const HostRef& own_destination);
 
-  // The time that the link needs for the first rounds that it has not begun. It is 0 without
-  // spreads_handshakes or a bandwidth limit.
-  Duration ComputeQueuedTime() const;
-
  private:
   struct Job {
     VmId vm{};
@@ -64,6 +60,7 @@ class PeerIntroducer {
   using HostPair = std::pair<HostId, HostId>;
 
   void Advance();
+  Duration ComputeQueuedTime() const;
   Duration ComputePause() const;
   Duration ComputeEndInterval() const;
   void SendIntroductions(Job& job);
