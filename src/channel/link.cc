@@ -70,12 +70,13 @@ void Link::StartOutage() {
   recovery_->window = window;
 }
 
-// The window opens only with a pong, since a host that was paused must first empty its buffer.
 void Link::OnHeard(TimePoint now) {
   first_unanswered_probe_ = kNever;
   if (outage_end_ != kNever) return;
   outage_end_ = now - GetRetransmitTimeout();
+  recovery_->window.OnHeard();
   Probe(now);
+  ScheduleFlush(Urgency::kUrgent);
 }
 
 uint32_t Link::GetStreamWindowBytes() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <optional>
 #include <vector>
@@ -17,11 +18,15 @@ namespace cutover {
 // left the buffer.
 class RecoveryWindow {
  public:
-  // `round_trip` is the link's before the outage. The window is closed until the first pong.
+  // `round_trip` is the link's before the outage. The window starts closed.
   RecoveryWindow(Duration round_trip, size_t segment_bytes);
 
   bool HasRoom() const { return unanswered_pings_.size() < max_segment_count_; }
   bool HasUnansweredPings() const { return !unanswered_pings_.empty(); }
+
+  // Allows one segment until the first pong, since a host that was paused must first empty its
+  // buffer.
+  void OnHeard() { max_segment_count_ = std::max<size_t>(max_segment_count_, 1); }
 
   // If these bytes end a segment, returns the time to put in the ping that must follow them.
   std::optional<TimePoint> AddSentBytes(size_t size_bytes, TimePoint now);

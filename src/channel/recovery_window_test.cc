@@ -24,11 +24,13 @@ size_t CountSegments(Duration round_trip, Duration time_since_opening) {
   return FillWindow(window, kStart + time_since_opening).size();
 }
 
-TEST(RecoveryWindowTest, IsClosedUntilTheFirstPong) {
+TEST(RecoveryWindowTest, OpensOneSegmentWhenTheHostIsHeardAndTheRestWithAPong) {
   RecoveryWindow window(100us, kSegmentBytes);
   EXPECT_FALSE(window.HasRoom());
-  window.OnPong(kStart, kStart);
-  EXPECT_TRUE(window.HasRoom());
+  window.OnHeard();
+  EXPECT_EQ(FillWindow(window, kStart).size(), 1);
+  window.OnPong(kStart, kStart + 1ms);
+  EXPECT_EQ(FillWindow(window, kStart + 1ms).size(), 4);
 }
 
 TEST(RecoveryWindowTest, PongConfirmsTheSegmentsUpToItsPingWithinOneFlush) {

@@ -23,15 +23,16 @@ class LinkOutageTest : public TranscriptTest {
     return CreateWorldOptions(4, {.channel = {.window_bytes = kWindowBytes}});
   }
 
-  // Applies `action` to the packets from kSource to kPeerHost, or only to those with the pong of a
-  // ping that followed a write. Counts the writes in the other direction.
+  void CountWrites(const DecodedPacket& packet) {
+    for (const StreamFrame& frame : packet.stream_frames)
+      sent_write_count_ += frame.operations.size() / kPageSize;
+  }
+
+  // Applies `action` to the packets from kSource to kPeerHost, or only to those after the first
+  // write.
   void FilterReplies(FilterAction action, bool is_only_after_write = false) {
     FilterPackets(action, [=, this](const auto& transmission, const auto& packet) {
-      if (&transmission.from == &GetWorld().GetMachine(kPeerHost)) {
-        for (const StreamFrame& frame : packet.stream_frames) {
-          sent_write_count_ += frame.operations.size() / kPageSize;
-        }
-      }
+      CountWrites(packet);
       return &transmission.from == &GetWorld().GetMachine(kSource) &&
              &transmission.to == &GetWorld().GetMachine(kPeerHost) &&
              (!is_only_after_write || sent_write_count_ > 0);
@@ -111,6 +112,18 @@ TEST_F(LinkOutageTest, WaitingOperationsMoveWithTheirSender) {
     EXPECT_THAT(Migrate(peer, kDestination), IsCompleted());
   calls_.erase(calls_.begin());
   ExpectWritesApplied();
+}
+
+TEST_F(LinkOutageTest, AnyPacketFromTheHostReleasesOneSegment) {
+  StartOutage(FilterAction::kDrop);
+  StartWrites();
+  FilterPackets(FilterAction::kDrop, [this](const auto&, const auto& packet) {
+    CountWrites(packet);
+    return packet.Contains(wire::Control::kPong);
+  });
+  StartCall(guest_, calls::Notify(guest_port_));
+  RunFor(5ms);
+  EXPECT_EQ(sent_write_count_, kWritesPerPeer);
 }
 
 TEST_F(LinkOutageTest, LatePongsDoNotLengthenTheRetransmissionTimeout) {
