@@ -98,7 +98,7 @@ The window alone was worse, since a lost ping now held the whole link for that l
 A partition of 3 s gained too, in alternating runs: 70 and 64 ms became 60 and 49 for a source, and 89 and 89 became 76 and 87 for a backend.
 
 A review found that waiting for that pong cost a link whose round trip had jumped to 150 ms a further round trip and more: 380 ms for one write.
-So any packet now opens the window by 128 KiB. The operations that were held still wait once, for up to the rise.
+So any packet now opens the window by 128 KiB, which gives 235 ms. Without an outage it is 151, since held operations wait once for the rise.
 
 The window applies only after an outage. One that always applies must find each link's rate by itself, and would cap a healthy link over a
 long round trip; that was rejected unmeasured. While it applies, a stream may have its whole log in flight. In the simulator, at a round
