@@ -80,7 +80,7 @@ Of a host loop's time the kernel took 36%, our code 34% and OpenSSL with its cip
 
 ## Tried and not kept
 
-[Scheduling](scheduling.md) has the later work on the tail, and [catch-up](catch-up.md) that on a backlog.
+[The stall's tail](stall-tail.md) kept a slice and a read after the flush for machines with idle cores. [Scheduling](scheduling.md) has the later work on the tail, and [catch-up](catch-up.md) that on a backlog.
 
 | idea | result | why not |
 | --- | --- | --- |

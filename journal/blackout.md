@@ -95,6 +95,16 @@ eight traced runs, on a busy outer host, three ended in a cut, after 0.45 to 0.7
 | A pause for at most 256 KiB sends it inline | A blackout of 0.70 ms in the one traced case; not compared | yes |
 | Throttle the guest during the last rounds | Not built: it would shorten the longest pause and lose more of the guest's time | no |
 
+With the next section's change and [a faster cipher](cipher.md), on a quiet Zen 3 and alternating with 0.2.0:
+
+| `single-vm` with TLS, blackout in ms | 0.2.0 | after |
+| --- | --- | --- |
+| 250 MiB/s | 1.05, 1.11, 1.19, 1.26, 1.36, 1.63, 2.04, 2.44 | 0.22, 0.27, 0.36, 0.38, 0.40, 0.46, 0.48, 1.39 |
+| 1,000 MiB/s | 1.74, 2.11, 2.87 | 1.18, 1.24, 1.49 |
+
+The run with 1.39 was not traced. Its stall of 1.2 ms, against 0.5 to 0.7 in the others, suggests a late handoff message and not a pause.
+On a quiet Zen 5, alternating with QEMU's 3.3 to 7.4 ms, neither version had a slow run in three: 0.17 to 0.23 ms.
+
 ## Hotter guests
 
 All of a round of up to 16 MiB went through the one urgent thread, at 1.3 GB/s, while twelve others were idle. A guest that dirties nearly

@@ -76,4 +76,42 @@ so a lone exchange never waits. In a quieter series, with that charge:
 `stall_floor_benchmark` exchanges the same operations over bare UDP between 24 threads, with no TLS, guest or migration. It answers each
 datagram at once, and reports the same statistic.
 
-RESULTS
+Each row is that benchmark and then `quarter-rack`, on the Zen 5. Steal is the CPU time that the outer host withheld during each, from `/proc/stat`.
+
+| bare p99, ms | its steal, s | `quarter-rack` p99, ms | its steal, s | 0.2.0's p99 in the same minute, and steal |
+| --- | --- | --- | --- | --- |
+| 1.1, after the others | not read | 2.2, 2.3 (without the last two changes) | 0.5, 0.4 | 4.0, 2.5; 0.2, 0.3 |
+| 3.2 | 5.5 | 3.1 | 3.7 | 8.8; 7.8 |
+| 3.8 | 4.3 | 4.6 | 6.0 | 9.1; 8.1 |
+| 2.2 | 3.1 | 5.9 | 12.2 | |
+
+The bare median is 0.6 to 0.8 ms. So the machine alone takes 1.1 ms of the p99 when it is quiet, and breaks the 2 ms target when it is not.
+In a traced drain on a busy outer host, 270 of the 290 waits over 1 ms were for an idle virtual core. About 1.1 ms of a quiet run is ours: an
+operation waits for two batches where the bare one waits for one, and each takes longer with DTLS and guests.
+
+## Result
+
+Zen 3 with Linux 6.18, alternating. The later version also has [the staggered sources](scheduling.md) and [the steadier interval](batching.md).
+
+| `quarter-rack` | 0.2.0 | after |
+| --- | --- | --- |
+| stall p50, ms | 1.71, 1.74, 1.85 | 1.19, 1.13, 1.40 |
+| stall p99, ms | 5.0, 3.9, 4.8 | 3.0, 2.3, 5.3 |
+| the target, ms | 2.4, 2.3, 2.1 | 2.0, 2.0, 2.3 |
+| steal, s | 0.9, 0.9, 2.7 | 2.3, 0.9, 11.2 |
+| blackout p50, ms | 0.30, 0.29, 0.31 | 0.37, 0.37, 0.41 |
+| blackout p99, ms | 0.9, 1.2, 1.0 | 1.0, 1.2, 1.5 |
+| CPU per operation, µs | 17.9, 17.8, 17.7 | 14.9, 14.7, 15.3 |
+
+The target is still missed. The median blackout rose by 0.07 ms, probably because more hosts batch, and a handoff message then needs a wake datagram too.
+In `backend-storm`, two runs each, the backend's baseline p99 fell from 0.87 to 0.67 ms and its p99 in the storm from 1.50 to 1.31, so their ratio rose.
+
+## Not solved
+
+`host-drain-2gib` did not improve measurably, and its waits of 3 to 4 ms did not recur in any trace, so their thread is not proved.
+
+- A whole drain of 0.2.0 on a quiet Zen 5 had a worst stall of 2.0 ms. All its 8 waits over 0.5 ms were for an idle virtual core, and the longest took 2.7 ms.
+  The threads that could have caused a wait, by running for over 2 ms and without being page threads, were mostly the `smaps` reader (229 times), `kdamond` (140) and the
+  reclaim thread (42).
+- With guests of 512 MiB on the Zen 3, the worst stall was 1.4 and 1.2 ms before, and 2.3 and 1.4 after. Loops still waited behind page threads for over 1 ms, 8 times
+  before and 26 times after, for at most 1.4 and 1.7 ms. Why the short slice does not preempt those on Linux 6.18 was not found.
