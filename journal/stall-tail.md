@@ -86,12 +86,12 @@ Each row is that benchmark and then `quarter-rack`, on the Zen 5. Steal is the C
 | 2.2 | 3.1 | 5.9 | 12.2 | |
 
 The bare median is 0.6 to 0.8 ms. So the machine alone takes 1.1 ms of the p99 when it is quiet, and breaks the 2 ms target when it is not.
-In a traced drain on a busy outer host, 270 of the 290 waits over 1 ms were for an idle virtual core. About 1.1 ms of a quiet run is ours: an
+In a traced drain on a busy outer host, 270 of the 289 waits over 1 ms were for an idle virtual core. About 1.1 ms of a quiet run is ours: an
 operation waits for two batches where the bare one waits for one, and each takes longer with DTLS and guests.
 
 ## Result
 
-Zen 3 with Linux 6.18, alternating. The later version also has [the staggered sources](scheduling.md) and [the steadier interval](batching.md).
+Zen 3 with Linux 6.18, alternating. The later version also has [the staggered sources](staggered-start.md) and [the steadier interval](batching.md).
 
 | `quarter-rack` | 0.2.0 | after |
 | --- | --- | --- |
@@ -108,7 +108,7 @@ In `backend-storm`, two runs each, the backend's baseline p99 fell from 0.87 to 
 
 ## Not solved
 
-`host-drain-2gib` did not improve measurably, and its waits of 3 to 4 ms did not recur in any trace, so their thread is not proved.
+One whole `host-drain-2gib` on the Zen 5 now had a worst stall of 1.3 ms, but the runs are too few to show a gain. Its waits of 3 to 4 ms did not recur in any trace, so their thread is not proved.
 
 - A whole drain of 0.2.0 on a quiet Zen 5 had a worst stall of 2.0 ms. All its 8 waits over 0.5 ms were for an idle virtual core, and the longest took 2.7 ms.
   The threads that could have caused a wait, by running for over 2 ms and without being page threads, were mostly the `smaps` reader (229 times), `kdamond` (140) and the
