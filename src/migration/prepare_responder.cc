@@ -26,8 +26,10 @@ void PrepareResponder::OnPrepare(const Link& from, const wire::Announcement& pre
   pending.reply.set_vm(next.vm());
   pending.reply.set_epoch(next.epoch());
   *pending.reply.mutable_peers() = prepare.peers();
+  // Relayed introductions differ only in their destination.
   const bool is_repeat = std::ranges::any_of(pending_, [&](const Pending& other) {
     return other.reply.vm() == next.vm() && other.reply.epoch() == next.epoch() &&
+           other.destination.id == pending.destination.id &&
            std::ranges::equal(other.reply.peers(), prepare.peers());
   });
   if (!is_repeat) pending_.push_back(std::move(pending));

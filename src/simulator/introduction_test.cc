@@ -95,6 +95,21 @@ TEST_F(IntroductionTest, HostWithALeavingVmRelaysAnIntroductionToItsDestination)
   EXPECT_THAT(Await(migration), IsCompleted());
 }
 
+TEST_F(IntroductionTest, RelayForASilentHostDoesNotHideTheNext) {
+  bool has_probed_peer = false;
+  FilterPackets(FilterAction::kDrop, [&](const Transmission& sent, const DecodedPacket&) {
+    has_probed_peer |= &sent.from == &GetWorld().GetMachine(kDestination) &&
+                       &sent.to == &GetWorld().GetMachine(kPeerHost);
+    return &sent.from == &GetWorld().GetMachine(kSpareHost);
+  });
+  for (const uint32_t host : {kSpareHost, kPeerHost}) {
+    wire::Control control;
+    *control.mutable_prepare()->mutable_route()->mutable_host() = GetHost(host).GetRef().ToProto();
+    InjectControl(control);
+  }
+  EXPECT_TRUE(has_probed_peer);
+}
+
 // Hosts of earlier versions recognize only this encoding.
 TEST_F(IntroductionTest, IntroductionIsAPrepareWithEpochZero) {
   std::vector<uint64_t> epochs;
