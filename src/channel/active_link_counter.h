@@ -21,8 +21,10 @@ class ActiveLinkCounter {
     if (last_heard < window_start_) ++count_;
   }
 
-  // That of the window before the latest packet's.
-  uint32_t GetCount() const { return last_count_; }
+  // That of the window before the latest packet's, or 0 once that is long ago.
+  uint32_t GetCount(TimePoint now) const {
+    return now - window_start_ < 2 * kWindow ? last_count_ : 0;
+  }
 
  private:
   TimePoint window_start_;

@@ -28,15 +28,20 @@ class ActiveLinkCounterTest : public testing::Test {
 
 TEST_F(ActiveLinkCounterTest, CountsEachLinkOnceAndForgetsSilentOnes) {
   ReceivePackets(20);
-  EXPECT_EQ(counter_.GetCount(), 20);
+  EXPECT_EQ(counter_.GetCount(now_), 20);
   ReceivePackets(1);
-  EXPECT_EQ(counter_.GetCount(), 1);
+  EXPECT_EQ(counter_.GetCount(now_), 1);
+}
+
+TEST_F(ActiveLinkCounterTest, CountEndsWithoutAFurtherPacket) {
+  ReceivePackets(20);
+  EXPECT_EQ(counter_.GetCount(now_ + 2 * ActiveLinkCounter::kWindow), 0);
 }
 
 TEST_F(ActiveLinkCounterTest, FirstPacketAfterASilenceSeesNoActiveLink) {
   ReceivePackets(20);
   ReceivePacket(0, 1s);
-  EXPECT_EQ(counter_.GetCount(), 0);
+  EXPECT_EQ(counter_.GetCount(now_), 0);
 }
 
 }  // namespace

@@ -123,7 +123,7 @@ class LinkTable {
   size_t GetRemoteCount() const { return links_.size() - 1; }
 
   // How many links were heard from within a few milliseconds.
-  uint32_t GetActiveCount() const { return active_links_.GetCount(); }
+  uint32_t GetActiveCount() const { return active_links_.GetCount(context_.timers.Now()); }
 
   // About the median of the latest round trips on all links; 0 before the first.
   Duration GetTypicalRoundTrip() const { return typical_round_trip_; }
