@@ -14,7 +14,7 @@ constexpr int kSpareBatchesPerDispatch = 2;
 // How soon unused bandwidth is noticed if no batch ends.
 constexpr Duration kSparePollInterval = 5ms;
 
-// One thread sends an urgent round.
+// One thread may have to send all of an urgent round.
 constexpr uint64_t kMaxUrgentBytes = uint64_t{16} << 20;
 
 }  // namespace

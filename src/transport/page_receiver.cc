@@ -38,7 +38,7 @@ void PageReceiver::Run() {
   if (status.ok()) status = stream_.Flush();
   if (status.ok()) {
     // An urgent frame is decrypted while its sender still encrypts, at the price of more wake-ups.
-    if (!IsUrgent()) stream_.ExpectInput(unfilled_.GetRemainingBytes());
+    if (!IsUrgentConnection()) stream_.ExpectInput(unfilled_.GetRemainingBytes());
     stream_.Wait(/*wants_input=*/state_ != State::kYielding && state_ != State::kThrottled);
     if (state_ == State::kHeader) stream_.ReleaseBuffers();
     return;

@@ -23,7 +23,8 @@ class PageReceiver {
  private:
   enum class State : uint8_t { kHeader, kIndexes, kYielding, kThrottled, kData };
 
-  bool IsUrgent() const { return stream_.GetSession().purpose == Purpose::kUrgentPages; }
+  bool IsUrgentConnection() const { return stream_.GetSession().purpose == Purpose::kUrgentPages; }
+  bool IsUrgent() const { return header_.is_urgent != 0 || IsUrgentConnection(); }
 
   void Run();
   absl::Status ReadFrame();

@@ -141,6 +141,8 @@ PageSender::Frame PageSender::BuildFrame(const PageBatch& batch) {
   });
   frame.header.data_page_count = frame.pages.size() - zero_pages.size();
   frame.header.zero_page_count = batch.is_first_copy ? 0 : zero_pages.size();
+  frame.header.is_urgent =
+      batch.is_urgent && stream_->GetSession().version >= kLargeFrameVersion ? 1 : 0;
   frame.pages.resize(frame.header.GetPageCount());
   frame.ticket = limiter_.Reserve(frame.header.GetFrameBytes(), batch.is_urgent, loop_.Now());
   return frame;

@@ -99,6 +99,20 @@ TEST_P(PageTransportTest, CopiesUrgentRoundOverTheConnectionsOfAnEarlierOne) {
   ExpectEqualMemories();
 }
 
+TEST_P(PageTransportTest, UrgentBatchesOnOrdinaryConnectionsSkipTheDestinationsDebt) {
+  SendAllPages();
+  SendBatch({.pages = {0}, .is_urgent = true});
+  ExpectEqualMemories();
+  destination_->GetPages().StartReceiving(kAttempt, source_->self.id, copy_);
+  // This batch passes at once, and an ordinary one would then wait for a minute.
+  destination_->GetPages().SetBandwidthLimit(16 << 10);
+  SendBatch({.pages = ListPages(0, kBasicBatchPages)});
+  ASSERT_TRUE(WaitForLastResult().ok());
+  for (const PageIndex page : ListPages(kBasicBatchPages, 2))
+    SendBatch({.pages = {page}, .is_urgent = true});
+  EXPECT_TRUE(WaitForLastResult().ok());
+}
+
 TEST_P(PageTransportTest, AllowsLargeBatchesOnceTheDestinationsVersionIsKnown) {
   EXPECT_EQ(source_->GetPages().GetMaxBatchPages(destination_->self), kBasicBatchPages);
   SendBatch({.pages = {0}});

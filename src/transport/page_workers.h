@@ -23,7 +23,7 @@ struct PageWorker {
 };
 
 // A host's page threads. Each starts with its first connection. Urgent connections have a thread of
-// their own at normal priority, so that they never wait for a large batch. Thread-safe.
+// their own at normal priority, so that their batches never wait for a large one. Thread-safe.
 class PageWorkers {
  public:
   explicit PageWorkers(bool uses_tls);

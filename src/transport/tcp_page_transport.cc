@@ -149,10 +149,10 @@ TcpPageTransport::Connection& TcpPageTransport::SelectConnection(Destination& de
                                                                  const PageBatch& batch) const {
   const Purpose purpose = batch.is_urgent ? Purpose::kUrgentPages : Purpose::kPages;
   // One thread would bound a hot guest's last rounds, and the others are free to share them.
-  const bool may_use_any =
-      batch.is_urgent && std::ranges::all_of(pending_batches_, [](const auto& entry) {
-        return entry.second.outbound->batch.is_urgent;
-      });
+  const bool may_use_any = batch.is_urgent && destination.protocol_version >= kLargeFrameVersion &&
+                           std::ranges::all_of(pending_batches_, [](const auto& entry) {
+                             return entry.second.outbound->batch.is_urgent;
+                           });
   const auto get_rank = [&](const Connection& connection) {
     // Two threads that fault in the same huge page would each allocate and clear one.
     const bool has_region = batch.is_first_copy && !batch.pages.empty() &&

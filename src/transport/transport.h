@@ -26,7 +26,7 @@ enum class ChannelProtocol : uint8_t {
   kUdpIoUring,
 };
 
-// From this version on, a page frame may have kMaxBatchPages pages.
+// From this version on, a page frame may have kMaxBatchPages pages, and says if it is urgent.
 inline constexpr uint32_t kLargeFrameVersion = 2;
 
 struct VersionRange {
