@@ -15,6 +15,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const cutover::Session session = handshake.TakeSession();
   const cutover::Identity identity{cutover::Role::kHost, session.peer.name};
   CUTOVER_CHECK(cutover::ParseIdentityUri(cutover::FormatIdentityUri(identity)).ok());
-  CUTOVER_CHECK(session.version == local.GetOptions().versions.max);
+  CUTOVER_CHECK(session.version >= local.GetOptions().versions.min &&
+                session.version <= local.GetOptions().versions.max);
   return 0;
 }

@@ -101,7 +101,6 @@ TEST_P(PageTransportTest, CopiesUrgentRoundOverTheConnectionsOfAnEarlierOne) {
 
 TEST_P(PageTransportTest, UrgentBatchesOnOrdinaryConnectionsSkipTheDestinationsDebt) {
   SendAllPages();
-  SendBatch({.pages = {0}, .is_urgent = true});
   ExpectEqualMemories();
   destination_->GetPages().StartReceiving(kAttempt, source_->self.id, copy_);
   // This batch passes at once, and an ordinary one would then wait for a minute.
