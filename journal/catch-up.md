@@ -131,6 +131,17 @@ The same work still takes from 53 to 105 ms, by the core that it lands on, and i
 1,100 instructions, what remains is mostly cache misses: 2 MiB of ring and as much of logs pass through a cache of 1 MiB each few
 milliseconds. A thread for receiving could take another tenth, and was not built.
 
+## Result
+
+`faults-at-peak` passed all ten seeds, at 59 to 110 ms. On a Zen 3 whose outer host was busy, three runs alternated with 0.2.0:
+
+| longest healthy operation, ms | 0.2.0 | after |
+| --- | --- | --- |
+| Seed 2, which pauses a backend | 158, 139, 140 | 123, 98, 117 |
+| Seed 6, which pauses a host with guests | 93, 87, 102 | 70, 72, 78 |
+
+0.2.0 passed these six runs too, so its failures need a slower minute of the machine, or an overflow of the buffer.
+
 ## Notes
 
 The interval is 16 times a flush's cost, up to 1 ms, so a loop that is saturated by a guest's stores and sends little does not wait.
