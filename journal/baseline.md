@@ -75,3 +75,20 @@ so that work did not measurably shorten the racks' stalls.
 
 On the Zen 5, `single-vm` with TLS had blackouts of 2.7, 1.7 and 1.1 ms before and 0.33, 0.28 and 0.30 after, but copied at 8.3, 8.6 and 9.8 GiB/s
 before and 7.8, 8.0 and 7.1 after. The page threads' yields are not the cause (9.2 with them and 8.9 without, medians of four), and no other was looked for.
+
+## Version 0.3.0
+
+Two series alternated with 0.2.0 on a Zen 3. In the first, the outer host withheld 87 to 325 CPU seconds in each run of the whole set, and in the second at most 8.
+
+| ms | 0.2.0, busy | 0.3.0, busy | 0.2.0, quiet | 0.3.0, quiet |
+| --- | --- | --- | --- | --- |
+| `quarter-rack`, stall p99 | 6.8, 7.6, 5.6 | 7.8, 5.7, 4.9 | 3.7, 2.9, 3.2, 3.3 | 3.5, 2.4, 2.0, 2.3 |
+| `rack-drain`, stall p99 | 211, 76, 65 | 89, 32, 18 | 18.4, 18.9, 19.2, 19.6 | 14.4, 14.7, 14.8, 15.7 |
+| `rack-drain`, blackout p99 | 49, 19, 18 | 26, 10, 7.1 | 5.9, 6.7, 7.1, 6.5 | 5.0, 5.0, 4.8, 5.9 |
+| `rack-drain`, longest operation | 305, 143, 115 | 178, 78, 42 | 36, 51, 45, 39 | 29, 27, 34, 34 |
+| `rack-drain`, noise floor | 16, 10, 8.4 | 14, 10, 9.3 | 5.3, 6.1, 6.2, 7.0 | 8.2, 7.4, 7.6, 8.5 |
+| `backend-storm`, bystander p99 | 4.7, 3.0, 2.7 | 2.4, 1.3, 0.96 | 1.26, 1.36, 1.33, 1.26 | 0.81, 0.75, 0.76, 0.81 |
+| `backend-storm`, stall p99 | 13, 10, 8.6 | 12, 5.5, 4.7 | 2.8, 4.1, 4.6, 3.6 | 3.2, 5.5, 4.8, 7.5 |
+
+On a quiet machine 0.2.0 already met the rack's target, so its earlier 27 ms was partly the machine's. Three things are worse on a quiet
+machine: the rack's noise floor, by a quarter; its drain, by 0.2 s; and the storm's stall, which was not traced.

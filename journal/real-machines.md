@@ -152,3 +152,19 @@ hosts. Sending 16 at a time had only hidden this.
 
 Ledgers now travel in chunks of 256 KiB. On a link of 4 Mbit/s between two network namespaces, with a silence timeout of 2 s, the old build lost its machine and the new one did not
 (one run each). That has not run on real machines, and the ledgers are as large as before.
+
+## Version 0.3.0
+
+Two of its eleven runs on eight machines exceeded 200 ms, against none of 0.2.0's, whose worst had 197 and 200. In the run with 2,303 ms, the
+backends' streams toward one source backed up for seconds, and that source drained last. Its machine had lost a third of its busy time to its outer host over the series,
+and had nearly all of the socket buffer overflows. I suspected the new [outage window](catch-up.md#a-paused-guest-host), the cap on the
+timeout's margin, or the shorter [batches](batching.md) under steal, and tried to provoke it on the same machines, alternating:
+
+| condition | 0.2.0: longest operation, ms | 0.3.0 |
+| --- | --- | --- |
+| Six busy loops beside two of the sources, on 4 cores | 116, 128, 166 | 99, 110, 124 |
+| One source at 140 Mbit/s, with up to 60 ms of jitter that reorders packets | no report within 45 s; 3,108 | 699; no report within 45 s |
+
+Neither shows a regression, and neither rules one out. The second shows that **both versions collapse on a link that is nearly full and
+reorders packets**. I expect that each gap report then repeats frames that are only late, and nothing slows the sender. A congestion window,
+and a wait before a gap is reported, are not built.

@@ -85,5 +85,5 @@ A million seeds take 1,730 CPU seconds (371 s on 8 cores). Seeds 1 to 1,000,000 
 3caf6db, with 4.8 million completed migrations, 1.9 million aborted, 76,000 reclaimed, 7.3 million
 faults and 150 million guest calls, and again at 0134e2c, with 4,789,554 completed migrations and 7.3
 million faults. At a02619a they passed with 4,731,626 completed migrations, 1,876,726 aborted and 7,275,391 faults, and at 2cdc2a7 with
-4,718,999, 1,872,559 and 7,244,405. The rarest bug so far took over a million seeds, so the 3,000 in
+4,718,999, 1,872,559 and 7,244,405, and at a521874 with 4,720,511, 1,872,102 and 7,247,669. The rarest bug so far took over a million seeds, so the 3,000 in
 CI catch only gross errors: run a million after any change to the handoff.
