@@ -90,3 +90,16 @@ killed before etcd had recorded its handoff, and then the source was paused. `mi
 for the record after 2 s and reported epoch 20, and the next `vm list` showed epoch 18. It now waits up
 to 30 s while the directory answers, so a stale list remains possible only after that timeout or a
 failed directory read (2 s timeout).
+
+## A pause that outlives its resume
+
+This one broke no safety promise, but left a drain paused for good. The history check found it once in CI: a migration never ended. I suspected the
+new pacing of introductions, and then the page transport. Nine checks at once reproduced it in a minute, with a host that said "the drain is
+paused", and etcd's revisions showed three pauses, two resumes, and a fourth pause.
+
+A client sends a request to further hosts while the first is slow, on the grounds that each request is idempotent. A pause is not, once a resume
+lies between its copies, and a host that had been cut off from etcd went on with its copy after the client had its answer.
+
+Each update now has a random id, and a drain's record keeps the last 32. A timestamp would have needed the clients' clocks, and a condition on
+the directive's generation fails for a host that first reads it after the resume. **Still open:** a late copy of an update that matched no drain, of a
+`drain` that starts one, or of a cordon or uncordon, can also take effect after a later command.

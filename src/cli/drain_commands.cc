@@ -15,6 +15,7 @@
 #include "cli/drain_output.h"
 #include "cli/drain_progress.h"
 #include "client/lost_vms.h"
+#include "client/random_id.h"
 #include "daemon/wall_clock.h"
 #include "drain/drain_client.h"
 #include "drain/drain_settings.h"
@@ -228,6 +229,7 @@ DrainHandler CreateUpdateHandler(v1::UpdateDrainsRequest::Action action, std::st
     v1::UpdateDrainsRequest request;
     request.set_id(arguments.id);
     request.set_action(action);
+    request.set_request_id(DrawRandomId());
     *request.mutable_settings() = arguments.settings;
     const auto reply = client.CallAnyHost<v1::UpdateDrainsResponse>(request);
     if (!reply.ok()) return reply.status();

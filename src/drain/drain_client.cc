@@ -67,6 +67,19 @@ absl::StatusOr<v1::DrainList> ListDrains(const DrainSnapshot& snapshot,
   return list;
 }
 
+// Adds the drains that an earlier copy of the request has updated, and returns whether there is
+// one.
+bool FindUpdatedDrains(const DrainSnapshot& snapshot, uint64_t request_id,
+                       std::set<uint64_t>& ids) {
+  bool has_updated = false;
+  for (const auto& [id, drain] : snapshot.drains) {
+    if (std::ranges::count(drain.record.request_ids(), request_id) == 0) continue;
+    ids.insert(id);
+    has_updated = true;
+  }
+  return has_updated;
+}
+
 // `selected_ids` lasts across conflicts, since a repeated cancel no longer selects its drains.
 absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
                                                      const v1::UpdateDrainsRequest& request,
@@ -77,8 +90,9 @@ absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
     return absl::InvalidArgumentError(
         fmt::format("action {} is unknown", static_cast<int>(request.action())));
   }
-  const auto ids = SelectDrains(snapshot, request.id(), now_unix_ms);
+  auto ids = SelectDrains(snapshot, request.id(), now_unix_ms);
   if (!ids.ok()) return ids.status();
+  if (FindUpdatedDrains(snapshot, request.request_id(), selected_ids)) ids->clear();
   for (const uint64_t id : *ids) {
     if (IsFinal(DeriveDrainStatus(snapshot, snapshot.drains.at(id), now_unix_ms, false).state())) {
       continue;

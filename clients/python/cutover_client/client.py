@@ -1,5 +1,6 @@
 """The operator's calls: hosts, VMs, cordons and drains."""
 
+import secrets
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -116,6 +117,7 @@ class Client:
             id=check_drain_id(drain_id),
             action=action,
             settings=conversions.encode_settings(settings),
+            request_id=secrets.randbits(64),
         )
         reply_type = drain_pb2.UpdateDrainsResponse
         self._connection.call_method("DrainService/UpdateDrains", request, reply_type)
