@@ -101,6 +101,6 @@ A client sends a request to further hosts while the first is slow, on the ground
 lies between its copies, and a host that had been cut off from etcd went on with its copy after the client had its answer.
 
 Each update now has a random id, and a drain's record keeps the last 32. A timestamp would have needed the clients' clocks, and a condition on
-the directive's generation fails for a host that first reads it after the resume. **Still open:** a late copy of an update that matched no drain, of a
-`drain` that starts one, or of a cordon or uncordon, can also take effect after a later command.
+the directive's generation fails for a host that first reads it after the resume. That fix was too shallow, and
+[late-commands.md](late-commands.md) describes its replacement.
 So can one for a drain of 127 or more hosts, which takes several transactions: only the last compares the drain's record.

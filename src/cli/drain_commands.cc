@@ -15,7 +15,6 @@
 #include "cli/drain_output.h"
 #include "cli/drain_progress.h"
 #include "client/lost_vms.h"
-#include "client/random_id.h"
 #include "daemon/wall_clock.h"
 #include "drain/drain_client.h"
 #include "drain/drain_settings.h"
@@ -179,7 +178,7 @@ absl::StatusOr<int> RunDrain(ClusterClient& client, const DrainArguments& argume
   if (arguments.is_dry_run) return RunDryRun(client, arguments, is_json);
   const auto initial_hosts = client.CallAnyHost<v1::ListHostsReply>(v1::ListHostsRequest());
   if (!initial_hosts.ok()) return initial_hosts.status();
-  const auto started = client.CallAnyHost<v1::StartDrainResponse>(arguments.GetStartRequest());
+  const auto started = client.SendCommand<v1::StartDrainResponse>(arguments.GetStartRequest());
   if (!started.ok()) return started.status();
   const std::string message =
       fmt::format("{} drain {}", started->was_joined() ? "joined" : "started", started->id());
@@ -229,9 +228,8 @@ DrainHandler CreateUpdateHandler(v1::UpdateDrainsRequest::Action action, std::st
     v1::UpdateDrainsRequest request;
     request.set_id(arguments.id);
     request.set_action(action);
-    request.set_request_id(DrawRandomId());
     *request.mutable_settings() = arguments.settings;
-    const auto reply = client.CallAnyHost<v1::UpdateDrainsResponse>(request);
+    const auto reply = client.SendCommand<v1::UpdateDrainsResponse>(request);
     if (!reply.ok()) return reply.status();
     if (is_json) {
       PrintJson({{"ids", std::vector<uint64_t>(reply->ids().begin(), reply->ids().end())}});

@@ -82,7 +82,7 @@ absl::StatusOr<int> RunCordon(ClusterClient& client, const HostNames& names, boo
     request.add_hosts(name);
   }
   request.set_is_cordoned(is_cordoned);
-  CUTOVER_RETURN_IF_ERROR(client.CallAnyHost<v1::SetCordonReply>(request).status());
+  CUTOVER_RETURN_IF_ERROR(client.SendCommand<v1::SetCordonReply>(request).status());
   return PrintResults(names, std::vector<absl::Status>(names.size()),
                       is_cordoned ? "cordoned" : "uncordoned", is_json);
 }

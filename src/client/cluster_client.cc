@@ -6,6 +6,8 @@
 #include <random>
 #include <thread>
 
+#include "cutover/v1/api.pb.h"
+
 namespace cutover {
 namespace {
 
@@ -39,6 +41,14 @@ ClusterClient::ClusterClient(std::filesystem::path directory, ClusterConfig conf
       config_(ShuffleEndpoints(std::move(config))),
       credentials_(std::move(credentials)),
       rpc_(GetCredentials()) {}
+
+absl::StatusOr<uint64_t> ClusterClient::GetLogSegment() {
+  const auto reply = CallAnyHost<v1::GetLogSegmentReply>(v1::GetLogSegmentRequest());
+  // An upgrade drains the hosts of the earlier version, so commands must work through them.
+  if (absl::IsUnimplemented(reply.status())) return 0;
+  if (!reply.ok()) return reply.status();
+  return reply->log_segment();
+}
 
 void ClusterClient::RetryUntilAnswered(Duration timeout,
                                        const std::function<absl::Status(Duration)>& call) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/cluster_config.h"
+#include "client/random_id.h"
 #include "rpc/rpc_client.h"
 
 namespace cutover {
@@ -35,7 +36,7 @@ class ClusterClient {
 
   // Calls endpoints until one gives a reply or an error that is not retryable, or until `timeout`.
   // It fails sooner if every endpoint refuses the connection. Several hosts may execute the
-  // request, so it must be idempotent.
+  // request, even after this returns, so a change needs SendCommand.
   template <typename Reply>
   absl::StatusOr<Reply> CallAnyHost(const google::protobuf::Message& request,
                                     Duration timeout = kDefaultCallTimeout) {
@@ -47,6 +48,20 @@ class ClusterClient {
     if (IsConnectionError(result.status())) return DescribeConnectionError(result.status());
     return result;
   }
+
+  // CallAnyHost for a request that has `request_id` and `log_segment`. It takes effect at most
+  // once.
+  template <typename Reply, typename Request>
+  absl::StatusOr<Reply> SendCommand(Request request) {
+    const absl::StatusOr<uint64_t> log_segment = GetLogSegment();
+    if (!log_segment.ok()) return log_segment.status();
+    request.set_request_id(DrawRandomId());
+    request.set_log_segment(*log_segment);
+    return CallAnyHost<Reply>(request);
+  }
+
+  // 0 if the host that answers is older than the command log.
+  absl::StatusOr<uint64_t> GetLogSegment();
 
  private:
   void RetryUntilAnswered(Duration timeout, const std::function<absl::Status(Duration)>& call);

@@ -72,7 +72,8 @@ std::vector<HostReport*> QueryOnce(RpcClient& rpc, const v1::GetHostStatusReques
   return failed_hosts;
 }
 
-absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const HostReport& host) {
+absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const HostReport& host,
+                       uint64_t log_segment) {
   const v1::HostInfo& info = host.status.info();
   // The host that serves the call checks this too, but it may be cut off from a host that runs.
   if (host.is_reachable) {
@@ -82,6 +83,9 @@ absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const
   if (endpoints.size() > 1) std::erase(endpoints, info.api_address());
   v1::FenceHostRequest request;
   request.set_host(info.name());
+  request.set_incarnation(info.incarnation());
+  request.set_request_id(DrawRandomId());
+  request.set_log_segment(log_segment);
   return rpc.CallFirst<v1::FenceHostReply>(endpoints, request, kDefaultCallTimeout).status();
 }
 
@@ -136,11 +140,13 @@ absl::StatusOr<v1::HostInfo> GetHost(ClusterClient& client, const std::string& n
 }
 
 std::vector<absl::Status> FenceHosts(ClusterClient& client, const std::vector<HostReport>& hosts) {
-  std::vector<absl::Status> results(hosts.size());
+  const absl::StatusOr<uint64_t> log_segment = client.GetLogSegment();
+  std::vector<absl::Status> results(hosts.size(), log_segment.status());
+  if (!log_segment.ok()) return results;
   const size_t thread_count = std::min(hosts.size(), kMaxThreadCount);
   RunOnThreads(client, thread_count, [&](RpcClient& rpc, size_t thread_index) {
     for (size_t index = thread_index; index < hosts.size(); index += thread_count) {
-      results[index] = FenceHost(rpc, client.GetEndpoints(), hosts[index]);
+      results[index] = FenceHost(rpc, client.GetEndpoints(), hosts[index], *log_segment);
     }
   });
   return results;

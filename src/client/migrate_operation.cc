@@ -1,5 +1,6 @@
 #include "client/migrate_operation.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -29,13 +30,21 @@ class MigrateOperation {
   absl::StatusOr<MigrateResult> Run();
 
  private:
+  enum class Activity : uint8_t {
+    kMayMove,
+    // The source has no attempt, but may still hold the request, or wait to try again.
+    kSourceIsIdle,
+    kEnded,
+  };
+
   absl::Status FindSource();
   absl::StatusOr<v1::MigrateVmReply> CallSource();
   bool IsRecordedAsMoved(const v1::VmInfo& vm) const;
   void WaitForRecord(const v1::AttemptSummary& attempt);
   absl::StatusOr<MigrateResult> WaitForResultWithoutSource(const absl::Status& cause);
-  bool CanStillMove(const v1::GetVmReply& record);
-  std::optional<MigrateResult> DecideWithoutSource(const std::string& cause);
+  Activity ProbeHosts(const v1::GetVmReply& record);
+  std::optional<absl::StatusOr<MigrateResult>> DecideWithoutSource(const std::string& cause);
+  absl::Status CreateUnknownResultError(const std::string& cause) const;
   MigrateResult CreateFailure(std::string reason) const;
 
   ClusterClient& client_;
@@ -44,6 +53,7 @@ class MigrateOperation {
   // The VM before the call.
   v1::VmInfo initial_;
   std::string source_address_;
+  uint64_t source_epoch_ = 0;
 };
 
 absl::StatusOr<MigrateResult> MigrateOperation::Run() {
@@ -83,10 +93,13 @@ absl::Status MigrateOperation::FindSource() {
                                                      initial_.source(), initial_.destination()));
   }
   source_address_ = record->api_addresses().empty() ? "" : record->api_addresses(0);
-  const absl::Status status = locator_.AskHost(source_address_, kDefaultCallTimeout).status();
-  if (status.ok()) return status;
-  return absl::UnavailableError(fmt::format("its host {} is unreachable: {}", initial_.host(),
-                                            std::string(status.message())));
+  const auto local = locator_.AskHost(source_address_, kDefaultCallTimeout);
+  if (!local.ok()) {
+    return absl::UnavailableError(fmt::format("its host {} is unreachable: {}", initial_.host(),
+                                              std::string(local.status().message())));
+  }
+  source_epoch_ = std::max(local->epoch(), initial_.epoch());
+  return absl::OkStatus();
 }
 
 absl::StatusOr<v1::MigrateVmReply> MigrateOperation::CallSource() {
@@ -94,6 +107,7 @@ absl::StatusOr<v1::MigrateVmReply> MigrateOperation::CallSource() {
   request.set_id(locator_.GetId());
   request.set_destination(options_.destination);
   request.set_require_peers(options_.require_peers);
+  request.set_max_epoch(source_epoch_);
   TimePoint last_answer_time = GetSteadyTime();
   const auto should_stop_waiting = [&] {
     if (locator_.AskHost(source_address_, kProbeTimeout).ok()) {
@@ -137,29 +151,39 @@ absl::StatusOr<MigrateResult> MigrateOperation::WaitForResultWithoutSource(
   const std::string reason = fmt::format("source {} failed during the call ({})", initial_.host(),
                                          std::string(cause.message()));
   for (const TimePoint deadline = GetSteadyTime() + kSilenceTimeout; GetSteadyTime() < deadline;) {
-    if (std::optional<MigrateResult> result = DecideWithoutSource(reason)) return *result;
+    if (auto result = DecideWithoutSource(reason)) return *result;
     std::this_thread::sleep_for(kPollInterval);
   }
-  return absl::UnavailableError(
-      fmt::format("the result is not yet known, since {}; `cutover vm show {}` will give it",
-                  reason, locator_.GetName()));
+  return CreateUnknownResultError(reason);
 }
 
-bool MigrateOperation::CanStillMove(const v1::GetVmReply& record) {
-  return std::ranges::any_of(record.api_addresses(), [this](const std::string& address) {
+absl::Status MigrateOperation::CreateUnknownResultError(const std::string& cause) const {
+  return absl::UnavailableError(
+      fmt::format("the result is not yet known, since {}; `cutover vm show {}` will give it", cause,
+                  locator_.GetName()));
+}
+
+MigrateOperation::Activity MigrateOperation::ProbeHosts(const v1::GetVmReply& record) {
+  Activity activity = Activity::kEnded;
+  for (const std::string& address : record.api_addresses()) {
     const absl::StatusOr<v1::FindLocalVmReply> reply = locator_.AskHost(address, kProbeTimeout);
     if (address != source_address_) {
-      return !reply.ok() || reply->presence() != v1::VM_PRESENCE_ABSENT;
+      if (!reply.ok() || reply->presence() != v1::VM_PRESENCE_ABSENT) return Activity::kMayMove;
+    } else if (reply.ok() && reply->presence() == v1::VM_PRESENCE_OWNED) {
+      activity = Activity::kSourceIsIdle;
+    } else if (!absl::StrContains(reply.status().message(), "Connection refused")) {
+      // A source that is silent or has no route may be paused or cut off. One that refuses the
+      // connection is gone.
+      return Activity::kMayMove;
     }
-    // A source that is silent may be paused. One that refuses the connection is gone.
-    return reply.ok() ? reply->presence() != v1::VM_PRESENCE_OWNED
-                      : !absl::IsUnavailable(reply.status());
-  });
+  }
+  return activity;
 }
 
-std::optional<MigrateResult> MigrateOperation::DecideWithoutSource(const std::string& cause) {
+std::optional<absl::StatusOr<MigrateResult>> MigrateOperation::DecideWithoutSource(
+    const std::string& cause) {
   const absl::StatusOr<v1::GetVmReply> before = locator_.ReadDirectory(kProbeTimeout);
-  const bool can_still_move = !before.ok() || CanStillMove(*before);
+  const Activity activity = before.ok() ? ProbeHosts(*before) : Activity::kMayMove;
   // The VM may have settled and moved on while its hosts were asked.
   const absl::StatusOr<v1::GetVmReply> after = locator_.ReadDirectory(kProbeTimeout);
   if (!after.ok()) {
@@ -176,7 +200,9 @@ std::optional<MigrateResult> MigrateOperation::DecideWithoutSource(const std::st
                                            : fmt::format("{}, and another request moved it to {}",
                                                          cause, vm.host())};
   }
-  if (can_still_move || vm.destination() != before->vm().destination()) return std::nullopt;
+  if (activity == Activity::kMayMove || vm.destination() != before->vm().destination())
+    return std::nullopt;
+  if (activity == Activity::kSourceIsIdle) return CreateUnknownResultError(cause);
   return CreateFailure(cause);
 }
 

@@ -1,10 +1,12 @@
 #include "client/migrate_operation.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
 
 #include "base/host_port.h"
+#include "client/vm_operations.h"
 #include "rpc/rpc_server.h"
 
 namespace cutover {
@@ -68,6 +70,51 @@ TEST_F(MigrateOperationTest, ReturnsTheSourcesResultIfTheRecordCannotBeRead) {
   const MigrateResult result = Migrate(1, absl::NotFoundError("the VM was destroyed"));
   EXPECT_EQ(read_count_, 1);
   EXPECT_EQ(result.attempt.value().outcome(), v1::MIGRATION_OUTCOME_ABORTED);
+}
+
+// An owner that stays alive, while the caller of a change gets no answer.
+class UnansweredRequestTest : public testing::Test {
+ protected:
+  UnansweredRequestTest() {
+    server_->SetExecutor([](const std::function<void()>& task) { task(); });
+    server_->AddMethod<v1::FindLocalVmRequest, v1::FindLocalVmReply>(
+        [](const auto&, const auto& responder) {
+          v1::FindLocalVmReply reply;
+          reply.set_presence(v1::VM_PRESENCE_OWNED);
+          reply.set_epoch(3);
+          responder.Send(reply);
+        });
+    server_->AddMethod<v1::GetVmRequest, v1::GetVmReply>(
+        [this](const auto&, const auto& responder) {
+          v1::GetVmReply reply;
+          reply.mutable_vm()->set_state(v1::VmInfo::RUNNING);
+          reply.add_api_addresses(address_);
+          responder.Send(reply);
+        });
+  }
+
+  std::unique_ptr<RpcServer> server_ = RpcServer::Create("127.0.0.1:0", nullptr).value();
+  std::string address_ = HostPort{"127.0.0.1", server_->GetPort()}.Format();
+  ClusterClient client_{{}, {.endpoints = {address_}, .tls = false}, std::nullopt};
+};
+
+TEST_F(UnansweredRequestTest, MigrateReportsAnUnknownResult) {
+  server_->AddMethod<v1::MigrateVmRequest, v1::MigrateVmReply>(
+      [](const auto& request, const auto&) { EXPECT_EQ(request.max_epoch(), 3); });
+  server_->Start();
+
+  EXPECT_THAT(MigrateVm(client_, "web", {}).status().ToString(),
+              testing::HasSubstr("not yet known"));
+}
+
+TEST_F(UnansweredRequestTest, DestroyReportsAnUnknownResultIfItsRetryIsRefused) {
+  server_->AddMethod<v1::DestroyVmRequest, v1::DestroyVmReply>(
+      [call_count = 0](const auto&, const auto& responder) mutable {
+        if (call_count++ > 0) responder.Send(absl::FailedPreconditionError("the VM is migrating"));
+      });
+  server_->Start();
+
+  EXPECT_THAT(DestroyVm(client_, "web").ToString(), testing::HasSubstr("not yet known"));
 }
 
 }  // namespace

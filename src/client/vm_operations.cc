@@ -97,6 +97,7 @@ absl::Status DestroyVm(ClusterClient& client, const std::string& name) {
   CUTOVER_RETURN_IF_ERROR(ValidateName("VM", name));
   VmLocator locator(client, name);
   const TimePoint deadline = GetSteadyTime() + kDefaultCallTimeout;
+  bool has_unanswered_copy = false;
   for (bool was_sent = false;; was_sent = true) {
     absl::Status status = locator.WaitForOwner(deadline - GetSteadyTime());
     if (absl::IsNotFound(status) && was_sent) return absl::OkStatus();
@@ -107,7 +108,14 @@ absl::Status DestroyVm(ClusterClient& client, const std::string& name) {
     status = client.GetRpc()
                  .Call<v1::DestroyVmReply>(locator.GetAddress(), request, kDefaultCallTimeout)
                  .status();
+    if (has_unanswered_copy && !status.ok() && !IsRetryable(status)) {
+      return absl::UnavailableError(
+          fmt::format("the result is not yet known, since an earlier request had no answer and may "
+                      "still destroy VM {}; the latest was refused: {}",
+                      name, std::string(status.message())));
+    }
     if (!IsRetryable(status) || GetSteadyTime() >= deadline) return status;
+    has_unanswered_copy |= IsConnectionError(status);
     std::this_thread::sleep_for(kRetryDelay);
   }
 }

@@ -4,7 +4,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
+#include <map>
 
 #include "base/check.h"
 #include "daemon/api_conversions.h"
@@ -52,6 +52,7 @@ void FleetService::AddMethod(RpcServer& server,
 void FleetService::AddMethods(RpcServer& server) {
   AddMethod(server, &FleetService::ListHosts);
   AddMethod(server, &FleetService::GetHost);
+  AddMethod(server, &FleetService::GetLogSegment);
   AddMethod(server, &FleetService::SetCordon);
   AddMethod(server, &FleetService::FenceHost);
   AddMethod(server, &FleetService::ListVms);
@@ -90,15 +91,27 @@ absl::StatusOr<v1::HostInfo> FleetService::GetHost(const v1::GetHostRequest& req
   return ConvertHost(*host);
 }
 
+absl::StatusOr<v1::GetLogSegmentReply> FleetService::GetLogSegment(
+    const v1::GetLogSegmentRequest& /*request*/) const {
+  const auto segment = directory_.Await<absl::StatusOr<uint64_t>>(
+      [](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
+        return ReadLogSegment(client, kDirectoryTimeout, done);
+      });
+  if (!segment.ok()) return segment.status();
+  v1::GetLogSegmentReply reply;
+  reply.set_log_segment(*segment);
+  return reply;
+}
+
 absl::StatusOr<v1::SetCordonReply> FleetService::SetCordon(
     const v1::SetCordonRequest& request) const {
-  const std::set<std::string> names(request.hosts().begin(), request.hosts().end());
-  CUTOVER_RETURN_IF_ERROR(
-      AwaitDrainClient<absl::Status>(directory_, [&](DrainClient& client, auto done) {
-        client.SetCordon({names.begin(), names.end()}, request.is_cordoned(), done);
-      }));
-  spdlog::info("{} {}", request.is_cordoned() ? "cordoned" : "uncordoned", fmt::join(names, ", "));
-  return v1::SetCordonReply();
+  auto reply = AwaitDrainClient<absl::StatusOr<v1::SetCordonReply>>(
+      directory_, [&](DrainClient& client, auto done) { client.SetCordon(request, done); });
+  if (reply.ok()) {
+    spdlog::info("{} {}", request.is_cordoned() ? "cordoned" : "uncordoned",
+                 fmt::join(request.hosts(), ", "));
+  }
+  return reply;
 }
 
 absl::Status FleetService::CheckHostIsSilent(const HostView& host) const {
@@ -122,15 +135,37 @@ absl::Status FleetService::CheckHostIsSilent(const HostView& host) const {
                   host.record.ref().name(), host.record.api_address()));
 }
 
+absl::StatusOr<v1::FenceHostReply> FleetService::DecideFence(const HostView& host,
+                                                             uint64_t incarnation) const {
+  const v1::HostRef& latest = host.record.ref();
+  if (incarnation > latest.incarnation()) {
+    return absl::NotFoundError(
+        fmt::format("host '{}' has no incarnation {}", latest.name(), incarnation));
+  }
+  v1::FenceHostReply reply;
+  reply.set_incarnation(incarnation != 0 ? incarnation : latest.incarnation());
+  if (reply.incarnation() == latest.incarnation() && !host.is_fenced) {
+    CUTOVER_RETURN_IF_ERROR(CheckHostIsSilent(host));
+  }
+  return reply;
+}
+
+// A refusal is recorded too, since a slower copy's probe may find the same host silent.
 absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(
     const v1::FenceHostRequest& request) const {
   const absl::StatusOr<HostView> host = directory_.GetHost(request.host());
-  if (!host.ok()) return host.status();
-  v1::FenceHostReply reply;
-  reply.set_incarnation(host->record.ref().incarnation());
-  if (!host->is_fenced) CUTOVER_RETURN_IF_ERROR(CheckHostIsSilent(*host));
-  CUTOVER_RETURN_IF_ERROR(directory_.FenceHost(request.host(), reply.incarnation()).status());
-  spdlog::warn("fenced incarnation {} of host {}", reply.incarnation(), request.host());
+  if (!host.ok() && !absl::IsNotFound(host.status())) return host.status();
+  const absl::StatusOr<v1::FenceHostReply> decision =
+      host.ok() ? DecideFence(*host, request.incarnation()) : host.status();
+  auto reply = DecodeCommandResult<v1::FenceHostReply>(directory_.Await<CommandResult>(
+      [&](StoreClient& /*client*/, FleetDirectory& fleet, auto done) {
+        return fleet.RunFenceCommand(CommandId::FromRequest(request), request.host(),
+                                     decision.ok() ? decision->incarnation() : 0,
+                                     EncodeCommandResult(decision), done);
+      }));
+  if (reply.ok()) {
+    spdlog::warn("fenced incarnation {} of host {}", reply->incarnation(), request.host());
+  }
   return reply;
 }
 

@@ -33,6 +33,8 @@ class FleetService {
 
   absl::StatusOr<v1::ListHostsReply> ListHosts(const v1::ListHostsRequest& request) const;
   absl::StatusOr<v1::HostInfo> GetHost(const v1::GetHostRequest& request) const;
+  absl::StatusOr<v1::GetLogSegmentReply> GetLogSegment(
+      const v1::GetLogSegmentRequest& request) const;
   absl::StatusOr<v1::SetCordonReply> SetCordon(const v1::SetCordonRequest& request) const;
   absl::StatusOr<v1::FenceHostReply> FenceHost(const v1::FenceHostRequest& request) const;
   absl::StatusOr<v1::ListVmsReply> ListVms(const v1::ListVmsRequest& request) const;
@@ -41,6 +43,7 @@ class FleetService {
 
   absl::StatusOr<VmView> ReadVm(const v1::GetVmRequest& request) const;
   absl::Status CheckHostIsSilent(const HostView& host) const;
+  absl::StatusOr<v1::FenceHostReply> DecideFence(const HostView& host, uint64_t incarnation) const;
   void OfferIfOrphaned(const VmView& view) const;
 
   BlockingDirectory directory_;

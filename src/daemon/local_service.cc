@@ -77,7 +77,10 @@ v1::FindLocalVmReply LocalService::FindLocalVm(const v1::FindLocalVmRequest& req
   if (!vm.has_value()) return reply;
   reply.set_id(static_cast<uint64_t>(*vm));
   const std::optional<LocalVm> local = context_.host.FindVm(*vm);
-  if (local.has_value()) reply.set_presence(ConvertResidency(local->residency));
+  if (local.has_value()) {
+    reply.set_presence(ConvertResidency(local->residency));
+    reply.set_epoch(local->epoch);
+  }
   const std::string next_host =
       local.has_value() ? local->destination : context_.host.FindOwner(*vm).value_or("");
   if (const auto known = known_hosts_.find(next_host); known != known_hosts_.end()) {
@@ -151,7 +154,8 @@ void LocalService::MigrateVm(const v1::MigrateVmRequest& request,
   }
   context_.drain_agent.MigrateVm({.vm = VmId{request.id()},
                                   .destination = request.destination(),
-                                  .migration = {.require_peers = request.require_peers()}},
+                                  .migration = {.require_peers = request.require_peers()},
+                                  .max_epoch = request.max_epoch()},
                                  [responder](const absl::StatusOr<v1::AttemptSummary>& attempt) {
                                    if (!attempt.ok()) return responder.Send(attempt.status());
                                    v1::MigrateVmReply reply;

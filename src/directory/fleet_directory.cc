@@ -35,6 +35,27 @@ absl::StatusOr<HostView> DecodeNamedHost(const std::string& name,
   return DecodeHost(*entry);
 }
 
+absl::StatusOr<StoreClient::KeyUpdate> PlanFence(const std::string& name, uint64_t incarnation,
+                                                 const std::optional<KeyValue>& entry) {
+  absl::StatusOr<HostView> host = DecodeNamedHost(name, entry);
+  if (!host.ok()) return host.status();
+  if (IsIncarnationFenced(entry, incarnation)) return StoreClient::KeyUpdate::Keep();
+  if (host->record.ref().incarnation() != incarnation) {
+    return absl::NotFoundError(fmt::format("host '{}' has no incarnation {}", name, incarnation));
+  }
+  host->is_fenced = true;
+  return StoreClient::KeyUpdate::Put(EncodeHost(*host));
+}
+
+CommandPlan PlanFenceCommand(const std::string& name, uint64_t incarnation,
+                             const CommandResult& result, const std::optional<KeyValue>& entry) {
+  if (!result.ok()) return {result};
+  const absl::StatusOr<StoreClient::KeyUpdate> update = PlanFence(name, incarnation, entry);
+  if (!update.ok()) return {update.status()};
+  if (!entry || update->action == StoreClient::KeyUpdate::Action::kKeep) return {result};
+  return {result, {{StoreOperation::Put(entry->key, update->value), entry->revision}}};
+}
+
 absl::StatusOr<std::vector<HostView>> DecodeHosts(const std::vector<KeyValue>& entries) {
   std::vector<HostView> hosts;
   hosts.reserve(entries.size());
@@ -121,23 +142,33 @@ RequestHandle FleetDirectory::FenceHost(const std::string& name, uint64_t incarn
   if (absl::Status status = ValidateName("host", name); !status.ok()) {
     return FailLater(client_, std::move(done), status);
   }
-  const auto fence =
-      [name, incarnation](
-          const std::optional<KeyValue>& entry) -> absl::StatusOr<StoreClient::KeyUpdate> {
-    absl::StatusOr<HostView> host = DecodeNamedHost(name, entry);
-    if (!host.ok()) return host.status();
-    if (IsIncarnationFenced(entry, incarnation)) return StoreClient::KeyUpdate::Keep();
-    if (host->record.ref().incarnation() != incarnation) {
-      return absl::NotFoundError(fmt::format("host '{}' has no incarnation {}", name, incarnation));
-    }
-    host->is_fenced = true;
-    return StoreClient::KeyUpdate::Put(EncodeHost(*host));
+  const auto fence = [name, incarnation](const std::optional<KeyValue>& entry) {
+    return PlanFence(name, incarnation, entry);
   };
   return client_.UpdateKey(GetHostKey(name), GetGuards(), fence, timeout_,
                            ConvertResult<std::optional<KeyValue>>(
                                std::move(done), [name](const std::optional<KeyValue>& entry) {
                                  return DecodeNamedHost(name, entry);
                                }));
+}
+
+RequestHandle FleetDirectory::RunFenceCommand(const CommandId& id, const std::string& name,
+                                              uint64_t incarnation, const CommandResult& result,
+                                              ResultCallback<std::string> done) {
+  if (absl::Status status = ValidateName("host", name); !status.ok()) {
+    return FailLater(client_, std::move(done), status);
+  }
+  const auto create_plan = [this, name, incarnation, result](ResultCallback<CommandPlan> on_plan) {
+    return client_.Commit(
+        {.on_success = {StoreOperation::Get(GetHostKey(name))}}, timeout_,
+        ConvertResult<TransactionResult>(std::move(on_plan), [=](const TransactionResult& read) {
+          return PlanFenceCommand(name, incarnation, result, read.GetEntry(0));
+        }));
+  };
+  return RunCommand(
+      client_, {id, create_plan, GetGuards()}, timeout_,
+      ConvertResult<CommandOutcome>(std::move(done),
+                                    [](const CommandOutcome& outcome) { return outcome.result; }));
 }
 
 RequestHandle FleetDirectory::ResolveVmName(const std::string& name, ResultCallback<VmId> done) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "directory/command.h"
 #include "directory/schema.h"
 #include "directory/store_client.h"
 #include "directory/vm_directory.h"
@@ -29,6 +30,11 @@ class FleetDirectory {
   // change if a successor has registered.
   [[nodiscard]] RequestHandle FenceHost(const std::string& name, uint64_t incarnation,
                                         ResultCallback<HostView> done);
+  // FenceHost as an operator's command. If `result` is an error, the command records that refusal
+  // and fences nothing. `done` receives the result of whichever copy finished first.
+  [[nodiscard]] RequestHandle RunFenceCommand(const CommandId& id, const std::string& name,
+                                              uint64_t incarnation, const CommandResult& result,
+                                              ResultCallback<std::string> done);
 
   [[nodiscard]] RequestHandle ResolveVmName(const std::string& name, ResultCallback<VmId> done);
   [[nodiscard]] RequestHandle FindVm(const std::string& name, ResultCallback<VmView> done);

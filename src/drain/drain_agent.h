@@ -27,6 +27,8 @@ struct MigrateVmRequest {
   MigrationRequest migration;
   // If placement chooses, each further attempt follows a backoff and prefers another destination.
   uint32_t max_attempts = 3;
+  // Unless 0, no attempt starts if other requests have raised the VM's epoch above this.
+  Epoch max_epoch = 0;
 };
 
 // One incarnation's part in cordons and drains: it admits VMs, follows the host's directive,
@@ -50,7 +52,7 @@ class DrainAgent : public Admission {
   // Moves one VM. `done` runs later, with the last attempt's summary, or with an error if no
   // attempt could start: NotFound (the destination is unknown), FailedPrecondition (the VM is
   // migrating, or the destination is this host or fenced), ResourceExhausted (no host can take it)
-  // or Unavailable (the VM is not here, or the directory is down).
+  // or Unavailable (the VM is not here or is past max_epoch, or the directory is down).
   virtual void MigrateVm(const MigrateVmRequest& request, MigrateCallback done) = 0;
 
   // Call it after a VM is destroyed, or moved other than through this agent.

@@ -18,40 +18,51 @@ namespace cutover {
 namespace {
 
 // Reads every host and drain, then the reports that DrainPlanner needs.
-DrainOperation ReadFleet(const v1::StartDrainRequest& request) {
-  DrainOperation operation;
-  operation.first_query.AddAllHosts();
-  operation.first_query.AddDrains();
-  operation.get_second_query = [request](const DrainSnapshot& snapshot) {
+DrainQuery ReadFleet(const v1::StartDrainRequest& request) {
+  DrainQuery query;
+  query.first_query.AddAllHosts();
+  query.first_query.AddDrains();
+  query.get_second_query = [request](const DrainSnapshot& snapshot) {
     const auto names = ResolveHosts(snapshot, request).value_or(std::set<std::string>());
-    SnapshotQuery query;
+    SnapshotQuery second_query;
     for (const auto& [name, host] : snapshot.hosts) {
-      if (host.IsDraining() || names.contains(name)) query.AddReport(name);
+      if (host.IsDraining() || names.contains(name)) second_query.AddReport(name);
     }
-    return query;
+    return second_query;
   };
-  return operation;
+  return query;
 }
 
 // Reads the drains, then the hosts of the drain `id`, or for 0 of the open drains and the newest.
-DrainOperation ReadDrains(uint64_t id) {
-  DrainOperation operation;
-  operation.first_query.AddDrains();
-  operation.get_second_query = [id](const DrainSnapshot& snapshot) {
+DrainQuery ReadDrains(uint64_t id) {
+  DrainQuery query;
+  query.first_query.AddDrains();
+  query.get_second_query = [id](const DrainSnapshot& snapshot) {
     std::set<std::string> names;
     for (const auto& [drain_id, drain] : snapshot.drains) {
       const bool is_newest = drain_id == snapshot.drains.rbegin()->first;
       if (id != 0 ? drain_id != id : !drain.IsOpen() && !is_newest) continue;
       for (const auto& member : drain.record.members()) names.insert(member.host());
     }
-    SnapshotQuery query;
+    SnapshotQuery second_query;
     for (const std::string& name : names) {
-      query.AddHost(name);
-      query.AddReport(name);
+      second_query.AddHost(name);
+      second_query.AddReport(name);
     }
-    return query;
+    return second_query;
   };
-  return operation;
+  return query;
+}
+
+// Reads the drains, and the hosts' records and reports.
+DrainQuery ReadHosts(const std::vector<std::string>& names) {
+  DrainQuery query;
+  query.first_query.AddDrains();
+  for (const std::string& name : names) {
+    query.first_query.AddHost(name);
+    query.first_query.AddReport(name);
+  }
+  return query;
 }
 
 absl::StatusOr<v1::DrainList> ListDrains(const DrainSnapshot& snapshot,
@@ -67,41 +78,24 @@ absl::StatusOr<v1::DrainList> ListDrains(const DrainSnapshot& snapshot,
   return list;
 }
 
-// Adds the drains that an earlier copy of the request has updated, and returns whether there is
-// one.
-bool FindUpdatedDrains(const DrainSnapshot& snapshot, uint64_t request_id,
-                       std::set<uint64_t>& ids) {
-  bool has_updated = false;
-  for (const auto& [id, drain] : snapshot.drains) {
-    if (std::ranges::count(drain.record.request_ids(), request_id) == 0) continue;
-    ids.insert(id);
-    has_updated = true;
-  }
-  return has_updated;
-}
-
-// `selected_ids` lasts across conflicts, since a repeated cancel no longer selects its drains.
 absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
                                                      const v1::UpdateDrainsRequest& request,
-                                                     int64_t now_unix_ms,
-                                                     std::set<uint64_t>& selected_ids) {
+                                                     int64_t now_unix_ms) {
   CUTOVER_RETURN_IF_ERROR(ValidateSettings(request.settings()));
   if (!v1::UpdateDrainsRequest::Action_IsValid(request.action())) {
     return absl::InvalidArgumentError(
         fmt::format("action {} is unknown", static_cast<int>(request.action())));
   }
-  auto ids = SelectDrains(snapshot, request.id(), now_unix_ms);
+  const auto ids = SelectDrains(snapshot, request.id(), now_unix_ms);
   if (!ids.ok()) return ids.status();
-  if (FindUpdatedDrains(snapshot, request.request_id(), selected_ids)) ids->clear();
+  v1::UpdateDrainsResponse response;
   for (const uint64_t id : *ids) {
     if (IsFinal(DeriveDrainStatus(snapshot, snapshot.drains.at(id), now_unix_ms, false).state())) {
       continue;
     }
-    selected_ids.insert(id);
+    response.add_ids(id);
     UpdateDrain(snapshot, id, request, now_unix_ms);
   }
-  v1::UpdateDrainsResponse response;
-  response.mutable_ids()->Add(selected_ids.begin(), selected_ids.end());
   return response;
 }
 
@@ -125,7 +119,7 @@ class DrainClientImpl final : public DrainClient {
       : environment_(std::move(environment)), timeout_(retry_timeout) {}
 
   void PlanDrain(const v1::StartDrainRequest& request, Callback<v1::DrainPlan> done) override {
-    Run<v1::DrainPlan>(
+    RunQuery<v1::DrainPlan>(
         ReadFleet(request),
         [request](DrainSnapshot& snapshot) -> absl::StatusOr<v1::DrainPlan> {
           CUTOVER_RETURN_IF_ERROR(ValidateSettings(request.settings()));
@@ -138,8 +132,8 @@ class DrainClientImpl final : public DrainClient {
 
   void StartDrain(const v1::StartDrainRequest& request,
                   Callback<v1::StartDrainResponse> done) override {
-    Run<v1::StartDrainResponse>(
-        ReadFleet(request),
+    RunEdit<v1::StartDrainResponse>(
+        {CommandId::FromRequest(request), ReadFleet(request)},
         [this, request](DrainSnapshot& snapshot) -> absl::StatusOr<v1::StartDrainResponse> {
           CUTOVER_RETURN_IF_ERROR(ValidateSettings(request.settings()));
           return StartOrJoinDrain(snapshot, request, environment_.get_unix_ms());
@@ -148,17 +142,17 @@ class DrainClientImpl final : public DrainClient {
   }
 
   void GetDrains(const v1::GetDrainsRequest& request, Callback<v1::DrainList> done) override {
-    Run<v1::DrainList>(ReadDrains(request.id()), GetLister(request), std::move(done));
+    RunQuery<v1::DrainList>(ReadDrains(request.id()), GetLister(request), std::move(done));
   }
 
   void UpdateDrains(const v1::UpdateDrainsRequest& request,
                     Callback<v1::UpdateDrainsResponse> done) override {
-    DrainOperation operation = ReadDrains(request.id());
-    operation.waits_for_hosts = true;
-    Run<v1::UpdateDrainsResponse>(
-        std::move(operation),
-        [this, request, selected_ids = std::set<uint64_t>()](DrainSnapshot& snapshot) mutable {
-          return ApplyUpdate(snapshot, request, environment_.get_unix_ms(), selected_ids);
+    RunEdit<v1::UpdateDrainsResponse>(
+        {.id = CommandId::FromRequest(request),
+         .query = ReadDrains(request.id()),
+         .waits_for_hosts = true},
+        [this, request](DrainSnapshot& snapshot) {
+          return ApplyUpdate(snapshot, request, environment_.get_unix_ms());
         },
         std::move(done));
   }
@@ -169,8 +163,8 @@ class DrainClientImpl final : public DrainClient {
     v1::GetDrainsRequest request;
     request.set_id(id);
     const auto read_status = [this, request](Callback<v1::DrainList> on_status) {
-      return Begin<v1::DrainList>(ReadDrains(request.id()), GetLister(request),
-                                  std::move(on_status));
+      return BeginQuery<v1::DrainList>(ReadDrains(request.id()), GetLister(request),
+                                       std::move(on_status));
     };
     const uint64_t call_id = next_call_id_++;
     calls_[call_id] =
@@ -178,33 +172,29 @@ class DrainClientImpl final : public DrainClient {
                                       EndCallBefore<v1::DrainStatus>(call_id, std::move(done)));
   }
 
-  void SetCordon(const std::vector<std::string>& hosts, bool is_cordoned,
-                 StatusCallback done) override {
-    const absl::Status validity = ValidateHostNames(hosts);
-    DrainOperation operation{.waits_for_hosts = true};
-    if (validity.ok()) {
-      operation.first_query.AddDrains();
-      for (const std::string& name : hosts) {
-        operation.first_query.AddHost(name);
-        operation.first_query.AddReport(name);
-      }
-    }
-    Run<bool>(
-        std::move(operation),
-        [=](DrainSnapshot& snapshot) -> absl::StatusOr<bool> {
+  void SetCordon(const v1::SetCordonRequest& request, Callback<v1::SetCordonReply> done) override {
+    const std::set<std::string> unique_names(request.hosts().begin(), request.hosts().end());
+    const std::vector<std::string> names(unique_names.begin(), unique_names.end());
+    const absl::Status validity = ValidateHostNames(names);
+    RunEdit<v1::SetCordonReply>(
+        {.id = CommandId::FromRequest(request),
+         .query = validity.ok() ? ReadHosts(names) : DrainQuery(),
+         .waits_for_hosts = true},
+        [names, validity, is_cordoned = request.is_cordoned()](
+            DrainSnapshot& snapshot) -> absl::StatusOr<v1::SetCordonReply> {
           CUTOVER_RETURN_IF_ERROR(validity);
-          for (const std::string& name : hosts) {
+          for (const std::string& name : names) {
             CUTOVER_RETURN_IF_ERROR(SetHostCordon(snapshot, name, is_cordoned));
           }
-          return true;
+          return v1::SetCordonReply();
         },
-        [done = std::move(done)](const absl::StatusOr<bool>& result) { done(result.status()); });
+        std::move(done));
   }
 
   void ListHosts(Callback<std::vector<HostMaintenanceStatus>> done) override {
-    DrainOperation operation;
-    operation.first_query.AddAllHosts();
-    Run<std::vector<HostMaintenanceStatus>>(std::move(operation), DescribeHosts, std::move(done));
+    DrainQuery query;
+    query.first_query.AddAllHosts();
+    RunQuery<std::vector<HostMaintenanceStatus>>(query, DescribeHosts, std::move(done));
   }
 
  private:
@@ -218,17 +208,13 @@ class DrainClientImpl final : public DrainClient {
   }
 
   template <typename Result>
-  RequestHandle Begin(DrainOperation operation, Function<Result> compute, Callback<Result> done) {
-    auto result = std::make_shared<absl::StatusOr<Result>>();
-    operation.apply = [result, compute = std::move(compute)](DrainSnapshot& snapshot) {
-      *result = compute(snapshot);
-      return result->status();
-    };
-    return RunDrainOperation(environment_.store, std::move(operation), timeout_,
-                             [result, done = std::move(done)](const absl::Status& status) {
-                               if (!status.ok()) *result = status;
-                               done(*result);
-                             });
+  RequestHandle BeginQuery(const DrainQuery& query, Function<Result> compute,
+                           Callback<Result> done) {
+    return RunDrainQuery(environment_.store, query, timeout_,
+                         [compute = std::move(compute),
+                          done = std::move(done)](absl::StatusOr<DrainSnapshot> snapshot) {
+                           done(snapshot.ok() ? compute(*snapshot) : snapshot.status());
+                         });
   }
 
   template <typename Result>
@@ -240,10 +226,23 @@ class DrainClientImpl final : public DrainClient {
   }
 
   template <typename Result>
-  void Run(DrainOperation operation, Function<Result> compute, Callback<Result> done) {
+  void RunQuery(const DrainQuery& query, Function<Result> compute, Callback<Result> done) {
     const uint64_t call_id = next_call_id_++;
-    calls_[call_id] = Begin<Result>(std::move(operation), std::move(compute),
-                                    EndCallBefore<Result>(call_id, std::move(done)));
+    calls_[call_id] = BeginQuery<Result>(query, std::move(compute),
+                                         EndCallBefore<Result>(call_id, std::move(done)));
+  }
+
+  template <typename Reply>
+  void RunEdit(DrainCommand command, Function<Reply> edit, Callback<Reply> done) {
+    command.apply = [edit = std::move(edit)](DrainSnapshot& snapshot) {
+      return EncodeCommandResult(edit(snapshot));
+    };
+    const uint64_t call_id = next_call_id_++;
+    calls_[call_id] = RunDrainCommand(
+        environment_.store, std::move(command), timeout_,
+        [done = EndCallBefore<Reply>(call_id, std::move(done))](const CommandResult& result) {
+          done(DecodeCommandResult<Reply>(result));
+        });
   }
 
   DrainEnvironment environment_;
@@ -253,6 +252,13 @@ class DrainClientImpl final : public DrainClient {
 };
 
 }  // namespace
+
+v1::SetCordonRequest CreateCordonRequest(const std::vector<std::string>& hosts, bool is_cordoned) {
+  v1::SetCordonRequest request;
+  request.mutable_hosts()->Add(hosts.begin(), hosts.end());
+  request.set_is_cordoned(is_cordoned);
+  return request;
+}
 
 std::unique_ptr<DrainClient> DrainClient::Create(const DrainEnvironment& environment,
                                                  Duration retry_timeout) {

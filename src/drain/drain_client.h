@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cutover/v1/api.pb.h"
 #include "cutover/v1/drain.pb.h"
 #include "drain/drain_environment.h"
 
@@ -24,12 +25,12 @@ struct HostMaintenanceStatus {
 };
 
 // The operator's side of cordons and drains, on the directory alone. It does no I/O and belongs to
-// one thread. Every call may be repeated. Callbacks run later, and never after the destructor.
+// one thread. Each change is a command (see RunCommand). Callbacks run later, and never after the
+// destructor.
 class DrainClient {
  public:
   template <typename Result>
   using Callback = std::function<void(const absl::StatusOr<Result>&)>;
-  using StatusCallback = std::function<void(const absl::Status&)>;
 
   // A call is retried while the directory is down, and fails with Unavailable after
   // `retry_timeout`.
@@ -52,12 +53,14 @@ class DrainClient {
 
   // NotFound for an unknown host. Uncordoning a host removes it from its drains. `done` runs once
   // the hosts have applied the change, or after a second if one is silent.
-  virtual void SetCordon(const std::vector<std::string>& hosts, bool is_cordoned,
-                         StatusCallback done) = 0;
+  virtual void SetCordon(const v1::SetCordonRequest& request,
+                         Callback<v1::SetCordonReply> done) = 0;
 
   // Every registered host, in ascending order of name.
   virtual void ListHosts(Callback<std::vector<HostMaintenanceStatus>> done) = 0;
 };
+
+v1::SetCordonRequest CreateCordonRequest(const std::vector<std::string>& hosts, bool is_cordoned);
 
 // True unless the drain is running or paused.
 bool HasEnded(const v1::DrainStatus& status);

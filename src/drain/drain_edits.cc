@@ -55,16 +55,6 @@ void RemoveFromDirective(HostEntry& host, uint64_t id) {
   directive.clear_plan();
 }
 
-// A copy of a request lives for seconds, in which an operator makes far fewer updates.
-void RecordRequestId(DrainEntry& drain, uint64_t request_id) {
-  constexpr int kMaxRequestIds = 32;
-  if (request_id == 0) return;
-  auto& ids = *drain.record.mutable_request_ids();
-  if (ids.size() >= kMaxRequestIds) ids.erase(ids.begin());
-  ids.Add(request_id);
-  drain.is_changed = true;
-}
-
 void CloseMember(DrainEntry& drain, records::DrainRecord::Member& member, const HostEntry& host) {
   if (member.final_state() != v1::HOST_DRAIN_STATE_UNSPECIFIED) return;
   member.set_final_state(GetFinalState(host));
@@ -176,7 +166,6 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
 void UpdateDrain(DrainSnapshot& snapshot, uint64_t id, const v1::UpdateDrainsRequest& request,
                  int64_t now_unix_ms) {
   DrainEntry& drain = snapshot.drains.at(id);
-  RecordRequestId(drain, request.request_id());
   for (records::DrainRecord::Member& member : *drain.record.mutable_members()) {
     HostEntry& host = snapshot.hosts[member.host()];
     if (request.action() == v1::UpdateDrainsRequest::ACTION_CANCEL) {

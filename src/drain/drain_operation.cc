@@ -8,111 +8,112 @@
 namespace cutover {
 namespace {
 
-constexpr Duration kMaxConflictDelay = 20ms;
 constexpr Duration kHostTimeout = 1s;
 constexpr Duration kFirstHostPollInterval = 2ms;
 
-class OperationRun {
+bool IsDirectivePending(const HostEntry& host) {
+  return !host.view.is_fenced && !host.HasAppliedDirective();
+}
+
+class DrainCommandRun {
  public:
-  OperationRun(StoreClient& store, DrainOperation operation, Duration timeout,
-               DirectoryStatusCallback done)
+  DrainCommandRun(StoreClient& store, DrainCommand command, Duration timeout,
+                  ResultCallback<std::string> done)
       : store_(store),
-        operation_(std::move(operation)),
+        command_(std::move(command)),
         timeout_(timeout),
         done_(std::move(done)),
-        start_time_(store.GetTimers().Now()),
-        host_timer_(store.GetTimers(), [this] { Finish(absl::OkStatus()); }) {}
-
-  void Start() { Read(operation_.first_query, {}, &OperationRun::ReadRest); }
+        host_timer_(store.GetTimers(), [this] { Finish(); }) {
+    step_ = RunCommand(
+        store_, {command_.id, [this](auto on_plan) { return CreatePlan(std::move(on_plan)); }},
+        timeout_, [this](const absl::StatusOr<CommandOutcome>& outcome) { WaitForHosts(outcome); });
+  }
 
  private:
-  void Read(const SnapshotQuery& query, DrainSnapshot snapshot,
-            void (OperationRun::*next_step)(DrainSnapshot&)) {
-    request_ = ReadSnapshot(store_, query, std::move(snapshot), timeout_,
-                            [this, next_step](absl::StatusOr<DrainSnapshot> result) {
-                              if (result.ok()) {
-                                (this->*next_step)(*result);
-                              } else {
-                                Finish(result.status());
-                              }
-                            });
+  RequestHandle CreatePlan(ResultCallback<CommandPlan> done) {
+    return RunDrainQuery(store_, command_.query, timeout_,
+                         [this, done = std::move(done)](absl::StatusOr<DrainSnapshot> snapshot) {
+                           snapshot.ok() ? done(Apply(*snapshot)) : done(snapshot.status());
+                         });
   }
 
-  void ReadRest(DrainSnapshot& snapshot) {
-    SnapshotQuery query;
-    if (operation_.get_second_query) query = operation_.get_second_query(snapshot);
-    Read(query, std::move(snapshot), &OperationRun::Apply);
-  }
-
-  void Apply(DrainSnapshot& snapshot) {
-    if (const absl::Status status = operation_.apply(snapshot); !status.ok()) {
-      Finish(status);
-      return;
-    }
+  CommandPlan Apply(DrainSnapshot& snapshot) {
+    CommandPlan plan{.result = command_.apply(snapshot)};
+    if (!plan.result.ok()) return plan;
     for (const auto& [name, host] : snapshot.hosts) {
-      if (operation_.waits_for_hosts && host.is_directive_changed) unconfirmed_hosts_.insert(name);
+      if (host.is_directive_changed) unconfirmed_hosts_.insert(name);
     }
-    request_ = WriteChanges(store_, snapshot, timeout_,
-                            [this](const absl::Status& status) { FinishWrite(status); });
+    plan.writes = ListChanges(snapshot);
+    return plan;
   }
 
-  void FinishWrite(const absl::Status& status) {
-    if (absl::IsAborted(status) && store_.GetTimers().Now() - start_time_ < timeout_) {
-      const Duration delay(store_.GetRandom().DrawBelow(kMaxConflictDelay.count()));
-      request_ = store_.Schedule(delay, [this] { Start(); });
-    } else if (status.ok() && !unconfirmed_hosts_.empty()) {
-      host_timer_.StartAfter(kHostTimeout);
-      ScheduleHostPoll();
-    } else {
-      Finish(status);
-    }
+  void WaitForHosts(const absl::StatusOr<CommandOutcome>& outcome) {
+    result_ = outcome.ok() ? outcome->result : outcome.status();
+    if (!result_.ok() || !command_.waits_for_hosts) return Finish();
+    host_timer_.StartAfter(kHostTimeout);
+    if (!outcome->is_from_log) return ScheduleHostPoll();
+    // The log does not say which hosts the other copy changed.
+    step_ = RunDrainQuery(store_, command_.query, timeout_,
+                          [this](const auto& snapshot) { CheckHosts(snapshot); });
   }
 
   void ScheduleHostPoll() {
-    request_ = store_.Schedule(poll_interval_, [this] {
+    if (unconfirmed_hosts_.empty()) return Finish();
+    step_ = store_.Schedule(poll_interval_, [this] {
       SnapshotQuery query;
       for (const std::string& name : unconfirmed_hosts_) query.AddHost(name);
-      Read(query, {}, &OperationRun::CheckHosts);
+      step_ = ReadSnapshot(store_, query, {}, timeout_,
+                           [this](const auto& snapshot) { CheckHosts(snapshot); });
     });
     poll_interval_ *= 2;
   }
 
-  void CheckHosts(DrainSnapshot& snapshot) {
-    for (auto& [name, host] : snapshot.hosts) {
-      if (host.view.is_fenced || host.HasAppliedDirective()) unconfirmed_hosts_.erase(name);
+  // The command has its result, so a failed read only ends the wait.
+  void CheckHosts(const absl::StatusOr<DrainSnapshot>& snapshot) {
+    if (!snapshot.ok()) return Finish();
+    unconfirmed_hosts_.clear();
+    for (const auto& [name, host] : snapshot->hosts) {
+      if (IsDirectivePending(host)) unconfirmed_hosts_.insert(name);
     }
-    if (unconfirmed_hosts_.empty()) {
-      Finish(absl::OkStatus());
-    } else {
-      ScheduleHostPoll();
-    }
+    ScheduleHostPoll();
   }
 
   // The callback may destroy this object.
-  void Finish(const absl::Status& status) {
-    request_ = nullptr;
+  void Finish() {
+    step_ = nullptr;
     host_timer_.Stop();
-    std::exchange(done_, nullptr)(status);
+    std::exchange(done_, nullptr)(std::move(result_));
   }
 
   StoreClient& store_;
-  DrainOperation operation_;
+  DrainCommand command_;
   Duration timeout_;
-  DirectoryStatusCallback done_;
-  TimePoint start_time_;
-  RequestHandle request_;
+  ResultCallback<std::string> done_;
+  CommandResult result_;
   std::set<std::string> unconfirmed_hosts_;
   Duration poll_interval_ = kFirstHostPollInterval;
   Timer host_timer_;
+  RequestHandle step_;
 };
 
 }  // namespace
 
-RequestHandle RunDrainOperation(StoreClient& store, DrainOperation operation, Duration timeout,
-                                DirectoryStatusCallback done) {
-  auto run = std::make_shared<OperationRun>(store, std::move(operation), timeout, std::move(done));
-  run->Start();
-  return run;
+RequestHandle RunDrainQuery(StoreClient& store, const DrainQuery& query, Duration timeout,
+                            ResultCallback<DrainSnapshot> done) {
+  const auto step = std::make_shared<RequestHandle>();
+  const auto read_rest = [&store, get_query = query.get_second_query, timeout, &next = *step,
+                          done = std::move(done)](absl::StatusOr<DrainSnapshot> snapshot) {
+    if (!snapshot.ok() || !get_query) return done(std::move(snapshot));
+    const SnapshotQuery second_query = get_query(*snapshot);
+    next = ReadSnapshot(store, second_query, *std::move(snapshot), timeout, done);
+  };
+  *step = ReadSnapshot(store, query.first_query, {}, timeout, read_rest);
+  return step;
+}
+
+RequestHandle RunDrainCommand(StoreClient& store, DrainCommand command, Duration timeout,
+                              ResultCallback<std::string> done) {
+  return std::make_shared<DrainCommandRun>(store, std::move(command), timeout, std::move(done));
 }
 
 }  // namespace cutover

@@ -2,24 +2,34 @@
 
 #include <functional>
 
+#include "directory/command.h"
 #include "drain/snapshot_io.h"
 
+// The calls of a DrainClient, with StoreClient's rules for threads, handles and callbacks.
 namespace cutover {
 
-// One call of a DrainClient: two rounds of reads, a function of their result, and its writes.
-struct DrainOperation {
+// Two rounds of reads.
+struct DrainQuery {
   SnapshotQuery first_query;
   // Optional.
   std::function<SnapshotQuery(const DrainSnapshot&)> get_second_query;
-  // May edit the snapshot. It runs again on a new snapshot if the write conflicts.
-  std::function<absl::Status(DrainSnapshot&)> apply;
+};
+
+struct DrainCommand {
+  CommandId id;
+  DrainQuery query;
+  // Edits the snapshot. It runs again on a new snapshot if the write conflicts.
+  std::function<CommandResult(DrainSnapshot&)> apply;
   // Wait, for a second at most, until each host has applied its changed directive.
   bool waits_for_hosts = false;
 };
 
-// `timeout` is per transaction, and also bounds the retries after conflicts. It has StoreClient's
-// rules for threads, handles and callbacks.
-[[nodiscard]] RequestHandle RunDrainOperation(StoreClient& store, DrainOperation operation,
-                                              Duration timeout, DirectoryStatusCallback done);
+// `timeout` is per transaction.
+[[nodiscard]] RequestHandle RunDrainQuery(StoreClient& store, const DrainQuery& query,
+                                          Duration timeout, ResultCallback<DrainSnapshot> done);
+
+// `timeout` is as in RunCommand.
+[[nodiscard]] RequestHandle RunDrainCommand(StoreClient& store, DrainCommand command,
+                                            Duration timeout, ResultCallback<std::string> done);
 
 }  // namespace cutover

@@ -167,11 +167,7 @@ bool FakeFleet::RunUntil(const std::function<bool()>& condition, Duration timeou
 }
 
 absl::Status FakeFleet::SetCordon(const std::vector<std::string>& hosts, bool is_cordoned) {
-  std::optional<absl::Status> result;
-  drain_client_->SetCordon(hosts, is_cordoned,
-                           [&](const absl::Status& status) { result = status; });
-  RunUntil([&] { return result.has_value(); });
-  return result.value();
+  return Call(&DrainClient::SetCordon, CreateCordonRequest(hosts, is_cordoned)).status();
 }
 
 absl::StatusOr<v1::AttemptSummary> FakeFleet::MigrateVm(const std::string& host,

@@ -26,11 +26,16 @@ SingleMigration::SingleMigration(StoreClient& store, LocalVms& vms, const std::s
       cache_(store, self_name),
       request_handle_(store.Schedule(0s, [this] { Begin(); })) {}
 
-void SingleMigration::Begin() {
+std::optional<LocalVm> SingleMigration::FindVm() const {
   const std::vector<LocalVm> vms = vms_.ListVms();
   const auto vm = std::ranges::find(vms, request_.vm,
                                     [](const LocalVm& local) { return VmId{local.spec->id()}; });
-  if (vm == vms.end()) {
+  return vm == vms.end() ? std::nullopt : std::optional(*vm);
+}
+
+void SingleMigration::Begin() {
+  const std::optional<LocalVm> vm = FindVm();
+  if (!vm) {
     Finish(CreateAbsenceError());
     return;
   }
@@ -101,6 +106,12 @@ void SingleMigration::ChooseFromPage(const absl::Status& status) {
 }
 
 void SingleMigration::StartAttempt(const HostRef& destination) {
+  if (const Epoch epoch = FindVm().value_or(LocalVm()).epoch;
+      request_.max_epoch != 0 && epoch > request_.max_epoch) {
+    Finish(absl::UnavailableError(fmt::format("VM {} is at epoch {}, above max_epoch {}",
+                                              spec_.name(), epoch, request_.max_epoch)));
+    return;
+  }
   const absl::Status status =
       vms_.StartMigration(request_.vm, destination, request_.migration,
                           [this, destination](const v1::AttemptSummary& summary) {
@@ -123,6 +134,9 @@ void SingleMigration::FinishAttempt(const HostRef& destination, const v1::Attemp
     return;
   }
   last_summary_ = summary;
+  // An aborted attempt leaves the VM at the epoch after its own.
+  if (request_.max_epoch != 0)
+    request_.max_epoch = std::max(request_.max_epoch, summary.epoch() + 1);
   failures_.Record(destination, summary.reason(), now, store_.GetRandom());
   request_handle_ = store_.Schedule(failures_.retry_time - now, [this] { ReadPage(); });
 }

@@ -17,6 +17,7 @@ class SingleMigration {
                   DrainAgent::MigrateCallback done);
 
  private:
+  std::optional<LocalVm> FindVm() const;
   void Begin();
   void StartTowardNamedHost(const absl::StatusOr<DrainSnapshot>& snapshot);
   void ReadPage();

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <deque>
 #include <memory>
 #include <utility>
 
@@ -70,79 +69,12 @@ class SnapshotRead {
   absl::Status status_;
 };
 
-class SnapshotWrite {
- public:
-  SnapshotWrite(StoreClient& store, Duration timeout, DirectoryStatusCallback done)
-      : store_(store), timeout_(timeout), done_(std::move(done)) {}
-
-  void Start(const DrainSnapshot& snapshot) {
-    for (const auto& [id, drain] : snapshot.drains) {
-      if (drain.revision == 0) AddDrain(drain);
-    }
-    for (const auto& [name, host] : snapshot.hosts) {
-      if (!host.is_directive_changed) continue;
-      AddWrite(StoreOperation::Put(GetDirectiveKey(name), host.directive.SerializeAsString()),
-               host.directive_revision);
-    }
-    for (const auto& [id, drain] : snapshot.drains) {
-      if (drain.revision != 0 && (drain.is_changed || drain.is_deleted)) AddDrain(drain);
-    }
-    if (transactions_.empty()) {
-      request_ = store_.Schedule(0s, [this] { SendNext(); });
-    } else {
-      SendNext();
-    }
-  }
-
- private:
-  void AddDrain(const DrainEntry& drain) {
-    const std::string key = GetDrainKey(drain.record.id());
-    AddWrite(drain.is_deleted ? StoreOperation::Delete(key)
-                              : StoreOperation::Put(key, drain.record.SerializeAsString()),
-             drain.revision);
-  }
-
-  void AddWrite(StoreOperation write, Revision expected_revision) {
-    const size_t size_bytes = (2 * write.key.size()) + write.value.size();
-    if (transactions_.empty() ||
-        transactions_.back().on_success.size() == kMaxTransactionOperations ||
-        last_transaction_bytes_ + size_bytes > kMaxTransactionBytes) {
-      transactions_.emplace_back();
-      last_transaction_bytes_ = 0;
-    }
-    last_transaction_bytes_ += size_bytes;
-    transactions_.back().compares.push_back(Compare::RevisionEquals(write.key, expected_revision));
-    transactions_.back().on_success.push_back(std::move(write));
-  }
-
-  void SendNext() {
-    if (transactions_.empty()) {
-      Finish(absl::OkStatus());
-      return;
-    }
-    request_ =
-        store_.Commit(std::move(transactions_.front()), timeout_, [this](const auto& result) {
-          if (!result.ok()) {
-            Finish(result.status());
-          } else if (!result->succeeded) {
-            Finish(absl::AbortedError("another client changed the drain records"));
-          } else {
-            SendNext();
-          }
-        });
-    transactions_.pop_front();
-  }
-
-  // The callback may destroy this object.
-  void Finish(const absl::Status& status) { std::exchange(done_, nullptr)(status); }
-
-  StoreClient& store_;
-  Duration timeout_;
-  DirectoryStatusCallback done_;
-  std::deque<Transaction> transactions_;
-  size_t last_transaction_bytes_ = 0;
-  RequestHandle request_;
-};
+ConditionalWrite BuildDrainWrite(const DrainEntry& drain) {
+  const std::string key = GetDrainKey(drain.record.id());
+  return {drain.is_deleted ? StoreOperation::Delete(key)
+                           : StoreOperation::Put(key, drain.record.SerializeAsString()),
+          drain.revision};
+}
 
 }  // namespace
 
@@ -176,11 +108,23 @@ RequestHandle ReadSnapshot(StoreClient& store, const SnapshotQuery& query, Drain
   return read;
 }
 
-RequestHandle WriteChanges(StoreClient& store, const DrainSnapshot& snapshot, Duration timeout,
-                           DirectoryStatusCallback done) {
-  auto write = std::make_shared<SnapshotWrite>(store, timeout, std::move(done));
-  write->Start(snapshot);
-  return write;
+std::vector<ConditionalWrite> ListChanges(const DrainSnapshot& snapshot) {
+  std::vector<ConditionalWrite> writes;
+  for (const auto& [id, drain] : snapshot.drains) {
+    if (drain.revision == 0) writes.push_back(BuildDrainWrite(drain));
+  }
+  for (const auto& [name, host] : snapshot.hosts) {
+    if (!host.is_directive_changed) continue;
+    writes.push_back(
+        {StoreOperation::Put(GetDirectiveKey(name), host.directive.SerializeAsString()),
+         host.directive_revision});
+  }
+  for (const auto& [id, drain] : snapshot.drains) {
+    if (drain.revision != 0 && (drain.is_changed || drain.is_deleted)) {
+      writes.push_back(BuildDrainWrite(drain));
+    }
+  }
+  return writes;
 }
 
 }  // namespace cutover

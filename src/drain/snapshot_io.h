@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "directory/store_client.h"
+#include "directory/command.h"
 #include "drain/drain_snapshot.h"
 
 // Reads and writes DrainSnapshots, with StoreClient's rules for threads, handles and callbacks.
@@ -29,11 +29,9 @@ struct SnapshotQuery {
                                          DrainSnapshot snapshot, Duration timeout,
                                          ResultCallback<DrainSnapshot> done);
 
-// Writes the changed records, each on the condition that it is as it was read; `done` receives
-// Aborted if one is not. A change to more than about 100 hosts takes several transactions. A new
-// drain is written first and other drains last, so that an interrupted change leaves its hosts
-// pending in an open drain, and repeating the call completes it.
-[[nodiscard]] RequestHandle WriteChanges(StoreClient& store, const DrainSnapshot& snapshot,
-                                         Duration timeout, DirectoryStatusCallback done);
+// The writes of the changed records. A new drain is first and other drains are last, so that an
+// interrupted change leaves its hosts pending in an open drain, and repeating the call completes
+// it.
+std::vector<ConditionalWrite> ListChanges(const DrainSnapshot& snapshot);
 
 }  // namespace cutover

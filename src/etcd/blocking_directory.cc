@@ -14,11 +14,6 @@ absl::StatusOr<std::vector<HostView>> BlockingDirectory::ListHosts() const {
   return CallFleet<absl::StatusOr<std::vector<HostView>>>(&FleetDirectory::ListHosts);
 }
 
-absl::StatusOr<HostView> BlockingDirectory::FenceHost(const std::string& name,
-                                                      uint64_t incarnation) const {
-  return CallFleet<absl::StatusOr<HostView>>(&FleetDirectory::FenceHost, name, incarnation);
-}
-
 absl::StatusOr<VmId> BlockingDirectory::ResolveVmName(const std::string& name) const {
   return CallFleet<absl::StatusOr<VmId>>(&FleetDirectory::ResolveVmName, name);
 }

@@ -25,7 +25,6 @@ class BlockingDirectory {
 
   absl::StatusOr<HostView> GetHost(const std::string& name) const;
   absl::StatusOr<std::vector<HostView>> ListHosts() const;
-  absl::StatusOr<HostView> FenceHost(const std::string& name, uint64_t incarnation) const;
 
   absl::StatusOr<VmId> ResolveVmName(const std::string& name) const;
   absl::StatusOr<VmView> FindVm(const std::string& name) const;

@@ -142,7 +142,8 @@ void StepExecutor::Uncordon(const ScenarioStep& step, const Fleet::StatusCallbac
     cordoned_hosts_.erase(host);
     drained_hosts_.erase(host);
   }
-  drains_->SetCordon(hosts, false, done);
+  drains_->SetCordon(CreateCordonRequest(hosts, false),
+                     [done](const auto& reply) { done(reply.status()); });
 }
 
 void StepExecutor::CancelDrains(const Fleet::StatusCallback& done) {

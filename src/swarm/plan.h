@@ -43,7 +43,7 @@ enum class OperatorAction : uint8_t {
   kOfferView,
   kDestroy,
   kDrain,
-  kCancelDrains,
+  kChangeDrains,
   kCount,
 };
 

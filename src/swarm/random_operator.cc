@@ -15,7 +15,7 @@ void PostToCore(VirtualHost& host, std::function<void(Host&)> call, Duration del
 RandomOperator::RandomOperator(simulator::Testbed& testbed, const Plan& plan, uint64_t seed)
     : testbed_(testbed), world_(testbed.GetWorld()), plan_(plan), random_(seed) {
   if (plan.world.hosts.front().has_drain_agent) {
-    drain_client_ = DrainClient::Create(world_.GetOperatorEnvironment(), 1000s);
+    commands_ = std::make_unique<HedgedCommands>(testbed, MixBits(seed));
   }
 }
 
@@ -26,22 +26,22 @@ void RandomOperator::Start(std::vector<VmId> vms) {
 
 void RandomOperator::Stop() {
   is_stopped_ = true;
-  if (!drain_client_) return;
-  ++unfinished_request_count_;
+  if (!commands_) return;
+  is_uncordon_pending_ = true;
   UncordonWhenIdle();
 }
 
 void RandomOperator::UncordonWhenIdle() {
   world_.GetOperator().Post(
       [this] {
-        if (unfinished_request_count_ > 1) {
+        if (!commands_->HaveAllCommandsReturned()) {
           UncordonWhenIdle();
           return;
         }
         std::vector<std::string> names;
         for (const auto& host : plan_.world.hosts) names.push_back(host.name);
-        drain_client_->SetCordon(names, false,
-                                 [this](const auto&) { --unfinished_request_count_; });
+        commands_->Send(&DrainClient::SetCordon, CreateCordonRequest(names, false));
+        is_uncordon_pending_ = false;
       },
       5ms);
 }
@@ -110,7 +110,7 @@ void RandomOperator::PerformAction(VmId vm) {
       StartDrain(owner->GetIndex());
       break;
     default:
-      CancelDrains();
+      ChangeDrains(owner->GetIndex());
   }
 }
 
@@ -138,7 +138,7 @@ void RandomOperator::StartDestroy(VmId vm) {
   PostToCore(*owner, [this, vm, owner, request](Host& core) {
     core.DestroyVm(vm, [this, owner, request](const absl::Status& status) {
       if (!status.ok()) destroy_requests_.erase(request);
-      if (drain_client_) owner->GetDrainAgent().NotifyVmsChanged();
+      if (commands_) owner->GetDrainAgent().NotifyVmsChanged();
     });
   });
 }
@@ -157,15 +157,21 @@ void RandomOperator::StartDrain(uint32_t host_index) {
   v1::StartDrainRequest request;
   request.add_hosts(world_.GetHost(host_index).GetName());
   request.mutable_settings()->set_max_in_flight(DrawBetween(random_, 1, 4));
-  ++unfinished_request_count_;
-  drain_client_->StartDrain(request, [this](const auto&) { --unfinished_request_count_; });
+  commands_->Send(&DrainClient::StartDrain, request);
 }
 
-void RandomOperator::CancelDrains() {
-  v1::UpdateDrainsRequest request;
-  request.set_action(v1::UpdateDrainsRequest::ACTION_CANCEL);
-  ++unfinished_request_count_;
-  drain_client_->UpdateDrains(request, [this](const auto&) { --unfinished_request_count_; });
+void RandomOperator::ChangeDrains(uint32_t host_index) {
+  if (random_.DrawBool(0.25)) {
+    commands_->Send(
+        &DrainClient::SetCordon,
+        CreateCordonRequest({world_.GetHost(host_index).GetName()}, random_.DrawBool(0.3)));
+    return;
+  }
+  using Request = v1::UpdateDrainsRequest;
+  Request request;
+  request.set_action(DrawOneOf(random_, {Request::ACTION_CANCEL, Request::ACTION_CANCEL,
+                                         Request::ACTION_PAUSE, Request::ACTION_RESUME}));
+  commands_->Send(&DrainClient::UpdateDrains, request);
 }
 
 }  // namespace cutover::swarm

@@ -4,8 +4,8 @@
 #include <set>
 #include <vector>
 
-#include "drain/drain_client.h"
 #include "simulator/testbed.h"
+#include "swarm/hedged_commands.h"
 #include "swarm/plan.h"
 
 namespace cutover::swarm {
@@ -19,7 +19,9 @@ class RandomOperator {
   // Also uncordons every host, which ends the drains.
   void Stop();
   // True once Stop has taken effect.
-  bool IsIdle() const { return unfinished_request_count_ == 0; }
+  bool IsIdle() const {
+    return !is_uncordon_pending_ && (!commands_ || commands_->HaveAllCopiesEnded());
+  }
 
   // Schedules one action that involves `vm`. May be called from any event.
   void ScheduleActionOn(VmId vm);
@@ -34,7 +36,7 @@ class RandomOperator {
   void SuspendMigrations(simulator::VirtualHost& host);
   void ScheduleRetirement();
   void StartDrain(uint32_t host_index);
-  void CancelDrains();
+  void ChangeDrains(uint32_t host_index);
   void UncordonWhenIdle();
   VmId DrawVm() { return vms_[random_.DrawBelow(vms_.size())]; }
   uint32_t DrawOtherHost(const simulator::VirtualHost& host);
@@ -47,8 +49,9 @@ class RandomOperator {
   // Those that have not been refused.
   std::multiset<VmId> destroy_requests_;
   std::vector<RequestHandle> retirements_;
-  std::unique_ptr<DrainClient> drain_client_;
-  uint32_t unfinished_request_count_ = 0;
+  // Null if the hosts have no drain agents.
+  std::unique_ptr<HedgedCommands> commands_;
+  bool is_uncordon_pending_ = false;
   bool is_stopped_ = false;
 };
 

@@ -12,6 +12,7 @@ SERVING_REPLY = b"\x08\x01"
 OPERATOR_METHODS = [f"/cutover.v1.Cutover/{name}" for name in (
     "ListHosts", "GetHost", "SetCordon", "FenceHost", "ListVms", "GetVm", "GetVmHistory",
     "GetHostStatus", "FindLocalVm", "CreateVm", "DestroyVm", "MigrateVm", "CallGuest",
+    "GetLogSegment",
 )] + [f"/cutover.v1.DrainService/{name}" for name in (
     "PlanDrain", "StartDrain", "GetDrains", "UpdateDrains")]
 NEW_KEY_ARGUMENTS = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-days", "1"]

@@ -60,6 +60,24 @@ def test_client_controls_a_drain_after_its_first_endpoint_dies(api, cluster):
         assert error.value.code == "NOT_FOUND"
 
 
+def test_late_migrate_request_does_not_move_a_vm_that_has_returned(api, cluster):
+    messages = importlib.import_module("cutover.v1.api_pb2")
+    cluster.create_vm("web", "r0h0")
+    with closing(api.connection.Connection(cluster.directory, TIMEOUT_SECONDS)) as connection:
+        reply = connection.call_method(
+            "Cutover/GetVm", messages.GetVmRequest(name="web"), messages.GetVmReply)
+        request = messages.MigrateVmRequest(
+            id=reply.vm.spec.id, destination="r0h1", max_epoch=reply.vm.epoch)
+        connection.call_method("Cutover/MigrateVm", request, messages.MigrateVmReply)
+        wait_until(lambda: cluster.get_vm("web")["state"] == "running", "the move is recorded")
+        cluster.run("migrate", "web", "--to", "r0h0")
+    # The refusal is UNAVAILABLE, which the connection retries until its timeout.
+    with closing(api.connection.Connection(cluster.directory, 1)) as connection:
+        with pytest.raises(api.CutoverError):
+            connection.call_method("Cutover/MigrateVm", request, messages.MigrateVmReply)
+    assert cluster.get_vm("web")["host"] == "r0h0"
+
+
 def test_old_destroyed_vms_are_retired_and_their_ids_stay_used(api, start_cluster):
     cluster = start_cluster("--racks", "1", "--hosts-per-rack", "1")
     messages = importlib.import_module("cutover.v1.api_pb2")

@@ -71,7 +71,7 @@ class Client:
         """Starts a drain, or joins the drain of the same hosts, and returns its id."""
         request = create_start_request(hosts, racks, settings)
         reply_type = drain_pb2.StartDrainResponse
-        return int(self._connection.call_method("DrainService/StartDrain", request, reply_type).id)
+        return int(self._send_command("DrainService/StartDrain", request, reply_type).id)
 
     def get_drain(self, drain_id: int) -> Drain:
         request = drain_pb2.GetDrainsRequest(id=check_drain_id(drain_id), include_vms=True)
@@ -110,17 +110,29 @@ class Client:
 
     def _set_cordon(self, hosts: Sequence[str], is_cordoned: bool) -> None:
         request = api_pb2.SetCordonRequest(hosts=hosts, is_cordoned=is_cordoned)
-        self._connection.call_method("Cutover/SetCordon", request, api_pb2.SetCordonReply)
+        self._send_command("Cutover/SetCordon", request, api_pb2.SetCordonReply)
 
     def _update_drain(self, drain_id: int, action: str, settings: DrainSettings) -> None:
         request = drain_pb2.UpdateDrainsRequest(
             id=check_drain_id(drain_id),
             action=action,
             settings=conversions.encode_settings(settings),
-            request_id=secrets.randbits(64),
         )
         reply_type = drain_pb2.UpdateDrainsResponse
-        self._connection.call_method("DrainService/UpdateDrains", request, reply_type)
+        self._send_command("DrainService/UpdateDrains", request, reply_type)
+
+    def _send_command(self, method: str, request: Any, reply_type: Any) -> Any:
+        """Identifies `request`, so that it takes effect once however many hosts execute it."""
+        request.request_id = secrets.randbits(64)
+        try:
+            request.log_segment = self._connection.call_method(
+                "Cutover/GetLogSegment", api_pb2.GetLogSegmentRequest(), api_pb2.GetLogSegmentReply
+            ).log_segment
+        except CutoverError as error:
+            # Hosts before version 0.4.0 have no command log.
+            if error.code != "UNIMPLEMENTED":
+                raise
+        return self._connection.call_method(method, request, reply_type)
 
 
 def check_drain_id(drain_id: int) -> int:

@@ -1,0 +1,132 @@
+#include "directory/command_log.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "directory/schema.h"
+
+namespace cutover {
+namespace {
+
+constexpr const char* kHeadKey = "/cutover/command-log";
+
+std::string GetSegmentPrefix(uint64_t segment) {
+  return fmt::format("{}commands/{:016x}/", kKeyPrefix, segment);
+}
+
+std::string GetRecordKey(uint64_t segment, const CommandId& id) {
+  return fmt::format("{}{:016x}-{:016x}", GetSegmentPrefix(segment), id.request_id,
+                     id.request_digest);
+}
+
+uint64_t GetOldestSegment(uint64_t current_segment) {
+  return current_segment - std::min(current_segment, kRetainedLogSegmentCount) + 1;
+}
+
+RequestHandle ReadHead(StoreClient& store, Duration timeout, ResultCallback<CommandLogView> done) {
+  return store.Commit(
+      {.on_success = {StoreOperation::Get(kHeadKey)}}, timeout,
+      [done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
+        if (!result.ok()) return done(result.status());
+        const std::optional<KeyValue> entry = result->GetEntry(0);
+        if (!entry) return done(CommandLogView());
+        const auto head = ParseRecord<records::CommandLogHead>(entry->key, entry->value);
+        if (!head.ok()) return done(head.status());
+        done(CommandLogView{.segment = head->segment(), .head_revision = entry->revision});
+      });
+}
+
+// The first get counts the current segment, and the others look for the command in each segment.
+Transaction BuildRecordRead(const CommandLogView& view) {
+  const std::string prefix = GetSegmentPrefix(view.segment);
+  Transaction read{.on_success = {StoreOperation::GetRange(prefix, GetPrefixEnd(prefix),
+                                                           kCommandsPerLogSegment)}};
+  const uint64_t oldest_segment = GetOldestSegment(view.segment);
+  for (uint64_t offset = 0; offset <= view.segment - oldest_segment; ++offset) {
+    read.on_success.push_back(StoreOperation::Get(GetRecordKey(oldest_segment + offset, view.id)));
+  }
+  return read;
+}
+
+absl::StatusOr<CommandLogView> DecodeRecordRead(CommandLogView view,
+                                                const TransactionResult& result) {
+  view.is_segment_full = std::ssize(result.results.front().entries) + 1 >= kCommandsPerLogSegment;
+  for (size_t index = 1; index < result.results.size(); ++index) {
+    const std::optional<KeyValue> entry = result.GetEntry(index);
+    if (!entry) continue;
+    const auto record = ParseRecord<records::CommandRecord>(entry->key, entry->value);
+    if (!record.ok()) return record.status();
+    const absl::Status error(static_cast<absl::StatusCode>(record->code()),
+                             record->error_message());
+    view.recorded_result = error.ok() ? CommandResult(record->reply()) : error;
+    return view;
+  }
+  const uint64_t first_segment = view.id.first_segment;
+  const uint64_t oldest_segment = GetOldestSegment(view.segment);
+  if (first_segment != 0 && (first_segment < oldest_segment || first_segment > view.segment)) {
+    return absl::AbortedError(
+        fmt::format("log_segment {} is outside the command log, which holds segments {} to {}, so "
+                    "the command's result is unknown: check the state and issue it again",
+                    first_segment, oldest_segment, view.segment));
+  }
+  return view;
+}
+
+}  // namespace
+
+uint64_t CommandId::ComputeDigest(std::string_view request_bytes) {
+  return XXH3_64bits(request_bytes.data(), request_bytes.size());
+}
+
+std::vector<Compare> CommandLogView::GetGuards() const {
+  return {Compare::RevisionEquals(kHeadKey, head_revision),
+          Compare::RevisionEquals(GetRecordKey(segment, id), 0)};
+}
+
+std::vector<StoreOperation> CommandLogView::BuildAppend(const CommandResult& result) const {
+  records::CommandRecord record;
+  record.set_format_version(kRecordFormatVersion);
+  record.set_code(result.status().raw_code());
+  record.set_error_message(std::string(result.status().message()));
+  record.set_reply(result.value_or(""));
+  std::vector<StoreOperation> writes = {
+      StoreOperation::Put(GetRecordKey(segment, id), record.SerializeAsString())};
+  if (!is_segment_full) return writes;
+  records::CommandLogHead head;
+  head.set_format_version(kRecordFormatVersion);
+  head.set_segment(segment + 1);
+  writes.push_back(StoreOperation::Put(kHeadKey, head.SerializeAsString()));
+  writes.push_back(StoreOperation::DeleteRange(GetSegmentPrefix(0),
+                                               GetSegmentPrefix(GetOldestSegment(segment + 1))));
+  return writes;
+}
+
+RequestHandle ReadLogSegment(StoreClient& store, Duration timeout, ResultCallback<uint64_t> done) {
+  return ReadHead(store, timeout,
+                  [done = std::move(done)](const absl::StatusOr<CommandLogView>& view) {
+                    view.ok() ? done(view->segment) : done(view.status());
+                  });
+}
+
+// The records are read after the head, so no copy can still add one to an earlier segment.
+RequestHandle ReadCommandLog(StoreClient& store, const CommandId& id, Duration timeout,
+                             ResultCallback<CommandLogView> done) {
+  const auto step = std::make_shared<RequestHandle>();
+  const auto read_records = [&store, id, timeout, &next = *step,
+                             done = std::move(done)](absl::StatusOr<CommandLogView> head) {
+    if (!head.ok()) return done(head.status());
+    head->id = id;
+    next = store.Commit(BuildRecordRead(*head), timeout,
+                        [view = *head, done](const absl::StatusOr<TransactionResult>& result) {
+                          done(result.ok() ? DecodeRecordRead(view, *result) : result.status());
+                        });
+  };
+  *step = ReadHead(store, timeout, read_records);
+  return step;
+}
+
+}  // namespace cutover

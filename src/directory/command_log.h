@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "directory/store_client.h"
+
+// The results of the latest operator commands, in numbered segments. docs/directory.md has the
+// keys, and journal/late-commands.md the reasons. It has StoreClient's rules for threads, handles
+// and callbacks.
+namespace cutover {
+
+inline constexpr int64_t kCommandsPerLogSegment = 128;
+inline constexpr uint64_t kRetainedLogSegmentCount = 32;
+
+// The same in each copy of one request.
+struct CommandId {
+  // For a request message that has `request_id` and `log_segment`.
+  template <typename Request>
+  static CommandId FromRequest(const Request& request) {
+    return {request.request_id(), request.log_segment(),
+            ComputeDigest(request.SerializeAsString())};
+  }
+  static uint64_t ComputeDigest(std::string_view request_bytes);
+
+  // 0 if the client has only one copy, or does not identify its copies.
+  uint64_t request_id = 0;
+  // A segment that was current before the first copy was sent, or 0 if the client read none.
+  uint64_t first_segment = 0;
+  // Separates different requests that have one request_id.
+  uint64_t request_digest = 0;
+};
+
+// A serialized reply, or the reason for a refusal.
+using CommandResult = absl::StatusOr<std::string>;
+
+// What the log held for one command.
+struct CommandLogView {
+  // These hold until a copy of the command records its result, or the segment changes.
+  std::vector<Compare> GetGuards() const;
+  // Records `result`, and starts the next segment if this one is full. It needs the guards.
+  std::vector<StoreOperation> BuildAppend(const CommandResult& result) const;
+
+  CommandId id;
+  uint64_t segment = 1;
+  Revision head_revision = 0;
+  bool is_segment_full = false;
+  // Set if a copy has finished the command.
+  std::optional<CommandResult> recorded_result;
+};
+
+[[nodiscard]] RequestHandle ReadLogSegment(StoreClient& store, Duration timeout,
+                                           ResultCallback<uint64_t> done);
+
+// Aborted if the command has no record and the log does not cover `id.first_segment`, since its
+// record may then have been deleted.
+[[nodiscard]] RequestHandle ReadCommandLog(StoreClient& store, const CommandId& id,
+                                           Duration timeout, ResultCallback<CommandLogView> done);
+
+}  // namespace cutover

@@ -1,0 +1,114 @@
+#include "swarm/hedged_commands.h"
+
+#include <limits>
+#include <optional>
+#include <utility>
+
+#include "swarm/draw.h"
+
+namespace cutover::swarm {
+namespace {
+
+constexpr Duration kCallTimeout = 1000s;
+// A command's reads and its write are about this many transactions.
+constexpr uint32_t kMaxPauseIndex = 7;
+
+}  // namespace
+
+struct HedgedCommands::Command {
+  size_t request_id = 0;
+  // Both are set when the first copy returns.
+  std::optional<std::string> result;
+  Revision return_revision = std::numeric_limits<Revision>::max();
+};
+
+// The host that executes one copy, and its connection to the directory.
+class HedgedCommands::Copy final : public KeyValueStore {
+ public:
+  Copy(simulator::Testbed& testbed, const Command& command, Random& random, Duration pause_duration)
+      : testbed_(testbed),
+        command_(command),
+        pause_index_(DrawBetween(random, 0, kMaxPauseIndex)),
+        pause_duration_(pause_duration),
+        store_client_(*this, testbed.GetWorld().GetOperator().GetTimers(), random.DrawBits()),
+        drain_client_(DrainClient::Create(
+            simulator::CreateDrainEnvironment(testbed.GetWorld().GetOperator(), store_client_),
+            kCallTimeout)) {}
+
+  DrainClient& GetClient() { return *drain_client_; }
+
+  RequestHandle Commit(Transaction transaction, CommitCallback done) override {
+    const Duration delay = commit_count_++ == pause_index_ ? pause_duration_ : 0s;
+    const auto live_callback = std::make_shared<CommitCallback>(std::move(done));
+    // The transaction is sent and checked even if its caller has dropped the handle.
+    testbed_.GetWorld().GetOperator().Post(
+        [this, transaction = std::move(transaction), callback = std::weak_ptr(live_callback)] {
+          SendTransaction(transaction, callback);
+        },
+        delay);
+    return live_callback;
+  }
+
+  RequestHandle Watch(std::string key, WatchCallback on_change) override {
+    return testbed_.GetWorld().GetOperatorStore().Watch(std::move(key), std::move(on_change));
+  }
+
+ private:
+  void SendTransaction(const Transaction& transaction,
+                       const std::weak_ptr<CommitCallback>& callback) {
+    requests_.push_back(testbed_.GetWorld().GetOperatorStore().Commit(
+        transaction, [this, callback, is_write = !transaction.IsPlainRead()](
+                         absl::StatusOr<TransactionResult> result) {
+          if (is_write && result.ok() && result->succeeded &&
+              result->revision > command_.return_revision) {
+            testbed_.GetViolations().Add(
+                "P6: command {} returned at revision {}, and a copy wrote revision {}",
+                command_.request_id, command_.return_revision, result->revision);
+          }
+          if (const auto done = callback.lock()) (*done)(std::move(result));
+        }));
+  }
+
+  simulator::Testbed& testbed_;
+  const Command& command_;
+  uint32_t pause_index_;
+  Duration pause_duration_;
+  uint32_t commit_count_ = 0;
+  std::vector<RequestHandle> requests_;
+  StoreClient store_client_;
+  std::unique_ptr<DrainClient> drain_client_;
+};
+
+HedgedCommands::HedgedCommands(simulator::Testbed& testbed, uint64_t seed)
+    : testbed_(testbed), random_(seed) {}
+
+HedgedCommands::~HedgedCommands() = default;
+
+void HedgedCommands::SendCopies(
+    const std::function<void(DrainClient&, const CopyCallback&)>& send_copy) {
+  Command& command = *commands_.emplace_back(std::make_unique<Command>());
+  command.request_id = commands_.size();
+  ++pending_command_count_;
+  const uint32_t copy_count = DrawBetween(random_, 1, 3);
+  for (uint32_t index = 0; index < copy_count; ++index) {
+    const Duration pause_duration = index == 0 ? 0s : DrawLogDuration(random_, 100us, 300ms);
+    copies_.push_back(std::make_unique<Copy>(testbed_, command, random_, pause_duration));
+    ++pending_copy_count_;
+    send_copy(copies_.back()->GetClient(),
+              [this, &command](const std::string& result) { CheckResult(command, result); });
+  }
+}
+
+void HedgedCommands::CheckResult(Command& command, const std::string& result) {
+  --pending_copy_count_;
+  if (!command.result) {
+    command.result = result;
+    command.return_revision = testbed_.GetWorld().GetDirectory().GetDatabase().GetRevision();
+    --pending_command_count_;
+  } else if (result != *command.result) {
+    testbed_.GetViolations().Add("P6: copies of command {} returned '{}' and '{}'",
+                                 command.request_id, *command.result, result);
+  }
+}
+
+}  // namespace cutover::swarm

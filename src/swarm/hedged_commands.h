@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "drain/drain_client.h"
+#include "simulator/testbed.h"
+
+namespace cutover::swarm {
+
+// Sends operator commands as a hedging client does: up to three copies, each but the first through
+// a host that pauses before one of its transactions. It reports a violation of P6 if a copy writes
+// after its command has returned, or if two copies return different results.
+class HedgedCommands {
+ public:
+  HedgedCommands(simulator::Testbed& testbed, uint64_t seed);
+  ~HedgedCommands();
+
+  // Call it from an event of the operator's process.
+  template <typename Request, typename Reply>
+  void Send(void (DrainClient::*method)(const Request&, DrainClient::Callback<Reply>),
+            Request request) {
+    request.set_request_id(commands_.size() + 1);
+    request.set_log_segment(1);
+    SendCopies([method, request](DrainClient& client, const CopyCallback& done) {
+      (client.*method)(request, [done](const absl::StatusOr<Reply>& reply) {
+        done(reply.ok() ? reply->ShortDebugString() : reply.status().ToString());
+      });
+    });
+  }
+
+  bool HaveAllCommandsReturned() const { return pending_command_count_ == 0; }
+  bool HaveAllCopiesEnded() const { return pending_copy_count_ == 0; }
+
+ private:
+  using CopyCallback = std::function<void(const std::string& result)>;
+  struct Command;
+  class Copy;
+
+  void SendCopies(const std::function<void(DrainClient&, const CopyCallback&)>& send_copy);
+  void CheckResult(Command& command, const std::string& result);
+
+  simulator::Testbed& testbed_;
+  Random random_;
+  std::vector<std::unique_ptr<Command>> commands_;
+  std::vector<std::unique_ptr<Copy>> copies_;
+  uint32_t pending_command_count_ = 0;
+  uint32_t pending_copy_count_ = 0;
+};
+
+}  // namespace cutover::swarm
