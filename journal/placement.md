@@ -80,7 +80,8 @@ bottleneck.
   with 2% slack or more, it loses. Placing large VMs first is most of the gain, and both do that.
   The swaps are what close the gap: 172 to 200 at 5% slack.
 - A strict preference for patched hosts sends a whole rack to one patched canary. The preference
-  therefore ends at four times the floor. That factor is a judgement, not a measurement.
+  therefore ended at four times the floor. That factor was a judgement, and
+  [measuring it](#few-patched-hosts) removed it from the default.
 - A source kept its last read of a planned destination until a VM needed another host. On real
   processes, a destination that had restarted meanwhile refused 31 VMs in a row as fenced, and each
   then went to a busy link. Any failure now invalidates the read, and failures are remembered per
@@ -99,13 +100,40 @@ that ran together all took the same one. Destinations used, in `ConcurrentMigrat
 
 The second rule lets a free link outweigh any difference in memory. In `heavy-precopy` the two sources would then send VMs to each other
 while two hosts are empty. The better of two random hosts was not built: with two or three destinations it is the old rule. A destination that refuses while it is
-busy would be exact, but costs an attempt and two directory writes for each collision. Several sources can still all choose a lone
-patched host, which is the one choice that spares their VMs a second move.
+busy would be exact, but costs an attempt and two directory writes for each collision.
 
 ## Rolling patch
 
 Four racks of 18 VMs, patched in turn, take 90 moves: only the first rack's VMs move twice, which is
 the minimum without an empty patched rack (`RollingPatchMovesOnlyTheFirstRackTwice`).
+
+## Few patched hosts
+
+After a canary, every source prefers the same host. `cutover simulate`, with about 32 MiB of guests on each source and 16 MiB/s links, so
+a floor of 2 s for one drain. The columns are the planner's limit for patched links, in floors; the cells are seconds, and moves where they differ:
+
+| case | 4 (0.3.0) | 2 | 1.25 | 1 | the source's remaining VMs fit the floor | tie-break only (chosen) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 sources, 1 of 8 destinations patched | 8.2 | 4.1 | 2.6 | 2.7 | 2.2 | 2.2 |
+| 40 sources, 1 of 40 | 8.2 | 4.1 | 2.6 | 2.4 | 2.2 | 2.2 |
+| 8 sources, 4 of 8 | 4.2 | 4.2 | 2.7 | 2.7 | 2.2 | 2.2 |
+| 8 concurrent drains of one host, 1 of 8 | 14.2 | 6.1 | 3.6 | 5.1 | 2.1 | 2.1 |
+| 32 hosts, rack by rack | 10.8 | 10.8 | 10.8 | 10.8 | 10.8 | 10.8 |
+| 32 hosts: 1, 7, then racks | 24.9, 330 | 19.7, 370 | 15.9, 384 | 16.2, 402 | 15.7, 402 | 14.8, 390 |
+| 32 hosts: 1, 3, 8, 20 | 18.0, 330 | 18.0, 330 | 15.9, 384 | 16.8, 406 | 18.0, 398 | 16.1, 390 |
+
+A limit of 1 looked free and was not: each source's first VM goes to the patched link, and holds a slot there. Testing all of a source's
+remaining VMs cured that, and was no better than the simpler tie-break. The trade is real in the last two rows, where the limit of 4 saves 15% of
+the moves and costs 12 to 68% more time, so it remains as `--minimize-moves`. Equal racks and single hosts gain nothing from it.
+
+Two other choices had the same fault, with no limit across sources:
+
+| choice | change | before | after |
+| --- | --- | --- | --- |
+| A source's fallback, when 4 of 8 planned destinations die | Patched only breaks ties | 12.2 s, or 9.2 s with a planner's limit of 1 | 3.5 s, or 3.1 s |
+| 48 `migrate` commands on 12 sources, 1 patched host (1.8 s with none) | Patched hosts are preferred only if they are a third of those that fit | 12.3 s | 1.9 s |
+
+A single `migrate` in a large fleet therefore no longer seeks out a lone patched host. It cannot know that it is alone.
 
 ## Not solved
 

@@ -32,6 +32,7 @@ struct DrainArguments {
     for (const std::string& host : hosts) request.add_hosts(host);
     for (const uint32_t rack : racks) request.add_racks(rack);
     *request.mutable_settings() = settings;
+    request.set_minimize_moves(minimizes_moves);
     return request;
   }
 
@@ -39,6 +40,7 @@ struct DrainArguments {
   std::vector<uint32_t> racks;
   bool is_dry_run = false;
   bool is_detached = false;
+  bool minimizes_moves = false;
   uint64_t id = 0;
   v1::DrainSettings settings;
 };
@@ -263,6 +265,8 @@ void AddDrainCommands(CommandTree& tree) {
   drain.add_flag("--dry-run", arguments->is_dry_run,
                  "Show where the VMs would go, and change nothing; exit 1 if they do not fit");
   drain.add_flag("--detach", arguments->is_detached, "Start the drain and return");
+  drain.add_flag("--minimize-moves", arguments->minimizes_moves,
+                 "Send more VMs to patched hosts, even if the drain takes up to 4 times as long");
   AddSettingsOptions(drain, arguments->settings);
 
   const auto add_subcommand = [&](const CommandSpec& spec, const DrainHandler& handler) -> auto& {

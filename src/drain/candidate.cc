@@ -54,6 +54,18 @@ std::vector<const Candidate*> ListEmptiestThird(std::span<const Candidate> candi
   return eligible;
 }
 
+bool IsThirdPatched(std::span<const Candidate> candidates, const v1::VmSpec& vm,
+                    const CandidateFilter& filter) {
+  size_t eligible_count = 0;
+  size_t patched_count = 0;
+  for (const Candidate& candidate : candidates) {
+    if (!IsEligible(candidate, vm, filter)) continue;
+    ++eligible_count;
+    if (candidate.is_patched) ++patched_count;
+  }
+  return patched_count >= eligible_count / 3;
+}
+
 }  // namespace
 
 bool PatchLevel::IsNewerThan(const PatchLevel& other) const {
@@ -92,17 +104,18 @@ std::optional<size_t> FindLeastLoaded(std::span<const Candidate> candidates, con
     const bool is_preferred = candidate.is_patched && seconds <= patched_limit_seconds;
     // A VM that stays in its pool leaves the hosts without one to the VMs that need them.
     const bool leaves_pool = candidate.capacity.pool != vm.pool();
-    return std::tuple(leaves_pool, !is_preferred, seconds, ~candidate.last_drained_id,
-                      ~candidate.capacity.GetFreeBytes());
+    return std::tuple(leaves_pool, !is_preferred, seconds, !candidate.is_patched,
+                      ~candidate.last_drained_id, ~candidate.capacity.GetFreeBytes());
   });
 }
 
 std::optional<size_t> DrawLeastLoaded(std::span<const Candidate> candidates, const v1::VmSpec& vm,
                                       Random& random, const CandidateFilter& filter) {
   const std::vector<const Candidate*> emptiest = ListEmptiestThird(candidates, vm, filter);
+  const bool prefers_patched = IsThirdPatched(candidates, vm, filter);
   return FindMinimum(candidates, vm, filter, [&](const Candidate& candidate) {
-    const bool is_preferred =
-        candidate.is_patched && candidate.inbound_bytes < kMaxPatchedCopyCount * vm.memory_bytes();
+    const bool is_preferred = prefers_patched && candidate.is_patched &&
+                              candidate.inbound_bytes < kMaxPatchedCopyCount * vm.memory_bytes();
     // The least of several exponential values is each one in proportion to its rate.
     const double draw = random.DrawExponential(
         GetTransferSeconds(vm.memory_bytes(), candidate.bandwidth_bytes_per_second));

@@ -51,14 +51,15 @@ double GetTransferSeconds(uint64_t size_bytes, uint64_t bandwidth_bytes_per_seco
 uint64_t GetLowerLimit(uint64_t first, uint64_t second);
 
 // The index of the candidate that can hold `vm` and whose link finishes first. A patched host
-// outranks the others while its link finishes within `patched_limit_seconds`.
+// wins a tie, and outranks the others while its link finishes within `patched_limit_seconds`.
 std::optional<size_t> FindLeastLoaded(std::span<const Candidate> candidates, const v1::VmSpec& vm,
                                       double patched_limit_seconds,
                                       const CandidateFilter& filter = nullptr);
 
 // As FindLeastLoaded, for a choice that other hosts may be making from the same usage records.
 // Of the third of the candidates that have the most free memory, it takes those whose links are
-// free first, and draws one in proportion to its link's rate.
+// free first, and draws one in proportion to its link's rate. Patched hosts outrank the others
+// only if they are at least a third, since all choosers would otherwise meet on their links.
 std::optional<size_t> DrawLeastLoaded(std::span<const Candidate> candidates, const v1::VmSpec& vm,
                                       Random& random, const CandidateFilter& filter);
 

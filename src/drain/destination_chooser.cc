@@ -1,7 +1,6 @@
 #include "drain/destination_chooser.h"
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 namespace cutover {
@@ -110,7 +109,7 @@ std::optional<size_t> DestinationChooser::FindCandidate(const v1::VmSpec& vm,
   const auto find = [&](const CandidateFilter& filter) {
     return is_plan_tight_ ? FindBestFit(cache_.GetCandidates(), vm, filter)
                           : FindLeastLoaded(cache_.GetCandidates(), vm,
-                                            std::numeric_limits<double>::infinity(), filter);
+                                            /*patched_limit_seconds=*/0, filter);
   };
   const auto is_healthy = [&](const Candidate& candidate) {
     return !aborts_.ShouldAvoid(candidate.host, store_.GetTimers().Now());

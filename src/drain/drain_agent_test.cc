@@ -136,6 +136,13 @@ class ConcurrentMigrationTest : public DrainFixture {
     fleet_.StartHost("largest", {.rack = 1, .capacity_bytes = 64 * kMiB});
   }
 
+  static std::vector<std::string> ListSourceNames(size_t source_count) {
+    std::vector<std::string> names(source_count);
+    for (size_t index = 0; index < source_count; ++index)
+      names[index] = "r0h" + std::to_string(index);
+    return names;
+  }
+
   // Moves one new VM from each source at once, and returns the destinations.
   std::set<std::string> MigrateFrom(const std::vector<std::string>& sources) {
     std::vector<VmId> vms;
@@ -163,10 +170,7 @@ TEST_F(ConcurrentMigrationTest, OneSourceGivesEachVmItsOwnDestination) {
 
 TEST_F(ConcurrentMigrationTest, SourcesThatReadTheSameUsageSpreadOut) {
   AddHosts(12, 12);
-  std::vector<std::string> sources(12);
-  for (size_t index = 0; index < sources.size(); ++index)
-    sources[index] = "r0h" + std::to_string(index);
-  EXPECT_GE(MigrateFrom(sources).size(), 4);
+  EXPECT_GE(MigrateFrom(ListSourceNames(12)).size(), 4);
 }
 
 TEST_F(ConcurrentMigrationTest, AFreeLinkDoesNotAttractVmsToAFullerHost) {
@@ -177,10 +181,16 @@ TEST_F(ConcurrentMigrationTest, AFreeLinkDoesNotAttractVmsToAFullerHost) {
 }
 
 TEST_F(ConcurrentMigrationTest, PatchedHostIsPreferredForFourCopies) {
-  AddHosts(1, 8);
+  AddHosts(1, 4);
   fleet_.StartHost("patched", {.version = "2.0"});
   MigrateFrom(std::vector<std::string>(8, "r0h0"));
   EXPECT_EQ(CountVms("patched"), 4);
+}
+
+TEST_F(ConcurrentMigrationTest, SourcesDoNotAllChooseALonePatchedHost) {
+  AddHosts(12, 12);
+  fleet_.StartHost("patched", {.version = "2.0"});
+  EXPECT_GE(MigrateFrom(ListSourceNames(12)).size(), 4);
 }
 
 TEST_F(DrainAgentTest, MigrateFillsADestinationWhoseUsageShowsAnEarlierAttempt) {

@@ -125,7 +125,7 @@ class DrainClientImpl final : public DrainClient {
           CUTOVER_RETURN_IF_ERROR(ValidateSettings(request.settings()));
           const auto names = ResolveHosts(snapshot, request);
           if (!names.ok()) return names.status();
-          return DrainPlanner(snapshot, *names, *names, request.settings()).DescribePlan();
+          return DrainPlanner(snapshot, *names, *names, request).DescribePlan();
         },
         std::move(done));
   }

@@ -169,5 +169,41 @@ TEST_F(DrainClientTest, PrefersHostWithNewerVersion) {
   EXPECT_EQ(CountVms("patched"), 6);
 }
 
+class PatchedHostTest : public DrainFixture {
+ protected:
+  // Each of the eight hosts of rack 0 needs 1 s for its VMs.
+  PatchedHostTest() {
+    fleet_.AddRack(0, 8);
+    fleet_.AddRack(1, 12);
+    fleet_.StartHost("patched", {.rack = 2, .version = "2.0"});
+    for (int index = 0; index < 8; ++index)
+      fleet_.CreateVms(fmt::format("r0h{}", index), 8, 8 * kMiB);
+  }
+};
+
+TEST_F(PatchedHostTest, MinimizeMovesFillsItsLinkToFourTimesTheFloor) {
+  v1::StartDrainRequest request = SelectRack(0);
+  EXPECT_EQ(fleet_.Call(&DrainClient::PlanDrain, request).value().estimated_ms(), 1000);
+  request.set_minimize_moves(true);
+  EXPECT_EQ(fleet_.Call(&DrainClient::PlanDrain, request).value().estimated_ms(), 4000);
+
+  WaitForDrain(StartDrain(request));
+  EXPECT_EQ(CountVms("patched"), 32);
+}
+
+TEST_F(PatchedHostTest, ConcurrentDrainsDoNotShareItsLink) {
+  for (int index = 0; index < 8; ++index) StartDrain(SelectHosts({fmt::format("r0h{}", index)}));
+  fleet_.RunFor(60s);
+
+  EXPECT_EQ(CountVms("patched"), 8);
+}
+
+TEST_F(PatchedHostTest, SourcesWhoseDestinationsDiedPreferIdleLinks) {
+  for (int index = 0; index < 4; ++index) fleet_.KillHost(fmt::format("r1h{}", index));
+
+  EXPECT_EQ(WaitForDrain(StartDrain(SelectRack(0))).state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_LT(CountVms("patched"), 16);
+}
+
 }  // namespace
 }  // namespace cutover

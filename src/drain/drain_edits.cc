@@ -97,14 +97,14 @@ absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::s
 
 // A host that is already in a drain keeps its plan.
 void PlanNewSources(DrainSnapshot& snapshot, const std::set<std::string>& names,
-                    const v1::DrainSettings& settings) {
+                    const v1::StartDrainRequest& request) {
   std::set<std::string> new_names = names;
   std::erase_if(new_names, [&](const std::string& name) {
     return !snapshot.hosts.at(name).directive.drain_ids().empty();
   });
   if (new_names.empty()) return;
   for (auto& [name, plan] :
-       DrainPlanner(snapshot, new_names, names, settings).BuildEvacuationPlans()) {
+       DrainPlanner(snapshot, new_names, names, request).BuildEvacuationPlans()) {
     *snapshot.hosts.at(name).EditDirective().mutable_plan() = std::move(plan);
   }
 }
@@ -149,7 +149,7 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
       joined != nullptr ? joined->record.id() : AddDrain(snapshot, *names, now_unix_ms);
   if (!id.ok()) return id.status();
 
-  PlanNewSources(snapshot, *names, request.settings());
+  PlanNewSources(snapshot, *names, request);
   for (const std::string& name : *names) {
     HostEntry& host = snapshot.hosts.at(name);
     Cordon(host);

@@ -53,14 +53,14 @@ void ReservePlannedMoves(const HostEntry& source, std::vector<Candidate>& candid
 
 DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::string>& source_names,
                            const std::set<std::string>& drained_names,
-                           const v1::DrainSettings& settings)
+                           const v1::StartDrainRequest& request)
     : source_names_(source_names.begin(), source_names.end()) {
   PatchLevel newest_level;
   for (const std::string& name : source_names_) {
     const HostEntry& host = snapshot.hosts.at(name);
     sources_.push_back(
         {ListWaitingVms(host), GetLowerLimit(host.usage.bandwidth_bytes_per_second(),
-                                             settings.bandwidth_bytes_per_second())});
+                                             request.settings().bandwidth_bytes_per_second())});
     if (host.GetPatchLevel().IsNewerThan(newest_level)) newest_level = host.GetPatchLevel();
   }
   std::vector<Candidate> candidates;
@@ -71,7 +71,9 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
   for (const auto& [name, host] : snapshot.hosts) {
     if (host.IsDraining() && !source_names.contains(name)) ReservePlannedMoves(host, candidates);
   }
-  placement_ = PlaceVms(sources_, std::move(candidates));
+  placement_ = PlaceVms(
+      sources_, std::move(candidates),
+      request.minimize_moves() ? PlacementGoal::kFewestMoves : PlacementGoal::kShortestDrain);
 }
 
 v1::DrainPlan DrainPlanner::DescribePlan() const {

@@ -17,7 +17,7 @@ class DrainPlanner {
   // `snapshot` holds every host, and the reports of `source_names` and of each draining host, whose
   // planned moves are reserved first. No host in `drained_names` is a destination.
   DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::string>& source_names,
-               const std::set<std::string>& drained_names, const v1::DrainSettings& settings);
+               const std::set<std::string>& drained_names, const v1::StartDrainRequest& request);
   DrainPlanner(const DrainPlanner&) = delete;
   DrainPlanner& operator=(const DrainPlanner&) = delete;
 

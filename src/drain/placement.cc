@@ -11,8 +11,8 @@
 namespace cutover {
 namespace {
 
-// A drain may take this many times its floor in order to use patched hosts. Without a limit, one
-// patched canary would receive a whole rack over its one link.
+// With PlacementGoal::kFewestMoves, a drain may take this many times its floor. Without a limit,
+// one patched canary would receive a whole rack over its one link.
 constexpr double kPatchedSlowdownLimit = 4;
 // Below what wrapping around gained in journal/placement.md.
 constexpr double kWrapImbalanceLimit = 1.1;
@@ -52,18 +52,21 @@ bool CanReceiveWithin(const Candidate& candidate, const v1::VmSpec& vm, double l
 }
 
 // A source keeps to the destinations that it already uses while their links finish in the floor.
-void PairMoves(const std::vector<PlacementSource>& sources, Placement& placement) {
+void PairMoves(const std::vector<PlacementSource>& sources, PlacementGoal goal,
+               Placement& placement) {
   const double floor_seconds = GetFloorSeconds(sources);
   std::vector<std::vector<size_t>> partners_by_source(sources.size());
+  const double patched_limit_seconds =
+      goal == PlacementGoal::kFewestMoves ? floor_seconds * kPatchedSlowdownLimit : 0;
   for (Placement::Move& move : placement.moves) {
     std::vector<size_t>& partners = partners_by_source[move.source_index];
     const auto partner = std::ranges::find_if(partners, [&](size_t index) {
       return CanReceiveWithin(placement.candidates[index], *move.vm, floor_seconds);
     });
     const std::optional<size_t> index =
-        partner != partners.end() ? *partner
-                                  : FindLeastLoaded(placement.candidates, *move.vm,
-                                                    floor_seconds * kPatchedSlowdownLimit);
+        partner != partners.end()
+            ? *partner
+            : FindLeastLoaded(placement.candidates, *move.vm, patched_limit_seconds);
     Assign(move, index, placement);
     if (index && std::ranges::count(partners, *index) == 0) partners.push_back(*index);
   }
@@ -126,10 +129,10 @@ size_t Placement::CountUnplaced() const {
 }
 
 Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Candidate> candidates,
-                   PlacementStrategy strategy) {
+                   PlacementStrategy strategy, PlacementGoal goal) {
   Placement placement{strategy, ListMoves(sources), std::move(candidates)};
   if (strategy == PlacementStrategy::kPair) {
-    PairMoves(sources, placement);
+    PairMoves(sources, goal, placement);
   } else {
     PackMoves(placement);
   }
@@ -137,8 +140,9 @@ Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Cand
   return placement;
 }
 
-Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Candidate> candidates) {
-  Placement spread = PlaceVms(sources, candidates, PlacementStrategy::kPair);
+Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Candidate> candidates,
+                   PlacementGoal goal) {
+  Placement spread = PlaceVms(sources, candidates, PlacementStrategy::kPair, goal);
   if (spread.CountUnplaced() == 0) {
     if (GetBusiestLinkSeconds(spread) <= GetFloorSeconds(sources)) return spread;
     return WrapAround(std::move(spread));

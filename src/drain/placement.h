@@ -26,6 +26,16 @@ enum class PlacementStrategy : uint8_t {
   kBestFitWithSwaps,
 };
 
+// How far pairing prefers patched hosts, from which a VM need not move again in a rolling patch.
+enum class PlacementGoal : uint8_t {
+  // Only among links that finish at the same time, so no two sources share one for that reason.
+  kShortestDrain,
+  // Saves 15% of the moves of a patch that starts with a canary. It is not the default, since
+  // a drain then takes up to four times as long. Select it if a move costs more than a longer
+  // maintenance window (journal/placement.md).
+  kFewestMoves,
+};
+
 struct Placement {
   struct Move {
     size_t source_index = 0;
@@ -46,10 +56,11 @@ struct Placement {
 // The result points into `sources`. It never overcommits a host or breaks a pool or anti-affinity
 // rule, and it is a function of its arguments alone. journal/placement.md compares the strategies.
 Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Candidate> candidates,
-                   PlacementStrategy strategy);
+                   PlacementStrategy strategy, PlacementGoal goal = PlacementGoal::kShortestDrain);
 
 // kPair, rearranged if sources must share destination links, unless kBestFitWithSwaps places
 // more VMs.
-Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Candidate> candidates);
+Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Candidate> candidates,
+                   PlacementGoal goal = PlacementGoal::kShortestDrain);
 
 }  // namespace cutover

@@ -71,11 +71,15 @@ TEST(PlacementTest, LoadsEachLinkInProportionToItsBandwidth) {
   EXPECT_THAT(CountVmsPerCandidate(instance), ElementsAre(10, 30));
 }
 
-TEST(PlacementTest, PrefersPatchedHostUntilItsLinkIsFourTimesTheFloor) {
+TEST(PlacementTest, GivesALonePatchedHostToOneSource) {
   PlacementInstance instance = CreateUniformInstance(10, 10, 11);
   instance.candidates[10].is_patched = true;
 
-  EXPECT_EQ(CountVmsPerCandidate(instance)[10], 40);
+  std::vector<size_t> source_indexes;
+  for (const Placement::Move& move : PlaceVms(instance.sources, instance.candidates).moves) {
+    if (move.destination_index == 10) source_indexes.push_back(move.source_index);
+  }
+  EXPECT_EQ(source_indexes, std::vector<size_t>(10, 0));
 }
 
 TEST(PlacementTest, KeepsVmsInTheirPools) {

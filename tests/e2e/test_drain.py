@@ -61,6 +61,21 @@ def check_evacuated(cluster, contents, *drained_hosts):
         assert read_memory(cluster.open_guest(name), len(expected)) == expected
 
 
+def test_minimize_moves_plans_both_sources_onto_a_patched_host(cluster):
+    cluster.run("drain", "r1h1")
+    cluster.run("host", "uncordon", "r1h1")
+    for host in ("r0h0", "r0h1"):
+        cluster.create_vm(f"{host}-vm", host)
+
+    def list_destinations(*options):
+        plan = cluster.run_json("drain", "--rack", 0, "--dry-run", *options)
+        return sorted(move["destination"] for move in plan["moves"])
+
+    wait_until(lambda: len(list_destinations()) == 2, "the hosts have reported their VMs")
+    assert list_destinations() == ["r1h0", "r1h1"]
+    assert list_destinations("--minimize-moves") == ["r1h1", "r1h1"]
+
+
 def test_dry_run_predicts_the_drain_and_changes_nothing(shared_cluster):
     cluster = shared_cluster
     contents = create_filled_vms(cluster, "r0h0", 2) | create_filled_vms(cluster, "r0h1", 2)

@@ -56,9 +56,10 @@ class Client:
         hosts: Sequence[str] = (),
         racks: Sequence[int] = (),
         settings: DrainSettings = DrainSettings(),
+        minimize_moves: bool = False,
     ) -> DrainPlan:
         """Says whether the drain fits and where the VMs would go. Changes nothing."""
-        request = create_start_request(hosts, racks, settings)
+        request = create_start_request(hosts, racks, settings, minimize_moves)
         plan = self._connection.call_method("DrainService/PlanDrain", request, drain_pb2.DrainPlan)
         return conversions.decode_plan(plan)
 
@@ -67,9 +68,10 @@ class Client:
         hosts: Sequence[str] = (),
         racks: Sequence[int] = (),
         settings: DrainSettings = DrainSettings(),
+        minimize_moves: bool = False,
     ) -> int:
         """Starts a drain, or joins the drain of the same hosts, and returns its id."""
-        request = create_start_request(hosts, racks, settings)
+        request = create_start_request(hosts, racks, settings, minimize_moves)
         reply_type = drain_pb2.StartDrainResponse
         return int(self._send_command("DrainService/StartDrain", request, reply_type).id)
 
@@ -143,8 +145,11 @@ def check_drain_id(drain_id: int) -> int:
 
 
 def create_start_request(
-    hosts: Sequence[str], racks: Sequence[int], settings: DrainSettings
+    hosts: Sequence[str], racks: Sequence[int], settings: DrainSettings, minimize_moves: bool
 ) -> Any:
     return drain_pb2.StartDrainRequest(
-        hosts=hosts, racks=racks, settings=conversions.encode_settings(settings)
+        hosts=hosts,
+        racks=racks,
+        settings=conversions.encode_settings(settings),
+        minimize_moves=minimize_moves,
     )
