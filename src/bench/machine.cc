@@ -18,7 +18,7 @@ namespace {
 constexpr size_t kLedgerChunkBytes = 256 << 10;
 // How often each host's overhead is read.
 constexpr Duration kSamplePeriod = 1s;
-// A sample takes about 4 ms, so this bounds them to a tenth of a core.
+// A sample takes about 5 ms of CPU time, so this bounds them to an eighth of a core.
 constexpr Duration kMinSampleInterval = 40ms;
 
 Fleet::StatusCallback RespondWithStatus(const RpcCallback& respond) {

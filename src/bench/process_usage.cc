@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <cstdlib>
 #include <ctime>
 #include <filesystem>
@@ -10,9 +11,20 @@
 #include <string>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/units.h"
 
 namespace cutover {
+namespace {
+
+// One read of this size covers about one mapping, and holds the process's mmap lock for no longer.
+constexpr size_t kSmapsBufferBytes = 1024;
+constexpr Duration kWorkTime = 50us;
+constexpr Duration kSleepTime = 100us;
+// On a saturated machine each sleep lasts milliseconds, which would make the samples too rare.
+constexpr Duration kMaxPacedTime = 40ms;
+
+}  // namespace
 
 std::optional<double> ReadCpuSeconds(int pid) {
   clockid_t clock{};
@@ -24,12 +36,20 @@ std::optional<double> ReadCpuSeconds(int pid) {
 }
 
 std::optional<uint64_t> ReadOverheadBytes(int pid) {
-  std::ifstream smaps(fmt::format("/proc/{}/smaps", pid));
+  std::array<char, kSmapsBufferBytes> buffer;
+  std::ifstream smaps;
+  smaps.rdbuf()->pubsetbuf(buffer.data(), buffer.size());
+  smaps.open(fmt::format("/proc/{}/smaps", pid));
   if (!smaps) return std::nullopt;
   return ParseOverheadBytes(smaps);
 }
 
+// The whole file takes about 5 ms, for which a host loop that woke on this core would wait. A yield
+// does not give the core to another scheduler group, but a sleep does.
 uint64_t ParseOverheadBytes(std::istream& smaps) {
+  const SteadyClock clock;
+  const TimePoint start = clock.Now();
+  TimePoint work_start = start;
   uint64_t overhead_bytes = 0;
   uint64_t resident_bytes = 0;
   for (std::string line; std::getline(smaps, line);) {
@@ -40,8 +60,11 @@ uint64_t ParseOverheadBytes(std::istream& smaps) {
       const bool is_guest =
           line.find(" dd") != std::string::npos && line.find(" hg") != std::string::npos;
       if (!is_guest) overhead_bytes += resident_bytes;
-      // The whole file takes about 4 ms, for which a host loop that woke on this core would wait.
-      std::this_thread::yield();
+      if (const TimePoint now = clock.Now();
+          now - work_start >= kWorkTime && now - start < kMaxPacedTime) {
+        std::this_thread::sleep_for(kSleepTime);
+        work_start = clock.Now();
+      }
     }
   }
   return overhead_bytes;

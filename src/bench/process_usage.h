@@ -10,7 +10,8 @@ namespace cutover {
 
 std::optional<double> ReadCpuSeconds(int pid);
 
-// The resident bytes of every mapping other than guest memory. It walks the page tables.
+// The resident bytes of every mapping other than guest memory. It walks the page tables in short
+// steps with sleeps in between, and blocks for tens of milliseconds.
 std::optional<uint64_t> ReadOverheadBytes(int pid);
 uint64_t ParseOverheadBytes(std::istream& smaps);
 
