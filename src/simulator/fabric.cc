@@ -1,11 +1,15 @@
 #include "simulator/fabric.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace cutover::simulator {
 namespace {
 
 constexpr Duration kRetransmitInterval = 10ms;
+// The headers of Ethernet, IP, UDP, the transport and DTLS.
+constexpr uint64_t kPacketOverheadBytes = 100;
 
 }  // namespace
 
@@ -43,6 +47,19 @@ std::optional<Duration> Fabric::DrawDatagramDelay(Machine& from, const Machine& 
     delay += DrawDuration(from.random, options_.straggler_delay);
   }
   return delay + DrawDuration(from.random, options_.jitter);
+}
+
+std::optional<Duration> Fabric::EnqueuePacket(Machine& from, size_t size_bytes) const {
+  if (options_.egress_bytes_per_second == 0) return Duration::zero();
+  const auto get_transmit_time = [this](uint64_t bytes) {
+    return FromSeconds(static_cast<double>(bytes) /
+                       static_cast<double>(options_.egress_bytes_per_second));
+  };
+  const TimePoint now = from.scheduler.Now();
+  const TimePoint start = std::max(now, from.egress_idle_time);
+  if (start - now > get_transmit_time(options_.egress_queue_bytes)) return std::nullopt;
+  from.egress_idle_time = start + get_transmit_time(kPacketOverheadBytes + size_bytes);
+  return from.egress_idle_time - now;
 }
 
 void Fabric::SendReliably(Machine& from, Machine& to, Duration extra_delay, Action arrival) {

@@ -35,6 +35,8 @@ struct Machine {
   // Of the latest process, which may be dead. Null on a machine that runs no host.
   VirtualNetwork* network = nullptr;
   VirtualPageTransport* pages = nullptr;
+  // When the last packet in its egress queue has been transmitted.
+  TimePoint egress_idle_time{};
 };
 
 struct LinkOptions {
@@ -51,6 +53,10 @@ struct LinkOptions {
   double batch_failure_probability = 0;
   // Whether a packet for a dead incarnation reaches its successor.
   bool delivers_to_successor = false;
+  // A bottleneck for the channel packets that each machine sends; 0 is unlimited. A packet is
+  // dropped if more than `egress_queue_bytes` wait ahead of it.
+  uint64_t egress_bytes_per_second = 0;
+  uint64_t egress_queue_bytes = 0;
 };
 
 // Applies in one direction. A null machine matches every machine.
@@ -91,6 +97,10 @@ class Fabric {
 
   // The delay of one datagram, or nullopt if it is lost.
   std::optional<Duration> DrawDatagramDelay(Machine& from, const Machine& to) const;
+
+  // Adds a packet to the egress queue of `from`. Returns its delay there, or nullopt if it is
+  // dropped.
+  std::optional<Duration> EnqueuePacket(Machine& from, size_t size_bytes) const;
 
   // Runs `arrival` on the scheduler of `to`, as if carried by TCP: loss and partitions delay it.
   void SendReliably(Machine& from, Machine& to, Duration extra_delay, Action arrival);

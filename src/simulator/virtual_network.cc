@@ -60,8 +60,10 @@ void VirtualNetwork::Transmit(std::unique_ptr<Packet> packet) {
 void VirtualNetwork::TransmitCopy(std::unique_ptr<Packet> packet) {
   Machine& from = process_.GetMachine();
   Machine& to = *packet->to;
-  if (const std::optional<Duration> delay = fabric_.DrawDatagramDelay(from, to)) {
-    packet->arrival_time = from.scheduler.Now() + *delay;
+  const std::optional<Duration> queue_delay = fabric_.EnqueuePacket(from, packet->bytes.size());
+  const std::optional<Duration> path_delay = fabric_.DrawDatagramDelay(from, to);
+  if (queue_delay && path_delay) {
+    packet->arrival_time = from.scheduler.Now() + *queue_delay + *path_delay;
     from.scheduler.RunOn(to.scheduler,
                          [packet = std::move(packet)]() mutable { AddToInbox(std::move(packet)); });
   } else if (fabric_.IsTracing()) {

@@ -169,6 +169,12 @@ void DrawForgetting(Random& random, Plan& plan) {
   plan.retires_destroyed_vms = true;
 }
 
+void DrawCongestion(Random& random, simulator::LinkOptions& links) {
+  links.egress_bytes_per_second = static_cast<uint64_t>(DrawLogUniform(random, 50e3, 5e6));
+  links.egress_queue_bytes = static_cast<uint64_t>(DrawLogUniform(random, 500, 100e3));
+  if (random.DrawBool(0.5)) links.jitter = DrawLogDuration(random, 2ms, 60ms);
+}
+
 }  // namespace
 
 Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
@@ -181,6 +187,7 @@ Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
   DrawFaults(random, plan);
   DrawOperator(random, plan);
   if (random.DrawBool(0.3)) DrawForgetting(random, plan);
+  if (random.DrawBool(0.15)) DrawCongestion(random, plan.faulty_links);
   return plan;
 }
 
