@@ -16,6 +16,7 @@
   X(kFramesReordered, "frames_reordered")                 \
   X(kRetransmissions, "retransmissions")                  \
   X(kLinkOutages, "link_outages")                         \
+  X(kCongestionEvents, "congestion_events")               \
   X(kFencedFrames, "fenced_frames")                       \
   X(kRedirects, "redirects")                              \
   X(kRouteLookups, "route_lookups")                       \

@@ -28,7 +28,7 @@ struct ChannelOptions {
   // An idle link is probed this often, and is unreachable after two intervals of silence.
   Duration heartbeat_interval = 1s;
 
-  // The window of a stream whose link paces a backlog.
+  // The window of a stream whose link has a limit of its own.
   uint32_t GetMaxWindowBytes() const { return std::max(window_bytes, send_log_bytes); }
 };
 

@@ -9,9 +9,23 @@
 #include "cutover/internal/wire.pb.h"
 
 namespace cutover {
+namespace {
+
+// A shorter silence may be a rise of the round trip or a host that waits for a core. Holding its
+// operations could then break the bound of 200 ms, which a longer silence has broken already.
+constexpr int kOutageTimeoutCount = 5;
+
+// Reordering shows only between pings, so they are dense for this long after a sign of it.
+constexpr Duration kDensePingDuration = 1s;
+
+}  // namespace
 
 Link::Link(LinkTable& table, HostRef host, TimePoint now)
-    : table_(table), is_local_(host.id == table.self_), last_used_(now), host_(std::move(host)) {}
+    : table_(table),
+      is_local_(host.id == table.self_),
+      window_(table.context_.options.window_bytes),
+      last_used_(now),
+      host_(std::move(host)) {}
 
 void Link::SendControl(const wire::Control& control, Urgency urgency) {
   ScheduleFlush(urgency);
@@ -52,66 +66,80 @@ void Link::Probe(TimePoint now) {
   if (is_local_ || (first_unanswered_probe_ != kNever && now - last_probe_ < interval)) return;
   // A host that was never heard from is probably in its handshake, and has no known round trip.
   if (last_heard_ != TimePoint{} &&
-      GetSilence(now) >= options.max_retransmit_timeout + 2 * GetRoundTrip()) {
-    StartOutage();
+      GetSilence(now) >=
+          kOutageTimeoutCount * options.max_retransmit_timeout + 2 * GetRoundTrip() &&
+      std::exchange(outage_end_, kNever) != kNever) {
+    table_.context_.counters.Add(Counter::kLinkOutages);
+    window_.Close();
   }
   last_probe_ = now;
   first_unanswered_probe_ = std::min(first_unanswered_probe_, now);
-  wire::Control control;
-  control.set_ping(now.time_since_epoch().count());
-  SendControl(control, Urgency::kBatched);
+  ScheduleFlush(Urgency::kBatched);
+  AppendPing(now);
 }
 
-void Link::StartOutage() {
-  if (std::exchange(outage_end_, kNever) == kNever) return;
-  table_.context_.counters.Add(Counter::kLinkOutages);
-  const RecoveryWindow window(smoothed_round_trip_, table_.context_.options.window_bytes / 2);
-  if (recovery_ == nullptr) recovery_ = std::make_unique<Recovery>(Recovery{window});
-  recovery_->window = window;
+void Link::AppendPing(TimePoint now) {
+  // The pings of one flush need distinct times.
+  last_ping_time_ = std::max(now, last_ping_time_ + Duration(1));
+  last_ping_sent_bytes_ = window_.GetSentBytes();
+  wire::Control control;
+  control.set_ping(last_ping_time_.time_since_epoch().count());
+  control.set_sent_bytes(last_ping_sent_bytes_);
+  control.set_reorder_window_us(static_cast<uint32_t>(round_trip_.GetReorderWindow() / 1us));
+  AppendControl(control);
 }
 
 void Link::OnHeard(TimePoint now) {
   first_unanswered_probe_ = kNever;
   if (outage_end_ != kNever) return;
   outage_end_ = now - GetRetransmitTimeout();
-  recovery_->window.OnHeard();
+  window_.Reopen(now);
   Probe(now);
   ScheduleFlush(Urgency::kUrgent);
 }
 
 uint32_t Link::GetStreamWindowBytes() const {
   const ChannelOptions& options = table_.context_.options;
-  return recovery_ == nullptr ? options.window_bytes : options.GetMaxWindowBytes();
+  return window_.IsLimited() ? options.GetMaxWindowBytes() : options.window_bytes;
 }
 
-void Link::ChargeWindow(size_t size_bytes, TimePoint now) {
-  if (recovery_ == nullptr) return;
-  if (const std::optional<TimePoint> time = recovery_->window.AddSentBytes(size_bytes, now)) {
-    wire::Control control;
-    control.set_ping(time->time_since_epoch().count());
-    AppendControl(control);
+void Link::OnFrameWritten(size_t size_bytes, bool has_content, TimePoint now) {
+  if (is_local_) return;
+  window_.AddSentBytes(size_bytes);
+  uint64_t segment_bytes = window_.GetSegmentBytes();
+  Duration interval = table_.context_.options.min_retransmit_timeout / 2;
+  if (now < dense_ping_end_) {
+    segment_bytes = std::min(segment_bytes, kMaxPacketBytes / 2);
+    interval = Duration(1);
+  }
+  // A ping with each lone acknowledgment would add a packet for its pong.
+  if (window_.GetSentBytes() - last_ping_sent_bytes_ >= segment_bytes ||
+      ((has_content || !HasRoom()) && now - last_ping_time_ >= interval)) {
+    AppendPing(now);
   }
 }
 
-void Link::OnPong(TimePoint ping_time, TimePoint now) {
-  if (ping_time < outage_end_) return;
+void Link::MeasureReordering(TimePoint now) { dense_ping_end_ = now + kDensePingDuration; }
+
+void Link::OnPing(wire::Control& ping) {
+  inbound_reorder_window_ = ping.reorder_window_us() * 1us;
+  holds_acknowledgments_ = ping.sent_bytes() > 0;
+  ping.set_pong(ping.ping());
+  ping.set_received_bytes(received_bytes_);
+  ping.clear_reorder_window_us();
+  SendControl(ping, Urgency::kBatched);
+}
+
+void Link::OnPong(const wire::Control& pong, TimePoint now) {
+  const TimePoint ping_time{Duration(pong.pong())};
+  if (ping_time < outage_end_ || ping_time > last_ping_time_) return;
   AddRoundTripSample(now - ping_time, now);
-  if (recovery_ == nullptr) return;
-  recovery_->window.OnPong(ping_time, now);
-  if (!recovery_->waiting_streams.empty()) {
-    ScheduleFlush(Urgency::kUrgent);
-  } else if (!recovery_->window.HasUnansweredPings()) {
-    recovery_ = nullptr;
+  if (!round_trip_.AddPong(ping_time, now)) return MeasureReordering(now);
+  const bool had_room = HasRoom();
+  if (window_.OnPong({ping_time, now, pong.sent_bytes(), pong.received_bytes()}, round_trip_)) {
+    table_.context_.counters.Add(Counter::kCongestionEvents);
   }
-}
-
-void Link::WriteWaitingStreams(TimePoint now) {
-  std::vector<Stream*>& streams = recovery_->waiting_streams;
-  // A stream that fills the window appends itself again.
-  size_t served_count = 0;
-  while (served_count < streams.size() && HasRoom())
-    streams[served_count++]->WriteWaitingFrames(now);
-  streams.erase(streams.begin(), streams.begin() + static_cast<ptrdiff_t>(served_count));
+  if (!had_room && HasRoom()) ScheduleFlush(Urgency::kUrgent);
 }
 
 void Link::ProbeQueue(TimePoint now) {
@@ -122,47 +150,40 @@ void Link::ProbeQueue(TimePoint now) {
   SendControl(control, Urgency::kUrgent);
 }
 
-// RFC 6298's estimator. A pause of either host ends with a burst of long samples that say nothing
-// about the link, so such outliers are capped, and only one counts per timeout.
 void Link::AddRoundTripSample(Duration sample, TimePoint now) {
   if (!is_local_) {
     Duration& typical = table_.typical_round_trip_;
     const Duration step = typical / 256 + 1us;
     typical += std::clamp(sample - typical, -step, step);
   }
-  const Duration timeout = GetRetransmitTimeout();
-  if (sample > timeout) {
-    if (now < next_outlier_) return;
-    next_outlier_ = now + timeout;
-  }
-  sample = std::clamp<Duration>(sample, 1us, 2 * timeout);
-  if (smoothed_round_trip_ == Duration::zero()) {
-    smoothed_round_trip_ = sample;
-    round_trip_deviation_ = sample / 2;
-    return;
-  }
-  const Duration error = sample - smoothed_round_trip_;
-  round_trip_deviation_ += (std::chrono::abs(error) - round_trip_deviation_) / 4;
-  smoothed_round_trip_ += error / 8;
+  round_trip_.AddSample(sample, now, table_.context_.options);
 }
 
 Duration Link::GetRetransmitTimeout() const {
-  // A spurious timeout repeats only a few operations, so jitter is worth no more than this margin.
-  const ChannelOptions& options = table_.context_.options;
-  return smoothed_round_trip_ +
-         std::max(options.min_retransmit_timeout,
-                  std::min(4 * round_trip_deviation_, options.max_retransmit_timeout));
+  return round_trip_.GetRetransmitTimeout(table_.context_.options);
+}
+
+void Link::WriteStreams(TimePoint now) {
+  for (const Stream* stream : streams_) Prefetch(stream);
+  for (const Stream* stream : streams_) stream->GetLog().PrefetchUntransmitted();
+  // The stream that fills the window goes to the end of the queue.
+  Stream* served = nullptr;
+  size_t waiting_count = 0;
+  for (Stream* stream : streams_) {
+    const bool had_room = HasRoom();
+    if (stream->WriteQueuedFrames(now)) continue;
+    (had_room ? served : streams_[waiting_count++]) = stream;
+  }
+  streams_.resize(waiting_count);
+  if (served != nullptr) streams_.push_back(served);
+  if (!streams_.empty()) window_.OnBlocked(now);
 }
 
 void Link::Flush(TimePoint now) {
   ByteQueue own_buffer = std::exchange(packet_, std::move(table_.flush_buffer_));
   packet_.Append(own_buffer.GetBytes());
   own_buffer.ConsumeAndShrink(own_buffer.GetSize());
-  if (recovery_ != nullptr) WriteWaitingStreams(now);
-  for (const Stream* stream : streams_) Prefetch(stream);
-  for (const Stream* stream : streams_) stream->GetLog().PrefetchUntransmitted();
-  for (Stream* stream : streams_) stream->WriteQueuedFrames(now);
-  streams_.clear();
+  WriteStreams(now);
   SendPacket();
   table_.flush_buffer_ = std::exchange(packet_, std::move(own_buffer));
   is_urgent_ = false;

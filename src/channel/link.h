@@ -10,10 +10,11 @@
 #include "base/bytes.h"
 #include "channel/active_link_counter.h"
 #include "channel/channel_context.h"
+#include "channel/congestion_window.h"
 #include "channel/frame.h"
 #include "channel/network.h"
 #include "channel/queue_estimator.h"
-#include "channel/recovery_window.h"
+#include "channel/round_trip_estimator.h"
 
 namespace cutover {
 
@@ -40,21 +41,27 @@ class Link {
   // For a stream that is writing its frames: it schedules no flush.
   void AppendControl(const wire::Control& control);
 
-  // Has `stream` write its frames at the next flush.
+  // Has `stream` write its frames at the next flush, and at later ones while it waits for room.
   void QueueStream(Stream& stream);
   void ForgetStream(const Stream& stream) { std::erase(streams_, &stream); }
   void ScheduleFlush(Urgency urgency);
 
   // The bound of one stream's operations in flight. The whole log may be, while the link has a
-  // window.
+  // limit of its own.
   uint32_t GetStreamWindowBytes() const;
-  // False during an outage, and at times while its backlog is sent. Streams then send no new
-  // operation, and wait for a call of their WriteWaitingFrames.
-  bool HasRoom() const { return recovery_ == nullptr || recovery_->window.HasRoom(); }
-  void WaitForRoom(Stream& stream) { recovery_->waiting_streams.push_back(&stream); }
-  void StopWaiting(const Stream& stream) { std::erase(recovery_->waiting_streams, &stream); }
-  // Follows each frame of new operations.
-  void ChargeWindow(size_t size_bytes, TimePoint now);
+  // False while the congestion window is full. Streams then send no operation and no large result.
+  // Acknowledgments and control messages never wait.
+  bool HasRoom() const { return window_.HasRoom(); }
+  // Follows each stream frame in the packet. Its content is operations or large results.
+  void OnFrameWritten(size_t size_bytes, bool has_content, TimePoint now);
+  void OnFrameReceived(size_t size_bytes) { received_bytes_ += size_bytes; }
+  // Adds a ping to each packet of operations for a while.
+  void MeasureReordering(TimePoint now);
+  // How long a gap in the other host's frames must last before it is reported.
+  Duration GetInboundReorderWindow() const { return inbound_reorder_window_; }
+
+  // False for a host before 0.4.0, which drops every result behind a lost one.
+  bool HoldsAcknowledgments() const { return holds_acknowledgments_; }
 
   // The packet being filled, with room for at least `size_bytes` more.
   ByteQueue& ReservePacketSpace(size_t size_bytes);
@@ -65,10 +72,14 @@ class Link {
   // How long probes have gone unanswered.
   Duration GetSilence(TimePoint now) const { return now - std::min(now, first_unanswered_probe_); }
 
-  void OnPong(TimePoint ping_time, TimePoint now);
+  // Turns `ping` into its pong, and sends that.
+  void OnPing(wire::Control& ping);
+  void OnPong(const wire::Control& pong, TimePoint now);
   void AddRoundTripSample(Duration sample, TimePoint now);
-  Duration GetRoundTrip() const { return smoothed_round_trip_; }
+  Duration GetRoundTrip() const { return round_trip_.GetRoundTrip(); }
+  Duration GetLatestRoundTrip() const { return round_trip_.GetLatestRoundTrip(); }
   Duration GetRetransmitTimeout() const;
+  Duration GetReorderWindow() const { return round_trip_.GetReorderWindow(); }
 
   // Takes a sample for the estimator, at a bounded rate.
   void ProbeQueue(TimePoint now);
@@ -77,15 +88,9 @@ class Link {
  private:
   friend class LinkTable;
 
-  struct Recovery {
-    RecoveryWindow window;
-    // In the order in which they are served.
-    std::vector<Stream*> waiting_streams;
-  };
-
-  void StartOutage();
+  void AppendPing(TimePoint now);
   void OnHeard(TimePoint now);
-  void WriteWaitingStreams(TimePoint now);
+  void WriteStreams(TimePoint now);
   void Flush(TimePoint now);
   void SendPacket();
 
@@ -93,15 +98,19 @@ class Link {
   bool is_local_;
   bool is_scheduled_ = false;
   bool is_urgent_ = false;
+  bool holds_acknowledgments_ = false;
   ByteQueue packet_;
+  // In the order in which they get room.
   std::vector<Stream*> streams_;
-  // Null except from an outage until the end of its backlog.
-  std::unique_ptr<Recovery> recovery_;
   TimePoint last_heard_{};
   TimePoint first_unanswered_probe_ = kNever;
-  Duration smoothed_round_trip_{};
-  Duration round_trip_deviation_{};
-  TimePoint next_outlier_{};
+  uint64_t received_bytes_ = 0;
+  Duration inbound_reorder_window_{};
+  TimePoint last_ping_time_{};
+  uint64_t last_ping_sent_bytes_ = 0;
+  TimePoint dense_ping_end_{};
+  CongestionWindow window_;
+  RoundTripEstimator round_trip_;
   // Earlier pings waited for the last outage to end, and their pongs are ignored. kNever during
   // one.
   TimePoint outage_end_{};

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "channel/frame.h"
 
 namespace cutover {
@@ -26,19 +27,23 @@ class ReorderBuffer {
 
   // Holds a frame, or drops it if it does not fit. A frame without operations only tells how far
   // the sender has transmitted. Returns false if such a frame tells nothing new.
-  bool Add(const StreamFrame& frame);
+  bool Add(const StreamFrame& frame, TimePoint now = {});
+  // The same for any `content` that belongs to the operations in `range`, such as their results.
+  bool Add(SequenceRange range, ByteSpan content, TimePoint now);
 
   // Removes the first frame, unless operations between `applied` and it are missing.
   std::optional<HeldFrame> TakeNext(Sequence applied);
 
   bool HasGap(Sequence applied) const { return last_announced_ > applied; }
-  // The first ranges above `applied` that have been transmitted and are not held.
-  std::vector<SequenceRange> ListGaps(Sequence applied) const;
+  // The first ranges above `applied` that have been transmitted and are not held, as far as the
+  // frames that had arrived by `time` show them.
+  std::vector<SequenceRange> ListGaps(Sequence applied, TimePoint time = kNever) const;
 
  private:
   struct Entry {
     Sequence last = 0;
     std::string operations;
+    TimePoint arrival_time;
   };
 
   // By first sequence. They may overlap.
@@ -46,6 +51,7 @@ class ReorderBuffer {
   size_t max_bytes_;
   size_t size_bytes_ = 0;
   Sequence last_announced_ = 0;
+  TimePoint announcement_time_{};
 };
 
 }  // namespace cutover

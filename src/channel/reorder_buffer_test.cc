@@ -63,5 +63,16 @@ TEST(ReorderBufferTest, ListsABoundedNumberOfGaps) {
   EXPECT_THAT(buffer.ListGaps(0), SizeIs(kMaxReportedGaps));
 }
 
+TEST(ReorderBufferTest, ListsOnlyTheGapsThatFramesHadShownByAGivenTime) {
+  constexpr TimePoint kStart{10s};
+  ReorderBuffer buffer(100);
+  buffer.Add({5, 5}, AsBytes("e"), kStart);
+  buffer.Add({3, 3}, AsBytes("c"), kStart + 2ms);
+  buffer.Add({9, 9}, AsBytes("i"), kStart + 2ms);
+  EXPECT_THAT(buffer.ListGaps(1, kStart - 1ms), SizeIs(0));
+  EXPECT_THAT(buffer.ListGaps(1, kStart), ElementsAre(SequenceRange{2, 2}, SequenceRange{4, 4}));
+  EXPECT_THAT(buffer.ListGaps(1, kStart + 2ms), SizeIs(3));
+}
+
 }  // namespace
 }  // namespace cutover

@@ -5,9 +5,28 @@
 namespace cutover {
 namespace {
 
-// Results this small are repeated in every frame until they are confirmed, so that the next frame
-// repairs the loss of one.
-constexpr uint32_t kMaxRepeatedBytes = 512;
+// Appends the results in `range` while they fit, and fills in the header's acknowledgment. Returns
+// the sequence of the last one, or that before `range` if there is none.
+Sequence CopyResults(ByteSpan records, SequenceRange range, ByteQueue& packet,
+                     size_t max_packet_bytes, StreamHeader& header) {
+  Sequence last_result = header.result_base = range.first - 1;
+  header.acknowledged = range.last;
+  ResultView result;
+  for (ByteReader reader(records);
+       !reader.IsEmpty() && ReadResult(reader, result) && result.header.sequence <= range.last;) {
+    if (result.header.sequence < range.first) continue;
+    const uint32_t record_bytes = sizeof(ResultHeader) + result.header.length;
+    if (packet.GetSize() + record_bytes > max_packet_bytes) {
+      header.acknowledged = result.header.sequence - 1;
+      break;
+    }
+    packet.Append(result.header);
+    packet.Append(result.data);
+    header.result_bytes += record_bytes;
+    last_result = result.header.sequence;
+  }
+  return last_result;
+}
 
 }  // namespace
 
@@ -31,23 +50,17 @@ void ResultCache::DropConfirmed(Sequence confirmed) {
 
 void ResultCache::Transmit(Sequence applied, ByteQueue& packet, size_t max_packet_bytes,
                            StreamHeader& header) {
-  if (records_.GetSize() <= kMaxRepeatedBytes) Rewind();
-  header.result_base = last_transmitted_;
-  header.acknowledged = applied;
-  ResultView result;
-  for (ByteReader reader(records_.GetBytes().subspan(transmitted_bytes_));
-       !reader.IsEmpty() && ReadResult(reader, result);) {
-    const uint32_t record_bytes = sizeof(ResultHeader) + result.header.length;
-    if (packet.GetSize() + record_bytes > max_packet_bytes) {
-      header.acknowledged = result.header.sequence - 1;
-      return;
-    }
-    packet.Append(result.header);
-    packet.Append(result.data);
-    header.result_bytes += record_bytes;
-    transmitted_bytes_ += record_bytes;
-    last_transmitted_ = result.header.sequence;
-  }
+  if (records_.GetSize() <= kMaxSmallResultBytes) Rewind();
+  const Sequence last_result =
+      CopyResults(records_.GetBytes().subspan(transmitted_bytes_), {last_transmitted_ + 1, applied},
+                  packet, max_packet_bytes, header);
+  transmitted_bytes_ += header.result_bytes;
+  last_transmitted_ = last_result;
+}
+
+void ResultCache::Retransmit(SequenceRange range, ByteQueue& packet, size_t max_packet_bytes,
+                             StreamHeader& header) const {
+  CopyResults(records_.GetBytes(), range, packet, max_packet_bytes, header);
 }
 
 bool ResultCache::Import(ByteSpan records, Sequence applied) {

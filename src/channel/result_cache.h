@@ -7,6 +7,10 @@
 
 namespace cutover {
 
+// Results this small never wait for the link's window. They are repeated in every frame until they
+// are confirmed, so that the next frame repairs the loss of one.
+inline constexpr uint32_t kMaxSmallResultBytes = 512;
+
 // The results of one stream that its sender has not yet confirmed, so that a duplicate is answered
 // without running it again. A plain success is implied by the acknowledgment and is not stored.
 class ResultCache {
@@ -19,6 +23,12 @@ class ResultCache {
 
   // Appends the next results to `packet` while they fit, and fills in the header's acknowledgment.
   void Transmit(Sequence applied, ByteQueue& packet, size_t max_packet_bytes, StreamHeader& header);
+
+  // As Transmit, for the transmitted results in `range`. The header acknowledges up to the last
+  // one that fits.
+  void Retransmit(SequenceRange range, ByteQueue& packet, size_t max_packet_bytes,
+                  StreamHeader& header) const;
+  Sequence GetLastTransmitted() const { return last_transmitted_; }
 
   void Rewind() { transmitted_bytes_ = last_transmitted_ = 0; }
 

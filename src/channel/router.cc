@@ -94,6 +94,7 @@ bool Router::DispatchPacket(Link& from, ByteSpan packet, TimePoint now) {
   for (ByteReader reader(packet); !reader.IsEmpty();) {
     FrameView frame;
     if (!ReadFrame(reader, frame)) return false;
+    if (frame.kind == FrameKind::kStream) from.OnFrameReceived(frame.body.size());
     const bool is_valid = frame.kind == FrameKind::kStream
                               ? DispatchStreamFrame(from, frame.body, now)
                               : DispatchControl(from, frame.body, now);
@@ -140,12 +141,11 @@ bool Router::DispatchControl(Link& from, ByteSpan body, TimePoint now) {
   if (!control.ParseFromArray(body.data(), static_cast<int>(body.size()))) return false;
   switch (control.message_case()) {
     case wire::Control::kPing:
-      control.set_pong(control.ping());
-      from.SendControl(control, Urgency::kBatched);
+      from.OnPing(control);
       break;
     case wire::Control::kPong:
       if (control.pong() < 0) return false;
-      from.OnPong(TimePoint(Duration(control.pong())), now);
+      from.OnPong(control, now);
       break;
     case wire::Control::kUrgentPing:
       control.set_urgent_pong(control.urgent_ping());
@@ -156,7 +156,8 @@ bool Router::DispatchControl(Link& from, ByteSpan body, TimePoint now) {
       from.GetQueueEstimator().AddSample(now - TimePoint(Duration(control.urgent_pong())));
       break;
     case wire::Control::kGaps:
-      OnGapReport(control.gaps(), now);
+      from.MeasureReordering(now);
+      OnGapReport(control.gaps());
       break;
     case wire::Control::kRouteQuery:
       SendRedirect(from, VmId{control.route_query()});
@@ -204,13 +205,13 @@ void Router::OnMarker(Link& from, const wire::Announcement& marker) {
   from.SendControl(control, is_aligned ? Urgency::kUrgent : Urgency::kBatched);
 }
 
-void Router::OnGapReport(const wire::GapReport& report, TimePoint now) {
+void Router::OnGapReport(const wire::GapReport& report) {
   Endpoint* endpoint = FindEndpoint(VmId{report.sender()});
   const VmId remote{report.receiver()};
   if (endpoint == nullptr || endpoint->FindStream(remote) == nullptr) return;
   std::vector<SequenceRange> gaps;
   for (const auto& range : report.ranges()) gaps.push_back({range.first(), range.last()});
-  endpoint->GetStream(remote).Retransmit(gaps, now);
+  endpoint->GetStream(remote).Retransmit(std::move(gaps));
 }
 
 void Router::OnRouteCheck(Link& from, const wire::VmList& check) {

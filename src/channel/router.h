@@ -71,7 +71,7 @@ class Router {
   Stream* Receive(Endpoint& endpoint, Link& from, const StreamFrame& frame, TimePoint now);
   bool DispatchControl(Link& from, ByteSpan body, TimePoint now);
   void OnMarker(Link& from, const wire::Announcement& marker);
-  void OnGapReport(const wire::GapReport& report, TimePoint now);
+  void OnGapReport(const wire::GapReport& report);
   void OnRouteCheck(Link& from, const wire::VmList& check);
   void SendRedirect(Link& to, VmId vm);
   Endpoint* FindEndpoint(VmId vm) const;

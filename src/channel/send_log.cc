@@ -26,14 +26,13 @@ void SendLog::Append(const Caller& caller, const Operation& operation, ByteSpan 
                                          operation.kind, operation.length, operation.target,
                                          operation.argument, operation.generation);
   payloads_.Append(payload);
-  ++count_;
   if (operation.AccessesGrant()) ++grant_access_count_;
 }
 
 uint16_t SendLog::Transmit(ByteQueue& packet, size_t max_packet_bytes, uint32_t window_bytes) {
   if (!CanTransmit(window_bytes)) return 0;
   const uint32_t first = transmitted_.count;
-  window_used_bytes_ += CopyOperations(transmitted_, count_, window_bytes - window_used_bytes_,
+  window_used_bytes_ += CopyOperations(transmitted_, GetCount(), window_bytes - window_used_bytes_,
                                        packet, max_packet_bytes);
   return static_cast<uint16_t>(transmitted_.count - first);
 }
@@ -49,7 +48,8 @@ uint16_t SendLog::Retransmit(Cursor& cursor, SequenceRange range, ByteQueue& pac
 
 Sequence SendLog::FindLastWithin(uint32_t size_bytes) const {
   Cursor cursor;
-  while (cursor.count < transmitted_.count && cursor.GetSizeBytes() < size_bytes) {
+  for (uint32_t cost = 0; cursor.count < transmitted_.count && cost < size_bytes;) {
+    cost += GetWindowCost(GetOperationAt(cursor));
     cursor.Advance(GetOperationAt(cursor));
   }
   return acknowledged_ + cursor.count;
@@ -67,7 +67,6 @@ void SendLog::RemoveOldest(uint32_t count) {
   records_.ConsumeAndShrink(count * sizeof(LoggedOperation));
   payloads_.ConsumeAndShrink(payload_bytes);
   acknowledged_ += count;
-  count_ -= count;
   grant_access_count_ -= grant_access_count;
   // After a rewind, an earlier copy can be acknowledged ahead of the cursor.
   if (count >= transmitted_.count) {
@@ -94,7 +93,7 @@ uint32_t SendLog::GetExportBytes(Sequence sequence) const {
 
 void SendLog::Export(Sequence sequence, std::string& output) const {
   Cursor cursor;
-  for (SeekPast(cursor, sequence); cursor.count < count_;) {
+  for (SeekPast(cursor, sequence); cursor.count < GetCount();) {
     const Operation& operation = GetOperationAt(cursor);
     AppendRecord(output, GetOperations()[cursor.count]);
     output +=
@@ -105,7 +104,7 @@ void SendLog::Export(Sequence sequence, std::string& output) const {
 
 bool SendLog::Import(Sequence acknowledged, ByteSpan records) {
   if (acknowledged < acknowledged_) return false;
-  RemoveOldest(static_cast<uint32_t>(std::min<Sequence>(acknowledged - acknowledged_, count_)));
+  RemoveOldest(static_cast<uint32_t>(std::min<Sequence>(acknowledged - acknowledged_, GetCount())));
   acknowledged_ = acknowledged;
   for (ByteReader reader(records); !reader.IsEmpty();) {
     Caller caller;

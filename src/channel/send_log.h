@@ -42,22 +42,22 @@ class SendLog {
     }
   };
 
-  bool IsEmpty() const { return count_ == 0; }
+  bool IsEmpty() const { return records_.IsEmpty(); }
   uint32_t GetSizeBytes() const { return records_.GetSize() + payloads_.GetSize(); }
   uint32_t GetUntransmittedBytes() const { return GetSizeBytes() - transmitted_.GetSizeBytes(); }
   Sequence GetAcknowledged() const { return acknowledged_; }
   Sequence GetLastTransmitted() const { return acknowledged_ + transmitted_.count; }
-  Sequence GetLastAppended() const { return acknowledged_ + count_; }
+  Sequence GetLastAppended() const { return acknowledged_ + GetCount(); }
   bool HasTransmitted() const { return transmitted_.count > 0; }
   bool HasGrantAccess() const { return grant_access_count_ > 0; }
 
   // From the oldest on. Valid until the log is changed.
   std::span<const LoggedOperation> GetOperations() const {
-    return {reinterpret_cast<const LoggedOperation*>(records_.GetBytes().data()), count_};
+    return {reinterpret_cast<const LoggedOperation*>(records_.GetBytes().data()), GetCount()};
   }
 
   bool CanTransmit(uint32_t window_bytes) const {
-    return transmitted_.count < count_ && window_used_bytes_ < window_bytes;
+    return transmitted_.count < GetCount() && window_used_bytes_ < window_bytes;
   }
 
   void Append(const Caller& caller, const Operation& operation, ByteSpan payload);
@@ -71,7 +71,7 @@ class SendLog {
   uint16_t Retransmit(Cursor& cursor, SequenceRange range, ByteQueue& packet,
                       size_t max_packet_bytes) const;
 
-  // The last transmitted operation whose record starts in the log's first `size_bytes`.
+  // The last transmitted operation that starts in the first `size_bytes` of the window.
   Sequence FindLastWithin(uint32_t size_bytes) const;
 
   // Makes every operation untransmitted.
@@ -96,6 +96,7 @@ class SendLog {
   bool Import(Sequence acknowledged, ByteSpan records);
 
  private:
+  uint32_t GetCount() const { return records_.GetSize() / sizeof(LoggedOperation); }
   const Operation& GetOperationAt(const Cursor& cursor) const {
     return GetOperations()[cursor.count].operation;
   }
@@ -108,7 +109,6 @@ class SendLog {
 
   ByteQueue records_;
   ByteQueue payloads_;
-  uint32_t count_ = 0;
   Sequence acknowledged_ = 0;
   Cursor transmitted_;
   uint32_t window_used_bytes_ = 0;

@@ -56,7 +56,7 @@ void Stream::Send(const Caller& caller, const Operation& operation, ByteSpan pay
 
 void Stream::Receive(const StreamFrame& frame, TimePoint now) {
   ReceiveAcknowledgment(frame, now);
-  ReceiveOperations(frame);
+  ReceiveOperations(frame, now);
   QueueOnLink();
   if (log_.GetUntransmittedBytes() >= kBulkBytes ||
       frame.operations.size() > kMaxPacketBytes - kMinFrameBytes) {
@@ -65,44 +65,45 @@ void Stream::Receive(const StreamFrame& frame, TimePoint now) {
 }
 
 void Stream::SkipBatch() {
-  if (queued_link_ != nullptr) queued_link_->ScheduleFlush(Urgency::kUrgent);
+  if (queued_link_ != nullptr && (queued_link_->HasRoom() || is_acknowledgment_due_)) {
+    queued_link_->ScheduleFlush(Urgency::kUrgent);
+  }
 }
 
 void Stream::ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now) {
   const StreamHeader& header = frame.header;
   if (header.acknowledged > log_.GetLastAppended()) return;
   if (header.result_base > log_.GetAcknowledged()) {
-    // A lost frame held results that this one does not repeat. A duplicate will fetch them.
-    RetransmitOldest(log_.GetAcknowledged() + 1, now);
-    return;
-  }
-  if (header.acknowledged > log_.GetAcknowledged()) {
+    HoldAcknowledgment(frame, now);
+  } else if (header.acknowledged > log_.GetAcknowledged()) {
     if (sampled_sequence_ != 0 && sampled_sequence_ <= header.acknowledged) {
       route_.link->AddRoundTripSample(now - timer_start_, now);
     }
-    sampled_sequence_ = 0;
-    EndAcknowledgedOperations(frame);
-    timer_start_ = now;
-    unanswered_since_ = log_.IsEmpty() ? kNever : now;
-    timeout_count_ = 0;
-    if (is_blocked_ && log_.GetSizeBytes() <= endpoint_.GetContext().options.send_log_bytes / 2) {
-      is_blocked_ = false;
-      endpoint_.GetHandler().OnWritable();
-    }
+    EndAcknowledgedOperations(header.acknowledged, frame.results, now);
   }
+  if (held_acknowledgments_ != nullptr) ApplyHeldAcknowledgments(now);
   if (header.has_gap != 0 && header.acknowledged == log_.GetAcknowledged()) {
-    RetransmitOldest(log_.GetLastTransmitted(), now);
+    RetransmitOldest(log_.GetLastTransmitted());
   }
 }
 
-void Stream::EndAcknowledgedOperations(const StreamFrame& frame) {
+void Stream::EndAcknowledgedOperations(Sequence acknowledged, ByteSpan results, TimePoint now) {
   ResultView result;
-  for (ByteReader reader(frame.results); ReadResult(reader, result);) {
+  for (ByteReader reader(results); ReadResult(reader, result);) {
     if (result.header.sequence <= log_.GetAcknowledged()) continue;
     EndOperations(result.header.sequence - 1, ResultCode::kOk);
     EndOperations(result.header.sequence, static_cast<ResultCode>(result.header.code), result.data);
   }
-  EndOperations(frame.header.acknowledged, ResultCode::kOk);
+  EndOperations(acknowledged, ResultCode::kOk);
+  sampled_sequence_ = 0;
+  timer_start_ = now;
+  unanswered_since_ = log_.IsEmpty() ? kNever : now;
+  timeout_count_ = 0;
+  if (std::exchange(is_timeout_probe_due_, false)) lost_ranges_.clear();
+  if (is_blocked_ && log_.GetSizeBytes() <= endpoint_.GetContext().options.send_log_bytes / 2) {
+    is_blocked_ = false;
+    endpoint_.GetHandler().OnWritable();
+  }
 }
 
 void Stream::EndOperations(Sequence last, ResultCode code, ByteSpan data) {
@@ -114,17 +115,20 @@ void Stream::EndOperations(Sequence last, ResultCode code, ByteSpan data) {
   log_.RemoveOldest(count);
 }
 
-void Stream::ReceiveOperations(const StreamFrame& frame) {
+void Stream::ReceiveOperations(const StreamFrame& frame, TimePoint now) {
   const StreamHeader& header = frame.header;
   const ChannelContext& context = endpoint_.GetContext();
   results_.DropConfirmed(header.confirmed);
   if (context.skips_missing_operations) applied_ = std::max(applied_, header.confirmed);
   if (header.first_sequence > applied_ + 1 && context.mutation != Mutation::kApplyOutOfOrder) {
-    HoldFrame(frame);
+    HoldFrame(frame, now);
   } else if (header.operation_count > 0) {
     is_acknowledgment_due_ = true;
     // The sender has not seen our results, or it would not repeat itself.
-    if (header.first_sequence <= applied_) results_.Rewind();
+    if (header.first_sequence <= applied_) {
+      RepeatResults({header.first_sequence, header.first_sequence + header.operation_count - 1},
+                    now);
+    }
     ApplyOperations(header.first_sequence, frame.operations);
   }
   if (held_frames_ != nullptr) ApplyHeldFrames();
@@ -151,21 +155,18 @@ void Stream::ApplyOperations(Sequence first_sequence, ByteSpan operations) {
   }
 }
 
-void Stream::WriteQueuedFrames(TimePoint now) {
+bool Stream::WriteQueuedFrames(TimePoint now) {
+  if (!WriteFrames(now)) return false;
   queued_link_ = nullptr;
-  WriteFrames(now);
+  return true;
 }
 
-void Stream::WriteWaitingFrames(TimePoint now) {
-  waiting_link_ = nullptr;
-  WriteFrames(now);
-}
-
-void Stream::WriteFrames(TimePoint now) {
-  if (!endpoint_.IsOpen() || route_.link == nullptr) return;
-  Link& link = *route_.link;
+bool Stream::WriteFrames(TimePoint now) {
+  if (!endpoint_.IsOpen() || route_.link == nullptr) return true;
+  const Link& link = *route_.link;
   const uint32_t window_bytes = link.GetStreamWindowBytes();
   const bool has_gap_report = held_frames_ != nullptr && is_acknowledgment_due_;
+  if (!lost_ranges_.empty()) WriteRetransmissions(now);
   while (link.HasRoom() && log_.CanTransmit(window_bytes)) {
     if (!log_.HasTransmitted()) {
       timer_start_ = now;
@@ -173,37 +174,44 @@ void Stream::WriteFrames(TimePoint now) {
       sampled_sequence_ = unanswered_since_ == kNever ? log_.GetAcknowledged() + 1 : 0;
       WatchForTimeout(now);
     }
-    link.ChargeWindow(WriteNextFrame(endpoint_.GetEpoch(), window_bytes), now);
+    WriteNextFrame(endpoint_.GetEpoch(), window_bytes, now);
   }
-  while (HasFramesDue(/*window_bytes=*/0)) WriteNextFrame(endpoint_.GetEpoch(), /*window_bytes=*/0);
-  if (log_.CanTransmit(window_bytes)) WaitForLinkRoom(now);
-  if (has_gap_report) ReportGaps();
-}
-
-void Stream::WaitForLinkRoom(TimePoint now) {
-  if (std::exchange(waiting_link_, route_.link) == nullptr) route_.link->WaitForRoom(*this);
-  // Its timeouts probe the link and repair the route.
+  while (is_acknowledgment_due_ || (link.HasRoom() && results_.HasUntransmitted())) {
+    WriteNextFrame(endpoint_.GetEpoch(), /*window_bytes=*/0, now);
+  }
+  if (has_gap_report) ReportGaps(now);
+  if (!HasOperationsDue(window_bytes)) return !results_.HasUntransmitted();
+  // While it waits, its timeouts probe the link and repair the route.
   if (unanswered_since_ == kNever) timer_start_ = now;
   WatchForTimeout(now);
+  return false;
 }
 
 void Stream::WriteAcknowledgment(Epoch epoch) {
   if (!is_acknowledgment_due_ || route_.link == nullptr) return;
   route_.link->ScheduleFlush(Urgency::kUrgent);
-  do {
-    WriteNextFrame(epoch, /*window_bytes=*/0);
-  } while (results_.HasUntransmitted());
+  const TimePoint now = endpoint_.GetContext().timers.Now();
+  while (HasReplyDue()) WriteNextFrame(epoch, /*window_bytes=*/0, now);
 }
 
-size_t Stream::WriteNextFrame(Epoch epoch, uint32_t window_bytes) {
+void Stream::WriteNextFrame(Epoch epoch, uint32_t window_bytes, TimePoint now) {
   is_acknowledgment_due_ = false;
-  return WriteFrame(epoch, log_.GetLastTransmitted() + 1, [&](ByteQueue& packet) {
-    return log_.Transmit(packet, kMaxPacketBytes, window_bytes);
-  });
+  WriteFrame(epoch, log_.GetLastTransmitted() + 1, now,
+             [&](ByteQueue& packet, StreamHeader& header) {
+               WriteResults(packet, header);
+               header.operation_count = log_.Transmit(packet, kMaxPacketBytes, window_bytes);
+             });
 }
 
-size_t Stream::WriteFrame(Epoch epoch, Sequence first_sequence,
-                          absl::FunctionRef<uint16_t(ByteQueue&)> write_operations) {
+void Stream::WriteResults(ByteQueue& packet, StreamHeader& header) {
+  // An endpoint that is not open writes frames only as part of a handoff.
+  const bool has_room = route_.link->HasRoom() || !endpoint_.IsOpen();
+  results_.Transmit(applied_, packet,
+                    has_room ? kMaxPacketBytes : packet.GetSize() + kMaxSmallResultBytes, header);
+}
+
+void Stream::WriteFrame(Epoch epoch, Sequence first_sequence, TimePoint now,
+                        absl::FunctionRef<void(ByteQueue&, StreamHeader&)> write_body) {
   StreamHeader header{.sender = endpoint_.GetVmId(),
                       .receiver = GetRemote(),
                       .sender_epoch = epoch,
@@ -213,27 +221,29 @@ size_t Stream::WriteFrame(Epoch epoch, Sequence first_sequence,
   ByteQueue& packet = route_.link->ReservePacketSpace(kMinFrameBytes);
   const size_t start = packet.GetSize();
   packet.Extend(sizeof(FramePrefix) + sizeof(header));
-  results_.Transmit(applied_, packet, kMaxPacketBytes, header);
-  header.operation_count = write_operations(packet);
+  write_body(packet, header);
 
   const FramePrefix prefix{FrameKind::kStream,
                            static_cast<uint16_t>(packet.GetSize() - start - sizeof(FramePrefix))};
   uint8_t* frame = packet.GetMutableBytes().data() + start;
   std::memcpy(frame, &prefix, sizeof(prefix));
   std::memcpy(frame + sizeof(prefix), &header, sizeof(header));
-  return packet.GetSize() - start;
+  const bool has_content = header.operation_count > 0 || header.result_bytes > kMaxSmallResultBytes;
+  route_.link->OnFrameWritten(prefix.body_bytes, has_content, now);
 }
 
 void Stream::OnRouteChanged() {
   LeaveLinkQueue();
   held_frames_ = nullptr;
+  held_acknowledgments_ = nullptr;
+  lost_ranges_.clear();
   if (endpoint_.IsClosed()) return;
   if (route_.is_gone) {
     FailLog();
     return;
   }
   log_.Rewind();
-  sampled_sequence_ = last_retransmitted_ = 0;
+  sampled_sequence_ = last_retransmitted_ = last_fetched_ = 0;
   timeout_count_ = 0;
   QueueOnLink();
   SkipBatch();
@@ -279,24 +289,22 @@ bool Stream::Import(const StreamRecord& record, ByteSpan log_records, ByteSpan r
          (!is_remote_gone_ || log_.IsEmpty());
 }
 
-bool Stream::HasFramesDue(uint32_t window_bytes) const {
-  return is_acknowledgment_due_ || results_.HasUntransmitted() || log_.CanTransmit(window_bytes);
-}
-
 void Stream::QueueOnLink() {
-  if (queued_link_ != nullptr || !endpoint_.IsOpen()) return;
-  if (route_.link == nullptr) {
-    if (HasFramesDue(UINT32_MAX)) WatchForTimeout(endpoint_.GetContext().timers.Now());
-    return;
+  if (!endpoint_.IsOpen()) return;
+  if (queued_link_ != nullptr) {
+    // It may be waiting for room, which an acknowledgment does not need.
+    if (is_acknowledgment_due_) queued_link_->ScheduleFlush(Urgency::kBatched);
+  } else if (route_.link == nullptr) {
+    if (HasReplyDue() || HasOperationsDue(UINT32_MAX))
+      WatchForTimeout(endpoint_.GetContext().timers.Now());
+  } else if (HasReplyDue() || HasOperationsDue(route_.link->GetStreamWindowBytes())) {
+    queued_link_ = route_.link;
+    queued_link_->QueueStream(*this);
   }
-  if (!HasFramesDue(waiting_link_ == nullptr ? route_.link->GetStreamWindowBytes() : 0)) return;
-  queued_link_ = route_.link;
-  queued_link_->QueueStream(*this);
 }
 
 void Stream::LeaveLinkQueue() {
   if (queued_link_ != nullptr) std::exchange(queued_link_, nullptr)->ForgetStream(*this);
-  if (waiting_link_ != nullptr) std::exchange(waiting_link_, nullptr)->StopWaiting(*this);
 }
 
 // Each term only grows, so the sum changes whenever one does.

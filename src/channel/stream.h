@@ -4,7 +4,7 @@
 
 #include <cstdint>
 #include <memory>
-#include <span>
+#include <vector>
 
 #include "channel/link.h"
 #include "channel/reorder_buffer.h"
@@ -54,10 +54,10 @@ class Stream {
   // `frame` has passed the epoch check.
   void Receive(const StreamFrame& frame, TimePoint now);
 
-  // Writes what is due into the packet of the route's link.
-  void WriteQueuedFrames(TimePoint now);
-  void WriteWaitingFrames(TimePoint now);
-  void WriteFrames(TimePoint now);
+  // Each writes what is due into the packet of the route's link, and returns false if operations
+  // or results still wait for room in its window.
+  bool WriteQueuedFrames(TimePoint now);
+  bool WriteFrames(TimePoint now);
 
   // Acknowledges what has been applied, at once and as the owner at `epoch` would, although the
   // endpoint is not open.
@@ -67,7 +67,8 @@ class Stream {
   void OnRouteChanged();
 
   // Sends the transmitted operations in `gaps` again, each at most once between two timeouts.
-  void Retransmit(std::span<const SequenceRange> gaps, TimePoint now);
+  // They replace the gaps that still wait for room.
+  void Retransmit(std::vector<SequenceRange> gaps);
 
   // Retransmits, and repairs the route, if an acknowledgment is overdue. Returns false, and is not
   // called again, once nothing is unacknowledged.
@@ -82,25 +83,35 @@ class Stream {
 
  private:
   void ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now);
-  void EndAcknowledgedOperations(const StreamFrame& frame);
+  void EndAcknowledgedOperations(Sequence acknowledged, ByteSpan results, TimePoint now);
   // Reports and removes the operations up to `last`.
   void EndOperations(Sequence last, ResultCode code, ByteSpan data = {});
-  void ReceiveOperations(const StreamFrame& frame);
+  void ReceiveOperations(const StreamFrame& frame, TimePoint now);
   void ApplyOperations(Sequence first_sequence, ByteSpan operations);
-  void HoldFrame(const StreamFrame& frame);
+  void HoldFrame(const StreamFrame& frame, TimePoint now);
   void ApplyHeldFrames();
-  void ReportGaps();
-  void RetransmitOldest(Sequence last, TimePoint now);
-  void WriteTimeoutProbe(TimePoint now);
-  void WriteRange(SendLog::Cursor& cursor, SequenceRange range);
-  void WaitForLinkRoom(TimePoint now);
-  // Returns the size of the frame, as WriteFrame does.
-  size_t WriteNextFrame(Epoch epoch, uint32_t window_bytes);
-  // `write_operations` appends the operations from `first_sequence` on, and returns their count.
-  size_t WriteFrame(Epoch epoch, Sequence first_sequence,
-                    absl::FunctionRef<uint16_t(ByteQueue&)> write_operations);
+  void HoldAcknowledgment(const StreamFrame& frame, TimePoint now);
+  void ApplyHeldAcknowledgments(TimePoint now);
+  std::unique_ptr<ReorderBuffer> CreateReorderBuffer() const;
+  void ReportGaps(TimePoint now);
+  void FetchResults(const std::vector<SequenceRange>& gaps, TimePoint now);
+  void RepeatResults(SequenceRange duplicates, TimePoint now);
+  void RetransmitOldest(Sequence last);
+  // For a stream whose timeout has passed.
+  bool IsLossLikely(const Link& link, TimePoint now) const;
+  void WriteRetransmissions(TimePoint now);
+  // Writes one frame from the start of `range`, and returns the last operation in it.
+  Sequence WriteRange(SendLog::Cursor& cursor, SequenceRange range, TimePoint now);
+  void WriteNextFrame(Epoch epoch, uint32_t window_bytes, TimePoint now);
+  // `write_body` appends the results and then the operations, and describes them in the header.
+  void WriteFrame(Epoch epoch, Sequence first_sequence, TimePoint now,
+                  absl::FunctionRef<void(ByteQueue&, StreamHeader&)> write_body);
+  void WriteResults(ByteQueue& packet, StreamHeader& header);
   void FailLog();
-  bool HasFramesDue(uint32_t window_bytes) const;
+  bool HasReplyDue() const { return is_acknowledgment_due_ || results_.HasUntransmitted(); }
+  bool HasOperationsDue(uint32_t window_bytes) const {
+    return !lost_ranges_.empty() || log_.CanTransmit(window_bytes);
+  }
   // Out of line, since most calls of Send need neither.
   [[gnu::noinline]] void QueueOnLink();
   [[gnu::noinline]] void SkipBatch();
@@ -119,6 +130,8 @@ class Stream {
   bool is_watched_ = false;
   bool is_blocked_ = false;
   bool is_remote_gone_ = false;
+  // Whether lost_ranges_ comes from a timeout, and the newest operation follows it.
+  bool is_timeout_probe_due_ = false;
   uint8_t timeout_count_ = 0;
   // When the oldest unacknowledged operation was last transmitted, or the last progress since.
   TimePoint timer_start_{};
@@ -128,10 +141,15 @@ class Stream {
   // The highest operation that has been sent again since the last timeout.
   Sequence last_retransmitted_ = 0;
 
-  // The link for whose room it waits, or null.
-  Link* waiting_link_ = nullptr;
+  // The same for an operation that was applied, and whose result is missing.
+  Sequence last_fetched_ = 0;
+  // The operations to send again, in ascending order.
+  std::vector<SequenceRange> lost_ranges_;
+
   // Null unless operations are missing.
   std::unique_ptr<ReorderBuffer> held_frames_;
+  // Null unless results are missing.
+  std::unique_ptr<ReorderBuffer> held_acknowledgments_;
   ResultCache results_;
   Sequence exported_sequence_ = 0;
   uint64_t exported_version_ = 0;

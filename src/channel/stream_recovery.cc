@@ -1,7 +1,6 @@
 // How a Stream recovers from lost and reordered frames (journal/loss-recovery.md).
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "channel/endpoint.h"
@@ -17,18 +16,20 @@ constexpr uint32_t kTimeoutProbeBytes = 4096;
 
 }  // namespace
 
-void Stream::HoldFrame(const StreamFrame& frame) {
+std::unique_ptr<ReorderBuffer> Stream::CreateReorderBuffer() const {
+  return std::make_unique<ReorderBuffer>(endpoint_.GetContext().options.GetMaxWindowBytes() +
+                                         kMaxPacketBytes);
+}
+
+void Stream::HoldFrame(const StreamFrame& frame, TimePoint now) {
   const ChannelContext& context = endpoint_.GetContext();
   if (held_frames_ == nullptr) context.counters.Add(Counter::kSequenceGaps);
   if (!endpoint_.IsOpen()) {
     has_gap_ = is_acknowledgment_due_ = true;
     return;
   }
-  if (held_frames_ == nullptr) {
-    held_frames_ =
-        std::make_unique<ReorderBuffer>(context.options.GetMaxWindowBytes() + kMaxPacketBytes);
-  }
-  if (held_frames_->Add(frame)) is_acknowledgment_due_ = true;
+  if (held_frames_ == nullptr) held_frames_ = CreateReorderBuffer();
+  if (held_frames_->Add(frame, now)) is_acknowledgment_due_ = true;
 }
 
 void Stream::ApplyHeldFrames() {
@@ -44,12 +45,69 @@ void Stream::ApplyHeldFrames() {
   if (!held_frames_->HasGap(applied_)) held_frames_ = nullptr;
 }
 
-void Stream::ReportGaps() {
+// A late or lost frame has results that this one does not repeat.
+void Stream::HoldAcknowledgment(const StreamFrame& frame, TimePoint now) {
+  const StreamHeader& header = frame.header;
+  if (header.result_base > header.acknowledged) return;
+  if (held_acknowledgments_ == nullptr) held_acknowledgments_ = CreateReorderBuffer();
+  held_acknowledgments_->Add({header.result_base + 1, header.acknowledged}, frame.results, now);
+}
+
+void Stream::ApplyHeldAcknowledgments(TimePoint now) {
+  // As in ApplyHeldFrames.
+  if (!endpoint_.IsOpen()) {
+    held_acknowledgments_ = nullptr;
+    return;
+  }
+  ReorderBuffer& buffer = *held_acknowledgments_;
+  while (const auto held = buffer.TakeNext(log_.GetAcknowledged())) {
+    if (held->range.last <= log_.GetAcknowledged()) continue;
+    EndAcknowledgedOperations(held->range.last, AsBytes(held->operations), now);
+  }
+  if (buffer.HasGap(log_.GetAcknowledged())) {
+    FetchResults(buffer.ListGaps(log_.GetAcknowledged(), now - route_.link->GetReorderWindow()),
+                 now);
+  } else {
+    held_acknowledgments_ = nullptr;
+  }
+}
+
+// Duplicates of the operations fetch their results. They skip the window, which they hardly use.
+void Stream::FetchResults(const std::vector<SequenceRange>& gaps, TimePoint now) {
+  SendLog::Cursor cursor;
+  for (SequenceRange range : gaps) {
+    range.last = std::min(range.last, log_.GetLastTransmitted());
+    while ((range.first = std::max(range.first, last_fetched_ + 1)) <= range.last) {
+      route_.link->ScheduleFlush(Urgency::kBatched);
+      last_fetched_ = WriteRange(cursor, range, now);
+    }
+  }
+}
+
+// They skip the link's window, since they replace results that have left it.
+void Stream::RepeatResults(SequenceRange duplicates, TimePoint now) {
+  if (!endpoint_.IsOpen() || !route_.link->HoldsAcknowledgments() ||
+      results_.GetRecords().size() <= kMaxSmallResultBytes)
+    return results_.Rewind();
+  duplicates.last = std::min(duplicates.last, results_.GetLastTransmitted());
+  while (duplicates.first <= duplicates.last) {
+    WriteFrame(endpoint_.GetEpoch(), log_.GetLastTransmitted() + 1, now,
+               [&](ByteQueue& packet, StreamHeader& header) {
+                 results_.Retransmit(duplicates, packet, kMaxPacketBytes, header);
+                 duplicates.first = header.acknowledged + 1;
+               });
+  }
+}
+
+void Stream::ReportGaps(TimePoint now) {
+  const std::vector<SequenceRange> gaps =
+      held_frames_->ListGaps(applied_, now - route_.link->GetInboundReorderWindow());
+  if (gaps.empty()) return;
   wire::Control control;
   wire::GapReport& report = *control.mutable_gaps();
   report.set_sender(static_cast<uint64_t>(GetRemote()));
   report.set_receiver(static_cast<uint64_t>(endpoint_.GetVmId()));
-  for (const SequenceRange& gap : held_frames_->ListGaps(applied_)) {
+  for (const SequenceRange& gap : gaps) {
     wire::GapReport::Range& range = *report.add_ranges();
     range.set_first(gap.first);
     range.set_last(gap.last);
@@ -57,43 +115,55 @@ void Stream::ReportGaps() {
   route_.link->AppendControl(control);
 }
 
-void Stream::Retransmit(std::span<const SequenceRange> gaps, TimePoint now) {
+void Stream::Retransmit(std::vector<SequenceRange> gaps) {
   if (!endpoint_.IsOpen() || route_.link == nullptr) return;
-  SendLog::Cursor cursor;
-  for (SequenceRange range : gaps) {
-    range.first = std::max({range.first, last_retransmitted_ + 1, log_.GetAcknowledged() + 1});
-    range.last = std::min(range.last, log_.GetLastTransmitted());
-    if (range.first > range.last) continue;
-    if (range.first == log_.GetAcknowledged() + 1) timer_start_ = now;
-    sampled_sequence_ = 0;
-    last_retransmitted_ = range.last;
-    WriteRange(cursor, range);
-  }
-}
-
-void Stream::WriteRange(SendLog::Cursor& cursor, SequenceRange range) {
-  route_.link->ScheduleFlush(Urgency::kBatched);
-  for (; range.first <= range.last; range.first = log_.GetAcknowledged() + cursor.count + 1) {
-    WriteFrame(endpoint_.GetEpoch(), range.first, [&](ByteQueue& packet) {
-      return log_.Retransmit(cursor, range, packet, kMaxPacketBytes);
-    });
-  }
-}
-
-// The oldest operations, and then the newest, which shows the receiver every gap between them.
-void Stream::WriteTimeoutProbe(TimePoint now) {
-  last_retransmitted_ = 0;
-  RetransmitOldest(log_.FindLastWithin(kTimeoutProbeBytes), now);
-  const Sequence newest = log_.GetLastTransmitted();
-  if (newest <= std::max(last_retransmitted_, log_.GetAcknowledged())) return;
-  SendLog::Cursor cursor;
-  WriteRange(cursor, {newest, newest});
+  lost_ranges_ = std::move(gaps);
+  is_timeout_probe_due_ = false;
+  QueueOnLink();
 }
 
 // Once per loss: the frames that were already in flight report the same one.
-void Stream::RetransmitOldest(Sequence last, TimePoint now) {
+void Stream::RetransmitOldest(Sequence last) {
   if (last_retransmitted_ > log_.GetAcknowledged()) return;
-  Retransmit(std::array{SequenceRange{log_.GetAcknowledged() + 1, last}}, now);
+  Retransmit({{log_.GetAcknowledged() + 1, last}});
+}
+
+void Stream::WriteRetransmissions(TimePoint now) {
+  SendLog::Cursor cursor;
+  for (SequenceRange range : lost_ranges_) {
+    range.first = std::max({range.first, last_retransmitted_ + 1, log_.GetAcknowledged() + 1});
+    range.last = std::min(range.last, log_.GetLastTransmitted());
+    for (; range.first <= range.last; range.first = last_retransmitted_ + 1) {
+      if (!route_.link->HasRoom()) return;
+      last_retransmitted_ = WriteRange(cursor, range, now);
+    }
+  }
+  lost_ranges_.clear();
+  // The newest operation shows the receiver every gap before it.
+  const Sequence newest = log_.GetLastTransmitted();
+  if (std::exchange(is_timeout_probe_due_, false) &&
+      newest > std::max(last_retransmitted_, log_.GetAcknowledged())) {
+    WriteRange(cursor, {newest, newest}, now);
+  }
+}
+
+Sequence Stream::WriteRange(SendLog::Cursor& cursor, SequenceRange range, TimePoint now) {
+  if (range.first == log_.GetAcknowledged() + 1) timer_start_ = now;
+  sampled_sequence_ = 0;
+  WriteFrame(endpoint_.GetEpoch(), range.first, now, [&](ByteQueue& packet, StreamHeader& header) {
+    WriteResults(packet, header);
+    header.operation_count = log_.Retransmit(cursor, range, packet, kMaxPacketBytes);
+  });
+  return log_.GetAcknowledged() + cursor.count;
+}
+
+bool Stream::IsLossLikely(const Link& link, TimePoint now) const {
+  if (!log_.HasTransmitted() || (!lost_ranges_.empty() && !link.HasRoom())) return false;
+  // Toward a silent host, one probe per link stands in for the logs of all its streams.
+  if (timeout_count_ > 0 && link.GetLastHeard() <= timer_start_) return false;
+  // Frames that have waited no longer than the latest ping did are only late.
+  return now - timer_start_ >=
+         link.GetLatestRoundTrip() + endpoint_.GetContext().options.min_retransmit_timeout;
 }
 
 bool Stream::CheckTimeout(TimePoint now) {
@@ -110,13 +180,12 @@ bool Stream::CheckTimeout(TimePoint now) {
     const Duration timeout = std::max(
         base, std::min(base * (1 << timeout_count_), context.options.max_retransmit_timeout));
     if (now - timer_start_ < timeout) return true;
-    // Toward a silent host, one probe per link stands in for the logs of all its streams.
-    if (log_.HasTransmitted() && (timeout_count_ == 0 || link->GetLastHeard() > timer_start_)) {
+    if (IsLossLikely(*link, now)) {
       context.counters.Add(Counter::kRetransmissions);
       timeout_count_ = std::min<uint8_t>(timeout_count_ + 1, 8);
-      timer_start_ = now;
-      WriteTimeoutProbe(now);
-      QueueOnLink();
+      last_retransmitted_ = last_fetched_ = 0;
+      Retransmit({{log_.GetAcknowledged() + 1, log_.FindLastWithin(kTimeoutProbeBytes)}});
+      is_timeout_probe_due_ = true;
     }
     link->Probe(now);
   }

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/clock.h"
+#include "channel/channel_options.h"
+
+namespace cutover {
+
+// A link's round trip, and how far the link reorders packets (journal/congestion.md).
+class RoundTripEstimator {
+ public:
+  // 0 before the first sample.
+  Duration GetRoundTrip() const { return smoothed_; }
+  Duration GetDeviation() const { return deviation_; }
+  Duration GetRetransmitTimeout(const ChannelOptions& options) const;
+
+  // How long a packet can arrive after a later one without being lost. 0 on a link that keeps their
+  // order.
+  Duration GetReorderWindow() const;
+
+  // That of the latest ping that has been answered. It follows a sudden rise at once.
+  Duration GetLatestRoundTrip() const { return latest_; }
+
+  void AddSample(Duration sample, TimePoint now, const ChannelOptions& options);
+
+  // Returns false if a later ping has been answered first.
+  bool AddPong(TimePoint ping_time, TimePoint now);
+
+ private:
+  Duration smoothed_{};
+  Duration deviation_{};
+  TimePoint next_outlier_{};
+  TimePoint latest_ping_time_{};
+  Duration latest_{};
+  Duration max_reordering_{};
+  TimePoint next_decay_{};
+};
+
+}  // namespace cutover
