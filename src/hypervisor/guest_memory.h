@@ -16,6 +16,8 @@ inline constexpr uint64_t kMaxVmMemoryBytes = uint64_t{1} << 40;
 
 // Writes the incompressible bytes that `seed` stands for. A shorter output is a prefix of a longer.
 void GeneratePattern(uint64_t seed, MutableByteSpan output);
+// Writes the same bytes to an aligned page, without first reading it into the cache.
+void GeneratePageUncached(uint64_t seed, uint8_t* page);
 
 // The bytes of one VM, initially zero. It keeps no dirty log, and callers check bounds.
 //

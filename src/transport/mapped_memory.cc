@@ -53,8 +53,14 @@ class MappedMemory final : public GuestMemory {
     std::copy_n(bytes.data(), bytes.size(), bytes_.data() + address);
   }
 
+  // A simulated guest's stores run on the host loop, which would wait for DRAM to deliver each line
+  // that they overwrite (journal/copy-interference.md).
   void Fill(uint64_t address, uint32_t length, uint64_t seed) override {
-    GeneratePattern(seed, bytes_.subspan(address, length));
+    if (length == kPageSize) {
+      GeneratePageUncached(seed, bytes_.data() + address);
+    } else {
+      GeneratePattern(seed, bytes_.subspan(address, length));
+    }
   }
 
  private:

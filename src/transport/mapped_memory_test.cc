@@ -30,6 +30,17 @@ TEST(MappedMemoryTest, ReadsWhatWasWrittenAndFilled) {
   EXPECT_EQ(actual, expected);
 }
 
+TEST(MappedMemoryTest, FillsAWholePageWithTheSamePatternAndLeavesItsNeighbours) {
+  constexpr size_t kSizeBytes = 3 * size_t{kPageSize};
+  const std::shared_ptr<GuestMemory> memory = *CreateMappedMemoryAllocator()->Allocate(kSizeBytes);
+  memory->Fill(kPageSize, kPageSize, 42);
+  std::array<uint8_t, kSizeBytes> expected{};
+  GeneratePattern(42, std::span(expected).subspan(kPageSize, kPageSize));
+  std::array<uint8_t, kSizeBytes> actual{};
+  memory->Read(0, actual);
+  EXPECT_EQ(actual, expected);
+}
+
 TEST(MappedMemoryTest, RefusesInvalidSizes) {
   for (const uint64_t size_bytes : {uint64_t{0}, uint64_t{1}, kMaxVmMemoryBytes + kPageSize}) {
     EXPECT_FALSE(CreateMappedMemoryAllocator()->Allocate(size_bytes).ok()) << size_bytes;

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "transport/uncached_copy.h"
+#include "base/uncached_copy.h"
 
 namespace cutover {
 namespace {
@@ -45,7 +45,7 @@ absl::Status SecureStream::Read(SegmentList& segments) {
 
 absl::Status SecureStream::ReadPages(SegmentList& pages) {
   absl::Status status = FillSegments(pages, /*is_uncached=*/true);
-  FenceUncachedCopies();
+  FenceUncachedStores();
   return status;
 }
 

@@ -16,6 +16,8 @@ namespace {
 // These keep a callback near 100 us.
 constexpr size_t kMaxArrivalsPerCall = 256;
 constexpr uint64_t kMaxStoresPerCall = 64;
+// This many stores take about as long as a TLB miss and a cache miss.
+constexpr uint64_t kStorePrefetchDistance = 2;
 
 // One notification in this many is stamped, which adds an 8-byte write to it.
 constexpr uint64_t kStampInterval = 32;
@@ -159,9 +161,12 @@ void MakeStore(Guest& guest, uint64_t store_seed) {
                             fmt::format("page {} lacks the guest's last store to it", store.page));
     }
   }
-  const uint64_t next_address = GetAddress(GetStore(layout, store_seed, store_index + 1));
-  for (uint32_t offset = 0; offset < store.length; offset += 64)
-    guest.Prefetch(next_address + offset);
+  // A store to a whole page bypasses the cache, so only its check reads memory.
+  const uint32_t prefetch_bytes = store.length == kPageSize ? 1 : store.length;
+  const uint64_t later_address =
+      GetAddress(GetStore(layout, store_seed, store_index + kStorePrefetchDistance));
+  for (uint32_t offset = 0; offset < prefetch_bytes; offset += 64)
+    guest.Prefetch(later_address + offset);
   guest.vcpu.Fill(address, store.length, store.seed);
 }
 

@@ -1,4 +1,4 @@
-#include "transport/uncached_copy.h"
+#include "base/uncached_copy.h"
 
 #include <gtest/gtest.h>
 
@@ -18,7 +18,7 @@ TEST(UncachedCopyTest, CopiesExactlyTheBytesAtEveryAlignmentAndSize) {
       std::array<uint8_t, 128> expected{};
       std::copy_n(input.data() + 1, size, expected.data() + offset);
       CopyUncached({input.data() + 1, size}, output.data() + offset);
-      FenceUncachedCopies();
+      FenceUncachedStores();
       ASSERT_EQ(output, expected) << "offset " << offset << ", size " << size;
     }
   }
