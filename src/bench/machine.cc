@@ -25,6 +25,11 @@ Fleet::StatusCallback RespondWithStatus(const RpcCallback& respond) {
   return [respond](const absl::Status& status) { respond(ConvertToReply(status)); };
 }
 
+size_t CountLoopsToPin(const Topology& topology, const MachineSettings& machines) {
+  if (!topology.GetScenario().cluster.reserves_loop_cores) return 0;
+  return ListMachineHosts(topology, machines, machines.index).size();
+}
+
 absl::Status DescribeForeignNode() {
   return absl::InvalidArgumentError("the node is not on this machine");
 }
@@ -37,6 +42,8 @@ Machine::Machine(EventLoop& loop, const Topology& topology, const BenchSettings&
       topology_(topology),
       settings_(settings),
       is_cancelled_(is_cancelled),
+      cores_(CountLoopsToPin(topology, settings.machines),
+             topology.GetScenario().cluster.migration_bandwidth),
       coordinator_(loop, CreatePlainStream(std::move(socket)),
                    {.on_request = std::bind_front(&Machine::HandleRequest, this)}),
       sample_timer_(loop.GetTimers(), [this] { SampleOverhead(); }) {}
@@ -102,6 +109,7 @@ absl::Status Machine::LaunchCluster(const bench::Configuration& configuration) {
   }
   CUTOVER_RETURN_IF_ERROR(relay_.Interpose(
       topology_.GetScenario(), ListMachineHosts(topology_, machines, machines.index), spec));
+  cores_.AssignCores(spec);
   absl::StatusOr<std::unique_ptr<LocalCluster>> cluster =
       settings_.mode == BenchMode::kVerifyCluster ? LocalCluster::Open(settings_.directory)
                                                   : LocalCluster::Launch(std::move(spec));

@@ -8,6 +8,7 @@
 #include "bench/directory_relay.h"
 #include "bench/host_process.h"
 #include "bench/rpc_connection.h"
+#include "cluster/core_reservation.h"
 #include "cluster/local_cluster.h"
 
 namespace cutover {
@@ -39,6 +40,7 @@ class Machine {
   const Topology& topology_;
   const BenchSettings& settings_;
   const std::atomic<bool>& is_cancelled_;
+  CoreReservation cores_;
   DirectoryRelay relay_;
   std::unique_ptr<LocalCluster> cluster_;
   std::vector<uint32_t> members_;

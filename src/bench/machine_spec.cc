@@ -45,6 +45,7 @@ HostSpec CreateHostSpec(const ScenarioCluster& cluster, const HostPlan& plan,
   config.pool = plan.pool;
   config.migration.bytes_per_second = cluster.migration_bandwidth;
   config.channel_protocol = kChannelProtocols.at(static_cast<size_t>(cluster.channel_transport));
+  config.polls_between_batches = cluster.polls_between_batches;
   if (machines.addresses.empty()) return host;
   const HostPort& machine = machines.addresses[machines.index];
   const uint32_t port = GetNodePort(machine, cluster.directory_members + slot);

@@ -12,6 +12,7 @@
 #include "cli/command_tree.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
+#include "cluster/core_reservation.h"
 #include "cluster/local_cluster.h"
 
 namespace cutover {
@@ -89,6 +90,12 @@ void PrintResult(const CommandContext& context, const nlohmann::ordered_json& js
   std::cout << text << '\n';
 }
 
+absl::StatusOr<std::unique_ptr<LocalCluster>> LaunchEmptyHosts(ClusterSpec spec) {
+  const CoreReservation cores(spec.hosts.size(), /*bytes_per_second=*/0);
+  cores.AssignCores(spec);
+  return LocalCluster::Launch(std::move(spec));
+}
+
 absl::StatusOr<std::unique_ptr<LocalCluster>> LaunchWithScenario(const UpOptions& options,
                                                                  const ClusterSpec& spec) {
   ClusterOverrides overrides;
@@ -108,7 +115,7 @@ absl::StatusOr<int> StartCluster(const UpOptions& options, const CommandContext&
   if (!spec.ok()) return spec.status();
   const TerminationBlocker blocker;
   const absl::StatusOr<std::unique_ptr<LocalCluster>> cluster =
-      options.scenario_file.empty() ? LocalCluster::Launch(*std::move(spec))
+      options.scenario_file.empty() ? LaunchEmptyHosts(*std::move(spec))
                                     : LaunchWithScenario(options, *spec);
   if (!cluster.ok()) return cluster.status();
   const std::vector<std::string> hosts = (*cluster)->GetHostNames();

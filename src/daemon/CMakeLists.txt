@@ -17,7 +17,7 @@ target_link_libraries(channel_benchmark PRIVATE cutover_daemon)
 
 # daemon_test runs this test too, but links gRPC, which ThreadSanitizer cannot check.
 if(CUTOVER_SANITIZERS STREQUAL "thread")
-  add_executable(host_threads_test host_threads_test.cc host_loop.cc
+  add_executable(host_threads_test host_threads_test.cc host_loop.cc loop_core.cc
                  ../transport/sanitizer_options_test.cc)
   target_link_libraries(host_threads_test PRIVATE cutover_host cutover_transport GTest::gmock_main)
   add_test(NAME host_threads COMMAND host_threads_test)

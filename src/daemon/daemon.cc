@@ -118,6 +118,7 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   DelayQueue delayed_logs_{loop_.GetTimers()};
 
   // Each member may use those before it.
+  LoopCore loop_core_{config_.loop_cores.value_or(ChooseDefaultLoopCores(CoreSet::GetCurrent()))};
   LoopThread control_thread_{"control", ThreadPriority::kNormal};
   std::unique_ptr<CredentialStore> credentials_;
   std::unique_ptr<CredentialReloader> credential_reloader_;
@@ -268,7 +269,7 @@ absl::Status RealDaemon::Run() {
   transport_->SetReceiver(host_.get());
   server_->Start();
   CUTOVER_RETURN_IF_ERROR(AnnounceReadiness());
-  RunHostLoop(loop_, *host_);
+  RunHostLoop(loop_, *host_, loop_core_, config_.polls_between_batches);
   if (!is_fenced_) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("incarnation {} of this host is fenced, so it stops and drops its {} VMs",
@@ -290,6 +291,7 @@ void RealDaemon::OnAttemptEnded(const v1::AttemptSummary& summary) {
 
 absl::StatusOr<std::unique_ptr<Daemon>> Daemon::Create(EventLoop& loop, const DaemonConfig& config,
                                                        const DaemonHooks& hooks) {
+  if (config.loop_cores.has_value()) CUTOVER_RETURN_IF_ERROR(ValidateLoopCores(*config.loop_cores));
   RetainFreedBuffers();
   auto daemon = std::make_unique<RealDaemon>(loop, config, hooks);
   CUTOVER_RETURN_IF_ERROR(daemon->Start());

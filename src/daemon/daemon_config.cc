@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "directory/names.h"
 #include "rpc/address.h"
+#include "transport/core_set.h"
 
 namespace cutover {
 namespace {
@@ -91,13 +92,18 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
   root.ReadEnum("log_level", log_level_index, kLogLevelNames);
   config.log_level = kLogLevelNames.at(log_level_index);
   ReadPath(root, "ready_file", base, config.ready_file);
+  if (root.Contains("loop_cores")) {
+    root.ReadIntegers("loop_cores", config.loop_cores.emplace(), 0, kMaxCoreIndex);
+  }
 
   ReadListen(root.ReadTable("listen"), config.listen);
   ReadTls(root.ReadTable("tls"), base, config.tls);
   const TomlTable directory = root.ReadTable("directory");
   ReadAddresses(directory, "endpoints", config.directory.endpoints);
   ReadPemPaths(directory, base, config.directory);
-  root.ReadTable("channel").ReadEnum("transport", config.channel_protocol, kChannelProtocolNames);
+  const TomlTable channel = root.ReadTable("channel");
+  channel.ReadEnum("transport", config.channel_protocol, kChannelProtocolNames);
+  channel.ReadBool("busy_poll", config.polls_between_batches);
   const TomlTable migration = root.ReadTable("migration");
   migration.ReadBandwidthLimit("bandwidth", config.migration.bytes_per_second);
   migration.ReadEnum("cut", config.migration.cut_mode, kCutNames);
@@ -133,6 +139,7 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
   if (config.rack.has_value()) text += FormatKey("rack", *config.rack);
   text += FormatKey("pool", config.pool) + FormatKey("memory", config.memory_bytes) +
           FormatKey("log_level", config.log_level) + FormatKey("ready_file", config.ready_file);
+  if (config.loop_cores.has_value()) text += FormatKey("loop_cores", *config.loop_cores);
   text += "\n[listen]\n" + FormatKey("peer", config.listen.peer) +
           FormatKey("api", config.listen.api) + FormatKey("metrics", config.listen.metrics) +
           FormatKey("advertise_host", config.listen.advertise_host);
@@ -142,6 +149,7 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
   text += "\n[channel]\n" +
           FormatKey("transport",
                     kChannelProtocolNames.at(static_cast<size_t>(config.channel_protocol)));
+  if (config.polls_between_batches) text += FormatKey("busy_poll", true);
   CUTOVER_CHECK(config.migration.cut_mode != CutMode::kOneSided);
   text += "\n[migration]\n" +
           FormatKey("cut", kCutNames.at(static_cast<size_t>(config.migration.cut_mode)));

@@ -61,9 +61,16 @@ struct DaemonConfig {
   // If not empty, this JSON file appears once the host serves:
   // {"name", "incarnation", "pid", "peer_address", "api_address", "metrics_url"}.
   std::string ready_file;
+  // The host loop takes one of these cores, and the other threads avoid them all. Absent means
+  // ChooseDefaultLoopCores.
+  std::optional<std::vector<uint32_t>> loop_cores;
 
   // `[channel] transport`: "udp", "tcp" or "udp-io-uring".
   ChannelProtocol channel_protocol = ChannelProtocol::kUdp;
+  // `[channel] busy_poll`: a host with enough traffic to batch never sleeps. It shortens the median
+  // stall by a fifth, and is off because it takes the whole core, and lengthens the tail where a
+  // hypervisor shares that core. Turn it on where the core is the loop's (journal/loop-cores.md).
+  bool polls_between_batches = false;
 
   Listen listen;
   Tls tls;

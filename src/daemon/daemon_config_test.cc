@@ -50,6 +50,17 @@ TEST(DaemonConfigTest, FormatsTextThatParsesAlike) {
   EXPECT_EQ(FormatDaemonConfig(ParseVariant("name =", "\xEF\xBB\xBFname =").value()), text);
 }
 
+TEST(DaemonConfigTest, KeepsAnEmptyListOfLoopCoresDistinctFromTheDefault) {
+  const auto read_cores = [](const std::string& line) {
+    const std::string text = FormatDaemonConfig(ParseVariant("[tls]", line + "\n[tls]").value());
+    return ParseDaemonConfig(text, "/etc/host.toml").value().loop_cores;
+  };
+  EXPECT_EQ(read_cores(""), std::nullopt);
+  EXPECT_EQ(read_cores("loop_cores = []"), std::vector<uint32_t>());
+  EXPECT_EQ(read_cores("loop_cores = [2, 3]"), (std::vector<uint32_t>{2, 3}));
+  EXPECT_THAT(GetError("[tls]", "loop_cores = [1024]\n[tls]"), HasSubstr(":4: loop_cores"));
+}
+
 TEST(DaemonConfigTest, ErrorsGiveFileLineAndKey) {
   EXPECT_THAT(GetError("rack", "rak"), HasSubstr("/etc/host.toml:2: rak"));
   EXPECT_THAT(GetError("= 3", "= \"3\""), HasSubstr("/etc/host.toml:2: rack"));

@@ -13,7 +13,9 @@ void ElasticThreadPool::Post(std::function<void()> task) {
   tasks_.push_back(std::move(task));
   if (thread_count_ == max_thread_count_) return;
   try {
-    std::thread([this] { RunTasks(); }).detach();
+    std::thread thread([this] { RunTasks(); });
+    cores_.ApplyToThread(thread.native_handle());
+    thread.detach();
     ++thread_count_;
   } catch (const std::system_error& error) {
     spdlog::error("cannot start a worker thread, so a call waits for the next: {}", error.what());

@@ -6,6 +6,8 @@
 #include <functional>
 #include <mutex>
 
+#include "transport/core_set.h"
+
 namespace cutover {
 
 // Runs tasks that block. A thread exists only while it has a task, so an idle host pays for none.
@@ -26,6 +28,7 @@ class ElasticThreadPool {
   void RunTasks();
 
   const size_t max_thread_count_;
+  CoreSet cores_ = CoreSet::GetCurrent();
   std::mutex mutex_;
   std::condition_variable thread_ended_;
   std::deque<std::function<void()>> tasks_;

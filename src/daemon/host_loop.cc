@@ -1,5 +1,7 @@
 #include "daemon/host_loop.h"
 
+#include <algorithm>
+
 #include "daemon/batch_policy.h"
 #include "daemon/core_wait_estimator.h"
 #include "transport/scheduler_times.h"
@@ -28,11 +30,12 @@ void FlushBatch(EventLoop& loop, Host& host, BatchPolicy& policy, CoreWaitEstima
 
 }  // namespace
 
-void RunHostLoop(EventLoop& loop, Host& host) {
+void RunHostLoop(EventLoop& loop, Host& host, LoopCore& core, bool polls_between_batches) {
   SetThreadPriority(ThreadPriority::kPrompt);
   BatchPolicy policy;
   CoreWaitEstimator estimator;
   TimePoint reply_poll_end;
+  core.Update(0s, loop.Now());
   while (!loop.IsStopped()) {
     // A handoff's reply must not wait for the guests. Behind a backlog, this flush would mostly
     // split the packets of bulk streams, unless there is such a reply.
@@ -51,11 +54,16 @@ void RunHostLoop(EventLoop& loop, Host& host) {
       host.Flush(FlushScope::kUrgent);
     }
     reply_poll_end = host.GetReplyPollEnd();
-    if (estimator.HasIdleCores()) loop.PollUntil(reply_poll_end);
+    if (estimator.HasIdleCores()) {
+      loop.PollUntil(polls_between_batches ? std::max(reply_poll_end, policy.GetNextFlush())
+                                           : reply_poll_end);
+    }
     const TimePoint deadline = policy.IsBatching() ? policy.GetNextFlush() : kNever;
     loop.WaitAndDispatch(has_more_work ? TimePoint() : deadline,
                          policy.IsBatching() ? WakeMode::kBatched : WakeMode::kImmediate);
-    if (const std::optional<Duration> delay = loop.GetLastWakeDelay()) estimator.OnWake(*delay);
+    const std::optional<Duration> wake_delay = loop.GetLastWakeDelay();
+    if (wake_delay.has_value()) estimator.OnWake(*wake_delay);
+    core.Update(wake_delay.value_or(0s), loop.Now());
   }
 }
 

@@ -62,7 +62,10 @@ class LoopbackHost final : private Admission, private MigrationObserver {
                      {cluster_.GetLoop().GetTimers(), network_->GetNetwork(), network_->GetPages(),
                       session_->GetVmDirectory(), *allocator_, *this, *this, &program});
     network_->transport->SetReceiver(host_.get());
-    thread_ = std::thread([this] { RunHostLoop(cluster_.GetLoop(), *host_); });
+    thread_ = std::thread([this] {
+      LoopCore core;
+      RunHostLoop(cluster_.GetLoop(), *host_, core);
+    });
   }
   LoopbackHost(const LoopbackHost&) = delete;
   LoopbackHost& operator=(const LoopbackHost&) = delete;

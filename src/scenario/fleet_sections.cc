@@ -39,6 +39,8 @@ void ReadCluster(const TomlTable& table, ScenarioCluster& cluster) {
   table.ReadDuration("round_trip", cluster.round_trip, 0s, 10s);
   table.ReadNumber("packet_loss", cluster.packet_loss, 0, 0.5);
   table.ReadEnum("channel_transport", cluster.channel_transport, kScenarioTransportNames);
+  table.ReadBool("reserve_loop_cores", cluster.reserves_loop_cores);
+  table.ReadBool("busy_poll", cluster.polls_between_batches);
   table.ReadInteger("directory_members", cluster.directory_members, 1, 9);
   table.ReadBool("tls", cluster.tls);
   const uint32_t host_count = (cluster.racks * cluster.hosts_per_rack) + cluster.backend_hosts;

@@ -31,6 +31,9 @@ struct ScenarioCluster {
   // The fraction of packets between hosts that is dropped, in each direction.
   double packet_loss = 0;
   ScenarioTransport channel_transport = ScenarioTransport::kUdp;
+  // These two are for `bench`. Without the first, hosts have no `loop_cores`.
+  bool reserves_loop_cores = true;
+  bool polls_between_batches = false;
   uint32_t directory_members = 3;
   bool tls = true;
 };

@@ -33,6 +33,7 @@ void LoopThread::Start() {
     SetThreadPriority(priority_);
     loop_.Run();
   });
+  cores_.ApplyToThread(thread_.native_handle());
   if (was_suspended) SetPromptnessSuspended(true);
   pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);
 }

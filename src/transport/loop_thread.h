@@ -5,6 +5,7 @@
 #include <string>
 #include <thread>
 
+#include "transport/core_set.h"
 #include "transport/event_loop.h"
 #include "transport/thread_priority.h"
 
@@ -32,6 +33,7 @@ class LoopThread {
 
   std::string name_;
   ThreadPriority priority_;
+  CoreSet cores_ = CoreSet::GetCurrent();
   SteadyClock clock_;
   EventLoop loop_{clock_};
   std::once_flag start_flag_;

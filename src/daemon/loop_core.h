@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "transport/core_set.h"
+#include "transport/file_descriptor.h"
+
+namespace cutover {
+
+// Where `loop_cores` is not configured: the last of `allowed`, unless they are too few to spare it.
+std::vector<uint32_t> ChooseDefaultLoopCores(const CoreSet& allowed);
+
+// InvalidArgument if this process cannot use one of `candidates`, or has no other core.
+absl::Status ValidateLoopCores(std::span<const uint32_t> candidates);
+
+// A core that the host loop has to itself. Linux often wakes a loop behind a page thread, a
+// handshake or etcd, which then runs on for milliseconds (journal/loop-cores.md).
+//
+// The hosts of one machine claim different cores, and a claim ends with its process. A loop that
+// finds every core claimed runs anywhere. It belongs to the loop's thread.
+class LoopCore {
+ public:
+  static constexpr Duration kMaxWakeDelay = 1ms;
+  static constexpr Duration kRetryInterval = 10s;
+
+  // Moves this process's threads off `candidates`, and claims one of those. Construct it before the
+  // objects that start threads. Only claims with the same `scope` exclude each other.
+  explicit LoopCore(std::span<const uint32_t> candidates = {}, std::string_view scope = "cutover");
+
+  // Pins the calling thread to the claimed core. But a pinned thread cannot avoid a kernel thread
+  // or another program there. So once a sleep has ended late, the loop may also use its process's
+  // other cores, until none has for kRetryInterval.
+  void Update(Duration wake_delay, TimePoint now);
+
+ private:
+  CoreSet pinned_cores_;
+  CoreSet unpinned_cores_;
+  FileDescriptor claim_;
+  const CoreSet* applied_cores_ = nullptr;
+  TimePoint retry_time_;
+};
+
+}  // namespace cutover
