@@ -30,7 +30,7 @@ struct DatagramHeader {
   DatagramType type{};
   uint8_t fragment_index = 0;
   uint8_t fragment_count = 1;
-  // The number of the fragmented packet, or of the handshake flight.
+  // The number of the packet, or of the handshake flight.
   uint32_t sequence = 0;
   HostId sender{};
   uint64_t session_id = 0;

@@ -3,24 +3,32 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
-#include <utility>
+
+#include "transport/record_sequencer.h"
 
 namespace cutover {
 
 std::optional<std::string> Reassembler::AddFragment(const DatagramHeader& header,
                                                     ByteSpan fragment) {
   if (header.fragment_index >= header.fragment_count) return std::nullopt;
-  if (header.sequence != sequence_ || header.fragment_count != fragments_.size()) {
-    sequence_ = header.sequence;
-    size_ = 0;
-    fragments_.assign(header.fragment_count, {});
+  std::erase_if(records_, [&](const Record& record) {
+    return std::min(header.sequence - record.sequence, record.sequence - header.sequence) >=
+           kMaxReorderDistance;
+  });
+  auto record = std::ranges::find(records_, header.sequence, &Record::sequence);
+  if (record == records_.end()) record = records_.insert(record, {.sequence = header.sequence});
+  if (header.fragment_count != record->fragments.size()) {
+    record->size = 0;
+    record->fragments.assign(header.fragment_count, {});
   }
-  std::string& slot = fragments_[header.fragment_index];
-  if (!slot.empty() || size_ + fragment.size() > kMaxDatagramBytes) return std::nullopt;
+  std::string& slot = record->fragments[header.fragment_index];
+  if (!slot.empty() || record->size + fragment.size() > kMaxDatagramBytes) return std::nullopt;
   slot = AsText(fragment);
-  size_ += fragment.size();
-  if (std::ranges::any_of(fragments_, &std::string::empty)) return std::nullopt;
-  return absl::StrJoin(std::exchange(fragments_, {}), "");
+  record->size += fragment.size();
+  if (std::ranges::any_of(record->fragments, &std::string::empty)) return std::nullopt;
+  std::string bytes = absl::StrJoin(record->fragments, "");
+  records_.erase(record);
+  return bytes;
 }
 
 }  // namespace cutover

@@ -10,8 +10,8 @@
 
 namespace cutover {
 
-// Joins the fragments of one session's records, in any order. It holds one record at a time, so a
-// fragment of another discards an incomplete one.
+// Joins the fragments of one session's records, in any order. It discards an incomplete record
+// once its sequence is kMaxReorderDistance from that of a fragment.
 //
 // IP fragmentation would do the same, but its incomplete packets fill a system-wide buffer for 30 s
 // each, after which a lossy link passes no fragmented packet at all.
@@ -21,10 +21,14 @@ class Reassembler {
   std::optional<std::string> AddFragment(const DatagramHeader& header, ByteSpan fragment);
 
  private:
-  uint32_t sequence_ = 0;
-  size_t size_ = 0;
-  // Empty strings are the missing ones.
-  std::vector<std::string> fragments_;
+  struct Record {
+    uint32_t sequence = 0;
+    size_t size = 0;
+    // Empty strings are the missing ones.
+    std::vector<std::string> fragments;
+  };
+
+  std::vector<Record> records_;
 };
 
 }  // namespace cutover

@@ -31,6 +31,14 @@ TEST_F(ReassemblerTest, NeverMixesTwoRecords) {
   EXPECT_EQ(Add(2, 0, 2, "a"), "ab");
 }
 
+TEST_F(ReassemblerTest, JoinsInterleavedRecordsUnlessTheirSequencesAreFarApart) {
+  EXPECT_EQ(Add(UINT32_MAX, 0, 2, "a"), std::nullopt);
+  EXPECT_EQ(Add(1, 0, 2, "c"), std::nullopt);
+  EXPECT_EQ(Add(UINT32_MAX, 1, 2, "b"), "ab");
+  EXPECT_EQ(Add(1000, 0, 2, "e"), std::nullopt);
+  EXPECT_EQ(Add(1, 1, 2, "d"), std::nullopt);
+}
+
 TEST_F(ReassemblerTest, RefusesBadIndexesAndOversizedRecords) {
   EXPECT_EQ(Add(1, 0, 0, "a"), std::nullopt);
   EXPECT_EQ(Add(1, 2, 2, "a"), std::nullopt);

@@ -6,6 +6,7 @@
 
 #include "base/prefetch.h"
 #include "transport/reassembler.h"
+#include "transport/record_sequencer.h"
 
 namespace cutover {
 namespace {
@@ -29,6 +30,7 @@ class UdpNetwork::UdpSession final : public ChannelSession,
   uint64_t GetId() const { return id_; }
   const Session& GetSession() const override { return session_; }
   Reassembler& GetReassembler() { return reassembler_; }
+  RecordSequencer& GetSequencer() { return sequencer_; }
 
   void Send(ByteSpan packet, bool is_urgent) override {
     if (network_.loop_.IsSaturated() || !network_.send_thread_.IsIdle()) {
@@ -86,6 +88,7 @@ class UdpNetwork::UdpSession final : public ChannelSession,
   std::mutex mutex_;
   uint32_t packet_count_ = 0;
   Session session_;
+  RecordSequencer sequencer_;
   Reassembler reassembler_;
 };
 
@@ -196,11 +199,13 @@ void UdpNetwork::HandleUnknownSession(const DatagramPeer& from, const DatagramHe
 
 void UdpNetwork::HandleFragment(const std::shared_ptr<UdpSession>& session,
                                 const DatagramHeader& header, ByteSpan fragment) {
-  if (header.fragment_count == 1) {
-    HandleRecord(session, fragment);
-  } else if (const auto record = session->GetReassembler().AddFragment(header, fragment)) {
-    HandleRecord(session, AsBytes(*record));
+  std::optional<std::string> joined;
+  if (header.fragment_count != 1) {
+    joined = session->GetReassembler().AddFragment(header, fragment);
+    if (!joined.has_value()) return;
   }
+  session->GetSequencer().Add(header.sequence, joined ? AsBytes(*joined) : fragment, loop_.Now(),
+                              [&](ByteSpan record) { HandleRecord(session, record); });
 }
 
 void UdpNetwork::HandleRecord(const std::shared_ptr<UdpSession>& session, ByteSpan record) {
