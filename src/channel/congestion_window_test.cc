@@ -55,7 +55,7 @@ TEST_F(CongestionWindowTest, HasNoSlowStart) {
 
 TEST_F(CongestionWindowTest, TwoRoundsOfHeavyLossLimitItToWhatWasDelivered) {
   Congest();
-  EXPECT_NEAR(CountRoomBytes(), kRoundBytes / 4, kFrameBytes);
+  EXPECT_NEAR(CountRoomBytes(), kRoundBytes * 0.25, kFrameBytes);
 }
 
 TEST_F(CongestionWindowTest, LightLossSetsNoLimit) {
