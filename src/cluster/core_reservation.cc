@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "transport/interrupt_counts.h"
 
 namespace cutover {
 namespace {
@@ -14,21 +15,19 @@ constexpr uint64_t kCopyBytesPerCoreSecond = kGiB;
 
 }  // namespace
 
-std::vector<uint32_t> PlanLoopCores(size_t host_count, uint64_t bytes_per_second,
-                                    const CoreSet& allowed) {
-  const std::vector<uint32_t> cores = allowed.ListCores();
+bool HasCoresForLoops(size_t host_count, uint64_t bytes_per_second, size_t core_count) {
   // A copy with no limit would use every core. Stalls come first, so it gets half.
-  size_t shared_count = std::max(cores.size() / 2, kBaseCoreCount);
+  size_t shared_count = std::max(core_count / 2, kBaseCoreCount);
   if (bytes_per_second != 0) {
     const size_t copy_count = (host_count * bytes_per_second / kCopyBytesPerCoreSecond) + 1;
     shared_count = std::min(shared_count, kBaseCoreCount + copy_count);
   }
-  if (host_count + shared_count > cores.size()) return {};
-  return {cores.end() - static_cast<ptrdiff_t>(host_count), cores.end()};
+  return host_count + shared_count <= core_count;
 }
 
-CoreReservation::CoreReservation(size_t host_count, uint64_t bytes_per_second)
-    : loop_cores_(PlanLoopCores(host_count, bytes_per_second, allowed_)) {
+CoreReservation::CoreReservation(size_t host_count, uint64_t bytes_per_second) {
+  if (!HasCoresForLoops(host_count, bytes_per_second, allowed_.ListCores().size())) return;
+  loop_cores_ = SelectLeastInterruptedCores(allowed_, host_count, ReadInterruptCounts());
   (allowed_ - CoreSet(loop_cores_)).ApplyToProcess();
 }
 

@@ -8,12 +8,11 @@
 
 namespace cutover {
 
-// One of `allowed` for each host's loop, or none if that would leave too few for page threads and
-// etcd. `bytes_per_second` is each host's bandwidth limit, or 0 (journal/loop-cores.md).
-std::vector<uint32_t> PlanLoopCores(size_t host_count, uint64_t bytes_per_second,
-                                    const CoreSet& allowed);
+// True if a core for each host's loop leaves enough for page threads and etcd. `bytes_per_second`
+// is each host's bandwidth limit, or 0 (journal/loop-cores.md).
+bool HasCoresForLoops(size_t host_count, uint64_t bytes_per_second, size_t core_count);
 
-// While it lives, keeps this process off the planned cores, and with it the nodes that it starts.
+// Chooses such cores, or none, and while it lives keeps this process and its children off them.
 // Construct it before the objects that start threads.
 class CoreReservation {
  public:

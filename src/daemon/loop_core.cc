@@ -7,6 +7,8 @@
 #include <array>
 #include <utility>
 
+#include "transport/interrupt_counts.h"
+
 namespace cutover {
 namespace {
 
@@ -26,9 +28,8 @@ FileDescriptor ClaimCore(std::string_view scope, uint32_t core) {
 }  // namespace
 
 std::vector<uint32_t> ChooseDefaultLoopCores(const CoreSet& allowed) {
-  const std::vector<uint32_t> cores = allowed.ListCores();
-  if (cores.size() < kMinCoresForDefault) return {};
-  return {cores.back()};
+  if (allowed.ListCores().size() < kMinCoresForDefault) return {};
+  return SelectLeastInterruptedCores(allowed, 1, ReadInterruptCounts());
 }
 
 absl::Status ValidateLoopCores(std::span<const uint32_t> candidates) {
@@ -57,6 +58,7 @@ LoopCore::LoopCore(std::span<const uint32_t> candidates, std::string_view scope)
   for (const uint32_t core : candidates) {
     claim_ = ClaimCore(scope, core);
     if (!claim_.IsValid()) continue;
+    claimed_core_ = core;
     pinned_cores_ = CoreSet(std::array{core});
     unpinned_cores_ = other_cores | pinned_cores_;
     break;
@@ -67,6 +69,15 @@ void LoopCore::Update(Duration wake_delay, TimePoint now) {
   if (wake_delay > kMaxWakeDelay) retry_time_ = now + kRetryInterval;
   const CoreSet* const cores = now < retry_time_ ? &unpinned_cores_ : &pinned_cores_;
   if (std::exchange(applied_cores_, cores) != cores) cores->ApplyToThread();
+
+  // Linux leaves a thread where it last ran, which is then among the page threads.
+  if (!claim_.IsValid() || std::cmp_equal(sched_getcpu(), claimed_core_)) {
+    return_time_ = now + kMaxAbsence;
+  } else if (now >= return_time_) {
+    pinned_cores_.ApplyToThread();
+    cores->ApplyToThread();
+    return_time_ = now + kMaxAbsence;
+  }
 }
 
 }  // namespace cutover

@@ -13,7 +13,7 @@
 
 namespace cutover {
 
-// Where `loop_cores` is not configured: the last of `allowed`, unless they are too few to spare it.
+// Where `loop_cores` is not configured: one of `allowed`, unless they are too few to spare it.
 std::vector<uint32_t> ChooseDefaultLoopCores(const CoreSet& allowed);
 
 // InvalidArgument if this process cannot use one of `candidates`, or has no other core.
@@ -28,6 +28,7 @@ class LoopCore {
  public:
   static constexpr Duration kMaxWakeDelay = 1ms;
   static constexpr Duration kRetryInterval = 10s;
+  static constexpr Duration kMaxAbsence = 4ms;
 
   // Moves this process's threads off `candidates`, and claims one of those. Construct it before the
   // objects that start threads. Only claims with the same `scope` exclude each other.
@@ -35,15 +36,17 @@ class LoopCore {
 
   // Pins the calling thread to the claimed core. But a pinned thread cannot avoid a kernel thread
   // or another program there. So once a sleep has ended late, the loop may also use its process's
-  // other cores, until none has for kRetryInterval.
+  // other cores, for kMaxAbsence at a time, until no sleep has for kRetryInterval.
   void Update(Duration wake_delay, TimePoint now);
 
  private:
   CoreSet pinned_cores_;
   CoreSet unpinned_cores_;
   FileDescriptor claim_;
+  uint32_t claimed_core_ = 0;
   const CoreSet* applied_cores_ = nullptr;
   TimePoint retry_time_;
+  TimePoint return_time_;
 };
 
 }  // namespace cutover

@@ -12,9 +12,9 @@
 namespace cutover {
 namespace {
 
-using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::SizeIs;
 
 std::vector<uint32_t> ListCurrentCores() { return CoreSet::GetCurrent().ListCores(); }
 
@@ -59,6 +59,17 @@ TEST_F(LoopCoreTest, ALateWakeUnpinsTheLoopForTheRetryInterval) {
   EXPECT_EQ(ListCurrentCores(), candidates_);
 }
 
+TEST_F(LoopCoreTest, AnUnpinnedLoopIsMovedBackFromAnotherCore) {
+  LoopCore core(candidates_, scope_);
+  core.Update(0s, start_);
+  core.Update(2 * LoopCore::kMaxWakeDelay, start_);
+  CoreSet(others_).ApplyToThread();
+  core.Update(0s, start_ + 1us);
+  EXPECT_EQ(ListCurrentCores(), others_);
+  core.Update(0s, start_ + LoopCore::kMaxAbsence);
+  EXPECT_EQ(ListCurrentCores(), all_);
+}
+
 TEST_F(LoopCoreTest, ACoreHasOneClaimAtATime) {
   std::optional<LoopCore> first(std::in_place, candidates_, scope_);
   LoopCore second(candidates_, scope_);
@@ -86,10 +97,10 @@ TEST_F(LoopCoreTest, RefusesAnAbsentCoreAndAListOfAllCores) {
   EXPECT_EQ(ListCurrentCores(), all_);
 }
 
-TEST(ChooseDefaultLoopCoresTest, TakesTheLastOfEightOrMore) {
+TEST(ChooseDefaultLoopCoresTest, TakesOneOfEightOrMore) {
   EXPECT_THAT(ChooseDefaultLoopCores(CoreSet(std::array{0U, 1U, 2U, 3U})), IsEmpty());
   EXPECT_THAT(ChooseDefaultLoopCores(CoreSet(std::array{0U, 1U, 2U, 3U, 8U, 9U, 10U, 11U})),
-              ElementsAre(11));
+              SizeIs(1));
 }
 
 }  // namespace
