@@ -133,7 +133,10 @@ void Link::OnPing(wire::Control& ping) {
 void Link::OnPong(const wire::Control& pong, TimePoint now) {
   const TimePoint ping_time{Duration(pong.pong())};
   if (ping_time < outage_end_ || ping_time > last_ping_time_) return;
-  AddRoundTripSample(now - ping_time, now);
+  // The typical round trip sets the batch interval, and the pings of one busy link would dominate
+  // it.
+  if (ping_time == last_probe_) table_.AddTypicalSample(now - ping_time);
+  round_trip_.AddSample(now - ping_time, now, table_.context_.options);
   if (!round_trip_.AddPong(ping_time, now)) return MeasureReordering(now);
   const bool had_room = HasRoom();
   if (window_.OnPong({ping_time, now, pong.sent_bytes(), pong.received_bytes()}, round_trip_)) {
@@ -151,11 +154,7 @@ void Link::ProbeQueue(TimePoint now) {
 }
 
 void Link::AddRoundTripSample(Duration sample, TimePoint now) {
-  if (!is_local_) {
-    Duration& typical = table_.typical_round_trip_;
-    const Duration step = typical / 256 + 1us;
-    typical += std::clamp(sample - typical, -step, step);
-  }
+  if (!is_local_) table_.AddTypicalSample(sample);
   round_trip_.AddSample(sample, now, table_.context_.options);
 }
 
@@ -235,6 +234,11 @@ Link* LinkTable::AcceptPacketFrom(const HostRef& host, TimePoint now) {
   link.last_heard_ = link.last_used_ = now;
   link.OnHeard(now);
   return &link;
+}
+
+void LinkTable::AddTypicalSample(Duration round_trip) {
+  const Duration step = typical_round_trip_ / 256 + 1us;
+  typical_round_trip_ += std::clamp(round_trip - typical_round_trip_, -step, step);
 }
 
 void LinkTable::FlushUrgent() { FlushLinks(urgent_); }

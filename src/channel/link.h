@@ -160,6 +160,7 @@ class LinkTable {
  private:
   friend class Link;
 
+  void AddTypicalSample(Duration round_trip);
   void FlushLinks(std::vector<Link*>& links);
 
   const ChannelContext& context_;
