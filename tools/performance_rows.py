@@ -247,7 +247,9 @@ ROWS = {
         Metric("blackout_ms.max")),
     "host-pair": Row(measure_host_pair, [
         Metric("millions_per_core_second", 5, True), Metric("lone_p50_us"), Metric("bare_p50_us"),
-        Metric("bare_dtls_p50_us"), Metric("lone_over_bare", 1.5)], 2),
+        Metric("bare_dtls_p50_us"), Metric("lone_over_bare", 1.5),
+        Metric("one_core.lone_p50_us"), Metric("one_core.bare_p50_us"),
+        Metric("one_core.bare_dtls_p50_us"), Metric("one_core.lone_over_bare")], 2),
     "scaling": Row(measure_scaling, [
         Metric("blackout_ms.p50"), Metric("channels_10x.blackout_ms.p50"),
         Metric("channels_10x.growth", 2), Metric("memory_10x.blackout_ms.p50"),

@@ -1,6 +1,6 @@
 // Measures notifications between one pair of hosts, each on its own thread with the daemon's loop
-// and DTLS on loopback: saturated, and one at a time beside bare UDP and DTLS round trips. Prints
-// JSON.
+// and DTLS on loopback: saturated, and one at a time beside bare UDP and DTLS round trips. The
+// two threads have a core each, as the daemon's loops do, and then share one. Prints JSON.
 
 #include <sys/socket.h>
 
@@ -14,6 +14,7 @@
 
 #include "base/histogram.h"
 #include "daemon/test_loopback_host.h"
+#include "transport/interrupt_counts.h"
 #include "transport/self_handshake.h"
 #include "transport/socket_address.h"
 #include "transport/test_sockets.h"
@@ -33,6 +34,11 @@ struct Measurement {
   uint64_t count = 0;
   Histogram latency;
   double cpu_seconds = 0;
+};
+
+struct Placement {
+  CoreSet sender;
+  CoreSet receiver;
 };
 
 double GetCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
@@ -105,7 +111,7 @@ class NotifyProgram final : public GuestProgram {
   Measurement measurement_;
 };
 
-Measurement MeasureNotifications(uint32_t depth) {
+Measurement MeasureNotifications(uint32_t depth, const Placement& placement) {
   LoopbackFleet fleet;
   std::promise<void> done;
   NotifyProgram program(depth, [&] { done.set_value(); });
@@ -113,6 +119,8 @@ Measurement MeasureNotifications(uint32_t depth) {
   LoopbackHost receiver(fleet, "receiver", program);
   receiver.CreateVm(kReceiver, kPageSize);
   sender.CreateVm(kSender, kPageSize);
+  CUTOVER_CHECK(sender.Call([&](Host&) { return placement.sender.ApplyToThread(); }));
+  CUTOVER_CHECK(receiver.Call([&](Host&) { return placement.receiver.ApplyToThread(); }));
   receiver.Call([](Host& host) { host.SignalVm(kReceiver, {}); });
   sender.Call([](Host& host) { host.SignalVm(kSender, {}); });
   done.get_future().wait();
@@ -158,7 +166,7 @@ class BarePeer {
   ByteQueue output_;
 };
 
-Histogram MeasureBareRoundTrip(const TlsContext* context) {
+Histogram MeasureBareRoundTrip(const TlsContext* context, const Placement& placement) {
   BarePeer client(context, TlsSession::Side::kClient);
   BarePeer server(context, TlsSession::Side::kServer);
   if (context != nullptr)
@@ -166,6 +174,9 @@ Histogram MeasureBareRoundTrip(const TlsContext* context) {
   std::thread echo([&] {
     while (server.Receive() != 0) server.Send(client, 1);
   });
+  const CoreSet allowed = CoreSet::GetCurrent();
+  CUTOVER_CHECK(placement.receiver.ApplyToThread(echo.native_handle()));
+  CUTOVER_CHECK(placement.sender.ApplyToThread());
   const SteadyClock clock;
   Histogram latency;
   for (const TimePoint end = clock.Now() + kRunTime; clock.Now() < end;) {
@@ -177,35 +188,46 @@ Histogram MeasureBareRoundTrip(const TlsContext* context) {
   }
   client.Send(server, 0);
   echo.join();
+  allowed.ApplyToThread();
   return latency;
 }
 
-Histogram MeasureDtlsRoundTrip() {
+Histogram MeasureDtlsRoundTrip(const Placement& placement) {
   const Credentials credentials = IssueCredentials(CreateCertificateAuthority("bare CA").value(),
                                                    {.identity = {Role::kHost, "bare"}});
-  return MeasureBareRoundTrip(TlsContext::Create(credentials).value().get());
+  return MeasureBareRoundTrip(TlsContext::Create(credentials).value().get(), placement);
 }
 
 double GetMedianMicroseconds(const Histogram& latency) {
   return static_cast<double>(latency.GetQuantile(0.5)) / 1e3;
 }
 
+nlohmann::ordered_json MeasureLoneNotification(const Placement& placement) {
+  const double lone_us = GetMedianMicroseconds(MeasureNotifications(1, placement).latency);
+  const double bare_us = GetMedianMicroseconds(MeasureBareRoundTrip(nullptr, placement));
+  return {{"lone_p50_us", lone_us},
+          {"bare_p50_us", bare_us},
+          {"bare_dtls_p50_us", GetMedianMicroseconds(MeasureDtlsRoundTrip(placement))},
+          {"lone_over_bare", lone_us / bare_us}};
+}
+
+nlohmann::ordered_json MeasureHostPair() {
+  const CoreSet allowed = CoreSet::GetCurrent();
+  CUTOVER_CHECK(allowed.ListCores().size() >= 2);
+  const std::vector<uint32_t> cores =
+      SelectLeastInterruptedCores(allowed, 2, ReadInterruptCounts());
+  const CoreSet first(std::array{cores.front()});
+  const Placement two_cores{first, CoreSet(std::array{cores.back()})};
+  const Measurement saturated = MeasureNotifications(8192, two_cores);
+  const auto count = static_cast<double>(saturated.count);
+  nlohmann::ordered_json figures = MeasureLoneNotification(two_cores);
+  figures["notifications_per_second"] = count / ToSeconds(kRunTime);
+  figures["notifications_per_core_second"] = count / saturated.cpu_seconds;
+  figures["one_core"] = MeasureLoneNotification({first, first});
+  return figures;
+}
+
 }  // namespace
 }  // namespace cutover
 
-int main() {
-  const cutover::Measurement saturated = cutover::MeasureNotifications(8192);
-  const double lone_us = cutover::GetMedianMicroseconds(cutover::MeasureNotifications(1).latency);
-  const double bare_us = cutover::GetMedianMicroseconds(cutover::MeasureBareRoundTrip(nullptr));
-  const double dtls_us = cutover::GetMedianMicroseconds(cutover::MeasureDtlsRoundTrip());
-  const auto count = static_cast<double>(saturated.count);
-  std::cout << nlohmann::ordered_json{{"notifications_per_second",
-                                       count / cutover::ToSeconds(cutover::kRunTime)},
-                                      {"notifications_per_core_second",
-                                       count / saturated.cpu_seconds},
-                                      {"lone_p50_us", lone_us},
-                                      {"bare_p50_us", bare_us},
-                                      {"bare_dtls_p50_us", dtls_us},
-                                      {"lone_over_bare", lone_us / bare_us}}
-            << '\n';
-}
+int main() { std::cout << cutover::MeasureHostPair() << '\n'; }
