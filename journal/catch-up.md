@@ -102,7 +102,8 @@ So any packet now opens the window by 128 KiB, which gives 235 ms. Without an ou
 
 The window applies only after an outage. One that always applies must find each link's rate by itself, and would cap a healthy link over a
 long round trip; that was rejected unmeasured. While it applies, a stream may have its whole log in flight. In the simulator, at a round
-trip of 20 ms, that shortened 7 of 12 faults of 4 s by 13 to 37%, and left the others as they were.
+trip of 20 ms, that shortened 7 of 12 faults of 4 s by 13 to 37%, and left the others as they were. The [congestion window](congestion.md) has since replaced it, and
+starts the same way after an outage.
 
 ## The backend again
 

@@ -27,7 +27,7 @@ A gap report is a control message and only a hint, so a host that does not know 
 4 KiB and the newest operation. If the timeout was spurious, that is all that it costs. At first an empty frame stood in for the newest
 operation. A review found that a 0.1.0 receiver ignores such a frame, and so got a lost window at 4 KiB per timeout.
 
-## Not built
+## Later
 
-A congestion window, other than the one that follows [an outage](catch-up.md#a-paused-guest-host). The second row could reach about 60 ms with one, since a window of 256 KiB still overflows a queue of 100 KB. It
-would also halve a stream's rate on each random loss, where the third row is already limited by the window.
+A congestion window was first left out, for fear that each random loss would halve a stream's rate. [Congestion](congestion.md) describes the one
+that was then built, and the wait before a gap is reported.

@@ -166,5 +166,5 @@ timeout's margin, or the shorter [batches](batching.md) under steal, and tried t
 | One source at 140 Mbit/s, with up to 60 ms of jitter that reorders packets | no report within 45 s; 3,108 | 699; no report within 45 s |
 
 Neither shows a regression, and neither rules one out. The second shows that **both versions collapse on a link that is nearly full and
-reorders packets**. I expect that each gap report then repeats frames that are only late, and nothing slows the sender. A congestion window,
-and a wait before a gap is reported, are not built.
+reorders packets**. I expect that each gap report then repeats frames that are only late, and nothing slows the sender. That guess
+was half of the cause: [congestion](congestion.md) has the rest, and the fixes, which have not run on these machines.

@@ -17,6 +17,7 @@ constexpr int kOutageTimeoutCount = 5;
 
 // Reordering shows only between pings, so they are dense for this long after a sign of it.
 constexpr Duration kDensePingDuration = 1s;
+constexpr Duration kHeavyReordering = 10ms;
 
 }  // namespace
 
@@ -133,9 +134,11 @@ void Link::OnPing(wire::Control& ping) {
 void Link::OnPong(const wire::Control& pong, TimePoint now) {
   const TimePoint ping_time{Duration(pong.pong())};
   if (ping_time < outage_end_ || ping_time > last_ping_time_) return;
-  // The typical round trip sets the batch interval, and the pings of one busy link would dominate
-  // it.
-  if (ping_time == last_probe_) table_.AddTypicalSample(now - ping_time);
+  // The typical round trip sets the batch interval. The pings of one busy link would dominate it,
+  // which pays only under jitter that dwarfs a batch: fewer packets then overtake each other.
+  if (ping_time == last_probe_ || GetReorderWindow() > kHeavyReordering) {
+    table_.AddTypicalSample(now - ping_time);
+  }
   round_trip_.AddSample(now - ping_time, now, table_.context_.options);
   if (!round_trip_.AddPong(ping_time, now)) return MeasureReordering(now);
   const bool had_room = HasRoom();

@@ -16,7 +16,10 @@ std::optional<std::string> Reassembler::AddFragment(const DatagramHeader& header
            kMaxReorderDistance;
   });
   auto record = std::ranges::find(records_, header.sequence, &Record::sequence);
-  if (record == records_.end()) record = records_.insert(record, {.sequence = header.sequence});
+  if (record == records_.end()) {
+    if (records_.size() == kMaxRecordCount) records_.erase(records_.begin());
+    record = records_.insert(records_.end(), {.sequence = header.sequence});
+  }
   if (header.fragment_count != record->fragments.size()) {
     record->size = 0;
     record->fragments.assign(header.fragment_count, {});

@@ -17,6 +17,9 @@ namespace cutover {
 // each, after which a lossy link passes no fragmented packet at all.
 class Reassembler {
  public:
+  // A further incomplete record replaces the oldest.
+  static constexpr size_t kMaxRecordCount = 256;
+
   // Returns the record once `fragment` completes it.
   std::optional<std::string> AddFragment(const DatagramHeader& header, ByteSpan fragment);
 

@@ -35,8 +35,16 @@ TEST_F(ReassemblerTest, JoinsInterleavedRecordsUnlessTheirSequencesAreFarApart) 
   EXPECT_EQ(Add(UINT32_MAX, 0, 2, "a"), std::nullopt);
   EXPECT_EQ(Add(1, 0, 2, "c"), std::nullopt);
   EXPECT_EQ(Add(UINT32_MAX, 1, 2, "b"), "ab");
-  EXPECT_EQ(Add(1000, 0, 2, "e"), std::nullopt);
+  EXPECT_EQ(Add(2000, 0, 2, "e"), std::nullopt);
   EXPECT_EQ(Add(1, 1, 2, "d"), std::nullopt);
+}
+
+TEST_F(ReassemblerTest, HoldsABoundedNumberOfIncompleteRecords) {
+  for (uint32_t sequence = 0; sequence <= Reassembler::kMaxRecordCount; ++sequence) {
+    Add(sequence, 0, 2, "a");
+  }
+  EXPECT_EQ(Add(1, 1, 2, "b"), "ab");
+  EXPECT_EQ(Add(0, 1, 2, "b"), std::nullopt);
 }
 
 TEST_F(ReassemblerTest, RefusesBadIndexesAndOversizedRecords) {

@@ -12,7 +12,7 @@
 namespace cutover {
 
 // How many packets of a session may overtake one that still gets through.
-inline constexpr uint32_t kMaxReorderDistance = 256;
+inline constexpr uint32_t kMaxReorderDistance = 1024;
 
 // Orders one session's records for OpenSSL, whose replay check drops a record that 64 others have
 // overtaken. Once that has happened, it holds each record that would push a missing one out of the
