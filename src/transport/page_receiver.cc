@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <optional>
 #include <utility>
 
 #include "base/check.h"
@@ -14,6 +15,18 @@ namespace {
 constexpr size_t kMaxUnsentReplyBytes = size_t{1} << 20;
 // Short enough that the source does not take the connection for stalled.
 constexpr Duration kMaxYieldTime = 50ms;
+
+// Plaintext is received directly into guest memory. A page fault inside that system call holds the
+// process's mmap lock while it clears a huge page, and the host loop's next mmap or brk would wait
+// for milliseconds. From Linux 6.4, a fault in user mode locks only its own mapping. The caller is
+// about to overwrite `pages`.
+void TouchHugePages(const GuestMemory& memory, std::span<const PageIndex> pages) {
+  std::optional<PageIndex> last_huge_page;
+  for (const PageIndex page : pages) {
+    const PageIndex huge_page = page / kPagesPerHugePage;
+    if (std::exchange(last_huge_page, huge_page) != huge_page) GetPage(memory, page).front() = 0;
+  }
+}
 
 }  // namespace
 
@@ -126,6 +139,9 @@ void PageReceiver::ExpectData() {
                                         : discarded_page_.Prepare(kPageSize));
   }
   if (memory_ == nullptr) return;
+  if (stream_.GetSession().tls->IsPlaintext()) {
+    TouchHugePages(*memory_, pages.first(header_.data_page_count));
+  }
   for (const PageIndex page : pages.subspan(header_.data_page_count)) {
     // Only a store would allocate a page that has never been touched.
     const MutableByteSpan bytes = GetPage(*memory_, page);
