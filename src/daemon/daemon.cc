@@ -55,10 +55,14 @@ constexpr Duration kAttemptLogDelay = 500us;
 
 // By default glibc returns a freed buffer of a few hundred KiB to the kernel. Each late round and
 // FINAL would then take longer to fault their buffers in than to send them (journal/blackout.md).
-void RetainFreedBuffers() {
+void ConfigureHeap() {
   constexpr int kMaxBufferBytes = 4 << 20;
   mallopt(M_MMAP_THRESHOLD, kMaxBufferBytes);
   mallopt(M_TRIM_THRESHOLD, 2 * kMaxBufferBytes);
+  // Each step by which a heap grows takes the mmap lock, for which the host loop may wait behind a
+  // background thread. A step of 2 MiB or more could become a resident huge page for each thread.
+  constexpr int kHeapStepBytes = 3 << 19;
+  mallopt(M_TOP_PAD, kHeapStepBytes);
 }
 
 std::vector<OwnedVm> ListRunningVms(const Host& host) {
@@ -292,7 +296,7 @@ void RealDaemon::OnAttemptEnded(const v1::AttemptSummary& summary) {
 absl::StatusOr<std::unique_ptr<Daemon>> Daemon::Create(EventLoop& loop, const DaemonConfig& config,
                                                        const DaemonHooks& hooks) {
   if (config.loop_cores.has_value()) CUTOVER_RETURN_IF_ERROR(ValidateLoopCores(*config.loop_cores));
-  RetainFreedBuffers();
+  ConfigureHeap();
   auto daemon = std::make_unique<RealDaemon>(loop, config, hooks);
   CUTOVER_RETURN_IF_ERROR(daemon->Start());
   return daemon;
