@@ -2,8 +2,9 @@
 """Run a scenario under the scheduler's tracepoints, and print what its host loops waited behind.
 
 Only waits between the first and the last run of a page thread count. A wait behind "idle core" is
-the time that a virtual machine's outer host took to run that core. Needs root and Debian's
-linux-perf, and about 30 MB of temporary space for each second of quarter-rack.
+the time that a virtual machine's outer host took to run that core, and one behind "kernel lock" is
+an uninterruptible sleep. Needs root and Debian's linux-perf, and about 30 MB of temporary space for
+each second of quarter-rack.
 """
 
 import argparse
@@ -21,6 +22,7 @@ from scenario_runs import CUTOVER, RunRefused, format_markdown, format_number, r
 THRESHOLDS_MS = (0.5, 1, 2)
 HOST_PROGRAM = "cutoverd-bench"
 HOST_LOOP = "host loop"
+KERNEL_LOCK = "kernel lock"
 # Enough context switches of one core to cover a wait.
 HISTORY_LENGTH = 256
 EVENT_PATTERN = re.compile(r" *(-?\d+)/-?\d+ +\[(\d+)\] +([\d.]+): +sched:(\w+): (.*)")
@@ -44,6 +46,7 @@ class WaitFinder:
         self._loop_ids: set[int] = set()
         self._running_ids: set[int] = set()
         self._runnable_since_ms: dict[int, float] = {}
+        self._blocked_since_ms: dict[int, float] = {}
         # For each core, the name of each thread that left it and the time at which it did.
         self._histories: dict[str, deque[tuple[str, float]]] = defaultdict(
             lambda: deque(maxlen=HISTORY_LENGTH))
@@ -61,6 +64,9 @@ class WaitFinder:
             thread_id = int(waking[1])
             if thread_id in self._loop_ids and thread_id not in self._running_ids:
                 self._runnable_since_ms[thread_id] = time_ms
+                start_ms = self._blocked_since_ms.pop(thread_id, time_ms)
+                if time_ms - start_ms > THRESHOLDS_MS[0]:
+                    self._waits.append(Wait(start_ms, time_ms - start_ms, KERNEL_LOCK))
 
     def list_waits(self) -> list[Wait]:
         return [wait for wait in self._waits
@@ -76,12 +82,16 @@ class WaitFinder:
             self._loop_ids.add(old_id)
             if switch[3].startswith("R"):
                 self._runnable_since_ms[old_id] = time_ms
+            elif switch[3] == "D":
+                self._blocked_since_ms[old_id] = time_ms
         elif name == "pages" and switch[3] == "S":
             self._first_copy_ms = min(self._first_copy_ms, time_ms)
             self._last_copy_ms = time_ms
         self._histories[core].append((name, time_ms))
         self._running_ids.discard(old_id)
         self._running_ids.add(new_id)
+        # A wake-up can be traced before the thread has left its core.
+        self._blocked_since_ms.pop(new_id, None)
         start_ms = self._runnable_since_ms.pop(new_id, time_ms)
         if time_ms - start_ms > THRESHOLDS_MS[0]:
             holder = find_holder(self._histories[core], start_ms)

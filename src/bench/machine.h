@@ -51,7 +51,7 @@ class Machine {
   uint32_t last_sampled_host_ = 0;
   std::atomic<bool> is_sampling_ = false;
   std::atomic<uint64_t> max_overhead_bytes_ = 0;
-  LoopThread sample_thread_{"sampler", ThreadPriority::kNormal};
+  LoopThread sample_thread_{"smaps-reader", ThreadPriority::kNormal};
 };
 
 }  // namespace cutover
