@@ -76,4 +76,5 @@ machine:
 | those, with non-temporal stores | 252, 310, 301 |
 
 Non-temporal stores were left out: they are specific to x86, and a real guest's stores do go through
-the cache, so they would flatter the host.
+the cache, so they would flatter the host. They were [adopted later](copy-interference.md#the-guests-stores),
+when contended memory made the cached stores saturate the loop.
