@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <array>
-#include <thread>
 
+#include "base/allowed_cores.h"
 #include "bench/directory_relay.h"
 #include "bench/memory_fit.h"
 #include "bench/prefault_plan.h"
@@ -68,8 +68,7 @@ std::map<HostIndex, MemoryCounts> PlanMemory(const Topology& topology,
 uint32_t GetWorkerThreadCount(const Topology& topology, const std::vector<uint32_t>& hosts) {
   const auto loaded_count = static_cast<uint32_t>(std::ranges::count_if(
       hosts, [&](uint32_t host) { return !topology.GetHosts()[host].vms.empty(); }));
-  return std::clamp(std::thread::hardware_concurrency() / std::max(loaded_count, 1U), 1U,
-                    kMaxWorkerThreads);
+  return std::clamp(CountAllowedCores() / std::max(loaded_count, 1U), 1U, kMaxWorkerThreads);
 }
 
 }  // namespace

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "base/allowed_cores.h"
 #include "base/check.h"
 #include "bench/demo_scenario.h"
 #include "bench/memory_fit.h"
@@ -15,11 +15,6 @@
 
 namespace cutover {
 namespace {
-
-uint32_t CountUsableCores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 void PrintComparison(const Report& unaligned, const Report& one_sided) {
   const auto create_row = [&](const std::string& name, const auto& get_count) {
@@ -43,7 +38,7 @@ void PrintComparison(const Report& unaligned, const Report& one_sided) {
 
 absl::StatusOr<int> RunDemo(const CommandContext& context) {
   BenchSettings settings{
-      .scenario = {.text = CreateDemoScenario(CountUsableCores(), GetAvailableMemory()),
+      .scenario = {.text = CreateDemoScenario(CountAllowedCores(), GetAvailableMemory()),
                    .file_name = "demo"},
       .should_prefault = true};
   std::cerr << "Draining a rack while peers notify, write, close and rebind.\n";

@@ -2,8 +2,8 @@
 #include <fmt/core.h>
 
 #include <memory>
-#include <thread>
 
+#include "base/allowed_cores.h"
 #include "base/check.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
@@ -22,7 +22,7 @@ struct SimulateArguments {
   ScenarioOptions scenario;
   simulator::SimulationOptions simulation;
   swarm::SwarmOptions swarm{.seed_count = 1000};
-  uint32_t job_count = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxJobs);
+  uint32_t job_count = std::min(CountAllowedCores(), kMaxJobs);
   uint32_t mutation = 0;
   bool is_swarm = false;
   bool is_tracing = false;

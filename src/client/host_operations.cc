@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <openssl/crypto.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <array>
@@ -10,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "base/allowed_cores.h"
 #include "directory/names.h"
 
 namespace cutover {
@@ -19,11 +19,6 @@ constexpr Duration kStatusTimeout = 1s;
 // A connection costs the client about 5 ms of CPU time.
 constexpr size_t kHostsPerThread = 16;
 constexpr size_t kMaxThreadCount = 16;
-
-size_t GetCoreCount() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 // Threads that share a library context spend most of a handshake on its locks
 // (journal/host-list.md). A context is never freed, since gRPC may hold its objects for any time.
@@ -100,7 +95,7 @@ std::string_view HostReport::GetState() const {
 void QueryHosts(ClusterClient& client, const v1::GetHostStatusRequest& request,
                 std::vector<HostReport>& hosts) {
   const size_t thread_count =
-      std::min({hosts.size() / kHostsPerThread + 1, kMaxThreadCount, GetCoreCount()});
+      std::min<size_t>({hosts.size() / kHostsPerThread + 1, kMaxThreadCount, CountAllowedCores()});
   RunOnThreads(client, thread_count, [&](RpcClient& rpc, size_t thread_index) {
     std::vector<HostReport*> share;
     for (size_t index = thread_index; index < hosts.size(); index += thread_count) {

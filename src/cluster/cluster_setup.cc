@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <future>
 #include <set>
-#include <thread>
 #include <utility>
 
+#include "base/allowed_cores.h"
 #include "base/atomic_file.h"
 #include "base/check.h"
 #include "base/host_port.h"
@@ -194,7 +194,7 @@ absl::Status WriteMemberFiles(const ClusterSpec& spec, const ClusterDirectory& d
 
 absl::Status WriteHostFiles(const ClusterSpec& spec, const ClusterDirectory& directory) {
   // Each certificate takes milliseconds, and OpenSSL's locks limit the gain from more threads.
-  const size_t thread_count = std::clamp<size_t>(std::thread::hardware_concurrency(), 1, 8);
+  const size_t thread_count = std::min(CountAllowedCores(), 8U);
   std::vector<std::future<absl::Status>> workers;
   for (size_t first = 0; first < std::min(thread_count, spec.hosts.size()); ++first) {
     workers.push_back(std::async(std::launch::async, [&, first] {

@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/allowed_cores.h"
 #include "base/check.h"
 #include "client/cluster_config.h"
 #include "cluster/cluster_setup.h"
@@ -171,7 +172,7 @@ class ProcessCluster final : public LocalCluster {
 
   absl::Status StartHosts() {
     // The window keeps every core busy, and bounds the handshakes that etcd has in progress.
-    const size_t window = 4 * std::max(1U, std::thread::hardware_concurrency());
+    const size_t window = size_t{4} * CountAllowedCores();
     const std::vector<std::string> names = GetHostNames();
     for (size_t index = 0; index < names.size() + window; ++index) {
       if (index >= window) CUTOVER_RETURN_IF_ERROR(WaitForHost(names[index - window]));

@@ -5,13 +5,14 @@
 
 #include <algorithm>
 #include <numeric>
-#include <thread>
+
+#include "base/allowed_cores.h"
 
 namespace cutover::swarm {
 namespace {
 
 SwarmResult RunSeeds(uint64_t seed_count, const PlanOverrides& overrides = {}) {
-  const uint32_t job_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  const uint32_t job_count = std::min(CountAllowedCores(), 8U);
   return RunSwarm({.seed_count = seed_count, .job_count = job_count, .overrides = overrides})
       .value();
 }

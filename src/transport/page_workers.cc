@@ -1,7 +1,8 @@
 #include "transport/page_workers.h"
 
 #include <algorithm>
-#include <thread>
+
+#include "base/allowed_cores.h"
 
 namespace cutover {
 namespace {
@@ -16,9 +17,8 @@ constexpr uint64_t kStreamBytesPerSecond = uint64_t{64} << 20;
 }  // namespace
 
 PageWorkers::PageWorkers(bool uses_tls) : max_connection_count_(kMaxConnectionsPerHost) {
-  const size_t worker_count =
-      std::clamp<size_t>(std::thread::hardware_concurrency(), 1,
-                         uses_tls ? kMaxConnectionsPerHost : kMaxPlaintextThreadCount);
+  const size_t worker_count = std::min<size_t>(
+      CountAllowedCores(), uses_tls ? kMaxConnectionsPerHost : kMaxPlaintextThreadCount);
   while (workers_.size() < worker_count) {
     workers_.push_back(std::make_unique<PageWorker>("pages", ThreadPriority::kBackground));
   }
