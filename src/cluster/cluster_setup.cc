@@ -157,7 +157,11 @@ absl::StatusOr<ClusterManifest> BuildManifest(const ClusterSpec& spec,
                                                       : member.advertised_client_address);
     if (!member.is_local) continue;
     const absl::StatusOr<std::filesystem::path> program = FindProgram("etcd");
-    if (!program.ok()) return program.status();
+    if (!program.ok()) {
+      return absl::FailedPreconditionError(
+          fmt::format("{}; on Debian, install the package etcd-server",
+                      std::string(program.status().message())));
+    }
     manifest.nodes.push_back(BuildMember(spec, index, directory, *program));
   }
   if (spec.hosts.empty()) return manifest;

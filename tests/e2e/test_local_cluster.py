@@ -1,11 +1,12 @@
 """`cutover cluster up`, `restart` and `down`."""
 
 import json
+import shutil
 import signal
 
 import pytest
 
-from harness import TIMEOUT_SECONDS, Cluster, is_running, wait_until
+from harness import CUTOVER, TIMEOUT_SECONDS, Cluster, is_running, run_program, wait_until
 
 
 def list_pids(cluster):
@@ -28,6 +29,14 @@ def test_down_stops_every_process_and_up_starts_an_empty_cluster(cluster):
     result = cluster.run_json("cluster", "up", "--racks", 1, "--hosts-per-rack", 1)
     assert result["hosts"] == ["r0h0"] and len(result["etcd_endpoints"]) == 3
     assert cluster.run_json("vm", "list") == []
+
+
+def test_up_names_the_package_of_a_missing_etcd(tmp_path):
+    # The build's own directory may hold a link to etcd.
+    program = shutil.copy(CUTOVER, tmp_path)
+    result = run_program([program, "cluster", "up", "--cluster", tmp_path / "cluster"], 1, "",
+                         {"PATH": str(tmp_path)})
+    assert "install the package etcd-server" in result.stderr
 
 
 def test_hosts_restart_concurrently(cluster):
