@@ -72,6 +72,9 @@ A host with one such link among many fast ones keeps short batches, and is neare
 | Overload, queue of 1 MB | 1,996, 2,030, 1,894 | 1,086, 1,049, 965 |
 | Overload, queue of 3 MB, toward 8 hosts | 3,188, 3,523, 3,523 | 1,225, 1,225, 1,158 |
 
+In eight alternating runs of `channel_benchmark`, the median was 18.1 million notifications a second before (15.5 to 21.8) and 17.4 after (14.7 to 22.4), and a lone
+round trip was 1.18 times the bare one in both. The machine was noisy, so a cost of a few percent is not ruled out.
+
 ## What counts as congestion
 
 Channel traffic does not adapt, so a needless limit is as bad as the collapse: on a full link, one wrong reduction cost seconds. The window therefore starts without a limit, and each rule below
