@@ -14,7 +14,7 @@ import tempfile
 from pathlib import Path
 
 from checks import find_violations, get_loss_reports
-from history import Call, Fault, History, Migration, format_event, group_by
+from history import Call, Command, Fault, History, LateCopy, Migration, format_event, group_by
 from latency import LIMIT_SECONDS, select_covered_sends, select_late_sends
 
 DIRECTORY = Path(__file__).resolve().parent
@@ -31,7 +31,7 @@ def parse_arguments(arguments):
     parser.add_argument("--seed", type=int, default=1, help="selects the calls and faults")
     parser.add_argument("--duration", type=float, default=20, help="seconds of load and faults")
     parser.add_argument("--hosts", type=int, choices=range(3, 17), metavar="3..16",
-                        default=4 if core_count < 4 else 5, help="host processes")
+                        default=4 if core_count < 4 else 5, help="hosts, besides 3 spare ones")
     parser.add_argument("--vms", type=int, choices=range(2, 25), metavar="2..24",
                         default=4 if core_count < 4 else 8, help="VMs that run at once")
     parser.add_argument("--concurrent-faults", type=int, default=2,
@@ -72,6 +72,9 @@ def count_events(history):
         "migrations": sum(item.exit_status == 0 for item in history.select(Migration)),
         "failed_migrations": sum(item.exit_status != 0 for item in history.select(Migration)),
         "lost_vms": len(get_loss_reports(history)),
+        "commands": len(history.select(Command)),
+        "unknown_results": sum(not command.is_definite for command in history.select(Command)),
+        "late_copies": dict(collections.Counter(copy.method for copy in history.select(LateCopy))),
         "faults": dict(collections.Counter(fault.kind for fault in history.select(Fault))),
     }
 

@@ -4,7 +4,8 @@ import bisect
 import math
 from dataclasses import dataclass
 
-from history import Call, Failure, Fault, FinalState, Migration, Observation, group_by
+from command_checks import find_command_violations
+from history import Call, Command, Failure, Fault, FinalState, Migration, Observation, group_by
 from notification_checks import find_notification_violations
 
 PEER_LOSS_ERRORS = ("outcome_unknown", "remote_gone")
@@ -21,7 +22,7 @@ def find_violations(history):
     return [Violation(check, evidence)
             for find in (find_reply_violations, find_notification_violations,
                          find_memory_violations, find_ownership_violations,
-                         find_migration_violations, find_loss_violations,
+                         find_migration_violations, find_loss_violations, find_command_violations,
                          find_final_state_violations)
             for check, *evidence in find(history)]
 
@@ -155,7 +156,9 @@ def find_final_state_violations(history):
         yield "failure", failure
     if not history.select(FinalState):
         yield ("no_final_state",)
-    observed_names = {item.vm for item in history.select(Observation)}
+    # find_command_violations checks the VMs that operators destroy.
+    observed_names = {item.vm for item in history.select(Observation)} - {
+        command.vm for command in history.select(Command)}
     for state in history.select(FinalState):
         if not is_settled(state):
             yield "unsettled_final_state", state

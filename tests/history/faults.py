@@ -2,12 +2,14 @@
 
 import contextlib
 import http.client
+import json
 import math
 import os
 import re
 import signal
 import time
 
+from api import DelayingProxy, deliver_copies
 from harness import is_running, run_program, wait_until
 from history import Fault
 
@@ -27,18 +29,19 @@ def check_running(run, node):
         run.history.add_failure(f"{node} exited by itself: {run.cluster.read_log(node)[-500:]}")
 
 
-def kill_and_restart(run, node, kind, down_seconds, should_fence=False):
-    """The caller holds the lock of `node`."""
+def kill_and_restart(run, node, kind, down_seconds, record_fence=None):
+    """The caller holds the lock of `node`. `record_fence` is like Run.record_command."""
     check_running(run, node)
     with record_fault(run, kind, [node]) as fault:
         with contextlib.suppress(ProcessLookupError):
             run.cluster.kill(node)
         fault.exit_time = run.history.get_time()
         time.sleep(down_seconds)
-        if should_fence:
-            fault.detail = f"fence exited with {run.run_command('host', 'fence', node)[0]}"
+        if record_fence:
+            record_fence("host", "fence", node)
             time.sleep(down_seconds)
-        run.cluster.run("cluster", "restart", node)
+        restart = run.record_command("cluster", "restart", node)
+        assert restart.exit_status == 0, restart.message
 
 
 def list_sockets(run, node):
@@ -73,7 +76,7 @@ def build_partition_rules(run, senders, receivers, is_one_way):
     sides = []
     for nodes in (senders, receivers):
         sockets = [list_sockets(run, node) for node in nodes]
-        client_ports = {get_port(run, node, key) for node in nodes if node in run.hosts
+        client_ports = {get_port(run, node, key) for node in nodes if node in run.all_hosts
                         for key in ("api_address", "metrics_url")}
         sides.append([format_set(set().union(*column) - client_ports)
                       for column in zip(*sockets)])
@@ -85,14 +88,14 @@ def build_partition_rules(run, senders, receivers, is_one_way):
 
 
 @contextlib.contextmanager
-def apply_rules(run, kind, nodes, rules, detail=""):
+def apply_rules(run, kind, nodes, rules, detail="", hook="input"):
     table = f"ip fault{next(run.id_counter)}"
-    with record_fault(run, kind, nodes, detail):
+    with record_fault(run, kind, nodes, detail) as fault:
         run_program(["nft", "-f", "-"], input_text="\n".join([
-            f"table {table} {{", "chain input {", "type filter hook input priority 0;", *rules,
-            "}", "}", ""]))
+            f"table {table} {{", f"chain {hook} {{", f"type filter hook {hook} priority 0;",
+            *rules, "}", "}", ""]))
         try:
-            yield
+            yield fault
         finally:
             run_program(["nft", "delete", "table", *table.split()])
 
@@ -105,7 +108,30 @@ def choose_duration(rng):
 def kill_node(run, rng, node):
     with run.node_locks[node]:
         kill_and_restart(run, node, "kill", choose_duration(rng) / 2,
-                         node in run.hosts and rng.random() < 0.5)
+                         run.record_command if node in run.hosts and rng.random() < 0.5 else None)
+
+
+def delay_fence(run, rng, host):
+    """Deliver a copy of the fence of one incarnation while the next one is paused."""
+    copies = []
+    with run.node_locks[host], DelayingProxy(run, rng) as proxy:
+        kill_and_restart(run, host, "kill", 0.05,
+                         lambda *arguments: copies.extend(proxy.record_command(*arguments)[1]))
+        with record_fault(run, "pause", [host]), stop_process(run, host):
+            deliver_copies(run, rng.choice(run.spare_hosts), copies)
+        # A host that the copy has fenced exits. The rest of the run needs it back.
+        time.sleep(0.3)
+        if not is_running(run.cluster.get_pid(host)):
+            kill_and_restart(run, host, "kill", 0)
+
+
+@contextlib.contextmanager
+def stop_process(run, node):
+    run.cluster.send_signal(node, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        run.cluster.send_signal(node, signal.SIGCONT)
 
 
 def pause_nodes(run, rng, *nodes):
@@ -114,8 +140,7 @@ def pause_nodes(run, rng, *nodes):
             stack.enter_context(run.node_locks[node])
         stack.enter_context(record_fault(run, "pause", nodes))
         for node in nodes:
-            run.cluster.send_signal(node, signal.SIGSTOP)
-            stack.callback(run.cluster.send_signal, node, signal.SIGCONT)
+            stack.enter_context(stop_process(run, node))
         time.sleep(choose_duration(rng))
 
 
@@ -131,7 +156,7 @@ def partition_nodes(run, rng, kind, nodes, others):
 
 
 def isolate_node(run, rng, node):
-    others = [other for other in run.hosts + run.members if other != node]
+    others = [other for other in run.all_hosts + run.members if other != node]
     partition_nodes(run, rng, "isolation", [node], others)
 
 
@@ -186,6 +211,25 @@ def interrupt_handoff(run, rng, host):
             time.sleep(0.005)
 
 
+def congest_link(run, rng, host):
+    """Send all or a share of a host's packets through a slow queue, which drops or reorders."""
+    host = rng.choice([vm.host for vm in run.get_live_vms() if vm.host] or [host])
+    kind, percent = rng.choice((("congestion", 100), ("reordering", 10), ("reordering", 40)))
+    rate = f"{rng.choice((1, 3, 10)) * percent}kbit"
+    class_id = f"1:{next(run.id_counter) % 0xffff + 1:x}"
+    tc_class = ["dev", "lo", "parent", "1:", "classid", class_id]
+    run_program(["tc", "class", "add", *tc_class, "htb", "rate", rate])
+    run_program(["tc", "qdisc", "add", "dev", "lo", "parent", class_id, "pfifo", "limit", 4])
+    rule = (f"{run.transport} sport {get_port(run, host, 'peer_address')} "
+            f"numgen random mod 100 <= {percent - 1} meta priority set {class_id}")
+    with apply_rules(run, kind, [host], [rule], hook="output") as fault:
+        time.sleep(1 + choose_duration(rng))
+        queue, = json.loads(run_program(
+            ["tc", "-s", "-j", "qdisc", "show", "dev", "lo", "parent", class_id]).stdout)
+        fault.detail = f"{percent}% at {rate}: {queue['packets']} sent, {queue['drops']} dropped"
+    run_program(["tc", "class", "delete", *tc_class])
+
+
 def has_copy(run, host, *residencies):
     try:
         metrics = run.cluster.read_metrics(host)
@@ -196,7 +240,7 @@ def has_copy(run, host, *residencies):
 
 HOST_FAULTS = {kill_node: 2, pause_nodes: 2, isolate_node: 2, partition_link: 3,
                partition_directory: 1, discard_api_replies: 2, pause_directory: 1,
-               interrupt_handoff: 8}
+               interrupt_handoff: 8, congest_link: 4, delay_fence: 2}
 MEMBER_FAULTS = (kill_node, pause_nodes, isolate_node)
 
 
@@ -207,6 +251,26 @@ def inject_faults(run, rng):
         else:
             inject, = rng.choices(list(HOST_FAULTS), list(HOST_FAULTS.values()))
             inject(run, rng, rng.choice(run.hosts))
+
+
+def reset_waiting_calls(run, rng, host):
+    """Break the connections of the requests that `host` holds while it is cut off from etcd."""
+    rule = f"tcp sport {get_port(run, host, 'api_address')} reject with tcp reset"
+    with apply_rules(run, "directory_partition", [host],
+                     build_partition_rules(run, [host], run.members, False)):
+        time.sleep(rng.uniform(0.2, 0.6))
+        with apply_rules(run, "api_partition", [host], [rule]):
+            time.sleep(0.6)
+        time.sleep(choose_duration(rng))
+
+
+SPARE_HOST_FAULTS = (pause_nodes, pause_nodes, isolate_node, partition_directory,
+                     discard_api_replies, reset_waiting_calls, reset_waiting_calls)
+
+
+def inject_spare_host_faults(run, rng):
+    while not run.stop_faults.wait(rng.uniform(0.2, 1.5)):
+        rng.choice(SPARE_HOST_FAULTS)(run, rng, rng.choice(run.spare_hosts))
 
 
 def reboot_if_safe(run, host):
@@ -230,23 +294,28 @@ def terminate_and_restart(run, host):
 
 
 def retry_command(run, *arguments):
-    wait_until(lambda: run.run_command(*arguments)[0] == 0, f"{arguments} succeeds")
+    wait_until(lambda: run.record_command(*arguments).exit_status == 0, f"{arguments} succeeds")
+
+
+def patch_host(run, rng, host):
+    choice = rng.random()
+    if choice < 0.2:
+        terminate_and_restart(run, host)
+    else:
+        retry_command(run, "drain", host, "--detach")
+        if choice < 0.4:
+            run.record_command("drain", rng.choice(("pause", "cancel")))
+            run.record_command("drain", "resume")
+            retry_command(run, "drain", host, "--detach")
+        wait_until(lambda: reboot_if_safe(run, host), f"{host} is safe to reboot")
+    retry_command(run, "host", "uncordon", host)
 
 
 def patch_hosts(run, rng):
     """Drain a host, reboot it and uncordon it, as an operator does, again and again."""
     while not run.stop_faults.wait(rng.uniform(1, 4)):
-        host, choice = rng.choice(run.hosts), rng.random()
-        if choice < 0.2:
-            terminate_and_restart(run, host)
-        else:
-            retry_command(run, "drain", host, "--detach")
-            if choice < 0.4:
-                run.run_command("drain", rng.choice(("pause", "cancel")))
-                run.run_command("drain", "resume")
-                retry_command(run, "drain", host, "--detach")
-            wait_until(lambda: reboot_if_safe(run, host), f"{host} is safe to reboot")
-        retry_command(run, "host", "uncordon", host)
+        with run.patch_lock:
+            patch_host(run, rng, rng.choice(run.hosts))
 
 
 def require_own_namespace(parent_namespace):

@@ -77,6 +77,63 @@ class Migration:
 
 
 @dataclass
+class Command:
+    """One operator's command. `result` is its JSON output, or None."""
+
+    arguments: list
+    exit_status: int
+    result: object
+    start: float
+    end: float
+    message: str = ""
+
+    @property
+    def vm(self):
+        match self.arguments:
+            case ["vm", _, name, *_] | ["migrate", name, *_]:
+                return name
+        return None
+
+    @property
+    def is_definite(self):
+        """Exit status 1 is a refusal only where the output says that nothing happened."""
+        if self.exit_status != 1:
+            return True
+        if self.arguments[0] == "migrate":
+            return self.result is not None
+        return (self.arguments[:2] == ["vm", "destroy"] and "is migrating" in self.message
+                and "not yet known" not in self.message)
+
+
+@dataclass
+class Reading:
+    """The cordoned and the fenced "hosts", or the active "drain" of the drained host."""
+
+    subject: str
+    value: dict | None
+    start: float
+    end: float
+
+
+@dataclass
+class LateCopy:
+    """A copy of a request that `host` received and answered after its command had returned."""
+
+    method: str
+    host: str
+    start: float
+    end: float
+
+
+@dataclass
+class Setup:
+    """The spare hosts: the one that operators drain, and those between which they migrate."""
+
+    drained_host: str
+    probe_hosts: list
+
+
+@dataclass
 class Fault:
     """A fault of `nodes`. For a kill, the process was gone at `exit_time`, and back at `end`."""
 
@@ -105,7 +162,8 @@ class FinalState:
 
 
 EVENT_TYPES = {event_type.__name__: event_type
-               for event_type in (Call, Observation, Migration, Fault, Failure, FinalState)}
+               for event_type in (Call, Observation, Migration, Command, Reading, LateCopy, Setup,
+                                  Fault, Failure, FinalState)}
 
 
 class History:

@@ -2,7 +2,7 @@
 
 import bisect
 
-from history import Call, Fault, Observation, group_by
+from history import Call, Fault, Observation, Setup, group_by
 
 LIMIT_SECONDS = 0.2
 # Retransmission and reconnection timers may still be backed off this long after a repair.
@@ -53,7 +53,9 @@ def is_excused(call, previous_start, faults, observations):
 
 def select_covered_sends(history):
     """Return the acknowledged sends to which P5 applies, slowest first."""
-    faults = history.select(Fault)
+    spare_hosts = {host for setup in history.select(Setup)
+                   for host in (setup.drained_host, *setup.probe_hosts)}
+    faults = [fault for fault in history.select(Fault) if not spare_hosts.issuperset(fault.nodes)]
     observations = group_by(sorted(history.select(Observation), key=lambda item: item.start),
                             lambda item: item.vm)
     sends = [call

@@ -10,14 +10,17 @@ import traceback
 from pathlib import Path
 
 import faults
+import operators
 import scripts
 from checks import is_settled
 from harness import Cluster, run_program, wait_until
-from history import FinalState, History, Migration, Observation
+from history import FinalState, History, Migration, Observation, Setup
 from sessions import Run, Session, UnexpectedReply, Vm
 
 # On the limited hosts, a pre-copy overlaps the guests' writes.
 BANDWIDTHS = ("16MiB/s", "unlimited")
+# The VM of the drained host has no destination, and probe VMs stay on the two probe hosts.
+SPARE_POOLS = ("drained", "probe", "probe")
 
 
 class Workers:
@@ -130,7 +133,14 @@ def run_workload(run, options):
         Workers(run, f"{options['seed']} {name}") for name in ("observers", "load", "faults"))
     for _ in range(options["vms"]):
         create_vm(run, load.rng, observers)
+    run.history.add(Setup(run.drained_host, run.probe_hosts))
+    run.cluster.create_vm("unmovable", run.drained_host)
     observers.start(watch_vms)
+    for _ in range(2):
+        observers.start(operators.watch_directory)
+    for operate in (operators.operate_drains, operators.operate_drains,
+                    operators.migrate_probe_vms, operators.destroy_probe_vms):
+        load.start(operate)
     load.start(replace_lost_vms, options["vms"], observers)
     pair_locks = {}
     for _ in range(options["vms"] // 2):
@@ -138,17 +148,20 @@ def run_workload(run, options):
         for script in (scripts.run_channel_script, scripts.run_grant_script):
             load.start(run_scripts, script, pair_locks)
     injectors.start(faults.patch_hosts)
+    injectors.start(faults.inject_spare_host_faults)
     for _ in range(options["concurrent_faults"]):
         injectors.start(faults.inject_faults)
     time.sleep(options["duration"])
-    for stop, workers in ((run.stop_faults, injectors), (run.stop_load, load),
-                          (run.stop_observers, observers)):
+    for stop, workers in ((run.stop_faults, injectors), (run.stop_load, load)):
         stop.set()
         workers.join()
+    faults.retry_command(run, "host", "uncordon", run.drained_host)
+    run.stop_observers.set()
+    observers.join()
     record_final_state(run)
     for vm in run.vms.values():
         scripts.audit_vm(run, vm)
-    for node in run.hosts + run.members:
+    for node in run.all_hosts + run.members:
         faults.check_running(run, node)
 
 
@@ -156,17 +169,23 @@ def main():
     options = json.loads(sys.argv[1])
     faults.require_own_namespace(options["parent_namespace"])
     run_program(["ip", "link", "set", "lo", "up"])
+    # Only the packets that faults.congest_link gives a class are shaped.
+    run_program(["tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb"])
     directory, history = Path(options["output_directory"]), History()
     with record_exceptions(history), Cluster(directory / "cluster") as cluster:
-        cluster.start("--racks", 1, "--hosts-per-rack", options["hosts"], "--directory-members", 3)
+        pools = [*SPARE_POOLS, *["load"] * options["hosts"]]
+        cluster.start("--racks", 1, "--hosts-per-rack", len(pools), "--directory-members", 3)
         hosts = sorted(cluster.get_hosts())
-        for index, host in enumerate(hosts):
+        for index, (host, pool) in enumerate(zip(hosts, pools)):
             config = cluster.get_node_directory(host) / "config.toml"
-            config.write_text(config.read_text().replace('"udp"', f'"{options["transport"]}"')
+            config.write_text(config.read_text().replace('pool = ""', f'pool = "{pool}"')
+                              .replace('"udp"', f'"{options["transport"]}"')
                               .replace('"unaligned"', f'"{options["cut"]}"'))
             cluster.limit_bandwidth(host, BANDWIDTHS[index % len(BANDWIDTHS)])
         members = [f"etcd{index}" for index in range(3)]
-        run_workload(Run(cluster, history, hosts, members, options["transport"]), options)
+        spare_hosts, hosts = hosts[:len(SPARE_POOLS)], hosts[len(SPARE_POOLS):]
+        run_workload(Run(cluster, history, hosts, spare_hosts, members, options["transport"]),
+                     options)
     history.write(directory / "history.jsonl")
 
 

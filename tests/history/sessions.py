@@ -7,8 +7,9 @@ import subprocess
 import threading
 from dataclasses import dataclass, field
 
+from api import Api
 from harness import CUTOVER, TIMEOUT_SECONDS, Guest
-from history import Call
+from history import Call, Command, LateCopy
 
 OK = {"ok": True}
 
@@ -31,14 +32,20 @@ class Vm:
 
 
 class Run:
-    def __init__(self, cluster, history, hosts, members, transport):
+    def __init__(self, cluster, history, hosts, spare_hosts, members, transport):
         self.cluster, self.history, self.hosts, self.members = cluster, history, hosts, members
-        self.transport, self.vms = transport, {}
+        self.transport, self.vms, self.api = transport, {}, Api(cluster)
+        # Spare hosts are never killed, and take none of `vms`.
+        self.spare_hosts, self.all_hosts = spare_hosts, hosts + spare_hosts
+        self.drained_host, *self.probe_hosts = spare_hosts
+        self.probe_vm = None
+        # Held during a drain of one of `hosts`.
+        self.patch_lock = threading.Lock()
         self.stop_faults, self.stop_load, self.stop_observers = (
             threading.Event() for _ in range(3))
         self.id_counter = itertools.count(1)
         # Held from a node's kill until it is back.
-        self.node_locks = {node: threading.Lock() for node in hosts + members}
+        self.node_locks = {node: threading.Lock() for node in self.all_hosts + members}
 
     def get_live_vms(self):
         return [vm for vm in list(self.vms.values()) if not vm.is_lost]
@@ -47,6 +54,24 @@ class Run:
         """Return the exit status and the JSON output, or None, of a command that may fail."""
         result = self.cluster.run(*arguments, "--json", expected_status=None)
         return result.returncode, json.loads(result.stdout) if result.stdout else None
+
+    def record_command(self, *arguments, cluster_directory=None):
+        start = self.history.get_time()
+        process = self.cluster.run(
+            *arguments, "--json", "--cluster", cluster_directory or self.cluster.directory,
+            expected_status=None)
+        command = Command([str(argument) for argument in arguments], process.returncode,
+                          json.loads(process.stdout or "null"), start, self.history.get_time(),
+                          process.stderr)
+        self.history.add(command)
+        return command
+
+    @contextlib.contextmanager
+    def record_late_copy(self, method, host):
+        """Record nothing if the block raises."""
+        start = self.history.get_time()
+        yield
+        self.history.add(LateCopy(method, host, start, self.history.get_time()))
 
 
 class Session(contextlib.AbstractContextManager):

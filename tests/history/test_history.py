@@ -19,4 +19,5 @@ def test_promises_hold_under_faults(tmp_path):
     check_history.print_latency(history, should_list_sends=False)
     assert check_history.format_violations(find_violations(history)) == ""
     counts = check_history.count_events(history)
-    assert counts["notifications"] and counts["migrations"] and counts["faults"], counts
+    assert all(counts[key] for key in ("notifications", "migrations", "late_copies", "faults")), (
+        counts)
