@@ -5,6 +5,7 @@ import importlib
 import json
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -13,6 +14,9 @@ from harness import SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_program
 
 COMMAND_METHODS = ("SetCordon", "StartDrain", "UpdateDrains", "FenceHost")
 ENDPOINT_COUNT = 6
+# Proxies forward commands at multiples of this, so that those of two operators overlap in etcd.
+TICK_SECONDS = 0.2
+JITTER_SECONDS = 0.005
 
 
 def compile_messages(output_directory):
@@ -84,6 +88,8 @@ class DelayingProxy(grpc.GenericRpcHandler, contextlib.AbstractContextManager):
             self.withheld_copies.append((method, request))
             self.has_returned.wait(TIMEOUT_SECONDS)
             context.abort(grpc.StatusCode.UNAVAILABLE, "the proxy withheld the request")
+        if method.endswith(COMMAND_METHODS):
+            time.sleep(-time.monotonic() % TICK_SECONDS + self.rng.uniform(0, JITTER_SECONDS))
         try:
             return self.run.api.call_host(self.rng.choice(self.run.all_hosts), method, request)
         except FileNotFoundError:

@@ -119,9 +119,10 @@ def delay_fence(run, rng, host):
                          lambda *arguments: copies.extend(proxy.record_command(*arguments)[1]))
         with record_fault(run, "pause", [host]), stop_process(run, host):
             deliver_copies(run, rng.choice(run.spare_hosts), copies)
-        # A host that the copy has fenced exits. The rest of the run needs it back.
-        time.sleep(0.3)
-        if not is_running(run.cluster.get_pid(host)):
+        # A host that the copy has fenced exits, and the rest of the run needs it.
+        _, hosts = run.run_command("host", "list", host)
+        if hosts and hosts[0]["state"] == "fenced":
+            run.history.add_failure(f"a late copy fenced the next incarnation of {host}")
             kill_and_restart(run, host, "kill", 0)
 
 

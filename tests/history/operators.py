@@ -29,13 +29,13 @@ def operate_drains(run, rng):
     """Change the cordon and the drain of `run.drained_host`, whose VM has no destination."""
     deliveries, drain_id = [], None
     with DelayingProxy(run, rng) as proxy:
-        while not run.stop_load.wait(rng.uniform(0, 0.3)):
+        while not run.stop_load.wait(rng.uniform(0, 0.15)):
             # Without an ID, a command would also stop the drain of a host that is being patched.
             selects_all = (drain_id is None or rng.random() < 0.5) and run.patch_lock.acquire(False)
             arguments = choose_drain_command(run, rng, None if selects_all else drain_id)
             if not selects_all and drain_id is None:
                 arguments = ("host", "cordon", run.drained_host)
-            command, copies = proxy.record_command(*arguments) if rng.random() < 0.5 else (
+            command, copies = proxy.record_command(*arguments) if rng.random() < 0.7 else (
                 run.record_command(*arguments), [])
             if selects_all:
                 run.patch_lock.release()

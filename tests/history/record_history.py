@@ -138,8 +138,8 @@ def run_workload(run, options):
     observers.start(watch_vms)
     for _ in range(2):
         observers.start(operators.watch_directory)
-    for operate in (operators.operate_drains, operators.operate_drains,
-                    operators.migrate_probe_vms, operators.destroy_probe_vms):
+    for operate in (*[operators.operate_drains] * 3, operators.migrate_probe_vms,
+                    operators.destroy_probe_vms):
         load.start(operate)
     load.start(replace_lost_vms, options["vms"], observers)
     pair_locks = {}
