@@ -107,10 +107,23 @@ The gain is small. Loops waited over 0.5 ms behind it 3 and 0 times in a drain o
 etcd. [The earlier count](stall-tail.md#waits-behind-other-threads) predates the loop's short slice. It may also be too high: the Zen 3 had waits behind a thread of the same name, `sampler`,
 with the reader turned off. Loop cores now keep the reader and etcd away from the loops.
 
+## Result
+
+On the Zen 5, alternating, `heavy-precopy`'s worst stall was 3.9, 2.1 and 2.8 ms with 0.3.0, and 1.8 in all three runs after.
+
+**`host-drain-2gib` does not reliably meet its targets.** Three untraced runs of 19e420f on the Zen 3 were worse than the two above:
+
+| worst stall, ms | worst blackout, ms | steal, s |
+| --- | --- | --- |
+| 1.94 | 1.14 | 3.9 |
+| 2.54 | 1.69 | 0.6 |
+| 2.05 | 0.41 | 0.1 |
+
+The cause was not found. It was another instance of the machine, and the commits in between let a late loop leave its core, poll for lone acknowledgments, and grow heaps in larger steps.
+
 ## What remains
 
-- The outer host. With 4.9 s of steal, 37 of 674 windows of 100 ms in `host-drain-2gib` had an operation of over 2 ms, and with 0.1 s, 3 did. The worst of 40 cuts therefore
-  meets 2 ms in most quiet runs, and only by luck in such a busy one.
+- The outer host. With 4.9 s of steal, 37 of 674 windows of 100 ms in `host-drain-2gib` had an operation of over 2 ms, and with 0.1 s, 3 did.
 - Kernel workers, which no affinity of ours excludes. They held a loop's core for up to 4 ms, and on the Zen 5 the long work item was free page reporting. One shortened drain
   there had a stall of 7.1 ms with no wait for a lock. Its waits for a core and its steal were not recorded, so it is unexplained.
 - The urgent page threads of two hosts wait for each other and for page threads, for up to 4.6 ms. That may be why `heavy-precopy`'s blackouts reach 1.5 to 3.8 ms.
