@@ -48,6 +48,21 @@ shrink to a command or two in a busy fleet, which would have left 0.3.0's client
 Callers inside one process (the scenario runner, a host's drain on SIGTERM) have one copy, and get an id from `RunCommand`. That
 replaced the state that an update kept in order to report its drains after a lost reply.
 
+## Commands that cross
+
+The history check then found `drain H` and `host uncordon H` both succeeding, with H left in a drain whose record was closed, so that no pause or
+cancel could stop it. It needed no fault: 21 of 320 such races ended inconsistent, and 41 of 437 in 0.3.0. A command's reads are not of one revision,
+and it compared only the keys that it wrote.
+
+| option | result |
+| --- | --- |
+| One revision that every change of a drain writes and compares | Not built. Cordons elsewhere in the fleet would starve a large drain |
+| Read the hosts before the drains, in every command | Two concurrent drains then took the same destinations: the second saw the first's id, but not its plans |
+| **Also compare what the decision rests on, and order the reads for each command** | 0 of 254 races. Closing a member writes its directive, and a start completes any interrupted start of its hosts |
+
+`concurrent_command_test.cc` runs one command between each two transactions of another. Four of its first six cases failed before the change.
+A command of more than about 120 records is still not atomic: another can see, and act on, a part of it.
+
 ## The other changes
 
 | command | finding |

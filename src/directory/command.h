@@ -7,7 +7,8 @@
 
 namespace cutover {
 
-// A write on the condition that its key still has `expected_revision`.
+// A write on the condition that its key still has `expected_revision`. With a get, it is only the
+// condition.
 struct ConditionalWrite {
   StoreOperation operation;
   Revision expected_revision = 0;

@@ -17,52 +17,58 @@
 namespace cutover {
 namespace {
 
-// Reads every host and drain, then the reports that DrainPlanner needs.
+SnapshotQuery QueryDrains(const DrainSnapshot& /*snapshot*/) {
+  SnapshotQuery query;
+  query.AddDrains();
+  return query;
+}
+
+SnapshotQuery QueryAllHosts(const DrainSnapshot& /*snapshot*/) {
+  SnapshotQuery query;
+  query.AddAllHosts();
+  return query;
+}
+
+// Reads every drain, then every host, then the reports that DrainPlanner needs. A drain that starts
+// after the first read takes this one's id, so no plan that is written has missed its hosts.
 DrainQuery ReadFleet(const v1::StartDrainRequest& request) {
-  DrainQuery query;
-  query.first_query.AddAllHosts();
-  query.first_query.AddDrains();
-  query.get_second_query = [request](const DrainSnapshot& snapshot) {
+  const auto query_reports = [request](const DrainSnapshot& snapshot) {
     const auto names = ResolveHosts(snapshot, request).value_or(std::set<std::string>());
-    SnapshotQuery second_query;
+    SnapshotQuery query;
     for (const auto& [name, host] : snapshot.hosts) {
-      if (host.IsDraining() || names.contains(name)) second_query.AddReport(name);
+      if (host.IsDraining() || names.contains(name)) query.AddReport(name);
     }
-    return second_query;
+    return query;
   };
+  return {QueryDrains, QueryAllHosts, query_reports};
+}
+
+SnapshotQuery QueryHosts(const std::set<std::string>& names) {
+  SnapshotQuery query;
+  for (const std::string& name : names) {
+    query.AddHost(name);
+    query.AddReport(name);
+  }
   return query;
 }
 
 // Reads the drains, then the hosts of the drain `id`, or for 0 of the open drains and the newest.
 DrainQuery ReadDrains(uint64_t id) {
-  DrainQuery query;
-  query.first_query.AddDrains();
-  query.get_second_query = [id](const DrainSnapshot& snapshot) {
+  const auto query_members = [id](const DrainSnapshot& snapshot) {
     std::set<std::string> names;
     for (const auto& [drain_id, drain] : snapshot.drains) {
       const bool is_newest = drain_id == snapshot.drains.rbegin()->first;
       if (id != 0 ? drain_id != id : !drain.IsOpen() && !is_newest) continue;
       for (const auto& member : drain.record.members()) names.insert(member.host());
     }
-    SnapshotQuery second_query;
-    for (const std::string& name : names) {
-      second_query.AddHost(name);
-      second_query.AddReport(name);
-    }
-    return second_query;
+    return QueryHosts(names);
   };
-  return query;
+  return {QueryDrains, query_members};
 }
 
-// Reads the drains, and the hosts' records and reports.
-DrainQuery ReadHosts(const std::vector<std::string>& names) {
-  DrainQuery query;
-  query.first_query.AddDrains();
-  for (const std::string& name : names) {
-    query.first_query.AddHost(name);
-    query.first_query.AddReport(name);
-  }
-  return query;
+// Reads the hosts, then the drains. Those therefore include each drain that a directive names.
+DrainQuery ReadHosts(const std::set<std::string>& names) {
+  return {[names](const DrainSnapshot& /*snapshot*/) { return QueryHosts(names); }, QueryDrains};
 }
 
 absl::StatusOr<v1::DrainList> ListDrains(const DrainSnapshot& snapshot,
@@ -150,6 +156,7 @@ class DrainClientImpl final : public DrainClient {
     RunEdit<v1::UpdateDrainsResponse>(
         {.id = CommandId::FromRequest(request),
          .query = ReadDrains(request.id()),
+         .depends_on_unchanged_hosts = true,
          .waits_for_hosts = true},
         [this, request](DrainSnapshot& snapshot) {
           return ApplyUpdate(snapshot, request, environment_.get_unix_ms());
@@ -178,7 +185,8 @@ class DrainClientImpl final : public DrainClient {
     const absl::Status validity = ValidateHostNames(names);
     RunEdit<v1::SetCordonReply>(
         {.id = CommandId::FromRequest(request),
-         .query = validity.ok() ? ReadHosts(names) : DrainQuery(),
+         .query = validity.ok() ? ReadHosts(unique_names) : DrainQuery(),
+         .depends_on_unchanged_hosts = true,
          .waits_for_hosts = true},
         [names, validity, is_cordoned = request.is_cordoned()](
             DrainSnapshot& snapshot) -> absl::StatusOr<v1::SetCordonReply> {
@@ -192,9 +200,7 @@ class DrainClientImpl final : public DrainClient {
   }
 
   void ListHosts(Callback<std::vector<HostMaintenanceStatus>> done) override {
-    DrainQuery query;
-    query.first_query.AddAllHosts();
-    RunQuery<std::vector<HostMaintenanceStatus>>(query, DescribeHosts, std::move(done));
+    RunQuery<std::vector<HostMaintenanceStatus>>({QueryAllHosts}, DescribeHosts, std::move(done));
   }
 
  private:

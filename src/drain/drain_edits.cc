@@ -55,11 +55,13 @@ void RemoveFromDirective(HostEntry& host, uint64_t id) {
   directive.clear_plan();
 }
 
-void CloseMember(DrainEntry& drain, records::DrainRecord::Member& member, const HostEntry& host) {
+void CloseMember(DrainEntry& drain, records::DrainRecord::Member& member, HostEntry& host) {
   if (member.final_state() != v1::HOST_DRAIN_STATE_UNSPECIFIED) return;
   member.set_final_state(GetFinalState(host));
   *member.mutable_final_progress() = host.report.progress();
   drain.is_changed = true;
+  // A start of many hosts may not have reached this directive yet, and must then conflict.
+  if (host.IsRegistered()) host.EditDirective();
 }
 
 DrainEntry* FindJoinableDrain(DrainSnapshot& snapshot, const std::set<std::string>& names) {
@@ -93,6 +95,18 @@ absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::s
   record.set_start_unix_ms(now_unix_ms);
   for (const std::string& name : names) record.add_members()->set_host(name);
   return id;
+}
+
+// Besides the drain being started, these may be drains whose own start was interrupted.
+void EnterOpenDrains(DrainSnapshot& snapshot, const std::set<std::string>& names) {
+  for (const auto& [id, drain] : snapshot.drains) {
+    for (const records::DrainRecord::Member& member : drain.record.members()) {
+      if (member.final_state() != v1::HOST_DRAIN_STATE_UNSPECIFIED) continue;
+      if (!names.contains(member.host())) continue;
+      HostEntry& host = snapshot.hosts.at(member.host());
+      if (!host.IsInDrain(id)) host.EditDirective().add_drain_ids(id);
+    }
+  }
 }
 
 // A host that is already in a drain keeps its plan.
@@ -154,9 +168,9 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
     HostEntry& host = snapshot.hosts.at(name);
     Cordon(host);
     Restart(host, now_unix_ms);
-    if (!host.IsInDrain(*id)) host.EditDirective().add_drain_ids(*id);
     host.EditDirective().mutable_settings()->MergeFrom(request.settings());
   }
+  EnterOpenDrains(snapshot, *names);
   v1::StartDrainResponse response;
   response.set_id(*id);
   response.set_was_joined(joined != nullptr);

@@ -1,5 +1,7 @@
 #include "drain/drain_operation.h"
 
+#include <algorithm>
+#include <iterator>
 #include <memory>
 #include <set>
 #include <string>
@@ -13,6 +15,22 @@ constexpr Duration kFirstHostPollInterval = 2ms;
 
 bool IsDirectivePending(const HostEntry& host) {
   return !host.view.is_fenced && !host.HasAppliedDirective();
+}
+
+// `step` holds the current round's request.
+void ReadRounds(StoreClient& store, DrainQuery rounds, DrainSnapshot snapshot, Duration timeout,
+                RequestHandle& step, ResultCallback<DrainSnapshot> done) {
+  SnapshotQuery query;
+  if (!rounds.empty()) {
+    query = rounds.front()(snapshot);
+    rounds.erase(rounds.begin());
+  }
+  step = ReadSnapshot(store, query, std::move(snapshot), timeout,
+                      [&store, rounds = std::move(rounds), timeout, &step,
+                       done = std::move(done)](absl::StatusOr<DrainSnapshot> result) {
+                        if (!result.ok() || rounds.empty()) return done(std::move(result));
+                        ReadRounds(store, rounds, *std::move(result), timeout, step, done);
+                      });
 }
 
 class DrainCommandRun {
@@ -43,7 +61,8 @@ class DrainCommandRun {
     for (const auto& [name, host] : snapshot.hosts) {
       if (host.is_directive_changed) unconfirmed_hosts_.insert(name);
     }
-    plan.writes = ListChanges(snapshot);
+    plan.writes = ListConditions(snapshot, command_.depends_on_unchanged_hosts);
+    std::ranges::move(ListChanges(snapshot), std::back_inserter(plan.writes));
     return plan;
   }
 
@@ -101,13 +120,7 @@ class DrainCommandRun {
 RequestHandle RunDrainQuery(StoreClient& store, const DrainQuery& query, Duration timeout,
                             ResultCallback<DrainSnapshot> done) {
   const auto step = std::make_shared<RequestHandle>();
-  const auto read_rest = [&store, get_query = query.get_second_query, timeout, &next = *step,
-                          done = std::move(done)](absl::StatusOr<DrainSnapshot> snapshot) {
-    if (!snapshot.ok() || !get_query) return done(std::move(snapshot));
-    const SnapshotQuery second_query = get_query(*snapshot);
-    next = ReadSnapshot(store, second_query, *std::move(snapshot), timeout, done);
-  };
-  *step = ReadSnapshot(store, query.first_query, {}, timeout, read_rest);
+  ReadRounds(store, query, {}, timeout, *step, std::move(done));
   return step;
 }
 

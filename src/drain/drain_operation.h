@@ -8,18 +8,16 @@
 // The calls of a DrainClient, with StoreClient's rules for threads, handles and callbacks.
 namespace cutover {
 
-// Two rounds of reads.
-struct DrainQuery {
-  SnapshotQuery first_query;
-  // Optional.
-  std::function<SnapshotQuery(const DrainSnapshot&)> get_second_query;
-};
+// Rounds of reads, in order. Each is chosen from what the earlier ones found.
+using DrainQuery = std::vector<std::function<SnapshotQuery(const DrainSnapshot&)>>;
 
 struct DrainCommand {
   CommandId id;
   DrainQuery query;
   // Edits the snapshot. It runs again on a new snapshot if the write conflicts.
   std::function<CommandResult(DrainSnapshot&)> apply;
+  // It also conflicts with a change of a host that it has read and leaves unchanged.
+  bool depends_on_unchanged_hosts = false;
   // Wait, for a second at most, until each host has applied its changed directive.
   bool waits_for_hosts = false;
 };

@@ -33,6 +33,7 @@ struct HostEntry {
   records::HostUsage usage;
   records::HostReport report;
 
+  bool IsRegistered() const { return view.record.has_ref(); }
   // True if `usage` and `report` are from the incarnation that is running.
   bool HasReported() const;
   bool HasAppliedDirective() const;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <utility>
@@ -56,8 +57,7 @@ class SnapshotRead {
   void FinishRequest(const absl::Status& status) {
     status_.Update(status);
     if (++finished_count_ < requests_.size()) return;
-    std::erase_if(snapshot_.hosts,
-                  [](const auto& entry) { return !entry.second.view.record.has_ref(); });
+    std::erase_if(snapshot_.hosts, [](const auto& entry) { return !entry.second.IsRegistered(); });
     const ResultCallback<DrainSnapshot> done = std::move(done_);
     done(status_.ok() ? absl::StatusOr<DrainSnapshot>(std::move(snapshot_)) : status_);
   }
@@ -125,6 +125,27 @@ std::vector<ConditionalWrite> ListChanges(const DrainSnapshot& snapshot) {
     }
   }
   return writes;
+}
+
+std::vector<ConditionalWrite> ListConditions(const DrainSnapshot& snapshot,
+                                             bool includes_unchanged_hosts) {
+  std::vector<ConditionalWrite> conditions;
+  for (const auto& [name, host] : snapshot.hosts) {
+    if (!includes_unchanged_hosts || host.is_directive_changed || !host.IsRegistered()) continue;
+    conditions.push_back({StoreOperation::Get(GetDirectiveKey(name)), host.directive_revision});
+  }
+  const auto is_included = [&](const records::DrainRecord::Member& member) {
+    const auto host = snapshot.hosts.find(member.host());
+    return host != snapshot.hosts.end() &&
+           (includes_unchanged_hosts || host->second.is_directive_changed);
+  };
+  for (const auto& [id, drain] : snapshot.drains) {
+    if (drain.revision != 0 && !drain.is_changed && drain.IsOpen() &&
+        std::ranges::any_of(drain.record.members(), is_included)) {
+      conditions.push_back({StoreOperation::Get(GetDrainKey(id)), drain.revision});
+    }
+  }
+  return conditions;
 }
 
 }  // namespace cutover

@@ -34,4 +34,9 @@ struct SnapshotQuery {
 // it.
 std::vector<ConditionalWrite> ListChanges(const DrainSnapshot& snapshot);
 
+// Conditions on the unchanged records that the changes rest on, since the reads were not of one
+// revision: the open drains of the changed hosts, and optionally the other hosts with theirs.
+std::vector<ConditionalWrite> ListConditions(const DrainSnapshot& snapshot,
+                                             bool includes_unchanged_hosts);
+
 }  // namespace cutover
