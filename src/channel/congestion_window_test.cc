@@ -127,5 +127,13 @@ TEST_F(CongestionWindowTest, OpensOneSegmentAfterAnOutageAndMoreWithAPong) {
   EXPECT_EQ(CountRoomBytes(), 24 * kSegmentBytes);
 }
 
+TEST_F(CongestionWindowTest, FirstPongAfterAnOutageOpensFourSegmentsOnAShortLink) {
+  RunHealthyRounds(100us);
+  window_.Close();
+  window_.Reopen(now_);
+  RunRound(kSegmentBytes, kSegmentBytes, 1ms);
+  EXPECT_EQ(CountRoomBytes(), 4 * kSegmentBytes);
+}
+
 }  // namespace
 }  // namespace cutover

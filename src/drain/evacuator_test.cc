@@ -83,6 +83,28 @@ TEST_F(EvacuatorTest, ReportsWaitReasonsAndTimeLeft) {
   EXPECT_NEAR(status.progress().estimated_remaining_ms(), 9000, 500);
 }
 
+TEST_F(EvacuatorTest, LateCopyOfAPauseDoesNotUndoTheResume) {
+  const uint64_t id = StartLongDrain(1);
+  Update pause;
+  pause.set_action(Update::ACTION_PAUSE);
+  pause.set_request_id(7);
+  ASSERT_TRUE(fleet_.Call(&DrainClient::UpdateDrains, pause).ok());
+  UpdateDrains(Update::ACTION_RESUME);
+  EXPECT_EQ(fleet_.Call(&DrainClient::UpdateDrains, pause).value().ids(0), id);
+  EXPECT_EQ(WaitForDrain(id).state(), v1::DRAIN_STATE_COMPLETED);
+}
+
+TEST_F(EvacuatorTest, LateCopyOfACancelSparesTheNextDrain) {
+  const uint64_t first_id = StartLongDrain(1);
+  Update cancel;
+  cancel.set_action(Update::ACTION_CANCEL);
+  cancel.set_request_id(7);
+  ASSERT_TRUE(fleet_.Call(&DrainClient::UpdateDrains, cancel).ok());
+  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
+  EXPECT_EQ(fleet_.Call(&DrainClient::UpdateDrains, cancel).value().ids(0), first_id);
+  EXPECT_EQ(WaitForDrain(id).state(), v1::DRAIN_STATE_COMPLETED);
+}
+
 TEST_F(EvacuatorTest, PauseHoldsAttemptsAndResumeFinishesThem) {
   const uint64_t id = StartLongDrain(1);
   UpdateDrains(Update::ACTION_PAUSE);

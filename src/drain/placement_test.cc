@@ -14,9 +14,10 @@ namespace {
 using testing::Each;
 using testing::ElementsAre;
 
-std::vector<size_t> CountVmsPerCandidate(const PlacementInstance& instance) {
+std::vector<size_t> CountVmsPerCandidate(const PlacementInstance& instance,
+                                         PlacementGoal goal = PlacementGoal::kShortestDrain) {
   std::vector<size_t> counts(instance.candidates.size());
-  for (const Placement::Move& move : PlaceVms(instance.sources, instance.candidates).moves) {
+  for (const Placement::Move& move : PlaceVms(instance.sources, instance.candidates, goal).moves) {
     if (move.destination_index) ++counts[*move.destination_index];
   }
   return counts;
@@ -80,6 +81,13 @@ TEST(PlacementTest, GivesALonePatchedHostToOneSource) {
     if (move.destination_index == 10) source_indexes.push_back(move.source_index);
   }
   EXPECT_EQ(source_indexes, std::vector<size_t>(10, 0));
+}
+
+TEST(PlacementTest, FewestMovesPrefersPatchedHostUntilItsLinkIsFourTimesTheFloor) {
+  PlacementInstance instance = CreateUniformInstance(10, 10, 11);
+  instance.candidates[10].is_patched = true;
+
+  EXPECT_EQ(CountVmsPerCandidate(instance, PlacementGoal::kFewestMoves)[10], 40);
 }
 
 TEST(PlacementTest, KeepsVmsInTheirPools) {
