@@ -18,12 +18,12 @@ SwarmResult RunSeeds(uint64_t seed_count, const PlanOverrides& overrides = {}) {
 }
 
 TEST(SwarmTest, SeedsPassAndReachEveryRareBranch) {
-  const SwarmResult result = RunSeeds(3000);
+  const SwarmResult result = RunSeeds(6000);
   for (const auto& [seed, reason] : result.failures) {
     ADD_FAILURE() << reason << "\nreplay: cutover simulate --swarm --first-seed " << seed
                   << " --seeds 1 --trace";
   }
-  EXPECT_EQ(result.statistics.seed_count, 3000);
+  EXPECT_EQ(result.statistics.seed_count, 6000);
   EXPECT_GT(result.statistics.repeated_seed_count, 0);
   EXPECT_THAT(result.statistics.fault_counts, testing::Each(testing::Gt(0)));
   for (size_t index = 0; index < kCounterNames.size(); ++index) {

@@ -14,7 +14,8 @@ def test_promises_hold_under_faults(tmp_path):
                            text=True, check=False)
     if probe.returncode:
         pytest.skip(f"this machine refuses user namespaces: {probe.stderr}")
-    options = check_history.parse_arguments(["--output-directory", str(tmp_path)])
+    options = check_history.parse_arguments(
+        ["--duration", "28", "--output-directory", str(tmp_path)])
     history = History.read(check_history.record_history(options))
     check_history.print_latency(history, should_list_sends=False)
     assert check_history.format_violations(find_violations(history)) == ""
