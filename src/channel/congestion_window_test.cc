@@ -135,5 +135,29 @@ TEST_F(CongestionWindowTest, FirstPongAfterAnOutageOpensFourSegmentsOnAShortLink
   EXPECT_EQ(CountRoomBytes(), 4 * kSegmentBytes);
 }
 
+// The round trip is 100 us before the outage, and the parameter, in microseconds, after it.
+class OutageBacklogTest : public CongestionWindowTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(RoundTrips, OutageBacklogTest,
+                         testing::Values(100, 1000, 6000, 10'000, 19'000, 30'000, 100'000),
+                         testing::PrintToStringParamName());
+
+TEST_P(OutageBacklogTest, LimitReaches44SegmentsWithinOneSecond) {
+  constexpr uint64_t kExpectedBytes = 44 * kSegmentBytes;
+  const Duration round_trip = GetParam() * 1us;
+  RunHealthyRounds(100us);
+  window_.Close();
+  window_.Reopen(now_);
+  RunRound(kSegmentBytes, kSegmentBytes, round_trip);
+  const TimePoint deadline = now_ + 1s;
+  while (now_ + round_trip <= deadline && CountRoomBytes() < kExpectedBytes) {
+    window_.OnBlocked(now_);
+    const uint64_t room_bytes = CountRoomBytes();
+    RunRound(room_bytes, room_bytes, round_trip);
+    ASSERT_TRUE(window_.IsLimited());
+  }
+  EXPECT_GE(CountRoomBytes(), kExpectedBytes);
+}
+
 }  // namespace
 }  // namespace cutover
