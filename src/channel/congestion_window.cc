@@ -28,6 +28,8 @@ void CongestionWindow::Reopen(TimePoint now) {
   is_reopening_ = true;
   growth_eighths_ = 0;
   last_blocked_ = now;
+  // The path may be new, and its longer round trip would count as a queue.
+  base_round_trip_ = reference_round_trip_ = Duration::max();
 }
 
 bool CongestionWindow::OnPong(Pong pong, const RoundTripEstimator& path) {
