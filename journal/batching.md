@@ -44,6 +44,19 @@ because a fixed 300 us tick, run for comparison, used a quarter less CPU than th
 
 A fixed tick is no answer: it would make a lone operation wait, and is far too short for a whole rack.
 
+## A lone operation
+
+Left to the scheduler, the benchmark's two threads probably shared a core on the Zen 3 (26 us for bare UDP) and not on the Zen 5 (112 us), so the two machines' ratios
+measured different things. It now pins them, and reports both. Two hosts never share a core, and between two cores most of the time is two wake-ups of an idle virtual core. Zen 5, alternating, in us:
+
+| option | two cores | bare UDP | one core | bare UDP | kept |
+| --- | --- | --- | --- | --- | --- |
+| The sender sleeps | 124, 118 | 99, 112 | 40, 41 | 24, 24 | |
+| **It polls for up to 1.5 round trips** | 61, 73 | 91, 101 | 39, 38 | 23, 22 | yes |
+
+The bare sender always sleeps, so a ratio below 1 shows only the wake-up that was saved. Polling costs the round trip in CPU time, so it needs a round trip of at most 0.2 ms and a
+host that has sent nothing for four of them. `backend-storm`'s CPU time per operation stayed at 14 us.
+
 ## The cost of a batch
 
 `rack-drain`'s traffic frozen at its midpoint, with a fixed 4.9 ms tick, costs 7.4 to 8.6 us of CPU per operation, and 5.8 in plaintext.

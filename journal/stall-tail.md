@@ -103,15 +103,9 @@ Zen 3 with Linux 6.18, alternating. The later version also has [the staggered so
 | blackout p99, ms | 0.9, 1.2, 1.0 | 1.0, 1.2, 1.5 |
 | CPU per operation, µs | 17.9, 17.8, 17.7 | 14.9, 14.7, 15.3 |
 
-The target is still missed. The median blackout rose by 0.07 ms, probably because more hosts batch, and a handoff message then needs a wake datagram too.
+The target was still missed. The median blackout rose by 0.07 ms, probably because more hosts batch, and a handoff message then needs a wake datagram too.
 In `backend-storm`, two runs each, the backend's baseline p99 fell from 0.87 to 0.67 ms and its p99 in the storm from 1.50 to 1.31, so their ratio rose.
 
-## Not solved
+## What followed
 
-One whole `host-drain-2gib` on the Zen 5 now had a worst stall of 1.3 ms, but the runs are too few to show a gain. Its waits of 3 to 4 ms did not recur in any trace, so their thread is not proved.
-
-- A whole drain of 0.2.0 on a quiet Zen 5 had a worst stall of 2.0 ms. All its 8 waits over 0.5 ms were for an idle virtual core, and the longest took 2.7 ms.
-  The threads that could have caused a wait, by running for over 2 ms and without being page threads, were mostly the `smaps` reader (229 times), `kdamond` (140) and the
-  reclaim thread (42).
-- With guests of 512 MiB on the Zen 3, the worst stall was 1.4 and 1.2 ms before, and 2.3 and 1.4 after. Loops still waited behind page threads for over 1 ms, 8 times
-  before and 26 times after, for at most 1.4 and 1.7 ms. Why the short slice does not preempt those on Linux 6.18 was not found.
+[A core for each loop](loop-cores.md) removed most of the remaining waits, and [copy interference](copy-interference.md) traces those behind page threads.
