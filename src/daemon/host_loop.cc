@@ -47,11 +47,11 @@ class HostLoop {
   void WaitAndDispatch(bool has_more_work) {
     if (estimator_.HasIdleCores()) loop_.PollUntil(std::max(reply_poll_end_, GetTrafficPollEnd()));
     const TimePoint deadline = policy_.IsBatching() ? policy_.GetNextFlush() : kNever;
-    loop_.WaitAndDispatch(has_more_work ? TimePoint() : deadline,
-                          policy_.IsBatching() ? WakeMode::kBatched : WakeMode::kImmediate);
+    const WakeMode mode = policy_.IsBatching() ? WakeMode::kBatched : WakeMode::kImmediate;
+    loop_.WaitAndDispatch(has_more_work ? TimePoint() : deadline, mode);
     const std::optional<Duration> wake_delay = loop_.GetLastWakeDelay();
     if (wake_delay.has_value()) estimator_.OnWake(*wake_delay);
-    core_.Update(wake_delay.value_or(0s), loop_.Now());
+    core_.Update(wake_delay.value_or(0s), mode, loop_.Now());
   }
 
  private:
@@ -90,7 +90,7 @@ class HostLoop {
 
 void RunHostLoop(EventLoop& loop, Host& host, LoopCore& core, bool polls_between_batches) {
   SetThreadPriority(ThreadPriority::kPrompt);
-  core.Update(0s, loop.Now());
+  core.Update(0s, WakeMode::kImmediate, loop.Now());
   HostLoop host_loop(loop, host, core, polls_between_batches);
   while (!loop.IsStopped()) {
     const bool has_more_work = host_loop.RunGuests();

@@ -65,13 +65,15 @@ LoopCore::LoopCore(std::span<const uint32_t> candidates, std::string_view scope)
   }
 }
 
-void LoopCore::Update(Duration wake_delay, TimePoint now) {
-  if (wake_delay > kMaxWakeDelay) retry_time_ = now + kRetryInterval;
-  const CoreSet* const cores = now < retry_time_ ? &unpinned_cores_ : &pinned_cores_;
+void LoopCore::Update(Duration wake_delay, WakeMode wake_mode, TimePoint now) {
+  const bool is_on_own_core = !claim_.IsValid() || std::cmp_equal(sched_getcpu(), claimed_core_);
+  if (is_on_own_core && wake_delay > kMaxWakeDelay) retry_time_ = now + kRetryInterval;
+  const CoreSet* const cores =
+      now < retry_time_ && wake_mode == WakeMode::kBatched ? &unpinned_cores_ : &pinned_cores_;
   if (std::exchange(applied_cores_, cores) != cores) cores->ApplyToThread();
 
   // Linux leaves a thread where it last ran, which is then among the page threads.
-  if (!claim_.IsValid() || std::cmp_equal(sched_getcpu(), claimed_core_)) {
+  if (is_on_own_core) {
     return_time_ = now + kMaxAbsence;
   } else if (now >= return_time_) {
     pinned_cores_.ApplyToThread();

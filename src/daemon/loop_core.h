@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "transport/core_set.h"
+#include "transport/event_loop.h"
 #include "transport/file_descriptor.h"
 
 namespace cutover {
@@ -35,9 +36,10 @@ class LoopCore {
   explicit LoopCore(std::span<const uint32_t> candidates = {}, std::string_view scope = "cutover");
 
   // Pins the calling thread to the claimed core. But a pinned thread cannot avoid a kernel thread
-  // or another program there. So once a sleep has ended late, the loop may also use its process's
-  // other cores, for kMaxAbsence at a time, until no sleep has for kRetryInterval.
-  void Update(Duration wake_delay, TimePoint now);
+  // or another program there. So for kRetryInterval after a sleep on that core has ended late, the
+  // loop may also use its process's other cores, for kMaxAbsence at a time. It does so only while
+  // it batches: a timer wakes it where it slept, and a packet often on the sender's core.
+  void Update(Duration wake_delay, WakeMode wake_mode, TimePoint now);
 
  private:
   CoreSet pinned_cores_;

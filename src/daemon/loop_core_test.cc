@@ -36,7 +36,7 @@ class LoopCoreTest : public ::testing::Test {
 TEST_F(LoopCoreTest, ThreadsThatAPinnedLoopStartsAvoidItsCore) {
   LoopCore core(candidates_, scope_);
   LoopThread thread("test", ThreadPriority::kNormal);
-  core.Update(0s, start_);
+  core.Update(0s, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), candidates_);
 
   // The first task may run before its thread has been moved.
@@ -49,43 +49,60 @@ TEST_F(LoopCoreTest, ThreadsThatAPinnedLoopStartsAvoidItsCore) {
 
 TEST_F(LoopCoreTest, ALateWakeUnpinsTheLoopForTheRetryInterval) {
   LoopCore core(candidates_, scope_);
-  core.Update(LoopCore::kMaxWakeDelay, start_);
+  core.Update(LoopCore::kMaxWakeDelay, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), candidates_);
-  core.Update(2 * LoopCore::kMaxWakeDelay, start_);
+  core.Update(2 * LoopCore::kMaxWakeDelay, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), all_);
-  core.Update(0s, start_ + LoopCore::kRetryInterval - 1ms);
+  core.Update(0s, WakeMode::kBatched, start_ + LoopCore::kRetryInterval - 1ms);
   EXPECT_EQ(ListCurrentCores(), all_);
-  core.Update(0s, start_ + LoopCore::kRetryInterval);
+  core.Update(0s, WakeMode::kBatched, start_ + LoopCore::kRetryInterval);
   EXPECT_EQ(ListCurrentCores(), candidates_);
 }
 
 TEST_F(LoopCoreTest, AnUnpinnedLoopIsMovedBackFromAnotherCore) {
   LoopCore core(candidates_, scope_);
-  core.Update(0s, start_);
-  core.Update(2 * LoopCore::kMaxWakeDelay, start_);
+  core.Update(0s, WakeMode::kBatched, start_);
+  core.Update(2 * LoopCore::kMaxWakeDelay, WakeMode::kBatched, start_);
   CoreSet(others_).ApplyToThread();
-  core.Update(0s, start_ + 1us);
+  core.Update(0s, WakeMode::kBatched, start_ + 1us);
   EXPECT_EQ(ListCurrentCores(), others_);
-  core.Update(0s, start_ + LoopCore::kMaxAbsence);
+  core.Update(0s, WakeMode::kBatched, start_ + LoopCore::kMaxAbsence);
   EXPECT_EQ(ListCurrentCores(), all_);
+}
+
+TEST_F(LoopCoreTest, ALoopThatDoesNotBatchStaysPinned) {
+  LoopCore core(candidates_, scope_);
+  core.Update(0s, WakeMode::kImmediate, start_);
+  core.Update(2 * LoopCore::kMaxWakeDelay, WakeMode::kImmediate, start_);
+  EXPECT_EQ(ListCurrentCores(), candidates_);
+}
+
+TEST_F(LoopCoreTest, ALateWakeOnAnotherCoreDoesNotExtendTheRetryInterval) {
+  LoopCore core(candidates_, scope_);
+  core.Update(0s, WakeMode::kBatched, start_);
+  core.Update(2 * LoopCore::kMaxWakeDelay, WakeMode::kBatched, start_);
+  CoreSet(others_).ApplyToThread();
+  core.Update(2 * LoopCore::kMaxWakeDelay, WakeMode::kBatched, start_ + 1s);
+  core.Update(0s, WakeMode::kBatched, start_ + LoopCore::kRetryInterval);
+  EXPECT_EQ(ListCurrentCores(), candidates_);
 }
 
 TEST_F(LoopCoreTest, ACoreHasOneClaimAtATime) {
   std::optional<LoopCore> first(std::in_place, candidates_, scope_);
   LoopCore second(candidates_, scope_);
-  second.Update(0s, start_);
+  second.Update(0s, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), all_);
 
   first.reset();
   LoopCore third(candidates_, scope_);
-  third.Update(0s, start_);
+  third.Update(0s, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), candidates_);
 }
 
 TEST_F(LoopCoreTest, NoCandidatesChangeNothing) {
   LoopCore core;
-  core.Update(0s, start_);
-  core.Update(1s, start_);
+  core.Update(0s, WakeMode::kBatched, start_);
+  core.Update(1s, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), all_);
 }
 
