@@ -13,7 +13,7 @@ import faults
 import operators
 import scripts
 from checks import is_settled
-from harness import Cluster, run_program, wait_until
+from harness import CUTOVER, Cluster, run_program, wait_until
 from history import FinalState, History, Migration, Observation, Setup
 from sessions import Run, Session, UnexpectedReply, Vm
 
@@ -21,6 +21,8 @@ from sessions import Run, Session, UnexpectedReply, Vm
 BANDWIDTHS = ("16MiB/s", "unlimited")
 # The VM of the drained host has no destination, and probe VMs stay on the two probe hosts.
 SPARE_POOLS = ("drained", "probe", "probe")
+# `vm list` waits 60 s on a half-open connection, during which no lost VM would be replaced.
+LIST_TIMEOUT_SECONDS = 5
 
 
 class Workers:
@@ -54,7 +56,9 @@ def record_exceptions(history):
 
 def observe_vms(run):
     start = run.history.get_time()
-    vms = run.run_command("vm", "list")[1] or []
+    output = run_program(["timeout", LIST_TIMEOUT_SECONDS, CUTOVER, "vm", "list", "--json"], None,
+                         environment=run.cluster.environment)
+    vms = json.loads(output.stdout) if output.returncode == 0 else []
     end = run.history.get_time()
     for vm in vms:
         run.history.add(Observation(vm["name"], vm["host"], vm["epoch"], vm["state"], start, end,
