@@ -167,4 +167,10 @@ timeout's margin, or the shorter [batches](batching.md) under steal, and tried t
 
 Neither shows a regression, and neither rules one out. The second shows that **both versions collapse on a link that is nearly full and
 reorders packets**. I expect that each gap report then repeats frames that are only late, and nothing slows the sender. That guess
-was half of the cause: [congestion](congestion.md) has the rest, and the fixes, which have not run on these machines.
+was half of the cause: [congestion](congestion.md) has the rest, and the fixes.
+
+## Version 0.4.0
+
+With the same limit and jitter on another eight machines, two runs drained in 51 s with no violation. Their p99 over all operations was 1.8 and 2.0 s, and their longest took 6.7.
+**So the windows did not cure this case**, although they did on loopback. Before the drain, the stall's p99 was 73 and 84 ms, so the channels alone fit. My guess is
+that the page connections, whose limit of 64 MiB/s is far above the link, fill its queue, and the channels' window yields to them. That was not traced, and no run had a lower bandwidth limit.
