@@ -92,3 +92,19 @@ Two series alternated with 0.2.0 on a Zen 3. In the first, the outer host withhe
 
 On a quiet machine 0.2.0 already met the rack's target, so its earlier 27 ms was partly the machine's. Three things are worse on a quiet
 machine: the rack's noise floor, by a quarter; its drain, by 0.2 s; and the storm's stall, which was not traced.
+
+## Version 0.4.0 against 0.3.0
+
+Four alternating runs on a quiet Zen 3, in ms. The main difference is [a core for each loop](loop-cores.md).
+
+| figure | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| `quarter-rack` stall p99 | 2.3, 2.0, 2.2, 4.5 | 1.5, 1.6, 2.1, 2.9 |
+| `quarter-rack` blackout p99 | 0.90, 0.93, 0.93, 1.02 | 0.67, 0.60, 0.67, 0.75 |
+| `backend-storm` ratio | 1.30, 1.29, 1.15, 1.24 | 1.29, 1.05, 1.08, 1.27 |
+| `backend-storm` stall p99 | 6.6, 3.2, 4.5, 5.1 | 4.0, 2.5, 3.0, 2.7 |
+| `backend-storm-50000` stall p99 | 5.6, 7.4, 7.4, 5.4 | 2.4, 2.1, 3.2, 4.1 |
+| `rack-drain` stall p50 | 9.2, 9.4, 10.2, 9.5 | 10.0, 9.6, 10.3, 10.2 |
+| `rack-drain` stall p99 | 14.9, 15.1, 28.3, 15.5 | 15.7, 16.5, 16.9, 15.9 |
+
+`rack-drain` reserves no cores, and is about 6% worse. The pings of [the congestion window](congestion.md) are the suspect; that was not traced.
