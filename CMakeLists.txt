@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(cutover VERSION 0.4.0 LANGUAGES C CXX)
+project(cutover VERSION 0.5.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -22,7 +22,8 @@ foreach(component
   endif()
 endforeach()
 
-if(NOT CUTOVER_SANITIZERS)
+option(CUTOVER_LTO "Optimize the data path at link time. OFF makes links several times faster." ON)
+if(CUTOVER_LTO AND NOT CUTOVER_SANITIZERS)
   cutover_optimize_at_link_time(base hypervisor channel vm host transport workload)
 endif()
 include(cmake/install.cmake)
