@@ -31,7 +31,7 @@ inline constexpr uint32_t kLargeFrameVersion = 2;
 
 struct VersionRange {
   uint32_t min = 1;
-  uint32_t max = kLargeFrameVersion;
+  uint32_t max = 3;
 };
 
 struct TransportOptions {
