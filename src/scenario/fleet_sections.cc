@@ -57,6 +57,7 @@ void ReadBackends(const TomlTable& table, const ScenarioCluster& cluster,
   ReadRacks(table, cluster, backends.racks);
   table.ReadInteger("per_guest", backends.per_guest, 0, kMaxChannels);
   table.ReadEnum("affinity", backends.affinity, kBackendAffinityNames);
+  table.ReadEnum("execution", backends.execution, kExecutionNames);
   if (table.Contains("per_guest") && backends.per_guest > backends.count) {
     table.Reject("per_guest", fmt::format("{} exceeds backends.count of {}", backends.per_guest,
                                           backends.count));
@@ -114,6 +115,7 @@ GuestGroup ReadGroup(const TomlTable& table, const Scenario& scenario) {
   table.ReadNumber("working_set_fraction", group.working_set_fraction, 0, 1);
   ReadGroupChannels(table, scenario, group);
   table.ReadNumber("traffic_factor", group.traffic_factor, 0, 1000);
+  table.ReadEnum("execution", group.execution, kExecutionNames);
   table.ReadInteger("anti_affinity_size", group.anti_affinity_size, 0, kMaxHosts);
   const uint64_t host_count = group.racks.size() * scenario.cluster.hosts_per_rack;
   if (group.anti_affinity_size > 1 && group.anti_affinity_size > host_count) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <set>
 
 namespace cutover {
@@ -42,6 +43,11 @@ std::vector<std::string> GetStepHosts(const ScenarioCluster& cluster, const Scen
 
 uint64_t CountGuests(const ScenarioCluster& cluster, const GuestGroup& group) {
   return group.racks.size() * cluster.hosts_per_rack * group.per_host;
+}
+
+bool HasNativeVms(const Scenario& scenario) {
+  return scenario.backends.execution == Execution::kNative ||
+         std::ranges::count(scenario.guests, Execution::kNative, &GuestGroup::execution) > 0;
 }
 
 std::string GetTargetName(const FaultTarget& target) {

@@ -41,6 +41,10 @@ struct ScenarioCluster {
 enum class BackendAffinity : uint8_t { kNone, kRack };
 inline constexpr std::array<std::string_view, 2> kBackendAffinityNames = {"none", "rack"};
 
+// Whether a VM's program is a callback on its host's loop or a process. The simulator ignores it.
+enum class Execution : uint8_t { kInLoop, kNative };
+inline constexpr std::array<std::string_view, 2> kExecutionNames = {"in-loop", "native"};
+
 // The group that a "migrate" step names to move backends. No guest group has this name.
 inline constexpr std::string_view kBackendGroupName = "backends";
 
@@ -52,6 +56,7 @@ struct ScenarioBackends {
   // At most `count`.
   uint32_t per_guest = 2;
   BackendAffinity affinity = BackendAffinity::kNone;
+  Execution execution = Execution::kInLoop;
 };
 
 enum class SiblingScope : uint8_t { kHost, kRack, kFleet };
@@ -75,6 +80,7 @@ struct GuestGroup {
   uint32_t granted_pages_per_channel = 2;
   double traffic_factor = 1.0;
   uint32_t anti_affinity_size = 0;
+  Execution execution = Execution::kInLoop;
 };
 
 // Each rate is per second, toward the guests that start on one host.
@@ -189,6 +195,8 @@ std::vector<std::string> GetHostNames(const ScenarioCluster& cluster);
 std::vector<std::string> GetStepHosts(const ScenarioCluster& cluster, const ScenarioStep& step);
 
 uint64_t CountGuests(const ScenarioCluster& cluster, const GuestGroup& group);
+
+bool HasNativeVms(const Scenario& scenario);
 
 // The role or the host's name, as in the file.
 std::string GetTargetName(const FaultTarget& target);
