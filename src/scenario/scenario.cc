@@ -46,8 +46,8 @@ uint64_t CountGuests(const ScenarioCluster& cluster, const GuestGroup& group) {
 }
 
 bool HasNativeVms(const Scenario& scenario) {
-  return scenario.backends.execution == Execution::kNative ||
-         std::ranges::count(scenario.guests, Execution::kNative, &GuestGroup::execution) > 0;
+  return scenario.backends.execution == ExecutionMode::kNative ||
+         std::ranges::count(scenario.guests, ExecutionMode::kNative, &GuestGroup::execution) > 0;
 }
 
 std::string GetTargetName(const FaultTarget& target) {

@@ -42,7 +42,7 @@ enum class BackendAffinity : uint8_t { kNone, kRack };
 inline constexpr std::array<std::string_view, 2> kBackendAffinityNames = {"none", "rack"};
 
 // Whether a VM's program is a callback on its host's loop or a process. The simulator ignores it.
-enum class Execution : uint8_t { kInLoop, kNative };
+enum class ExecutionMode : uint8_t { kInLoop, kNative };
 inline constexpr std::array<std::string_view, 2> kExecutionNames = {"in-loop", "native"};
 
 // The group that a "migrate" step names to move backends. No guest group has this name.
@@ -56,7 +56,7 @@ struct ScenarioBackends {
   // At most `count`.
   uint32_t per_guest = 2;
   BackendAffinity affinity = BackendAffinity::kNone;
-  Execution execution = Execution::kInLoop;
+  ExecutionMode execution = ExecutionMode::kInLoop;
 };
 
 enum class SiblingScope : uint8_t { kHost, kRack, kFleet };
@@ -80,7 +80,7 @@ struct GuestGroup {
   uint32_t granted_pages_per_channel = 2;
   double traffic_factor = 1.0;
   uint32_t anti_affinity_size = 0;
-  Execution execution = Execution::kInLoop;
+  ExecutionMode execution = ExecutionMode::kInLoop;
 };
 
 // Each rate is per second, toward the guests that start on one host.
