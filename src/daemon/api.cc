@@ -24,6 +24,17 @@ RpcServer::Executor CreateExecutor(Target& target) {
   return [&target](std::function<void()> task) { target.Post(std::move(task)); };
 }
 
+// The links belong to the host loop, and the caller to `control_thread`.
+ProbeFunction CreateProbeFunction(const DaemonContext& context, LoopThread& control_thread) {
+  return [context, &control_thread](const HostProbe& probe, const ProbeCallback& done) {
+    context.loop.Post([&host = context.host, &control_thread, probe, done] {
+      host.ProbeHost(probe, [&control_thread, done](bool is_reachable) {
+        control_thread.Post([done, is_reachable] { done(is_reachable); });
+      });
+    });
+  };
+}
+
 }  // namespace
 
 Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
@@ -32,9 +43,10 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
       control_store_(etcd.CreateStore(CreateExecutor(control_thread))),
       control_store_client_(*control_store_, control_thread.GetLoop().GetTimers(),
                             std::random_device()()),
-      control_drain_client_(DrainClient::Create(
-          {control_thread.GetLoop().GetTimers(), control_store_client_, GetUnixMilliseconds},
-          kDrainCallTimeout)),
+      control_drain_client_(
+          DrainClient::Create({control_thread.GetLoop().GetTimers(), control_store_client_,
+                               GetUnixMilliseconds, CreateProbeFunction(context, control_thread)},
+                              kDrainCallTimeout)),
       fleet_service_(etcd, context.host.GetSelf(), credentials,
                      [context](const VmView& view) {
                        context.loop.Post([&host = context.host, view] { host.OfferView(view); });

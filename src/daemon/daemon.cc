@@ -216,7 +216,10 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
   PageTransport& pages = transport_->GetPageTransport();
   pages.SetBandwidthLimit(config_.migration.bytes_per_second);
   const DrainEnvironment drain_environment = {loop_.GetTimers(), *store_client_,
-                                              GetUnixMilliseconds};
+                                              GetUnixMilliseconds,
+                                              [this](const HostProbe& probe, ProbeCallback done) {
+                                                host_->ProbeHost(probe, std::move(done));
+                                              }};
   drain_client_ = DrainClient::Create(drain_environment, kDrainCallTimeout);
   drain_agent_ = DrainAgent::Create(
       session_->GetView().record,

@@ -156,6 +156,9 @@ std::string DescribeWhyNoneFits(std::span<const Candidate> candidates, const v1:
   if (const size_t count = host_counts[Fit::kWrongPool]; count > 0) {
     causes.push_back(fmt::format("{} in another pool", count));
   }
+  if (const size_t count = host_counts[Fit::kUnreachable]; count > 0) {
+    causes.push_back(fmt::format("{} unreachable", count));
+  }
   return "no uncordoned host can take it: " + absl::StrJoin(causes, ", ");
 }
 

@@ -6,6 +6,8 @@
 namespace cutover {
 namespace {
 
+using Reachability = ReachabilityTracker::State;
+
 constexpr Duration kFirstBackoff = 20ms;
 constexpr Duration kMaxBackoff = 5s;
 
@@ -29,7 +31,7 @@ void FailureHistory::Record(const HostRef& destination, std::string reason, Time
   retry_time = now + FromSeconds(ToSeconds(backoff) * (0.75 + (random.DrawFraction() / 2)));
 }
 
-DestinationChooser::DestinationChooser(StoreClient& store, const LocalVms& vms,
+DestinationChooser::DestinationChooser(StoreClient& store, LocalVms& vms,
                                        const AbortTracker& aborts, std::string self_name,
                                        std::function<void()> on_refreshed)
     : store_(store),
@@ -37,6 +39,7 @@ DestinationChooser::DestinationChooser(StoreClient& store, const LocalVms& vms,
       aborts_(aborts),
       on_refreshed_(std::move(on_refreshed)),
       cache_(store, std::move(self_name)),
+      reachability_(store.GetTimers(), vms, on_refreshed_),
       search_timer_(store.GetTimers(), [this] {
         if (cache_.IsRefreshing()) return;
         cache_.AdvancePage();
@@ -45,6 +48,7 @@ DestinationChooser::DestinationChooser(StoreClient& store, const LocalVms& vms,
 
 void DestinationChooser::SetPlan(const records::EvacuationPlan& plan, PatchLevel source_level) {
   planned_hosts_.clear();
+  used_hosts_.clear();
   named_hosts_ = {plan.spare_hosts().begin(), plan.spare_hosts().end()};
   for (const records::EvacuationPlan::Target& target : plan.targets()) {
     const HostRef host = HostRef::FromProto(target.host());
@@ -60,11 +64,26 @@ void DestinationChooser::SetPlan(const records::EvacuationPlan& plan, PatchLevel
   search_timer_.Stop();
 }
 
+void DestinationChooser::RecordAttempt(const HostRef& destination, bool is_completed) {
+  reachability_.RecordAttempt(destination, is_completed);
+  if (!is_completed) failure_time_ = store_.GetTimers().Now();
+}
+
+void DestinationChooser::MonitorAttempts(const std::vector<LocalVm>& vms) {
+  for (const LocalVm& vm : vms) {
+    const auto host = used_hosts_.find(vm.destination);
+    if (host != used_hosts_.end()) reachability_.CheckHost(host->second);
+  }
+}
+
 DestinationChooser::Choice DestinationChooser::Choose(const v1::VmSpec& vm,
                                                       const FailureHistory& failures) {
   const auto planned = planned_hosts_.find(VmId{vm.id()});
   if (planned != planned_hosts_.end() && !failure_time_ && !cache_.WasReadSince(plan_time_)) {
-    return {planned->second};
+    const Reachability state = reachability_.CheckHost(planned->second);
+    if (state == Reachability::kReachable)
+      return {used_hosts_[planned->second.name] = planned->second};
+    if (state == Reachability::kProbing) return {};
   }
   if (!refresh_status_.ok()) {
     ScheduleSearch();
@@ -77,13 +96,15 @@ DestinationChooser::Choice DestinationChooser::Choose(const v1::VmSpec& vm,
   Candidate* candidate =
       planned != planned_hosts_.end() ? FindPlannedHost(planned->second.name, failures) : nullptr;
   if (candidate == nullptr) {
-    const std::optional<size_t> index = FindCandidate(vm, failures);
-    if (!index) return {.no_fit_reason = DescribeWhyNoneFits(cache_.GetCandidates(), vm)};
-    candidate = &cache_.GetCandidates()[*index];
+    ReachabilityTracker::Selection selection = SelectCandidate(vm, failures);
+    if (!selection.index) return {.no_fit_reason = std::move(selection.no_fit_reason)};
+    candidate = &cache_.GetCandidates()[*selection.index];
+  } else if (reachability_.GetState(candidate->host) != Reachability::kReachable) {
+    return {};
   }
   candidate->Reserve(vm);
   if (named_hosts_.size() < kMaxNamedHosts) named_hosts_.insert(candidate->host.name);
-  return {candidate->host};
+  return {used_hosts_[candidate->host.name] = candidate->host};
 }
 
 bool DestinationChooser::IsCacheFresh() const {
@@ -96,31 +117,43 @@ Candidate* DestinationChooser::FindPlannedHost(const std::string& name,
                                                const FailureHistory& failures) {
   Candidate* candidate = cache_.FindCandidate(name);
   if (candidate == nullptr) return nullptr;
-  const bool has_failed = is_plan_tight_
-                              ? failures.count >= kTightPlanTryCount
-                              : failures.HasFailedAt(candidate->host) ||
-                                    aborts_.ShouldAvoid(candidate->host, store_.GetTimers().Now());
+  if (!is_plan_tight_ && (failures.HasFailedAt(candidate->host) ||
+                          aborts_.ShouldAvoid(candidate->host, store_.GetTimers().Now()))) {
+    return nullptr;
+  }
+  reachability_.CheckHost(candidate->host);
+  const uint32_t failed_probe_count = reachability_.CountFailedProbes(candidate->host);
+  const bool has_failed = is_plan_tight_ ? failures.count + failed_probe_count >= kTightPlanTryCount
+                                         : failed_probe_count > 0;
   return has_failed ? nullptr : candidate;
 }
 
 // Prefers a host that has not failed, then one that has failed only this VM, then any.
-std::optional<size_t> DestinationChooser::FindCandidate(const v1::VmSpec& vm,
-                                                        const FailureHistory& failures) {
-  const auto find = [&](const CandidateFilter& filter) {
-    return is_plan_tight_ ? FindBestFit(cache_.GetCandidates(), vm, filter)
-                          : FindLeastLoaded(cache_.GetCandidates(), vm,
-                                            /*patched_limit_seconds=*/0, filter);
+ReachabilityTracker::Selection DestinationChooser::SelectCandidate(const v1::VmSpec& vm,
+                                                                   const FailureHistory& failures) {
+  const std::vector<Candidate>& candidates = cache_.GetCandidates();
+  const auto get_tier = [&](const HostRef& host) {
+    return aborts_.ShouldAvoid(host, store_.GetTimers().Now()) ? 2
+                                                               : int{failures.HasFailedAt(host)};
   };
-  const auto is_healthy = [&](const Candidate& candidate) {
-    return !aborts_.ShouldAvoid(candidate.host, store_.GetTimers().Now());
-  };
-  const std::optional<size_t> untried = find([&](const Candidate& candidate) {
-    return is_healthy(candidate) && !failures.HasFailedAt(candidate.host);
-  });
-  if (untried) return untried;
-  ScheduleSearch();
-  const std::optional<size_t> healthy = find(is_healthy);
-  return healthy ? healthy : find(nullptr);
+  ReachabilityTracker::Selection selection =
+      reachability_.SelectCandidate(candidates, vm, [&](const CandidateFilter& filter) {
+        std::optional<size_t> index;
+        for (int tier = 0; tier <= 2 && !index; ++tier) {
+          const auto is_in_tier = [&](const Candidate& candidate) {
+            return filter(candidate) && get_tier(candidate.host) == tier;
+          };
+          index = is_plan_tight_
+                      ? FindBestFit(candidates, vm, is_in_tier)
+                      : FindLeastLoaded(candidates, vm, /*patched_limit_seconds=*/0, is_in_tier);
+        }
+        return index;
+      });
+  if (selection.index ? get_tier(candidates[*selection.index].host) > 0
+                      : !selection.no_fit_reason.empty()) {
+    ScheduleSearch();
+  }
+  return selection;
 }
 
 void DestinationChooser::ScheduleSearch() {

@@ -11,6 +11,7 @@
 #include "drain/abort_tracker.h"
 #include "drain/candidate_cache.h"
 #include "drain/local_vms.h"
+#include "drain/reachability_tracker.h"
 
 namespace cutover {
 
@@ -34,18 +35,21 @@ class DestinationChooser {
  public:
   struct Choice {
     std::optional<HostRef> host;
-    // Without a host: why none fits, or empty while the candidates are being read.
+    // Without a host: why none fits, or empty while the candidates are being read or probed.
     std::string no_fit_reason;
   };
 
   // `on_refreshed` runs when choices that had no host are worth repeating.
-  DestinationChooser(StoreClient& store, const LocalVms& vms, const AbortTracker& aborts,
+  DestinationChooser(StoreClient& store, LocalVms& vms, const AbortTracker& aborts,
                      std::string self_name, std::function<void()> on_refreshed);
 
   void SetPlan(const records::EvacuationPlan& plan, PatchLevel source_level);
 
   // Any failure may mean that a host has changed, so later choices wait for a new read.
-  void NotifyFailure() { failure_time_ = store_.GetTimers().Now(); }
+  void RecordAttempt(const HostRef& destination, bool is_completed);
+
+  // Call it often while attempts are in flight.
+  void MonitorAttempts(const std::vector<LocalVm>& vms);
 
   // The caller starts an attempt toward the host that this returns.
   Choice Choose(const v1::VmSpec& vm, const FailureHistory& failures);
@@ -53,7 +57,8 @@ class DestinationChooser {
  private:
   bool IsCacheFresh() const;
   Candidate* FindPlannedHost(const std::string& name, const FailureHistory& failures);
-  std::optional<size_t> FindCandidate(const v1::VmSpec& vm, const FailureHistory& failures);
+  ReachabilityTracker::Selection SelectCandidate(const v1::VmSpec& vm,
+                                                 const FailureHistory& failures);
   void ScheduleSearch();
   void Refresh();
   void FinishRefresh(const absl::Status& status);
@@ -63,6 +68,7 @@ class DestinationChooser {
   const AbortTracker& aborts_;
   std::function<void()> on_refreshed_;
   CandidateCache cache_;
+  ReachabilityTracker reachability_;
 
   std::map<VmId, HostRef> planned_hosts_;
   bool is_plan_tight_ = false;
@@ -71,6 +77,8 @@ class DestinationChooser {
   PatchLevel source_level_;
   // The plan's hosts, and those that have been chosen since.
   std::set<std::string> named_hosts_;
+  // The latest chosen incarnation of each destination.
+  std::map<std::string, HostRef> used_hosts_;
 
   // Reads further pages while a VM has no good destination.
   Timer search_timer_;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "drain/destination_survey.h"
 #include "drain/drain_edits.h"
 #include "drain/drain_operation.h"
 #include "drain/drain_planner.h"
@@ -133,13 +134,15 @@ class DrainClientImpl final : public DrainClient {
           if (!names.ok()) return names.status();
           return DrainPlanner(snapshot, *names, *names, request).DescribePlan();
         },
-        std::move(done));
+        std::move(done), CreateDestinationSurvey(environment_, request, /*is_dry_run=*/true));
   }
 
   void StartDrain(const v1::StartDrainRequest& request,
                   Callback<v1::StartDrainResponse> done) override {
     RunEdit<v1::StartDrainResponse>(
-        {CommandId::FromRequest(request), ReadFleet(request)},
+        {.id = CommandId::FromRequest(request),
+         .query = ReadFleet(request),
+         .survey = CreateDestinationSurvey(environment_, request, /*is_dry_run=*/false)},
         [this, request](DrainSnapshot& snapshot) -> absl::StatusOr<v1::StartDrainResponse> {
           CUTOVER_RETURN_IF_ERROR(ValidateSettings(request.settings()));
           return StartOrJoinDrain(snapshot, request, environment_.get_unix_ms());
@@ -214,13 +217,15 @@ class DrainClientImpl final : public DrainClient {
   }
 
   template <typename Result>
-  RequestHandle BeginQuery(const DrainQuery& query, Function<Result> compute,
-                           Callback<Result> done) {
-    return RunDrainQuery(environment_.store, query, timeout_,
-                         [compute = std::move(compute),
-                          done = std::move(done)](absl::StatusOr<DrainSnapshot> snapshot) {
-                           done(snapshot.ok() ? compute(*snapshot) : snapshot.status());
-                         });
+  RequestHandle BeginQuery(const DrainQuery& query, Function<Result> compute, Callback<Result> done,
+                           const SnapshotSurvey& survey = nullptr) {
+    return RunDrainQuery(
+        environment_.store, query, timeout_,
+        [compute = std::move(compute),
+         done = std::move(done)](absl::StatusOr<DrainSnapshot> snapshot) {
+          done(snapshot.ok() ? compute(*snapshot) : snapshot.status());
+        },
+        survey);
   }
 
   template <typename Result>
@@ -232,10 +237,11 @@ class DrainClientImpl final : public DrainClient {
   }
 
   template <typename Result>
-  void RunQuery(const DrainQuery& query, Function<Result> compute, Callback<Result> done) {
+  void RunQuery(const DrainQuery& query, Function<Result> compute, Callback<Result> done,
+                const SnapshotSurvey& survey = nullptr) {
     const uint64_t call_id = next_call_id_++;
     calls_[call_id] = BeginQuery<Result>(query, std::move(compute),
-                                         EndCallBefore<Result>(call_id, std::move(done)));
+                                         EndCallBefore<Result>(call_id, std::move(done)), survey);
   }
 
   template <typename Reply>

@@ -5,6 +5,7 @@
 
 #include "base/timer.h"
 #include "directory/store_client.h"
+#include "drain/host_probe.h"
 
 namespace cutover {
 
@@ -15,6 +16,8 @@ struct DrainEnvironment {
   StoreClient& store;
   // A clock that hosts roughly share. Only deadlines and the age of reports depend on it.
   std::function<int64_t()> get_unix_ms;
+  // For DrainClient. If it is null, plans count every registered host, and only the sources probe.
+  ProbeFunction probe_host = nullptr;
 };
 
 }  // namespace cutover

@@ -49,10 +49,12 @@ class DrainCommandRun {
 
  private:
   RequestHandle CreatePlan(ResultCallback<CommandPlan> done) {
-    return RunDrainQuery(store_, command_.query, timeout_,
-                         [this, done = std::move(done)](absl::StatusOr<DrainSnapshot> snapshot) {
-                           snapshot.ok() ? done(Apply(*snapshot)) : done(snapshot.status());
-                         });
+    return RunDrainQuery(
+        store_, command_.query, timeout_,
+        [this, done = std::move(done)](absl::StatusOr<DrainSnapshot> snapshot) {
+          snapshot.ok() ? done(Apply(*snapshot)) : done(snapshot.status());
+        },
+        command_.survey);
   }
 
   CommandPlan Apply(DrainSnapshot& snapshot) {
@@ -118,9 +120,14 @@ class DrainCommandRun {
 }  // namespace
 
 RequestHandle RunDrainQuery(StoreClient& store, const DrainQuery& query, Duration timeout,
-                            ResultCallback<DrainSnapshot> done) {
+                            ResultCallback<DrainSnapshot> done, const SnapshotSurvey& survey) {
   const auto step = std::make_shared<RequestHandle>();
-  ReadRounds(store, query, {}, timeout, *step, std::move(done));
+  ReadRounds(
+      store, query, {}, timeout, *step,
+      [survey, &handle = *step, done = std::move(done)](absl::StatusOr<DrainSnapshot> snapshot) {
+        if (!snapshot.ok() || !survey) return done(std::move(snapshot));
+        handle = survey(*std::move(snapshot), done);
+      });
   return step;
 }
 

@@ -21,6 +21,8 @@ class DrainPlanner {
   DrainPlanner(const DrainPlanner&) = delete;
   DrainPlanner& operator=(const DrainPlanner&) = delete;
 
+  const Placement& GetPlacement() const { return placement_; }
+
   // The result of a dry run.
   v1::DrainPlan DescribePlan() const;
 

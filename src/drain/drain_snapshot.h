@@ -32,6 +32,8 @@ struct HostEntry {
   bool is_directive_changed = false;
   records::HostUsage usage;
   records::HostReport report;
+  // Cleared by the destination survey for a host that has not answered.
+  bool is_reachable = true;
 
   bool IsRegistered() const { return view.record.has_ref(); }
   // True if `usage` and `report` are from the incarnation that is running.

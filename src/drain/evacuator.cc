@@ -97,6 +97,7 @@ TimePoint Evacuator::Advance() {
   SetSuspended(is_active && is_paused_);
   if (!IsInDrain()) return kNever;
 
+  chooser_.MonitorAttempts(vms_.ListVms());
   if (GetHoldReason().empty() && !IsStartDelayed()) StartAttempts(vms_.ListVms());
   const v1::DrainProgress progress = MeasureProgress(vms_.ListVms());
   rate_.AddSample(environment_.timers.Now(), progress.moved_bytes(),
@@ -186,6 +187,7 @@ void Evacuator::FinishAttempt(VmId vm, uint64_t memory_bytes, const HostRef& des
   if (summary.outcome() == v1::MIGRATION_OUTCOME_COMPLETED) {
     vm_states_.erase(vm);
     aborts_.RecordCompletion(destination);
+    chooser_.RecordAttempt(destination, /*is_completed=*/true);
     totals_.set_moved_vm_count(totals_.moved_vm_count() + 1);
     totals_.set_moved_bytes(totals_.moved_bytes() + memory_bytes);
     return;
@@ -196,7 +198,7 @@ void Evacuator::FinishAttempt(VmId vm, uint64_t memory_bytes, const HostRef& des
 
   const TimePoint now = environment_.timers.Now();
   totals_.set_failed_attempt_count(totals_.failed_attempt_count() + 1);
-  chooser_.NotifyFailure();
+  chooser_.RecordAttempt(destination, /*is_completed=*/false);
   state.failures.Record(destination, summary.reason(), now, environment_.store.GetRandom());
   // An abort during an outage of the directory says nothing of the destination.
   if (summary.outcome() != v1::MIGRATION_OUTCOME_REFUSED && environment_.store.IsAvailable()) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,6 +51,9 @@ class FakeFleet {
       return peer_traffic.contains(vm) ? peer_traffic.at(vm) : PeerTraffic();
     }
     bool IsEmpty() const override { return vms.empty() && !has_unfenced_peer; }
+    void ProbeHost(const HostProbe& probe, ProbeCallback done) override {
+      fleet_.ProbeHost({probe.host, HostRef::FromProto(record.ref())}, std::move(done));
+    }
     absl::Status StartMigration(VmId vm, const HostRef& destination,
                                 const MigrationRequest& request, MigrationCallback done) override;
     void CancelMigration(VmId vm) override;
@@ -65,6 +69,8 @@ class FakeFleet {
     bool has_unfenced_peer = false;
     // Other hosts cannot reach it, but it still reaches the directory.
     bool is_partitioned = false;
+    // The same, for these hosts only.
+    std::set<std::string> partitioned_sources;
     MemoryStore store;
     StoreClient client;
     // Null while the host is dead.
@@ -112,6 +118,7 @@ class FakeFleet {
   MemoryDatabase& GetDatabase() { return database_; }
   const std::deque<Attempt>& GetAttempts() const { return attempts_; }
   const std::vector<v1::AttemptSummary>& GetHistory() const { return history_; }
+  size_t GetProbeCount() const { return probes_.size(); }
   TimePoint Now() const { return clock_.Now(); }
   int64_t GetUnixMs() const { return Now().time_since_epoch() / 1ms; }
 
@@ -122,7 +129,8 @@ class FakeFleet {
   using LinkBudgets = std::map<std::string, uint64_t>;
 
   void WriteHostRecord(const records::HostRecord& record, bool is_fenced);
-  Host* FindLiveDestination(const Attempt& attempt);
+  Host* FindReachableHost(const HostRef& destination, const std::string& source);
+  void ProbeHost(const HostProbe& probe, ProbeCallback done);
   void AdvanceAttempts();
   // Returns true if the attempt has ended.
   bool AdvanceAttempt(Attempt& attempt, LinkBudgets& outbound, LinkBudgets& inbound);
@@ -140,6 +148,7 @@ class FakeFleet {
   std::deque<Attempt> attempts_;
   std::vector<v1::AttemptSummary> history_;
   Timer link_timer_{timers_, [this] { AdvanceAttempts(); }};
+  std::vector<RequestHandle> probes_;
   uint64_t next_vm_id_ = 1;
 };
 

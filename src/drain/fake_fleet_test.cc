@@ -12,6 +12,7 @@ namespace cutover {
 namespace {
 
 constexpr Duration kLinkTick = 5ms;
+constexpr Duration kRoundTrip = 200us;
 constexpr Duration kSilenceTimeout = 2s;
 
 uint64_t& GetBudget(std::map<std::string, uint64_t>& budgets, const FakeFleet::Host& host) {
@@ -76,8 +77,9 @@ void FakeFleet::Host::CancelMigration(VmId vm) {
 
 FakeFleet::FakeFleet(uint64_t seed)
     : seed_(seed),
-      drain_client_(
-          DrainClient::Create({timers_, operator_client_, [this] { return GetUnixMs(); }}, 10s)) {}
+      drain_client_(DrainClient::Create({timers_, operator_client_, [this] { return GetUnixMs(); },
+                                         std::bind_front(&FakeFleet::ProbeHost, this)},
+                                        10s)) {}
 
 FakeFleet::Host& FakeFleet::StartHost(const std::string& name, const FakeHostOptions& options) {
   uint64_t incarnation = 1;
@@ -178,11 +180,19 @@ absl::StatusOr<v1::AttemptSummary> FakeFleet::MigrateVm(const std::string& host,
   return result.value();
 }
 
-FakeFleet::Host* FakeFleet::FindLiveDestination(const Attempt& attempt) {
-  Host& host = GetHost(attempt.destination.name);
+FakeFleet::Host* FakeFleet::FindReachableHost(const HostRef& destination,
+                                              const std::string& source) {
+  Host& host = GetHost(destination.name);
   const bool is_live = host.agent != nullptr && !host.is_partitioned &&
-                       host.record.ref().incarnation() == attempt.destination.incarnation;
+                       !host.partitioned_sources.contains(source) &&
+                       host.record.ref().incarnation() == destination.incarnation;
   return is_live ? &host : nullptr;
+}
+
+void FakeFleet::ProbeHost(const HostProbe& probe, ProbeCallback done) {
+  const bool is_reachable = FindReachableHost(probe.host, probe.source->name) != nullptr;
+  probes_.push_back(operator_client_.Schedule(is_reachable ? kRoundTrip : kProbeTimeout,
+                                              std::bind_front(std::move(done), is_reachable)));
 }
 
 void FakeFleet::AdvanceAttempts() {
@@ -202,7 +212,7 @@ bool FakeFleet::AdvanceAttempt(Attempt& attempt, LinkBudgets& outbound, LinkBudg
     return true;
   };
   Host& source = GetHost(attempt.source);
-  Host* destination = FindLiveDestination(attempt);
+  Host* destination = FindReachableHost(attempt.destination, attempt.source);
   if (attempt.is_sealed && destination != nullptr) return end(v1::MIGRATION_OUTCOME_COMPLETED, "");
   if (attempt.is_sealed && GetHost(attempt.destination.name).is_partitioned) return false;
   if (attempt.is_cancelled) return end(v1::MIGRATION_OUTCOME_ABORTED, "cancelled");

@@ -10,7 +10,7 @@ Fit HostCapacity::CheckFit(const v1::VmSpec& vm) const {
   if (!pool.empty() && pool != vm.pool()) return Fit::kWrongPool;
   if (vm.memory_bytes() > GetFreeBytes()) return Fit::kInsufficientMemory;
   if (anti_affinity_groups.contains(vm.anti_affinity_group())) return Fit::kAntiAffinityConflict;
-  return Fit::kFits;
+  return is_reachable ? Fit::kFits : Fit::kUnreachable;
 }
 
 absl::Status HostCapacity::Admit(const v1::VmSpec& vm, const std::string& host_name) const {
@@ -28,6 +28,8 @@ absl::Status HostCapacity::Admit(const v1::VmSpec& vm, const std::string& host_n
           fmt::format("host {} has {} of {} memory free, and VM {} needs {}", host_name,
                       FormatSize(GetFreeBytes()), FormatSize(capacity_bytes), vm.name(),
                       FormatSize(vm.memory_bytes())));
+    case Fit::kUnreachable:
+      return absl::UnavailableError(fmt::format("host {} is unreachable", host_name));
     case Fit::kFits:
       break;
   }

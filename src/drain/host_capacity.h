@@ -10,7 +10,13 @@
 
 namespace cutover {
 
-enum class Fit : uint8_t { kFits, kWrongPool, kAntiAffinityConflict, kInsufficientMemory };
+enum class Fit : uint8_t {
+  kFits,
+  kWrongPool,
+  kAntiAffinityConflict,
+  kInsufficientMemory,
+  kUnreachable,
+};
 
 // What a host holds and can hold: the one rule that admission and placement share.
 struct HostCapacity {
@@ -18,6 +24,8 @@ struct HostCapacity {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   std::set<std::string> anti_affinity_groups;
+  // False for a host that placement must not count on. It is the last cause that CheckFit reports.
+  bool is_reachable = true;
 
   uint64_t GetFreeBytes() const {
     return used_bytes < capacity_bytes ? capacity_bytes - used_bytes : 0;

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "cutover/v1/types.pb.h"
+#include "drain/host_probe.h"
 #include "migration/migration_options.h"
 
 namespace cutover {
@@ -54,6 +55,8 @@ class LocalVms {
   // True if the host holds no VM, sealed copy or reservation, every attempt that it took part in is
   // recorded as settled or aborted, and the reachable peers of each VM that left have fenced.
   virtual bool IsEmpty() const = 0;
+
+  virtual void ProbeHost(const HostProbe& probe, ProbeCallback done) = 0;
 
   // Starts one attempt for a kResident or kSettling VM: NotFound if it is not here, and
   // FailedPrecondition if it is migrating. The link goes to the oldest attempt first.

@@ -70,38 +70,51 @@ void SingleMigration::StartTowardNamedHost(const absl::StatusOr<DrainSnapshot>& 
 
 void SingleMigration::ReadPage() {
   cache_.Refresh({}, patch_level_, kDirectoryTimeout,
-                 [this](const absl::Status& status) { ChooseFromPage(status); });
+                 [this](const absl::Status& status) { StorePage(status); });
 }
 
-void SingleMigration::ChooseFromPage(const absl::Status& status) {
+void SingleMigration::StorePage(const absl::Status& status) {
   if (!status.ok()) {
     Finish(status);
     return;
   }
-  const std::vector<Candidate> reported = cache_.GetCandidates();
+  reported_candidates_ = cache_.GetCandidates();
+  draw_seed_ = store_.GetRandom().DrawBits();
+  ChooseFromPage();
+}
+
+void SingleMigration::ChooseFromPage() {
+  if (!reported_candidates_) return;
+  // Other attempts may have started during a probe.
+  const std::vector<Candidate>& candidates = cache_.GetCandidates() = *reported_candidates_;
   cache_.ReserveOutgoing(vms_);
-  const std::vector<Candidate>& candidates = cache_.GetCandidates();
-  const auto find = [&](const CandidateFilter& filter) {
-    const std::optional<size_t> index =
-        DrawLeastLoaded(candidates, spec_, store_.GetRandom(), filter);
+  const auto draw = [&](const CandidateFilter& filter) {
+    Random random(draw_seed_);
+    const std::optional<size_t> index = DrawLeastLoaded(candidates, spec_, random, filter);
     // An attempt that was counted twice must not refuse a VM that fits. Admission decides.
-    return index ? index : DrawLeastLoaded(reported, spec_, store_.GetRandom(), filter);
+    return index ? index : DrawLeastLoaded(*reported_candidates_, spec_, random, filter);
   };
-  const auto is_untried = [this](const Candidate& candidate) {
-    return !failures_.HasFailedAt(candidate.host);
-  };
-  if (const std::optional<size_t> index = find(is_untried)) {
+  const auto [index, no_fit_reason] = reachability_.SelectCandidate(
+      *reported_candidates_, spec_, [&](const CandidateFilter& filter) {
+        const std::optional<size_t> untried = draw([&](const Candidate& candidate) {
+          return filter(candidate) && !failures_.HasFailedAt(candidate.host);
+        });
+        return untried ? untried : draw(filter);
+      });
+  if (!index && no_fit_reason.empty()) return;
+  reported_candidates_.reset();
+  if (index && !failures_.HasFailedAt(candidates[*index].host)) {
     StartAttempt(candidates[*index].host);
     return;
   }
-  if (const std::optional<size_t> index = find(nullptr)) fallback_ = candidates[*index].host;
+  if (index) fallback_ = candidates[*index].host;
   if (!cache_.AdvancePage()) {
     ReadPage();
   } else if (const std::optional<HostRef> fallback = std::exchange(fallback_, std::nullopt)) {
     StartAttempt(*fallback);
   } else {
     Finish(absl::ResourceExhaustedError(
-        fmt::format("VM {} cannot move: {}", spec_.name(), DescribeWhyNoneFits(reported, spec_))));
+        fmt::format("VM {} cannot move: {}", spec_.name(), no_fit_reason)));
   }
 }
 

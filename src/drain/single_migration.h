@@ -21,7 +21,8 @@ class SingleMigration {
   void Begin();
   void StartTowardNamedHost(const absl::StatusOr<DrainSnapshot>& snapshot);
   void ReadPage();
-  void ChooseFromPage(const absl::Status& status);
+  void StorePage(const absl::Status& status);
+  void ChooseFromPage();
   void StartAttempt(const HostRef& destination);
   absl::Status CreateAbsenceError() const;
   void FinishAttempt(const HostRef& destination, const v1::AttemptSummary& summary);
@@ -36,6 +37,11 @@ class SingleMigration {
 
   v1::VmSpec spec_;
   CandidateCache cache_;
+  // While a choice is being made: the page without this host's own attempts.
+  std::optional<std::vector<Candidate>> reported_candidates_;
+  // So that the choice is the same after its probe.
+  uint64_t draw_seed_ = 0;
+  ReachabilityTracker reachability_{store_.GetTimers(), vms_, [this] { ChooseFromPage(); }};
   FailureHistory failures_;
   std::optional<v1::AttemptSummary> last_summary_;
   // A host that fits but has already failed, for when no page has a better one.

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/units.h"
 #include "directory/names.h"
+#include "host/host_prober.h"
 #include "migration/migrator.h"
 
 namespace cutover {
@@ -264,6 +265,10 @@ class ComposedHost final : public Host, private RouterDelegate {
 
   bool IsEmpty() const override { return vms_.GetAll().empty() && migrator_.IsIdle(); }
 
+  void ProbeHost(const HostProbe& probe, ProbeCallback done) override {
+    prober_.StartProbe(probe, std::move(done));
+  }
+
   absl::Status StartMigration(VmId vm, const HostRef& destination, const MigrationRequest& request,
                               MigrationCallback done) override {
     CUTOVER_RETURN_IF_ERROR(CheckResident(vm));
@@ -291,6 +296,7 @@ class ComposedHost final : public Host, private RouterDelegate {
   }
 
   void OnControl(Link& from, const wire::Control& control) override {
+    if (prober_.OnControl(control)) return;
     if (!control.has_signal()) {
       migrator_.OnControl(from, control);
     } else if (Vm* vm = vms_.Find(VmId{control.signal().vm()})) {
@@ -364,6 +370,7 @@ class ComposedHost final : public Host, private RouterDelegate {
   PeerIntroducer introducer_;
   MigrationContext migration_context_;
   Migrator migrator_;
+  HostProber prober_{environment_.timers, router_.GetLinks()};
   // The VMs whose creation or destruction is being recorded.
   std::map<VmId, RequestHandle> changes_;
   std::vector<std::function<void()>> deferred_;
