@@ -261,7 +261,10 @@ void Stream::FailLog() {
 
 void Stream::ForgetExports() { exported_sequence_ = exported_version_ = 0; }
 
-uint64_t Stream::GetUnexportedBytes() const { return log_.GetExportBytes(exported_sequence_); }
+uint64_t Stream::GetUnexportedBytes() const {
+  if (!HasUnexportedChanges()) return 0;
+  return log_.GetExportBytes(exported_sequence_) + results_.GetRecords().size();
+}
 
 void Stream::Export(StreamRecord record, std::string& output) {
   const Mutation mutation = endpoint_.GetContext().mutation;

@@ -59,10 +59,36 @@ void TrackedMemory::SetDirtyRateLimit(double pages_per_second, TimePoint now) {
                  .refill_time = now};
   }
   throttle_->pages_per_second = pages_per_second;
+  if (pages_per_second > 0) return;
+  throttle_->next_store_time = TimePoint::min();
+  throttle_->RecordWait(false, now);
+}
+
+bool TrackedMemory::TryStore(uint64_t address, ByteSpan bytes, TimePoint now) {
+  if (!throttle_ || throttle_->pages_per_second == 0) {
+    Store(address, bytes);
+    return true;
+  }
+  TimePoint& next_time = throttle_->next_store_time;
+  // A client that gave up did not wait beyond `next_time`.
+  throttle_->RecordWait(now < next_time, std::clamp(next_time, throttle_->refill_time, now));
+  if (now < next_time) return false;
+  const uint64_t first_fault_count = GetDirtyLog().GetGuestFaultCount();
+  Store(address, bytes);
+  const auto page_count =
+      static_cast<double>(GetDirtyLog().GetGuestFaultCount() - first_fault_count);
+  next_time = std::max(next_time, now - FromSeconds(kThrottleBurstSeconds)) +
+              FromSeconds(page_count / throttle_->pages_per_second);
+  return true;
+}
+
+void TrackedMemory::Throttle::RecordWait(bool is_waiting, TimePoint now) {
+  if (wait_start != kNever) longest_wait = std::max(longest_wait, now - wait_start);
+  wait_start = is_waiting ? std::min(wait_start, now) : kNever;
 }
 
 bool TrackedMemory::IsThrottled(TimePoint now) {
-  if (!throttle_) return false;
+  if (!throttle_ || throttle_->pages_per_second == 0) return false;
   Throttle& throttle = *throttle_;
   const auto fault_count = static_cast<double>(GetDirtyLog().GetGuestFaultCount());
   const double refill = throttle.pages_per_second * ToSeconds(now - throttle.refill_time);
@@ -73,10 +99,7 @@ bool TrackedMemory::IsThrottled(TimePoint now) {
   throttle.refill_time = now;
 
   const bool is_throttled = fault_count >= throttle.allowed_fault_count;
-  if (throttle.wait_start != kNever) {
-    throttle.longest_wait = std::max(throttle.longest_wait, now - throttle.wait_start);
-  }
-  throttle.wait_start = is_throttled ? std::min(throttle.wait_start, now) : kNever;
+  throttle.RecordWait(is_throttled, now);
   return is_throttled;
 }
 

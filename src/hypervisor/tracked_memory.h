@@ -49,9 +49,17 @@ class TrackedMemory {
   bool HasDirtyLog() const { return dirty_log_.has_value(); }
   DirtyLog& GetDirtyLog() { return dirty_log_.value(); }
 
-  // Limits how many clean pages the guest may dirty per second, until StopDirtyLog.
+  // Limits how many clean pages the guest may dirty per second, until StopDirtyLog. 0 lifts the
+  // limit.
   void SetDirtyRateLimit(double pages_per_second, TimePoint now);
   bool IsThrottled(TimePoint now);
+  // As Store, for a guest that does not ask IsThrottled. Stores nothing and returns false until the
+  // limit has allowed for the pages that earlier calls dirtied.
+  bool TryStore(uint64_t address, ByteSpan bytes, TimePoint now);
+  // When TryStore will succeed again, or kNever if it does at `now`.
+  TimePoint GetStoreRetryTime(TimePoint now) const {
+    return throttle_ && throttle_->next_store_time > now ? throttle_->next_store_time : kNever;
+  }
   Duration GetLongestThrottle() const { return throttle_ ? throttle_->longest_wait : Duration{}; }
 
  private:
@@ -62,6 +70,9 @@ class TrackedMemory {
     TimePoint refill_time;
     TimePoint wait_start = kNever;
     Duration longest_wait{};
+    TimePoint next_store_time = TimePoint::min();
+
+    void RecordWait(bool is_waiting, TimePoint now);
   };
 
   std::shared_ptr<GuestMemory> memory_;

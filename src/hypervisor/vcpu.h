@@ -55,8 +55,10 @@ class Vcpu {
 
   virtual VmId GetVmId() const = 0;
   virtual Epoch GetEpoch() const = 0;
-  // The host's clock when the vCPU was entered.
+  // The guest's clock when the vCPU was entered. It continues across a migration.
   virtual TimePoint GetTime() const = 0;
+  // The same moment on the host's clock, for measurements.
+  virtual TimePoint GetHostTime() const { return GetTime(); }
   virtual bool IsMigrating() const = 0;
 
   // While true, nothing leaves the VM and no completion is delivered. If the host dies then, the
@@ -65,7 +67,7 @@ class Vcpu {
 
   virtual VcpuRegisters& GetRegisters() = 0;
 
-  // Requests one OnTimer call at or after `deadline`, and cancels any earlier request.
+  // Requests one OnTimer call once GetTime reaches `deadline`, and cancels any earlier request.
   virtual void SetTimer(TimePoint deadline) = 0;
 
   // The VM's own memory. Store and Fill set the guest dirty log. Ranges must be in bounds.

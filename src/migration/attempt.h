@@ -30,7 +30,7 @@ struct MigrationContext {
 
   // The operator has paused this host's drain.
   bool is_suspended = false;
-  // The memory in the FINALs that are not yet answered.
+  // The size of the FINALs that are still being sent.
   uint64_t final_bytes_in_flight = 0;
   // Those that are not yet acknowledged.
   uint32_t inline_round_count = 0;

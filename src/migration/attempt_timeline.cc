@@ -4,6 +4,11 @@
 
 namespace cutover {
 
+void AttemptTimeline::EndPause(TimePoint now) {
+  longest_ended_pause = std::max(longest_ended_pause, now - pause);
+  pause = kNever;
+}
+
 void AttemptTimeline::Summarize(const Attempt& attempt, v1::AttemptSummary& summary) const {
   summary.set_vm_id(attempt.GetSpec().id());
   summary.set_vm_name(attempt.GetSpec().name());

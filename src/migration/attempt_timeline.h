@@ -13,6 +13,10 @@ struct AttemptTimeline {
   TimePoint prepared = kNever;
   TimePoint pause = kNever;
   TimePoint seal = kNever;
+  // Of the pauses that ended before the seal.
+  Duration longest_ended_pause{};
+
+  void EndPause(TimePoint now);
 
   // Fills in the attempt's identity and its time per phase, as it ends.
   void Summarize(const Attempt& attempt, v1::AttemptSummary& summary) const;

@@ -52,6 +52,11 @@ void GrowAllowance(uint64_t& size_bytes) {
 
 Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
   const uint64_t budget_bytes = options_.final_budget_bytes;
+  if (round.is_guest_paused && round.event_bytes > budget_bytes + peer_allowance_) {
+    // A guest that always has this much in flight would otherwise never be cut.
+    GrowAllowance(peer_allowance_);
+    return Step::kUnpause;
+  }
   const uint64_t guest_bytes = round.guest_bytes - std::min(round.guest_bytes, guest_allowance_);
   if (!bytes_before_inline_) {
     guest_plateau_count_ =
@@ -162,6 +167,11 @@ void Convergence::OnPauseTimeout(const RoundResult& round) {
   // What a fully throttled guest still dirties, it dirties in answer to its peers.
   if (pages_per_second_ == kMinPagesPerSecond) GrowAllowance(guest_allowance_);
   TightenLimit(round);
+}
+
+void Convergence::OnRoundsResumed() {
+  least_guest_bytes_ = least_peer_bytes_ = last_peer_bytes_ = UINT64_MAX;
+  bytes_before_inline_.reset();
 }
 
 // At half the rate of the link, each round halves the remainder.

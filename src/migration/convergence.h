@@ -19,11 +19,14 @@ inline uint64_t GetMaxInlineBytes(const MigrationOptions& options) {
 // What is left to send after a round, and how that round went.
 struct RoundResult {
   uint64_t guest_bytes = 0;
-  // The bytes that peers have written, and the changes to tables and send logs.
+  // The bytes that peers have written, and the changes to tables, send logs, cached results and
+  // queued events.
   uint64_t peer_bytes = 0;
   uint64_t sent_page_bytes = 0;
   Duration duration{};
   bool is_guest_paused = false;
+  // The queued events among peer_bytes. No round carries them: a running guest consumes them.
+  uint64_t event_bytes = 0;
 };
 
 // Decides after each round whether to cut, pause, throttle or go on (journal/pre-copy.md).
@@ -40,6 +43,8 @@ class Convergence {
     kPause,
     // The same, for a rest that one inline round can carry.
     kPauseInline,
+    // Run the paused guest again, so that it consumes events that FINAL cannot hold, and continue.
+    kUnpause,
     kCut,
   };
 
@@ -52,6 +57,8 @@ class Convergence {
 
   // Lowers the limit, because a pause did not end in time.
   void OnPauseTimeout(const RoundResult& round);
+  // Rounds have stopped for a while, so the next remainder says nothing about their progress.
+  void OnRoundsResumed();
   double GetDirtyRateLimit() const { return pages_per_second_; }
 
  private:

@@ -72,6 +72,7 @@ void IncomingMigration::OnMessage(const Message& message) {
 void IncomingMigration::SendAccept() {
   Message message;
   message.set_kind(Message::ACCEPT);
+  message.set_accepts_replies(true);
   message.set_is_connecting(ConnectToPeerHosts());
   attempt_.Send(std::move(message), Urgency::kBatched);
 }
@@ -97,7 +98,7 @@ void IncomingMigration::OnStateChunk(const Message& message) {
   const bool is_parsed = state.ParseFromString(*encoded);
   // The source seals only when every batch is acknowledged, so no page is still to come.
   if (state.is_final()) Enter(State::kReady);
-  if (!is_parsed || !copy_->Import(state)) {
+  if (!is_parsed || !replies_.Import(state) || !copy_->Import(state)) {
     Reject("the VM's state is malformed");
   } else if (state.is_final()) {
     source_epoch_ = std::min(state.source_epoch(), attempt_.GetId().epoch - 1);

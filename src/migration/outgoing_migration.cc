@@ -53,17 +53,13 @@ void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
     is_destination_connecting_ = message.is_connecting();
     if (precopy_) precopy_->OnStateAcknowledged();
   } else if (phase_ >= Phase::kSealed) {
-    if (message.kind() == Message::READY) {
-      state_sender_.Stop();
-      ReleaseFinalBudget();
-    }
     handoff_.OnMessage(message);
   } else if (message.kind() == Message::REJECT) {
     Abort(
         phase_ == Phase::kReserving ? v1::MIGRATION_OUTCOME_REFUSED : v1::MIGRATION_OUTCOME_ABORTED,
         message.reason());
   } else if (message.kind() == Message::ACCEPT && phase_ == Phase::kReserving) {
-    StartCopying();
+    StartCopying(message);
   } else if (message.kind() == Message::ACCEPT && is_destination_connecting_) {
     is_destination_connecting_ = message.is_connecting();
     Advance();
@@ -92,6 +88,7 @@ void OutgoingMigration::OnTick() {
     return;
   }
   if (reservation_.IsReserveDue() || is_destination_connecting_) reservation_.SendReserve();
+  CheckSuspension();
   if (phase_ == Phase::kAligning) {
     CheckAlignment();
   } else if (is_prepare_sent) {
@@ -116,11 +113,12 @@ void OutgoingMigration::RecordIntent() {
   });
 }
 
-void OutgoingMigration::StartCopying() {
+void OutgoingMigration::StartCopying(const Message& accept) {
   phase_ = Phase::kCopying;
   reservation_.OnAccepted();
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),
                    timeline_.start);
+  if (accept.accepts_replies()) precopy_->EnableReplyTransfer();
   preparation_.emplace(attempt_, vm_->GetEndpoint(), request_.require_peers,
                        [this] { tick_timer_.StartAfter(Duration::zero()); });
   precopy_->StartRound(RoundContent::kEveryPage);
@@ -187,8 +185,7 @@ void OutgoingMigration::Advance() {
     // While the cut must wait, rounds only keep the remainder from growing large.
     const bool is_large =
         round.guest_bytes + round.peer_bytes > context_.options.final_budget_bytes;
-    const bool is_useful = !context_.is_suspended && context_.directory.IsAvailable();
-    if (!precopy_->HasSentTables() || (is_large && is_useful)) StartRound();
+    if (!precopy_->HasSentTables() || (is_large && !IsSuspended())) StartRound();
     return;
   }
   // Bounded, because the peers of a backend never stop moving during a drain.
@@ -199,7 +196,10 @@ void OutgoingMigration::Advance() {
     return;
   }
   if (is_hashing_ && StartHashRound()) return;
-  TakeStep(convergence_.ChooseStep(round));
+  const Step step = convergence_.ChooseStep(round);
+  const bool must_wait =
+      step == Step::kCut && !FitsHostBudget(round.guest_bytes + round.peer_bytes);
+  TakeStep(must_wait ? Step::kContinue : step);
 }
 
 void OutgoingMigration::TakeStep(Step step) {
@@ -215,6 +215,9 @@ void OutgoingMigration::TakeStep(Step step) {
       Pause();
       if (step == Step::kPauseInline && StartInlineRound()) return;
       break;
+    case Step::kUnpause:
+      Unpause();
+      break;
     case Step::kThrottle:
       Throttle();
       break;
@@ -227,12 +230,18 @@ void OutgoingMigration::TakeStep(Step step) {
   StartRound();
 }
 
+bool OutgoingMigration::IsSuspended() const {
+  return context_.is_suspended || !context_.directory.IsAvailable();
+}
+
+bool OutgoingMigration::FitsHostBudget(uint64_t final_bytes) const {
+  return context_.final_bytes_in_flight == 0 ||
+         context_.final_bytes_in_flight + final_bytes <= context_.options.host_final_budget_bytes;
+}
+
 bool OutgoingMigration::IsCutBlocked() const {
-  return !preparation_->IsComplete() || is_destination_connecting_ || context_.is_suspended ||
-         !context_.directory.IsAvailable() ||
-         (context_.final_bytes_in_flight > 0 &&
-          context_.final_bytes_in_flight + context_.options.final_budget_bytes >
-              context_.options.host_final_budget_bytes);
+  return !preparation_->IsComplete() || is_destination_connecting_ || IsSuspended() ||
+         !FitsHostBudget(context_.options.final_budget_bytes);
 }
 
 bool OutgoingMigration::FencesAtCut() const {
@@ -242,11 +251,14 @@ bool OutgoingMigration::FencesAtCut() const {
 RoundResult OutgoingMigration::MeasureRound() const {
   Domain& domain = vm_->GetDomain();
   const DirtyLog& log = domain.GetMemory().GetDirtyLog();
+  const uint64_t event_bytes = domain.GetEvents().GetSize();
   return {.guest_bytes = log.GetGuestBytes(),
-          .peer_bytes = log.GetPeerBytes() + domain.GetUnexportedBytes(),
+          .peer_bytes = log.GetPeerBytes() + domain.GetUnexportedBytes() +
+                        precopy_->GetUnexportedReplyBytes() + event_bytes,
           .sent_page_bytes = precopy_->GetRoundPageBytes(),
           .duration = precopy_->GetRoundDuration(),
-          .is_guest_paused = phase_ == Phase::kPaused};
+          .is_guest_paused = phase_ == Phase::kPaused,
+          .event_bytes = event_bytes};
 }
 
 void OutgoingMigration::StartRound() {
@@ -287,20 +299,35 @@ void OutgoingMigration::Pause() {
   pause_timer_.StartAfter(context_.options.pause_timeout + 2 * attempt_.GetLink().GetRoundTrip());
 }
 
+void OutgoingMigration::Unpause() {
+  phase_ = Phase::kCopying;
+  timeline_.EndPause(context_.timers.Now());
+  pause_timer_.Stop();
+  vm_->Unpause();
+}
+
 // A paused guest's own sends wait too, so a slow or dead destination must not hold it for long.
 void OutgoingMigration::OnPauseTimeout() {
   context_.counters.Add(Counter::kPauseTimeouts);
-  phase_ = Phase::kCopying;
-  timeline_.pause = kNever;
   convergence_.OnPauseTimeout(MeasureRound());
   Throttle();
-  vm_->Unpause();
+  Unpause();
 }
 
 void OutgoingMigration::Throttle() {
   context_.counters.Add(Counter::kThrottleSteps);
-  vm_->GetDomain().GetMemory().SetDirtyRateLimit(convergence_.GetDirtyRateLimit(),
-                                                 context_.timers.Now());
+  ApplyDirtyRateLimit();
+}
+
+void OutgoingMigration::CheckSuspension() {
+  if (was_suspended_ == IsSuspended()) return;
+  was_suspended_ = !was_suspended_;
+  if (!was_suspended_) convergence_.OnRoundsResumed();
+  if (convergence_.GetDirtyRateLimit() > 0) ApplyDirtyRateLimit();
+}
+
+void OutgoingMigration::ApplyDirtyRateLimit() {
+  vm_->SetDirtyRateLimit(was_suspended_ ? 0 : convergence_.GetDirtyRateLimit());
 }
 
 void OutgoingMigration::Cut() {
@@ -355,9 +382,9 @@ void OutgoingMigration::Seal() {
   attempt_.Report(MigrationPhase::kCut);
 
   const wire::VmState final_state = precopy_->ExportFinal();
-  final_budget_used_ = final_state.memory().size();
+  final_budget_used_ = state_sender_.Start(final_state);
   context_.final_bytes_in_flight += final_budget_used_;
-  summary_.set_final_bytes(state_sender_.Start(final_state));
+  summary_.set_final_bytes(final_budget_used_);
   handoff_.OnSealed();
   if (mode != CutMode::kOneSided && !ForwardsLateFrames()) SendMarkers();
 }
@@ -379,7 +406,8 @@ void OutgoingMigration::SendMarkers() {
   context_.router.GetRoutes().Update(route);
 }
 
-void OutgoingMigration::ReleaseFinalBudget() {
+void OutgoingMigration::OnFinalEnded() {
+  state_sender_.Stop();
   context_.final_bytes_in_flight -= std::exchange(final_budget_used_, 0);
 }
 
@@ -424,11 +452,10 @@ void OutgoingMigration::End(v1::MigrationOutcome outcome, const std::string& rea
   vm_ = nullptr;
   tick_timer_.Stop();
   pause_timer_.Stop();
-  state_sender_.Stop();
+  OnFinalEnded();
   precopy_.reset();
   preparation_.reset();
   alignment_.reset();
-  ReleaseFinalBudget();
   ReleaseInlineRound();
 
   timeline_.Summarize(attempt_, summary_);

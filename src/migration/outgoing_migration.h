@@ -65,7 +65,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Checks the timeouts of the phases before the seal, and repeats RESERVE.
   void OnTick();
   void RecordIntent();
-  void StartCopying();
+  void StartCopying(const wire::AttemptMessage& accept);
 
   void OnFirstBatch() override;
   void OnFirstRoundSent() override;
@@ -75,6 +75,9 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Takes the next step, if no round is in flight.
   void Advance();
   void TakeStep(Convergence::Step step);
+  // The drain is paused or the directory is down, so nothing is copied, for an unknown time.
+  bool IsSuspended() const;
+  bool FitsHostBudget(uint64_t final_bytes) const;
   bool IsCutBlocked() const;
   bool FencesAtCut() const;
   RoundResult MeasureRound() const;
@@ -84,14 +87,18 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Returns false if no directly mapped page is left to hash.
   bool StartHashRound();
   void Pause();
+  void Unpause();
   void OnPauseTimeout();
   void Throttle();
+  // Lifts the dirty rate limit while the attempt is suspended, and restores it afterwards.
+  void CheckSuspension();
+  void ApplyDirtyRateLimit();
   void Cut();
   void CheckAlignment();
   void Seal();
   bool ForwardsLateFrames() const;
   void SendMarkers();
-  void ReleaseFinalBudget();
+  void OnFinalEnded() override;
   void ReleaseInlineRound();
 
   void Abort(v1::MigrationOutcome outcome, const std::string& reason);
@@ -116,6 +123,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   Convergence convergence_;
   // From the first round to the seal.
   std::optional<PeerPreparation> preparation_;
+  bool was_suspended_ = false;
   bool is_hashing_ = false;
   bool is_in_inline_round_ = false;
   bool is_destination_connecting_ = false;

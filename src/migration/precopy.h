@@ -7,6 +7,7 @@
 #include "migration/attempt.h"
 #include "migration/mapped_page_hashes.h"
 #include "migration/page_scheduler.h"
+#include "migration/reply_transfer.h"
 #include "migration/state_transfer.h"
 
 namespace cutover {
@@ -67,6 +68,11 @@ class Precopy final : private PageSource {
 
   // All that has changed since the last round. The VM must be paused, and HasSentTables() true.
   wire::VmState ExportFinal();
+  // For a destination that accepts them, makes rounds carry the sessions' large replies.
+  void EnableReplyTransfer() { replies_.emplace(); }
+  uint64_t GetUnexportedReplyBytes() const {
+    return replies_ ? replies_->GetUnexportedBytes(vm_.GetSessions()) : 0;
+  }
 
  private:
   bool HasPages() const override { return !is_sweep_done_; }
@@ -88,6 +94,7 @@ class Precopy final : private PageSource {
   const Attempt& attempt_;
   Vm& vm_;
   StateSender& state_sender_;
+  std::optional<ReplySender> replies_;
   PrecopyListener& listener_;
   PageIndex page_count_;
 

@@ -87,6 +87,7 @@ void SourceHandoff::OnReady() {
 }
 
 void SourceHandoff::Enter(State state) {
+  if (state_ == State::kSealed) listener_.OnFinalEnded();
   state_ = state;
   state_start_ = context_.timers.Now();
   request_ = nullptr;

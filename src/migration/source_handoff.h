@@ -13,6 +13,8 @@ class SourceHandoffListener {
 
   // The destination has become the owner.
   virtual void OnReleased() = 0;
+  // READY has arrived, or the source no longer waits for it.
+  virtual void OnFinalEnded() = 0;
 
   // Exactly one of these is called, once.
   virtual void ResumeOnSource(v1::MigrationOutcome outcome, const std::string& reason) = 0;

@@ -21,11 +21,12 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
   explicit WorkloadHostAgent(const HostAgentEnvironment& environment)
       : environment_(environment),
         topology_(environment.topology),
-        workload_(Workload::Create(topology_, environment.host_index, environment.clock,
-                                   environment.ledger,
-                                   [this](VmId vm, Cookie value) { host_->SignalVm(vm, value); })),
-        triggers_(topology_.GetScenario().faults, environment.timers, environment.listener,
-                  [this](VmId vm) { return LocatePeers(vm); }) {}
+        workload_(Workload::Create(
+            topology_, environment.host_index, environment.clock, environment.ledger,
+            [this](VmId vm, Cookie value) { host_->SignalVm(vm, value); },
+            environment.clock_offset)),
+        triggers_(topology_.GetScenario().faults, environment.timers, environment.clock_offset,
+                  environment.listener, [this](VmId vm) { return LocatePeers(vm); }) {}
 
   MigrationObserver& GetObserver() override { return *this; }
   GuestProgram& GetProgram() override { return *workload_; }

@@ -39,7 +39,7 @@ class WorkerPool {
 struct HostAgentEnvironment {
   const Topology& topology;
   uint32_t host_index;
-  // The clock of `timers`, and of the runner.
+  // The clock of `timers`.
   const Clock& clock;
   TimerQueue& timers;
   // A new one for each incarnation.
@@ -48,6 +48,8 @@ struct HostAgentEnvironment {
   WorkerPool& workers;
   // Called on the threads of `workers`.
   std::function<std::unique_ptr<PageModel>()> create_page_model;
+  // How far `clock` is ahead of the runner's.
+  Duration clock_offset{};
 };
 
 // One incarnation's part of a run: it creates the VMs, runs their programs, keeps the ledger and

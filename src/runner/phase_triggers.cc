@@ -34,9 +34,11 @@ runner::PhaseHit DescribeAttempt(const MigrationEvent& event) {
 }  // namespace
 
 PhaseTriggers::PhaseTriggers(const std::vector<ScenarioFault>& faults, TimerQueue& timers,
-                             PhaseListener& listener, PeerLocator locate_peers)
+                             Duration clock_offset, PhaseListener& listener,
+                             PeerLocator locate_peers)
     : faults_(faults),
       timers_(timers),
+      clock_offset_(clock_offset),
       listener_(listener),
       locate_peers_(std::move(locate_peers)),
       due_timer_(timers, [this] { OfferAttemptInFlight(); }) {}
@@ -58,7 +60,7 @@ void PhaseTriggers::OnMigrationEvent(const MigrationEvent& event) {
   // A copy, because the listener may replace the triggers.
   for (const runner::Trigger& trigger : std::vector(triggers_)) {
     if (GetArmedPhase(faults_[trigger.fault_index()]) == event.phase &&
-        GetDueTime(trigger) <= timers_.Now()) {
+        GetDueTime(trigger) + clock_offset_ <= timers_.Now()) {
       ReportHit(trigger, DescribeAttempt(event));
     }
   }
@@ -73,8 +75,8 @@ void PhaseTriggers::OnAttemptEnded(AttemptId attempt) {
 void PhaseTriggers::OfferAttemptInFlight() {
   for (const runner::Trigger& trigger : std::vector(triggers_)) {
     if (faults_[trigger.fault_index()].phase.has_value()) continue;
-    if (GetDueTime(trigger) > timers_.Now()) {
-      due_timer_.StartNoLaterThan(GetDueTime(trigger));
+    if (GetDueTime(trigger) + clock_offset_ > timers_.Now()) {
+      due_timer_.StartNoLaterThan(GetDueTime(trigger) + clock_offset_);
     } else if (!in_flight_.empty()) {
       // The runner declines an attempt that an earlier occurrence has used.
       ReportHit(trigger, in_flight_[trigger.occurrence() % in_flight_.size()]);

@@ -18,7 +18,7 @@ class PhaseTriggers {
   // Returns the names of the hosts on which a VM's peers are thought to be.
   using PeerLocator = std::function<std::vector<std::string>(VmId)>;
 
-  PhaseTriggers(const std::vector<ScenarioFault>& faults, TimerQueue& timers,
+  PhaseTriggers(const std::vector<ScenarioFault>& faults, TimerQueue& timers, Duration clock_offset,
                 PhaseListener& listener, PeerLocator locate_peers);
 
   absl::Status SetTriggers(const runner::Triggers& triggers);
@@ -35,6 +35,8 @@ class PhaseTriggers {
 
   const std::vector<ScenarioFault>& faults_;
   TimerQueue& timers_;
+  // How far the clock of timers_ is ahead of the runner's.
+  Duration clock_offset_;
   PhaseListener& listener_;
   PeerLocator locate_peers_;
   std::vector<runner::Trigger> triggers_;

@@ -9,7 +9,7 @@ class ReplyPollTest : public testing::Test, protected Testbed {
   ReplyPollTest() : Testbed(CreateWorldOptions(4)) {}
 
   bool IsPolling(uint32_t host_index) {
-    return GetHost(host_index).GetCore().GetReplyPollEnd() > GetWorld().Now();
+    return GetHost(host_index).GetCore().GetReplyPollEnd() > GetHost(host_index).GetProcess().Now();
   }
 };
 

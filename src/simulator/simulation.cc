@@ -92,7 +92,8 @@ WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& cor
                            .bandwidth_bytes_per_second = scenario.cluster.migration_bandwidth,
                            .core = core,
                            .tick = ChooseTick(topology),
-                           .has_drain_agent = true});
+                           .has_drain_agent = true,
+                           .skew = GetDefaultSkew(world.hosts.size())});
   }
   if (options.is_tracing && options.log) {
     world.trace_sink = [&options](std::string_view line) { options.log(std::string(line)); };

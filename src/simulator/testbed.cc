@@ -55,7 +55,8 @@ class Testbed::Extension final : public HostExtension, public MigrationObserver 
 WorldOptions CreateWorldOptions(uint32_t host_count, const HostOptions& core) {
   WorldOptions options;
   for (uint32_t index = 0; index < host_count; ++index) {
-    options.hosts.push_back({.name = fmt::format("h{}", index), .core = core});
+    options.hosts.push_back(
+        {.name = fmt::format("h{}", index), .core = core, .skew = GetDefaultSkew(index)});
   }
   return options;
 }

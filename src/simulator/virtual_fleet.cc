@@ -34,10 +34,10 @@ class VirtualFleet::Extension final : public HostExtension,
   Extension(VirtualFleet& fleet, VirtualHost& host)
       : fleet_(fleet),
         host_(host),
-        agent_(
-            HostAgent::Create({fleet.topology_, host.GetIndex(), host.GetProcess(),
-                               host.GetProcess().GetTimers(), fleet.ledgers_.emplace_back(), *this,
-                               *this, [] { return std::make_unique<CompactPageModel>(); }})) {}
+        agent_(HostAgent::Create({fleet.topology_, host.GetIndex(), host.GetProcess(),
+                                  host.GetProcess().GetTimers(), fleet.ledgers_.emplace_back(),
+                                  *this, *this, [] { return std::make_unique<CompactPageModel>(); },
+                                  host.GetProcess().GetMachine().skew.offset})) {}
 
   static HostAgent& GetAgent(VirtualHost& host) {
     return *dynamic_cast<Extension&>(host.GetExtension()).agent_;

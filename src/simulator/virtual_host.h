@@ -32,6 +32,9 @@ struct VirtualHostOptions {
   ClockSkew skew;
 };
 
+// Gives each host another uptime. Whole seconds keep the hosts' ticks aligned.
+inline ClockSkew GetDefaultSkew(size_t host_index) { return {.offset = host_index * 1000s}; }
+
 // The code that one incarnation runs beside the product's. It receives no call once that has died.
 class HostExtension {
  public:

@@ -133,6 +133,8 @@ struct GuestModel {
   std::vector<uint64_t> page_seeds;
   bool is_interrupted = false;
   bool is_awaiting_writable = false;
+  // The guest's clock at its last callback.
+  TimePoint time;
   TimePoint timer_deadline = kNever;
 };
 

@@ -119,9 +119,10 @@ GuestContext RandomGuests::EnterGuest(Vcpu& vcpu) {
   last_callback = guest.model.last_callback = ++stamp_;
   if (std::exchange(guest.model.epoch, vcpu.GetEpoch()) != vcpu.GetEpoch())
     CheckPrivatePages(context);
-  // A deadline is a time on the host's clock, and this host's may be far behind the last one's.
-  const TimePoint deadline = guest.model.timer_deadline;
-  if (deadline != kNever && deadline > vcpu.GetTime() + kMaxTimerDelay) SetTimer(context);
+  if (const TimePoint last = std::exchange(guest.model.time, vcpu.GetTime());
+      last > vcpu.GetTime()) {
+    context.Report("its clock went back by {} s", ToSeconds(last - vcpu.GetTime()));
+  }
   return context;
 }
 
@@ -159,6 +160,7 @@ void RandomGuests::SetTimer(const GuestContext& guest) {
 void RandomGuests::OnTimer(Vcpu& vcpu) {
   const GuestContext guest = EnterGuest(vcpu);
   CheckState(guest);
+  if (vcpu.GetTime() < guest.model.timer_deadline) guest.Report("its timer fired early");
   guest.model.timer_deadline = kNever;
   if (is_stopped_) return;
   ActInBurst(guest);

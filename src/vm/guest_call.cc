@@ -53,7 +53,8 @@ GuestCallResult TakePending(Domain& domain, bool may_wait) {
   return result;
 }
 
-GuestCallResult AccessMemory(TrackedMemory& memory, const Call& call) {
+GuestCallResult AccessMemory(Domain& domain, const Call& call) {
+  TrackedMemory& memory = domain.GetMemory();
   const bool is_write = call.operation() == Call::WRITE_MEMORY;
   const uint64_t length = is_write ? call.data().size() : call.length();
   if (!memory.Contains(call.address(), length)) {
@@ -64,8 +65,9 @@ GuestCallResult AccessMemory(TrackedMemory& memory, const Call& call) {
         fmt::format("length {} is above the limit of {} bytes", length, kMaxMemoryAccessBytes));
   }
   if (is_write) {
-    memory.Store(call.address(), AsBytes(call.data()));
-    return {};
+    const TimePoint now = domain.GetEndpoint().GetContext().timers.Now();
+    return {memory.TryStore(call.address(), AsBytes(call.data()), now) ? Progress::kDone
+                                                                       : Progress::kBlocked};
   }
   std::vector<uint8_t> data(length);
   if (length > 0) memory.Read(call.address(), data);
@@ -92,7 +94,7 @@ GuestCallResult ExecuteGuestCall(Domain& domain, const Call& call, VmId remote,
       return TakePending(domain, may_wait);
     case Call::WRITE_MEMORY:
     case Call::READ_MEMORY:
-      return AccessMemory(domain.GetMemory(), call);
+      return AccessMemory(domain, call);
     case Call::BIND:
       return FinishRemoteCall(call, domain.Bind(remote, call.remote_port(), caller));
     case Call::REBIND:

@@ -36,6 +36,10 @@ class GuestSessions {
   // Ends every call with Unavailable, because this copy of the VM will not run.
   void FailCalls();
 
+  void VisitSessions(const std::function<void(const wire::GuestSessions::Session&)>& visit) const {
+    for (const auto& session : active_) visit(session);
+  }
+
   std::optional<VmId> FindPeer(const std::string& name) const;
   void ForgetPeer(VmId vm) { names_.erase(vm); }
 

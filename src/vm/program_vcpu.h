@@ -3,12 +3,14 @@
 #include "base/check.h"
 #include "hypervisor/vcpu.h"
 #include "vm/domain.h"
+#include "vm/guest_clock.h"
 
 namespace cutover {
 
 // All that a program keeps outside its memory.
 struct VcpuRecord {
   VcpuRegisters registers{};
+  // On the host's clock.
   Duration::rep timer_deadline = kNever.time_since_epoch().count();
 
   TimePoint GetTimerDeadline() const { return TimePoint(Duration(timer_deadline)); }
@@ -17,18 +19,19 @@ struct VcpuRecord {
 // A program's view of its Domain, for the length of one slice.
 class ProgramVcpu final : public Vcpu {
  public:
-  ProgramVcpu(Domain& domain, VcpuRecord& record, TimePoint now)
-      : domain_(domain), record_(record), now_(now) {}
+  ProgramVcpu(Domain& domain, VcpuRecord& record, GuestClock clock, TimePoint now)
+      : domain_(domain), record_(record), clock_(clock), now_(now) {}
 
   VmId GetVmId() const override { return domain_.GetEndpoint().GetVmId(); }
   Epoch GetEpoch() const override { return domain_.GetEndpoint().GetEpoch(); }
-  TimePoint GetTime() const override { return now_; }
+  TimePoint GetTime() const override { return clock_.ToGuestTime(now_); }
+  TimePoint GetHostTime() const override { return now_; }
   bool IsMigrating() const override { return domain_.GetMemory().HasDirtyLog(); }
   bool IsGated() const override { return !domain_.GetEndpoint().IsOpen(); }
   VcpuRegisters& GetRegisters() override { return record_.registers; }
 
   void SetTimer(TimePoint deadline) override {
-    record_.timer_deadline = deadline.time_since_epoch().count();
+    record_.timer_deadline = clock_.ToHostTime(deadline).time_since_epoch().count();
   }
 
   void Load(uint64_t address, MutableByteSpan output) const override {
@@ -99,6 +102,7 @@ class ProgramVcpu final : public Vcpu {
  private:
   Domain& domain_;
   VcpuRecord& record_;
+  GuestClock clock_;
   TimePoint now_;
 };
 

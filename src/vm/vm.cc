@@ -85,6 +85,11 @@ void Vm::Unpause() {
   Wake();
 }
 
+void Vm::SetDirtyRateLimit(double pages_per_second) {
+  domain_.GetMemory().SetDirtyRateLimit(pages_per_second, GetHostTime());
+  Wake();
+}
+
 void Vm::Seal() {
   Pause();
   GetEndpoint().Close();
@@ -118,6 +123,7 @@ void Vm::ExportFinal(wire::VmState& state) const {
   state.set_is_final(true);
   state.set_source_epoch(GetEpoch());
   AppendRecord(*state.mutable_vcpu(), vcpu_);
+  clock_.Export(GetHostTime(), state);
   state.set_events(std::string(AsText(domain_.GetEvents().GetBytes())));
   sessions_.Export(*state.mutable_sessions());
 }
@@ -131,6 +137,8 @@ bool Vm::Import(const wire::VmState& state) {
   if (!ByteReader(AsBytes(state.vcpu())).Read(vcpu_) || !AreEventsValid(AsBytes(state.events()))) {
     return false;
   }
+  vcpu_.timer_deadline =
+      clock_.Import(state, vcpu_.GetTimerDeadline(), GetHostTime()).time_since_epoch().count();
   domain_.GetEvents().Append(AsBytes(state.events()));
   sessions_.Import(state.sessions());
   // The source may have refused a call, and its streams' record of that does not migrate.
@@ -150,7 +158,7 @@ Domain* Vm::FindLocalDomain(VmId vm) {
 void Vm::RunSlice(TimePoint now) {
   is_queued_ = false;
   if (!is_running_) return;
-  ProgramVcpu vcpu(domain_, vcpu_, now);
+  ProgramVcpu vcpu(domain_, vcpu_, clock_, now);
   // A gated run may yet be discarded, so it must not learn that a call has ended.
   const bool is_open = GetEndpoint().IsOpen();
   if (is_open) DeliverEvents(vcpu);
@@ -165,7 +173,8 @@ void Vm::RunSlice(TimePoint now) {
   TimePoint deadline = program_ != nullptr ? vcpu_.GetTimerDeadline() : kNever;
   if (is_open && sessions_.HasCalls()) {
     sessions_.ServeCalls(now);
-    deadline = std::min(deadline, sessions_.GetNextDeadline(now));
+    deadline = std::min(
+        {deadline, sessions_.GetNextDeadline(now), domain_.GetMemory().GetStoreRetryTime(now)});
   }
   if (deadline <= now) {
     Wake();

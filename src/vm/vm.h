@@ -43,6 +43,9 @@ class Vm final : private DomainOwner {
   bool IsPaused() const { return !is_running_; }
   bool CanServeCalls() const { return is_running_ && GetEndpoint().IsOpen(); }
 
+  // See TrackedMemory::SetDirtyRateLimit.
+  void SetDirtyRateLimit(double pages_per_second);
+
   // Pauses, and stops changing the VM in any way.
   void Seal();
 
@@ -61,6 +64,7 @@ class Vm final : private DomainOwner {
  private:
   friend class VmSet;
 
+  TimePoint GetHostTime() const { return GetEndpoint().GetContext().timers.Now(); }
   void Wake() override;
   Domain* FindLocalDomain(VmId vm) override;
   void RunSlice(TimePoint now);
@@ -73,6 +77,7 @@ class Vm final : private DomainOwner {
   Timer timer_;
   Domain domain_;
   VcpuRecord vcpu_;
+  GuestClock clock_;
   GuestSessions sessions_;
   v1::VmSpec spec_;
 };

@@ -6,9 +6,11 @@
 
 namespace cutover {
 
-ProgramContext::ProgramContext(const Topology& host_topology, HostIndex host, Ledger& host_ledger)
+ProgramContext::ProgramContext(const Topology& host_topology, HostIndex host, Ledger& host_ledger,
+                               Duration host_clock_offset)
     : topology(host_topology),
       scenario(host_topology.GetScenario()),
+      clock_offset(host_clock_offset),
       ledger(host_ledger),
       totals(host_ledger.Append(HostTotals{.host = host})),
       violations(host_ledger),
@@ -20,7 +22,7 @@ Guest::Guest(Vcpu& entered_vcpu, ProgramContext& context, Resident& resident)
       layout(resident.layout),
       registers(std::bit_cast<GuestRegisters>(entered_vcpu.GetRegisters())),
       resident_(resident),
-      clock_time_(entered_vcpu.GetTime().time_since_epoch().count()) {
+      clock_time_((entered_vcpu.GetHostTime() - context.clock_offset).time_since_epoch().count()) {
   const Epoch epoch = vcpu.GetEpoch();
   if (resident.last_step != registers.step || resident.epoch != epoch) {
     resident.epoch = epoch;

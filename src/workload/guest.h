@@ -19,10 +19,13 @@ namespace cutover {
 
 // What the programs of one host share. None of it is a VM's state.
 struct ProgramContext {
-  ProgramContext(const Topology& host_topology, HostIndex host, Ledger& host_ledger);
+  ProgramContext(const Topology& host_topology, HostIndex host, Ledger& host_ledger,
+                 Duration host_clock_offset);
 
   const Topology& topology;
   const Scenario& scenario;
+  // How far the host's clock is ahead of the common one.
+  const Duration clock_offset;
   Ledger& ledger;
   HostTotals& totals;
   ViolationLog violations;
@@ -94,7 +97,9 @@ class Guest {
   // In nanoseconds since the traffic started. It is not negative, even if this host's estimate of
   // the common clock is behind.
   int64_t GetTime() const { return std::max<int64_t>(clock_time_ - registers.origin, 0); }
-  void SetTimer(int64_t time) { vcpu.SetTimer(TimePoint(Duration(registers.origin + time))); }
+  void SetTimer(int64_t time) {
+    vcpu.SetTimer(vcpu.GetTime() + Duration(registers.origin + time - clock_time_));
+  }
 
   template <typename Record>
   Record Load(uint64_t address) const {

@@ -16,8 +16,10 @@ namespace {
 class HostWorkload final : public Workload {
  public:
   HostWorkload(const Topology& topology, HostIndex host, const Clock& clock, Ledger& ledger,
-               SignalFunction signal_vm)
-      : context_(topology, host, ledger), clock_(clock), signal_vm_(std::move(signal_vm)) {}
+               SignalFunction signal_vm, Duration clock_offset)
+      : context_(topology, host, ledger, clock_offset),
+        clock_(clock),
+        signal_vm_(std::move(signal_vm)) {}
 
   void OnTimer(Vcpu& vcpu) override { RunCallback(vcpu, HandleTimer); }
   void OnInterrupt(Vcpu& vcpu) override { RunCallback(vcpu, HandleInterrupt); }
@@ -123,7 +125,9 @@ class HostWorkload final : public Workload {
     return entry->second;
   }
 
-  int64_t GetClockTime() const { return clock_.Now().time_since_epoch().count(); }
+  int64_t GetClockTime() const {
+    return (clock_.Now() - context_.clock_offset).time_since_epoch().count();
+  }
 
   void SignalStage(VmIndex vm) {
     const Signal signal{SignalKind::kRequestStage, static_cast<uint32_t>(requested_stage_),
@@ -168,8 +172,9 @@ class HostWorkload final : public Workload {
 
 std::unique_ptr<Workload> Workload::Create(const Topology& topology, HostIndex host,
                                            const Clock& clock, Ledger& ledger,
-                                           SignalFunction signal_vm) {
-  return std::make_unique<HostWorkload>(topology, host, clock, ledger, std::move(signal_vm));
+                                           SignalFunction signal_vm, Duration clock_offset) {
+  return std::make_unique<HostWorkload>(topology, host, clock, ledger, std::move(signal_vm),
+                                        clock_offset);
 }
 
 }  // namespace cutover

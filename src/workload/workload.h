@@ -33,11 +33,12 @@ class Workload : public GuestProgram, public MigrationObserver {
   // Host::SignalVm.
   using SignalFunction = std::function<void(VmId, Cookie)>;
 
-  // `clock` is the one behind Vcpu::GetTime, which all hosts have in common. The references must
-  // outlive the result. `signal_vm` is first called after a vCPU has started.
+  // `clock` is the one behind Vcpu::GetHostTime, and is `clock_offset` ahead of the clock that all
+  // hosts have in common. The references must outlive the result. `signal_vm` is first called after
+  // a vCPU has started.
   static std::unique_ptr<Workload> Create(const Topology& topology, HostIndex host,
                                           const Clock& clock, Ledger& ledger,
-                                          SignalFunction signal_vm);
+                                          SignalFunction signal_vm, Duration clock_offset = {});
 
   // Moves the VMs that run here, now or later, to `stage`. It may be repeated. `time` is the same
   // on every host: for kRunning, when the warm-up starts, so the first step is due one warm-up
