@@ -11,6 +11,7 @@
 #include "bench/run_bench.h"
 #include "cli/command_tree.h"
 #include "cli/commands.h"
+#include "cli/memory_option.h"
 #include "cli/scenario_options.h"
 #include "cluster/core_reservation.h"
 #include "cluster/local_cluster.h"
@@ -60,11 +61,9 @@ class TerminationBlocker {
 };
 
 absl::StatusOr<ClusterSpec> BuildSpec(const UpOptions& options, const std::string& directory) {
-  const absl::StatusOr<uint64_t> memory_bytes = ParseSize(options.host_memory);
-  if (!memory_bytes.ok()) {
-    return absl::InvalidArgumentError("--host-memory: " +
-                                      std::string(memory_bytes.status().message()));
-  }
+  const absl::StatusOr<uint64_t> memory_bytes =
+      ParseMemoryOption("--host-memory", options.host_memory);
+  if (!memory_bytes.ok()) return memory_bytes.status();
   if (*memory_bytes == 0) return absl::InvalidArgumentError("--host-memory must be above 0");
   if (size_t{options.rack_count} * options.hosts_per_rack > kMaxLocalHosts) {
     return absl::InvalidArgumentError(

@@ -3,11 +3,40 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/check.h"
 
 namespace cutover {
+namespace {
+
+// Refuses each argument of `command` that `selected`, which is it or a subcommand of it, would
+// ignore. Options of one name share their variable. An empty value would act as the default.
+absl::Status CheckArguments(const CLI::App& command, const CLI::App& selected) {
+  for (const CLI::Option* option : command.parse_order()) {
+    const std::string name = option->get_name();
+    if (option->nonpositional() && std::ranges::count(option->results(), "") > 0) {
+      return absl::InvalidArgumentError(fmt::format("{}: the value is empty", name));
+    }
+    if (&command == &selected) continue;
+    const CLI::Option* namesake = selected.get_option_no_throw(name);
+    if (namesake == nullptr) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} does not apply to the subcommand '{}'",
+                      option->nonpositional() ? name : name + " " + option->results().front(),
+                      selected.get_name()));
+    }
+    if (!namesake->empty() && namesake->results() != option->results()) {
+      return absl::InvalidArgumentError(fmt::format("{} is given twice, as {} and {}", name,
+                                                    option->results().front(),
+                                                    namesake->results().front()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 CommandTree::CommandTree(const CommandSpec& program) : root_(program.description, program.name) {
   AddSharedOptions(root_, program);
@@ -55,6 +84,9 @@ absl::StatusOr<int> CommandTree::RunSelectedCommand() {
   const auto command = commands_.find(selected);
   if (command == commands_.end()) {
     return absl::InvalidArgumentError("a subcommand is required\n\n" + root_.help());
+  }
+  for (const CLI::App* level = selected; level != nullptr; level = level->get_parent()) {
+    CUTOVER_RETURN_IF_ERROR(CheckArguments(*level, *selected));
   }
   if (command->second.uses_cluster && context_.cluster_directory.empty()) {
     const char* directory = std::getenv("CUTOVER_CLUSTER");  // NOLINT(concurrency-mt-unsafe)

@@ -29,7 +29,8 @@ struct CommandSpec {
   bool uses_cluster = true;
 };
 
-// The commands of one program. Only the innermost command on the command line runs.
+// The commands of one program. Only the innermost command on the command line runs, and an
+// argument that it does not take is an error at any level.
 class CommandTree {
  public:
   explicit CommandTree(const CommandSpec& program);

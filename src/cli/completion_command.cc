@@ -3,6 +3,7 @@
 
 #include <iostream>
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "cli/command_tree.h"
 #include "cli/commands.h"
@@ -68,8 +69,13 @@ void AddCompletionCommand(CommandTree& tree) {
                                        .description = "Print a shell completion script",
                                        .example = "source <(cutover completion bash)",
                                        .uses_cluster = false},
-                                      [shell, &root](const CommandContext&) {
-                                        std::cout << GenerateScript(root, *shell);
+                                      [shell, &root](const CommandContext& context) {
+                                        const std::string script = GenerateScript(root, *shell);
+                                        if (context.is_json) {
+                                          PrintJson({{"script", script}});
+                                        } else {
+                                          std::cout << script;
+                                        }
                                         return kExitSuccess;
                                       });
   command.add_option("SHELL", *shell, "The shell")

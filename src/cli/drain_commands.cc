@@ -1,29 +1,25 @@
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
-#include <algorithm>
 #include <chrono>
 #include <iostream>
-#include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
-#include <thread>
 
+#include "base/check.h"
 #include "base/units.h"
 #include "cli/cluster_handler.h"
 #include "cli/commands.h"
 #include "cli/drain_output.h"
-#include "cli/drain_progress.h"
-#include "client/lost_vms.h"
+#include "cli/drain_report_output.h"
+#include "cli/drain_run.h"
+#include "cli/scenario_options.h"
+#include "client/confirmed_command.h"
 #include "daemon/wall_clock.h"
-#include "drain/drain_client.h"
 #include "drain/drain_settings.h"
 
 namespace cutover {
 namespace {
 
-constexpr Duration kFirstPollInterval = 10ms;
-constexpr Duration kMaxPollInterval = 200ms;
 constexpr Duration kMaxAbortWindow = std::chrono::hours(24);
 
 struct DrainArguments {
@@ -43,6 +39,7 @@ struct DrainArguments {
   bool minimizes_moves = false;
   uint64_t id = 0;
   v1::DrainSettings settings;
+  std::string html_file;
 };
 
 template <typename Value>
@@ -73,10 +70,12 @@ void AddSettingsOptions(CLI::App& command, v1::DrainSettings& settings) {
         const Duration limit = GetOptionValue("--deadline", ParseDuration(text));
         settings.set_deadline_unix_ms(limit == 0s ? 0 : GetUnixMilliseconds() + (limit / 1ms));
       });
-  command.add_flag_function(
-      "--require-peers,!--no-require-peers",
-      [&](int64_t count) { settings.set_require_peers(count > 0); },
-      "Do not move a VM while one of its peers is unreachable");
+  command
+      .add_flag_function(
+          "--require-peers,!--no-require-peers",
+          [&](int64_t count) { settings.set_require_peers(count > 0); },
+          "Do not move a VM while one of its peers is unreachable")
+      ->multi_option_policy(CLI::MultiOptionPolicy::Throw);
   command.add_option_function<uint32_t>(
       "--max-aborts", [&](uint32_t count) { settings.set_max_aborts(count); },
       "Stop a host after this many aborts in a row; 0 for no limit (default: 20)");
@@ -91,42 +90,12 @@ void AddSettingsOptions(CLI::App& command, v1::DrainSettings& settings) {
                   });
 }
 
-absl::StatusOr<v1::DrainList> GetDrains(ClusterClient& client, uint64_t id) {
-  v1::GetDrainsRequest request;
-  request.set_id(id);
-  request.set_include_vms(true);
-  return client.CallAnyHost<v1::DrainList>(request);
-}
-
-// Outlasts an outage of the directory or of any host, but not the deadline.
-absl::StatusOr<v1::DrainStatus> WaitForDrain(ClusterClient& client, uint64_t id,
-                                             v1::DrainSettings settings) {
-  DrainProgressDisplay display;
-  for (Duration interval = kFirstPollInterval;;
-       interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
-    std::this_thread::sleep_for(interval);
-    const absl::StatusOr<v1::DrainList> list = GetDrains(client, id);
-    if (!list.ok()) {
-      if (!IsRetryable(list.status()) || HasDeadlinePassed(settings, GetUnixMilliseconds())) {
-        return list.status();
-      }
-      display.PrintOnce(
-          fmt::format("still waiting; no status: {}", std::string(list.status().message())));
-      continue;
-    }
-    const v1::DrainStatus& status = list->drains(0);
-    settings = status.settings();
-    display.Show(status);
-    if (!HasEnded(status)) continue;
-    display.Clear();
-    return status;
-  }
-}
-
 absl::StatusOr<int> RunDryRun(ClusterClient& client, const DrainArguments& arguments,
                               bool is_json) {
-  const auto plan = client.CallAnyHost<v1::DrainPlan>(arguments.GetStartRequest());
+  auto plan = client.CallAnyHost<v1::DrainPlan>(arguments.GetStartRequest());
   if (!plan.ok()) return plan.status();
+  // A host of version 0.4.0 omits this check.
+  CheckPlanDeadline(arguments.settings, GetUnixMilliseconds(), *plan);
   if (is_json) {
     PrintJson(ConvertToJson(*plan));
   } else {
@@ -135,84 +104,58 @@ absl::StatusOr<int> RunDryRun(ClusterClient& client, const DrainArguments& argum
   return plan->fits() ? kExitSuccess : kExitFailure;
 }
 
-absl::Status CreateLossError(const std::vector<v1::VmInfo>& lost_vms) {
-  std::map<std::string, int> counts;
-  for (const v1::VmInfo& vm : lost_vms) ++counts[vm.host()];
-  std::vector<std::string> parts;
-  parts.reserve(counts.size());
-  for (const auto& [host, count] : counts) parts.push_back(fmt::format("{} on {}", count, host));
-  return absl::DataLossError(fmt::format(
-      "VMs were lost with a host that was fenced or restarted: {}; 'cutover vm list' shows them",
-      fmt::join(parts, ", ")));
-}
-
-absl::StatusOr<int> ReportEnd(const v1::DrainStatus& status,
-                              const absl::StatusOr<std::vector<v1::VmInfo>>& lost_vms,
-                              bool is_json) {
-  if (is_json) {
-    nlohmann::ordered_json json = ConvertToJson(status);
-    json["lost_vms"] = lost_vms.ok() ? nlohmann::ordered_json::array() : nlohmann::ordered_json();
-    for (const v1::VmInfo& vm : lost_vms.value_or(std::vector<v1::VmInfo>())) {
-      json["lost_vms"].push_back({{"name", vm.spec().name()}, {"host", vm.host()}});
-    }
-    PrintJson(json);
-  } else {
-    PrintStatus(status);
-  }
-  if (lost_vms.ok() && !lost_vms->empty()) return CreateLossError(*lost_vms);
-  if (status.state() == v1::DRAIN_STATE_COMPLETED) {
-    if (lost_vms.ok()) return kExitSuccess;
-    return absl::UnavailableError(
-        fmt::format("drain {} has completed, but the check for lost VMs failed: {}", status.id(),
-                    std::string(lost_vms.status().message())));
-  }
-  return absl::AbortedError(
-      status.state() == v1::DRAIN_STATE_CANCELLED
-          ? fmt::format("drain {} was cancelled before every host was drained", status.id())
-          : fmt::format("drain {0} has not finished; continue it with 'cutover drain resume {0}'",
-                        status.id()));
-}
-
 absl::StatusOr<int> RunDrain(ClusterClient& client, const DrainArguments& arguments, bool is_json) {
   if (arguments.hosts.empty() && arguments.racks.empty()) {
     return absl::InvalidArgumentError("name the hosts to drain, or pass --rack N");
   }
   if (arguments.is_dry_run) return RunDryRun(client, arguments, is_json);
-  const auto initial_hosts = client.CallAnyHost<v1::ListHostsReply>(v1::ListHostsRequest());
-  if (!initial_hosts.ok()) return initial_hosts.status();
-  const auto started = client.SendCommand<v1::StartDrainResponse>(arguments.GetStartRequest());
-  if (!started.ok()) return started.status();
-  const std::string message =
-      fmt::format("{} drain {}", started->was_joined() ? "joined" : "started", started->id());
-  if (!arguments.is_detached) {
-    std::cerr << message + "; it continues if this command is interrupted\n";
-    const auto status = WaitForDrain(client, started->id(), arguments.settings);
-    if (!status.ok()) return status.status();
-    return ReportEnd(*status, FindLostVms(client, *status, *initial_hosts), is_json);
-  }
+  if (arguments.is_detached) return RunDetachedDrain(client, arguments.GetStartRequest(), is_json);
+  return RunDrainToEnd(client, arguments.GetStartRequest(), is_json);
+}
+
+absl::StatusOr<int> PrintDrains(const absl::StatusOr<v1::DrainList>& list, bool is_json,
+                                void (*print_text)(const v1::DrainList&)) {
+  if (!list.ok()) return list.status();
   if (is_json) {
-    PrintJson({{"id", started->id()}, {"was_joined", started->was_joined()}});
+    nlohmann::ordered_json drains = nlohmann::ordered_json::array();
+    for (const v1::DrainStatus& status : list->drains()) drains.push_back(ConvertToJson(status));
+    PrintJson(drains);
+  } else if (list->drains().empty()) {
+    std::cout << "no drain has been started\n";
   } else {
-    std::cout << message << '\n';
+    print_text(*list);
   }
   return kExitSuccess;
 }
 
 absl::StatusOr<int> RunStatus(ClusterClient& client, const DrainArguments& arguments,
                               bool is_json) {
-  const absl::StatusOr<v1::DrainList> list = GetDrains(client, arguments.id);
-  if (!list.ok()) return list.status();
-  if (is_json) {
-    nlohmann::ordered_json drains = nlohmann::ordered_json::array();
-    for (const v1::DrainStatus& status : list->drains()) drains.push_back(ConvertToJson(status));
-    PrintJson(drains);
-    return kExitSuccess;
-  }
-  if (list->drains().empty()) std::cout << "no drain has been started\n";
-  for (const v1::DrainStatus& status : list->drains()) {
-    if (&status != &list->drains(0)) std::cout << '\n';
-    PrintStatus(status);
-  }
+  v1::GetDrainsRequest request;
+  request.set_id(arguments.id);
+  request.set_include_vms(true);
+  return PrintDrains(client.CallAnyHost<v1::DrainList>(request), is_json,
+                     [](const v1::DrainList& list) {
+                       for (const v1::DrainStatus& status : list.drains()) {
+                         if (&status != &list.drains(0)) std::cout << '\n';
+                         PrintStatus(status);
+                       }
+                     });
+}
+
+absl::StatusOr<int> RunList(ClusterClient& client, const DrainArguments& /*arguments*/,
+                            bool is_json) {
+  return PrintDrains(client.CallAnyHost<v1::DrainList>(v1::ListDrainsRequest()), is_json,
+                     PrintDrainTable);
+}
+
+absl::StatusOr<int> RunReport(ClusterClient& client, const DrainArguments& arguments,
+                              bool is_json) {
+  CUTOVER_RETURN_IF_ERROR(CheckHtmlFile(arguments.html_file));
+  v1::GetDrainReportRequest request;
+  request.set_id(arguments.id);
+  const auto report = client.CallAnyHost<v1::DrainReport>(request);
+  if (!report.ok()) return report.status();
+  CUTOVER_RETURN_IF_ERROR(PrintDrainReport(*report, is_json, arguments.html_file));
   return kExitSuccess;
 }
 
@@ -231,7 +174,7 @@ DrainHandler CreateUpdateHandler(v1::UpdateDrainsRequest::Action action, std::st
     request.set_id(arguments.id);
     request.set_action(action);
     *request.mutable_settings() = arguments.settings;
-    const auto reply = client.SendCommand<v1::UpdateDrainsResponse>(request);
+    const auto reply = SendConfirmedCommand<v1::UpdateDrainsResponse>(client, request);
     if (!reply.ok()) return reply.status();
     if (is_json) {
       PrintJson({{"ids", std::vector<uint64_t>(reply->ids().begin(), reply->ids().end())}});
@@ -263,8 +206,10 @@ void AddDrainCommands(CommandTree& tree) {
       ->allow_extra_args(false)
       ->type_name("N");
   drain.add_flag("--dry-run", arguments->is_dry_run,
-                 "Show where the VMs would go, and change nothing; exit 1 if they do not fit");
-  drain.add_flag("--detach", arguments->is_detached, "Start the drain and return");
+                 "Show where the VMs would go, and change nothing; exit 1 if they do not fit, or "
+                 "would miss the deadline");
+  drain.add_flag("--detach", arguments->is_detached, "Return once each host has started")
+      ->excludes("--dry-run");
   drain.add_flag("--minimize-moves", arguments->minimizes_moves,
                  "Send more VMs to patched hosts, even if the drain takes up to 4 times as long");
   AddSettingsOptions(drain, arguments->settings);
@@ -275,16 +220,30 @@ void AddDrainCommands(CommandTree& tree) {
         ->check(CLI::PositiveNumber);
     return command;
   };
+  add_command(drain, {"list", "List the active and the recent drains", "cutover drain list"},
+              RunList);
+  CLI::App& report = add_command(drain,
+                                 {"report", "Show a drain's duration, losses and guest pauses",
+                                  "cutover drain report 3 --html drain.html"},
+                                 RunReport);
+  report.add_option("ID", arguments->id, "The drain")->check(CLI::PositiveNumber)->required();
+  report
+      .add_option("--html", arguments->html_file,
+                  "Also write the report as one self-contained page")
+      ->type_name("FILE");
   using Request = v1::UpdateDrainsRequest;
   add_subcommand({"status", "Show each host's state and why each VM waits", "cutover drain status"},
                  RunStatus);
   add_subcommand(
       {"pause", "Stop copying memory; handoffs in progress finish", "cutover drain pause"},
       CreateUpdateHandler(Request::ACTION_PAUSE, "paused"));
-  AddSettingsOptions(add_subcommand({"resume", "Continue a paused, stopped or expired drain",
-                                     "cutover drain resume --deadline 10m"},
-                                    CreateUpdateHandler(Request::ACTION_RESUME, "resumed")),
-                     arguments->settings);
+  AddSettingsOptions(
+      add_subcommand(
+          {"resume",
+           "Continue a paused, stopped or expired drain; an expired deadline starts again",
+           "cutover drain resume --deadline 10m"},
+          CreateUpdateHandler(Request::ACTION_RESUME, "resumed")),
+      arguments->settings);
   add_subcommand({"cancel", "Abort the migrations and end the drain", "cutover drain cancel"},
                  CreateUpdateHandler(Request::ACTION_CANCEL, "cancelled; its hosts stay cordoned"));
   AddSettingsOptions(add_subcommand({"update", "Change the settings of a running drain",

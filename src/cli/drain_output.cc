@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,6 +12,8 @@
 
 #include "base/units.h"
 #include "cli/output.h"
+#include "daemon/wall_clock.h"
+#include "drain/drain_status.h"
 
 namespace cutover {
 namespace {
@@ -34,10 +37,53 @@ std::string FormatMilliseconds(uint64_t duration_ms) {
   return FormatDuration(std::chrono::milliseconds(duration_ms));
 }
 
+std::string FormatTime(int64_t unix_ms) {
+  return fmt::format("{:%F %T} UTC", fmt::gmtime(static_cast<time_t>(unix_ms / 1000)));
+}
+
+// The rate that a host's estimate rests on; 0 while it is not copying.
+uint64_t GetBytesPerSecond(const v1::HostDrainStatus& host) {
+  const v1::DrainProgress& progress = host.progress();
+  if (host.state() != v1::HOST_DRAIN_STATE_DRAINING || progress.estimated_remaining_ms() == 0)
+    return 0;
+  return progress.remaining_bytes() * 1000 / progress.estimated_remaining_ms();
+}
+
+std::string FormatLimits(const v1::DrainSettings& settings) {
+  std::string deadline = "none";
+  if (settings.deadline_unix_ms() != 0) {
+    const int64_t left_ms = settings.deadline_unix_ms() - GetUnixMilliseconds();
+    deadline = fmt::format("{} ({})", FormatTime(settings.deadline_unix_ms()),
+                           left_ms > 0 ? "in " + FormatMilliseconds(left_ms) : "passed");
+  }
+  const uint64_t bandwidth = settings.bandwidth_bytes_per_second();
+  return fmt::format("limits for each host: {} in flight, bandwidth {}{}\ndeadline: {}",
+                     settings.max_in_flight(),
+                     bandwidth == 0 ? "as configured" : FormatRate(bandwidth),
+                     settings.require_peers() ? ", peers required" : "", deadline);
+}
+
+std::string FormatDeadlineWarning(const v1::DrainStatus& status) {
+  const auto slowest = std::ranges::max_element(status.hosts(), {}, [](const auto& host) {
+    return host.progress().estimated_remaining_ms();
+  });
+  return fmt::format("warning: at its present rate, host {} will miss the deadline",
+                     slowest->name());
+}
+
+Json ConvertLostVms(const v1::DrainStatus& status) {
+  if (!status.is_loss_checked()) return nullptr;
+  Json vms = Json::array();
+  for (const v1::LostVm& vm : status.lost_vms())
+    vms.push_back({{"name", vm.name()}, {"host", vm.host()}});
+  return vms;
+}
+
 Json ConvertProgress(const v1::DrainProgress& progress) {
   return {
       {"moved_vm_count", progress.moved_vm_count()},
       {"remaining_vm_count", progress.remaining_vm_count()},
+      {"lost_vm_count", progress.lost_vm_count()},
       {"in_flight_count", progress.in_flight_count()},
       {"failed_attempt_count", progress.failed_attempt_count()},
       {"moved_bytes", progress.moved_bytes()},
@@ -69,6 +115,7 @@ Json ConvertHost(const v1::HostDrainStatus& host) {
           {"state", cutover::GetStateName(host.state())},
           {"safe_to_reboot", host.safe_to_reboot()},
           {"detail", host.detail()},
+          {"bytes_per_second", GetBytesPerSecond(host)},
           {"progress", ConvertProgress(host.progress())},
           {"vms", std::move(vms)}};
 }
@@ -102,7 +149,9 @@ Json ConvertToJson(const v1::DrainStatus& status) {
           {"start_unix_ms", status.start_unix_ms()},
           {"settings", status.has_settings() ? ConvertSettings(status.settings()) : Json()},
           {"progress", ConvertProgress(status.progress())},
-          {"hosts", std::move(hosts)}};
+          {"will_miss_deadline", status.will_miss_deadline()},
+          {"hosts", std::move(hosts)},
+          {"lost_vms", ConvertLostVms(status)}};
 }
 
 Json ConvertToJson(const v1::DrainPlan& plan) {
@@ -111,6 +160,7 @@ Json ConvertToJson(const v1::DrainPlan& plan) {
           {"total_bytes", plan.total_bytes()},
           {"estimated_ms", plan.estimated_ms()},
           {"is_bandwidth_assumed", plan.is_bandwidth_assumed()},
+          {"will_miss_deadline", plan.will_miss_deadline()},
           {"moves", ConvertMoves(plan.moves())},
           {"blockers", ConvertMoves(plan.blockers())}};
 }
@@ -122,7 +172,8 @@ std::string FormatSummary(const v1::DrainStatus& status) {
       GetStateName(status.state()),
       std::ranges::count(status.hosts(), v1::HOST_DRAIN_STATE_DRAINED, &v1::HostDrainStatus::state),
       status.hosts_size(), progress.moved_vm_count(),
-      progress.moved_vm_count() + progress.remaining_vm_count());
+      progress.moved_vm_count() + progress.remaining_vm_count() + progress.lost_vm_count());
+  if (progress.lost_vm_count() > 0) line += fmt::format(", {} lost", progress.lost_vm_count());
   if (progress.in_flight_count() > 0) {
     line += fmt::format(", {} in flight", progress.in_flight_count());
   }
@@ -137,6 +188,7 @@ std::string FormatSummary(const v1::DrainStatus& status) {
 
 std::vector<std::string> ListProblems(const v1::DrainStatus& status) {
   std::vector<std::string> lines;
+  if (status.will_miss_deadline()) lines.push_back(FormatDeadlineWarning(status));
   for (const v1::HostDrainStatus& host : status.hosts()) {
     const bool is_expected = host.state() == v1::HOST_DRAIN_STATE_PENDING ||
                              host.state() == v1::HOST_DRAIN_STATE_DRAINING;
@@ -159,23 +211,48 @@ std::vector<std::string> ListProblems(const v1::DrainStatus& status) {
 }
 
 void PrintStatus(const v1::DrainStatus& status) {
-  Table hosts = {{"HOST", "STATE", "SAFE_TO_REBOOT", "MOVED", "LEFT", "DETAIL"}};
+  Table hosts = {{"HOST", "STATE", "SAFE_TO_REBOOT", "MOVED", "LEFT", "LOST", "RATE", "DETAIL"}};
   Table vms = {{"VM", "HOST", "MEMORY", "WAITING", "DESTINATION", "FAILURES", "DETAIL"}};
   for (const v1::HostDrainStatus& host : status.hosts()) {
     hosts.push_back({host.name(), GetStateName(host.state()), host.safe_to_reboot() ? "yes" : "no",
                      fmt::to_string(host.progress().moved_vm_count()),
-                     fmt::to_string(host.progress().remaining_vm_count()), host.detail()});
+                     fmt::to_string(host.progress().remaining_vm_count()),
+                     fmt::to_string(host.progress().lost_vm_count()),
+                     GetBytesPerSecond(host) == 0 ? "-" : FormatRate(GetBytesPerSecond(host)),
+                     host.detail()});
     for (const v1::VmDrainStatus& vm : host.vms()) {
       vms.push_back({vm.name(), host.name(), FormatSize(vm.memory_bytes()),
                      GetReasonName(vm.wait_reason()), vm.destination(),
                      fmt::to_string(vm.failure_count()), vm.wait_detail()});
     }
   }
-  std::cout << FormatSummary(status) << "\n\n";
-  PrintTable(hosts);
-  if (vms.size() == 1) return;
-  std::cout << '\n';
-  PrintTable(vms);
+  Table lost_vms = {{"LOST_VM", "HOST"}};
+  for (const v1::LostVm& vm : status.lost_vms()) lost_vms.push_back({vm.name(), vm.host()});
+  std::cout << FormatSummary(status) << '\n';
+  if (status.has_settings() && !IsFinal(status.state()))
+    std::cout << FormatLimits(status.settings()) << '\n';
+  if (status.will_miss_deadline()) std::cout << FormatDeadlineWarning(status) << '\n';
+  if (!status.is_loss_checked())
+    std::cout << "whether VMs were lost is unknown; see 'cutover vm list --state lost'\n";
+  for (const Table* table : {&hosts, &vms, &lost_vms}) {
+    if (table->size() == 1) continue;
+    std::cout << '\n';
+    PrintTable(*table);
+  }
+}
+
+void PrintDrainTable(const v1::DrainList& list) {
+  Table rows = {{"ID", "STATE", "STARTED", "MOVED", "LEFT", "LOST", "HOSTS"}};
+  for (const v1::DrainStatus& drain : list.drains()) {
+    const v1::DrainProgress& progress = drain.progress();
+    std::string hosts = drain.hosts().empty() ? "" : drain.hosts(0).name();
+    if (drain.hosts_size() > 1) hosts += fmt::format(" and {} more", drain.hosts_size() - 1);
+    rows.push_back({fmt::to_string(drain.id()), GetStateName(drain.state()),
+                    FormatTime(drain.start_unix_ms()), fmt::to_string(progress.moved_vm_count()),
+                    fmt::to_string(progress.remaining_vm_count()),
+                    fmt::to_string(progress.lost_vm_count()), hosts});
+  }
+  PrintTable(rows);
 }
 
 void PrintPlan(const v1::DrainPlan& plan) {
@@ -191,13 +268,14 @@ void PrintPlan(const v1::DrainPlan& plan) {
     PrintTable(moves);
     std::cout << '\n';
   }
-  if (!plan.fits()) {
+  if (!plan.blockers().empty()) {
     std::cout << fmt::format("The drain does not fit: {} of {} VMs have no destination.\n",
                              plan.blockers_size(), moves.size() - 1);
     return;
   }
-  std::cout << fmt::format("The drain fits: {} VMs ({}) leave {} hosts in about {}{}.\n",
-                           plan.moves_size(), FormatSize(plan.total_bytes()), plan.hosts_size(),
+  std::cout << fmt::format("The drain {}: {} VMs ({}) leave {} hosts in about {}{}.\n",
+                           plan.fits() ? "fits" : "does not fit its deadline", plan.moves_size(),
+                           FormatSize(plan.total_bytes()), plan.hosts_size(),
                            FormatMilliseconds(plan.estimated_ms()),
                            plan.is_bandwidth_assumed() ? ", assuming 10 Gbit/s links" : "");
 }

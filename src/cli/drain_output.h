@@ -22,6 +22,7 @@ std::string GetStateName(v1::HostDrainState state);
 
 // These print tables to standard output.
 void PrintStatus(const v1::DrainStatus& status);
+void PrintDrainTable(const v1::DrainList& list);
 void PrintPlan(const v1::DrainPlan& plan);
 
 }  // namespace cutover

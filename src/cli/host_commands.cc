@@ -6,8 +6,10 @@
 #include "base/units.h"
 #include "cli/cluster_handler.h"
 #include "cli/commands.h"
+#include "client/confirmed_command.h"
 #include "client/host_operations.h"
 #include "directory/names.h"
+#include "drain/drain_client.h"
 
 namespace cutover {
 namespace {
@@ -58,6 +60,12 @@ absl::StatusOr<int> RunList(ClusterClient& client, const HostFilter& filter, boo
   return kExitSuccess;
 }
 
+HostNames ListNames(const std::vector<HostReport>& hosts) {
+  HostNames names;
+  for (const HostReport& host : hosts) names.push_back(host.status.info().name());
+  return names;
+}
+
 // Prints what happened to each host, and returns the worst exit status.
 int PrintResults(const HostNames& names, const std::vector<absl::Status>& results,
                  const std::string& action, bool is_json) {
@@ -74,26 +82,44 @@ int PrintResults(const HostNames& names, const std::vector<absl::Status>& result
   return exit_status;
 }
 
-absl::StatusOr<int> RunCordon(ClusterClient& client, const HostNames& names, bool is_cordoned,
+absl::StatusOr<int> RunCordon(ClusterClient& client, const HostFilter& filter, bool is_cordoned,
                               bool is_json) {
-  v1::SetCordonRequest request;
+  HostNames names = filter.names;
+  for (const std::string& name : names) CUTOVER_RETURN_IF_ERROR(ValidateName("host", name));
+  if (!filter.racks.empty()) {
+    const absl::StatusOr<std::vector<HostReport>> hosts = SelectHosts(client, filter);
+    if (!hosts.ok()) return hosts.status();
+    names = ListNames(*hosts);
+  }
+  CUTOVER_RETURN_IF_ERROR(
+      SendConfirmedCommand<v1::SetCordonReply>(client, CreateCordonRequest(names, is_cordoned))
+          .status());
+  return PrintResults(names, std::vector<absl::Status>(names.size()),
+                      is_cordoned ? "cordoned" : "uncordoned", is_json);
+}
+
+absl::StatusOr<int> RunRemove(ClusterClient& client, const HostNames& names, bool is_json) {
+  v1::RemoveHostsRequest request;
   for (const std::string& name : names) {
     CUTOVER_RETURN_IF_ERROR(ValidateName("host", name));
     request.add_hosts(name);
   }
-  request.set_is_cordoned(is_cordoned);
-  CUTOVER_RETURN_IF_ERROR(client.SendCommand<v1::SetCordonReply>(request).status());
-  return PrintResults(names, std::vector<absl::Status>(names.size()),
-                      is_cordoned ? "cordoned" : "uncordoned", is_json);
+  CUTOVER_RETURN_IF_ERROR(client.SendCommand<v1::RemoveHostsReply>(request).status());
+  return PrintResults(names, std::vector<absl::Status>(names.size()), "removed", is_json);
 }
 
 absl::StatusOr<int> RunFence(ClusterClient& client, const HostNames& names, bool is_json) {
   // A fence is permanent, so a mistyped name stops the whole command.
   const absl::StatusOr<std::vector<HostReport>> hosts = ListHosts(client, {.names = names});
   if (!hosts.ok()) return hosts.status();
-  HostNames sorted_names;
-  for (const HostReport& host : *hosts) sorted_names.push_back(host.status.info().name());
-  return PrintResults(sorted_names, FenceHosts(client, *hosts), "fenced", is_json);
+  return PrintResults(ListNames(*hosts), FenceHosts(client, *hosts), "fenced", is_json);
+}
+
+void AddFilterOptions(CLI::App& command, HostFilter& filter) {
+  command.add_option("HOST", filter.names, "Names of hosts");
+  command.add_option("--rack", filter.racks, "The hosts of this rack; may be repeated")
+      ->type_name("N")
+      ->allow_extra_args(false);
 }
 
 void AddListCommand(CommandTree& tree, CLI::App& group) {
@@ -104,10 +130,20 @@ void AddListCommand(CommandTree& tree, CLI::App& group) {
                                       WithCluster([filter](ClusterClient& client, bool is_json) {
                                         return RunList(client, *filter, is_json);
                                       }));
-  command.add_option("HOST", filter->names, "Only these hosts");
-  command.add_option("--rack", filter->racks, "Only the hosts of this rack; may be repeated")
-      ->type_name("N")
-      ->allow_extra_args(false);
+  AddFilterOptions(command, *filter);
+}
+
+void AddCordonCommand(CommandTree& tree, CLI::App& group, const CommandSpec& spec,
+                      bool is_cordoned) {
+  auto filter = std::make_shared<HostFilter>();
+  CLI::App& command =
+      tree.AddCommand(group, spec, WithCluster([=](ClusterClient& client, bool is_json) {
+                        return RunCordon(client, *filter, is_cordoned, is_json);
+                      }));
+  AddFilterOptions(command, *filter);
+  command.callback([filter] {
+    if (filter->names.empty() && filter->racks.empty()) throw CLI::RequiredError("HOST or --rack");
+  });
 }
 
 void AddHostsCommand(
@@ -124,26 +160,25 @@ void AddHostsCommand(
 }  // namespace
 
 void AddHostCommands(CommandTree& tree) {
-  CLI::App& group = tree.AddCommand(tree.GetRoot(),
-                                    {"host", "List, cordon and fence hosts", "cutover host list"});
+  CLI::App& group = tree.AddCommand(
+      tree.GetRoot(), {"host", "List, cordon, fence and remove hosts", "cutover host list"});
   AddListCommand(tree, group);
-  AddHostsCommand(tree, group,
-                  {"cordon", "Stop hosts from taking VMs", "cutover host cordon r0h0 r0h1"},
-                  [](ClusterClient& client, const HostNames& names, bool is_json) {
-                    return RunCordon(client, names, true, is_json);
-                  });
-  AddHostsCommand(tree, group,
-                  {"uncordon", "Let hosts take VMs again, and remove them from their drains",
-                   "cutover host uncordon r0h0 r0h1"},
-                  [](ClusterClient& client, const HostNames& names, bool is_json) {
-                    return RunCordon(client, names, false, is_json);
-                  });
+  AddCordonCommand(tree, group,
+                   {"cordon", "Stop hosts from taking VMs", "cutover host cordon r0h0 r0h1"}, true);
+  AddCordonCommand(tree, group,
+                   {"uncordon", "Let hosts take VMs again, and remove them from their drains",
+                    "cutover host uncordon --rack 0"},
+                   false);
   AddHostsCommand(tree, group,
                   {"fence",
                    "Declare hosts dead, once they are powered off. Their VMs become lost. Refused "
                    "for a host that still answers",
                    "cutover host fence r0h0"},
                   RunFence);
+  AddHostsCommand(tree, group,
+                  {"remove", "Take fenced hosts out of the fleet, until they start again",
+                   "cutover host remove r0h0"},
+                  RunRemove);
 }
 
 }  // namespace cutover

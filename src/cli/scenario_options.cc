@@ -10,6 +10,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "base/check.h"
 #include "report/render.h"
 #include "report/verdict.h"
 #include "runner/tuning.h"
@@ -58,12 +59,15 @@ absl::Status CheckHtmlFile(const std::string& html_file) {
   return absl::OkStatus();
 }
 
+absl::Status WriteHtmlFile(const std::string& html_file, const std::string& page) {
+  if (!(std::ofstream(html_file) << page << std::flush)) return DescribeHtmlError(html_file);
+  return absl::OkStatus();
+}
+
 absl::StatusOr<int> PrintReport(const Report& report, bool is_json, const std::string& html_file) {
   std::cout << (is_json ? RenderJson(report) : RenderText(report, isatty(STDOUT_FILENO) == 1))
             << std::flush;
-  if (!html_file.empty() && !(std::ofstream(html_file) << RenderHtml(report) << std::flush)) {
-    return DescribeHtmlError(html_file);
-  }
+  if (!html_file.empty()) CUTOVER_RETURN_IF_ERROR(WriteHtmlFile(html_file, RenderHtml(report)));
   return GetExitStatus(report);
 }
 

@@ -25,6 +25,7 @@ CLI::Option* AddScenarioOptions(CLI::App& command, ScenarioOptions& options);
 
 // InvalidArgument if `html_file` is given and cannot be written. Call it before a long run.
 absl::Status CheckHtmlFile(const std::string& html_file);
+absl::Status WriteHtmlFile(const std::string& html_file, const std::string& page);
 
 // Prints the report as JSON or text, writes its page if `html_file` is given, and returns the exit
 // status.

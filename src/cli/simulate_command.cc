@@ -39,6 +39,8 @@ absl::StatusOr<int> SimulateSwarm(const SimulateArguments& arguments,
     replay_flags += fmt::format(" --cut {}", kCutModeNames.at(static_cast<size_t>(*cut_mode)));
   }
   if (arguments.mutation != 0) replay_flags += fmt::format(" --mutation {}", arguments.mutation);
+  if (arguments.is_tracing && context.is_json)
+    return absl::InvalidArgumentError("--json does not apply to --swarm with --trace");
   if (arguments.is_tracing) return TraceSwarm(options);
   return RunSwarmCommand(options, replay_flags, context);
 }
@@ -97,6 +99,7 @@ void AddOptions(CLI::App& command, SimulateArguments& arguments) {
   add_swarm_option("--first-seed", arguments.swarm.first_seed, 0, kMaxSeeds, "The first seed");
   add_swarm_option("--max-failures", arguments.swarm.max_failure_count, 1, UINT32_MAX,
                    "Stop once this many seeds have failed");
+  command.get_option("--max-failures")->excludes("--trace");
   add_swarm_option("--mutation", arguments.mutation, 0, static_cast<uint64_t>(Mutation::kCount) - 1,
                    "Break the safety rule with this number, to see the checkers catch it");
 }

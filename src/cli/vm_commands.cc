@@ -1,12 +1,16 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/check.h"
 #include "base/units.h"
 #include "cli/attempt_output.h"
 #include "cli/cluster_handler.h"
 #include "cli/commands.h"
+#include "cli/memory_option.h"
+#include "client/host_operations.h"
 #include "client/vm_operations.h"
 #include "directory/names.h"
 #include "hypervisor/guest_memory.h"
@@ -23,6 +27,12 @@ struct CreateArguments {
   std::string memory;
   std::string anti_affinity_group;
   std::string pool;
+};
+
+// An empty list selects every VM.
+struct VmFilter {
+  HostFilter hosts;
+  std::vector<std::string> states;
 };
 
 ordered_json FormatVm(const v1::VmInfo& vm) {
@@ -64,10 +74,8 @@ absl::StatusOr<int> PrintVm(const absl::StatusOr<v1::VmInfo>& vm, bool is_json) 
 
 absl::StatusOr<int> RunCreate(ClusterClient& client, const CreateArguments& arguments,
                               bool is_json) {
-  const absl::StatusOr<uint64_t> size_bytes = ParseSize(arguments.memory);
-  if (!size_bytes.ok()) {
-    return absl::InvalidArgumentError("--memory: " + std::string(size_bytes.status().message()));
-  }
+  const absl::StatusOr<uint64_t> size_bytes = ParseMemoryOption("--memory", arguments.memory);
+  if (!size_bytes.ok()) return size_bytes.status();
   if (*size_bytes == 0 || *size_bytes > kMaxVmMemoryBytes) {
     return absl::InvalidArgumentError(fmt::format("--memory: {} is not above 0 and at most {}",
                                                   arguments.memory, FormatSize(kMaxVmMemoryBytes)));
@@ -80,8 +88,25 @@ absl::StatusOr<int> RunCreate(ClusterClient& client, const CreateArguments& argu
   return PrintVm(CreateVm(client, spec, arguments.host), is_json);
 }
 
-absl::StatusOr<int> RunList(ClusterClient& client, bool is_json) {
-  const absl::StatusOr<std::vector<v1::VmInfo>> vms = ListVms(client);
+absl::StatusOr<std::vector<v1::VmInfo>> SelectVms(ClusterClient& client, const VmFilter& filter) {
+  std::set<std::string> host_names;
+  if (!filter.hosts.names.empty() || !filter.hosts.racks.empty()) {
+    const absl::StatusOr<std::vector<HostReport>> hosts = SelectHosts(client, filter.hosts);
+    if (!hosts.ok()) return hosts.status();
+    for (const HostReport& host : *hosts) host_names.insert(host.status.info().name());
+  }
+  absl::StatusOr<std::vector<v1::VmInfo>> vms = ListVms(client);
+  if (!vms.ok()) return vms;
+  std::erase_if(*vms, [&](const v1::VmInfo& vm) {
+    return (!host_names.empty() && !host_names.contains(vm.host())) ||
+           (!filter.states.empty() &&
+            std::ranges::count(filter.states, GetEnumName(vm.state())) == 0);
+  });
+  return vms;
+}
+
+absl::StatusOr<int> RunList(ClusterClient& client, const VmFilter& filter, bool is_json) {
+  const absl::StatusOr<std::vector<v1::VmInfo>> vms = SelectVms(client, filter);
   if (!vms.ok()) return vms.status();
   if (is_json) {
     ordered_json list = ordered_json::array();
@@ -149,6 +174,21 @@ void AddCreateCommand(CommandTree& tree, CLI::App& group) {
       ->type_name("NAME");
 }
 
+void AddListCommand(CommandTree& tree, CLI::App& group) {
+  auto filter = std::make_shared<VmFilter>();
+  CLI::App& command = tree.AddCommand(
+      group,
+      {"list", "List the VMs", "cutover vm list --json\ncutover vm list --rack 3 --state lost"},
+      WithCluster([filter](ClusterClient& client, bool is_json) {
+        return RunList(client, *filter, is_json);
+      }));
+  command.add_option("--host", filter->hosts.names, "Only the VMs of these hosts")
+      ->type_name("HOST");
+  command.add_option("--rack", filter->hosts.racks, "Only the VMs of these racks")->type_name("N");
+  command.add_option("--state", filter->states, "Only the VMs in these states")
+      ->transform(CLI::IsMember({"running", "migrating", "suspended", "lost"}, CLI::ignore_case));
+}
+
 void AddNamedCommand(CommandTree& tree, CLI::App& group, const CommandSpec& spec,
                      absl::StatusOr<int> (*run)(ClusterClient&, const std::string&, bool)) {
   auto name = std::make_shared<std::string>();
@@ -165,7 +205,7 @@ void AddVmCommands(CommandTree& tree) {
   CLI::App& group =
       tree.AddCommand(tree.GetRoot(), {"vm", "Create, inspect and destroy VMs", "cutover vm list"});
   AddCreateCommand(tree, group);
-  tree.AddCommand(group, {"list", "List the VMs", "cutover vm list --json"}, WithCluster(RunList));
+  AddListCommand(tree, group);
   AddNamedCommand(tree, group, {"show", "Show a VM's host, epoch and state", "cutover vm show web"},
                   RunShow);
   AddNamedCommand(

@@ -22,6 +22,11 @@ ClusterConfig ShuffleEndpoints(ClusterConfig config) {
 
 }  // namespace
 
+absl::Status DescribeCommandError(const absl::Status& error) {
+  if (!IsRetryable(error)) return error;
+  return absl::UnavailableError("the result is unknown: " + std::string(error.message()));
+}
+
 absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::Open(
     const std::filesystem::path& directory) {
   absl::StatusOr<ClusterConfig> config = LoadClusterConfig(directory);
@@ -44,8 +49,6 @@ ClusterClient::ClusterClient(std::filesystem::path directory, ClusterConfig conf
 
 absl::StatusOr<uint64_t> ClusterClient::GetLogSegment() {
   const auto reply = CallAnyHost<v1::GetLogSegmentReply>(v1::GetLogSegmentRequest());
-  // An upgrade drains the hosts of the earlier version, so commands must work through them.
-  if (absl::IsUnimplemented(reply.status())) return 0;
   if (!reply.ok()) return reply.status();
   return reply->log_segment();
 }

@@ -18,6 +18,9 @@ namespace cutover {
 // How long a command waits for some host and the directory to answer.
 inline constexpr Duration kDefaultCallTimeout = 10s;
 
+// Says that the result is unknown if `error` is retryable, since the command may still take effect.
+absl::Status DescribeCommandError(const absl::Status& error);
+
 // An operator's connection to a cluster. Used by one thread, which blocks.
 class ClusterClient {
  public:
@@ -53,14 +56,22 @@ class ClusterClient {
   // once.
   template <typename Reply, typename Request>
   absl::StatusOr<Reply> SendCommand(Request request) {
+    if (absl::Status status = IdentifyCommand(request); !status.ok()) return status;
+    absl::StatusOr<Reply> reply = CallAnyHost<Reply>(request);
+    if (!reply.ok()) return DescribeCommandError(reply.status());
+    return reply;
+  }
+
+  // Sets `request_id` and `log_segment`.
+  template <typename Request>
+  absl::Status IdentifyCommand(Request& request) {
     const absl::StatusOr<uint64_t> log_segment = GetLogSegment();
     if (!log_segment.ok()) return log_segment.status();
     request.set_request_id(DrawRandomId());
     request.set_log_segment(*log_segment);
-    return CallAnyHost<Reply>(request);
+    return absl::OkStatus();
   }
 
-  // 0 if the host that answers is older than the command log.
   absl::StatusOr<uint64_t> GetLogSegment();
 
  private:

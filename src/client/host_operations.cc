@@ -44,6 +44,15 @@ void RunOnThreads(ClusterClient& client, size_t thread_count,
   task(client.GetRpc(), 0);
 }
 
+void CompareWithRecord(const v1::HostStatus& record, HostReport& host) {
+  host.is_pending = host.status.has_directive_generation() &&
+                    host.status.directive_generation() < record.directive_generation();
+  // A host of version 0.4.0 does not check that its cordon is the latest.
+  if (!host.status.has_directive_generation() && (!record.is_cordoned() || record.is_draining())) {
+    host.status.set_safe_to_reboot(false);
+  }
+}
+
 // Returns the hosts that are worth a second call.
 std::vector<HostReport*> QueryOnce(RpcClient& rpc, const v1::GetHostStatusRequest& request,
                                    bool is_client_busy, const std::vector<HostReport*>& hosts) {
@@ -89,6 +98,7 @@ absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const
 std::string_view HostReport::GetState() const {
   if (status.info().is_fenced()) return "fenced";
   if (!is_reachable) return "unreachable";
+  if (is_pending) return "pending";
   return status.is_cordoned() ? "cordoned" : "ready";
 }
 
@@ -106,16 +116,19 @@ void QueryHosts(ClusterClient& client, const v1::GetHostStatusRequest& request,
   });
 }
 
-absl::StatusOr<std::vector<HostReport>> ListHosts(ClusterClient& client, const HostFilter& filter) {
+absl::StatusOr<std::vector<HostReport>> SelectHosts(ClusterClient& client,
+                                                    const HostFilter& filter) {
   const auto reply = client.CallAnyHost<v1::ListHostsReply>(v1::ListHostsRequest());
   if (!reply.ok()) return reply.status();
   std::set<std::string> unmatched_names(filter.names.begin(), filter.names.end());
+  std::set<uint32_t> empty_racks(filter.racks.begin(), filter.racks.end());
   const bool selects_all = filter.names.empty() && filter.racks.empty();
   std::vector<HostReport> hosts;
   for (const v1::HostStatus& status : reply->hosts()) {
     const v1::HostInfo& info = status.info();
     const bool is_named = unmatched_names.erase(info.name()) > 0;
     const bool is_in_rack = info.has_rack() && std::ranges::count(filter.racks, info.rack()) > 0;
+    if (is_in_rack) empty_racks.erase(info.rack());
     if (selects_all || is_named || is_in_rack) hosts.push_back({status});
   }
   if (!unmatched_names.empty()) {
@@ -123,7 +136,18 @@ absl::StatusOr<std::vector<HostReport>> ListHosts(ClusterClient& client, const H
     if (absl::Status status = ValidateName("host", name); !status.ok()) return status;
     return absl::NotFoundError(fmt::format("no host is named {}", name));
   }
+  if (!empty_racks.empty())
+    return absl::NotFoundError(fmt::format("rack {} has no hosts", *empty_racks.begin()));
+  return hosts;
+}
+
+absl::StatusOr<std::vector<HostReport>> ListHosts(ClusterClient& client, const HostFilter& filter) {
+  const absl::StatusOr<std::vector<HostReport>> records = SelectHosts(client, filter);
+  if (!records.ok()) return records.status();
+  std::vector<HostReport> hosts = *records;
   QueryHosts(client, filter.request, hosts);
+  for (size_t index = 0; index < hosts.size(); ++index)
+    CompareWithRecord((*records)[index].status, hosts[index]);
   return hosts;
 }
 

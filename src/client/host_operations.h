@@ -15,10 +15,12 @@ struct HostReport {
   // From the host itself if it is reachable, and otherwise from the directory.
   v1::HostStatus status;
   bool is_reachable = false;
+  // It is reachable, and does not yet enforce the latest cordon or drain command.
+  bool is_pending = false;
   // Why a host that is not fenced is unreachable.
   std::string error;
 
-  // "fenced", "unreachable", "cordoned" or "ready": the first that applies.
+  // "fenced", "unreachable", "pending", "cordoned" or "ready": the first that applies.
   std::string_view GetState() const;
 };
 
@@ -30,8 +32,12 @@ struct HostFilter {
   v1::GetHostStatusRequest request;
 };
 
-// In ascending order of name. A host that is silent for a second is unreachable. NotFound for an
-// unknown name.
+// What the directory says of the hosts, in ascending order of name. NotFound for an unknown name or
+// an empty rack.
+absl::StatusOr<std::vector<HostReport>> SelectHosts(ClusterClient& client,
+                                                    const HostFilter& filter);
+
+// SelectHosts, then QueryHosts. A host that is silent for a second is unreachable.
 absl::StatusOr<std::vector<HostReport>> ListHosts(ClusterClient& client,
                                                   const HostFilter& filter = {});
 

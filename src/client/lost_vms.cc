@@ -17,10 +17,10 @@ namespace {
 constexpr Duration kSuspensionTimeout = 30s;
 constexpr Duration kPollInterval = 100ms;
 
-std::map<std::string, uint64_t> GetIncarnations(const v1::ListHostsReply& hosts) {
+std::map<std::string, uint64_t> GetLiveIncarnations(const v1::ListHostsReply& hosts) {
   std::map<std::string, uint64_t> incarnations;
   for (const v1::HostStatus& host : hosts.hosts()) {
-    incarnations[host.info().name()] = host.info().incarnation();
+    if (!host.info().is_fenced()) incarnations[host.info().name()] = host.info().incarnation();
   }
   return incarnations;
 }
@@ -49,21 +49,29 @@ absl::StatusOr<std::vector<v1::VmInfo>> WaitForLostVms(ClusterClient& client,
 
 }  // namespace
 
-absl::StatusOr<std::vector<v1::VmInfo>> FindLostVms(ClusterClient& client,
-                                                    const v1::DrainStatus& drain,
-                                                    const v1::ListHostsReply& initial_hosts) {
+absl::Status AddLostVms(ClusterClient& client, const v1::ListHostsReply& initial_hosts,
+                        v1::DrainStatus& drain) {
   const auto final_hosts = client.CallAnyHost<v1::ListHostsReply>(v1::ListHostsRequest());
   if (!final_hosts.ok()) return final_hosts.status();
-  std::map<std::string, uint64_t> before = GetIncarnations(initial_hosts);
-  std::map<std::string, uint64_t> after = GetIncarnations(*final_hosts);
+  std::map<std::string, uint64_t> final_incarnations = GetLiveIncarnations(*final_hosts);
   std::set<std::string> ended_hosts;
-  for (const v1::HostDrainStatus& host : drain.hosts()) {
-    if (host.state() == v1::HOST_DRAIN_STATE_FENCED || before[host.name()] != after[host.name()]) {
-      ended_hosts.insert(host.name());
-    }
+  for (const auto& [name, incarnation] : GetLiveIncarnations(initial_hosts)) {
+    if (final_incarnations[name] != incarnation) ended_hosts.insert(name);
   }
-  if (ended_hosts.empty()) return std::vector<v1::VmInfo>();
-  return WaitForLostVms(client, ended_hosts);
+  for (const v1::HostDrainStatus& host : drain.hosts()) {
+    if (host.state() == v1::HOST_DRAIN_STATE_FENCED) ended_hosts.insert(host.name());
+  }
+  const auto vms =
+      ended_hosts.empty() ? std::vector<v1::VmInfo>() : WaitForLostVms(client, ended_hosts);
+  if (!vms.ok()) return vms.status();
+  for (const v1::VmInfo& vm : *vms) {
+    v1::LostVm& lost = *drain.add_lost_vms();
+    lost.set_name(vm.spec().name());
+    lost.set_host(vm.host());
+  }
+  drain.mutable_progress()->set_lost_vm_count(vms->size());
+  drain.set_is_loss_checked(true);
+  return absl::OkStatus();
 }
 
 }  // namespace cutover

@@ -2,19 +2,17 @@
 
 #include <absl/status/statusor.h>
 
-#include <vector>
-
 #include "client/cluster_client.h"
 #include "cutover/v1/api.pb.h"
 #include "cutover/v1/drain.pb.h"
 
 namespace cutover {
 
-// The lost VMs of those hosts of `drain` that are fenced, or that have restarted since
-// `initial_hosts` was read, in ascending order of name. Without such a host it lists no VMs.
-// Unavailable if a VM of such a host stays suspended for 30 s, so that its outcome is unknown.
-absl::StatusOr<std::vector<v1::VmInfo>> FindLostVms(ClusterClient& client,
-                                                    const v1::DrainStatus& drain,
-                                                    const v1::ListHostsReply& initial_hosts);
+// The check for lost VMs that a host of version 0.4.0 omits from `drain`. That host does not know
+// the drain's VMs, so this counts every VM that was lost with a fenced host of the drain, or with
+// any host that has died since `initial_hosts` was read. Unavailable if such a VM stays suspended
+// for 30 s.
+absl::Status AddLostVms(ClusterClient& client, const v1::ListHostsReply& initial_hosts,
+                        v1::DrainStatus& drain);
 
 }  // namespace cutover

@@ -35,6 +35,12 @@ ProbeFunction CreateProbeFunction(const DaemonContext& context, LoopThread& cont
   };
 }
 
+FleetService::ViewSink CreateViewSink(const DaemonContext& context) {
+  return [context](const VmView& view) {
+    context.loop.Post([&host = context.host, view] { host.OfferView(view); });
+  };
+}
+
 }  // namespace
 
 Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
@@ -43,14 +49,11 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
       control_store_(etcd.CreateStore(CreateExecutor(control_thread))),
       control_store_client_(*control_store_, control_thread.GetLoop().GetTimers(),
                             std::random_device()()),
-      control_drain_client_(
-          DrainClient::Create({control_thread.GetLoop().GetTimers(), control_store_client_,
-                               GetUnixMilliseconds, CreateProbeFunction(context, control_thread)},
-                              kDrainCallTimeout)),
-      fleet_service_(etcd, context.host.GetSelf(), credentials,
-                     [context](const VmView& view) {
-                       context.loop.Post([&host = context.host, view] { host.OfferView(view); });
-                     }),
+      control_drain_client_(DrainClient::Create(
+          {control_thread.GetLoop().GetTimers(), control_store_client_, GetUnixMilliseconds,
+           CreateProbeFunction(context, control_thread), CreateViewSink(context)},
+          kDrainCallTimeout)),
+      fleet_service_(etcd, context.host.GetSelf(), credentials, CreateViewSink(context)),
       local_service_(
           context, [this](VmId vm, const auto& responder) { DestroyLostVm(vm, responder); },
           [this](VmId vm) { OnVmDestroyed(vm); }),

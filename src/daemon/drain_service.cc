@@ -18,7 +18,10 @@ void AddDrainMethods(RpcServer& server, DrainClient& client) {
   AddMethod(server, client, &DrainClient::PlanDrain);
   AddMethod(server, client, &DrainClient::StartDrain);
   AddMethod(server, client, &DrainClient::GetDrains);
+  AddMethod(server, client, &DrainClient::ListDrains);
   AddMethod(server, client, &DrainClient::UpdateDrains);
+  AddMethod(server, client, &DrainClient::GetDrainReport);
+  AddMethod(server, client, &DrainClient::RemoveHosts);
 }
 
 }  // namespace cutover

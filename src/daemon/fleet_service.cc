@@ -72,10 +72,11 @@ absl::StatusOr<v1::ListHostsReply> FleetService::ListHosts(
 
   v1::ListHostsReply reply;
   for (const HostView& host : *hosts) {
+    const auto report = reports.find(host.record.ref().name());
+    if (report == reports.end() || report->second->is_removed) continue;
     v1::HostStatus& status = *reply.add_hosts();
     *status.mutable_info() = ConvertHost(host);
-    const auto report = reports.find(host.record.ref().name());
-    if (report == reports.end()) continue;
+    status.set_directive_generation(report->second->directive_generation);
     status.set_is_cordoned(report->second->is_cordoned);
     if (host.is_fenced) continue;
     status.set_is_draining(report->second->is_draining);

@@ -22,9 +22,7 @@ LocalService::LocalService(const DaemonContext& context, DestroyFallback destroy
 
 void LocalService::AddMethods(RpcServer& server) {
   server.AddMethod<v1::GetHostStatusRequest, v1::HostStatus>(
-      [this](const auto& request, const auto& responder) {
-        responder.Send(GetHostStatus(request));
-      });
+      [this](const auto& request, const auto& responder) { SendHostStatus(request, responder); });
   server.AddMethod<v1::FindLocalVmRequest, v1::FindLocalVmReply>(
       [this](const auto& request, const auto& responder) { responder.Send(FindLocalVm(request)); });
   server.AddMethod<v1::CreateVmRequest, v1::CreateVmReply>(
@@ -54,12 +52,23 @@ void LocalService::OnMigrationStarted(const MigrationEvent& event) {
       });
 }
 
+void LocalService::SendHostStatus(const v1::GetHostStatusRequest& request,
+                                  const Responder<v1::HostStatus>& responder) {
+  if (!context_.drain_agent.IsSafeToReboot()) return responder.Send(GetHostStatus(request));
+  requests_.Run([&](auto done) { return context_.drain_agent.ConfirmSafeToReboot(done); },
+                [this, request, responder](bool is_safe) {
+                  v1::HostStatus status = GetHostStatus(request);
+                  status.set_safe_to_reboot(is_safe);
+                  responder.Send(status);
+                });
+}
+
 v1::HostStatus LocalService::GetHostStatus(const v1::GetHostStatusRequest& request) const {
   v1::HostStatus status;
   *status.mutable_info() = ConvertHost(context_.session.GetView());
   status.set_is_cordoned(context_.drain_agent.IsCordoned());
   status.set_is_draining(context_.drain_agent.IsDraining());
-  status.set_safe_to_reboot(context_.drain_agent.IsSafeToReboot());
+  status.set_directive_generation(context_.drain_agent.GetDirectiveGeneration());
   for (const LocalVm& vm : context_.host.ListVms()) {
     if (vm.residency != Residency::kIncoming) status.set_vm_count(status.vm_count() + 1);
     status.set_reserved_bytes(status.reserved_bytes() + vm.spec->memory_bytes());

@@ -33,6 +33,8 @@ class LocalService {
     std::string api_address;
   };
 
+  void SendHostStatus(const v1::GetHostStatusRequest& request,
+                      const Responder<v1::HostStatus>& responder);
   v1::HostStatus GetHostStatus(const v1::GetHostStatusRequest& request) const;
   v1::FindLocalVmReply FindLocalVm(const v1::FindLocalVmRequest& request) const;
   absl::Status ValidateCreation(const v1::CreateVmRequest& request) const;

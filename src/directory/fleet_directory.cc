@@ -231,6 +231,7 @@ RequestHandle FleetDirectory::DestroyLostVm(VmId vm, DirectoryStatusCallback don
           "VM '{}' is not lost: a host that may hold it is not fenced", record.spec().name())));
     }
     record.set_state(records::VmRecord::DESTROYED);
+    record.set_was_lost(true);
     Transaction transaction{.compares = GetGuards(),
                             .on_success = BuildRecordWrite(record),
                             .on_failure = {StoreOperation::Get(GetVmKey(vm))}};

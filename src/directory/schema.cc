@@ -28,7 +28,7 @@ std::string GetNameKey(std::string_view vm_name) {
 }
 
 std::string GetHistoryPrefix(VmId vm) {
-  return fmt::format("{}history/{:016x}/", kKeyPrefix, static_cast<uint64_t>(vm));
+  return fmt::format("{}{:016x}/", kHistoryKeyPrefix, static_cast<uint64_t>(vm));
 }
 
 std::string GetHistoryKey(VmId vm, Epoch epoch) {

@@ -20,6 +20,7 @@ inline constexpr uint32_t kRecordFormatVersion = 1;
 inline constexpr std::string_view kKeyPrefix = "/cutover/";
 inline constexpr std::string_view kHostKeyPrefix = "/cutover/hosts/";
 inline constexpr std::string_view kVmKeyPrefix = "/cutover/vms/";
+inline constexpr std::string_view kHistoryKeyPrefix = "/cutover/history/";
 
 struct HostView {
   records::HostRecord record;

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "base/check.h"
 #include "drain/evacuator.h"
 #include "drain/single_migration.h"
+#include "drain/snapshot_io.h"
 #include "drain/usage_publisher.h"
 
 namespace cutover {
@@ -27,6 +29,11 @@ constexpr Duration kWriteIntervalWhileMigrating = 500ms;
 // and of the directory that a host with thousands of VMs spends on them.
 constexpr Duration kUpdateIntervalPerVm = 10us;
 constexpr Duration kWriteIntervalPerVm = 200us;
+
+// Half of the time that a client waits for a host's status.
+constexpr Duration kConfirmationTimeout = 500ms;
+// Keeps a write within a transaction's limits. The manifests of older drains stay as last written.
+constexpr size_t kMaxManifestsPerWrite = 4;
 
 bool IsMigrating(const LocalVm& vm) {
   return vm.residency != Residency::kResident && vm.residency != Residency::kSettling;
@@ -103,6 +110,19 @@ class DrainAgentImpl final : public DrainAgent {
   bool IsCordoned() const override { return directive_.cordon_generation() != 0; }
   bool IsDraining() const override { return !directive_.drain_ids().empty() && !IsSafeToReboot(); }
   bool IsSafeToReboot() const override { return IsCordoned() && vms_->IsEmpty(); }
+  uint64_t GetDirectiveGeneration() const override { return directive_.generation(); }
+
+  RequestHandle ConfirmSafeToReboot(std::function<void(bool)> done) override {
+    SnapshotQuery query;
+    query.AddHost(GetName());
+    return ReadSnapshot(
+        environment_.store, query, {}, kConfirmationTimeout,
+        [this, done = std::move(done)](const absl::StatusOr<DrainSnapshot>& snapshot) {
+          done(snapshot.ok() && IsSafeToReboot() &&
+               snapshot->GetHost(GetName()).directive.cordon_generation() ==
+                   directive_.cordon_generation());
+        });
+  }
 
  private:
   const std::string& GetName() const { return self_.ref().name(); }
@@ -117,6 +137,7 @@ class DrainAgentImpl final : public DrainAgent {
     // A watch also reports after each reconnection, which is the only sign of a restore.
     if (std::exchange(is_directive_known_, true)) publisher_.RequestCheck();
     if (directive.ok()) directive_ = *std::move(directive);
+    UpdateManifests();
 
     const uint64_t limit = GetLowerLimit(options_.bandwidth_bytes_per_second,
                                          directive_.settings().bandwidth_bytes_per_second());
@@ -126,6 +147,22 @@ class DrainAgentImpl final : public DrainAgent {
     evacuator_->SetDirective(directive_, GetPatchLevel(), limit);
     Update();
     publisher_.RequestWrite(0s);
+  }
+
+  // A host in a drain is cordoned, so it gains no VM after it has entered the drain.
+  void UpdateManifests() {
+    std::erase_if(manifests_, [this](const auto& entry) {
+      return std::ranges::count(directive_.drain_ids(), entry.first) == 0;
+    });
+    for (const uint64_t id : directive_.drain_ids()) {
+      if (manifests_.contains(id)) continue;
+      records::DrainManifest& manifest = manifests_[id];
+      manifest.set_format_version(kRecordFormatVersion);
+      manifest.set_drain_id(id);
+      manifest.set_host(GetName());
+      manifest.set_incarnation(self_.ref().incarnation());
+      for (const LocalVm& vm : vms_->ListVms()) manifest.add_vm_ids(vm.spec->id());
+    }
   }
 
   void Update() {
@@ -175,6 +212,10 @@ class DrainAgentImpl final : public DrainAgent {
     usage.set_directive_generation(directive_.generation());
     if (IsSafeToReboot()) usage.set_safe_cordon_generation(directive_.cordon_generation());
     evacuator_->FillReport(vms, current.report);
+    for (const auto& [id, manifest] : std::views::reverse(manifests_)) {
+      if (current.manifests.size() == kMaxManifestsPerWrite) break;
+      *current.manifests.emplace_back(manifest).mutable_progress() = current.report.progress();
+    }
     return current;
   }
 
@@ -185,6 +226,8 @@ class DrainAgentImpl final : public DrainAgent {
   std::function<void()> on_ready_;
 
   records::HostDirective directive_;
+  // By drain id.
+  std::map<uint64_t, records::DrainManifest> manifests_;
   bool is_directive_known_ = false;
   absl::Status directive_status_ = absl::UnavailableError("the host is starting");
   uint64_t bandwidth_bytes_per_second_;

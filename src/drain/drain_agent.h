@@ -61,7 +61,12 @@ class DrainAgent : public Admission {
   virtual bool IsCordoned() const = 0;
   // True while the host is in a drain and is not yet safe to reboot.
   virtual bool IsDraining() const = 0;
+  // By the directive that the host has applied, which may be superseded.
   virtual bool IsSafeToReboot() const = 0;
+  // Passes true to `done` if the host is safe to reboot under the cordon that the directory holds
+  // now, and false if it is not or the directory does not answer in time.
+  [[nodiscard]] virtual RequestHandle ConfirmSafeToReboot(std::function<void(bool)> done) = 0;
+  virtual uint64_t GetDirectiveGeneration() const = 0;
 };
 
 }  // namespace cutover

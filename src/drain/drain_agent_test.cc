@@ -1,6 +1,7 @@
 #include <set>
 
 #include "drain/drain_fixture.h"
+#include "drain/drain_operation.h"
 #include "drain/drain_snapshot.h"
 
 namespace cutover {
@@ -81,12 +82,41 @@ TEST_F(DrainAgentTest, ReportFromEarlierCordonDoesNotMakeHostSafe) {
   fleet_.AddRack(0, 2);
   WaitForDrain(StartDrain(SelectHosts({"r0h0"})));
   fleet_.GetHost("r0h0").store.SetFault(MemoryStore::Fault::kLoseRequests);
-  ASSERT_TRUE(fleet_.SetCordon({"r0h0"}, false).ok());
+  ASSERT_TRUE(IsUnconfirmed(fleet_.SetCordon({"r0h0"}, false)));
   fleet_.CreateVms("r0h0", 1, kGiB);
 
   const v1::DrainStatus status = GetStatus(StartDrain(SelectHosts({"r0h0"})));
   EXPECT_FALSE(status.hosts(0).safe_to_reboot());
   EXPECT_EQ(status.state(), v1::DRAIN_STATE_RUNNING);
+}
+
+TEST_F(DrainAgentTest, ConfirmsSafeToRebootOnlyUnderTheLatestCordon) {
+  FakeFleet::Host& host = fleet_.StartHost("a");
+  ASSERT_TRUE(fleet_.SetCordon({"a"}, true).ok());
+  const auto confirm_safety = [&] {
+    std::optional<bool> result;
+    const RequestHandle request =
+        host.agent->ConfirmSafeToReboot([&](bool is_safe) { result = is_safe; });
+    fleet_.RunUntil([&] { return result.has_value(); });
+    return result.value();
+  };
+  EXPECT_TRUE(confirm_safety());
+
+  // The directive of an uncordon and a second cordon, which the watch has not yet delivered.
+  records::HostDirective directive;
+  directive.set_format_version(kRecordFormatVersion);
+  directive.set_generation(3);
+  directive.set_cordon_generation(3);
+  const auto put = StoreOperation::Put(GetDirectiveKey("a"), directive.SerializeAsString());
+  ASSERT_TRUE(fleet_.GetDatabase().Execute({.on_success = {put}}).ok());
+  host.store.SetLatency(1us);
+  EXPECT_FALSE(confirm_safety());
+  EXPECT_EQ(host.agent->GetDirectiveGeneration(), 1);
+
+  fleet_.RunFor(1s);
+  EXPECT_TRUE(confirm_safety());
+  host.store.SetFault(MemoryStore::Fault::kLoseRequests);
+  EXPECT_FALSE(confirm_safety());
 }
 
 TEST_F(DrainAgentTest, IdleAndDrainedHostsSendNothingToTheDirectory) {

@@ -11,18 +11,14 @@
 #include "drain/drain_edits.h"
 #include "drain/drain_operation.h"
 #include "drain/drain_planner.h"
+#include "drain/drain_reader.h"
+#include "drain/drain_report.h"
 #include "drain/drain_settings.h"
 #include "drain/drain_status.h"
 #include "drain/drain_waiter.h"
 
 namespace cutover {
 namespace {
-
-SnapshotQuery QueryDrains(const DrainSnapshot& /*snapshot*/) {
-  SnapshotQuery query;
-  query.AddDrains();
-  return query;
-}
 
 SnapshotQuery QueryAllHosts(const DrainSnapshot& /*snapshot*/) {
   SnapshotQuery query;
@@ -44,45 +40,37 @@ DrainQuery ReadFleet(const v1::StartDrainRequest& request) {
   return {QueryDrains, QueryAllHosts, query_reports};
 }
 
-SnapshotQuery QueryHosts(const std::set<std::string>& names) {
-  SnapshotQuery query;
-  for (const std::string& name : names) {
-    query.AddHost(name);
-    query.AddReport(name);
-  }
-  return query;
-}
-
-// Reads the drains, then the hosts of the drain `id`, or for 0 of the open drains and the newest.
-DrainQuery ReadDrains(uint64_t id) {
-  const auto query_members = [id](const DrainSnapshot& snapshot) {
-    std::set<std::string> names;
-    for (const auto& [drain_id, drain] : snapshot.drains) {
-      const bool is_newest = drain_id == snapshot.drains.rbegin()->first;
-      if (id != 0 ? drain_id != id : !drain.IsOpen() && !is_newest) continue;
-      for (const auto& member : drain.record.members()) names.insert(member.host());
-    }
-    return QueryHosts(names);
-  };
-  return {QueryDrains, query_members};
-}
-
 // Reads the hosts, then the drains. Those therefore include each drain that a directive names.
 DrainQuery ReadHosts(const std::set<std::string>& names) {
-  return {[names](const DrainSnapshot& /*snapshot*/) { return QueryHosts(names); }, QueryDrains};
+  return {[names](const DrainSnapshot& /*snapshot*/) { return QueryHostsWithReports(names); },
+          QueryDrains};
 }
 
-absl::StatusOr<v1::DrainList> ListDrains(const DrainSnapshot& snapshot,
-                                         const v1::GetDrainsRequest& request, int64_t now_unix_ms) {
-  absl::StatusOr<std::vector<uint64_t>> ids = SelectDrains(snapshot, request.id(), now_unix_ms);
-  if (!ids.ok()) return ids.status();
-  if (ids->empty() && !snapshot.drains.empty()) ids->push_back(snapshot.drains.rbegin()->first);
-  v1::DrainList list;
-  for (const uint64_t id : *ids) {
-    *list.add_drains() =
-        DeriveDrainStatus(snapshot, snapshot.drains.at(id), now_unix_ms, request.include_vms());
+std::set<std::string> ListHostsBehind(const DrainSnapshot& snapshot) {
+  std::set<std::string> names;
+  for (const auto& [name, host] : snapshot.hosts) {
+    if (host.IsBehind(host.directive.generation())) names.insert(name);
   }
-  return list;
+  return names;
+}
+
+// A drained host has nothing to pause or cancel, and may be rebooting. A cancel also waits for an
+// earlier cancel of its drains.
+std::set<std::string> ListHostsBehindUpdate(const DrainSnapshot& snapshot,
+                                            const v1::UpdateDrainsRequest& request) {
+  const bool is_cancel = request.action() == v1::UpdateDrainsRequest::ACTION_CANCEL;
+  std::set<std::string> names;
+  for (const auto& [id, drain] : snapshot.drains) {
+    if (request.id() != 0 && request.id() != id) continue;
+    for (const auto& member : drain.record.members()) {
+      const HostEntry& host = snapshot.GetHost(member.host());
+      const bool is_behind =
+          host.IsInDrain(id) && host.IsDraining() && host.IsBehind(host.directive.generation());
+      if (is_cancel ? IsCancellationPending(snapshot, member) : is_behind)
+        names.insert(member.host());
+    }
+  }
+  return names;
 }
 
 absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
@@ -92,6 +80,12 @@ absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
   if (!v1::UpdateDrainsRequest::Action_IsValid(request.action())) {
     return absl::InvalidArgumentError(
         fmt::format("action {} is unknown", static_cast<int>(request.action())));
+  }
+  if (request.action() == v1::UpdateDrainsRequest::ACTION_CANCEL &&
+      request.settings().ByteSizeLong() > 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("settings is {{{}}}; expected none with ACTION_CANCEL",
+                    request.settings().ShortDebugString()));
   }
   const auto ids = SelectDrains(snapshot, request.id(), now_unix_ms);
   if (!ids.ok()) return ids.status();
@@ -111,6 +105,8 @@ std::vector<HostMaintenanceStatus> DescribeHosts(const DrainSnapshot& snapshot) 
   hosts.reserve(snapshot.hosts.size());
   for (const auto& [name, host] : snapshot.hosts) {
     hosts.push_back({.name = name,
+                     .is_removed = host.IsRemoved(),
+                     .directive_generation = host.directive.generation(),
                      .is_cordoned = host.IsCordoned(),
                      .is_draining = host.IsDraining(),
                      .is_safe_to_reboot = host.IsSafeToReboot(),
@@ -128,11 +124,13 @@ class DrainClientImpl final : public DrainClient {
   void PlanDrain(const v1::StartDrainRequest& request, Callback<v1::DrainPlan> done) override {
     RunQuery<v1::DrainPlan>(
         ReadFleet(request),
-        [request](DrainSnapshot& snapshot) -> absl::StatusOr<v1::DrainPlan> {
+        [this, request](DrainSnapshot& snapshot) -> absl::StatusOr<v1::DrainPlan> {
           CUTOVER_RETURN_IF_ERROR(ValidateSettings(request.settings()));
           const auto names = ResolveHosts(snapshot, request);
           if (!names.ok()) return names.status();
-          return DrainPlanner(snapshot, *names, *names, request).DescribePlan();
+          v1::DrainPlan plan = DrainPlanner(snapshot, *names, *names, request).DescribePlan();
+          CheckPlanDeadline(request.settings(), environment_.get_unix_ms(), plan);
+          return plan;
         },
         std::move(done), CreateDestinationSurvey(environment_, request, /*is_dry_run=*/true));
   }
@@ -151,7 +149,18 @@ class DrainClientImpl final : public DrainClient {
   }
 
   void GetDrains(const v1::GetDrainsRequest& request, Callback<v1::DrainList> done) override {
-    RunQuery<v1::DrainList>(ReadDrains(request.id()), GetLister(request), std::move(done));
+    ReadList({request.id(), request.include_vms(), request.defer_loss_check()}, std::move(done));
+  }
+
+  void ListDrains(const v1::ListDrainsRequest& /*request*/, Callback<v1::DrainList> done) override {
+    ReadList({.includes_ended = true}, std::move(done));
+  }
+
+  void GetDrainReport(const v1::GetDrainReportRequest& request,
+                      Callback<v1::DrainReport> done) override {
+    const uint64_t call_id = next_call_id_++;
+    calls_[call_id] = ReadDrainReport(environment_, request.id(), timeout_,
+                                      EndCallBefore<v1::DrainReport>(call_id, std::move(done)));
   }
 
   void UpdateDrains(const v1::UpdateDrainsRequest& request,
@@ -160,7 +169,10 @@ class DrainClientImpl final : public DrainClient {
         {.id = CommandId::FromRequest(request),
          .query = ReadDrains(request.id()),
          .depends_on_unchanged_hosts = true,
-         .waits_for_hosts = true},
+         .list_pending_hosts =
+             [request](const DrainSnapshot& snapshot) {
+               return ListHostsBehindUpdate(snapshot, request);
+             }},
         [this, request](DrainSnapshot& snapshot) {
           return ApplyUpdate(snapshot, request, environment_.get_unix_ms());
         },
@@ -170,11 +182,11 @@ class DrainClientImpl final : public DrainClient {
   void WaitForDrain(uint64_t id, std::function<void(const v1::DrainStatus&)> on_progress,
                     Callback<v1::DrainStatus> done) override {
     CUTOVER_CHECK(id != 0);
-    v1::GetDrainsRequest request;
-    request.set_id(id);
-    const auto read_status = [this, request](Callback<v1::DrainList> on_status) {
-      return BeginQuery<v1::DrainList>(ReadDrains(request.id()), GetLister(request),
-                                       std::move(on_status));
+    const auto derive = [this, id](const DrainSnapshot& snapshot) {
+      return DeriveDrainList(snapshot, {.id = id}, environment_.get_unix_ms());
+    };
+    const auto read_status = [this, id, derive](Callback<v1::DrainList> on_status) {
+      return BeginQuery<v1::DrainList>(ReadDrains(id), derive, std::move(on_status));
     };
     const uint64_t call_id = next_call_id_++;
     calls_[call_id] =
@@ -183,23 +195,19 @@ class DrainClientImpl final : public DrainClient {
   }
 
   void SetCordon(const v1::SetCordonRequest& request, Callback<v1::SetCordonReply> done) override {
-    const std::set<std::string> unique_names(request.hosts().begin(), request.hosts().end());
-    const std::vector<std::string> names(unique_names.begin(), unique_names.end());
-    const absl::Status validity = ValidateHostNames(names);
-    RunEdit<v1::SetCordonReply>(
-        {.id = CommandId::FromRequest(request),
-         .query = validity.ok() ? ReadHosts(unique_names) : DrainQuery(),
-         .depends_on_unchanged_hosts = true,
-         .waits_for_hosts = true},
-        [names, validity, is_cordoned = request.is_cordoned()](
-            DrainSnapshot& snapshot) -> absl::StatusOr<v1::SetCordonReply> {
-          CUTOVER_RETURN_IF_ERROR(validity);
-          for (const std::string& name : names) {
-            CUTOVER_RETURN_IF_ERROR(SetHostCordon(snapshot, name, is_cordoned));
-          }
-          return v1::SetCordonReply();
-        },
-        std::move(done));
+    const auto edit = [this, is_cordoned = request.is_cordoned()](DrainSnapshot& snapshot,
+                                                                  const std::string& name) {
+      return SetHostCordon(snapshot, name, is_cordoned, environment_.get_unix_ms());
+    };
+    EditHosts<v1::SetCordonReply>(request, edit, std::move(done));
+  }
+
+  void RemoveHosts(const v1::RemoveHostsRequest& request,
+                   Callback<v1::RemoveHostsReply> done) override {
+    const auto edit = [this](DrainSnapshot& snapshot, const std::string& name) {
+      return RemoveHost(snapshot, name, environment_.get_unix_ms());
+    };
+    EditHosts<v1::RemoveHostsReply>(request, edit, std::move(done));
   }
 
   void ListHosts(Callback<std::vector<HostMaintenanceStatus>> done) override {
@@ -210,10 +218,10 @@ class DrainClientImpl final : public DrainClient {
   template <typename Result>
   using Function = std::function<absl::StatusOr<Result>(DrainSnapshot&)>;
 
-  Function<v1::DrainList> GetLister(const v1::GetDrainsRequest& request) {
-    return [this, request](const DrainSnapshot& snapshot) {
-      return ListDrains(snapshot, request, environment_.get_unix_ms());
-    };
+  void ReadList(const DrainSelection& selection, Callback<v1::DrainList> done) {
+    const uint64_t call_id = next_call_id_++;
+    calls_[call_id] = ReadDrainList(environment_, selection, timeout_,
+                                    EndCallBefore<v1::DrainList>(call_id, std::move(done)));
   }
 
   template <typename Result>
@@ -253,8 +261,30 @@ class DrainClientImpl final : public DrainClient {
     calls_[call_id] = RunDrainCommand(
         environment_.store, std::move(command), timeout_,
         [done = EndCallBefore<Reply>(call_id, std::move(done))](const CommandResult& result) {
-          done(DecodeCommandResult<Reply>(result));
+          absl::StatusOr<Reply> reply = DecodeCommandResult<Reply>(result);
+          // It stays out of the command log, from which a host of version 0.4.0 may also reply.
+          if constexpr (requires { reply->is_confirmed(); }) {
+            if (reply.ok()) reply->set_is_confirmed(true);
+          }
+          done(reply);
         });
+  }
+
+  template <typename Reply, typename Request, typename Edit>
+  void EditHosts(const Request& request, const Edit& edit, Callback<Reply> done) {
+    const std::set<std::string> names(request.hosts().begin(), request.hosts().end());
+    const absl::Status validity = ValidateHostNames({names.begin(), names.end()});
+    RunEdit<Reply>(
+        {.id = CommandId::FromRequest(request),
+         .query = validity.ok() ? ReadHosts(names) : DrainQuery(),
+         .depends_on_unchanged_hosts = true,
+         .list_pending_hosts = ListHostsBehind},
+        [names, validity, edit](DrainSnapshot& snapshot) -> absl::StatusOr<Reply> {
+          CUTOVER_RETURN_IF_ERROR(validity);
+          for (const std::string& name : names) CUTOVER_RETURN_IF_ERROR(edit(snapshot, name));
+          return Reply();
+        },
+        std::move(done));
   }
 
   DrainEnvironment environment_;

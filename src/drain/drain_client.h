@@ -17,6 +17,8 @@ namespace cutover {
 // A host as the directory shows it, for `host list`. Its own DrainAgent may be ahead of this.
 struct HostMaintenanceStatus {
   std::string name;
+  bool is_removed = false;
+  uint64_t directive_generation = 0;
   bool is_cordoned = false;
   bool is_draining = false;
   bool is_safe_to_reboot = false;
@@ -38,23 +40,28 @@ class DrainClient {
                                              Duration retry_timeout);
   virtual ~DrainClient() = default;
 
-  // drain.proto describes these four.
+  // drain.proto describes these six.
   virtual void PlanDrain(const v1::StartDrainRequest& request, Callback<v1::DrainPlan> done) = 0;
   virtual void StartDrain(const v1::StartDrainRequest& request,
                           Callback<v1::StartDrainResponse> done) = 0;
   virtual void GetDrains(const v1::GetDrainsRequest& request, Callback<v1::DrainList> done) = 0;
+  virtual void ListDrains(const v1::ListDrainsRequest& request, Callback<v1::DrainList> done) = 0;
+  virtual void GetDrainReport(const v1::GetDrainReportRequest& request,
+                              Callback<v1::DrainReport> done) = 0;
   virtual void UpdateDrains(const v1::UpdateDrainsRequest& request,
                             Callback<v1::UpdateDrainsResponse> done) = 0;
 
   // Polls, through any outage, until the drain is neither running nor paused. `on_progress` may be
-  // null.
+  // null. It makes no check for lost VMs.
   virtual void WaitForDrain(uint64_t id, std::function<void(const v1::DrainStatus&)> on_progress,
                             Callback<v1::DrainStatus> done) = 0;
 
-  // NotFound for an unknown host. Uncordoning a host removes it from its drains. `done` runs once
-  // the hosts have applied the change, or after a second if one is silent.
+  // NotFound for an unknown host. Uncordoning a host removes it from its drains. It succeeds once
+  // the hosts enforce the change; see IsUnconfirmed.
   virtual void SetCordon(const v1::SetCordonRequest& request,
                          Callback<v1::SetCordonReply> done) = 0;
+  virtual void RemoveHosts(const v1::RemoveHostsRequest& request,
+                           Callback<v1::RemoveHostsReply> done) = 0;
 
   // Every registered host, in ascending order of name.
   virtual void ListHosts(Callback<std::vector<HostMaintenanceStatus>> done) = 0;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "drain/drain_fixture.h"
+#include "drain/drain_operation.h"
 #include "drain/drain_snapshot.h"
 
 namespace cutover {
@@ -139,6 +140,36 @@ TEST_F(DrainClientTest, OldDrainsAreDeletedAndIdsAreNotReused) {
 
   EXPECT_FALSE(fleet_.GetDatabase().Get(GetDrainKey(3)));
   EXPECT_TRUE(fleet_.GetDatabase().Get(GetDrainKey(4)));
+  EXPECT_FALSE(fleet_.GetDatabase().Get(GetManifestPrefix(3) + "a/1"));
+  EXPECT_TRUE(fleet_.GetDatabase().Get(GetManifestPrefix(4) + "a/1"));
+}
+
+TEST_F(DrainClientTest, UpdateWaitsForASilentHostUnlessItIsDrainedOrFenced) {
+  fleet_.AddRack(0, 2);
+  fleet_.CreateVms("r0h1", 1, kMiB);
+  const uint64_t id = StartDrain(SelectRack(0));
+  fleet_.RunFor(1s);
+  fleet_.KillHost("r0h0");
+  EXPECT_THAT(UpdateDrains(Update::ACTION_RESUME), ElementsAre(id));
+
+  fleet_.KillHost("r0h1");
+  for (const auto action : {Update::ACTION_PAUSE, Update::ACTION_CANCEL, Update::ACTION_CANCEL}) {
+    Update request;
+    request.set_action(action);
+    EXPECT_TRUE(IsUnconfirmed(fleet_.Call(&DrainClient::UpdateDrains, request).status()));
+    EXPECT_EQ(GetStatus(id).hosts(1).state(), v1::HOST_DRAIN_STATE_PENDING);
+  }
+  fleet_.FenceHost("r0h1");
+  EXPECT_THAT(UpdateDrains(Update::ACTION_CANCEL), IsEmpty());
+}
+
+TEST_F(DrainClientTest, RebootOfADrainedHostKeepsItsCountOfMovedVms) {
+  fleet_.AddRack(0, 2);
+  fleet_.CreateVms("r0h0", 3, kMiB);
+  const uint64_t id = WaitForDrain(StartDrain(SelectHosts({"r0h0"}))).id();
+  fleet_.StartHost("r0h0");
+
+  EXPECT_EQ(GetStatus(id).progress().moved_vm_count(), 3);
 }
 
 TEST_F(DrainClientTest, RollingPatchMovesOnlyTheFirstRackTwice) {

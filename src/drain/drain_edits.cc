@@ -18,7 +18,8 @@ constexpr size_t kMaxOpenDrains = 1024;
 constexpr size_t kRetainedClosedDrains = 16;
 
 absl::Status CheckHostExists(const DrainSnapshot& snapshot, const std::string& name) {
-  if (snapshot.hosts.contains(name)) return absl::OkStatus();
+  if (snapshot.hosts.contains(name) && !snapshot.hosts.at(name).IsRemoved())
+    return absl::OkStatus();
   return absl::NotFoundError(fmt::format("no host is named {}", name));
 }
 
@@ -28,12 +29,33 @@ void Cordon(HostEntry& host) {
   directive.set_cordon_generation(directive.generation());
 }
 
+void MergeSettings(HostEntry& host, const v1::DrainSettings& settings, int64_t now_unix_ms) {
+  records::HostDirective& directive = host.EditDirective();
+  directive.mutable_settings()->MergeFrom(settings);
+  if (settings.deadline_unix_ms() != 0) {
+    directive.set_deadline_duration_ms(
+        std::max<int64_t>(settings.deadline_unix_ms() - now_unix_ms, 1));
+  }
+}
+
+// Version 0.4.0 records no duration, so its deadlines count from the start of the drain.
+int64_t GetDeadlineDurationMs(const DrainSnapshot& snapshot, const HostEntry& host) {
+  if (host.directive.deadline_duration_ms() != 0) return host.directive.deadline_duration_ms();
+  for (const auto& [id, drain] : snapshot.drains) {
+    if (host.IsInDrain(id))
+      return host.directive.settings().deadline_unix_ms() - drain.record.start_unix_ms();
+  }
+  return 0;
+}
+
 // Continues a host that stopped itself or passed its deadline.
-void Restart(HostEntry& host, int64_t now_unix_ms) {
+void Restart(const DrainSnapshot& snapshot, HostEntry& host, int64_t now_unix_ms) {
   records::HostDirective& directive = host.EditDirective();
   directive.set_resume_generation(directive.generation());
   if (HasDeadlinePassed(directive.settings(), now_unix_ms)) {
-    directive.mutable_settings()->clear_deadline_unix_ms();
+    const int64_t duration_ms = GetDeadlineDurationMs(snapshot, host);
+    directive.set_deadline_duration_ms(duration_ms);
+    directive.mutable_settings()->set_deadline_unix_ms(now_unix_ms + duration_ms);
   }
 }
 
@@ -53,19 +75,25 @@ void RemoveFromDirective(HostEntry& host, uint64_t id) {
   directive.clear_settings();
   directive.clear_is_paused();
   directive.clear_plan();
+  directive.clear_minimizes_moves();
+  directive.clear_deadline_duration_ms();
 }
 
-void CloseMember(DrainEntry& drain, records::DrainRecord::Member& member, HostEntry& host) {
+void CloseMember(DrainEntry& drain, records::DrainRecord::Member& member, HostEntry& host,
+                 int64_t now_unix_ms) {
   if (member.final_state() != v1::HOST_DRAIN_STATE_UNSPECIFIED) return;
   member.set_final_state(GetFinalState(host));
   *member.mutable_final_progress() = host.report.progress();
+  member.set_final_unix_ms(now_unix_ms);
   drain.is_changed = true;
   // A start of many hosts may not have reached this directive yet, and must then conflict.
-  if (host.IsRegistered()) host.EditDirective();
+  if (host.IsRegistered()) member.set_final_generation(host.EditDirective().generation());
 }
 
+// A drain that has reported its losses is over, and a command that joined it could never succeed.
 DrainEntry* FindJoinableDrain(DrainSnapshot& snapshot, const std::set<std::string>& names) {
   for (auto& [id, drain] : snapshot.drains) {
+    if (!drain.record.result().lost_vms().empty()) continue;
     const auto is_present = [](const records::DrainRecord::Member& member, const auto& name) {
       return member.host() == name && member.final_state() == v1::HOST_DRAIN_STATE_UNSPECIFIED;
     };
@@ -93,7 +121,11 @@ absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::s
   record.set_format_version(kRecordFormatVersion);
   record.set_id(id);
   record.set_start_unix_ms(now_unix_ms);
-  for (const std::string& name : names) record.add_members()->set_host(name);
+  for (const std::string& name : names) {
+    records::DrainRecord::Member& member = *record.add_members();
+    member.set_host(name);
+    member.set_start_incarnation(snapshot.hosts.at(name).view.record.ref().incarnation());
+  }
   return id;
 }
 
@@ -119,7 +151,30 @@ void PlanNewSources(DrainSnapshot& snapshot, const std::set<std::string>& names,
   if (new_names.empty()) return;
   for (auto& [name, plan] :
        DrainPlanner(snapshot, new_names, names, request).BuildEvacuationPlans()) {
-    *snapshot.hosts.at(name).EditDirective().mutable_plan() = std::move(plan);
+    records::HostDirective& directive = snapshot.hosts.at(name).EditDirective();
+    *directive.mutable_plan() = std::move(plan);
+    directive.set_minimizes_moves(request.minimize_moves());
+  }
+}
+
+absl::Status CheckPlanGoal(const HostEntry& host, const v1::StartDrainRequest& request) {
+  if (!request.minimize_moves() || !host.IsDraining() || host.directive.minimizes_moves())
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("minimize_moves cannot apply: drain {} has planned host {} without it; cancel "
+                  "that drain first",
+                  host.directive.drain_ids(0), host.view.record.ref().name()));
+}
+
+void LeaveDrains(DrainSnapshot& snapshot, const std::string& host_name, int64_t now_unix_ms) {
+  HostEntry& host = snapshot.hosts.at(host_name);
+  for (auto& [id, drain] : snapshot.drains) {
+    for (records::DrainRecord::Member& member : *drain.record.mutable_members()) {
+      if (member.host() == host_name) CloseMember(drain, member, host, now_unix_ms);
+    }
+  }
+  while (!host.directive.drain_ids().empty()) {
+    RemoveFromDirective(host, host.directive.drain_ids(0));
   }
 }
 
@@ -141,6 +196,7 @@ absl::StatusOr<std::set<std::string>> ResolveHosts(const DrainSnapshot& snapshot
   std::set<uint32_t> empty_racks = racks;
   for (const auto& [name, host] : snapshot.hosts) {
     if (!host.view.record.has_rack() || !racks.contains(host.view.record.rack())) continue;
+    if (host.IsRemoved()) continue;
     names.insert(name);
     empty_racks.erase(host.view.record.rack());
   }
@@ -166,9 +222,10 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
   PlanNewSources(snapshot, *names, request);
   for (const std::string& name : *names) {
     HostEntry& host = snapshot.hosts.at(name);
+    CUTOVER_RETURN_IF_ERROR(CheckPlanGoal(host, request));
     Cordon(host);
-    Restart(host, now_unix_ms);
-    host.EditDirective().mutable_settings()->MergeFrom(request.settings());
+    Restart(snapshot, host, now_unix_ms);
+    MergeSettings(host, request.settings(), now_unix_ms);
   }
   EnterOpenDrains(snapshot, *names);
   v1::StartDrainResponse response;
@@ -183,7 +240,7 @@ void UpdateDrain(DrainSnapshot& snapshot, uint64_t id, const v1::UpdateDrainsReq
   for (records::DrainRecord::Member& member : *drain.record.mutable_members()) {
     HostEntry& host = snapshot.hosts[member.host()];
     if (request.action() == v1::UpdateDrainsRequest::ACTION_CANCEL) {
-      CloseMember(drain, member, host);
+      CloseMember(drain, member, host, now_unix_ms);
       RemoveFromDirective(host, id);
     }
     if (!host.IsInDrain(id)) continue;
@@ -191,28 +248,39 @@ void UpdateDrain(DrainSnapshot& snapshot, uint64_t id, const v1::UpdateDrainsReq
       host.EditDirective().set_is_paused(true);
     } else if (request.action() == v1::UpdateDrainsRequest::ACTION_RESUME) {
       host.EditDirective().set_is_paused(false);
-      Restart(host, now_unix_ms);
+      Restart(snapshot, host, now_unix_ms);
     }
-    host.EditDirective().mutable_settings()->MergeFrom(request.settings());
+    MergeSettings(host, request.settings(), now_unix_ms);
   }
 }
 
-absl::Status SetHostCordon(DrainSnapshot& snapshot, const std::string& host_name,
-                           bool is_cordoned) {
+absl::Status SetHostCordon(DrainSnapshot& snapshot, const std::string& host_name, bool is_cordoned,
+                           int64_t now_unix_ms) {
   CUTOVER_RETURN_IF_ERROR(CheckHostExists(snapshot, host_name));
   HostEntry& host = snapshot.hosts.at(host_name);
   if (is_cordoned) {
     Cordon(host);
     return absl::OkStatus();
   }
-  for (auto& [id, drain] : snapshot.drains) {
-    for (records::DrainRecord::Member& member : *drain.record.mutable_members()) {
-      if (member.host() == host_name) CloseMember(drain, member, host);
-    }
-  }
-  while (!host.directive.drain_ids().empty())
-    RemoveFromDirective(host, host.directive.drain_ids(0));
+  LeaveDrains(snapshot, host_name, now_unix_ms);
   if (host.IsCordoned()) host.EditDirective().clear_cordon_generation();
+  return absl::OkStatus();
+}
+
+// The host's record stays, since it holds the fence that keeps its VMs lost.
+absl::Status RemoveHost(DrainSnapshot& snapshot, const std::string& host_name,
+                        int64_t now_unix_ms) {
+  CUTOVER_RETURN_IF_ERROR(CheckHostExists(snapshot, host_name));
+  HostEntry& host = snapshot.hosts.at(host_name);
+  if (!host.view.is_fenced) {
+    return absl::FailedPreconditionError(fmt::format(
+        "host {0} is not fenced: drain it, power it off and run 'cutover host fence {0}' first",
+        host_name));
+  }
+  LeaveDrains(snapshot, host_name, now_unix_ms);
+  records::HostDirective& directive = host.EditDirective();
+  directive.clear_cordon_generation();
+  directive.set_removed_incarnation(host.view.record.ref().incarnation());
   return absl::OkStatus();
 }
 

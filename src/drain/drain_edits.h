@@ -32,6 +32,9 @@ void UpdateDrain(DrainSnapshot& snapshot, uint64_t id, const v1::UpdateDrainsReq
                  int64_t now_unix_ms);
 
 // `snapshot` holds the drains, and the host's records and report.
-absl::Status SetHostCordon(DrainSnapshot& snapshot, const std::string& host_name, bool is_cordoned);
+absl::Status SetHostCordon(DrainSnapshot& snapshot, const std::string& host_name, bool is_cordoned,
+                           int64_t now_unix_ms);
+// Likewise. FailedPrecondition unless the host is fenced.
+absl::Status RemoveHost(DrainSnapshot& snapshot, const std::string& host_name, int64_t now_unix_ms);
 
 }  // namespace cutover

@@ -5,6 +5,7 @@
 
 #include "base/timer.h"
 #include "directory/store_client.h"
+#include "directory/vm_directory.h"
 #include "drain/host_probe.h"
 
 namespace cutover {
@@ -18,6 +19,9 @@ struct DrainEnvironment {
   std::function<int64_t()> get_unix_ms;
   // For DrainClient. If it is null, plans count every registered host, and only the sources probe.
   ProbeFunction probe_host = nullptr;
+  // Unless null, GetDrains passes it each VM whose source died during an attempt, since the
+  // destination may not know of that attempt.
+  std::function<void(const VmView&)> on_orphaned_vm = nullptr;
 };
 
 }  // namespace cutover

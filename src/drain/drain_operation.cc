@@ -1,5 +1,9 @@
 #include "drain/drain_operation.h"
 
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <iterator>
 #include <memory>
@@ -12,9 +16,23 @@ namespace {
 
 constexpr Duration kHostTimeout = 1s;
 constexpr Duration kFirstHostPollInterval = 2ms;
+constexpr size_t kMaxNamedHosts = 8;
+constexpr const char* kUnconfirmedPrefix = "the command is recorded, but ";
 
-bool IsDirectivePending(const HostEntry& host) {
-  return !host.view.is_fenced && !host.HasAppliedDirective();
+absl::Status CreateUnconfirmedError(const std::set<std::string>& hosts) {
+  if (hosts.empty()) {
+    return absl::UnavailableError(
+        fmt::format("{}its hosts' confirmations cannot be read", kUnconfirmedPrefix));
+  }
+  std::vector<std::string> names(hosts.begin(), hosts.end());
+  if (names.size() > kMaxNamedHosts) {
+    names.resize(kMaxNamedHosts);
+    names.push_back(fmt::format("and {} more", hosts.size() - kMaxNamedHosts));
+  }
+  return absl::UnavailableError(
+      fmt::format("{}not yet confirmed by {}; a host enforces it once it reads it from etcd, so "
+                  "repeat the command, or fence a host that is dead",
+                  kUnconfirmedPrefix, fmt::join(names, ", ")));
 }
 
 // `step` holds the current round's request.
@@ -37,11 +55,7 @@ class DrainCommandRun {
  public:
   DrainCommandRun(StoreClient& store, DrainCommand command, Duration timeout,
                   ResultCallback<std::string> done)
-      : store_(store),
-        command_(std::move(command)),
-        timeout_(timeout),
-        done_(std::move(done)),
-        host_timer_(store.GetTimers(), [this] { Finish(); }) {
+      : store_(store), command_(std::move(command)), timeout_(timeout), done_(std::move(done)) {
     step_ = RunCommand(
         store_, {command_.id, [this](auto on_plan) { return CreatePlan(std::move(on_plan)); }},
         timeout_, [this](const absl::StatusOr<CommandOutcome>& outcome) { WaitForHosts(outcome); });
@@ -60,9 +74,7 @@ class DrainCommandRun {
   CommandPlan Apply(DrainSnapshot& snapshot) {
     CommandPlan plan{.result = command_.apply(snapshot)};
     if (!plan.result.ok()) return plan;
-    for (const auto& [name, host] : snapshot.hosts) {
-      if (host.is_directive_changed) unconfirmed_hosts_.insert(name);
-    }
+    if (command_.list_pending_hosts) pending_hosts_ = command_.list_pending_hosts(snapshot);
     plan.writes = ListConditions(snapshot, command_.depends_on_unchanged_hosts);
     std::ranges::move(ListChanges(snapshot), std::back_inserter(plan.writes));
     return plan;
@@ -70,40 +82,33 @@ class DrainCommandRun {
 
   void WaitForHosts(const absl::StatusOr<CommandOutcome>& outcome) {
     result_ = outcome.ok() ? outcome->result : outcome.status();
-    if (!result_.ok() || !command_.waits_for_hosts) return Finish();
-    host_timer_.StartAfter(kHostTimeout);
-    if (!outcome->is_from_log) return ScheduleHostPoll();
-    // The log does not say which hosts the other copy changed.
-    step_ = RunDrainQuery(store_, command_.query, timeout_,
-                          [this](const auto& snapshot) { CheckHosts(snapshot); });
+    if (!result_.ok() || !command_.list_pending_hosts) return Finish(result_);
+    if (!outcome->is_from_log && pending_hosts_.empty()) return Finish(result_);
+    host_deadline_ = store_.GetTimers().Now() + kHostTimeout;
+    ScheduleHostPoll();
   }
 
   void ScheduleHostPoll() {
-    if (unconfirmed_hosts_.empty()) return Finish();
     step_ = store_.Schedule(poll_interval_, [this] {
-      SnapshotQuery query;
-      for (const std::string& name : unconfirmed_hosts_) query.AddHost(name);
-      step_ = ReadSnapshot(store_, query, {}, timeout_,
-                           [this](const auto& snapshot) { CheckHosts(snapshot); });
+      step_ = RunDrainQuery(store_, command_.query, timeout_,
+                            [this](const auto& snapshot) { CheckHosts(snapshot); });
     });
     poll_interval_ *= 2;
   }
 
-  // The command has its result, so a failed read only ends the wait.
   void CheckHosts(const absl::StatusOr<DrainSnapshot>& snapshot) {
-    if (!snapshot.ok()) return Finish();
-    unconfirmed_hosts_.clear();
-    for (const auto& [name, host] : snapshot->hosts) {
-      if (IsDirectivePending(host)) unconfirmed_hosts_.insert(name);
-    }
+    if (!snapshot.ok()) return Finish(CreateUnconfirmedError({}));
+    pending_hosts_ = command_.list_pending_hosts(*snapshot);
+    if (pending_hosts_.empty()) return Finish(result_);
+    if (store_.GetTimers().Now() >= host_deadline_)
+      return Finish(CreateUnconfirmedError(pending_hosts_));
     ScheduleHostPoll();
   }
 
   // The callback may destroy this object.
-  void Finish() {
+  void Finish(CommandResult result) {
     step_ = nullptr;
-    host_timer_.Stop();
-    std::exchange(done_, nullptr)(std::move(result_));
+    std::exchange(done_, nullptr)(std::move(result));
   }
 
   StoreClient& store_;
@@ -111,13 +116,17 @@ class DrainCommandRun {
   Duration timeout_;
   ResultCallback<std::string> done_;
   CommandResult result_;
-  std::set<std::string> unconfirmed_hosts_;
+  std::set<std::string> pending_hosts_;
   Duration poll_interval_ = kFirstHostPollInterval;
-  Timer host_timer_;
+  TimePoint host_deadline_;
   RequestHandle step_;
 };
 
 }  // namespace
+
+bool IsUnconfirmed(const absl::Status& status) {
+  return absl::StartsWith(status.message(), kUnconfirmedPrefix);
+}
 
 RequestHandle RunDrainQuery(StoreClient& store, const DrainQuery& query, Duration timeout,
                             ResultCallback<DrainSnapshot> done, const SnapshotSurvey& survey) {
@@ -128,6 +137,13 @@ RequestHandle RunDrainQuery(StoreClient& store, const DrainQuery& query, Duratio
         if (!snapshot.ok() || !survey) return done(std::move(snapshot));
         handle = survey(*std::move(snapshot), done);
       });
+  return step;
+}
+
+RequestHandle ExtendSnapshot(StoreClient& store, DrainSnapshot snapshot, const DrainQuery& query,
+                             Duration timeout, ResultCallback<DrainSnapshot> done) {
+  const auto step = std::make_shared<RequestHandle>();
+  ReadRounds(store, query, std::move(snapshot), timeout, *step, std::move(done));
   return step;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <set>
+#include <string>
 
 #include "directory/command.h"
 #include "drain/snapshot_io.h"
@@ -21,15 +23,23 @@ struct DrainCommand {
   std::function<CommandResult(DrainSnapshot&)> apply;
   // It also conflicts with a change of a host that it has read and leaves unchanged.
   bool depends_on_unchanged_hosts = false;
-  // Wait, for a second at most, until each host has applied its changed directive.
-  bool waits_for_hosts = false;
+  // Unless null, it names the hosts in a result of `query` that do not yet enforce the command.
+  // The command succeeds once there is none, and is unconfirmed if that takes over a second.
+  std::function<std::set<std::string>(const DrainSnapshot&)> list_pending_hosts;
   SnapshotSurvey survey = nullptr;
 };
+
+// True for the Unavailable of a command that is recorded, but that a host may not enforce yet.
+bool IsUnconfirmed(const absl::Status& status);
 
 // `timeout` is per transaction.
 [[nodiscard]] RequestHandle RunDrainQuery(StoreClient& store, const DrainQuery& query,
                                           Duration timeout, ResultCallback<DrainSnapshot> done,
                                           const SnapshotSurvey& survey = nullptr);
+// Adds what `query` finds to `snapshot`.
+[[nodiscard]] RequestHandle ExtendSnapshot(StoreClient& store, DrainSnapshot snapshot,
+                                           const DrainQuery& query, Duration timeout,
+                                           ResultCallback<DrainSnapshot> done);
 
 // `timeout` is as in RunCommand.
 [[nodiscard]] RequestHandle RunDrainCommand(StoreClient& store, DrainCommand command,

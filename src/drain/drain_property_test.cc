@@ -22,6 +22,11 @@ class DrainPropertyTest : public DrainFixture, public testing::WithParamInterfac
     }
   }
 
+  void SendRandomUpdate() {
+    const auto action = static_cast<Update::Action>(random_.DrawBelow(4));
+    UpdateDrains(action, 0, action == Update::ACTION_CANCEL ? v1::DrainSettings() : settings_);
+  }
+
   void RunRandomStep() {
     const std::string host = DrawHost();
     settings_.set_max_in_flight(1 + random_.DrawBelow(8));
@@ -31,7 +36,7 @@ class DrainPropertyTest : public DrainFixture, public testing::WithParamInterfac
         StartDrain(SelectHosts({host, DrawHost()}));
         break;
       case 2:
-        UpdateDrains(static_cast<Update::Action>(random_.DrawBelow(4)), 0, settings_);
+        SendRandomUpdate();
         break;
       case 3:
       case 4:

@@ -33,6 +33,19 @@ std::string GetReportKey(std::string_view host_name) {
   return fmt::format("{}{}", kReportKeyPrefix, host_name);
 }
 
+std::string GetManifestPrefix(uint64_t drain_id) {
+  return fmt::format("{}{:010}/", kManifestKeyPrefix, drain_id);
+}
+
+std::string GetManifestKey(const records::DrainManifest& manifest) {
+  return fmt::format("{}{}/{}", GetManifestPrefix(manifest.drain_id()), manifest.host(),
+                     manifest.incarnation());
+}
+
+bool HostEntry::IsRemoved() const {
+  return view.is_fenced && directive.removed_incarnation() == view.record.ref().incarnation();
+}
+
 bool HostEntry::HasReported() const {
   return !view.is_fenced && usage.format_version() != 0 &&
          usage.incarnation() == view.record.ref().incarnation();
@@ -40,6 +53,14 @@ bool HostEntry::HasReported() const {
 
 bool HostEntry::HasAppliedDirective() const {
   return HasReported() && usage.directive_generation() >= directive.generation();
+}
+
+bool HostEntry::IsBehind(uint64_t generation) const {
+  return IsRegistered() && !view.is_fenced && usage.directive_generation() < generation;
+}
+
+bool HostEntry::IsFenced(uint64_t incarnation) const {
+  return incarnation < view.record.ref().incarnation() + (view.is_fenced ? 1 : 0);
 }
 
 bool HostEntry::IsInDrain(uint64_t id) const {
@@ -86,6 +107,12 @@ bool DrainEntry::IsOpen() const {
   });
 }
 
+const HostEntry& DrainSnapshot::GetHost(const std::string& name) const {
+  static const HostEntry kUnknownHost;
+  const auto host = hosts.find(name);
+  return host == hosts.end() ? kUnknownHost : host->second;
+}
+
 absl::Status DrainSnapshot::AddEntry(const KeyValue& entry) {
   const std::string_view key = entry.key;
   if (key.starts_with(kDrainKeyPrefix)) {
@@ -93,6 +120,25 @@ absl::Status DrainSnapshot::AddEntry(const KeyValue& entry) {
     CUTOVER_RETURN_IF_ERROR(ParseInto(entry, drain.record));
     const uint64_t id = drain.record.id();
     drains[id] = std::move(drain);
+    return absl::OkStatus();
+  }
+  if (key.starts_with(kManifestKeyPrefix)) {
+    records::DrainManifest manifest;
+    CUTOVER_RETURN_IF_ERROR(ParseInto(entry, manifest));
+    const auto drain = drains.find(manifest.drain_id());
+    if (drain != drains.end()) drain->second.manifests[manifest.host()].push_back(manifest);
+    return absl::OkStatus();
+  }
+  if (key.starts_with(kVmKeyPrefix)) {
+    records::VmRecord record;
+    CUTOVER_RETURN_IF_ERROR(ParseInto(entry, record));
+    vms[VmId{record.spec().id()}].Swap(&record);
+    return absl::OkStatus();
+  }
+  if (key.starts_with(kHistoryKeyPrefix)) {
+    records::AttemptRecord record;
+    CUTOVER_RETURN_IF_ERROR(ParseInto(entry, record));
+    attempts.push_back(record.summary());
     return absl::OkStatus();
   }
   HostEntry& host = hosts[std::string(key.substr(key.rfind('/') + 1))];

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cutover/internal/drain_records.pb.h"
 #include "directory/schema.h"
@@ -18,11 +19,14 @@ inline constexpr std::string_view kDrainKeyPrefix = "/cutover/drains/";
 inline constexpr std::string_view kDirectiveKeyPrefix = "/cutover/directives/";
 inline constexpr std::string_view kUsageKeyPrefix = "/cutover/usage/";
 inline constexpr std::string_view kReportKeyPrefix = "/cutover/reports/";
+inline constexpr std::string_view kManifestKeyPrefix = "/cutover/manifests/";
 
 std::string GetDrainKey(uint64_t id);
 std::string GetDirectiveKey(std::string_view host_name);
 std::string GetUsageKey(std::string_view host_name);
 std::string GetReportKey(std::string_view host_name);
+std::string GetManifestPrefix(uint64_t drain_id);
+std::string GetManifestKey(const records::DrainManifest& manifest);
 
 // The records of one host. A record that is missing, or was not read, is empty.
 struct HostEntry {
@@ -36,9 +40,13 @@ struct HostEntry {
   bool is_reachable = true;
 
   bool IsRegistered() const { return view.record.has_ref(); }
+  bool IsRemoved() const;
   // True if `usage` and `report` are from the incarnation that is running.
   bool HasReported() const;
   bool HasAppliedDirective() const;
+  // True if the host may still follow a directive from before `generation`.
+  bool IsBehind(uint64_t generation) const;
+  bool IsFenced(uint64_t incarnation) const;
   bool IsCordoned() const { return directive.cordon_generation() != 0; }
   bool IsInDrain(uint64_t id) const;
   bool IsSafeToReboot() const;
@@ -58,6 +66,8 @@ struct DrainEntry {
   Revision revision = 0;
   bool is_changed = false;
   bool is_deleted = false;
+  // By host name, if they were read.
+  std::map<std::string, std::vector<records::DrainManifest>> manifests;
 
   // True while a host has not left the drain.
   bool IsOpen() const;
@@ -68,8 +78,13 @@ struct DrainEntry {
 struct DrainSnapshot {
   std::map<std::string, HostEntry> hosts;
   std::map<uint64_t, DrainEntry> drains;
+  std::map<VmId, records::VmRecord> vms;
+  std::vector<v1::AttemptSummary> attempts;
 
-  // Decodes a record of a host or a drain. Fails if it is corrupt or has a newer format.
+  // An empty entry if the host was not read.
+  const HostEntry& GetHost(const std::string& name) const;
+
+  // Decodes a record of a host, drain or VM. Fails if it is corrupt or has a newer format.
   absl::Status AddEntry(const KeyValue& entry);
 };
 

@@ -33,7 +33,7 @@ v1::HostDrainState DeriveHostState(const HostEntry& host, int64_t start_unix_ms,
   if (HasDeadlinePassed(host.directive.settings(), now_unix_ms)) {
     return v1::HOST_DRAIN_STATE_DEADLINE_EXCEEDED;
   }
-  if (host.directive.is_paused()) return v1::HOST_DRAIN_STATE_PAUSED;
+  if (host.directive.is_paused() && host.HasAppliedDirective()) return v1::HOST_DRAIN_STATE_PAUSED;
   if (now_unix_ms - std::max(host.report.write_unix_ms(), start_unix_ms) > kMaxReportAgeMs) {
     return v1::HOST_DRAIN_STATE_UNREACHABLE;
   }
@@ -45,14 +45,13 @@ v1::HostDrainState DeriveHostState(const HostEntry& host, int64_t start_unix_ms,
 std::string DescribeHostState(const HostEntry& host, v1::HostDrainState state) {
   switch (state) {
     case v1::HOST_DRAIN_STATE_PENDING:
-      return "the host has not yet acknowledged the drain";
+      return "the host has not yet confirmed the latest command";
     case v1::HOST_DRAIN_STATE_UNREACHABLE:
       return "the host does not report; if it is dead, restart or fence it";
     case v1::HOST_DRAIN_STATE_STOPPED:
       return host.report.stop_reason();
     case v1::HOST_DRAIN_STATE_FENCED:
-      return fmt::format("the host is fenced, and last reported {} VMs; check for lost VMs",
-                         host.usage.vm_count());
+      return fmt::format("the host is fenced, and last reported {} VMs", host.usage.vm_count());
     case v1::HOST_DRAIN_STATE_DRAINING:
       return host.report.vms().empty() ? "waiting for the directory and for peers to fence" : "";
     default:
@@ -97,6 +96,36 @@ v1::HostDrainStatus DeriveHostStatus(const records::DrainRecord::Member& member,
   return status;
 }
 
+v1::DrainState DeriveDrainState(const v1::DrainStatus& status) {
+  for (const auto& [host_state, drain_state] : kStatePrecedence) {
+    if (std::ranges::count(status.hosts(), host_state, &v1::HostDrainStatus::state) > 0) {
+      return drain_state;
+    }
+  }
+  return v1::DRAIN_STATE_COMPLETED;
+}
+
+// The drain has ended for such a host, but the host may still be moving VMs.
+void MarkUnconfirmedCancellations(const DrainSnapshot& snapshot, const records::DrainRecord& drain,
+                                  v1::DrainStatus& status) {
+  for (int index = 0; index < drain.members_size(); ++index) {
+    if (!IsCancellationPending(snapshot, drain.members(index))) continue;
+    status.mutable_hosts(index)->set_state(v1::HOST_DRAIN_STATE_PENDING);
+    status.mutable_hosts(index)->set_detail("the host has not yet confirmed the cancellation");
+  }
+}
+
+// Unlike the drain's estimate, it exists while some hosts have none.
+uint64_t GetLongestEstimateMs(const v1::DrainStatus& status) {
+  uint64_t longest_ms = 0;
+  for (const v1::HostDrainStatus& host : status.hosts()) {
+    longest_ms = std::max(longest_ms, host.progress().estimated_remaining_ms());
+  }
+  return longest_ms;
+}
+
+}  // namespace
+
 v1::DrainProgress SumProgress(const v1::DrainStatus& status) {
   v1::DrainProgress sum;
   sum.set_estimated_remaining_ms(0);
@@ -104,6 +133,7 @@ v1::DrainProgress SumProgress(const v1::DrainStatus& status) {
     const v1::DrainProgress& part = host.progress();
     sum.set_moved_vm_count(sum.moved_vm_count() + part.moved_vm_count());
     sum.set_remaining_vm_count(sum.remaining_vm_count() + part.remaining_vm_count());
+    sum.set_lost_vm_count(sum.lost_vm_count() + part.lost_vm_count());
     sum.set_in_flight_count(sum.in_flight_count() + part.in_flight_count());
     sum.set_failed_attempt_count(sum.failed_attempt_count() + part.failed_attempt_count());
     sum.set_moved_bytes(sum.moved_bytes() + part.moved_bytes());
@@ -118,26 +148,19 @@ v1::DrainProgress SumProgress(const v1::DrainStatus& status) {
   return sum;
 }
 
-v1::DrainState DeriveDrainState(const v1::DrainStatus& status) {
-  for (const auto& [host_state, drain_state] : kStatePrecedence) {
-    if (std::ranges::count(status.hosts(), host_state, &v1::HostDrainStatus::state) > 0) {
-      return drain_state;
-    }
-  }
-  return v1::DRAIN_STATE_COMPLETED;
+bool IsCancellationPending(const DrainSnapshot& snapshot,
+                           const records::DrainRecord::Member& member) {
+  return member.final_state() == v1::HOST_DRAIN_STATE_CANCELLED &&
+         snapshot.GetHost(member.host()).IsBehind(member.final_generation());
 }
-
-}  // namespace
 
 v1::DrainStatus DeriveDrainStatus(const DrainSnapshot& snapshot, const DrainEntry& drain,
                                   int64_t now_unix_ms, bool include_vms) {
   v1::DrainStatus status;
   status.set_id(drain.record.id());
   status.set_start_unix_ms(drain.record.start_unix_ms());
-  const HostEntry unknown_host;
   for (const records::DrainRecord::Member& member : drain.record.members()) {
-    const auto found = snapshot.hosts.find(member.host());
-    const HostEntry& host = found == snapshot.hosts.end() ? unknown_host : found->second;
+    const HostEntry& host = snapshot.GetHost(member.host());
     *status.add_hosts() = DeriveHostStatus(member, host, drain.record, now_unix_ms, include_vms);
     if (!status.has_settings() && host.IsInDrain(status.id())) {
       *status.mutable_settings() = FillDefaults(host.directive.settings());
@@ -145,6 +168,10 @@ v1::DrainStatus DeriveDrainStatus(const DrainSnapshot& snapshot, const DrainEntr
   }
   *status.mutable_progress() = SumProgress(status);
   status.set_state(DeriveDrainState(status));
+  MarkUnconfirmedCancellations(snapshot, drain.record, status);
+  const auto remaining_ms = static_cast<int64_t>(GetLongestEstimateMs(status));
+  status.set_will_miss_deadline(status.state() == v1::DRAIN_STATE_RUNNING &&
+                                HasDeadlinePassed(status.settings(), now_unix_ms + remaining_ms));
   return status;
 }
 

@@ -14,6 +14,12 @@ namespace cutover {
 v1::DrainStatus DeriveDrainStatus(const DrainSnapshot& snapshot, const DrainEntry& drain,
                                   int64_t now_unix_ms, bool include_vms);
 
+v1::DrainProgress SumProgress(const v1::DrainStatus& status);
+
+// True if the host was taken out of the drain before it was drained, and has not confirmed that.
+bool IsCancellationPending(const DrainSnapshot& snapshot,
+                           const records::DrainRecord::Member& member);
+
 // The drain `id`, or for 0 each drain that is neither completed nor cancelled. NotFound if there is
 // no such id.
 absl::StatusOr<std::vector<uint64_t>> SelectDrains(const DrainSnapshot& snapshot, uint64_t id,

@@ -156,6 +156,10 @@ TEST_F(EvacuatorTest, DeadlineCancelsAttemptsUntilResumed) {
   fleet_.RunFor(20ms);
   EXPECT_TRUE(fleet_.GetAttempts().empty());
   UpdateDrains(Update::ACTION_RESUME);
+  EXPECT_NEAR(GetStatus(id).settings().deadline_unix_ms(), fleet_.GetUnixMs() + 4000, 1500);
+  EXPECT_EQ(WaitForDrain(id).state(), v1::DRAIN_STATE_DEADLINE_EXCEEDED);
+  settings_.set_deadline_unix_ms(0);
+  UpdateDrains(Update::ACTION_RESUME, id, settings_);
   EXPECT_EQ(WaitForDrain(id).state(), v1::DRAIN_STATE_COMPLETED);
 }
 

@@ -1,4 +1,5 @@
 #include "drain/drain_fixture.h"
+#include "drain/drain_operation.h"
 #include "drain/drain_snapshot.h"
 
 namespace cutover {
@@ -133,28 +134,16 @@ TEST_F(LateCopyTest, PauseOfSeveralTransactionsDoesNotUndoTheResume) {
   }
 }
 
-TEST_F(LateCopyTest, CopyOfAFinishedCordonAlsoWaitsForTheHost) {
+TEST_F(LateCopyTest, CopyOfARecordedCordonSucceedsOnlyOnceTheHostEnforcesIt) {
   AddHosts(1);
   fleet_.KillHost("r0h0");
   const auto request = AddIdentity(CreateCordonRequest({"r0h0"}, true));
-  ASSERT_TRUE(fleet_.Call(&DrainClient::SetCordon, request).ok());
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_TRUE(IsUnconfirmed(fleet_.Call(&DrainClient::SetCordon, request).status()));
+  }
 
-  const TimePoint start_time = fleet_.Now();
-  ASSERT_TRUE(fleet_.Call(&DrainClient::SetCordon, request).ok());
-  EXPECT_GE(fleet_.Now() - start_time, 1s);
-}
-
-TEST_F(LateCopyTest, DrainRecordWithRequestIdsOfVersion030IsReadAndUpdated) {
-  AddHosts(1);
-  const uint64_t id = StartDrain(SelectRack(0));
-  // Field 5, packed, with the one id 7.
-  const std::string request_ids("\x2a\x08\x07\0\0\0\0\0\0\0", 10);
-  MemoryDatabase& database = fleet_.GetDatabase();
-  const std::string value = database.Get(GetDrainKey(id)).value().value + request_ids;
-  ASSERT_TRUE(database.Execute({.on_success = {StoreOperation::Put(GetDrainKey(id), value)}}).ok());
-
-  EXPECT_EQ(GetStatus(id).state(), v1::DRAIN_STATE_RUNNING);
-  EXPECT_THAT(UpdateDrains(Update::ACTION_CANCEL), ElementsAre(id));
+  fleet_.StartHost("r0h0");
+  EXPECT_TRUE(fleet_.Call(&DrainClient::SetCordon, request).ok());
 }
 
 }  // namespace

@@ -121,6 +121,10 @@ std::vector<ConditionalWrite> ListChanges(const DrainSnapshot& snapshot) {
   }
   for (const auto& [id, drain] : snapshot.drains) {
     if (drain.revision != 0 && (drain.is_changed || drain.is_deleted)) {
+      if (drain.is_deleted) {
+        const std::string prefix = GetManifestPrefix(id);
+        writes.push_back({StoreOperation::DeleteRange(prefix, GetPrefixEnd(prefix))});
+      }
       writes.push_back(BuildDrainWrite(drain));
     }
   }

@@ -70,11 +70,15 @@ void UsagePublisher::Write() {
 
   current.report.set_write_unix_ms(environment_.get_unix_ms());
   const std::string key = GetUsageKey(self_.name);
+  std::vector puts = {
+      StoreOperation::Put(key, usage),
+      StoreOperation::Put(GetReportKey(self_.name), current.report.SerializeAsString())};
+  for (const records::DrainManifest& manifest : current.manifests) {
+    puts.push_back(StoreOperation::Put(GetManifestKey(manifest), manifest.SerializeAsString()));
+  }
   request_ = environment_.store.Commit(
       {.compares = {RequireUnfenced(self_), Compare::RevisionEquals(key, revision_)},
-       .on_success = {StoreOperation::Put(key, usage),
-                      StoreOperation::Put(GetReportKey(self_.name),
-                                          current.report.SerializeAsString())},
+       .on_success = std::move(puts),
        .on_failure = {StoreOperation::Get(key)},
        .priority = request_priority_,
        .max_hold = current.expects_transition ? kMaxHold : Duration::zero()},

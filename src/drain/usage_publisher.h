@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "cutover/internal/drain_records.pb.h"
@@ -9,13 +10,15 @@
 
 namespace cutover {
 
-// Keeps one host's HostUsage and HostReport in the directory. It writes only what has changed, and
-// one transaction at a time. It belongs to the host's thread.
+// Keeps one host's HostUsage, HostReport and DrainManifests in the directory. It writes only what
+// has changed, and one transaction at a time. It belongs to the host's thread.
 class UsagePublisher {
  public:
   struct Records {
     records::HostUsage usage;
     records::HostReport report;
+    // They change only together with `usage` or `report`.
+    std::vector<records::DrainManifest> manifests;
     // Write even unchanged records every few seconds, so that operators can tell a blocked host
     // from a dead one. Only a host that is draining does so.
     bool shows_liveness = false;

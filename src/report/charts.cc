@@ -108,7 +108,7 @@ std::string DescribeMigration(const MigrationTimeline& timeline) {
   return fmt::format(
       "{} to {}: {} after {} ms{}", timeline.vm, timeline.destination, timeline.outcome,
       FormatFigure(timeline.GetTotalMilliseconds()),
-      timeline.was_cut ? fmt::format(", stall {} ms", FormatFigure(timeline.stall_ms)) : "");
+      timeline.stall_ms > 0 ? fmt::format(", stall {} ms", FormatFigure(timeline.stall_ms)) : "");
 }
 
 // A lane can be thinner than a pixel, so aborts and switchovers are enlarged and drawn last.

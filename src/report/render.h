@@ -15,4 +15,8 @@ std::string RenderText(const Report& report, bool use_color);
 // One page that needs no network and no script.
 std::string RenderHtml(const Report& report);
 
+// The page of an operator's drain, whose `blackout_ms` are the pauses that the sources recorded. It
+// also reads `scenario`, `drain_seconds`, `transfer.wire_bytes`, `errors` and `timelines`.
+std::string RenderDrainHtml(const Report& report, const std::string& outcome);
+
 }  // namespace cutover

@@ -179,4 +179,26 @@ std::string RenderHtml(const Report& report) {
                      fmt::arg("outcome", DescribeOutcome(report)), fmt::arg("sections", sections));
 }
 
+std::string RenderDrainHtml(const Report& report, const std::string& outcome) {
+  std::string sections =
+      RenderColumns("tiles", RenderLatencyTile("Guest pause, p99", report.blackout_ms) +
+                                 RenderTile("Drain time", FormatFigure(report.drain_seconds) + " s",
+                                            FormatSize(report.transfer.wire_bytes) + " sent"));
+  sections += RenderSection("Errors", "", RenderList(report.errors)) + RenderTimeline(report);
+  std::vector<double> pauses_ms;
+  for (const MigrationTimeline& timeline : report.timelines) {
+    if (timeline.blackout_ms > 0) pauses_ms.push_back(timeline.blackout_ms);
+  }
+  if (!pauses_ms.empty()) {
+    sections += RenderColumns(
+        "", RenderSection("Guest pause",
+                          "Migrations by the time from the pause to the end of the handoff.",
+                          DrawHistogram(pauses_ms, {{"p99", report.blackout_ms.p99}})));
+  }
+  return fmt::format(kPage, fmt::arg("name", EscapeHtml(report.scenario)),
+                     fmt::arg("style", kStyleSheet), fmt::arg("run", "drain report"),
+                     fmt::arg("outcome_style", report.errors.empty() ? "" : "bad"),
+                     fmt::arg("outcome", EscapeHtml(outcome)), fmt::arg("sections", sections));
+}
+
 }  // namespace cutover

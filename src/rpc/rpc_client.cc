@@ -194,7 +194,8 @@ absl::Status RpcClient::CallInOrder(std::vector<std::string>& addresses, const M
             .deadline = GetSteadyTime() + timeout,
             .window_interval = std::min(kHedgeDelay, timeout / 4)},
            [&](size_t index, const absl::Status& status) {
-             const bool is_final = !IsRetryable(status);
+             // In a mixed fleet, a newer host may have the method.
+             const bool is_final = !IsRetryable(status) && !absl::IsUnimplemented(status);
              if (is_final || IsConnectionError(result)) result = status;
              if (is_final) answered_index = index;
              return is_final;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "drain/drain_operation.h"
 #include "drain/drain_settings.h"
 #include "workload/topology.h"
 
@@ -28,6 +29,11 @@ std::vector<std::string> SelectVmNames(const Topology& topology, const ScenarioS
     names.push_back(topology.GetVmName(vm));
   }
   return names;
+}
+
+// A scenario may name a host that it has stopped, so its step ends once the command is recorded.
+absl::Status AcceptUnconfirmed(const absl::Status& status) {
+  return IsUnconfirmed(status) ? absl::OkStatus() : status;
 }
 
 }  // namespace
@@ -143,14 +149,14 @@ void StepExecutor::Uncordon(const ScenarioStep& step, const Fleet::StatusCallbac
     drained_hosts_.erase(host);
   }
   drains_->SetCordon(CreateCordonRequest(hosts, false),
-                     [done](const auto& reply) { done(reply.status()); });
+                     [done](const auto& reply) { done(AcceptUnconfirmed(reply.status())); });
 }
 
 void StepExecutor::CancelDrains(const Fleet::StatusCallback& done) {
   v1::UpdateDrainsRequest request;
   request.set_action(v1::UpdateDrainsRequest::ACTION_CANCEL);
   drains_->UpdateDrains(request, [done](const absl::StatusOr<v1::UpdateDrainsResponse>& response) {
-    done(response.status());
+    done(AcceptUnconfirmed(response.status()));
   });
 }
 

@@ -17,8 +17,9 @@ constexpr uint32_t kMaxPauseIndex = 7;
 
 struct HedgedCommands::Command {
   size_t request_id = 0;
+  CopyResult result;
   // Both are set when the first copy returns.
-  std::optional<std::string> result;
+  bool has_returned = false;
   Revision return_revision = std::numeric_limits<Revision>::max();
 };
 
@@ -95,19 +96,22 @@ void HedgedCommands::SendCopies(
     copies_.push_back(std::make_unique<Copy>(testbed_, command, random_, pause_duration));
     ++pending_copy_count_;
     send_copy(copies_.back()->GetClient(),
-              [this, &command](const std::string& result) { CheckResult(command, result); });
+              [this, &command](const CopyResult& result) { CheckResult(command, result); });
   }
 }
 
-void HedgedCommands::CheckResult(Command& command, const std::string& result) {
+void HedgedCommands::CheckResult(Command& command, const CopyResult& result) {
   --pending_copy_count_;
-  if (!command.result) {
-    command.result = result;
+  if (!command.has_returned) {
+    command.has_returned = true;
     command.return_revision = testbed_.GetWorld().GetDirectory().GetDatabase().GetRevision();
     --pending_command_count_;
-  } else if (result != *command.result) {
+  }
+  if (!command.result) {
+    command.result = result;
+  } else if (result && result != command.result) {
     testbed_.GetViolations().Add("P6: copies of command {} returned '{}' and '{}'",
-                                 command.request_id, *command.result, result);
+                                 command.request_id, *command.result, *result);
   }
 }
 

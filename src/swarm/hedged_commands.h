@@ -2,10 +2,12 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "drain/drain_client.h"
+#include "drain/drain_operation.h"
 #include "simulator/testbed.h"
 
 namespace cutover::swarm {
@@ -26,6 +28,7 @@ class HedgedCommands {
     request.set_log_segment(1);
     SendCopies([method, request](DrainClient& client, const CopyCallback& done) {
       (client.*method)(request, [done](const absl::StatusOr<Reply>& reply) {
+        if (IsUnconfirmed(reply.status())) return done(std::nullopt);
         done(reply.ok() ? reply->ShortDebugString() : reply.status().ToString());
       });
     });
@@ -35,12 +38,14 @@ class HedgedCommands {
   bool HaveAllCopiesEnded() const { return pending_copy_count_ == 0; }
 
  private:
-  using CopyCallback = std::function<void(const std::string& result)>;
+  // Nullopt if the command is recorded, but a host has not confirmed it.
+  using CopyResult = std::optional<std::string>;
+  using CopyCallback = std::function<void(const CopyResult&)>;
   struct Command;
   class Copy;
 
   void SendCopies(const std::function<void(DrainClient&, const CopyCallback&)>& send_copy);
-  void CheckResult(Command& command, const std::string& result);
+  void CheckResult(Command& command, const CopyResult& result);
 
   simulator::Testbed& testbed_;
   Random random_;

@@ -108,6 +108,8 @@ def test_dry_run_predicts_the_drain_and_changes_nothing(shared_cluster):
     (("r0h0", "--deadline", "soon"), "--deadline"),
     (("status", 999), "999"),
     (("update",), "setting"),
+    (("r0h0", "--dry-run", "--detach"), "--detach"),
+    (("r0h0", "--require-peers", "--no-require-peers"), "--require-peers"),
 ])
 def test_bad_input_names_its_cause_and_cordons_nothing(shared_cluster, arguments, cause):
     assert cause in shared_cluster.run("drain", *arguments, expected_status=2).stderr
@@ -137,6 +139,23 @@ def test_pause_update_resume_and_join(shared_cluster):
     check_evacuated(cluster, contents, "r0h0")
 
 
+def test_argument_that_would_be_ignored_is_refused_and_changes_nothing(shared_cluster):
+    cluster = shared_cluster
+    _, drain = start_slow_drain(cluster)
+    settings = get_drain(cluster)["settings"]
+    for arguments in ("--rack 1 cancel", "--dry-run cancel", "r1h0 pause", "--detach pause",
+                      "--deadline 1s cancel", "--minimize-moves resume", "--rack 1 status",
+                      "--max-in-flight 2 update --max-in-flight 3"):
+        words = arguments.split()
+        assert words[0] in cluster.run("drain", *words, expected_status=2).stderr
+    assert "minimize_moves" in cluster.run(
+        "drain", "r0h0", "--minimize-moves", expected_status=1).stderr
+
+    assert [get_drain(cluster)[key] for key in ("state", "settings")] == ["running", settings]
+    cluster.run("drain", *FAST, "update")
+    assert drain.wait(TIMEOUT_SECONDS) == 0
+
+
 def test_cancelled_drain_releases_reservations_and_starts_again(shared_cluster):
     cluster = shared_cluster
     contents, drain = start_slow_drain(cluster)
@@ -158,7 +177,7 @@ def test_deadline_ends_the_drain_until_it_is_resumed(shared_cluster):
     assert result["state"] == "deadline_exceeded"
     wait_until(lambda: len(list_waiting_vms(cluster, "not_draining")) == 2, "the attempts abort")
 
-    cluster.run("drain", "resume", *FAST)
+    cluster.run("drain", "resume", *FAST, "--deadline", 0)
     wait_until(lambda: get_drain(cluster)["state"] == "completed", "the drain completes")
     check_evacuated(cluster, contents, "r0h0")
 
@@ -279,3 +298,18 @@ def test_host_stops_itself_when_a_required_peer_keeps_aborting_it(cluster):
 
     cluster.run("drain", "r0h0", "--no-require-peers")
     assert cluster.get_vm("web")["host"] != "r0h0"
+
+
+def test_report_has_the_attempts_of_its_own_drain_only(cluster, tmp_path):
+    contents = create_filled_vms(cluster, "r0h0", 3)
+    cluster.run("migrate", "r0h0-vm0", "--to", "r0h1")
+    cluster.run("drain", "--rack", 0)
+    cluster.run("host", "uncordon", "--rack", 0)
+    cluster.run("drain", "--rack", 1)
+    cluster.run("drain", "r0h0")
+
+    report = cluster.run_json("drain", "report", 1, "--html", tmp_path / "report.html")
+    assert len(report["attempts"]) == report["pause_ms"]["count"] == len(contents)
+    assert report["wire_bytes"] >= sum(map(len, contents.values()))
+    for text in ((tmp_path / "report.html").read_text(), cluster.run("drain", "report", 1).stdout):
+        assert "3/3 VMs moved" in text and all(name in text for name in contents)

@@ -147,3 +147,23 @@ def test_bad_input_exits_with_2_and_changes_nothing(shared_cluster, command, exp
     assert result.stdout == "" and expected_message in result.stderr
     assert [vm["name"] for vm in shared_cluster.run_json("vm", "list")] == ["web"]
     assert {host["state"] for host in shared_cluster.get_hosts().values()} == {"ready"}
+
+
+def test_vm_list_filters_by_host_rack_and_state(shared_cluster):
+    for host in ("r0h0", "r0h1", "r1h0"):
+        shared_cluster.create_vm(f"vm-{host}", host)
+
+    def list_hosts(*options):
+        return [vm["host"] for vm in shared_cluster.run_json("vm", "list", *options)]
+
+    assert list_hosts("--rack", 0) == ["r0h0", "r0h1"]
+    assert list_hosts("--host", "r0h1", "--rack", 1, "--state", "running") == ["r0h1", "r1h0"]
+    assert list_hosts("--rack", 0, "--state", "lost") == []
+    for command in (("vm", "list"), ("host", "list"), ("host", "cordon")):
+        assert "rack 7" in shared_cluster.run(*command, "--rack", 7, expected_status=2).stderr
+
+
+def test_small_memory_size_needs_a_unit(shared_cluster):
+    command = ("vm", "create", "web", "--host", "r0h0", "--memory")
+    assert "2048MiB" in shared_cluster.run(*command, 2048, expected_status=2).stderr
+    assert shared_cluster.run_json(*command, "2048B")["memory_bytes"] == 4096

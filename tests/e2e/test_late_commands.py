@@ -11,8 +11,6 @@ import pytest
 from harness import CUTOVER, TIMEOUT_SECONDS, run_program
 
 COMMAND_METHODS = ("SetCordon", "StartDrain", "UpdateDrains", "FenceHost")
-# Marks an error as a host's answer.
-ANSWER_METADATA_KEY = "cutover-answer"
 HEALTH_CHECK = "/grpc.health.v1.Health/Check"
 
 
@@ -35,7 +33,6 @@ class PausingProxy(grpc.GenericRpcHandler):
     def __init__(self, cluster, directory):
         self.cluster = cluster
         self.directory = directory
-        self.unknown_methods = []
         self.late_call = None
         self.has_resumed = threading.Event()
         self.channels = {host: open_channel(cluster, host) for host in ("r0h0", "r0h1")}
@@ -51,9 +48,6 @@ class PausingProxy(grpc.GenericRpcHandler):
             lambda request, context: self.forward_call(method, request, context))
 
     def forward_call(self, method, request, context):
-        if method.rsplit("/", 1)[1] in self.unknown_methods:
-            context.set_trailing_metadata([(ANSWER_METADATA_KEY, "1")])
-            context.abort(grpc.StatusCode.UNIMPLEMENTED, f"unknown method {method}")
         if method.endswith(COMMAND_METHODS) and self.late_call is None:
             self.cluster.send_signal("r0h1", signal.SIGSTOP)
             self.late_call = self.channels["r0h1"].unary_unary(method).future(request)
@@ -108,11 +102,3 @@ def test_late_fence_does_not_fence_the_next_incarnation(proxy):
     cluster.send_signal("r1h1", signal.SIGCONT)
 
     assert state == "unreachable"
-
-
-def test_command_runs_through_hosts_without_a_command_log(proxy):
-    proxy.unknown_methods = ["GetLogSegment"]
-    proxy.run_command("host", "cordon", "r1h0")
-    proxy.execute_late_copy()
-
-    assert proxy.cluster.get_hosts()["r1h0"]["cordoned"]

@@ -119,14 +119,41 @@ def test_old_destroyed_vms_are_retired_and_their_ids_stay_used(api, start_cluste
         create_vm(connection, 1025)
 
 
+def start_patch(library_directory, cluster):
+    return cluster.spawn(
+        CLIENT_DIRECTORY / "examples/patch_fleet.py", "--cluster", cluster.directory, "--", CUTOVER,
+        "cluster", "restart", program=sys.executable,
+        environment={"PYTHONPATH": os.fspath(library_directory)})
+
+
+def test_example_stops_at_a_source_that_restarts_with_vms(library_directory, cluster):
+    cluster.limit_bandwidth("r0h0", "64KiB/s")
+    fill_memory(cluster.create_guest("web", "r0h0", "8MiB"), 8)
+    patch = start_patch(library_directory, cluster)
+    wait_until(lambda: cluster.get_vm("web")["state"] == "migrating", "web is migrating")
+    cluster.run("cluster", "restart", "r0h0")
+
+    assert patch.wait(TIMEOUT_SECONDS) == 1
+    assert "lost 1 VMs: web" in patch.stderr.read() and "patched" not in patch.stdout.read()
+
+
+def test_example_skips_a_retired_host_once_it_is_removed(library_directory, cluster):
+    cluster.kill("r0h1")
+    cluster.run("host", "fence", "r0h1")
+    assert "host remove r0h1" in start_patch(library_directory, cluster).stderr.read()
+    cluster.run("host", "remove", "r0h1")
+
+    assert start_patch(library_directory, cluster).wait(TIMEOUT_SECONDS) == 0
+    assert "r0h1" not in cluster.get_hosts()
+
+
 def test_example_patches_every_rack(library_directory, cluster):
     old_hosts = cluster.get_hosts()
     guests = [cluster.create_guest(f"vm-{host}", host) for host in old_hosts]
     contents = [fill_memory(guest, 1) for guest in guests]
 
-    run_program([sys.executable, CLIENT_DIRECTORY / "examples/patch_fleet.py", "--cluster",
-                 cluster.directory, "--", CUTOVER, "cluster", "restart"],
-                environment={**cluster.environment, "PYTHONPATH": os.fspath(library_directory)})
+    patch = start_patch(library_directory, cluster)
+    assert patch.wait(TIMEOUT_SECONDS) == 0, patch.stderr.read()
 
     for name, host in cluster.get_hosts().items():
         assert host["state"] == "ready" and host["incarnation"] > old_hosts[name]["incarnation"]

@@ -51,6 +51,11 @@ class Client:
         """Also removes the hosts from their drains."""
         self._set_cordon(hosts, is_cordoned=False)
 
+    def remove_hosts(self, hosts: Sequence[str]) -> None:
+        """Takes fenced hosts out of the fleet, until they register again."""
+        request = api_pb2.RemoveHostsRequest(hosts=hosts)
+        self._send_command("Cutover/RemoveHosts", request, api_pb2.RemoveHostsReply)
+
     def plan_drain(
         self,
         hosts: Sequence[str] = (),
@@ -70,13 +75,18 @@ class Client:
         settings: DrainSettings = DrainSettings(),
         minimize_moves: bool = False,
     ) -> int:
-        """Starts a drain, or joins the drain of the same hosts, and returns its id."""
+        """Records a drain, or joins the drain of the same hosts, and returns its id.
+
+        Each host is PENDING until it enforces its cordon.
+        """
         request = create_start_request(hosts, racks, settings, minimize_moves)
         reply_type = drain_pb2.StartDrainResponse
         return int(self._send_command("DrainService/StartDrain", request, reply_type).id)
 
-    def get_drain(self, drain_id: int) -> Drain:
-        request = drain_pb2.GetDrainsRequest(id=check_drain_id(drain_id), include_vms=True)
+    def get_drain(self, drain_id: int, defer_loss_check: bool = False) -> Drain:
+        request = drain_pb2.GetDrainsRequest(
+            id=check_drain_id(drain_id), include_vms=True, defer_loss_check=defer_loss_check
+        )
         reply = self._connection.call_method("DrainService/GetDrains", request, drain_pb2.DrainList)
         return conversions.decode_drain(reply.drains[0])
 
@@ -85,7 +95,7 @@ class Client:
         previous = None
         while True:
             try:
-                drain = self.get_drain(drain_id)
+                drain = self.get_drain(drain_id, defer_loss_check=True)
             except CutoverError as error:
                 if error.code in (code.name for code in RETRYABLE_CODES):
                     continue
@@ -126,14 +136,9 @@ class Client:
     def _send_command(self, method: str, request: Any, reply_type: Any) -> Any:
         """Identifies `request`, so that it takes effect once however many hosts execute it."""
         request.request_id = secrets.randbits(64)
-        try:
-            request.log_segment = self._connection.call_method(
-                "Cutover/GetLogSegment", api_pb2.GetLogSegmentRequest(), api_pb2.GetLogSegmentReply
-            ).log_segment
-        except CutoverError as error:
-            # Hosts before version 0.4.0 have no command log.
-            if error.code != "UNIMPLEMENTED":
-                raise
+        request.log_segment = self._connection.call_method(
+            "Cutover/GetLogSegment", api_pb2.GetLogSegmentRequest(), api_pb2.GetLogSegmentReply
+        ).log_segment
         return self._connection.call_method(method, request, reply_type)
 
 

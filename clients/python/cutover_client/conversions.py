@@ -54,6 +54,7 @@ def decode_plan(plan: Any) -> models.DrainPlan:
         moves=tuple(map(decode_move, plan.moves)),
         blockers=tuple(map(decode_move, plan.blockers)),
         estimated_time=timedelta(milliseconds=plan.estimated_ms),
+        will_miss_deadline=plan.will_miss_deadline,
     )
 
 
@@ -76,6 +77,7 @@ def decode_host_drain(host: Any) -> models.HostDrain:
 def decode_drain(status: Any) -> models.Drain:
     progress = status.progress
     time_left = timedelta(milliseconds=progress.estimated_remaining_ms)
+    lost_vms = tuple(models.LostVm(vm.name, vm.host) for vm in status.lost_vms)
     return models.Drain(
         id=status.id,
         state=models.DrainState[get_enum_name(drain_pb2.DrainState, status.state, "DRAIN_STATE_")],
@@ -83,4 +85,7 @@ def decode_drain(status: Any) -> models.Drain:
         remaining_vm_count=progress.remaining_vm_count,
         estimated_time_left=time_left if progress.HasField("estimated_remaining_ms") else None,
         hosts=tuple(map(decode_host_drain, status.hosts)),
+        lost_vms=lost_vms if status.is_loss_checked else None,
+        lost_vm_count=progress.lost_vm_count,
+        will_miss_deadline=status.will_miss_deadline,
     )

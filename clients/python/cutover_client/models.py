@@ -71,6 +71,7 @@ class DrainPlan:
     moves: tuple[PlannedMove, ...]
     blockers: tuple[PlannedMove, ...]
     estimated_time: timedelta
+    will_miss_deadline: bool = False
 
 
 @dataclass(frozen=True)
@@ -91,6 +92,12 @@ class HostDrain:
 
 
 @dataclass(frozen=True)
+class LostVm:
+    name: str
+    host: str
+
+
+@dataclass(frozen=True)
 class Drain:
     id: int
     state: DrainState
@@ -98,6 +105,10 @@ class Drain:
     remaining_vm_count: int
     estimated_time_left: timedelta | None
     hosts: tuple[HostDrain, ...]
+    # None if unknown: from watch_drain before the end, or from a host of version 0.4.0.
+    lost_vms: tuple[LostVm, ...] | None = None
+    lost_vm_count: int = 0
+    will_miss_deadline: bool = False
 
     @property
     def has_ended(self) -> bool:

@@ -10,7 +10,7 @@ import sys
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from cutover_client import Client, CutoverError, DrainState, Host, HostDrainState
+from cutover_client import Client, CutoverError, Drain, DrainState, Host, Vm
 
 REGISTRATION_POLL_INTERVAL_SECONDS = 0.2
 
@@ -33,7 +33,7 @@ def wait_for_registration(client: Client, old_hosts: list[Host], timeout_seconds
         time.sleep(REGISTRATION_POLL_INTERVAL_SECONDS)
 
 
-def drain_and_reboot(client: Client, hosts: list[Host], reboot_command: list[str]) -> None:
+def drain_and_reboot(client: Client, hosts: list[Host], reboot_command: list[str]) -> Drain:
     drain_id = client.start_drain([host.name for host in hosts])
     reboots: dict[str, Future[int]] = {}
     with ThreadPoolExecutor(max_workers=len(hosts)) as executor:
@@ -45,20 +45,38 @@ def drain_and_reboot(client: Client, hosts: list[Host], reboot_command: list[str
                     reboots[host.name] = executor.submit(subprocess.check_call, command)
     for reboot in reboots.values():
         reboot.result()
+    return drain
+
+
+def list_lost_vms(client: Client) -> set[Vm]:
+    return {vm for vm in client.list_vms() if vm.state in ("lost", "suspended")}
+
+
+def check_drain(client: Client, drain: Drain, earlier_losses: set[Vm]) -> None:
+    if drain.lost_vms is not None:
+        lost_names = [vm.name for vm in drain.lost_vms]
+    else:
+        # A host of version 0.4.0 has answered, so any loss in the fleet counts.
+        lost_names = sorted(vm.name for vm in list_lost_vms(client) - earlier_losses)
+    if lost_names:
+        raise PatchError(f"drain {drain.id} lost {len(lost_names)} VMs: {', '.join(lost_names)}")
     if drain.state != DrainState.COMPLETED:
-        raise PatchError(f"drain {drain_id} ended as {drain.state.name}")
-    if any(host.state == HostDrainState.FENCED for host in drain.hosts):
-        raise PatchError(f"a host of drain {drain_id} was fenced; check for lost VMs")
+        raise PatchError(f"drain {drain.id} ended as {drain.state.name}")
 
 
 def patch_rack(client: Client, rack: int, arguments: argparse.Namespace) -> None:
+    hosts = [host for host in client.list_hosts() if host.rack == rack]
+    if fenced_names := " ".join(host.name for host in hosts if host.is_fenced):
+        raise PatchError(
+            f"rack {rack} has fenced hosts; start them, or run: cutover host remove {fenced_names}"
+        )
     plan = client.plan_drain(racks=[rack])
     if not plan.fits:
         blocker = plan.blockers[0]
         raise PatchError(f"rack {rack} does not fit: VM {blocker.vm}: {blocker.reason}")
     print(f"draining rack {rack}: {len(plan.moves)} VMs, about {plan.estimated_time}", flush=True)
-    hosts = [host for host in client.list_hosts() if host.rack == rack]
-    drain_and_reboot(client, hosts, arguments.reboot_command)
+    earlier_losses = list_lost_vms(client)
+    check_drain(client, drain_and_reboot(client, hosts, arguments.reboot_command), earlier_losses)
     wait_for_registration(client, hosts, arguments.reboot_timeout)
     client.uncordon_hosts([host.name for host in hosts])
     print(f"rack {rack} is patched", flush=True)

@@ -1,0 +1,152 @@
+#include "cli/drain_run.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <iostream>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/drain_output.h"
+#include "cli/drain_progress.h"
+#include "cli/output.h"
+#include "client/confirmed_command.h"
+#include "client/lost_vms.h"
+#include "daemon/wall_clock.h"
+#include "drain/drain_client.h"
+#include "drain/drain_settings.h"
+
+namespace cutover {
+namespace {
+
+constexpr Duration kFirstPollInterval = 10ms;
+constexpr Duration kMaxPollInterval = 200ms;
+
+// Sleeps for `interval` and lengthens it, then reads the drain's status.
+absl::StatusOr<v1::DrainStatus> PollDrain(ClusterClient& client, uint64_t id, Duration& interval) {
+  std::this_thread::sleep_for(interval);
+  interval = std::min(interval * 5 / 4, kMaxPollInterval);
+  v1::GetDrainsRequest request;
+  request.set_id(id);
+  request.set_include_vms(true);
+  request.set_defer_loss_check(true);
+  const auto list = client.CallAnyHost<v1::DrainList>(request);
+  if (!list.ok()) return list.status();
+  return list->drains(0);
+}
+
+// Outlasts an outage of the directory or of any host, but not the deadline.
+absl::StatusOr<v1::DrainStatus> WaitForDrain(ClusterClient& client, uint64_t id,
+                                             v1::DrainSettings settings) {
+  DrainProgressDisplay display;
+  Duration interval = kFirstPollInterval;
+  while (true) {
+    absl::StatusOr<v1::DrainStatus> status = PollDrain(client, id, interval);
+    if (!status.ok()) {
+      if (!IsRetryable(status.status()) || HasDeadlinePassed(settings, GetUnixMilliseconds())) {
+        return DescribeCommandError(status.status());
+      }
+      display.PrintOnce(
+          fmt::format("still waiting; no status: {}", std::string(status.status().message())));
+      continue;
+    }
+    settings = status->settings();
+    display.Show(*status);
+    if (!HasEnded(*status)) continue;
+    display.Clear();
+    return status;
+  }
+}
+
+absl::Status WaitForConfirmation(ClusterClient& client, uint64_t id) {
+  const TimePoint deadline = GetSteadyTime() + kHostConfirmationTimeout;
+  Duration interval = kFirstPollInterval;
+  while (true) {
+    const absl::StatusOr<v1::DrainStatus> status = PollDrain(client, id, interval);
+    if (!status.ok()) return status.status();
+    std::vector<std::string> names;
+    for (const v1::HostDrainStatus& host : status->hosts()) {
+      if (host.state() == v1::HOST_DRAIN_STATE_PENDING ||
+          host.state() == v1::HOST_DRAIN_STATE_UNREACHABLE) {
+        names.push_back(host.name());
+      }
+    }
+    if (names.empty()) return absl::OkStatus();
+    if (GetSteadyTime() >= deadline) {
+      return absl::UnavailableError(fmt::format(
+          "drain {0} is recorded, but not yet confirmed by {1}; see 'cutover drain status {0}'", id,
+          fmt::join(names, ", ")));
+    }
+  }
+}
+
+absl::Status CreateLossError(const v1::DrainStatus& status) {
+  std::map<std::string, int> counts;
+  for (const v1::LostVm& vm : status.lost_vms()) ++counts[vm.host()];
+  std::vector<std::string> parts;
+  parts.reserve(counts.size());
+  for (const auto& [host, count] : counts) parts.push_back(fmt::format("{} on {}", count, host));
+  return absl::DataLossError(
+      fmt::format("VMs were lost with a host that was fenced or restarted: {}; 'cutover vm list "
+                  "--state lost' shows them",
+                  fmt::join(parts, ", ")));
+}
+
+absl::StatusOr<int> DecideExitStatus(const v1::DrainStatus& status,
+                                     const absl::Status& loss_check) {
+  if (!status.lost_vms().empty()) return CreateLossError(status);
+  if (status.state() == v1::DRAIN_STATE_COMPLETED) {
+    if (loss_check.ok()) return kExitSuccess;
+    return absl::UnavailableError(
+        fmt::format("drain {} has completed, but whether it lost VMs is unknown: {}", status.id(),
+                    std::string(loss_check.message())));
+  }
+  return absl::AbortedError(
+      status.state() == v1::DRAIN_STATE_CANCELLED
+          ? fmt::format("drain {} was cancelled before every host was drained", status.id())
+          : fmt::format("drain {0} has not finished; continue it with 'cutover drain resume {0}'",
+                        status.id()));
+}
+
+std::string DescribeStart(const v1::StartDrainResponse& started) {
+  return fmt::format("{} drain {}", started.was_joined() ? "joined" : "started", started.id());
+}
+
+}  // namespace
+
+absl::StatusOr<int> RunDrainToEnd(ClusterClient& client, const v1::StartDrainRequest& request,
+                                  bool is_json) {
+  const auto initial_hosts = client.CallAnyHost<v1::ListHostsReply>(v1::ListHostsRequest());
+  if (!initial_hosts.ok()) return initial_hosts.status();
+  const auto started = client.SendCommand<v1::StartDrainResponse>(request);
+  if (!started.ok()) return started.status();
+  std::cerr << DescribeStart(*started) + "; it continues if this command is interrupted\n";
+  absl::StatusOr<v1::DrainStatus> status = WaitForDrain(client, started->id(), request.settings());
+  if (!status.ok()) return status.status();
+  const absl::Status loss_check =
+      status->is_loss_checked() ? absl::OkStatus() : AddLostVms(client, *initial_hosts, *status);
+  if (is_json) {
+    PrintJson(ConvertToJson(*status));
+  } else {
+    PrintStatus(*status);
+  }
+  return DecideExitStatus(*status, loss_check);
+}
+
+absl::StatusOr<int> RunDetachedDrain(ClusterClient& client, const v1::StartDrainRequest& request,
+                                     bool is_json) {
+  const auto started = client.SendCommand<v1::StartDrainResponse>(request);
+  if (!started.ok()) return started.status();
+  if (const absl::Status status = WaitForConfirmation(client, started->id()); !status.ok())
+    return DescribeCommandError(status);
+  if (is_json) {
+    PrintJson({{"id", started->id()}, {"was_joined", started->was_joined()}});
+  } else {
+    std::cout << DescribeStart(*started) << '\n';
+  }
+  return kExitSuccess;
+}
+
+}  // namespace cutover

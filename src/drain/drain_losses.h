@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <vector>
+
+#include "directory/vm_directory.h"
+#include "drain/drain_operation.h"
+
+// Finds what became of the VMs of a drain (journal/drain-answers.md).
+namespace cutover {
+
+// The VMs that the drain's hosts have held, as far as the manifests in `snapshot` show.
+std::set<VmId> ListDrainVms(const DrainSnapshot& snapshot, uint64_t drain_id);
+
+class DrainLossCheck {
+ public:
+  // `status` is from DeriveDrainStatus. With `is_deferred`, the check of a drain that has not ended
+  // covers only the hosts that may have died with VMs.
+  DrainLossCheck(const v1::DrainStatus& status, bool is_deferred);
+
+  // The reads to add to the snapshot that `status` was derived from.
+  DrainQuery BuildQuery() const;
+
+  // Sets the lost VMs of `status` and corrects its counts. Returns the VMs whose source died during
+  // an attempt. Their destinations have yet to decide, so the drain is not completed.
+  std::vector<VmView> Apply(const DrainSnapshot& snapshot, int64_t now_unix_ms,
+                            v1::DrainStatus& status) const;
+
+ private:
+  using Member = records::DrainRecord::Member;
+
+  bool Covers(const DrainSnapshot& snapshot, const Member& member) const;
+  SnapshotQuery QueryVms(const DrainSnapshot& snapshot) const;
+  std::vector<VmView> ListViews(const DrainSnapshot& snapshot) const;
+
+  uint64_t drain_id_;
+  bool has_ended_;
+  bool covers_all_hosts_;
+};
+
+// These copy the outcome of a check between a status and its drain's record.
+records::DrainRecord::Result CreateDrainResult(const v1::DrainStatus& status);
+void ApplyDrainResult(const records::DrainRecord::Result& result, v1::DrainStatus& status);
+
+}  // namespace cutover
