@@ -46,6 +46,9 @@ enum class Mutation : uint8_t {
   kTrustForgottenAttempts,
   kTrustForgottenPeers,
   kCount,
+  // It breaks no safety rule, so the swarm does not draw it. Retries keep their shortest intervals
+  // and all handshakes start at once, which collapses an overloaded fleet.
+  kNoBackoff,
 };
 
 }  // namespace cutover

@@ -25,7 +25,7 @@ struct ChannelOptions {
   // Beyond this many streams toward lost or destroyed VMs, a VM replaces them with their ids.
   uint32_t max_gone_streams = 1024;
 
-  // An idle link is probed this often, and is unreachable after two intervals of silence.
+  // A few idle links are probed this often, in turn. One interval of silence causes a look-up.
   Duration heartbeat_interval = 1s;
 
   // The window of a stream whose link has a limit of its own.

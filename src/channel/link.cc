@@ -58,13 +58,19 @@ ByteQueue& Link::ReservePacketSpace(size_t size_bytes) {
   return packet_;
 }
 
-void Link::Probe(TimePoint now) {
+TimePoint Link::GetNextProbeTime() const {
+  if (first_unanswered_probe_ == kNever) return {};
   // The rate falls with the silence, but stays high enough to notice a healed link within P5.
   const ChannelOptions& options = table_.context_.options;
   const Duration interval =
-      std::clamp(GetSilence(now) / 4, options.min_retransmit_timeout,
+      std::clamp((last_probe_ - first_unanswered_probe_) / 3, options.min_retransmit_timeout,
                  std::max(options.min_retransmit_timeout, options.max_retransmit_timeout));
-  if (is_local_ || (first_unanswered_probe_ != kNever && now - last_probe_ < interval)) return;
+  return table_.retry_budget_.GetRetryTime(first_unanswered_probe_, last_probe_, interval);
+}
+
+void Link::Probe(TimePoint now) {
+  if (is_local_ || now < GetNextProbeTime()) return;
+  const ChannelOptions& options = table_.context_.options;
   // A host that was never heard from is probably in its handshake, and has no known round trip.
   if (last_heard_ != TimePoint{} &&
       GetSilence(now) >=
@@ -74,6 +80,8 @@ void Link::Probe(TimePoint now) {
     window_.Close();
   }
   last_probe_ = now;
+  // The handshake repeats its own requests, and an earlier packet waits for it.
+  if (first_unanswered_probe_ != kNever && table_.network_.IsWaitingForSession(host_.id)) return;
   first_unanswered_probe_ = std::min(first_unanswered_probe_, now);
   ScheduleFlush(Urgency::kBatched);
   AppendPing(now);
@@ -91,7 +99,7 @@ void Link::AppendPing(TimePoint now) {
 }
 
 void Link::OnHeard(TimePoint now) {
-  first_unanswered_probe_ = kNever;
+  if (std::exchange(first_unanswered_probe_, kNever) != kNever) table_.on_answer_(*this);
   if (outage_end_ != kNever) return;
   outage_end_ = now - GetRetransmitTimeout();
   window_.Reopen(now);
@@ -204,11 +212,13 @@ void Link::SendPacket() {
 }
 
 LinkTable::LinkTable(const ChannelContext& context, Network& network, const HostRef& self,
-                     std::function<void(Link&)> on_restart)
+                     std::function<void(Link&)> on_restart, std::function<void(Link&)> on_answer)
     : context_(context),
       network_(network),
       self_(self.id),
       on_restart_(std::move(on_restart)),
+      on_answer_(std::move(on_answer)),
+      retry_budget_(static_cast<uint64_t>(self.id)),
       local_link_(&GetLink(self)) {}
 
 Link& LinkTable::GetLink(const HostRef& host) {
@@ -225,7 +235,7 @@ Link& LinkTable::GetLink(const HostRef& host) {
   return link;
 }
 
-const Link* LinkTable::FindLink(HostId host) const {
+Link* LinkTable::FindLink(HostId host) const {
   const auto found = links_by_host_.find(host);
   return found == links_by_host_.end() ? nullptr : found->second;
 }

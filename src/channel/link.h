@@ -14,6 +14,7 @@
 #include "channel/frame.h"
 #include "channel/network.h"
 #include "channel/queue_estimator.h"
+#include "channel/retry_budget.h"
 #include "channel/round_trip_estimator.h"
 
 namespace cutover {
@@ -68,6 +69,8 @@ class Link {
 
   // Pings the host, at a bounded rate.
   void Probe(TimePoint now);
+  // Before this time, Probe does nothing.
+  TimePoint GetNextProbeTime() const;
   TimePoint GetLastHeard() const { return is_local_ ? kNever : last_heard_; }
   // How long probes have gone unanswered.
   Duration GetSilence(TimePoint now) const { return now - std::min(now, first_unanswered_probe_); }
@@ -124,9 +127,10 @@ class Link {
 // The links of one host: only those to the hosts that it talks to.
 class LinkTable {
  public:
-  // `on_restart` is called when a link's host is replaced by a later incarnation.
+  // `on_restart` is called when a link's host is replaced by a later incarnation, and `on_answer`
+  // when a host with an unanswered probe is heard from.
   LinkTable(const ChannelContext& context, Network& network, const HostRef& self,
-            std::function<void(Link&)> on_restart);
+            std::function<void(Link&)> on_restart, std::function<void(Link&)> on_answer);
 
   Link& GetLocalLink() { return *local_link_; }
   size_t GetRemoteCount() const { return links_.size() - 1; }
@@ -141,7 +145,9 @@ class LinkTable {
   // until RemoveLinksUnusedSince removes the link.
   Link& GetLink(const HostRef& host);
 
-  const Link* FindLink(HostId host) const;
+  Link* FindLink(HostId host) const;
+
+  RetryBudget& GetRetryBudget() { return retry_budget_; }
 
   // Notes that a packet has arrived. Null if it is from an incarnation that has been replaced.
   Link* AcceptPacketFrom(const HostRef& host, TimePoint now);
@@ -167,6 +173,8 @@ class LinkTable {
   Network& network_;
   HostId self_;
   std::function<void(Link&)> on_restart_;
+  std::function<void(Link&)> on_answer_;
+  RetryBudget retry_budget_;
   std::vector<std::unique_ptr<Link>> links_;
   absl::flat_hash_map<HostId, Link*> links_by_host_;
   Link* local_link_;

@@ -24,6 +24,9 @@ class Network {
   // Transmits what Send has queued.
   virtual void Flush() = 0;
 
+  // True while packets to `host` wait for a handshake.
+  virtual bool IsWaitingForSession(HostId /*host*/) const { return false; }
+
   // Frees the session to a host that is no longer in use. Either side may start a new one.
   virtual void Disconnect(HostId host) = 0;
 };

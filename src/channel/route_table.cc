@@ -1,6 +1,7 @@
 #include "channel/route_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "channel/link_batches.h"
 #include "channel/stream.h"
@@ -14,7 +15,8 @@ constexpr Duration kRetention = 60s;
 constexpr uint64_t kHeartbeatsPerRouteCheck = 4;
 // Fits one packet.
 constexpr int kMaxCheckedRoutes = 1000;
-constexpr size_t kMaxSpeculativeLookups = 16;
+// Makes the packets of an idle host independent of its number of links.
+constexpr size_t kMaxLinksPerHeartbeat = 16;
 
 // A higher epoch alone does not show it: attempts that abort before their intent is recorded raise
 // the epoch too, on the owner, or on a destination that has not yet recorded `settled`.
@@ -40,6 +42,7 @@ RouteTable::RouteTable(const ChannelContext& context, LinkTable& links, VmDirect
     : context_(context),
       links_(links),
       directory_(directory),
+      lookup_queue_(context.options.max_lookup_delay / 2),
       lookup_timer_(context.timers, [this] { StartQueuedLookups(); }),
       heartbeat_timer_(context.timers, [this] { CheckIdleRoutes(); }) {
   heartbeat_timer_.StartAfter(context_.options.heartbeat_interval);
@@ -49,6 +52,8 @@ const Route* RouteTable::Find(VmId vm) const {
   const auto found = routes_.find(vm);
   return found == routes_.end() ? nullptr : &found->second;
 }
+
+Route* RouteTable::Find(VmId vm) { return const_cast<Route*>(std::as_const(*this).Find(vm)); }
 
 Route& RouteTable::GetRoute(VmId vm) {
   Route& route = routes_[vm];
@@ -138,7 +143,7 @@ void RouteTable::Repair(Route& route, Duration unanswered_for, TimePoint now) {
   }
 }
 
-void RouteTable::OnHostRestarted(const Link& link) {
+void RouteTable::OnHostFenced(const Link& link) {
   for (auto& [vm, route] : routes_) {
     if (route.link != &link) continue;
     route.needs_lookup = true;
@@ -156,19 +161,18 @@ void RouteTable::RequestLookup(Route& route, TimePoint now) {
   if (route.link == nullptr || route.needs_lookup) return LookUp(route, now);
   if (route.lookup != nullptr || now < route.next_lookup) return;
   if (std::exchange(route.last_lookup_request, now) != kNever) return;
-  lookup_queue_.push_back(route.vm);
+  lookup_queue_.Push(route.link->GetHost().id, route.vm);
   if (!lookup_timer_.IsActive()) lookup_timer_.StartAt(now);
 }
 
 void RouteTable::StartQueuedLookups() {
   const TimePoint now = context_.timers.Now();
-  std::erase_if(lookup_batch_, [&](VmId vm) {
-    const Route* route = Find(vm);
-    return route == nullptr || route->lookup == nullptr;
-  });
-  for (; !lookup_queue_.empty() && lookup_batch_.size() < kMaxSpeculativeLookups;
-       lookup_queue_.pop_front()) {
-    const auto found = routes_.find(lookup_queue_.front());
+  while (!lookup_queue_.IsEmpty()) {
+    if (now < lookup_queue_.GetNextTokenTime()) {
+      lookup_timer_.StartAt(lookup_queue_.GetNextTokenTime());
+      return;
+    }
+    const auto found = routes_.find(lookup_queue_.Pop());
     if (found == routes_.end()) continue;
     Route& route = found->second;
     // A stream that is still unanswered keeps asking, and so does a heartbeat while the host is
@@ -179,9 +183,8 @@ void RouteTable::StartQueuedLookups() {
          route.link->GetLastHeard() > last_request))
       continue;
     LookUp(route, now);
-    lookup_batch_.push_back(route.vm);
+    lookup_queue_.TakeToken(now);
   }
-  if (!lookup_batch_.empty()) lookup_timer_.StartAfter(context_.options.first_lookup_delay);
 }
 
 void RouteTable::LookUp(Route& route, TimePoint now) {
@@ -195,8 +198,25 @@ void RouteTable::LookUp(Route& route, TimePoint now) {
   context_.counters.Add(Counter::kRouteLookups);
   route.lookup = directory_.ReadVm(route.vm, [this, &route](const absl::StatusOr<VmView>& view) {
     const RequestHandle finished = std::exchange(route.lookup, nullptr);
-    if (view.ok()) Update(*view);
+    if (view.ok()) OnLookupResult(route, *view);
   });
+}
+
+void RouteTable::OnLookupResult(Route& route, const VmView& view) {
+  const Link* link = route.link;
+  const bool is_speculative = link != nullptr && !route.needs_lookup;
+  Update(view);
+  if (!is_speculative) return;
+  // Only look-ups that repair nothing count against the rate.
+  if (route.link != link) {
+    lookup_queue_.ReturnToken();
+    lookup_timer_.StartAfter(Duration::zero());
+  }
+  const HostRef owner = HostRef::FromProto(view.record.owner());
+  if (view.is_owner_fenced && owner.id == link->GetHost().id &&
+      owner.incarnation >= link->GetHost().incarnation) {
+    OnHostFenced(*link);
+  }
 }
 
 // Datagrams have no connection that could drop, so this is how an idle peer learns of a lost VM.
@@ -207,6 +227,7 @@ void RouteTable::CheckIdleRoutes() {
   std::erase_if(routes_, [&](const auto& entry) {
     return entry.second.streams.empty() && now - entry.second.last_used > kRetention;
   });
+  std::vector<HostId> hosts;
   for (auto& [vm, route] : routes_) {
     if (now - route.last_used > kRetention) route.alternate = nullptr;
     for (Link* link : {route.link, route.alternate}) {
@@ -216,20 +237,37 @@ void RouteTable::CheckIdleRoutes() {
     if (route.link == nullptr || route.needs_lookup || route.link->GetSilence(now) >= interval) {
       RequestLookup(route, now);
     }
-    if (route.link != nullptr && route.link->GetLastHeard() < now - interval / 2) {
-      route.link->Probe(now);
-    }
+    if (route.link == nullptr) continue;
+    hosts.push_back(route.link->GetHost().id);
+    if (route.link->GetSilence(now) > Duration::zero()) route.link->Probe(now);
   }
-  if (++heartbeat_count_ % kHeartbeatsPerRouteCheck == 0) SendRouteChecks();
+  CheckNextLinks(std::move(hosts), now);
   links_.RemoveLinksUnusedSince(now - kRetention);
 }
 
 // A host that answers pings need not own the VM. It may have restarted, or the VM may have left
 // while this host heard no marker, and then been lost.
-void RouteTable::SendRouteChecks() {
+void RouteTable::CheckNextLinks(std::vector<HostId> hosts, TimePoint now) {
+  std::ranges::sort(hosts);
+  hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
+  const bool takes_turns = hosts.size() > kMaxLinksPerHeartbeat;
+  const bool checks_routes = ++heartbeat_count_ % kHeartbeatsPerRouteCheck == 0 || takes_turns;
+  if (takes_turns) {
+    std::ranges::rotate(hosts, std::ranges::upper_bound(hosts, last_checked_host_));
+    hosts.resize(kMaxLinksPerHeartbeat);
+    last_checked_host_ = hosts.back();
+    std::ranges::sort(hosts);
+  }
   LinkBatches batches(kMaxCheckedRoutes);
   for (const auto& [vm, route] : routes_) {
-    if (!route.streams.empty()) batches.Add(route);
+    if (route.streams.empty() || route.link == nullptr ||
+        !std::ranges::binary_search(hosts, route.link->GetHost().id)) {
+      continue;
+    }
+    if (route.link->GetLastHeard() < now - context_.options.heartbeat_interval / 2) {
+      route.link->Probe(now);
+    }
+    if (checks_routes) batches.Add(route);
   }
   wire::Control control;
   for (const auto& [link, vms] : batches.GetBatches()) {

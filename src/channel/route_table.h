@@ -1,12 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <vector>
 
 #include "channel/channel_context.h"
 #include "channel/link.h"
+#include "channel/lookup_queue.h"
 #include "directory/vm_directory.h"
 
 namespace cutover {
@@ -51,6 +51,7 @@ class RouteTable {
   void SetOrphanHandler(OrphanHandler handler) { on_orphan_ = std::move(handler); }
 
   const Route* Find(VmId vm) const;
+  Route* Find(VmId vm);
   // The reference stays valid while the route has a stream, or else for a minute.
   Route& GetRoute(VmId vm);
 
@@ -64,7 +65,8 @@ class RouteTable {
   // Asks the other end of the migration, and after first_lookup_delay the directory, at a bounded
   // rate however many streams ask.
   void Repair(Route& route, Duration unanswered_for, TimePoint now);
-  void OnHostRestarted(const Link& link);
+  // Looks up every route through `link`, whose host has restarted or is fenced.
+  void OnHostFenced(const Link& link);
   // `from` says that it does not own `vm`.
   void OnMiss(const Link& from, VmId vm);
 
@@ -72,20 +74,21 @@ class RouteTable {
   void RequestLookup(Route& route, TimePoint now);
   void StartQueuedLookups();
   void LookUp(Route& route, TimePoint now);
+  void OnLookupResult(Route& route, const VmView& view);
   void CheckIdleRoutes();
-  void SendRouteChecks();
+  // `hosts` has the host of each route that has a stream.
+  void CheckNextLinks(std::vector<HostId> hosts, TimePoint now);
 
   const ChannelContext& context_;
   LinkTable& links_;
   VmDirectory& directory_;
   OrphanHandler on_orphan_;
   std::map<VmId, Route> routes_;
-  // Routes whose host is only silent or slow. They are looked up a batch at a time.
-  std::deque<VmId> lookup_queue_;
-  std::vector<VmId> lookup_batch_;
+  LookupQueue lookup_queue_;
   Timer lookup_timer_;
   Timer heartbeat_timer_;
   uint64_t heartbeat_count_ = 0;
+  HostId last_checked_host_{};
 };
 
 }  // namespace cutover

@@ -9,9 +9,11 @@ Router::Router(const ChannelContext& context, Network& network, VmDirectory& dir
                const HostRef& self, RouterDelegate& delegate)
     : context_(context),
       delegate_(delegate),
-      links_(context, network, self, [this](Link& link) { routes_.OnHostRestarted(link); }),
+      links_(
+          context, network, self, [this](Link& link) { routes_.OnHostFenced(link); },
+          [this](Link& link) { timeout_monitor_.ResumeStreams(link); }),
       routes_(context, links_, directory),
-      timeout_timer_(context.timers, [this] { CheckTimeouts(); }) {}
+      timeout_monitor_(context, links_, routes_) {}
 
 void Router::PrefetchFor(std::span<const ReceivedPacket> packets) {
   for (const ReceivedPacket& packet : packets) {
@@ -73,20 +75,6 @@ Route& Router::ResolveRoute(VmId vm, bool may_look_up) {
   }
   if (may_look_up && route.link == nullptr) routes_.Repair(route, {}, context_.timers.Now());
   return route;
-}
-
-void Router::WatchStream(Stream& stream, TimePoint now) {
-  watched_streams_.push_back(&stream);
-  if (!timeout_timer_.IsActive()) {
-    timeout_timer_.StartAt(now + context_.options.min_retransmit_timeout / 2);
-  }
-}
-
-void Router::CheckTimeouts() {
-  const TimePoint now = context_.timers.Now();
-  for (Stream* stream : std::exchange(watched_streams_, {})) {
-    if (stream->CheckTimeout(now)) WatchStream(*stream, now);
-  }
 }
 
 bool Router::DispatchPacket(Link& from, ByteSpan packet, TimePoint now) {

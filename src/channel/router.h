@@ -8,6 +8,7 @@
 #include "channel/frame_prefetcher.h"
 #include "channel/link.h"
 #include "channel/route_table.h"
+#include "channel/timeout_monitor.h"
 
 namespace cutover {
 
@@ -59,10 +60,7 @@ class Router {
   void Detach(const Endpoint& endpoint) { endpoints_.erase(endpoint.GetVmId()); }
   Route& ResolveRoute(VmId vm, bool may_look_up);
 
-  // For Stream: calls CheckTimeout periodically. One scan is cheaper than a timer per stream, since
-  // nearly every operation is acknowledged before the scan reaches it.
-  void WatchStream(Stream& stream, TimePoint now);
-  void UnwatchStream(const Stream& stream) { std::erase(watched_streams_, &stream); }
+  TimeoutMonitor& GetTimeoutMonitor() { return timeout_monitor_; }
 
  private:
   bool DispatchPacket(Link& from, ByteSpan packet, TimePoint now);
@@ -75,15 +73,13 @@ class Router {
   void OnRouteCheck(Link& from, const wire::VmList& check);
   void SendRedirect(Link& to, VmId vm);
   Endpoint* FindEndpoint(VmId vm) const;
-  void CheckTimeouts();
 
   const ChannelContext& context_;
   RouterDelegate& delegate_;
   LinkTable links_;
   RouteTable routes_;
   absl::flat_hash_map<VmId, Endpoint*> endpoints_;
-  std::vector<Stream*> watched_streams_;
-  Timer timeout_timer_;
+  TimeoutMonitor timeout_monitor_;
   FramePrefetcher prefetcher_;
   // So that one packet causes one redirect per VM.
   VmId last_redirected_{};

@@ -27,7 +27,7 @@ Stream::Stream(Endpoint& endpoint, Route& route) : endpoint_(endpoint), route_(r
 
 Stream::~Stream() {
   LeaveLinkQueue();
-  if (is_watched_) endpoint_.GetRouter().UnwatchStream(*this);
+  if (is_watched_) endpoint_.GetRouter().GetTimeoutMonitor().UnwatchStream(*this);
   std::erase(route_.streams, this);
 }
 

@@ -71,8 +71,13 @@ class Stream {
   void Retransmit(std::vector<SequenceRange> gaps);
 
   // Retransmits, and repairs the route, if an acknowledgment is overdue. Returns false, and is not
-  // called again, once nothing is unacknowledged.
+  // called again, once nothing is unacknowledged or the stream is suspended.
   bool CheckTimeout(TimePoint now);
+  // Has the TimeoutMonitor call CheckTimeout.
+  void WatchForTimeout(TimePoint now);
+  bool HasTimedOut() const { return timeout_count_ > 0; }
+  bool IsSuspended() const { return !is_watched_ && unanswered_since_ != kNever; }
+  TimePoint GetUnansweredSince() const { return unanswered_since_; }
 
   // An export holds what changed since the last, or since ForgetExports.
   void ForgetExports();
@@ -116,7 +121,6 @@ class Stream {
   [[gnu::noinline]] void QueueOnLink();
   [[gnu::noinline]] void SkipBatch();
   void LeaveLinkQueue();
-  void WatchForTimeout(TimePoint now);
   uint64_t GetVersion() const;
 
   Endpoint& endpoint_;

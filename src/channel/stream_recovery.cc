@@ -174,13 +174,17 @@ bool Stream::CheckTimeout(TimePoint now) {
   }
   if (unanswered_since_ == kNever) return true;
   Link* link = route_.link;
+  Router& router = endpoint_.GetRouter();
   const ChannelContext& context = endpoint_.GetContext();
   if (link != nullptr) {
     const Duration base = link->GetRetransmitTimeout();
     const Duration timeout = std::max(
         base, std::min(base * (1 << timeout_count_), context.options.max_retransmit_timeout));
     if (now - timer_start_ < timeout) return true;
-    if (IsLossLikely(*link, now)) {
+    const RetryBudget& budget = router.GetLinks().GetRetryBudget();
+    if (IsLossLikely(*link, now) &&
+        (timeout_count_ == 0 ||
+         now >= budget.GetRetryTime(unanswered_since_, timer_start_, timeout))) {
       context.counters.Add(Counter::kRetransmissions);
       timeout_count_ = std::min<uint8_t>(timeout_count_ + 1, 8);
       last_retransmitted_ = last_fetched_ = 0;
@@ -189,13 +193,21 @@ bool Stream::CheckTimeout(TimePoint now) {
     }
     link->Probe(now);
   }
-  endpoint_.GetRouter().GetRoutes().Repair(route_, now - unanswered_since_, now);
-  return true;
+  router.GetRoutes().Repair(route_, now - unanswered_since_, now);
+  if (link == nullptr || link->GetSilence(now) < link->GetRetransmitTimeout() ||
+      context.mutation == Mutation::kNoBackoff) {
+    return true;
+  }
+  router.GetTimeoutMonitor().AddSuspendedRoute(route_, now);
+  is_watched_ = false;
+  return false;
 }
 
 void Stream::WatchForTimeout(TimePoint now) {
   unanswered_since_ = std::min(unanswered_since_, now);
-  if (!std::exchange(is_watched_, true)) endpoint_.GetRouter().WatchStream(*this, now);
+  if (!std::exchange(is_watched_, true)) {
+    endpoint_.GetRouter().GetTimeoutMonitor().WatchStream(*this, now);
+  }
 }
 
 }  // namespace cutover
