@@ -21,6 +21,10 @@ enum class DatagramType : uint8_t {
   // cookie, and each later request starts with that cookie.
   kRequest,
   kReply,
+  // The same in fragments that fit any path, each request fragment behind the cookie. A server that
+  // accepts them sets fragment_index in its reply of flight 0, and answers a request in kind.
+  kRequestFragment,
+  kReplyFragment,
 };
 
 // Starts every UDP datagram. It is not authenticated, and only selects the session whose keys are
@@ -38,5 +42,7 @@ struct DatagramHeader {
 
 // Holds the header and the largest DTLS record. Longer datagrams are dropped.
 inline constexpr size_t kMaxDatagramBytes = 16448;
+// Fits the least MTU of IPv4, 576.
+inline constexpr size_t kMinDatagramBytes = 548;
 
 }  // namespace cutover

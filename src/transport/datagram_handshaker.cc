@@ -13,10 +13,10 @@
 namespace cutover {
 namespace {
 
-constexpr Duration kRetransmitInterval = 15ms;
 // For one flight. The server outwaits the client, so that it can repeat its last reply.
-constexpr Duration kClientTimeout = 2s;
-constexpr Duration kServerTimeout = 3s;
+constexpr Duration kServerTimeout = 10s;
+// A new handshake replaces an unfinished one only after this much silence.
+constexpr Duration kMinServerLifetime = 1s;
 constexpr size_t kMaxServerHandshakes = 512;
 constexpr uint32_t kMaxFlight = 3;
 
@@ -37,14 +37,23 @@ DatagramHandshaker::DatagramHandshaker(EventLoop& loop, int socket, LocalHost& l
       socket_(loop, socket, CreateMmsgIo(socket), local, FdWatch::Priority::kNormal,
               [this](std::span<const ReceivedDatagram> datagrams) {
                 for (const auto& [from, header, payload] : datagrams) {
-                  if (header.type == DatagramType::kRequest) {
+                  if (header.type == DatagramType::kRequest ||
+                      header.type == DatagramType::kRequestFragment) {
                     HandleRequest(from, header, payload);
                   } else {
                     HandleReply(header, payload);
                   }
                 }
               }),
-      timer_(loop.GetTimers(), [this] { HandleTimeouts(); }) {
+      timer_(loop.GetTimers(), [this] { RemoveExpiredServers(); }),
+      scheduler_(loop.GetTimers(), DrawSecret(),
+                 {.repeat_request = [this](uint64_t id) { SendRequest(clients_.at(HostId{id})); },
+                  .start = [this](uint64_t id) { ContinueClient(clients_.at(HostId{id}), {}); },
+                  .on_timeout =
+                      [this](uint64_t id) {
+                        FailClient(clients_.at(HostId{id}).target,
+                                   absl::DeadlineExceededError("the peer does not answer"));
+                      }}) {
   std::ranges::generate(cookie_key_, DrawSecret);
 }
 
@@ -68,16 +77,14 @@ void DatagramHandshaker::StartClient(const HostRef& target, const SocketAddress&
   client.target = target;
   client.peer = {target.id, address};
   client.session_id = DrawSecret();
-  client.request.Append(GetRecordBytes(client.cookie));
-  client.deadline = loop_.Now() + kClientTimeout;
+  scheduler_.Add(static_cast<uint64_t>(target.id));
   SendRequest(client);
 }
 
-void DatagramHandshaker::SendRequest(Client& client) {
-  Send(client.peer, DatagramType::kRequest,
-       {.sequence = client.flight, .session_id = client.session_id}, client.request.GetBytes());
-  client.next_retransmission = loop_.Now() + kRetransmitInterval;
-  timer_.StartNoLaterThan(client.next_retransmission);
+void DatagramHandshaker::SendRequest(const Client& client) {
+  Send(client.peer, client.request_type,
+       {.sequence = client.flight, .session_id = client.session_id}, GetRecordBytes(client.cookie),
+       client.request.GetBytes());
 }
 
 void DatagramHandshaker::HandleReply(const DatagramHeader& header, ByteSpan payload) {
@@ -85,34 +92,42 @@ void DatagramHandshaker::HandleReply(const DatagramHeader& header, ByteSpan payl
   if (found == clients_.end()) return;
   Client& client = found->second;
   if (header.session_id != client.session_id || header.sequence != client.flight) return;
-  const absl::Status status = header.type == DatagramType::kReply
-                                  ? ContinueClient(client, payload)
-                                  : absl::AbortedError("the peer has forgotten the handshake");
-  if (!status.ok()) {
+  if (header.type != DatagramType::kReply && header.type != DatagramType::kReplyFragment) {
+    FailClient(client.target, absl::AbortedError("the peer has forgotten the handshake"));
+  } else if (payload.empty() || (client.flight == 0 && !ConsumeRecord(payload, client.cookie))) {
+    FailClient(client.target, absl::PermissionDeniedError(
+                                  "the peer refused the handshake; its log gives the cause"));
+  } else if (client.flight == 0) {
+    if (header.fragment_index != 0) client.request_type = DatagramType::kRequestFragment;
+    scheduler_.OnReachable(static_cast<uint64_t>(header.sender));
+  } else if (const auto reply = client.reassembler.AddFragment(header, payload)) {
+    scheduler_.OnProgress(static_cast<uint64_t>(header.sender));
+    ContinueClient(client, AsBytes(*reply));
+  }
+}
+
+void DatagramHandshaker::ContinueClient(Client& client, ByteSpan reply) {
+  if (client.flight == 0) {
+    client.handshake.emplace(local_, TlsProtocol::kDtls, client.target, Purpose::kChannel);
+  }
+  client.request.Clear();
+  if (const absl::Status status = client.handshake->Continue(reply, client.request); !status.ok()) {
     FailClient(client.target, status);
   } else if (client.handshake->IsComplete()) {
     Establish(client.handshake->TakeSession(), client.session_id, client.peer.address);
   } else {
     ++client.flight;
-    client.deadline = loop_.Now() + kClientTimeout;
     SendRequest(client);
   }
 }
 
-absl::Status DatagramHandshaker::ContinueClient(Client& client, ByteSpan reply) {
-  if (reply.empty() || (client.flight == 0 && !ConsumeRecord(reply, client.cookie))) {
-    return absl::PermissionDeniedError("the peer refused the handshake; its log gives the cause");
-  }
-  if (client.flight == 0) {
-    client.handshake.emplace(local_, TlsProtocol::kDtls, client.target, Purpose::kChannel);
-  }
-  client.request.Clear();
-  client.request.Append(GetRecordBytes(client.cookie));
-  return client.handshake->Continue(reply, client.request);
+void DatagramHandshaker::RemoveClient(HostId host) {
+  clients_.erase(host);
+  scheduler_.Remove(static_cast<uint64_t>(host));
 }
 
 void DatagramHandshaker::FailClient(HostRef target, const absl::Status& status) {
-  clients_.erase(target.id);
+  RemoveClient(target.id);
   local_.LogFailure(fmt::format("no channel session to host {} at {}", target.name, target.address),
                     status);
   callbacks_.on_failed(target, status);
@@ -124,7 +139,13 @@ void DatagramHandshaker::HandleRequest(const DatagramPeer& from, const DatagramH
   if (!ConsumeRecord(payload, received_cookie) || header.sequence > kMaxFlight) return;
   const uint64_t cookie = ComputeCookie(from.address, header.session_id);
   if (header.sequence == 0) {
-    Send(from, DatagramType::kReply, header, GetRecordBytes(cookie));
+    socket_.GetWriter().Queue(from,
+                              {.socket = SocketIndex::kHandshake,
+                               .type = DatagramType::kReply,
+                               .fragment_index = 1,
+                               .session_id = header.session_id},
+                              GetRecordBytes(cookie));
+    socket_.GetWriter().Flush();
     return;
   }
   const bool is_new = !servers_.contains(cookie);
@@ -132,21 +153,39 @@ void DatagramHandshaker::HandleRequest(const DatagramPeer& from, const DatagramH
     Send(from, DatagramType::kReset, header, {});
     return;
   }
-  if (is_new && HasPrecedence(from, header.session_id)) return;
-  if (is_new && servers_.size() >= kMaxServerHandshakes) {
-    // Handshakes that have ended go first, and then the oldest.
-    servers_.erase(std::ranges::min_element(servers_, {}, [](const auto& entry) {
-      return std::pair(entry.second.handshake != nullptr, entry.second.deadline);
-    }));
-  }
+  if (is_new && (HasPrecedence(from, header.session_id) || !MakeRoomForServer())) return;
   Server& server = servers_[cookie];
-  if (is_new) server.handshake = std::make_unique<Handshake>(local_, TlsProtocol::kDtls);
+  if (is_new) {
+    server.handshake = std::make_unique<Handshake>(local_, TlsProtocol::kDtls);
+    server.deadline = loop_.Now() + kServerTimeout;
+    timer_.StartNoLaterThan(server.deadline);
+  }
   if (header.sequence == server.flight + 1 && server.handshake != nullptr) {
-    ContinueServer(server, from, header.session_id, payload);
+    const std::optional<std::string> request =
+        header.fragment_count == 1 ? std::string(AsText(payload))
+                                   : server.reassembler.AddFragment(header, payload);
+    if (!request.has_value()) return;
+    ContinueServer(server, from, header.session_id, AsBytes(*request));
+  } else if (header.sequence != server.flight || header.fragment_index != 0) {
+    return;
   }
-  if (header.sequence == server.flight) {
-    Send(from, DatagramType::kReply, header, server.reply.GetBytes());
+  Send(from,
+       header.type == DatagramType::kRequest ? DatagramType::kReply : DatagramType::kReplyFragment,
+       header, {}, server.reply.GetBytes());
+}
+
+bool DatagramHandshaker::MakeRoomForServer() {
+  if (servers_.size() < kMaxServerHandshakes) return true;
+  // Handshakes that have ended go first, and then the oldest.
+  const auto oldest = std::ranges::min_element(servers_, {}, [](const auto& entry) {
+    return std::pair(entry.second.handshake != nullptr, entry.second.deadline);
+  });
+  if (oldest->second.handshake != nullptr &&
+      loop_.Now() < oldest->second.deadline - kServerTimeout + kMinServerLifetime) {
+    return false;
   }
+  servers_.erase(oldest);
+  return true;
 }
 
 // When two hosts connect to each other at once, the handshake with the lower id goes ahead.
@@ -162,7 +201,6 @@ void DatagramHandshaker::ContinueServer(Server& server, const DatagramPeer& from
                                         uint64_t session_id, ByteSpan request) {
   ++server.flight;
   server.deadline = loop_.Now() + kServerTimeout;
-  timer_.StartNoLaterThan(server.deadline);
   server.reply.Clear();
   absl::Status status = server.handshake->Continue(request, server.reply);
   if (status.ok() && server.handshake->IsComplete()) {
@@ -194,13 +232,16 @@ uint64_t DatagramHandshaker::ComputeCookie(const SocketAddress& address,
 
 // `flight` supplies the sequence and the session id.
 void DatagramHandshaker::Send(const DatagramPeer& to, DatagramType type,
-                              const DatagramHeader& flight, ByteSpan data) {
-  socket_.GetWriter().Queue(to,
-                            {.socket = SocketIndex::kHandshake,
-                             .type = type,
-                             .sequence = flight.sequence,
-                             .session_id = flight.session_id},
-                            data);
+                              const DatagramHeader& flight, ByteSpan cookie, ByteSpan data) {
+  const bool is_fragmented =
+      type == DatagramType::kRequestFragment || type == DatagramType::kReplyFragment;
+  socket_.GetWriter().QueueFragments(to,
+                                     {.socket = SocketIndex::kHandshake,
+                                      .type = type,
+                                      .sequence = flight.sequence,
+                                      .session_id = flight.session_id},
+                                     data, is_fragmented ? kMinDatagramBytes : kMaxDatagramBytes,
+                                     cookie);
   socket_.GetWriter().Flush();
 }
 
@@ -214,23 +255,13 @@ void DatagramHandshaker::Establish(Session session, uint64_t session_id,
   const auto found = clients_.find(peer.id);
   if (found != clients_.end() && found->second.target.incarnation <= peer.incarnation &&
       (found->second.session_id == session_id || found->second.flight <= 1)) {
-    clients_.erase(found);
+    RemoveClient(peer.id);
   }
   callbacks_.on_established(established);
 }
 
-void DatagramHandshaker::HandleTimeouts() {
+void DatagramHandshaker::RemoveExpiredServers() {
   const TimePoint now = loop_.Now();
-  for (auto next = clients_.begin(); next != clients_.end();) {
-    Client& client = (next++)->second;
-    if (client.deadline <= now) {
-      FailClient(client.target, absl::DeadlineExceededError("the peer does not answer"));
-    } else if (client.next_retransmission <= now + (kRetransmitInterval / 4)) {
-      SendRequest(client);
-    } else {
-      timer_.StartNoLaterThan(client.next_retransmission);
-    }
-  }
   std::erase_if(servers_, [&](const auto& entry) { return entry.second.deadline <= now; });
   if (!servers_.empty()) timer_.StartNoLaterThan(now + kServerTimeout);
 }

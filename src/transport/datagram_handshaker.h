@@ -7,8 +7,10 @@
 #include <memory>
 #include <optional>
 
+#include "channel/handshake_scheduler.h"
 #include "transport/datagram_socket.h"
 #include "transport/handshake.h"
+#include "transport/reassembler.h"
 #include "transport/resolver.h"
 
 namespace cutover {
@@ -47,35 +49,40 @@ class DatagramHandshaker {
     uint64_t session_id = 0;
     uint64_t cookie = 0;
     uint32_t flight = 0;
+    DatagramType request_type = DatagramType::kRequest;
+    // Without the cookie.
     ByteQueue request;
-    TimePoint next_retransmission;
-    TimePoint deadline;
+    Reassembler reassembler;
     std::optional<Handshake> handshake;
   };
 
   struct Server {
     uint32_t flight = 0;
     ByteQueue reply;
+    Reassembler reassembler;
     TimePoint deadline;
     // Null once it has ended. The entry then only repeats the last reply.
     std::unique_ptr<Handshake> handshake;
   };
 
   void StartClient(const HostRef& target, const SocketAddress& address);
-  void SendRequest(Client& client);
+  void SendRequest(const Client& client);
   void HandleReply(const DatagramHeader& header, ByteSpan payload);
-  absl::Status ContinueClient(Client& client, ByteSpan reply);
+  void ContinueClient(Client& client, ByteSpan reply);
+  void RemoveClient(HostId host);
   void FailClient(HostRef target, const absl::Status& status);
 
   void HandleRequest(const DatagramPeer& from, const DatagramHeader& header, ByteSpan payload);
   bool HasPrecedence(const DatagramPeer& from, uint64_t session_id) const;
+  bool MakeRoomForServer();
   void ContinueServer(Server& server, const DatagramPeer& from, uint64_t session_id,
                       ByteSpan request);
   uint64_t ComputeCookie(const SocketAddress& address, uint64_t session_id) const;
 
-  void Send(const DatagramPeer& to, DatagramType type, const DatagramHeader& flight, ByteSpan data);
+  void Send(const DatagramPeer& to, DatagramType type, const DatagramHeader& flight,
+            ByteSpan cookie, ByteSpan data = {});
   void Establish(Session session, uint64_t session_id, const SocketAddress& address);
-  void HandleTimeouts();
+  void RemoveExpiredServers();
 
   EventLoop& loop_;
   LocalHost& local_;
@@ -83,6 +90,7 @@ class DatagramHandshaker {
   Callbacks callbacks_;
   DatagramSocket socket_;
   Timer timer_;
+  HandshakeScheduler scheduler_;
   std::array<uint64_t, 4> cookie_key_{};
   std::map<HostId, Client> clients_;
   // By cookie, which covers the client's address and the session id.

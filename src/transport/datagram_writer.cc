@@ -1,5 +1,6 @@
 #include "transport/datagram_writer.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
@@ -18,6 +19,22 @@ void DatagramWriter::Queue(const DatagramPeer& to, DatagramHeader header, ByteSp
   if (ApplyFault(to, header, payload)) return;
   if (batch_.IsFull()) batch_.Send(send_);
   batch_.Add(to.address, header, payload);
+}
+
+void DatagramWriter::QueueFragments(const DatagramPeer& to, DatagramHeader header, ByteSpan payload,
+                                    size_t max_datagram_bytes, ByteSpan prefix) {
+  const size_t capacity = max_datagram_bytes - sizeof(header) - prefix.size();
+  header.fragment_count =
+      static_cast<uint8_t>(std::max<size_t>((payload.size() + capacity - 1) / capacity, 1));
+  for (; header.fragment_index < header.fragment_count; ++header.fragment_index) {
+    const ByteSpan fragment = payload.first(std::min(payload.size(), capacity));
+    payload = payload.subspan(fragment.size());
+    if (prefix.empty()) {
+      Queue(to, header, fragment);
+    } else {
+      Queue(to, header, AsBytes(std::string(AsText(prefix)).append(AsText(fragment))));
+    }
+  }
 }
 
 void DatagramWriter::RequestWake(const DatagramPeer& peer) {

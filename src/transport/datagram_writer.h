@@ -28,6 +28,10 @@ class DatagramWriter {
   // Copies the datagram, and fills in its sender. A full batch is sent.
   void Queue(const DatagramPeer& to, DatagramHeader header, ByteSpan payload);
 
+  // Splits `payload` into datagrams of at most `max_datagram_bytes`, each with a copy of `prefix`.
+  void QueueFragments(const DatagramPeer& to, DatagramHeader header, ByteSpan payload,
+                      size_t max_datagram_bytes, ByteSpan prefix = {});
+
   // Makes the next Flush end with a datagram that wakes `peer`.
   void RequestWake(const DatagramPeer& peer);
 

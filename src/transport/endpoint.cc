@@ -63,6 +63,10 @@ absl::Status BindSockets(const SocketAddress& requested_address, BoundEndpoint& 
   const SocketAddress address = SocketAddress::GetLocalAddress(endpoint.listener.Get());
   endpoint.port = address.GetPort();
   CUTOVER_RETURN_IF_ERROR(BindDatagramSocket(address, kDataBufferBytes, endpoint.data_socket));
+  // Sessions probe the path MTU, and a probe must not pass as IP fragments. An IPv6 socket also
+  // sends to IPv4 addresses, and an IPv4 socket refuses the second option.
+  SetSocketOption(endpoint.data_socket.Get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  SetSocketOption(endpoint.data_socket.Get(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
   CUTOVER_RETURN_IF_ERROR(BindDatagramSocket(address, kWakeBufferBytes, endpoint.wake_socket));
   CUTOVER_RETURN_IF_ERROR(
       BindDatagramSocket(address, kHandshakeBufferBytes, endpoint.handshake_socket));

@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kMaxHeldPackets = 32;
 constexpr Duration kBackoffAfterRefusal = 250ms;
 constexpr Duration kSweepInterval = 2s;
-constexpr int kMaxIdleSweeps = 30;
+// Longer than a host with thousands of idle links takes to check each of them.
+constexpr int kMaxIdleSweeps = 300;
 
 }  // namespace
 
@@ -86,6 +87,11 @@ bool SessionNetwork::IsConnecting(HostId host) const {
   return found != peers_.end() && found->second.is_connecting;
 }
 
+bool SessionNetwork::IsWaitingForSession(HostId host) const {
+  const auto found = peers_.find(host);
+  return found != peers_.end() && !found->second.held_packets.empty();
+}
+
 const SessionNetwork::SessionPair* SessionNetwork::FindSessions(HostId host) const {
   const auto found = peers_.find(host);
   return found != peers_.end() ? &found->second.sessions : nullptr;
@@ -142,6 +148,7 @@ void SessionNetwork::SweepSessions() {
       ChannelSession* const session = peer.sessions.at(index).get();
       if (session == nullptr) continue;
       if (std::exchange(session->recent_packet_count_, 0) > 0) session->idle_sweep_count_ = 0;
+      if (session->idle_sweep_count_ == 1) session->OnIdle();
       if (++session->idle_sweep_count_ > kMaxIdleSweeps ||
           !local_.CheckTrust(*session->GetSession().tls).ok()) {
         CloseSession(peer, index);

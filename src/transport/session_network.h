@@ -25,6 +25,8 @@ class ChannelSession {
   virtual void Send(ByteSpan packet, bool is_urgent) = 0;
   // Called once, when the session leaves the table.
   virtual void Close() = 0;
+  // Called after a sweep interval without packets, to free memory.
+  virtual void OnIdle() {}
 
   // Packets in either direction since the last sweep, which runs every few seconds.
   uint64_t GetRecentPacketCount() const { return recent_packet_count_; }
@@ -41,6 +43,7 @@ class ChannelSession {
 class SessionNetwork : public Network {
  public:
   void Send(const HostRef& to, ByteSpan packet, bool is_urgent) final;
+  bool IsWaitingForSession(HostId host) const final;
   void Disconnect(HostId host) final;
 
   void SetReceiver(PacketReceiver* receiver) { receiver_ = receiver; }

@@ -1,10 +1,12 @@
 #include "transport/udp_network.h"
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <utility>
 
 #include "base/prefetch.h"
+#include "transport/path_mtu_prober.h"
 #include "transport/reassembler.h"
 #include "transport/record_sequencer.h"
 
@@ -13,6 +15,9 @@ namespace {
 
 constexpr size_t kMaxEarlyDatagrams = 128;
 constexpr uint64_t kBusyPacketCount = 16;
+// The header, nonce and tag of a DTLS record.
+constexpr size_t kRecordOverheadBytes = 37;
+constexpr std::array<uint8_t, kMaxDatagramBytes> kProbePadding{};
 
 }  // namespace
 
@@ -24,7 +29,8 @@ class UdpNetwork::UdpSession final : public ChannelSession,
       : network_(network),
         id_(established.id),
         peer_{established.session.peer.id, established.address},
-        max_fragment_bytes_(established.max_datagram_bytes - sizeof(DatagramHeader)),
+        prober_(established.max_datagram_bytes),
+        datagram_bytes_(prober_.GetDatagramBytes()),
         session_(std::move(established.session)) {}
 
   uint64_t GetId() const { return id_; }
@@ -33,6 +39,9 @@ class UdpNetwork::UdpSession final : public ChannelSession,
   RecordSequencer& GetSequencer() { return sequencer_; }
 
   void Send(ByteSpan packet, bool is_urgent) override {
+    if (sizeof(DatagramHeader) + kRecordOverheadBytes + packet.size() > kMinDatagramBytes) {
+      ProbePathMtu();
+    }
     if (network_.loop_.IsSaturated() || !network_.send_thread_.IsIdle()) {
       // What this thread has queued goes first.
       network_.socket_.GetWriter().Flush();
@@ -52,13 +61,7 @@ class UdpNetwork::UdpSession final : public ChannelSession,
       if (!session_.tls->Encrypt(packet, record)) return;
       header.sequence = ++packet_count_;
     }
-    header.fragment_count =
-        static_cast<uint8_t>(((record.GetSize() - 1) / max_fragment_bytes_) + 1);
-    for (ByteSpan rest = record.GetBytes(); !rest.empty(); ++header.fragment_index) {
-      const size_t size = std::min(rest.size(), max_fragment_bytes_);
-      writer.Queue(peer_, header, rest.first(size));
-      rest = rest.subspan(size);
-    }
+    writer.QueueFragments(peer_, header, record.GetBytes(), datagram_bytes_);
     if (is_urgent) writer.RequestWake(peer_);
   }
 
@@ -79,11 +82,30 @@ class UdpNetwork::UdpSession final : public ChannelSession,
                                        {});
   }
 
+  void OnIdle() override { ReleaseBuffersUnlessBusy(); }
+
+  // Ignores an id that is not that of a probe.
+  void HandleProbeAnswer(uint64_t probe_id) {
+    prober_.OnProbeAnswered(probe_id ^ id_);
+    datagram_bytes_ = prober_.GetDatagramBytes();
+  }
+
  private:
+  // A probe is a packet of a session that does not exist, so every version answers it with a reset.
+  void ProbePathMtu() {
+    for (const size_t size : prober_.OnLargeRecord(network_.loop_.Now())) {
+      network_.socket_.GetWriter().Queue(
+          peer_, {.type = DatagramType::kPacket, .session_id = id_ ^ size},
+          ByteSpan(kProbePadding).first(size - sizeof(DatagramHeader)));
+    }
+  }
+
   UdpNetwork& network_;
   uint64_t id_;
   DatagramPeer peer_;
-  size_t max_fragment_bytes_;
+  PathMtuProber prober_;
+  // The result of prober_, for the send thread.
+  std::atomic<size_t> datagram_bytes_;
   // Guards packet_count_ and the TLS state, which the send thread uses too.
   std::mutex mutex_;
   uint32_t packet_count_ = 0;
@@ -178,6 +200,7 @@ void UdpNetwork::HandleDatagram(const DatagramPeer& from, const DatagramHeader& 
   }
   if (session == nullptr) {
     if (header.type == DatagramType::kPacket) HandleUnknownSession(from, header, payload);
+    if (header.type == DatagramType::kReset) HandleProbeAnswer(header);
   } else if (header.type == DatagramType::kPacket) {
     HandleFragment(session, header, payload);
   } else if (header.type == DatagramType::kReset) {
@@ -195,6 +218,14 @@ void UdpNetwork::HandleUnknownSession(const DatagramPeer& from, const DatagramHe
   socket_.GetWriter().Queue(from, {.type = DatagramType::kReset, .session_id = header.session_id},
                             {});
   socket_.GetWriter().Flush();
+}
+
+void UdpNetwork::HandleProbeAnswer(const DatagramHeader& header) {
+  const SessionPair* const sessions = FindSessions(header.sender);
+  if (sessions == nullptr) return;
+  for (const std::shared_ptr<ChannelSession>& session : *sessions) {
+    if (session != nullptr) static_cast<UdpSession&>(*session).HandleProbeAnswer(header.session_id);
+  }
 }
 
 void UdpNetwork::HandleFragment(const std::shared_ptr<UdpSession>& session,

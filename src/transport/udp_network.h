@@ -37,6 +37,7 @@ class UdpNetwork final : public SessionNetwork {
   void AdoptSession(EstablishedDatagramSession established);
   void HandleUnknownSession(const DatagramPeer& from, const DatagramHeader& header,
                             ByteSpan payload);
+  void HandleProbeAnswer(const DatagramHeader& header);
   void HandleFragment(const std::shared_ptr<UdpSession>& session, const DatagramHeader& header,
                       ByteSpan fragment);
   std::shared_ptr<UdpSession> FindSession(const DatagramHeader& header) const;
