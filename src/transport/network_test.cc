@@ -227,16 +227,16 @@ TEST_P(NetworkTest, BatchedWaitDoesNotSleepOnABacklog) {
 
 TEST_P(NetworkTest, NeedsOverlappingProtocolVersions) {
   TestHostOptions options = cluster_.CreateOptions("newer");
-  options.transport.versions = {3, 4};
+  options.transport.versions = {4, 5};
   const auto newer = cluster_.StartHost(options);
   EXPECT_FALSE(cluster_.SendUntilReceived(*first_, *newer, "too old", 100ms));
   EXPECT_FALSE(cluster_.SendUntilReceived(*newer, *first_, "too new", 100ms));
 
   options = cluster_.CreateOptions("bridge");
-  options.transport.versions = {1, 3};
+  options.transport.versions = {1, 4};
   const auto bridge = cluster_.StartHost(options);
-  EXPECT_TRUE(cluster_.SendUntilReceived(*bridge, *first_, "version 2"));
-  EXPECT_TRUE(cluster_.SendUntilReceived(*bridge, *newer, "version 3"));
+  EXPECT_TRUE(cluster_.SendUntilReceived(*bridge, *first_, "version 3"));
+  EXPECT_TRUE(cluster_.SendUntilReceived(*bridge, *newer, "version 4"));
 }
 
 TEST_P(NetworkTest, DeliversNothingToAnotherHostAtTheAddress) {
