@@ -45,6 +45,9 @@ enum class Mutation : uint8_t {
   // State that a host has forgotten.
   kTrustForgottenAttempts,
   kTrustForgottenPeers,
+  // Rare faults that later traffic hides. A scenario sets them with the tuning key `mutation`.
+  kDropNotifications,
+  kWrongMapCount,
   kCount,
   // It breaks no safety rule, so the swarm does not draw it. Retries keep their shortest intervals
   // and all handshakes start at once, which collapses an overloaded fleet.

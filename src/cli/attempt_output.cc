@@ -19,6 +19,11 @@ std::string FormatMicroseconds(uint64_t microseconds) {
 
 }  // namespace
 
+uint64_t GetBlackoutMicroseconds(const v1::AttemptSummary& attempt) {
+  return attempt.blackout_us() > 0 ? attempt.blackout_us()
+                                   : attempt.paused_us() + attempt.handoff_us();
+}
+
 nlohmann::ordered_json FormatAttempt(const v1::AttemptSummary& attempt) {
   return {{"vm", attempt.vm_name()},
           {"source", attempt.source()},
@@ -34,6 +39,7 @@ nlohmann::ordered_json FormatAttempt(const v1::AttemptSummary& attempt) {
             {"prepared", ConvertToMilliseconds(attempt.prepared_us())},
             {"paused", ConvertToMilliseconds(attempt.paused_us())},
             {"handoff", ConvertToMilliseconds(attempt.handoff_us())}}},
+          {"blackout_ms", ConvertToMilliseconds(GetBlackoutMicroseconds(attempt))},
           {"longest_throttle_ms", ConvertToMilliseconds(attempt.longest_throttle_us())},
           {"round_count", attempt.round_count()},
           {"wire_bytes", attempt.wire_bytes()},
@@ -42,9 +48,9 @@ nlohmann::ordered_json FormatAttempt(const v1::AttemptSummary& attempt) {
 }
 
 void PrintAttemptTable(const std::vector<v1::AttemptSummary>& attempts) {
-  std::vector<std::vector<std::string>> rows = {{"ENDED", "EPOCHS", "SOURCE", "DESTINATION",
-                                                 "OUTCOME", "QUEUED", "PRECOPY", "PREPARED",
-                                                 "PAUSED", "HANDOFF", "SENT", "REASON"}};
+  std::vector<std::vector<std::string>> rows = {
+      {"ENDED", "EPOCHS", "SOURCE", "DESTINATION", "OUTCOME", "QUEUED", "PRECOPY", "PREPARED",
+       "PAUSED", "HANDOFF", "BLACKOUT", "SENT", "REASON"}};
   for (const v1::AttemptSummary& attempt : attempts) {
     rows.push_back(
         {fmt::format("{:%FT%TZ}", fmt::gmtime(attempt.end_unix_ms() / 1000)),
@@ -52,7 +58,8 @@ void PrintAttemptTable(const std::vector<v1::AttemptSummary>& attempts) {
          attempt.destination(), GetEnumName(attempt.outcome()),
          FormatMicroseconds(attempt.queued_us()), FormatMicroseconds(attempt.precopy_us()),
          FormatMicroseconds(attempt.prepared_us()), FormatMicroseconds(attempt.paused_us()),
-         FormatMicroseconds(attempt.handoff_us()), FormatSize(attempt.wire_bytes()),
+         FormatMicroseconds(attempt.handoff_us()),
+         FormatMicroseconds(GetBlackoutMicroseconds(attempt)), FormatSize(attempt.wire_bytes()),
          attempt.reason()});
   }
   PrintTable(rows);

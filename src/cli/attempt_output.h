@@ -7,6 +7,9 @@
 
 namespace cutover {
 
+// A 0.4 source records no blackout, so its pause and handoff stand in.
+uint64_t GetBlackoutMicroseconds(const v1::AttemptSummary& attempt);
+
 nlohmann::ordered_json FormatAttempt(const v1::AttemptSummary& attempt);
 void PrintAttemptTable(const std::vector<v1::AttemptSummary>& attempts);
 

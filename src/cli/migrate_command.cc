@@ -21,7 +21,7 @@ struct Arguments {
 std::string DescribeMove(const std::string& vm, const MigrateResult& result) {
   std::string text = fmt::format("{} moved from {} to {}", vm, result.source, result.host);
   if (const auto& attempt = result.attempt) {
-    const std::chrono::microseconds pause(attempt->paused_us() + attempt->handoff_us());
+    const std::chrono::microseconds pause(GetBlackoutMicroseconds(*attempt));
     text += fmt::format(": sent {}, paused for {}", FormatSize(attempt->wire_bytes()),
                         FormatDuration(pause));
   }

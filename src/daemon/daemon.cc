@@ -47,6 +47,7 @@ void LogAttempt(const v1::AttemptSummary& attempt) {
             {"precopy_us", attempt.precopy_us()},
             {"paused_us", attempt.paused_us()},
             {"handoff_us", attempt.handoff_us()},
+            {"blackout_us", attempt.blackout_us()},
             {"wire_bytes", attempt.wire_bytes()}});
 }
 
@@ -109,7 +110,10 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   absl::Status AnnounceReadiness() const;
 
   void OnMigrationEvent(const MigrationEvent& event) override;
-  void OnAttemptEnded(const v1::AttemptSummary& summary) override;
+  void OnAttemptEnded(const v1::AttemptSummary& summary) override {
+    observer_.OnAttemptEnded(summary);
+  }
+  void OnAttemptMeasured(const v1::AttemptSummary& summary) override;
   void OnVcpuStarted(VmId vm, Epoch epoch) override { observer_.OnVcpuStarted(vm, epoch); }
   void OnVcpuStopped(VmId vm, Epoch epoch) override { observer_.OnVcpuStopped(vm, epoch); }
 
@@ -288,8 +292,8 @@ void RealDaemon::OnMigrationEvent(const MigrationEvent& event) {
   if (event.phase == MigrationPhase::kStarted && api_ != nullptr) api_->OnMigrationStarted(event);
 }
 
-void RealDaemon::OnAttemptEnded(const v1::AttemptSummary& summary) {
-  observer_.OnAttemptEnded(summary);
+void RealDaemon::OnAttemptMeasured(const v1::AttemptSummary& summary) {
+  observer_.OnAttemptMeasured(summary);
   if (metrics_ != nullptr) metrics_->RecordAttempt(summary);
   delayed_logs_.Schedule(kAttemptLogDelay, [summary] { LogAttempt(summary); });
 }

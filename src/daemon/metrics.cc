@@ -134,7 +134,7 @@ class PrometheusServer final : public MetricsServer {
     if (counter != attempt_counters_.end()) counter->second->Increment();
     wire_bytes_.Increment(attempt.wire_bytes());
     if (attempt.handoff_us() > 0) handoff_.Observe(attempt.handoff_us() * kSecondsPerMicrosecond);
-    const uint64_t pause_us = attempt.paused_us() + attempt.handoff_us();
+    const uint64_t pause_us = attempt.blackout_us();
     if (pause_us > 0) pause_.Observe(pause_us * kSecondsPerMicrosecond);
   }
 
@@ -156,7 +156,7 @@ class PrometheusServer final : public MetricsServer {
       "cutover_migration_handoff_seconds", "From the cut until the source knows that the VM runs.");
   prometheus::Histogram& pause_ =
       AddHistogram("cutover_migration_pause_seconds",
-                   "From the vCPU's pause until the source knows that it runs.");
+                   "The guest's longest pause, until its gate opens, or throttling.");
   std::shared_ptr<HostCollector> collector_;
   prometheus::Exposer exposer_;
 };

@@ -215,7 +215,9 @@ class ComposedHost final : public Host, private RouterDelegate {
     VmInspection inspection{.memory = domain.GetMemory().GetMemory(),
                             .registers = vm->GetRegisters(),
                             .epoch = vm->GetEpoch(),
-                            .unfinished_call_count = domain.CountUnfinishedCalls()};
+                            .unfinished_call_count = domain.CountUnfinishedCalls(),
+                            .grants = domain.GetGrants().CopyEntries(),
+                            .mappings = domain.GetMappings().CopyEntries()};
     for (PortNumber port = 0; port < domain.GetPorts().GetSize(); ++port) {
       inspection.ports.push_back(domain.GetPorts().GetStatus(port));
     }

@@ -16,6 +16,7 @@
 #include "cutover/v1/guest.pb.h"
 #include "directory/vm_directory.h"
 #include "drain/local_vms.h"
+#include "hypervisor/grant_table.h"
 #include "hypervisor/vcpu.h"
 #include "migration/migration_observer.h"
 #include "migration/migration_options.h"
@@ -52,6 +53,9 @@ struct VmInspection {
   std::vector<PortStatus> ports;
   // Calls that were accepted and whose completion has not been delivered.
   uint64_t unfinished_call_count = 0;
+  // Indexed by grant reference and by handle.
+  std::vector<GrantEntry> grants;
+  std::vector<Mapping> mappings;
 };
 
 enum class FlushScope : uint8_t {

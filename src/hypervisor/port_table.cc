@@ -1,6 +1,21 @@
 #include "hypervisor/port_table.h"
 
+#include <algorithm>
+
 namespace cutover {
+namespace {
+
+constexpr uint32_t kNotifyCountBase = 255;
+constexpr uint32_t kMaxNotifyCount = kNotifyCountBase * UINT8_MAX;
+
+// A count that has saturated reads as UINT32_MAX, so that it is never too low.
+uint32_t GetNotifyCount(const Port& port) {
+  if (port.pending == 0) return 0;
+  const uint32_t count = (port.notify_count_high * kNotifyCountBase) + port.pending - 1;
+  return count >= kMaxNotifyCount ? UINT32_MAX : count;
+}
+
+}  // namespace
 
 PortStatus PortTable::GetStatus(PortNumber port) const {
   const Port* entry = Find(port);
@@ -10,8 +25,9 @@ PortStatus PortTable::GetStatus(PortNumber port) const {
           .remote = entry->remote,
           .remote_port = is_bound ? entry->remote_port : 0,
           .bind_count = entry->bind_count,
-          .is_pending = entry->is_pending != 0,
-          .is_masked = entry->is_masked != 0};
+          .is_pending = entry->pending != 0,
+          .is_masked = entry->is_masked != 0,
+          .notify_count = GetNotifyCount(*entry)};
 }
 
 PortNumber PortTable::Allocate(VmId remote) {
@@ -45,20 +61,23 @@ void PortTable::FinishBind(const Binding& binding, bool is_accepted) {
 void PortTable::SetMasked(PortNumber port, bool is_masked) {
   Port& entry = ports_.Modify(port);
   entry.is_masked = is_masked ? 1 : 0;
-  if (!is_masked && entry.is_pending != 0) QueueInterrupt(port);
+  if (!is_masked && entry.pending != 0) QueueInterrupt(port);
 }
 
-void PortTable::TakePending(std::vector<PortNumber>& ports) {
+uint64_t PortTable::TakePending(std::vector<PortNumber>& ports) {
   ports.clear();
+  uint64_t notify_count = 0;
   for (const PortNumber port : candidates_) {
     is_candidate_[port] = false;
     const Port* entry = Find(port);
-    if (entry == nullptr || entry->is_pending == 0 || entry->is_masked != 0) continue;
-    ports_.Modify(port).is_pending = 0;
+    if (entry == nullptr || entry->pending == 0 || entry->is_masked != 0) continue;
+    notify_count += GetNotifyCount(*entry);
+    ports_.Modify(port).pending = 0;
     ports.push_back(port);
   }
   candidates_.clear();
   has_interrupt_ = false;
+  return notify_count;
 }
 
 ResultCode PortTable::AcceptBind(const Binding& binding, PortNumber remote_port) {
@@ -80,7 +99,7 @@ ResultCode PortTable::AcceptNotify(const Binding& binding) {
   // The notify proves that the bind was accepted. If its result never came, because the other VM is
   // lost, a port that is still binding would be freed with this pending bit.
   if (Find(binding.port)->state == Port::State::kBinding) CompleteBinding(binding.port);
-  SetPending(binding.port);
+  SetPending(binding.port, 1);
   return ResultCode::kOk;
 }
 
@@ -108,8 +127,8 @@ bool PortTable::ImportChanges(ByteSpan input) {
   ByteReader reader(input);
   return reader.Read(bind_serial_) &&
          ports_.ImportChanges(reader.GetRemaining(), [this](PortNumber port, Port& entry) {
-           if (mutation_ == Mutation::kOmitPendingBits) entry.is_pending = 0;
-           if (entry.is_pending != 0 && entry.is_masked == 0) QueueInterrupt(port);
+           if (mutation_ == Mutation::kOmitPendingBits) entry.pending = 0;
+           if (entry.pending != 0 && entry.is_masked == 0) QueueInterrupt(port);
            return entry.state <= Port::State::kBound;
          });
 }
@@ -124,20 +143,23 @@ void PortTable::CompleteBinding(PortNumber port) {
   Port& entry = ports_.Modify(port);
   entry.state = Port::State::kBound;
   ++entry.bind_count;
-  SetPending(port);
+  SetPending(port, 0);
 }
 
 void PortTable::Unbind(PortNumber port) {
   Port& entry = ports_.Modify(port);
   entry.state = Port::State::kUnbound;
-  if (mutation_ == Mutation::kCloseClearsPending) entry.is_pending = 0;
+  if (mutation_ == Mutation::kCloseClearsPending) entry.pending = 0;
 }
 
-void PortTable::SetPending(PortNumber port) {
-  if (Find(port)->is_pending != 0) return;
+void PortTable::SetPending(PortNumber port, uint32_t notify_count) {
   Port& entry = ports_.Modify(port);
-  entry.is_pending = 1;
-  if (entry.is_masked == 0) QueueInterrupt(port);
+  const bool was_pending = entry.pending != 0;
+  const auto count =
+      std::min<uint64_t>(uint64_t{GetNotifyCount(entry)} + notify_count, kMaxNotifyCount);
+  entry.pending = static_cast<uint8_t>(1 + (count % kNotifyCountBase));
+  entry.notify_count_high = static_cast<uint8_t>(count / kNotifyCountBase);
+  if (!was_pending && entry.is_masked == 0) QueueInterrupt(port);
 }
 
 void PortTable::QueueInterrupt(PortNumber port) {

@@ -27,9 +27,11 @@ struct Port {
   Generation generation = 0;
   uint32_t bind_count = 0;
   State state = State::kFree;
-  uint8_t is_pending = 0;
+  // 0 if the port is not pending, and otherwise 1 plus the low digit, in base 255, of the count of
+  // notifications that have coalesced.
+  uint8_t pending = 0;
   uint8_t is_masked = 0;
-  uint8_t reserved = 0;
+  uint8_t notify_count_high = 0;
 
   bool IsFree() const { return state == State::kFree; }
   bool HasBinding() const { return state == State::kBinding || state == State::kBound; }
@@ -58,7 +60,7 @@ class PortTable {
   void FinishBind(const Binding& binding, bool is_accepted);
   void Free(PortNumber port) { ports_.Erase(port); }
   void SetMasked(PortNumber port, bool is_masked);
-  void TakePending(std::vector<PortNumber>& ports);
+  uint64_t TakePending(std::vector<PortNumber>& ports);
 
   // True once after a port became pending and unmasked.
   bool TakeInterrupt() { return std::exchange(has_interrupt_, false); }
@@ -80,7 +82,7 @@ class PortTable {
   bool IsCurrent(const Binding& binding) const;
   void CompleteBinding(PortNumber port);
   void Unbind(PortNumber port);
-  void SetPending(PortNumber port);
+  void SetPending(PortNumber port, uint32_t notify_count);
   void QueueInterrupt(PortNumber port);
 
   VmId owner_;

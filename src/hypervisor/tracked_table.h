@@ -97,6 +97,9 @@ class TrackedTable {
     return true;
   }
 
+  // Free entries included.
+  std::vector<Entry> CopyEntries() const { return {entries_.begin(), entries_.end()}; }
+
  private:
   static constexpr size_t kExportedEntryBytes = sizeof(uint32_t) + sizeof(Entry);
 

@@ -35,6 +35,8 @@ struct PortStatus {
   uint32_t bind_count = 0;
   bool is_pending = false;
   bool is_masked = false;
+  // The notifications that have coalesced into the pending bit.
+  uint32_t notify_count = 0;
 };
 
 struct Completion {
@@ -86,7 +88,8 @@ class Vcpu {
   virtual CallResult SetMasked(PortNumber port, bool is_masked) = 0;
   virtual PortStatus GetPort(PortNumber port) const = 0;
   // Replaces `ports` with those that are pending and unmasked, and clears their pending bits.
-  virtual void TakePending(std::vector<PortNumber>& ports) = 0;
+  // Returns the sum of their PortStatus::notify_count.
+  virtual uint64_t TakePending(std::vector<PortNumber>& ports) = 0;
   virtual CallResult Grant(VmId remote, PageIndex page, bool is_writable) = 0;
   virtual CallResult Revoke(GrantRef ref) = 0;
 

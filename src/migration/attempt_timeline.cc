@@ -9,6 +9,16 @@ void AttemptTimeline::EndPause(TimePoint now) {
   pause = kNever;
 }
 
+void AttemptTimeline::SetGateDelay(Duration gate_delay, Duration round_trip, TimePoint now) {
+  // Each is an upper bound on FINAL's way there and an answer's way back.
+  const Duration exchange = std::max(std::min(final_end, now - gate_delay), seal) - seal;
+  gate = seal + exchange - std::min(exchange, round_trip) / 2 + gate_delay;
+}
+
+Duration AttemptTimeline::GetLongestPause(TimePoint now) const {
+  return std::max(longest_ended_pause, std::min(gate, now) - std::min(pause, now));
+}
+
 void AttemptTimeline::Summarize(const Attempt& attempt, v1::AttemptSummary& summary) const {
   summary.set_vm_id(attempt.GetSpec().id());
   summary.set_vm_name(attempt.GetSpec().name());

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "migration/attempt_timeline.h"
+
 namespace cutover {
 namespace {
 
@@ -54,6 +56,7 @@ void IncomingMigration::OnMessage(const Message& message) {
       }
       break;
     case Message::CONFIRM:
+      if (state_ == State::kOpen) SendGateDelay(Message::OPENED);
       if (state_ == State::kGated) OpenGate();
       break;
     case Message::ABORT:
@@ -72,6 +75,7 @@ void IncomingMigration::OnMessage(const Message& message) {
 void IncomingMigration::SendAccept() {
   Message message;
   message.set_kind(Message::ACCEPT);
+  message.set_reports_gate(true);
   message.set_accepts_replies(true);
   message.set_is_connecting(ConnectToPeerHosts());
   attempt_.Send(std::move(message), Urgency::kBatched);
@@ -101,6 +105,7 @@ void IncomingMigration::OnStateChunk(const Message& message) {
   if (!is_parsed || !replies_.Import(state) || !copy_->Import(state)) {
     Reject("the VM's state is malformed");
   } else if (state.is_final()) {
+    final_time_ = state_start_;
     source_epoch_ = std::min(state.source_epoch(), attempt_.GetId().epoch - 1);
     attempt_.Send(Message::READY);
   } else {
@@ -249,13 +254,22 @@ void IncomingMigration::OpenGate() {
   Vm& vm = *context_.vms.Find(attempt_.GetId().vm);
   vm.Run(attempt_.GetId().epoch);
   if (context_.mutation != Mutation::kNoDestinationMarker) owner_.AnnounceRoute(vm);
+  gate_delay_ = state_start_ - final_time_;
+  SendGateDelay(Message::OPENED);
   // The directory's call wakes threads, which would delay the acknowledgments that the gate held.
   timer_.StartAfter(kPostHandoffDelay);
 }
 
+void IncomingMigration::SendGateDelay(Attempt::Kind kind) const {
+  Message message;
+  message.set_kind(kind);
+  message.set_gate_delay_us(ToMicroseconds(gate_delay_));
+  attempt_.Send(std::move(message), Urgency::kBatched);
+}
+
 void IncomingMigration::FinishIfSettled() {
   if (!is_settled_ || !owner_.HaveReachablePeersFenced(attempt_.GetId().vm)) return;
-  attempt_.Send(Message::SETTLED, Urgency::kBatched);
+  SendGateDelay(Message::SETTLED);
   Enter(State::kFinished);
 }
 

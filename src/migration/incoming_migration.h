@@ -65,6 +65,7 @@ class IncomingMigration {
   void Request(Transition transition);
   void RunGuest(bool is_committed);
   void OpenGate();
+  void SendGateDelay(Attempt::Kind kind) const;
   void FinishIfSettled();
   void Enter(State state);
 
@@ -74,6 +75,9 @@ class IncomingMigration {
   State state_ = State::kReceiving;
   // When the state was entered; while receiving, when the source was last heard.
   TimePoint state_start_;
+  TimePoint final_time_;
+  // From final_time_ until the gate opened.
+  Duration gate_delay_{};
   bool has_run_ = false;
   bool is_settled_ = false;
   std::unique_ptr<Vm> copy_;

@@ -40,6 +40,8 @@ class MigrationObserver {
 
   // On the source, once the VM runs on one side again.
   virtual void OnAttemptEnded(const v1::AttemptSummary& /*summary*/) {}
+  // Follows it, once the gate has opened and so the blackout is known.
+  virtual void OnAttemptMeasured(const v1::AttemptSummary& /*summary*/) {}
 
   // Before a vCPU starts on this host, and after it stops. A running VM whose attempt aborts moves
   // to a higher epoch without either call.

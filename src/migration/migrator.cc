@@ -112,6 +112,9 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
     if (OutgoingMigration* outgoing = find_outgoing(control.to_source())) {
       outgoing->OnMessage(from.GetHost(), control.to_source());
     }
+    if (control.to_source().kind() == Message::OPENED) {
+      cleanup_timer_.StartNoLaterThan(context_.timers.Now() + kPostHandoffDelay);
+    }
   } else if (control.has_prepare()) {
     OnPrepare(from, control.prepare());
   } else if (control.has_prepare_reply()) {
@@ -256,12 +259,23 @@ void Migrator::RecordOrphanedAttempt(AttemptId id) {
       });
 }
 
+std::vector<v1::AttemptSummary> Migrator::TakeMeasuredAttempts() {
+  std::vector<v1::AttemptSummary> measured;
+  for (v1::AttemptSummary& summary : std::exchange(ended_, {})) {
+    const OutgoingMigration& outgoing = *outgoing_.at({VmId{summary.vm_id()}, summary.epoch()});
+    summary.set_blackout_us(outgoing.GetBlackoutMicroseconds());
+    (outgoing.IsAwaitingGate() ? ended_ : measured).push_back(std::move(summary));
+  }
+  return measured;
+}
+
 void Migrator::RemoveFinished() {
   std::vector<VmId> finished;
   for (const auto& [id, incoming] : incoming_) {
     if (incoming->IsFinished()) finished.push_back(id.vm);
   }
   for (const VmId vm : finished) RetireIncoming(vm);
+  const std::vector<v1::AttemptSummary> measured = TakeMeasuredAttempts();
   std::erase_if(outgoing_, [](const auto& entry) { return entry.second->IsFinished(); });
   std::erase_if(markers_, [&](const auto& entry) {
     return entry.second.IsComplete() || (context_.vms.Find(entry.first) == nullptr &&
@@ -270,7 +284,8 @@ void Migrator::RemoveFinished() {
   if (!incoming_.empty() || !outgoing_.empty() || !markers_.empty()) {
     cleanup_timer_.StartAfter(kCleanupInterval);
   }
-  for (const v1::AttemptSummary& summary : std::exchange(ended_, {})) {
+  for (const v1::AttemptSummary& summary : measured) {
+    context_.observer.OnAttemptMeasured(summary);
     context_.directory.RecordAttempt(summary, /*is_followed=*/callbacks_.size() > 1);
     callbacks_.extract({VmId{summary.vm_id()}, summary.epoch()}).mapped()(summary);
   }

@@ -67,6 +67,8 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   void RetireIncoming(VmId vm);
   void RecordOrphanedAttempt(AttemptId id);
   void RemoveFinished();
+  // Removes from ended_ the attempts whose blackout is known.
+  std::vector<v1::AttemptSummary> TakeMeasuredAttempts();
 
   MigrationContext& context_;
   Reserver reserve_;

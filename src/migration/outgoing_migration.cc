@@ -54,6 +54,12 @@ void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
     if (precopy_) precopy_->OnStateAcknowledged();
   } else if (phase_ >= Phase::kSealed) {
     handoff_.OnMessage(message);
+    if (message.gate_delay_us() > 0 && timeline_.gate == kNever && timeline_.seal != kNever) {
+      const TimePoint now = context_.timers.Now();
+      const uint64_t delay_us =
+          std::min(message.gate_delay_us(), ToMicroseconds(now - timeline_.seal));
+      timeline_.SetGateDelay(delay_us * 1us, attempt_.GetLink().GetRoundTrip(), now);
+    }
   } else if (message.kind() == Message::REJECT) {
     Abort(
         phase_ == Phase::kReserving ? v1::MIGRATION_OUTCOME_REFUSED : v1::MIGRATION_OUTCOME_ABORTED,
@@ -118,6 +124,7 @@ void OutgoingMigration::StartCopying(const Message& accept) {
   reservation_.OnAccepted();
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),
                    timeline_.start);
+  does_destination_report_gate_ = accept.reports_gate();
   if (accept.accepts_replies()) precopy_->EnableReplyTransfer();
   preparation_.emplace(attempt_, vm_->GetEndpoint(), request_.require_peers,
                        [this] { tick_timer_.StartAfter(Duration::zero()); });
@@ -407,6 +414,7 @@ void OutgoingMigration::SendMarkers() {
 }
 
 void OutgoingMigration::OnFinalEnded() {
+  timeline_.final_end = std::min(timeline_.final_end, context_.timers.Now());
   state_sender_.Stop();
   context_.final_bytes_in_flight -= std::exchange(final_budget_used_, 0);
 }
@@ -461,7 +469,14 @@ void OutgoingMigration::End(v1::MigrationOutcome outcome, const std::string& rea
   timeline_.Summarize(attempt_, summary_);
   summary_.set_outcome(outcome);
   summary_.set_reason(reason);
+  if (!HasMovedVm() || !does_destination_report_gate_) timeline_.gate = context_.timers.Now();
+  summary_.set_blackout_us(GetBlackoutMicroseconds());
   owner_.OnAttemptEnded(summary_);
+}
+
+uint64_t OutgoingMigration::GetBlackoutMicroseconds() const {
+  return std::max(summary_.longest_throttle_us(),
+                  ToMicroseconds(timeline_.GetLongestPause(context_.timers.Now())));
 }
 
 uint64_t OutgoingMigration::GetRemainingBytes() const {

@@ -47,6 +47,9 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   bool IsSealed() const { return phase_ == Phase::kSealed; }
   bool IsFinished() const { return handoff_.IsFinished(); }
   bool HasMovedVm() const { return summary_.outcome() == v1::MIGRATION_OUTCOME_COMPLETED; }
+  // The attempt has ended, but its blackout is not yet known.
+  bool IsAwaitingGate() const { return timeline_.gate == kNever && !IsFinished(); }
+  uint64_t GetBlackoutMicroseconds() const;
   uint64_t GetRemainingBytes() const;
   std::string GetWaitReason() const;
 
@@ -123,6 +126,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   Convergence convergence_;
   // From the first round to the seal.
   std::optional<PeerPreparation> preparation_;
+  bool does_destination_report_gate_ = false;
   bool was_suspended_ = false;
   bool is_hashing_ = false;
   bool is_in_inline_round_ = false;

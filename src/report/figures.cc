@@ -26,7 +26,8 @@ Json ToJson(const MigrationCounts& value) {
           {"aborted", value.aborted},
           {"refused", value.refused},
           {"reclaimed", value.reclaimed},
-          {"max_in_flight", value.max_in_flight}};
+          {"max_in_flight", value.max_in_flight},
+          {"max_copying", value.max_copying}};
 }
 
 Json ToJson(const VmCounts& value) {

@@ -74,14 +74,15 @@ std::string RenderLatencyTile(std::string_view label, const Distribution& values
 }
 
 std::string RenderHeadline(const Report& report) {
-  return RenderColumns(
-      "tiles",
-      RenderLatencyTile("Switchover stall, p99", report.switchover_stall_ms) +
-          RenderLatencyTile("Guest blackout, p99", report.blackout_ms) +
-          RenderLatencyTile("Peer latency, p99", report.peer_latency_ms) +
-          RenderTile("Drain time", FormatFigure(report.drain_seconds) + " s",
-                     fmt::format("{} moved, {} at once", FormatCount(report.migrations.completed),
-                                 FormatCount(report.migrations.max_in_flight))));
+  return RenderColumns("tiles",
+                       RenderLatencyTile("Switchover stall, p99", report.switchover_stall_ms) +
+                           RenderLatencyTile("Guest blackout, p99", report.blackout_ms) +
+                           RenderLatencyTile("Peer latency, p99", report.peer_latency_ms) +
+                           RenderTile("Drain time", FormatFigure(report.drain_seconds) + " s",
+                                      fmt::format("{} moved, {} in flight, {} copying",
+                                                  FormatCount(report.migrations.completed),
+                                                  FormatCount(report.migrations.max_in_flight),
+                                                  FormatCount(report.migrations.max_copying))));
 }
 
 std::string RenderPromises(const Report& report) {

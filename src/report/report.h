@@ -76,7 +76,9 @@ struct MigrationCounts {
   uint64_t aborted = 0;
   uint64_t refused = 0;
   uint64_t reclaimed = 0;
+  // The most attempts at one time, and the most that had sent a page and so were not queued.
   uint64_t max_in_flight = 0;
+  uint64_t max_copying = 0;
 };
 
 struct VmCounts {

@@ -21,12 +21,13 @@ double GetSeverity(const MigrationTimeline& timeline, Ranking ranking) {
 
 TextRow DescribeMigrations(const Report& report) {
   const MigrationCounts& counts = report.migrations;
-  return {
-      "migrations",
-      fmt::format("{} completed in {} s, up to {} at once; {} aborted, {} refused, {} reclaimed",
-                  FormatCount(counts.completed), FormatFigure(report.drain_seconds),
-                  FormatCount(counts.max_in_flight), FormatCount(counts.aborted),
-                  FormatCount(counts.refused), FormatCount(counts.reclaimed))};
+  return {"migrations",
+          fmt::format("{} completed in {} s, up to {} in flight and {} copying; {} aborted, {} "
+                      "refused, {} reclaimed",
+                      FormatCount(counts.completed), FormatFigure(report.drain_seconds),
+                      FormatCount(counts.max_in_flight), FormatCount(counts.max_copying),
+                      FormatCount(counts.aborted), FormatCount(counts.refused),
+                      FormatCount(counts.reclaimed))};
 }
 
 TextRow DescribeVms(const Report& report) {

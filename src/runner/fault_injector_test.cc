@@ -35,7 +35,7 @@ class FaultInjectorTest : public testing::Test, private Fleet, private PhaseList
         *Topology::Create(*ParseScenario(fmt::format("{}{}", kBaseScenario, fault), "test"));
     context_.emplace(RunnerEnvironment{
         .topology = *topology_, .fleet = *this, .store = store_, .timers = timers_});
-    triggers_.emplace(context_->scenario.faults, timers_, static_cast<PhaseListener&>(*this),
+    triggers_.emplace(context_->scenario.faults, timers_, 0s, static_cast<PhaseListener&>(*this),
                       [this](VmId) { return peer_hosts_; });
     injector_.emplace(*context_);
     injector_->Start(clock_.Now());

@@ -16,7 +16,7 @@ namespace cutover {
 namespace {
 
 using Field = std::variant<bool*, uint32_t*, uint64_t*, Duration*, DirectMappingPolicy*,
-                           LateFramePolicy*, LinkSharing*>;
+                           LateFramePolicy*, LinkSharing*, Mutation*>;
 
 // Each in the order of its enumerators.
 auto GetNames(DirectMappingPolicy /*type*/) {
@@ -32,6 +32,7 @@ std::map<std::string_view, Field> ListFields(HostOptions& options) {
   ChannelOptions& channel = options.channel;
   MigrationOptions& migration = options.migration;
   return {
+      {"mutation", &options.mutation},
       {"send_log_bytes", &channel.send_log_bytes},
       {"window_bytes", &channel.window_bytes},
       {"min_retransmit_timeout", &channel.min_retransmit_timeout},
@@ -66,9 +67,17 @@ absl::Status ParseValue(const std::string& text, Duration* field) {
   return absl::OkStatus();
 }
 
+absl::Status ParseValue(const std::string& text, Mutation* field) {
+  if (text != "drop-notifications" && text != "wrong-map-count") {
+    return absl::InvalidArgumentError(
+        fmt::format("\"{}\" is neither drop-notifications nor wrong-map-count", text));
+  }
+  *field = text == "wrong-map-count" ? Mutation::kWrongMapCount : Mutation::kDropNotifications;
+  return absl::OkStatus();
+}
+
 template <typename Enum>
-  requires std::is_enum_v<Enum>
-absl::Status ParseValue(const std::string& text, Enum* field) {
+requires std::is_enum_v<Enum> absl::Status ParseValue(const std::string& text, Enum* field) {
   const auto names = GetNames(*field);
   const auto name = std::ranges::find(names, text);
   if (name == names.end()) {

@@ -80,6 +80,22 @@ TEST_F(HandoffFaultsTest, PeerThatMissedEveryMarkerReachesTheDestinationWithin20
   EXPECT_EQ(WaitForOwner(guest_), kDestination);
 }
 
+TEST_F(HandoffFaultsTest, BlackoutEndsWhenTheGateOpens) {
+  TimePoint pause_time;
+  OnNextPhase(Phase::kPaused, [&](const MigrationEvent&) { pause_time = GetWorld().Now(); });
+  OnNextPhase(Phase::kResumed, [&](const MigrationEvent&) {
+    PartitionOneWay(kSource, kDestination);
+    GetFabric().AddFault({.to = &GetWorld().GetDirectory().GetMachine()});
+  });
+  const auto migration = StartMigration(guest_, kDestination);
+  RunFor(3s);
+  GetFabric().RemoveAllFaults();
+  RunUntilPhase(Phase::kGateOpened);
+  const Duration blackout = GetWorld().Now() - pause_time;
+  EXPECT_GT(blackout, 2900ms);
+  EXPECT_NEAR(Await(migration).blackout_us(), blackout / 1us, 1000);
+}
+
 TEST_F(HandoffFaultsTest, LostReadyEndsOnExactlyOneSide) {
   DropMessages(wire::AttemptMessage::READY);
   const bool has_moved = Migrate(guest_, kDestination).outcome() == v1::MIGRATION_OUTCOME_COMPLETED;

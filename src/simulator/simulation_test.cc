@@ -34,6 +34,28 @@ TEST(SimulationTest, OneSidedCutLosesChanges) {
   EXPECT_EQ(GetExitStatus(report), 1);
 }
 
+TEST(SimulationTest, EachDroppedNotificationAndWrongMapCountFailsTheRun) {
+  Scenario scenario = LoadExample("smoke");
+  scenario.cluster.migration_bandwidth = 64 * kMiB;
+  scenario.traffic.warmup = scenario.traffic.cooldown = 200ms;
+  Report report = Simulate(scenario, {.mutation = Mutation::kDropNotifications}).value();
+  EXPECT_THAT(report.violation_details, testing::Contains(testing::HasSubstr("it took")));
+  EXPECT_EQ(GetExitStatus(report), 1);
+  report = Simulate(scenario, {.mutation = Mutation::kWrongMapCount}).value();
+  EXPECT_EQ(report.violations.channel_state, report.migrations.completed);
+  EXPECT_EQ(GetExitStatus(report), 1);
+  EXPECT_GT(report.migrations.max_copying, 0);
+  EXPECT_LT(report.migrations.max_copying, report.migrations.max_in_flight);
+}
+
+TEST(SimulationTest, BlackoutIncludesTheTimeBehindTheGate) {
+  Scenario scenario = LoadExample("smoke");
+  scenario.cluster.round_trip = 10ms;
+  const Report report = Simulate(scenario, {.traffic_scale = 0.02}).value();
+  // FINAL, READY, RELEASE, RESUMED and CONFIRM take 5 ms each.
+  EXPECT_NEAR(report.blackout_ms.p50, 25, 2);
+}
+
 TEST(SimulationTest, EveryFaultAtPeakIsInjectedAndTheScaleIsStated) {
   const Report report = Simulate(LoadExample("faults-at-peak"), {.traffic_scale = 0.02}).value();
   EXPECT_EQ(GetExitStatus(report), 0) << RenderText(report, false);

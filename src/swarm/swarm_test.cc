@@ -52,6 +52,9 @@ std::vector<int> ListSwarmMutations() {
   std::erase(numbers, static_cast<int>(Mutation::kConfirmWhileReclaiming));
   // simulator/forgotten_state_test.cc catches this.
   std::erase(numbers, static_cast<int>(Mutation::kTrustForgottenPeers));
+  // simulator/simulation_test.cc catches these.
+  std::erase(numbers, static_cast<int>(Mutation::kDropNotifications));
+  std::erase(numbers, static_cast<int>(Mutation::kWrongMapCount));
   return numbers;
 }
 

@@ -61,6 +61,28 @@ TEST_F(CheckersTest, LaterMigrationsDoNotHideANotificationLostAtTheCut) {
   EXPECT_EQ(report.violations.GetTotal(), 1);
 }
 
+TEST_F(CheckersTest, LaterNotificationsDoNotHideOneLostOnABusyChannel) {
+  DropOneCall([](const RemoteCall& call) { return call.type == CallType::kNotify; });
+  fleet_.world.RunFor(500ms);
+  EXPECT_EQ(fleet_.Finish().violations.lost_notifications, 1);
+}
+
+TEST_F(CheckersTest, FindsAChannelThatHangsAndRecovers) {
+  fleet_.GetVm(kGuest).SetMasked(ring_probe_port_, true);
+  fleet_.Migrate(kGuest, kDestination, 2ms);
+  fleet_.world.RunFor(500ms);
+  fleet_.GetVm(kGuest).SetMasked(ring_probe_port_, false);
+  const Report report = fleet_.Finish();
+  EXPECT_THAT(report.violation_details, testing::ElementsAre(testing::HasSubstr("hung for")));
+  EXPECT_EQ(GetExitStatus(report), 1);
+}
+
+TEST_F(CheckersTest, FindsAWrongGrantAndAWrongMapping) {
+  ++fleet_.GetVm(kGuest).grants.back().map_count;
+  fleet_.GetVm(kGuest).mappings.back().state = Mapping::State::kMapping;
+  EXPECT_EQ(fleet_.Finish().violations.channel_state, 2);
+}
+
 TEST_F(CheckersTest, EveryMigrationCarriesAPendingBitAndAMask) {
   fleet_.Migrate(kGuest, kDestination, 2ms, [&] {
     PortStatus& port = fleet_.GetVm(kGuest).ports[ring_probe_port_ + kMaskedProbeIndex];

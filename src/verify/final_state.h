@@ -50,6 +50,9 @@ void CheckMemory(const FinalState& state, PageModel& model);
 // P3: each port is bound to its peer's, as often as the peer was told.
 void CheckPorts(const FinalState& state);
 
+// The grant table and the mappings are as the VM and its peers set them up.
+void CheckGrants(const FinalState& state);
+
 // Every call has completed, and no backlog is left.
 void CheckOperationsEnded(const FinalState& state);
 

@@ -80,7 +80,8 @@ bool IsExcused(const std::vector<Ownership>& senders, const std::vector<Ownershi
 
 }  // namespace
 
-std::vector<SlowOperations> ListUnexcusedOperations(const RunRecord& record, const RunFacts& facts,
+std::vector<SlowOperations> ListUnexcusedOperations(const std::vector<SlowOperations>& groups,
+                                                    const RunRecord& record, const RunFacts& facts,
                                                     const std::vector<VmHistory>& histories) {
   std::vector<std::vector<Ownership>> owners;
   for (VmIndex vm = 0; vm < histories.size(); ++vm) {
@@ -88,7 +89,7 @@ std::vector<SlowOperations> ListUnexcusedOperations(const RunRecord& record, con
   }
   const int64_t origin = record.GetRecords().totals.origin;
   std::vector<SlowOperations> unexcused;
-  for (const SlowOperations& group : record.GetRecords().slow_operations) {
+  for (const SlowOperations& group : groups) {
     const Interval operation{origin + group.latest_start, origin + group.earliest_end};
     if (std::ranges::none_of(facts.faults, [&](const FaultFact& fault) {
           return IsExcused(owners.at(group.sender), owners.at(group.target), fault, operation);

@@ -9,7 +9,8 @@ namespace cutover {
 
 // P5: the logged slow operations that no fault excuses. An operation is excused if, while it was
 // outstanding, the owner of either VM or the link between the two owners was faulted.
-std::vector<SlowOperations> ListUnexcusedOperations(const RunRecord& record, const RunFacts& facts,
+std::vector<SlowOperations> ListUnexcusedOperations(const std::vector<SlowOperations>& groups,
+                                                    const RunRecord& record, const RunFacts& facts,
                                                     const std::vector<VmHistory>& histories);
 
 }  // namespace cutover

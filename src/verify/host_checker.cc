@@ -34,7 +34,6 @@ absl::StatusOr<HostChecker> HostChecker::Create(const Topology& topology, std::s
 std::string HostChecker::CheckVm(VmIndex vm, const VmInspection& inspection,
                                  PageModel& model) const {
   Ledger findings;
-  findings.Append(CheckedVm{vm, host_});
   ViolationLog violations(findings);
   FinalState state{.topology = *topology_,
                    .inspection = inspection,
@@ -42,6 +41,7 @@ std::string HostChecker::CheckVm(VmIndex vm, const VmInspection& inspection,
                    .registers = std::bit_cast<GuestRegisters>(inspection.registers),
                    .excused_peers = excused_peers_,
                    .violations = violations};
+  findings.Append(CheckedVm{vm, host_, state.registers.taken_notify_count});
   for (const ChannelPlan& channel : topology_->ListInboundChannels(vm)) {
     state.inbound.push_back({channel.initiator, {}, state.GetExcuse(channel.initiator)});
   }
@@ -63,6 +63,7 @@ std::string HostChecker::CheckVm(VmIndex vm, const VmInspection& inspection,
   if (state.registers.origin != 0) {
     CheckNotifications(state);
     CheckPorts(state);
+    CheckGrants(state);
     CheckOperationsEnded(state);
   }
   return findings.Export();

@@ -37,8 +37,8 @@ void AddHealthyLatency(const ReportInput& input, Report& report) {
   }
   Histogram healthy = GetHistogram(input.records.histograms, LatencyClass::kUnlogged);
   SlowOperations slowest;
-  for (const SlowOperations& group :
-       ListUnexcusedOperations(input.record, input.facts, input.histories)) {
+  for (const SlowOperations& group : ListUnexcusedOperations(
+           input.records.slow_operations, input.record, input.facts, input.histories)) {
     healthy.Record(group.max_latency, group.count);
     if (group.max_latency > slowest.max_latency) slowest = group;
   }

@@ -86,11 +86,14 @@ MigrationTimeline BuildTimeline(const ReportInput& input, const AttemptHistory& 
   return timeline;
 }
 
-uint64_t GetMaxInFlight(const std::vector<VmHistory>& histories) {
+// The most attempts that were between `first_phase` and their end at one time.
+uint64_t GetMaxConcurrency(const std::vector<VmHistory>& histories, MigrationPhase first_phase) {
   std::vector<std::pair<int64_t, int>> changes;
   for (const VmHistory& history : histories) {
     for (const AttemptHistory& attempt : history.attempts) {
-      changes.emplace_back(attempt.start_time, 1);
+      const std::optional<int64_t> start_time = attempt.GetTime(first_phase);
+      if (!start_time) continue;
+      changes.emplace_back(*start_time, 1);
       changes.emplace_back(attempt.GetEndTime(), -1);
     }
   }
@@ -147,7 +150,8 @@ void AddMigrationSection(const ReportInput& input, Report& report) {
   report.switchover_stall_ms = SummarizeMilliseconds(std::move(stalls_ms));
   report.blackout_ms = SummarizeMilliseconds(std::move(blackouts_ms));
   report.guest_progress_ratio = GetOverallProgress(input.records);
-  report.migrations.max_in_flight = GetMaxInFlight(input.histories);
+  report.migrations.max_in_flight = GetMaxConcurrency(input.histories, MigrationPhase::kStarted);
+  report.migrations.max_copying = GetMaxConcurrency(input.histories, MigrationPhase::kPrecopy);
   const double gib = static_cast<double>(report.transfer.guest_bytes) / kGiB;
   report.transfer.gib_per_second = DivideOrZero(gib, report.drain_seconds);
   report.transfer.cpu_seconds_per_gib = DivideOrZero(input.facts.steps_cpu_seconds, gib);

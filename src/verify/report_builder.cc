@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "verify/notification_checks.h"
 #include "verify/ownership_checks.h"
 #include "verify/report_sections.h"
 
@@ -15,7 +16,7 @@ constexpr size_t kMaxDetailsPerKind = 3;
 
 struct ViolationField {
   std::string_view name;
-  uint64_t ViolationCounts::* count;
+  uint64_t ViolationCounts::*count;
 };
 
 // In the order of ViolationKind.
@@ -106,6 +107,15 @@ void AddOperationCounts(const ReportInput& input, const std::vector<VmOutcome>& 
   counts.failed = std::max(counts.failed_unexplained, report.vms.lost > 0 ? unanswered_count : 0);
 }
 
+// Several checks can find the same loss, so the one that finds most gives the count.
+void AddLostNotifications(const std::vector<Violation>& violations, Report& report) {
+  if (violations.empty()) return;
+  uint64_t count = 0;
+  for (const Violation& violation : violations) count += violation.count;
+  report.violations.lost_notifications = std::max(report.violations.lost_notifications, count);
+  report.violation_details.push_back(violations.front().GetDetail());
+}
+
 void AddHostSummary(const ReportInput& input, Report& report) {
   const RunFacts& facts = input.facts;
   report.hosts = {.count = input.topology.GetHosts().size(),
@@ -134,6 +144,9 @@ Report BuildReport(const RunRecord& record, const RunFacts& facts) {
   AddOperationCounts(input, outcomes, report);
   AddMigrationSection(input, report);
   AddLatencySection(input, report);
+  AddLostNotifications(FindUntakenNotifications(input), report);
+  AddLostNotifications(
+      FindHungChannels(input, FromSeconds(report.healthy_latency_ms.max / 1e3).count()), report);
   AddHostSummary(input, report);
   for (const FaultFact& fault : facts.faults) {
     report.fault_intervals.push_back(

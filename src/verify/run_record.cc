@@ -11,8 +11,9 @@ namespace {
 template <typename Record>
 void CopySourced(const LedgerReader& reader, bool did_host_survive,
                  std::vector<Sourced<Record>>& output) {
-  reader.VisitRecords<Record>(
-      [&](const Record& record) { output.push_back({record, did_host_survive}); });
+  reader.VisitRecords<Record>([&](const Record& record) {
+    output.push_back({record, did_host_survive});
+  });
 }
 
 void MergeClaim(ChannelClaim& merged, const ChannelClaim& claim) {
@@ -43,6 +44,7 @@ LedgerReader AggregateRecentCalls(const Topology& topology, const LedgerReader& 
 
 RunRecord::RunRecord(const Topology& topology) : topology_(topology) {
   records_.is_ledger_missing.resize(topology.GetHosts().size());
+  records_.acknowledged_notify_counts.resize(topology.GetVmCount());
   records_.claims.resize(topology.GetVmCount());
   records_.stall_points.resize(topology.GetVmCount());
   records_.baseline_windows_us.resize(topology.GetVmCount());
@@ -71,6 +73,11 @@ absl::Status RunRecord::AddLedger(std::string_view exported) {
   reader->VisitRecords<ChannelClaim>([&](const ChannelClaim& claim) {
     if (claim.target_port != 0) records_.claims.at(claim.target).push_back(claim);
   });
+  reader->VisitRecords<NotifyClaim>([&](const NotifyClaim& claim) {
+    records_.acknowledged_notify_counts.at(claim.target) += claim.count;
+  });
+  reader->VisitRecords<SlowInterval>(
+      [&](const SlowInterval& slow) { records_.slow_intervals.push_back(slow.interval); });
   AddLatencyRecords(*reader);
   AddLatencyRecords(AggregateRecentCalls(topology_, *reader));
   return absl::OkStatus();

@@ -35,6 +35,9 @@ struct MergedRecords {
   std::vector<Violation> violations;
   std::vector<Failure> failures;
   std::vector<SlowOperations> slow_operations;
+  std::vector<SlowOperations> slow_intervals;
+  // Indexed by target.
+  std::vector<uint64_t> acknowledged_notify_counts;
   std::vector<BackendSlice> backend_slices;
   // These three are indexed by target. A channel may have a claim from each host that its initiator
   // ran on, and a window without operations has latency 0.

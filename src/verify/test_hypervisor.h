@@ -101,7 +101,9 @@ class TestVm final : public Vcpu {
     PostCallback({}, [this, value] { program->OnSignal(*this, value); });
   }
 
-  VmInspection Inspect() const { return {memory, registers, epoch, ports, unfinished_count_}; }
+  VmInspection Inspect() const {
+    return {memory, registers, epoch, ports, unfinished_count_, grants, mappings};
+  }
 
   VmId GetVmId() const override { return Topology::GetVmId(index_); }
   Epoch GetEpoch() const override { return epoch; }
@@ -143,17 +145,21 @@ class TestVm final : public Vcpu {
     return {};
   }
 
-  void TakePending(std::vector<PortNumber>& pending) override {
+  uint64_t TakePending(std::vector<PortNumber>& pending) override {
+    uint64_t notify_count = 0;
     pending.clear();
     for (PortNumber port = 1; port < ports.size(); ++port) {
       if (ports[port].is_masked) continue;
-      if (std::exchange(ports[port].is_pending, false)) pending.push_back(port);
+      if (!std::exchange(ports[port].is_pending, false)) continue;
+      pending.push_back(port);
+      notify_count += std::exchange(ports[port].notify_count, 0);
     }
+    return notify_count;
   }
 
-  CallResult Grant(VmId, PageIndex page, bool) override {
-    granted_pages_.push_back(page);
-    return {ResultCode::kOk, static_cast<uint32_t>(granted_pages_.size())};
+  CallResult Grant(VmId remote, PageIndex page, bool) override {
+    grants.push_back({remote, 0, page, GrantEntry::Access::kWritable});
+    return {ResultCode::kOk, static_cast<uint32_t>(grants.size() - 1)};
   }
 
   CallResult Bind(VmId remote, PortNumber remote_port, Cookie cookie) override {
@@ -192,6 +198,7 @@ class TestVm final : public Vcpu {
                remote.remote_port != port) {
              return ResultCode::kPortNotBound;
            }
+           ++target.ports[status.remote_port].notify_count;
            target.SetPending(status.remote_port);
            return ResultCode::kOk;
          });
@@ -200,18 +207,21 @@ class TestVm final : public Vcpu {
 
   CallResult Map(VmId remote, GrantRef ref, Cookie cookie) override {
     if (IsFull(remote)) return {ResultCode::kWouldBlock};
-    mappings_.emplace_back(remote, ref);
-    Send(CallType::kMap, remote, 0, 0, cookie, [](TestVm&, auto&) { return ResultCode::kOk; });
-    return {ResultCode::kOk, static_cast<uint32_t>(mappings_.size())};
+    mappings.push_back({remote, ref, Mapping::State::kMapped});
+    Send(CallType::kMap, remote, 0, 0, cookie, [ref](TestVm& target, auto&) {
+      ++target.grants.at(ref).map_count;
+      return ResultCode::kOk;
+    });
+    return {ResultCode::kOk, static_cast<uint32_t>(mappings.size() - 1)};
   }
 
   CallResult WriteGrant(MappingHandle handle, uint32_t offset, ByteSpan bytes,
                         Cookie cookie) override {
-    const Mapping mapping = mappings_.at(handle - 1);
-    if (IsFull(mapping.first)) return {ResultCode::kWouldBlock};
-    Send(CallType::kWrite, mapping.first, 0, bytes.size(), cookie,
+    const Mapping mapping = mappings.at(handle);
+    if (IsFull(mapping.remote)) return {ResultCode::kWouldBlock};
+    Send(CallType::kWrite, mapping.remote, 0, bytes.size(), cookie,
          [=, copy = std::vector(bytes.begin(), bytes.end())](TestVm& target, auto&) {
-           target.memory->Write(target.GetGrantAddress(mapping.second) + offset, copy);
+           target.memory->Write(target.GetGrantAddress(mapping.ref) + offset, copy);
            return ResultCode::kOk;
          });
     return {};
@@ -219,11 +229,11 @@ class TestVm final : public Vcpu {
 
   CallResult ReadGrant(MappingHandle handle, uint32_t offset, uint32_t length,
                        Cookie cookie) override {
-    const Mapping mapping = mappings_.at(handle - 1);
-    if (IsFull(mapping.first)) return {ResultCode::kWouldBlock};
-    Send(CallType::kRead, mapping.first, 0, length, cookie, [=](TestVm& target, auto& data) {
+    const Mapping mapping = mappings.at(handle);
+    if (IsFull(mapping.remote)) return {ResultCode::kWouldBlock};
+    Send(CallType::kRead, mapping.remote, 0, length, cookie, [=](TestVm& target, auto& data) {
       data.resize(length);
-      target.memory->Read(target.GetGrantAddress(mapping.second) + offset, data);
+      target.memory->Read(target.GetGrantAddress(mapping.ref) + offset, data);
       return ResultCode::kOk;
     });
     return {};
@@ -233,17 +243,16 @@ class TestVm final : public Vcpu {
   std::shared_ptr<VectorMemory> memory;
   VcpuRegisters registers{};
   std::vector<PortStatus> ports;
+  std::vector<GrantEntry> grants = {GrantEntry()};
+  std::vector<Mapping> mappings = {Mapping()};
   Epoch epoch = 1;
   bool is_migrating = false;
   bool is_throttled = false;
 
  private:
-  using Mapping = std::pair<VmId, GrantRef>;
   using Effect = std::function<ResultCode(TestVm& target, std::vector<uint8_t>& data)>;
 
-  uint64_t GetGrantAddress(GrantRef ref) const {
-    return uint64_t{granted_pages_.at(ref - 1)} * kPageSize;
-  }
+  uint64_t GetGrantAddress(GrantRef ref) const { return uint64_t{grants.at(ref).page} * kPageSize; }
 
   void PostAction(Duration after, std::function<void()> action) {
     world_.Post(after, [this, action = std::move(action)] {
@@ -313,8 +322,6 @@ class TestVm final : public Vcpu {
   uint64_t timer_number_ = 0;
   uint64_t unfinished_count_ = 0;
   std::vector<std::function<void()>> waiting_actions_;
-  std::vector<PageIndex> granted_pages_;
-  std::vector<Mapping> mappings_;
   std::map<VmId, uint32_t> outstanding_counts_;
 };
 

@@ -75,7 +75,8 @@ void MeasurePauses(const std::vector<Sourced<VcpuEvent>>& events, AttemptHistory
       if (cut_time && event.epoch > attempt.key.epoch) attempt.source_restart_time = event.time;
     }
   }
-  if (stop_time && attempt.destination_start_time) end_pause(*attempt.destination_start_time);
+  const std::optional<int64_t> gate_time = attempt.GetTime(MigrationPhase::kGateOpened);
+  if (stop_time && gate_time) end_pause(*gate_time);
 }
 
 }  // namespace

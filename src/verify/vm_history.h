@@ -27,7 +27,7 @@ struct AttemptHistory {
   std::optional<int64_t> source_restart_time;
   // Whether the incarnation that last reported a phase of the destination survived.
   bool did_destination_survive = false;
-  // Absent if the vCPU never stopped, or never started again.
+  // A pause ends when the vCPU runs with an open gate. Absent if there was none, or it never ended.
   std::optional<int64_t> longest_pause;
 
   const std::optional<int64_t>& GetTime(MigrationPhase phase) const {

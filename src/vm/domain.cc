@@ -6,6 +6,12 @@
 #include "cutover/internal/wire.pb.h"
 
 namespace cutover {
+namespace {
+
+// For Mutation::kDropNotifications.
+constexpr uint64_t kNotificationsPerDrop = 10000;
+
+}  // namespace
 
 Domain::Domain(Router& router, VmId id, std::shared_ptr<GuestMemory> memory, DomainOwner& owner)
     : owner_(owner),
@@ -42,6 +48,12 @@ OperationResult Domain::ApplyOperation(VmId sender, const OperationView& view) {
   OperationResult result;
   switch (operation.kind) {
     case OperationKind::kNotify:
+      if (mutation_ == Mutation::kDropNotifications && memory_.HasDirtyLog() &&
+          endpoint_.GetContext().counters.Get(Counter::kOperationsApplied) %
+                  kNotificationsPerDrop ==
+              0) {
+        break;
+      }
       result.code = ports_.AcceptNotify(binding);
       break;
     case OperationKind::kBind:
@@ -197,7 +209,8 @@ void Domain::ExportChanges(wire::VmState& state) {
 }
 
 bool Domain::ImportChanges(const wire::VmState& state) {
-  const auto accept_grant = [&](GrantRef /*ref*/, const GrantEntry& grant) {
+  const auto accept_grant = [&](GrantRef ref, GrantEntry& grant) {
+    if (mutation_ == Mutation::kWrongMapCount && ref == 1) ++grant.map_count;
     return grant.page < memory_.GetPageCount() && grant.access <= GrantEntry::Access::kWritable;
   };
   const auto accept_mapping = [](MappingHandle /*handle*/, const Mapping& mapping) {

@@ -49,6 +49,8 @@ class Domain final : private StreamHandler {
   const TrackedMemory& GetMemory() const { return memory_; }
   PortTable& GetPorts() { return ports_; }
   const PortTable& GetPorts() const { return ports_; }
+  const GrantTable& GetGrants() const { return grants_; }
+  const TrackedTable<Mapping, kMaxGrantIndex>& GetMappings() const { return mappings_; }
   Endpoint& GetEndpoint() { return endpoint_; }
   const Endpoint& GetEndpoint() const { return endpoint_; }
 

@@ -61,8 +61,8 @@ class ProgramVcpu final : public Vcpu {
     return domain_.SetMasked(port, is_masked);
   }
   PortStatus GetPort(PortNumber port) const override { return domain_.GetPorts().GetStatus(port); }
-  void TakePending(std::vector<PortNumber>& ports) override {
-    domain_.GetPorts().TakePending(ports);
+  uint64_t TakePending(std::vector<PortNumber>& ports) override {
+    return domain_.GetPorts().TakePending(ports);
   }
   CallResult Grant(VmId remote, PageIndex page, bool is_writable) override {
     return domain_.Grant(remote, page, is_writable);

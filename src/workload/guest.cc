@@ -16,6 +16,15 @@ ProgramContext::ProgramContext(const Topology& host_topology, HostIndex host, Le
       violations(host_ledger),
       latency(host_topology, host_ledger) {}
 
+void ProgramContext::CountAcknowledgedNotify(VmIndex target) {
+  if (last_notify_claim == nullptr || last_notify_claim->target != target) {
+    NotifyClaim*& claim = notify_claims[target];
+    if (claim == nullptr) claim = &ledger.Append(NotifyClaim{.target = target});
+    last_notify_claim = claim;
+  }
+  ++last_notify_claim->count;
+}
+
 Guest::Guest(Vcpu& entered_vcpu, ProgramContext& context, Resident& resident)
     : vcpu(entered_vcpu),
       host(context),

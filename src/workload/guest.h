@@ -22,6 +22,8 @@ struct ProgramContext {
   ProgramContext(const Topology& host_topology, HostIndex host, Ledger& host_ledger,
                  Duration host_clock_offset);
 
+  void CountAcknowledgedNotify(VmIndex target);
+
   const Topology& topology;
   const Scenario& scenario;
   // How far the host's clock is ahead of the common one.
@@ -31,6 +33,9 @@ struct ProgramContext {
   ViolationLog violations;
   LatencyRecorder latency;
   absl::flat_hash_map<std::pair<VmIndex, VmIndex>, Failure*> failures;
+  absl::flat_hash_map<VmIndex, NotifyClaim*> notify_claims;
+  // The completions of one acknowledgment have the same target.
+  NotifyClaim* last_notify_claim = nullptr;
   std::vector<PortNumber> pending_ports;
 };
 

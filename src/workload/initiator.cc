@@ -111,6 +111,7 @@ bool TryRebind(Guest& guest, const Outbound& outbound, int64_t time) {
   const uint32_t end = guest.GetOutboundEnd(outbound.index);
   const uint32_t number = guest.LoadBacklog(end).issued_rebind_count + 1;
   OpenClaim(guest, outbound).issued_rebind_count = number;
+  const uint32_t kick_count = guest.vcpu.GetPort(channel.port).notify_count;
   const bool is_one_call = (guest.GetChannelSeed(channel) + number) % 2 == 0;
   const CallResult result =
       is_one_call
@@ -120,6 +121,8 @@ bool TryRebind(Guest& guest, const Outbound& outbound, int64_t time) {
   if (guest.CountCall(channel.target, result) != ResultCode::kOk) {
     return result.code != ResultCode::kWouldBlock;
   }
+  // A close discards pending kicks, and the bind sets the port pending in their stead.
+  guest.registers.taken_notify_count += kick_count - guest.vcpu.GetPort(channel.port).notify_count;
   guest.ModifyBacklog(end, [&](Backlog& state) { state.issued_rebind_count = number; });
   if (is_one_call) return true;
   SetPort(guest, outbound.index, 0);
@@ -130,7 +133,7 @@ bool TryRebind(Guest& guest, const Outbound& outbound, int64_t time) {
   return true;
 }
 
-void Defer(Guest& guest, const Outbound& outbound, int64_t time, uint32_t Backlog::* count) {
+void Defer(Guest& guest, const Outbound& outbound, int64_t time, uint32_t Backlog::*count) {
   AddToBacklog(guest, guest.GetOutboundEnd(outbound.index), time, /*should_retry=*/true,
                [&](Backlog& backlog) { ++(backlog.*count); });
 }
@@ -144,7 +147,7 @@ bool RetryOneCall(Guest& guest, uint32_t index) {
   if (backlog.Has(Backlog::kNeedsBind)) {
     return TryBind(guest, outbound, backlog.issued_rebind_count, time);
   }
-  uint32_t Backlog::* count = nullptr;
+  uint32_t Backlog::*count = nullptr;
   if (backlog.rebind_count > 0 && TryRebind(guest, outbound, time)) {
     count = &Backlog::rebind_count;
   } else if (backlog.request_count > 0 && TryWrite(guest, outbound, time)) {

@@ -178,6 +178,17 @@ void LatencyRecorder::RecordInterval(LatencyClass latency_class, int64_t start_t
   if (end_time >= warmup_) GetHistogram(latency_class).Record(Duration(end_time - start_time));
 }
 
+// Of a pair's overlapping intervals only the longest is kept, so a fault costs one record a pair.
+void LatencyRecorder::RecordSlowInterval(const SlowOperations& interval) {
+  if (interval.latest_start < warmup_) return;
+  SlowOperations*& latest = slow_intervals_[{interval.sender, interval.target}];
+  if (latest == nullptr || latest->earliest_end < interval.latest_start) {
+    latest = &ledger_.Append(SlowInterval{interval}).interval;
+  } else if (interval.max_latency > latest->max_latency) {
+    *latest = interval;
+  }
+}
+
 Histogram& LatencyRecorder::GetHistogram(LatencyClass latency_class) {
   Histogram*& histogram = histograms_[static_cast<size_t>(latency_class)];
   if (histogram == nullptr) {

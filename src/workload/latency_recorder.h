@@ -34,6 +34,8 @@ class LatencyRecorder {
 
   // For kDelivery and kRing.
   void RecordInterval(LatencyClass latency_class, int64_t start_time, int64_t end_time);
+  // See SlowInterval.
+  void RecordSlowInterval(const SlowOperations& interval);
 
  private:
   struct Target {
@@ -79,6 +81,8 @@ class LatencyRecorder {
   std::vector<TimeSlice*> slices_;
   absl::flat_hash_map<VmIndex, Target> targets_;
   absl::flat_hash_map<VmIndex, Backend> backends_;
+  // The latest of each sender and target.
+  absl::flat_hash_map<std::pair<VmIndex, VmIndex>, SlowOperations*> slow_intervals_;
 };
 
 }  // namespace cutover

@@ -35,6 +35,8 @@ enum class RecordType : uint32_t {
   kExcusedPeer,
   kCheckedVm,
   kRecentCalls,
+  kNotifyClaim,
+  kSlowInterval,
 };
 
 inline constexpr Duration kTickDuration = 8us;
@@ -100,6 +102,14 @@ struct ChannelClaim {
   uint32_t acknowledged_rebind_count = 0;
   // The initiator's port after the last acknowledged rebind.
   PortNumber port = 0;
+};
+
+// The notifications to `target`, kicks included, that were acknowledged to the VMs on one host.
+struct NotifyClaim {
+  static constexpr RecordType kType = RecordType::kNotifyClaim;
+
+  uint64_t target = 0;
+  uint64_t count = 0;
 };
 
 enum class ViolationKind : uint32_t {
@@ -289,6 +299,16 @@ struct SlowOperations {
   int64_t earliest_end = 0;
 };
 
+inline constexpr Duration kMinSlowInterval = 200ms;
+
+// A ring's round trip or a delivery that took at least kMinSlowInterval. Its sender is the
+// channel's initiator.
+struct SlowInterval {
+  static constexpr RecordType kType = RecordType::kSlowInterval;
+
+  SlowOperations interval;
+};
+
 // A peer against which a checker cannot hold a VM to everything.
 struct ExcusedPeer {
   static constexpr RecordType kType = RecordType::kExcusedPeer;
@@ -305,6 +325,7 @@ struct CheckedVm {
 
   VmIndex vm = 0;
   HostIndex host = 0;
+  uint64_t taken_notify_count = 0;
 };
 
 // Appends violations to a ledger, with one record for each kind.

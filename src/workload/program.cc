@@ -63,6 +63,11 @@ void HandleCompletion(Guest& guest, const Completion& completion) {
     CompleteConnectCall(guest, call, completion.result);
     return;
   }
+  if (code == ResultCode::kOk &&
+      (call.kind == CallKind::kNotify || call.kind == CallKind::kStampedNotify ||
+       call.kind == CallKind::kKick)) {
+    guest.host.CountAcknowledgedNotify(call.remote);
+  }
   // A kick that crossed the initiator's close is refused, which is a right answer.
   if (code == ResultCode::kOk ||
       (call.kind == CallKind::kKick && code == ResultCode::kPortNotBound)) {
@@ -101,7 +106,7 @@ void HandleTimer(Guest& guest) {
 
 void HandleInterrupt(Guest& guest) {
   std::vector<PortNumber>& ports = guest.host.pending_ports;
-  guest.vcpu.TakePending(ports);
+  guest.registers.taken_notify_count += guest.vcpu.TakePending(ports);
   if (guest.registers.stage < WorkloadStage::kConnected) return;
   const VmLayout& layout = guest.layout;
   absl::InlinedVector<uint32_t, kMaxCompletionsPerCall> rings;

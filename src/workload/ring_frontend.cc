@@ -9,6 +9,9 @@
 namespace cutover {
 namespace {
 
+// Set in the time of a request that waited for a slot, which no bound on its latency allows for.
+constexpr int64_t kWasQueuedBit = 1;
+
 // The target's view of one ring. It works on a copy of the header.
 class FrontRing {
  public:
@@ -43,8 +46,7 @@ class FrontRing {
       ++new_count;
       newest_distance = std::max(newest_distance, distance);
       if (index_ == guest_.layout.inbound.regular_count + kMaskedProbeIndex) continue;
-      guest_.host.latency.RecordInterval(LatencyClass::kDelivery, GetStampTime(stamp),
-                                         guest_.GetTime());
+      RecordInterval(LatencyClass::kDelivery, GetStampTime(stamp), /*is_bounded=*/true);
     }
     if (new_count == 0) return false;
     header_.seen_stamp += newest_distance;
@@ -98,9 +100,18 @@ class FrontRing {
       RecordError(ViolationKind::kRingError, fmt::format("response {} has wrong bytes", index));
     }
     ++guest_.registers.answered_request_count;
-    guest_.host.latency.RecordInterval(
-        LatencyClass::kRing, guest_.Load<int64_t>(GetTimeAddress(index)), guest_.GetTime());
+    const auto time = guest_.Load<int64_t>(GetTimeAddress(index));
+    RecordInterval(LatencyClass::kRing, time, /*is_bounded=*/(time & kWasQueuedBit) == 0);
     guest_.vcpu.Store(GetTimeAddress(index), ViewBytes(int64_t{0}));
+  }
+
+  void RecordInterval(LatencyClass latency_class, int64_t start_time, bool is_bounded) {
+    LatencyRecorder& recorder = guest_.host.latency;
+    const int64_t now = guest_.GetTime();
+    recorder.RecordInterval(latency_class, start_time, now);
+    if (!is_bounded || now - start_time < kMinSlowInterval.count()) return;
+    recorder.RecordSlowInterval({guest_.LoadInbound(index_).initiator, guest_.layout.vm, 1,
+                                 now - start_time, start_time, now});
   }
 
   void RecordError(ViolationKind kind, std::string_view detail) {
@@ -134,7 +145,7 @@ void SendRingRequest(Guest& guest, uint32_t inbound_index, int64_t time) {
                  [](Backlog& backlog) { ++backlog.request_count; });
     return;
   }
-  const bool needs_kick = ring.PushRequest(time);
+  const bool needs_kick = ring.PushRequest(time & ~kWasQueuedBit);
   ring.StoreHeader();
   if (needs_kick) SendKick(guest, inbound_index, time);
 }
@@ -149,7 +160,7 @@ void ReadInboundChannel(Guest& guest, uint32_t inbound_index) {
   if (was_full) {
     guest.ModifyBacklog(inbound_index, [&](Backlog& backlog) {
       for (; backlog.request_count > 0 && !ring.IsFull(); --backlog.request_count) {
-        needs_kick |= ring.PushRequest(backlog.oldest_time);
+        needs_kick |= ring.PushRequest(backlog.oldest_time | kWasQueuedBit);
       }
     });
   }

@@ -259,7 +259,8 @@ struct GuestRegisters {
   uint64_t table_checksum = 0;
   uint64_t scheduled_count = 0;
   uint64_t answered_request_count = 0;
-  uint64_t unused = 0;
+  // The notifications that it took, or discarded by closing their port.
+  uint64_t taken_notify_count = 0;
 };
 
 static_assert(sizeof(GuestRegisters) == sizeof(VcpuRegisters));

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 
 import pytest
@@ -33,6 +34,16 @@ def test_one_sided_cut_loses_changes(tmp_path, start_bench):
     scenario = write_scenario(tmp_path, DRAIN, cluster='round_trip = "10ms"')
     report = start_bench(scenario, "--cut", "one-sided").finish([1])
     assert report["violations"]["lost_writes"] > 0
+
+
+@pytest.mark.parametrize("mutation, violation", [
+    ("drop-notifications", "lost_notifications"), ("wrong-map-count", "channel_state")])
+def test_mutation_fails_the_run(tmp_path, start_bench, mutation, violation):
+    tuning = f'[tuning]\nmutation = "{mutation}"\n'
+    scenario = write_scenario(tmp_path, DRAIN, tuning, cluster=SLOW_LINK)
+    scenario.write_text(re.sub(
+        r"notifications_per_host = \d+", "notifications_per_host = 200000", scenario.read_text()))
+    assert start_bench(scenario).finish([1])["violations"][violation] > 0
 
 
 def test_every_step_action(tmp_path, start_bench):

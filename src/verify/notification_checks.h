@@ -1,0 +1,18 @@
+#pragma once
+
+#include <vector>
+
+#include "verify/report_sections.h"
+
+// The checks of P1 that need the records of the whole fleet.
+
+namespace cutover {
+
+// Each VM that has taken fewer notifications than its peers were told had arrived.
+std::vector<Violation> FindUntakenNotifications(const ReportInput& input);
+
+// Each ring round trip or delivery that took longer than faults and slow calls explain.
+// `max_healthy_latency` is that of the slowest call that no fault excuses, in nanoseconds.
+std::vector<Violation> FindHungChannels(const ReportInput& input, int64_t max_healthy_latency);
+
+}  // namespace cutover
