@@ -10,6 +10,7 @@
 #include "cli/cluster_handler.h"
 #include "cli/commands.h"
 #include "cli/memory_option.h"
+#include "cli/vm_channels.h"
 #include "client/host_operations.h"
 #include "client/vm_operations.h"
 #include "directory/names.h"
@@ -215,6 +216,9 @@ void AddVmCommands(CommandTree& tree) {
   AddNamedCommand(tree, group,
                   {"history", "Show a VM's latest migration attempts", "cutover vm history web"},
                   RunHistory);
+  AddNamedCommand(tree, group,
+                  {"channels", "Show a VM's ports and their other ends", "cutover vm channels web"},
+                  PrintVmChannels);
 }
 
 }  // namespace cutover

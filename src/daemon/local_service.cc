@@ -12,6 +12,27 @@ namespace {
 
 constexpr size_t kMaxKnownHosts = 1024;
 
+absl::StatusOr<v1::ListChannelsReply> ListChannels(const Host& host, VmId vm) {
+  const std::optional<VmInspection> inspection = host.InspectVm(vm);
+  if (!inspection.has_value()) {
+    return absl::UnavailableError(fmt::format("host {} does not run the VM with id {:016x}",
+                                              host.GetSelf().name, static_cast<uint64_t>(vm)));
+  }
+  v1::ListChannelsReply reply;
+  for (PortNumber port = 0; port < inspection->ports.size(); ++port) {
+    const PortStatus& status = inspection->ports[port];
+    if (status.state == PortState::kFree) continue;
+    v1::Channel& channel = *reply.add_channels();
+    channel.set_port(port);
+    channel.set_is_bound(status.state == PortState::kBound);
+    channel.set_remote_id(static_cast<uint64_t>(status.remote));
+    channel.set_remote_port(status.remote_port);
+    channel.set_is_pending(status.is_pending);
+    channel.set_is_masked(status.is_masked);
+  }
+  return reply;
+}
+
 }  // namespace
 
 LocalService::LocalService(const DaemonContext& context, DestroyFallback destroy_elsewhere,
@@ -25,6 +46,10 @@ void LocalService::AddMethods(RpcServer& server) {
       [this](const auto& request, const auto& responder) { SendHostStatus(request, responder); });
   server.AddMethod<v1::FindLocalVmRequest, v1::FindLocalVmReply>(
       [this](const auto& request, const auto& responder) { responder.Send(FindLocalVm(request)); });
+  server.AddMethod<v1::ListChannelsRequest, v1::ListChannelsReply>(
+      [this](const auto& request, const auto& responder) {
+        responder.Send(ListChannels(context_.host, VmId{request.id()}));
+      });
   server.AddMethod<v1::CreateVmRequest, v1::CreateVmReply>(
       [this](const auto& request, const auto& responder) { CreateVm(request, responder); });
   server.AddMethod<v1::DestroyVmRequest, v1::DestroyVmReply>(

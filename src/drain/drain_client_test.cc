@@ -163,6 +163,29 @@ TEST_F(DrainClientTest, UpdateWaitsForASilentHostUnlessItIsDrainedOrFenced) {
   EXPECT_THAT(UpdateDrains(Update::ACTION_CANCEL), IsEmpty());
 }
 
+TEST_F(DrainClientTest, DrainThatVersion040StartedReportsTheLossOfARestartedHost) {
+  records::HostRecord host;
+  host.set_format_version(kRecordFormatVersion);
+  *host.mutable_ref() = HostRef::Create("a", 900, "a:1").ToProto();
+  host.set_registration_unix_ms(1);
+  records::VmRecord vm;
+  vm.set_format_version(kRecordFormatVersion);
+  vm.mutable_spec()->set_id(7);
+  vm.set_state(records::VmRecord::SETTLED);
+  *vm.mutable_owner() = HostRef::Create("a", 100, "a:1").ToProto();
+  records::DrainRecord drain;
+  drain.set_format_version(kRecordFormatVersion);
+  drain.set_id(1);
+  drain.add_members()->set_host("a");
+  drain.mutable_members(0)->set_final_state(v1::HOST_DRAIN_STATE_DRAINED);
+  const std::vector puts = {StoreOperation::Put(GetHostKey("a"), EncodeHost({host})),
+                            StoreOperation::Put(GetVmKey(VmId{7}), vm.SerializeAsString()),
+                            StoreOperation::Put(GetDrainKey(1), drain.SerializeAsString())};
+  ASSERT_TRUE(fleet_.GetDatabase().Execute({.on_success = puts}).ok());
+
+  EXPECT_EQ(GetStatus(1).lost_vms_size(), 1);
+}
+
 TEST_F(DrainClientTest, RebootOfADrainedHostKeepsItsCountOfMovedVms) {
   fleet_.AddRack(0, 2);
   fleet_.CreateVms("r0h0", 3, kMiB);

@@ -19,6 +19,7 @@ constexpr int kMaxListedLostVms = 4096;
 
 // What the directory holds of the incarnation of one host at the start of a drain.
 struct Source {
+  // 0 if it may be any before the present one.
   uint64_t incarnation = 0;
   bool is_fenced = false;
   // Null if the incarnation is of version 0.4.0, or has not confirmed the drain.
@@ -26,19 +27,26 @@ struct Source {
   std::set<VmId> vms;
 };
 
-uint64_t GetStartIncarnation(const records::DrainRecord& drain,
-                             const records::DrainRecord::Member& member, const HostEntry& host) {
+// Version 0.4.0 records no start_incarnation.
+uint64_t GetStartIncarnation(const DrainEntry& drain, const records::DrainRecord::Member& member,
+                             const HostEntry& host) {
   if (member.start_incarnation() != 0) return member.start_incarnation();
   const records::HostRecord& record = host.view.record;
-  const bool has_restarted = record.registration_unix_ms() > drain.start_unix_ms();
-  return record.ref().incarnation() - (has_restarted ? 1 : 0);
+  if (record.registration_unix_ms() <= drain.record.start_unix_ms())
+    return record.ref().incarnation();
+  const auto manifests = drain.manifests.find(member.host());
+  if (manifests == drain.manifests.end()) return 0;
+  const uint64_t first =
+      std::ranges::min_element(manifests->second, {}, &records::DrainManifest::incarnation)
+          ->incarnation();
+  return first < record.ref().incarnation() ? first : 0;
 }
 
 Source DescribeSource(const DrainSnapshot& snapshot, uint64_t drain_id,
                       const records::DrainRecord::Member& member) {
   const DrainEntry& drain = snapshot.drains.at(drain_id);
   const HostEntry& host = snapshot.GetHost(member.host());
-  Source source{.incarnation = GetStartIncarnation(drain.record, member, host)};
+  Source source{.incarnation = GetStartIncarnation(drain, member, host)};
   source.is_fenced = host.IsFenced(source.incarnation);
   const auto add_vms = [&](const auto& ids) {
     for (const uint64_t id : ids) source.vms.insert(VmId{id});
@@ -73,6 +81,9 @@ std::vector<std::vector<VmView>> ListViewsByMember(const DrainSnapshot& snapshot
   for (const auto& [id, record] : snapshot.vms) {
     if (record.state() == records::VmRecord::DESTROYED) continue;
     owned_vms[{record.owner().name(), record.owner().incarnation()}].insert(id);
+    if (snapshot.GetHost(record.owner().name()).IsFenced(record.owner().incarnation())) {
+      owned_vms[{record.owner().name(), 0}].insert(id);
+    }
   }
   std::vector<std::vector<VmView>> views;
   for (const auto& member : snapshot.drains.at(drain_id).record.members()) {

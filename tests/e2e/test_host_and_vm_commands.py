@@ -167,3 +167,19 @@ def test_small_memory_size_needs_a_unit(shared_cluster):
     command = ("vm", "create", "web", "--host", "r0h0", "--memory")
     assert "2048MiB" in shared_cluster.run(*command, 2048, expected_status=2).stderr
     assert shared_cluster.run_json(*command, "2048B")["memory_bytes"] == 4096
+
+
+def test_vm_channels_shows_each_port_and_its_other_end_after_a_move(shared_cluster):
+    web, disk = (shared_cluster.create_guest(name, "r0h0") for name in ("web", "disk"))
+    bound_port, unbound_port = (web.call("allocate_port", remote="disk")["port"] for _ in range(2))
+    remote_port = disk.call("bind", remote="web", remote_port=bound_port)["port"]
+    disk.call("notify", port=remote_port)
+    web.call("mask", port=unbound_port)
+    shared_cluster.run("migrate", "web", "--to", "r1h0")
+
+    remote = {"remote": "disk", "remote_host": "r0h0"}
+    assert shared_cluster.run_json("vm", "channels", "web") == [
+        {"port": bound_port, "state": "bound", "remote_port": remote_port, "pending": True,
+         "masked": False, **remote},
+        {"port": unbound_port, "state": "unbound", "remote_port": None, "pending": False,
+         "masked": True, **remote}]
