@@ -38,7 +38,8 @@ DestinationChooser::DestinationChooser(StoreClient& store, LocalVms& vms,
       vms_(vms),
       aborts_(aborts),
       on_refreshed_(std::move(on_refreshed)),
-      cache_(store, std::move(self_name)),
+      self_name_(std::move(self_name)),
+      cache_(store, self_name_),
       reachability_(store.GetTimers(), vms, on_refreshed_),
       search_timer_(store.GetTimers(), [this] {
         if (cache_.IsRefreshing()) return;
@@ -49,6 +50,7 @@ DestinationChooser::DestinationChooser(StoreClient& store, LocalVms& vms,
 void DestinationChooser::SetPlan(const records::EvacuationPlan& plan, PatchLevel source_level) {
   planned_hosts_.clear();
   used_hosts_.clear();
+  balancer_.emplace(store_, reachability_, self_name_, plan);
   named_hosts_ = {plan.spare_hosts().begin(), plan.spare_hosts().end()};
   for (const records::EvacuationPlan::Target& target : plan.targets()) {
     const HostRef host = HostRef::FromProto(target.host());
@@ -69,20 +71,46 @@ void DestinationChooser::RecordAttempt(const HostRef& destination, bool is_compl
   if (!is_completed) failure_time_ = store_.GetTimers().Now();
 }
 
-void DestinationChooser::MonitorAttempts(const std::vector<LocalVm>& vms) {
+void DestinationChooser::MonitorAttempts(const std::vector<LocalVm>& vms,
+                                         uint64_t bandwidth_limit) {
+  balancer_->Update(vms, bandwidth_limit);
   for (const LocalVm& vm : vms) {
     const auto host = used_hosts_.find(vm.destination);
     if (host != used_hosts_.end()) reachability_.CheckHost(host->second);
   }
 }
 
+std::optional<VmId> DestinationChooser::FindStraggler(const std::vector<LocalVm>& vms) {
+  return balancer_->FindStraggler(vms, [this](const Candidate& candidate) {
+    return !aborts_.ShouldAvoid(candidate.host, store_.GetTimers().Now());
+  });
+}
+
 DestinationChooser::Choice DestinationChooser::Choose(const v1::VmSpec& vm,
                                                       const FailureHistory& failures) {
+  Choice choice = ChooseDefaultHost(vm, failures);
+  if (!choice.host) return choice;
+  const std::optional<HostRef> host = balancer_->BindDestination(
+      vm, *choice.host,
+      [&](const Candidate& candidate) { return GetFailureTier(candidate.host, failures) == 0; });
+  if (!host) return {.is_deferred = true};
+  if (Candidate* candidate = cache_.FindCandidate(host->name)) candidate->Reserve(vm);
+  if (named_hosts_.size() < kMaxNamedHosts) named_hosts_.insert(host->name);
+  used_hosts_[host->name] = *host;
+  return {host};
+}
+
+// 0 for a host that has not failed, 1 if it has failed only this VM, and otherwise 2.
+int DestinationChooser::GetFailureTier(const HostRef& host, const FailureHistory& failures) const {
+  return aborts_.ShouldAvoid(host, store_.GetTimers().Now()) ? 2 : int{failures.HasFailedAt(host)};
+}
+
+DestinationChooser::Choice DestinationChooser::ChooseDefaultHost(const v1::VmSpec& vm,
+                                                                 const FailureHistory& failures) {
   const auto planned = planned_hosts_.find(VmId{vm.id()});
   if (planned != planned_hosts_.end() && !failure_time_ && !cache_.WasReadSince(plan_time_)) {
     const Reachability state = reachability_.CheckHost(planned->second);
-    if (state == Reachability::kReachable)
-      return {used_hosts_[planned->second.name] = planned->second};
+    if (state == Reachability::kReachable) return {planned->second};
     if (state == Reachability::kProbing) return {};
   }
   if (!refresh_status_.ok()) {
@@ -102,9 +130,7 @@ DestinationChooser::Choice DestinationChooser::Choose(const v1::VmSpec& vm,
   } else if (reachability_.GetState(candidate->host) != Reachability::kReachable) {
     return {};
   }
-  candidate->Reserve(vm);
-  if (named_hosts_.size() < kMaxNamedHosts) named_hosts_.insert(candidate->host.name);
-  return {used_hosts_[candidate->host.name] = candidate->host};
+  return {candidate->host};
 }
 
 bool DestinationChooser::IsCacheFresh() const {
@@ -117,10 +143,7 @@ Candidate* DestinationChooser::FindPlannedHost(const std::string& name,
                                                const FailureHistory& failures) {
   Candidate* candidate = cache_.FindCandidate(name);
   if (candidate == nullptr) return nullptr;
-  if (!is_plan_tight_ && (failures.HasFailedAt(candidate->host) ||
-                          aborts_.ShouldAvoid(candidate->host, store_.GetTimers().Now()))) {
-    return nullptr;
-  }
+  if (!is_plan_tight_ && GetFailureTier(candidate->host, failures) > 0) return nullptr;
   reachability_.CheckHost(candidate->host);
   const uint32_t failed_probe_count = reachability_.CountFailedProbes(candidate->host);
   const bool has_failed = is_plan_tight_ ? failures.count + failed_probe_count >= kTightPlanTryCount
@@ -128,20 +151,15 @@ Candidate* DestinationChooser::FindPlannedHost(const std::string& name,
   return has_failed ? nullptr : candidate;
 }
 
-// Prefers a host that has not failed, then one that has failed only this VM, then any.
 ReachabilityTracker::Selection DestinationChooser::SelectCandidate(const v1::VmSpec& vm,
                                                                    const FailureHistory& failures) {
   const std::vector<Candidate>& candidates = cache_.GetCandidates();
-  const auto get_tier = [&](const HostRef& host) {
-    return aborts_.ShouldAvoid(host, store_.GetTimers().Now()) ? 2
-                                                               : int{failures.HasFailedAt(host)};
-  };
   ReachabilityTracker::Selection selection =
       reachability_.SelectCandidate(candidates, vm, [&](const CandidateFilter& filter) {
         std::optional<size_t> index;
         for (int tier = 0; tier <= 2 && !index; ++tier) {
           const auto is_in_tier = [&](const Candidate& candidate) {
-            return filter(candidate) && get_tier(candidate.host) == tier;
+            return filter(candidate) && GetFailureTier(candidate.host, failures) == tier;
           };
           index = is_plan_tight_
                       ? FindBestFit(candidates, vm, is_in_tier)
@@ -149,7 +167,7 @@ ReachabilityTracker::Selection DestinationChooser::SelectCandidate(const v1::VmS
         }
         return index;
       });
-  if (selection.index ? get_tier(candidates[*selection.index].host) > 0
+  if (selection.index ? GetFailureTier(candidates[*selection.index].host, failures) > 0
                       : !selection.no_fit_reason.empty()) {
     ScheduleSearch();
   }

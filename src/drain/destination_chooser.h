@@ -10,6 +10,7 @@
 
 #include "drain/abort_tracker.h"
 #include "drain/candidate_cache.h"
+#include "drain/destination_balancer.h"
 #include "drain/local_vms.h"
 #include "drain/reachability_tracker.h"
 
@@ -30,13 +31,16 @@ struct FailureHistory {
 };
 
 // Picks the destination of each attempt of one draining host: the planned one while it works, and
-// otherwise one from a CandidateCache. It has StoreClient's thread.
+// otherwise one from a CandidateCache, unless the DestinationBalancer finds it slow. It has
+// StoreClient's thread.
 class DestinationChooser {
  public:
   struct Choice {
     std::optional<HostRef> host;
     // Without a host: why none fits, or empty while the candidates are being read or probed.
     std::string no_fit_reason;
+    // The balancer chooses later, for this VM and those after it.
+    bool is_deferred = false;
   };
 
   // `on_refreshed` runs when choices that had no host are worth repeating.
@@ -48,13 +52,16 @@ class DestinationChooser {
   // Any failure may mean that a host has changed, so later choices wait for a new read.
   void RecordAttempt(const HostRef& destination, bool is_completed);
 
-  // Call it often while attempts are in flight.
-  void MonitorAttempts(const std::vector<LocalVm>& vms);
+  // See DestinationBalancer's Update and FindStraggler.
+  void MonitorAttempts(const std::vector<LocalVm>& vms, uint64_t bandwidth_limit);
+  std::optional<VmId> FindStraggler(const std::vector<LocalVm>& vms);
 
   // The caller starts an attempt toward the host that this returns.
   Choice Choose(const v1::VmSpec& vm, const FailureHistory& failures);
 
  private:
+  Choice ChooseDefaultHost(const v1::VmSpec& vm, const FailureHistory& failures);
+  int GetFailureTier(const HostRef& host, const FailureHistory& failures) const;
   bool IsCacheFresh() const;
   Candidate* FindPlannedHost(const std::string& name, const FailureHistory& failures);
   ReachabilityTracker::Selection SelectCandidate(const v1::VmSpec& vm,
@@ -67,8 +74,11 @@ class DestinationChooser {
   const LocalVms& vms_;
   const AbortTracker& aborts_;
   std::function<void()> on_refreshed_;
+  std::string self_name_;
   CandidateCache cache_;
   ReachabilityTracker reachability_;
+  // Created by SetPlan.
+  std::optional<DestinationBalancer> balancer_;
 
   std::map<VmId, HostRef> planned_hosts_;
   bool is_plan_tight_ = false;

@@ -204,6 +204,7 @@ class DrainAgentImpl final : public DrainAgent {
         usage.set_vm_count(usage.vm_count() + 1);
       }
     }
+    AddInflows(vms, usage);
     usage.set_used_bytes(capacity.used_bytes);
     for (const std::string& group : capacity.anti_affinity_groups) {
       usage.add_anti_affinity_groups(group);

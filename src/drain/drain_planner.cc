@@ -5,10 +5,10 @@
 #include <tuple>
 #include <utility>
 
+#include "drain/placement_spares.h"
+
 namespace cutover {
 namespace {
-
-constexpr int kSpareHostCount = 8;
 
 // Bounds of a source's start delay: as a share of the time to copy one of its VMs, so that every
 // source has started before the first cut; as a share of the time to copy all of them, which is
@@ -132,7 +132,7 @@ std::map<std::string, records::EvacuationPlan> DrainPlanner::BuildEvacuationPlan
     }
     target->add_vm_ids(move.vm->id());
   }
-  AddSpareHosts(plans);
+  AddSpareHosts(sources_, placement_, plans);
   SetStartDelays(plans);
   std::map<std::string, records::EvacuationPlan> plans_by_name;
   for (size_t index = 0; index < plans.size(); ++index) {
@@ -157,27 +157,6 @@ void DrainPlanner::SetStartDelays(std::vector<records::EvacuationPlan>& plans) c
                   kMaxDelayPerSourceTime * copy_seconds, kMaxDelaySecondsPerSource * source_count});
     plans[index].set_start_delay_ms(
         static_cast<uint32_t>(1e3 * spread_seconds * earlier_count++ / source_count));
-  }
-}
-
-// Each source starts at its own offset among the best hosts, so that sources fall back apart.
-void DrainPlanner::AddSpareHosts(std::vector<records::EvacuationPlan>& plans) const {
-  std::vector<const Candidate*> ranking;
-  ranking.reserve(placement_.candidates.size());
-  for (const Candidate& candidate : placement_.candidates) ranking.push_back(&candidate);
-  std::ranges::stable_sort(ranking, {}, [](const Candidate* candidate) {
-    return std::tuple(!candidate->capacity.pool.empty(), !candidate->is_patched,
-                      candidate->inbound_bytes, ~candidate->capacity.GetFreeBytes());
-  });
-  for (size_t source_index = 0; source_index < plans.size(); ++source_index) {
-    const std::vector<v1::VmSpec>& vms = sources_[source_index].vms;
-    records::EvacuationPlan& plan = plans[source_index];
-    for (size_t step = 0;
-         !vms.empty() && step < ranking.size() && plan.spare_hosts_size() < kSpareHostCount;
-         ++step) {
-      const Candidate& spare = *ranking[(source_index + step) % ranking.size()];
-      if (spare.capacity.CanHold(vms[step % vms.size()])) plan.add_spare_hosts(spare.host.name);
-    }
   }
 }
 

@@ -31,7 +31,6 @@ class DrainPlanner {
 
  private:
   void EstimateTime(v1::DrainPlan& plan) const;
-  void AddSpareHosts(std::vector<records::EvacuationPlan>& plans) const;
   void SetStartDelays(std::vector<records::EvacuationPlan>& plans) const;
 
   // Parallel vectors. placement_ points into sources_.

@@ -97,7 +97,7 @@ TimePoint Evacuator::Advance() {
   SetSuspended(is_active && is_paused_);
   if (!IsInDrain()) return kNever;
 
-  chooser_.MonitorAttempts(vms_.ListVms());
+  MonitorAttempts(vms_.ListVms());
   if (GetHoldReason().empty() && !IsStartDelayed()) StartAttempts(vms_.ListVms());
   const v1::DrainProgress progress = MeasureProgress(vms_.ListVms());
   rate_.AddSample(environment_.timers.Now(), progress.moved_bytes(),
@@ -120,6 +120,16 @@ void Evacuator::CancelAttempts() {
   std::erase_if(vm_states_, [](const auto& entry) { return entry.second.destination.empty(); });
 }
 
+void Evacuator::MonitorAttempts(const std::vector<LocalVm>& vms) {
+  chooser_.MonitorAttempts(vms, bandwidth_bytes_per_second_);
+  if (!GetHoldReason().empty() || !environment_.store.IsAvailable()) return;
+  const std::optional<VmId> straggler = chooser_.FindStraggler(vms);
+  // An attempt that an operator started keeps its destination.
+  if (!straggler || vm_states_[*straggler].destination.empty()) return;
+  vm_states_[*straggler].is_cancelled = true;
+  vms_.CancelMigration(*straggler);
+}
+
 // A handoff that waits for an unreachable destination may last until that host is fenced, and uses
 // no bandwidth, so it releases its slot.
 size_t Evacuator::CountUsedSlots(const std::vector<LocalVm>& vms) {
@@ -135,9 +145,11 @@ size_t Evacuator::CountUsedSlots(const std::vector<LocalVm>& vms) {
 
 void Evacuator::StartAttempts(const std::vector<LocalVm>& vms) {
   size_t slot_count = CountUsedSlots(vms);
+  is_choice_deferred_ = false;
   if (slot_count >= settings_.max_in_flight()) return;
   for (const QueuedVm& vm : ListStartableVms(vms)) {
     if (StartAttempt(vm.spec, *vm.state) && ++slot_count == settings_.max_in_flight()) return;
+    if (is_choice_deferred_) return;
   }
 }
 
@@ -161,6 +173,8 @@ std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<L
 
 bool Evacuator::StartAttempt(const v1::VmSpec& spec, VmState& state) {
   DestinationChooser::Choice choice = chooser_.Choose(spec, state.failures);
+  is_choice_deferred_ = choice.is_deferred;
+  if (choice.is_deferred) state.no_fit_reason.clear();
   if (!choice.host) {
     if (!choice.no_fit_reason.empty()) state.no_fit_reason = std::move(choice.no_fit_reason);
     return false;
@@ -281,6 +295,8 @@ void Evacuator::DescribeWait(const LocalVm& vm, v1::VmDrainStatus& status) const
     set_wait(v1::WAIT_REASON_BACKOFF, state.failures.last_reason);
   } else if (IsStartDelayed()) {
     set_wait(v1::WAIT_REASON_QUEUED, "the hosts of a drain start one after another");
+  } else if (is_choice_deferred_) {
+    set_wait(v1::WAIT_REASON_QUEUED, "its destination is chosen when the link has room");
   } else {
     set_wait(v1::WAIT_REASON_QUEUED, fmt::format("max_in_flight is {}", settings_.max_in_flight()));
   }

@@ -54,6 +54,7 @@ class Evacuator {
   void OrderPlannedVms(const records::EvacuationPlan& plan);
   void SetSuspended(bool is_suspended);
   void CancelAttempts();
+  void MonitorAttempts(const std::vector<LocalVm>& vms);
   size_t CountUsedSlots(const std::vector<LocalVm>& vms);
   void StartAttempts(const std::vector<LocalVm>& vms);
   std::vector<QueuedVm> ListStartableVms(const std::vector<LocalVm>& vms);
@@ -83,6 +84,7 @@ class Evacuator {
   uint64_t resume_generation_ = 0;
   bool is_paused_ = false;
   bool is_suspended_ = false;
+  bool is_choice_deferred_ = false;
   std::string stop_reason_;
 
   std::map<VmId, VmState> vm_states_;

@@ -11,8 +11,10 @@
 #include <vector>
 
 #include "directory/memory_store.h"
+#include "drain/candidate.h"
 #include "drain/drain_agent.h"
 #include "drain/drain_client.h"
+#include "migration/page_rate_meter.h"
 
 namespace cutover {
 
@@ -22,6 +24,9 @@ struct FakeHostOptions {
   uint64_t bandwidth_bytes_per_second = uint64_t{64} << 20;
   std::string pool;
   std::string version = "1.0";
+  // The rate of a host with no bandwidth limit, which its agent can only measure. Sources share it
+  // equally.
+  uint64_t link_bytes_per_second = 0;
 };
 
 // For tests: real agents and a real client on virtual time, over hosts that model a migration as
@@ -59,11 +64,18 @@ class FakeFleet {
     void CancelMigration(VmId vm) override;
     void SetMigrationsSuspended(bool value) override { is_suspended = value; }
 
+    uint64_t GetLinkRate() const {
+      return GetLowerLimit(bandwidth_limit, options.link_bytes_per_second);
+    }
+
     records::HostRecord record;
     FakeHostOptions options;
     uint64_t bandwidth_limit;
     std::map<VmId, std::pair<v1::VmSpec, Residency>> vms;
     std::map<VmId, PeerTraffic> peer_traffic;
+    PageRateMeter page_rates;
+    // When each source last sent pages here.
+    std::map<std::string, TimePoint> receive_times;
     bool is_ready = false;
     bool is_suspended = false;
     bool has_unfenced_peer = false;
@@ -134,6 +146,7 @@ class FakeFleet {
   void AdvanceAttempts();
   // Returns true if the attempt has ended.
   bool AdvanceAttempt(Attempt& attempt, LinkBudgets& outbound, LinkBudgets& inbound);
+  void CopyPages(Attempt& attempt, LinkBudgets& outbound, LinkBudgets& inbound);
   void EndAttempt(const Attempt& attempt, v1::MigrationOutcome outcome, const std::string& reason);
 
   uint64_t seed_;

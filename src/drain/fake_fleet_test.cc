@@ -16,7 +16,7 @@ constexpr Duration kRoundTrip = 200us;
 constexpr Duration kSilenceTimeout = 2s;
 
 uint64_t& GetBudget(std::map<std::string, uint64_t>& budgets, const FakeFleet::Host& host) {
-  return budgets.try_emplace(host.record.ref().name(), host.bandwidth_limit / (1s / kLinkTick))
+  return budgets.try_emplace(host.record.ref().name(), host.GetLinkRate() / (1s / kLinkTick))
       .first->second;
 }
 
@@ -47,11 +47,21 @@ std::vector<LocalVm> FakeFleet::Host::ListVms() const {
   std::vector<LocalVm> list;
   for (const auto& [id, vm] : vms) list.push_back({.spec = &vm.first, .residency = vm.second});
   for (const Attempt& attempt : fleet_.attempts_) {
-    if (attempt.source != record.ref().name()) continue;
+    const bool is_source = attempt.source == record.ref().name();
+    const bool is_destination =
+        attempt.is_admitted && attempt.destination.name == record.ref().name();
+    if (attempt.source.empty() || (!is_source && !is_destination)) continue;
     const auto vm = std::ranges::find(list, attempt.vm.id(),
                                       [](const LocalVm& local) { return local.spec->id(); });
-    vm->destination = attempt.destination.name;
-    vm->remaining_bytes = attempt.remaining_bytes;
+    if (vm == list.end()) continue;
+    vm->page_bytes_per_second =
+        fleet_.GetHost(attempt.source).page_rates.GetRate(attempt.destination.id, fleet_.Now());
+    if (is_source) {
+      vm->destination = attempt.destination.name;
+      vm->remaining_bytes = attempt.remaining_bytes;
+    } else {
+      vm->source = attempt.source;
+    }
   }
   return list;
 }
@@ -230,16 +240,41 @@ bool FakeFleet::AdvanceAttempt(Attempt& attempt, LinkBudgets& outbound, LinkBudg
   }
   if (should_abort && should_abort(attempt)) return end(v1::MIGRATION_OUTCOME_ABORTED, "vetoed");
   if (source.is_suspended) return false;
-  uint64_t& source_budget = GetBudget(outbound, source);
-  uint64_t& destination_budget = GetBudget(inbound, *destination);
-  const uint64_t size_bytes =
-      std::min({attempt.remaining_bytes, source_budget, destination_budget});
-  attempt.remaining_bytes -= size_bytes;
-  source_budget -= size_bytes;
-  destination_budget -= size_bytes;
+  CopyPages(attempt, outbound, inbound);
   attempt.is_sealed = attempt.remaining_bytes == 0;
   if (attempt.is_sealed) source.vms.at(VmId{attempt.vm.id()}).second = Residency::kSealed;
   return false;
+}
+
+void FakeFleet::CopyPages(Attempt& attempt, LinkBudgets& outbound, LinkBudgets& inbound) {
+  Host& source = GetHost(attempt.source);
+  Host& destination = GetHost(attempt.destination.name);
+  uint64_t& source_budget = GetBudget(outbound, source);
+  uint64_t& destination_budget = GetBudget(inbound, destination);
+  if (source_budget == 0) return;
+  uint64_t sender_count = 1;
+  if (destination.options.link_bytes_per_second != 0) {
+    destination.receive_times[attempt.source] = Now();
+    sender_count = std::ranges::count_if(destination.receive_times, [this](const auto& entry) {
+      return entry.second >= Now() - kLinkTick;
+    });
+  }
+  const uint64_t path_rate =
+      std::min(source.GetLinkRate(), destination.GetLinkRate() / sender_count);
+  uint64_t& path_budget = inbound
+                              .try_emplace(attempt.source + ">" + attempt.destination.name,
+                                           path_rate / (1s / kLinkTick))
+                              .first->second;
+  const uint64_t size_bytes =
+      std::min({attempt.remaining_bytes, source_budget, destination_budget, path_budget});
+  if (size_bytes == 0) return;
+  for (uint64_t* count :
+       {&attempt.remaining_bytes, &source_budget, &destination_budget, &path_budget}) {
+    *count -= size_bytes;
+  }
+  source.page_rates.OnBatchSent(attempt.destination.id, size_bytes,
+                                Now() - FromSeconds(GetTransferSeconds(size_bytes, path_rate)));
+  source.page_rates.OnBatchEnded(attempt.destination.id, size_bytes, size_bytes, Now());
 }
 
 void FakeFleet::EndAttempt(const Attempt& attempt, v1::MigrationOutcome outcome,

@@ -33,6 +33,11 @@ struct LocalVm {
   uint64_t remaining_bytes = 0;
   // What the VM is waiting for, for operators; empty for kResident.
   std::string wait_reason;
+  // For a VM that is being received.
+  std::string source;
+  // For that or kOutgoing: the rate of all pages between the two hosts; 0 if it is not yet
+  // measured.
+  uint64_t page_bytes_per_second = 0;
 };
 
 // How many operations a VM has exchanged with the VMs that are now on each other host.

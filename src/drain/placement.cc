@@ -130,7 +130,7 @@ size_t Placement::CountUnplaced() const {
 
 Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Candidate> candidates,
                    PlacementStrategy strategy, PlacementGoal goal) {
-  Placement placement{strategy, ListMoves(sources), std::move(candidates)};
+  Placement placement{strategy, ListMoves(sources), std::move(candidates), goal};
   if (strategy == PlacementStrategy::kPair) {
     PairMoves(sources, goal, placement);
   } else {

@@ -49,6 +49,7 @@ struct Placement {
   std::vector<Move> moves;
   // With the moves reserved.
   std::vector<Candidate> candidates;
+  PlacementGoal goal{};
 
   size_t CountUnplaced() const;
 };

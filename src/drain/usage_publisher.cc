@@ -1,6 +1,7 @@
 #include "drain/usage_publisher.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "drain/drain_snapshot.h"
@@ -14,6 +15,18 @@ constexpr Duration kGuardRetryInterval = 500ms;
 constexpr Duration kMaxHold = 250ms;
 
 }  // namespace
+
+void AddInflows(const std::vector<LocalVm>& vms, records::HostUsage& usage) {
+  std::map<std::string, uint64_t> rates;
+  for (const LocalVm& vm : vms) {
+    if (!vm.source.empty()) rates[vm.source] = std::max(rates[vm.source], vm.page_bytes_per_second);
+  }
+  for (const auto& [source, rate] : rates) {
+    records::HostUsage::Inflow& inflow = *usage.add_inflows();
+    inflow.set_source(source);
+    inflow.set_bytes_per_second(rate);
+  }
+}
 
 UsagePublisher::UsagePublisher(DrainEnvironment environment, HostRef self,
                                std::function<Records()> collect, std::function<void()> on_written)

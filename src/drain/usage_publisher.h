@@ -7,8 +7,11 @@
 #include "base/ids.h"
 #include "cutover/internal/drain_records.pb.h"
 #include "drain/drain_environment.h"
+#include "drain/local_vms.h"
 
 namespace cutover {
+
+void AddInflows(const std::vector<LocalVm>& vms, records::HostUsage& usage);
 
 // Keeps one host's HostUsage, HostReport and DrainManifests in the directory. It writes only what
 // has changed, and one transaction at a time. It belongs to the host's thread.

@@ -39,11 +39,14 @@ absl::Status ValidateSpec(const v1::VmSpec& spec, bool has_program) {
   return absl::OkStatus();
 }
 
-LocalVm DescribeIncoming(const Attempt& attempt) {
+LocalVm DescribeIncoming(const IncomingMigration& incoming) {
+  const Attempt& attempt = incoming.GetAttempt();
   return {.spec = &attempt.GetSpec(),
           .residency = Residency::kIncoming,
           .epoch = attempt.GetId().epoch,
-          .wait_reason = "arriving from " + attempt.GetSource().name};
+          .wait_reason = "arriving from " + attempt.GetSource().name,
+          .source = attempt.GetSource().name,
+          .page_bytes_per_second = incoming.GetPageRate()};
 }
 
 class ComposedHost final : public Host, private RouterDelegate {
@@ -232,7 +235,7 @@ class ComposedHost final : public Host, private RouterDelegate {
     std::vector<LocalVm> list;
     for (const auto& [id, vm] : vms_.GetAll()) list.push_back(DescribeVm(*vm));
     for (const auto& [id, incoming] : migrator_.GetIncoming()) {
-      if (incoming->IsReceiving()) list.push_back(DescribeIncoming(incoming->GetAttempt()));
+      if (incoming->IsReceiving()) list.push_back(DescribeIncoming(*incoming));
     }
     std::ranges::sort(list, {}, [](const LocalVm& vm) { return vm.spec->id(); });
     return list;
@@ -242,7 +245,7 @@ class ComposedHost final : public Host, private RouterDelegate {
     if (const Vm* vm = vms_.Find(id)) return DescribeVm(*vm);
     const IncomingMigration* incoming = migrator_.FindReceiving(id);
     if (incoming == nullptr) return std::nullopt;
-    return DescribeIncoming(incoming->GetAttempt());
+    return DescribeIncoming(*incoming);
   }
 
   uint64_t GetUsedBytes() const override {
@@ -343,6 +346,7 @@ class ComposedHost final : public Host, private RouterDelegate {
       entry.residency = outgoing->IsSealed() ? Residency::kSealed : Residency::kOutgoing;
       entry.destination = outgoing->GetAttempt().GetDestination().name;
       entry.remaining_bytes = outgoing->GetRemainingBytes();
+      entry.page_bytes_per_second = outgoing->GetAttempt().GetPageRate();
       entry.wait_reason = outgoing->GetWaitReason();
     } else if (changes_.contains(vm.GetId())) {
       entry.residency = Residency::kIncoming;

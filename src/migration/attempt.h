@@ -7,6 +7,7 @@
 #include "directory/vm_directory.h"
 #include "migration/migration_observer.h"
 #include "migration/migration_options.h"
+#include "migration/page_rate_meter.h"
 #include "migration/page_scheduler.h"
 #include "migration/peer_introducer.h"
 #include "vm/vm_set.h"
@@ -36,6 +37,7 @@ struct MigrationContext {
   uint32_t inline_round_count = 0;
   // Until when the reply to the last urgent message is worth polling for.
   TimePoint reply_poll_end;
+  PageRateMeter page_rates;
 };
 
 // Leaves room in a packet for the fields that Attempt::Send adds.
@@ -56,6 +58,9 @@ class Attempt {
   const HostRef& GetDestination() const { return destination_; }
   const HostRef& GetOtherHost() const { return is_source_ ? destination_ : source_; }
   wire::Route GetDestinationRoute() const;
+  uint64_t GetPageRate() const {
+    return context_.page_rates.GetRate(destination_.id, context_.timers.Now());
+  }
   Link& GetLink() const { return context_.router.GetLinks().GetLink(GetOtherHost()); }
 
   void Send(wire::AttemptMessage message, Urgency urgency) const;

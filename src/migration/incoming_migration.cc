@@ -39,6 +39,7 @@ void IncomingMigration::OnMessage(const Message& message) {
     case Message::RESERVE:
       if (state_ != State::kReceiving) break;
       state_start_ = context_.timers.Now();
+      page_bytes_per_second_ = message.page_bytes_per_second();
       SendAccept();
       break;
     case Message::STATE_CHUNK:

@@ -41,6 +41,8 @@ class IncomingMigration {
   // It holds a reservation or a copy that has not yet run.
   bool IsReceiving() const { return state_ <= State::kReady; }
   bool IsReady() const { return state_ == State::kReady; }
+  // As the source last reported it.
+  uint64_t GetPageRate() const { return page_bytes_per_second_; }
   bool HasRun() const { return has_run_; }
   bool IsRecorded() const { return is_settled_ || state_ == State::kRejected; }
   bool IsFinished() const { return state_ >= State::kRejected; }
@@ -86,6 +88,7 @@ class IncomingMigration {
   std::vector<LoggedFrame> frame_log_;
   uint64_t frame_log_bytes_ = 0;
   std::vector<HostRef> unconnected_hosts_;
+  uint64_t page_bytes_per_second_ = 0;
   Epoch source_epoch_ = 0;
   uint64_t next_forward_sequence_ = 1;
   RequestHandle request_;

@@ -30,7 +30,10 @@ Precopy::Precopy(const Attempt& attempt, Vm& vm, StateSender& state_sender,
   context.scheduler.Add(*this, attempt.GetId(), attempt.GetDestination(), rank);
 }
 
-Precopy::~Precopy() { attempt_.GetContext().scheduler.Remove(*this); }
+Precopy::~Precopy() {
+  while (!metered_batch_bytes_.empty()) EndMeteredBatch(0);
+  attempt_.GetContext().scheduler.Remove(*this);
+}
 
 void Precopy::StartRound(RoundContent content) {
   content_ = content;
@@ -123,17 +126,32 @@ std::optional<PageBatch> Precopy::TakeBatch(uint32_t max_pages) {
   CUTOVER_CHECK(!batch.pages.empty());
   round_page_bytes_ += batch.pages.size() * kPageSize;
   ++batches_in_flight_;
+  // Later rounds are too short to show a rate.
+  if (batch.is_first_copy) {
+    attempt_.GetContext().page_rates.OnBatchSent(
+        attempt_.GetDestination().id,
+        metered_batch_bytes_.emplace_back(batch.pages.size() * kPageSize), context.timers.Now());
+  }
   return batch;
 }
 
 void Precopy::OnBatchEnded(const absl::StatusOr<uint64_t>& wire_bytes) {
   --batches_in_flight_;
+  if (!metered_batch_bytes_.empty()) EndMeteredBatch(wire_bytes.value_or(0));
   if (!wire_bytes.ok()) {
     listener_.OnRoundEnded(wire_bytes.status());
     return;
   }
   wire_bytes_ += *wire_bytes;
   EndRoundIfAcknowledged();
+}
+
+// Batches may end out of order, but adjacent ones have about the same size.
+void Precopy::EndMeteredBatch(uint64_t wire_bytes) {
+  MigrationContext& context = attempt_.GetContext();
+  context.page_rates.OnBatchEnded(attempt_.GetDestination().id, metered_batch_bytes_.front(),
+                                  wire_bytes, context.timers.Now());
+  metered_batch_bytes_.pop_front();
 }
 
 PageIndex Precopy::FindNextPage(PageIndex start) const {

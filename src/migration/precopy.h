@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 
 #include "base/bitmap.h"
@@ -82,6 +83,7 @@ class Precopy final : private PageSource {
   void OnBatchEnded(const absl::StatusOr<uint64_t>& wire_bytes) override;
 
   PageIndex FindNextPage(PageIndex start) const;
+  void EndMeteredBatch(uint64_t wire_bytes);
   // Returns the exported bytes.
   ByteSpan ExportExtent(const Extent& extent, wire::VmState& state);
   void ExportGuestPages(uint64_t max_bytes, wire::VmState& state);
@@ -107,6 +109,8 @@ class Precopy final : private PageSource {
   uint32_t urgent_batch_pages_ = 0;
   PageIndex cursor_ = 0;
   uint32_t batches_in_flight_ = 0;
+  // The sizes of the first round's batches in flight.
+  std::deque<uint64_t> metered_batch_bytes_;
   // Pages with bytes in this round's state, which could arrive after a newer copy of the page.
   Bitmap pages_in_state_;
   MappedPageHashes hashes_;

@@ -1,0 +1,158 @@
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+#include "drain/drain_fixture.h"
+
+namespace cutover {
+namespace {
+
+// What pages get of one Gbit/s.
+constexpr uint64_t kGigabit = 105'000'000;
+
+// Rack 0 drains onto rack 1. No host knows the rate of its link, and all times are virtual.
+class DestinationBalancerTest : public DrainFixture, public testing::WithParamInterface<uint32_t> {
+ protected:
+  DestinationBalancerTest() { settings_.set_max_in_flight(GetParam()); }
+
+  void CreateFleet(int source_count, int destination_count, uint64_t rate = 10 * kGigabit,
+                   uint64_t capacity_bytes = 256 * kGiB) {
+    const FakeHostOptions options{.capacity_bytes = capacity_bytes,
+                                  .bandwidth_bytes_per_second = 0,
+                                  .link_bytes_per_second = rate};
+    fleet_.AddRack(0, source_count, options);
+    fleet_.AddRack(1, destination_count, options);
+    for (int index = 0; index < source_count; ++index) {
+      fleet_.CreateVms(sources_.emplace_back(fmt::format("r0h{}", index)), 40, 128 * kMiB);
+    }
+    fleet_.RunFor(1s);
+  }
+
+  void SetLinkRate(const std::string& host, uint64_t rate) {
+    fleet_.GetHost(host).options.link_bytes_per_second = rate;
+  }
+
+  // Returns the seconds after which each source was empty, in ascending order.
+  std::vector<double> RunDrain() {
+    const TimePoint start_time = fleet_.Now();
+    StartDrain(SelectRack(0));
+    std::vector<double> seconds;
+    EXPECT_TRUE(fleet_.RunUntil([&] {
+      max_in_flight_ = std::max(max_in_flight_, fleet_.GetAttempts().size());
+      const size_t count =
+          std::erase_if(sources_, [&](const std::string& name) { return CountVms(name) == 0; });
+      seconds.insert(seconds.end(), count, ToSeconds(fleet_.Now() - start_time));
+      return sources_.empty();
+    }));
+    fmt::print("median {:.2f} s, last {:.2f} s, {} host pairs, {} aborted, {} in flight\n",
+               seconds.at(seconds.size() / 2), seconds.back(), CountHostPairs(), CountAborts(),
+               max_in_flight_);
+    EXPECT_EQ(CountAttempts(v1::MIGRATION_OUTCOME_REFUSED), 0);
+    return seconds;
+  }
+
+  size_t CountAborts() const { return CountAttempts(v1::MIGRATION_OUTCOME_ABORTED); }
+
+  size_t CountHostPairs() const {
+    std::set<std::pair<std::string, std::string>> pairs;
+    for (const auto& attempt : fleet_.GetHistory()) {
+      pairs.emplace(attempt.source(), attempt.destination());
+    }
+    return pairs.size();
+  }
+
+  std::vector<std::string> sources_;
+  size_t max_in_flight_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(MaxInFlight, DestinationBalancerTest, testing::Values(4, 40));
+
+TEST_P(DestinationBalancerTest, EqualFastLinksKeepOneSenderEach) {
+  CreateFleet(4, 12);
+  EXPECT_LT(RunDrain().back(), 5.4);
+  EXPECT_EQ(CountHostPairs(), 4);
+}
+
+TEST_P(DestinationBalancerTest, EqualSlowLinksKeepOneSenderEachAndUseEverySlot) {
+  CreateFleet(4, 4, kGigabit);
+  EXPECT_LT(RunDrain().back(), 52);
+  EXPECT_EQ(CountHostPairs(), 4);
+  EXPECT_GE(max_in_flight_, 4 * GetParam() - 4);
+}
+
+TEST_P(DestinationBalancerTest, SlowDestinationCostsNoAbort) {
+  CreateFleet(4, 4);
+  SetLinkRate("r1h0", kGigabit);
+  // The links need 6.6 s together.
+  EXPECT_LT(RunDrain().back(), 8);
+  EXPECT_EQ(CountAborts(), 0);
+}
+
+TEST_P(DestinationBalancerTest, LoneSourceLeavesASlowDestination) {
+  CreateFleet(1, 4);
+  SetLinkRate("r1h0", kGigabit);
+  EXPECT_LT(RunDrain().back(), 6);
+  EXPECT_EQ(CountAborts(), 0);
+}
+
+TEST_P(DestinationBalancerTest, SourceFillsItsLinkFromSeveralDestinations) {
+  CreateFleet(1, 4, 5 * kGigabit / 2);
+  SetLinkRate("r0h0", 10 * kGigabit);
+  EXPECT_LT(RunDrain().back(), 7);
+  EXPECT_EQ(CountAborts(), 0);
+}
+
+TEST_P(DestinationBalancerTest, SlowSourceLinkCostsNoAbort) {
+  CreateFleet(4, 8);
+  SetLinkRate("r0h0", kGigabit);
+  const std::vector<double> seconds = RunDrain();
+  EXPECT_LT(seconds[2], 5.6);
+  EXPECT_LT(seconds[3], 52);
+  EXPECT_EQ(CountAborts(), 0);
+}
+
+TEST_P(DestinationBalancerTest, SourcesOfAnUnevenRackEndTogether) {
+  CreateFleet(40, 40, 3 * kGigabit);
+  Random random(1);
+  for (int index = 0; index < 40; ++index) {
+    SetLinkRate(fmt::format("r1h{}", index), kGigabit / 2 + random.DrawBelow(3 * kGigabit / 2));
+  }
+  SetLinkRate("r1h7", kGigabit / 10);
+  SetLinkRate("r1h8", kGigabit / 5);
+  const std::vector<double> seconds = RunDrain();
+  EXPECT_LT(seconds.back(), 1.5 * seconds[20]);
+  // One VM takes 13 s on the slowest link, which may be worth an abort.
+  EXPECT_LE(CountAborts(), 4);
+}
+
+TEST_P(DestinationBalancerTest, AttemptsLeaveADestinationThatCollapses) {
+  CreateFleet(4, 4);
+  StartDrain(SelectRack(0));
+  fleet_.RunFor(2s);
+  SetLinkRate("r1h0", kGigabit / 100);
+  EXPECT_LT(RunDrain().back(), 12);
+  EXPECT_GT(CountAborts(), 0);
+  EXPECT_LE(CountAborts(), GetParam());
+  EXPECT_EQ(GetStatus(1).progress().failed_attempt_count(), 0);
+}
+
+TEST_P(DestinationBalancerTest, FasterHostKeepsTheMemoryAndGroupsOfItsPlannedVms) {
+  CreateFleet(2, 2, 10 * kGigabit, 6 * kGiB);
+  for (const std::string& source : sources_) ASSERT_TRUE(fleet_.CreateVm(source, kMiB, "db").ok());
+  SetLinkRate("r1h0", kGigabit);
+  SetLinkRate("r0h1", 2 * kGigabit);
+  RunDrain();
+  EXPECT_EQ(CountVms("r1h1"), 48);
+}
+
+TEST_P(DestinationBalancerTest, DeadSpareHostsCostNoAttempt) {
+  CreateFleet(1, 6);
+  SetLinkRate("r1h0", kGigabit);
+  for (const char* host : {"r1h1", "r1h2", "r1h4", "r1h5"}) fleet_.KillHost(host);
+  EXPECT_LT(RunDrain().back(), 7);
+  EXPECT_EQ(CountAborts(), 0);
+}
+
+}  // namespace
+}  // namespace cutover
