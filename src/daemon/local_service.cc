@@ -80,7 +80,7 @@ void LocalService::OnMigrationStarted(const MigrationEvent& event) {
 void LocalService::SendHostStatus(const v1::GetHostStatusRequest& request,
                                   const Responder<v1::HostStatus>& responder) {
   if (!context_.drain_agent.IsSafeToReboot()) return responder.Send(GetHostStatus(request));
-  requests_.Run([&](auto done) { return context_.drain_agent.ConfirmSafeToReboot(done); },
+  requests_.Run([&](const auto& done) { return context_.drain_agent.ConfirmSafeToReboot(done); },
                 [this, request, responder](bool is_safe) {
                   v1::HostStatus status = GetHostStatus(request);
                   status.set_safe_to_reboot(is_safe);
