@@ -29,6 +29,21 @@ that retry, and not clients that never return. The host now drops a waiting call
 A retry of `bind` whose remote VM had been destroyed in between was answered "unknown VM", although
 the first copy had run. The stored reply now comes before the check of the name.
 
+## How many clients to remember
+
+A VM kept 256 replies and 256 more client ids, and dropped the oldest. With 700 clients waiting across a
+migration, a completion could arrive before its client had repeated the call. The session then looked
+idle and was dropped, and the repeat ran `bind` again.
+
+| option | result |
+| --- | --- |
+| A larger table that still drops the oldest | Moves the fault to a larger number of clients |
+| Never drop a session | Clients that die without `END_SESSION` would fill the table for good |
+| Drop only when full, and only after 5 idle minutes; otherwise refuse the new client (chosen) | 16,384 sessions absorb 54 dead clients a second. Idle time migrates with the VM. A full table adds 330 KB to the cut |
+
+Safety does not rest on the 5 minutes: once a VM may have forgotten a client, it does not run a call
+above number 1 from an unknown one, and the first call of `cutover guest` has no effect.
+
 ## The verdict of `migrate`
 
 A broken connection says nothing about the VM, so the command then reads the record, asks both

@@ -22,6 +22,10 @@ CredentialFiles GetClientCredentialFiles(const std::filesystem::path& directory)
           .key_file = directory / "client.key"};
 }
 
+std::filesystem::path GetAuthorityKeyFile(const std::filesystem::path& directory) {
+  return directory / "ca.key";
+}
+
 absl::StatusOr<ClusterConfig> LoadClusterConfig(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kFileName;
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) {

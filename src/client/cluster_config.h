@@ -21,6 +21,9 @@ struct ClusterConfig {
 // ca.crt, client.crt and client.key in the directory: an operator's credentials.
 CredentialFiles GetClientCredentialFiles(const std::filesystem::path& directory);
 
+// ca.key in the directory, which a local cluster keeps.
+std::filesystem::path GetAuthorityKeyFile(const std::filesystem::path& directory);
+
 absl::StatusOr<ClusterConfig> LoadClusterConfig(const std::filesystem::path& directory);
 
 // Replaces the file atomically. Running clients read it again when no endpoint answers.

@@ -23,6 +23,16 @@ uint32_t GetRemainingMilliseconds(TimePoint deadline) {
   return std::chrono::ceil<std::chrono::milliseconds>(remaining).count();
 }
 
+// The refusal of one copy of a call says nothing about an earlier copy that went unanswered.
+absl::StatusOr<v1::GuestReply> ConvertFailure(const absl::Status& status, bool may_have_run) {
+  if (!may_have_run || absl::IsDataLoss(status) || absl::IsNotFound(status)) return status;
+  v1::GuestReply reply;
+  reply.set_error("outcome_unknown");
+  reply.set_message("the call may have run, and cannot be repeated: " +
+                    std::string(status.message()));
+  return reply;
+}
+
 }  // namespace
 
 GuestSession::GuestSession(ClusterClient& client, std::string vm_name)
@@ -59,19 +69,42 @@ v1::CallGuestRequest GuestSession::CreateRequest(v1::GuestCall call) {
 }
 
 absl::StatusOr<v1::GuestReply> GuestSession::Call(v1::GuestCall call) {
+  if (sequence_ == 0) {
+    // A VM cannot tell call 1 of a forgotten client from that of a new one, so it has no effect.
+    v1::GuestCall first_call;
+    first_call.set_operation(v1::GuestCall::GET_PORT);
+    first_call.set_port(1);
+    if (const auto reply = RepeatUntilAnswered(first_call); !reply.ok()) {
+      sequence_ = 0;
+      return reply.status();
+    }
+  }
+  return RepeatUntilAnswered(std::move(call));
+}
+
+absl::StatusOr<v1::GuestReply> GuestSession::RepeatUntilAnswered(v1::GuestCall call) {
   const TimePoint take_deadline = GetSteadyTime() + std::chrono::milliseconds(call.timeout_ms());
   v1::CallGuestRequest request = CreateRequest(std::move(call));
+  bool may_have_run = false;
   for (Duration retry_delay{};; retry_delay = std::min(2 * retry_delay + 100us, kMaxRetryDelay)) {
     if (!is_owner_known_) {
       const absl::Status status = locator_.WaitForOwner(Duration::max());
-      if (!status.ok()) return status;
+      if (!status.ok()) return ConvertFailure(status, may_have_run);
       request.set_id(locator_.GetId());
       request.mutable_call()->set_timeout_ms(GetRemainingMilliseconds(take_deadline));
     }
     absl::StatusOr<v1::GuestReply> reply = CallOwner(request);
     is_owner_known_ = reply.ok();
-    if (!IsRetryable(reply.status()) && !absl::IsAborted(reply.status())) return reply;
-    std::this_thread::sleep_for(retry_delay);
+    if (reply.ok()) {
+      if (!reply->is_session_forgotten() || may_have_run) return reply;
+      request.mutable_call()->set_sequence(++sequence_);
+    } else if (IsRetryable(reply.status()) || absl::IsAborted(reply.status()) ||
+               (may_have_run && absl::IsResourceExhausted(reply.status()))) {
+      may_have_run = true;
+      std::this_thread::sleep_for(retry_delay);
+    } else {
+      return ConvertFailure(reply.status(), may_have_run);
+    }
   }
 }
 

@@ -29,6 +29,7 @@ class GuestSession {
   absl::StatusOr<v1::GuestReply> Call(v1::GuestCall call);
 
  private:
+  absl::StatusOr<v1::GuestReply> RepeatUntilAnswered(v1::GuestCall call);
   absl::StatusOr<v1::GuestReply> CallOwner(const v1::CallGuestRequest& request);
   bool HasVmLeft(const std::string& address, Duration call_age, Duration timeout);
   v1::CallGuestRequest CreateRequest(v1::GuestCall call);

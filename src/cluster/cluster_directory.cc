@@ -138,8 +138,9 @@ absl::Status ClusterDirectory::RemoveStoppedCluster() const {
     }
   }
   const CredentialFiles client = GetClientCredentialFiles(root_);
-  std::vector<fs::path> paths = {root_ / kNodesName, root_ / kStoppedName,    root_ / "client.toml",
-                                 client.ca_file,     client.certificate_file, client.key_file};
+  std::vector<fs::path> paths = {
+      root_ / kNodesName,      root_ / kStoppedName, root_ / "client.toml",     client.ca_file,
+      client.certificate_file, client.key_file,      GetAuthorityKeyFile(root_)};
   for (const std::string& name : manifest->files) paths.push_back(root_ / name);
   for (const fs::path& path : paths) {
     std::error_code error;

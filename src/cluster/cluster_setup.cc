@@ -192,6 +192,10 @@ absl::Status WriteMemberFiles(const ClusterSpec& spec, const ClusterDirectory& d
          GetHostPart(member.advertised_peer_address)},
         directory.GetCredentialFiles(GetMemberName(index))));
   }
+  if (spec.tls) {
+    CUTOVER_RETURN_IF_ERROR(WriteFileAtomically(GetAuthorityKeyFile(directory.GetRoot()),
+                                                spec.authority->key_pem, 0600));
+  }
   return IssueCredentials(spec, {Role::kOperator, "operator"}, {},
                           GetClientCredentialFiles(directory.GetRoot()));
 }

@@ -1,18 +1,11 @@
 #include "daemon/credential_reloader.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 namespace cutover {
 namespace {
 
 constexpr Duration kCheckInterval = 1s;
-
-std::array<int64_t, 3> ReadVersion(const std::filesystem::path& path) {
-  struct stat status = {};
-  stat(path.c_str(), &status);
-  return {static_cast<int64_t>(status.st_ino), status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-}
 
 }  // namespace
 
@@ -24,14 +17,9 @@ CredentialReloader::CredentialReloader(CredentialStore& store, CredentialFiles f
   thread.Post([this] { timer_.StartAfter(kCheckInterval); });
 }
 
-CredentialReloader::Versions CredentialReloader::ReadVersions() const {
-  return {ReadVersion(files_.ca_file), ReadVersion(files_.certificate_file),
-          ReadVersion(files_.key_file)};
-}
-
 void CredentialReloader::CheckFiles() {
   timer_.StartAfter(kCheckInterval);
-  const Versions versions = ReadVersions();
+  const CredentialFileVersions versions = ReadFileVersions(files_);
   if (versions == loaded_versions_) return;
   const absl::StatusOr<bool> has_changed = store_.Reload();
   if (has_changed.ok()) {

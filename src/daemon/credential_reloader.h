@@ -1,8 +1,5 @@
 #pragma once
 
-#include <array>
-#include <cstdint>
-
 #include "transport/credentials.h"
 #include "transport/loop_thread.h"
 
@@ -15,15 +12,11 @@ class CredentialReloader {
   CredentialReloader(CredentialStore& store, CredentialFiles files, LoopThread& thread);
 
  private:
-  // The inode number and the change time of each file.
-  using Versions = std::array<std::array<int64_t, 3>, 3>;
-
-  Versions ReadVersions() const;
   void CheckFiles();
 
   CredentialStore& store_;
   CredentialFiles files_;
-  Versions loaded_versions_{};
+  CredentialFileVersions loaded_versions_{};
   absl::Status last_status_;
   Timer timer_;
 };

@@ -23,6 +23,8 @@ struct EtcdOptions {
   std::string key_file;
   // Ends a try whose result is then unknown. A silent member or an election is noticed long before.
   Duration request_timeout = 5s;
+  // A connection is replaced after about this many TLS records, well within AES-GCM's limit.
+  uint64_t rekey_record_count = uint64_t{1} << 23;
   // The most transactions in one request. 1 turns batching off, which makes bursts about four times
   // slower and serves only to measure that (journal/etcd-batching.md).
   size_t max_batch_size = kMaxTransactionOperations;

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <set>
 
 #include "directory/store_client.h"
 #include "etcd/blocking_directory.h"
@@ -70,6 +71,30 @@ TEST(EtcdClientTest, WritesAndWatchesContinueWhileAnyOneMemberIsKilledOrPaused) 
     }
   }
   EXPECT_GT(connection.etcd->GetStatistics().member_switch_count, 0);
+}
+
+std::set<fs::path> ListOpenSockets() {
+  std::set<fs::path> sockets;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc/self/fd")) {
+    std::error_code error;
+    const fs::path target = fs::read_symlink(entry, error);
+    if (target.string().starts_with("socket:")) sockets.insert(target);
+  }
+  return sockets;
+}
+
+TEST(EtcdClientTest, ReplacesItsConnectionAtTheRecordLimit) {
+  TestEtcdCluster cluster(1);
+  EtcdOptions options = cluster->GetEtcdOptions();
+  options.rekey_record_count = 40;
+  std::set<fs::path> sockets = ListOpenSockets();
+  const size_t expected_socket_count = sockets.size() + 10;
+  Connection connection(options);
+  for (int index = 0; sockets.size() < expected_socket_count; ++index) {
+    ASSERT_LT(index, 5000);
+    ASSERT_EQ(connection.Create(std::to_string(index)), absl::OkStatus());
+    sockets.merge(ListOpenSockets());
+  }
 }
 
 TEST(EtcdClientTest, NormalWritesContinueWhileAnyOneMemberIsPaused) {

@@ -81,8 +81,31 @@ bool MemberSet::IsConnected(size_t index) const {
   return channel && channel->GetState(false) == GRPC_CHANNEL_READY;
 }
 
+void MemberSet::CountRecords(size_t index, size_t message_bytes) {
+  // Headers, trailers, window updates and pings may each take a record.
+  constexpr uint64_t kRecordsPerMessage = 4;
+  constexpr uint64_t kMinFullRecordBytes = 1024;
+  members_[index].record_count += kRecordsPerMessage + (message_bytes / kMinFullRecordBytes);
+}
+
+// Neither gRPC nor etcd updates TLS keys. Calls stay on the old connection until a new one is
+// ready.
+void MemberSet::RekeyIfDue(size_t index) {
+  Member& member = members_[index];
+  if (member.record_count < options_.rekey_record_count) return;
+  ReloadTlsFiles();
+  if (!member.next_channel || member.tls_version != tls_version_) {
+    member.next_channel = CreateChannel(options_.endpoints[index]);
+    member.tls_version = tls_version_;
+  }
+  if (member.next_channel->GetState(true) != GRPC_CHANNEL_READY && IsConnected(index)) return;
+  member.channel = std::exchange(member.next_channel, nullptr);
+  member.record_count = 0;
+}
+
 const std::shared_ptr<grpc::Channel>& MemberSet::GetChannel(size_t index) {
   Member& member = members_[index];
+  RekeyIfDue(index);
   if (IsConnected(index)) return member.channel;
   ReloadTlsFiles();
   if (!member.channel || member.tls_version != tls_version_) {

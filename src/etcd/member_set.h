@@ -70,6 +70,9 @@ class MemberSet {
     // Null until first used.
     std::shared_ptr<grpc::Channel> channel;
     uint64_t tls_version = 0;
+    // An upper estimate of the channel's TLS records, and the channel that will replace it.
+    uint64_t record_count = 0;
+    std::shared_ptr<grpc::Channel> next_channel;
     // When the first call since the member's last answer was sent.
     TimePoint silent_since = kNever;
     // The send times of its unanswered calls.
@@ -93,7 +96,9 @@ class MemberSet {
     state->reader = grpc::TemplatedGenericStub<Request, Response>(GetChannel(index))
                         .PrepareUnaryCall(&state->context, method, request, loop_.GetQueue());
     state->reader->StartCall();
-    const auto finish = [state, done = std::move(done)](bool /*is_ok*/) {
+    CountRecords(index, request.ByteSizeLong());
+    const auto finish = [this, index, state, done = std::move(done)](bool /*is_ok*/) {
+      CountRecords(index, state->response.ByteSizeLong());
       done(state->status, state->response);
     };
     state->reader->Finish(&state->response, &state->status,
@@ -107,6 +112,8 @@ class MemberSet {
   void RecordTerm(uint64_t term);
   void RecordChange();
   bool IsConnected(size_t index) const;
+  void CountRecords(size_t index, size_t message_bytes);
+  void RekeyIfDue(size_t index);
   void SwitchMember();
   void ReloadTlsFiles();
   std::shared_ptr<grpc::Channel> CreateChannel(const std::string& endpoint) const;

@@ -4,10 +4,17 @@
 
 #include <string>
 
+#include "base/clock.h"
+
 namespace cutover {
 
 inline constexpr int kMaxRequestBytes = 4 << 20;
 inline constexpr int kMaxReplyBytes = 256 << 20;
+
+// gRPC neither counts records nor updates keys, so a connection is replaced before the server's one
+// thread can reach AES-GCM's record limit (journal/key-and-certificate-lifetimes.md). Calls in
+// progress continue. This also bounds how long a connection outlives the CA that authenticated it.
+inline constexpr Duration kMaxConnectionAge = 100s;
 
 // Trailing metadata of each error that a host answers with, which gRPC's own errors lack.
 inline constexpr const char* kAnswerMetadataKey = "cutover-answer";

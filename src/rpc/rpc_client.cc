@@ -21,6 +21,8 @@ namespace {
 constexpr const char* kConnectionErrorPrefix = "no answer from ";
 constexpr Duration kHedgeDelay = 250ms;
 constexpr size_t kMaxCachedChannels = 64;
+// A server's limit varies by a tenth. Leaving earlier keeps a call from crossing its GOAWAY.
+constexpr Duration kMaxChannelAge = kMaxConnectionAge * 3 / 4;
 // Stays below the usual limit of 1,024 descriptors.
 constexpr size_t kMaxWindow = 768;
 
@@ -51,6 +53,7 @@ class RpcClient::Connections {
  public:
   explicit Connections(const Credentials* credentials)
       : credentials_(CreateCredentials(credentials)) {
+    if (credentials != nullptr && credentials->files.has_value()) loaded_ = *credentials;
     arguments_.SetMaxReceiveMessageSize(kMaxReplyBytes);
     arguments_.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
     arguments_.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
@@ -60,22 +63,48 @@ class RpcClient::Connections {
     arguments_.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   }
 
+  // Invalid files, as in the middle of a renewal, are an error only after the expiry.
+  absl::Status RefreshCredentials() {
+    if (!loaded_.has_value()) return absl::OkStatus();
+    const bool has_expired = std::chrono::system_clock::now() >= loaded_->expiry;
+    if (!has_expired && ReadFileVersions(*loaded_->files) == loaded_->file_versions)
+      return absl::OkStatus();
+    absl::StatusOr<Credentials> renewed = LoadCredentials(*loaded_->files);
+    if (!renewed.ok()) {
+      return has_expired ? absl::UnauthenticatedError(renewed.status().message())
+                         : absl::OkStatus();
+    }
+    loaded_ = *std::move(renewed);
+    credentials_ = CreateCredentials(&*loaded_);
+    channels_.clear();
+    return absl::OkStatus();
+  }
+
   std::shared_ptr<grpc::Channel> GetChannel(const std::string& address) {
     if (const auto cached = channels_.find(address); cached != channels_.end()) {
       // A failed channel refuses calls until a backoff has passed, and no thread polls it between
       // calls.
-      if (cached->second->GetState(false) != GRPC_CHANNEL_TRANSIENT_FAILURE) return cached->second;
+      const auto& [channel, expiry] = cached->second;
+      if (channel->GetState(false) != GRPC_CHANNEL_TRANSIENT_FAILURE && GetSteadyTime() < expiry)
+        return channel;
       channels_.erase(cached);
     }
     if (channels_.size() == kMaxCachedChannels) channels_.clear();
-    return channels_[address] =
-               grpc::CreateCustomChannel("dns:///" + address, credentials_, arguments_);
+    auto channel = grpc::CreateCustomChannel("dns:///" + address, credentials_, arguments_);
+    channels_[address] = {channel, GetSteadyTime() + kMaxChannelAge};
+    return channel;
   }
 
  private:
+  struct CachedChannel {
+    std::shared_ptr<grpc::Channel> channel;
+    TimePoint expiry;
+  };
+
+  std::optional<Credentials> loaded_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   grpc::ChannelArguments arguments_;
-  std::map<std::string, std::shared_ptr<grpc::Channel>> channels_;
+  std::map<std::string, CachedChannel> channels_;
 };
 
 // Calls of one request that are in progress. Its destructor cancels them.
@@ -207,6 +236,12 @@ absl::Status RpcClient::CallInOrder(std::vector<std::string>& addresses, const M
 void RpcClient::RunCalls(const std::vector<std::string>& addresses, const Message& request,
                          Message& reply, const Schedule& schedule,
                          const ResultCallback& on_result) {
+  if (const absl::Status status = connections_->RefreshCredentials(); !status.ok()) {
+    for (size_t index = 0; index < addresses.size(); ++index) {
+      if (on_result(index, status)) break;
+    }
+    return;
+  }
   CallSet calls(request, reply);
   size_t window = schedule.window;
   size_t next_index = 0;

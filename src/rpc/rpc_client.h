@@ -26,7 +26,8 @@ bool IsConnectionError(const absl::Status& status);
 // DeadlineExceeded, and the call may then still take effect.
 class RpcClient {
  public:
-  // Null `credentials` means plaintext.
+  // Null `credentials` means plaintext. If they were loaded from files, each call uses the files'
+  // latest valid contents. Once the certificate has expired, calls fail with Unauthenticated.
   explicit RpcClient(const Credentials* credentials);
   ~RpcClient();
 

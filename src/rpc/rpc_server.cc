@@ -13,6 +13,7 @@
 
 #include "base/check.h"
 #include "base/clock.h"
+#include "rpc/client_authenticator.h"
 #include "rpc/grpc_conversions.h"
 #include "rpc/grpc_runtime.h"
 #include "rpc/method.h"
@@ -23,8 +24,6 @@ namespace {
 
 using google::protobuf::Message;
 
-// Bounds the time for which a connection outlives the CA that authenticated it.
-constexpr int kMaxConnectionAgeMs = 3'600'000;
 constexpr int kHandshakeTimeoutMs = 10'000;
 
 class Call;
@@ -129,17 +128,9 @@ class CallHandle final : public ServerCall {
   std::atomic<bool> is_finished_ = false;
 };
 
-bool IsOperator(const grpc::AuthContext& peer) {
-  int identity_count = 0;
-  bool is_operator = false;
-  for (const grpc::string_ref& value : peer.FindPropertyValues(GRPC_PEER_URI_PROPERTY_NAME)) {
-    const std::string_view uri(value.data(), value.size());
-    if (!uri.starts_with(kIdentityUriPrefix)) continue;
-    ++identity_count;
-    const absl::StatusOr<Identity> identity = ParseIdentityUri(uri);
-    is_operator = identity.ok() && identity->role == Role::kOperator;
-  }
-  return identity_count == 1 && is_operator;
+std::string_view GetProperty(const grpc::AuthContext& peer, const std::string& name) {
+  const std::vector<grpc::string_ref> values = peer.FindPropertyValues(name);
+  return values.empty() ? std::string_view() : std::string_view(values[0].data(), values[0].size());
 }
 
 class GrpcServer final : public RpcServer {
@@ -172,14 +163,16 @@ class GrpcServer final : public RpcServer {
   void ServeQueue();
   void OnEvent(const Event& event, bool is_ok);
   void AcceptNextCall();
-  absl::Status CheckCall(const grpc::GenericServerContext& context) const;
+  absl::Status CheckCall(const grpc::GenericServerContext& context);
+  absl::Status CheckAccess(const grpc::GenericServerContext& context, Access access);
   void DispatchCall(Call& call, bool has_request);
 
   Executor executor_;
   // Constant once is_started_ is true.
   std::map<std::string, std::shared_ptr<const Method>> methods_;
   std::atomic<bool> is_started_ = false;
-  bool uses_tls_ = false;
+  // Empty for plaintext.
+  std::optional<ClientAuthenticator> authenticator_;
   int port_ = 0;
   size_t call_count_ = 0;
 
@@ -195,9 +188,9 @@ class GrpcServer final : public RpcServer {
 };
 
 absl::Status GrpcServer::Listen(const std::string& address, const CredentialStore* credentials) {
-  uses_tls_ = credentials != nullptr;
-  credentials_ =
-      uses_tls_ ? CreateServerCredentials(*credentials) : grpc::InsecureServerCredentials();
+  if (credentials != nullptr) authenticator_.emplace(*credentials);
+  credentials_ = credentials != nullptr ? CreateServerCredentials(*credentials)
+                                        : grpc::InsecureServerCredentials();
   grpc::ServerBuilder builder;
   builder.AddListeningPort(address, credentials_, &port_);
   builder.RegisterAsyncGenericService(&service_);
@@ -205,7 +198,8 @@ absl::Status GrpcServer::Listen(const std::string& address, const CredentialStor
   builder.SetMaxSendMessageSize(kMaxReplyBytes);
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
-  builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_AGE_MS, kMaxConnectionAgeMs);
+  builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_AGE_MS,
+                             static_cast<int>(kMaxConnectionAge / 1ms));
   builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
   queue_ = builder.AddCompletionQueue();
   server_ = builder.BuildAndStart();
@@ -271,23 +265,32 @@ void GrpcServer::AcceptNextCall() {
   if (!is_shut_down_) Call::Accept(service_, *queue_);
 }
 
-absl::Status GrpcServer::CheckCall(const grpc::GenericServerContext& context) const {
+absl::Status GrpcServer::CheckCall(const grpc::GenericServerContext& context) {
   if (!is_started_) return absl::UnavailableError("the host is starting");
   const auto method = methods_.find(context.method());
   if (method == methods_.end()) {
     return absl::UnimplementedError("unknown method " + context.method());
   }
-  if (uses_tls_ && method->second->access == Access::kOperator &&
-      !IsOperator(*context.auth_context())) {
-    return absl::PermissionDeniedError(
-        fmt::format("{} requires an operator certificate, with the SAN URI {}operator/NAME",
-                    context.method(), kIdentityUriPrefix));
-  }
+  if (authenticator_.has_value())
+    CUTOVER_RETURN_IF_ERROR(CheckAccess(context, method->second->access));
   if (call_count_ > kMaxConcurrentCalls) {
     return absl::ResourceExhaustedError(
         fmt::format("the host has more than {} calls in progress", kMaxConcurrentCalls));
   }
   return absl::OkStatus();
+}
+
+absl::Status GrpcServer::CheckAccess(const grpc::GenericServerContext& context, Access access) {
+  const std::shared_ptr<const grpc::AuthContext> peer = context.auth_context();
+  const absl::StatusOr<AuthenticatedClient> client =
+      authenticator_->Authenticate(GetProperty(*peer, GRPC_X509_PEM_CERT_PROPERTY_NAME),
+                                   GetProperty(*peer, GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME));
+  if (!client.ok() || access == Access::kAnyCertificate) return client.status();
+  if (client->identity.has_value() && client->identity->role == Role::kOperator)
+    return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      fmt::format("{} requires an operator certificate, with the SAN URI {}operator/NAME",
+                  context.method(), kIdentityUriPrefix));
 }
 
 void GrpcServer::DispatchCall(Call& call, bool has_request) {

@@ -100,10 +100,16 @@ VirtualHost* Testbed::FindOwner(VmId vm) {
 
 Future<v1::GuestReply> Testbed::StartCall(VmId vm, const ApiCall& call) {
   auto result = std::make_shared<std::optional<v1::GuestReply>>();
-  GuestClient& client = clients_.emplace_back(world_, vm, clients_.size() + 1);
+  // Each call has its own client, until that would fill a VM's session table.
+  constexpr size_t kMinClientCount = 256;
+  decltype(idle_clients_)::node_type idle;
+  if (clients_.size() >= kMinClientCount) idle = idle_clients_.extract(vm);
+  GuestClient& client =
+      idle ? *idle.mapped() : clients_.emplace_back(world_, vm, clients_.size() + 1);
   // Posted, because a phase hook may not call a host.
-  world_.GetOperator().Post([&client, call, result] {
-    client.Call(call.call, call.remote, [result](const absl::StatusOr<v1::GuestReply>& reply) {
+  world_.GetOperator().Post([this, vm, &client, call, result] {
+    client.Call(call.call, call.remote, [this, vm, &client, result](const auto& reply) {
+      idle_clients_.emplace(vm, &client);
       v1::GuestReply failure;
       failure.set_error("status");
       failure.set_message(reply.status().ToString());

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -91,6 +92,7 @@ class Testbed {
   uint64_t vm_count_ = 0;
   World world_;
   std::deque<GuestClient> clients_;
+  std::multimap<VmId, GuestClient*> idle_clients_;
 };
 
 }  // namespace cutover::simulator

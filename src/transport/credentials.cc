@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <utility>
 
@@ -35,22 +36,8 @@ absl::Status AddPath(const std::filesystem::path& path, const absl::Status& stat
   return {status.code(), fmt::format("{}: {}", path.string(), std::string(status.message()))};
 }
 
-absl::Status VerifyChain(const std::vector<OpenSslPtr<X509>>& chain, X509_STORE* store,
-                         const std::filesystem::path& ca_file) {
-  const OpenSslPtr<STACK_OF(X509)> intermediates(sk_X509_new_null());
-  for (const OpenSslPtr<X509>& certificate : chain) sk_X509_push(&*intermediates, &*certificate);
-  const OpenSslPtr<X509_STORE_CTX> context(X509_STORE_CTX_new());
-  if (X509_STORE_CTX_init(context.get(), store, chain.front().get(), intermediates.get()) == 1 &&
-      X509_verify_cert(context.get()) == 1) {
-    return absl::OkStatus();
-  }
-  TakeOpenSslError("verify").IgnoreError();
-  return absl::InvalidArgumentError(
-      fmt::format("the certificate is not valid under {}: {}", ca_file.string(),
-                  X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get()))));
-}
-
-absl::StatusOr<Identity> Validate(const Credentials& credentials, const CredentialFiles& files) {
+// Sets the identity and the expiry of `credentials`.
+absl::Status Validate(Credentials& credentials, const CredentialFiles& files) {
   const auto store = CreateTrustStore(credentials.ca_pem);
   CUTOVER_RETURN_IF_ERROR(AddPath(files.ca_file, store.status()));
   const auto chain = ParseCertificates(credentials.certificate_pem);
@@ -61,23 +48,38 @@ absl::StatusOr<Identity> Validate(const Credentials& credentials, const Credenti
     return AddPath(files.key_file,
                    TakeOpenSslError("use the key with " + files.certificate_file.string()));
   }
-  CUTOVER_RETURN_IF_ERROR(
-      AddPath(files.certificate_file, VerifyChain(*chain, store->get(), files.ca_file)));
-  absl::StatusOr<Identity> identity = GetCertificateIdentity(*chain->front());
+  const absl::StatusOr<VerifiedChain> verified = VerifyChain(*chain, **store);
+  if (!verified.ok()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{}: the certificate is not valid under {}: {}", files.certificate_file.string(),
+        files.ca_file.string(), std::string(verified.status().message())));
+  }
+  const absl::StatusOr<Identity> identity = GetCertificateIdentity(*chain->front());
   CUTOVER_RETURN_IF_ERROR(AddPath(files.certificate_file, identity.status()));
-  return identity;
+  credentials.identity = *identity;
+  credentials.expiry = verified->expiry;
+  return absl::OkStatus();
+}
+
+std::array<int64_t, 3> ReadFileVersion(const std::filesystem::path& path) {
+  struct stat status = {};
+  stat(path.c_str(), &status);
+  return {static_cast<int64_t>(status.st_ino), status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
 }  // namespace
 
+CredentialFileVersions ReadFileVersions(const CredentialFiles& files) {
+  return {ReadFileVersion(files.ca_file), ReadFileVersion(files.certificate_file),
+          ReadFileVersion(files.key_file)};
+}
+
 absl::StatusOr<Credentials> LoadCredentials(const CredentialFiles& files) {
-  Credentials credentials;
+  Credentials credentials{.files = files, .file_versions = ReadFileVersions(files)};
   CUTOVER_RETURN_IF_ERROR(ReadPemFile(files.ca_file, credentials.ca_pem));
   CUTOVER_RETURN_IF_ERROR(ReadPemFile(files.certificate_file, credentials.certificate_pem));
   CUTOVER_RETURN_IF_ERROR(ReadPemFile(files.key_file, credentials.key_pem));
-  const absl::StatusOr<Identity> identity = Validate(credentials, files);
-  if (!identity.ok()) return identity.status();
-  credentials.identity = *identity;
+  CUTOVER_RETURN_IF_ERROR(Validate(credentials, files));
   return credentials;
 }
 

@@ -2,9 +2,12 @@
 
 #include <absl/status/statusor.h>
 
+#include <array>
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "transport/identity.h"
@@ -19,13 +22,26 @@ struct CredentialFiles {
   std::filesystem::path key_file;
 };
 
+// The inode number and the change time of each file.
+using CredentialFileVersions = std::array<std::array<int64_t, 3>, 3>;
+
+CredentialFileVersions ReadFileVersions(const CredentialFiles& files);
+
 struct Credentials {
   std::string ca_pem;
   std::string certificate_pem;
   std::string key_pem;
   Identity identity;
+  // The earliest expiry in the certificate's chain.
+  std::chrono::system_clock::time_point expiry = std::chrono::system_clock::time_point::max();
+  // Set by LoadCredentials.
+  std::optional<CredentialFiles> files;
+  CredentialFileVersions file_versions{};
 
-  bool operator==(const Credentials&) const = default;
+  bool operator==(const Credentials& other) const {
+    return ca_pem == other.ca_pem && certificate_pem == other.certificate_pem &&
+           key_pem == other.key_pem;
+  }
 };
 
 // Fails unless the key matches the certificate, and the certificate has an identity, is within its

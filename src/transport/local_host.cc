@@ -44,7 +44,7 @@ absl::Status LocalHost::RefreshCredentials() {
 
 std::unique_ptr<TlsSession> LocalHost::CreateSession(TlsProtocol protocol, TlsSession::Side side) {
   LogFailure("reloaded credentials", RefreshCredentials());
-  return std::make_unique<TlsSession>(GetContext().get(), protocol, side);
+  return std::make_unique<TlsSession>(GetContext().get(), protocol, side, options_.key_limits);
 }
 
 absl::Status LocalHost::CheckTrust(const TlsSession& session) const {
@@ -52,6 +52,9 @@ absl::Status LocalHost::CheckTrust(const TlsSession& session) const {
   const PeerCertificate& peer = *session.GetPeerCertificate();
   if (std::chrono::system_clock::now() >= peer.expiry) {
     return absl::UnauthenticatedError("the peer's certificate has expired");
+  }
+  if (session.IsKeyExhausted()) {
+    return absl::ResourceExhaustedError("the session's key has reached its record limit");
   }
   if (std::ranges::count(*authorities_.load(), peer.authority) == 0) {
     return absl::UnauthenticatedError("the CA of the peer's certificate is no longer trusted");

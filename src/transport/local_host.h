@@ -30,8 +30,8 @@ class LocalHost {
 
   std::unique_ptr<TlsSession> CreateSession(TlsProtocol protocol, TlsSession::Side side);
 
-  // Fails once the peer's certificate has expired, or a reload has removed its CA. It takes no
-  // lock, since both the host loop and background threads call it.
+  // Fails once the peer's certificate has expired, a reload has removed its CA, or the key is
+  // exhausted. It takes no lock, since both the host loop and background threads call it.
   absl::Status CheckTrust(const TlsSession& session) const;
 
   // Logs a failure that a peer can cause, at a bounded rate.

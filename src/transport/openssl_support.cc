@@ -6,6 +6,9 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+#include <ctime>
+
 #include "base/check.h"
 #include "base/ids.h"
 
@@ -76,6 +79,38 @@ absl::StatusOr<OpenSslPtr<X509_STORE>> CreateTrustStore(std::string_view ca_pem)
     }
   }
   return store;
+}
+
+std::chrono::system_clock::time_point GetChainExpiry(const STACK_OF(X509) & chain) {
+  using std::chrono::system_clock;
+  // The year 9999, which stands for "no expiry", would overflow the clock's nanoseconds.
+  std::time_t expiry = system_clock::to_time_t(system_clock::time_point::max());
+  for (int index = 0; index < sk_X509_num(&chain); ++index) {
+    std::tm fields{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(&chain, index)), &fields);
+    expiry = std::min(expiry, timegm(&fields));
+  }
+  return system_clock::from_time_t(expiry);
+}
+
+absl::StatusOr<VerifiedChain> VerifyChain(const std::vector<OpenSslPtr<X509>>& certificates,
+                                          X509_STORE& trust_store) {
+  const OpenSslPtr<STACK_OF(X509)> untrusted(sk_X509_new_null());
+  for (const OpenSslPtr<X509>& certificate : certificates) sk_X509_push(&*untrusted, &*certificate);
+  const OpenSslPtr<X509_STORE_CTX> context(X509_STORE_CTX_new());
+  if (X509_STORE_CTX_init(&*context, &trust_store, &*certificates.front(), &*untrusted) != 1 ||
+      X509_verify_cert(context.get()) != 1) {
+    ERR_clear_error();
+    return absl::InvalidArgumentError(
+        X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get())));
+  }
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context.get());
+  VerifiedChain result{.expiry = GetChainExpiry(*chain)};
+  for (int index = 1; index + 1 < sk_X509_num(chain); ++index) {
+    result.intermediate_pems.push_back(
+        WritePem([&](BIO* bio) { return PEM_write_bio_X509(bio, sk_X509_value(chain, index)); }));
+  }
+  return result;
 }
 
 absl::StatusOr<Identity> GetCertificateIdentity(const X509& certificate) {

@@ -5,6 +5,7 @@
 #include <openssl/types.h>
 #include <openssl/x509v3.h>
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -48,6 +49,19 @@ absl::StatusOr<std::vector<OpenSslPtr<X509>>> ParseCertificates(std::string_view
 // Refuses an encrypted key instead of prompting for its passphrase.
 absl::StatusOr<OpenSslPtr<EVP_PKEY>> ParsePrivateKey(std::string_view pem);
 absl::StatusOr<OpenSslPtr<X509_STORE>> CreateTrustStore(std::string_view ca_pem);
+
+// The earliest end of validity among the certificates of `chain`.
+std::chrono::system_clock::time_point GetChainExpiry(const STACK_OF(X509) & chain);
+
+struct VerifiedChain {
+  std::chrono::system_clock::time_point expiry;
+  // The certificates between the first one and its CA.
+  std::vector<std::string> intermediate_pems;
+};
+
+// Verifies the first of `certificates` at the present time. The others may be intermediate ones.
+absl::StatusOr<VerifiedChain> VerifyChain(const std::vector<OpenSslPtr<X509>>& certificates,
+                                          X509_STORE& trust_store);
 
 // Fails unless exactly one SAN URI starts with cutover://.
 absl::StatusOr<Identity> GetCertificateIdentity(const X509& certificate);

@@ -49,6 +49,8 @@ void SessionNetwork::AddSession(const std::shared_ptr<ChannelSession>& session) 
   }
   CloseSession(*peer, 1);
   peer->sessions[1] = std::exchange(peer->sessions[0], session);
+  if (const auto& older = peer->sessions[1])
+    older->is_rekeyed_ = older->GetSession().tls->IsRekeyDue();
   peer->is_connecting = false;
   for (const std::string& packet : std::exchange(peer->held_packets, {})) {
     session->Send(AsBytes(packet), /*is_urgent=*/true);
@@ -140,6 +142,12 @@ void SessionNetwork::HoldPacket(Peer& peer, const HostRef& to, ByteSpan packet) 
   peer.held_packets.emplace_back(AsText(packet));
 }
 
+// `session` carries the traffic until the handshake of its successor is complete.
+void SessionNetwork::RekeyIfDue(Peer& peer, const ChannelSession& session) {
+  if (session.is_rekeyed_ || !session.GetSession().tls->IsRekeyDue()) return;
+  if (!std::exchange(peer.is_connecting, true)) Connect(session.GetSession().peer);
+}
+
 void SessionNetwork::SweepSessions() {
   for (auto next = peers_.begin(); next != peers_.end();) {
     const auto current = next++;
@@ -152,6 +160,8 @@ void SessionNetwork::SweepSessions() {
       if (++session->idle_sweep_count_ > kMaxIdleSweeps ||
           !local_.CheckTrust(*session->GetSession().tls).ok()) {
         CloseSession(peer, index);
+      } else {
+        RekeyIfDue(peer, *session);
       }
     }
     if (peer.sessions[0] == nullptr && !peer.is_connecting) peers_.erase(current);

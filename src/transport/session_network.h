@@ -36,6 +36,8 @@ class ChannelSession {
 
   uint64_t recent_packet_count_ = 0;
   int idle_sweep_count_ = 0;
+  // Its keys were due, and a newer session has taken over.
+  bool is_rekeyed_ = false;
 };
 
 // The part of a Network that UDP and TCP share: the sessions to each host, the packets that wait
@@ -86,6 +88,7 @@ class SessionNetwork : public Network {
   // Returns null if the host is known to have a later incarnation.
   Peer* GetPeer(const HostRef& host);
   void HoldPacket(Peer& peer, const HostRef& to, ByteSpan packet);
+  void RekeyIfDue(Peer& peer, const ChannelSession& session);
   void SweepSessions();
 
   TimerQueue& timers_;

@@ -4,7 +4,6 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
-#include <ctime>
 #include <string>
 
 #include "base/check.h"
@@ -14,18 +13,16 @@ namespace {
 
 constexpr unsigned int kDtlsTimerMicroseconds = 3'600'000'000;
 
-std::chrono::system_clock::time_point GetExpiry(const X509& certificate) {
-  std::tm fields{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &fields);
-  // The year 9999, which stands for "no expiry", would overflow the clock's nanoseconds.
-  const std::time_t limit =
-      std::chrono::system_clock::to_time_t(std::chrono::system_clock::time_point::max());
-  return std::chrono::system_clock::from_time_t(std::min(timegm(&fields), limit));
+// `counter` has one writer at a time, so this needs no locked instruction.
+void IncrementCounter(std::atomic<uint64_t>& counter) {
+  counter.store(counter.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
 }
 
 }  // namespace
 
-TlsSession::TlsSession(const TlsContext* context, TlsProtocol protocol, Side side) {
+TlsSession::TlsSession(const TlsContext* context, TlsProtocol protocol, Side side,
+                       const KeyLimits& key_limits)
+    : protocol_(protocol), key_limits_(key_limits) {
   if (context == nullptr) return;
   session_.reset(SSL_new(context->Get(protocol)));
   BIO* const bio = BIO_new(GetBioMethod());
@@ -72,7 +69,7 @@ absl::Status TlsSession::ReadPeerCertificate() {
   if (!identity.ok()) return identity.status();
   peer_ = {.identity = *std::move(identity),
            .authority = GetAuthorityId(*sk_X509_value(chain, length - 1)),
-           .expiry = GetExpiry(certificate)};
+           .expiry = GetChainExpiry(*chain)};
   return absl::OkStatus();
 }
 
@@ -82,6 +79,8 @@ bool TlsSession::Encrypt(ByteSpan plaintext, ByteQueue& output) {
     return true;
   }
   AllocateBuffers();
+  if (protocol_ == TlsProtocol::kTls && IsRekeyDue()) RequestKeyUpdate();
+  IncrementCounter(encrypt_count_);
   output_ = &output;
   const int size = SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size()));
   output_ = nullptr;
@@ -97,6 +96,7 @@ std::optional<size_t> TlsSession::Decrypt(ByteSpan& input, MutableByteSpan plain
     return size;
   }
   AllocateBuffers();
+  IncrementCounter(decrypt_count_);
   size_t size = 0;
   input_ = &input;
   const int result = SSL_read_ex(session_.get(), plaintext.data(), plaintext.size(), &size);
@@ -104,6 +104,19 @@ std::optional<size_t> TlsSession::Decrypt(ByteSpan& input, MutableByteSpan plain
   if (result == 1) return size;
   if (ERR_peek_error() != 0) ERR_clear_error();
   return SSL_want_read(session_.get()) ? std::optional<size_t>(0) : std::nullopt;
+}
+
+uint64_t TlsSession::GetRecordCount() const {
+  return std::max(encrypt_count_.load(std::memory_order_relaxed),
+                  decrypt_count_.load(std::memory_order_relaxed));
+}
+
+// The peer's OpenSSL answers before its next record, so this also covers a peer that counts
+// nothing.
+void TlsSession::RequestKeyUpdate() {
+  if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_REQUESTED) != 1) return ERR_clear_error();
+  encrypt_count_ = 0;
+  decrypt_count_ = 0;
 }
 
 bool TlsSession::HasPendingPlaintext() const {

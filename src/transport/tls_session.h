@@ -2,11 +2,13 @@
 
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <optional>
 
 #include "base/bytes.h"
+#include "transport/key_limits.h"
 #include "transport/tls_context.h"
 
 namespace cutover {
@@ -29,7 +31,8 @@ class TlsSession {
   enum class Side : uint8_t { kClient, kServer };
 
   // A null `context` means plaintext.
-  TlsSession(const TlsContext* context, TlsProtocol protocol, Side side);
+  TlsSession(const TlsContext* context, TlsProtocol protocol, Side side,
+             const KeyLimits& key_limits = {});
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -51,6 +54,11 @@ class TlsSession {
   // True if Decrypt has more of the last record to return.
   bool HasPendingPlaintext() const;
 
+  // Any thread may call these two. TLS then replaces the keys of both directions in the next
+  // Encrypt. DTLS 1.2 has no key update, so its owner must open a new session.
+  bool IsRekeyDue() const { return GetRecordCount() >= key_limits_.rekey_record_count; }
+  bool IsKeyExhausted() const { return GetRecordCount() >= key_limits_.max_record_count; }
+
   // Frees the record buffers unless they hold data. The next call allocates them again.
   void ReleaseBuffers();
 
@@ -61,9 +69,16 @@ class TlsSession {
 
   absl::Status ReadPeerCertificate();
   void AllocateBuffers();
+  uint64_t GetRecordCount() const;
+  void RequestKeyUpdate();
 
   OpenSslPtr<SSL> session_;
+  TlsProtocol protocol_;
   bool has_released_buffers_ = false;
+  KeyLimits key_limits_;
+  // Calls under the current keys. Each handles at most one authentic record.
+  std::atomic<uint64_t> encrypt_count_ = 0;
+  std::atomic<uint64_t> decrypt_count_ = 0;
   // The arguments of the current call, for the BIO.
   ByteSpan* input_ = nullptr;
   ByteQueue* output_ = nullptr;

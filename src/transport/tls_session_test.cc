@@ -58,6 +58,8 @@ class StockClient {
   OpenSslPtr<SSL> session_;
 };
 
+constexpr uint64_t kRekeyRecordCount = 1200;
+
 class TlsSessionTest : public testing::TestWithParam<TlsProtocol> {
  protected:
   absl::Status RunHandshake(const StockClient& client) {
@@ -87,7 +89,10 @@ class TlsSessionTest : public testing::TestWithParam<TlsProtocol> {
   Credentials client_credentials_ = IssueCredentials(authority_, {{Role::kHost, "client"}});
   std::shared_ptr<const TlsContext> context_ =
       TlsContext::Create(IssueCredentials(authority_, {{Role::kHost, "server"}})).value();
-  TlsSession server_{context_.get(), GetParam(), TlsSession::Side::kServer};
+  TlsSession server_{context_.get(),
+                     GetParam(),
+                     TlsSession::Side::kServer,
+                     {.rekey_record_count = kRekeyRecordCount}};
   std::array<uint8_t, kMaxRecordBytes> buffer_{};
 };
 
@@ -201,6 +206,33 @@ TEST_P(LargeRecordTest, FollowsAKeyUpdateInBothDirections) {
     ASSERT_TRUE(server_.Encrypt(text_, records));
     ExpectClientReadsText(records);
   }
+}
+
+TEST_P(LargeRecordTest, UpdatesBothKeysAtTheRecordLimitOfEitherDirection) {
+  // The client's KeyUpdate messages: received, and sent.
+  std::array<int, 2> update_counts{};
+  SSL_set_msg_callback_arg(client_.Get(), update_counts.data());
+  SSL_set_msg_callback(client_.Get(), [](int is_sent, int, int type, const void* message, size_t,
+                                         SSL*, void* counts) {
+    if (type == SSL3_RT_HANDSHAKE && *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE) {
+      ++static_cast<int*>(counts)[is_sent];
+    }
+  });
+  const auto send = [&] {
+    ByteQueue records;
+    server_.ReleaseBuffers();
+    ASSERT_TRUE(server_.Encrypt(text_, records));
+    ExpectClientReadsText(records);
+  };
+  const auto receive = [&] { ASSERT_EQ(Decrypt(client_.Encrypt(AsText(text_))), AsText(text_)); };
+
+  for (uint64_t count = 0; count <= kRekeyRecordCount; ++count) send();
+  receive();
+  EXPECT_THAT(update_counts, testing::ElementsAre(1, 1));
+  for (uint64_t count = 0; count < kRekeyRecordCount; ++count) receive();
+  send();
+  receive();
+  EXPECT_THAT(update_counts, testing::ElementsAre(2, 2));
 }
 
 INSTANTIATE_TEST_SUITE_P(Tls, LargeRecordTest, testing::Values(TlsProtocol::kTls));

@@ -10,6 +10,7 @@
 #include "transport/credentials.h"
 #include "transport/endpoint.h"
 #include "transport/event_loop.h"
+#include "transport/key_limits.h"
 #include "transport/link_faults.h"
 
 namespace cutover {
@@ -43,6 +44,7 @@ struct TransportOptions {
   ChannelProtocol channel_protocol = ChannelProtocol::kUdp;
   // The host protocol versions that this build speaks. Hosts with disjoint ranges get no session.
   VersionRange versions;
+  KeyLimits key_limits;
   // Lowers the MTU of channel traffic below that of the route to the peer.
   size_t max_mtu = SIZE_MAX;
   // A page connection that is silent for this long fails its batches.

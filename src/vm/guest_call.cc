@@ -129,9 +129,15 @@ v1::GuestReply MakeGuestReply(Call::Operation operation, CallResult result, Byte
     reply.set_ref(result.value);
   } else if (operation == Call::MAP) {
     reply.set_handle(result.value);
-  } else {
+  } else if (!data.empty()) {
     reply.set_data(std::string(AsText(data)));
   }
+  return reply;
+}
+
+v1::GuestReply MakeUnknownOutcomeReply(std::string message) {
+  v1::GuestReply reply = MakeGuestReply(Call::OPERATION_UNSPECIFIED, {ResultCode::kOutcomeUnknown});
+  reply.set_message(std::move(message));
   return reply;
 }
 

@@ -32,5 +32,6 @@ GuestCallResult ExecuteGuestCall(Domain& domain, const v1::GuestCall& call, VmId
 
 v1::GuestReply MakeGuestReply(v1::GuestCall::Operation operation, CallResult result,
                               ByteSpan data = {});
+v1::GuestReply MakeUnknownOutcomeReply(std::string message);
 
 }  // namespace cutover

@@ -3,24 +3,13 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <iterator>
+
+#include "base/check.h"
 
 namespace cutover {
 namespace {
 
-// Beyond these, the least recently used idle session ends, and the oldest ended one is forgotten.
-constexpr size_t kMaxActiveSessions = 256;
-constexpr size_t kMaxEndedSessions = 256;
 constexpr size_t kMaxWaitingCalls = 4096;
-
-// From the back, where the busy clients are.
-template <typename Sessions>
-auto FindSession(Sessions& sessions, uint64_t client_id) {
-  const auto found = std::find_if(sessions.rbegin(), sessions.rend(), [&](const auto& session) {
-    return session.client_id() == client_id;
-  });
-  return found == sessions.rend() ? sessions.end() : std::prev(found.base());
-}
 
 }  // namespace
 
@@ -41,10 +30,13 @@ void GuestSessions::AddCall(const v1::GuestCall& call, VmId remote, TimePoint no
 }
 
 void GuestSessions::OnCompletion(const GuestEvent& event, ByteSpan data) {
-  const auto session = FindSession(active_, event.caller.cookie[0]);
-  if (session == active_.end() || session->sequence() != event.caller.cookie[1]) return;
-  *session->mutable_reply() = MakeGuestReply(
-      session->operation(), {static_cast<ResultCode>(event.code), event.value}, data);
+  Session* const session = table_.FindSession(event.caller.cookie[0]);
+  if (session == nullptr) return;
+  if (GuestSessionTable::Result* const result = session->FindResult(event.caller.cookie[1])) {
+    table_.SetReply(*result,
+                    MakeGuestReply(result->operation,
+                                   {static_cast<ResultCode>(event.code), event.value}, data));
+  }
 }
 
 void GuestSessions::ServeCalls(TimePoint now) {
@@ -62,29 +54,31 @@ void GuestSessions::ServeCalls(TimePoint now) {
 
 std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ServeCall(Call& call, TimePoint now) {
   const v1::GuestCall& request = call.request;
-  const auto session = FindSession(active_, request.client_id());
-  const uint64_t last_sequence = session == active_.end() ? 0 : session->sequence();
-  if (call.is_superseded || request.sequence() < last_sequence) {
+  const Session* const known = table_.FindSession(request.client_id());
+  if (call.is_superseded || (known != nullptr && request.sequence() < known->last_sequence)) {
     return absl::AbortedError("the client has repeated this call or made a later one");
   }
   // Otherwise a waiting TAKE_PENDING would clear bits that no client ever sees.
   if (call.is_abandoned && call.is_abandoned()) return absl::AbortedError("the client has gone");
   if (request.operation() == v1::GuestCall::END_SESSION) {
-    if (session != active_.end()) EndSession(session);
+    table_.EndSession(request.client_id());
     return v1::GuestReply();
   }
   if (request.client_id() == 0 || request.sequence() == 0) {
     return absl::InvalidArgumentError("client_id and sequence must not be 0");
   }
-  if (request.sequence() == last_sequence) {
+  const absl::StatusOr<Session*> session =
+      table_.UseSession(request.client_id(), request.sequence(), now);
+  if (!session.ok()) return session.status();
+  if (request.sequence() <= (*session)->last_sequence) {
+    const GuestSessionTable::Result* const result = (*session)->FindResult(request.sequence());
+    if (result == nullptr) {
+      return MakeUnknownOutcomeReply(
+          "the call ran, but its session has ended and its reply is gone");
+    }
     if (!std::exchange(call.is_started, true)) counters_.Add(Counter::kRepeatedGuestCalls);
-    return session->has_reply() ? std::optional(session->reply()) : std::nullopt;
-  }
-  if (const auto ended = FindSession(ended_, request.client_id());
-      ended != ended_.end() && request.sequence() <= ended->sequence()) {
-    v1::GuestReply reply = MakeGuestReply(request.operation(), {ResultCode::kOutcomeUnknown});
-    reply.set_message("the call ran, but its session has ended and its reply is gone");
-    return reply;
+    if (!result->reply.has_value()) return std::nullopt;
+    return *result->reply;
   }
   if (HasRemoteField(request.operation()) && call.remote == VmId{}) {
     return absl::NotFoundError(fmt::format("no VM is named {}", request.remote()));
@@ -93,12 +87,15 @@ std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ServeCall(Call& cal
     return absl::ResourceExhaustedError(
         fmt::format("the VM has {} calls waiting, which is the limit", kMaxWaitingCalls));
   }
-  return ExecuteCall(call, session, now);
+  return ExecuteCall(call, **session, now);
 }
 
-std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ExecuteCall(
-    Call& call, std::list<Session>::iterator session, TimePoint now) {
+std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ExecuteCall(Call& call,
+                                                                         Session& session,
+                                                                         TimePoint now) {
   const v1::GuestCall& request = call.request;
+  table_.ReleaseResults(session, session.last_sequence);
+  CUTOVER_RETURN_IF_ERROR(table_.CheckReplyCapacity(request.operation()));
   if (HasRemoteField(request.operation())) names_[call.remote] = request.remote();
   const Caller caller{{request.client_id(), request.sequence()}, Caller::Kind::kApi};
   GuestCallResult result =
@@ -108,33 +105,12 @@ std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ExecuteCall(
   if (request.operation() == v1::GuestCall::READ_MEMORY) return std::move(result.reply);
 
   call.is_started = true;
-  Session updated;
-  updated.set_client_id(request.client_id());
-  updated.set_sequence(request.sequence());
-  updated.set_operation(request.operation());
-  const bool is_done = result.progress == GuestCallResult::Progress::kDone;
-  if (is_done) *updated.mutable_reply() = result.reply;
-  if (session != active_.end()) active_.erase(session);
-  StoreSession(std::move(updated));
-  return is_done ? std::optional(std::move(result.reply)) : std::nullopt;
-}
-
-void GuestSessions::StoreSession(Session session) {
-  if (active_.size() >= kMaxActiveSessions) {
-    const auto idle = std::ranges::find_if(active_, [&](const Session& candidate) {
-      return candidate.has_reply() && std::ranges::none_of(calls_, [&](const Call& call) {
-               return call.request.client_id() == candidate.client_id();
-             });
-    });
-    if (idle != active_.end()) EndSession(idle);
+  if (result.progress == GuestCallResult::Progress::kAwaitingCompletion) {
+    table_.AddResult(session, request.sequence(), {request.operation()});
+    return std::nullopt;
   }
-  active_.push_back(std::move(session));
-}
-
-void GuestSessions::EndSession(std::list<Session>::iterator session) {
-  session->clear_reply();
-  ended_.splice(ended_.end(), active_, session);
-  if (ended_.size() > kMaxEndedSessions) ended_.pop_front();
+  table_.AddResult(session, request.sequence(), {request.operation(), result.reply});
+  return std::move(result.reply);
 }
 
 bool GuestSessions::IsFull() const { return calls_.size() >= kMaxWaitingCalls; }
@@ -162,8 +138,7 @@ std::optional<VmId> GuestSessions::FindPeer(const std::string& name) const {
 }
 
 void GuestSessions::Export(wire::GuestSessions& output) const {
-  output.mutable_active()->Assign(active_.begin(), active_.end());
-  output.mutable_ended()->Assign(ended_.begin(), ended_.end());
+  table_.Export(output, GetTime());
   for (const auto& [vm, name] : names_) {
     wire::GuestSessions::Name& entry = *output.add_names();
     entry.set_vm(static_cast<uint64_t>(vm));
@@ -172,8 +147,7 @@ void GuestSessions::Export(wire::GuestSessions& output) const {
 }
 
 void GuestSessions::Import(const wire::GuestSessions& input) {
-  active_.assign(input.active().begin(), input.active().end());
-  ended_.assign(input.ended().begin(), input.ended().end());
+  table_.Import(input, GetTime());
   for (const auto& entry : input.names()) names_[VmId{entry.vm()}] = entry.name();
 }
 

@@ -9,6 +9,7 @@
 
 #include "cutover/internal/wire.pb.h"
 #include "vm/guest_call.h"
+#include "vm/guest_session_table.h"
 
 namespace cutover {
 
@@ -36,8 +37,9 @@ class GuestSessions {
   // Ends every call with Unavailable, because this copy of the VM will not run.
   void FailCalls();
 
+  // Visits those whose last reply has data or ports.
   void VisitSessions(const std::function<void(const wire::GuestSessions::Session&)>& visit) const {
-    for (const auto& session : active_) visit(session);
+    table_.VisitSessionsWithData(visit);
   }
 
   std::optional<VmId> FindPeer(const std::string& name) const;
@@ -47,7 +49,7 @@ class GuestSessions {
   void Import(const wire::GuestSessions& input);
 
  private:
-  using Session = wire::GuestSessions::Session;
+  using Session = GuestSessionTable::Session;
 
   struct Call {
     v1::GuestCall request;
@@ -63,19 +65,14 @@ class GuestSessions {
   };
 
   std::optional<absl::StatusOr<v1::GuestReply>> ServeCall(Call& call, TimePoint now);
-  // `session` is the client's entry in active_, or its end.
-  std::optional<absl::StatusOr<v1::GuestReply>> ExecuteCall(Call& call,
-                                                            std::list<Session>::iterator session,
+  std::optional<absl::StatusOr<v1::GuestReply>> ExecuteCall(Call& call, Session& session,
                                                             TimePoint now);
-  void StoreSession(Session session);
-  void EndSession(std::list<Session>::iterator session);
+  TimePoint GetTime() const { return domain_.GetEndpoint().GetContext().timers.Now(); }
 
   Domain& domain_;
   Counters& counters_;
   std::list<Call> calls_;
-  // Each from the least recently used to the most.
-  std::list<Session> active_;
-  std::list<Session> ended_;
+  GuestSessionTable table_;
   PeerNames names_;
 };
 

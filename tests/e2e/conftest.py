@@ -1,11 +1,14 @@
 """Cluster fixtures. CUTOVER_BIN_DIRECTORY selects the binaries."""
 
 import contextlib
+import importlib
+import shutil
+import sys
 
 import pytest
 
 from bench_harness import BenchRun
-from harness import Cluster, stop_process
+from harness import SOURCE_DIRECTORY, Cluster, run_program, stop_process
 
 # Hosts r0h0, r0h1, r1h0 and r1h1, and the etcd member etcd0.
 DEFAULT_ARGUMENTS = ("--racks", 2, "--hosts-per-rack", 2, "--directory-members", 1)
@@ -39,6 +42,23 @@ def shared_cluster(module_cluster):
     for vm in module_cluster.run_json("vm", "list"):
         module_cluster.run("vm", "destroy", vm["name"])
     module_cluster.run("host", "uncordon", "r0h0", "r0h1", "r1h0", "r1h1")
+
+
+@pytest.fixture(scope="session")
+def library_directory(tmp_path_factory):
+    """The built client. It is built from a copy, since setuptools writes beside setup.py."""
+    root = tmp_path_factory.mktemp("client")
+    for part in ("clients/python", "proto"):
+        shutil.copytree(SOURCE_DIRECTORY / part, root / part)
+    run_program(["env", "-C", root / "clients/python", sys.executable, "setup.py", "build",
+                 "--build-lib", root / "library"])
+    return root / "library"
+
+
+@pytest.fixture
+def api(library_directory, monkeypatch):
+    monkeypatch.syspath_prepend(library_directory)
+    return importlib.import_module("cutover_client")
 
 
 @pytest.fixture

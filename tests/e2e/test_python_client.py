@@ -2,7 +2,6 @@
 
 import importlib
 import os
-import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -13,23 +12,6 @@ from harness import (CUTOVER, SOURCE_DIRECTORY, TIMEOUT_SECONDS, fill_memory, re
                      run_program, wait_until)
 
 CLIENT_DIRECTORY = SOURCE_DIRECTORY / "clients/python"
-
-
-@pytest.fixture(scope="module")
-def library_directory(tmp_path_factory):
-    """The built client. It is built from a copy, since setuptools writes beside setup.py."""
-    root = tmp_path_factory.mktemp("client")
-    for part in ("clients/python", "proto"):
-        shutil.copytree(SOURCE_DIRECTORY / part, root / part)
-    run_program(["env", "-C", root / "clients/python", sys.executable, "setup.py", "build",
-                 "--build-lib", root / "library"])
-    return root / "library"
-
-
-@pytest.fixture
-def api(library_directory, monkeypatch):
-    monkeypatch.syspath_prepend(library_directory)
-    return importlib.import_module("cutover_client")
 
 
 def test_client_controls_a_drain_after_its_first_endpoint_dies(api, cluster):

@@ -7,9 +7,18 @@ from typing import Any
 
 import grpc
 
+from cutover_client.credentials import (
+    Credentials,
+    has_expired,
+    read_credentials,
+    reload_credentials,
+)
+
 RETRYABLE_CODES = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED)
 FIRST_ATTEMPT_TIMEOUT_SECONDS = 2.0
 RETRY_INTERVAL_SECONDS = 0.05
+# Less than the age at which a host closes a connection to replace its keys.
+MAX_CHANNEL_AGE_SECONDS = 75.0
 CHANNEL_OPTIONS = (("grpc.max_receive_message_length", 16 << 20), ("grpc.enable_http_proxy", 0))
 
 
@@ -28,6 +37,8 @@ class Connection:
         self._directory = cluster_directory
         self._timeout_seconds = timeout_seconds
         self._endpoint_index = 0
+        self._channel_expiry = 0.0
+        self._credentials: Credentials | None = None
         self._channel = self._open_channel()
 
     def close(self) -> None:
@@ -38,6 +49,7 @@ class Connection:
         deadline = time.monotonic() + self._timeout_seconds
         attempt_timeout_seconds = FIRST_ATTEMPT_TIMEOUT_SECONDS
         while True:
+            self._refresh_channel()
             invoke = self._channel.unary_unary(
                 f"/cutover.v1.{method}", type(request).SerializeToString, reply_type.FromString
             )
@@ -45,6 +57,8 @@ class Connection:
                 remaining_seconds = deadline - time.monotonic()
                 return invoke(request, timeout=min(attempt_timeout_seconds, remaining_seconds))
             except grpc.RpcError as error:
+                if error.code() == grpc.StatusCode.UNAVAILABLE:
+                    self._check_expiry()
                 if error.code() not in RETRYABLE_CODES or time.monotonic() >= deadline:
                     raise CutoverError(error.code().name, error.details()) from None
                 if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
@@ -54,7 +68,21 @@ class Connection:
             self._channel.close()
             self._channel = self._open_channel()
 
+    def _refresh_channel(self) -> None:
+        renewed = self._credentials and reload_credentials(self._directory, self._credentials)
+        if renewed != self._credentials or time.monotonic() >= self._channel_expiry:
+            self._credentials = renewed
+            self._channel.close()
+            self._channel = self._open_channel()
+
+    def _check_expiry(self) -> None:
+        """gRPC reports a refused certificate like a host that is down."""
+        if self._credentials is not None and has_expired(self._directory):
+            message = f"{self._directory / 'client.crt'}: a certificate of its chain has expired"
+            raise CutoverError("UNAUTHENTICATED", message) from None
+
     def _open_channel(self) -> Any:
+        self._channel_expiry = time.monotonic() + MAX_CHANNEL_AGE_SECONDS
         # The file is read each time, since a restarted host may have a new port.
         config_path = self._directory / "client.toml"
         config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
@@ -64,9 +92,8 @@ class Connection:
         endpoint = endpoints[self._endpoint_index % len(endpoints)]
         if not config.get("tls", True):
             return grpc.insecure_channel(endpoint, CHANNEL_OPTIONS)
+        self._credentials = self._credentials or read_credentials(self._directory)
         credentials = grpc.ssl_channel_credentials(
-            root_certificates=(self._directory / "ca.crt").read_bytes(),
-            private_key=(self._directory / "client.key").read_bytes(),
-            certificate_chain=(self._directory / "client.crt").read_bytes(),
+            self._credentials.ca_pem, self._credentials.key_pem, self._credentials.certificate_pem
         )
         return grpc.secure_channel(endpoint, credentials, CHANNEL_OPTIONS)

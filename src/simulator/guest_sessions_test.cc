@@ -1,0 +1,101 @@
+// No API call runs twice, however many clients a VM has.
+#include "simulator/transcript_test.h"
+#include "vm/guest_session_table.h"
+
+namespace cutover::simulator {
+namespace {
+
+using Replies = std::vector<absl::StatusOr<v1::GuestReply>>;
+
+class GuestSessionsTest : public TranscriptTest {
+ protected:
+  static constexpr uint64_t kFirstClient = 1000;
+  static constexpr uint64_t kBatchSize = 1024;
+
+  // Makes `call` as each of `client_count` clients.
+  Replies CallAs(uint64_t first_client, uint64_t client_count, uint64_t sequence,
+                 v1::GuestCall call) {
+    Replies replies(client_count);
+    VirtualHost& host = *FindOwner(guest_);
+    host.GetProcess().Post([&] {
+      call.set_sequence(sequence);
+      for (uint64_t index = 0; index < client_count; ++index) {
+        call.set_client_id(first_client + index);
+        host.GetCore().CallGuest(
+            guest_, call, peer_, [&replies, index](const auto& reply) { replies[index] = reply; },
+            nullptr);
+      }
+    });
+    RunFor(100ms);
+    return replies;
+  }
+
+  absl::StatusOr<v1::GuestReply> AllocatePortAs(uint64_t client, uint64_t sequence) {
+    return CallAs(client, 1, sequence, calls::AllocatePort(peer_).call).front();
+  }
+
+  // Returns how many of kMaxGuestSessions new clients were refused.
+  size_t FillTable(uint64_t first_client) {
+    size_t refused_count = 0;
+    for (uint64_t offset = 0; offset < kMaxGuestSessions; offset += kBatchSize) {
+      refused_count += std::ranges::count_if(
+          CallAs(first_client + offset, kBatchSize, 1, calls::TakePending().call),
+          [](const auto& reply) { return absl::IsResourceExhausted(reply.status()); });
+    }
+    return refused_count;
+  }
+
+  void MoveGuest(uint32_t host) {
+    ASSERT_THAT(Await(StartMigration(guest_, host)), IsCompleted());
+    ASSERT_EQ(WaitForOwner(guest_), host);
+  }
+};
+
+TEST_F(GuestSessionsTest, FullTableRefusesNewClientsAndAnswersRepeatsAfterAMigration) {
+  const uint32_t port = AllocatePortAs(kFirstClient, 1)->port();
+  EXPECT_GT(FillTable(kFirstClient + 1), 0);
+  MoveGuest(kDestination);
+  EXPECT_TRUE(absl::IsResourceExhausted(AllocatePortAs(1'000'000, 1).status()));
+  EXPECT_EQ(AllocatePortAs(kFirstClient, 1)->port(), port);
+  EXPECT_EQ(AllocatePortAs(kFirstClient, 2)->port(), port + 1);
+
+  v1::GuestCall end_session;
+  end_session.set_operation(v1::GuestCall::END_SESSION);
+  CallAs(kFirstClient, 1, 3, end_session);
+  EXPECT_EQ(AllocatePortAs(1'000'000, 1)->port(), port + 2);
+}
+
+TEST_F(GuestSessionsTest, RepeatByAForgottenClientDoesNotRun) {
+  AllocatePortAs(kFirstClient, 1).IgnoreError();
+  const uint32_t port = AllocatePortAs(kFirstClient, 2)->port();
+  FillTable(kFirstClient + 1);
+  RunFor(kGuestSessionRetention / 2);
+  MoveGuest(kDestination);
+  RunFor(kGuestSessionRetention / 2);
+  EXPECT_EQ(FillTable(1'000'000), 0);
+  RunFor(kGuestSessionRetention);
+
+  const v1::GuestReply reply = AllocatePortAs(kFirstClient, 2).value();
+  EXPECT_EQ(reply.error(), "outcome_unknown");
+  EXPECT_TRUE(reply.is_session_forgotten());
+  EXPECT_EQ(AllocatePortAs(kFirstClient, 3)->port(), port + 1);
+}
+
+TEST_F(GuestSessionsTest, RefusesAReadWhoseReplyCannotBeStored) {
+  v1::GuestCall read;
+  read.set_operation(v1::GuestCall::READ_GRANT);
+  read.set_handle(
+      Call(guest_, calls::Map(peer_, Call(peer_, calls::Grant(guest_, 0)).ref())).handle());
+  read.set_length(kPageSize);
+  constexpr uint64_t kStoredCount = kMaxStoredReplyBytes / kPageSize;
+  for (uint64_t offset = 0; offset < kStoredCount; offset += 128) {
+    for (const auto& reply : CallAs(kFirstClient + offset, 128, 1, read)) {
+      ASSERT_EQ(reply.value().data().size(), kPageSize);
+    }
+  }
+  EXPECT_TRUE(absl::IsResourceExhausted(CallAs(1'000'000, 1, 1, read).front().status()));
+  EXPECT_EQ(CallAs(kFirstClient, 1, 2, read).front().status(), absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace cutover::simulator

@@ -1,0 +1,175 @@
+#include "vm/guest_session_table.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "vm/guest_call.h"
+
+namespace cutover {
+namespace {
+
+// Version 0.4.0 keeps as many, so in the state of either version a full list means that sessions
+// may have been forgotten.
+constexpr size_t kMaxEndedSessions = 256;
+// Above this, expired sessions end early, since each cut carries their replies.
+constexpr size_t kTargetReplyBytes = size_t{1} << 20;
+
+size_t GetReplyBytes(const GuestSessionTable::Result& result) {
+  if (!result.reply) return result.operation == v1::GuestCall::READ_GRANT ? kPageSize : 0;
+  return result.reply->data().size() + (result.reply->ports_size() * sizeof(PortNumber));
+}
+
+wire::GuestSessions::Session EncodeSession(const GuestSessionTable::Session& session) {
+  wire::GuestSessions::Session entry;
+  entry.set_client_id(session.client_id);
+  entry.set_sequence(session.last_sequence);
+  if (session.results.empty()) return entry;
+  const GuestSessionTable::Result& last = session.results.back();
+  entry.set_operation(last.operation);
+  if (last.reply.has_value()) *entry.mutable_reply() = *last.reply;
+  return entry;
+}
+
+v1::GuestReply MakeForgottenReply() {
+  v1::GuestReply reply = MakeUnknownOutcomeReply(
+      "the VM has forgotten this client, so it cannot tell whether an earlier copy of the call "
+      "ran");
+  reply.set_is_session_forgotten(true);
+  return reply;
+}
+
+}  // namespace
+
+GuestSessionTable::Result* GuestSessionTable::Session::FindResult(uint64_t sequence) {
+  if (sequence > last_sequence || last_sequence - sequence >= results.size()) return nullptr;
+  return &results[results.size() - 1 - (last_sequence - sequence)];
+}
+
+GuestSessionTable::Session* GuestSessionTable::FindSession(uint64_t client_id) {
+  const auto found = sessions_by_client_.find(client_id);
+  return found == sessions_by_client_.end() ? nullptr : &*found->second;
+}
+
+absl::StatusOr<GuestSessionTable::Session*> GuestSessionTable::UseSession(uint64_t client_id,
+                                                                          uint64_t sequence,
+                                                                          TimePoint now) {
+  if (const auto found = sessions_by_client_.find(client_id); found != sessions_by_client_.end()) {
+    sessions_.splice(sessions_.end(), sessions_, found->second);
+    sessions_.back().last_use_time = now;
+    if (reply_bytes_ > kTargetReplyBytes) EndExpiredSessions(now);
+    return &sessions_.back();
+  }
+  EndExpiredSessions(now);
+  if (sessions_.size() >= kMaxGuestSessions) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the VM has {} client sessions, which is the limit; end unused ones with END_SESSION",
+        kMaxGuestSessions));
+  }
+  Session& session = AddSession(client_id, now);
+  const auto ended =
+      std::find_if(ended_sessions_.rbegin(), ended_sessions_.rend(),
+                   [&](const EndedSession& candidate) { return candidate.client_id == client_id; });
+  if (ended != ended_sessions_.rend()) {
+    session.last_sequence = ended->last_sequence;
+  } else if (sequence > 1 && ended_sessions_.size() >= kMaxEndedSessions) {
+    AddResult(session, sequence, {.reply = MakeForgottenReply()});
+  }
+  return &session;
+}
+
+GuestSessionTable::Session& GuestSessionTable::AddSession(uint64_t client_id,
+                                                          TimePoint last_use_time) {
+  sessions_by_client_[client_id] =
+      sessions_.insert(sessions_.end(), {.client_id = client_id, .last_use_time = last_use_time});
+  return sessions_.back();
+}
+
+void GuestSessionTable::EndExpiredSessions(TimePoint now) {
+  while ((sessions_.size() >= kMaxGuestSessions || reply_bytes_ > kTargetReplyBytes) &&
+         now - sessions_.front().last_use_time >= kGuestSessionRetention) {
+    EndSession(sessions_.front().client_id);
+  }
+}
+
+void GuestSessionTable::EndSession(uint64_t client_id) {
+  const auto entry = sessions_by_client_.extract(client_id);
+  if (entry.empty()) return;
+  Session& session = *entry.mapped();
+  ReleaseResults(session, session.last_sequence);
+  ended_sessions_.push_back({client_id, session.last_sequence});
+  if (ended_sessions_.size() > kMaxEndedSessions) ended_sessions_.pop_front();
+  sessions_.erase(entry.mapped());
+}
+
+absl::Status GuestSessionTable::CheckReplyCapacity(v1::GuestCall::Operation operation) const {
+  const bool has_data =
+      operation == v1::GuestCall::READ_GRANT || operation == v1::GuestCall::TAKE_PENDING;
+  if (!has_data || reply_bytes_ < kMaxStoredReplyBytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("the VM stores {} bytes of replies for its clients, and the limit is {}",
+                  reply_bytes_, kMaxStoredReplyBytes));
+}
+
+void GuestSessionTable::AddResult(Session& session, uint64_t sequence, Result result) {
+  if (sequence != session.last_sequence + 1) ReleaseResults(session, session.last_sequence);
+  session.last_sequence = sequence;
+  reply_bytes_ += GetReplyBytes(result);
+  session.results.push_back(std::move(result));
+}
+
+void GuestSessionTable::SetReply(Result& result, v1::GuestReply reply) {
+  reply_bytes_ -= GetReplyBytes(result);
+  result.reply = std::move(reply);
+  reply_bytes_ += GetReplyBytes(result);
+}
+
+void GuestSessionTable::ReleaseResults(Session& session, uint64_t sequence) {
+  const uint64_t kept_count = session.last_sequence - std::min(sequence, session.last_sequence);
+  while (session.results.size() > kept_count) {
+    reply_bytes_ -= GetReplyBytes(session.results.front());
+    session.results.pop_front();
+  }
+}
+
+void GuestSessionTable::VisitSessionsWithData(
+    const std::function<void(const wire::GuestSessions::Session&)>& visit) const {
+  if (reply_bytes_ == 0) return;
+  for (const Session& session : sessions_) {
+    if (!session.results.empty() && GetReplyBytes(session.results.back()) > 0)
+      visit(EncodeSession(session));
+  }
+}
+
+void GuestSessionTable::Export(wire::GuestSessions& output, TimePoint now) const {
+  for (const Session& session : sessions_) {
+    wire::GuestSessions::Session& entry = *output.add_active() = EncodeSession(session);
+    entry.set_idle_seconds((now - session.last_use_time) / 1s);
+  }
+  for (const EndedSession& session : ended_sessions_) {
+    wire::GuestSessions::Session& entry = *output.add_ended();
+    entry.set_client_id(session.client_id);
+    entry.set_sequence(session.last_sequence);
+  }
+}
+
+void GuestSessionTable::Import(const wire::GuestSessions& input, TimePoint now) {
+  for (const wire::GuestSessions::Session& entry : input.active()) {
+    if (sessions_by_client_.contains(entry.client_id())) continue;
+    const Duration idle_time =
+        std::min<Duration>(entry.idle_seconds() * 1s, kGuestSessionRetention);
+    Session& session = AddSession(entry.client_id(), now - idle_time);
+    if (entry.has_reply()) {
+      AddResult(session, entry.sequence(), {entry.operation(), entry.reply()});
+    } else if (entry.operation() != v1::GuestCall::OPERATION_UNSPECIFIED) {
+      AddResult(session, entry.sequence(), {entry.operation()});
+    }
+    session.last_sequence = entry.sequence();
+  }
+  for (const wire::GuestSessions::Session& entry : input.ended()) {
+    ended_sessions_.push_back({entry.client_id(), entry.sequence()});
+  }
+}
+
+}  // namespace cutover

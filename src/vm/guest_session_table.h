@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/statusor.h>
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <optional>
+
+#include "base/clock.h"
+#include "cutover/internal/wire.pb.h"
+
+namespace cutover {
+
+inline constexpr size_t kMaxGuestSessions = 16384;
+inline constexpr size_t kMaxStoredReplyBytes = size_t{16} << 20;
+// A session that its client has not ended is kept for at least this long after its last use.
+inline constexpr Duration kGuestSessionRetention = std::chrono::minutes(5);
+
+// What a VM remembers of its API clients' calls. It migrates with the VM. When it is full it
+// refuses new work, and never drops a session that is in use (journal/guest-client.md).
+class GuestSessionTable {
+ public:
+  struct Result {
+    v1::GuestCall::Operation operation{};
+    // Empty while the call waits for another VM.
+    std::optional<v1::GuestReply> reply;
+  };
+
+  struct Session {
+    uint64_t client_id = 0;
+    // No call up to this one may run again.
+    uint64_t last_sequence = 0;
+    // Those of the consecutive calls that end with `last_sequence`.
+    std::deque<Result> results;
+    TimePoint last_use_time;
+
+    // Null if the call has not started, or its result was released.
+    Result* FindResult(uint64_t sequence);
+  };
+
+  Session* FindSession(uint64_t client_id);
+
+  // Finds or creates the session for the call `sequence` of a client. ResourceExhausted if the
+  // table is full. If that call may have run in a forgotten session, it gets a result that says so.
+  absl::StatusOr<Session*> UseSession(uint64_t client_id, uint64_t sequence, TimePoint now);
+  void EndSession(uint64_t client_id);
+
+  // ResourceExhausted if there is no room for the reply of `operation`.
+  absl::Status CheckReplyCapacity(v1::GuestCall::Operation operation) const;
+  // `sequence` must be above the session's last.
+  void AddResult(Session& session, uint64_t sequence, Result result);
+  void SetReply(Result& result, v1::GuestReply reply);
+  // Frees the results of the calls up to `sequence`.
+  void ReleaseResults(Session& session, uint64_t sequence);
+
+  void VisitSessionsWithData(
+      const std::function<void(const wire::GuestSessions::Session&)>& visit) const;
+  void Export(wire::GuestSessions& output, TimePoint now) const;
+  void Import(const wire::GuestSessions& input, TimePoint now);
+
+ private:
+  struct EndedSession {
+    uint64_t client_id = 0;
+    uint64_t last_sequence = 0;
+  };
+
+  Session& AddSession(uint64_t client_id, TimePoint last_use_time);
+  void EndExpiredSessions(TimePoint now);
+
+  // Each from the least recently used to the most.
+  std::list<Session> sessions_;
+  std::list<EndedSession> ended_sessions_;
+  absl::flat_hash_map<uint64_t, std::list<Session>::iterator> sessions_by_client_;
+  size_t reply_bytes_ = 0;
+};
+
+}  // namespace cutover

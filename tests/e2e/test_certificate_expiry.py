@@ -1,0 +1,122 @@
+"""An expired client certificate loses its access at once, and a renewed one is picked up."""
+
+import shutil
+import time
+
+import grpc
+import pytest
+from grpc.experimental import session_cache
+
+from harness import TIMEOUT_SECONDS, Guest, run_program
+
+LIFETIME_SECONDS = 5
+CA_CONFIG = """
+[ca]
+default_ca = test
+[test]
+database = index.txt
+new_certs_dir = .
+rand_serial = yes
+default_md = sha256
+copy_extensions = copy
+policy = policy
+[policy]
+commonName = supplied
+"""
+OPERATOR_EXTENSION = "subjectAltName=URI:cutover://operator/temporary"
+
+
+def issue_certificate(directory, name, issuer, extension, expiry):
+    """Write NAME.crt and NAME.key. `issuer` is the path of the CA's files, without a suffix."""
+    (directory / "ca.cnf").write_text(CA_CONFIG)
+    (directory / "index.txt").write_text("")
+    openssl = ["env", "-C", directory, "openssl"]
+    run_program([*openssl, "req", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+                 "-subj", f"/CN={name}", "-addext", extension, "-keyout", f"{name}.key",
+                 "-out", "request.pem"])
+    run_program([*openssl, "ca", "-batch", "-notext", "-config", "ca.cnf", "-in", "request.pem",
+                 "-cert", f"{issuer}.crt", "-keyfile", f"{issuer}.key", "-out", f"{name}.crt",
+                 "-enddate", time.strftime("%y%m%d%H%M%SZ", time.gmtime(expiry))])
+
+
+class Operator:
+    """A cluster directory whose operator certificate, or its issuer, is about to expire."""
+
+    def __init__(self, cluster, directory, expiring_certificate="leaf"):
+        self.directory, self.authority = directory, cluster.directory / "ca"
+        directory.mkdir(exist_ok=True)
+        for name in ("ca.crt", "client.toml"):
+            shutil.copy(cluster.directory / name, directory)
+        self.expiry = int(time.time()) + LIFETIME_SECONDS
+        if expiring_certificate == "leaf":
+            issue_certificate(directory, "client", self.authority, OPERATOR_EXTENSION, self.expiry)
+            return
+        issue_certificate(directory, "issuer", self.authority, "basicConstraints=CA:TRUE",
+                          self.expiry)
+        issue_certificate(directory, "client", "issuer", OPERATOR_EXTENSION, self.expiry + 3600)
+        with (directory / "client.crt").open("a") as chain:
+            chain.write((directory / "issuer.crt").read_text())
+
+    def renew_certificate(self):
+        issue_certificate(self.directory, "client", self.authority, OPERATOR_EXTENSION,
+                          self.expiry + 3600)
+
+    def wait_for_expiry(self):
+        time.sleep(max(self.expiry + 1 - time.time(), 0))
+
+
+class ResumingClient:
+    """Keeps one connection open, and resumes its TLS session on each new one."""
+
+    def __init__(self, address, directory):
+        self.address = address
+        self.credentials = grpc.ssl_channel_credentials(
+            *((directory / name).read_bytes() for name in ("ca.crt", "client.key", "client.crt")))
+        self.options = [("grpc.ssl_session_cache", session_cache.ssl_session_cache_lru(4)),
+                        ("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_pool", 1)]
+        self.channel = grpc.secure_channel(address, self.credentials, self.options)
+
+    def get_status_codes(self):
+        """Call on the open connection and on a new one."""
+        with grpc.secure_channel(self.address, self.credentials, self.options) as resumed:
+            return [channel.unary_unary("/cutover.v1.Cutover/ListHosts").future(
+                b"", timeout=TIMEOUT_SECONDS).code() for channel in (self.channel, resumed)]
+
+
+def test_expired_chain_is_refused_on_open_and_resumed_connections(shared_cluster, tmp_path):
+    address = shared_cluster.get_addresses("r0h0")["api_address"]
+    clients = []
+    for expiring_certificate in ("leaf", "issuer"):
+        operator = Operator(shared_cluster, tmp_path / expiring_certificate, expiring_certificate)
+        clients.append(ResumingClient(address, operator.directory))
+        assert clients[-1].get_status_codes() == [grpc.StatusCode.OK] * 2
+    operator.wait_for_expiry()
+    for client in clients:
+        # A full handshake would fail with UNAVAILABLE, so the second code shows a resumption.
+        assert client.get_status_codes() == [grpc.StatusCode.UNAUTHENTICATED] * 2
+        client.channel.close()
+
+
+def test_running_clients_report_expiry_and_reload_a_renewal(api, shared_cluster, tmp_path):
+    shared_cluster.create_vm("web", "r0h0")
+    operator = Operator(shared_cluster, tmp_path)
+    guests = [Guest(shared_cluster.spawn("guest", "web", "--cluster", tmp_path)) for _ in range(2)]
+    with api.Client(tmp_path) as client, api.Client(tmp_path) as idle_client:
+        for guest in guests:
+            guest.call("write_memory", address=0, hex="01")
+        assert client.list_vms() == idle_client.list_vms()
+
+        operator.wait_for_expiry()
+        reply = guests[0].request("write_memory", address=0, hex="02")
+        assert reply["error"] == "host_error" and "expired" in reply["message"]
+        with api.Client(tmp_path) as new_client:
+            for expired_client in (client, new_client):
+                with pytest.raises(api.CutoverError, match="expired") as error:
+                    expired_client.list_vms()
+                assert error.value.code == "UNAUTHENTICATED"
+
+        operator.renew_certificate()
+        shared_cluster.run("migrate", "web", "--to", "r1h1")
+        for guest in guests:
+            assert guest.call("read_memory", address=0, length=1)["hex"] == "01"
+        assert [vm.name for vm in client.list_vms() + idle_client.list_vms()] == ["web"] * 2
