@@ -37,6 +37,31 @@ backup, whose VMs were drained away and are not yet repaired by their new owners
 as lost for a moment, and peers act on that for good. A stale host record is therefore replaced 15 s
 later. A missing one is written at once, since it fences nothing that is recorded.
 
+## Three faults of 0.4.0
+
+Each was reproduced on a local cluster that followed the documented procedure. The options were weighed, not measured.
+
+**An erased intent.** A pre-copy outlasted the restore, and its settle found no attempt and did nothing. `migrate` exited with 0,
+and the source became safe to reboot while the record still named it. A settle is requested only once the destination is the
+owner, so it now writes over any record that is behind, as a repair does. A commit must not: the source's abort may have won
+before the restore. A source also keeps an attempt open until the record has reached it.
+
+**Namesakes.** A VM was destroyed after the backup and its name reused, so two records had the name. `vm destroy` took the live one.
+
+| option | verdict |
+| --- | --- |
+| The repair destroys the record whose name it takes | That VM may have been created after the restore and be running. Only clocks could tell |
+| Each host removes the records that name it wrongly | A scan of all VMs per host and reconnection, and the VM may only have moved |
+| `vm destroy` prefers the lost one | A repeated command destroys the live one, and so does one before the stale record is lost |
+| The repair notes the namesake, and `vm destroy` needs an id | Chosen. A destruction also frees the name only if the VM has it |
+
+**A second daemon.** It waited behind a live host, then proved the backup's older predecessor dead and fenced the live one. A daemon
+now remembers the highest incarnation that it has seen. For one that starts after the restore, each running daemon holds an abstract
+Unix socket whose name has its incarnation; a lock would not do, since the successor of a paused and fenced daemon must start.
+A host that reboots during the restore would fence its predecessor before the VMs that left it are repaired, so a daemon that
+saw an outage waits 8 s. A duplicate on another machine that starts in the 4 s between a restore and the repair of a missing or
+fenced record has none of these signs.
+
 ## What is left to the operator
 
 A forgotten decision cannot be recovered from one side. If a source is still sealed and cut off from a

@@ -42,6 +42,7 @@ enum class Mutation : uint8_t {
   kConfirmWhileReclaiming,
   kNoReclaim,
   kUnknownResultIsSuccess,
+  kAnswerBeforeRecord,
   // State that a host has forgotten.
   kTrustForgottenAttempts,
   kTrustForgottenPeers,

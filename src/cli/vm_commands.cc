@@ -1,7 +1,9 @@
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <set>
 
 #include "base/check.h"
@@ -34,6 +36,11 @@ struct CreateArguments {
 struct VmFilter {
   HostFilter hosts;
   std::vector<std::string> states;
+};
+
+struct DestroyArguments {
+  std::string name;
+  std::optional<std::string> id;
 };
 
 ordered_json FormatVm(const v1::VmInfo& vm) {
@@ -123,8 +130,15 @@ absl::StatusOr<int> RunShow(ClusterClient& client, const std::string& name, bool
   return PrintVm(GetVm(client, name), is_json);
 }
 
-absl::StatusOr<int> RunDestroy(ClusterClient& client, const std::string& name, bool is_json) {
-  CUTOVER_RETURN_IF_ERROR(DestroyVm(client, name));
+absl::StatusOr<int> RunDestroy(ClusterClient& client, const DestroyArguments& arguments,
+                               bool is_json) {
+  const std::string& name = arguments.name;
+  uint64_t id = 0;
+  if (arguments.id && (!absl::SimpleHexAtoi(*arguments.id, &id) || id == 0)) {
+    return absl::InvalidArgumentError(
+        fmt::format("--id: '{}' is not a 64-bit hexadecimal number above 0", *arguments.id));
+  }
+  CUTOVER_RETURN_IF_ERROR(DestroyVm(client, name, id));
   if (is_json) {
     PrintJson({{"name", name}, {"destroyed", true}});
   } else {
@@ -190,6 +204,20 @@ void AddListCommand(CommandTree& tree, CLI::App& group) {
       ->transform(CLI::IsMember({"running", "migrating", "suspended", "lost"}, CLI::ignore_case));
 }
 
+void AddDestroyCommand(CommandTree& tree, CLI::App& group) {
+  auto arguments = std::make_shared<DestroyArguments>();
+  CLI::App& command = tree.AddCommand(
+      group, {"destroy", "Destroy a VM, or free the name of a lost one", "cutover vm destroy web"},
+      WithCluster([arguments](ClusterClient& client, bool is_json) {
+        return RunDestroy(client, *arguments, is_json);
+      }));
+  command.add_option("NAME", arguments->name, "Name of the VM")->required();
+  command
+      .add_option("--id", arguments->id,
+                  "Selects one of several VMs that have NAME after a restore of etcd")
+      ->type_name("ID");
+}
+
 void AddNamedCommand(CommandTree& tree, CLI::App& group, const CommandSpec& spec,
                      absl::StatusOr<int> (*run)(ClusterClient&, const std::string&, bool)) {
   auto name = std::make_shared<std::string>();
@@ -209,10 +237,7 @@ void AddVmCommands(CommandTree& tree) {
   AddListCommand(tree, group);
   AddNamedCommand(tree, group, {"show", "Show a VM's host, epoch and state", "cutover vm show web"},
                   RunShow);
-  AddNamedCommand(
-      tree, group,
-      {"destroy", "Destroy a VM, or free the name of a lost one", "cutover vm destroy web"},
-      RunDestroy);
+  AddDestroyCommand(tree, group);
   AddNamedCommand(tree, group,
                   {"history", "Show a VM's latest migration attempts", "cutover vm history web"},
                   RunHistory);

@@ -1,9 +1,9 @@
 #include "client/migrate_operation.h"
 
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <thread>
 
 #include "base/check.h"
@@ -19,8 +19,23 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kPollInterval = 20ms;
 // How long the source may be silent, or the record undecided, before the result counts as unknown.
 constexpr Duration kSilenceTimeout = 30s;
-// How long a known result waits for a directory that does not answer.
-constexpr Duration kRecordTimeout = 2s;
+// The same, after the call has failed, while no host shows an attempt.
+constexpr Duration kIdleTimeout = 2s;
+
+// False while the source can still reclaim the attempt that vm.host() and vm.epoch() show.
+bool IsOwnerFinal(const v1::VmInfo& vm) {
+  return vm.state() == v1::VmInfo::LOST || vm.source().empty() || vm.source() == vm.host();
+}
+
+MigrateResult ConvertRecordedAttempt(const v1::AttemptSummary& attempt) {
+  const bool has_moved = attempt.outcome() == v1::MIGRATION_OUTCOME_COMPLETED;
+  return {has_moved,
+          attempt.source(),
+          has_moved ? attempt.destination() : attempt.source(),
+          has_moved ? attempt.epoch() : attempt.epoch() + 1,
+          attempt.reason(),
+          attempt};
+}
 
 class MigrateOperation {
  public:
@@ -30,22 +45,19 @@ class MigrateOperation {
   absl::StatusOr<MigrateResult> Run();
 
  private:
-  enum class Activity : uint8_t {
-    kMayMove,
-    // The source has no attempt, but may still hold the request, or wait to try again.
-    kSourceIsIdle,
-    kEnded,
-  };
+  // Nullopt while the record may still come to give the result.
+  using Decision = std::optional<absl::StatusOr<MigrateResult>>;
 
   absl::Status FindSource();
   absl::StatusOr<v1::MigrateVmReply> CallSource();
-  bool IsRecordedAsMoved(const v1::VmInfo& vm) const;
-  void WaitForRecord(const v1::AttemptSummary& attempt);
-  absl::StatusOr<MigrateResult> WaitForResultWithoutSource(const absl::Status& cause);
-  Activity ProbeHosts(const v1::GetVmReply& record);
-  std::optional<absl::StatusOr<MigrateResult>> DecideWithoutSource(const std::string& cause);
-  absl::Status CreateUnknownResultError(const std::string& cause) const;
-  MigrateResult CreateFailure(std::string reason) const;
+  // `cause` says why the result is unknown if `decide` does not give one.
+  absl::StatusOr<MigrateResult> PollRecord(
+      const std::string& cause, const std::function<Decision(const v1::GetVmReply&)>& decide);
+  absl::StatusOr<MigrateResult> WaitForRecord(const v1::AttemptSummary& attempt);
+  absl::StatusOr<MigrateResult> WaitForResultWithoutSource(const absl::Status& error);
+  Decision DecideFromRecord(const v1::VmInfo& vm, const std::string& cause) const;
+  bool IsAttemptInProgress(const v1::GetVmReply& record);
+  MigrateResult CreateFailure(const v1::VmInfo& vm, std::string reason) const;
 
   ClusterClient& client_;
   VmLocator locator_;
@@ -61,33 +73,25 @@ absl::StatusOr<MigrateResult> MigrateOperation::Run() {
   while (true) {
     const absl::Status found = FindSource();
     if (absl::IsNotFound(found) || absl::IsInvalidArgument(found)) return found;
-    if (!found.ok()) return CreateFailure(std::string(found.message()));
+    if (!found.ok()) return CreateFailure(initial_, std::string(found.message()));
     const absl::StatusOr<v1::MigrateVmReply> reply = CallSource();
-    if (reply.ok()) {
-      const v1::AttemptSummary& attempt = reply->attempt();
-      WaitForRecord(attempt);
-      const bool has_moved = attempt.outcome() == v1::MIGRATION_OUTCOME_COMPLETED;
-      return MigrateResult{has_moved,
-                           attempt.source(),
-                           has_moved ? attempt.destination() : attempt.source(),
-                           has_moved ? attempt.epoch() : initial_.epoch(),
-                           attempt.reason(),
-                           attempt};
-    }
+    if (reply.ok() && reply->is_recorded()) return ConvertRecordedAttempt(reply->attempt());
+    if (reply.ok()) return WaitForRecord(reply->attempt());
     const absl::Status& error = reply.status();
     if (IsConnectionError(error)) return WaitForResultWithoutSource(error);
     if (absl::IsNotFound(error) || absl::IsInvalidArgument(error)) return error;
     if (!IsRetryable(error) || GetSteadyTime() >= deadline) {
-      return CreateFailure(std::string(error.message()));
+      return CreateFailure(initial_, std::string(error.message()));
     }
     std::this_thread::sleep_for(kPollInterval);
   }
 }
 
 absl::Status MigrateOperation::FindSource() {
-  const absl::StatusOr<v1::GetVmReply> record = locator_.ReadDirectory(kDefaultCallTimeout);
+  const absl::StatusOr<v1::GetVmReply> record = locator_.ReadRecord(kDefaultCallTimeout);
   if (!record.ok()) return record.status();
   initial_ = record->vm();
+  if (initial_.state() == v1::VmInfo::LOST) return absl::DataLossError(DescribeLoss(initial_));
   if (initial_.state() != v1::VmInfo::RUNNING) {
     return absl::FailedPreconditionError(fmt::format("it is already migrating from {} to {}",
                                                      initial_.source(), initial_.destination()));
@@ -108,106 +112,112 @@ absl::StatusOr<v1::MigrateVmReply> MigrateOperation::CallSource() {
   request.set_destination(options_.destination);
   request.set_require_peers(options_.require_peers);
   request.set_max_epoch(source_epoch_);
-  TimePoint last_answer_time = GetSteadyTime();
+  TimePoint last_activity_time = GetSteadyTime();
   const auto should_stop_waiting = [&] {
-    if (locator_.AskHost(source_address_, kProbeTimeout).ok()) {
-      last_answer_time = GetSteadyTime();
-      return false;
+    const auto local = locator_.AskHost(source_address_, kProbeTimeout);
+    if (!local.ok()) {
+      const absl::StatusOr<v1::GetVmReply> record = locator_.ReadRecord(kProbeTimeout);
+      if (record.ok() ? DecideFromRecord(record->vm(), "").has_value()
+                      : !IsRetryable(record.status())) {
+        return true;
+      }
+    } else if (local->presence() == v1::VM_PRESENCE_OUTGOING ||
+               local->presence() == v1::VM_PRESENCE_SEALED) {
+      last_activity_time = GetSteadyTime();
     }
-    const absl::StatusOr<v1::GetVmReply> record = locator_.ReadDirectory(kProbeTimeout);
-    return (record.ok() ? IsRecordedAsMoved(record->vm()) : !IsRetryable(record.status())) ||
-           GetSteadyTime() - last_answer_time >= kSilenceTimeout;
+    return GetSteadyTime() - last_activity_time >= kSilenceTimeout;
   };
   return client_.GetRpc().Call<v1::MigrateVmReply>(source_address_, request, kCallTimeout,
                                                    should_stop_waiting, kProbeInterval);
 }
 
-bool MigrateOperation::IsRecordedAsMoved(const v1::VmInfo& vm) const {
-  // The source can still reclaim an attempt that is committed but not settled.
-  const std::string& settled_host = vm.source().empty() ? vm.host() : vm.source();
-  return settled_host != initial_.host();
-}
-
-// Lets the caller's next command see the result. If the host that would record it has died, the
-// other one does so, which takes as long as that host is slow or paused.
-void MigrateOperation::WaitForRecord(const v1::AttemptSummary& attempt) {
+absl::StatusOr<MigrateResult> MigrateOperation::PollRecord(
+    const std::string& cause, const std::function<Decision(const v1::GetVmReply&)>& decide) {
   const TimePoint deadline = GetSteadyTime() + kSilenceTimeout;
+  absl::StatusOr<v1::GetVmReply> record;
   for (Duration delay = 1ms; GetSteadyTime() < deadline;
        delay = std::min(2 * delay, kPollInterval)) {
-    const absl::StatusOr<v1::GetVmReply> record = locator_.ReadDirectory(kRecordTimeout);
-    if (!record.ok()) return;
-    const v1::VmInfo& vm = record->vm();
-    if (vm.state() == v1::VmInfo::RUNNING || vm.source() != attempt.source() ||
-        vm.epoch() > attempt.epoch()) {
-      initial_.set_epoch(vm.epoch());
-      return;
+    record = locator_.ReadRecord(kDefaultCallTimeout);
+    if (record.ok()) {
+      if (Decision decision = decide(*record)) return *std::move(decision);
+    } else if (!IsRetryable(record.status())) {
+      break;
     }
     std::this_thread::sleep_for(delay);
   }
+  return CreateUnknownResultError(
+      locator_.GetName(),
+      record.ok() ? cause
+                  : fmt::format("{}, and {}", cause, std::string(record.status().message())));
+}
+
+// A 0.4.0 source replies before the directory has recorded the result.
+absl::StatusOr<MigrateResult> MigrateOperation::WaitForRecord(const v1::AttemptSummary& attempt) {
+  const std::string cause = fmt::format(
+      "the directory has not shown the end of the attempt with epoch {}", attempt.epoch());
+  return PollRecord(cause, [&](const v1::GetVmReply& record) -> Decision {
+    const v1::VmInfo& vm = record.vm();
+    const MigrateResult result = ConvertRecordedAttempt(attempt);
+    if (vm.epoch() > attempt.epoch() + 1 || (vm.epoch() == result.epoch && IsOwnerFinal(vm))) {
+      return result;
+    }
+    if (vm.state() == v1::VmInfo::LOST) return CreateFailure(vm, DescribeLoss(vm));
+    return std::nullopt;
+  });
 }
 
 absl::StatusOr<MigrateResult> MigrateOperation::WaitForResultWithoutSource(
-    const absl::Status& cause) {
-  const std::string reason = fmt::format("source {} failed during the call ({})", initial_.host(),
-                                         std::string(cause.message()));
-  for (const TimePoint deadline = GetSteadyTime() + kSilenceTimeout; GetSteadyTime() < deadline;) {
-    if (auto result = DecideWithoutSource(reason)) return *result;
-    std::this_thread::sleep_for(kPollInterval);
+    const absl::Status& error) {
+  const std::string cause = fmt::format("source {} did not answer the call ({})", initial_.host(),
+                                        std::string(error.message()));
+  TimePoint last_activity_time = GetSteadyTime();
+  return PollRecord(cause, [&](const v1::GetVmReply& record) -> Decision {
+    if (Decision decision = DecideFromRecord(record.vm(), cause)) return decision;
+    if (IsAttemptInProgress(record)) last_activity_time = GetSteadyTime();
+    if (GetSteadyTime() - last_activity_time < kIdleTimeout) return std::nullopt;
+    return CreateUnknownResultError(locator_.GetName(), cause);
+  });
+}
+
+// Because of max_epoch, the request starts no attempt but the one after source_epoch_ and, if it
+// names no destination, the retries that directly follow that one.
+MigrateOperation::Decision MigrateOperation::DecideFromRecord(const v1::VmInfo& vm,
+                                                              const std::string& cause) const {
+  if (!IsOwnerFinal(vm)) return std::nullopt;
+  const uint64_t attempt_epoch = (source_epoch_ | 1) + 1;
+  const bool has_destination = !options_.destination.empty();
+  const bool has_attempt_ended = vm.epoch() >= attempt_epoch;
+  if (has_attempt_ended && vm.host() != initial_.host() &&
+      (!has_destination || vm.host() == options_.destination)) {
+    return MigrateResult{true, initial_.host(), vm.host(), vm.epoch()};
   }
-  return CreateUnknownResultError(reason);
+  const bool is_lost = vm.state() == v1::VmInfo::LOST;
+  if (!is_lost && !(has_destination && has_attempt_ended)) return std::nullopt;
+  if (vm.epoch() > attempt_epoch + 1) {
+    return absl::UnavailableError(fmt::format(
+        "the result is not yet known, since {}, and later attempts have replaced the record of "
+        "epoch {}; see `cutover vm history {}`",
+        cause, attempt_epoch, locator_.GetName()));
+  }
+  if (is_lost) return CreateFailure(vm, DescribeLoss(vm));
+  return CreateFailure(
+      vm, vm.host() == initial_.host()
+              ? fmt::format("{}, and the attempt was aborted", cause)
+              : fmt::format("{}, and another request moved it to {}", cause, vm.host()));
 }
 
-absl::Status MigrateOperation::CreateUnknownResultError(const std::string& cause) const {
-  return absl::UnavailableError(
-      fmt::format("the result is not yet known, since {}; `cutover vm show {}` will give it", cause,
-                  locator_.GetName()));
-}
-
-MigrateOperation::Activity MigrateOperation::ProbeHosts(const v1::GetVmReply& record) {
-  Activity activity = Activity::kEnded;
-  for (const std::string& address : record.api_addresses()) {
+// This decides only whether to wait longer. No answer or connection error here proves a result.
+bool MigrateOperation::IsAttemptInProgress(const v1::GetVmReply& record) {
+  return std::ranges::any_of(record.api_addresses(), [&](const std::string& address) {
     const absl::StatusOr<v1::FindLocalVmReply> reply = locator_.AskHost(address, kProbeTimeout);
-    if (address != source_address_) {
-      if (!reply.ok() || reply->presence() != v1::VM_PRESENCE_ABSENT) return Activity::kMayMove;
-    } else if (reply.ok() && reply->presence() == v1::VM_PRESENCE_OWNED) {
-      activity = Activity::kSourceIsIdle;
-    } else if (!absl::StrContains(reply.status().message(), "Connection refused")) {
-      // A source that is silent or has no route may be paused or cut off. One that refuses the
-      // connection is gone.
-      return Activity::kMayMove;
-    }
-  }
-  return activity;
+    if (!reply.ok()) return absl::IsDeadlineExceeded(reply.status());
+    return reply->presence() !=
+           (address == source_address_ ? v1::VM_PRESENCE_OWNED : v1::VM_PRESENCE_ABSENT);
+  });
 }
 
-std::optional<absl::StatusOr<MigrateResult>> MigrateOperation::DecideWithoutSource(
-    const std::string& cause) {
-  const absl::StatusOr<v1::GetVmReply> before = locator_.ReadDirectory(kProbeTimeout);
-  const Activity activity = before.ok() ? ProbeHosts(*before) : Activity::kMayMove;
-  // The VM may have settled and moved on while its hosts were asked.
-  const absl::StatusOr<v1::GetVmReply> after = locator_.ReadDirectory(kProbeTimeout);
-  if (!after.ok()) {
-    if (IsRetryable(after.status())) return std::nullopt;
-    return CreateFailure(std::string(after.status().message()));
-  }
-  const v1::VmInfo& vm = after->vm();
-  if (IsRecordedAsMoved(vm)) {
-    // A concurrent request may be the one that moved it.
-    const bool is_at_destination =
-        options_.destination.empty() || options_.destination == vm.host();
-    return MigrateResult{is_at_destination, initial_.host(), vm.host(), vm.epoch(),
-                         is_at_destination ? ""
-                                           : fmt::format("{}, and another request moved it to {}",
-                                                         cause, vm.host())};
-  }
-  if (activity == Activity::kMayMove || vm.destination() != before->vm().destination())
-    return std::nullopt;
-  if (activity == Activity::kSourceIsIdle) return CreateUnknownResultError(cause);
-  return CreateFailure(cause);
-}
-
-MigrateResult MigrateOperation::CreateFailure(std::string reason) const {
-  return {false, initial_.host(), initial_.host(), initial_.epoch(), std::move(reason)};
+MigrateResult MigrateOperation::CreateFailure(const v1::VmInfo& vm, std::string reason) const {
+  return {false, initial_.host(), vm.host(), vm.epoch(), std::move(reason)};
 }
 
 }  // namespace

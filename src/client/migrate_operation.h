@@ -20,7 +20,7 @@ struct MigrateOptions {
 struct MigrateResult {
   bool has_moved = false;
   std::string source;
-  // The owner and its epoch, as far as they are known.
+  // The owner and its epoch, from one record; empty and 0 if the directory did not answer.
   std::string host;
   uint64_t epoch = 0;
   // Why the VM did not move.
@@ -29,8 +29,8 @@ struct MigrateResult {
   std::optional<v1::AttemptSummary> attempt;
 };
 
-// Moves a VM and waits for the result. If the source fails meanwhile, the directory and the
-// destination give it. An error means bad input, or that the result is unknown.
+// Moves a VM and waits until the directory has recorded the result. An error means bad input, or
+// that the result is unknown.
 absl::StatusOr<MigrateResult> MigrateVm(ClusterClient& client, const std::string& name,
                                         const MigrateOptions& options);
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <tuple>
 
 #include "base/host_port.h"
 #include "client/vm_operations.h"
@@ -14,62 +15,102 @@ namespace {
 
 constexpr uint64_t kAttemptEpoch = 2;
 
-// A source whose attempt aborts, and a directory that answers `late_reply` to the next
-// `late_read_count` reads before it shows the result.
+v1::GetVmReply CreateRecord(v1::VmInfo::State state, const std::string& host, uint64_t epoch) {
+  v1::GetVmReply reply;
+  reply.mutable_vm()->mutable_spec()->set_name("web");
+  reply.mutable_vm()->set_host(host);
+  reply.mutable_vm()->set_state(state);
+  reply.mutable_vm()->set_epoch(epoch);
+  if (state == v1::VmInfo::MIGRATING) reply.mutable_vm()->set_source("a");
+  return reply;
+}
+
+// A request to move a VM from a to b, whose source does not wait for the directory.
 class MigrateOperationTest : public testing::Test {
  protected:
-  MigrateResult Migrate(int late_read_count, const absl::StatusOr<v1::GetVmReply>& late_reply) {
+  // The source replies with `outcome`, or breaks the call if that is nullopt. The directory then
+  // answers with each of `records`, and repeats the last.
+  absl::StatusOr<MigrateResult> Migrate(
+      std::optional<v1::MigrationOutcome> outcome,
+      const std::vector<absl::StatusOr<v1::GetVmReply>>& records) {
+    std::atomic<bool> has_attempt_ended = false;
+    read_count_ = 0;
     const auto server = RpcServer::Create("127.0.0.1:0", nullptr).value();
     const std::string address = HostPort{"127.0.0.1", server->GetPort()}.Format();
     server->SetExecutor([](const std::function<void()>& task) { task(); });
     server->AddMethod<v1::FindLocalVmRequest, v1::FindLocalVmReply>(
         [](const auto&, const auto& responder) { responder.Send(v1::FindLocalVmReply()); });
     server->AddMethod<v1::MigrateVmRequest, v1::MigrateVmReply>(
-        [this](const auto&, const auto& responder) {
+        [&](const auto&, const auto& responder) {
+          has_attempt_ended = true;
+          if (!outcome) return;
           v1::MigrateVmReply reply;
           reply.mutable_attempt()->set_source("a");
+          reply.mutable_attempt()->set_destination("b");
           reply.mutable_attempt()->set_epoch(kAttemptEpoch);
-          reply.mutable_attempt()->set_outcome(v1::MIGRATION_OUTCOME_ABORTED);
-          has_attempt_ended_ = true;
+          reply.mutable_attempt()->set_outcome(*outcome);
           responder.Send(reply);
         });
     server->AddMethod<v1::GetVmRequest, v1::GetVmReply>([&](const auto&, const auto& responder) {
-      if (has_attempt_ended_ && read_count_++ < late_read_count) return responder.Send(late_reply);
-      v1::GetVmReply reply =
-          CreateRecord(v1::VmInfo::RUNNING, has_attempt_ended_ ? kAttemptEpoch + 1 : 1);
+      if (has_attempt_ended)
+        return responder.Send(records[std::min(read_count_++, records.size() - 1)]);
+      v1::GetVmReply reply = CreateRecord(v1::VmInfo::RUNNING, "a", 1);
       reply.add_api_addresses(address);
       responder.Send(reply);
     });
     server->Start();
     ClusterClient client({}, {.endpoints = {address}, .tls = false}, std::nullopt);
-    return MigrateVm(client, "web", {}).value();
+    return MigrateVm(client, "web", {.destination = "b"});
   }
 
-  static v1::GetVmReply CreateRecord(v1::VmInfo::State state, uint64_t epoch) {
-    v1::GetVmReply reply;
-    reply.mutable_vm()->set_host("a");
-    reply.mutable_vm()->set_state(state);
-    reply.mutable_vm()->set_epoch(epoch);
-    if (state != v1::VmInfo::RUNNING) reply.mutable_vm()->set_source("a");
-    return reply;
+  static void ExpectResult(const absl::StatusOr<MigrateResult>& result, bool has_moved,
+                           const std::string& host, uint64_t epoch) {
+    ASSERT_EQ(result.status(), absl::OkStatus());
+    EXPECT_EQ(std::tie(result->has_moved, result->host, result->epoch),
+              std::tie(has_moved, host, epoch));
   }
 
-  std::atomic<bool> has_attempt_ended_ = false;
-  std::atomic<int> read_count_ = 0;
+  static void ExpectUnknownResult(const absl::StatusOr<MigrateResult>& result) {
+    EXPECT_THAT(result.status().ToString(), testing::HasSubstr("not yet known"));
+  }
+
+  std::atomic<size_t> read_count_ = 0;
 };
 
-// The reads are 20 ms apart, so these outlast the 2 s for which a silent directory is waited for.
 TEST_F(MigrateOperationTest, WaitsUntilTheRecordShowsTheResult) {
-  const MigrateResult result = Migrate(120, CreateRecord(v1::VmInfo::MIGRATING, 1));
-  EXPECT_EQ(read_count_, 121);
-  EXPECT_FALSE(result.has_moved);
-  EXPECT_EQ(result.epoch, kAttemptEpoch + 1);
+  std::vector<absl::StatusOr<v1::GetVmReply>> records(120,
+                                                      CreateRecord(v1::VmInfo::MIGRATING, "a", 1));
+  records.emplace_back(CreateRecord(v1::VmInfo::RUNNING, "a", kAttemptEpoch + 1));
+  ExpectResult(Migrate(v1::MIGRATION_OUTCOME_ABORTED, records), false, "a", kAttemptEpoch + 1);
+  EXPECT_EQ(read_count_, records.size());
 }
 
-TEST_F(MigrateOperationTest, ReturnsTheSourcesResultIfTheRecordCannotBeRead) {
-  const MigrateResult result = Migrate(1, absl::NotFoundError("the VM was destroyed"));
-  EXPECT_EQ(read_count_, 1);
-  EXPECT_EQ(result.attempt.value().outcome(), v1::MIGRATION_OUTCOME_ABORTED);
+TEST_F(MigrateOperationTest, ResultIsUnknownIfTheRecordCannotBeRead) {
+  ExpectUnknownResult(Migrate(v1::MIGRATION_OUTCOME_COMPLETED, {absl::NotFoundError("destroyed")}));
+  ExpectUnknownResult(Migrate(std::nullopt, {absl::NotFoundError("destroyed")}));
+}
+
+TEST_F(MigrateOperationTest, LossBeforeTheRecordIsNotAMove) {
+  ExpectResult(Migrate(v1::MIGRATION_OUTCOME_COMPLETED, {CreateRecord(v1::VmInfo::LOST, "a", 1)}),
+               false, "a", 1);
+}
+
+TEST_F(MigrateOperationTest, LossAfterTheRecordIsAMove) {
+  ExpectResult(Migrate(std::nullopt, {CreateRecord(v1::VmInfo::LOST, "b", kAttemptEpoch)}), true,
+               "b", kAttemptEpoch);
+}
+
+TEST_F(MigrateOperationTest, CommitThatIsReclaimedIsNotAMove) {
+  ExpectResult(Migrate(std::nullopt, {CreateRecord(v1::VmInfo::MIGRATING, "b", kAttemptEpoch),
+                                      CreateRecord(v1::VmInfo::RUNNING, "a", kAttemptEpoch + 1)}),
+               false, "a", kAttemptEpoch + 1);
+}
+
+TEST_F(MigrateOperationTest, ResultIsUnknownAfterALaterAttempt) {
+  for (const char* host : {"a", "c"}) {
+    ExpectUnknownResult(
+        Migrate(std::nullopt, {CreateRecord(v1::VmInfo::RUNNING, host, kAttemptEpoch + 2)}));
+  }
 }
 
 // An owner that stays alive, while the caller of a change gets no answer.
@@ -86,8 +127,7 @@ class UnansweredRequestTest : public testing::Test {
         });
     server_->AddMethod<v1::GetVmRequest, v1::GetVmReply>(
         [this](const auto&, const auto& responder) {
-          v1::GetVmReply reply;
-          reply.mutable_vm()->set_state(v1::VmInfo::RUNNING);
+          v1::GetVmReply reply = CreateRecord(v1::VmInfo::RUNNING, "a", 1);
           reply.add_api_addresses(address_);
           responder.Send(reply);
         });
@@ -115,6 +155,24 @@ TEST_F(UnansweredRequestTest, DestroyReportsAnUnknownResultIfItsRetryIsRefused) 
   server_->Start();
 
   EXPECT_THAT(DestroyVm(client_, "web").ToString(), testing::HasSubstr("not yet known"));
+}
+
+TEST_F(UnansweredRequestTest, ListIsRepeatedIfItsHostGoesSilent) {
+  // The first list and the probe that follows it get no reply.
+  std::optional<Responder<v1::ListVmsReply>> pending_list;
+  std::optional<Responder<v1::HostStatus>> pending_probe;
+  server_->AddMethod<v1::ListVmsRequest, v1::ListVmsReply>([&](const auto&, const auto& responder) {
+    if (pending_list) return responder.Send(v1::ListVmsReply());
+    pending_list = responder;
+  });
+  server_->AddMethod<v1::GetHostStatusRequest, v1::HostStatus>(
+      [&](const auto&, const auto& responder) {
+        if (!pending_list || pending_probe) return responder.Send(v1::HostStatus());
+        pending_probe = responder;
+      });
+  server_->Start();
+
+  EXPECT_EQ(ListVms(client_).status(), absl::OkStatus());
 }
 
 }  // namespace

@@ -23,8 +23,18 @@ bool IsOwned(v1::VmPresence presence) {
   return presence == v1::VM_PRESENCE_OWNED || presence == v1::VM_PRESENCE_OUTGOING;
 }
 
-VmLocator::VmLocator(ClusterClient& client, std::string name)
-    : client_(client), name_(std::move(name)) {}
+std::string DescribeLoss(const v1::VmInfo& vm) {
+  return fmt::format("VM {} is lost: its only copy was on host {}, which is fenced",
+                     vm.spec().name(), vm.host());
+}
+
+absl::Status CreateUnknownResultError(const std::string& vm_name, const std::string& cause) {
+  return absl::UnavailableError(fmt::format(
+      "the result is not yet known, since {}; `cutover vm show {}` will give it", cause, vm_name));
+}
+
+VmLocator::VmLocator(ClusterClient& client, std::string name, uint64_t id)
+    : client_(client), name_(std::move(name)), id_(id) {}
 
 v1::FindLocalVmRequest VmLocator::CreateRequest() const {
   v1::FindLocalVmRequest request;
@@ -38,17 +48,20 @@ absl::StatusOr<v1::FindLocalVmReply> VmLocator::AskHost(const std::string& addre
   return client_.GetRpc().Call<v1::FindLocalVmReply>(address, CreateRequest(), timeout);
 }
 
-absl::StatusOr<v1::GetVmReply> VmLocator::ReadDirectory(Duration timeout) {
+absl::StatusOr<v1::GetVmReply> VmLocator::ReadRecord(Duration timeout) {
   v1::GetVmRequest request;
   request.set_name(name_);
   request.set_id(id_);
   absl::StatusOr<v1::GetVmReply> reply = client_.CallAnyHost<v1::GetVmReply>(request, timeout);
   if (!IsConnectionError(reply.status())) has_reached_host_ = true;
-  if (!reply.ok()) return reply;
-  id_ = reply->vm().spec().id();
-  if (reply->vm().state() != v1::VmInfo::LOST) return reply;
-  return absl::DataLossError(fmt::format(
-      "VM {} is lost: its only copy was on host {}, which is fenced", name_, reply->vm().host()));
+  if (reply.ok()) id_ = reply->vm().spec().id();
+  return reply;
+}
+
+absl::StatusOr<v1::GetVmReply> VmLocator::ReadDirectory(Duration timeout) {
+  absl::StatusOr<v1::GetVmReply> reply = ReadRecord(timeout);
+  if (!reply.ok() || reply->vm().state() != v1::VmInfo::LOST) return reply;
+  return absl::DataLossError(DescribeLoss(reply->vm()));
 }
 
 bool VmLocator::FollowHints(Duration timeout) {

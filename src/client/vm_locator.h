@@ -19,8 +19,8 @@ namespace cutover {
 // NotFound means that the VM does not exist or was destroyed, and DataLoss that it is lost.
 class VmLocator {
  public:
-  // `client` must outlive the locator.
-  VmLocator(ClusterClient& client, std::string name);
+  // `client` must outlive the locator. `id` selects the VM unless it is 0.
+  VmLocator(ClusterClient& client, std::string name, uint64_t id = 0);
 
   // Searches once for a host that says that it owns the VM, and waits about `timeout` for each
   // answer. Unavailable if none does.
@@ -34,6 +34,8 @@ class VmLocator {
 
   // Asks one host what it holds of the VM.
   absl::StatusOr<v1::FindLocalVmReply> AskHost(const std::string& address, Duration timeout);
+  // Returns the record of a lost VM too.
+  absl::StatusOr<v1::GetVmReply> ReadRecord(Duration timeout);
   absl::StatusOr<v1::GetVmReply> ReadDirectory(Duration timeout);
 
   // 0 until a host or the directory has named the VM.
@@ -57,5 +59,10 @@ class VmLocator {
 };
 
 bool IsOwned(v1::VmPresence presence);
+
+std::string DescribeLoss(const v1::VmInfo& vm);
+
+// For a request about `vm_name` that may have taken effect, or may yet do so.
+absl::Status CreateUnknownResultError(const std::string& vm_name, const std::string& cause);
 
 }  // namespace cutover

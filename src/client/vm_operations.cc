@@ -18,15 +18,17 @@ namespace {
 
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kListTimeout = 60s;
+constexpr Duration kProbeInterval = 500ms;
+constexpr Duration kFirstProbeTimeout = 1s;
 // A handoff that lasts longer than the bound on a peer's delay counts as interrupted.
 constexpr Duration kSuspensionDelay = 200ms;
 
 // What a host holds of a VM, or nothing if the host does not answer.
 std::optional<v1::VmPresence> FindPresence(const std::vector<HostReport>& hosts,
                                            const std::string& host_name, uint64_t vm_id) {
-  const auto host = std::ranges::find(hosts, host_name, [](const HostReport& report) -> auto& {
-    return report.status.info().name();
-  });
+  const auto host = std::ranges::find(
+      hosts, host_name,
+      [](const HostReport& report) -> auto& { return report.status.info().name(); });
   if (host == hosts.end() || !host->is_reachable) return std::nullopt;
   const auto vm = host->status.vms().find(vm_id);
   return vm == host->status.vms().end() ? v1::VM_PRESENCE_ABSENT : vm->second;
@@ -63,6 +65,59 @@ absl::Status MarkSuspendedVms(ClusterClient& client, std::vector<v1::VmInfo>& vm
   return absl::OkStatus();
 }
 
+absl::Status RequestDestruction(ClusterClient& client, VmLocator& locator) {
+  v1::DestroyVmRequest request;
+  request.set_id(locator.GetId());
+  const TimePoint deadline = GetSteadyTime() + kDefaultCallTimeout;
+  bool has_unanswered_copy = false;
+  absl::Status status;
+  while (true) {
+    status = locator.WaitForOwner(deadline - GetSteadyTime());
+    if (absl::IsNotFound(status) && has_unanswered_copy) return absl::OkStatus();
+    if (absl::IsDataLoss(status)) {
+      status = client.CallAnyHost<v1::DestroyVmReply>(request).status();
+      has_unanswered_copy |= IsRetryable(status);
+    } else if (status.ok()) {
+      status = client.GetRpc()
+                   .Call<v1::DestroyVmReply>(locator.GetAddress(), request, kDefaultCallTimeout)
+                   .status();
+      has_unanswered_copy |= IsConnectionError(status);
+    }
+    if (!IsRetryable(status) || GetSteadyTime() >= deadline) break;
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+  if (status.ok() || !has_unanswered_copy) return status;
+  return CreateUnknownResultError(
+      locator.GetName(), fmt::format("a request had no answer and may still destroy the VM ({})",
+                                     std::string(status.message())));
+}
+
+// Listing a large fleet takes long enough that CallAnyHost would have several hosts do it. So one
+// host does, for as long as it answers probes.
+absl::StatusOr<v1::ListVmsReply> FetchVmList(ClusterClient& client) {
+  const TimePoint deadline = GetSteadyTime() + kDefaultCallTimeout;
+  const v1::GetHostStatusRequest probe;
+  Duration probe_timeout = kFirstProbeTimeout;
+  for (bool is_first_try = true;; is_first_try = false) {
+    CUTOVER_RETURN_IF_ERROR(client.CallAnyHost<v1::HostStatus>(probe).status());
+    const std::string address = client.GetEndpoints().front();
+    const auto is_silent = [&] {
+      return IsConnectionError(
+          client.GetRpc().Call<v1::HostStatus>(address, probe, probe_timeout).status());
+    };
+    auto reply = client.GetRpc().Call<v1::ListVmsReply>(address, v1::ListVmsRequest(), kListTimeout,
+                                                        is_silent, kProbeInterval);
+    if (!IsRetryable(reply.status())) return reply;
+    // This host is cut off from the directory, and would win the next probe too.
+    if (!IsConnectionError(reply.status())) {
+      return client.CallAnyHost<v1::ListVmsReply>(v1::ListVmsRequest());
+    }
+    if (!is_first_try && GetSteadyTime() >= deadline) return reply;
+    probe_timeout = std::min(2 * probe_timeout, kDefaultCallTimeout);
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
@@ -88,36 +143,26 @@ absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
       client.GetRpc().Call<v1::CreateVmReply>(host.api_address(), request, kDefaultCallTimeout);
   if (reply.ok()) return reply->vm();
   if (!IsConnectionError(reply.status())) return reply.status();
-  return absl::UnavailableError(
-      fmt::format("host {} did not confirm VM {}; `cutover vm show` tells whether it exists: {}",
-                  host_name, spec.name(), std::string(reply.status().message())));
+  return CreateUnknownResultError(
+      spec.name(), fmt::format("host {} did not confirm VM {} ({})", host_name, spec.name(),
+                               std::string(reply.status().message())));
 }
 
-absl::Status DestroyVm(ClusterClient& client, const std::string& name) {
+absl::Status DestroyVm(ClusterClient& client, const std::string& name, uint64_t id) {
   CUTOVER_RETURN_IF_ERROR(ValidateName("VM", name));
-  VmLocator locator(client, name);
-  const TimePoint deadline = GetSteadyTime() + kDefaultCallTimeout;
-  bool has_unanswered_copy = false;
-  for (bool was_sent = false;; was_sent = true) {
-    absl::Status status = locator.WaitForOwner(deadline - GetSteadyTime());
-    if (absl::IsNotFound(status) && was_sent) return absl::OkStatus();
-    v1::DestroyVmRequest request;
-    request.set_id(locator.GetId());
-    if (absl::IsDataLoss(status)) return client.CallAnyHost<v1::DestroyVmReply>(request).status();
-    if (!status.ok()) return status;
-    status = client.GetRpc()
-                 .Call<v1::DestroyVmReply>(locator.GetAddress(), request, kDefaultCallTimeout)
-                 .status();
-    if (has_unanswered_copy && !status.ok() && !IsRetryable(status)) {
-      return absl::UnavailableError(
-          fmt::format("the result is not yet known, since an earlier request had no answer and may "
-                      "still destroy VM {}; the latest was refused: {}",
-                      name, std::string(status.message())));
-    }
-    if (!IsRetryable(status) || GetSteadyTime() >= deadline) return status;
-    has_unanswered_copy |= IsConnectionError(status);
-    std::this_thread::sleep_for(kRetryDelay);
+  v1::GetVmRequest request;
+  request.set_name(name);
+  request.set_id(id);
+  request.set_require_unique_name(true);
+  const auto record = client.CallAnyHost<v1::GetVmReply>(request);
+  if (!record.ok()) return record.status();
+  const v1::VmSpec& spec = record->vm().spec();
+  if (spec.name() != name) {
+    return absl::InvalidArgumentError(
+        fmt::format("the VM with id {:016x} is named '{}', not '{}'", id, spec.name(), name));
   }
+  VmLocator locator(client, name, spec.id());
+  return RequestDestruction(client, locator);
 }
 
 absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name) {
@@ -132,14 +177,7 @@ absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name)
 }
 
 absl::StatusOr<std::vector<v1::VmInfo>> ListVms(ClusterClient& client) {
-  // Listing a large fleet takes long enough that CallAnyHost would have several hosts do it.
-  const auto host = client.CallAnyHost<v1::HostStatus>(v1::GetHostStatusRequest());
-  if (!host.ok()) return host.status();
-  auto reply = client.GetRpc().Call<v1::ListVmsReply>(client.GetEndpoints().front(),
-                                                      v1::ListVmsRequest(), kListTimeout);
-  if (absl::IsUnavailable(reply.status())) {
-    reply = client.CallAnyHost<v1::ListVmsReply>(v1::ListVmsRequest());
-  }
+  absl::StatusOr<v1::ListVmsReply> reply = FetchVmList(client);
   if (!reply.ok()) return reply.status();
   auto& unsorted = *reply->mutable_vms();
   std::sort(unsorted.pointer_begin(), unsorted.pointer_end(),

@@ -17,7 +17,8 @@ absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
 absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
                                     const v1::HostInfo& host);
 
-absl::Status DestroyVm(ClusterClient& client, const std::string& name);
+// With an `id` of 0, FailedPrecondition if several VMs have `name`.
+absl::Status DestroyVm(ClusterClient& client, const std::string& name, uint64_t id = 0);
 
 // These two ask the hosts of each migrating VM too, since the directory cannot tell an interrupted
 // handoff from a pre-copy. The list is in ascending order of name.

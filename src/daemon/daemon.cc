@@ -133,6 +133,7 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   std::unique_ptr<EtcdClient> etcd_;
   std::unique_ptr<KeyValueStore> etcd_store_;
   std::unique_ptr<StoreClient> store_client_;
+  LocalIncarnations local_incarnations_{config_.name, config_.directory.endpoints};
   std::unique_ptr<HostSession> session_;
   std::unique_ptr<MemoryAllocator> allocator_ = CreateMappedMemoryAllocator();
   std::unique_ptr<Transport> transport_;
@@ -205,7 +206,7 @@ absl::Status RealDaemon::Register(uint16_t peer_port) {
                                  .api = server_->GetPort(),
                                  .metrics = metrics_ ? metrics_->GetPort() : uint16_t{0}});
   if (!record.ok()) return record.status();
-  return Assign(session_, RegisterHost(loop_, *store_client_, *record, [this] {
+  return Assign(session_, RegisterHost(loop_, *store_client_, *record, local_incarnations_, [this] {
                   is_fenced_ = true;
                   loop_.Stop();
                 }));

@@ -186,13 +186,32 @@ absl::StatusOr<v1::ListVmsReply> FleetService::ListVms(
   return reply;
 }
 
-absl::StatusOr<VmView> FleetService::ReadVm(const v1::GetVmRequest& request) const {
-  const absl::StatusOr<VmId> vm =
-      request.id() != 0 ? VmId{request.id()} : directory_.ResolveVmName(request.name());
-  if (!vm.ok()) return vm.status();
+absl::StatusOr<VmId> FleetService::ResolveVm(const v1::GetVmRequest& request) const {
+  if (request.id() != 0) return VmId{request.id()};
+  if (!request.require_unique_name()) return directory_.ResolveVmName(request.name());
+  const auto ids = directory_.Await<absl::StatusOr<std::set<VmId>>>(
+      [&](StoreClient& /*client*/, FleetDirectory& fleet, auto done) {
+        return fleet.ListVmIdsByName(request.name(), done);
+      });
+  if (!ids.ok()) return ids.status();
+  if (ids->empty()) return absl::NotFoundError(fmt::format("no VM is named '{}'", request.name()));
+  if (ids->size() == 1) return *ids->begin();
+  std::vector<std::string> descriptions;
+  for (const VmId id : *ids) {
+    const absl::StatusOr<VmView> view = ReadVm(id);
+    if (!view.ok()) return absl::UnavailableError(view.status().message());
+    descriptions.push_back(fmt::format("id {:016x} {}on host {}", static_cast<uint64_t>(id),
+                                       view->IsLost() ? "lost " : "", ConvertVm(*view).host()));
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "{} VMs are named '{}' since a restore of the directory ({}): select one by its id",
+      ids->size(), request.name(), fmt::join(descriptions, "; ")));
+}
+
+absl::StatusOr<VmView> FleetService::ReadVm(VmId vm) const {
   const auto snapshot = directory_.Await<absl::StatusOr<VmSnapshot>>(
       [&](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
-        return ReadVmSnapshot(client, *vm, nullptr, kDirectoryTimeout, done);
+        return ReadVmSnapshot(client, vm, nullptr, kDirectoryTimeout, done);
       });
   if (!snapshot.ok()) return snapshot.status();
   const records::VmRecord& record = snapshot->view.record;
@@ -203,7 +222,9 @@ absl::StatusOr<VmView> FleetService::ReadVm(const v1::GetVmRequest& request) con
 }
 
 absl::StatusOr<v1::GetVmReply> FleetService::GetVm(const v1::GetVmRequest& request) const {
-  const absl::StatusOr<VmView> view = ReadVm(request);
+  const absl::StatusOr<VmId> vm = ResolveVm(request);
+  if (!vm.ok()) return vm.status();
+  const absl::StatusOr<VmView> view = ReadVm(*vm);
   if (!view.ok()) return view.status();
   OfferIfOrphaned(*view);
   v1::GetVmReply reply;

@@ -186,17 +186,19 @@ void LocalService::MigrateVm(const v1::MigrateVmRequest& request,
     const absl::Status status = ValidateName("host", request.destination());
     if (!status.ok()) return responder.Send(status);
   }
-  context_.drain_agent.MigrateVm({.vm = VmId{request.id()},
-                                  .destination = request.destination(),
-                                  .migration = {.require_peers = request.require_peers()},
-                                  .max_epoch = request.max_epoch()},
-                                 [responder](const absl::StatusOr<v1::AttemptSummary>& attempt) {
-                                   if (!attempt.ok()) return responder.Send(attempt.status());
-                                   v1::MigrateVmReply reply;
-                                   *reply.mutable_attempt() = *attempt;
-                                   reply.mutable_attempt()->set_end_unix_ms(GetUnixMilliseconds());
-                                   responder.Send(reply);
-                                 });
+  context_.drain_agent.MigrateVm(
+      {.vm = VmId{request.id()},
+       .destination = request.destination(),
+       .migration = {.require_peers = request.require_peers(), .waits_for_record = true},
+       .max_epoch = request.max_epoch()},
+      [responder](const absl::StatusOr<v1::AttemptSummary>& attempt) {
+        if (!attempt.ok()) return responder.Send(attempt.status());
+        v1::MigrateVmReply reply;
+        *reply.mutable_attempt() = *attempt;
+        reply.set_is_recorded(true);
+        reply.mutable_attempt()->set_end_unix_ms(GetUnixMilliseconds());
+        responder.Send(reply);
+      });
 }
 
 }  // namespace cutover

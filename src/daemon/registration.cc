@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/check.h"
 #include "base/host_port.h"
 #include "daemon/wall_clock.h"
+#include "directory/registration_guard.h"
 #include "etcd/process_identity.h"
 #include "transport/socket_address.h"
 
@@ -76,15 +78,22 @@ absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
 
 absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, StoreClient& client,
                                                           const records::HostRecord& record,
+                                                          LocalIncarnations& local_incarnations,
                                                           const std::function<void()>& on_fenced) {
   WaitLog wait_log(loop.GetTimers());
   Timer retry_timer(loop.GetTimers(), [] {});
   std::optional<absl::Status> result;
+  const auto is_proved_dead = [self = record.process()](const records::HostRecord& predecessor) {
+    return IsProvedDead(predecessor.process(), self);
+  };
+  RegistrationGuard guard(is_proved_dead, loop.GetTimers().Now());
   const HostSessionOptions options = {
       .record = record,
-      .is_proved_dead =
-          [self = record.process()](const records::HostRecord& predecessor) {
-            return IsProvedDead(predecessor.process(), self);
+      .is_proved_dead = is_proved_dead,
+      .check_entry =
+          [&](const std::optional<KeyValue>& entry) {
+            return guard.CheckEntry(entry, local_incarnations.FindHighest(),
+                                    loop.GetTimers().Now());
           },
       .get_unix_ms = GetUnixMilliseconds,
       .on_registered = [&result](const absl::Status& status) { result = status; },
@@ -98,7 +107,11 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, Store
     auto session = std::make_unique<HostSession>(client, options);
     while (!result.has_value() && !loop.IsStopped()) loop.WaitAndDispatch(kNever);
     if (loop.IsStopped()) return absl::CancelledError("stopped before the host was registered");
-    if (result->ok()) return session;
+    if (result->ok()) {
+      CUTOVER_RETURN_IF_ERROR(
+          local_incarnations.PublishIncarnation(session->GetSelf().incarnation));
+      return session;
+    }
     if (!absl::IsFailedPrecondition(*result)) return *result;
     wait_log.SetReason(std::string(result->message()));
     retry_timer.StartAfter(kRetryInterval);

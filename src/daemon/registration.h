@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "daemon/daemon_config.h"
+#include "daemon/local_incarnations.h"
 #include "directory/host_session.h"
 #include "transport/event_loop.h"
 
@@ -26,6 +27,7 @@ absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
 // loop is stopped first.
 absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, StoreClient& client,
                                                           const records::HostRecord& record,
+                                                          LocalIncarnations& local_incarnations,
                                                           const std::function<void()>& on_fenced);
 
 }  // namespace cutover

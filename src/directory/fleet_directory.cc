@@ -102,11 +102,23 @@ absl::StatusOr<std::vector<v1::AttemptSummary>> DecodeHistory(
   return summaries;
 }
 
+absl::StatusOr<std::set<VmId>> DecodeVmIds(const TransactionResult& result) {
+  std::set<VmId> ids;
+  for (const StoreOperationResult& read : result.results) {
+    for (const KeyValue& entry : read.entries) {
+      const auto record = ParseRecord<records::NameRecord>(entry.key, entry.value);
+      if (!record.ok()) return record.status();
+      ids.insert(VmId{record->vm_id()});
+    }
+  }
+  return ids;
+}
+
 // A lost VM's record changes only by being destroyed and retired, so a changed value means success
 // too.
 absl::Status CheckDestruction(const StoredVm& lost, const TransactionResult& result) {
   if (result.succeeded) return absl::OkStatus();
-  const std::optional<KeyValue> entry = result.GetEntry(0);
+  const std::optional<KeyValue> entry = result.GetEntry(result.results.size() - 1);
   if (!entry) return absl::OkStatus();
   const auto record = ParseRecord<records::VmRecord>(entry->key, entry->value);
   if (!record.ok() || record->state() == records::VmRecord::DESTROYED) return record.status();
@@ -186,6 +198,17 @@ RequestHandle FleetDirectory::ResolveVmName(const std::string& name, ResultCallb
                         ConvertResult<TransactionResult>(std::move(done), decode));
 }
 
+RequestHandle FleetDirectory::ListVmIdsByName(const std::string& name,
+                                              ResultCallback<std::set<VmId>> done) {
+  if (absl::Status status = ValidateName("VM", name); !status.ok()) {
+    return FailLater(client_, std::move(done), status);
+  }
+  const std::string prefix = GetNamesakePrefix(name);
+  return client_.Commit({.on_success = {StoreOperation::Get(GetNameKey(name)),
+                                        StoreOperation::GetRange(prefix, GetPrefixEnd(prefix))}},
+                        timeout_, ConvertResult<TransactionResult>(std::move(done), DecodeVmIds));
+}
+
 RequestHandle FleetDirectory::FindVm(const std::string& name, ResultCallback<VmView> done) {
   const StepHandle step = std::make_shared<RequestHandle>();
   *step = ResolveVmName(
@@ -224,26 +247,35 @@ RequestHandle FleetDirectory::DestroyLostVm(VmId vm, DirectoryStatusCallback don
   const auto destroy = [this, vm, &next = *step,
                         done = std::move(done)](const absl::StatusOr<VmSnapshot>& snapshot) {
     if (!snapshot.ok()) return done(snapshot.status());
-    records::VmRecord record = snapshot->stored.record;
+    const records::VmRecord& record = snapshot->stored.record;
     if (record.state() == records::VmRecord::DESTROYED) return done(absl::OkStatus());
     if (!snapshot->view.IsLost()) {
       return done(absl::FailedPreconditionError(fmt::format(
           "VM '{}' is not lost: a host that may hold it is not fenced", record.spec().name())));
     }
-    record.set_state(records::VmRecord::DESTROYED);
-    record.set_was_lost(true);
-    Transaction transaction{.compares = GetGuards(),
-                            .on_success = BuildRecordWrite(record),
-                            .on_failure = {StoreOperation::Get(GetVmKey(vm))}};
-    transaction.compares.push_back(Compare::ValueEquals(GetVmKey(vm), snapshot->stored.value));
-    next = client_.Commit(
-        std::move(transaction), timeout_,
-        [lost = snapshot->stored, done](const absl::StatusOr<TransactionResult>& result) {
-          done(result.ok() ? CheckDestruction(lost, *result) : result.status());
-        });
+    WriteDestruction(snapshot->stored, {}, next, done);
   };
   *step = ReadVmSnapshot(client_, vm, nullptr, timeout_, destroy);
   return step;
+}
+
+void FleetDirectory::WriteDestruction(const StoredVm& lost, VmRecordWriter writer,
+                                      RequestHandle& step, const DirectoryStatusCallback& done) {
+  records::VmRecord record = lost.record;
+  record.set_state(records::VmRecord::DESTROYED);
+  record.set_was_lost(true);
+  const std::string key = GetVmKey(VmId{record.spec().id()});
+  Transaction transaction{.compares = GetGuards()};
+  transaction.compares.push_back(Compare::ValueEquals(key, lost.value));
+  writer.AddWrite(record, transaction);
+  transaction.on_failure.push_back(StoreOperation::Get(key));
+  step = client_.Commit(
+      std::move(transaction), timeout_,
+      [this, lost, writer, &step, done](const absl::StatusOr<TransactionResult>& result) mutable {
+        if (!result.ok()) return done(result.status());
+        if (writer.OnResult(*result)) return WriteDestruction(lost, writer, step, done);
+        done(CheckDestruction(lost, *result));
+      });
 }
 
 std::vector<Compare> FleetDirectory::GetGuards() const {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,8 @@
 #include "directory/schema.h"
 #include "directory/store_client.h"
 #include "directory/vm_directory.h"
+#include "directory/vm_record_writer.h"
+#include "directory/vm_snapshot.h"
 
 namespace cutover {
 
@@ -37,6 +40,9 @@ class FleetDirectory {
                                               ResultCallback<std::string> done);
 
   [[nodiscard]] RequestHandle ResolveVmName(const std::string& name, ResultCallback<VmId> done);
+  // Every VM that has a record with `name` and is not destroyed. Only a restore leaves several.
+  [[nodiscard]] RequestHandle ListVmIdsByName(const std::string& name,
+                                              ResultCallback<std::set<VmId>> done);
   [[nodiscard]] RequestHandle FindVm(const std::string& name, ResultCallback<VmView> done);
   // Every VM that is not destroyed, in ascending order of id. Fences are read before the records,
   // so a VM that is reported lost is lost. It parses the whole fleet: keep it off the host loop.
@@ -48,6 +54,8 @@ class FleetDirectory {
   [[nodiscard]] RequestHandle DestroyLostVm(VmId vm, DirectoryStatusCallback done);
 
  private:
+  void WriteDestruction(const StoredVm& lost, VmRecordWriter writer, RequestHandle& step,
+                        const DirectoryStatusCallback& done);
   std::vector<Compare> GetGuards() const;
 
   StoreClient& client_;

@@ -51,6 +51,8 @@ RequestHandle HostSession::EnableRepair(RecordRepair::VmLister list_running_vms)
 absl::StatusOr<StoreClient::KeyUpdate> HostSession::PlanRegistration(
     const std::optional<KeyValue>& entry) {
   uint64_t incarnation = std::max<uint64_t>(options_.record.ref().incarnation(), 1);
+  const absl::Status entry_status =
+      options_.check_entry ? options_.check_entry(entry) : absl::OkStatus();
   if (entry) {
     const absl::StatusOr<HostView> current = DecodeHost(*entry);
     if (!current.ok()) return current.status();
@@ -68,6 +70,7 @@ absl::StatusOr<StoreClient::KeyUpdate> HostSession::PlanRegistration(
     }
     incarnation = std::max(incarnation, record.ref().incarnation() + 1);
   }
+  CUTOVER_RETURN_IF_ERROR(entry_status);
   view_.record.mutable_ref()->set_incarnation(incarnation);
   has_sent_registration_ = true;
   return StoreClient::KeyUpdate::Put(EncodeHost(view_));

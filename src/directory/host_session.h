@@ -23,6 +23,8 @@ struct HostSessionOptions {
   records::HostRecord record;
   // Returns true only with proof that the unfenced predecessor no longer runs. Null means no proof.
   std::function<bool(const records::HostRecord& predecessor)> is_proved_dead;
+  // Optional. A further condition of the registration, given the host's entry in the directory.
+  std::function<absl::Status(const std::optional<KeyValue>& entry)> check_entry;
   Mutation mutation = Mutation::kNone;
   // Optional. The wall clock, which dates each attempt in the history.
   std::function<int64_t()> get_unix_ms;

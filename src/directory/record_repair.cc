@@ -27,6 +27,16 @@ bool IsBehind(const std::optional<KeyValue>& entry, const OwnedVm& vm) {
   return record.ok() && IsRecordBehind(*record, vm.epoch);
 }
 
+Compare RequireUnchanged(const std::string& key, const std::optional<KeyValue>& entry) {
+  return entry ? Compare::ValueEquals(key, entry->value) : Compare::RevisionEquals(key, 0);
+}
+
+std::optional<VmId> DecodeNameOwner(const std::optional<KeyValue>& entry) {
+  if (!entry) return std::nullopt;
+  const auto record = ParseRecord<records::NameRecord>(entry->key, entry->value);
+  return record.ok() ? std::optional(VmId{record->vm_id()}) : std::nullopt;
+}
+
 }  // namespace
 
 RecordRepair::RecordRepair(StoreClient& client, HostView self, VmLister list_running_vms)
@@ -53,6 +63,8 @@ void RecordRepair::StartPass() {
 void RecordRepair::OnOwnEntry(const std::optional<KeyValue>& entry) {
   // Without a record, the guard of every other write is false.
   if (!entry) return RepairOwnRecord();
+  // Any daemon may register over a fenced record, and replacing it shows no further VM as lost.
+  if (IsBehind(entry, self_) && DecodeHost(*entry)->is_fenced) return RepairOwnRecord();
   if (IsBehind(entry, self_) && !own_record_timer_.IsActive()) {
     own_record_timer_.StartAfter(kStaleHostRecordDelay);
   }
@@ -77,36 +89,41 @@ void RecordRepair::RepairVms() {
         client_.Commit({.on_success = {StoreOperation::Get(GetVmKey(VmId{vms_[index].spec.id()}))},
                         .priority = Priority::kBackground},
                        kNoTimeout, [this, index](const absl::StatusOr<TransactionResult>& result) {
-                         if (result.ok()) RepairVm(index, result->GetEntry(0), std::nullopt);
+                         if (result.ok()) RepairVm(index, {.record = result->GetEntry(0)});
                        }));
   }
 }
 
-void RecordRepair::RepairVm(size_t index, const std::optional<KeyValue>& entry,
-                            const std::optional<KeyValue>& retired_ids) {
+void RecordRepair::RepairVm(size_t index, const VmEntries& entries) {
   const OwnedVm& vm = vms_[index];
   const VmId id{vm.spec.id()};
   // The VM may have been destroyed and retired since it was listed.
-  if (!IsBehind(entry, vm) || IsRetired(retired_ids, id).value_or(true)) return;
+  if (!IsBehind(entries.record, vm) || IsRetired(entries.retired_ids, id).value_or(true)) return;
   const std::string key = GetVmKey(id);
+  const std::string name_key = GetNameKey(vm.spec.name());
   const records::VmRecord record = CreateRestingRecord(vm.spec, self_.GetRef(), vm.epoch);
-  // The name may be recorded for a VM that was destroyed after the backup.
   Transaction transaction{
-      .compares = {RequireUnfenced(self_.GetRef()),
-                   entry ? Compare::ValueEquals(key, entry->value)
-                         : Compare::RevisionEquals(key, 0),
+      .compares = {RequireUnfenced(self_.GetRef()), RequireUnchanged(key, entries.record),
                    Compare::RevisionEquals(GetRetiredKey(id),
-                                           retired_ids ? retired_ids->revision : 0)},
+                                           entries.retired_ids ? entries.retired_ids->revision : 0),
+                   RequireUnchanged(name_key, entries.name)},
       .on_success = {StoreOperation::Put(key, record.SerializeAsString()),
-                     StoreOperation::Put(GetNameKey(vm.spec.name()), EncodeNameRecord(id))},
-      .on_failure = {StoreOperation::Get(key), StoreOperation::Get(GetRetiredKey(id))}};
+                     StoreOperation::Put(name_key, EncodeNameRecord(id))},
+      .on_failure = {StoreOperation::Get(key), StoreOperation::Get(GetRetiredKey(id)),
+                     StoreOperation::Get(name_key)}};
+  // A VM that has the name was destroyed after the backup, or else was created after the restore
+  // and runs. This host cannot tell which, so that record stays.
+  if (const std::optional<VmId> namesake = DecodeNameOwner(entries.name);
+      namesake && *namesake != id) {
+    transaction.on_success.push_back(StoreOperation::Put(GetNamesakeKey(vm.spec.name(), *namesake),
+                                                         EncodeNameRecord(*namesake)));
+  }
   vm_requests_[index] = client_.Commit(
       std::move(transaction), kNoTimeout,
-      [this, index, entry, retired_ids](const absl::StatusOr<TransactionResult>& result) {
+      [this, index, entries](const absl::StatusOr<TransactionResult>& result) {
         if (!result.ok() || result->succeeded) return;
-        if (result->GetEntry(0) != entry || result->GetEntry(1) != retired_ids) {
-          RepairVm(index, result->GetEntry(0), result->GetEntry(1));
-        }
+        const VmEntries current = {result->GetEntry(0), result->GetEntry(1), result->GetEntry(2)};
+        if (current != entries) RepairVm(index, current);
       });
 }
 

@@ -28,13 +28,20 @@ class RecordRepair {
   void RequestPass();
 
  private:
+  // What a VM's repair expects at the keys of its record, its shard of retired ids and its name.
+  struct VmEntries {
+    std::optional<KeyValue> record;
+    std::optional<KeyValue> retired_ids;
+    std::optional<KeyValue> name;
+
+    bool operator==(const VmEntries&) const = default;
+  };
+
   void StartPass();
   void OnOwnEntry(const std::optional<KeyValue>& entry);
   void RepairOwnRecord();
   void RepairVms();
-  // `retired_ids` is the VM's shard, as far as it is known.
-  void RepairVm(size_t index, const std::optional<KeyValue>& entry,
-                const std::optional<KeyValue>& retired_ids);
+  void RepairVm(size_t index, const VmEntries& entries);
 
   StoreClient& client_;
   HostView self_;

@@ -94,12 +94,53 @@ TEST_F(RecordRepairTest, PassWithAnOldListWritesNothingToACurrentDirectory) {
   EXPECT_EQ(database_.GetRevision(), revision);
 }
 
-TEST_F(RecordRepairTest, SettleOfAForgottenAttemptStartsARepair) {
+TEST_F(RecordRepairTest, SettleRecordsAnErasedAttempt) {
   ASSERT_EQ(CreateVm(first_, kMoved, "moved"), absl::OkStatus());
-  EnableRepair(second_, {{CreateSpec(kMoved, "moved"), 2}});
-  EXPECT_EQ(Apply(second_, {Transition::kSettle, {kMoved, 2}}).record.owner().name(), "a");
+  const VmView view = Apply(first_, {Transition::kSettle, {kMoved, 2}, second_.session->GetSelf()});
+  EXPECT_EQ(view.record.owner().name(), "b");
+  EXPECT_EQ(view.record.epoch(), 2);
+}
+
+TEST_F(RecordRepairTest, AbortOnAStaleRecordStartsARepair) {
+  ASSERT_EQ(CreateVm(first_, kMoved, "moved"), absl::OkStatus());
+  EnableRepair(second_, {{CreateSpec(kMoved, "moved"), 5}});
+  EXPECT_EQ(Apply(second_, {Transition::kAbort, {kMoved, 4}}).record.owner().name(), "a");
   RunFor(5s);
   EXPECT_EQ(FindVm(first_, "moved")->record.owner().name(), "b");
+}
+
+class NamesakeTest : public RecordRepairTest {
+ protected:
+  static constexpr VmId kNamesake{3};
+
+  NamesakeTest() {
+    Restore(DivergeFromBackup());
+    RunFor(30s);
+    EXPECT_EQ(ListVmIds(), std::set({kCreated, kNamesake}));
+  }
+
+  std::set<VmId> ListVmIds() {
+    return Await<absl::StatusOr<std::set<VmId>>>(
+               first_.GetFleet(), &FleetDirectory::ListVmIdsByName, std::string("created"))
+        .value();
+  }
+};
+
+TEST_F(NamesakeTest, DestructionOfALostNamesakeKeepsTheName) {
+  ASSERT_EQ(Fence(first_, second_), absl::OkStatus());
+  EXPECT_EQ(Await<absl::Status>(first_.GetFleet(), &FleetDirectory::DestroyLostVm, kNamesake),
+            absl::OkStatus());
+  EXPECT_EQ(ListVmIds(), std::set({kCreated}));
+}
+
+TEST_F(NamesakeTest, DestructionOfARunningNamesakeKeepsTheName) {
+  Apply(second_, {Transition::kDestroy, {kNamesake, 1}});
+  EXPECT_EQ(ListVmIds(), std::set({kCreated}));
+}
+
+TEST_F(NamesakeTest, NamesakeIsListedAfterTheNameIsFreed) {
+  Apply(first_, {Transition::kDestroy, {kCreated, 1}});
+  EXPECT_EQ(ListVmIds(), std::set({kNamesake}));
 }
 
 }  // namespace

@@ -27,6 +27,14 @@ std::string GetNameKey(std::string_view vm_name) {
   return fmt::format("{}names/{}", kKeyPrefix, vm_name);
 }
 
+std::string GetNamesakeKey(std::string_view vm_name, VmId vm) {
+  return fmt::format("{}{:016x}", GetNamesakePrefix(vm_name), static_cast<uint64_t>(vm));
+}
+
+std::string GetNamesakePrefix(std::string_view vm_name) {
+  return fmt::format("{}namesakes/{}/", kKeyPrefix, vm_name);
+}
+
 std::string GetHistoryPrefix(VmId vm) {
   return fmt::format("{}{:016x}/", kHistoryKeyPrefix, static_cast<uint64_t>(vm));
 }

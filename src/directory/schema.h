@@ -33,6 +33,9 @@ struct HostView {
 std::string GetHostKey(std::string_view host_name);
 std::string GetVmKey(VmId vm);
 std::string GetNameKey(std::string_view vm_name);
+// A VM that has a record with `vm_name`, although a repair has given that name to another VM.
+std::string GetNamesakeKey(std::string_view vm_name, VmId vm);
+std::string GetNamesakePrefix(std::string_view vm_name);
 std::string GetHistoryPrefix(VmId vm);
 std::string GetHistoryKey(VmId vm, Epoch epoch);
 

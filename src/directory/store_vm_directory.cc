@@ -11,6 +11,7 @@
 #include "directory/retired_ids.h"
 #include "directory/schema.h"
 #include "directory/transitions.h"
+#include "directory/vm_record_writer.h"
 #include "directory/vm_snapshot.h"
 
 namespace cutover {
@@ -58,7 +59,7 @@ class StoreVmDirectory::TransitionCall {
     if (expected != nullptr && plan.action == Action::kWrite) {
       transaction.compares.push_back(
           Compare::ValueEquals(GetVmKey(request_.attempt.vm), expected->value));
-      transaction.on_success = BuildRecordWrite(plan.record);
+      writer_.AddWrite(plan.record, transaction);
       query_.AddHostsOf(plan.record);
     }
     query_.AppendGets(transaction.on_success);
@@ -80,6 +81,7 @@ class StoreVmDirectory::TransitionCall {
 
   void OnResult(const absl::StatusOr<TransactionResult>& result) {
     if (!result.ok()) return WaitForOperator(result.status());
+    writer_.OnResult(*result);
     const std::optional<KeyValue> own_entry = query_.GetHostEntry(*result, self_.name);
     if (IsIncarnationFenced(own_entry, self_.incarnation)) return directory_.options_.on_fenced();
     const absl::StatusOr<VmSnapshotQuery::Result> snapshot = query_.Decode(*result);
@@ -122,6 +124,7 @@ class StoreVmDirectory::TransitionCall {
   const HostRef& self_;
   TransitionRequest request_;
   VmSnapshotQuery query_;
+  VmRecordWriter writer_;
   ViewCallback done_;
   RequestHandle step_;
   Duration poll_interval_ = kFirstPollInterval;
@@ -231,8 +234,9 @@ RequestHandle StoreVmDirectory::Apply(const TransitionRequest& request, ViewCall
   return std::make_shared<TransitionCall>(*this, request, std::move(done));
 }
 
-void StoreVmDirectory::RecordAttempt(const v1::AttemptSummary& summary, bool is_followed) {
-  if (history_writes_.size() >= kMaxHistoryWrites) return;
+void StoreVmDirectory::RecordAttempt(const v1::AttemptSummary& summary, bool is_followed,
+                                     std::function<void()> done) {
+  if (!done && history_writes_.size() >= kMaxHistoryWrites) return;
   const VmId vm{summary.vm_id()};
   records::AttemptRecord record;
   record.set_format_version(kRecordFormatVersion);
@@ -246,8 +250,8 @@ void StoreVmDirectory::RecordAttempt(const v1::AttemptSummary& summary, bool is_
                    Compare::ValueEquals(GetNameKey(summary.vm_name()), EncodeNameRecord(vm))},
       .on_success = {StoreOperation::Put(GetHistoryKey(vm, summary.epoch()),
                                          record.SerializeAsString())},
-      .priority = Priority::kBackground,
-      .max_hold = is_followed ? kMaxHistoryHold : Duration::zero()};
+      .priority = done ? Priority::kNormal : Priority::kBackground,
+      .max_hold = is_followed && !done ? kMaxHistoryHold : Duration::zero()};
   // Each attempt reserves two epochs.
   if (summary.epoch() > 2 * kHistoryLength) {
     transaction.on_success.push_back(StoreOperation::DeleteRange(
@@ -256,7 +260,10 @@ void StoreVmDirectory::RecordAttempt(const v1::AttemptSummary& summary, bool is_
   const uint64_t index = history_write_count_++;
   history_writes_[index] = client_.Commit(
       std::move(transaction), kHistoryTimeout,
-      [this, index](const absl::StatusOr<TransactionResult>&) { history_writes_.erase(index); });
+      [this, index, done = std::move(done)](const absl::StatusOr<TransactionResult>&) {
+        const auto finished = history_writes_.extract(index);
+        if (done) done();
+      });
 }
 
 }  // namespace cutover

@@ -37,7 +37,8 @@ class StoreVmDirectory final : public VmDirectory {
   RequestHandle CreateVm(const v1::VmSpec& spec, std::function<void(absl::Status)> done) override;
   RequestHandle ReadVm(VmId vm, ReadCallback done) override;
   RequestHandle Apply(const TransitionRequest& request, ViewCallback done) override;
-  void RecordAttempt(const v1::AttemptSummary& summary, bool is_followed) override;
+  void RecordAttempt(const v1::AttemptSummary& summary, bool is_followed,
+                     std::function<void()> done) override;
   void OfferRecord(VmId vm, const std::string& value) override;
   bool IsAvailable() const override { return client_.IsAvailable(); }
 

@@ -36,7 +36,7 @@ class VmDirectoryTest : public DirectoryTest {
     summary.set_vm_id(static_cast<uint64_t>(kVm));
     summary.set_vm_name("web");
     summary.set_epoch(epoch);
-    source_.GetVms().RecordAttempt(summary, /*is_followed=*/false);
+    source_.GetVms().RecordAttempt(summary, /*is_followed=*/false, nullptr);
     RunFor(10ms);
   }
 

@@ -40,6 +40,11 @@ Action CheckOwnership(const VmRecord& record, const HostRef& requester) {
 // way to the store and must then fail.
 TransitionPlan PlanUnrecordedAttempt(VmRecord record, const TransitionRequest& request,
                                      const HostRef& requester) {
+  // Only a restore erases an attempt whose destination has become the owner.
+  if (request.transition == Transition::kSettle && IsRecordBehind(record, request.attempt.epoch)) {
+    return {Action::kWrite,
+            CreateRestingRecord(record.spec(), request.destination, request.attempt.epoch)};
+  }
   const bool is_begin = request.transition == Transition::kBegin;
   if (!is_begin && request.transition != Transition::kAbort &&
       request.transition != Transition::kReclaim) {

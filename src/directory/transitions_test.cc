@@ -47,12 +47,14 @@ class TransitionsTest : public testing::Test {
   HostRef destination_ = HostRef::Create("b", 1, "");
 };
 
-TEST_F(TransitionsTest, OnlyTheOwningIncarnationChangesARestingRecord) {
-  EXPECT_EQ(DescribePlans(BuildRecord({}), 2, source_),
-            "MIGRATING at a 1, ABORTED at a 3, keep, keep, ABORTED at a 3, DESTROYED at a 1");
-  EXPECT_EQ(DescribePlans(BuildRecord({}), 2, destination_), "keep, keep, keep, keep, keep, keep");
+TEST_F(TransitionsTest, OnlyTheOwnerOrTheSettleOfAnErasedAttemptChangesARestingRecord) {
+  EXPECT_EQ(
+      DescribePlans(BuildRecord({}), 2, source_),
+      "MIGRATING at a 1, ABORTED at a 3, keep, SETTLED at b 2, ABORTED at a 3, DESTROYED at a 1");
+  EXPECT_EQ(DescribePlans(BuildRecord({}), 2, destination_),
+            "keep, keep, keep, SETTLED at b 2, keep, keep");
   EXPECT_EQ(DescribePlans(BuildRecord({}), 2, HostRef::Create("a", 2, "")),
-            "keep, keep, keep, keep, keep, keep");
+            "keep, keep, keep, SETTLED at b 2, keep, keep");
 }
 
 TEST_F(TransitionsTest, CommitExcludesAbortButNotReclaim) {
@@ -75,7 +77,7 @@ TEST_F(TransitionsTest, EndedAttemptNeverChanges) {
 
 TEST_F(TransitionsTest, NextAttemptWaitsForTheLastAndEarlierOnesAreIgnored) {
   VmRecord record = BuildRecord({Transition::kBegin});
-  EXPECT_EQ(DescribePlans(record, 4, destination_), "wait, wait, keep, keep, wait, wait");
+  EXPECT_EQ(DescribePlans(record, 4, destination_), "wait, wait, keep, SETTLED at b 4, wait, wait");
   record.set_attempt_epoch(4);
   EXPECT_EQ(DescribePlans(record, 2, source_), "keep, keep, keep, keep, keep, wait");
 }

@@ -36,7 +36,8 @@ struct VmView {
 };
 
 // A change to a VM's record. It does nothing unless its condition holds. Except for kBegin and
-// kDestroy, the condition includes that the record's attempt_epoch is the transition's.
+// kDestroy, the condition includes that the record's attempt_epoch is the transition's. kSettle
+// also applies to a record with a lower one, from which a restore has erased the attempt.
 enum class Transition : uint8_t {
   kBegin,    // SETTLED | ABORTED at the requester, with a lower attempt_epoch -> MIGRATING
   kAbort,    // MIGRATING -> ABORTED
@@ -50,7 +51,7 @@ enum class Transition : uint8_t {
 struct TransitionRequest {
   Transition transition{};
   AttemptId attempt;
-  // For kBegin.
+  // For kBegin and kSettle.
   HostRef destination;
   // Peers are waiting for the result, so copies go to other members without delay.
   bool is_urgent = false;
@@ -80,8 +81,10 @@ class VmDirectory {
                                             ViewCallback done) = 0;
 
   // Adds to the VM's bounded history, best effort. With `is_followed`, other attempts are in
-  // progress, and the summary may wait up to 1 s to share a request with theirs.
-  virtual void RecordAttempt(const v1::AttemptSummary& summary, bool is_followed) = 0;
+  // progress, and the summary may wait up to 1 s to share a request with theirs. `done`, unless
+  // null, runs once the write has applied or timed out, and prevents that wait.
+  virtual void RecordAttempt(const v1::AttemptSummary& summary, bool is_followed,
+                             std::function<void()> done) = 0;
 
   // Says what the serialized record probably is, which saves the next transition a round trip. A
   // wrong `value` changes no outcome.

@@ -123,17 +123,6 @@ VmView CreateRetiredView(VmId vm) {
   return view;
 }
 
-std::vector<StoreOperation> BuildRecordWrite(const records::VmRecord& record) {
-  const VmId vm{record.spec().id()};
-  std::vector operations = {StoreOperation::Put(GetVmKey(vm), record.SerializeAsString())};
-  if (record.state() == records::VmRecord::DESTROYED) {
-    operations.push_back(StoreOperation::Delete(GetNameKey(record.spec().name())));
-    operations.push_back(
-        StoreOperation::DeleteRange(GetHistoryPrefix(vm), GetPrefixEnd(GetHistoryPrefix(vm))));
-  }
-  return operations;
-}
-
 absl::Status CreateMissingVmError(VmId vm) {
   return absl::NotFoundError(fmt::format("the directory has no record of the VM with id {:016x}",
                                          static_cast<uint64_t>(vm)));

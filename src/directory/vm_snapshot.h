@@ -63,9 +63,6 @@ struct VmSnapshot {
 // What stands in for the record of a retired VM.
 VmView CreateRetiredView(VmId vm);
 
-// The operations that replace a VM's record. A destroyed VM also loses its name and its history.
-std::vector<StoreOperation> BuildRecordWrite(const records::VmRecord& record);
-
 absl::Status CreateMissingVmError(VmId vm);
 
 }  // namespace cutover

@@ -219,6 +219,9 @@ void IncomingMigration::OnView(const VmView& view) {
       RunGuest(/*is_committed=*/true);
     } else if (verdict != Verdict::kUndecided) {
       Reject("the directory says that the attempt was aborted");
+    } else if (view.IsLost() &&
+               HostRef::FromProto(view.record.owner()).IsSameIncarnation(attempt_.GetSource())) {
+      Reject("a restore erased the attempt, and its source is fenced");
     }
     return;
   }

@@ -101,6 +101,8 @@ struct MigrationOptions {
 struct MigrationRequest {
   // Refuse or abort if a peer stays unreachable for peer_timeout.
   bool require_peers = false;
+  // Delays the callback until the directory has recorded how the attempt ended.
+  bool waits_for_record = false;
 };
 
 }  // namespace cutover

@@ -37,7 +37,11 @@ void Migrator::Start(Vm& vm, const HostRef& destination, const MigrationRequest&
                      Callback done) {
   // Attempts take even epochs, and each reserves the odd one above it.
   const AttemptId id{vm.GetId(), (vm.GetEpoch() | 1) + 1};
-  callbacks_[id] = std::move(done);
+  if (request.waits_for_record && context_.mutation != Mutation::kAnswerBeforeRecord) {
+    record_callbacks_[id] = std::make_shared<Callback>(std::move(done));
+  } else {
+    callbacks_[id] = std::move(done);
+  }
   outgoing_[id] = std::make_unique<OutgoingMigration>(context_, static_cast<OutgoingOwner&>(*this),
                                                       vm, id, destination, request);
   if (waiting_attempts_.empty()) {
@@ -89,6 +93,8 @@ void Migrator::OnAttemptEnded(const v1::AttemptSummary& summary) {
   ended_.push_back(summary);
   cleanup_timer_.StartNoLaterThan(context_.timers.Now() + kPostHandoffDelay);
 }
+
+void Migrator::OnAttemptRecorded() { cleanup_timer_.StartNoLaterThan(context_.timers.Now()); }
 
 void Migrator::InquireOfDestination(const records::VmRecord& record) {
   wire::Control control;
@@ -269,6 +275,23 @@ std::vector<v1::AttemptSummary> Migrator::TakeMeasuredAttempts() {
   return measured;
 }
 
+void Migrator::RecordHistory(const OutgoingMigration& outgoing) {
+  v1::AttemptSummary summary = outgoing.GetSummary();
+  summary.set_blackout_us(outgoing.GetBlackoutMicroseconds());
+  const AttemptId id{VmId{summary.vm_id()}, summary.epoch()};
+  std::function<void()> done;
+  if (const auto found = record_callbacks_.find(id); found != record_callbacks_.end()) {
+    done = [this, id, summary, weak_callback = std::weak_ptr(found->second)] {
+      const std::shared_ptr<Callback> callback = weak_callback.lock();
+      if (callback == nullptr) return;
+      record_callbacks_.erase(id);
+      (*callback)(summary);
+    };
+  }
+  const bool is_followed = callbacks_.size() > callbacks_.count(id);
+  context_.directory.RecordAttempt(summary, is_followed, std::move(done));
+}
+
 void Migrator::RemoveFinished() {
   std::vector<VmId> finished;
   for (const auto& [id, incoming] : incoming_) {
@@ -276,6 +299,9 @@ void Migrator::RemoveFinished() {
   }
   for (const VmId vm : finished) RetireIncoming(vm);
   const std::vector<v1::AttemptSummary> measured = TakeMeasuredAttempts();
+  for (const auto& [id, outgoing] : outgoing_) {
+    if (outgoing->IsFinished()) RecordHistory(*outgoing);
+  }
   std::erase_if(outgoing_, [](const auto& entry) { return entry.second->IsFinished(); });
   std::erase_if(markers_, [&](const auto& entry) {
     return entry.second.IsComplete() || (context_.vms.Find(entry.first) == nullptr &&
@@ -286,8 +312,8 @@ void Migrator::RemoveFinished() {
   }
   for (const v1::AttemptSummary& summary : measured) {
     context_.observer.OnAttemptMeasured(summary);
-    context_.directory.RecordAttempt(summary, /*is_followed=*/callbacks_.size() > 1);
-    callbacks_.extract({VmId{summary.vm_id()}, summary.epoch()}).mapped()(summary);
+    const auto callback = callbacks_.extract({VmId{summary.vm_id()}, summary.epoch()});
+    if (callback) callback.mapped()(summary);
   }
 }
 

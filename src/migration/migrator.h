@@ -49,6 +49,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   void AnnounceRoute(const Vm& vm) override;
   bool HaveReachablePeersFenced(VmId vm) const override;
   void OnAttemptEnded(const v1::AttemptSummary& summary) override;
+  void OnAttemptRecorded() override;
 
   void BeginNextAttempt();
   // Replaces the broadcast of the VM's earlier marker.
@@ -66,6 +67,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   void InquireOfDestination(const records::VmRecord& record);
   void RetireIncoming(VmId vm);
   void RecordOrphanedAttempt(AttemptId id);
+  void RecordHistory(const OutgoingMigration& outgoing);
   void RemoveFinished();
   // Removes from ended_ the attempts whose blackout is known.
   std::vector<v1::AttemptSummary> TakeMeasuredAttempts();
@@ -77,7 +79,10 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   // Outgoing attempts that wait for attempt_interval, oldest first.
   std::deque<AttemptId> waiting_attempts_;
   TimePoint next_begin_time_;
+  // By whether they run when the attempt has ended, or once it is recorded. A write of the history
+  // may outlive this object, so it holds only a weak pointer.
   std::map<AttemptId, Callback> callbacks_;
+  std::map<AttemptId, std::shared_ptr<Callback>> record_callbacks_;
   std::vector<v1::AttemptSummary> ended_;
   TombstoneTable tombstones_;
   std::map<VmId, PeerBroadcast> markers_;

@@ -23,6 +23,8 @@ class OutgoingOwner {
   virtual void AnnounceRoute(const Vm& vm) = 0;
   // The VM runs on one side again.
   virtual void OnAttemptEnded(const v1::AttemptSummary& summary) = 0;
+  // An attempt has become finished.
+  virtual void OnAttemptRecorded() = 0;
 };
 
 // The source's side of one attempt: intent, reservation, pre-copy, prepare, pause and seal. From
@@ -50,6 +52,8 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // The attempt has ended, but its blackout is not yet known.
   bool IsAwaitingGate() const { return timeline_.gate == kNever && !IsFinished(); }
   uint64_t GetBlackoutMicroseconds() const;
+  // Complete once the attempt is no longer active.
+  const v1::AttemptSummary& GetSummary() const { return summary_; }
   uint64_t GetRemainingBytes() const;
   std::string GetWaitReason() const;
 
@@ -108,6 +112,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   void ResumeOnSource(v1::MigrationOutcome outcome, const std::string& reason) override;
   void OnReleased() override;
   void FreeSealedCopy() override;
+  void OnRecorded() override { owner_.OnAttemptRecorded(); }
   void RecordCopyStatistics();
   void End(v1::MigrationOutcome outcome, const std::string& reason);
 

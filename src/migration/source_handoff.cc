@@ -96,12 +96,18 @@ void SourceHandoff::Enter(State state) {
     timer_.StartAfter(attempt_.GetRepeatInterval());
   } else if (state == State::kAwaitingSettled) {
     timer_.StartAfter(kMaxPollInterval);
+  } else if (state == State::kFinished) {
+    listener_.OnRecorded();
   }
 }
 
 void SourceHandoff::OnTimer() {
   if (state_ == State::kSealed) {
     StartAborting();
+    return;
+  }
+  if (state_ == State::kRecordingAbort) {
+    Request(Transition::kReclaim);
     return;
   }
   const Duration age = context_.timers.Now() - state_start_;
@@ -147,11 +153,16 @@ void SourceHandoff::Request(Transition transition) {
 }
 
 void SourceHandoff::OnView(const VmView& view) {
+  const Verdict verdict = attempt_.GetVerdict(view);
   if (!HoldsSealedCopy()) {
-    Enter(State::kFinished);
+    if (verdict == Verdict::kUndecided) {
+      // A restored record names an earlier owner until this host has repaired it.
+      timer_.StartAfter(kMaxPollInterval);
+    } else {
+      Enter(State::kFinished);
+    }
     return;
   }
-  const Verdict verdict = attempt_.GetVerdict(view);
   // A stale read can show an earlier attempt, whose destination is another incarnation.
   const bool is_destination_fenced =
       view.is_destination_fenced && view.record.attempt_epoch() == attempt_.GetId().epoch;

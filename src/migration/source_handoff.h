@@ -19,6 +19,9 @@ class SourceHandoffListener {
   // Exactly one of these is called, once.
   virtual void ResumeOnSource(v1::MigrationOutcome outcome, const std::string& reason) = 0;
   virtual void FreeSealedCopy() = 0;
+
+  // The record says how the attempt ended.
+  virtual void OnRecorded() = 0;
 };
 
 // The source's part of the handoff rules in docs/protocol.md: from the seal, or from an abort

@@ -131,15 +131,29 @@ Future<v1::AttemptSummary> Testbed::StartMigration(VmId vm, uint32_t destination
       fail("no host owns the VM");
       return;
     }
-    source->GetProcess().Post([=, destination = GetHost(destination_index).GetRef()] {
+    source->GetProcess().Post([=, this, destination = GetHost(destination_index).GetRef()] {
       const absl::Status status = source->GetCore().StartMigration(
-          vm, destination, request, [source, result](const v1::AttemptSummary& summary) {
-            if (!source->IsDead()) *result = summary;
+          vm, destination, request, [=, this](const v1::AttemptSummary& summary) {
+            if (source->IsDead()) return;
+            if (request.waits_for_record) CheckAttemptIsRecorded(summary);
+            *result = summary;
           });
       if (!status.ok()) fail(status.ToString());
     });
   });
   return result;
+}
+
+void Testbed::CheckAttemptIsRecorded(const v1::AttemptSummary& summary) {
+  const records::VmRecord record = world_.ReadVm(VmId{summary.vm_id()}).value_or(VmView()).record;
+  if (record.state() == records::VmRecord::DESTROYED || record.epoch() > summary.epoch() + 1)
+    return;
+  const bool has_moved = summary.outcome() == v1::MIGRATION_OUTCOME_COMPLETED;
+  if (record.epoch() != summary.epoch() + (has_moved ? 0 : 1) ||
+      record.owner().name() != (has_moved ? summary.destination() : summary.source())) {
+    violations_.Add("a request was answered with {{{}}}, and the record is {{{}}}",
+                    summary.ShortDebugString(), record.ShortDebugString());
+  }
 }
 
 void Testbed::OnNextPhase(MigrationPhase phase, PhaseHook hook) {

@@ -81,6 +81,7 @@ class Testbed {
  private:
   class Extension;
 
+  void CheckAttemptIsRecorded(const v1::AttemptSummary& summary);
   void OnMigrationEvent(const MigrationEvent& event);
 
   GuestProgram* program_;

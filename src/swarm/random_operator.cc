@@ -118,7 +118,9 @@ void RandomOperator::StartMigration(VmId vm, uint32_t destination) {
   const VirtualHost* owner = testbed_.FindOwner(vm);
   if (owner == nullptr || owner->GetIndex() == destination) return;
   if (world_.GetHost(destination).GetRef().incarnation == 0) return;
-  testbed_.StartMigration(vm, destination, {random_.DrawBool(plan_.require_peers_probability)});
+  testbed_.StartMigration(vm, destination,
+                          {.require_peers = random_.DrawBool(plan_.require_peers_probability),
+                           .waits_for_record = true});
 }
 
 void RandomOperator::SuspendMigrations(VirtualHost& host) {

@@ -105,7 +105,8 @@ def test_migrate_reports_a_source_that_dies(cluster):
     _, _, migrate = start_slow_migration(cluster)
     cluster.kill("r0h0")
     assert migrate.wait(TIMEOUT_SECONDS) == 1
-    assert json.load(migrate.stdout)["moved"] is False
+    # Until a fence, a source that refuses connections may still complete the attempt.
+    assert migrate.stdout.read() == "" and "not yet known" in migrate.stderr.read()
     assert cluster.get_vm("web")["state"] in ("suspended", "running")
     cluster.run("host", "fence", "r0h0")
     wait_until(lambda: cluster.get_vm("web")["state"] == "lost", "web is lost")

@@ -1,0 +1,60 @@
+#include "daemon/local_incarnations.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <fstream>
+#include <set>
+
+#include "base/ids.h"
+#include "transport/system_error.h"
+
+namespace cutover {
+
+LocalIncarnations::LocalIncarnations(const std::string& host_name,
+                                     const std::vector<std::string>& etcd_endpoints) {
+  for (const std::string& endpoint : std::set(etcd_endpoints.begin(), etcd_endpoints.end())) {
+    // A socket name has at most 107 bytes, so it holds a hash.
+    const HostId hash = GetHostId(fmt::format("{}@{}", host_name, endpoint));
+    name_prefixes_.push_back(fmt::format("cutoverd/{:016x}/", static_cast<uint64_t>(hash)));
+  }
+}
+
+uint64_t LocalIncarnations::FindHighest() const {
+  uint64_t highest = 0;
+  std::ifstream sockets("/proc/net/unix");
+  for (std::string line; std::getline(sockets, line);) {
+    for (const std::string& prefix : name_prefixes_) {
+      const size_t offset = line.find(prefix);
+      uint64_t incarnation = 0;
+      if (offset != std::string::npos &&
+          absl::SimpleAtoi(line.substr(offset + prefix.size()), &incarnation)) {
+        highest = std::max(highest, incarnation);
+      }
+    }
+  }
+  return highest;
+}
+
+absl::Status LocalIncarnations::PublishIncarnation(uint64_t incarnation) {
+  for (const std::string& prefix : name_prefixes_) {
+    const std::string name = prefix + std::to_string(incarnation);
+    sockaddr_un address{.sun_family = AF_UNIX};
+    std::ranges::copy(name, &address.sun_path[1]);
+    const auto size_bytes =
+        static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + name.size());
+    const int descriptor =
+        sockets_.emplace_back(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)).Get();
+    if (descriptor < 0 ||
+        bind(descriptor, reinterpret_cast<const sockaddr*>(&address), size_bytes) != 0) {
+      return MakeSystemError("bind the Unix socket @" + name);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace cutover

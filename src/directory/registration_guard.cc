@@ -1,0 +1,60 @@
+#include "directory/registration_guard.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/units.h"
+
+namespace cutover {
+namespace {
+
+// A longer time between two answers is an outage, which may have ended with a restore. The first
+// start of a cluster waits for an election too, so the limit is higher if there is no entry.
+constexpr Duration kMinOutage = 1500ms;
+constexpr Duration kMinOutageWithoutEntry = 10s;
+// Covers a host's reconnection and the delay of its RecordRepair pass.
+constexpr Duration kRepairTime = 8s;
+
+}  // namespace
+
+RegistrationGuard::RegistrationGuard(DeathProof is_proved_dead, TimePoint now)
+    : is_proved_dead_(std::move(is_proved_dead)), last_answer_time_(now), repair_end_time_(now) {}
+
+absl::Status RegistrationGuard::CheckEntry(const std::optional<KeyValue>& entry,
+                                           uint64_t local_incarnation, TimePoint now) {
+  // An outage that began during the wait does not extend it, or a slow directory would do so
+  // forever.
+  const TimePoint previous_answer_time = std::exchange(last_answer_time_, now);
+  if (previous_answer_time >= repair_end_time_ &&
+      now - previous_answer_time > (entry ? kMinOutage : kMinOutageWithoutEntry)) {
+    repair_end_time_ = now + kRepairTime;
+  }
+  if (entry) {
+    absl::StatusOr<HostView> host = DecodeHost(*entry);
+    if (!host.ok()) return host.status();
+    if (host->record.ref().incarnation() >= latest_predecessor_.record.ref().incarnation()) {
+      latest_predecessor_ = *std::move(host);
+    }
+  }
+  uint64_t live_incarnation = local_incarnation;
+  if (!latest_predecessor_.is_fenced && !is_proved_dead_(latest_predecessor_.record)) {
+    live_incarnation = std::max(live_incarnation, latest_predecessor_.record.ref().incarnation());
+  }
+  if (live_incarnation != 0 && !IsIncarnationFenced(entry, live_incarnation)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "incarnation {} of this host may still be running, although a restored directory has no "
+        "record of it; if it is dead, restart this daemon",
+        live_incarnation));
+  }
+  if (now < repair_end_time_) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the directory was unavailable and may have been restored, so the running hosts get {} to "
+        "repair it",
+        FormatDuration(kRepairTime)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace cutover

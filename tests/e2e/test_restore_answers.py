@@ -1,0 +1,84 @@
+"""Commands and starting daemons after a restore that has erased recent records."""
+
+import json
+import re
+import shutil
+import signal
+
+from harness import CUTOVERD, TIMEOUT_SECONDS, fill_memory, wait_until
+
+
+def back_up_etcd(cluster, backup_directory):
+    cluster.send_signal("etcd0", signal.SIGSTOP)
+    shutil.copytree(cluster.get_node_directory("etcd0") / "data", backup_directory / "data")
+    cluster.send_signal("etcd0", signal.SIGCONT)
+
+
+def restore_etcd(cluster, backup_directory):
+    cluster.kill("etcd0")
+    shutil.rmtree(cluster.get_node_directory("etcd0") / "data")
+    shutil.move(backup_directory / "data", cluster.get_node_directory("etcd0"))
+    cluster.run("cluster", "restart", "etcd0")
+
+
+def list_vms(cluster):
+    return sorted((vm["name"], vm["host"], vm["state"]) for vm in cluster.run_json("vm", "list"))
+
+
+def wait_for_refusal(daemon, expected_text):
+    for line in daemon.stderr:
+        assert '"serving"' not in line, "the duplicate daemon has registered"
+        if expected_text in line:
+            return
+    raise AssertionError(f"the daemon exited before it logged {expected_text!r}")
+
+
+def test_move_is_recorded_although_its_intent_was_erased(cluster, tmp_path):
+    cluster.limit_bandwidth("r0h0", "512KiB/s")
+    fill_memory(cluster.create_guest("web", "r0h0", "4MiB"), 4)
+    back_up_etcd(cluster, tmp_path)
+    migrate = cluster.spawn("migrate", "web", "--to", "r0h1", "--json")
+    wait_until(lambda: cluster.get_hosts()["r0h1"]["reserved_bytes"], "the pre-copy has begun")
+    restore_etcd(cluster, tmp_path)
+
+    assert migrate.wait(TIMEOUT_SECONDS) == 0
+    result, vm = json.load(migrate.stdout), cluster.get_vm("web")
+    assert (result["host"], result["epoch"]) == (vm["host"], vm["epoch"]) == ("r0h1", 2)
+    assert [row["outcome"] for row in cluster.run_json("vm", "history", "web")] == ["completed"]
+
+
+def test_destroy_needs_an_id_while_a_vm_has_a_namesake(cluster, tmp_path):
+    cluster.create_vm("web", "r0h0")
+    back_up_etcd(cluster, tmp_path)
+    cluster.run("vm", "destroy", "web")
+    cluster.create_vm("web", "r0h1")
+    restore_etcd(cluster, tmp_path)
+    wait_until(lambda: len(list_vms(cluster)) == 2, "r0h1 has repaired its VM's record")
+    cluster.run("vm", "destroy", "web", expected_status=1)
+
+    cluster.run("cluster", "restart", "r0h0")
+    refusal = cluster.run("vm", "destroy", "web", expected_status=1).stderr
+    lost_id = re.search(r"id (\w+) lost on host r0h0", refusal)[1]
+    for arguments in (("web", "--id", "xyz"), ("web", "--id", 0), ("disk", "--id", lost_id)):
+        cluster.run("vm", "destroy", *arguments, expected_status=2)
+    cluster.run("vm", "destroy", "web", "--id", lost_id)
+    assert list_vms(cluster) == [("web", "r0h1", "running")]
+    assert cluster.get_vm("web")["host"] == "r0h1"
+    cluster.run("vm", "destroy", "web")
+
+
+def test_duplicate_daemons_do_not_fence_a_host_whose_record_was_erased(cluster, tmp_path):
+    back_up_etcd(cluster, tmp_path)
+    cluster.run("cluster", "restart", "r0h0")
+    cluster.create_vm("web", "r0h0")
+    arguments = ("--config", cluster.get_node_directory("r0h0") / "config.toml")
+    early_daemon = cluster.spawn(*arguments, program=CUTOVERD)
+    wait_for_refusal(early_daemon, "is registered as incarnation")
+    # The pause delays the host's repair of its own record.
+    cluster.send_signal("r0h0", signal.SIGSTOP)
+    restore_etcd(cluster, tmp_path)
+
+    for daemon in (early_daemon, cluster.spawn(*arguments, program=CUTOVERD)):
+        wait_for_refusal(daemon, "a restored directory has no record")
+    cluster.send_signal("r0h0", signal.SIGCONT)
+    wait_until(lambda: list_vms(cluster) == [("web", "r0h0", "running")], "web is repaired")
