@@ -23,8 +23,7 @@ class GonePeers {
 
   void StartExport() { exported_count_ = 0; }
   uint64_t GetUnexportedBytes() const;
-  // Appends the next ids as the records of empty streams toward VMs that are gone. So a 0.1.0 host,
-  // which has no such set, keeps them as streams.
+  // Appends the next ids as the records of empty streams toward VMs that are gone.
   void Export(std::string& output);
 
   static bool IsOwnRecord(const StreamRecord& record);

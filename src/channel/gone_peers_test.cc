@@ -44,7 +44,6 @@ TEST(GonePeersTest, CopyHoldsTheSameIdsAfterBoundedExports) {
   }
 }
 
-// This is all that a 0.1.0 host needs to fence the peer's frames.
 TEST(GonePeersTest, ExportsAnIdAsAnEmptyStreamTowardAVmThatIsGone) {
   GonePeers peers;
   peers.Add({VmId{7}});

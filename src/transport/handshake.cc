@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <string>
 
 #include "base/check.h"
@@ -14,14 +15,20 @@ namespace {
 // A hello is preceded by its size.
 using HelloSize = uint16_t;
 constexpr size_t kMaxHelloBytes = 1024;
+constexpr uint32_t kPaddingVersion = 3;
+// More than a jumbo frame.
+constexpr std::array<uint8_t, 9500> kPadding{};
 
 }  // namespace
 
 Handshake::Handshake(LocalHost& local, TlsProtocol protocol)
-    : local_(local), session_{.tls = local.CreateSession(protocol, TlsSession::Side::kServer)} {}
+    : local_(local),
+      protocol_(protocol),
+      session_{.tls = local.CreateSession(protocol, TlsSession::Side::kServer)} {}
 
 Handshake::Handshake(LocalHost& local, TlsProtocol protocol, const HostRef& target, Purpose purpose)
     : local_(local),
+      protocol_(protocol),
       target_(target),
       session_{.purpose = purpose,
                .tls = local.CreateSession(protocol, TlsSession::Side::kClient)} {}
@@ -33,7 +40,24 @@ absl::Status Handshake::Continue(ByteSpan& input, ByteQueue& output) {
     CUTOVER_RETURN_IF_ERROR(VerifyName(target_->name));
     WriteHello(output);
   }
-  return ReadHello(input, output);
+  if (!has_accepted_hello_) CUTOVER_RETURN_IF_ERROR(ReadHello(input, output));
+  if (IsWaitingForPadding()) CUTOVER_RETURN_IF_ERROR(ReadPadding(input, output));
+  is_complete_ = has_accepted_hello_ && !IsWaitingForPadding();
+  if (is_complete_) session_.tls->ReleaseBuffers();
+  return absl::OkStatus();
+}
+
+absl::Status Handshake::ReadPadding(ByteSpan& input, ByteQueue& output) {
+  std::array<uint8_t, kPadding.size()> buffer{};
+  while (IsWaitingForPadding()) {
+    const std::optional<size_t> size =
+        session_.tls->Decrypt(input, MutableByteSpan(buffer).first(missing_padding_bytes_));
+    if (!size.has_value()) return absl::UnauthenticatedError("the peer closed the TLS session");
+    if (*size == 0) return absl::OkStatus();
+    missing_padding_bytes_ -= *size;
+  }
+  if (!target_.has_value()) session_.tls->Encrypt(kPadding, output);
+  return absl::OkStatus();
 }
 
 absl::Status Handshake::VerifyName(std::string_view host_name) const {
@@ -107,8 +131,11 @@ absl::Status Handshake::AcceptHello(ByteSpan bytes, ByteQueue& output) {
         peer.name, hello.min_version(), hello.max_version(), versions.min, versions.max));
   }
   session_.peer = peer;
-  session_.tls->ReleaseBuffers();
-  is_complete_ = true;
+  has_accepted_hello_ = true;
+  if (protocol_ == TlsProtocol::kTls && session_.version >= kPaddingVersion) {
+    missing_padding_bytes_ = kPadding.size();
+    if (target_.has_value()) session_.tls->Encrypt(kPadding, output);
+  }
   return absl::OkStatus();
 }
 

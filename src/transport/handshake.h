@@ -23,6 +23,9 @@ struct Session {
 
 // Opens a session, without I/O: the TLS or DTLS handshake, then the client's hello, then the
 // server's. It succeeds only with a host whose certificate has the name in its hello.
+//
+// On TCP, each side then sends full segments of padding. A path that drops those stalls the
+// handshake, which the client can repeat with smaller segments, and not the traffic that follows.
 class Handshake {
  public:
   // The server's side.
@@ -35,6 +38,7 @@ class Handshake {
   absl::Status Continue(ByteSpan& input, ByteQueue& output);
 
   bool IsComplete() const { return is_complete_; }
+  bool IsWaitingForPadding() const { return missing_padding_bytes_ > 0; }
   Session TakeSession() { return std::move(session_); }
 
  private:
@@ -42,12 +46,16 @@ class Handshake {
   void WriteHello(ByteQueue& output);
   absl::Status ReadHello(ByteSpan& input, ByteQueue& output);
   absl::Status AcceptHello(ByteSpan bytes, ByteQueue& output);
+  absl::Status ReadPadding(ByteSpan& input, ByteQueue& output);
 
   LocalHost& local_;
+  TlsProtocol protocol_;
   std::optional<HostRef> target_;
   Session session_;
   ByteQueue received_hello_;
   bool has_sent_hello_ = false;
+  bool has_accepted_hello_ = false;
+  size_t missing_padding_bytes_ = 0;
   bool is_complete_ = false;
 };
 

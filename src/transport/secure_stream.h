@@ -29,6 +29,7 @@ class SecureStream {
                const std::function<void()>& on_ready);
 
   const Session& GetSession() const { return session_; }
+  TcpLossState GetLossState() const { return socket_.GetLossState(); }
   size_t GetUnsentBytes() const { return output_.GetSize(); }
 
   // Fills a prefix of `segments` and removes it.

@@ -1,9 +1,8 @@
 #include "transport/stream_handshaker.h"
 
 #include <fmt/format.h>
-#include <netinet/tcp.h>
 
-#include <string_view>
+#include <array>
 #include <utility>
 
 #include "base/check.h"
@@ -15,56 +14,32 @@ namespace {
 constexpr size_t kMaxServerHandshakes = 512;
 constexpr int kMaxAcceptsPerDispatch = 16;
 constexpr Duration kAcceptRetryDelay = 100ms;
-constexpr int kKeepaliveSeconds = 10;
-constexpr int kKeepaliveProbeCount = 3;
-// TCP_RTO_MIN_US, which Debian 12's headers lack. Kernels before 6.15 refuse it, and wait 200 ms to
-// retransmit the last segment of a burst.
-constexpr int kMinRetransmitTimeoutOption = 45;
-constexpr int kMinRetransmitTimeoutMicroseconds = 10000;
-
-void ConfigureSocket(int socket, const SocketAddress& peer) {
-  SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  SetSocketOption(socket, IPPROTO_TCP, kMinRetransmitTimeoutOption,
-                  kMinRetransmitTimeoutMicroseconds);
-  // Frees an accepted connection whose client has lost power.
-  SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveSeconds);
-  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveSeconds);
-  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
-  // Within one machine nothing is congested, and BBR's pacing would double the CPU time. Between
-  // machines the system's algorithm stays, because reno is slow on a lossy link. A socket that
-  // has connected with BBR stays paced, so a client's is configured before it connects.
-  if (peer.IsLocal()) {
-    constexpr std::string_view kAlgorithm = "reno";
-    setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
-  }
-}
-
-absl::StatusOr<FileDescriptor> OpenConnection(const absl::StatusOr<SocketAddress>& address) {
-  if (!address.ok()) return address.status();
-  FileDescriptor connection(
-      socket(address->GetFamily(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!connection.IsValid()) return MakeSystemError("connect");
-  ConfigureSocket(connection.Get(), *address);
-  if (connect(connection.Get(), address->Get(), address->GetSize()) != 0 && errno != EINPROGRESS) {
-    return MakeSystemError("connect");
-  }
-  return connection;
-}
+// The kernel's choice, and then those that fit the least MTUs of IPv6 and IPv4. Linux probes the
+// path MTU of TCP only if a system-wide setting says so.
+constexpr std::array kSegmentSizes = {0, 1220, 536};
+constexpr Duration kStallCheckInterval = 100ms;
+// For signs of a black hole that a slow server or an earlier loss would give too.
+constexpr Duration kInboundStallTimeout = 600ms;
 
 }  // namespace
 
 class StreamHandshaker::Connection {
  public:
-  // `done` destroys the connection.
+  // `done` destroys the connection. With `detects_black_hole`, it receives OutOfRange if the path
+  // seems to drop large segments.
   Connection(EventLoop& loop, FileDescriptor socket, const LocalHost& local,
-             std::optional<HostId> peer, Handshake handshake, Callback done)
+             std::optional<HostId> peer, Handshake handshake, bool detects_black_hole,
+             Callback done)
       : socket_(loop, std::move(socket), local, peer, [this] { HandleReady(); }),
         handshake_(std::move(handshake)),
         done_(std::move(done)),
-        timeout_timer_(loop.GetTimers(), [this] {
-          Finish(absl::DeadlineExceededError("the peer does not answer the handshake"));
-        }) {
+        timeout_timer_(
+            loop.GetTimers(),
+            [this] {
+              Finish(absl::DeadlineExceededError("the peer does not answer the handshake"));
+            }),
+        stall_timer_(loop.GetTimers(), [this] { CheckStall(); }) {
+    if (detects_black_hole) stall_timer_.StartAfter(kStallCheckInterval);
     timeout_timer_.StartAfter(local.GetOptions().page_silence_timeout);
     socket_.ScheduleCallback();
   }
@@ -83,9 +58,21 @@ class StreamHandshaker::Connection {
     }
   }
 
+  void CheckStall() {
+    const TcpLossState loss = socket_.GetLossState();
+    if (loss.timeout_count > (silence_ < 2 * kStallCheckInterval ? 2 : 0) ||
+        (silence_ >= kInboundStallTimeout &&
+         (loss.has_received_out_of_order || handshake_.IsWaitingForPadding()))) {
+      return Finish(absl::OutOfRangeError("the path drops large segments"));
+    }
+    silence_ += kStallCheckInterval;
+    stall_timer_.StartAfter(kStallCheckInterval);
+  }
+
   absl::Status ExchangeBytes() {
     CUTOVER_RETURN_IF_ERROR(socket_.Receive(input_, kMaxRecordBytes));
     ByteSpan input = input_.GetBytes();
+    if (!input.empty()) silence_ = {};
     absl::Status status = handshake_.Continue(input, output_);
     input_.Consume(input_.GetSize() - input.size());
     // The stream sends the server's hello, once it can apply the peer's link faults.
@@ -102,6 +89,8 @@ class StreamHandshaker::Connection {
   Handshake handshake_;
   Callback done_;
   Timer timeout_timer_;
+  Timer stall_timer_;
+  Duration silence_{};
   ByteQueue input_;
   ByteQueue output_;
 };
@@ -114,6 +103,7 @@ StreamHandshaker::StreamHandshaker(EventLoop& loop, int listener, LocalHost& loc
       local_(local),
       resolver_(resolver),
       on_accepted_(std::move(on_accepted)),
+      connector_(loop, static_cast<uint64_t>(local.GetSelf().id)),
       listener_watch_(loop, listener_, [this] { AcceptConnections(); }),
       resume_timer_(loop.GetTimers(), [this] { listener_watch_.SetEvents(EPOLLIN); }) {}
 
@@ -126,14 +116,30 @@ void StreamHandshaker::Connect(const HostRef& target, Purpose purpose, const Cal
     done(result);
   };
   resolver_.Resolve(target.address, [=, this](const absl::StatusOr<SocketAddress>& address) {
-    absl::StatusOr<FileDescriptor> socket = OpenConnection(address);
-    if (!socket.ok()) {
-      finish(socket.status());
-      return;
-    }
-    AddConnection(clients_, *std::move(socket), target.id,
-                  Handshake(local_, TlsProtocol::kTls, target, purpose), finish);
+    if (!address.ok()) return finish(address.status());
+    StartClient(target, *address, purpose, 0, finish);
   });
+}
+
+void StreamHandshaker::StartClient(const HostRef& target, const SocketAddress& address,
+                                   Purpose purpose, size_t segment_size_index,
+                                   const Callback& done) {
+  const uint64_t id = next_connection_id_++;
+  const bool has_smaller_size = segment_size_index + 1 < kSegmentSizes.size();
+  const Callback finish = [=, this](const absl::StatusOr<StreamPtr>& result) {
+    connector_.OnHandshakeEnded(id);
+    if (!has_smaller_size || !absl::IsOutOfRange(result.status())) return done(result);
+    StartClient(target, address, purpose, segment_size_index + 1, done);
+  };
+  const auto start_handshake = [=, this](absl::StatusOr<FileDescriptor> socket) {
+    if (!socket.ok()) return done(socket.status());
+    AddConnection(clients_, *std::move(socket), target.id,
+                  Handshake(local_, TlsProtocol::kTls, target, purpose), has_smaller_size, finish);
+  };
+  connector_.Connect(id, {.address = address,
+                          .max_segment_bytes = kSegmentSizes.at(segment_size_index),
+                          .skips_queue = purpose != Purpose::kChannel,
+                          .done = start_handshake});
 }
 
 void StreamHandshaker::AcceptConnections() {
@@ -149,30 +155,30 @@ void StreamHandshaker::AcceptConnections() {
       resume_timer_.StartAfter(kAcceptRetryDelay);
       return;
     }
-    ConfigureSocket(socket.Get(), address);
+    ConfigureTcpSocket(socket.Get(), address);
     if (servers_.size() >= kMaxServerHandshakes) servers_.erase(servers_.begin());
-    AddConnection(servers_, std::move(socket), std::nullopt, Handshake(local_, TlsProtocol::kTls),
-                  [this, address](const absl::StatusOr<StreamPtr>& result) {
-                    if (result.ok()) {
-                      on_accepted_(*result);
-                    } else {
-                      local_.LogFailure("refused a connection from " + address.ToString(),
-                                        result.status());
-                    }
-                  });
+    AddConnection(
+        servers_, std::move(socket), std::nullopt, Handshake(local_, TlsProtocol::kTls),
+        /*detects_black_hole=*/false, [this, address](const absl::StatusOr<StreamPtr>& result) {
+          if (result.ok()) {
+            on_accepted_(*result);
+          } else {
+            local_.LogFailure("refused a connection from " + address.ToString(), result.status());
+          }
+        });
   }
 }
 
 void StreamHandshaker::AddConnection(ConnectionMap& connections, FileDescriptor socket,
                                      std::optional<HostId> peer, Handshake handshake,
-                                     const Callback& done) {
+                                     bool detects_black_hole, const Callback& done) {
   const uint64_t id = next_connection_id_++;
-  connections[id] =
-      std::make_unique<Connection>(loop_, std::move(socket), local_, peer, std::move(handshake),
-                                   [&connections, id, done](const auto& result) {
-                                     connections.erase(id);
-                                     done(result);
-                                   });
+  connections[id] = std::make_unique<Connection>(loop_, std::move(socket), local_, peer,
+                                                 std::move(handshake), detects_black_hole,
+                                                 [&connections, id, done](const auto& result) {
+                                                   connections.erase(id);
+                                                   done(result);
+                                                 });
 }
 
 }  // namespace cutover

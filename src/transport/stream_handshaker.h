@@ -9,6 +9,7 @@
 
 #include "transport/resolver.h"
 #include "transport/secure_stream.h"
+#include "transport/tcp_connector.h"
 
 namespace cutover {
 
@@ -33,15 +34,18 @@ class StreamHandshaker {
   // By age.
   using ConnectionMap = std::map<uint64_t, std::unique_ptr<Connection>>;
 
+  void StartClient(const HostRef& target, const SocketAddress& address, Purpose purpose,
+                   size_t segment_size_index, const Callback& done);
   void AcceptConnections();
   void AddConnection(ConnectionMap& connections, FileDescriptor socket, std::optional<HostId> peer,
-                     Handshake handshake, const Callback& done);
+                     Handshake handshake, bool detects_black_hole, const Callback& done);
 
   EventLoop& loop_;
   int listener_;
   LocalHost& local_;
   Resolver& resolver_;
   std::function<void(const StreamPtr&)> on_accepted_;
+  TcpConnector connector_;
   FdWatch listener_watch_;
   Timer resume_timer_;
   uint64_t next_connection_id_ = 0;

@@ -10,6 +10,7 @@ using PacketSize = uint16_t;
 // Packets beyond this are dropped, as a full socket buffer drops datagrams.
 constexpr size_t kMaxUnsentBytes = size_t{1} << 20;
 constexpr size_t kMaxReadBytes = size_t{64} << 10;
+constexpr Duration kStallCheckInterval = 100ms;
 
 }  // namespace
 
@@ -51,8 +52,19 @@ class TcpNetwork::TcpSession final : public ChannelSession,
  private:
   LinkFault GetFault() const { return network_.local_.GetFault(GetSession().peer.id); }
 
+  // The kernel doubles its retransmission timeout, so it would notice the end of a partition only
+  // after as long again. A new connection notices it within one retry interval.
+  bool IsStalled() {
+    const TimePoint now = network_.loop_.Now();
+    if (now < next_stall_check_) return false;
+    next_stall_check_ = now + kStallCheckInterval;
+    const int timeout_count = stream_.GetLossState().timeout_count;
+    return std::exchange(was_retransmitting_, timeout_count > 0) && timeout_count > 1;
+  }
+
   void WritePacket(ByteSpan packet) {
-    if (stream_.GetUnsentBytes() > kMaxUnsentBytes) return;
+    if (IsStalled()) is_closed_ = true;
+    if (!is_closed_ && stream_.GetUnsentBytes() > kMaxUnsentBytes) return;
     ByteQueue& frame = network_.frame_;
     frame.Clear();
     frame.Append(GetRecordBytes(static_cast<PacketSize>(packet.size())));
@@ -102,6 +114,8 @@ class TcpNetwork::TcpSession final : public ChannelSession,
   TcpNetwork& network_;
   SecureStream stream_;
   ByteQueue input_;
+  TimePoint next_stall_check_{};
+  bool was_retransmitting_ = false;
   bool is_flush_pending_ = false;
   bool is_closed_ = false;
 };

@@ -10,6 +10,7 @@
 #include "transport/local_host.h"
 #include "transport/segment_list.h"
 #include "transport/splice_pipe.h"
+#include "transport/tcp_loss_state.h"
 
 namespace cutover {
 
@@ -40,6 +41,8 @@ class TcpSocket {
   void SetInputThreshold(size_t size_bytes);
   // Runs `on_ready` in the next dispatch.
   void ScheduleCallback() { timer_.StartAfter(Duration::zero()); }
+
+  TcpLossState GetLossState() const { return GetTcpLossState(socket_.Get()); }
 
   // The socket is unusable afterwards.
   FileDescriptor ReleaseDescriptor();
