@@ -20,6 +20,8 @@ constexpr size_t kMaxShardCount = 128;
 
 // Measured, for both ends of a channel together; see journal/fleet-scale.md.
 constexpr uint64_t kBytesPerChannel = 1200;
+// A handshake takes 2.8 ms at both ends together (journal/handshakes.md).
+constexpr NetworkCosts kNetworkCosts{.packet = 2us, .handshake_flight = 700us};
 // What a run may take beyond the scenario's own durations, for start-up, healing and the checks.
 constexpr Duration kRunOverhead = 1800s;
 
@@ -93,7 +95,8 @@ WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& cor
                            .core = core,
                            .tick = ChooseTick(topology),
                            .has_drain_agent = true,
-                           .skew = GetDefaultSkew(world.hosts.size())});
+                           .skew = GetDefaultSkew(world.hosts.size()),
+                           .network_costs = kNetworkCosts});
   }
   if (options.is_tracing && options.log) {
     world.trace_sink = [&options](std::string_view line) { options.log(std::string(line)); };
@@ -145,10 +148,11 @@ absl::StatusOr<Report> Simulate(Scenario scenario, const SimulationOptions& opti
   if (!report.ok()) return report;
   report->mode = "simulate";
   report->cut = kCutModeNames.at(static_cast<size_t>(options.cut_mode));
-  report->notes.push_back(fmt::format(
-      "Virtual time: hosts compute in no time and batch on a tick of {}, so the CPU and "
-      "memory figures are 0.",
-      FormatDuration(ChooseTick(*topology))));
+  report->notes.push_back(
+      fmt::format("Virtual time: hosts need time only for packets and handshakes, and batch on a "
+                  "tick of {}. The CPU and "
+                  "memory figures are 0.",
+                  FormatDuration(ChooseTick(*topology))));
   report->notes.push_back(
       fmt::format("Traffic rates are {} times the scenario's; guest memory, dirty rates and "
                   "bandwidth {} times.",

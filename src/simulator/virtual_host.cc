@@ -135,6 +135,7 @@ void VirtualHost::StartCore() {
   core_ = Host::Create(self, options_.core,
                        {process_.GetTimers(), network_, pages_, session_->GetVmDirectory(),
                         allocator_, *admission, *adapters_, adapters_->GetProgram()});
+  if (options_.network_costs) network_.EnableCosts(*options_.network_costs, options_.core.mutation);
   network_.Listen(self, *core_);
   process_.SetTurnHandler([this] { return RunTurn(); });
   if (drain_agent_) {

@@ -30,6 +30,8 @@ struct VirtualHostOptions {
   // Without a drain agent, the host admits whatever fits its capacity.
   bool has_drain_agent = false;
   ClockSkew skew;
+  // For all hosts or none. Without it, sessions open at once and packets cost no time.
+  std::optional<NetworkCosts> network_costs;
 };
 
 // Gives each host another uptime. Whole seconds keep the hosts' ticks aligned.

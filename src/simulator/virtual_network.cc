@@ -6,6 +6,12 @@
 #include "simulator/packet_text.h"
 
 namespace cutover::simulator {
+namespace {
+
+constexpr size_t kMaxHeldPackets = 32;
+constexpr size_t kSocketBufferPackets = 4096;
+
+}  // namespace
 
 VirtualNetwork::VirtualNetwork(Fabric& fabric, Process& process)
     : fabric_(fabric), process_(process) {
@@ -19,19 +25,62 @@ void VirtualNetwork::Listen(const HostRef& self, PacketReceiver& receiver) {
 
 void VirtualNetwork::Send(const HostRef& to, ByteSpan packet, bool is_urgent) {
   CUTOVER_CHECK(packet.size() <= kMaxPacketBytes);
-  const auto [session, is_new] = sessions_.try_emplace(to.id);
-  if (is_new) {
-    session->second = fabric_.FindMachine(to.id);
-    ++connect_count_;
-  }
+  Session& session = GetSession(to);
   // Only a corrupted packet names a host that does not exist.
-  if (session->second == nullptr) return;
-  outbox_.push_back(std::make_unique<Packet>(
-      Packet{&self_, session->second, to.incarnation, is_urgent, std::string(AsText(packet))}));
+  if (session.machine == nullptr) return;
+  auto copy = std::make_unique<Packet>(
+      Packet{&self_, session.machine, to.incarnation, is_urgent, std::string(AsText(packet))});
+  if (!handshaker_ || session.is_established) return outbox_.push_back(std::move(copy));
+  auto& held = session.held_packets;
+  if (held.size() == kMaxHeldPackets) held.erase(held.begin());
+  held.push_back(std::move(copy));
+  if (held.size() == 1) handshaker_->Connect(to);
+}
+
+void VirtualNetwork::EnableCosts(const NetworkCosts& costs, Mutation mutation) {
+  costs_ = costs;
+  handshaker_.emplace(process_.GetTimers(), process_.GetMachine().random.DrawBits(), mutation,
+                      VirtualHandshaker::Callbacks{
+                          .send = std::bind_front(&VirtualNetwork::SendFlight, this),
+                          .on_cryptography = [this] { busy_until_ += costs_.handshake_flight; },
+                          .on_established = std::bind_front(&VirtualNetwork::OnEstablished, this),
+                          .on_timeout = [this](HostId peer) { Disconnect(peer); }});
+}
+
+VirtualNetwork::Session& VirtualNetwork::GetSession(const HostRef& host) {
+  const auto [entry, is_new] = sessions_.try_emplace(host.id);
+  if (is_new) ++connect_count_;
+  if (is_new || host.incarnation > entry->second.incarnation) {
+    entry->second = {.machine = fabric_.FindMachine(host.id), .incarnation = host.incarnation};
+  }
+  return entry->second;
+}
+
+bool VirtualNetwork::IsWaitingForSession(HostId host) const {
+  const auto entry = sessions_.find(host);
+  return entry != sessions_.end() && !entry->second.held_packets.empty();
+}
+
+void VirtualNetwork::SendFlight(const HostRef& to, VirtualHandshaker::Flight flight) {
+  outbox_.push_back(std::make_unique<Packet>(Packet{.from = &self_,
+                                                    .to = fabric_.FindMachine(to.id),
+                                                    .incarnation = to.incarnation,
+                                                    .is_urgent = true,
+                                                    .flight = flight}));
+  Flush();
+}
+
+void VirtualNetwork::OnEstablished(const HostRef& peer) {
+  Session& session = GetSession(peer);
+  if (session.incarnation != peer.incarnation) return;
+  session.is_established = true;
+  for (auto& packet : std::exchange(session.held_packets, {})) outbox_.push_back(std::move(packet));
+  Flush();
 }
 
 void VirtualNetwork::Flush() {
   for (std::unique_ptr<Packet>& packet : outbox_) {
+    UseCore(process_.GetMachine().scheduler.Now(), costs_.packet);
     process_.Emit([this, packet = std::move(packet)]() mutable { Transmit(std::move(packet)); });
   }
   outbox_.clear();
@@ -78,6 +127,7 @@ void VirtualNetwork::AddToInbox(std::unique_ptr<Packet> packet) {
       !network->fabric_.GetOptions().delivers_to_successor) {
     return;
   }
+  if (network->handshaker_ && network->inbox_.size() >= kSocketBufferPackets) return;
   network->process_.WakeAt(network->GetWakeTime(*packet));
   network->inbox_.push_back(std::move(packet));
 }
@@ -95,7 +145,16 @@ TimePoint VirtualNetwork::DeliverPackets() {
       wake_time = std::min(wake_time, GetWakeTime(*entry));
       continue;
     }
+    if (busy_until_ > now) {
+      wake_time = std::min(wake_time, process_.ToLocalTime(busy_until_));
+      break;
+    }
     const std::unique_ptr<Packet> packet = std::move(entry);
+    UseCore(packet->arrival_time, costs_.packet);
+    if (packet->flight) {
+      handshaker_->OnFlight(*packet->from, *packet->flight);
+      continue;
+    }
     if (fabric_.IsTracing()) {
       fabric_.Trace(*packet->to, "from {}: {}", packet->from->name,
                     DescribePacket(AsBytes(packet->bytes)));

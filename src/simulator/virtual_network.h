@@ -2,20 +2,34 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "channel/network.h"
 #include "simulator/process.h"
+#include "simulator/virtual_handshaker.h"
 
 namespace cutover::simulator {
+
+// The time that a host's one core needs. Arriving packets wait for it in a bounded queue.
+struct NetworkCosts {
+  // To send a packet, or to receive one.
+  Duration packet{};
+  // For each of the two flights of a handshake that need cryptography on this side.
+  Duration handshake_flight{};
+};
 
 // The channel transport of one process. An urgent packet wakes its receiver, and any other waits
 // for the receiver's next tick. It lives as long as the scheduler runs.
 class VirtualNetwork final : public Network {
  public:
   VirtualNetwork(Fabric& fabric, Process& process);
+
+  // From this call on, a session needs a handshake, and packets cost time.
+  void EnableCosts(const NetworkCosts& costs, Mutation mutation);
 
   // Until this call, arriving packets are dropped.
   void Listen(const HostRef& self, PacketReceiver& receiver);
@@ -26,6 +40,7 @@ class VirtualNetwork final : public Network {
 
   void Send(const HostRef& to, ByteSpan packet, bool is_urgent) override;
   void Flush() override;
+  bool IsWaitingForSession(HostId host) const override;
   void Disconnect(HostId host) override { sessions_.erase(host); }
 
   // How many sessions this process has started, including those since disconnected.
@@ -40,7 +55,23 @@ class VirtualNetwork final : public Network {
     std::string bytes;
     // In the scheduler's time.
     TimePoint arrival_time{};
+    // Set for a part of a handshake, which has no bytes.
+    std::optional<VirtualHandshaker::Flight> flight{};
   };
+
+  struct Session {
+    Machine* machine = nullptr;
+    uint64_t incarnation = 0;
+    bool is_established = false;
+    std::vector<std::unique_ptr<Packet>> held_packets;
+  };
+
+  Session& GetSession(const HostRef& host);
+  void SendFlight(const HostRef& to, VirtualHandshaker::Flight flight);
+  void OnEstablished(const HostRef& peer);
+  void UseCore(TimePoint start, Duration cost) {
+    busy_until_ = std::max(busy_until_, start) + cost;
+  }
 
   void Transmit(std::unique_ptr<Packet> packet);
   void TransmitCopy(std::unique_ptr<Packet> packet);
@@ -51,7 +82,11 @@ class VirtualNetwork final : public Network {
   Process& process_;
   HostRef self_;
   PacketReceiver* receiver_ = nullptr;
-  absl::flat_hash_map<HostId, Machine*> sessions_;
+  absl::flat_hash_map<HostId, Session> sessions_;
+  NetworkCosts costs_;
+  std::optional<VirtualHandshaker> handshaker_;
+  // In the scheduler's time.
+  TimePoint busy_until_{};
   uint64_t connect_count_ = 0;
   std::vector<std::unique_ptr<Packet>> outbox_;
   // In the order of sending. It includes packets that are still on their way.

@@ -15,7 +15,8 @@ NAMESPACE_COMMAND = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "
 
 def drop_packets(cluster, port_fields, max_length):
     """Drop the hosts' packets above `max_length` bytes, to (dport) or from (sport) a listener."""
-    ports = ", ".join(host["address"].rsplit(":", 1)[1] for host in cluster.get_hosts().values())
+    ports = ", ".join(cluster.get_addresses(host)["peer_address"].rsplit(":", 1)[1]
+                      for host in cluster.get_hosts())
     rules = "\n".join(f"meta l4proto {{ tcp, udp }} th {field} {{ {ports} }} "
                       f"meta length > {max_length} drop" for field in port_fields)
     run_program(["nft", "-f", "-"], input_text=(
@@ -76,8 +77,11 @@ def run_check(directory, transport, check_name, *arguments):
     with Cluster(directory) as cluster:
         cluster.start("--racks", 1, "--hosts-per-rack", 3, "--directory-members", 1)
         for host in cluster.get_hosts() if transport != "udp" else []:
-            with (cluster.get_node_directory(host) / "config.toml").open("a") as config:
-                config.write(f'[channel]\ntransport = "{transport}"\n')
+            config = cluster.get_node_directory(host) / "config.toml"
+            text, count = re.subn(r"(?m)^transport = .*", f'transport = "{transport}"',
+                                  config.read_text())
+            assert count == 1
+            config.write_text(text)
             cluster.run("cluster", "restart", host)
         globals()[check_name](cluster, *arguments)
 
