@@ -26,9 +26,9 @@ constexpr Duration kSuspensionDelay = 200ms;
 // What a host holds of a VM, or nothing if the host does not answer.
 std::optional<v1::VmPresence> FindPresence(const std::vector<HostReport>& hosts,
                                            const std::string& host_name, uint64_t vm_id) {
-  const auto host = std::ranges::find(
-      hosts, host_name,
-      [](const HostReport& report) -> auto& { return report.status.info().name(); });
+  const auto host = std::ranges::find(hosts, host_name, [](const HostReport& report) -> auto& {
+    return report.status.info().name();
+  });
   if (host == hosts.end() || !host->is_reachable) return std::nullopt;
   const auto vm = host->status.vms().find(vm_id);
   return vm == host->status.vms().end() ? v1::VM_PRESENCE_ABSENT : vm->second;

@@ -77,7 +77,8 @@ absl::Status ParseValue(const std::string& text, Mutation* field) {
 }
 
 template <typename Enum>
-requires std::is_enum_v<Enum> absl::Status ParseValue(const std::string& text, Enum* field) {
+  requires std::is_enum_v<Enum>
+absl::Status ParseValue(const std::string& text, Enum* field) {
   const auto names = GetNames(*field);
   const auto name = std::ranges::find(names, text);
   if (name == names.end()) {

@@ -16,7 +16,7 @@ constexpr size_t kMaxDetailsPerKind = 3;
 
 struct ViolationField {
   std::string_view name;
-  uint64_t ViolationCounts::*count;
+  uint64_t ViolationCounts::* count;
 };
 
 // In the order of ViolationKind.

@@ -11,9 +11,8 @@ namespace {
 template <typename Record>
 void CopySourced(const LedgerReader& reader, bool did_host_survive,
                  std::vector<Sourced<Record>>& output) {
-  reader.VisitRecords<Record>([&](const Record& record) {
-    output.push_back({record, did_host_survive});
-  });
+  reader.VisitRecords<Record>(
+      [&](const Record& record) { output.push_back({record, did_host_survive}); });
 }
 
 void MergeClaim(ChannelClaim& merged, const ChannelClaim& claim) {

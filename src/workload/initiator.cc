@@ -133,7 +133,7 @@ bool TryRebind(Guest& guest, const Outbound& outbound, int64_t time) {
   return true;
 }
 
-void Defer(Guest& guest, const Outbound& outbound, int64_t time, uint32_t Backlog::*count) {
+void Defer(Guest& guest, const Outbound& outbound, int64_t time, uint32_t Backlog::* count) {
   AddToBacklog(guest, guest.GetOutboundEnd(outbound.index), time, /*should_retry=*/true,
                [&](Backlog& backlog) { ++(backlog.*count); });
 }
@@ -147,7 +147,7 @@ bool RetryOneCall(Guest& guest, uint32_t index) {
   if (backlog.Has(Backlog::kNeedsBind)) {
     return TryBind(guest, outbound, backlog.issued_rebind_count, time);
   }
-  uint32_t Backlog::*count = nullptr;
+  uint32_t Backlog::* count = nullptr;
   if (backlog.rebind_count > 0 && TryRebind(guest, outbound, time)) {
     count = &Backlog::rebind_count;
   } else if (backlog.request_count > 0 && TryWrite(guest, outbound, time)) {
