@@ -9,7 +9,7 @@ from contextlib import closing
 import pytest
 
 from harness import (CUTOVER, SOURCE_DIRECTORY, TIMEOUT_SECONDS, fill_memory, read_memory,
-                     run_program, wait_until)
+                     wait_until)
 
 CLIENT_DIRECTORY = SOURCE_DIRECTORY / "clients/python"
 
