@@ -47,6 +47,7 @@ HostSpec CreateHostSpec(const ScenarioCluster& cluster, const HostPlan& plan,
   config.channel_protocol = kChannelProtocols.at(static_cast<size_t>(cluster.channel_transport));
   config.polls_between_batches = cluster.polls_between_batches;
   if (machines.addresses.empty()) return host;
+  config.overcommits_memory = true;
   const HostPort& machine = machines.addresses[machines.index];
   const uint32_t port = GetNodePort(machine, cluster.directory_members + slot);
   config.listen = {.peer = fmt::format("{}:{}", machines.listen_address, port),

@@ -11,6 +11,7 @@
 
 #include "base/allowed_cores.h"
 #include "directory/names.h"
+#include "transport/port_probe.h"
 
 namespace cutover {
 namespace {
@@ -80,9 +81,16 @@ absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const
                        uint64_t log_segment) {
   const v1::HostInfo& info = host.status.info();
   // The host that serves the call checks this too, but it may be cut off from a host that runs.
-  if (host.is_reachable) {
-    return absl::FailedPreconditionError(fmt::format(
-        "host {} still answers: drain it or power it off before fencing it", info.name()));
+  bool is_responding = host.is_reachable;
+  if (IsConnectionError(absl::UnavailableError(host.error))) {
+    const auto probe = FindRespondingPort({info.api_address()}, kStatusTimeout);
+    if (!probe.ok()) return probe.status();
+    is_responding = probe->has_value();
+  }
+  if (is_responding) {
+    return absl::FailedPreconditionError(
+        fmt::format("host {} still answers at {}: drain it or power it off before fencing it",
+                    info.name(), info.api_address()));
   }
   if (endpoints.size() > 1) std::erase(endpoints, info.api_address());
   v1::FenceHostRequest request;

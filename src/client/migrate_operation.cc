@@ -79,6 +79,7 @@ absl::StatusOr<MigrateResult> MigrateOperation::Run() {
     if (reply.ok()) return WaitForRecord(reply->attempt());
     const absl::Status& error = reply.status();
     if (IsConnectionError(error)) return WaitForResultWithoutSource(error);
+    if (absl::IsUnknown(error)) return absl::UnavailableError(error.message());
     if (absl::IsNotFound(error) || absl::IsInvalidArgument(error)) return error;
     if (!IsRetryable(error) || GetSteadyTime() >= deadline) {
       return CreateFailure(initial_, std::string(error.message()));

@@ -15,7 +15,9 @@
 #include "daemon/metrics.h"
 #include "daemon/registration.h"
 #include "daemon/shutdown_drain.h"
+#include "daemon/startup_checks.h"
 #include "daemon/wall_clock.h"
+#include "directory/liveness_challenge.h"
 #include "rpc/enum_names.h"
 #include "transport/delay_queue.h"
 #include "transport/mapped_memory.h"
@@ -126,7 +128,9 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   DelayQueue delayed_logs_{loop_.GetTimers()};
 
   // Each member may use those before it.
-  LoopCore loop_core_{config_.loop_cores.value_or(ChooseDefaultLoopCores(CoreSet::GetCurrent()))};
+  LoopCore loop_core_{config_.loop_cores.has_value()
+                          ? *config_.loop_cores
+                          : ChooseDefaultLoopCores(CoreSet::GetCurrent())};
   LoopThread control_thread_{"control", ThreadPriority::kNormal};
   std::unique_ptr<CredentialStore> credentials_;
   std::unique_ptr<CredentialReloader> credential_reloader_;
@@ -135,11 +139,13 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   std::unique_ptr<StoreClient> store_client_;
   LocalIncarnations local_incarnations_{config_.name, config_.directory.endpoints};
   std::unique_ptr<HostSession> session_;
-  std::unique_ptr<MemoryAllocator> allocator_ = CreateMappedMemoryAllocator();
+  std::unique_ptr<MemoryAllocator> allocator_ =
+      CreateMappedMemoryAllocator(GetMemoryPolicy(config_));
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<DrainAgent> drain_agent_;
   std::unique_ptr<Host> host_;
   RequestHandle record_repair_;
+  RequestHandle challenge_watch_;
   std::unique_ptr<DrainClient> drain_client_;
   std::unique_ptr<ShutdownDrain> shutdown_drain_;
   std::unique_ptr<Api> api_;
@@ -165,6 +171,9 @@ absl::Status RealDaemon::Start() {
   CUTOVER_RETURN_IF_ERROR(ConnectToDirectory());
   CUTOVER_RETURN_IF_ERROR(Register(endpoint.port));
   CUTOVER_RETURN_IF_ERROR(StartHost(std::move(endpoint)));
+  // Again, for the hosts that registered at the same time.
+  CUTOVER_RETURN_IF_ERROR(
+      CheckFleetCompatibility(loop_, *store_client_, config_, session_->GetView().record));
   StartServices();
   return absl::OkStatus();
 }
@@ -206,6 +215,9 @@ absl::Status RealDaemon::Register(uint16_t peer_port) {
                                  .api = server_->GetPort(),
                                  .metrics = metrics_ ? metrics_->GetPort() : uint16_t{0}});
   if (!record.ok()) return record.status();
+  CUTOVER_RETURN_IF_ERROR(CheckLocalConfiguration(config_, *record, credentials_.get()));
+  CUTOVER_RETURN_IF_ERROR(WaitForDirectory(loop_, *etcd_));
+  CUTOVER_RETURN_IF_ERROR(CheckFleetCompatibility(loop_, *store_client_, config_, *record));
   return Assign(session_, RegisterHost(loop_, *store_client_, *record, local_incarnations_, [this] {
                   is_fenced_ = true;
                   loop_.Stop();
@@ -256,10 +268,12 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
 void RealDaemon::StartServices() {
   const DaemonContext context = {loop_, *host_, *drain_agent_, *session_, *store_client_};
   record_repair_ = session_->EnableRepair([this] { return ListRunningVms(*host_); });
+  challenge_watch_ = AnswerChallenges(*store_client_, session_->GetSelf());
   shutdown_drain_ =
       std::make_unique<ShutdownDrain>(context, *drain_client_, [this] { loop_.Stop(); });
   api_ = std::make_unique<Api>(*server_, context, *etcd_, control_thread_, credentials_.get());
   if (metrics_ != nullptr) metrics_->Start(context, *etcd_);
+  control_thread_.Start();
 }
 
 absl::Status RealDaemon::AnnounceReadiness() const {

@@ -88,6 +88,9 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
   ReadIdentity(root, config);
   root.Require("memory");
   root.ReadSize("memory", config.memory_bytes, 4 * kKiB, kMaxHostMemoryBytes);
+  if (root.Contains("overcommit_memory")) {
+    root.ReadBool("overcommit_memory", config.overcommits_memory.emplace());
+  }
   size_t log_level_index = 1;
   root.ReadEnum("log_level", log_level_index, kLogLevelNames);
   config.log_level = kLogLevelNames.at(log_level_index);
@@ -126,6 +129,12 @@ std::string FormatPemPaths(const Section& section) {
 
 }  // namespace
 
+MemoryPolicy GetMemoryPolicy(const DaemonConfig& config) {
+  return config.overcommits_memory.value_or(config.listen.peer == "127.0.0.1:0")
+             ? MemoryPolicy::kOvercommit
+             : MemoryPolicy::kReserve;
+}
+
 absl::StatusOr<DaemonConfig> LoadDaemonConfig(const std::string& path) {
   return ReadConfig(TomlDocument::Load(path), path);
 }
@@ -139,6 +148,9 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
   if (config.rack.has_value()) text += FormatKey("rack", *config.rack);
   text += FormatKey("pool", config.pool) + FormatKey("memory", config.memory_bytes) +
           FormatKey("log_level", config.log_level) + FormatKey("ready_file", config.ready_file);
+  if (config.overcommits_memory.has_value()) {
+    text += FormatKey("overcommit_memory", *config.overcommits_memory);
+  }
   if (config.loop_cores.has_value()) text += FormatKey("loop_cores", *config.loop_cores);
   text += "\n[listen]\n" + FormatKey("peer", config.listen.peer) +
           FormatKey("api", config.listen.api) + FormatKey("metrics", config.listen.metrics) +

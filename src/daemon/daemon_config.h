@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "migration/migration_options.h"
+#include "transport/memory_limits.h"
 #include "transport/transport.h"
 
 namespace cutover {
@@ -56,6 +57,10 @@ struct DaemonConfig {
   std::string pool;
   // `memory`: the sum of the VM sizes that the host admits.
   uint64_t memory_bytes = 0;
+  // `overcommit_memory`: admits VMs whose unwritten pages exceed the machine's memory. Off, because
+  // guests that write those pages get the host killed. Turn it on where hosts share a machine for a
+  // test (journal/resource-limits.md). Absent means GetMemoryPolicy's default.
+  std::optional<bool> overcommits_memory;
   // "debug", "info", "warning" or "error".
   std::string log_level = "info";
   // If not empty, this JSON file appears once the host serves:
@@ -77,6 +82,9 @@ struct DaemonConfig {
   Directory directory;
   Migration migration;
 };
+
+// By default only a host on a free loopback port, as in a local cluster, overcommits.
+MemoryPolicy GetMemoryPolicy(const DaemonConfig& config);
 
 // Errors are InvalidArgument, and give the file, the line and the key.
 absl::StatusOr<DaemonConfig> LoadDaemonConfig(const std::string& path);

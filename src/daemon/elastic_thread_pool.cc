@@ -5,6 +5,8 @@
 #include <system_error>
 #include <thread>
 
+#include "transport/memory_limits.h"
+
 namespace cutover {
 
 void ElasticThreadPool::Post(std::function<void()> task) {
@@ -12,13 +14,16 @@ void ElasticThreadPool::Post(std::function<void()> task) {
   if (is_stopped_) return;
   tasks_.push_back(std::move(task));
   if (thread_count_ == max_thread_count_) return;
+  if (thread_count_ > 0 && !HasAddressSpaceForThread()) return;
   try {
     std::thread thread([this] { RunTasks(); });
     cores_.ApplyToThread(thread.native_handle());
     thread.detach();
     ++thread_count_;
   } catch (const std::system_error& error) {
-    spdlog::error("cannot start a worker thread, so a call waits for the next: {}", error.what());
+    spdlog::error("cannot start a worker thread, so a call waits or is cancelled: {}",
+                  error.what());
+    if (thread_count_ == 0) tasks_.clear();
   }
 }
 

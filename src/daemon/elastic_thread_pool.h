@@ -19,6 +19,7 @@ class ElasticThreadPool {
   ElasticThreadPool& operator=(const ElasticThreadPool&) = delete;
   ~ElasticThreadPool() { Stop(); }
 
+  // Drops the task if no thread runs and none can be created.
   void Post(std::function<void()> task);
 
   // Waits for the tasks that have started, and drops the others and all later ones.

@@ -8,19 +8,15 @@
 
 #include "base/check.h"
 #include "daemon/api_conversions.h"
-#include "daemon/health.h"
+#include "daemon/fence_guard.h"
 #include "daemon/wall_clock.h"
 #include "directory/vm_snapshot.h"
 #include "drain/drain_client.h"
-#include "grpc/health/v1/health.pb.h"
-#include "rpc/rpc_client.h"
 
 namespace cutover {
 namespace {
 
 constexpr Duration kDirectoryTimeout = 3s;
-// A host that answers no health check within this time may be fenced.
-constexpr Duration kFenceProbeTimeout = 2s;
 
 // Runs `start(drain_client, done)` to its end.
 template <typename Result, typename Start>
@@ -115,27 +111,6 @@ absl::StatusOr<v1::SetCordonReply> FleetService::SetCordon(
   return reply;
 }
 
-absl::Status FleetService::CheckHostIsSilent(const HostView& host) const {
-  const std::shared_ptr<const Credentials> credentials =
-      credentials_ != nullptr ? credentials_->Get() : nullptr;
-  grpc::health::v1::HealthCheckRequest request;
-  request.set_service(GetHealthServiceName(host.GetRef()));
-  RpcClient client(credentials.get());
-  const auto probe = [&] {
-    return client
-        .Call<grpc::health::v1::HealthCheckResponse>(host.record.api_address(), request,
-                                                     kFenceProbeTimeout)
-        .status();
-  };
-  absl::Status status = probe();
-  // gRPC 1.51 now and then fails a good connection.
-  if (absl::IsUnavailable(status)) status = probe();
-  if (IsConnectionError(status) || absl::IsNotFound(status)) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("host {} still answers at {}: drain it or power it off before fencing it",
-                  host.record.ref().name(), host.record.api_address()));
-}
-
 absl::StatusOr<v1::FenceHostReply> FleetService::DecideFence(const HostView& host,
                                                              uint64_t incarnation) const {
   const v1::HostRef& latest = host.record.ref();
@@ -146,7 +121,7 @@ absl::StatusOr<v1::FenceHostReply> FleetService::DecideFence(const HostView& hos
   v1::FenceHostReply reply;
   reply.set_incarnation(incarnation != 0 ? incarnation : latest.incarnation());
   if (reply.incarnation() == latest.incarnation() && !host.is_fenced) {
-    CUTOVER_RETURN_IF_ERROR(CheckHostIsSilent(host));
+    CUTOVER_RETURN_IF_ERROR(CheckHostIsSilent(host, directory_, credentials_));
   }
   return reply;
 }
@@ -158,6 +133,7 @@ absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(
   if (!host.ok() && !absl::IsNotFound(host.status())) return host.status();
   const absl::StatusOr<v1::FenceHostReply> decision =
       host.ok() ? DecideFence(*host, request.incarnation()) : host.status();
+  if (absl::IsUnavailable(decision.status())) return decision.status();
   auto reply = DecodeCommandResult<v1::FenceHostReply>(directory_.Await<CommandResult>(
       [&](StoreClient& /*client*/, FleetDirectory& fleet, auto done) {
         return fleet.RunFenceCommand(CommandId::FromRequest(request), request.host(),

@@ -43,7 +43,6 @@ class FleetService {
 
   absl::StatusOr<VmId> ResolveVm(const v1::GetVmRequest& request) const;
   absl::StatusOr<VmView> ReadVm(VmId vm) const;
-  absl::Status CheckHostIsSilent(const HostView& host) const;
   absl::StatusOr<v1::FenceHostReply> DecideFence(const HostView& host, uint64_t incarnation) const;
   void OfferIfOrphaned(const VmView& view) const;
 

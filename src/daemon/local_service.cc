@@ -153,6 +153,7 @@ void LocalService::CreateVm(const v1::CreateVmRequest& request,
     return responder.Send(
         absl::UnavailableError(fmt::format("VM {} is still being recorded", spec.name())));
   }
+  refusal_reporter_.AddCall(responder);
   context_.host.CreateVm(spec, nullptr, [this, reply, responder](const absl::Status& status) {
     context_.drain_agent.NotifyVmsChanged();
     if (!status.ok()) return responder.Send(status);
@@ -170,6 +171,7 @@ void LocalService::DestroyVm(VmId vm, const Responder<v1::DestroyVmReply>& respo
     return responder.Send(absl::UnavailableError(
         fmt::format("VM {} waits for the directory: {}", local->spec->name(), local->wait_reason)));
   }
+  refusal_reporter_.AddCall(responder);
   context_.host.DestroyVm(
       vm, [this, vm, name = local->spec->name(), responder](const absl::Status& status) {
         if (!status.ok()) return responder.Send(status);
@@ -186,6 +188,10 @@ void LocalService::MigrateVm(const v1::MigrateVmRequest& request,
     const absl::Status status = ValidateName("host", request.destination());
     if (!status.ok()) return responder.Send(status);
   }
+  if (const absl::Status& refusal = context_.store_client.GetRefusal(); !refusal.ok()) {
+    return responder.Send(absl::FailedPreconditionError(refusal.message()));
+  }
+  refusal_reporter_.AddCall(responder);
   context_.drain_agent.MigrateVm(
       {.vm = VmId{request.id()},
        .destination = request.destination(),

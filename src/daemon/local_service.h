@@ -8,6 +8,7 @@
 #include "cutover/v1/api.pb.h"
 #include "daemon/daemon_context.h"
 #include "daemon/pending_requests.h"
+#include "daemon/refusal_reporter.h"
 #include "rpc/rpc_server.h"
 
 namespace cutover {
@@ -49,6 +50,7 @@ class LocalService {
   // The destinations of earlier attempts, by name.
   std::map<std::string, KnownHost> known_hosts_;
   PendingRequests requests_;
+  RefusalReporter refusal_reporter_{context_.store_client};
 };
 
 }  // namespace cutover

@@ -71,7 +71,7 @@ Families CollectHost(const DaemonContext& context) {
            context.drain_agent.IsDraining());
   AddGauge(families, "host_safe_to_reboot", "1 if cordoned and empty.",
            context.drain_agent.IsSafeToReboot());
-  AddGauge(families, "directory_available", "0 while a request to etcd goes unanswered.",
+  AddGauge(families, "directory_available", "0 while etcd is silent or refuses writes.",
            context.store_client.IsAvailable());
   AddGauge(families, "links", "Hosts that this one has a link to.", context.host.GetLinkCount());
   CollectVms(context, families);

@@ -15,6 +15,8 @@ namespace cutover {
 namespace {
 
 constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kEndpointTimeout = 2s;
+constexpr Duration kEndpointRetryInterval = 20ms;
 constexpr Duration kLogInterval = 5s;
 
 std::string GetAdvertisedAddress(const DaemonConfig::Listen& listen, const std::string& address,
@@ -27,7 +29,9 @@ std::string GetAdvertisedAddress(const DaemonConfig::Listen& listen, const std::
 // Logs why the host has not started: at once, and then every kLogInterval.
 class WaitLog {
  public:
-  explicit WaitLog(TimerQueue& timers) : timer_(timers, [this] { LogReason(); }) {
+  // A refusal that `client` has received takes precedence over the reason.
+  explicit WaitLog(TimerQueue& timers, const StoreClient* client = nullptr)
+      : client_(client), timer_(timers, [this] { LogReason(); }) {
     timer_.StartAfter(kLogInterval);
   }
 
@@ -35,15 +39,26 @@ class WaitLog {
     if (std::exchange(reason_, std::move(reason)) != reason_) LogReason();
   }
 
+  // For a reason whose text varies between tries.
+  void SetNextReason(std::string reason) { reason_ = std::move(reason); }
+
  private:
   void LogReason() {
-    spdlog::warn("waiting to register: {}", reason_);
+    const bool is_refused = client_ != nullptr && !client_->GetRefusal().ok();
+    spdlog::warn("waiting to register: {}",
+                 is_refused ? std::string(client_->GetRefusal().message()) : reason_);
     timer_.StartAfter(kLogInterval);
   }
 
+  const StoreClient* client_;
   std::string reason_ = "no etcd member in directory.endpoints answers";
   Timer timer_;
 };
+
+void DispatchFor(EventLoop& loop, Duration duration) {
+  const TimePoint deadline = loop.Now() + duration;
+  while (loop.Now() < deadline && !loop.IsStopped()) loop.WaitAndDispatch(deadline);
+}
 
 }  // namespace
 
@@ -73,15 +88,26 @@ absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
   *record.mutable_process() = *process;
   record.set_version(CUTOVER_VERSION);
   record.set_memory_bytes(config.memory_bytes);
+  record.set_channel_transport(config.channel_protocol == ChannelProtocol::kTcp ? "tcp" : "udp");
   return record;
+}
+
+absl::Status WaitForDirectory(EventLoop& loop, EtcdClient& etcd) {
+  WaitLog wait_log(loop.GetTimers());
+  while (!loop.IsStopped()) {
+    absl::Status status = etcd.CheckEndpoints(kEndpointTimeout);
+    if (status.ok() || absl::IsInvalidArgument(status)) return status;
+    wait_log.SetNextReason(std::string(status.message()));
+    DispatchFor(loop, kEndpointRetryInterval);
+  }
+  return absl::CancelledError("stopped before the directory answered");
 }
 
 absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, StoreClient& client,
                                                           const records::HostRecord& record,
                                                           LocalIncarnations& local_incarnations,
                                                           const std::function<void()>& on_fenced) {
-  WaitLog wait_log(loop.GetTimers());
-  Timer retry_timer(loop.GetTimers(), [] {});
+  WaitLog wait_log(loop.GetTimers(), &client);
   std::optional<absl::Status> result;
   const auto is_proved_dead = [self = record.process()](const records::HostRecord& predecessor) {
     return IsProvedDead(predecessor.process(), self);
@@ -114,8 +140,7 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, Store
     }
     if (!absl::IsFailedPrecondition(*result)) return *result;
     wait_log.SetReason(std::string(result->message()));
-    retry_timer.StartAfter(kRetryInterval);
-    while (retry_timer.IsActive() && !loop.IsStopped()) loop.WaitAndDispatch(kNever);
+    DispatchFor(loop, kRetryInterval);
   }
 }
 

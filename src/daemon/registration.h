@@ -8,6 +8,7 @@
 #include "daemon/daemon_config.h"
 #include "daemon/local_incarnations.h"
 #include "directory/host_session.h"
+#include "etcd/etcd_client.h"
 #include "transport/event_loop.h"
 
 namespace cutover {
@@ -22,6 +23,10 @@ struct BoundPorts {
 // The record of a new incarnation in this process.
 absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
                                                      const BoundPorts& ports);
+
+// Dispatches `loop` until an etcd member answers, and logs why none does. InvalidArgument if the
+// endpoints belong to different clusters, and Cancelled if the loop is stopped first.
+absl::Status WaitForDirectory(EventLoop& loop, EtcdClient& etcd);
 
 // Dispatches `loop` until `record` is registered, and logs what that waits for. Cancelled if the
 // loop is stopped first.

@@ -133,6 +133,7 @@ class KeyValueStore {
 
   // One try, which ends within a few seconds. InvalidArgument means that the transaction can never
   // apply. After any other error its result is unknown: it may have applied, and may apply later.
+  // FailedPrecondition means that the store refuses it until an operator acts, as at its quota.
   [[nodiscard]] virtual RequestHandle Commit(Transaction transaction, CommitCallback done) = 0;
 
   // Reports the key's current entry, and then later ones, through outages and compaction. It may

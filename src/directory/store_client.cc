@@ -90,6 +90,7 @@ class StoreClient::Call {
   void OnTimer() {
     if (copy_count_ > 0 && this != client_.probe_.get()) client_.RecordSilence(start_time_);
     if (client_.timers_.Now() < deadline_) return Retry();
+    if (!client_.refusal_.ok()) return Finish(client_.refusal_);
     Finish(absl::UnavailableError(
         fmt::format("the directory (etcd) did not answer within {:g} s{}{}", ToSeconds(timeout_),
                     last_error_.empty() ? "" : ": ", last_error_)));
@@ -103,6 +104,7 @@ class StoreClient::Call {
       ticket_.RecordAnswer();
     }
     if (result.ok() || absl::IsInvalidArgument(result.status())) return Finish(std::move(result));
+    if (absl::IsFailedPrecondition(result.status())) client_.RecordRefusal(result.status());
     last_error_ = std::string(result.status().message());
     if (copy_count_ <= kFastRetryCount && client_.IsAvailable()) {
       is_fast_retry_due_ = now - send_time < kUrgentRetryInterval;
@@ -289,6 +291,18 @@ void StoreClient::RecordAnswer(TimePoint send_time) {
   smoothed_latency_ += (sample - smoothed_latency_) / 8;
   last_answer_time_ = timers_.Now();
   is_available_ = true;
+}
+
+void StoreClient::RecordRefusal(const absl::Status& error) {
+  if (!refusal_.ok()) return;
+  refusal_ =
+      absl::UnavailableError("the directory refuses writes: " + std::string(error.message()));
+  // The key never exists. etcd checks quota and permissions for the branch that does not run too.
+  const std::string key(kKeyPrefix);
+  write_probe_ = Commit(
+      {.compares = {Compare::RevisionEquals(key, 0)}, .on_failure = {StoreOperation::Put(key, "")}},
+      kNoTimeout,
+      [this](const absl::StatusOr<TransactionResult>&) { refusal_ = absl::OkStatus(); });
 }
 
 void StoreClient::RecordSilence(TimePoint since) {

@@ -68,8 +68,11 @@ class StoreClient {
   // Runs `callback` from the timer queue after `delay`, unless the handle is dropped.
   [[nodiscard]] RequestHandle Schedule(Duration delay, std::function<void()> callback);
 
-  // False while a request has gone unanswered for a while. A probe then runs until one is answered.
-  bool IsAvailable() const { return is_available_; }
+  // False while a request has gone unanswered for a while, or the store refuses writes. A probe
+  // then runs until that ends.
+  bool IsAvailable() const { return is_available_ && refusal_.ok(); }
+  // Unavailable, with the cause, while the store refuses writes.
+  const absl::Status& GetRefusal() const { return refusal_; }
 
   KeyValueStore& GetStore() { return store_; }
   TimerQueue& GetTimers() { return timers_; }
@@ -83,6 +86,7 @@ class StoreClient {
   bool AdmitCopy(TimePoint last_send_time, TimePoint interval_end);
   void RecordAnswer(TimePoint send_time);
   void RecordSilence(TimePoint since);
+  void RecordRefusal(const absl::Status& error);
 
   KeyValueStore& store_;
   TimerQueue& timers_;
@@ -95,6 +99,8 @@ class StoreClient {
   TimePoint next_shared_copy_time_;
   bool is_available_ = true;
   RequestHandle probe_;
+  absl::Status refusal_;
+  RequestHandle write_probe_;
 };
 
 }  // namespace cutover

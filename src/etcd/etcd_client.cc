@@ -26,6 +26,16 @@ class GrpcEtcdClient final : public EtcdClient {
     return std::make_unique<EtcdStore>(loop_, backend_, std::move(executor));
   }
 
+  absl::Status CheckEndpoints(Duration timeout) override {
+    const auto result = std::make_shared<std::promise<absl::Status>>();
+    auto future = result->get_future();
+    loop_->Post([this, result, timeout] {
+      backend_.GetMembers().CheckEndpoints(
+          timeout, [result](const absl::Status& status) { result->set_value(status); });
+    });
+    return future.get();
+  }
+
   absl::StatusOr<size_t> FindLeader(Duration timeout) override {
     const auto search = std::make_shared<LeaderSearch>();
     auto result = search->result.get_future();

@@ -53,6 +53,10 @@ class EtcdClient {
   // The store must not outlive the client. `executor` is not called once the store is destroyed.
   virtual std::unique_ptr<KeyValueStore> CreateStore(Executor executor) = 0;
 
+  // Blocks, and must precede every other request. Asks each endpoint for its cluster id.
+  // InvalidArgument if two differ, and one endpoint's error if none answers within `timeout`.
+  virtual absl::Status CheckEndpoints(Duration timeout) = 0;
+
   // Blocks. Returns the index in `endpoints` of the first member to report that it is the leader,
   // or Unavailable if none does within `timeout`.
   virtual absl::StatusOr<size_t> FindLeader(Duration timeout) = 0;

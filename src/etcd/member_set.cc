@@ -1,11 +1,15 @@
 #include "etcd/member_set.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <grpcpp/create_channel.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <fstream>
+#include <map>
 #include <random>
 #include <sstream>
 
@@ -27,6 +31,8 @@ constexpr Duration kHandshakeProbeTimeout = 1500ms;
 // Longer than an election, after which the other members would be no better.
 constexpr Duration kLeaderlessTimeout = 1s;
 constexpr Duration kTlsReloadInterval = 1s;
+constexpr Duration kMismatchLogInterval = 5s;
+constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
 constexpr int kMaxResponseBytes = 256 << 20;
 
 absl::Status ReadFile(const std::string& path, std::string& text) {
@@ -41,6 +47,30 @@ absl::Status ReadFile(const std::string& path, std::string& text) {
 
 bool UsesTls(const EtcdOptions& options) {
   return !options.ca_file.empty() || !options.certificate_file.empty() || !options.key_file.empty();
+}
+
+absl::Status ConvertError(const std::string& endpoint, const grpc::Status& status) {
+  const std::string message = fmt::format("etcd member {}: {}", endpoint, status.error_message());
+  const auto contains = [&message](const char* text) { return absl::StrContains(message, text); };
+  if (status.error_code() == grpc::INVALID_ARGUMENT) return absl::InvalidArgumentError(message);
+  if (status.error_code() == grpc::PERMISSION_DENIED) {
+    return absl::FailedPreconditionError(
+        message + " (the certificate's etcd user needs readwrite on the prefix /cutover/)");
+  }
+  // Its code, RESOURCE_EXHAUSTED, also stands for a transient overload.
+  if (contains("database space exceeded")) {
+    return absl::FailedPreconditionError(
+        message + " (etcd is at its quota: compact and defragment it, and disarm the alarm)");
+  }
+  // A TLS 1.3 server rejects a certificate after the handshake, and gRPC drops the alert.
+  if (contains("failed to connect") &&
+      std::ranges::any_of(
+          std::array{"andshake", "Socket closed", "reset by peer", "Broken pipe", "read failed"},
+          contains)) {
+    return absl::UnavailableError(
+        message + " (check that both sides use TLS and trust each other's certificates)");
+  }
+  return absl::UnavailableError(message);
 }
 
 }  // namespace
@@ -115,6 +145,56 @@ const std::shared_ptr<grpc::Channel>& MemberSet::GetChannel(size_t index) {
   return member.channel;
 }
 
+void MemberSet::CheckEndpoints(Duration timeout, const std::function<void(absl::Status)>& done) {
+  const auto results = std::make_shared<std::map<size_t, absl::Status>>();
+  const auto finish = [this, results, done] {
+    absl::Status outcome = results->begin()->second;
+    for (const auto& [index, result] : *results) {
+      if (absl::IsInvalidArgument(result)) return done(result);
+      if (!result.ok()) continue;
+      outcome = result;
+      if (!results->at(current_index_).ok()) current_index_ = index;
+    }
+    // Each connection costs etcd memory, so a host keeps only one.
+    for (size_t index = 0; outcome.ok() && index < members_.size(); ++index) {
+      if (index != current_index_) members_[index].channel.reset();
+    }
+    done(outcome);
+  };
+  for (size_t index = 0; index < members_.size(); ++index) {
+    StartCall<etcdserverpb::StatusResponse>(
+        index, kStatusMethod, etcdserverpb::StatusRequest(), timeout,
+        [=, this](const grpc::Status& status, const etcdserverpb::StatusResponse& response) {
+          (*results)[index] = status.ok()
+                                  ? identity_.RecordClusterId(index, response.header().cluster_id())
+                                  : ConvertError(options_.endpoints[index], status);
+          if (results->size() == members_.size()) finish();
+        });
+  }
+}
+
+void MemberSet::VerifyMember(size_t index, Duration timeout,
+                             std::function<void(absl::Status)> done) {
+  CallUnverified<etcdserverpb::StatusResponse>(
+      index, kStatusMethod, etcdserverpb::StatusRequest(), timeout,
+      [done = std::move(done)](const auto& response) { done(response.status()); });
+}
+
+grpc::Status MemberSet::RecordHeader(size_t index, uint64_t cluster_id, uint64_t term) {
+  const absl::Status status = identity_.RecordClusterId(index, cluster_id);
+  if (status.ok()) {
+    RecordTerm(term);
+    return grpc::Status::OK;
+  }
+  const std::string message(status.message());
+  if (const TimePoint now = loop_.GetTimers().Now(); now >= next_mismatch_log_time_) {
+    next_mismatch_log_time_ = now + kMismatchLogInterval;
+    spdlog::error("{}", message);
+  }
+  if (index == current_index_) SwitchMember();
+  return {grpc::UNAVAILABLE, message};
+}
+
 TimePoint MemberSet::BeginCall(size_t index) {
   const TimePoint now = loop_.GetTimers().Now();
   pacer_.OnCall(now);
@@ -140,9 +220,8 @@ absl::Status MemberSet::EndCall(size_t index, TimePoint send_time, const grpc::S
     }
     return absl::OkStatus();
   }
-  const std::string message =
-      fmt::format("etcd member {}: {}", options_.endpoints[index], status.error_message());
-  if (status.error_code() == grpc::INVALID_ARGUMENT) return absl::InvalidArgumentError(message);
+  absl::Status error = ConvertError(options_.endpoints[index], status);
+  if (!absl::IsUnavailable(error)) return error;
   if (member.channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) pacer_.AllowNextRetry();
   ReportFailure(index);
   // A member can answer probes and serve nothing, as when its disk hangs.
@@ -154,7 +233,7 @@ absl::Status MemberSet::EndCall(size_t index, TimePoint send_time, const grpc::S
     if (index == current_index_) SwitchMember();
     on_unresponsive_(index);
   }
-  return absl::UnavailableError(message);
+  return error;
 }
 
 void MemberSet::ProbeIfLate() {
@@ -168,7 +247,7 @@ void MemberSet::ProbeIfLate() {
   is_probing_ = true;
   const Duration least = IsConnected(index) ? kMinProbeTimeout : kHandshakeProbeTimeout;
   StartCall<etcdserverpb::StatusResponse>(
-      index, "/etcdserverpb.Maintenance/Status", etcdserverpb::StatusRequest(),
+      index, kStatusMethod, etcdserverpb::StatusRequest(),
       std::min(least + 4 * probe_latency_ + call_latency_, options_.request_timeout),
       [this, index, now](const grpc::Status& status, const etcdserverpb::StatusResponse& response) {
         RecordTerm(response.header().raft_term());

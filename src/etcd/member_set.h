@@ -15,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "etcd/cluster_identity.h"
 #include "etcd/completion_loop.h"
 #include "etcd/etcd_client.h"
 #include "etcd/retry_pacer.h"
@@ -50,20 +51,21 @@ class MemberSet {
 
   const std::shared_ptr<grpc::Channel>& GetChannel(size_t index);
 
-  // The error is InvalidArgument if etcd refused the request for good, and otherwise Unavailable.
+  // The error is InvalidArgument if etcd refused the request for good, FailedPrecondition if it
+  // refuses until an operator acts, and otherwise Unavailable.
   template <typename Response, typename Request>
   void Call(size_t index, const std::string& method, const Request& request, Duration timeout,
             std::function<void(absl::StatusOr<Response>)> done) {
-    const TimePoint send_time = BeginCall(index);
-    StartCall<Response>(index, method, request, timeout,
-                        [this, index, send_time, done = std::move(done)](
-                            const grpc::Status& grpc_status, Response& response) {
-                          if constexpr (requires { response.header(); })
-                            RecordTerm(response.header().raft_term());
-                          const absl::Status status = EndCall(index, send_time, grpc_status);
-                          status.ok() ? done(std::move(response)) : done(status);
-                        });
+    if (identity_.IsVerified(index)) {
+      return CallUnverified<Response>(index, method, request, timeout, std::move(done));
+    }
+    VerifyMember(index, timeout, [=, this](const absl::Status& status) {
+      status.ok() ? CallUnverified<Response>(index, method, request, timeout, done) : done(status);
+    });
   }
+
+  // See EtcdClient::CheckEndpoints.
+  void CheckEndpoints(Duration timeout, const std::function<void(absl::Status)>& done);
 
  private:
   struct Member {
@@ -80,6 +82,24 @@ class MemberSet {
     TimePoint last_answer_time;
     TimePoint last_probe_answer_time;
   };
+
+  template <typename Response, typename Request>
+  void CallUnverified(size_t index, const std::string& method, const Request& request,
+                      Duration timeout, std::function<void(absl::StatusOr<Response>)> done) {
+    const TimePoint send_time = BeginCall(index);
+    StartCall<Response>(index, method, request, timeout,
+                        [this, index, send_time, done = std::move(done)](grpc::Status grpc_status,
+                                                                         Response& response) {
+                          if constexpr (requires { response.header(); }) {
+                            const auto& header = response.header();
+                            if (grpc_status.ok())
+                              grpc_status =
+                                  RecordHeader(index, header.cluster_id(), header.raft_term());
+                          }
+                          const absl::Status status = EndCall(index, send_time, grpc_status);
+                          status.ok() ? done(std::move(response)) : done(status);
+                        });
+  }
 
   template <typename Response, typename Request>
   void StartCall(size_t index, const std::string& method, const Request& request, Duration timeout,
@@ -105,6 +125,9 @@ class MemberSet {
                           loop_.CreateTag({state, &state->context}, finish));
   }
 
+  void VerifyMember(size_t index, Duration timeout, std::function<void(absl::Status)> done);
+  // Fails, and leaves the member, if it belongs to another cluster.
+  grpc::Status RecordHeader(size_t index, uint64_t cluster_id, uint64_t term);
   TimePoint BeginCall(size_t index);
   absl::Status EndCall(size_t index, TimePoint send_time, const grpc::Status& status);
   void ProbeIfLate();
@@ -122,6 +145,8 @@ class MemberSet {
   const EtcdOptions options_;
   const std::function<void(size_t)> on_unresponsive_;
   std::vector<Member> members_;
+  ClusterIdentity identity_{options_.endpoints};
+  TimePoint next_mismatch_log_time_;
   size_t current_index_;
   std::atomic<uint64_t> switch_count_ = 0;
   RetryPacer pacer_;

@@ -14,10 +14,13 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "rpc/client_authenticator.h"
+#include "rpc/connection_acceptor.h"
 #include "rpc/grpc_conversions.h"
 #include "rpc/grpc_runtime.h"
 #include "rpc/method.h"
 #include "rpc/server_credentials.h"
+#include "transport/endpoint.h"
+#include "transport/socket_address.h"
 
 namespace cutover {
 namespace {
@@ -143,7 +146,7 @@ class GrpcServer final : public RpcServer {
   absl::Status Listen(const std::string& address, const CredentialStore* credentials);
   void SetExecutor(Executor executor) override { executor_ = std::move(executor); }
   void Start() override { is_started_ = true; }
-  uint16_t GetPort() const override { return static_cast<uint16_t>(port_); }
+  uint16_t GetPort() const override { return port_; }
 
  private:
   struct Method {
@@ -173,7 +176,7 @@ class GrpcServer final : public RpcServer {
   std::atomic<bool> is_started_ = false;
   // Empty for plaintext.
   std::optional<ClientAuthenticator> authenticator_;
-  int port_ = 0;
+  uint16_t port_ = 0;
   size_t call_count_ = 0;
 
   // gRPC forbids requesting a call from a server that has begun to shut down.
@@ -184,6 +187,8 @@ class GrpcServer final : public RpcServer {
   grpc::AsyncGenericService service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
+  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> connection_sink_;
+  std::unique_ptr<ConnectionAcceptor> acceptor_;
   std::thread thread_;
 };
 
@@ -191,8 +196,12 @@ absl::Status GrpcServer::Listen(const std::string& address, const CredentialStor
   if (credentials != nullptr) authenticator_.emplace(*credentials);
   credentials_ = credentials != nullptr ? CreateServerCredentials(*credentials)
                                         : grpc::InsecureServerCredentials();
+  absl::StatusOr<FileDescriptor> listener = BindTcpListener(address);
+  if (!listener.ok()) return absl::FailedPreconditionError(listener.status().message());
+  port_ = SocketAddress::GetLocalAddress(listener->Get()).GetPort();
   grpc::ServerBuilder builder;
-  builder.AddListeningPort(address, credentials_, &port_);
+  connection_sink_ = builder.experimental().AddExternalConnectionAcceptor(
+      grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, credentials_);
   builder.RegisterAsyncGenericService(&service_);
   builder.SetMaxReceiveMessageSize(kMaxRequestBytes);
   builder.SetMaxSendMessageSize(kMaxReplyBytes);
@@ -203,19 +212,21 @@ absl::Status GrpcServer::Listen(const std::string& address, const CredentialStor
   builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
   queue_ = builder.AddCompletionQueue();
   server_ = builder.BuildAndStart();
-  if (server_ == nullptr) {
-    return absl::FailedPreconditionError(fmt::format(
-        "cannot listen on API address {}: it is in use or not an address of this machine",
-        address));
-  }
+  if (server_ == nullptr) return absl::InternalError("cannot start the gRPC server at " + address);
   AcceptNextCall();
   thread_ = std::thread([this] { ServeQueue(); });
   pthread_setname_np(thread_.native_handle(), "api");
+  acceptor_ = std::make_unique<ConnectionAcceptor>(*std::move(listener), [this](int socket) {
+    grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
+    parameters.fd = socket;
+    connection_sink_->HandleNewConnection(&parameters);
+  });
   return absl::OkStatus();
 }
 
 GrpcServer::~GrpcServer() {
   if (server_ == nullptr) return;
+  acceptor_.reset();
   {
     const std::lock_guard lock(shutdown_mutex_);
     is_shut_down_ = true;

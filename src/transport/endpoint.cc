@@ -90,4 +90,13 @@ absl::StatusOr<BoundEndpoint> BindEndpoint(std::string_view address) {
   }
 }
 
+absl::StatusOr<FileDescriptor> BindTcpListener(std::string_view address) {
+  const absl::StatusOr<SocketAddress> resolved =
+      SocketAddress::Resolve(address, AF_UNSPEC, SocketAddress::Lookup::kAllowNames);
+  if (!resolved.ok()) return resolved.status();
+  FileDescriptor listener;
+  CUTOVER_RETURN_IF_ERROR(BindListener(*resolved, listener));
+  return listener;
+}
+
 }  // namespace cutover

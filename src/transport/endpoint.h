@@ -29,4 +29,7 @@ struct BoundEndpoint {
 // Blocks while a name is resolved.
 absl::StatusOr<BoundEndpoint> BindEndpoint(std::string_view address);
 
+// A non-blocking TCP listener alone, for the same forms of `address`.
+absl::StatusOr<FileDescriptor> BindTcpListener(std::string_view address);
+
 }  // namespace cutover

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <string>
@@ -19,8 +20,14 @@ class LoopThread {
   LoopThread& operator=(const LoopThread&) = delete;
   ~LoopThread() { Stop(); }
 
-  // Thread-safe.
+  // Thread-safe. If the thread cannot be created, the task waits for a later call that creates it.
   void Post(std::function<void()> task);
+
+  // Both start the thread unless it has started, and are thread-safe. Start is for a process's
+  // start-up, and throws std::system_error at a limit on threads or memory.
+  void Start();
+  bool TryStart();
+  bool IsStarted() const { return is_started_; }
 
   // Runs the tasks that were already posted and joins the thread. The caller may then destroy the
   // loop's timers and watches. Later tasks never run.
@@ -29,14 +36,13 @@ class LoopThread {
   EventLoop& GetLoop() { return loop_; }
 
  private:
-  void Start();
-
   std::string name_;
   ThreadPriority priority_;
   CoreSet cores_ = CoreSet::GetCurrent();
   SteadyClock clock_;
   EventLoop loop_{clock_};
-  std::once_flag start_flag_;
+  std::mutex start_mutex_;
+  std::atomic<bool> is_started_ = false;
   std::thread thread_;
 };
 

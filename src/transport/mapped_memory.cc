@@ -4,9 +4,11 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <utility>
 
+#include "base/check.h"
 #include "transport/core_yielder.h"
 #include "transport/loop_thread.h"
 #include "transport/system_error.h"
@@ -31,15 +33,26 @@ void ReleaseMapping(MutableByteSpan mapping) {
   munmap(mapping.data(), mapping.size());
 }
 
+// What an allocator shares with its memory.
+struct Reclaimer {
+  std::atomic<uint64_t> mapped_bytes = 0;
+  LoopThread thread{"reclaim", ThreadPriority::kBackground};
+};
+
 class MappedMemory final : public GuestMemory {
  public:
-  MappedMemory(MutableByteSpan mapping, MutableByteSpan bytes,
-               std::shared_ptr<LoopThread> reclaim_thread)
-      : mapping_(mapping), bytes_(bytes), reclaim_thread_(std::move(reclaim_thread)) {}
+  MappedMemory(MutableByteSpan mapping, MutableByteSpan bytes, std::shared_ptr<Reclaimer> reclaimer)
+      : mapping_(mapping), bytes_(bytes), reclaimer_(std::move(reclaimer)) {
+    reclaimer_->mapped_bytes += bytes_.size();
+  }
   MappedMemory(const MappedMemory&) = delete;
   MappedMemory& operator=(const MappedMemory&) = delete;
   ~MappedMemory() override {
-    reclaim_thread_->Post([mapping = mapping_] { ReleaseMapping(mapping); });
+    reclaimer_->thread.Post(
+        [&mapped_bytes = reclaimer_->mapped_bytes, mapping = mapping_, size_bytes = bytes_.size()] {
+          ReleaseMapping(mapping);
+          mapped_bytes -= size_bytes;
+        });
   }
 
   uint64_t GetSizeBytes() const override { return bytes_.size(); }
@@ -67,17 +80,22 @@ class MappedMemory final : public GuestMemory {
   MutableByteSpan mapping_;
   // The part of the mapping that starts on a huge page boundary.
   MutableByteSpan bytes_;
-  std::shared_ptr<LoopThread> reclaim_thread_;
+  std::shared_ptr<Reclaimer> reclaimer_;
 };
 
 class MappedMemoryAllocator final : public MemoryAllocator {
  public:
+  explicit MappedMemoryAllocator(MemoryPolicy policy) : policy_(policy) {
+    reclaimer_->thread.Start();
+  }
+
   absl::StatusOr<std::shared_ptr<GuestMemory>> Allocate(uint64_t size_bytes) override {
     if (size_bytes == 0 || size_bytes > kMaxVmMemoryBytes || size_bytes % kPageSize != 0) {
       return absl::InvalidArgumentError(
           fmt::format("memory size {} is not a multiple of {} between {} and {} bytes", size_bytes,
                       kPageSize, kPageSize, kMaxVmMemoryBytes));
     }
+    CUTOVER_RETURN_IF_ERROR(CheckMemoryLimits({size_bytes, reclaimer_->mapped_bytes, policy_}));
     const size_t mapping_bytes = size_bytes + kHugePageSize;
     void* const mapping = mmap(nullptr, mapping_bytes, PROT_READ | PROT_WRITE,
                                MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -92,18 +110,18 @@ class MappedMemoryAllocator final : public MemoryAllocator {
     madvise(start, size_bytes, MADV_DONTDUMP);
     return std::make_shared<MappedMemory>(
         MutableByteSpan(static_cast<uint8_t*>(mapping), mapping_bytes),
-        MutableByteSpan(static_cast<uint8_t*>(start), size_bytes), reclaim_thread_);
+        MutableByteSpan(static_cast<uint8_t*>(start), size_bytes), reclaimer_);
   }
 
  private:
-  std::shared_ptr<LoopThread> reclaim_thread_ =
-      std::make_shared<LoopThread>("reclaim", ThreadPriority::kBackground);
+  MemoryPolicy policy_;
+  std::shared_ptr<Reclaimer> reclaimer_ = std::make_shared<Reclaimer>();
 };
 
 }  // namespace
 
-std::unique_ptr<MemoryAllocator> CreateMappedMemoryAllocator() {
-  return std::make_unique<MappedMemoryAllocator>();
+std::unique_ptr<MemoryAllocator> CreateMappedMemoryAllocator(MemoryPolicy policy) {
+  return std::make_unique<MappedMemoryAllocator>(policy);
 }
 
 }  // namespace cutover

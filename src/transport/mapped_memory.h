@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "hypervisor/guest_memory.h"
+#include "transport/memory_limits.h"
 
 namespace cutover {
 
@@ -10,7 +11,9 @@ inline constexpr size_t kHugePageSize = size_t{2} << 20;
 
 // Allocates each guest a new anonymous mapping with transparent huge pages, so it starts as zeroes
 // and holds no earlier tenant's bytes. A background thread unmaps it after its last reference is
-// dropped. The allocator is thread-safe, and its memory may outlive it.
-std::unique_ptr<MemoryAllocator> CreateMappedMemoryAllocator();
+// dropped. The allocator is thread-safe, and its memory may outlive it. An allocation must pass
+// CheckMemoryLimits.
+std::unique_ptr<MemoryAllocator> CreateMappedMemoryAllocator(
+    MemoryPolicy policy = MemoryPolicy::kOvercommit);
 
 }  // namespace cutover

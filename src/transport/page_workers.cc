@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/allowed_cores.h"
+#include "transport/memory_limits.h"
 
 namespace cutover {
 namespace {
@@ -22,6 +23,7 @@ PageWorkers::PageWorkers(bool uses_tls) : max_connection_count_(kMaxConnectionsP
   while (workers_.size() < worker_count) {
     workers_.push_back(std::make_unique<PageWorker>("pages", ThreadPriority::kBackground));
   }
+  urgent_worker_.thread.Start();
 }
 
 void PageWorkers::SetBandwidthLimit(uint64_t bytes_per_second) {
@@ -33,7 +35,11 @@ void PageWorkers::SetBandwidthLimit(uint64_t bytes_per_second) {
 
 PageWorker& PageWorkers::SelectWorker(Purpose purpose) {
   if (purpose == Purpose::kUrgentPages) return urgent_worker_;
-  return *workers_[selection_count_++ % std::min(workers_.size(), GetMaxConnectionCount())];
+  PageWorker& worker =
+      *workers_[selection_count_++ % std::min(workers_.size(), GetMaxConnectionCount())];
+  const bool is_running =
+      worker.thread.IsStarted() || (HasAddressSpaceForThread() && worker.thread.TryStart());
+  return is_running ? worker : urgent_worker_;
 }
 
 void PageWorkers::Stop() {

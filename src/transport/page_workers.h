@@ -23,7 +23,8 @@ struct PageWorker {
 };
 
 // A host's page threads. Each starts with its first connection. Urgent connections have a thread of
-// their own at normal priority, so that their batches never wait for a large one. Thread-safe.
+// their own at normal priority, so that their batches never wait for a large one. That thread also
+// takes the connections of a worker whose thread cannot be created. Thread-safe.
 class PageWorkers {
  public:
   explicit PageWorkers(bool uses_tls);

@@ -14,7 +14,9 @@ constexpr Duration kPollDuration = 1500us;
 
 SendThread::SendThread(int socket, const LocalHost& local)
     : writer_(thread_.GetLoop().GetTimers(), socket, std::bind_front(SendDatagrams, socket),
-              local) {}
+              local) {
+  thread_.Start();
+}
 
 void SendThread::Queue(std::shared_ptr<PacketEncoder> encoder, ByteSpan packet, bool is_urgent) {
   if (batches_.at(GetOpenIndex()).bytes.GetSize() + packet.size() > kBatchBytes) Flush();

@@ -22,7 +22,7 @@ class PacketEncoder {
 // third of a busy host's work (journal/catch-up.md). The methods belong to the host loop.
 class SendThread {
  public:
-  // `socket` must outlive this object. The thread starts with the first packet.
+  // `socket` must outlive this object.
   SendThread(int socket, const LocalHost& local);
   SendThread(const SendThread&) = delete;
   SendThread& operator=(const SendThread&) = delete;

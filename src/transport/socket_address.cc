@@ -56,6 +56,16 @@ bool SocketAddress::IsLocal() const {
   return source == *this;
 }
 
+bool SocketAddress::IsLoopback() const {
+  const std::string text = ToString();
+  return text.starts_with("127.") || text.starts_with("[::1]") || text.starts_with("[::ffff:127.");
+}
+
+bool SocketAddress::IsWildcard() const {
+  const std::string text = ToString();
+  return text.starts_with("0.0.0.0:") || text.starts_with("[::]");
+}
+
 bool SetSocketOption(int socket, int level, int option, int value) {
   return setsockopt(socket, level, option, &value, sizeof(value)) == 0;
 }

@@ -34,6 +34,8 @@ class SocketAddress {
 
   // True if a connection to this address would stay within the machine. It sends nothing.
   bool IsLocal() const;
+  bool IsLoopback() const;
+  bool IsWildcard() const;
 
   bool operator==(const SocketAddress& other) const {
     return AsText(GetBytes()) == AsText(other.GetBytes());

@@ -37,7 +37,7 @@ def run_program(command, expected_status=0, input_text="", environment=None):
     """Run `command` to its end. An `expected_status` of None accepts any."""
     result = subprocess.run(
         [str(argument) for argument in command], input=input_text, capture_output=True,
-        text=True, timeout=TIMEOUT_SECONDS, env=environment, check=False)
+        text=True, errors="surrogateescape", timeout=TIMEOUT_SECONDS, env=environment, check=False)
     assert expected_status in (None, result.returncode), (
         f"{command} exited with {result.returncode}:\n{result.stdout}\n{result.stderr}")
     return result

@@ -17,12 +17,12 @@ def get_flags(cluster, member):
     return dict(argument.split("=", 1) for argument in node["arguments"] if "=" in argument)
 
 
-def run_etcdctl(cluster, member, *arguments, expected_status=0):
+def run_etcdctl(cluster, member, *arguments, expected_status=0, input_text=""):
     directory = cluster.directory
     return run_program(
         ["etcdctl", "--endpoints", get_flags(cluster, member)["--advertise-client-urls"],
          "--cacert", directory / "ca.crt", "--cert", directory / "client.crt",
-         "--key", directory / "client.key", *arguments], expected_status)
+         "--key", directory / "client.key", *arguments], expected_status, input_text)
 
 
 def get_member_ids(cluster, member):
@@ -46,11 +46,11 @@ def replace_with_etcdctl(cluster, member, member_id):
                "the member is added")
 
 
-def restore_backup(cluster, backup):
+def restore_backup(cluster, backup, *options):
     for member in MEMBERS:
         flags = get_flags(cluster, member)
         names = ("--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls")
-        run_program(["etcdctl", "snapshot", "restore", backup,
+        run_program(["etcdctl", "snapshot", "restore", backup, *options,
                      *(f"{name}={flags[name]}" for name in names)])
     for member in MEMBERS:
         cluster.run("cluster", "restart", member)

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "etcd/blocking_directory.h"
+#include "transport/credentials.h"
+
+namespace cutover {
+
+// Looks for a sign that the host's incarnation runs: a response on its API port or peer port, or a
+// write to the directory. FailedPrecondition names the sign, and any other error means that the
+// check could not be made. Blocks for a few seconds. `credentials` is null for plaintext.
+absl::Status CheckHostIsSilent(const HostView& host, const BlockingDirectory& directory,
+                               const CredentialStore* credentials);
+
+}  // namespace cutover

@@ -1,0 +1,174 @@
+#include "daemon/startup_checks.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/host_port.h"
+#include "base/units.h"
+#include "directory/schema.h"
+#include "transport/openssl_support.h"
+#include "transport/port_probe.h"
+#include "transport/socket_address.h"
+
+namespace cutover {
+namespace {
+
+// More than a rack, which may be powered off as a whole.
+constexpr int64_t kSampledHostCount = 64;
+constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kDirectoryTimeout = 5s;
+
+absl::StatusOr<SocketAddress> ResolveAddress(const std::string& address) {
+  return SocketAddress::Resolve(address, AF_UNSPEC, SocketAddress::Lookup::kAllowNames);
+}
+
+bool IsRemoteAddress(const std::string& text) {
+  const absl::StatusOr<SocketAddress> address = ResolveAddress(text);
+  return address.ok() && !address->IsLoopback() && !address->IsLocal();
+}
+
+bool SupportsFamily(const SocketAddress& bound, int family) {
+  return bound.GetFamily() == family || (bound.GetFamily() == AF_INET6 && bound.IsWildcard());
+}
+
+absl::Status CheckCapacity(const DaemonConfig& config) {
+  if (GetMemoryPolicy(config) == MemoryPolicy::kOvercommit) return absl::OkStatus();
+  if (config.memory_bytes > GetPhysicalMemoryBytes()) {
+    return absl::InvalidArgumentError(fmt::format("memory is {}, but this machine has {}: lower it",
+                                                  FormatSize(config.memory_bytes),
+                                                  FormatSize(GetPhysicalMemoryBytes())));
+  }
+  // The other limits can change while the host runs, so each admission checks them.
+  if (const absl::Status status = CheckMemoryLimits({config.memory_bytes}); !status.ok()) {
+    spdlog::warn("this host will refuse VMs before they fill its memory of {}: {}",
+                 FormatSize(config.memory_bytes), std::string(status.message()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckListener(std::string_view key, const std::string& bound_text,
+                           const std::string& advertised_text) {
+  const absl::StatusOr<SocketAddress> bound = ResolveAddress(bound_text);
+  const absl::StatusOr<SocketAddress> advertised = ResolveAddress(advertised_text);
+  if (!bound.ok()) return bound.status();
+  if (!advertised.ok()) return advertised.status();
+  const bool accepts_scope = bound->IsWildcard() || bound->IsLoopback() == advertised->IsLoopback();
+  if (SupportsFamily(*bound, advertised->GetFamily()) && accepts_scope && !advertised->IsWildcard())
+    return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{} is {}, which others cannot reach at the advertised address {}: change it or "
+                  "listen.advertise_host",
+                  key, bound_text, advertised_text));
+}
+
+absl::Status CheckCertificateAddress(const DaemonConfig& config, const Credentials& credentials,
+                                     const std::string& api_address) {
+  const auto certificates = ParseCertificates(credentials.certificate_pem);
+  if (!certificates.ok()) return certificates.status();
+  X509* const certificate = certificates->front().get();
+  const std::string host = ParseHostPort(api_address)->GetBareHost();
+  if (X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
+      X509_check_host(certificate, host.data(), host.size(), 0, nullptr) == 1) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("{} has no subject alternative name for {}, this host's API address, so clients "
+                  "would reject it",
+                  config.tls.certificate_file, host));
+}
+
+// `other` names the process at `other_address`.
+absl::Status CheckLoopbackUse(const records::HostRecord& record, std::string_view other,
+                              const std::string& other_address) {
+  for (const std::string& text : {record.ref().address(), record.api_address()}) {
+    const absl::StatusOr<SocketAddress> address = ResolveAddress(text);
+    if (!address.ok() || !address->IsLoopback() || !IsRemoteAddress(other_address)) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("this host advertises the loopback address {}, but {} is on another machine, "
+                    "at {}: set listen.peer and listen.api to an address that the fleet can reach",
+                    text, other, other_address));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CompareHosts(const records::HostRecord& record, const SocketAddress& bound_address,
+                          const records::HostRecord& other) {
+  const std::string& name = other.ref().name();
+  if (!other.channel_transport().empty() &&
+      other.channel_transport() != record.channel_transport()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "channel.transport is {}, but the running host {} uses {}: all hosts must agree",
+        record.channel_transport(), name, other.channel_transport()));
+  }
+  const absl::StatusOr<SocketAddress> address = ResolveAddress(other.ref().address());
+  if (address.ok() && !SupportsFamily(bound_address, address->GetFamily())) {
+    return absl::InvalidArgumentError(
+        fmt::format("listen.peer is {}, which cannot reach host {} at {}: their IP versions differ",
+                    bound_address.ToString(), name, other.ref().address()));
+  }
+  return CheckLoopbackUse(record, "host " + name, other.ref().address());
+}
+
+absl::StatusOr<TransactionResult> ReadHostSample(EventLoop& loop, StoreClient& client,
+                                                 const std::string& own_name) {
+  const std::string prefix(kHostKeyPrefix);
+  while (true) {
+    std::optional<absl::StatusOr<TransactionResult>> result;
+    const RequestHandle request = client.Commit(
+        {.on_success = {StoreOperation::Get(GetHostKey(own_name)),
+                        StoreOperation::GetRange(prefix, GetPrefixEnd(prefix), kSampledHostCount)}},
+        kDirectoryTimeout, [&result](auto value) { result = std::move(value); });
+    while (!result.has_value() && !loop.IsStopped()) loop.WaitAndDispatch(kNever);
+    if (!result.has_value()) return absl::CancelledError("stopped before the host was ready");
+    if (!absl::IsUnavailable(result->status())) return *std::move(result);
+    spdlog::warn("waiting to start: {}", std::string(result->status().message()));
+  }
+}
+
+}  // namespace
+
+absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::HostRecord& record,
+                                     const CredentialStore* credentials) {
+  CUTOVER_RETURN_IF_ERROR(CheckListener("listen.peer", config.listen.peer, record.ref().address()));
+  CUTOVER_RETURN_IF_ERROR(CheckListener("listen.api", config.listen.api, record.api_address()));
+  for (const std::string& endpoint : config.directory.endpoints) {
+    CUTOVER_RETURN_IF_ERROR(CheckLoopbackUse(record, "etcd", endpoint));
+  }
+  if (credentials != nullptr) {
+    CUTOVER_RETURN_IF_ERROR(
+        CheckCertificateAddress(config, *credentials->Get(), record.api_address()));
+  }
+  return CheckCapacity(config);
+}
+
+absl::Status CheckFleetCompatibility(EventLoop& loop, StoreClient& client,
+                                     const DaemonConfig& config,
+                                     const records::HostRecord& record) {
+  const absl::StatusOr<SocketAddress> bound_address = ResolveAddress(config.listen.peer);
+  if (!bound_address.ok()) return bound_address.status();
+  const absl::StatusOr<TransactionResult> sample =
+      ReadHostSample(loop, client, record.ref().name());
+  if (!sample.ok()) return sample.status();
+  const KeyValue own_entry = sample->GetEntry(0).value_or(KeyValue());
+  const bool is_registered = record.registration_id() != 0;
+  std::vector<std::string> addresses;
+  std::vector<absl::Status> conflicts;
+  for (const KeyValue& entry : sample->results[1].entries) {
+    if (entry.key == own_entry.key || (is_registered && entry.revision > own_entry.revision))
+      continue;
+    const absl::StatusOr<HostView> other = DecodeHost(entry);
+    if (!other.ok() || other->is_fenced) continue;
+    absl::Status conflict = CompareHosts(record, *bound_address, other->record);
+    if (conflict.ok()) continue;
+    addresses.push_back(other->record.ref().address());
+    conflicts.push_back(std::move(conflict));
+  }
+  // A stopped host's record must not keep a fleet from restarting with another configuration.
+  const absl::StatusOr<std::optional<size_t>> probe = FindRespondingPort(addresses, kProbeTimeout);
+  if (!probe.ok()) return probe.status();
+  const std::optional<size_t> index = *probe;
+  return index ? conflicts[*index] : absl::OkStatus();
+}
+
+}  // namespace cutover

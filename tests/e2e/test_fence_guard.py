@@ -1,0 +1,55 @@
+"""Each sign of life refuses a fence by itself."""
+
+import resource
+import socket
+import tomllib
+
+import pytest
+
+from harness import run_program, wait_until
+from test_directory_recovery import run_etcdctl
+
+
+def redirect_addresses(cluster, host, addresses):
+    """Replace the port of each of `addresses` in the host's record with one that is closed."""
+    key = f"/cutover/hosts/{host}"
+    value = run_etcdctl(cluster, "etcd0", "get", key, "--print-value-only", "--hex").stdout
+    record = bytes.fromhex(value.replace("\\x", ""))
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        closed_address = f"127.0.0.1:{unused.getsockname()[1]}"
+    for address in addresses:
+        record = record.replace(address.encode(), closed_address.encode())
+    run_etcdctl(cluster, "etcd0", "put", key, input_text=record.decode(errors="surrogateescape"))
+
+
+def assert_fence_is_refused(cluster, expected_evidence):
+    error = cluster.run("host", "fence", "r0h0", expected_status=1).stderr
+    assert f"still answers {expected_evidence}" in error
+    assert cluster.get_hosts()["r0h0"]["state"] == "unreachable"
+
+
+def test_host_whose_certificate_is_rejected_is_not_fenced(cluster, tmp_path):
+    tls = tomllib.loads((cluster.get_node_directory("r0h0") / "config.toml").read_text())["tls"]
+    request = ["openssl", "req", "-x509", "-key", tls["key_file"]]
+    authority = run_program([*request, "-subj", "/CN=second CA"]).stdout
+    (tmp_path / "ca.crt").write_text(authority)
+    with open(tls["ca_file"], "a") as trusted:
+        trusted.write(authority)
+    run_program([*request, "-subj", "/CN=r0h0", "-CA", tmp_path / "ca.crt", "-CAkey",
+                 tls["key_file"], "-addext", "subjectAltName=URI:cutover://host/r0h0",
+                 "-out", tls["certificate_file"]])
+    wait_until(lambda: cluster.get_hosts()["r0h0"]["state"] == "unreachable", "clients reject r0h0")
+    assert_fence_is_refused(cluster, "at " + cluster.get_addresses("r0h0")["api_address"])
+
+
+@pytest.mark.parametrize("is_peer_port_open", [True, False])
+def test_host_without_a_reachable_api_is_not_fenced(cluster, is_peer_port_open):
+    api, peer = (cluster.get_addresses("r0h0")[key] for key in ("api_address", "peer_address"))
+    redirect_addresses(cluster, "r0h0", [api] if is_peer_port_open else [api, peer])
+    assert_fence_is_refused(cluster, f"at {peer}" if is_peer_port_open else "through etcd")
+
+
+def test_host_that_accepts_no_connection_is_not_fenced(cluster):
+    resource.prlimit(cluster.get_pid("r0h0"), resource.RLIMIT_NOFILE, (3, 3))
+    assert_fence_is_refused(cluster, "through etcd")

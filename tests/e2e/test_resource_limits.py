@@ -1,0 +1,80 @@
+"""A host that runs out of descriptors, memory or threads refuses new work, and recovers."""
+
+import contextlib
+import os
+import re
+import resource
+import socket
+from pathlib import Path
+
+import pytest
+
+from harness import MEBIBYTE, TIMEOUT_SECONDS, fill_memory, read_memory, wait_until
+
+
+@contextlib.contextmanager
+def limit_resource(pid, kind, soft_limit):
+    original = resource.prlimit(pid, kind)
+    resource.prlimit(pid, kind, (soft_limit, original[1]))
+    yield
+    resource.prlimit(pid, kind, original)
+
+
+def limit_memory(pid, name, spare_mebibytes):
+    field = {"RLIMIT_DATA": "VmData", "RLIMIT_AS": "VmSize"}[name]
+    used_kib = int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+    return limit_resource(pid, getattr(resource, name),
+                          used_kib * 1024 + spare_mebibytes * MEBIBYTE)
+
+
+@contextlib.contextmanager
+def exhaust_api_connections(cluster, host):
+    address, port = cluster.get_addresses(host)["api_address"].split(":")
+    with contextlib.ExitStack() as stack:
+        for _ in range(100):
+            stack.enter_context(socket.create_connection((address, port), TIMEOUT_SECONDS))
+        wait_until(lambda: "RLIMIT_NOFILE" in cluster.read_log(host), "the host logs its limit")
+        yield
+
+
+def test_listeners_accept_again_after_every_descriptor_was_in_use(cluster):
+    cluster.create_vm("web", "r0h1")
+    with limit_resource(cluster.get_pid("r0h0"), resource.RLIMIT_NOFILE, 3):
+        with exhaust_api_connections(cluster, "r0h0"):
+            cluster.run("migrate", "web", "--to", "r0h0", expected_status=1)
+    wait_until(lambda: cluster.get_hosts()["r0h0"]["state"] == "ready", "r0h0 is ready")
+    cluster.run("migrate", "web", "--to", "r0h0")
+    assert cluster.read_metrics("r0h0")["cutover_host_loop_responsive"] == 1
+
+
+def test_api_connections_leave_descriptors_for_migrations(cluster):
+    web = cluster.create_guest("web", "r0h1", "8MiB")
+    contents = fill_memory(web, 8)
+    pid = cluster.get_pid("r0h0")
+    with limit_resource(pid, resource.RLIMIT_NOFILE, len(os.listdir(f"/proc/{pid}/fd")) + 80):
+        with exhaust_api_connections(cluster, "r0h0"):
+            cluster.run("migrate", "web", "--to", "r0h0")
+        assert read_memory(web, len(contents)) == contents
+
+
+@pytest.mark.parametrize("limit_name", ["RLIMIT_DATA", "RLIMIT_AS"])
+def test_host_refuses_a_vm_that_would_leave_it_no_memory(cluster, limit_name):
+    resident = cluster.create_guest("resident", "r0h0")
+    contents = fill_memory(resident, 1)
+    fill_memory(cluster.create_guest("web", "r0h1", "256MiB"), 8)
+    with limit_memory(cluster.get_pid("r0h0"), limit_name, 256 + 16):
+        for command in (("migrate", "web", "--to", "r0h0"),
+                        ("vm", "create", "other", "--host", "r0h0", "--memory", "256MiB")):
+            assert limit_name in cluster.run(*command, expected_status=1).stderr
+        assert read_memory(resident, len(contents)) == contents
+    cluster.run("migrate", "web", "--to", "r0h0")
+
+
+def test_host_that_cannot_create_a_thread_still_sends_its_vms(cluster):
+    web = cluster.create_guest("web", "r0h0", "64MiB")
+    contents = fill_memory(web, 1)
+    # A thread's stack takes 8 MiB.
+    with limit_memory(cluster.get_pid("r0h0"), "RLIMIT_DATA", 7):
+        cluster.run("drain", "r0h0")
+    assert read_memory(web, len(contents)) == contents
+    assert cluster.get_hosts()["r0h0"]["state"] == "cordoned"
