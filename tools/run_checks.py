@@ -36,6 +36,13 @@ PRESET_TARGETS = {"release": ["all"], "asan": ["all"], "fuzz": ["fuzzers"],
                   "tsan": [f"{name}_test" for name in TSAN_TESTS]}
 # The cores that each of the test suites that run side by side may count on.
 CORES_PER_SUITE = 8
+CORES_PER_E2E_FILE = 4
+# Version 0.4.0, from which the upgrade test starts.
+RELEASED_COMMIT = "f39a3a6"
+RELEASED_SOURCE = BUILD / f"released-{RELEASED_COMMIT}"
+RELEASED_BUILD = RELEASED_SOURCE / "build/release"
+RELEASED_BIN_VARIABLE = "CUTOVER_RELEASED_BIN_DIRECTORY"
+UPGRADE_TEST = Path("tests/e2e/test_upgrade.py")
 # With fewer jobs, the costly stages take over an hour, and run only when they are named.
 MIN_JOBS_FOR_COSTLY_STAGES = 4
 SHELL_SCRIPTS = ("dev", ".ci/run", "packaging/build-packages", "packaging/debian/postinst",
@@ -142,8 +149,24 @@ class Checks:
         output = f"{log_path.read_text(errors='replace')}\nFull output: {log_path}"
         return self.record_result(name, start_time, tally, output)
 
+    def build_released_programs(self) -> bool:
+        stamp = RELEASED_SOURCE / "built"
+        if RELEASED_BIN_VARIABLE in os.environ or stamp.exists():
+            return True
+        RELEASED_SOURCE.mkdir(parents=True, exist_ok=True)
+        archive = RELEASED_SOURCE / "source.tar"
+        return self.run_commands(
+            "build-released", ["git", "archive", "--output", archive, RELEASED_COMMIT],
+            ["tar", "--extract", "--file", archive, "--directory", RELEASED_SOURCE],
+            ["sed", "-i", "/cutover_optimize_at_link_time/d", RELEASED_SOURCE / "CMakeLists.txt"],
+            ["cmake", "-S", RELEASED_SOURCE, "--preset", "release"],
+            ["cmake", "--build", RELEASED_BUILD, "--target", "programs"], ["touch", stamp],
+            timeout_seconds=BUILD_TIMEOUT_SECONDS)
+
     def build_preset(self, preset: str) -> bool:
         with self._compiler_lock:
+            if preset == "released":
+                return self.build_released_programs()
             if preset not in self._build_results:
                 self._build_results[preset] = self.run_commands(
                     f"build-{preset}", ["cmake", "--preset", preset],
@@ -170,7 +193,15 @@ class Checks:
         self.run_ctest("release")
 
     def check_end_to_end(self) -> None:
-        self.run_commands("e2e", [*PYTEST, "tests/e2e"])
+        files = [path for path in find_files("test_*.py", "tests/e2e") if path != UPGRADE_TEST]
+        with ThreadPoolExecutor(max(JOB_COUNT // CORES_PER_E2E_FILE, 1)) as executor:
+            list(executor.map(lambda path: self.run_commands(
+                "e2e-" + path.stem.removeprefix("test_"), [*PYTEST, path]), files))
+
+    def check_upgrade(self) -> None:
+        directory = os.environ.get(RELEASED_BIN_VARIABLE, RELEASED_BUILD / "bin")
+        self.run_commands("upgrade",
+                          ["env", f"{RELEASED_BIN_VARIABLE}={directory}", *PYTEST, UPGRADE_TEST])
 
     def check_history(self) -> None:
         self.run_commands("history", [*PYTEST, "tests/history"])
@@ -227,7 +258,7 @@ def parse_object_path(compile_command: str) -> str:
 @dataclass(frozen=True)
 class Stage:
     check: Callable[[Checks], None]
-    # The CMake preset that must be built first.
+    # The CMake preset that must be built first, or "released" for the last release's programs.
     preset: str | None = None
     # True if its processes have timeouts on the real clock.
     is_real_time: bool = False
@@ -244,6 +275,7 @@ STAGES = {
     "asan": Stage(Checks.check_asan, "asan", is_real_time=True, is_costly=True),
     "unit": Stage(Checks.check_units, "release", is_real_time=True),
     "tsan": Stage(Checks.check_tsan, "tsan", is_real_time=True),
+    "upgrade": Stage(Checks.check_upgrade, "released", is_real_time=True, is_costly=True),
     "history": Stage(Checks.check_history, "release", is_real_time=True),
 }
 
@@ -258,6 +290,8 @@ def select_default_stages() -> list[str]:
 
 def run_stages(checks: Checks, stages: list[Stage]) -> None:
     def build(stage: Stage) -> bool:
+        if stage.preset == "released" and not checks.build_preset("release"):
+            return False
         return stage.preset is None or checks.build_preset(stage.preset)
 
     def run_stage(stage: Stage) -> None:

@@ -1,0 +1,113 @@
+"""A running cluster of the last release is upgraded rack by rack, under guest traffic.
+
+CUTOVER_RELEASED_BIN_DIRECTORY holds that release's programs; `./dev test upgrade` builds them.
+"""
+
+import json
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import (CUTOVER, CUTOVERD, Cluster, Guest, fill_memory, open_channel, read_memory,
+                     run_program, wait_until)
+
+RACKS = (("r0h0", "r0h1"), ("r1h0", "r1h1"))
+SLOT_BYTES = 8
+SLOT_COUNT = 512
+
+
+class GuestPair:
+    """A writer that stores numbers in a page of the reader, and notifies it after each."""
+
+    def __init__(self, cluster, program, reader_name, writer_name):
+        self.reader, self.writer = (Guest(cluster.spawn("guest", name, program=program))
+                                    for name in (reader_name, writer_name))
+        self.reader_memory = bytearray(fill_memory(self.reader, 1))
+        self.writer_memory = fill_memory(self.writer, 1)
+        self.ports = open_channel(self.reader, reader_name, self.writer, writer_name)
+        grant = self.reader.call("grant", remote=writer_name, page=0, writable=True)["ref"]
+        self.handle = self.writer.call("map", remote=reader_name, ref=grant)["handle"]
+        self.exchange_count = 0
+
+    def exchange_until(self, stop_event):
+        while not stop_event.is_set():
+            value = os.urandom(SLOT_BYTES)
+            offset = self.exchange_count % SLOT_COUNT * SLOT_BYTES
+            self.writer.call("write_grant", handle=self.handle, offset=offset, hex=value.hex())
+            self.reader_memory[offset:offset + SLOT_BYTES] = value
+            self.writer.call("notify", port=self.ports[1])
+            assert self.reader.call("take_pending", timeout_ms=0)["ports"] == [self.ports[0]]
+            reply = self.reader.call("read_memory", address=offset, length=SLOT_BYTES)
+            assert reply["hex"] == value.hex()
+            self.exchange_count += 1
+
+    def check_memory(self):
+        assert read_memory(self.reader, len(self.reader_memory)) == self.reader_memory
+        assert read_memory(self.writer, len(self.writer_memory)) == self.writer_memory
+
+
+def install_daemon(cluster, host):
+    path = cluster.directory / "cluster.json"
+    manifest = json.loads(path.read_text())
+    next(node for node in manifest["nodes"] if node["name"] == host)["arguments"][0] = CUTOVERD
+    path.write_text(json.dumps(manifest))
+
+
+def upgrade_rack(cluster, rack):
+    for host in RACKS[rack]:
+        assert cluster.get_hosts()[host]["safe_to_reboot"]
+        install_daemon(cluster, host)
+        cluster.run("cluster", "restart", host)
+        assert cluster.get_hosts()[host]["state"] == "cordoned"
+    cluster.run("host", "uncordon", *RACKS[rack])
+
+
+def wait_for_traffic(pairs, futures):
+    for pair, future in zip(pairs, futures):
+        expected_count = pair.exchange_count + 20
+        wait_until(lambda: future.done() or pair.exchange_count >= expected_count, "guests talk")
+        assert not future.done(), future.exception()
+
+
+@pytest.mark.skipif("CUTOVER_RELEASED_BIN_DIRECTORY" not in os.environ,
+                    reason="./dev test upgrade runs it")
+def test_cluster_is_upgraded_rack_by_rack_with_nothing_lost(tmp_path):
+    released = Path(os.environ["CUTOVER_RELEASED_BIN_DIRECTORY"]).resolve() / "cutover"
+    with ThreadPoolExecutor() as executor, Cluster(tmp_path) as cluster:
+        def run_released(*arguments):
+            return run_program([released, *arguments], environment=cluster.environment)
+
+        run_released("cluster", "up", "--racks", 2, "--hosts-per-rack", 2)
+        for host in (*RACKS[0], *RACKS[1]):
+            run_released("vm", "create", f"vm-{host}", "--host", host, "--memory", "4MiB")
+        pairs = [GuestPair(cluster, released, "vm-r0h0", "vm-r1h0"),
+                 GuestPair(cluster, CUTOVER, "vm-r1h1", "vm-r0h1")]
+        stop_event = threading.Event()
+        futures = [executor.submit(pair.exchange_until, stop_event) for pair in pairs]
+        wait_for_traffic(pairs, futures)
+
+        run_released("drain", "--rack", 0)
+        history = wait_until(lambda: cluster.run_json("vm", "history", "vm-r0h0"),
+                             "the attempt is recorded")
+        upgrade_rack(cluster, 0)
+        assert len({host["version"] for host in cluster.get_hosts().values()}) == 2
+        for destination in ("r0h0", "r1h1"):
+            cluster.run("migrate", "vm-r0h0", "--to", destination)
+            wait_for_traffic(pairs, futures)
+        cluster.run("drain", "--rack", 1)
+        upgrade_rack(cluster, 1)
+        cluster.run("drain", "--rack", 0)
+        wait_for_traffic(pairs, futures)
+
+        stop_event.set()
+        for pair, future in zip(pairs, futures):
+            future.result()
+            pair.check_memory()
+        version = run_program([CUTOVERD, "--version"]).stdout.split()[1]
+        assert {host["version"] for host in cluster.get_hosts().values()} == {version}
+        assert [vm["state"] for vm in cluster.run_json("vm", "list")] == ["running"] * 4
+        final_history = cluster.run_json("vm", "history", "vm-r0h0")
+        assert history and all(attempt in final_history for attempt in history)
