@@ -8,7 +8,7 @@ import socket
 
 import pytest
 
-from harness import CUTOVERD, MEBIBYTE, run_program, wait_until
+from harness import CUTOVERD, run_program, wait_until
 from test_directory_recovery import (MEMBERS, erase_disk, get_flags, list_locations,
                                      restore_backup, run_etcdctl)
 
@@ -78,7 +78,7 @@ def test_loopback_address_is_refused_in_a_remote_fleet(module_cluster, stopped_h
 
 
 def start_foreign_etcd(cluster):
-    """Start an etcd cluster with etcd0's certificate on other ports. Return process and endpoint."""
+    """Start an etcd cluster with etcd0's certificate. Return its process and endpoint."""
     flags = get_flags(cluster, "etcd0")
     with socket.create_server(("127.0.0.1", 0)) as unused:
         endpoint = f"127.0.0.1:{unused.getsockname()[1]}"
@@ -148,24 +148,25 @@ def test_start_names_a_missing_etcd_permission(start_cluster):
     wait_for_log_message(cluster, "r0h0", "permission denied")
 
 
-def test_full_etcd_is_named_until_it_has_space(cluster):
+def test_etcd_that_refuses_writes_is_named_until_it_accepts_them(cluster):
     cluster.create_vm("web", "r0h0")
-    manifest = cluster.directory / "cluster.json"
-    manifest.write_text(manifest.read_text().replace(
-        '"--logger=zap"', f'"--logger=zap", "--quota-backend-bytes={MEBIBYTE}"'))
-    cluster.kill("etcd0")
-    cluster.run("cluster", "restart", "etcd0")
-    run_etcdctl(cluster, "etcd0", "put", "large", input_text="x" * MEBIBYTE, expected_status=1)
+    commands = ["user add root --no-password", "role add root", "user grant-role root root",
+                "role add reader", "role grant-permission reader read /cutover/ --prefix"]
+    roles = {cluster.get_node_directory(host) / "node.crt": "reader"
+             for host in cluster.get_hosts()} | {cluster.directory / "client.crt": "root"}
+    for command in commands:
+        run_etcdctl(cluster, "etcd0", *command.split())
+    for certificate, role in roles.items():
+        subject = run_program(["openssl", "x509", "-noout", "-subject", "-in", certificate]).stdout
+        user = subject.split("CN = ")[1].strip()
+        run_etcdctl(cluster, "etcd0", "user", "add", user, "--no-password")
+        run_etcdctl(cluster, "etcd0", "user", "grant-role", user, role)
+    run_etcdctl(cluster, "etcd0", "auth", "enable")
 
     error = cluster.run("migrate", "web", "--to", "r0h1", expected_status=1).stderr
-    assert "not yet known" in error and "quota" in error
-    for command in (("vm", "create", "other", "--host", "r1h0", "--memory", "1MiB"),
-                    ("host", "cordon", "r1h0")):
-        assert "quota" in cluster.run(*command, expected_status=1).stderr
+    assert "not yet known" in error and "permission denied" in error
     assert cluster.read_metrics("r0h0")["cutover_directory_available"] == 0
-    wait_for_log_message(cluster, "r1h1", "quota")
 
-    run_etcdctl(cluster, "etcd0", "alarm", "disarm")
+    run_etcdctl(cluster, "etcd0", "auth", "disable")
     wait_until(lambda: cluster.get_vm("web")["host"] == "r0h1", "web has moved")
-    wait_until(lambda: cluster.get_hosts()["r1h1"]["state"] == "ready", "r1h1 is ready")
     assert cluster.read_metrics("r0h0")["cutover_directory_available"] == 1
