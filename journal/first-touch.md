@@ -26,6 +26,23 @@ in the last seconds.
 | prefaulted | 1.48, 1.42, 1.49 | 1.35, 1.22, 1.21 |
 | `--no-prefault` | 0.28, 0.24, 0.29 | 6.93, 6.84, 5.81 |
 
-This is no gain of the product. It moves a cost out of the timed steps, including the kernel's zeroing that `cutoverd` does pay on
-any machine, so each report says that it was done. The wall time of a whole run changes little. A host that receives more than its
-share, or that has restarted, takes untouched memory.
+That was no gain of the product, since only `bench` could do it.
+
+## The daemon's reserve
+
+| option | result |
+| --- | --- |
+| Populate a VM's memory when it is admitted | Not built. It helps a queued attempt and not the first, and its faults compete with the copy |
+| Zero and reuse the memory of VMs that left | Not built. A destination has none, and a fault in the zeroing would expose a tenant |
+| Populate, then `MADV_FREE`, so that the kernel reclaims it by itself | Not built. Pages that a guest then writes would count as available until reclaim scans them, which would mislead admission |
+| A pool that `mremap` moves into each VM | Not built: it takes the exclusive mmap lock on the host loop |
+| **A populated range at the start of a large inaccessible mapping, from which VMs are cut** | Chosen. Taking from it needs no system call, and the thread that fills it never touches a guest's memory |
+
+A drain that sends a host more than its reserve pays the page faults for the rest.
+
+`single-vm`, alternating, on a machine that was busy with other work:
+
+| | GiB/s | CPU s/GiB |
+| --- | --- | --- |
+| with the reserve | 6.3, 11.1, 12.0 | 1.22, 0.97, 0.89 |
+| `memory_reserve = 0` | 0.64, 0.70, 0.63 | 5.25, 4.71, 5.17 |

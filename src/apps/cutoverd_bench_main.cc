@@ -33,10 +33,6 @@ int RunProgram(int argument_count, char** arguments) {
       .add_option("--worker-threads", options.worker_thread_count,
                   "Threads that build and check memory")
       ->check(CLI::Range(1, 256));
-  program
-      .add_option("--prefault", options.prefaulted_memory,
-                  "SIZE,COUNT of memory to touch for incoming VMs")
-      ->delimiter(',');
   program.add_flag("--operator", options.scenario.has_operator, "An operator takes the steps");
   program.add_flag("--distributed", options.scenario.is_distributed,
                    "The run has several machines");

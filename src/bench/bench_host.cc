@@ -9,6 +9,9 @@
 #include "daemon/elastic_thread_pool.h"
 #include "daemon/run_daemon.h"
 #include "runner/tuning.h"
+#include "transport/delay_queue.h"
+#include "transport/mapped_memory.h"
+#include "transport/memory_reserve.h"
 #include "verify/page_model.h"
 #include "workload/ledger.h"
 
@@ -40,6 +43,13 @@ class ThreadWorkerPool final : public WorkerPool {
   ElasticThreadPool threads_;
 };
 
+// A host that has been up for a while has its reserve, so a run starts from that state.
+void WaitForMemoryReserve(const MemoryReserve& reserve, DelayQueue& polls,
+                          const std::function<void()>& done) {
+  if (reserve.HasFirstFillEnded()) return done();
+  polls.Schedule(20ms, [&reserve, &polls, done] { WaitForMemoryReserve(reserve, polls, done); });
+}
+
 absl::StatusOr<int> Serve(const BenchHostOptions& options, const DaemonConfig& config,
                           const Topology& topology, HostIndex host_index) {
   const OffsetClock clock(options.clock_offset);
@@ -57,7 +67,7 @@ absl::StatusOr<int> Serve(const BenchHostOptions& options, const DaemonConfig& c
   EventLoop loop(clock);
   HostControl control(loop, topology,
                       is_on_disk ? std::nullopt : std::optional((*ledger_file)->GetDescriptor()));
-  PrefaultedAllocator allocator;
+  const std::unique_ptr<MemoryAllocator> image_allocator = CreateMappedMemoryAllocator();
   ThreadWorkerPool workers(loop, options.worker_thread_count);
   const std::unique_ptr<HostAgent> agent =
       HostAgent::Create({.topology = topology,
@@ -70,21 +80,23 @@ absl::StatusOr<int> Serve(const BenchHostOptions& options, const DaemonConfig& c
                          .create_page_model = [] { return std::make_unique<BytePageModel>(); }});
   CUTOVER_RETURN_IF_ERROR(control.Listen(directory / kControlSocketName));
 
+  DelayQueue reserve_polls(loop.GetTimers());
   const DaemonHooks hooks{.program = &agent->GetProgram(),
                           .observer = &agent->GetObserver(),
                           .link_faults = &control.GetLinkFaults(),
-                          .allocator = &allocator,
                           .adjust_host_options = [&](HostOptions& host_options) {
                             host_options.migration.cut_mode = options.cut_mode;
                             CUTOVER_CHECK(ApplyTuning(topology.GetScenario(), host_options).ok());
                           }};
   return RunDaemon(loop, config, hooks, [&](Daemon& daemon) {
-    agent->Attach(daemon.GetHost(), allocator.GetUntouchedAllocator(), daemon.GetDrainAgent());
+    agent->Attach(daemon.GetHost(), *image_allocator, daemon.GetDrainAgent());
     control.StartServing(
         [&](const runner::HostCommand& command, const HostAgent::ReplyCallback& done) {
           if (command.has_create_vms()) {
-            allocator.Prefault(options.prefaulted_memory, workers,
-                               [&agent, command, done] { agent->Execute(command, done); });
+            agent->Execute(command, [&daemon, &reserve_polls, done](const auto& reply) {
+              WaitForMemoryReserve(daemon.GetMemoryReserve(), reserve_polls,
+                                   [done, reply] { done(reply); });
+            });
           } else {
             agent->Execute(command, done);
           }

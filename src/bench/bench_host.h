@@ -6,7 +6,6 @@
 #include <filesystem>
 
 #include "bench/bench_settings.h"
-#include "bench/prefaulted_allocator.h"
 
 namespace cutover {
 
@@ -18,8 +17,6 @@ struct BenchHostOptions {
   // Added to the monotonic clock, to give that of the run's first machine.
   Duration clock_offset{};
   uint32_t worker_thread_count = 1;
-  // Touched when the VMs are created, and so not after a restart.
-  MemoryCounts prefaulted_memory;
 };
 
 // Runs a daemon with a scenario's workload, ledger and fault hooks until it is stopped or fenced.

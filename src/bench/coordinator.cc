@@ -127,7 +127,7 @@ void Coordinator::CompleteReport(Report& report) const {
   report.errors.insert(report.errors.begin(), errors_.begin(), errors_.end());
   if (settings_.should_prefault) {
     report.notes.emplace_back(
-        "Destinations touched memory for incoming VMs before the run, as far as it fitted; "
+        "Destinations had a memory_reserve of at most the default size; "
         "--no-prefault includes the page faults.");
   }
   if (settings_.machines.GetCount() > 1) {

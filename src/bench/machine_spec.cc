@@ -8,7 +8,6 @@
 #include "base/allowed_cores.h"
 #include "bench/directory_relay.h"
 #include "bench/memory_fit.h"
-#include "bench/prefault_plan.h"
 #include "runner/tuning.h"
 
 namespace cutover {
@@ -57,15 +56,6 @@ HostSpec CreateHostSpec(const ScenarioCluster& cluster, const HostPlan& plan,
   return host;
 }
 
-std::map<HostIndex, MemoryCounts> PlanMemory(const Topology& topology,
-                                             const BenchSettings& settings) {
-  if (!settings.should_prefault) return {};
-  const uint64_t available_bytes = GetAvailableMemory();
-  const uint64_t spare_bytes =
-      available_bytes - std::min(available_bytes, EstimatePeakMemory(topology, settings.machines));
-  return PlanPrefaulting(topology, settings.machines, spare_bytes / 3 * 2);
-}
-
 uint32_t GetWorkerThreadCount(const Topology& topology, const std::vector<uint32_t>& hosts) {
   const auto loaded_count = static_cast<uint32_t>(std::ranges::count_if(
       hosts, [&](uint32_t host) { return !topology.GetHosts()[host].vms.empty(); }));
@@ -108,14 +98,13 @@ ClusterSpec CreateMachineSpec(const Topology& topology, const BenchSettings& set
       fmt::format("--worker-threads={}", GetWorkerThreadCount(topology, hosts))};
   if (settings.scenario.is_distributed) arguments.emplace_back("--distributed");
   if (has_operator) arguments.emplace_back("--operator");
-  std::map<HostIndex, MemoryCounts> prefault_plan = PlanMemory(topology, settings);
+  const std::vector<uint64_t> reserve_sizes =
+      DivideMemoryReserve(topology, machines, settings.should_prefault ? GetAvailableMemory() : 0);
   for (const uint32_t host : hosts) {
     spec.hosts.push_back(
         CreateHostSpec(scenario.cluster, topology.GetHosts()[host], machines, spec.hosts.size()));
     spec.hosts.back().arguments = arguments;
-    for (const auto& [size_bytes, count] : prefault_plan[host]) {
-      spec.hosts.back().arguments.push_back(fmt::format("--prefault={},{}", size_bytes, count));
-    }
+    spec.hosts.back().config.memory_reserve_bytes = reserve_sizes[host];
   }
   return spec;
 }

@@ -9,8 +9,8 @@
 #include "base/toml_reader.h"
 #include "bench/demo_scenario.h"
 #include "bench/memory_fit.h"
-#include "bench/prefault_plan.h"
 #include "bench/process_usage.h"
+#include "transport/memory_reserve.h"
 
 namespace cutover {
 namespace {
@@ -84,20 +84,21 @@ TEST(MemoryFitTest, CountsOnlyThisMachinesShare) {
   EXPECT_TRUE(CheckMemoryFit(topology, CreateMachines(500), 3 * kGiB).ok());
 }
 
-TEST(PrefaultPlanTest, CoversTheEmptyRackWithAMargin) {
-  const Topology topology = LoadTopology("rack-drain");
-  const std::map<HostIndex, MemoryCounts> plan = PlanPrefaulting(topology, {}, 64 * kGiB);
-  ASSERT_EQ(plan.size(), 40);
-  for (const auto& [host, counts] : plan) {
-    EXPECT_EQ(topology.GetHosts()[host].rack, 1);
-    EXPECT_EQ(counts, (MemoryCounts{{16 * kMiB, 50}}));
+TEST(MemoryReserveSizeTest, OnlyDestinationsHaveOneAndNoneExceedsTheDefault) {
+  for (const char* name : {"rack-drain", "host-drain-2gib"}) {
+    const Topology topology = LoadTopology(name);
+    const std::vector<uint64_t> sizes = DivideMemoryReserve(topology, {}, kTiB);
+    for (HostIndex host = 0; host < topology.GetHosts().size(); ++host) {
+      EXPECT_EQ(sizes.at(host) > 0, topology.GetHosts()[host].rack == 1);
+      EXPECT_LE(sizes.at(host), GetDefaultReserveBytes());
+    }
   }
 }
 
-TEST(PrefaultPlanTest, StaysWithinItsBudget) {
-  const std::map<HostIndex, MemoryCounts> plan =
-      PlanPrefaulting(LoadTopology("host-drain-2gib"), {}, 19 * kGiB);
-  EXPECT_EQ(plan.at(1), (MemoryCounts{{2 * kGiB, 9}}));
+TEST(MemoryReserveSizeTest, StaysWithinTheSpareMemory) {
+  const Topology topology = LoadTopology("host-drain-2gib");
+  const uint64_t available_bytes = EstimatePeakMemory(topology, {}) + 3 * kMiB;
+  EXPECT_EQ(DivideMemoryReserve(topology, {}, available_bytes).at(1), 2 * kMiB);
 }
 
 TEST(DemoScenarioTest, FitsSmallAndLargeMachines) {

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "drain/drain_settings.h"
+#include "transport/memory_reserve.h"
 
 namespace cutover {
 namespace {
@@ -66,6 +67,36 @@ uint64_t GetAvailableMemory() {
     available_bytes = std::min(available_bytes, limit_bytes);
   }
   return available_bytes;
+}
+
+std::vector<uint64_t> DivideMemoryReserve(const Topology& topology, const MachineSettings& machines,
+                                          uint64_t available_bytes) {
+  uint64_t movable_bytes = 0;
+  std::vector<HostIndex> rack_hosts;
+  std::vector<HostIndex> destinations;
+  for (HostIndex host = 0; host < topology.GetHosts().size(); ++host) {
+    bool is_source = false;
+    for (const VmIndex vm : topology.GetHosts()[host].vms) {
+      is_source |= topology.MayMigrate(vm);
+      if (topology.MayMigrate(vm)) movable_bytes += topology.GetResidentBytes(vm);
+    }
+    if (!topology.GetHosts()[host].rack.has_value()) continue;
+    rack_hosts.push_back(host);
+    if (!is_source) destinations.push_back(host);
+  }
+  if (destinations.empty()) destinations = rack_hosts;
+  // A fast destination receives more than its share.
+  const uint64_t share_bytes = movable_bytes * 4 / 3 / std::max<size_t>(destinations.size(), 1);
+  std::erase_if(destinations,
+                [&](HostIndex host) { return machines.GetHostMachine(host) != machines.index; });
+  const uint64_t spare_bytes =
+      available_bytes - std::min(available_bytes, EstimatePeakMemory(topology, machines));
+  std::vector<uint64_t> sizes(topology.GetHosts().size());
+  for (const HostIndex host : destinations) {
+    sizes[host] = std::min(
+        {share_bytes, spare_bytes / 3 * 2 / destinations.size(), GetDefaultReserveBytes()});
+  }
+  return sizes;
 }
 
 absl::Status CheckMemoryFit(const Topology& topology, const MachineSettings& machines,

@@ -137,7 +137,7 @@ void AddBenchCommand(CommandTree& tree) {
                   "Keep the logs and configuration here, instead of in a temporary directory")
       ->type_name("DIR");
   command.add_flag("--no-prefault", options->skips_prefault,
-                   "Leave the destinations' memory untouched until pages arrive");
+                   "Run the hosts with memory_reserve = 0");
   AddMachineOptions(command, *options);
 }
 

@@ -21,6 +21,7 @@
 #include "rpc/enum_names.h"
 #include "transport/delay_queue.h"
 #include "transport/mapped_memory.h"
+#include "transport/memory_reserve.h"
 
 namespace cutover {
 namespace {
@@ -36,6 +37,12 @@ EtcdOptions GetEtcdOptions(const DaemonConfig& config) {
       .ca_file = select(config.directory.ca_file, config.tls.ca_file),
       .certificate_file = select(config.directory.certificate_file, config.tls.certificate_file),
       .key_file = select(config.directory.key_file, config.tls.key_file)};
+}
+
+// Guests that are overcommitted rely on their unwritten pages taking no memory.
+std::optional<uint64_t> GetReserveSize(const DaemonConfig& config) {
+  if (GetMemoryPolicy(config) == MemoryPolicy::kReserve) return config.memory_reserve_bytes;
+  return config.memory_reserve_bytes.value_or(0);
 }
 
 void LogAttempt(const v1::AttemptSummary& attempt) {
@@ -98,6 +105,7 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   void StartShutdown() override { shutdown_drain_->Start(); }
 
   Host& GetHost() override { return *host_; }
+  const MemoryReserve& GetMemoryReserve() const override { return memory_reserve_; }
   StoreClient& GetStoreClient() override { return *store_client_; }
   DrainAgent& GetDrainAgent() override { return *drain_agent_; }
   DrainClient& GetDrainClient() override { return *drain_client_; }
@@ -139,8 +147,9 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   std::unique_ptr<StoreClient> store_client_;
   LocalIncarnations local_incarnations_{config_.name, config_.directory.endpoints};
   std::unique_ptr<HostSession> session_;
+  MemoryReserve memory_reserve_{GetReserveSize(config_), config_.memory_bytes};
   std::unique_ptr<MemoryAllocator> allocator_ =
-      CreateMappedMemoryAllocator(GetMemoryPolicy(config_));
+      CreateMappedMemoryAllocator(GetMemoryPolicy(config_), &memory_reserve_);
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<DrainAgent> drain_agent_;
   std::unique_ptr<Host> host_;
@@ -252,7 +261,7 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
                         .network = transport_->GetNetwork(),
                         .pages = pages,
                         .directory = session_->GetVmDirectory(),
-                        .allocator = hooks_.allocator != nullptr ? *hooks_.allocator : *allocator_,
+                        .allocator = *allocator_,
                         .admission = *drain_agent_,
                         .observer = *this,
                         .program = hooks_.program});
@@ -304,6 +313,7 @@ absl::Status RealDaemon::Run() {
 
 void RealDaemon::OnMigrationEvent(const MigrationEvent& event) {
   observer_.OnMigrationEvent(event);
+  memory_reserve_.PostponeRefill();
   if (event.phase == MigrationPhase::kStarted && api_ != nullptr) api_->OnMigrationStarted(event);
 }
 

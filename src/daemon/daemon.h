@@ -14,6 +14,7 @@ namespace cutover {
 
 class DrainAgent;
 class DrainClient;
+class MemoryReserve;
 class RpcServer;
 class StoreClient;
 
@@ -23,7 +24,6 @@ struct DaemonHooks {
   GuestProgram* program = nullptr;
   MigrationObserver* observer = nullptr;
   const LinkFaults* link_faults = nullptr;
-  MemoryAllocator* allocator = nullptr;
   // Runs after the configuration has been applied.
   std::function<void(HostOptions&)> adjust_host_options;
 };
@@ -46,6 +46,7 @@ class Daemon {
   virtual void StartShutdown() = 0;
 
   virtual Host& GetHost() = 0;
+  virtual const MemoryReserve& GetMemoryReserve() const = 0;
   virtual StoreClient& GetStoreClient() = 0;
   virtual DrainAgent& GetDrainAgent() = 0;
   virtual DrainClient& GetDrainClient() = 0;

@@ -12,6 +12,7 @@
 #include "directory/names.h"
 #include "rpc/address.h"
 #include "transport/core_set.h"
+#include "transport/memory_reserve.h"
 
 namespace cutover {
 namespace {
@@ -88,6 +89,9 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
   ReadIdentity(root, config);
   root.Require("memory");
   root.ReadSize("memory", config.memory_bytes, 4 * kKiB, kMaxHostMemoryBytes);
+  if (root.Contains("memory_reserve")) {
+    root.ReadSize("memory_reserve", config.memory_reserve_bytes.emplace(), 0, kMaxReserveBytes);
+  }
   if (root.Contains("overcommit_memory")) {
     root.ReadBool("overcommit_memory", config.overcommits_memory.emplace());
   }
@@ -148,6 +152,9 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
   if (config.rack.has_value()) text += FormatKey("rack", *config.rack);
   text += FormatKey("pool", config.pool) + FormatKey("memory", config.memory_bytes) +
           FormatKey("log_level", config.log_level) + FormatKey("ready_file", config.ready_file);
+  if (config.memory_reserve_bytes.has_value()) {
+    text += FormatKey("memory_reserve", *config.memory_reserve_bytes);
+  }
   if (config.overcommits_memory.has_value()) {
     text += FormatKey("overcommit_memory", *config.overcommits_memory);
   }

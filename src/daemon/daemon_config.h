@@ -61,6 +61,8 @@ struct DaemonConfig {
   // guests that write those pages get the host killed. Turn it on where hosts share a machine for a
   // test (journal/resource-limits.md). Absent means GetMemoryPolicy's default.
   std::optional<bool> overcommits_memory;
+  // `memory_reserve`: see MemoryReserve. Absent means its default, or 0 on a host that overcommits.
+  std::optional<uint64_t> memory_reserve_bytes;
   // "debug", "info", "warning" or "error".
   std::string log_level = "info";
   // If not empty, this JSON file appears once the host serves:

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "transport/core_yielder.h"
 #include "transport/loop_thread.h"
+#include "transport/memory_reserve.h"
 #include "transport/system_error.h"
 
 namespace cutover {
@@ -85,7 +86,11 @@ class MappedMemory final : public GuestMemory {
 
 class MappedMemoryAllocator final : public MemoryAllocator {
  public:
-  explicit MappedMemoryAllocator(MemoryPolicy policy) : policy_(policy) {
+  MappedMemoryAllocator(MemoryPolicy policy, MemoryReserve* reserve)
+      : policy_(policy), reserve_(reserve) {
+    if (reserve != nullptr) {
+      reserve->Start([reclaimer = reclaimer_] { return reclaimer->mapped_bytes.load(); });
+    }
     reclaimer_->thread.Start();
   }
 
@@ -95,7 +100,14 @@ class MappedMemoryAllocator final : public MemoryAllocator {
           fmt::format("memory size {} is not a multiple of {} between {} and {} bytes", size_bytes,
                       kPageSize, kPageSize, kMaxVmMemoryBytes));
     }
-    CUTOVER_RETURN_IF_ERROR(CheckMemoryLimits({size_bytes, reclaimer_->mapped_bytes, policy_}));
+    const uint64_t reserve_bytes = reserve_ != nullptr ? reserve_->GetPopulatedBytes() : 0;
+    CUTOVER_RETURN_IF_ERROR(
+        CheckMemoryLimits({size_bytes, reclaimer_->mapped_bytes, policy_, reserve_bytes}));
+    if (size_bytes >= kHugePageSize && size_bytes <= reserve_bytes) {
+      if (const MutableByteSpan pages = reserve_->TakePages(size_bytes); !pages.empty()) {
+        return std::make_shared<MappedMemory>(pages, pages.first(size_bytes), reclaimer_);
+      }
+    }
     const size_t mapping_bytes = size_bytes + kHugePageSize;
     void* const mapping = mmap(nullptr, mapping_bytes, PROT_READ | PROT_WRITE,
                                MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -115,13 +127,15 @@ class MappedMemoryAllocator final : public MemoryAllocator {
 
  private:
   MemoryPolicy policy_;
+  MemoryReserve* reserve_;
   std::shared_ptr<Reclaimer> reclaimer_ = std::make_shared<Reclaimer>();
 };
 
 }  // namespace
 
-std::unique_ptr<MemoryAllocator> CreateMappedMemoryAllocator(MemoryPolicy policy) {
-  return std::make_unique<MappedMemoryAllocator>(policy);
+std::unique_ptr<MemoryAllocator> CreateMappedMemoryAllocator(MemoryPolicy policy,
+                                                             MemoryReserve* reserve) {
+  return std::make_unique<MappedMemoryAllocator>(policy, reserve);
 }
 
 }  // namespace cutover

@@ -143,6 +143,7 @@ class ResidentMemoryCheck {
   }
 
   absl::Status CheckFreeBytes(uint64_t free_bytes, bool is_shared, std::string_view name) const {
+    free_bytes += request_.reclaimable_bytes;
     if (is_shared && request_.policy == MemoryPolicy::kOvercommit)
       return CheckFit(0, free_bytes, name);
     return CheckFit(request_.size_bytes, SubtractSaturating(free_bytes, max_unwritten_bytes_),
@@ -166,8 +167,12 @@ absl::Status CheckMemoryLimits(const MemoryRequest& request, const path& root) {
   return check.CheckMachine(root);
 }
 
+bool HasAddressSpaceLimit() {
+  return std::min(GetSoftLimit(RLIMIT_DATA), GetSoftLimit(RLIMIT_AS)) != RLIM_INFINITY;
+}
+
 bool HasAddressSpaceForThread() {
-  if (std::min(GetSoftLimit(RLIMIT_DATA), GetSoftLimit(RLIMIT_AS)) == RLIM_INFINITY) return true;
+  if (!HasAddressSpaceLimit()) return true;
   const std::optional<ProcessMemory> process = ReadProcessMemory("/");
   return process && CheckResourceLimits(kThreadBytes, *process).ok();
 }

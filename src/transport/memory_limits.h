@@ -22,6 +22,8 @@ struct MemoryRequest {
   // The guest memory that the process has already mapped.
   uint64_t mapped_bytes = 0;
   MemoryPolicy policy = MemoryPolicy::kReserve;
+  // Resident memory that the process gives up for guests: its MemoryReserve.
+  uint64_t reclaimable_bytes = 0;
 };
 
 // ResourceExhausted, with the limit's name, unless the request and the headroom fit RLIMIT_DATA,
@@ -29,6 +31,9 @@ struct MemoryRequest {
 // memory. `root` holds proc/ and sys/.
 absl::Status CheckMemoryLimits(const MemoryRequest& request,
                                const std::filesystem::path& root = "/");
+
+// True under RLIMIT_DATA or RLIMIT_AS.
+bool HasAddressSpaceLimit();
 
 // Whether another thread's stack and heap leave the headroom under RLIMIT_DATA and RLIMIT_AS.
 bool HasAddressSpaceForThread();
