@@ -13,10 +13,15 @@ include(cmake/targets.cmake)
 enable_testing()
 add_subdirectory(proto)
 
+string(COMPARE EQUAL ${CMAKE_SYSTEM_PROCESSOR} x86_64 CUTOVER_HAS_NATIVE_GUESTS)
+if(CUTOVER_HAS_NATIVE_GUESTS)
+  add_subdirectory(sdk)
+endif()
+
 # A component depends only on those before it.
 foreach(component
-    base hypervisor directory channel vm migration drain host transport rpc etcd daemon client cluster
-    report scenario workload verify runner bench simulator swarm fuzz cli apps)
+    base hypervisor directory channel vm migration drain host transport native_guest rpc etcd daemon
+    client cluster report scenario workload verify runner bench simulator swarm fuzz cli apps)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${component}/CMakeLists.txt)
     add_subdirectory(src/${component})
   endif()

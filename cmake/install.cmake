@@ -6,7 +6,7 @@ foreach(program cutover cutoverd cutoverd-bench)
   endif()
 endforeach()
 add_custom_target(programs)
-add_dependencies(programs ${programs})
+add_dependencies(programs ${programs} guests)
 
 set(data_directory ${CMAKE_INSTALL_DATADIR}/cutover)
 install(TARGETS ${programs})

@@ -83,3 +83,17 @@ function(cutover_optimize_at_link_time)
     target_link_options(cutover_${name} INTERFACE -flto=auto -fuse-ld=gold)
   endforeach()
 endfunction()
+
+# Guests and their runner are static, and can use neither a sanitizer nor mold's default address.
+macro(cutover_use_guest_options)
+  set_directory_properties(PROPERTIES COMPILE_OPTIONS "-O2;-Wall;-Wextra;-Werror" LINK_OPTIONS "")
+endmacro()
+
+# cutover_add_guest(NAME source...) builds the image guests/NAME.
+add_custom_target(guests)
+function(cutover_add_guest name)
+  add_executable(${name} ${ARGN})
+  target_link_libraries(${name} PRIVATE cutover-guest)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/guests)
+  add_dependencies(guests ${name})
+endfunction()

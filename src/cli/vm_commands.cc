@@ -12,6 +12,7 @@
 #include "cli/cluster_handler.h"
 #include "cli/commands.h"
 #include "cli/memory_option.h"
+#include "cli/native_guest_commands.h"
 #include "cli/vm_channels.h"
 #include "client/host_operations.h"
 #include "client/vm_operations.h"
@@ -30,6 +31,8 @@ struct CreateArguments {
   std::string memory;
   std::string anti_affinity_group;
   std::string pool;
+  std::optional<std::string> image_path;
+  std::vector<std::string> program_arguments;
 };
 
 // An empty list selects every VM.
@@ -56,6 +59,8 @@ ordered_json FormatVm(const v1::VmInfo& vm) {
         std::pair("pool", &vm.spec().pool())}) {
     if (!value->empty()) object[key] = *value;
   }
+  if (vm.state() == v1::VmInfo::EXITED) object["exit_status"] = vm.exit().status();
+  if (vm.state() == v1::VmInfo::CRASHED) object["crash_reason"] = vm.exit().crash_reason();
   return object;
 }
 
@@ -76,6 +81,7 @@ absl::StatusOr<int> PrintVm(const absl::StatusOr<v1::VmInfo>& vm, bool is_json) 
     PrintJson(FormatVm(*vm));
   } else {
     PrintVmTable({*vm});
+    if (vm->has_exit()) fmt::print("{}\n", DescribeExit(vm->spec().name(), vm->exit()));
   }
   return kExitSuccess;
 }
@@ -93,7 +99,10 @@ absl::StatusOr<int> RunCreate(ClusterClient& client, const CreateArguments& argu
   spec.set_memory_bytes((*size_bytes + kPageSize - 1) / kPageSize * kPageSize);
   spec.set_anti_affinity_group(arguments.anti_affinity_group);
   spec.set_pool(arguments.pool);
-  return PrintVm(CreateVm(client, spec, arguments.host), is_json);
+  const auto file = arguments.image_path ? ReadImageFile(*arguments.image_path) : std::string();
+  if (!file.ok()) return file.status();
+  return PrintVm(CreateVm(client, spec, arguments.host, {*file, arguments.program_arguments}),
+                 is_json);
 }
 
 absl::StatusOr<std::vector<v1::VmInfo>> SelectVms(ClusterClient& client, const VmFilter& filter) {
@@ -169,7 +178,7 @@ void AddCreateCommand(CommandTree& tree, CLI::App& group) {
   auto arguments = std::make_shared<CreateArguments>();
   CLI::App& command =
       tree.AddCommand(group,
-                      {"create", "Create a VM that `cutover guest` or the API drives",
+                      {"create", "Create a VM that runs an image, or that `cutover guest` drives",
                        "cutover vm create web --host r0h0 --memory 64MiB"},
                       WithCluster([arguments](ClusterClient& client, bool is_json) {
                         return RunCreate(client, *arguments, is_json);
@@ -187,6 +196,24 @@ void AddCreateCommand(CommandTree& tree, CLI::App& group) {
       .add_option("--pool", arguments->pool,
                   "It may use hosts of this pool or of none (default: the pool of --host)")
       ->type_name("NAME");
+  CLI::Option* image = command.add_option_function<std::string>(
+      "--image", [arguments](const std::string& path) { arguments->image_path = path; },
+      "A program that is linked with the guest SDK");
+  command.add_option("ARGUMENT", arguments->program_arguments, "The program's arguments, after --")
+      ->needs(image->type_name("FILE"));
+}
+
+void AddConsoleCommand(CommandTree& tree, CLI::App& group) {
+  auto name = std::make_shared<std::string>();
+  auto is_snapshot = std::make_shared<bool>();
+  CLI::App& command = tree.AddCommand(
+      group,
+      {"console", "Follow the output of a VM's program until it ends", "cutover vm console web"},
+      WithCluster([name, is_snapshot](ClusterClient& client, bool is_json) {
+        return RunConsole(client, *name, !*is_snapshot, is_json);
+      }));
+  command.add_option("NAME", *name, "Name of the VM")->required();
+  command.add_flag("--no-follow", *is_snapshot, "Print the output so far, and exit");
 }
 
 void AddListCommand(CommandTree& tree, CLI::App& group) {
@@ -201,7 +228,8 @@ void AddListCommand(CommandTree& tree, CLI::App& group) {
       ->type_name("HOST");
   command.add_option("--rack", filter->hosts.racks, "Only the VMs of these racks")->type_name("N");
   command.add_option("--state", filter->states, "Only the VMs in these states")
-      ->transform(CLI::IsMember({"running", "migrating", "suspended", "lost"}, CLI::ignore_case));
+      ->transform(CLI::IsMember({"running", "migrating", "suspended", "lost", "exited", "crashed"},
+                                CLI::ignore_case));
 }
 
 void AddDestroyCommand(CommandTree& tree, CLI::App& group) {
@@ -235,6 +263,7 @@ void AddVmCommands(CommandTree& tree) {
       tree.AddCommand(tree.GetRoot(), {"vm", "Create, inspect and destroy VMs", "cutover vm list"});
   AddCreateCommand(tree, group);
   AddListCommand(tree, group);
+  AddConsoleCommand(tree, group);
   AddNamedCommand(tree, group, {"show", "Show a VM's host, epoch and state", "cutover vm show web"},
                   RunShow);
   AddDestroyCommand(tree, group);

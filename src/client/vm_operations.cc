@@ -41,6 +41,12 @@ bool IsStopped(const v1::VmInfo& vm, const std::vector<HostReport>& hosts) {
   return !source.has_value() || source == v1::VM_PRESENCE_SEALED;
 }
 
+HostFilter CreateVmFilter(const std::set<std::string>& host_names) {
+  HostFilter filter = {.names = {host_names.begin(), host_names.end()}};
+  filter.request.set_include_vms(true);
+  return filter;
+}
+
 // Marks as suspended each migrating VM that runs on neither side at two checks.
 absl::Status MarkSuspendedVms(ClusterClient& client, std::vector<v1::VmInfo>& vms) {
   std::vector<v1::VmInfo*> candidates;
@@ -51,8 +57,7 @@ absl::Status MarkSuspendedVms(ClusterClient& client, std::vector<v1::VmInfo>& vm
     host_names.insert({vm.source(), vm.destination()});
   }
   if (candidates.empty()) return absl::OkStatus();
-  HostFilter filter = {.names = {host_names.begin(), host_names.end()}};
-  filter.request.set_include_vms(true);
+  const HostFilter filter = CreateVmFilter(host_names);
   absl::StatusOr<std::vector<HostReport>> hosts = ListHosts(client, filter);
   if (!hosts.ok()) return hosts.status();
   const auto is_running = [&hosts](const v1::VmInfo* vm) { return !IsStopped(*vm, *hosts); };
@@ -118,27 +123,56 @@ absl::StatusOr<v1::ListVmsReply> FetchVmList(ClusterClient& client) {
   }
 }
 
+// Only its owner knows whether a native guest's program has ended.
+absl::Status MarkEndedVms(ClusterClient& client, std::vector<v1::VmInfo>& vms) {
+  std::map<uint64_t, v1::VmInfo*> candidates;
+  std::set<std::string> host_names;
+  for (v1::VmInfo& vm : vms) {
+    if (vm.state() != v1::VmInfo::RUNNING || !vm.spec().has_native()) continue;
+    candidates[vm.spec().id()] = &vm;
+    host_names.insert(vm.host());
+  }
+  if (candidates.empty()) return absl::OkStatus();
+  const auto hosts = ListHosts(client, CreateVmFilter(host_names));
+  if (!hosts.ok()) return hosts.status();
+  for (const HostReport& host : *hosts) {
+    for (const auto& [id, exit] : host.status.exits()) {
+      const auto vm = candidates.find(id);
+      if (vm == candidates.end()) continue;
+      *vm->second->mutable_exit() = exit;
+      vm->second->set_state(exit.crash_reason().empty() ? v1::VmInfo::EXITED : v1::VmInfo::CRASHED);
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
-                                    const std::string& host_name) {
+                                    const std::string& host_name, const GuestImage& image) {
   CUTOVER_RETURN_IF_ERROR(ValidateName("VM", spec.name()));
   const absl::StatusOr<v1::HostInfo> host = GetHost(client, host_name);
   if (!host.ok()) return host.status();
-  return CreateVm(client, std::move(spec), *host);
+  return CreateVm(client, std::move(spec), *host, image);
 }
 
 absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
-                                    const v1::HostInfo& host) {
+                                    const v1::HostInfo& host, const GuestImage& image) {
   const std::string& host_name = host.name();
   if (host.is_fenced()) {
     return absl::FailedPreconditionError(fmt::format("host {} is fenced", host_name));
+  }
+  if (!image.file.empty() && host.version().starts_with("0.4.")) {
+    return absl::FailedPreconditionError(fmt::format(
+        "host {} has version {}, which cannot run an image", host_name, host.version()));
   }
   spec.set_id(DrawRandomId());
   if (spec.pool().empty()) spec.set_pool(host.pool());
   v1::CreateVmRequest request;
   *request.mutable_spec() = spec;
   request.set_host(host_name);
+  request.set_image(image.file);
+  request.mutable_arguments()->Assign(image.arguments.begin(), image.arguments.end());
   const auto reply =
       client.GetRpc().Call<v1::CreateVmReply>(host.api_address(), request, kDefaultCallTimeout);
   if (reply.ok()) return reply->vm();
@@ -173,6 +207,7 @@ absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name)
   if (!reply.ok()) return reply.status();
   std::vector<v1::VmInfo> vms = {reply->vm()};
   CUTOVER_RETURN_IF_ERROR(MarkSuspendedVms(client, vms));
+  CUTOVER_RETURN_IF_ERROR(MarkEndedVms(client, vms));
   return vms.front();
 }
 
@@ -187,6 +222,7 @@ absl::StatusOr<std::vector<v1::VmInfo>> ListVms(ClusterClient& client) {
   std::vector<v1::VmInfo> vms(std::make_move_iterator(unsorted.begin()),
                               std::make_move_iterator(unsorted.end()));
   CUTOVER_RETURN_IF_ERROR(MarkSuspendedVms(client, vms));
+  CUTOVER_RETURN_IF_ERROR(MarkEndedVms(client, vms));
   return vms;
 }
 

@@ -10,12 +10,18 @@
 
 namespace cutover {
 
+// The program of a native guest. A VM without a `file` runs none.
+struct GuestImage {
+  std::string file;
+  std::vector<std::string> arguments;
+};
+
 // Draws the id. A VM with no pool takes its host's.
 absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
-                                    const std::string& host_name);
+                                    const std::string& host_name, const GuestImage& image = {});
 // The same without the look-up of the host, for callers that create many VMs.
 absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
-                                    const v1::HostInfo& host);
+                                    const v1::HostInfo& host, const GuestImage& image = {});
 
 // With an `id` of 0, FailedPrecondition if several VMs have `name`.
 absl::Status DestroyVm(ClusterClient& client, const std::string& name, uint64_t id = 0);

@@ -5,12 +5,15 @@ cutover_add_component(daemon
           cutover_drain
           cutover_etcd
           cutover_host
+          cutover_native_guest
           cutover_rpc
           cutover_transport
           nlohmann_json::nlohmann_json
           prometheus-cpp::pull
 )
 target_compile_definitions(cutover_daemon PRIVATE CUTOVER_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(daemon_test PRIVATE CUTOVER_GUEST_DIRECTORY="${PROJECT_BINARY_DIR}/guests")
+add_dependencies(daemon_test guests)
 
 add_executable(channel_benchmark channel_benchmark.cc)
 target_link_libraries(channel_benchmark PRIVATE cutover_daemon)
@@ -19,6 +22,6 @@ target_link_libraries(channel_benchmark PRIVATE cutover_daemon)
 if(CUTOVER_SANITIZERS STREQUAL "thread")
   add_executable(host_threads_test host_threads_test.cc host_loop.cc loop_core.cc
                  ../transport/sanitizer_options_test.cc)
-  target_link_libraries(host_threads_test PRIVATE cutover_host cutover_transport GTest::gmock_main)
+  target_link_libraries(host_threads_test PRIVATE cutover_host cutover_native_guest GTest::gmock_main)
   add_test(NAME host_threads COMMAND host_threads_test)
 endif()

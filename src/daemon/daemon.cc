@@ -18,6 +18,7 @@
 #include "daemon/startup_checks.h"
 #include "daemon/wall_clock.h"
 #include "directory/liveness_challenge.h"
+#include "native_guest/linux_platform.h"
 #include "rpc/enum_names.h"
 #include "transport/delay_queue.h"
 #include "transport/mapped_memory.h"
@@ -152,6 +153,9 @@ class RealDaemon final : public Daemon, private MigrationObserver {
       CreateMappedMemoryAllocator(GetMemoryPolicy(config_), &memory_reserve_);
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<DrainAgent> drain_agent_;
+  LinuxPlatform native_platform_{loop_, [this](const std::string& name, const auto& done) {
+                                   return session_->GetFleetDirectory().ResolveVmName(name, done);
+                                 }};
   std::unique_ptr<Host> host_;
   RequestHandle record_repair_;
   RequestHandle challenge_watch_;
@@ -264,7 +268,8 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
                         .allocator = *allocator_,
                         .admission = *drain_agent_,
                         .observer = *this,
-                        .program = hooks_.program});
+                        .program = hooks_.program,
+                        .native = &native_platform_});
 
   bool is_ready = false;
   drain_agent_->Start(*host_, [&is_ready] { is_ready = true; });
@@ -275,7 +280,8 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
 }
 
 void RealDaemon::StartServices() {
-  const DaemonContext context = {loop_, *host_, *drain_agent_, *session_, *store_client_};
+  const DaemonContext context = {loop_,     *host_,         *drain_agent_,
+                                 *session_, *store_client_, native_platform_};
   record_repair_ = session_->EnableRepair([this] { return ListRunningVms(*host_); });
   challenge_watch_ = AnswerChallenges(*store_client_, session_->GetSelf());
   shutdown_drain_ =

@@ -7,6 +7,8 @@
 
 namespace cutover {
 
+class LinuxPlatform;
+
 // The parts of a running host that its API and metrics use. They belong to the thread of `loop`.
 struct DaemonContext {
   EventLoop& loop;
@@ -14,6 +16,7 @@ struct DaemonContext {
   DrainAgent& drain_agent;
   HostSession& session;
   StoreClient& store_client;
+  LinuxPlatform& native_platform;
 };
 
 }  // namespace cutover

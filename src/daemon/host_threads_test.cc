@@ -19,7 +19,6 @@ constexpr int kRoundCount = 8;
 constexpr PageIndex kPageCount = 2048;
 constexpr int kStoresPerTick = 16;
 // It only bounds a failing test.
-constexpr Duration kTimeout = 120s;
 
 // Each VM makes the same calls in the same order, so these numbers are the same in both.
 constexpr PortNumber kOfferedPort = 1;
@@ -101,15 +100,6 @@ class ExchangeProgram final : public GuestProgram {
   void OnWritable(Vcpu& /*vcpu*/) override {}
 };
 
-bool WaitUntil(const std::function<bool()>& condition) {
-  const SteadyClock clock;
-  for (const TimePoint deadline = clock.Now() + kTimeout; clock.Now() < deadline;) {
-    if (condition()) return true;
-    std::this_thread::sleep_for(1ms);
-  }
-  return false;
-}
-
 class HostThreadsTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -166,7 +156,7 @@ class HostThreadsTest : public testing::Test {
     std::array summaries = {StartMigration(0, destinations[0]), StartMigration(1, destinations[1])};
     int completed_count = 0;
     for (size_t vm = 0; vm < kVms.size(); ++vm) {
-      CUTOVER_CHECK(summaries.at(vm).wait_for(kTimeout) == std::future_status::ready);
+      CUTOVER_CHECK(summaries.at(vm).wait_for(kLoopbackTimeout) == std::future_status::ready);
       if (summaries.at(vm).get().outcome() != v1::MIGRATION_OUTCOME_COMPLETED) continue;
       owners_.at(vm) = destinations.at(vm);
       ++completed_count;

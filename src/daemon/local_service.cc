@@ -6,6 +6,8 @@
 #include "daemon/logging.h"
 #include "daemon/wall_clock.h"
 #include "directory/names.h"
+#include "native_guest/console.h"
+#include "native_guest/linux_platform.h"
 
 namespace cutover {
 namespace {
@@ -52,6 +54,10 @@ void LocalService::AddMethods(RpcServer& server) {
       });
   server.AddMethod<v1::CreateVmRequest, v1::CreateVmReply>(
       [this](const auto& request, const auto& responder) { CreateVm(request, responder); });
+  server.AddMethod<v1::ReadConsoleRequest, v1::ReadConsoleReply>(
+      [this](const auto& request, const auto& responder) {
+        responder.Send(ReadGuestConsole(request));
+      });
   server.AddMethod<v1::DestroyVmRequest, v1::DestroyVmReply>(
       [this](const auto& request, const auto& responder) {
         DestroyVm(VmId{request.id()}, responder);
@@ -99,6 +105,9 @@ v1::HostStatus LocalService::GetHostStatus(const v1::GetHostStatusRequest& reque
     status.set_reserved_bytes(status.reserved_bytes() + vm.spec->memory_bytes());
     if (request.include_vms()) {
       (*status.mutable_vms())[vm.spec->id()] = ConvertResidency(vm.residency);
+      if (const auto exit = context_.host.GetGuestExit(VmId{vm.spec->id()})) {
+        (*status.mutable_exits())[vm.spec->id()] = *exit;
+      }
     }
   }
   return status;
@@ -128,6 +137,9 @@ absl::Status LocalService::ValidateCreation(const v1::CreateVmRequest& request) 
   if (request.host() != self) {
     return absl::UnavailableError(fmt::format("this address now belongs to host {}", self));
   }
+  if (request.spec().has_native()) {
+    return absl::InvalidArgumentError("spec.native must be absent; send `image` instead");
+  }
   if (request.spec().has_program()) {
     return absl::InvalidArgumentError("spec.has_program must be false");
   }
@@ -139,11 +151,23 @@ void LocalService::CreateVm(const v1::CreateVmRequest& request,
   if (const absl::Status status = ValidateCreation(request); !status.ok()) {
     return responder.Send(status);
   }
-  const v1::VmSpec& spec = request.spec();
+  if (request.image().empty()) return StartVm(request.spec(), nullptr, responder);
+  std::vector<std::string> arguments = {request.spec().name()};
+  arguments.insert(arguments.end(), request.arguments().begin(), request.arguments().end());
+  context_.native_platform.StartLoading(
+      request.spec(), request.image(), std::move(arguments),
+      [this, responder](const absl::StatusOr<LoadedImage>& image) {
+        if (!image.ok()) return responder.Send(image.status());
+        StartVm(image->spec, image->memory, responder);
+      });
+}
+
+void LocalService::StartVm(const v1::VmSpec& spec, std::shared_ptr<GuestMemory> memory,
+                           const Responder<v1::CreateVmReply>& responder) {
   v1::CreateVmReply reply;
   v1::VmInfo& info = *reply.mutable_vm();
   *info.mutable_spec() = spec;
-  info.set_host(request.host());
+  info.set_host(context_.host.GetSelf().name);
   info.set_epoch(1);
   info.set_state(v1::VmInfo::RUNNING);
 
@@ -154,14 +178,32 @@ void LocalService::CreateVm(const v1::CreateVmRequest& request,
         absl::UnavailableError(fmt::format("VM {} is still being recorded", spec.name())));
   }
   refusal_reporter_.AddCall(responder);
-  context_.host.CreateVm(spec, nullptr, [this, reply, responder](const absl::Status& status) {
-    context_.drain_agent.NotifyVmsChanged();
-    if (!status.ok()) return responder.Send(status);
-    const v1::VmSpec& created = reply.vm().spec();
-    LogEvent(spdlog::level::info, "VM created",
-             {{"vm", created.name()}, {"memory_bytes", created.memory_bytes()}});
-    responder.Send(reply);
-  });
+  context_.host.CreateVm(
+      spec, std::move(memory), [this, reply, responder](const absl::Status& status) {
+        context_.drain_agent.NotifyVmsChanged();
+        if (!status.ok()) return responder.Send(status);
+        const v1::VmSpec& created = reply.vm().spec();
+        LogEvent(spdlog::level::info, "VM created",
+                 {{"vm", created.name()}, {"memory_bytes", created.memory_bytes()}});
+        responder.Send(reply);
+      });
+}
+
+absl::StatusOr<v1::ReadConsoleReply> LocalService::ReadGuestConsole(
+    const v1::ReadConsoleRequest& request) const {
+  const VmId id{request.id()};
+  const std::optional<VmInspection> vm = context_.host.InspectVm(id);
+  if (!vm.has_value()) return absl::UnavailableError("the VM does not run on this host");
+  if (const v1::VmSpec& spec = *context_.host.FindVm(id)->spec; !spec.has_native()) {
+    return absl::FailedPreconditionError(
+        fmt::format("VM {} has no console, because it was created without an image", spec.name()));
+  }
+  v1::ReadConsoleReply reply;
+  if (const auto exit = context_.host.GetGuestExit(id)) *reply.mutable_exit() = *exit;
+  ConsoleOutput output = ReadConsole(*vm->memory, request.offset());
+  reply.set_offset(output.offset);
+  reply.set_data(std::move(output.bytes));
+  return reply;
 }
 
 void LocalService::DestroyVm(VmId vm, const Responder<v1::DestroyVmReply>& responder) {

@@ -40,6 +40,10 @@ class LocalService {
   v1::FindLocalVmReply FindLocalVm(const v1::FindLocalVmRequest& request) const;
   absl::Status ValidateCreation(const v1::CreateVmRequest& request) const;
   void CreateVm(const v1::CreateVmRequest& request, const Responder<v1::CreateVmReply>& responder);
+  void StartVm(const v1::VmSpec& spec, std::shared_ptr<GuestMemory> memory,
+               const Responder<v1::CreateVmReply>& responder);
+  absl::StatusOr<v1::ReadConsoleReply> ReadGuestConsole(
+      const v1::ReadConsoleRequest& request) const;
   void DestroyVm(VmId vm, const Responder<v1::DestroyVmReply>& responder);
   void MigrateVm(const v1::MigrateVmRequest& request,
                  const Responder<v1::MigrateVmReply>& responder);

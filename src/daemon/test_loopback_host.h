@@ -12,10 +12,22 @@
 #include "daemon/host_loop.h"
 #include "directory/host_session.h"
 #include "directory/memory_store.h"
+#include "native_guest/linux_platform.h"
 #include "transport/mapped_memory.h"
 #include "transport/test_hosts.h"
 
 namespace cutover {
+
+inline constexpr Duration kLoopbackTimeout = 120s;
+
+inline bool WaitUntil(const std::function<bool()>& condition) {
+  const SteadyClock clock;
+  for (const TimePoint deadline = clock.Now() + kLoopbackTimeout; clock.Now() < deadline;) {
+    if (condition()) return true;
+    std::this_thread::sleep_for(1ms);
+  }
+  return false;
+}
 
 // What the threads of several LoopbackHosts share. It must outlive them.
 struct LoopbackFleet {
@@ -47,6 +59,9 @@ class LockingStore final : public KeyValueStore {
 class LoopbackHost final : private Admission, private MigrationObserver {
  public:
   LoopbackHost(LoopbackFleet& fleet, const std::string& name, GuestProgram& program)
+      : LoopbackHost(fleet, name, &program, {}) {}
+  LoopbackHost(LoopbackFleet& fleet, const std::string& name, GuestProgram* program,
+               const HostOptions& host_options)
       : store_(fleet, cluster_.GetLoop().GetTimers()) {
     auto credentials = std::make_shared<CredentialStore>(
         CredentialFiles{}, IssueCredentials(fleet.authority, {.identity = {Role::kHost, name}}));
@@ -58,9 +73,9 @@ class LoopbackHost final : private Admission, private MigrationObserver {
     session_.emplace(client_, std::move(options));
     CUTOVER_CHECK(cluster_.RunUntil([&] { return is_registered; }));
     host_ =
-        Host::Create(network_->self, {},
+        Host::Create(network_->self, host_options,
                      {cluster_.GetLoop().GetTimers(), network_->GetNetwork(), network_->GetPages(),
-                      session_->GetVmDirectory(), *allocator_, *this, *this, &program});
+                      session_->GetVmDirectory(), *allocator_, *this, *this, program, &platform_});
     network_->transport->SetReceiver(host_.get());
     thread_ = std::thread([this] {
       LoopCore core;
@@ -88,22 +103,42 @@ class LoopbackHost final : private Admission, private MigrationObserver {
 
   // The VM's program first runs when it is signalled.
   void CreateVm(VmId vm, uint64_t memory_bytes) {
+    v1::VmSpec spec = CreateSpec(vm, memory_bytes);
+    spec.set_has_program(true);
+    StartVm({spec, nullptr});
+  }
+
+  // The VM's name is "vm" and its id.
+  void CreateNativeVm(VmId vm, const std::string& file, const std::vector<std::string>& arguments) {
+    const auto image = std::make_shared<std::promise<LoadedImage>>();
+    std::future<LoadedImage> result = image->get_future();
+    Call([&](Host& /*host*/) {
+      platform_.StartLoading(CreateSpec(vm, 3 << 20), file, arguments,
+                             [image](const auto& loaded) { image->set_value(loaded.value()); });
+    });
+    StartVm(result.get());
+  }
+
+ private:
+  static v1::VmSpec CreateSpec(VmId vm, uint64_t memory_bytes) {
     v1::VmSpec spec;
     spec.set_id(static_cast<uint64_t>(vm));
     spec.set_name("vm" + std::to_string(spec.id()));
     spec.set_memory_bytes(memory_bytes);
-    spec.set_has_program(true);
+    return spec;
+  }
+
+  void StartVm(const LoadedImage& image) {
     const auto is_created = std::make_shared<std::promise<bool>>();
     std::future<bool> result = is_created->get_future();
     Call([&](Host& host) {
-      host.CreateVm(spec, nullptr, [is_created](const absl::Status& status) {
+      host.CreateVm(image.spec, image.memory, [is_created](const absl::Status& status) {
         is_created->set_value(status.ok());
       });
     });
     CUTOVER_CHECK(result.get());
   }
 
- private:
   absl::Status Admit(const v1::VmSpec& /*spec*/) override { return absl::OkStatus(); }
 
   TestCluster cluster_;
@@ -112,6 +147,9 @@ class LoopbackHost final : private Admission, private MigrationObserver {
   StoreClient client_{store_, cluster_.GetLoop().GetTimers(), 1};
   std::optional<HostSession> session_;
   std::unique_ptr<TestHost> network_;
+  LinuxPlatform platform_{cluster_.GetLoop(), [this](const std::string& name, const auto& done) {
+                            return session_->GetFleetDirectory().ResolveVmName(name, done);
+                          }};
   std::unique_ptr<Host> host_;
   std::thread thread_;
 };

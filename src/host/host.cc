@@ -57,7 +57,8 @@ class ComposedHost final : public Host, private RouterDelegate {
         channel_context_{environment.timers, counters_, options.channel, options.mutation,
                          options.migration.cut_mode == CutMode::kOneSided},
         router_(channel_context_, environment.network, environment.directory, self_, *this),
-        vms_(router_, environment.program, [this](const Vm& vm) { ReportVcpu(vm); }),
+        vms_(router_, {environment.program, environment.native, options.pause_delay},
+             [this](const Vm& vm) { ReportVcpu(vm); }),
         scheduler_(environment.timers, environment.pages, router_.GetLinks(), options.migration),
         introducer_(environment.timers, router_.GetLinks(), environment.pages, options.migration),
         migration_context_{self_,
@@ -161,6 +162,12 @@ class ComposedHost final : public Host, private RouterDelegate {
         incoming != nullptr && incoming->IsReady()) {
       vm = &incoming->GetVm();
     }
+    // The API's calls would take the program's notifications, and unmap what it has mapped.
+    if (vm != nullptr && vm->GetSpec().has_native()) {
+      return Defer([done = std::move(done)] {
+        done(absl::FailedPreconditionError("the VM runs an image, so the API cannot act for it"));
+      });
+    }
     // Only a slice removes calls, so a VM that runs none must not take them without bound.
     if (vm != nullptr && (vm->CanServeCalls() || !vm->GetSessions().IsFull())) {
       vm->Call(call, remote, std::move(done), std::move(is_abandoned));
@@ -216,7 +223,7 @@ class ComposedHost final : public Host, private RouterDelegate {
     if (vm == nullptr || !vm->GetEndpoint().IsOpen()) return std::nullopt;
     const Domain& domain = vm->GetDomain();
     VmInspection inspection{.memory = domain.GetMemory().GetMemory(),
-                            .registers = vm->GetRegisters(),
+                            .registers = vm->GetHypervisor().GetProgramRegisters(),
                             .epoch = vm->GetEpoch(),
                             .unfinished_call_count = domain.CountUnfinishedCalls(),
                             .grants = domain.GetGrants().CopyEntries(),
@@ -225,6 +232,12 @@ class ComposedHost final : public Host, private RouterDelegate {
       inspection.ports.push_back(domain.GetPorts().GetStatus(port));
     }
     return inspection;
+  }
+
+  std::optional<v1::GuestExit> GetGuestExit(VmId id) const override {
+    const Vm* vm = vms_.Find(id);
+    if (vm == nullptr || !vm->GetEndpoint().IsOpen()) return std::nullopt;
+    return vm->GetHypervisor().GetExit();
   }
 
   const HostRef& GetSelf() const override { return self_; }
@@ -323,6 +336,10 @@ class ComposedHost final : public Host, private RouterDelegate {
                                                        std::shared_ptr<GuestMemory> image) const {
     CUTOVER_RETURN_IF_ERROR(ValidateSpec(spec, vms_.HasProgram()));
     CUTOVER_RETURN_IF_ERROR(environment_.admission.Admit(spec));
+    if (spec.has_native() && environment_.native == nullptr) {
+      return absl::FailedPreconditionError(fmt::format("{} cannot run native guests", self_.name));
+    }
+    if (image == nullptr && spec.has_native()) return environment_.native->AllocateMemory(spec);
     if (image == nullptr) return environment_.allocator.Allocate(spec.memory_bytes());
     CUTOVER_CHECK(image->GetSizeBytes() == spec.memory_bytes());
     return image;

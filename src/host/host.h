@@ -24,10 +24,14 @@
 
 namespace cutover {
 
+class NativePlatform;
+
 struct HostOptions {
   ChannelOptions channel;
   MigrationOptions migration;
   Mutation mutation = Mutation::kNone;
+  // How long the simulator lets an in-loop vCPU run on after the request to pause it.
+  Duration pause_delay{};
 };
 
 // What the daemon or the simulator provides. All of it must outlive the host, and must run none of
@@ -42,6 +46,8 @@ struct HostEnvironment {
   MigrationObserver& observer;
   // Null on a host that refuses VMs with a program.
   GuestProgram* program = nullptr;
+  // Null on a host that refuses native guests.
+  NativePlatform* native = nullptr;
 };
 
 // A VM's state, for checkers.
@@ -127,6 +133,9 @@ class Host : public PacketReceiver, public LocalVms {
 
   // Nullopt unless the VM is owned here and past the gate.
   virtual std::optional<VmInspection> InspectVm(VmId vm) const = 0;
+
+  // Nullopt unless the VM is owned here and past the gate, and its native program has ended.
+  virtual std::optional<v1::GuestExit> GetGuestExit(VmId vm) const = 0;
 
   virtual const HostRef& GetSelf() const = 0;
   virtual const Counters& GetCounters() const = 0;

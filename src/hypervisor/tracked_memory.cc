@@ -1,6 +1,7 @@
 #include "hypervisor/tracked_memory.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace cutover {
 namespace {
@@ -85,6 +86,12 @@ bool TrackedMemory::TryStore(uint64_t address, ByteSpan bytes, TimePoint now) {
 void TrackedMemory::Throttle::RecordWait(bool is_waiting, TimePoint now) {
   if (wait_start != kNever) longest_wait = std::max(longest_wait, now - wait_start);
   wait_start = is_waiting ? std::min(wait_start, now) : kNever;
+}
+
+uint32_t TrackedMemory::GetFaultQuota(TimePoint now) {
+  if (IsThrottled(now)) return 0;
+  return static_cast<uint64_t>(std::ceil(throttle_.value().allowed_fault_count)) -
+         GetDirtyLog().GetGuestFaultCount();
 }
 
 bool TrackedMemory::IsThrottled(TimePoint now) {

@@ -53,6 +53,9 @@ class TrackedMemory {
   // limit.
   void SetDirtyRateLimit(double pages_per_second, TimePoint now);
   bool IsThrottled(TimePoint now);
+  bool HasDirtyRateLimit() const { return throttle_ && throttle_->pages_per_second > 0; }
+  // How many clean pages the limit lets the guest dirty now.
+  uint32_t GetFaultQuota(TimePoint now);
   // As Store, for a guest that does not ask IsThrottled. Stores nothing and returns false until the
   // limit has allowed for the pages that earlier calls dirtied.
   bool TryStore(uint64_t address, ByteSpan bytes, TimePoint now);

@@ -92,10 +92,15 @@ bool IncomingMigration::ConnectToPeerHosts() {
     link.Probe(now);
     return link.GetSilence(now) >= context_.options.prepare_timeout;
   });
-  return !unconnected_hosts_.empty();
+  // The cut waits for the runner of a native guest in the same way.
+  return !unconnected_hosts_.empty() || copy_->GetHypervisor().IsStarting();
 }
 
 void IncomingMigration::OnStateChunk(const Message& message) {
+  if (const std::optional<v1::GuestExit> exit = copy_->GetHypervisor().GetExit()) {
+    Reject("the destination cannot run the guest: " + exit->crash_reason());
+    return;
+  }
   state_start_ = context_.timers.Now();
   const std::optional<std::string> encoded = state_receiver_.OnChunk(message);
   if (!encoded) return;

@@ -209,10 +209,11 @@ void Migrator::CheckUnknownAttempt(const HostRef& sender, AttemptId id, const Me
 }
 
 absl::Status Migrator::Reserve(const Link& from, AttemptId id, const Message& message) {
-  if (message.state_version() != kVmStateVersion) {
+  if (const uint32_t version = GetStateVersion(message.spec());
+      message.state_version() != version) {
     return absl::FailedPreconditionError(
         fmt::format("{} holds VM state of version {}, and the source has version {}",
-                    context_.self.name, kVmStateVersion, message.state_version()));
+                    context_.self.name, version, message.state_version()));
   }
   if (VmId{message.spec().id()} != id.vm || from.IsLocal()) {
     return absl::InvalidArgumentError("the reservation is malformed");

@@ -79,7 +79,8 @@ void OutgoingMigration::Cancel() {
 }
 
 void OutgoingMigration::OnTick() {
-  if (phase_ == Phase::kWaiting && !owner_.HasUnrecordedAttempt(attempt_.GetId())) {
+  if (phase_ == Phase::kWaiting && !owner_.HasUnrecordedAttempt(attempt_.GetId()) &&
+      !vm_->GetHypervisor().IsStarting()) {
     RecordIntent();
     return;
   }
@@ -137,7 +138,7 @@ void OutgoingMigration::OnFirstBatch() {
 }
 
 void OutgoingMigration::OnFirstRoundSent() {
-  if (!FencesAtCut()) vm_->GetDomain().FenceDirectMappings();
+  if (!FencesAtCut()) vm_->FenceDirectMappings();
   preparation_->OnFirstRoundSent();
 }
 
@@ -187,6 +188,7 @@ void OutgoingMigration::Advance() {
   // The tables name the peers' hosts, and the destination would connect to all of them at once.
   if (context_.options.spreads_handshakes && !preparation_->IsPrepareSent()) return;
 
+  vm_->GetHypervisor().CollectDirtyPages();
   const RoundResult round = MeasureRound();
   if (phase_ == Phase::kCopying && (!precopy_->HasSentTables() || IsCutBlocked())) {
     // While the cut must wait, rounds only keep the remainder from growing large.
@@ -212,14 +214,15 @@ void OutgoingMigration::Advance() {
 void OutgoingMigration::TakeStep(Step step) {
   const bool pauses = step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
   if (pauses && StartHashRound()) return;
+  const bool was_running = phase_ == Phase::kCopying;
+  if (pauses && was_running && !Pause(step)) return;
   switch (step) {
     case Step::kCut:
-      Cut();
+      Cut(was_running);
       return;
     case Step::kPause:
     case Step::kPauseInline:
       context_.counters.Add(Counter::kPausesBeforeSeal);
-      Pause();
       if (step == Step::kPauseInline && StartInlineRound()) return;
       break;
     case Step::kUnpause:
@@ -293,15 +296,34 @@ bool OutgoingMigration::StartHashRound() {
   return is_hashing_;
 }
 
-void OutgoingMigration::Pause() {
-  if (phase_ != Phase::kCopying) return;
-  phase_ = Phase::kPaused;
+bool OutgoingMigration::Pause(Step step) {
+  phase_ = Phase::kPausing;
   timeline_.pause = context_.timers.Now();
-  vm_->Pause();
+  const RoundResult round = MeasureRound();
+  const uint64_t size_bytes = round.guest_bytes + round.peer_bytes;
+  const bool is_paused = vm_->Pause([this, step, size_bytes] { OnLatePause(step, size_bytes); });
+  if (is_paused) OnPaused();
+  return is_paused;
+}
+
+// The guest and its peers have written on since the step was chosen.
+void OutgoingMigration::OnLatePause(Step step, uint64_t expected_bytes) {
+  OnPaused();
+  const RoundResult round = MeasureRound();
+  const uint64_t size_bytes = round.guest_bytes + round.peer_bytes;
+  const bool fits_final =
+      FitsHostBudget(size_bytes) &&
+      size_bytes <= std::max(expected_bytes, context_.options.final_budget_bytes);
+  TakeStep(step == Step::kCut && !fits_final ? Step::kPause : step);
+}
+
+void OutgoingMigration::OnPaused() {
+  phase_ = Phase::kPaused;
+  vm_->GetHypervisor().CollectDirtyPages();
   attempt_.Report(MigrationPhase::kPaused);
   if (FencesAtCut()) {
     precopy_->UnmapUnchangedPages();
-    vm_->GetDomain().FenceDirectMappings();
+    vm_->FenceDirectMappings();
   }
   pause_timer_.StartAfter(context_.options.pause_timeout + 2 * attempt_.GetLink().GetRoundTrip());
 }
@@ -337,9 +359,7 @@ void OutgoingMigration::ApplyDirtyRateLimit() {
   vm_->SetDirtyRateLimit(was_suspended_ ? 0 : convergence_.GetDirtyRateLimit());
 }
 
-void OutgoingMigration::Cut() {
-  const bool was_running = phase_ == Phase::kCopying;
-  Pause();
+void OutgoingMigration::Cut(bool was_running) {
   if (was_running && FencesAtCut() &&
       MeasureRound().guest_bytes > context_.options.final_budget_bytes) {
     StartRound();

@@ -63,6 +63,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
     kRecordingIntent,
     kReserving,
     kCopying,
+    kPausing,  // The vCPU has been asked to stop.
     kPaused,
     kAligning,
     kSealed,
@@ -93,14 +94,17 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   bool StartInlineRound();
   // Returns false if no directly mapped page is left to hash.
   bool StartHashRound();
-  void Pause();
+  // Returns false if the vCPU stops later. OnLatePause then continues with `step`.
+  bool Pause(Convergence::Step step);
+  void OnLatePause(Convergence::Step step, uint64_t expected_bytes);
+  void OnPaused();
   void Unpause();
   void OnPauseTimeout();
   void Throttle();
   // Lifts the dirty rate limit while the attempt is suspended, and restores it afterwards.
   void CheckSuspension();
   void ApplyDirtyRateLimit();
-  void Cut();
+  void Cut(bool was_running);
   void CheckAlignment();
   void Seal();
   bool ForwardsLateFrames() const;

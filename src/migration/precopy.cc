@@ -124,6 +124,7 @@ std::optional<PageBatch> Precopy::TakeBatch(uint32_t max_pages) {
   if (is_sweep_done_ && round_count_ == 1) listener_.OnFirstRoundSent();
   // Only this class clears dirty bits, so the page that kept the sweep going is still there.
   CUTOVER_CHECK(!batch.pages.empty());
+  vm_.GetHypervisor().ProtectPages(batch.pages);
   round_page_bytes_ += batch.pages.size() * kPageSize;
   ++batches_in_flight_;
   // Later rounds are too short to show a rate.
@@ -189,16 +190,22 @@ ByteSpan Precopy::ExportExtent(const Extent& extent, wire::VmState& state) {
 void Precopy::ExportGuestPages(uint64_t max_bytes, wire::VmState& state) {
   DirtyLog& log = GetDirtyLog();
   state.mutable_memory()->reserve(std::min(GetRemainingBytes(), max_bytes) + (2 * kPageSize));
-  const Bitmap& pages = log.GetGuestPages();
+  const Bitmap& dirty_pages = log.GetGuestPages();
+  std::vector<PageIndex> pages;
+  for (PageIndex page = dirty_pages.FindNext(0);
+       page < page_count_ && pages.size() * (sizeof(Extent) + kPageSize) < max_bytes;
+       page = dirty_pages.FindNext(page + 1)) {
+    pages.push_back(page);
+  }
+  if (!state.is_final()) vm_.GetHypervisor().ProtectPages(pages);
   const uint8_t* const data = GetMemory().GetMemory()->GetData();
-  for (PageIndex page = pages.FindNext(0); page < page_count_ && state.memory().size() < max_bytes;
-       page = pages.FindNext(page + 1)) {
+  for (size_t index = 0; index < pages.size(); ++index) {
     // Dirty pages are scattered, so the processor's own prefetcher starts again at each.
-    if (const PageIndex next = pages.FindNext(page + 1); data != nullptr && next < page_count_) {
-      Prefetch(data + (uint64_t{next} * kPageSize), kPageSize);
+    if (data != nullptr && index + 1 < pages.size()) {
+      Prefetch(data + (uint64_t{pages[index + 1]} * kPageSize), kPageSize);
     }
-    log.ClearPage(page);
-    ExportExtent({page, 0, kPageSize}, state);
+    log.ClearPage(pages[index]);
+    ExportExtent({pages[index], 0, kPageSize}, state);
   }
 }
 

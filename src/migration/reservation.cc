@@ -39,8 +39,8 @@ void Reservation::SendReserve() {
   wire::AttemptMessage message;
   message.set_kind(wire::AttemptMessage::RESERVE);
   *message.mutable_spec() = attempt_.GetSpec();
-  message.set_state_version(kVmStateVersion);
   message.set_page_bytes_per_second(attempt_.GetPageRate());
+  message.set_state_version(GetStateVersion(attempt_.GetSpec()));
   message.set_record(intent_record_);
   attempt_.Send(std::move(message), Urgency::kBatched);
   const TimePoint now = attempt_.GetContext().timers.Now();

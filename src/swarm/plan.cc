@@ -188,6 +188,11 @@ Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
   DrawOperator(random, plan);
   if (random.DrawBool(0.3)) DrawForgetting(random, plan);
   if (random.DrawBool(0.15)) DrawCongestion(random, plan.faulty_links);
+  if (random.DrawBool(0.5)) {
+    for (simulator::VirtualHostOptions& host : plan.world.hosts) {
+      host.core.pause_delay = DrawLogDuration(random, 10us, 20ms);
+    }
+  }
   return plan;
 }
 

@@ -24,6 +24,13 @@ class DomainOwner {
   virtual Domain* FindLocalDomain(VmId vm) = 0;
 };
 
+// A page of a VM on the same host that a mapper may access with plain loads and stores.
+struct DirectPage {
+  Domain* granter = nullptr;
+  PageIndex page = 0;
+  bool is_writable = false;
+};
+
 // A completion or a signal that the vCPU has yet to see, followed by its `length` bytes.
 struct GuestEvent {
   Caller caller;
@@ -80,6 +87,9 @@ class Domain final : private StreamHandler {
 
   // Calls that were accepted and whose completion has not been delivered.
   uint64_t CountUnfinishedCalls() const;
+
+  // Nullopt unless the handle's page can be mapped directly now.
+  std::optional<DirectPage> FindDirectPage(MappingHandle handle);
 
   // Makes mappings of this VM's pages, and by this VM, fall back to streams until StopTracking.
   // Each page that a peer may have stored to becomes dirty.

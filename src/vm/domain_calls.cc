@@ -164,6 +164,19 @@ CallResult Domain::AccessGrant(MappingHandle handle, Operation operation, ByteSp
   return {};
 }
 
+std::optional<DirectPage> Domain::FindDirectPage(MappingHandle handle) {
+  const Mapping* mapping = mappings_.Find(handle);
+  if (mapping == nullptr || mapping->state != Mapping::State::kMapped) return std::nullopt;
+  Domain* granter = FindDirectTarget(endpoint_.GetStream(mapping->remote));
+  if (granter == nullptr) return std::nullopt;
+  const auto check_access = [&](bool is_write) {
+    return granter->grants_.CheckAccess(mapping->ref, endpoint_.GetVmId(), is_write);
+  };
+  const CallResult page = check_access(/*is_write=*/false);
+  if (!page.IsOk()) return std::nullopt;
+  return DirectPage{granter, page.value, check_access(/*is_write=*/true).IsOk()};
+}
+
 // A direct store would overtake the accesses that are still in the stream, so those go first.
 Domain* Domain::FindDirectTarget(const Stream& stream) {
   const Link* link = stream.GetRoute().link;

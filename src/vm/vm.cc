@@ -56,11 +56,11 @@ size_t ReadCompletions(ByteReader& reader, std::span<Completion> completions) {
 
 Vm::Vm(VmSet& set, v1::VmSpec spec, std::shared_ptr<GuestMemory> memory)
     : set_(set),
-      program_(spec.has_program() ? set.program_ : nullptr),
       timer_(set.router_.GetContext().timers, [this] { Wake(); }),
       domain_(set.router_, VmId{spec.id()}, std::move(memory), *this),
       sessions_(domain_, set.router_.GetContext().counters),
-      spec_(std::move(spec)) {}
+      spec_(std::move(spec)),
+      hypervisor_(set.CreateHypervisor({spec_, domain_, clock_, *this})) {}
 
 Vm::~Vm() {
   if (is_queued_) set_.Dequeue(*this);
@@ -76,12 +76,24 @@ void Vm::RunGated(Epoch epoch) {
   Unpause();
 }
 
-void Vm::Pause() {
+bool Vm::Pause(std::function<void()> on_paused) {
+  if (hypervisor_->Pause()) {
+    OnVcpuStopped();
+  } else {
+    on_paused_ = std::move(on_paused);
+  }
+  return IsPaused();
+}
+
+void Vm::OnVcpuStopped() {
   if (std::exchange(is_running_, false)) set_.on_vcpu_change_(*this);
+  if (on_paused_) std::exchange(on_paused_, nullptr)();
 }
 
 void Vm::Unpause() {
   if (!std::exchange(is_running_, true)) set_.on_vcpu_change_(*this);
+  on_paused_ = nullptr;
+  hypervisor_->Run();
   Wake();
 }
 
@@ -90,8 +102,15 @@ void Vm::SetDirtyRateLimit(double pages_per_second) {
   Wake();
 }
 
+void Vm::FenceDirectMappings() {
+  hypervisor_->FenceMappings();
+  domain_.FenceDirectMappings();
+}
+
 void Vm::Seal() {
-  Pause();
+  on_paused_ = nullptr;
+  hypervisor_->Halt();
+  OnVcpuStopped();
   GetEndpoint().Close();
 }
 
@@ -122,7 +141,7 @@ void Vm::ForgetGonePeers() {
 void Vm::ExportFinal(wire::VmState& state) const {
   state.set_is_final(true);
   state.set_source_epoch(GetEpoch());
-  AppendRecord(*state.mutable_vcpu(), vcpu_);
+  hypervisor_->Export(state);
   clock_.Export(GetHostTime(), state);
   state.set_events(std::string(AsText(domain_.GetEvents().GetBytes())));
   sessions_.Export(*state.mutable_sessions());
@@ -134,11 +153,9 @@ bool Vm::Import(const wire::VmState& state) {
     return false;
   }
   if (!state.is_final()) return true;
-  if (!ByteReader(AsBytes(state.vcpu())).Read(vcpu_) || !AreEventsValid(AsBytes(state.events()))) {
+  if (!hypervisor_->Import(state, GetHostTime()) || !AreEventsValid(AsBytes(state.events()))) {
     return false;
   }
-  vcpu_.timer_deadline =
-      clock_.Import(state, vcpu_.GetTimerDeadline(), GetHostTime()).time_since_epoch().count();
   domain_.GetEvents().Append(AsBytes(state.events()));
   sessions_.Import(state.sessions());
   // The source may have refused a call, and its streams' record of that does not migrate.
@@ -158,19 +175,10 @@ Domain* Vm::FindLocalDomain(VmId vm) {
 void Vm::RunSlice(TimePoint now) {
   is_queued_ = false;
   if (!is_running_) return;
-  ProgramVcpu vcpu(domain_, vcpu_, clock_, now);
   // A gated run may yet be discarded, so it must not learn that a call has ended.
   const bool is_open = GetEndpoint().IsOpen();
-  if (is_open) DeliverEvents(vcpu);
-  if (program_ != nullptr) {
-    if (domain_.GetPorts().TakeInterrupt()) program_->OnInterrupt(vcpu);
-    if (domain_.TakeWritable()) program_->OnWritable(vcpu);
-    if (vcpu_.GetTimerDeadline() <= now) {
-      vcpu.SetTimer(kNever);
-      program_->OnTimer(vcpu);
-    }
-  }
-  TimePoint deadline = program_ != nullptr ? vcpu_.GetTimerDeadline() : kNever;
+  if (is_open) DeliverEvents(now);
+  TimePoint deadline = hypervisor_->RunSlice(now);
   if (is_open && sessions_.HasCalls()) {
     sessions_.ServeCalls(now);
     deadline = std::min(
@@ -185,7 +193,7 @@ void Vm::RunSlice(TimePoint now) {
   }
 }
 
-void Vm::DeliverEvents(ProgramVcpu& vcpu) {
+void Vm::DeliverEvents(TimePoint now) {
   if (domain_.GetEvents().IsEmpty()) return;
   // The callbacks queue further events, which wait for the next slice.
   ByteQueue batch = std::exchange(domain_.GetEvents(), {});
@@ -193,15 +201,14 @@ void Vm::DeliverEvents(ProgramVcpu& vcpu) {
     GuestEvent event;
     ByteSpan data;
     if (const size_t count = ReadCompletions(reader, set_.completions_); count > 0) {
-      if (program_ != nullptr)
-        program_->OnCompletions(vcpu, std::span(set_.completions_).first(count));
+      hypervisor_->DeliverCompletions(std::span(set_.completions_).first(count), now);
       continue;
     }
     CUTOVER_CHECK(ReadGuestEvent(reader, event, data));
     if (event.caller.kind == Caller::Kind::kApi) {
       sessions_.OnCompletion(event, data);
-    } else if (program_ != nullptr) {
-      program_->OnSignal(vcpu, event.caller.cookie);
+    } else {
+      hypervisor_->DeliverSignal(event.caller.cookie, now);
     }
   }
   if (!domain_.GetEvents().IsEmpty()) return;

@@ -5,7 +5,7 @@
 #include "cutover/v1/types.pb.h"
 #include "vm/domain.h"
 #include "vm/guest_sessions.h"
-#include "vm/program_vcpu.h"
+#include "vm/hypervisor.h"
 
 namespace cutover {
 
@@ -13,9 +13,15 @@ class VmSet;
 
 // The format of wire::VmState and of the records in it.
 inline constexpr uint32_t kVmStateVersion = 1;
+// Hosts of version 0.4, which cannot run native guests, refuse it.
+inline constexpr uint32_t kNativeVmStateVersion = 2;
+
+inline uint32_t GetStateVersion(const v1::VmSpec& spec) {
+  return spec.has_native() ? kNativeVmStateVersion : kVmStateVersion;
+}
 
 // One copy of a VM: its Domain, its vCPU and its API clients. It starts paused and closed.
-class Vm final : private DomainOwner {
+class Vm final : private HypervisorOwner {
  public:
   Vm(VmSet& set, v1::VmSpec spec, std::shared_ptr<GuestMemory> memory);
   Vm(const Vm&) = delete;
@@ -31,14 +37,16 @@ class Vm final : private DomainOwner {
   const Endpoint& GetEndpoint() const { return domain_.GetEndpoint(); }
   GuestSessions& GetSessions() { return sessions_; }
   const GuestSessions& GetSessions() const { return sessions_; }
-  const VcpuRegisters& GetRegisters() const { return vcpu_.registers; }
+  Hypervisor& GetHypervisor() { return *hypervisor_; }
+  const Hypervisor& GetHypervisor() const { return *hypervisor_; }
 
   // Each makes the VM this host's at `epoch` and runs the vCPU.
   void Run(Epoch epoch);
   void RunGated(Epoch epoch);
 
-  // Stops the vCPU. Peer operations are still applied and acknowledged.
-  void Pause();
+  // Stops the vCPU. Peer operations are still applied and acknowledged. If it returns false, the
+  // vCPU runs on until `on_paused` is called, which Unpause, Run and Seal cancel.
+  bool Pause(std::function<void()> on_paused);
   void Unpause();
   bool IsPaused() const { return !is_running_; }
   bool CanServeCalls() const { return is_running_ && GetEndpoint().IsOpen(); }
@@ -46,7 +54,10 @@ class Vm final : private DomainOwner {
   // See TrackedMemory::SetDirtyRateLimit.
   void SetDirtyRateLimit(double pages_per_second);
 
-  // Pauses, and stops changing the VM in any way.
+  // See Domain::FenceDirectMappings.
+  void FenceDirectMappings();
+
+  // Halts the vCPU, and stops changing the VM in any way.
   void Seal();
 
   void Call(const v1::GuestCall& call, VmId remote, GuestSessions::Callback done,
@@ -66,20 +77,21 @@ class Vm final : private DomainOwner {
 
   TimePoint GetHostTime() const { return GetEndpoint().GetContext().timers.Now(); }
   void Wake() override;
+  void OnVcpuStopped() override;
   Domain* FindLocalDomain(VmId vm) override;
   void RunSlice(TimePoint now);
-  void DeliverEvents(ProgramVcpu& vcpu);
+  void DeliverEvents(TimePoint now);
 
   VmSet& set_;
-  GuestProgram* program_;
   bool is_running_ = false;
   bool is_queued_ = false;
   Timer timer_;
   Domain domain_;
-  VcpuRecord vcpu_;
   GuestClock clock_;
   GuestSessions sessions_;
   v1::VmSpec spec_;
+  std::function<void()> on_paused_;
+  std::unique_ptr<Hypervisor> hypervisor_;
 };
 
 }  // namespace cutover

@@ -3,12 +3,14 @@
 #include <utility>
 
 #include "base/check.h"
+#include "vm/in_loop_hypervisor.h"
 
 namespace cutover {
 
-VmSet::VmSet(Router& router, GuestProgram* program, std::function<void(const Vm&)> on_vcpu_change)
+VmSet::VmSet(Router& router, const ExecutionOptions& execution,
+             std::function<void(const Vm&)> on_vcpu_change)
     : router_(router),
-      program_(program),
+      execution_(execution),
       on_vcpu_change_(std::move(on_vcpu_change)),
       discard_timer_(router.GetContext().timers,
                      [this] {
@@ -58,6 +60,12 @@ void VmSet::RunSlices() {
   const TimerQueue& timers = router_.GetContext().timers;
   for (Vm* vm : running_) vm->RunSlice(timers.Now());
   running_.clear();
+}
+
+std::unique_ptr<Hypervisor> VmSet::CreateHypervisor(const HypervisorContext& context) const {
+  if (context.spec.has_native()) return execution_.native->CreateHypervisor(context);
+  return std::make_unique<InLoopHypervisor>(
+      context, context.spec.has_program() ? execution_.program : nullptr, execution_.pause_delay);
 }
 
 void VmSet::Dequeue(Vm& vm) { std::erase(run_queue_, &vm); }

@@ -15,13 +15,22 @@ namespace cutover {
 // handoff's last message be flushed first (journal/pre-copy.md).
 inline constexpr Duration kPostHandoffDelay = 500us;
 
+// How a host executes guests. A host without one of the two refuses the VMs that need it.
+struct ExecutionOptions {
+  GuestProgram* program = nullptr;
+  NativePlatform* native = nullptr;
+  // See InLoopHypervisor.
+  Duration pause_delay{};
+};
+
 // The VMs that a host owns or has sealed, and the queue of their runnable vCPUs.
 class VmSet {
  public:
-  // `on_vcpu_change` is called before a vCPU starts and after it stops. `program` may be null.
-  VmSet(Router& router, GuestProgram* program, std::function<void(const Vm&)> on_vcpu_change);
+  // `on_vcpu_change` is called before a vCPU starts and after it stops.
+  VmSet(Router& router, const ExecutionOptions& execution,
+        std::function<void(const Vm&)> on_vcpu_change);
 
-  bool HasProgram() const { return program_ != nullptr; }
+  bool HasProgram() const { return execution_.program != nullptr; }
   Vm* Find(VmId vm) const;
   const std::map<VmId, std::unique_ptr<Vm>>& GetAll() const { return vms_; }
   uint64_t GetMemoryBytes() const { return memory_bytes_; }
@@ -40,11 +49,12 @@ class VmSet {
  private:
   friend class Vm;
 
+  std::unique_ptr<Hypervisor> CreateHypervisor(const HypervisorContext& context) const;
   void Dequeue(Vm& vm);
   void ScheduleSweep();
 
   Router& router_;
-  GuestProgram* program_;
+  ExecutionOptions execution_;
   std::function<void(const Vm&)> on_vcpu_change_;
   std::vector<Vm*> run_queue_;
   std::vector<Vm*> running_;

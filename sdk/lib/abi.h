@@ -1,0 +1,153 @@
+// The binary interface between a guest's SDK, its runner and the daemon. A guest can overwrite all
+// of it, so the daemon checks each value that it reads.
+#pragma once
+
+#include <stdint.h>
+
+#define ABI_VERSION 1
+#define ABI_PAGE_SIZE 4096
+
+// Guest memory holds, in order: the stack, the console, the image and the heap. The stack comes
+// first, so that an overflow faults.
+#define ABI_MEMORY_ADDRESS 0x2c0000UL
+#define ABI_CONSOLE_ADDRESS 0x3c0000UL
+#define ABI_IMAGE_ADDRESS 0x400000UL
+#define ABI_MAX_MEMORY_BYTES (64UL << 30)
+#define ABI_CONTROL_ADDRESS 0x200000000000UL
+// Page N of the window is the direct mapping of handle N, or is unmapped. After a fault in the
+// window, the guest continues at the address in r11, if that closely follows the instruction.
+#define ABI_WINDOW_ADDRESS 0x210000000000UL
+#define ABI_WINDOW_PAGES 4096
+#define ABI_MAX_RECOVERY_DISTANCE 64
+
+#define ABI_QUEUE_BYTES (256U << 10)
+#define ABI_CONSOLE_BYTES (ABI_IMAGE_ADDRESS - ABI_CONSOLE_ADDRESS - 16)
+#define ABI_DIRTY_WORDS (ABI_MAX_MEMORY_BYTES / ABI_PAGE_SIZE / 64)
+#define ABI_MAX_FAULT_PAGES 16
+#define ABI_NOTE_NAME "Cutover"
+#define ABI_PAUSE_SIGNAL SIGUSR1
+
+// The runner's file descriptors.
+enum {
+  ABI_DOORBELL_FD,
+  ABI_MEMORY_FD,
+  ABI_CONTROL_FD,
+  ABI_SOCKET_FD,
+  // The daemon installs a granter's memory here when it approves an mmap in the window.
+  ABI_GRANTER_FD = 15,
+};
+
+// The contents of the ELF note that marks an image.
+struct abi_note {
+  uint32_t version;
+  // A system call that seccomp traps continues here, with its return address in rcx.
+  uint32_t system_call_entry;
+};
+
+// Byte N of the output is at N % ABI_CONSOLE_BYTES. A write advances `reserved`, then `written`.
+struct abi_console {
+  uint64_t reserved;
+  uint64_t written;
+  uint8_t bytes[ABI_CONSOLE_BYTES];
+};
+
+enum abi_kind {
+  ABI_FIND_VM,
+  ABI_ALLOCATE_PORT,
+  ABI_GRANT,
+  ABI_REVOKE,
+  ABI_BIND,
+  ABI_REBIND,
+  ABI_CLOSE,
+  ABI_NOTIFY,
+  ABI_MAP,
+  ABI_UNMAP,
+  ABI_WRITE,
+  ABI_READ,
+  // From the daemon: `target` is the value and `argument` the result code.
+  ABI_COMPLETION,
+  // From the daemon: `target` is the port.
+  ABI_PENDING,
+};
+
+// A call or an event. `payload_bytes`, at most a page, follow it in the queue.
+struct abi_message {
+  uint64_t cookie[2];
+  uint64_t remote;
+  uint32_t target;
+  uint32_t argument;
+  uint16_t kind;
+  uint16_t read_bytes;
+  uint32_t payload_bytes;
+};
+
+// A ring of bytes with one producer and one consumer. The indexes wrap at 2^32.
+struct abi_queue {
+  uint32_t head __attribute__((aligned(64)));
+  uint32_t tail __attribute__((aligned(64)));
+  uint8_t bytes[ABI_QUEUE_BYTES] __attribute__((aligned(64)));
+};
+
+// The signal frame's contents, in a layout that is the same on every processor.
+struct abi_registers {
+  // In the order of ucontext_t, from r8 to the flags.
+  uint64_t general[18];
+  uint64_t fs_base;
+  // XSTATE_BV: the components that are not in their initial state.
+  uint64_t components;
+  // The FXSAVE area up to xmm15.
+  uint8_t legacy[416];
+  // XSAVE components 2, 5, 6 and 7 (AVX and AVX-512).
+  uint8_t extended[256 + 64 + 512 + 1024];
+};
+enum { ABI_STACK_POINTER = 15, ABI_INSTRUCTION_POINTER = 16, ABI_MXCSR_OFFSET = 24 };
+
+enum abi_window_state { ABI_WINDOW_CLOSED, ABI_WINDOW_OFFERED, ABI_WINDOW_MAPPED };
+
+struct abi_window_entry {
+  uint16_t state;
+  uint16_t is_writable;
+  // In the granter's memory.
+  uint32_t page;
+};
+
+// Shared by the daemon and one runner. Only the registers and the queues migrate.
+struct abi_control {
+  // Set before the runner starts.
+  uint64_t memory_bytes;
+  uint64_t text_address;
+  uint64_t text_bytes;
+  uint64_t system_call_entry;
+  int64_t daemon_pid;
+
+  // The guest's clock is CLOCK_MONOTONIC plus the offset. The generation changes with the host.
+  int64_t clock_offset_ns;
+  uint64_t clock_generation;
+  // The only timespec that clock_gettime may fill. The kernel cannot store to a protected page.
+  int64_t clock_buffer[2];
+
+  // A futex. The runner sets it once `registers` are saved, and loads them when it is cleared.
+  uint32_t is_paused;
+  struct abi_registers registers;
+
+  // Set before a crashed runner exits. For SIGSYS, the detail is the system call's number.
+  uint32_t crash_signal;
+  uint64_t crash_detail;
+  uint64_t crash_instruction;
+
+  // Each side sets its flag before it sleeps. The other clears it and wakes that side.
+  uint32_t is_guest_waiting __attribute__((aligned(64)));
+  uint32_t is_daemon_waiting __attribute__((aligned(64)));
+  // The daemon has events that did not fit in the queue.
+  uint32_t has_event_backlog;
+  struct abi_queue calls;
+  struct abi_queue events;
+  struct abi_window_entry window[ABI_WINDOW_PAGES];
+
+  // While throttled, each write fault takes one unit of `fault_quota`, a futex.
+  uint32_t is_throttled;
+  uint32_t fault_quota;
+  // A bit for each page that the runner has unprotected, and one for each nonzero word of those.
+  uint64_t dirty_summary[ABI_DIRTY_WORDS / 64];
+  uint64_t dirty_pages[ABI_DIRTY_WORDS];
+};

@@ -1,0 +1,71 @@
+// The calls that always go through the daemon.
+
+#include <string.h>
+
+#include "queues.h"
+
+static cutover_result run_call(struct abi_message call, const void* payload, void* output) {
+  cutover_request request;
+  cutover_submit_call(call, payload, output, &request);
+  return cutover_wait_for_request(&request);
+}
+
+static struct abi_message make_call(enum abi_kind kind, cutover_vm remote, uint32_t target,
+                                    uint32_t argument) {
+  return (struct abi_message){
+      .kind = kind, .remote = remote, .target = target, .argument = argument};
+}
+
+cutover_result cutover_find_vm(const char* name, cutover_vm* vm) {
+  const struct abi_message call = {.kind = ABI_FIND_VM,
+                                   .payload_bytes = strnlen(name, CUTOVER_PAGE_SIZE)};
+  return run_call(call, name, vm);
+}
+
+cutover_result cutover_allocate_port(cutover_vm remote, cutover_port* port) {
+  port->remote = remote;
+  return run_call(make_call(ABI_ALLOCATE_PORT, remote, 0, 0), NULL, &port->number);
+}
+
+cutover_result cutover_grant_page(cutover_vm remote, void* page, bool is_writable, uint32_t* ref) {
+  const uint64_t offset = (uint64_t)page - ABI_MEMORY_ADDRESS;
+  if (offset % CUTOVER_PAGE_SIZE != 0 || offset >= ABI_MAX_MEMORY_BYTES) {
+    return CUTOVER_OUT_OF_BOUNDS;
+  }
+  return run_call(make_call(ABI_GRANT, remote, offset / CUTOVER_PAGE_SIZE, is_writable), NULL, ref);
+}
+
+cutover_result cutover_revoke_grant(uint32_t ref) {
+  return run_call(make_call(ABI_REVOKE, 0, ref, 0), NULL, NULL);
+}
+
+cutover_result cutover_bind_port(cutover_vm remote, uint32_t remote_port, cutover_port* port,
+                                 cutover_request* request) {
+  *port = (cutover_port){.remote = remote};
+  return cutover_submit_call(make_call(ABI_BIND, remote, 0, remote_port), NULL, &port->number,
+                             request);
+}
+
+cutover_result cutover_rebind_port(cutover_port* port, cutover_vm remote, uint32_t remote_port,
+                                   cutover_request* request) {
+  const cutover_result result = cutover_submit_call(
+      make_call(ABI_REBIND, remote, port->number, remote_port), NULL, NULL, request);
+  if (result == CUTOVER_OK) port->remote = remote;
+  return result;
+}
+
+cutover_result cutover_close_port(cutover_port port, cutover_request* request) {
+  return cutover_submit_call(make_call(ABI_CLOSE, port.remote, port.number, 0), NULL, NULL,
+                             request);
+}
+
+cutover_result cutover_notify_port(cutover_port port, cutover_request* request) {
+  return cutover_submit_call(make_call(ABI_NOTIFY, port.remote, port.number, 0), NULL, NULL,
+                             request);
+}
+
+cutover_result cutover_map_grant(cutover_vm remote, uint32_t ref, cutover_mapping* mapping,
+                                 cutover_request* request) {
+  *mapping = (cutover_mapping){.remote = remote};
+  return cutover_submit_call(make_call(ABI_MAP, remote, ref, 0), NULL, &mapping->handle, request);
+}

@@ -1,0 +1,108 @@
+// Accesses to mapped grants: through the window while the daemon allows it, or else by a call.
+
+#include <sys/mman.h>
+
+#include "machine.h"
+#include "queues.h"
+
+// The handles for which the daemon may have approved an mmap.
+static bool was_mapped[ABI_WINDOW_PAGES];
+
+static uint8_t* get_window_page(uint32_t handle) {
+  return (uint8_t*)ABI_WINDOW_ADDRESS + (uint64_t)handle * ABI_PAGE_SIZE;
+}
+
+static bool is_window_mapped(uint32_t handle) {
+  return LOAD(CONTROL->window[handle].state) == ABI_WINDOW_MAPPED;
+}
+
+static bool prepare_window(cutover_mapping mapping) {
+  if (mapping.handle >= ABI_WINDOW_PAGES) return false;
+  struct abi_window_entry* entry = &CONTROL->window[mapping.handle];
+  if (LOAD(entry->state) == ABI_WINDOW_CLOSED || cutover_has_queued_access(mapping.remote)) {
+    return false;
+  }
+  if (LOAD(entry->state) == ABI_WINDOW_OFFERED) {
+    was_mapped[mapping.handle] = true;
+    call_kernel6(SYS_mmap, (long)get_window_page(mapping.handle), ABI_PAGE_SIZE,
+                 entry->is_writable ? PROT_READ | PROT_WRITE : PROT_READ, MAP_SHARED | MAP_FIXED,
+                 ABI_GRANTER_FD, (long)entry->page * ABI_PAGE_SIZE);
+  }
+  return is_window_mapped(mapping.handle);
+}
+
+// Returns the number of bytes that were not copied, because the window faulted: the daemon has
+// fenced the mapping, or this guest has moved.
+static size_t copy_until_fault(void* destination, const void* source, size_t size) {
+  __asm__ volatile(
+      "  lea 4f(%%rip), %%r11\n"
+      "  cmp $8, %%rcx\n"
+      "  je 1f\n"
+      "  cmp $4, %%rcx\n"
+      "  je 2f\n"
+      "  rep movsb\n"
+      "  jmp 4f\n"
+      "1:mov (%%rsi), %%rax\n"
+      "  mov %%rax, (%%rdi)\n"
+      "  jmp 3f\n"
+      "2:mov (%%rsi), %%eax\n"
+      "  mov %%eax, (%%rdi)\n"
+      "3:xor %%ecx, %%ecx\n"
+      "4:"
+      : "+D"(destination), "+S"(source), "+c"(size)
+      :
+      : "rax", "r11", "cc", "memory");
+  return size;
+}
+
+static bool is_within_page(uint64_t offset, uint64_t size) {
+  return offset + size <= ABI_PAGE_SIZE;
+}
+
+cutover_result cutover_write_grant(cutover_mapping mapping, uint32_t offset, const void* bytes,
+                                   uint32_t size, cutover_request* request) {
+  if (!is_within_page(offset, size)) return finish_request(request, CUTOVER_OUT_OF_BOUNDS);
+  uint32_t copied = 0;
+  if (prepare_window(mapping)) {
+    copied = size - copy_until_fault(get_window_page(mapping.handle) + offset, bytes, size);
+    if (copied == size) return finish_request(request, CUTOVER_OK);
+  }
+  const struct abi_message call = {.kind = ABI_WRITE,
+                                   .remote = mapping.remote,
+                                   .target = mapping.handle,
+                                   .argument = offset + copied,
+                                   .payload_bytes = size - copied};
+  // A write that has begun must not be refused.
+  while (copied > 0 && cutover_is_blocked(mapping.remote)) cutover_wait_for_event();
+  return cutover_submit_call(call, (const uint8_t*)bytes + copied, NULL, request);
+}
+
+cutover_result cutover_read_grant(cutover_mapping mapping, uint32_t offset, void* bytes,
+                                  uint32_t size, cutover_request* request) {
+  if (!is_within_page(offset, size)) return finish_request(request, CUTOVER_OUT_OF_BOUNDS);
+  // A fenced page stays readable, and becomes stale, so the state is checked after the copy too.
+  if (prepare_window(mapping) &&
+      copy_until_fault(bytes, get_window_page(mapping.handle) + offset, size) == 0 &&
+      is_window_mapped(mapping.handle)) {
+    return finish_request(request, CUTOVER_OK);
+  }
+  const struct abi_message call = {.kind = ABI_READ,
+                                   .remote = mapping.remote,
+                                   .target = mapping.handle,
+                                   .argument = offset,
+                                   .read_bytes = size};
+  return cutover_submit_call(call, NULL, bytes, request);
+}
+
+cutover_result cutover_unmap_grant(cutover_mapping mapping, cutover_request* request) {
+  if (mapping.handle < ABI_WINDOW_PAGES && was_mapped[mapping.handle]) {
+    was_mapped[mapping.handle] = false;
+    const long page = (long)get_window_page(mapping.handle);
+    call_kernel(SYS_munmap, page, ABI_PAGE_SIZE, 0, 0);
+    // The daemon intercepts this call, and verifies that the page is unmapped.
+    call_kernel(SYS_msync, page, ABI_PAGE_SIZE, 0, 0);
+  }
+  const struct abi_message call = {
+      .kind = ABI_UNMAP, .remote = mapping.remote, .target = mapping.handle};
+  return cutover_submit_call(call, NULL, NULL, request);
+}

@@ -1,0 +1,72 @@
+#include "cli/native_guest_commands.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/units.h"
+#include "cli/command_tree.h"
+#include "cli/output.h"
+#include "client/console_reader.h"
+#include "native_guest/image_loader.h"
+#include "transport/system_error.h"
+
+namespace cutover {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+
+void PrintChunk(const ConsoleReader::Chunk& chunk, bool is_json) {
+  if (chunk.skipped_bytes > 0) {
+    fmt::print(stderr, "warning: {} bytes of output were overwritten before they were read\n",
+               chunk.skipped_bytes);
+  }
+  if (chunk.data.empty()) return;
+  using nlohmann::json;
+  const auto format_json = [&] {
+    return json{{"text", chunk.data}}.dump(-1, ' ', false, json::error_handler_t::replace) + '\n';
+  };
+  std::cout << (is_json ? format_json() : chunk.data) << std::flush;
+}
+
+int ReportExit(const std::string& name, const v1::GuestExit& exit) {
+  fmt::print(stderr, "{}\n", DescribeExit(name, exit));
+  return exit.crash_reason().empty() && exit.status() == 0 ? kExitSuccess : kExitFailure;
+}
+
+}  // namespace
+
+std::string DescribeExit(const std::string& name, const v1::GuestExit& exit) {
+  return exit.crash_reason().empty() ? fmt::format("{} exited with status {}", name, exit.status())
+                                     : fmt::format("{} crashed: {}", name, exit.crash_reason());
+}
+
+absl::StatusOr<std::string> ReadImageFile(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string bytes(kMaxImageBytes, '\0');
+  file.read(bytes.data(), kMaxImageBytes);
+  if (!file.is_open() || file.bad()) {
+    return absl::InvalidArgumentError(
+        fmt::format("--image: {}", std::string(MakeSystemError("read " + path).message())));
+  }
+  if (file.gcount() == 0) return absl::InvalidArgumentError("--image: " + path + " is empty");
+  bytes.resize(file.gcount());
+  return bytes;
+}
+
+absl::StatusOr<int> RunConsole(ClusterClient& client, const std::string& name, bool follows,
+                               bool is_json) {
+  for (ConsoleReader reader(client, name);;) {
+    const absl::StatusOr<ConsoleReader::Chunk> chunk = reader.ReadChunk();
+    if (!chunk.ok()) return chunk.status();
+    PrintChunk(*chunk, is_json);
+    if (!follows) return kExitSuccess;
+    if (chunk->exit) return ReportExit(name, *chunk->exit);
+    if (chunk->data.empty()) std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace cutover

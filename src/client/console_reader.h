@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+
+#include "client/vm_locator.h"
+
+namespace cutover {
+
+// Reads a native guest's output in order, from whichever host owns the VM.
+class ConsoleReader {
+ public:
+  struct Chunk {
+    // The bytes before `data` that the guest overwrote before they were read.
+    uint64_t skipped_bytes = 0;
+    std::string data;
+    // Set if the guest has ended, so that no output will follow.
+    std::optional<v1::GuestExit> exit;
+  };
+
+  // `client` must outlive the reader.
+  ConsoleReader(ClusterClient& client, std::string name)
+      : client_(client), locator_(client, std::move(name)) {}
+
+  // Returns what was written since the last call, which may be nothing.
+  absl::StatusOr<Chunk> ReadChunk();
+
+ private:
+  absl::StatusOr<v1::ReadConsoleReply> CallOwner();
+
+  ClusterClient& client_;
+  VmLocator locator_;
+  bool is_owner_known_ = false;
+  uint64_t offset_ = 0;
+};
+
+}  // namespace cutover

@@ -1,0 +1,101 @@
+// A peer on another core stores to a granted page while the granter migrates.
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "daemon/test_loopback_host.h"
+#include "native_guest/console.h"
+
+namespace cutover {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+constexpr VmId kGranter{1};
+constexpr VmId kWriter{2};
+// --gtest_repeat=50 makes it 10,000 migrations.
+constexpr int kRoundTripCount = 100;
+
+class NativeRaceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+#ifndef __x86_64__
+    GTEST_SKIP() << "native guests need x86-64";
+#endif
+  }
+
+  void StartGuests(Mutation mutation) {
+    HostOptions options{.mutation = mutation};
+    options.migration.attempt_interval = {};
+    for (const char* name : {"host0", "host1"}) {
+      hosts_.push_back(std::make_unique<LoopbackHost>(fleet_, name, nullptr, options));
+    }
+    std::ostringstream image;
+    image << std::ifstream(CUTOVER_GUEST_DIRECTORY "/grant-race").rdbuf();
+    hosts_[0]->CreateNativeVm(kGranter, image.str(), {"vm1", "granter", "vm2"});
+    hosts_[0]->CreateNativeVm(kWriter, image.str(), {"vm2", "writer", "vm1"});
+  }
+
+  // The writer prints a line when its stores have become direct, or one is lost.
+  std::string WaitForOutput() {
+    std::string output;
+    EXPECT_TRUE(WaitUntil([&] {
+      output = hosts_[0]->Call([&](Host& host) {
+        const std::optional<VmInspection> writer = host.InspectVm(kWriter);
+        return writer ? ReadConsole(*writer->memory, console_offset_).bytes : "";
+      });
+      return !output.empty();
+    }));
+    console_offset_ += output.size();
+    return output;
+  }
+
+  // An attempt is refused while the last one is gated, and may time out on a starved machine.
+  void MigrateVm(VmId vm, size_t source) {
+    ASSERT_TRUE(WaitUntil([&] {
+      const auto promise = std::make_shared<std::promise<v1::AttemptSummary>>();
+      std::future<v1::AttemptSummary> summary = promise->get_future();
+      const absl::Status status = hosts_[source]->Call([&](Host& host) {
+        return host.StartMigration(vm, hosts_[1 - source]->GetRef(), {},
+                                   [promise](const auto& result) { promise->set_value(result); });
+      });
+      return status.ok() && summary.get().outcome() == v1::MIGRATION_OUTCOME_COMPLETED;
+    }));
+  }
+
+  // Returns the writer's last output.
+  std::string MoveAwayAndBack(VmId vm) {
+    std::string output = WaitForOutput();
+    for (int count = 0; count < kRoundTripCount && output.ends_with("direct\n"); ++count) {
+      MigrateVm(vm, 0);
+      MigrateVm(vm, 1);
+      output = WaitForOutput();
+    }
+    return output;
+  }
+
+  LoopbackFleet fleet_;
+  std::vector<std::unique_ptr<LoopbackHost>> hosts_;
+  uint64_t console_offset_ = 0;
+};
+
+TEST_F(NativeRaceTest, NoStoreIsLostWhileTheGranterMoves) {
+  StartGuests(Mutation::kNone);
+  EXPECT_THAT(MoveAwayAndBack(kGranter), Not(HasSubstr("FAILED")));
+}
+
+TEST_F(NativeRaceTest, NoStoreIsLostWhileTheWriterMoves) {
+  StartGuests(Mutation::kNone);
+  EXPECT_THAT(MoveAwayAndBack(kWriter), Not(HasSubstr("FAILED")));
+}
+
+TEST_F(NativeRaceTest, StoresAreLostWithoutTheFence) {
+  StartGuests(Mutation::kNoDirectMappingFence);
+  EXPECT_THAT(MoveAwayAndBack(kGranter), HasSubstr("is_write_lost"));
+}
+
+}  // namespace
+}  // namespace cutover

@@ -1,0 +1,122 @@
+#include "native_guest/call_executor.h"
+
+#include <fmt/core.h>
+
+#include "directory/names.h"
+
+namespace cutover {
+namespace {
+
+constexpr uint32_t kMaxCallsPerSlice = 128;
+// Each stream costs the daemon memory, and the directory a look-up.
+constexpr size_t kMaxStreamCount = 8192;
+// These bound a guest's load on the directory.
+constexpr Duration kLookupInterval = 1ms;
+constexpr Duration kFailedLookupInterval = 20ms;
+
+Cookie GetCookie(const QueuedCall& call) {
+  return {call.message.cookie[0], call.message.cookie[1]};
+}
+
+bool NamesRemoteVm(uint16_t kind) {
+  return kind == ABI_ALLOCATE_PORT || kind == ABI_GRANT || kind == ABI_BIND || kind == ABI_REBIND ||
+         kind == ABI_MAP;
+}
+
+}  // namespace
+
+absl::StatusOr<TimePoint> CallExecutor::ExecuteCalls(TimePoint now) {
+  QueuedCall call;
+  for (uint32_t count = 0; count < kMaxCallsPerSlice; ++count) {
+    const absl::StatusOr<bool> has_call = queues_.PeekCall(call);
+    if (!has_call.ok()) return has_call.status();
+    if (!*has_call) return kNever;
+    if (call.message.kind == ABI_UNMAP && !window_.Withdraw(call.message.target)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "it unmapped handle {} and kept the page in its address space", call.message.target));
+    }
+    const bool is_lookup = call.message.kind == ABI_FIND_VM;
+    if (is_lookup && now < next_lookup_time_) return next_lookup_time_;
+    if (!(is_lookup ? FindVm(call) : ExecuteCall(call))) {
+      return now < next_lookup_time_ ? next_lookup_time_ : kNever;
+    }
+    queues_.PopCall(call);
+  }
+  return now;
+}
+
+void CallExecutor::PushCompletion(const Completion& completion, VmId found_vm) {
+  queues_.PushEvent({.cookie = {completion.cookie[0], completion.cookie[1]},
+                     .remote = static_cast<uint64_t>(found_vm),
+                     .target = completion.result.value,
+                     .argument = static_cast<uint32_t>(completion.result.code),
+                     .kind = ABI_COMPLETION},
+                    completion.data);
+}
+
+bool CallExecutor::ExecuteCall(const QueuedCall& call) {
+  const CallResult result = CallDomain(call);
+  if (result.code == ResultCode::kWouldBlock) return false;
+  if (!result.IsOk() || call.message.kind < ABI_BIND) PushCompletion({GetCookie(call), result});
+  return true;
+}
+
+CallResult CallExecutor::CallDomain(const QueuedCall& call) {
+  const abi_message& message = call.message;
+  const VmId remote{message.remote};
+  if (NamesRemoteVm(message.kind) && domain_.GetEndpoint().FindStream(remote) == nullptr) {
+    if (remote == VmId{}) return {ResultCode::kRemoteGone};
+    if (domain_.GetEndpoint().GetStreams().size() >= kMaxStreamCount)
+      return {ResultCode::kTableFull};
+  }
+  const Caller caller{GetCookie(call)};
+  switch (message.kind) {
+    case ABI_ALLOCATE_PORT:
+      return domain_.AllocatePort(remote);
+    case ABI_GRANT:
+      return domain_.Grant(remote, message.target, message.argument != 0);
+    case ABI_REVOKE:
+      return domain_.Revoke(message.target);
+    case ABI_BIND:
+      return domain_.Bind(remote, message.argument, caller);
+    case ABI_REBIND:
+      return domain_.Rebind(message.target, remote, message.argument, caller);
+    case ABI_CLOSE:
+      return domain_.Close(message.target, caller);
+    case ABI_NOTIFY:
+      return domain_.Notify(message.target, caller);
+    case ABI_MAP:
+      return domain_.Map(remote, message.target, caller);
+    case ABI_UNMAP:
+      return domain_.Unmap(message.target, caller);
+    case ABI_WRITE:
+      window_.Offer(message.target);
+      return domain_.WriteGrant(message.target, message.argument, call.GetPayload(), caller);
+    default:
+      window_.Offer(message.target);
+      return domain_.ReadGrant(message.target, message.argument, message.read_bytes, caller);
+  }
+}
+
+bool CallExecutor::FindVm(const QueuedCall& call) {
+  const std::string name(AsText(call.GetPayload()));
+  if (!ValidateName("VM", name).ok()) lookup_result_ = absl::NotFoundError("");
+  if (!lookup_result_) {
+    if (lookup_ != nullptr) return false;
+    lookup_ = context_.resolve_name(name, [this](const absl::StatusOr<VmId>& vm) {
+      lookup_result_ = vm;
+      owner_.Wake();
+    });
+    return false;
+  }
+  const absl::StatusOr<VmId> vm = *std::exchange(lookup_result_, std::nullopt);
+  lookup_ = nullptr;
+  next_lookup_time_ = context_.loop.Now() + (vm.ok() ? kLookupInterval : kFailedLookupInterval);
+  // While the directory does not answer, the guest waits.
+  if (!vm.ok() && !absl::IsNotFound(vm.status())) return false;
+  PushCompletion({GetCookie(call), {vm.ok() ? ResultCode::kOk : ResultCode::kRemoteGone}},
+                 vm.value_or(VmId{}));
+  return true;
+}
+
+}  // namespace cutover

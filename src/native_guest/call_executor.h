@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "native_guest/grant_window.h"
+#include "native_guest/guest_queues.h"
+
+namespace cutover {
+
+// Runs a native guest's queued calls on its Domain, in order.
+class CallExecutor {
+ public:
+  CallExecutor(NativeContext& context, GuestQueues& queues, GrantWindow& window, Domain& domain,
+               DomainOwner& owner)
+      : context_(context), queues_(queues), window_(window), domain_(domain), owner_(owner) {}
+
+  // Runs a bounded number of calls, and returns when to continue: kNever if the queue is empty, or
+  // if the owner will be woken. An error says how the guest broke the protocol.
+  absl::StatusOr<TimePoint> ExecuteCalls(TimePoint now);
+
+  void PushCompletion(const Completion& completion, VmId found_vm = {});
+
+ private:
+  // Each returns false if the call has to stay in the queue, with which it may also migrate.
+  bool ExecuteCall(const QueuedCall& call);
+  bool FindVm(const QueuedCall& call);
+  CallResult CallDomain(const QueuedCall& call);
+
+  NativeContext& context_;
+  GuestQueues& queues_;
+  GrantWindow& window_;
+  Domain& domain_;
+  DomainOwner& owner_;
+  RequestHandle lookup_;
+  std::optional<absl::StatusOr<VmId>> lookup_result_;
+  TimePoint next_lookup_time_;
+};
+
+}  // namespace cutover

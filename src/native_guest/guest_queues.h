@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <array>
+
+#include "abi.h"
+#include "base/bytes.h"
+#include "cutover/internal/wire.pb.h"
+
+namespace cutover {
+
+// A private copy, which the guest cannot change after it is checked.
+struct QueuedCall {
+  abi_message message;
+  std::array<uint8_t, ABI_PAGE_SIZE> buffer;
+
+  ByteSpan GetPayload() const { return ByteSpan(buffer).first(message.payload_bytes); }
+};
+
+// The daemon's end of a guest's call and event queues. It keeps its own indexes, and is safe
+// whatever the guest stores to the queues, and whenever.
+class GuestQueues {
+ public:
+  GuestQueues(abi_queue& calls, abi_queue& events) : calls_(calls), events_(events) {}
+
+  // Copies the oldest call. Returns false if there is none, and an error if the queue is corrupt.
+  absl::StatusOr<bool> PeekCall(QueuedCall& call);
+  void PopCall(const QueuedCall& call);
+
+  void PushEvent(abi_message event, ByteSpan payload = {});
+  // Shows the guest the freed space and the events that fit. Returns false if nothing changed.
+  bool Publish();
+  // True if Publish has left events for which the guest has yet to make room.
+  bool HasEventBacklog() const { return !backlog_.IsEmpty(); }
+
+  void Export(wire::NativeState& state) const;
+  bool Import(const wire::NativeState& state);
+
+ private:
+  abi_queue& calls_;
+  abi_queue& events_;
+  uint32_t call_head_ = 0;
+  uint32_t published_call_head_ = 0;
+  // The last value read. Reading it for each call would take its cache line from the guest.
+  uint32_t call_tail_ = 0;
+  uint32_t event_tail_ = 0;
+  ByteQueue backlog_;
+};
+
+}  // namespace cutover

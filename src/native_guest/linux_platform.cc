@@ -1,0 +1,56 @@
+#include "native_guest/linux_platform.h"
+
+#include <fmt/core.h>
+
+#include <csignal>
+
+#include "base/check.h"
+#include "native_guest/image_loader.h"
+#include "native_guest/native_hypervisor.h"
+#include "native_guest/processor_features.h"
+#include "native_guest/shared_memory.h"
+
+namespace cutover {
+
+LinuxPlatform::LinuxPlatform(EventLoop& loop, NameResolver resolve_name)
+    : processor_features_(ReadProcessorFeatures()),
+      mailbox_(loop),
+      context_{loop, std::move(resolve_name)} {
+  // If the daemon's parent ignored this signal, the kernel would reap runners and reuse their ids.
+  std::signal(SIGCHLD, SIG_DFL);
+}
+
+void LinuxPlatform::StartLoading(v1::VmSpec spec, std::string file,
+                                 std::vector<std::string> arguments,
+                                 std::function<void(const absl::StatusOr<LoadedImage>&)> done) {
+  auto load = [this, spec = std::move(spec), file = std::move(file),
+               arguments = std::move(arguments)]() -> absl::StatusOr<LoadedImage> {
+    const auto memory = SharedMemory::Create(spec.memory_bytes(), context_.reclaim_thread);
+    if (!memory.ok()) return memory.status();
+    absl::StatusOr<v1::NativeImage> image = LoadImage(AsBytes(file), arguments, **memory);
+    if (!image.ok()) return image.status();
+    image->set_processor_features(processor_features_);
+    LoadedImage loaded{spec, *memory};
+    *loaded.spec.mutable_native() = *std::move(image);
+    return loaded;
+  };
+  context_.runner_thread.Post([this, load = std::move(load), done = std::move(done)] {
+    mailbox_.Post([done, loaded = load()] { done(loaded); });
+  });
+}
+
+absl::StatusOr<std::shared_ptr<GuestMemory>> LinuxPlatform::AllocateMemory(const v1::VmSpec& spec) {
+  CUTOVER_RETURN_IF_ERROR(ValidateImage(spec.native(), spec.memory_bytes()));
+  if (const uint64_t missing = spec.native().processor_features() & ~processor_features_) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} started on a processor with features that this host lacks: {}", spec.name(),
+                    FormatProcessorFeatures(missing)));
+  }
+  return SharedMemory::Create(spec.memory_bytes(), context_.reclaim_thread);
+}
+
+std::unique_ptr<Hypervisor> LinuxPlatform::CreateHypervisor(const HypervisorContext& context) {
+  return CreateNativeHypervisor(context_, context);
+}
+
+}  // namespace cutover

@@ -1,0 +1,15 @@
+// The runner is the process of one native guest. It has no C library. It shares its address space
+// with the guest, so once the guest has run, only the kernel's restrictions on it can be trusted.
+#pragma once
+
+#include "machine.h"
+
+// Returns `result`, unless it is an error. Then it reports `operation` to the daemon and exits.
+long require_success(long result, const char* operation);
+
+// `fault_descriptor` is the userfaultfd with which guest memory is registered.
+void install_signal_handlers(int fault_descriptor);
+
+// Returns the descriptor on which the daemon approves or refuses each change to the window.
+int install_window_filter(void);
+void install_confinement_filter(int fault_descriptor);

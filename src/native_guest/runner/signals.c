@@ -1,0 +1,148 @@
+// The signal handlers. They run on their own stack with every signal blocked, so a pause always
+// finds the guest's registers, and never a handler's.
+
+#define _GNU_SOURCE
+#include <asm/prctl.h>
+#include <cpuid.h>
+#include <linux/userfaultfd.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <sys/ioctl.h>
+#include <ucontext.h>
+
+#include "runner.h"
+
+#define SA_RESTORER 0x04000000
+#define XSAVE_HEADER_OFFSET 512
+#define LEGACY_COMPONENTS 3
+#define EXTENDED_COMPONENT_COUNT 4
+
+// The offsets of the extended components in a signal frame differ between processors.
+static struct {
+  uint32_t number;
+  uint32_t size;
+  uint32_t frame_offset;
+} components[EXTENDED_COMPONENT_COUNT] = {{2, 256, 0}, {5, 64, 0}, {6, 512, 0}, {7, 1024, 0}};
+static uint64_t supported_components = LEGACY_COMPONENTS;
+static int userfault_descriptor;
+
+static void find_components(void) {
+  uint32_t enabled, size, unused;
+  __asm__("xgetbv" : "=a"(enabled), "=d"(unused) : "c"(0));
+  for (int index = 0; index < EXTENDED_COMPONENT_COUNT; ++index) {
+    const uint32_t number = components[index].number;
+    __cpuid_count(0xd, number, size, components[index].frame_offset, unused, unused);
+    if (size == components[index].size) supported_components |= enabled & (1U << number);
+  }
+}
+
+static void transfer_bytes(void* frame, void* saved, size_t size, bool is_saving) {
+  copy_bytes(is_saving ? saved : frame, is_saving ? frame : saved, size);
+}
+
+static void transfer_registers(ucontext_t* context, bool is_saving) {
+  struct abi_registers* saved = &CONTROL->registers;
+  uint8_t* frame = (uint8_t*)context->uc_mcontext.fpregs;
+  uint64_t* frame_components = (uint64_t*)(frame + XSAVE_HEADER_OFFSET);
+  if (is_saving) {
+    saved->components = *frame_components & supported_components;
+    call_kernel(SYS_arch_prctl, ARCH_GET_FS, (long)&saved->fs_base, 0, 0);
+  } else {
+    saved->components &= supported_components;
+    *frame_components = (*frame_components & ~supported_components) | saved->components;
+    call_kernel(SYS_arch_prctl, ARCH_SET_FS, saved->fs_base, 0, 0);
+  }
+  transfer_bytes(context->uc_mcontext.gregs, saved->general, sizeof(saved->general), is_saving);
+  transfer_bytes(frame, saved->legacy, sizeof(saved->legacy), is_saving);
+  uint8_t* extended = saved->extended;
+  for (int index = 0; index < EXTENDED_COMPONENT_COUNT; extended += components[index++].size) {
+    if ((saved->components >> components[index].number & 1) == 0) continue;
+    transfer_bytes(frame + components[index].frame_offset, extended, components[index].size,
+                   is_saving);
+  }
+}
+
+static void pause_guest(ucontext_t* context) {
+  transfer_registers(context, /*is_saving=*/true);
+  STORE(CONTROL->is_paused, 1);
+  signal_doorbell();
+  while (LOAD(CONTROL->is_paused) == 1) wait_on_futex(&CONTROL->is_paused, 1, INT64_MAX);
+  transfer_registers(context, /*is_saving=*/false);
+}
+
+// Sequential stores unprotect a growing run of pages with each fault. A run stays in one word of
+// the log.
+static uint64_t count_fault_pages(uint64_t page) {
+  static uint64_t run_start, run_end;
+  if (page != run_end) run_start = page;
+  const uint64_t limit = ABI_MAX_FAULT_PAGES - page % ABI_MAX_FAULT_PAGES;
+  const uint64_t count = (page - run_start) / 4 + 1;
+  run_end = page + (count < limit ? count : limit);
+  return run_end - page;
+}
+
+// The page is unprotected before it is logged. In the other order, the daemon could take the bit
+// and protect the page in between, and later stores would go unseen.
+static bool log_write_fault(uint64_t page) {
+  uint64_t page_count = count_fault_pages(page);
+  if (LOAD(CONTROL->is_throttled) != 0) {
+    if (LOAD(CONTROL->fault_quota) == 0) {
+      // The store faults again, after any pending pause.
+      wait_on_futex(&CONTROL->fault_quota, 0, INT64_MAX);
+      return true;
+    }
+    __atomic_fetch_sub(&CONTROL->fault_quota, 1, __ATOMIC_SEQ_CST);
+    page_count = 1;
+  }
+  struct uffdio_writeprotect request = {
+      .range = {ABI_MEMORY_ADDRESS + page * ABI_PAGE_SIZE, page_count * ABI_PAGE_SIZE},
+      .mode = UFFDIO_WRITEPROTECT_MODE_DONTWAKE};
+  if (call_kernel(SYS_ioctl, userfault_descriptor, UFFDIO_WRITEPROTECT, (long)&request, 0) != 0) {
+    return false;
+  }
+  __atomic_fetch_or(&CONTROL->dirty_pages[page / 64], ((1UL << page_count) - 1) << page % 64,
+                    __ATOMIC_SEQ_CST);
+  __atomic_fetch_or(&CONTROL->dirty_summary[page / 4096], 1UL << page / 64 % 64, __ATOMIC_SEQ_CST);
+  return true;
+}
+
+static void handle_signal(int number, siginfo_t* information, ucontext_t* context) {
+  greg_t* registers = context->uc_mcontext.gregs;
+  const uint64_t address = (uint64_t)information->si_addr;
+  const uint64_t offset = address - ABI_MEMORY_ADDRESS;
+  if (number == ABI_PAUSE_SIGNAL) {
+    pause_guest(context);
+  } else if (number == SIGSYS) {
+    registers[REG_RCX] = registers[REG_RIP];
+    registers[REG_RIP] = CONTROL->system_call_entry;
+  } else if (address - ABI_WINDOW_ADDRESS < ABI_WINDOW_PAGES * ABI_PAGE_SIZE &&
+             (uint64_t)(registers[REG_R11] - registers[REG_RIP] - 1) < ABI_MAX_RECOVERY_DISTANCE) {
+    registers[REG_RIP] = registers[REG_R11];
+  } else if (number != SIGBUS || information->si_code != BUS_ADRERR ||
+             offset >= CONTROL->memory_bytes || !log_write_fault(offset / ABI_PAGE_SIZE)) {
+    report_crash(number, address, registers[REG_RIP]);
+  }
+}
+
+__attribute__((naked)) static void return_from_signal(void) { __asm__("mov $15, %eax; syscall"); }
+
+void install_signal_handlers(int fault_descriptor) {
+  userfault_descriptor = fault_descriptor;
+  find_components();
+  static uint8_t stack_bytes[64 << 10];
+  const stack_t stack = {.ss_sp = stack_bytes, .ss_size = sizeof(stack_bytes)};
+  require_success(call_kernel(SYS_sigaltstack, (long)&stack, 0, 0, 0), "set the signal stack");
+  // The kernel's struct sigaction: the handler, flags, restorer and mask.
+  const uint64_t action[] = {(uint64_t)handle_signal,
+                             SA_SIGINFO | SA_ONSTACK | SA_RESTART | SA_RESTORER,
+                             (uint64_t)return_from_signal, UINT64_MAX};
+  static const int numbers[] = {ABI_PAUSE_SIGNAL, SIGSYS, SIGBUS, SIGSEGV, SIGILL, SIGFPE, SIGTRAP};
+  // The others stay blocked, so that a SIGTERM to every process lets the daemon drain its guests.
+  uint64_t mask = UINT64_MAX;
+  for (size_t index = 0; index < sizeof(numbers) / sizeof(*numbers); ++index) {
+    require_success(call_kernel(SYS_rt_sigaction, numbers[index], (long)action, 0, sizeof(mask)),
+                    "install a signal handler");
+    mask &= ~(1UL << (numbers[index] - 1));
+  }
+  call_kernel(SYS_rt_sigprocmask, SIG_SETMASK, (long)&mask, 0, sizeof(mask));
+}

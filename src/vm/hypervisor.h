@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "cutover/internal/wire.pb.h"
+#include "vm/domain.h"
+#include "vm/guest_clock.h"
+
+namespace cutover {
+
+class HypervisorOwner : public DomainOwner {
+ public:
+  // Ends a Hypervisor::Pause that returned false. It is never called from within a call.
+  virtual void OnVcpuStopped() = 0;
+};
+
+// The parts of a VM that its Hypervisor uses. They outlive it.
+struct HypervisorContext {
+  const v1::VmSpec& spec;
+  Domain& domain;
+  GuestClock& clock;
+  HypervisorOwner& owner;
+};
+
+// Executes one copy of a VM. Calls are made on the host's thread and never wait for the guest,
+// which may run on another core meanwhile. It starts stopped. The defaults suit a guest that runs
+// only inside RunSlice and the deliveries. See docs/hypervisor.md.
+class Hypervisor {
+ public:
+  virtual ~Hypervisor() = default;
+
+  // True until it is known whether this host can run the guest. A migration waits for that.
+  virtual bool IsStarting() const { return false; }
+
+  // Runs the vCPU, and cancels a pause that is in progress. It is repeated when the gate opens.
+  virtual void Run() = 0;
+  // Returns true if the vCPU has stopped. Otherwise it runs on until OnVcpuStopped.
+  virtual bool Pause() = 0;
+  // Stops the vCPU at once. Unless it was paused, its state is lost.
+  virtual void Halt() = 0;
+
+  virtual void DeliverCompletions(std::span<const Completion> completions, TimePoint now) = 0;
+  virtual void DeliverSignal(Cookie /*value*/, TimePoint /*now*/) {}
+  // Does a bounded amount of the guest's work, and returns when it next has some.
+  virtual TimePoint RunSlice(TimePoint now) = 0;
+
+  // A barrier: on return, no store reaches a page through a direct mapping of or by this VM, and
+  // each page that one may have reached counts as mapped in its TrackedMemory.
+  virtual void FenceMappings() {}
+
+  // Call it before `pages`, in ascending order, are read for a copy. A later store to one of them
+  // reaches the dirty log in a CollectDirtyPages, at the latest in the first after a pause.
+  virtual void ProtectPages(std::span<const PageIndex> /*pages*/) {}
+  virtual void CollectDirtyPages() {}
+
+  // The vCPU's part of FINAL. It must be paused.
+  virtual void Export(wire::VmState& state) const = 0;
+  // It also sets the VM's clock. Returns false if this copy cannot continue from `state`.
+  virtual bool Import(const wire::VmState& state, TimePoint now) = 0;
+
+  // Those of a GuestProgram, for checkers.
+  virtual VcpuRegisters GetProgramRegisters() const { return {}; }
+
+  // Set once the guest's program has ended, or could not be started.
+  virtual std::optional<v1::GuestExit> GetExit() const { return std::nullopt; }
+};
+
+// What a host needs for the VMs whose spec has `native`.
+class NativePlatform {
+ public:
+  virtual ~NativePlatform() = default;
+
+  // Zeroed memory for the VM. Fails if this host cannot run it.
+  virtual absl::StatusOr<std::shared_ptr<GuestMemory>> AllocateMemory(const v1::VmSpec& spec) = 0;
+  // The domain's memory is from this platform.
+  virtual std::unique_ptr<Hypervisor> CreateHypervisor(const HypervisorContext& context) = 0;
+};
+
+}  // namespace cutover

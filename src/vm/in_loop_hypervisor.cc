@@ -1,0 +1,51 @@
+#include "vm/in_loop_hypervisor.h"
+
+namespace cutover {
+
+InLoopHypervisor::InLoopHypervisor(const HypervisorContext& vm, GuestProgram* program,
+                                   Duration pause_delay)
+    : vm_(vm),
+      program_(program),
+      pause_delay_(pause_delay),
+      pause_timer_(vm.domain.GetEndpoint().GetContext().timers,
+                   [this] { vm_.owner.OnVcpuStopped(); }) {}
+
+bool InLoopHypervisor::Pause() {
+  if (pause_delay_ > Duration::zero()) pause_timer_.StartAfter(pause_delay_);
+  return !pause_timer_.IsActive();
+}
+
+void InLoopHypervisor::DeliverCompletions(std::span<const Completion> completions, TimePoint now) {
+  ProgramVcpu vcpu(vm_.domain, record_, vm_.clock, now);
+  if (program_ != nullptr) program_->OnCompletions(vcpu, completions);
+}
+
+void InLoopHypervisor::DeliverSignal(Cookie value, TimePoint now) {
+  ProgramVcpu vcpu(vm_.domain, record_, vm_.clock, now);
+  if (program_ != nullptr) program_->OnSignal(vcpu, value);
+}
+
+TimePoint InLoopHypervisor::RunSlice(TimePoint now) {
+  if (program_ == nullptr) return kNever;
+  ProgramVcpu vcpu(vm_.domain, record_, vm_.clock, now);
+  if (vm_.domain.GetPorts().TakeInterrupt()) program_->OnInterrupt(vcpu);
+  if (vm_.domain.TakeWritable()) program_->OnWritable(vcpu);
+  if (record_.GetTimerDeadline() <= now) {
+    vcpu.SetTimer(kNever);
+    program_->OnTimer(vcpu);
+  }
+  return record_.GetTimerDeadline();
+}
+
+void InLoopHypervisor::Export(wire::VmState& state) const {
+  AppendRecord(*state.mutable_vcpu(), record_);
+}
+
+bool InLoopHypervisor::Import(const wire::VmState& state, TimePoint now) {
+  if (!ByteReader(AsBytes(state.vcpu())).Read(record_)) return false;
+  record_.timer_deadline =
+      vm_.clock.Import(state, record_.GetTimerDeadline(), now).time_since_epoch().count();
+  return true;
+}
+
+}  // namespace cutover

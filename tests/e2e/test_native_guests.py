@@ -1,0 +1,184 @@
+"""Real programs under the shipped daemon: the SDK's examples, and the guests in sdk/tests."""
+
+import platform
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness import BIN_DIRECTORY, CUTOVER, TIMEOUT_SECONDS, is_running, wait_until
+
+pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="native guests need x86-64")
+
+GUEST_DIRECTORY = BIN_DIRECTORY.parent / "guests"
+HOSTS = ("r0h0", "r0h1", "r1h0", "r1h1")
+
+
+def create_native_vm(cluster, name, image, *arguments, host="r0h0", memory="4MiB",
+                     expected_status=0):
+    return cluster.run("vm", "create", name, "--host", host, "--memory", memory, "--image",
+                       GUEST_DIRECTORY / image, "--", *arguments, expected_status=expected_status)
+
+
+def read_console(cluster, name):
+    output = cluster.run("vm", "console", name, "--no-follow").stdout
+    assert "FAILED" not in output
+    return output
+
+
+def read_verified_count(cluster, name):
+    return int(([0] + re.findall(r"verified (\d+) ", read_console(cluster, name)))[-1])
+
+
+def wait_for_progress(cluster, name):
+    """Wait for a report whose checks all began after this call."""
+    for _ in range(2):
+        count = read_verified_count(cluster, name)
+        wait_until(lambda: read_verified_count(cluster, name) > count, f"{name} makes progress")
+
+
+def wait_for_end(cluster, name):
+    wait_until(lambda: cluster.get_vm(name)["state"] != "running", f"{name} has ended")
+    return cluster.get_vm(name)
+
+
+def move_vms(cluster, names, round_count):
+    """Move the VMs at once from HOSTS[0], so that they meet, part and swap hosts."""
+    indexes = [0] * len(names)
+    for round_index in range(round_count):
+        indexes = [(index + 1 + (round_index >> position) % 2) % 3
+                   for position, index in enumerate(indexes)]
+        for process in [cluster.spawn("migrate", name, "--to", HOSTS[index])
+                        for name, index in zip(names, indexes)]:
+            assert process.wait(TIMEOUT_SECONDS) == 0, process.stdout.read() + process.stderr.read()
+
+
+def list_runners(cluster, host):
+    parent = f"\nPPid:\t{cluster.get_pid(host)}\n"
+    pids = []
+    for path in Path("/proc").glob("[0-9]*/status"):
+        try:
+            if parent in path.read_text():
+                pids.append(int(path.parent.name))
+        except OSError:
+            continue
+    return pids
+
+
+def test_console_follows_moves_with_no_line_lost_or_repeated(shared_cluster):
+    create_native_vm(shared_cluster, "counter", "counter", 1)
+    console = shared_cluster.spawn("vm", "console", "counter")
+    lines = [console.stdout.readline()]
+    move_vms(shared_cluster, ["counter"], 10)
+    last_line = read_console(shared_cluster, "counter").splitlines()[-2] + "\n"
+    while lines[-1] not in (last_line, ""):
+        lines.append(console.stdout.readline())
+    assert lines == [f"line {index}\n" for index in range(len(lines))]
+
+
+def test_exit_ends_the_console_and_the_state_survives_a_move(shared_cluster):
+    create_native_vm(shared_cluster, "counter", "counter", 0, 2)
+    result = shared_cluster.run("vm", "console", "counter")
+    assert (result.stdout, result.stderr) == ("line 0\nline 1\n", "counter exited with status 0\n")
+    move_vms(shared_cluster, ["counter"], 1)
+    vm, = shared_cluster.run_json("vm", "list")
+    assert (vm["state"], vm["exit_status"], vm["host"]) == ("exited", 0, "r0h1")
+    assert read_console(shared_cluster, "counter") == result.stdout
+
+
+def test_console_reports_overwritten_output(shared_cluster):
+    create_native_vm(shared_cluster, "counter", "counter", 0, 40000)
+    wait_for_end(shared_cluster, "counter")
+    result = shared_cluster.run("vm", "console", "counter")
+    skipped_bytes = int(re.search(r"(\d+) bytes of output were overwritten", result.stderr)[1])
+    assert result.stdout == "".join(f"line {index}\n" for index in range(40000))[skipped_bytes:]
+
+
+@pytest.mark.parametrize("size_mib", [0, 1])
+def test_registers_memory_and_clock_survive_moves(shared_cluster, size_mib):
+    create_native_vm(shared_cluster, "checker", "self-checker", size_mib)
+    move_vms(shared_cluster, ["checker"], 20)
+    wait_for_progress(shared_cluster, "checker")
+
+
+@pytest.mark.parametrize("image, round_count", [("block-verifier", 16), ("sqlite-writer", 100)])
+def test_block_device_loses_nothing_while_both_ends_move(shared_cluster, image, round_count):
+    create_native_vm(shared_cluster, "disk", "block-backend", "client", 8, memory="12MiB")
+    create_native_vm(shared_cluster, "client", image, "disk", 8, memory="12MiB")
+    wait_for_progress(shared_cluster, "client")
+    move_vms(shared_cluster, ["disk", "client"], round_count)
+    wait_for_progress(shared_cluster, "client")
+
+
+@pytest.mark.parametrize("page_stride", [1, 7919])
+def test_guest_that_outruns_the_link_is_throttled_and_moves(cluster, page_stride):
+    cluster.limit_bandwidth("r0h0", "32MiB/s")
+    create_native_vm(cluster, "checker", "self-checker", 8, page_stride, memory="12MiB")
+    move_vms(cluster, ["checker"], 1)
+    wait_for_progress(cluster, "checker")
+    assert cluster.read_metrics("r0h0")["cutover_throttle_steps_total"] > 0
+
+
+CRASH_REASONS = {
+    "abort": "SIGABRT",
+    "write-text": "SIGSEGV on address 0x40",
+    "forbidden-call": "forbidden system call 110",
+    "corrupt-queue": "call queue",
+    "block-signals-and-spin": "blocked the signal",
+    "block-signals-and-sleep": "blocked the signal",
+    "forge-dirty-log": "dirty page rate",
+}
+
+
+def test_misbehaving_guests_harm_no_other_and_cannot_delay_a_drain(cluster):
+    cluster.limit_bandwidth("r0h0", "32MiB/s")
+    create_native_vm(cluster, "checker", "self-checker", 0)
+    for mode in (*CRASH_REASONS, "exit", "spin", "flood-calls"):
+        create_native_vm(cluster, mode, "misbehaving", mode)
+        wait_until(lambda: read_console(cluster, mode) == "ready\n", f"{mode} has started")
+    cluster.run("drain", "r0h0")
+
+    vms = {vm["name"]: vm for vm in cluster.run_json("vm", "list")}
+    assert all(vm["host"] != "r0h0" for vm in vms.values())
+    for mode, reason in CRASH_REASONS.items():
+        assert vms[mode]["state"] == "crashed" and reason in vms[mode]["crash_reason"], vms[mode]
+    assert (vms["exit"]["state"], vms["exit"]["exit_status"]) == ("exited", 7)
+    assert vms["spin"]["state"] == vms["flood-calls"]["state"] == "running"
+    wait_for_progress(cluster, "checker")
+    wait_until(lambda: not list_runners(cluster, "r0h0"), "the drained host has no runner")
+
+
+def test_mapper_reaches_only_what_was_granted(shared_cluster):
+    create_native_vm(shared_cluster, "granter", "grant-limits", "granter", "mapper")
+    create_native_vm(shared_cluster, "mapper", "grant-limits", "mapper", "granter")
+    result = shared_cluster.run("vm", "console", "mapper", expected_status=1)
+    assert result.stdout == "every other access was refused\n"
+    assert "kept the page" in result.stderr
+    assert shared_cluster.get_vm("granter")["state"] == "running"
+
+
+def test_no_runner_outlives_its_vm_or_its_daemon(cluster):
+    for name in ("first", "second"):
+        create_native_vm(cluster, name, "misbehaving", "block-signals-and-sleep")
+        wait_until(lambda: read_console(cluster, name), f"{name} has started")
+    assert len(list_runners(cluster, "r0h0")) == 2
+    cluster.run("vm", "destroy", "first")
+    wait_until(lambda: len(list_runners(cluster, "r0h0")) == 1, "one runner is left")
+    runner, = list_runners(cluster, "r0h0")
+    cluster.send_signal("r0h0", signal.SIGKILL)
+    wait_until(lambda: not is_running(runner), "the runner has exited")
+
+
+def test_bad_images_are_refused_with_the_cause(shared_cluster, tmp_path):
+    image = (GUEST_DIRECTORY / "counter").read_bytes()
+    cases = {"is not an ELF file": b"#!/bin/sh\n", "is empty": b"", "is truncated": image[:100000],
+             "is not linked with the SDK": image.replace(b"Cutover\0", b"Unknown\0"),
+             "is dynamically linked": Path(CUTOVER).read_bytes()}
+    for message, contents in cases.items():
+        (tmp_path / "image").write_bytes(contents)
+        result = create_native_vm(shared_cluster, "bad", tmp_path / "image", expected_status=2)
+        assert message in result.stderr
+    result = create_native_vm(shared_cluster, "bad", "counter", memory="1MiB", expected_status=2)
+    assert "needs 3" in result.stderr
+    assert shared_cluster.run_json("vm", "list") == []
