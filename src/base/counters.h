@@ -5,63 +5,79 @@
 #include <cstdint>
 #include <string_view>
 
-// X(enumerator, name)
-#define CUTOVER_FOR_EACH_COUNTER(X)                       \
-  X(kPacketsSent, "packets_sent")                         \
-  X(kPacketsReceived, "packets_received")                 \
-  X(kMalformedPackets, "malformed_packets")               \
-  X(kOperationsApplied, "operations_applied")             \
-  X(kDuplicateOperations, "duplicate_operations")         \
-  X(kSequenceGaps, "sequence_gaps")                       \
-  X(kFramesReordered, "frames_reordered")                 \
-  X(kRetransmissions, "retransmissions")                  \
-  X(kLinkOutages, "link_outages")                         \
-  X(kCongestionEvents, "congestion_events")               \
-  X(kFencedFrames, "fenced_frames")                       \
-  X(kRedirects, "redirects")                              \
-  X(kRouteLookups, "route_lookups")                       \
-  X(kSendLogFull, "send_log_full")                        \
-  X(kPeersLost, "peers_lost")                             \
-  X(kDirectAccesses, "direct_accesses")                   \
-  X(kFramesLogged, "frames_logged")                       \
-  X(kFramesAppliedByBoth, "frames_applied_by_both")       \
-  X(kFrameLogFull, "frame_log_full")                      \
-  X(kRepeatedMarkers, "repeated_markers")                 \
-  X(kRepeatedGuestCalls, "repeated_guest_calls")          \
-  X(kPrepareVetoes, "prepare_vetoes")                     \
-  X(kPrepareTimeouts, "prepare_timeouts")                 \
-  X(kThrottleSteps, "throttle_steps")                     \
-  X(kPausesBeforeSeal, "pauses_before_seal")              \
-  X(kInlineRounds, "inline_rounds")                       \
-  X(kPauseTimeouts, "pause_timeouts")                     \
-  X(kUnchangedMappedPages, "unchanged_mapped_pages")      \
-  X(kHandoffTimeouts, "handoff_timeouts")                 \
-  X(kAbortsByReject, "aborts_by_reject")                  \
-  X(kAbortsByDirectory, "aborts_by_directory")            \
-  X(kAbortsLostToCommit, "aborts_lost_to_commit")         \
-  X(kCommitsByDirectory, "commits_by_directory")          \
-  X(kGatesOpenedByDirectory, "gates_opened_by_directory") \
-  X(kCopiesFreedByDirectory, "copies_freed_by_directory") \
-  X(kReclaims, "reclaims")                                \
-  X(kReservationsExpired, "reservations_expired")         \
-  X(kTombstonesForgotten, "tombstones_forgotten")         \
-  X(kStreamsForgotten, "streams_forgotten")               \
-  X(kOrphanedAttempts, "orphaned_attempts")
+// X(enumerator, name, help)
+#define CUTOVER_FOR_EACH_COUNTER(X)                                                                \
+  X(kPacketsSent, "packets_sent", "Channel packets sent to other hosts.")                          \
+  X(kPacketsReceived, "packets_received", "Channel packets received from other hosts.")            \
+  X(kMalformedPackets, "malformed_packets", "Packets dropped because they could not be decoded.")  \
+  X(kOperationsApplied, "operations_applied", "Operations of peers applied to VMs on this host.")  \
+  X(kDuplicateOperations, "duplicate_operations",                                                  \
+    "Operations ignored because they had been applied.")                                           \
+  X(kSequenceGaps, "sequence_gaps", "Times that a frame arrived before an earlier one.")           \
+  X(kFramesReordered, "frames_reordered", "Frames applied after waiting for an earlier one.")      \
+  X(kRetransmissions, "retransmissions", "Timeouts after which a stream sent operations again.")   \
+  X(kLinkOutages, "link_outages", "Times that a link to another host fell silent.")                \
+  X(kCongestionEvents, "congestion_events", "Reductions of a link's congestion window.")           \
+  X(kFencedFrames, "fenced_frames", "Frames dropped because their sender's epoch was stale.")      \
+  X(kRedirects, "redirects", "Routes sent to hosts that asked or used a stale one.")               \
+  X(kRouteLookups, "route_lookups", "Routes read from the directory.")                             \
+  X(kSendLogFull, "send_log_full", "Times that a full send log blocked a guest.")                  \
+  X(kPeersLost, "peers_lost", "Streams ended because the peer was lost or destroyed.")             \
+  X(kDirectAccesses, "direct_accesses", "Grant accesses applied directly to a VM on this host.")   \
+  X(kFramesLogged, "frames_logged", "Frames stored for a VM that had not yet arrived.")            \
+  X(kFramesAppliedByBoth, "frames_applied_by_both", "Frames applied by both sides of a handoff.")  \
+  X(kFrameLogFull, "frame_log_full", "Frames for an arriving VM dropped for lack of space.")       \
+  X(kRepeatedMarkers, "repeated_markers",                                                          \
+    "Rounds of markers repeated for peers that had not replied.")                                  \
+  X(kRepeatedGuestCalls, "repeated_guest_calls",                                                   \
+    "Repeated guest API calls that were not run again.")                                           \
+  X(kPrepareVetoes, "prepare_vetoes",                                                              \
+    "Attempts aborted as a peer could not reach the destination.")                                 \
+  X(kPrepareTimeouts, "prepare_timeouts",                                                          \
+    "Attempts that went on without a reply from every peer.")                                      \
+  X(kThrottleSteps, "throttle_steps", "Reductions of a guest's dirty rate limit.")                 \
+  X(kPausesBeforeSeal, "pauses_before_seal", "Pre-copy rounds sent while the guest was paused.")   \
+  X(kInlineRounds, "inline_rounds", "Pre-copy rounds sent over the channel transport.")            \
+  X(kPauseTimeouts, "pause_timeouts", "Pauses ended because their round took too long.")           \
+  X(kUnchangedMappedPages, "unchanged_mapped_pages",                                               \
+    "Directly mapped pages not sent again at the cut.")                                            \
+  X(kHandoffTimeouts, "handoff_timeouts", "Handoffs that asked the directory for a decision.")     \
+  X(kAbortsByReject, "aborts_by_reject", "Handoffs aborted by the destination's refusal.")         \
+  X(kAbortsByDirectory, "aborts_by_directory", "Handoffs aborted through the directory.")          \
+  X(kAbortsLostToCommit, "aborts_lost_to_commit", "Aborts that lost to the destination's commit.") \
+  X(kCommitsByDirectory, "commits_by_directory", "Handoffs committed through the directory.")      \
+  X(kGatesOpenedByDirectory, "gates_opened_by_directory",                                          \
+    "Gates opened without the source's confirmation.")                                             \
+  X(kCopiesFreedByDirectory, "copies_freed_by_directory",                                          \
+    "Sealed copies freed without the destination's reply.")                                        \
+  X(kReclaims, "reclaims", "VMs resumed here after their destination was fenced.")                 \
+  X(kReservationsExpired, "reservations_expired",                                                  \
+    "Reservations freed because their source was silent.")                                         \
+  X(kTombstonesForgotten, "tombstones_forgotten",                                                  \
+    "Results of incoming attempts dropped to bound memory.")                                       \
+  X(kStreamsForgotten, "streams_forgotten", "Streams to lost or destroyed VMs freed.")             \
+  X(kOrphanedAttempts, "orphaned_attempts", "Attempts ended here because their source was fenced.")
 
 namespace cutover {
 
 // Events that a host counts. The daemon exports them as metrics, and the simulator reports them
 // to show which rare branches its seeds reach.
 enum class Counter : uint8_t {
-#define CUTOVER_COUNTER_ENUMERATOR(enumerator, name) enumerator,
+#define CUTOVER_COUNTER_ENUMERATOR(enumerator, name, help) enumerator,
   CUTOVER_FOR_EACH_COUNTER(CUTOVER_COUNTER_ENUMERATOR)
 #undef CUTOVER_COUNTER_ENUMERATOR
 };
 
 inline constexpr std::array kCounterNames = {
-#define CUTOVER_COUNTER_NAME(enumerator, name) std::string_view(name),
+#define CUTOVER_COUNTER_NAME(enumerator, name, help) std::string_view(name),
     CUTOVER_FOR_EACH_COUNTER(CUTOVER_COUNTER_NAME)
 #undef CUTOVER_COUNTER_NAME
+};
+
+inline constexpr std::array kCounterHelpTexts = {
+#define CUTOVER_COUNTER_HELP(enumerator, name, help) std::string_view(help),
+    CUTOVER_FOR_EACH_COUNTER(CUTOVER_COUNTER_HELP)
+#undef CUTOVER_COUNTER_HELP
 };
 
 struct Counters {

@@ -76,7 +76,7 @@ Families CollectHost(const DaemonContext& context) {
   AddGauge(families, "links", "Hosts that this one has a link to.", context.host.GetLinkCount());
   CollectVms(context, families);
   for (size_t index = 0; index < kCounterNames.size(); ++index) {
-    AddCounter(families, kCounterNames.at(index), "Protocol events of this kind.",
+    AddCounter(families, kCounterNames.at(index), std::string(kCounterHelpTexts.at(index)),
                context.host.GetCounters().values.at(index));
   }
   return families;
