@@ -18,17 +18,13 @@ if(CUTOVER_HAS_NATIVE_GUESTS)
   add_subdirectory(sdk)
 endif()
 
-# A component depends only on those before it.
-foreach(component
-    base hypervisor directory channel vm migration drain host transport native_guest rpc etcd daemon
-    client cluster report scenario workload verify runner bench simulator swarm fuzz cli apps)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${component}/CMakeLists.txt)
-    add_subdirectory(src/${component})
-  endif()
-endforeach()
+add_subdirectory(src)
+add_subdirectory(benchmarks)
 
 option(CUTOVER_LTO "Optimize the data path at link time. OFF makes links several times faster." ON)
 if(CUTOVER_LTO AND NOT CUTOVER_SANITIZERS)
-  cutover_optimize_at_link_time(base hypervisor channel vm host transport workload)
+  cutover_optimize_at_link_time(base hypervisor channel vm host workload
+                                system event_loop memory socket tls session
+                                tcp datagram page_transport transport)
 endif()
 include(cmake/install.cmake)

@@ -46,10 +46,10 @@ class Row:
     min_core_count: int = 4
 
 
-def build_benchmark(component: str, target: str) -> Path:
+def build_benchmark(target: str) -> Path:
     subprocess.run(["cmake", "--build", BUILD_DIRECTORY, "--target", target],
                    stdout=subprocess.DEVNULL, check=True)
-    return BUILD_DIRECTORY / "src" / component / target
+    return BUILD_DIRECTORY / "benchmarks" / target
 
 
 def prefix_keys(prefix: str, figures: Figures) -> Figures:
@@ -57,7 +57,7 @@ def prefix_keys(prefix: str, figures: Figures) -> Figures:
 
 
 def measure_stall_floor() -> Figures:
-    return flatten_numbers(run_json_command([build_benchmark("bench", "stall_floor_benchmark")]))
+    return flatten_numbers(run_json_command([build_benchmark("stall_floor_benchmark")]))
 
 
 def measure_quarter_rack() -> Figures:
@@ -110,13 +110,13 @@ def measure_against_qemu(uses_tls: bool) -> Figures:
 
 
 def measure_host_pair() -> Figures:
-    figures = flatten_numbers(run_json_command([build_benchmark("daemon", "channel_benchmark")]))
+    figures = flatten_numbers(run_json_command([build_benchmark("channel_benchmark")]))
     return figures | {"millions_per_core_second": figures["notifications_per_core_second"] / 1e6}
 
 
 def measure_roofline(command: str) -> Figures:
     return flatten_numbers(
-        run_json_command([build_benchmark("transport", "roofline_benchmark"), command]))
+        run_json_command([build_benchmark("roofline_benchmark"), command]))
 
 
 def measure_scaling() -> Figures:
@@ -160,7 +160,7 @@ def measure_idle_host() -> Figures:
 
 
 def measure_api() -> Figures:
-    program = build_benchmark("client", "api_benchmark")
+    program = build_benchmark("api_benchmark")
     with start_cluster() as (directory, figures):
         output = subprocess.check_output(
             [program, directory, str(API_VM_COUNT), str(API_CLIENT_COUNT)], text=True)

@@ -31,7 +31,8 @@ TEST_TIMEOUT_SECONDS = 1200
 COMMAND_TIMEOUT_SECONDS = 2400
 BUILD_TIMEOUT_SECONDS = 4 * 3600
 # Debian's gRPC is not instrumented and gives false reports, so these must not link it.
-TSAN_TESTS = ("transport", "host_threads")
+TSAN_TESTS = ("system", "event_loop", "memory", "socket", "tls", "datagram", "page_transport",
+              "transport", "host_threads")
 PRESET_TARGETS = {"release": ["all"], "asan": ["all"], "fuzz": ["fuzzers"],
                   "tsan": [f"{name}_test" for name in TSAN_TESTS]}
 # The cores that each of the test suites that run side by side may count on.
@@ -182,7 +183,8 @@ class Checks:
             "--parallel", str(job_count), "--timeout", str(TEST_TIMEOUT_SECONDS), *arguments])
 
     def check_style(self) -> None:
-        sources = find_files("*.cc", "src", "tests") + find_files("*.h", "src", "tests")
+        sources = [path for pattern in ("*.cc", "*.h")
+                   for path in find_files(pattern, "benchmarks", "src", "tests")]
         self.run_commands("clang-format", ["clang-format-19", "--dry-run", "--Werror", *sources])
         self.run_commands("type-names", [sys.executable, "tools/check_type_names.py"])
         self.run_commands("flake8", [sys.executable, "-m", "flake8"])

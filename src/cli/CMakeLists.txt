@@ -1,5 +1,3 @@
-find_package(CLI11 REQUIRED)
-
 cutover_add_component(cli
   DEPENDS CLI11::CLI11
           nlohmann_json::nlohmann_json
@@ -11,3 +9,5 @@ cutover_add_component(cli
           cutover_swarm
 )
 target_compile_definitions(cutover_cli PRIVATE CUTOVER_VERSION="${PROJECT_VERSION}")
+
+cutover_add_program(cutover cutover_main.cc cutover_cli)

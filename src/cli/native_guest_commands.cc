@@ -12,7 +12,7 @@
 #include "cli/output.h"
 #include "client/console_reader.h"
 #include "native_guest/image_loader.h"
-#include "transport/system_error.h"
+#include "system/system_error.h"
 
 namespace cutover {
 namespace {

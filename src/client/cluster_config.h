@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "transport/credentials.h"
+#include "tls/credentials.h"
 
 namespace cutover {
 

@@ -11,7 +11,7 @@
 
 #include "base/allowed_cores.h"
 #include "directory/names.h"
-#include "transport/port_probe.h"
+#include "socket/port_probe.h"
 
 namespace cutover {
 namespace {

@@ -15,13 +15,11 @@ target_compile_definitions(cutover_daemon PRIVATE CUTOVER_VERSION="${PROJECT_VER
 target_compile_definitions(daemon_test PRIVATE CUTOVER_GUEST_DIRECTORY="${PROJECT_BINARY_DIR}/guests")
 add_dependencies(daemon_test guests)
 
-add_executable(channel_benchmark channel_benchmark.cc)
-target_link_libraries(channel_benchmark PRIVATE cutover_daemon)
+cutover_add_program(cutoverd cutoverd_main.cc cutover_daemon)
 
 # daemon_test runs this test too, but links gRPC, which ThreadSanitizer cannot check.
 if(CUTOVER_SANITIZERS STREQUAL "thread")
-  add_executable(host_threads_test host_threads_test.cc host_loop.cc loop_core.cc
-                 ../transport/sanitizer_options_test.cc)
-  target_link_libraries(host_threads_test PRIVATE cutover_host cutover_native_guest GTest::gmock_main)
+  add_executable(host_threads_test host_threads_test.cc host_loop.cc loop_core.cc)
+  target_link_libraries(host_threads_test PRIVATE cutover_host cutover_native_guest cutover_test_main)
   add_test(NAME host_threads COMMAND host_threads_test)
 endif()

@@ -7,7 +7,7 @@
 #include "daemon/guest_service.h"
 #include "daemon/local_service.h"
 #include "drain/drain_client.h"
-#include "transport/loop_thread.h"
+#include "event_loop/loop_thread.h"
 
 namespace cutover {
 

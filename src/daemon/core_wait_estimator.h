@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "transport/scheduler_times.h"
+#include "system/scheduler_times.h"
 
 namespace cutover {
 

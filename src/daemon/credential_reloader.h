@@ -1,7 +1,7 @@
 #pragma once
 
-#include "transport/credentials.h"
-#include "transport/loop_thread.h"
+#include "event_loop/loop_thread.h"
+#include "tls/credentials.h"
 
 namespace cutover {
 

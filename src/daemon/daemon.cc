@@ -18,11 +18,11 @@
 #include "daemon/startup_checks.h"
 #include "daemon/wall_clock.h"
 #include "directory/liveness_challenge.h"
+#include "event_loop/delay_queue.h"
+#include "memory/mapped_memory.h"
+#include "memory/memory_reserve.h"
 #include "native_guest/linux_platform.h"
 #include "rpc/enum_names.h"
-#include "transport/delay_queue.h"
-#include "transport/mapped_memory.h"
-#include "transport/memory_reserve.h"
 
 namespace cutover {
 namespace {

@@ -6,9 +6,9 @@
 #include <memory>
 
 #include "daemon/daemon_config.h"
+#include "event_loop/event_loop.h"
 #include "host/host.h"
-#include "transport/event_loop.h"
-#include "transport/link_faults.h"
+#include "session/link_faults.h"
 
 namespace cutover {
 

@@ -10,9 +10,9 @@
 #include "base/toml_reader.h"
 #include "base/units.h"
 #include "directory/names.h"
+#include "memory/memory_reserve.h"
 #include "rpc/address.h"
-#include "transport/core_set.h"
-#include "transport/memory_reserve.h"
+#include "system/core_set.h"
 
 namespace cutover {
 namespace {

@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "memory/memory_limits.h"
 #include "migration/migration_options.h"
-#include "transport/memory_limits.h"
 #include "transport/transport.h"
 
 namespace cutover {

@@ -2,8 +2,8 @@
 
 #include "directory/host_session.h"
 #include "drain/drain_agent.h"
+#include "event_loop/event_loop.h"
 #include "host/host.h"
-#include "transport/event_loop.h"
 
 namespace cutover {
 

@@ -5,7 +5,7 @@
 #include <system_error>
 #include <thread>
 
-#include "transport/memory_limits.h"
+#include "memory/memory_limits.h"
 
 namespace cutover {
 

@@ -6,7 +6,7 @@
 #include <functional>
 #include <mutex>
 
-#include "transport/core_set.h"
+#include "system/core_set.h"
 
 namespace cutover {
 

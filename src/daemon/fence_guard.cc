@@ -10,8 +10,8 @@
 #include "etcd/process_identity.h"
 #include "grpc/health/v1/health.pb.h"
 #include "rpc/rpc_client.h"
-#include "transport/port_probe.h"
-#include "transport/socket_address.h"
+#include "socket/port_probe.h"
+#include "socket/socket_address.h"
 
 namespace cutover {
 namespace {

@@ -3,7 +3,7 @@
 #include <absl/status/status.h>
 
 #include "etcd/blocking_directory.h"
-#include "transport/credentials.h"
+#include "tls/credentials.h"
 
 namespace cutover {
 

@@ -5,8 +5,8 @@
 #include "daemon/acknowledgment_poll.h"
 #include "daemon/batch_policy.h"
 #include "daemon/core_wait_estimator.h"
-#include "transport/scheduler_times.h"
-#include "transport/thread_priority.h"
+#include "system/scheduler_times.h"
+#include "system/thread_priority.h"
 
 namespace cutover {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "daemon/loop_core.h"
+#include "event_loop/event_loop.h"
 #include "host/host.h"
-#include "transport/event_loop.h"
 
 namespace cutover {
 

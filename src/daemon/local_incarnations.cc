@@ -11,7 +11,7 @@
 #include <set>
 
 #include "base/ids.h"
-#include "transport/system_error.h"
+#include "system/system_error.h"
 
 namespace cutover {
 

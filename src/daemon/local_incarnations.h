@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "transport/file_descriptor.h"
+#include "system/file_descriptor.h"
 
 namespace cutover {
 

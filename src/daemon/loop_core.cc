@@ -7,7 +7,7 @@
 #include <array>
 #include <utility>
 
-#include "transport/interrupt_counts.h"
+#include "system/interrupt_counts.h"
 
 namespace cutover {
 namespace {

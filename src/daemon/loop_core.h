@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "transport/core_set.h"
-#include "transport/event_loop.h"
-#include "transport/file_descriptor.h"
+#include "event_loop/event_loop.h"
+#include "system/core_set.h"
+#include "system/file_descriptor.h"
 
 namespace cutover {
 

@@ -7,7 +7,7 @@
 #include <future>
 #include <optional>
 
-#include "transport/loop_thread.h"
+#include "event_loop/loop_thread.h"
 
 namespace cutover {
 namespace {

@@ -9,7 +9,7 @@
 #include "daemon/wall_clock.h"
 #include "directory/registration_guard.h"
 #include "etcd/process_identity.h"
-#include "transport/socket_address.h"
+#include "socket/socket_address.h"
 
 namespace cutover {
 namespace {

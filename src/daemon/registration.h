@@ -9,7 +9,7 @@
 #include "daemon/local_incarnations.h"
 #include "directory/host_session.h"
 #include "etcd/etcd_client.h"
-#include "transport/event_loop.h"
+#include "event_loop/event_loop.h"
 
 namespace cutover {
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <string_view>
 
-#include "transport/event_loop.h"
+#include "event_loop/event_loop.h"
 
 namespace cutover {
 

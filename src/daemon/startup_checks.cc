@@ -7,9 +7,9 @@
 #include "base/host_port.h"
 #include "base/units.h"
 #include "directory/schema.h"
-#include "transport/openssl_support.h"
-#include "transport/port_probe.h"
-#include "transport/socket_address.h"
+#include "socket/port_probe.h"
+#include "socket/socket_address.h"
+#include "tls/openssl_support.h"
 
 namespace cutover {
 namespace {

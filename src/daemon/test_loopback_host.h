@@ -12,8 +12,8 @@
 #include "daemon/host_loop.h"
 #include "directory/host_session.h"
 #include "directory/memory_store.h"
+#include "memory/mapped_memory.h"
 #include "native_guest/linux_platform.h"
-#include "transport/mapped_memory.h"
 #include "transport/test_hosts.h"
 
 namespace cutover {

@@ -1,5 +1,0 @@
-cutover_add_component(bench DEPENDS cutover_bench_proto cutover_cluster cutover_daemon cutover_runner absl::time)
-
-add_executable(stall_floor_benchmark stall_floor_benchmark.cc)
-target_link_libraries(stall_floor_benchmark
-  PRIVATE cutover_report cutover_transport nlohmann_json::nlohmann_json)

@@ -1,0 +1,1 @@
+cutover_add_component(drain DEPENDS cutover_migration cutover_api_proto cutover_drain_proto)

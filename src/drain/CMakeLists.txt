@@ -1,4 +1,0 @@
-cutover_add_component(drain DEPENDS cutover_migration cutover_api_proto cutover_drain_proto)
-
-add_executable(placement_benchmark placement_benchmark.cc)
-target_link_libraries(placement_benchmark PRIVATE cutover_drain)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "datagram/datagram.h"
+#include "datagram/datagram_io.h"
+#include "datagram/datagram_writer.h"
+#include "event_loop/delay_queue.h"
+#include "event_loop/event_loop.h"
+#include "session/local_host.h"
+#include "socket/socket_address.h"
+
+namespace cutover {
+
+struct ReceivedDatagram {
+  DatagramPeer from;
+  DatagramHeader header;
+  ByteSpan payload;
+};
+
+// A UDP socket that sends and receives in batches, and applies the injected link faults. It belongs
+// to the thread of its loop.
+class DatagramSocket {
+ public:
+  using Receiver = std::function<void(std::span<const ReceivedDatagram>)>;
+
+  // `io` works on `socket`, which must outlive this object. What `receiver` queues is transmitted
+  // by the writer's next Flush.
+  DatagramSocket(EventLoop& loop, int socket, std::unique_ptr<DatagramIo> io,
+                 const LocalHost& local, FdWatch::Priority priority, Receiver receiver);
+
+  DatagramWriter& GetWriter() { return writer_; }
+
+ private:
+  bool ApplyInboundFault(const ReceivedDatagram& datagram);
+  void Deliver(std::span<const DatagramIo::Message> messages);
+
+  std::unique_ptr<DatagramIo> io_;
+  const LocalHost& local_;
+  Receiver receiver_;
+  FdWatch watch_;
+  DelayQueue delay_queue_;
+  DatagramWriter writer_;
+  std::vector<ReceivedDatagram> received_;
+};
+
+// The largest UDP payload that reaches `address` without IP fragmentation.
+size_t GetMaxDatagramBytes(const SocketAddress& address, size_t max_mtu);
+
+}  // namespace cutover

@@ -1,0 +1,66 @@
+#include "datagram/datagram_writer.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+namespace cutover {
+
+DatagramWriter::DatagramWriter(TimerQueue& timers, int socket, DatagramBatch::SendFunction send,
+                               const LocalHost& local)
+    : socket_(socket),
+      send_(std::move(send)),
+      local_(local),
+      delay_queue_(timers),
+      loss_random_(CombineSeeds(static_cast<uint64_t>(local.GetSelf().id), socket)) {}
+
+void DatagramWriter::Queue(const DatagramPeer& to, DatagramHeader header, ByteSpan payload) {
+  header.sender = local_.GetSelf().id;
+  if (ApplyFault(to, header, payload)) return;
+  if (batch_.IsFull()) batch_.Send(send_);
+  batch_.Add(to.address, header, payload);
+}
+
+void DatagramWriter::QueueFragments(const DatagramPeer& to, DatagramHeader header, ByteSpan payload,
+                                    size_t max_datagram_bytes, ByteSpan prefix) {
+  const size_t capacity = max_datagram_bytes - sizeof(header) - prefix.size();
+  header.fragment_count =
+      static_cast<uint8_t>(std::max<size_t>((payload.size() + capacity - 1) / capacity, 1));
+  for (; header.fragment_index < header.fragment_count; ++header.fragment_index) {
+    const ByteSpan fragment = payload.first(std::min(payload.size(), capacity));
+    payload = payload.subspan(fragment.size());
+    if (prefix.empty()) {
+      Queue(to, header, fragment);
+    } else {
+      Queue(to, header, AsBytes(std::string(AsText(prefix)).append(AsText(fragment))));
+    }
+  }
+}
+
+void DatagramWriter::RequestWake(const DatagramPeer& peer) {
+  if (peers_to_wake_.empty() || peers_to_wake_.back().id != peer.id) peers_to_wake_.push_back(peer);
+}
+
+void DatagramWriter::Flush() {
+  for (const DatagramPeer& peer : peers_to_wake_) {
+    Queue(peer, {.socket = SocketIndex::kWake, .type = DatagramType::kWake}, {});
+  }
+  peers_to_wake_.clear();
+  if (!batch_.IsEmpty()) batch_.Send(send_);
+}
+
+// Returns true if the datagram was dropped or delayed.
+bool DatagramWriter::ApplyFault(const DatagramPeer& to, const DatagramHeader& header,
+                                ByteSpan payload) {
+  const LinkFault fault = local_.GetFault(to.id);
+  if (fault.drop_outbound || loss_random_.DrawBool(fault.loss_probability)) return true;
+  if (fault.outbound_delay == Duration::zero()) return false;
+  std::string datagram(AsText(GetRecordBytes(header)));
+  datagram += AsText(payload);
+  delay_queue_.Schedule(fault.outbound_delay, [this, to, bytes = std::move(datagram)] {
+    sendto(socket_, bytes.data(), bytes.size(), 0, to.address.Get(), to.address.GetSize());
+  });
+  return true;
+}
+
+}  // namespace cutover

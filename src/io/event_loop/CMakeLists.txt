@@ -1,0 +1,1 @@
+cutover_add_component(event_loop DEPENDS cutover_system)

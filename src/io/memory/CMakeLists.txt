@@ -1,0 +1,1 @@
+cutover_add_component(memory DEPENDS cutover_event_loop cutover_hypervisor TEST_DEPENDS cutover_tls)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "directory/request_handle.h"
+#include "event_loop/loop_thread.h"
+#include "hypervisor/guest_memory.h"
+
+namespace cutover {
+
+class GrantWindow;
+
+// Looks up a VM's name in the directory. NotFound if no VM has it.
+using NameResolver = std::function<RequestHandle(
+    const std::string& name, std::function<void(const absl::StatusOr<VmId>&)> done)>;
+
+// What the native guests of one host share. It outlives them.
+struct NativeContext {
+  EventLoop& loop;
+  NameResolver resolve_name;
+  std::set<GrantWindow*> windows;
+  std::shared_ptr<LoopThread> reclaim_thread =
+      std::make_shared<LoopThread>("runner-reclaim", ThreadPriority::kBackground);
+  // Makes the system calls that wait for a runner. It is the parent of each, and gives them its
+  // cores.
+  LoopThread runner_thread{"runners", ThreadPriority::kNormal};
+};
+
+}  // namespace cutover

@@ -1,0 +1,178 @@
+#include "native_guest/native_hypervisor.h"
+
+#include <sys/eventfd.h>
+
+#include "native_guest/call_executor.h"
+#include "native_guest/dirty_tracker.h"
+#include "native_guest/image_loader.h"
+#include "system/system_error.h"
+#include "vm/in_loop_hypervisor.h"
+
+namespace cutover {
+namespace {
+
+abi_control& InitializeControl(const SharedMemory& memory, const v1::VmSpec& spec) {
+  auto& control = *reinterpret_cast<abi_control*>(memory.GetData());
+  control.memory_bytes = spec.memory_bytes();
+  control.text_address = spec.native().text_address();
+  control.text_bytes = spec.native().text_bytes();
+  control.system_call_entry = spec.native().system_call_entry();
+  control.daemon_pid = getpid();
+  return control;
+}
+
+class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
+ public:
+  NativeHypervisor(NativeContext& context, const HypervisorContext& vm,
+                   std::shared_ptr<SharedMemory> control, FileDescriptor doorbell)
+      : vm_(vm),
+        control_(InitializeControl(*control, vm.spec)),
+        vcpu_(context, std::static_pointer_cast<SharedMemory>(vm.domain.GetMemory().GetMemory()),
+              std::move(control), std::move(doorbell), *this),
+        queues_(control_.calls, control_.events),
+        tracker_(control_, vcpu_, vm.domain.GetMemory()),
+        window_(context, control_, vcpu_, vm.domain),
+        executor_(context, queues_, window_, vm.domain, vm.owner) {
+    vcpu_.SetRegisters(CreateBootRegisters(vm.spec.native()));
+  }
+
+  bool IsStarting() const override { return vcpu_.IsStarting(); }
+
+  // A process would run on while its daemon is stopped, and a gated copy may be reclaimed by its
+  // source. So the guest starts only past the gate.
+  void Run() override {
+    if (!vm_.domain.GetEndpoint().IsOpen()) return;
+    StoreShared(control_.clock_offset_ns,
+                vm_.clock.ToGuestTime(TimePoint()).time_since_epoch().count());
+    StoreShared(control_.clock_generation, vm_.domain.GetEndpoint().GetEpoch());
+    vcpu_.Run();
+  }
+
+  bool Pause() override {
+    const bool is_stopped = vcpu_.Pause();
+    tracker_.ReleaseWaitingFault();
+    return is_stopped;
+  }
+
+  void Halt() override { vcpu_.Halt(); }
+
+  void DeliverCompletions(std::span<const Completion> completions, TimePoint /*now*/) override {
+    if (vcpu_.GetExit()) return;
+    for (const Completion& completion : completions) executor_.PushCompletion(completion);
+  }
+
+  TimePoint RunSlice(TimePoint now) override {
+    // A call that is queued after this store rings the doorbell.
+    StoreShared(control_.is_daemon_waiting, 1);
+    bool has_published = PublishEvents();
+    TimePoint deadline = tracker_.UpdateThrottle(now);
+    // A guest that takes no events gets no more, so its backlog is bounded.
+    if (!queues_.HasEventBacklog()) {
+      PushPendingPorts();
+      deadline = std::min(deadline, ExecuteCalls(now));
+      has_published |= PublishEvents();
+    }
+    if (has_published && TakeShared(control_.is_guest_waiting) != 0) {
+      WakeFutex(control_.is_guest_waiting);
+    }
+    return deadline;
+  }
+
+  void FenceMappings() override { window_.FenceMappings(); }
+  void ProtectPages(std::span<const PageIndex> pages) override { tracker_.ProtectPages(pages); }
+  void CollectDirtyPages() override { tracker_.CollectDirtyPages(); }
+
+  void Export(wire::VmState& state) const override {
+    AppendRecord(*state.mutable_vcpu(), vcpu_.GetRegisters());
+    queues_.Export(*state.mutable_native());
+    if (vcpu_.GetExit()) *state.mutable_native()->mutable_exit() = *vcpu_.GetExit();
+  }
+
+  bool Import(const wire::VmState& state, TimePoint now) override {
+    abi_registers registers{};
+    if (vcpu_.GetExit() || !ByteReader(AsBytes(state.vcpu())).Read(registers) ||
+        !queues_.Import(state.native())) {
+      return false;
+    }
+    vcpu_.SetRegisters(registers);
+    vm_.clock.Import(state, kNever, now);
+    if (state.native().has_exit()) vcpu_.End(state.native().exit());
+    return true;
+  }
+
+  std::optional<v1::GuestExit> GetExit() const override { return vcpu_.GetExit(); }
+
+ private:
+  void OnProcessStarted() override { window_.OnProcessStarted(); }
+  void OnDoorbell() override { vm_.owner.Wake(); }
+  void OnPaused() override { vm_.owner.OnVcpuStopped(); }
+
+  bool PublishEvents() {
+    bool has_published = queues_.Publish();
+    if (queues_.HasEventBacklog()) {
+      StoreShared(control_.has_event_backlog, 1);
+      // The guest may have made room before it saw the flag.
+      has_published |= queues_.Publish();
+    } else {
+      TakeShared(control_.has_event_backlog);
+    }
+    return has_published;
+  }
+
+  void PushPendingPorts() {
+    if (!vm_.domain.GetPorts().HasInterrupt() || vcpu_.GetExit()) return;
+    vm_.domain.GetPorts().TakePending(pending_ports_);
+    for (const PortNumber port : pending_ports_) {
+      queues_.PushEvent({.target = port, .kind = ABI_PENDING});
+    }
+  }
+
+  // The calls that a guest queued before a normal exit still take effect.
+  TimePoint ExecuteCalls(TimePoint now) {
+    if (vcpu_.GetExit() && !vcpu_.GetExit()->crash_reason().empty()) return kNever;
+    const absl::StatusOr<TimePoint> deadline = executor_.ExecuteCalls(now);
+    if (!deadline.ok()) vcpu_.Crash(std::string(deadline.status().message()));
+    return deadline.value_or(kNever);
+  }
+
+  HypervisorContext vm_;
+  abi_control& control_;
+  NativeVcpu vcpu_;
+  GuestQueues queues_;
+  DirtyTracker tracker_;
+  GrantWindow window_;
+  CallExecutor executor_;
+  std::vector<PortNumber> pending_ports_;
+};
+
+// Holds the memory of a guest for which the daemon has no descriptors left.
+class FailedHypervisor final : public InLoopHypervisor {
+ public:
+  FailedHypervisor(const HypervisorContext& vm, const absl::Status& error)
+      : InLoopHypervisor(vm, /*program=*/nullptr, Duration::zero()) {
+    exit_.set_crash_reason(std::string(error.message()));
+  }
+
+  bool Import(const wire::VmState& /*state*/, TimePoint /*now*/) override { return false; }
+  void Export(wire::VmState& state) const override {
+    AppendRecord(*state.mutable_vcpu(), abi_registers{});
+    *state.mutable_native()->mutable_exit() = exit_;
+  }
+  std::optional<v1::GuestExit> GetExit() const override { return exit_; }
+
+ private:
+  v1::GuestExit exit_;
+};
+
+}  // namespace
+
+std::unique_ptr<Hypervisor> CreateNativeHypervisor(NativeContext& context,
+                                                   const HypervisorContext& vm) {
+  auto control = SharedMemory::Create(sizeof(abi_control), context.reclaim_thread);
+  FileDescriptor doorbell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!doorbell.IsValid()) control = MakeSystemError("create an eventfd");
+  if (!control.ok()) return std::make_unique<FailedHypervisor>(vm, control.status());
+  return std::make_unique<NativeHypervisor>(context, vm, *std::move(control), std::move(doorbell));
+}
+
+}  // namespace cutover

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <sys/types.h>
+
+#include <csignal>
+#include <memory>
+
+#include "base/clock.h"
+#include "event_loop/loop_thread.h"
+#include "system/file_descriptor.h"
+
+namespace cutover {
+
+// A confined runner, and the kernel's handles on it. Destroying it kills the process.
+class RunnerProcess {
+ public:
+  struct Descriptors {
+    int doorbell;
+    int memory;
+    int control;
+  };
+
+  // Blocks until the runner is confined. It is killed when the calling thread exits.
+  static absl::StatusOr<std::shared_ptr<RunnerProcess>> Spawn(
+      const Descriptors& descriptors, std::shared_ptr<LoopThread> reclaim_thread);
+
+  RunnerProcess(pid_t pid, std::shared_ptr<LoopThread> reclaim_thread);
+  RunnerProcess(const RunnerProcess&) = delete;
+  RunnerProcess& operator=(const RunnerProcess&) = delete;
+  ~RunnerProcess();
+
+  // The process is not reaped before the destructor, so its id names no other.
+  void SendSignal(int number) const { kill(pid_, number); }
+
+  // Readable once the process has ended.
+  int GetExitDescriptor() const { return exit_descriptor_.Get(); }
+  siginfo_t ReadExitStatus() const;
+  Duration ReadCpuTime() const;
+  bool IsSleeping() const;
+
+  // Its seccomp notifications.
+  int GetListener() const { return listener_.Get(); }
+
+  // Each returns 0 or an error number. The addresses are the runner's.
+  // EINVAL if nothing is mapped there.
+  int RegisterPage(uint64_t address) const;
+  // On return, no core can store to the range. It must be guest memory, or registered.
+  int WriteProtect(uint64_t address, uint64_t size_bytes) const;
+
+ private:
+  absl::Status ReceiveDescriptors(int socket);
+
+  pid_t pid_;
+  FileDescriptor exit_descriptor_;
+  FileDescriptor userfault_;
+  FileDescriptor listener_;
+  std::shared_ptr<LoopThread> reclaim_thread_;
+};
+
+}  // namespace cutover

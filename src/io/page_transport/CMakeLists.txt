@@ -1,0 +1,1 @@
+cutover_add_component(page_transport DEPENDS cutover_memory cutover_migration cutover_tcp)

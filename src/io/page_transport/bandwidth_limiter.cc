@@ -1,0 +1,77 @@
+#include "page_transport/bandwidth_limiter.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+namespace cutover {
+
+void BandwidthLimiter::SetRate(uint64_t bytes_per_second, TimePoint now) {
+  mutex_.RunOrDefer([this, bytes_per_second, now] {
+    Refill(now);
+    bytes_per_second_ = static_cast<double>(bytes_per_second);
+  });
+}
+
+BandwidthLimiter::Ticket BandwidthLimiter::Reserve(uint64_t size_bytes, bool is_urgent,
+                                                   TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  Refill(now);
+  const Ticket ticket{is_urgent, (is_urgent ? urgent_ : all_).reserved_bytes};
+  all_.reserved_bytes += static_cast<double>(size_bytes);
+  if (is_urgent) urgent_.reserved_bytes += static_cast<double>(size_bytes);
+  return ticket;
+}
+
+BandwidthLimiter::Ticket BandwidthLimiter::ReserveInTurn(uint64_t size_bytes, bool is_urgent,
+                                                         uint64_t& turn_bytes, TimePoint now) {
+  Ticket ticket = Reserve(size_bytes, is_urgent, now);
+  const std::lock_guard lock(mutex_);
+  if (static_cast<double>(turn_bytes + size_bytes) <=
+      std::min(bytes_per_second_ * ToSeconds(kTurn), kMaxTurnBytes)) {
+    ticket.offset_bytes = 0;
+  } else {
+    turn_bytes = 0;
+  }
+  turn_bytes += size_bytes;
+  return ticket;
+}
+
+Duration BandwidthLimiter::GetDelay(const Ticket& ticket, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  Refill(now);
+  const double missing_bytes =
+      ticket.offset_bytes - (ticket.is_urgent ? urgent_ : all_).granted_bytes;
+  return missing_bytes > 0 ? FromSeconds(missing_bytes / bytes_per_second_) : Duration::zero();
+}
+
+std::optional<Duration> BandwidthLimiter::GetTimeUntilUnused(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  return ComputeTimeUntilUnused(now);
+}
+
+bool BandwidthLimiter::HasUnusedTime(TimePoint now) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  return lock.owns_lock() && ComputeTimeUntilUnused(now) == Duration::zero();
+}
+
+std::optional<Duration> BandwidthLimiter::ComputeTimeUntilUnused(TimePoint now) {
+  Refill(now);
+  if (bytes_per_second_ == 0) return std::nullopt;
+  const Duration unused =
+      FromSeconds((all_.granted_bytes - all_.reserved_bytes) / bytes_per_second_);
+  return std::max(kBurst / 2 - unused, Duration::zero());
+}
+
+// Threads read the clock before they take the lock, so `now` may be slightly out of order.
+void BandwidthLimiter::Refill(TimePoint now) {
+  now = std::max(now, refill_time_);
+  const double earned_bytes = bytes_per_second_ * ToSeconds(now - std::exchange(refill_time_, now));
+  for (const auto& [bucket, burst] : {std::pair(&all_, kBurst), {&urgent_, kUrgentBurst}}) {
+    const double limit = bucket->reserved_bytes + (bytes_per_second_ * ToSeconds(burst));
+    bucket->granted_bytes =
+        bytes_per_second_ == 0 ? limit : std::min(limit, bucket->granted_bytes + earned_bytes);
+  }
+}
+
+}  // namespace cutover

@@ -1,0 +1,194 @@
+#include "page_transport/page_receiver.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <optional>
+#include <utility>
+
+#include "base/check.h"
+
+namespace cutover {
+namespace {
+
+constexpr size_t kMaxUnsentReplyBytes = size_t{1} << 20;
+// Short enough that the source does not take the connection for stalled.
+constexpr Duration kMaxYieldTime = 50ms;
+
+// Plaintext is received directly into guest memory. A page fault inside that system call holds the
+// process's mmap lock while it clears a huge page, and the host loop's next mmap or brk would wait
+// for milliseconds. From Linux 6.4, a fault in user mode locks only its own mapping. The caller is
+// about to overwrite `pages`.
+void TouchHugePages(const GuestMemory& memory, std::span<const PageIndex> pages) {
+  std::optional<PageIndex> last_huge_page;
+  for (const PageIndex page : pages) {
+    const PageIndex huge_page = page / kPagesPerHugePage;
+    if (std::exchange(last_huge_page, huge_page) != huge_page) GetPage(memory, page).front() = 0;
+  }
+}
+
+}  // namespace
+
+PageReceiver::PageReceiver(EventLoop& loop, EstablishedStream established, LocalHost& local,
+                           BandwidthLimiter& limiter, ReceiveTable& table,
+                           std::function<void()> on_closed)
+    : loop_(loop),
+      local_(local),
+      limiter_(limiter),
+      table_(table),
+      on_closed_(std::move(on_closed)),
+      stream_(loop, std::move(established), local, [this] { Run(); }),
+      timer_(loop.GetTimers(), [this] { stream_.ScheduleCallback(); }),
+      delayed_replies_(loop.GetTimers()) {
+  unfilled_.Append(GetRecordBytes(header_));
+}
+
+void PageReceiver::Run() {
+  timer_.Stop();
+  absl::Status status = ReadFrame();
+  if (status.ok()) status = CheckProgress();
+  if (status.ok()) status = stream_.Flush();
+  if (status.ok()) {
+    // An urgent frame is decrypted while its sender still encrypts, at the price of more wake-ups.
+    if (!IsUrgentConnection()) stream_.ExpectInput(unfilled_.GetRemainingBytes());
+    stream_.Wait(/*wants_input=*/state_ != State::kYielding && state_ != State::kThrottled);
+    if (state_ == State::kHeader) stream_.ReleaseBuffers();
+    return;
+  }
+  if (!absl::IsCancelled(status)) {
+    local_.LogFailure("page connection from host " + stream_.GetSession().peer.name, status);
+  }
+  const std::function<void()> on_closed = std::move(on_closed_);
+  on_closed();
+}
+
+// Reads at most one frame, so that the thread's other connections get their turns.
+absl::Status PageReceiver::ReadFrame() {
+  while (true) {
+    const size_t missing_bytes = unfilled_.GetRemainingBytes();
+    CUTOVER_RETURN_IF_ERROR(state_ == State::kData ? stream_.ReadPages(unfilled_)
+                                                   : stream_.Read(unfilled_));
+    const TimePoint now = loop_.Now();
+    if (unfilled_.GetRemainingBytes() < missing_bytes || missing_bytes == 0) progress_time_ = now;
+    if (!unfilled_.IsEmpty()) return absl::OkStatus();
+    switch (state_) {
+      case State::kHeader:
+        CUTOVER_RETURN_IF_ERROR(ExpectIndexes());
+        break;
+      case State::kIndexes:
+        StartYielding(now);
+        break;
+      case State::kYielding:
+        if (const Duration delay = GetYieldDelay(now); delay > Duration::zero()) {
+          timer_.StartAt(now + delay);
+          return absl::OkStatus();
+        }
+        ticket_ = limiter_.ReserveInTurn(header_.GetFrameBytes(), IsUrgent(), turn_bytes_, now);
+        state_ = State::kThrottled;
+        break;
+      case State::kThrottled:
+        if (const Duration delay = limiter_.GetDelay(ticket_, now); delay > Duration::zero()) {
+          timer_.StartAt(now + delay);
+          return absl::OkStatus();
+        }
+        ExpectData();
+        break;
+      case State::kData:
+        FinishFrame();
+        return absl::OkStatus();
+    }
+  }
+}
+
+absl::Status PageReceiver::ExpectIndexes() {
+  if (header_.GetPageCount() > kMaxBatchPages) {
+    return absl::InvalidArgumentError(
+        fmt::format("a frame has {} pages, more than {}", header_.GetPageCount(), kMaxBatchPages));
+  }
+  state_ = State::kIndexes;
+  reply_time_ = loop_.Now();
+  unfilled_.Append(GetIndexBytes(std::span(pages_).first(header_.GetPageCount())));
+  return local_.CheckTrust(*stream_.GetSession().tls);
+}
+
+void PageReceiver::StartYielding(TimePoint now) {
+  state_ = State::kYielding;
+  const bool has_other_leader = table_.RecordFrame(header_.attempt, stream_.GetSession().peer.id,
+                                                   header_.GetPageCount(), now);
+  yield_deadline_ = has_other_leader && !IsUrgent() ? now + kMaxYieldTime : now;
+}
+
+// A frame that yields takes only the bandwidth that the leader leaves unused.
+Duration PageReceiver::GetYieldDelay(TimePoint now) {
+  if (now >= yield_deadline_) return Duration::zero();
+  return std::min(limiter_.GetTimeUntilUnused(now).value_or(Duration::zero()),
+                  yield_deadline_ - now);
+}
+
+void PageReceiver::ExpectData() {
+  state_ = State::kData;
+  const std::span<const PageIndex> pages = std::span(pages_).first(header_.GetPageCount());
+  memory_ = table_.Find(header_.attempt, stream_.GetSession().peer.id);
+  const PageIndex page_count = memory_ != nullptr ? memory_->GetPageCount() : 0;
+  if (std::ranges::any_of(pages, [&](PageIndex page) { return page >= page_count; })) {
+    memory_ = nullptr;
+  }
+  for (const PageIndex page : pages.first(header_.data_page_count)) {
+    unfilled_.Append(memory_ != nullptr ? GetPage(*memory_, page)
+                                        : discarded_page_.Prepare(kPageSize));
+  }
+  if (memory_ == nullptr) return;
+  if (stream_.GetSession().tls->IsPlaintext()) {
+    TouchHugePages(*memory_, pages.first(header_.data_page_count));
+  }
+  for (const PageIndex page : pages.subspan(header_.data_page_count)) {
+    // Only a store would allocate a page that has never been touched.
+    const MutableByteSpan bytes = GetPage(*memory_, page);
+    if (!IsZeroPage(bytes)) std::memset(bytes.data(), 0, bytes.size());
+  }
+}
+
+void PageReceiver::FinishFrame() {
+  const bool is_stored =
+      memory_ != nullptr && table_.Find(header_.attempt, stream_.GetSession().peer.id) == memory_;
+  memory_ = nullptr;
+  state_ = State::kHeader;
+  unfilled_.Append(GetRecordBytes(header_));
+
+  const PageReply reply = is_stored ? PageReply::kStored : PageReply::kRefused;
+  const LinkFault fault = local_.GetFault(stream_.GetSession().peer.id);
+  const Duration delay = fault.inbound_delay + fault.outbound_delay;
+  if (delay == Duration::zero() && delayed_replies_.IsEmpty()) {
+    Reply(reply);
+    return;
+  }
+  delayed_replies_.ScheduleInOrder(delay, [this, reply] {
+    Reply(reply);
+    stream_.ScheduleCallback();
+  });
+}
+
+// A failed write makes the next read fail too.
+void PageReceiver::Reply(PageReply reply) {
+  stream_.Write(GetRecordBytes(reply)).IgnoreError();
+  reply_time_ = loop_.Now();
+}
+
+absl::Status PageReceiver::CheckProgress() {
+  if (stream_.GetUnsentBytes() > kMaxUnsentReplyBytes) {
+    return absl::ResourceExhaustedError("the peer does not read its replies");
+  }
+  if (state_ == State::kHeader) return absl::OkStatus();
+  const TimePoint now = loop_.Now();
+  const Duration timeout = local_.GetOptions().page_silence_timeout;
+  if (now - progress_time_ > timeout) {
+    return absl::DeadlineExceededError(
+        fmt::format("the peer was silent for {} s within a frame", ToSeconds(timeout)));
+  }
+  if (progress_time_ - reply_time_ >= kPagePollInterval) Reply(PageReply::kAlive);
+  timer_.StartNoLaterThan(now + kPagePollInterval);
+  return absl::OkStatus();
+}
+
+}  // namespace cutover

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "event_loop/delay_queue.h"
+#include "page_transport/bandwidth_limiter.h"
+#include "page_transport/page_frame.h"
+#include "page_transport/receive_table.h"
+#include "tcp/secure_stream.h"
+
+namespace cutover {
+
+// The receiving side of one page connection. It belongs to a page thread.
+class PageReceiver {
+ public:
+  // `on_closed` must destroy the receiver.
+  PageReceiver(EventLoop& loop, EstablishedStream established, LocalHost& local,
+               BandwidthLimiter& limiter, ReceiveTable& table, std::function<void()> on_closed);
+
+ private:
+  enum class State : uint8_t { kHeader, kIndexes, kYielding, kThrottled, kData };
+
+  bool IsUrgentConnection() const { return stream_.GetSession().purpose == Purpose::kUrgentPages; }
+  bool IsUrgent() const { return header_.is_urgent != 0 || IsUrgentConnection(); }
+
+  void Run();
+  absl::Status ReadFrame();
+  absl::Status ExpectIndexes();
+  void StartYielding(TimePoint now);
+  Duration GetYieldDelay(TimePoint now);
+  void ExpectData();
+  void FinishFrame();
+  void Reply(PageReply reply);
+  absl::Status CheckProgress();
+
+  EventLoop& loop_;
+  LocalHost& local_;
+  BandwidthLimiter& limiter_;
+  ReceiveTable& table_;
+  std::function<void()> on_closed_;
+  SecureStream stream_;
+  Timer timer_;
+  DelayQueue delayed_replies_;
+
+  State state_ = State::kHeader;
+  // What the current state still has to read.
+  SegmentList unfilled_;
+  PageFrameHeader header_;
+  std::array<PageIndex, kMaxBatchPages> pages_{};
+  TimePoint yield_deadline_;
+  BandwidthLimiter::Ticket ticket_;
+  uint64_t turn_bytes_ = 0;
+  // Null for a refused frame, whose data is read into `discarded_page_`.
+  std::shared_ptr<GuestMemory> memory_;
+  ByteQueue discarded_page_;
+  TimePoint progress_time_;
+  TimePoint reply_time_;
+};
+
+}  // namespace cutover

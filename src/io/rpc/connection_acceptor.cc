@@ -1,0 +1,62 @@
+#include "rpc/connection_acceptor.h"
+
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "socket/socket_address.h"
+#include "system/system_error.h"
+
+namespace cutover {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kLogInterval = 5s;
+
+}  // namespace
+
+ConnectionAcceptor::ConnectionAcceptor(FileDescriptor listener,
+                                       std::function<void(int)> on_accepted)
+    : listener_(std::move(listener)),
+      on_accepted_(std::move(on_accepted)),
+      watch_(thread_.GetLoop(), listener_.Get(), [this] { AcceptConnection(); }),
+      resume_timer_(thread_.GetLoop().GetTimers(), [this] { watch_.SetEvents(EPOLLIN); }) {
+  thread_.Start();
+}
+
+void ConnectionAcceptor::AcceptConnection() {
+  const int socket = accept4(listener_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+  if (socket < 0) {
+    if (errno == EAGAIN || errno == ECONNABORTED) return;
+    LogRefusal(errno);
+    watch_.SetEvents(0);
+    resume_timer_.StartAfter(kRetryDelay);
+  } else if (IsReservedDescriptor(socket)) {
+    close(socket);
+    LogRefusal(EMFILE);
+  } else {
+    SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+    on_accepted_(socket);
+  }
+}
+
+// Linux allocates the lowest free number, so every number below `descriptor` is in use.
+bool ConnectionAcceptor::IsReservedDescriptor(int descriptor) {
+  lowest_descriptor_ = std::min(lowest_descriptor_, descriptor);
+  const int limit = getdtablesize();
+  return descriptor >= limit - ((limit - lowest_descriptor_) / 4);
+}
+
+void ConnectionAcceptor::LogRefusal(int error_number) {
+  const TimePoint now = thread_.GetLoop().Now();
+  if (now < next_log_time_) return;
+  next_log_time_ = now + kLogInterval;
+  spdlog::warn("{} (RLIMIT_NOFILE is {})",
+               std::string(MakeSystemError("accept an API connection", error_number).message()),
+               getdtablesize());
+}
+
+}  // namespace cutover

@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/host_port.h"
+#include "cutover/v1/api.pb.h"
+#include "rpc/method.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "tls/certificates.h"
+
+namespace cutover {
+namespace {
+
+constexpr Duration kTimeout = 30s;
+
+Credentials IssueCredentials(const KeyPair& authority, Role role) {
+  const Identity identity = {role, "test"};
+  const KeyPair pair = IssueCertificate(authority, {identity, {"127.0.0.1"}}).value();
+  return {authority.certificate_pem, pair.certificate_pem, pair.key_pem, identity};
+}
+
+v1::GetVmRequest CreateRequest(const std::string& name) {
+  v1::GetVmRequest request;
+  request.set_name(name);
+  return request;
+}
+
+// Echoes the name, or never answers if `is_silent`.
+class TestServer {
+ public:
+  explicit TestServer(const CredentialStore* credentials, bool is_silent = false)
+      : server_(RpcServer::Create("127.0.0.1:0", credentials).value()) {
+    server_->SetExecutor([](const std::function<void()>& task) { task(); });
+    server_->AddMethod<v1::GetVmRequest, v1::GetVmReply>(
+        [this, is_silent](const v1::GetVmRequest& request, const auto& responder) {
+          if (is_silent) return unanswered_.push_back(responder);
+          if (request.name().empty()) return responder.Send(absl::UnavailableError("no name"));
+          v1::GetVmReply reply;
+          reply.mutable_vm()->set_host(request.name());
+          responder.Send(reply);
+        });
+    server_->Start();
+  }
+
+  std::string GetAddress() const { return HostPort{"127.0.0.1", server_->GetPort()}.Format(); }
+
+ private:
+  std::vector<Responder<v1::GetVmReply>> unanswered_;
+  std::unique_ptr<RpcServer> server_;
+};
+
+class TlsRpcTest : public ::testing::Test {
+ protected:
+  absl::Status CallWith(const Credentials* credentials) {
+    RpcClient client(credentials);
+    return client.Call<v1::GetVmReply>(server_.GetAddress(), CreateRequest("a"), kTimeout).status();
+  }
+
+  KeyPair authority_ = CreateCertificateAuthority("test CA").value();
+  CredentialStore store_{{}, IssueCredentials(authority_, Role::kHost)};
+  TestServer server_{&store_};
+};
+
+TEST_F(TlsRpcTest, AcceptsOnlyOperators) {
+  const Credentials operator_credentials = IssueCredentials(authority_, Role::kOperator);
+  EXPECT_EQ(CallWith(&operator_credentials), absl::OkStatus());
+  const Credentials host_credentials = IssueCredentials(authority_, Role::kHost);
+  EXPECT_TRUE(absl::IsPermissionDenied(CallWith(&host_credentials)));
+}
+
+TEST_F(TlsRpcTest, RefusesPlaintextAndOtherAuthorities) {
+  EXPECT_TRUE(IsConnectionError(CallWith(nullptr)));
+  Credentials foreign =
+      IssueCredentials(CreateCertificateAuthority("test CA").value(), Role::kOperator);
+  foreign.ca_pem = authority_.certificate_pem;
+  EXPECT_TRUE(IsConnectionError(CallWith(&foreign)));
+}
+
+TEST(RpcTest, TellsAnAnswerFromAConnectionError) {
+  auto server = std::make_unique<TestServer>(nullptr);
+  const std::string address = server->GetAddress();
+  RpcClient client(nullptr);
+  EXPECT_EQ(client.Call<v1::GetVmReply>(address, CreateRequest(""), kTimeout).status(),
+            absl::UnavailableError("no name"));
+  server.reset();
+  const absl::Status status =
+      client.Call<v1::GetVmReply>(address, CreateRequest("a"), kTimeout).status();
+  EXPECT_TRUE(IsConnectionError(status) && IsRetryable(status)) << status;
+}
+
+TEST(RpcTest, RefusesOversizedRequestsAndUnknownMethods) {
+  const TestServer server(nullptr);
+  RpcClient client(nullptr);
+  const v1::GetVmRequest request = CreateRequest(std::string(kMaxRequestBytes + 1, 'a'));
+  EXPECT_TRUE(absl::IsResourceExhausted(
+      client.Call<v1::GetVmReply>(server.GetAddress(), request, kTimeout).status()));
+  EXPECT_TRUE(absl::IsUnimplemented(
+      client.Call<v1::ListVmsReply>(server.GetAddress(), v1::ListVmsRequest(), kTimeout).status()));
+}
+
+TEST(RpcTest, CallFirstPassesOverASilentHost) {
+  const TestServer silent(nullptr, true);
+  const TestServer healthy(nullptr);
+  std::vector<std::string> addresses = {silent.GetAddress(), healthy.GetAddress()};
+  RpcClient client(nullptr);
+  EXPECT_EQ(client.CallFirst<v1::GetVmReply>(addresses, CreateRequest("a"), kTimeout)->vm().host(),
+            "a");
+  EXPECT_EQ(addresses.front(), healthy.GetAddress());
+}
+
+TEST(RpcTest, CallEachReachesHostsBehindManySilentOnes) {
+  const TestServer silent(nullptr, true);
+  const TestServer healthy(nullptr);
+  std::vector<std::string> addresses(100, silent.GetAddress());
+  addresses.push_back(healthy.GetAddress());
+  RpcClient client(nullptr);
+  const auto results = client.CallEach<v1::GetVmReply>(
+      addresses, CreateRequest("a"), kTimeout, [](const auto& result) { return result.ok(); });
+  EXPECT_TRUE(absl::IsCancelled(results.front().status()));
+  EXPECT_TRUE(results.back().ok());
+}
+
+TEST(RpcTest, CallerCanCancelWhileWaiting) {
+  const TestServer silent(nullptr, true);
+  RpcClient client(nullptr);
+  int poll_count = 0;
+  const auto result = client.Call<v1::GetVmReply>(
+      silent.GetAddress(), CreateRequest("a"), kTimeout, [&] { return ++poll_count == 3; }, 1ms);
+  EXPECT_TRUE(absl::IsCancelled(result.status()));
+  EXPECT_EQ(poll_count, 3);
+}
+
+}  // namespace
+}  // namespace cutover

@@ -1,0 +1,1 @@
+cutover_add_component(session DEPENDS cutover_channel cutover_hello_proto cutover_tls)

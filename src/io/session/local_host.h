@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "session/transport_options.h"
+#include "tls/tls_session.h"
+
+namespace cutover {
+
+// What all sessions of one transport share: the host's identity, options and TLS context.
+// Thread-safe.
+class LocalHost {
+ public:
+  LocalHost(HostRef self, const TransportOptions& options)
+      : self_(std::move(self)), options_(options) {}
+
+  const HostRef& GetSelf() const { return self_; }
+  const TransportOptions& GetOptions() const { return options_; }
+  LinkFault GetFault(HostId host) const { return GetLinkFault(options_.faults, host); }
+
+  // Rebuilds the TLS context if the credentials were reloaded, so call it off the host loop.
+  absl::Status RefreshCredentials();
+
+  std::unique_ptr<TlsSession> CreateSession(TlsProtocol protocol, TlsSession::Side side);
+
+  // Fails once the peer's certificate has expired, a reload has removed its CA, or the key is
+  // exhausted. It takes no lock, since both the host loop and background threads call it.
+  absl::Status CheckTrust(const TlsSession& session) const;
+
+  // Logs a failure that a peer can cause, at a bounded rate.
+  void LogFailure(std::string_view subject, const absl::Status& status);
+
+ private:
+  std::shared_ptr<const TlsContext> GetContext() const;
+
+  const HostRef self_;
+  const TransportOptions options_;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Credentials> credentials_;
+  std::shared_ptr<const TlsContext> context_;
+  // Each distinct list that has been loaded. None is freed, because a reader may still be using it.
+  std::set<std::vector<AuthorityId>> authority_lists_;
+  std::atomic<const std::vector<AuthorityId>*> authorities_ = nullptr;
+  TimePoint log_window_end_;
+  int logged_failure_count_ = 0;
+};
+
+}  // namespace cutover

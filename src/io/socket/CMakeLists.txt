@@ -1,0 +1,1 @@
+cutover_add_component(socket DEPENDS cutover_event_loop)

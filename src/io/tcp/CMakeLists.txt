@@ -1,0 +1,1 @@
+cutover_add_component(tcp DEPENDS cutover_session cutover_socket)

@@ -1,0 +1,146 @@
+#include "tls/certificates.h"
+
+#include <absl/strings/ascii.h>
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/ids.h"
+#include "tls/openssl_support.h"
+
+namespace cutover {
+namespace {
+
+constexpr std::chrono::seconds kAuthorityLifetime = std::chrono::days(3650);
+// Certificates are backdated, so that a host whose clock is behind accepts them.
+constexpr std::chrono::seconds kMaxClockSkew = std::chrono::days(1);
+
+struct CertificateTemplate {
+  std::string_view common_name;
+  std::chrono::seconds lifetime;
+  // Extension ids, and their values in the syntax of x509v3_config(5).
+  std::vector<std::pair<int, std::string>> extensions;
+};
+
+bool SetFields(X509* certificate, const CertificateTemplate& fields) {
+  uint64_t serial_number = 0;
+  const ByteSpan name = AsBytes(fields.common_name);
+  return RAND_bytes(reinterpret_cast<uint8_t*>(&serial_number), sizeof(serial_number)) == 1 &&
+         ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number) == 1 &&
+         X509_set_version(certificate, X509_VERSION_3) == 1 &&
+         X509_gmtime_adj(X509_getm_notBefore(certificate), -kMaxClockSkew.count()) != nullptr &&
+         X509_gmtime_adj(X509_getm_notAfter(certificate), fields.lifetime.count()) != nullptr &&
+         X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName,
+                                    MBSTRING_UTF8, name.data(), static_cast<int>(name.size()), -1,
+                                    0) == 1;
+}
+
+bool AddExtensions(X509* certificate, X509* issuer, const CertificateTemplate& fields) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  return std::ranges::all_of(fields.extensions, [&](const auto& entry) {
+    X509_EXTENSION* extension =
+        X509V3_EXT_nconf_nid(nullptr, &context, entry.first, entry.second.c_str());
+    const bool is_added = extension != nullptr && X509_add_ext(certificate, extension, -1) == 1;
+    X509_EXTENSION_free(extension);
+    return is_added;
+  });
+}
+
+// With a null `issuer`, the certificate signs itself.
+absl::StatusOr<KeyPair> CreateKeyPair(const CertificateTemplate& fields, X509* issuer,
+                                      EVP_PKEY* issuer_key) {
+  const OpenSslPtr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  const OpenSslPtr<X509> certificate(X509_new());
+  if (issuer == nullptr) {
+    issuer = certificate.get();
+    issuer_key = key.get();
+  }
+  if (key == nullptr || !SetFields(certificate.get(), fields) ||
+      X509_set_pubkey(certificate.get(), key.get()) != 1 ||
+      X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer)) != 1 ||
+      !AddExtensions(certificate.get(), issuer, fields) ||
+      X509_sign(certificate.get(), issuer_key, EVP_sha256()) <= 0) {
+    return TakeOpenSslError(fmt::format("create the certificate of \"{}\"", fields.common_name));
+  }
+  return KeyPair{
+      .certificate_pem = WritePem([&](BIO* bio) { return PEM_write_bio_X509(bio, &*certificate); }),
+      .key_pem = WritePem([&](BIO* bio) {
+        return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+      }),
+  };
+}
+
+bool IsIpAddress(const std::string& address) {
+  in6_addr parsed{};
+  return inet_pton(AF_INET, address.c_str(), &parsed) == 1 ||
+         inet_pton(AF_INET6, address.c_str(), &parsed) == 1;
+}
+
+bool IsDnsName(const std::string& address) {
+  return !address.empty() && std::ranges::all_of(address, [](char character) {
+    return absl::ascii_isalnum(character) || character == '.' || character == '-' ||
+           character == '_' || character == '*';
+  });
+}
+
+absl::StatusOr<std::string> FormatAlternativeNames(const CertificateRequest& request) {
+  const std::string uri = FormatIdentityUri(request.identity);
+  CUTOVER_RETURN_IF_ERROR(ParseIdentityUri(uri).status());
+  std::string names = "URI:" + uri;
+  for (const std::string& address : request.addresses) {
+    const bool is_ip_address = IsIpAddress(address);
+    if (!is_ip_address && !IsDnsName(address)) {
+      return absl::InvalidArgumentError(
+          fmt::format("certificate address \"{}\" is not a DNS name or an IP address", address));
+    }
+    names += (is_ip_address ? ",IP:" : ",DNS:") + address;
+  }
+  return names;
+}
+
+}  // namespace
+
+absl::StatusOr<KeyPair> CreateCertificateAuthority(std::string_view name) {
+  return CreateKeyPair({.common_name = name,
+                        .lifetime = kAuthorityLifetime,
+                        .extensions = {{NID_basic_constraints, "critical,CA:TRUE"},
+                                       {NID_key_usage, "critical,keyCertSign,cRLSign"},
+                                       {NID_subject_key_identifier, "hash"}}},
+                       nullptr, nullptr);
+}
+
+absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority,
+                                         const CertificateRequest& request) {
+  const absl::StatusOr<std::string> names = FormatAlternativeNames(request);
+  if (!names.ok()) return names.status();
+  const auto issuers = ParseCertificates(authority.certificate_pem);
+  if (!issuers.ok()) return issuers.status();
+  const auto issuer_key = ParsePrivateKey(authority.key_pem);
+  if (!issuer_key.ok()) return issuer_key.status();
+  if (X509_check_private_key(issuers->front().get(), issuer_key->get()) != 1) {
+    return TakeOpenSslError("use the CA's key with its certificate");
+  }
+  return CreateKeyPair({.common_name = request.identity.name,
+                        .lifetime = request.lifetime,
+                        .extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                                       {NID_key_usage, "critical,digitalSignature"},
+                                       {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                       {NID_authority_key_identifier, "keyid,issuer"},
+                                       {NID_subject_alt_name, *names}}},
+                       issuers->front().get(), issuer_key->get());
+}
+
+absl::StatusOr<Identity> ParseCertificateIdentity(std::string_view certificate_pem) {
+  const auto certificates = ParseCertificates(certificate_pem);
+  if (!certificates.ok()) return certificates.status();
+  return GetCertificateIdentity(*certificates->front());
+}
+
+}  // namespace cutover

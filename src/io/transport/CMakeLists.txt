@@ -1,0 +1,1 @@
+cutover_add_component(transport DEPENDS cutover_datagram cutover_page_transport)

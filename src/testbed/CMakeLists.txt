@@ -1,0 +1,10 @@
+# Workloads, checkers, the benchmark driver and the simulator. None of it is in cutoverd.
+add_subdirectory(report)
+add_subdirectory(scenario)
+add_subdirectory(workload)
+add_subdirectory(verify)
+add_subdirectory(runner)
+add_subdirectory(bench)
+add_subdirectory(simulator)
+add_subdirectory(swarm)
+add_subdirectory(fuzz)

@@ -1,0 +1,3 @@
+cutover_add_component(bench DEPENDS cutover_bench_proto cutover_cluster cutover_daemon cutover_runner absl::time)
+
+cutover_add_program(cutoverd-bench cutoverd_bench_main.cc cutover_bench)
