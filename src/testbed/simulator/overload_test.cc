@@ -11,6 +11,7 @@ constexpr uint32_t kHostCount = 64;
 constexpr size_t kChannelCount = kHostCount * (kHostCount - 1) / 2;
 // About three times what each core needs for its handshakes and binds.
 constexpr Duration kConnectTimeout = 3s;
+constexpr Duration kRecoveryTimeout = 2s;
 
 // One VM on each host, and a channel between each two.
 class Mesh : public Testbed {
@@ -38,6 +39,14 @@ class Mesh : public Testbed {
     GetWorld().RunFor(duration);
     return std::ranges::count_if(
         calls_, [](const auto& call) { return call->has_value() && (*call)->error().empty(); });
+  }
+
+  // The time in which every channel acknowledges one notification, up to kRecoveryTimeout.
+  Duration MeasureNotificationTime() {
+    StartNotifications();
+    Duration elapsed = 1ms;
+    while (CountSuccessesAfter(1ms) < kChannelCount && elapsed < kRecoveryTimeout) elapsed += 1ms;
+    return elapsed;
   }
 
   uint64_t MeasureRate(uint32_t host, Counter counter) {
@@ -76,10 +85,17 @@ class OverloadTest : public testing::Test, protected Mesh {
 
   void SetUp() override { ASSERT_EQ(CountSuccessesAfter(kConnectTimeout), kChannelCount); }
   void TearDown() override { EXPECT_THAT(GetViolations().GetMessages(), testing::IsEmpty()); }
+
+  // Call it when the overload ends. The backlog must be gone, and the latency normal again.
+  void ExpectRecovery(Duration normal_time) {
+    EXPECT_EQ(CountSuccessesAfter(kRecoveryTimeout), kChannelCount);
+    EXPECT_LE(MeasureNotificationTime(), normal_time * 5 / 4);
+  }
 };
 
 TEST_F(OverloadTest, PartitionedRackRetriesWithinItsBudgetAndRecovers) {
   constexpr uint32_t kFirstRackHost = kHostCount - 4;
+  const Duration normal_time = MeasureNotificationTime();
   for (uint32_t inside = kFirstRackHost; inside < kHostCount; ++inside) {
     for (uint32_t outside = 0; outside < kFirstRackHost; ++outside) {
       PartitionOneWay(inside, outside);
@@ -92,17 +108,16 @@ TEST_F(OverloadTest, PartitionedRackRetriesWithinItsBudgetAndRecovers) {
   EXPECT_LT(MeasureRate(kLastHost, Counter::kPacketsSent), RetryBudget::kRetriesPerSecond * 5 / 4);
   EXPECT_LE(MeasureRate(kLastHost, Counter::kRouteLookups), 2);
   GetFabric().RemoveAllFaults();
-  EXPECT_EQ(CountSuccessesAfter(2s), kChannelCount);
+  ExpectRecovery(normal_time);
 }
 
 TEST_F(OverloadTest, PausedHostWorksOffItsBacklog) {
+  const Duration normal_time = MeasureNotificationTime();
   GetHost(0).GetProcess().Pause();
   StartNotifications();
   EXPECT_EQ(CountSuccessesAfter(10s), kChannelCount - kLastHost);
   GetHost(0).GetProcess().Resume();
-  EXPECT_EQ(CountSuccessesAfter(2s), kChannelCount);
-  StartNotifications();
-  EXPECT_EQ(CountSuccessesAfter(200ms), kChannelCount);
+  ExpectRecovery(normal_time);
 }
 
 TEST_F(OverloadTest, IdleLinksAreCheckedInTurnAndEveryPeerLearnsOfALoss) {
