@@ -1,6 +1,7 @@
 """Records one run. check_history.py starts this in new user, network and pid namespaces."""
 
 import contextlib
+import gc
 import json
 import random
 import sys
@@ -171,6 +172,8 @@ def run_workload(run, options):
 
 def main():
     options = json.loads(sys.argv[1])
+    # A full collection of the history stops every client for about 150 ms, which P5 would count.
+    gc.set_threshold(*gc.get_threshold()[:2], 1 << 30)
     faults.require_own_namespace(options["parent_namespace"])
     run_program(["ip", "link", "set", "lo", "up"])
     # Only the packets that faults.congest_link gives a class are shaped.
