@@ -26,6 +26,8 @@
 #define ABI_MAX_FAULT_PAGES 16
 #define ABI_NOTE_NAME "Cutover"
 #define ABI_PAUSE_SIGNAL SIGUSR1
+// The runner unmaps each revoked page of the window, and then calls msync there.
+#define ABI_REVOKE_SIGNAL SIGUSR2
 
 // The runner's file descriptors.
 enum {
@@ -102,7 +104,12 @@ struct abi_registers {
 };
 enum { ABI_STACK_POINTER = 15, ABI_INSTRUCTION_POINTER = 16, ABI_MXCSR_OFFSET = 24 };
 
-enum abi_window_state { ABI_WINDOW_CLOSED, ABI_WINDOW_OFFERED, ABI_WINDOW_MAPPED };
+enum abi_window_state {
+  ABI_WINDOW_CLOSED,
+  ABI_WINDOW_OFFERED,
+  ABI_WINDOW_MAPPED,
+  ABI_WINDOW_REVOKED
+};
 
 struct abi_window_entry {
   uint16_t state;
@@ -142,6 +149,8 @@ struct abi_control {
   uint32_t has_event_backlog;
   struct abi_queue calls;
   struct abi_queue events;
+  // No page of the window is mapped at or above this handle.
+  uint32_t window_limit;
   struct abi_window_entry window[ABI_WINDOW_PAGES];
 
   // While throttled, each write fault takes one unit of `fault_quota`, a futex.

@@ -80,7 +80,7 @@ cutover_result cutover_write_grant(cutover_mapping mapping, uint32_t offset, con
 cutover_result cutover_read_grant(cutover_mapping mapping, uint32_t offset, void* bytes,
                                   uint32_t size, cutover_request* request) {
   if (!is_within_page(offset, size)) return finish_request(request, CUTOVER_OUT_OF_BOUNDS);
-  // A fenced page stays readable, and becomes stale, so the state is checked after the copy too.
+  // A destroyed granter's page reads as zeros, so the state is checked after the copy too.
   if (prepare_window(mapping) &&
       copy_until_fault(bytes, get_window_page(mapping.handle) + offset, size) == 0 &&
       is_window_mapped(mapping.handle)) {

@@ -1,5 +1,6 @@
 # Guests for tests/e2e/test_native_guests.py and src/daemon/native_race_test.cc.
 include_directories(../examples ../lib)
+add_compile_definitions(_GNU_SOURCE)
 cutover_add_guest(grant-race grant_race.c)
 cutover_add_guest(misbehaving misbehaving.c)
 cutover_add_guest(self-checker self_checker.c)

@@ -1,9 +1,11 @@
-// Usage: grant-race granter|writer PEER_VM
+// Usage: grant-race granter|writer|signal-blocking-writer PEER_VM
 //
 // The writer stores to the granter's pages without pause, and checks each page just before it
 // overwrites it, so it notices any store that a migration of either VM loses. It prints a line each
 // time that its stores become direct.
 
+#include "abi.h"
+#include "signal_mask.h"
 #include "test_guest.h"
 
 enum { PAGE_COUNT = 4, WORD_COUNT = 64 };
@@ -45,5 +47,6 @@ static void run_writer(cutover_vm granter) {
 
 int main(int argument_count, char** arguments) {
   REQUIRE(argument_count == 3);
+  if (is_equal(arguments[1], "signal-blocking-writer")) block_signal(ABI_REVOKE_SIGNAL);
   (is_equal(arguments[1], "granter") ? run_granter : run_writer)(wait_for_vm(arguments[2]));
 }

@@ -1,4 +1,4 @@
-// A peer on another core stores to a granted page while the granter migrates.
+// Guests on other cores store to memory while it migrates.
 
 #include <gmock/gmock.h>
 
@@ -27,16 +27,48 @@ class NativeRaceTest : public testing::Test {
 #endif
   }
 
-  void StartGuests(Mutation mutation) {
+  void StartHosts(Mutation mutation = Mutation::kNone) {
     HostOptions options{.mutation = mutation};
     options.migration.attempt_interval = {};
     for (const char* name : {"host0", "host1"}) {
       hosts_.push_back(std::make_unique<LoopbackHost>(fleet_, name, nullptr, options));
     }
+  }
+
+  static std::string ReadImage(const std::string& name) {
     std::ostringstream image;
-    image << std::ifstream(CUTOVER_GUEST_DIRECTORY "/grant-race").rdbuf();
-    hosts_[0]->CreateNativeVm(kGranter, image.str(), {"vm1", "granter", "vm2"});
-    hosts_[0]->CreateNativeVm(kWriter, image.str(), {"vm2", "writer", "vm1"});
+    image << std::ifstream(CUTOVER_GUEST_DIRECTORY "/" + name).rdbuf();
+    return image.str();
+  }
+
+  void StartGuests(Mutation mutation, const std::string& writer_role = "writer") {
+    StartHosts(mutation);
+    hosts_[0]->CreateNativeVm(kGranter, ReadImage("grant-race"), {"vm1", "granter", "vm2"});
+    hosts_[0]->CreateNativeVm(kWriter, ReadImage("grant-race"), {"vm2", writer_role, "vm1"});
+  }
+
+  // The source's thread is held at the cut, as that of a stopped daemon would be.
+  void ExpectNoStoreWhileSealed(const std::string& image, const std::string& argument) {
+    StartHosts();
+    hosts_[0]->CreateNativeVm(kWriter, ReadImage(image), {"vm2", argument});
+    const auto memory = hosts_[0]->Call([](Host& host) { return host.InspectVm(kWriter)->memory; });
+    const auto copy_memory = [memory] {
+      std::vector<uint8_t> bytes(memory->GetSizeBytes());
+      memory->Read(0, bytes);
+      return bytes;
+    };
+    WaitForOutput();
+    const std::vector<uint8_t> running_bytes = copy_memory();
+    ASSERT_TRUE(WaitUntil([&] { return copy_memory() != running_bytes; }));
+    const auto cut_count = std::make_shared<int>(0);
+    hosts_[0]->ObserveMigrations([copy_memory, cut_count](const MigrationEvent& event) {
+      if (event.phase != MigrationPhase::kCut || ++*cut_count > 1) return;
+      const std::vector<uint8_t> sealed_bytes = copy_memory();
+      std::this_thread::sleep_for(200ms);
+      EXPECT_TRUE(copy_memory() == sealed_bytes);
+    });
+    MigrateVm(kWriter, 0);
+    EXPECT_GT(*cut_count, 0);
   }
 
   // The writer prints a line when its stores have become direct, or one is lost.
@@ -95,6 +127,20 @@ TEST_F(NativeRaceTest, NoStoreIsLostWhileTheWriterMoves) {
 TEST_F(NativeRaceTest, StoresAreLostWithoutTheFence) {
   StartGuests(Mutation::kNoDirectMappingFence);
   EXPECT_THAT(MoveAwayAndBack(kGranter), HasSubstr("is_write_lost"));
+}
+
+TEST_F(NativeRaceTest, WriterThatIgnoresTheFenceIsEndedBeforeTheCut) {
+  StartGuests(Mutation::kNone, "signal-blocking-writer");
+  WaitForOutput();
+  MigrateVm(kGranter, 0);
+  const auto exit = hosts_[0]->Call([](Host& host) { return host.GetGuestExit(kWriter); });
+  EXPECT_THAT(exit.value().crash_reason(), HasSubstr("kept a revoked mapping"));
+}
+
+TEST_F(NativeRaceTest, SealedGuestDoesNotExecute) { ExpectNoStoreWhileSealed("self-checker", "0"); }
+
+TEST_F(NativeRaceTest, SealedGuestThatForgedItsPauseDoesNotExecute) {
+  ExpectNoStoreWhileSealed("misbehaving", "forge-pause");
 }
 
 }  // namespace

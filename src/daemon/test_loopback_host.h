@@ -101,6 +101,11 @@ class LoopbackHost final : private Admission, private MigrationObserver {
     return result.get();
   }
 
+  // `callback` runs on the host's thread.
+  void ObserveMigrations(std::function<void(const MigrationEvent&)> callback) {
+    Call([&](Host& /*host*/) { on_migration_event_ = std::move(callback); });
+  }
+
   // The VM's program first runs when it is signalled.
   void CreateVm(VmId vm, uint64_t memory_bytes) {
     v1::VmSpec spec = CreateSpec(vm, memory_bytes);
@@ -140,7 +145,11 @@ class LoopbackHost final : private Admission, private MigrationObserver {
   }
 
   absl::Status Admit(const v1::VmSpec& /*spec*/) override { return absl::OkStatus(); }
+  void OnMigrationEvent(const MigrationEvent& event) override {
+    if (on_migration_event_) on_migration_event_(event);
+  }
 
+  std::function<void(const MigrationEvent&)> on_migration_event_;
   TestCluster cluster_;
   std::unique_ptr<MemoryAllocator> allocator_ = CreateMappedMemoryAllocator();
   LockingStore store_;

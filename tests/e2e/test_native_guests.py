@@ -158,7 +158,8 @@ def test_mapper_reaches_only_what_was_granted(shared_cluster):
     assert shared_cluster.get_vm("granter")["state"] == "running"
 
 
-def test_no_runner_outlives_its_vm_or_its_daemon(cluster):
+@pytest.mark.parametrize("is_stopped_first", [False, True])
+def test_no_runner_outlives_its_vm_or_its_daemon(cluster, is_stopped_first):
     for name in ("first", "second"):
         create_native_vm(cluster, name, "misbehaving", "block-signals-and-sleep")
         wait_until(lambda: read_console(cluster, name), f"{name} has started")
@@ -166,6 +167,8 @@ def test_no_runner_outlives_its_vm_or_its_daemon(cluster):
     cluster.run("vm", "destroy", "first")
     wait_until(lambda: len(list_runners(cluster, "r0h0")) == 1, "one runner is left")
     runner, = list_runners(cluster, "r0h0")
+    if is_stopped_first:
+        cluster.send_signal("r0h0", signal.SIGSTOP)
     cluster.send_signal("r0h0", signal.SIGKILL)
     wait_until(lambda: not is_running(runner), "the runner has exited")
 

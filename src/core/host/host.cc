@@ -57,7 +57,7 @@ class ComposedHost final : public Host, private RouterDelegate {
         channel_context_{environment.timers, counters_, options.channel, options.mutation,
                          options.migration.cut_mode == CutMode::kOneSided},
         router_(channel_context_, environment.network, environment.directory, self_, *this),
-        vms_(router_, {environment.program, environment.native, options.pause_delay},
+        vms_(router_, {environment.program, environment.native, options.hypervisor_delays},
              [this](const Vm& vm) { ReportVcpu(vm); }),
         scheduler_(environment.timers, environment.pages, router_.GetLinks(), options.migration),
         introducer_(environment.timers, router_.GetLinks(), environment.pages, options.migration),

@@ -30,8 +30,7 @@ struct HostOptions {
   ChannelOptions channel;
   MigrationOptions migration;
   Mutation mutation = Mutation::kNone;
-  // How long the simulator lets an in-loop vCPU run on after the request to pause it.
-  Duration pause_delay{};
+  HypervisorDelays hypervisor_delays;
 };
 
 // What the daemon or the simulator provides. All of it must outlive the host, and must run none of

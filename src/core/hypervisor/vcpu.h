@@ -50,6 +50,13 @@ struct Completion {
 
 inline constexpr size_t kMaxCompletionsPerCall = 128;
 
+// How long an in-loop vCPU runs on after each pause, and direct mappings stay in use after each
+// fence, as they would with a guest on another core. The simulator sets them.
+struct HypervisorDelays {
+  Duration pause{};
+  Duration fence{};
+};
+
 // What a guest program can do. Valid only during a GuestProgram callback.
 class Vcpu {
  public:

@@ -138,7 +138,8 @@ void OutgoingMigration::OnFirstBatch() {
 }
 
 void OutgoingMigration::OnFirstRoundSent() {
-  if (!FencesAtCut()) vm_->FenceDirectMappings();
+  if (!FencesAtCut())
+    vm_->FenceDirectMappings([this] { tick_timer_.StartAfter(Duration::zero()); });
   preparation_->OnFirstRoundSent();
 }
 
@@ -251,17 +252,19 @@ bool OutgoingMigration::FitsHostBudget(uint64_t final_bytes) const {
 
 bool OutgoingMigration::IsCutBlocked() const {
   return !preparation_->IsComplete() || is_destination_connecting_ || IsSuspended() ||
-         !FitsHostBudget(context_.options.final_budget_bytes);
+         vm_->IsFencing() || !FitsHostBudget(context_.options.final_budget_bytes);
 }
 
+// A native guest's fence waits for other processes, which a paused guest must not do.
 bool OutgoingMigration::FencesAtCut() const {
-  return context_.options.direct_mapping_policy != DirectMappingPolicy::kFenceAtPrepare;
+  return context_.options.direct_mapping_policy != DirectMappingPolicy::kFenceAtPrepare &&
+         !attempt_.GetSpec().has_native();
 }
 
 RoundResult OutgoingMigration::MeasureRound() const {
   Domain& domain = vm_->GetDomain();
   const DirtyLog& log = domain.GetMemory().GetDirtyLog();
-  const uint64_t event_bytes = domain.GetEvents().GetSize();
+  const uint64_t event_bytes = domain.GetEvents().GetSize() + vm_->GetHypervisor().GetQueuedBytes();
   return {.guest_bytes = log.GetGuestBytes(),
           .peer_bytes = log.GetPeerBytes() + domain.GetUnexportedBytes() +
                         precopy_->GetUnexportedReplyBytes() + event_bytes,
@@ -291,7 +294,7 @@ bool OutgoingMigration::StartInlineRound() {
 // As late as possible, so that peers have the least time to change the hashed pages.
 bool OutgoingMigration::StartHashRound() {
   is_hashing_ = context_.options.direct_mapping_policy == DirectMappingPolicy::kHashAtCut &&
-                !precopy_->IsInRound() && precopy_->HasUnhashedPages();
+                FencesAtCut() && !precopy_->IsInRound() && precopy_->HasUnhashedPages();
   if (is_hashing_) precopy_->StartRound(RoundContent::kMappedPages);
   return is_hashing_;
 }
@@ -323,7 +326,7 @@ void OutgoingMigration::OnPaused() {
   attempt_.Report(MigrationPhase::kPaused);
   if (FencesAtCut()) {
     precopy_->UnmapUnchangedPages();
-    vm_->FenceDirectMappings();
+    vm_->GetDomain().FenceDirectMappings();
   }
   pause_timer_.StartAfter(context_.options.pause_timeout + 2 * attempt_.GetLink().GetRoundTrip());
 }

@@ -16,6 +16,8 @@ class HypervisorOwner : public DomainOwner {
  public:
   // Ends a Hypervisor::Pause that returned false. It is never called from within a call.
   virtual void OnVcpuStopped() = 0;
+  // Likewise for Hypervisor::FenceMappings.
+  virtual void OnMappingsFenced() = 0;
 };
 
 // The parts of a VM that its Hypervisor uses. They outlive it.
@@ -48,15 +50,18 @@ class Hypervisor {
   // Does a bounded amount of the guest's work, and returns when it next has some.
   virtual TimePoint RunSlice(TimePoint now) = 0;
 
-  // A barrier: on return, no store reaches a page through a direct mapping of or by this VM, and
-  // each page that one may have reached counts as mapped in its TrackedMemory.
-  virtual void FenceMappings() {}
+  // A barrier. It ends when no store can reach a page through a direct mapping of or by this VM,
+  // and each page that one may have reached counts as mapped in its TrackedMemory. Returns true if
+  // it has ended. Otherwise OnMappingsFenced follows.
+  virtual bool FenceMappings() = 0;
 
   // Call it before `pages`, in ascending order, are read for a copy. A later store to one of them
   // reaches the dirty log in a CollectDirtyPages, at the latest in the first after a pause.
   virtual void ProtectPages(std::span<const PageIndex> /*pages*/) {}
   virtual void CollectDirtyPages() {}
 
+  // The calls and events that Export would add to FINAL now.
+  virtual uint64_t GetQueuedBytes() const { return 0; }
   // The vCPU's part of FINAL. It must be paused.
   virtual void Export(wire::VmState& state) const = 0;
   // It also sets the VM's clock. Returns false if this copy cannot continue from `state`.

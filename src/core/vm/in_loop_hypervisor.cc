@@ -3,15 +3,17 @@
 namespace cutover {
 
 InLoopHypervisor::InLoopHypervisor(const HypervisorContext& vm, GuestProgram* program,
-                                   Duration pause_delay)
+                                   HypervisorDelays delays)
     : vm_(vm),
       program_(program),
-      pause_delay_(pause_delay),
+      delays_(delays),
       pause_timer_(vm.domain.GetEndpoint().GetContext().timers,
-                   [this] { vm_.owner.OnVcpuStopped(); }) {}
+                   [this] { vm_.owner.OnVcpuStopped(); }),
+      fence_timer_(vm.domain.GetEndpoint().GetContext().timers,
+                   [this] { vm_.owner.OnMappingsFenced(); }) {}
 
 bool InLoopHypervisor::Pause() {
-  if (pause_delay_ > Duration::zero()) pause_timer_.StartAfter(pause_delay_);
+  if (delays_.pause > Duration::zero()) pause_timer_.StartAfter(delays_.pause);
   return !pause_timer_.IsActive();
 }
 
@@ -35,6 +37,11 @@ TimePoint InLoopHypervisor::RunSlice(TimePoint now) {
     program_->OnTimer(vcpu);
   }
   return record_.GetTimerDeadline();
+}
+
+bool InLoopHypervisor::FenceMappings() {
+  if (delays_.fence > Duration::zero()) fence_timer_.StartAfter(delays_.fence);
+  return !fence_timer_.IsActive();
 }
 
 void InLoopHypervisor::Export(wire::VmState& state) const {

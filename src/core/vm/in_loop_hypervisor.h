@@ -8,8 +8,7 @@ namespace cutover {
 // Runs a GuestProgram's callbacks on the host's thread. With a null `program` it runs nothing.
 class InLoopHypervisor : public Hypervisor {
  public:
-  // The vCPU runs on for `pause_delay` after each Pause, as one on another core would.
-  InLoopHypervisor(const HypervisorContext& vm, GuestProgram* program, Duration pause_delay);
+  InLoopHypervisor(const HypervisorContext& vm, GuestProgram* program, HypervisorDelays delays);
 
   void Run() override { pause_timer_.Stop(); }
   bool Pause() override;
@@ -19,6 +18,8 @@ class InLoopHypervisor : public Hypervisor {
   void DeliverSignal(Cookie value, TimePoint now) override;
   TimePoint RunSlice(TimePoint now) override;
 
+  bool FenceMappings() override;
+
   void Export(wire::VmState& state) const override;
   bool Import(const wire::VmState& state, TimePoint now) override;
   VcpuRegisters GetProgramRegisters() const override { return record_.registers; }
@@ -27,8 +28,9 @@ class InLoopHypervisor : public Hypervisor {
   HypervisorContext vm_;
   GuestProgram* program_;
   VcpuRecord record_;
-  Duration pause_delay_;
+  HypervisorDelays delays_;
   Timer pause_timer_;
+  Timer fence_timer_;
 };
 
 }  // namespace cutover

@@ -67,6 +67,7 @@ Vm::~Vm() {
 }
 
 void Vm::Run(Epoch epoch) {
+  on_fenced_ = nullptr;
   GetEndpoint().Open(epoch);
   Unpause();
 }
@@ -102,13 +103,22 @@ void Vm::SetDirtyRateLimit(double pages_per_second) {
   Wake();
 }
 
-void Vm::FenceDirectMappings() {
-  hypervisor_->FenceMappings();
+void Vm::FenceDirectMappings(std::function<void()> on_fenced) {
+  if (hypervisor_->FenceMappings()) {
+    domain_.FenceDirectMappings();
+  } else {
+    on_fenced_ = std::move(on_fenced);
+  }
+}
+
+void Vm::OnMappingsFenced() {
+  if (!IsFencing()) return;
   domain_.FenceDirectMappings();
+  std::exchange(on_fenced_, nullptr)();
 }
 
 void Vm::Seal() {
-  on_paused_ = nullptr;
+  on_paused_ = on_fenced_ = nullptr;
   hypervisor_->Halt();
   OnVcpuStopped();
   GetEndpoint().Close();

@@ -54,8 +54,10 @@ class Vm final : private HypervisorOwner {
   // See TrackedMemory::SetDirtyRateLimit.
   void SetDirtyRateLimit(double pages_per_second);
 
-  // See Domain::FenceDirectMappings.
-  void FenceDirectMappings();
+  // See Domain::FenceDirectMappings. If the hypervisor cannot do it at once, IsFencing is true
+  // until `on_fenced` is called, which Run and Seal cancel.
+  void FenceDirectMappings(std::function<void()> on_fenced);
+  bool IsFencing() const { return on_fenced_ != nullptr; }
 
   // Halts the vCPU, and stops changing the VM in any way.
   void Seal();
@@ -78,6 +80,7 @@ class Vm final : private HypervisorOwner {
   TimePoint GetHostTime() const { return GetEndpoint().GetContext().timers.Now(); }
   void Wake() override;
   void OnVcpuStopped() override;
+  void OnMappingsFenced() override;
   Domain* FindLocalDomain(VmId vm) override;
   void RunSlice(TimePoint now);
   void DeliverEvents(TimePoint now);
@@ -91,6 +94,7 @@ class Vm final : private HypervisorOwner {
   GuestSessions sessions_;
   v1::VmSpec spec_;
   std::function<void()> on_paused_;
+  std::function<void()> on_fenced_;
   std::unique_ptr<Hypervisor> hypervisor_;
 };
 

@@ -65,7 +65,7 @@ void VmSet::RunSlices() {
 std::unique_ptr<Hypervisor> VmSet::CreateHypervisor(const HypervisorContext& context) const {
   if (context.spec.has_native()) return execution_.native->CreateHypervisor(context);
   return std::make_unique<InLoopHypervisor>(
-      context, context.spec.has_program() ? execution_.program : nullptr, execution_.pause_delay);
+      context, context.spec.has_program() ? execution_.program : nullptr, execution_.delays);
 }
 
 void VmSet::Dequeue(Vm& vm) { std::erase(run_queue_, &vm); }

@@ -19,8 +19,7 @@ inline constexpr Duration kPostHandoffDelay = 500us;
 struct ExecutionOptions {
   GuestProgram* program = nullptr;
   NativePlatform* native = nullptr;
-  // See InLoopHypervisor.
-  Duration pause_delay{};
+  HypervisorDelays delays;
 };
 
 // The VMs that a host owns or has sealed, and the queue of their runnable vCPUs.

@@ -1,6 +1,5 @@
 #include "native_guest/grant_window.h"
 
-#include <linux/seccomp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -9,18 +8,11 @@
 #include <algorithm>
 #include <array>
 
-#include "system/system_error.h"
-
 namespace cutover {
 namespace {
 
 uint64_t GetWindowAddress(MappingHandle handle) {
   return ABI_WINDOW_ADDRESS + (uint64_t{handle} * kPageSize);
-}
-
-std::shared_ptr<SharedMemory> FindSharedMemory(const std::optional<DirectPage>& page) {
-  if (!page) return nullptr;
-  return std::dynamic_pointer_cast<SharedMemory>(page->granter->GetMemory().GetMemory());
 }
 
 void RefuseCall(int listener, uint64_t id) {
@@ -42,14 +34,40 @@ void AllowCall(int listener, uint64_t id, const SharedMemory& memory) {
 }  // namespace
 
 GrantWindow::GrantWindow(NativeContext& context, abi_control& control, NativeVcpu& vcpu,
-                         Domain& domain)
-    : context_(context), control_(control), vcpu_(vcpu), domain_(domain) {
-  context_.windows.insert(this);
+                         Domain& domain, HypervisorOwner& owner)
+    : context_(context),
+      control_(control),
+      vcpu_(vcpu),
+      domain_(domain),
+      owner_(owner),
+      watchdog_(context.loop.GetTimers(),
+                [this] { vcpu_.Crash("it kept a revoked mapping of a granted page"); }),
+      fence_timer_(context.loop.GetTimers(), [this] { CheckFence(); }) {
+  context_.windows[&domain_] = this;
 }
 
 GrantWindow::~GrantWindow() {
-  FenceMappings();
-  context_.windows.erase(this);
+  OnGuestEnded();
+  RevokeMappings();
+  context_.windows.erase(&domain_);
+  for (const auto& [domain, window] : context_.windows) {
+    for (auto& [handle, entry] : window->entries_) {
+      if (entry.page.granter == &domain_) entry.page.granter = nullptr;
+    }
+  }
+}
+
+void GrantWindow::OnGuestEnded() {
+  watch_.reset();
+  watchdog_.Stop();
+  while (!entries_.empty()) Release(entries_.begin()->first);
+}
+
+std::optional<DirectPage> GrantWindow::FindMappablePage(MappingHandle handle) {
+  const std::optional<DirectPage> page = domain_.FindDirectPage(handle);
+  if (!page || is_fencing_) return std::nullopt;
+  const auto granter = context_.windows.find(page->granter);
+  return granter == context_.windows.end() || granter->second->is_fencing_ ? std::nullopt : page;
 }
 
 void GrantWindow::OnProcessStarted() {
@@ -60,8 +78,8 @@ void GrantWindow::Offer(MappingHandle handle) {
   if (handle >= ABI_WINDOW_PAGES) return;
   abi_window_entry& shared = control_.window[handle];
   if (LoadShared(shared.state) != ABI_WINDOW_CLOSED) return;
-  const std::optional<DirectPage> page = domain_.FindDirectPage(handle);
-  if (FindSharedMemory(page) == nullptr) return;
+  const std::optional<DirectPage> page = FindMappablePage(handle);
+  if (!page) return;
   shared.page = page->page;
   shared.is_writable = page->is_writable ? 1 : 0;
   StoreShared(shared.state, ABI_WINDOW_OFFERED);
@@ -88,7 +106,7 @@ void GrantWindow::OnNotification() {
   if (handle < ABI_WINDOW_PAGES && request.data.nr == SYS_mmap) {
     memory = ApproveMapping(handle, request);
   } else if (handle < ABI_WINDOW_PAGES) {
-    Release(handle);
+    ReleaseUnmappedPages(handle);
   }
   if (memory == nullptr) return RefuseCall(readiness.fd, request.id);
   context_.runner_thread.Post(
@@ -97,53 +115,94 @@ void GrantWindow::OnNotification() {
 
 std::shared_ptr<SharedMemory> GrantWindow::ApproveMapping(MappingHandle handle,
                                                           const seccomp_notif& request) {
+  const auto entry = entries_.find(handle);
+  if (entry != entries_.end() && entry->second.revocation != 0) return nullptr;
   StoreShared(control_.window[handle].state, ABI_WINDOW_CLOSED);
-  const std::optional<DirectPage> page = domain_.FindDirectPage(handle);
-  std::shared_ptr<SharedMemory> memory = FindSharedMemory(page);
-  if (memory == nullptr) return nullptr;
+  const std::optional<DirectPage> page = FindMappablePage(handle);
+  if (!page) return nullptr;
   const uint64_t protection = page->is_writable ? PROT_READ | PROT_WRITE : PROT_READ;
   const std::array<uint64_t, 6> expected = {
       GetWindowAddress(handle), kPageSize,      protection,
       MAP_SHARED | MAP_FIXED,   ABI_GRANTER_FD, uint64_t{page->page} * kPageSize};
   if (!std::ranges::equal(request.data.args, expected)) return nullptr;
-  entries_[handle] = *page;
+  entries_[handle] = {*page};
+  StoreShared(control_.window_limit, entries_.rbegin()->first + 1);
   StoreShared(control_.window[handle].state, ABI_WINDOW_MAPPED);
-  return memory;
+  return std::static_pointer_cast<SharedMemory>(page->granter->GetMemory().GetMemory());
 }
 
 // The runner is in this system call, so no approved mmap is still to be executed.
-void GrantWindow::Release(MappingHandle handle) {
-  const auto entry = entries_.find(handle);
-  if (entry == entries_.end()) return;
-  Fence(handle, entry->second);
-  if (vcpu_.GetProcess()->RegisterPage(GetWindowAddress(handle)) == EINVAL) entries_.erase(entry);
+void GrantWindow::ReleaseUnmappedPages(MappingHandle handle) {
+  const RunnerProcess& process = *vcpu_.GetProcess();
+  if (entries_.contains(handle) && process.IsPageUnmapped(GetWindowAddress(handle)))
+    Release(handle);
+  if (watched_revocation_ == 0) return;
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto [other_handle, entry] = *next++;
+    if (entry.revocation == 0) continue;
+    // It was revoked after the handler had passed it, so the handler runs again.
+    if (!process.IsPageUnmapped(GetWindowAddress(other_handle))) break;
+    Release(other_handle);
+  }
+  WatchOldestRevocation();
 }
 
-void GrantWindow::FenceMappings() {
-  for (GrantWindow* window : context_.windows) {
+void GrantWindow::Release(MappingHandle handle) {
+  const DirectPage page = entries_.extract(handle).mapped().page;
+  StoreShared(control_.window[handle].state, ABI_WINDOW_CLOSED);
+  if (is_fencing_) fence_timer_.StartAfter(Duration::zero());
+  if (page.granter == nullptr) return;
+  if (page.is_writable) page.granter->GetMemory().MapDirectly(page.page);
+  GrantWindow& granter = *context_.windows.at(page.granter);
+  if (granter.is_fencing_) granter.fence_timer_.StartAfter(Duration::zero());
+}
+
+void GrantWindow::WatchOldestRevocation() {
+  uint64_t oldest = 0;
+  for (const auto& [handle, entry] : entries_) {
+    if (entry.revocation != 0 && (oldest == 0 || entry.revocation < oldest))
+      oldest = entry.revocation;
+  }
+  if (std::exchange(watched_revocation_, oldest) == oldest) return;
+  if (oldest == 0) return watchdog_.Stop();
+  watchdog_.Start(*vcpu_.GetProcess());
+}
+
+bool GrantWindow::FenceMappings() {
+  RevokeMappings();
+  is_fencing_ = HasMappings();
+  return !is_fencing_;
+}
+
+void GrantWindow::RevokeMappings() {
+  for (const auto& [domain, window] : context_.windows) {
+    bool has_revoked = false;
     for (auto& [handle, entry] : window->entries_) {
-      if (window == this || entry.granter == &domain_) window->Fence(handle, entry);
+      if (entry.revocation != 0 || (window != this && entry.page.granter != &domain_)) continue;
+      entry.revocation = window->revocation_count_ + 1;
+      StoreShared(window->control_.window[handle].state, ABI_WINDOW_REVOKED);
+      has_revoked = true;
+    }
+    if (!has_revoked) continue;
+    ++window->revocation_count_;
+    window->vcpu_.GetProcess()->SendSignal(ABI_REVOKE_SIGNAL);
+    window->WatchOldestRevocation();
+  }
+}
+
+bool GrantWindow::HasMappings() const {
+  for (const auto& [domain, window] : context_.windows) {
+    for (const auto& [handle, entry] : window->entries_) {
+      if (window == this || entry.page.granter == &domain_) return true;
     }
   }
+  return false;
 }
 
-// If the approved mmap has not been executed, there is nothing to protect yet. The SDK checks the
-// state after that call, and so makes no store.
-void GrantWindow::Fence(MappingHandle handle, DirectPage& entry) {
-  Domain* granter = std::exchange(entry.granter, nullptr);
-  if (granter == nullptr) return;
-  StoreShared(control_.window[handle].state, ABI_WINDOW_CLOSED);
-  if (!entry.is_writable) return;
-  const RunnerProcess& process = *vcpu_.GetProcess();
-  const uint64_t address = GetWindowAddress(handle);
-  const int registration_error = process.RegisterPage(address);
-  const int error = process.WriteProtect(address, kPageSize);
-  const bool is_unmapped =
-      error == ENOENT && (registration_error == 0 || registration_error == EINVAL);
-  if (error != 0 && error != ESRCH && !is_unmapped) {
-    vcpu_.Crash(std::string(MakeSystemError("fence its mapping of a grant", error).message()));
-  }
-  granter->GetMemory().MapDirectly(entry.page);
+void GrantWindow::CheckFence() {
+  if (!is_fencing_ || HasMappings()) return;
+  is_fencing_ = false;
+  owner_.OnMappingsFenced();
 }
 
 }  // namespace cutover

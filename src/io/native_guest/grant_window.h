@@ -1,26 +1,29 @@
 #pragma once
 
+#include <linux/seccomp.h>
+
 #include <map>
 #include <optional>
 
 #include "native_guest/native_vcpu.h"
-#include "vm/domain.h"
-
-struct seccomp_notif;
+#include "vm/hypervisor.h"
 
 namespace cutover {
 
 // The pages of same-host native guests that one guest maps directly. The daemon offers a page, and
 // the guest calls mmap, which seccomp holds until the daemon has checked its arguments. The
-// granter's dirty log sees none of the stores through such a mapping.
+// granter's dirty log sees none of the stores through such a mapping. To revoke one, the daemon
+// signals the runner and verifies that it has unmapped the page, or else ends the guest.
 class GrantWindow {
  public:
-  GrantWindow(NativeContext& context, abi_control& control, NativeVcpu& vcpu, Domain& domain);
+  GrantWindow(NativeContext& context, abi_control& control, NativeVcpu& vcpu, Domain& domain,
+              HypervisorOwner& owner);
   GrantWindow(const GrantWindow&) = delete;
   GrantWindow& operator=(const GrantWindow&) = delete;
   ~GrantWindow();
 
   void OnProcessStarted();
+  void OnGuestEnded();
 
   // Does nothing unless the guest could map the page now.
   void Offer(MappingHandle handle);
@@ -28,23 +31,44 @@ class GrantWindow {
   bool Withdraw(MappingHandle handle);
 
   // See Hypervisor::FenceMappings.
-  void FenceMappings();
+  bool FenceMappings();
 
  private:
+  struct Entry {
+    // Its `granter` is null once that VM is destroyed.
+    DirectPage page;
+    // The number of the signal that revoked it, or 0.
+    uint64_t revocation = 0;
+  };
+
+  // Nullopt unless the guest may map the page now.
+  std::optional<DirectPage> FindMappablePage(MappingHandle handle);
   void OnNotification();
   // Returns the memory to map, or null to refuse.
   std::shared_ptr<SharedMemory> ApproveMapping(MappingHandle handle, const seccomp_notif& request);
+  void ReleaseUnmappedPages(MappingHandle handle);
   void Release(MappingHandle handle);
-  void Fence(MappingHandle handle, DirectPage& entry);
+  void WatchOldestRevocation();
+
+  // Those of and by this VM.
+  void RevokeMappings();
+  bool HasMappings() const;
+  void CheckFence();
 
   NativeContext& context_;
   abi_control& control_;
   NativeVcpu& vcpu_;
   Domain& domain_;
-  // Each approved mapping that is not proved to be unmapped. Its `granter` is null once it is
-  // fenced, which it is before the granter is destroyed.
-  std::map<MappingHandle, DirectPage> entries_;
+  HypervisorOwner& owner_;
+  // Each approved mapping that is not proved to be unmapped.
+  std::map<MappingHandle, Entry> entries_;
   std::optional<FdWatch> watch_;
+
+  uint64_t revocation_count_ = 0;
+  uint64_t watched_revocation_ = 0;
+  SignalWatchdog watchdog_;
+  bool is_fencing_ = false;
+  Timer fence_timer_;
 };
 
 }  // namespace cutover

@@ -85,6 +85,11 @@ bool GuestQueues::Publish() {
   return true;
 }
 
+uint64_t GuestQueues::GetQueuedBytes() const {
+  return backlog_.GetSize() + std::min(LoadShared(calls_.tail) - call_head_, ABI_QUEUE_BYTES) +
+         std::min(event_tail_ - LoadShared(events_.head), ABI_QUEUE_BYTES);
+}
+
 void GuestQueues::Export(wire::NativeState& state) const {
   // The pause may have interrupted the guest while it wrote a call beyond the tail.
   ExportQueue(calls_, call_head_, LoadShared(calls_.tail), kMaxMessageBytes,

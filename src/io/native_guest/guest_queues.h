@@ -34,6 +34,8 @@ class GuestQueues {
   // True if Publish has left events for which the guest has yet to make room.
   bool HasEventBacklog() const { return !backlog_.IsEmpty(); }
 
+  // The calls and events that Export would copy now.
+  uint64_t GetQueuedBytes() const;
   void Export(wire::NativeState& state) const;
   bool Import(const wire::NativeState& state);
 

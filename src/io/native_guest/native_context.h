@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
-#include <set>
 #include <string>
 
 #include "directory/request_handle.h"
@@ -11,6 +11,7 @@
 
 namespace cutover {
 
+class Domain;
 class GrantWindow;
 
 // Looks up a VM's name in the directory. NotFound if no VM has it.
@@ -21,7 +22,7 @@ using NameResolver = std::function<RequestHandle(
 struct NativeContext {
   EventLoop& loop;
   NameResolver resolve_name;
-  std::set<GrantWindow*> windows;
+  std::map<const Domain*, GrantWindow*> windows;
   std::shared_ptr<LoopThread> reclaim_thread =
       std::make_shared<LoopThread>("runner-reclaim", ThreadPriority::kBackground);
   // Makes the system calls that wait for a runner. It is the parent of each, and gives them its

@@ -31,7 +31,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
               std::move(control), std::move(doorbell), *this),
         queues_(control_.calls, control_.events),
         tracker_(control_, vcpu_, vm.domain.GetMemory()),
-        window_(context, control_, vcpu_, vm.domain),
+        window_(context, control_, vcpu_, vm.domain, vm.owner),
         executor_(context, queues_, window_, vm.domain, vm.owner) {
     vcpu_.SetRegisters(CreateBootRegisters(vm.spec.native()));
   }
@@ -78,9 +78,11 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     return deadline;
   }
 
-  void FenceMappings() override { window_.FenceMappings(); }
+  bool FenceMappings() override { return window_.FenceMappings(); }
   void ProtectPages(std::span<const PageIndex> pages) override { tracker_.ProtectPages(pages); }
   void CollectDirtyPages() override { tracker_.CollectDirtyPages(); }
+
+  uint64_t GetQueuedBytes() const override { return queues_.GetQueuedBytes(); }
 
   void Export(wire::VmState& state) const override {
     AppendRecord(*state.mutable_vcpu(), vcpu_.GetRegisters());
@@ -106,6 +108,11 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   void OnProcessStarted() override { window_.OnProcessStarted(); }
   void OnDoorbell() override { vm_.owner.Wake(); }
   void OnPaused() override { vm_.owner.OnVcpuStopped(); }
+
+  void OnEnded() override {
+    window_.OnGuestEnded();
+    vm_.owner.Wake();
+  }
 
   bool PublishEvents() {
     bool has_published = queues_.Publish();
@@ -149,7 +156,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
 class FailedHypervisor final : public InLoopHypervisor {
  public:
   FailedHypervisor(const HypervisorContext& vm, const absl::Status& error)
-      : InLoopHypervisor(vm, /*program=*/nullptr, Duration::zero()) {
+      : InLoopHypervisor(vm, /*program=*/nullptr, /*delays=*/{}) {
     exit_.set_crash_reason(std::string(error.message()));
   }
 

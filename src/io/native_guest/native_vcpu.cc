@@ -8,12 +8,6 @@
 namespace cutover {
 namespace {
 
-constexpr Duration kPauseCheckInterval = 50ms;
-// A guest that takes the signal needs microseconds of CPU time and never sleeps first. No limit is
-// on elapsed time, because a guest may wait for a core or for swap through no fault of its own.
-constexpr Duration kMaxPauseCpuTime = 500ms;
-constexpr uint32_t kMaxSleepingCheckCount = 10;
-
 std::string GetSignalName(uint32_t number) {
   const char* name = sigabbrev_np(static_cast<int>(number));
   return name == nullptr ? fmt::format("signal {}", number) : fmt::format("SIG{}", name);
@@ -41,7 +35,11 @@ NativeVcpu::NativeVcpu(NativeContext& context, std::shared_ptr<SharedMemory> mem
       listener_(listener),
       doorbell_(std::make_shared<FileDescriptor>(std::move(doorbell))),
       doorbell_watch_(loop_, doorbell_->Get(), [this] { OnDoorbell(); }),
-      pause_timer_(loop_.GetTimers(), [this] { CheckPause(); }) {
+      pause_watchdog_(loop_.GetTimers(), [this] { Crash("it blocked the signal that pauses it"); }),
+      end_timer_(loop_.GetTimers(), [this] {
+        listener_.OnEnded();
+        ReportPause();
+      }) {
   context.runner_thread.Post([&context, memory = std::move(memory), control = control_memory_,
                               doorbell = doorbell_, weak_self = std::weak_ptr(self_)] {
     auto process =
@@ -74,9 +72,7 @@ bool NativeVcpu::Pause() {
   if (state_ == State::kRunning) {
     state_ = State::kPausing;
     process_->SendSignal(ABI_PAUSE_SIGNAL);
-    first_check_cpu_time_.reset();
-    sleeping_check_count_ = 0;
-    pause_timer_.StartAfter(kPauseCheckInterval);
+    pause_watchdog_.Start(*process_);
   }
   is_pause_awaited_ = state_ == State::kPausing;
   return !is_pause_awaited_;
@@ -102,7 +98,7 @@ void NativeVcpu::OnDoorbell() {
   if (LoadShared(control_.is_paused) == 1) {
     const bool has_run_guest = state_ != State::kStarting;
     state_ = State::kPaused;
-    pause_timer_.Stop();
+    pause_watchdog_.Stop();
     if (has_run_guest) registers_ = control_.registers;
     if (should_run_) {
       Resume();
@@ -113,25 +109,6 @@ void NativeVcpu::OnDoorbell() {
   }
   listener_.OnDoorbell();
   if (state_ == State::kPaused) ReportPause();
-}
-
-void NativeVcpu::CheckPause() {
-  if (state_ == State::kEnded) {
-    ReportPause();
-    return;
-  }
-  pause_timer_.StartAfter(kPauseCheckInterval);
-  // Another program may have stopped the runner.
-  process_->SendSignal(SIGCONT);
-  const Duration cpu_time = process_->ReadCpuTime();
-  if (!first_check_cpu_time_) first_check_cpu_time_ = cpu_time;
-  if (process_->IsSleeping()) ++sleeping_check_count_;
-  if (LoadShared(control_.is_paused) == 1) {
-    OnDoorbell();
-  } else if (cpu_time - *first_check_cpu_time_ > kMaxPauseCpuTime ||
-             sleeping_check_count_ > kMaxSleepingCheckCount) {
-    Crash("it blocked the signal that pauses it");
-  }
 }
 
 void NativeVcpu::ReportPause() {
@@ -149,7 +126,6 @@ void NativeVcpu::OnProcessExit() {
     exit.set_status(status.si_status);
     End(exit);
   }
-  listener_.OnDoorbell();
 }
 
 void NativeVcpu::Crash(const std::string& reason) {
@@ -163,7 +139,8 @@ void NativeVcpu::End(const v1::GuestExit& exit) {
   exit_ = exit;
   exit_watch_.reset();
   if (process_ != nullptr) process_->SendSignal(SIGKILL);
-  pause_timer_.StartAfter(Duration::zero());
+  pause_watchdog_.Stop();
+  end_timer_.StartAfter(Duration::zero());
 }
 
 }  // namespace cutover

@@ -9,6 +9,7 @@
 #include "native_guest/native_context.h"
 #include "native_guest/runner_process.h"
 #include "native_guest/shared_memory.h"
+#include "native_guest/signal_watchdog.h"
 
 namespace cutover {
 
@@ -20,6 +21,7 @@ class NativeVcpuListener {
   virtual void OnProcessStarted() = 0;
   virtual void OnDoorbell() = 0;
   virtual void OnPaused() = 0;
+  virtual void OnEnded() = 0;
 };
 
 // Starts, pauses and resumes the runner of one guest, and notices its end.
@@ -55,7 +57,6 @@ class NativeVcpu {
   void OnDoorbell();
   void OnProcessExit();
   void Resume();
-  void CheckPause();
   void ReportPause();
 
   std::shared_ptr<SharedMemory> control_memory_;
@@ -73,9 +74,8 @@ class NativeVcpu {
   std::shared_ptr<RunnerProcess> process_;
   std::optional<FdWatch> exit_watch_;
 
-  Timer pause_timer_;
-  std::optional<Duration> first_check_cpu_time_;
-  uint32_t sleeping_check_count_ = 0;
+  SignalWatchdog pause_watchdog_;
+  Timer end_timer_;
   // Expires with this object, which cancels OnSpawned.
   std::shared_ptr<NativeVcpu*> self_ = std::make_shared<NativeVcpu*>(this);
 };

@@ -139,9 +139,11 @@ bool RunnerProcess::IsSleeping() const {
   return line.find(") S ") != std::string::npos;
 }
 
-int RunnerProcess::RegisterPage(uint64_t address) const {
+// Of the calls on another process that need no privilege, this is the cheapest that fails on a
+// hole.
+bool RunnerProcess::IsPageUnmapped(uint64_t address) const {
   uffdio_register request{.range = {address, ABI_PAGE_SIZE}, .mode = UFFDIO_REGISTER_MODE_WP};
-  return ioctl(userfault_.Get(), UFFDIO_REGISTER, &request) == 0 ? 0 : errno;
+  return ioctl(userfault_.Get(), UFFDIO_REGISTER, &request) != 0 && errno == EINVAL;
 }
 
 int RunnerProcess::WriteProtect(uint64_t address, uint64_t size_bytes) const {

@@ -42,10 +42,9 @@ class RunnerProcess {
   // Its seccomp notifications.
   int GetListener() const { return listener_.Get(); }
 
-  // Each returns 0 or an error number. The addresses are the runner's.
-  // EINVAL if nothing is mapped there.
-  int RegisterPage(uint64_t address) const;
-  // On return, no core can store to the range. It must be guest memory, or registered.
+  // The addresses are the runner's.
+  bool IsPageUnmapped(uint64_t address) const;
+  // Returns 0 or an error number. After 0, no core can store to that range of guest memory.
   int WriteProtect(uint64_t address, uint64_t size_bytes) const;
 
  private:

@@ -190,7 +190,12 @@ Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
   if (random.DrawBool(0.15)) DrawCongestion(random, plan.faulty_links);
   if (random.DrawBool(0.5)) {
     for (simulator::VirtualHostOptions& host : plan.world.hosts) {
-      host.core.pause_delay = DrawLogDuration(random, 10us, 20ms);
+      host.core.hypervisor_delays.pause = DrawLogDuration(random, 10us, 20ms);
+    }
+  }
+  if (random.DrawBool(0.5)) {
+    for (simulator::VirtualHostOptions& host : plan.world.hosts) {
+      host.core.hypervisor_delays.fence = DrawLogDuration(random, 10us, 20ms);
     }
   }
   return plan;

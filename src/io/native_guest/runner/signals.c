@@ -70,6 +70,15 @@ static void pause_guest(ucontext_t* context) {
   transfer_registers(context, /*is_saving=*/false);
 }
 
+static void unmap_revoked_pages(void) {
+  const uint32_t limit = LOAD(CONTROL->window_limit);
+  for (uint64_t handle = 0; handle < limit; ++handle) {
+    if (LOAD(CONTROL->window[handle].state) != ABI_WINDOW_REVOKED) continue;
+    call_kernel(SYS_munmap, ABI_WINDOW_ADDRESS + handle * ABI_PAGE_SIZE, ABI_PAGE_SIZE, 0, 0);
+  }
+  call_kernel(SYS_msync, ABI_WINDOW_ADDRESS, ABI_PAGE_SIZE, 0, 0);
+}
+
 // Sequential stores unprotect a growing run of pages with each fault. A run stays in one word of
 // the log.
 static uint64_t count_fault_pages(uint64_t page) {
@@ -112,6 +121,8 @@ static void handle_signal(int number, siginfo_t* information, ucontext_t* contex
   const uint64_t offset = address - ABI_MEMORY_ADDRESS;
   if (number == ABI_PAUSE_SIGNAL) {
     pause_guest(context);
+  } else if (number == ABI_REVOKE_SIGNAL) {
+    unmap_revoked_pages();
   } else if (number == SIGSYS) {
     registers[REG_RCX] = registers[REG_RIP];
     registers[REG_RIP] = CONTROL->system_call_entry;
@@ -136,7 +147,8 @@ void install_signal_handlers(int fault_descriptor) {
   const uint64_t action[] = {(uint64_t)handle_signal,
                              SA_SIGINFO | SA_ONSTACK | SA_RESTART | SA_RESTORER,
                              (uint64_t)return_from_signal, UINT64_MAX};
-  static const int numbers[] = {ABI_PAUSE_SIGNAL, SIGSYS, SIGBUS, SIGSEGV, SIGILL, SIGFPE, SIGTRAP};
+  static const int numbers[] = {
+      ABI_PAUSE_SIGNAL, ABI_REVOKE_SIGNAL, SIGSYS, SIGBUS, SIGSEGV, SIGILL, SIGFPE, SIGTRAP};
   // The others stay blocked, so that a SIGTERM to every process lets the daemon drain its guests.
   uint64_t mask = UINT64_MAX;
   for (size_t index = 0; index < sizeof(numbers) / sizeof(*numbers); ++index) {

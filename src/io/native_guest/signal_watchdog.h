@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/timer.h"
+#include "native_guest/runner_process.h"
+
+namespace cutover {
+
+// Detects a runner that does not handle a signal. One that does needs microseconds of CPU time and
+// never sleeps first. No limit is on elapsed time, because a runner may wait for a core or for swap
+// through no fault of its guest.
+class SignalWatchdog {
+ public:
+  SignalWatchdog(TimerQueue& timers, std::function<void()> on_timeout)
+      : on_timeout_(std::move(on_timeout)), timer_(timers, [this] { CheckProcess(); }) {}
+
+  // `process` must exist until Stop.
+  void Start(const RunnerProcess& process);
+  void Stop() { timer_.Stop(); }
+
+ private:
+  void CheckProcess();
+
+  std::function<void()> on_timeout_;
+  Timer timer_;
+  const RunnerProcess* process_ = nullptr;
+  std::optional<Duration> first_check_cpu_time_;
+  uint32_t sleeping_check_count_ = 0;
+};
+
+}  // namespace cutover
