@@ -1,1 +1,1 @@
-cutover_add_component(channel DEPENDS cutover_hypervisor cutover_directory cutover_wire_proto)
+cutover_add_component(channel DEPENDS cutover_congestion cutover_hypervisor cutover_directory cutover_wire_proto)

@@ -14,7 +14,6 @@ constexpr Duration kMaxQueueDelay = 20ms;
 constexpr Duration kNegligibleReordering = 5ms;
 constexpr double kHeavyLoss = 1.0 / 6;
 constexpr double kNegligibleLoss = 1.0 / 16;
-constexpr Duration kLimitLifetime = 1s;
 
 Duration GetMaxQueueDelay(const RoundTripEstimator& path) {
   return kMaxQueueDelay + path.GetReorderWindow() / 2;

@@ -18,6 +18,8 @@ namespace cutover {
 // handoff holds no part of the window. A pong means that all before its ping has left the network.
 class CongestionWindow {
  public:
+  static constexpr Duration kLimitLifetime = 1s;
+
   struct Pong {
     TimePoint ping_time{};
     TimePoint arrival_time{};

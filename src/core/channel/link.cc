@@ -152,16 +152,50 @@ void Link::OnPong(const wire::Control& pong, TimePoint now) {
   const bool had_room = HasRoom();
   if (window_.OnPong({ping_time, now, pong.sent_bytes(), pong.received_bytes()}, round_trip_)) {
     table_.context_.counters.Add(Counter::kCongestionEvents);
+    table_.congestion_end_ = now + CongestionWindow::kLimitLifetime;
   }
   if (!had_room && HasRoom()) ScheduleFlush(Urgency::kUrgent);
 }
 
-void Link::ProbeQueue(TimePoint now) {
-  if (now < next_queue_probe_) return;
-  next_queue_probe_ = now + table_.context_.options.min_retransmit_timeout / 2;
-  wire::Control control;
-  control.set_urgent_ping(now.time_since_epoch().count());
-  SendControl(control, Urgency::kUrgent);
+Link::QueueProbes& Link::GetQueueProbes() {
+  if (queue_probes_ == nullptr) queue_probes_ = std::make_unique<QueueProbes>();
+  return *queue_probes_;
+}
+
+void Link::ProbeQueue() {
+  GetQueueProbes().is_probe_due = true;
+  ScheduleFlush(Urgency::kUrgent);
+}
+
+void Link::OnQueueProbe(const wire::Control& probe) {
+  QueueProbes& probes = GetQueueProbes();
+  probes.received_probe = probe.urgent_ping();
+  const Duration receive_delay = table_.network_.GetReceiveDelay();
+  probes.arrival_time = table_.context_.timers.Now() - receive_delay;
+  ScheduleFlush(Urgency::kUrgent);
+}
+
+void Link::OnQueueProbeReply(const wire::Control& reply) {
+  const TimePoint send_time{Duration(reply.urgent_pong())};
+  const Duration host_delay = reply.reply_delay_us() * 1us + table_.network_.GetReceiveDelay();
+  const Duration network_delay = table_.context_.timers.Now() - send_time - host_delay;
+  // Receive timestamps are on the wall clock, which may have stepped.
+  if (network_delay < Duration::zero()) return;
+  GetQueueProbes().estimator.AddSample(send_time, network_delay);
+}
+
+void Link::AppendQueueProbes() {
+  if (std::exchange(queue_probes_->is_probe_due, false)) {
+    wire::Control probe;
+    probe.set_urgent_ping(table_.context_.timers.Now().time_since_epoch().count());
+    AppendControl(probe);
+  }
+  if (const auto probe = std::exchange(queue_probes_->received_probe, std::nullopt)) {
+    wire::Control reply;
+    reply.set_urgent_pong(*probe);
+    reply.set_reply_delay_us((table_.context_.timers.Now() - queue_probes_->arrival_time) / 1us);
+    AppendControl(reply);
+  }
 }
 
 void Link::AddRoundTripSample(Duration sample, TimePoint now) {
@@ -193,6 +227,7 @@ void Link::Flush(TimePoint now) {
   ByteQueue own_buffer = std::exchange(packet_, std::move(table_.flush_buffer_));
   packet_.Append(own_buffer.GetBytes());
   own_buffer.ConsumeAndShrink(own_buffer.GetSize());
+  if (queue_probes_ != nullptr) AppendQueueProbes();
   WriteStreams(now);
   SendPacket();
   table_.flush_buffer_ = std::exchange(packet_, std::move(own_buffer));

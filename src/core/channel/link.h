@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,9 +14,9 @@
 #include "channel/congestion_window.h"
 #include "channel/frame.h"
 #include "channel/network.h"
-#include "channel/queue_estimator.h"
 #include "channel/retry_budget.h"
 #include "channel/round_trip_estimator.h"
+#include "congestion/queue_estimator.h"
 
 namespace cutover {
 
@@ -84,13 +85,26 @@ class Link {
   Duration GetRetransmitTimeout() const;
   Duration GetReorderWindow() const { return round_trip_.GetReorderWindow(); }
 
-  // Takes a sample for the estimator, at a bounded rate.
-  void ProbeQueue(TimePoint now);
-  QueueEstimator& GetQueueEstimator() { return queue_estimator_; }
+  // Takes a sample for the estimator.
+  void ProbeQueue();
+  void OnQueueProbe(const wire::Control& probe);
+  void OnQueueProbeReply(const wire::Control& reply);
+  const QueueEstimator& GetQueueEstimator() { return GetQueueProbes().estimator; }
 
  private:
   friend class LinkTable;
 
+  // Both a probe and its reply take their times as they are flushed.
+  struct QueueProbes {
+    QueueEstimator estimator;
+    bool is_probe_due = false;
+    // The probe to answer, and when it reached this machine.
+    std::optional<int64_t> received_probe;
+    TimePoint arrival_time;
+  };
+
+  QueueProbes& GetQueueProbes();
+  void AppendQueueProbes();
   void AppendPing(TimePoint now);
   void OnHeard(TimePoint now);
   void WriteStreams(TimePoint now);
@@ -118,8 +132,8 @@ class Link {
   // one.
   TimePoint outage_end_{};
   TimePoint last_probe_{};
-  TimePoint next_queue_probe_{};
-  QueueEstimator queue_estimator_;
+  // Null unless a migration has used the link.
+  std::unique_ptr<QueueProbes> queue_probes_;
   TimePoint last_used_;
   HostRef host_;
 };
@@ -140,6 +154,9 @@ class LinkTable {
 
   // About the median of the latest round trips on all links; 0 before the first.
   Duration GetTypicalRoundTrip() const { return typical_round_trip_; }
+
+  // True for a while after the congestion window of any link has been lowered.
+  bool IsCongested(TimePoint now) const { return now < congestion_end_; }
 
   // Creates the link, or updates it if `host` is a later incarnation. The reference stays valid
   // until RemoveLinksUnusedSince removes the link.
@@ -184,6 +201,7 @@ class LinkTable {
   // Lent to each link for its flush, so that packets are built in memory that is in the cache.
   ByteQueue flush_buffer_;
   Duration typical_round_trip_{};
+  TimePoint congestion_end_{};
   ActiveLinkCounter active_links_;
   bool has_unflushed_packets_ = false;
 };

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <span>
 
+#include "base/clock.h"
 #include "base/ids.h"
 
 namespace cutover {
@@ -29,6 +30,10 @@ class Network {
 
   // Frees the session to a host that is no longer in use. Either side may start a new one.
   virtual void Disconnect(HostId host) = 0;
+
+  // Within PacketReceiver::OnPacket: how long ago the packet reached this machine, or 0 if that is
+  // not known.
+  virtual Duration GetReceiveDelay() const { return {}; }
 };
 
 struct ReceivedPacket {

@@ -136,12 +136,11 @@ bool Router::DispatchControl(Link& from, ByteSpan body, TimePoint now) {
       from.OnPong(control, now);
       break;
     case wire::Control::kUrgentPing:
-      control.set_urgent_pong(control.urgent_ping());
-      from.SendControl(control, Urgency::kUrgent);
+      from.OnQueueProbe(control);
       break;
     case wire::Control::kUrgentPong:
       if (control.urgent_pong() < 0) return false;
-      from.GetQueueEstimator().AddSample(now - TimePoint(Duration(control.urgent_pong())));
+      from.OnQueueProbeReply(control);
       break;
     case wire::Control::kGaps:
       from.MeasureReordering(now);

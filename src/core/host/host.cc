@@ -59,7 +59,7 @@ class ComposedHost final : public Host, private RouterDelegate {
         router_(channel_context_, environment.network, environment.directory, self_, *this),
         vms_(router_, {environment.program, environment.native, options.hypervisor_delays},
              [this](const Vm& vm) { ReportVcpu(vm); }),
-        scheduler_(environment.timers, environment.pages, router_.GetLinks(), options.migration),
+        scheduler_(channel_context_, environment.pages, router_.GetLinks(), options.migration),
         introducer_(environment.timers, router_.GetLinks(), environment.pages, options.migration),
         migration_context_{self_,
                            options.migration,
@@ -389,7 +389,7 @@ class ComposedHost final : public Host, private RouterDelegate {
   ChannelContext channel_context_;
   Router router_;
   VmSet vms_;
-  PageScheduler scheduler_;
+  EgressScheduler scheduler_;
   PeerIntroducer introducer_;
   MigrationContext migration_context_;
   Migrator migrator_;

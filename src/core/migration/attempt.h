@@ -5,10 +5,10 @@
 #include "channel/router.h"
 #include "cutover/internal/wire.pb.h"
 #include "directory/vm_directory.h"
+#include "migration/egress_scheduler.h"
 #include "migration/migration_observer.h"
 #include "migration/migration_options.h"
 #include "migration/page_rate_meter.h"
-#include "migration/page_scheduler.h"
 #include "migration/peer_introducer.h"
 #include "vm/vm_set.h"
 
@@ -25,7 +25,7 @@ struct MigrationContext {
   VmSet& vms;
   VmDirectory& directory;
   PageTransport& pages;
-  PageScheduler& scheduler;
+  EgressScheduler& scheduler;
   PeerIntroducer& introducer;
   MigrationObserver& observer;
 

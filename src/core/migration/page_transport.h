@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "congestion/frame_pacer.h"
 #include "hypervisor/guest_memory.h"
 
 namespace cutover {
@@ -26,6 +27,8 @@ struct PageBatch {
   bool is_first_copy = false;
   // The end of a pre-copy waits for it, so it overtakes queued batches.
   bool is_urgent = false;
+  // With rates of 0, it leaves at once and as fast as TCP allows.
+  PacingRates rates;
 };
 
 // Copies pages between hosts, off the host's thread. Batches may arrive in any order: the caller
@@ -55,11 +58,10 @@ class PageTransport {
                               std::shared_ptr<GuestMemory> memory) = 0;
   virtual void StopReceiving(AttemptId attempt) = 0;
 
-  // Caps the host's page traffic in each direction; 0 means unlimited.
+  // The operator's cap on the host's page traffic in each direction; 0 means unlimited. The
+  // transport applies it to what it receives, and the caller of Send to what it sends.
   virtual void SetBandwidthLimit(uint64_t bytes_per_second) = 0;
   virtual uint64_t GetBandwidthLimit() const = 0;
-  // True if there is a cap, and the batches that were sent lately have not reached it.
-  virtual bool HasUnusedBandwidth() = 0;
 };
 
 }  // namespace cutover

@@ -55,7 +55,7 @@ void Precopy::StartRound(RoundContent content) {
       round_page_bytes_ = state.memory().size();
     }
     if (content == RoundContent::kMappedPages) ExportMappedPages(state);
-    wire_bytes_ += state_sender_.Start(state);
+    wire_bytes_ += state_sender_.Start(state, vm_.IsPaused());
   }
   cursor_ = 0;
   is_sweep_done_ =
@@ -64,7 +64,8 @@ void Precopy::StartRound(RoundContent content) {
   is_in_round_ = true;
   is_urgent_ = round_count_ > 1 &&
                (vm_.IsPaused() ||
-                GetRemainingBytes() <= attempt_.GetContext().scheduler.GetMaxUrgentBytes());
+                GetRemainingBytes() <=
+                    attempt_.GetContext().scheduler.GetMaxUrgentBytes(attempt_.GetDestination()));
   urgent_batch_pages_ = std::max<uint32_t>(
       kMinUrgentBatchPages, (GetRemainingBytes() / kPageSize / kUrgentRoundBatchCount) + 1);
   if (!is_sweep_done_) attempt_.GetContext().scheduler.Dispatch();
@@ -94,9 +95,12 @@ wire::VmState Precopy::ExportFinal() {
   return state;
 }
 
-std::optional<PageBatch> Precopy::TakeBatch(uint32_t max_pages) {
+bool Precopy::HasPages() const {
+  return !is_sweep_done_ && (!attempt_.GetContext().is_suspended || vm_.IsPaused());
+}
+
+PageBatch Precopy::TakeBatch(uint32_t max_pages) {
   const MigrationContext& context = attempt_.GetContext();
-  if (is_sweep_done_ || (context.is_suspended && !vm_.IsPaused())) return std::nullopt;
   if (round_page_bytes_ == 0) {
     round_start_ = context.timers.Now();
     if (round_count_ == 1) listener_.OnFirstBatch();

@@ -6,8 +6,8 @@
 
 #include "base/bitmap.h"
 #include "migration/attempt.h"
+#include "migration/egress_scheduler.h"
 #include "migration/mapped_page_hashes.h"
-#include "migration/page_scheduler.h"
 #include "migration/reply_transfer.h"
 #include "migration/state_transfer.h"
 
@@ -76,10 +76,10 @@ class Precopy final : private PageSource {
   }
 
  private:
-  bool HasPages() const override { return !is_sweep_done_; }
+  bool HasPages() const override;
   bool IsUrgent() const override { return is_urgent_; }
   bool IsGuestPaused() const override { return vm_.IsPaused(); }
-  std::optional<PageBatch> TakeBatch(uint32_t max_pages) override;
+  PageBatch TakeBatch(uint32_t max_pages) override;
   void OnBatchEnded(const absl::StatusOr<uint64_t>& wire_bytes) override;
 
   PageIndex FindNextPage(PageIndex start) const;

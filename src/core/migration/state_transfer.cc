@@ -21,15 +21,18 @@ uint32_t GetChunkCount(size_t size_bytes) {
 
 StateSender::StateSender(const Attempt& attempt)
     : attempt_(attempt), repeat_timer_(attempt.GetContext().timers, [this] {
-        sent_count_ = acknowledged_count_;
-        repeat_count_ = std::min(repeat_count_ + 1, 3U);
+        if (!is_waiting_for_link_) {
+          sent_count_ = acknowledged_count_;
+          repeat_count_ = std::min(repeat_count_ + 1, 3U);
+        }
         SendChunks();
       }) {}
 
-size_t StateSender::Start(const wire::VmState& state) {
+size_t StateSender::Start(const wire::VmState& state, bool is_guest_paused) {
   CUTOVER_CHECK(!IsBusy());
   state.SerializeToString(&encoded_);
   ++sequence_;
+  is_guest_paused_ = is_guest_paused;
   chunk_count_ = GetChunkCount(encoded_.size());
   acknowledged_count_ = sent_count_ = repeat_count_ = 0;
   SendChunks();
@@ -53,14 +56,25 @@ bool StateSender::OnAcknowledgment(const wire::AttemptMessage& message) {
 }
 
 void StateSender::SendChunks() {
+  EgressScheduler& scheduler = attempt_.GetContext().scheduler;
+  const HostRef& destination = attempt_.GetDestination();
+  const TimePoint now = attempt_.GetContext().timers.Now();
+  is_waiting_for_link_ = false;
   for (const uint32_t end = std::min(chunk_count_, acknowledged_count_ + kWindowChunks);
        sent_count_ < end; ++sent_count_) {
+    const TimePoint send_time = scheduler.GetStateSendTime(destination);
+    if (send_time > now && (!is_guest_paused_ || repeat_count_ > 1)) {
+      is_waiting_for_link_ = true;
+      repeat_timer_.StartAt(send_time);
+      return;
+    }
     wire::AttemptMessage message;
     message.set_kind(wire::AttemptMessage::STATE_CHUNK);
     message.set_state_sequence(sequence_);
     message.set_chunk_index(sent_count_);
     message.set_state_bytes(static_cast<uint32_t>(encoded_.size()));
     message.set_data(encoded_.substr(sent_count_ * kChunkBytes, kChunkBytes));
+    scheduler.OnStateSent(destination, message.data().size());
     attempt_.Send(std::move(message), Urgency::kUrgent);
   }
   repeat_timer_.StartAfter(attempt_.GetRepeatInterval() * (1 + repeat_count_));

@@ -15,8 +15,9 @@ class StateSender {
  public:
   explicit StateSender(const Attempt& attempt);
 
-  // The previous state must be acknowledged. Returns the encoded size.
-  size_t Start(const wire::VmState& state);
+  // The previous state must be acknowledged. Returns the encoded size. A running guest's state
+  // waits for the egress scheduler, as does every repetition but the first.
+  size_t Start(const wire::VmState& state, bool is_guest_paused = true);
   void Stop() { repeat_timer_.Stop(); }
   bool IsBusy() const { return acknowledged_count_ < chunk_count_; }
 
@@ -33,6 +34,9 @@ class StateSender {
   uint32_t acknowledged_count_ = 0;
   uint32_t sent_count_ = 0;
   uint32_t repeat_count_ = 0;
+  bool is_guest_paused_ = false;
+  // While it is true, the timer resumes sending and repeats nothing.
+  bool is_waiting_for_link_ = false;
   Timer repeat_timer_;
 };
 

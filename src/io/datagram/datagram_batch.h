@@ -12,7 +12,8 @@
 
 namespace cutover {
 
-// Copies of up to kDatagramBatchSize datagrams, for one system call.
+// Copies of datagrams for one system call, in up to kDatagramBatchSize messages. The fragments of a
+// record share a message, which the kernel or the device splits (UDP_SEGMENT).
 class DatagramBatch {
  public:
   using SendFunction = std::function<void(std::span<mmsghdr>)>;
@@ -20,35 +21,25 @@ class DatagramBatch {
   bool IsEmpty() const { return count_ == 0; }
   bool IsFull() const { return count_ == kDatagramBatchSize; }
 
-  void Add(const SocketAddress& to, const DatagramHeader& header, ByteSpan payload) {
-    bytes_.Append(GetRecordBytes(header));
-    bytes_.Append(payload);
-    addresses_.at(count_) = to;
-    vectors_.at(count_++).iov_len = sizeof(header) + payload.size();
-  }
+  void Add(const SocketAddress& to, const DatagramHeader& header, ByteSpan payload);
 
   // Leaves the batch empty.
-  void Send(const SendFunction& send) {
-    std::array<mmsghdr, kDatagramBatchSize> messages;
-    auto* next = const_cast<uint8_t*>(bytes_.GetBytes().data());
-    for (size_t index = 0; index < count_; ++index) {
-      vectors_[index].iov_base = next;
-      next += vectors_[index].iov_len;
-      messages[index].msg_hdr = {.msg_name = addresses_[index].Get(),
-                                 .msg_namelen = addresses_[index].GetSize(),
-                                 .msg_iov = &vectors_[index],
-                                 .msg_iovlen = 1};
-    }
-    send(std::span(messages).first(count_));
-    count_ = 0;
-    bytes_.Clear();
-  }
+  void Send(const SendFunction& send);
 
  private:
+  struct Message {
+    SocketAddress to;
+    DatagramHeader first_header;
+    uint16_t segment_bytes = 0;
+    iovec vector{};
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(uint16_t))> control{};
+
+    bool CanAppend(const DatagramHeader& header, size_t size_bytes) const;
+  };
+
   size_t count_ = 0;
   ByteQueue bytes_;
-  std::array<iovec, kDatagramBatchSize> vectors_{};
-  std::array<SocketAddress, kDatagramBatchSize> addresses_;
+  std::array<Message, kDatagramBatchSize> messages_;
 };
 
 }  // namespace cutover

@@ -36,7 +36,7 @@ DatagramHandshaker::DatagramHandshaker(EventLoop& loop, int socket, LocalHost& l
       callbacks_(std::move(callbacks)),
       socket_(loop, socket, CreateMmsgIo(socket), local, FdWatch::Priority::kNormal,
               [this](std::span<const ReceivedDatagram> datagrams) {
-                for (const auto& [from, header, payload] : datagrams) {
+                for (const auto& [from, header, payload, timestamp] : datagrams) {
                   if (header.type == DatagramType::kRequest ||
                       header.type == DatagramType::kRequestFragment) {
                     HandleRequest(from, header, payload);

@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 #include <sys/socket.h>
 
+#include <chrono>
 #include <memory>
 #include <span>
 
@@ -14,6 +15,9 @@ namespace cutover {
 inline constexpr size_t kDatagramBatchSize = 32;
 inline constexpr size_t kMaxDatagramsPerDispatch = 256;
 
+// When the kernel received a datagram. The clock's epoch stands for an unknown time.
+using ReceiveTimestamp = std::chrono::system_clock::time_point;
+
 // The system calls that move batches of datagrams through one non-blocking socket, which must
 // outlive this object. It belongs to the thread that created it.
 class DatagramIo {
@@ -21,9 +25,9 @@ class DatagramIo {
   struct Message {
     SocketAddress from;
     ByteSpan bytes;
+    ReceiveTimestamp timestamp;
   };
 
-  // Takes up to kDatagramBatchSize messages at a time.
   using Receiver = absl::FunctionRef<void(std::span<const Message>)>;
 
   virtual ~DatagramIo() = default;

@@ -44,7 +44,7 @@ bool DatagramSocket::ApplyInboundFault(const ReceivedDatagram& datagram) {
 void DatagramSocket::Deliver(std::span<const DatagramIo::Message> messages) {
   received_.clear();
   for (const DatagramIo::Message& message : messages) {
-    ReceivedDatagram datagram{.payload = message.bytes};
+    ReceivedDatagram datagram{.payload = message.bytes, .timestamp = message.timestamp};
     if (!ConsumeRecord(datagram.payload, datagram.header)) continue;
     datagram.from = {datagram.header.sender, message.from};
     if (!ApplyInboundFault(datagram)) received_.push_back(datagram);

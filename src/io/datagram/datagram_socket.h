@@ -19,6 +19,7 @@ struct ReceivedDatagram {
   DatagramPeer from;
   DatagramHeader header;
   ByteSpan payload;
+  ReceiveTimestamp timestamp;
 };
 
 // A UDP socket that sends and receives in batches, and applies the injected link faults. It belongs

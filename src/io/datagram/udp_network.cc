@@ -142,6 +142,11 @@ void UdpNetwork::Flush() {
   send_thread_.Flush();
 }
 
+Duration UdpNetwork::GetReceiveDelay() const {
+  if (timestamp_ == ReceiveTimestamp()) return {};
+  return std::max(std::chrono::system_clock::now() - timestamp_, Duration::zero());
+}
+
 void UdpNetwork::Connect(const HostRef& target) {
   handshake_thread_.Post([this, target] { handshaker_.Connect(target); });
 }
@@ -187,7 +192,10 @@ void UdpNetwork::PrefetchSessions(std::span<const ReceivedDatagram> datagrams) c
 
 void UdpNetwork::HandleDatagrams(std::span<const ReceivedDatagram> datagrams) {
   if (datagrams.size() > 1) PrefetchSessions(datagrams);
-  for (const auto& [from, header, payload] : datagrams) HandleDatagram(from, header, payload);
+  for (const ReceivedDatagram& datagram : datagrams) {
+    timestamp_ = datagram.timestamp;
+    HandleDatagram(datagram.from, datagram.header, datagram.payload);
+  }
   DeliverPackets();
 }
 
@@ -249,6 +257,7 @@ void UdpNetwork::HandleRecord(const std::shared_ptr<UdpSession>& session, ByteSp
     packet_bytes_.Commit(*size);
     packets_.push_back({session->GetSession().peer.id, space.first(*size)});
     packet_sessions_.push_back(session);
+    packet_timestamps_.push_back(timestamp_);
   }
 }
 
@@ -258,10 +267,12 @@ void UdpNetwork::DeliverPackets() {
   for (ReceivedPacket& packet : packets_) reader.ReadBytes(packet.bytes.size(), packet.bytes);
   if (packets_.size() > 1) PrefetchFor(packets_);
   for (size_t index = 0; index < packets_.size(); ++index) {
+    timestamp_ = packet_timestamps_[index];
     Deliver(*packet_sessions_[index], packets_[index].bytes);
   }
   packets_.clear();
   packet_sessions_.clear();
+  packet_timestamps_.clear();
   packet_bytes_.Clear();
 }
 

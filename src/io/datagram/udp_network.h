@@ -24,6 +24,7 @@ class UdpNetwork final : public SessionNetwork {
              LocalHost& local, LoopThread& handshake_thread, Resolver& resolver);
 
   void Flush() override;
+  Duration GetReceiveDelay() const override;
 
  private:
   class UdpSession;
@@ -62,6 +63,9 @@ class UdpNetwork final : public SessionNetwork {
   std::vector<ReceivedPacket> packets_;
   ByteQueue packet_bytes_;
   std::vector<std::shared_ptr<UdpSession>> packet_sessions_;
+  std::vector<ReceiveTimestamp> packet_timestamps_;
+  // Of the datagram or packet that is being handled.
+  ReceiveTimestamp timestamp_;
 };
 
 }  // namespace cutover

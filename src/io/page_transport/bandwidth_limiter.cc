@@ -47,15 +47,6 @@ Duration BandwidthLimiter::GetDelay(const Ticket& ticket, TimePoint now) {
 
 std::optional<Duration> BandwidthLimiter::GetTimeUntilUnused(TimePoint now) {
   const std::lock_guard lock(mutex_);
-  return ComputeTimeUntilUnused(now);
-}
-
-bool BandwidthLimiter::HasUnusedTime(TimePoint now) {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  return lock.owns_lock() && ComputeTimeUntilUnused(now) == Duration::zero();
-}
-
-std::optional<Duration> BandwidthLimiter::ComputeTimeUntilUnused(TimePoint now) {
   Refill(now);
   if (bytes_per_second_ == 0) return std::nullopt;
   const Duration unused =

@@ -42,9 +42,6 @@ class BandwidthLimiter {
 
   // The least time until half of kBurst has gone unused. Nullopt if there is no limit.
   std::optional<Duration> GetTimeUntilUnused(TimePoint now);
-  // True if that time is zero. For the host's thread, which must not wait for a page thread that
-  // was preempted within a call, so false while any call is in progress.
-  bool HasUnusedTime(TimePoint now);
 
  private:
   // Both counts are totals since the start.
@@ -53,9 +50,8 @@ class BandwidthLimiter {
     double granted_bytes = 0;
   };
 
-  // Both need the lock.
+  // Needs the lock.
   void Refill(TimePoint now);
-  std::optional<Duration> ComputeTimeUntilUnused(TimePoint now);
 
   DeferringMutex mutex_;
   double bytes_per_second_ = 0;

@@ -82,8 +82,7 @@ TEST_F(BandwidthLimiterTest, TimeCountsAsUnusedOnlyAfterTheReservedBytes) {
   limiter_.Reserve(kRate, false, now_);
   const Duration delay = limiter_.GetTimeUntilUnused(now_).value();
   EXPECT_NEAR(ToSeconds(delay), 1 + ToSeconds(BandwidthLimiter::kBurst / 2), 1e-6);
-  EXPECT_FALSE(limiter_.HasUnusedTime(now_ + delay - 1us));
-  EXPECT_TRUE(limiter_.HasUnusedTime(now_ + delay + 1us));
+  EXPECT_EQ(limiter_.GetTimeUntilUnused(now_ + delay + 1us), Duration::zero());
   limiter_.SetRate(0, now_);
   EXPECT_EQ(limiter_.GetTimeUntilUnused(now_), std::nullopt);
 }

@@ -18,9 +18,6 @@ namespace cutover {
 namespace {
 
 constexpr size_t kMaxRepliesPerRead = 256;
-// Replies wait for a wake-up that is due within this time. The host then sends the next batch while
-// the thread is awake, which saves two wake-ups per batch under a bandwidth cap.
-constexpr Duration kMaxReplyDelay = 5ms;
 
 // Runs `read`, whose reads of guest memory race with the guest on purpose (docs/threading.md).
 template <typename Function>
@@ -37,11 +34,11 @@ auto ReadRacingMemory(Function read) {
 
 }  // namespace
 
-PageSender::PageSender(EventLoop& loop, const LocalHost& local, BandwidthLimiter& limiter,
+PageSender::PageSender(EventLoop& loop, const LocalHost& local, FramePacer& host_pacer,
                        SplicePipe& pipe, Callbacks callbacks)
     : loop_(loop),
       local_(local),
-      limiter_(limiter),
+      host_pacer_(host_pacer),
       pipe_(pipe),
       callbacks_(std::move(callbacks)),
       timer_(loop.GetTimers(), [this] { Run(); }) {}
@@ -67,9 +64,7 @@ void PageSender::Run() {
     callbacks_.on_failed(status);
     return;
   }
-  const bool wakes_soon = next_frame_.has_value() && !next_frame_->ticket.is_urgent &&
-                          timer_.GetDeadline() <= loop_.Now() + kMaxReplyDelay;
-  stream_->Wait(/*wants_input=*/!wakes_soon, !unsent_pages_.IsEmpty());
+  stream_->Wait(/*wants_input=*/true, !unsent_pages_.IsEmpty());
   if (!unanswered_.empty()) timer_.StartNoLaterThan(loop_.Now() + kPagePollInterval);
   if (unanswered_.empty()) stream_->ReleaseBuffers();
 }
@@ -114,9 +109,9 @@ absl::Status PageSender::WriteNextBatch() {
     next_frame_.reset();
   }
   if (unsent_pages_.IsEmpty() && stream_->GetUnsentBytes() == 0 && !queue_.empty()) {
-    if (!next_frame_.has_value()) next_frame_ = BuildFrame(queue_.front()->batch);
+    if (!next_frame_.has_value()) next_frame_ = BuildFrame(*queue_.front());
     const TimePoint now = loop_.Now();
-    const Duration delay = limiter_.GetDelay(next_frame_->ticket, now);
+    const Duration delay = next_frame_->start_time - now;
     if (delay > Duration::zero()) {
       timer_.StartAt(now + std::min(delay, kPagePollInterval));
       return absl::OkStatus();
@@ -132,7 +127,8 @@ absl::Status PageSender::WriteNextBatch() {
   return absl::OkStatus();
 }
 
-PageSender::Frame PageSender::BuildFrame(const PageBatch& batch) {
+PageSender::Frame PageSender::BuildFrame(const OutboundBatch& outbound) {
+  const PageBatch& batch = outbound.batch;
   Frame frame{.header = {.attempt = batch.attempt}, .pages = batch.pages};
   for (const PageIndex page : frame.pages) Prefetch(GetProbedWord(GetPage(*batch.memory, page)));
   const auto zero_pages = ReadRacingMemory([&] {
@@ -144,7 +140,10 @@ PageSender::Frame PageSender::BuildFrame(const PageBatch& batch) {
   frame.header.is_urgent =
       batch.is_urgent && stream_->GetSession().version >= kLargeFrameVersion ? 1 : 0;
   frame.pages.resize(frame.header.GetPageCount());
-  frame.ticket = limiter_.Reserve(frame.header.GetFrameBytes(), batch.is_urgent, loop_.Now());
+  if (batch.rates.path > 0) {
+    frame.start_time = ReserveFrame(host_pacer_, *outbound.path_pacer, batch.rates,
+                                    frame.header.GetFrameBytes(), loop_.Now());
+  }
   return frame;
 }
 
@@ -154,9 +153,10 @@ absl::Status PageSender::StartFrame() {
   unanswered_.push_back({std::move(queue_.front()), frame.header.GetFrameBytes()});
   queue_.pop_front();
 
-  const GuestMemory& memory = *unanswered_.back().batch->batch.memory;
+  const PageBatch& batch = unanswered_.back().batch->batch;
+  stream_->SetPacingRate(static_cast<uint64_t>(batch.rates.path * kPacingGain));
   for (const PageIndex page : std::span(frame.pages).first(frame.header.data_page_count)) {
-    unsent_pages_.Append(GetPage(memory, page));
+    unsent_pages_.Append(GetPage(*batch.memory, page));
   }
   ByteQueue prefix;
   prefix.Append(GetRecordBytes(frame.header));

@@ -7,7 +7,7 @@
 #include <memory>
 #include <optional>
 
-#include "page_transport/bandwidth_limiter.h"
+#include "congestion/frame_pacer.h"
 #include "page_transport/page_frame.h"
 #include "tcp/secure_stream.h"
 
@@ -17,6 +17,8 @@ namespace cutover {
 struct OutboundBatch {
   uint64_t id = 0;
   PageBatch batch;
+  // That of its destination.
+  std::shared_ptr<FramePacer> path_pacer;
   // Skips the batch unless its frame has been started.
   std::atomic<bool> is_cancelled = false;
 };
@@ -31,7 +33,7 @@ class PageSender {
     std::function<void(const absl::Status&)> on_failed;
   };
 
-  PageSender(EventLoop& loop, const LocalHost& local, BandwidthLimiter& limiter, SplicePipe& pipe,
+  PageSender(EventLoop& loop, const LocalHost& local, FramePacer& host_pacer, SplicePipe& pipe,
              Callbacks callbacks);
 
   // Batches wait until there is a stream.
@@ -44,7 +46,7 @@ class PageSender {
     PageFrameHeader header;
     // Pages with data, and then zero pages.
     std::vector<PageIndex> pages;
-    BandwidthLimiter::Ticket ticket;
+    TimePoint start_time;
   };
 
   struct SentBatch {
@@ -56,13 +58,13 @@ class PageSender {
   void Run();
   absl::Status ReadReplies();
   absl::Status WriteNextBatch();
-  Frame BuildFrame(const PageBatch& batch);
+  Frame BuildFrame(const OutboundBatch& outbound);
   absl::Status StartFrame();
   absl::Status CheckPeer();
 
   EventLoop& loop_;
   const LocalHost& local_;
-  BandwidthLimiter& limiter_;
+  FramePacer& host_pacer_;
   SplicePipe& pipe_;
   Callbacks callbacks_;
   Timer timer_;

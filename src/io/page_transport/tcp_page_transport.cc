@@ -92,6 +92,7 @@ void TcpPageTransport::Send(const HostRef& to, PageBatch batch, Callback done) {
   const auto outbound = std::make_shared<OutboundBatch>();
   outbound->id = ++last_batch_id_;
   outbound->batch = std::move(batch);
+  outbound->path_pacer = destination.pacer;
   pending_batches_[outbound->id] = {
       {to.id, to.incarnation}, connection.id, outbound, std::move(done)};
   PostToSender(*connection.worker, connection.id,
@@ -115,16 +116,10 @@ void TcpPageTransport::StartReceiving(AttemptId attempt, HostId source,
 void TcpPageTransport::StopReceiving(AttemptId attempt) { receive_table_.Remove(attempt); }
 
 void TcpPageTransport::SetBandwidthLimit(uint64_t bytes_per_second) {
-  // The limiters run on the page threads' clock, which need not be the host loop's.
-  const TimePoint now = SteadyClock().Now();
-  send_limiter_.SetRate(bytes_per_second, now);
-  receive_limiter_.SetRate(bytes_per_second, now);
+  // The limiter runs on the page threads' clock, which need not be the host loop's.
+  receive_limiter_.SetRate(bytes_per_second, SteadyClock().Now());
   workers_.SetBandwidthLimit(bytes_per_second);
   bandwidth_limit_ = bytes_per_second;
-}
-
-bool TcpPageTransport::HasUnusedBandwidth() {
-  return send_limiter_.HasUnusedTime(SteadyClock().Now());
 }
 
 TcpPageTransport::Destination& TcpPageTransport::UseDestination(const HostRef& host) {
@@ -185,7 +180,7 @@ void TcpPageTransport::OpenConnection(Destination& destination, Purpose purpose)
   const HostRef& host = destination.host;
   const PageSender::Callbacks callbacks = CreateCallbacks(host, id);
   worker.thread.Post([this, &worker, id, callbacks] {
-    worker.senders.try_emplace(id, worker.thread.GetLoop(), local_, send_limiter_, worker.pipe,
+    worker.senders.try_emplace(id, worker.thread.GetLoop(), local_, host_pacer_, worker.pipe,
                                callbacks);
   });
   const auto done = [this, &worker, id, host, callbacks](const auto& stream) {

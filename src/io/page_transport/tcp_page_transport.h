@@ -32,7 +32,6 @@ class TcpPageTransport final : public PageTransport {
   void StopReceiving(AttemptId attempt) override;
   void SetBandwidthLimit(uint64_t bytes_per_second) override;
   uint64_t GetBandwidthLimit() const override { return bandwidth_limit_; }
-  bool HasUnusedBandwidth() override;
 
  private:
   // A host's id and incarnation.
@@ -51,6 +50,7 @@ class TcpPageTransport final : public PageTransport {
   struct Destination {
     HostRef host;
     std::vector<Connection> connections;
+    std::shared_ptr<FramePacer> pacer = std::make_shared<FramePacer>();
     // Set by the first handshake.
     uint32_t protocol_version = 0;
     uint64_t sent_bytes = 0;
@@ -88,7 +88,7 @@ class TcpPageTransport final : public PageTransport {
   uint64_t bandwidth_limit_ = 0;
 
   // Shared with the page threads, which are last so that they stop first.
-  BandwidthLimiter send_limiter_;
+  FramePacer host_pacer_;
   BandwidthLimiter receive_limiter_;
   ReceiveTable receive_table_;
   PageWorkers workers_;

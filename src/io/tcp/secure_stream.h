@@ -55,6 +55,8 @@ class SecureStream {
   // Frees the buffers that are empty.
   void ReleaseBuffers();
 
+  void SetPacingRate(uint64_t bytes_per_second) { socket_.SetPacingRate(bytes_per_second); }
+
  private:
   absl::Status FillSegments(SegmentList& segments, bool is_uncached);
   absl::Status SendPages(SegmentList& pages, SplicePipe& pipe);

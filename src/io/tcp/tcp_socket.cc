@@ -86,6 +86,12 @@ void TcpSocket::SetCorked(bool is_corked) {
   SetSocketOption(socket_.Get(), IPPROTO_TCP, TCP_CORK, is_corked ? 1 : 0);
 }
 
+void TcpSocket::SetPacingRate(uint64_t bytes_per_second) {
+  if (std::exchange(pacing_rate_, bytes_per_second) == bytes_per_second) return;
+  const uint64_t value = bytes_per_second == 0 ? UINT64_MAX : bytes_per_second;
+  setsockopt(socket_.Get(), SOL_SOCKET, SO_MAX_PACING_RATE, &value, sizeof(value));
+}
+
 void TcpSocket::SetInterest(bool wants_input, bool wants_output) {
   const LinkFault fault = GetFault();
   uint32_t events = 0;

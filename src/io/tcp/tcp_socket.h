@@ -35,6 +35,9 @@ class TcpSocket {
   // but not this.
   void SetCorked(bool is_corked);
 
+  // Has the kernel space the segments. 0 removes the limit.
+  void SetPacingRate(uint64_t bytes_per_second);
+
   // Says when to run `on_ready`; it may also run spuriously.
   void SetInterest(bool wants_input, bool wants_output);
   // Input counts as ready once this many bytes have arrived, or the stream has ended.
@@ -62,6 +65,7 @@ class TcpSocket {
   bool is_drained_ = false;
   bool is_corked_ = false;
   size_t input_threshold_ = 1;
+  uint64_t pacing_rate_ = 0;
 };
 
 }  // namespace cutover

@@ -43,9 +43,9 @@ class PageTransportTest : public testing::TestWithParam<bool> {
                              [this](const auto& result) { results_.push_back(result); });
   }
 
-  void SendAllPages() {
+  void SendAllPages(PacingRates rates = {}) {
     for (PageIndex page = 0; page < original_->GetPageCount(); page += kBasicBatchPages) {
-      SendBatch({.pages = ListPages(page, kBasicBatchPages)});
+      SendBatch({.pages = ListPages(page, kBasicBatchPages), .rates = rates});
     }
   }
 
@@ -221,28 +221,31 @@ TEST_P(PageTransportTest, RefusesOtherAttemptsSourcesAndPagesButKeepsTheConnecti
 }
 
 TEST_P(PageTransportTest, CancelledAttemptRunsNoCallbackAndReleasesItsMemory) {
-  source_->GetPages().SetBandwidthLimit(4096);
-  SendAllPages();
+  SendAllPages({.path = 4096, .host = 4096});
   source_->GetPages().CancelSending(kAttempt);
   EXPECT_TRUE(cluster_.RunUntil([&] { return original_.use_count() == 1; }));
   EXPECT_TRUE(results_.empty());
 }
 
-TEST_P(PageTransportTest, UrgentBatchOvertakesBatchesThatEitherLimitHoldsBack) {
-  for (const TestHost* limited : {source_.get(), destination_.get()}) {
-    results_.clear();
-    sent_count_ = 0;
-    limited->GetPages().SetBandwidthLimit(4096);
-    SendAllPages();
-    ASSERT_TRUE(cluster_.RunUntil([&] { return !results_.empty(); }));
-    SendBatch({.pages = {0}, .is_urgent = true});
-    ASSERT_TRUE(cluster_.RunUntil([&] { return results_.size() == 2; }));
-    EXPECT_LT(results_.back().value(), 2 * kPageSize);
-    limited->GetPages().SetBandwidthLimit(0);
-    EXPECT_TRUE(WaitForLastResult().ok());
-    // Orders these stores before those of the next round, for ThreadSanitizer.
-    destination_->GetPages().StartReceiving(kAttempt, source_->self.id, copy_);
-  }
+TEST_P(PageTransportTest, UrgentBatchOvertakesBatchesThatTheDestinationsLimitHoldsBack) {
+  destination_->GetPages().SetBandwidthLimit(4096);
+  SendAllPages();
+  ASSERT_TRUE(cluster_.RunUntil([&] { return !results_.empty(); }));
+  SendBatch({.pages = {0}, .is_urgent = true});
+  ASSERT_TRUE(cluster_.RunUntil([&] { return results_.size() == 2; }));
+  EXPECT_LT(results_.back().value(), 2 * kPageSize);
+  destination_->GetPages().SetBandwidthLimit(0);
+  EXPECT_TRUE(WaitForLastResult().ok());
+}
+
+TEST_P(PageTransportTest, UrgentBatchOvertakesPacedBatches) {
+  SendAllPages({.path = 4096, .host = 4096});
+  cluster_.RunFor(100ms);
+  const size_t earlier_count = results_.size();
+  SendBatch({.pages = {0}, .is_urgent = true});
+  ASSERT_TRUE(cluster_.RunUntil([&] { return results_.size() > earlier_count; }));
+  EXPECT_LT(results_.back().value(), 2 * kPageSize);
+  EXPECT_LT(results_.size(), sent_count_);
 }
 
 TEST_P(PageTransportTest, PartitionStallsBatchesUntilItHeals) {

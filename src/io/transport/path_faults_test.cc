@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <linux/filter.h>
+#include <netinet/udp.h>
 
 #include <array>
 #include <filesystem>
@@ -32,6 +33,9 @@ void SetInboundMtu(const TestHost& host, uint32_t mtu) {
     SocketAddress local;
     socklen_t size = SocketAddress::kCapacity;
     if (getsockname(descriptor, local.Get(), &size) != 0 || local != address) continue;
+    // With receive offload, the filter would see a whole run of datagrams as one packet.
+    const int is_offloaded = 0;
+    setsockopt(descriptor, SOL_UDP, UDP_GRO, &is_offloaded, sizeof(is_offloaded));
     ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
   }
 }

@@ -74,7 +74,7 @@ TEST_F(CongestionTest, OverloadOfAShallowQueueLosesLittle) {
 TEST_F(CongestionTest, OverloadOfADeepQueueLeavesItShort) {
   GetFabric().SetOptions({.egress_bytes_per_second = 4'000'000, .egress_queue_bytes = 100'000'000});
   StartCalls(800ms);
-  EXPECT_LT(GetWorld().GetMachine(kPeerHost).egress_idle_time - GetWorld().Now(), 100ms);
+  EXPECT_LT(GetWorld().GetMachine(kPeerHost).link.egress.idle_time - GetWorld().Now(), 100ms);
   EXPECT_LT(FinishCalls(), 1.1);
 }
 

@@ -43,6 +43,12 @@ class ThrottleTest : public TranscriptTest {
            ToSeconds(duration);
   }
 
+  // The throttle counts pages that become dirty, so it starts at the first page that was copied.
+  double MeasureThrottledProgress(Duration duration) {
+    for (int index = 0; index < 16 && MeasureProgress(2 * kWriteInterval) > 0; ++index) continue;
+    return MeasureProgress(duration);
+  }
+
   const VmId writer_ = CreateVm(kSource, kMemoryBytes / kPageSize);
   GuestClient client_{GetWorld(), writer_, 1};
   uint64_t write_count_ = 0;
@@ -50,7 +56,7 @@ class ThrottleTest : public TranscriptTest {
 };
 
 TEST_F(ThrottleTest, SlowsAnApiGuestUntilFinalFitsItsBudget) {
-  EXPECT_LT(MeasureProgress(200ms), 0.3);
+  EXPECT_LT(MeasureThrottledProgress(200ms), 0.3);
   const v1::AttemptSummary summary = Await(migration_);
   EXPECT_THAT(summary, IsCompleted());
   EXPECT_GT(summary.longest_throttle_us(), 0);
@@ -62,7 +68,7 @@ TEST_F(ThrottleTest, IsLiftedWhileTheDrainIsPaused) {
   GetHost(kSource).GetCore().SetMigrationsSuspended(true);
   EXPECT_GT(MeasureProgress(500ms), 0.9);
   GetHost(kSource).GetCore().SetMigrationsSuspended(false);
-  EXPECT_LT(MeasureProgress(200ms), 0.3);
+  EXPECT_LT(MeasureThrottledProgress(200ms), 0.3);
   EXPECT_THAT(Await(migration_), IsCompleted());
 }
 

@@ -49,17 +49,36 @@ std::optional<Duration> Fabric::DrawDatagramDelay(Machine& from, const Machine& 
   return delay + DrawDuration(from.random, options_.jitter);
 }
 
-std::optional<Duration> Fabric::EnqueuePacket(Machine& from, size_t size_bytes) const {
-  if (options_.egress_bytes_per_second == 0) return Duration::zero();
-  const auto get_transmit_time = [this](uint64_t bytes) {
-    return FromSeconds(static_cast<double>(bytes) /
-                       static_cast<double>(options_.egress_bytes_per_second));
+absl::InlinedVector<LinkQueue*, 4> Fabric::ListQueues(Machine& from, Machine& to) const {
+  absl::InlinedVector<LinkQueue*, 4> queues;
+  const auto add_queue = [&queues](LinkQueue& queue) {
+    if (queue.bytes_per_second > 0) queues.push_back(&queue);
   };
+  if (from.link.ingress.bytes_per_second == 0) {
+    from.link.egress.bytes_per_second = options_.egress_bytes_per_second;
+    from.link.egress.limit_bytes = options_.egress_queue_bytes;
+  }
+  add_queue(from.link.egress);
+  if (from.uplink != to.uplink && from.uplink != nullptr) add_queue(from.uplink->egress);
+  if (from.uplink != to.uplink && to.uplink != nullptr) add_queue(to.uplink->ingress);
+  add_queue(to.link.ingress);
+  return queues;
+}
+
+// Every queue takes the packet at once, as if the earlier ones had not delayed it. So the longest
+// delay counts, and not their sum.
+std::optional<Duration> Fabric::EnqueuePacket(Machine& from, Machine& to, size_t size_bytes) const {
   const TimePoint now = from.scheduler.Now();
-  const TimePoint start = std::max(now, from.egress_idle_time);
-  if (start - now > get_transmit_time(options_.egress_queue_bytes)) return std::nullopt;
-  from.egress_idle_time = start + get_transmit_time(kPacketOverheadBytes + size_bytes);
-  return from.egress_idle_time - now;
+  Duration delay{};
+  for (LinkQueue* queue : ListQueues(from, to)) {
+    if (queue->IsFull(now)) return std::nullopt;
+    delay = std::max(delay, queue->AddPacket(now, kPacketOverheadBytes + size_bytes));
+  }
+  return delay;
+}
+
+bool Fabric::HasBottleneck(Machine& from, Machine& to) const {
+  return !ListQueues(from, to).empty();
 }
 
 void Fabric::SendReliably(Machine& from, Machine& to, Duration extra_delay, Action arrival) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 
 #include <deque>
@@ -13,6 +14,7 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "hypervisor/guest_memory.h"
+#include "simulator/link_queue.h"
 #include "simulator/scheduler.h"
 
 namespace cutover::simulator {
@@ -35,8 +37,10 @@ struct Machine {
   // Of the latest process, which may be dead. Null on a machine that runs no host.
   VirtualNetwork* network = nullptr;
   VirtualPageTransport* pages = nullptr;
-  // When the last packet in its egress queue has been transmitted.
-  TimePoint egress_idle_time{};
+  // Senders change the queues of other machines, so a world with shards may limit only egress.
+  DuplexLink link;
+  // That of its rack. Null for a machine on the spine.
+  DuplexLink* uplink = nullptr;
 };
 
 struct LinkOptions {
@@ -53,7 +57,7 @@ struct LinkOptions {
   double batch_failure_probability = 0;
   // Whether a packet for a dead incarnation reaches its successor.
   bool delivers_to_successor = false;
-  // A bottleneck for the channel packets that each machine sends; 0 is unlimited. A packet is
+  // A bottleneck for what each machine sends; 0 is unlimited. A packet is
   // dropped if more than `egress_queue_bytes` wait ahead of it.
   uint64_t egress_bytes_per_second = 0;
   uint64_t egress_queue_bytes = 0;
@@ -98,9 +102,13 @@ class Fabric {
   // The delay of one datagram, or nullopt if it is lost.
   std::optional<Duration> DrawDatagramDelay(Machine& from, const Machine& to) const;
 
-  // Adds a packet to the egress queue of `from`. Returns its delay there, or nullopt if it is
-  // dropped.
-  std::optional<Duration> EnqueuePacket(Machine& from, size_t size_bytes) const;
+  // The link stays valid, for Machine::uplink.
+  DuplexLink& AddUplink() { return uplinks_.emplace_back(); }
+
+  // True if any link between the two has a limited rate.
+  bool HasBottleneck(Machine& from, Machine& to) const;
+  // Adds a packet to the queues on its path. Returns its delay there, or nullopt if it is dropped.
+  std::optional<Duration> EnqueuePacket(Machine& from, Machine& to, size_t size_bytes) const;
 
   // Runs `arrival` on the scheduler of `to`, as if carried by TCP: loss and partitions delay it.
   void SendReliably(Machine& from, Machine& to, Duration extra_delay, Action arrival);
@@ -126,9 +134,11 @@ class Fabric {
   }
 
  private:
+  absl::InlinedVector<LinkQueue*, 4> ListQueues(Machine& from, Machine& to) const;
   void WriteTrace(const Machine& machine, std::string_view text) const;
 
   std::deque<Machine> machines_;
+  std::deque<DuplexLink> uplinks_;
   absl::flat_hash_map<HostId, Machine*> machines_by_id_;
   LinkOptions options_;
   std::vector<std::pair<uint64_t, LinkFault>> faults_;

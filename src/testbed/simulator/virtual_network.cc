@@ -109,7 +109,7 @@ void VirtualNetwork::Transmit(std::unique_ptr<Packet> packet) {
 void VirtualNetwork::TransmitCopy(std::unique_ptr<Packet> packet) {
   Machine& from = process_.GetMachine();
   Machine& to = *packet->to;
-  const std::optional<Duration> queue_delay = fabric_.EnqueuePacket(from, packet->bytes.size());
+  const std::optional<Duration> queue_delay = fabric_.EnqueuePacket(from, to, packet->bytes.size());
   const std::optional<Duration> path_delay = fabric_.DrawDatagramDelay(from, to);
   if (queue_delay && path_delay) {
     packet->arrival_time = from.scheduler.Now() + *queue_delay + *path_delay;
@@ -159,6 +159,7 @@ TimePoint VirtualNetwork::DeliverPackets() {
       fabric_.Trace(*packet->to, "from {}: {}", packet->from->name,
                     DescribePacket(AsBytes(packet->bytes)));
     }
+    receive_delay_ = now - packet->arrival_time;
     receiver_->OnPacket(*packet->from, AsBytes(packet->bytes));
   }
   std::erase(inbox_, nullptr);

@@ -41,6 +41,7 @@ class VirtualNetwork final : public Network {
   void Send(const HostRef& to, ByteSpan packet, bool is_urgent) override;
   void Flush() override;
   bool IsWaitingForSession(HostId host) const override;
+  Duration GetReceiveDelay() const override { return receive_delay_; }
   void Disconnect(HostId host) override { sessions_.erase(host); }
 
   // How many sessions this process has started, including those since disconnected.
@@ -79,6 +80,7 @@ class VirtualNetwork final : public Network {
   TimePoint GetWakeTime(const Packet& packet) const;
 
   Fabric& fabric_;
+  Duration receive_delay_{};
   Process& process_;
   HostRef self_;
   PacketReceiver* receiver_ = nullptr;

@@ -14,6 +14,8 @@ namespace {
 // The speed of a link without a limit: 100 Gbit/s.
 constexpr uint64_t kLineRateBytesPerSecond = 12'500'000'000;
 constexpr uint64_t kPageHeaderBytes = 4;
+// What segmentation offload sends at once.
+constexpr uint64_t kSegmentBytes = 64 << 10;
 
 uint64_t CountWireBytes(const PageBatch& batch) {
   const CompactMemory& memory = CompactMemory::Cast(*batch.memory);
@@ -43,8 +45,6 @@ void VirtualPageTransport::SetBandwidthLimit(uint64_t bytes_per_second) {
   bytes_per_second_ = bytes_per_second;
 }
 
-bool VirtualPageTransport::HasUnusedBandwidth() { return bytes_per_second_ != 0 && queue_.empty(); }
-
 Duration VirtualPageTransport::GetTransferTime(uint64_t size_bytes) const {
   const uint64_t rate = bytes_per_second_ == 0 ? kLineRateBytesPerSecond : bytes_per_second_;
   return FromSeconds(static_cast<double>(size_bytes) / static_cast<double>(rate));
@@ -58,47 +58,48 @@ void VirtualPageTransport::Send(const HostRef& to, PageBatch batch, Callback don
   transfer->batch = std::move(batch);
   callbacks_.try_emplace(transfer->id, transfer->batch.attempt, std::move(done));
   if (process_.GetMachine().random.DrawBool(0.5)) transfer->ReadPages();
-  process_.Emit([this, transfer = std::move(transfer)]() mutable {
-    if (transfer->batch.is_urgent) {
-      Transmit(std::move(transfer));
-    } else {
-      queue_.push_back(std::move(transfer));
-      TransmitQueuedBatches();
-    }
+  process_.Emit([this, host = to.id, transfer = std::move(transfer)]() mutable {
+    const PageBatch& batch = transfer->batch;
+    if (batch.rates.path == 0) return Transmit(std::move(transfer));
+    Scheduler& scheduler = process_.GetMachine().scheduler;
+    const TimePoint start_time = ReserveFrame(host_pacer_, path_pacers_[host], batch.rates,
+                                              transfer->wire_bytes, scheduler.Now());
+    scheduler.ScheduleAt(start_time, [this, transfer = std::move(transfer)]() mutable {
+      process_.Emit([this, transfer = std::move(transfer)]() mutable {
+        if (callbacks_.contains(transfer->id)) Transmit(std::move(transfer));
+      });
+    });
   });
 }
 
 void VirtualPageTransport::CancelSending(AttemptId attempt) {
   std::erase_if(callbacks_, [&](const auto& entry) { return entry.second.first == attempt; });
-  std::erase_if(queue_, [&](const auto& transfer) { return transfer->batch.attempt == attempt; });
 }
 
-void VirtualPageTransport::TransmitQueuedBatches() {
-  Scheduler& scheduler = process_.GetMachine().scheduler;
-  while (!queue_.empty() && egress_idle_time_ <= scheduler.Now()) {
-    std::unique_ptr<Transfer> transfer = std::move(queue_.front());
-    queue_.pop_front();
-    Transmit(std::move(transfer));
+void VirtualPageTransport::SendSegments(Machine& to, uint64_t size_bytes, double bytes_per_second,
+                                        Action arrival) {
+  Machine& from = process_.GetMachine();
+  const uint64_t segment_bytes = std::min(size_bytes, kSegmentBytes);
+  if (const std::optional<Duration> delay = fabric_.EnqueuePacket(from, to, segment_bytes)) {
+    size_bytes -= segment_bytes;
+    if (size_bytes == 0) return fabric_.SendReliably(from, to, *delay, std::move(arrival));
+  } else {
+    bytes_per_second = std::max<double>(bytes_per_second / 2, kSegmentBytes * 10);
   }
-  if (queue_.empty() || std::exchange(is_transmit_scheduled_, true)) return;
-  scheduler.ScheduleAt(egress_idle_time_, [this] {
-    process_.Emit([this] {
-      is_transmit_scheduled_ = false;
-      TransmitQueuedBatches();
-    });
-  });
+  from.scheduler.ScheduleAfter(
+      FromSeconds(static_cast<double>(segment_bytes) / bytes_per_second),
+      [this, &to, size_bytes, bytes_per_second, arrival = std::move(arrival)]() mutable {
+        SendSegments(to, size_bytes, bytes_per_second, std::move(arrival));
+      });
 }
 
 void VirtualPageTransport::Transmit(std::unique_ptr<Transfer> transfer) {
   Machine& from = process_.GetMachine();
   Machine& to = *transfer->to;
-  const TimePoint now = from.scheduler.Now();
-  Duration delay = GetTransferTime(transfer->wire_bytes);
-  egress_idle_time_ = std::max(egress_idle_time_, now) + delay;
-  if (transfer->batch.is_urgent) {
-    urgent_egress_idle_time_ = std::max(urgent_egress_idle_time_, now) + delay;
-    delay = urgent_egress_idle_time_ - now;
-  }
+  const double path_rate = transfer->batch.rates.path;
+  const double bytes_per_second = path_rate > 0 ? path_rate * kPacingGain : kLineRateBytesPerSecond;
+  const uint64_t wire_bytes = transfer->wire_bytes;
+  Duration delay{};
   const FilterAction action = fabric_.ApplyFilter({from, to, {}, transfer->batch.pages});
   // The pages can be read as late as their arrival only if one thread runs both machines.
   if (&from.scheduler != &to.scheduler || action == FilterAction::kHold ||
@@ -121,7 +122,10 @@ void VirtualPageTransport::Transmit(std::unique_ptr<Transfer> transfer) {
   };
   if (action == FilterAction::kHold) {
     fabric_.Hold(to, std::move(arrival));
+  } else if (delay == Duration::zero() && fabric_.HasBottleneck(from, to)) {
+    SendSegments(to, wire_bytes, bytes_per_second, std::move(arrival));
   } else {
+    delay += FromSeconds(static_cast<double>(wire_bytes) / bytes_per_second);
     fabric_.SendReliably(from, to, delay, std::move(arrival));
   }
 }

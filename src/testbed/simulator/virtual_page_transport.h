@@ -1,18 +1,19 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
 
+#include "congestion/frame_pacer.h"
 #include "migration/page_transport.h"
 #include "simulator/compact_page.h"
 #include "simulator/process.h"
 
 namespace cutover::simulator {
 
-// The page transport of one process, between CompactMemory objects. Both the sender's and the
-// receiver's bandwidth delay a batch. It lives as long as the scheduler runs.
+// The page transport of one process, between CompactMemory objects. A batch is delayed by its
+// pacing, the fabric's queues and the receiver's bandwidth limit. It lives as long as the scheduler
+// runs.
 class VirtualPageTransport final : public PageTransport {
  public:
   VirtualPageTransport(Fabric& fabric, Process& process);
@@ -26,7 +27,6 @@ class VirtualPageTransport final : public PageTransport {
   void StopReceiving(AttemptId attempt) override { receptions_.erase(attempt); }
   void SetBandwidthLimit(uint64_t bytes_per_second) override;
   uint64_t GetBandwidthLimit() const override { return bytes_per_second_; }
-  bool HasUnusedBandwidth() override;
 
   // True if no batch is unfinished and no attempt is being received.
   bool IsIdle() const { return callbacks_.empty() && receptions_.empty(); }
@@ -51,8 +51,9 @@ class VirtualPageTransport final : public PageTransport {
   };
 
   Duration GetTransferTime(uint64_t size_bytes) const;
-  void TransmitQueuedBatches();
   void Transmit(std::unique_ptr<Transfer> transfer);
+  // Passes the rest of a batch through the queues, as TCP would, and then sends `arrival`.
+  void SendSegments(Machine& to, uint64_t size_bytes, double bytes_per_second, Action arrival);
   void Receive(std::unique_ptr<Transfer> transfer);
   bool StorePages(Transfer& transfer);
   void Reply(const Transfer& transfer, bool is_stored);
@@ -64,11 +65,9 @@ class VirtualPageTransport final : public PageTransport {
 
   uint64_t next_transfer_id_ = 1;
   std::map<uint64_t, std::pair<AttemptId, Callback>> callbacks_;
-  std::deque<std::unique_ptr<Transfer>> queue_;
-  bool is_transmit_scheduled_ = false;
-  // When each direction will have carried the bytes that it has accepted, in the scheduler's time.
-  TimePoint egress_idle_time_{};
-  TimePoint urgent_egress_idle_time_{};
+  FramePacer host_pacer_;
+  std::map<HostId, FramePacer> path_pacers_;
+  // When the bandwidth limit will have admitted the bytes that have arrived.
   TimePoint ingress_idle_time_{};
 
   std::map<AttemptId, Reception> receptions_;

@@ -1,0 +1,1 @@
+cutover_add_component(congestion DEPENDS cutover_base)

@@ -1,0 +1,24 @@
+#include "congestion/queue_estimator.h"
+
+#include <algorithm>
+
+namespace cutover {
+
+void QueueEstimator::AddSample(TimePoint send_time, Duration round_trip) {
+  if (GetLatestSendTime() == TimePoint::min()) base_ = recent_.front().delay = round_trip;
+  base_ = std::min(base_, round_trip);
+  // RFC 3550's jitter, in which one long pause counts for little.
+  const Duration change = std::chrono::abs(round_trip - recent_.front().delay);
+  jitter_ += (std::min(change, 4 * jitter_ + base_ + 10us) - jitter_) / 16;
+  std::shift_right(recent_.begin(), recent_.end(), 1);
+  recent_.front() = {send_time, round_trip};
+}
+
+QueueSignal QueueEstimator::GetSignal() const {
+  const Duration delay = std::ranges::min(recent_, {}, &Sample::delay).delay;
+  return {.start_time = std::ranges::min(recent_, {}, &Sample::send_time).send_time,
+          .queue_delay = std::max(delay - base_, Duration::zero()),
+          .noise = 2 * jitter_ + base_ / 4};
+}
+
+}  // namespace cutover

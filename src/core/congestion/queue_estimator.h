@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace cutover {
+
+// What the latest probes of a path show.
+struct QueueSignal {
+  // When the earliest of them was sent.
+  TimePoint start_time = TimePoint::min();
+  Duration queue_delay{};
+  // How much of `queue_delay` the path's jitter can explain.
+  Duration noise{};
+};
+
+// Tells from probes how long packets queue on a network path.
+// A standing queue delays every probe and changes slowly, whereas jitter differs between
+// neighbours (journal/page-pacing.md).
+class QueueEstimator {
+ public:
+  // `round_trip` leaves out the waits for the two host loops, as far as they are known.
+  void AddSample(TimePoint send_time, Duration round_trip);
+
+  // The least round trip so far, or 0 before the first sample.
+  Duration GetBaseRoundTrip() const { return base_; }
+  TimePoint GetLatestSendTime() const { return recent_.front().send_time; }
+  QueueSignal GetSignal() const;
+
+ private:
+  struct Sample {
+    TimePoint send_time = TimePoint::min();
+    Duration delay{};
+  };
+
+  // The latest first.
+  std::array<Sample, 3> recent_{};
+  Duration base_{};
+  Duration jitter_{};
+};
+
+}  // namespace cutover

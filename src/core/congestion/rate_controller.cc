@@ -1,0 +1,108 @@
+#include "congestion/rate_controller.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace cutover {
+namespace {
+
+constexpr Duration kTargetDelay = 150us;
+// The first rate sends this much per round trip and kInitialInterval.
+constexpr double kInitialBytes = 256 << 10;
+constexpr Duration kInitialInterval = 2ms;
+constexpr double kDecreaseFactor = 0.88;
+constexpr double kSafeFraction = 0.95;
+// A round adds at least the geometric mean of this and the rate. Slower senders so gain more in
+// proportion, and all converge to equal shares.
+constexpr double kIncreaseBytesPerSecond = 5000;
+// A rate counts as used from this share.
+constexpr double kUsedFraction = 0.75;
+constexpr double kForeignRateDivisor = 16;
+constexpr Duration kForeignQueueTime = 200ms;
+constexpr int kForeignDecayRounds = 512;
+constexpr Duration kIdleHalfLife = 200ms;
+
+}  // namespace
+
+RateController::RateController(Duration round_trip)
+    : initial_rate_(
+          std::max(kInitialBytes / ToSeconds(round_trip + kInitialInterval), kMinBytesPerSecond)),
+      rate_(initial_rate_) {}
+
+void RateController::OnIdleEnded(Duration idle_time, TimePoint now) {
+  const double decayed_rate = rate_ * std::exp2(-ToSeconds(idle_time) / ToSeconds(kIdleHalfLife));
+  if (decayed_rate < kMinBytesPerSecond) safe_rate_ = capacity_ = 0;
+  episode_.reset();
+  rate_ = std::max(decayed_rate, std::min(rate_, initial_rate_));
+  StartRound(now);
+}
+
+bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_congested,
+                              TimePoint now) {
+  const bool has_queue = signal.queue_delay > GetTargetDelay(signal);
+  if (signal.start_time < round_start_ && (!has_queue || episode_)) return false;
+
+  bool has_decreased = false;
+  if (has_queue) {
+    has_decreased = OnQueue(signal, are_channels_congested, now);
+  } else {
+    episode_.reset();
+    if (!was_window_full_ &&
+        round_bytes_ >= kUsedFraction * rate_ * ToSeconds(now - round_start_)) {
+      IncreaseRate();
+    }
+  }
+  foreign_delay_ -= foreign_delay_ / kForeignDecayRounds;
+  StartRound(now);
+  return has_decreased;
+}
+
+void RateController::IncreaseRate() {
+  const double distance = rate_ < safe_rate_ ? (safe_rate_ - rate_) / 4 : (rate_ - safe_rate_) / 16;
+  rate_ += IsInSlowStart() ? rate_ : distance + std::sqrt(rate_ * kIncreaseBytesPerSecond);
+}
+
+bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_congested,
+                             TimePoint now) {
+  const Duration delay = signal.queue_delay;
+  if (!episode_) episode_ = {.start_time = now, .start_rate = rate_};
+  const bool is_draining =
+      delay < std::exchange(episode_->last_delay, delay) - (now - round_start_) / 16;
+  const bool is_noise =
+      ++episode_->round_count < 3 * std::log2(std::max(capacity_, initial_rate_) / rate_);
+  if (is_draining || is_noise) return false;
+  // A path that does not even deliver the rate proves nothing about whose queue it has.
+  if (was_window_full_) episode_->start_rate = rate_;
+  if (rate_ > std::max(episode_->start_rate / kForeignRateDivisor, kMinBytesPerSecond)) {
+    DecreaseRate(signal, now);
+    return true;
+  }
+  if (!are_channels_congested && now - episode_->start_time >= kForeignQueueTime) {
+    foreign_delay_ = delay * 3 / 2;
+    safe_rate_ = capacity_ = 0;
+  }
+  return false;
+}
+
+void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
+  // The excess should drain in about the time that it took to notice.
+  const double excess =
+      ToSeconds(signal.queue_delay - GetTargetDelay(signal)) / ToSeconds(now - signal.start_time);
+  const double factor = IsInSlowStart() ? 0.5 : std::max(kDecreaseFactor / (1 + excess), 0.5);
+  safe_rate_ = rate_ * (IsInSlowStart() ? kUsedFraction : kSafeFraction);
+  capacity_ = std::max(safe_rate_, capacity_ - (capacity_ - safe_rate_) / 4);
+  rate_ = std::max(rate_ * factor, kMinBytesPerSecond);
+}
+
+Duration RateController::GetTargetDelay(const QueueSignal& signal) const {
+  return kTargetDelay + signal.noise + foreign_delay_;
+}
+
+void RateController::StartRound(TimePoint now) {
+  round_start_ = now;
+  round_bytes_ = 0;
+  was_window_full_ = false;
+}
+
+}  // namespace cutover

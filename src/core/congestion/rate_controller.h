@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+
+#include "base/clock.h"
+#include "congestion/queue_estimator.h"
+
+namespace cutover {
+
+// Finds the highest rate at which one bottleneck has no queue (journal/page-pacing.md). It decides
+// once per round, which lasts until the probes show the effect of its last decision:
+//
+// - A queue above the target lowers the rate, unless that queue is already draining.
+// - Otherwise a rate that was used grows: slowly near the rate that last caused a queue, and
+//   faster with its distance from that.
+// - Far below the capacity that it has found, a queue is more likely noise, and must last longer.
+// - A queue that stands although the rate has fallen to almost nothing is another sender's. The
+//   target then rises above it, and decays afterwards, so that it is tested again.
+class RateController {
+ public:
+  static constexpr double kMinBytesPerSecond = 1 << 20;
+
+  explicit RateController(Duration round_trip);
+
+  double GetRate() const { return rate_; }
+  // True until a queue shows, while the rate doubles in each round.
+  bool IsInSlowStart() const { return safe_rate_ == 0; }
+  // How much of a queue it attributes to other senders.
+  Duration GetForeignDelay() const { return foreign_delay_; }
+
+  void AddDeliveredBytes(double size_bytes) { round_bytes_ += size_bytes; }
+  // Notes that the path has not delivered what the rate allowed.
+  void OnWindowFull() { was_window_full_ = true; }
+  // Other senders may have taken the capacity meanwhile.
+  void OnIdleEnded(Duration idle_time, TimePoint now);
+
+  // `are_channels_congested` is true while this host's channels back off, in which case no queue
+  // is another sender's. Returns true if it has lowered the rate.
+  bool OnSignal(const QueueSignal& signal, bool are_channels_congested, TimePoint now);
+
+ private:
+  // Consecutive rounds with a queue above the target.
+  struct Episode {
+    TimePoint start_time;
+    double start_rate = 0;
+    Duration last_delay{};
+    int round_count = 0;
+  };
+
+  void IncreaseRate();
+  bool OnQueue(const QueueSignal& signal, bool are_channels_congested, TimePoint now);
+  void DecreaseRate(const QueueSignal& signal, TimePoint now);
+  Duration GetTargetDelay(const QueueSignal& signal) const;
+  void StartRound(TimePoint now);
+
+  double initial_rate_;
+  double rate_;
+  // A little below the rate that last caused a queue.
+  double safe_rate_ = 0;
+  // The highest safe rate, which each later one pulls down a little.
+  double capacity_ = 0;
+  Duration foreign_delay_{};
+  TimePoint round_start_;
+  double round_bytes_ = 0;
+  bool was_window_full_ = false;
+  std::optional<Episode> episode_;
+};
+
+}  // namespace cutover

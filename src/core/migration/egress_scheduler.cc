@@ -1,0 +1,323 @@
+#include "migration/egress_scheduler.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace cutover {
+namespace {
+
+// Each batch costs several wake-ups, and a new rate applies only from the next one.
+constexpr Duration kBatchTime = 4ms;
+constexpr Duration kMinBatchTime = 500us;
+constexpr double kMinBatchBytes = 32 << 10;
+constexpr double kBasicBatchBytes = kBasicBatchPages * kPageSize;
+
+// The window is only a backstop for a path that delivers less than its rate. Besides the round
+// trip, it covers this much time in the page threads.
+constexpr Duration kProcessingTime = 6ms;
+constexpr uint64_t kMinWindowBatches = 8;
+constexpr uint64_t kMaxWindowBytes = uint64_t{64} << 20;
+
+// Bounds how many attempts share a host whose own page threads are the limit.
+constexpr size_t kMaxActivePaths = 4;
+// A path with no progress for this long beyond its window is not counted among them.
+constexpr Duration kStallTime = 100ms;
+
+// A round is short if it takes this long, within these sizes. One thread may have to send it all.
+constexpr Duration kUrgentRoundTime = 2ms;
+constexpr double kMinUrgentBytes = 512 << 10;
+constexpr double kMaxUrgentBytes = 16 << 20;
+
+// How far bursts may run ahead of a rate, and how much a late loop may make up for.
+constexpr Duration kMaxBurstTime = 10ms;
+
+constexpr Duration kPathLifetime = 10s;
+
+}  // namespace
+
+void EgressScheduler::Bottleneck::Advance(TimePoint now, double max_rate, Duration lateness) {
+  all_bytes.Advance(now, std::min(controller.GetRate(), max_rate), lateness);
+  // Under an operator's cap, later pages repay a burst.
+  burst_bytes.Advance(now, controller.GetRate(), Duration::zero());
+}
+
+void EgressScheduler::Bottleneck::AddSentBytes(double size_bytes, bool is_burst) {
+  all_bytes.AddBytes(size_bytes);
+  if (is_burst) burst_bytes.AddBytes(size_bytes);
+}
+
+EgressScheduler::EgressScheduler(const ChannelContext& context, PageTransport& transport,
+                                 LinkTable& links, const MigrationOptions& options)
+    : context_(context),
+      transport_(transport),
+      links_(links),
+      max_batch_pages_(std::clamp<uint32_t>(options.max_batch_pages, 1, kMaxBatchPages)),
+      sharing_(options.link_sharing),
+      dispatch_timer_(context.timers, [this] { Dispatch(); }) {}
+
+uint64_t EgressScheduler::GetMaxUrgentBytes(const HostRef& destination) {
+  return static_cast<uint64_t>(
+      std::clamp(GetRate(GetPath(destination)) * ToSeconds(kUrgentRoundTime), kMinUrgentBytes,
+                 kMaxUrgentBytes));
+}
+
+void EgressScheduler::Add(PageSource& source, AttemptId attempt, const HostRef& destination,
+                          TimePoint rank) {
+  const TimePoint now = context_.timers.Now();
+  std::erase_if(paths_, [&](const auto& entry) {
+    const Path& path = entry.second;
+    return path.flow_count == 0 && now - path.last_use_time > kPathLifetime &&
+           std::ranges::count(probed_paths_, &path) == 0;
+  });
+  const Flow added{&source, attempt, destination, &GetPath(destination), rank};
+  ++added.path->flow_count;
+  flows_.insert(
+      std::ranges::find_if(flows_, [&](const Flow& flow) { return added.Precedes(flow); }), added);
+}
+
+void EgressScheduler::Remove(const PageSource& source) {
+  const auto flow = std::ranges::find(flows_, &source, &Flow::source);
+  transport_.CancelSending(flow->attempt);
+  if (flows_.size() > 1) dispatch_timer_.StartAfter(Duration::zero());
+  flow->path->bytes_in_flight -= flow->bytes_in_flight;
+  --flow->path->flow_count;
+  flows_.erase(flow);
+}
+
+// A first round loses nothing by waiting, but a later one loses what the rounds have gained.
+void EgressScheduler::OnFirstRoundEnded(const PageSource& source) {
+  if (sharing_ == LinkSharing::kEqual) return;
+  std::ranges::find(flows_, &source, &Flow::source)->is_in_first_round = false;
+  flows_.sort(std::mem_fn(&Flow::Precedes));
+}
+
+void EgressScheduler::Dispatch() {
+  const TimePoint now = context_.timers.Now();
+  if (now >= next_send_time_) {
+    loop_delay_ = std::max(std::min(now - next_send_time_, kMaxBurstTime), loop_delay_ * 7 / 8);
+  }
+  UpdateRates(now);
+  absl::InlinedVector<const Path*, kMaxActivePaths> active_paths;
+  TimePoint next_send_time = kNever;
+  bool is_busy = false;
+  for (Flow& flow : flows_) {
+    is_busy |= flow.bytes_in_flight > 0;
+    if (!flow.source->HasPages()) continue;
+    is_busy = true;
+    const Path& path = *flow.path;
+    const bool has_turn =
+        active_paths.size() < kMaxActivePaths && std::ranges::count(active_paths, &path) == 0;
+    if (!has_turn && !flow.source->IsGuestPaused()) continue;
+    next_send_time = std::min(next_send_time, ServeFlow(flow, now));
+    const bool is_stalled = path.bytes_in_flight > 0 &&
+                            now - path.last_progress_time > kStallTime + GetWindowTime(path);
+    if (has_turn && flow.source->HasPages() && !is_stalled) active_paths.push_back(&path);
+  }
+  next_send_time_ = next_send_time;
+  if (!is_busy) return;
+  if (now >= next_probe_time_) SendProbes(now);
+  // A probe that is nearly due waits for the batch, which saves a wake-up.
+  dispatch_timer_.StartAt(std::min(next_send_time, next_probe_time_ + kMinBatchTime));
+}
+
+TimePoint EgressScheduler::GetStateSendTime(const HostRef& destination) {
+  Path& path = GetPath(destination);
+  AdvanceBuckets(path, context_.timers.Now());
+  return GetBurstTime(path);
+}
+
+void EgressScheduler::OnStateSent(const HostRef& destination, uint64_t size_bytes) {
+  Path& path = GetPath(destination);
+  AdvanceBuckets(path, context_.timers.Now());
+  host_.AddSentBytes(static_cast<double>(size_bytes), /*is_burst=*/true);
+  path.AddSentBytes(static_cast<double>(size_bytes), /*is_burst=*/true);
+}
+
+EgressScheduler::Path& EgressScheduler::GetPath(const HostRef& destination) {
+  return paths_.try_emplace(destination.id, destination, links_.GetLink(destination).GetRoundTrip())
+      .first->second;
+}
+
+const QueueEstimator& EgressScheduler::GetEstimator(const Path& path) {
+  return links_.GetLink(path.destination).GetQueueEstimator();
+}
+
+double EgressScheduler::GetHostRate() const {
+  const auto limit = static_cast<double>(transport_.GetBandwidthLimit());
+  return limit > 0 ? std::min(limit, host_.controller.GetRate()) : host_.controller.GetRate();
+}
+
+double EgressScheduler::GetRate(const Path& path) const {
+  return std::min(GetHostRate(), path.controller.GetRate());
+}
+
+uint64_t EgressScheduler::GetBatchBytes(const Path& path) const {
+  const double rate = GetRate(path);
+  const auto is_doubling = [rate](const RateController& controller) {
+    return controller.IsInSlowStart() && controller.GetRate() == rate;
+  };
+  const double max_bytes = is_doubling(path.controller) || is_doubling(host_.controller)
+                               ? kMinBatchBytes
+                               : kBasicBatchBytes;
+  return static_cast<uint64_t>(
+      std::max(std::clamp(rate * ToSeconds(kBatchTime), kMinBatchBytes, max_bytes),
+               std::min<double>(rate * ToSeconds(kMinBatchTime), kMaxBatchPages * kPageSize)));
+}
+
+Duration EgressScheduler::GetWindowTime(const Path& path) {
+  const QueueEstimator& estimator = GetEstimator(path);
+  return kProcessingTime +
+         2 * (estimator.GetBaseRoundTrip() + estimator.GetSignal().noise + loop_delay_ +
+              host_.controller.GetForeignDelay() + path.controller.GetForeignDelay());
+}
+
+void EgressScheduler::AdvanceBuckets(Path& path, TimePoint now) {
+  const Duration lateness = std::min(now - std::min(now, next_send_time_), kMaxBurstTime);
+  host_.Advance(now, GetHostRate(), lateness);
+  path.Advance(now, path.controller.GetRate(), lateness);
+}
+
+TimePoint EgressScheduler::GetBurstTime(const Path& path) const {
+  return std::max(host_.burst_bytes.GetIdleTime(), path.burst_bytes.GetIdleTime()) - kMaxBurstTime;
+}
+
+TimePoint EgressScheduler::ServeFlow(Flow& flow, TimePoint now) {
+  Path& path = *flow.path;
+  const Duration window_time = GetWindowTime(path);
+  for (Bottleneck* bottleneck : {&host_, static_cast<Bottleneck*>(&path)}) {
+    const Duration idle_time = now - std::exchange(bottleneck->last_use_time, now);
+    if (idle_time > window_time + kMaxBurstTime) bottleneck->controller.OnIdleEnded(idle_time, now);
+  }
+  AdvanceBuckets(path, now);
+  const uint64_t window_bytes =
+      std::clamp(static_cast<uint64_t>(GetRate(path) * ToSeconds(window_time)),
+                 kMinWindowBatches * GetBatchBytes(path), kMaxWindowBytes);
+  while (flow.source->HasPages()) {
+    const bool is_burst = flow.source->IsUrgent();
+    if (!flow.source->IsGuestPaused()) {
+      if (!is_burst && path.bytes_in_flight >= window_bytes) {
+        host_.controller.OnWindowFull();
+        path.controller.OnWindowFull();
+        return kNever;
+      }
+      const TimePoint send_time =
+          is_burst ? GetBurstTime(path)
+                   : std::max(host_.all_bytes.GetIdleTime(), path.all_bytes.GetIdleTime());
+      if (send_time > now) return send_time;
+    }
+    SendBatch(flow, is_burst, now);
+  }
+  return kNever;
+}
+
+void EgressScheduler::SendBatch(Flow& flow, bool is_burst, TimePoint now) {
+  Path& path = *flow.path;
+  const auto page_count = static_cast<uint64_t>(static_cast<double>(GetBatchBytes(path)) /
+                                                flow.wire_fraction / kPageSize);
+  PageBatch batch = flow.source->TakeBatch(static_cast<uint32_t>(
+      std::min<uint64_t>({is_burst ? kMaxBatchPages : page_count, max_batch_pages_,
+                          transport_.GetMaxBatchPages(flow.destination)})));
+  if (!is_burst) {
+    batch.rates.host = std::max(GetHostRate(), RateController::kMinBytesPerSecond);
+    batch.rates.path = std::min(batch.rates.host, path.controller.GetRate());
+  }
+  const uint64_t page_bytes = batch.pages.size() * kPageSize;
+  const SentBatch sent{page_bytes,
+                       static_cast<uint64_t>(static_cast<double>(page_bytes) * flow.wire_fraction)};
+  if (path.bytes_in_flight == 0) path.last_progress_time = now;
+  flow.bytes_in_flight += sent.estimated_bytes;
+  path.bytes_in_flight += sent.estimated_bytes;
+  host_.AddSentBytes(static_cast<double>(sent.estimated_bytes), is_burst);
+  path.AddSentBytes(static_cast<double>(sent.estimated_bytes), is_burst);
+  transport_.Send(flow.destination, std::move(batch),
+                  [this, &flow, sent](const auto& result) { OnBatchEnded(flow, sent, result); });
+}
+
+void EgressScheduler::OnBatchEnded(Flow& flow, const SentBatch& batch,
+                                   const absl::StatusOr<uint64_t>& result) {
+  Path& path = *flow.path;
+  flow.bytes_in_flight -= batch.estimated_bytes;
+  path.bytes_in_flight -= batch.estimated_bytes;
+  path.last_progress_time = context_.timers.Now();
+  if (result.ok()) {
+    const auto wire_bytes = static_cast<double>(*result);
+    host_.controller.AddDeliveredBytes(wire_bytes);
+    path.controller.AddDeliveredBytes(wire_bytes);
+    host_.all_bytes.AddBytes(wire_bytes - static_cast<double>(batch.estimated_bytes));
+    // The estimate falls by steps, since it is too low for a whole window after a run of zeroes.
+    flow.wire_fraction = std::clamp(wire_bytes / static_cast<double>(batch.page_bytes),
+                                    std::max(flow.wire_fraction / 2, 1.0 / 64), 1.0);
+  }
+  if (sharing_ == LinkSharing::kEqual) {
+    flows_.splice(flows_.end(), flows_, std::ranges::find(flows_, flow.source, &Flow::source));
+  }
+  flow.source->OnBatchEnded(result);  // May remove the flow.
+  Dispatch();
+}
+
+// It probes each path in use, and enough of the next ones to have two to compare.
+void EgressScheduler::SendProbes(TimePoint now) {
+  const std::vector<Path*> previous_paths = std::exchange(probed_paths_, {});
+  const bool has_gap = now - next_probe_time_ > kMaxBurstTime;
+  for (const Flow& flow : flows_) {
+    Path* const path = flow.path;
+    if ((path->bytes_in_flight == 0 && probed_paths_.size() >= 2) ||
+        std::ranges::count(probed_paths_, path) > 0) {
+      continue;
+    }
+    if (has_gap || std::ranges::count(previous_paths, path) == 0) path->first_probe_time = now;
+    links_.GetLink(path->destination).ProbeQueue();
+    probed_paths_.push_back(path);
+  }
+  const Path& first = *probed_paths_.front();
+  const Duration batch_time =
+      FromSeconds(std::min(static_cast<double>(GetBatchBytes(first)) / GetRate(first),
+                           kBasicBatchBytes / GetHostRate()));
+  next_probe_time_ = now + std::max(std::clamp(batch_time, kMinBatchTime, kBatchTime) * 3 / 4,
+                                    GetEstimator(first).GetBaseRoundTrip() / 4);
+}
+
+void EgressScheduler::UpdateRates(TimePoint now) {
+  std::optional<QueueSignal> shared;
+  size_t signal_count = 0;
+  bool has_new_result = false;
+  TimePoint latest_start_time = TimePoint::min();
+  for (const Path* path : probed_paths_) {
+    const QueueEstimator& estimator = GetEstimator(*path);
+    const QueueSignal signal = estimator.GetSignal();
+    if (signal.start_time < path->first_probe_time) continue;
+    // A silent destination says nothing about the host's link.
+    const bool is_silent = now - estimator.GetLatestSendTime() >
+                           signal.queue_delay + kStallTime + GetWindowTime(*path);
+    if (is_silent) continue;
+    ++signal_count;
+    has_new_result |= estimator.GetLatestSendTime() != path->last_result_time;
+    latest_start_time = std::max(latest_start_time, signal.start_time);
+    if (!shared || signal.queue_delay < shared->queue_delay) shared = signal;
+  }
+  if (!has_new_result) return;
+  shared->start_time = latest_start_time;
+  // One path cannot show where its queue is, so the lower rate answers for it.
+  if (signal_count == 1 &&
+      probed_paths_.front()->controller.GetRate() <= host_.controller.GetRate()) {
+    shared->queue_delay = {};
+  }
+  const bool are_channels_congested = links_.IsCongested(now);
+  bool has_decreased = host_.controller.OnSignal(*shared, are_channels_congested, now);
+  for (Path* path : probed_paths_) {
+    const QueueEstimator& estimator = GetEstimator(*path);
+    QueueSignal signal = estimator.GetSignal();
+    const TimePoint result_time = estimator.GetLatestSendTime();
+    if (std::exchange(path->last_result_time, result_time) == result_time ||
+        signal.start_time < path->first_probe_time || path->last_use_time < signal.start_time) {
+      continue;
+    }
+    signal.queue_delay -= shared->queue_delay;
+    has_decreased |= path->controller.OnSignal(signal, are_channels_congested, now);
+  }
+  if (has_decreased) context_.counters.Add(Counter::kPageRateDecreases);
+}
+
+}  // namespace cutover

@@ -1,0 +1,150 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <map>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "base/timer.h"
+#include "channel/link.h"
+#include "congestion/rate_controller.h"
+#include "congestion/token_bucket.h"
+#include "migration/migration_options.h"
+#include "migration/page_transport.h"
+
+namespace cutover {
+
+// One attempt's supply of pages.
+class PageSource {
+ public:
+  virtual ~PageSource() = default;
+
+  // True if TakeBatch may be called.
+  virtual bool HasPages() const = 0;
+  // True if the next batch is part of a short round, which is sent like VM state.
+  virtual bool IsUrgent() const = 0;
+  virtual bool IsGuestPaused() const = 0;
+  virtual PageBatch TakeBatch(uint32_t max_pages) = 0;
+  virtual void OnBatchEnded(const absl::StatusOr<uint64_t>& wire_bytes) = 0;
+};
+
+// Decides when a host's migrations send, so that they form no queue for its channels to wait in
+// (journal/page-pacing.md). In order of priority:
+//
+// 1. Handoff messages and the data of a paused guest never wait.
+// 2. Channels do not pass through here. Probes on their path set the rates of the rest.
+// 3. VM state and short rounds leave in bursts, within the rates.
+// 4. Pages are paced, and get what remains. The oldest attempt takes all that its path carries, so
+//    that its guest has the least time to dirty pages, and other destinations get the rest.
+//
+// There is a rate for each destination and one for the host. A queue on all probed paths is on the
+// host's link or uplink, and any further delay is that path's own.
+class EgressScheduler {
+ public:
+  EgressScheduler(const ChannelContext& context, PageTransport& transport, LinkTable& links,
+                  const MigrationOptions& options);
+
+  // The largest round that is bound by latency, and so goes ahead of other batches.
+  uint64_t GetMaxUrgentBytes(const HostRef& destination);
+
+  // A lower `rank` is served first.
+  void Add(PageSource& source, AttemptId attempt, const HostRef& destination, TimePoint rank);
+  // From now on `source` precedes the attempts that are still in their first round.
+  void OnFirstRoundEnded(const PageSource& source);
+  // No call reaches `source` afterwards.
+  void Remove(const PageSource& source);
+
+  // Sends what the rates allow. Call it when a source has gained pages.
+  void Dispatch();
+
+  // The earliest time for further state of a running guest.
+  TimePoint GetStateSendTime(const HostRef& destination);
+  void OnStateSent(const HostRef& destination, uint64_t size_bytes);
+
+ private:
+  // The host's link, or the rest of the path to one destination.
+  struct Bottleneck {
+    explicit Bottleneck(Duration round_trip) : controller(round_trip) {}
+
+    void Advance(TimePoint now, double max_rate, Duration lateness);
+    void AddSentBytes(double size_bytes, bool is_burst);
+
+    RateController controller;
+    TokenBucket all_bytes;
+    TokenBucket burst_bytes;
+    TimePoint last_use_time;
+  };
+
+  struct Path : Bottleneck {
+    Path(HostRef host, Duration round_trip)
+        : Bottleneck(round_trip), destination(std::move(host)) {}
+
+    HostRef destination;
+    uint32_t flow_count = 0;
+    uint64_t bytes_in_flight = 0;
+    TimePoint last_progress_time;
+    // The probes have had no gap since then.
+    TimePoint first_probe_time;
+    // Of the latest probe whose result has been used.
+    TimePoint last_result_time;
+  };
+
+  struct Flow {
+    PageSource* source;
+    AttemptId attempt;
+    HostRef destination;
+    Path* path;
+    TimePoint rank;
+    bool is_in_first_round = true;
+    // Estimates of the size on the wire, where a zero page takes almost none.
+    uint64_t bytes_in_flight = 0;
+    double wire_fraction = 1;
+
+    bool Precedes(const Flow& other) const {
+      return std::tie(is_in_first_round, rank) < std::tie(other.is_in_first_round, other.rank);
+    }
+  };
+
+  struct SentBatch {
+    uint64_t page_bytes;
+    uint64_t estimated_bytes;
+  };
+
+  Path& GetPath(const HostRef& destination);
+  const QueueEstimator& GetEstimator(const Path& path);
+  double GetHostRate() const;
+  double GetRate(const Path& path) const;
+  uint64_t GetBatchBytes(const Path& path) const;
+  Duration GetWindowTime(const Path& path);
+  void AdvanceBuckets(Path& path, TimePoint now);
+  TimePoint GetBurstTime(const Path& path) const;
+
+  // Returns when the flow can send again, or kNever if that depends on an acknowledgment.
+  TimePoint ServeFlow(Flow& flow, TimePoint now);
+  void SendBatch(Flow& flow, bool is_burst, TimePoint now);
+  void OnBatchEnded(Flow& flow, const SentBatch& batch, const absl::StatusOr<uint64_t>& result);
+
+  void SendProbes(TimePoint now);
+  void UpdateRates(TimePoint now);
+
+  const ChannelContext& context_;
+  PageTransport& transport_;
+  LinkTable& links_;
+  uint32_t max_batch_pages_;
+  LinkSharing sharing_;
+  Bottleneck host_{Duration::zero()};
+  std::map<HostId, Path> paths_;
+  std::list<Flow> flows_;
+  // Those of the latest probes.
+  std::vector<Path*> probed_paths_;
+  TimePoint next_probe_time_;
+  // The earliest time for which a flow waits.
+  TimePoint next_send_time_ = kNever;
+  // How late this host's loop has been lately.
+  Duration loop_delay_{};
+  Timer dispatch_timer_;
+};
+
+}  // namespace cutover
