@@ -46,6 +46,26 @@ function(cutover_add_program name source)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 endfunction()
 
+# cutover_omit_mutations(PROGRAM)
+#
+# Compiles each source of src/core that tests for a mutation a second time, without that code. The
+# linker takes a program's own objects in preference to those of its libraries.
+function(cutover_omit_mutations program)
+  file(GLOB_RECURSE sources ${PROJECT_SOURCE_DIR}/src/core/*.cc)
+  list(FILTER sources EXCLUDE REGEX "_(test|fuzzer)\\.cc$")
+  foreach(source ${sources})
+    file(STRINGS ${source} uses REGEX "IsMutated|IsOneSided|kHasMutations" LIMIT_COUNT 1)
+    if(uses)
+      cmake_path(GET source PARENT_PATH directory)
+      cmake_path(GET directory FILENAME component)
+      target_sources(${program} PRIVATE ${source})
+      set_source_files_properties(${source} PROPERTIES
+        COMPILE_DEFINITIONS CUTOVER_OMIT_MUTATIONS
+        COMPILE_OPTIONS $<TARGET_PROPERTY:cutover_${component},COMPILE_OPTIONS>)
+    endif()
+  endforeach()
+endfunction()
+
 # cutover_forbid_dependency(DIRECTORY FORBIDDEN_DIRECTORY)
 #
 # Fails if a component below DIRECTORY links to one below FORBIDDEN_DIRECTORY, even indirectly.

@@ -187,6 +187,10 @@ class Checks:
                    for path in find_files(pattern, "benchmarks", "src", "tests")]
         self.run_commands("clang-format", ["clang-format-19", "--dry-run", "--Werror", *sources])
         self.run_commands("type-names", [sys.executable, "tools/check_type_names.py"])
+        # grep exits with 1 if every comparison goes through IsMutated or IsOneSided.
+        self.run_commands("mutation-guards", [
+            "grep", "-rnE", "--include=*.cc", "[=!]= (Mutation::|CutMode::kOneSided)", "src/core"],
+            passing_statuses=(1,))
         self.run_commands("flake8", [sys.executable, "-m", "flake8"])
         self.run_commands("mypy", [sys.executable, "-m", "mypy"])
         self.run_commands("shellcheck", ["shellcheck", *SHELL_SCRIPTS])

@@ -4,8 +4,8 @@
 
 namespace cutover {
 
-// Each value but kNone breaks one safety rule, to prove that the checkers notice. Only tests set
-// it: no flag or configuration key of a daemon leads to it.
+// Each value but kNone breaks one safety rule, to prove that the checkers notice. Only the testbed
+// sets it. Compare it through IsMutated, so that the broken code is not compiled into cutoverd.
 enum class Mutation : uint8_t {
   kNone,
   // Streams and ports.
@@ -54,5 +54,16 @@ enum class Mutation : uint8_t {
   // and all handshakes start at once, which collapses an overloaded fleet.
   kNoBackoff,
 };
+
+// These have internal linkage, because their definitions differ between the objects of one program.
+#ifdef CUTOVER_OMIT_MUTATIONS
+static constexpr bool kHasMutations = false;
+#else
+static constexpr bool kHasMutations = true;
+#endif
+
+static constexpr bool IsMutated(Mutation active, Mutation mutation) {
+  return kHasMutations && active == mutation;
+}
 
 }  // namespace cutover

@@ -21,7 +21,7 @@ void Endpoint::Open(Epoch epoch) {
   mode_ = Mode::kOpen;
   RouteTable& routes = router_.GetRoutes();
   routes.Update(routes.GetRoute(vm_), epoch, router_.GetLinks().GetLocalLink());
-  if (!was_open && context_.mutation == Mutation::kNoResendOnResume) return;
+  if (!was_open && IsMutated(context_.mutation, Mutation::kNoResendOnResume)) return;
   for (const auto& stream : streams_) stream->OnRouteChanged();
 }
 
@@ -58,7 +58,8 @@ const Stream* Endpoint::FindStream(VmId remote) const {
 }
 
 Stream& Endpoint::CreateStream(VmId remote) {
-  if (gone_peers_.Contains(remote) && context_.mutation != Mutation::kTrustForgottenPeers) {
+  if (gone_peers_.Contains(remote) &&
+      !IsMutated(context_.mutation, Mutation::kTrustForgottenPeers)) {
     router_.GetRoutes().MarkGone(remote);
   }
   Route& route = router_.ResolveRoute(remote, /*may_look_up=*/!IsClosed());

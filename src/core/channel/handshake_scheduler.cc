@@ -20,7 +20,7 @@ HandshakeScheduler::HandshakeScheduler(TimerQueue& timers, uint64_t seed, Callba
                                        Mutation mutation)
     : timers_(timers),
       callbacks_(std::move(callbacks)),
-      has_backoff_(mutation != Mutation::kNoBackoff),
+      has_backoff_(!IsMutated(mutation, Mutation::kNoBackoff)),
       budget_(seed),
       start_timer_(timers, [this] { StartQueued(); }) {}
 

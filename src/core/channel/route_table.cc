@@ -64,7 +64,7 @@ Route& RouteTable::GetRoute(VmId vm) {
 
 void RouteTable::Update(Route& route, Epoch epoch, Link& link) {
   if (route.is_gone || epoch == route.epoch) return;
-  if (epoch < route.epoch && context_.mutation != Mutation::kAcceptStaleRoute) return;
+  if (epoch < route.epoch && !IsMutated(context_.mutation, Mutation::kAcceptStaleRoute)) return;
   if (route.link != nullptr && route.link != &link) route.alternate = route.link;
   route.epoch = epoch;
   route.link = &link;
@@ -76,7 +76,7 @@ void RouteTable::Update(Route& route, Epoch epoch, Link& link) {
 
 void RouteTable::Update(VmId vm, Epoch epoch, const HostRef& host) {
   Route& route = GetRoute(vm);
-  if (epoch <= route.epoch && context_.mutation != Mutation::kAcceptStaleRoute) return;
+  if (epoch <= route.epoch && !IsMutated(context_.mutation, Mutation::kAcceptStaleRoute)) return;
   Link& link = links_.GetLink(host);
   Update(route, epoch, link);
   route.needs_lookup = host.incarnation < link.GetHost().incarnation;

@@ -46,7 +46,7 @@ ResultCode Stream::CheckWritable() {
 
 void Stream::Send(const Caller& caller, const Operation& operation, ByteSpan payload) {
   log_.Append(caller, operation, payload);
-  if (endpoint_.GetContext().mutation == Mutation::kAcknowledgeFromSendLog) {
+  if (IsMutated(endpoint_.GetContext().mutation, Mutation::kAcknowledgeFromSendLog)) {
     endpoint_.GetHandler().OnOperationsEnded(route_, log_.GetOperations().last(1), ResultCode::kOk,
                                              {});
   }
@@ -109,7 +109,7 @@ void Stream::EndAcknowledgedOperations(Sequence acknowledged, ByteSpan results, 
 void Stream::EndOperations(Sequence last, ResultCode code, ByteSpan data) {
   const auto count = static_cast<uint32_t>(last - log_.GetAcknowledged());
   if (count == 0) return;
-  if (endpoint_.GetContext().mutation != Mutation::kAcknowledgeFromSendLog) {
+  if (!IsMutated(endpoint_.GetContext().mutation, Mutation::kAcknowledgeFromSendLog)) {
     endpoint_.GetHandler().OnOperationsEnded(route_, log_.GetOperations().first(count), code, data);
   }
   log_.RemoveOldest(count);
@@ -119,8 +119,11 @@ void Stream::ReceiveOperations(const StreamFrame& frame, TimePoint now) {
   const StreamHeader& header = frame.header;
   const ChannelContext& context = endpoint_.GetContext();
   results_.DropConfirmed(header.confirmed);
-  if (context.skips_missing_operations) applied_ = std::max(applied_, header.confirmed);
-  if (header.first_sequence > applied_ + 1 && context.mutation != Mutation::kApplyOutOfOrder) {
+  if (kHasMutations && context.skips_missing_operations) {
+    applied_ = std::max(applied_, header.confirmed);
+  }
+  if (header.first_sequence > applied_ + 1 &&
+      !IsMutated(context.mutation, Mutation::kApplyOutOfOrder)) {
     HoldFrame(frame, now);
   } else if (header.operation_count > 0) {
     is_acknowledgment_due_ = true;
@@ -139,7 +142,7 @@ void Stream::ApplyOperations(Sequence first_sequence, ByteSpan operations) {
   ByteReader reader(operations);
   OperationView view;
   for (Sequence sequence = first_sequence; ReadOperation(reader, view); ++sequence) {
-    if (sequence <= applied_ && context.mutation != Mutation::kNoDeduplication) {
+    if (sequence <= applied_ && !IsMutated(context.mutation, Mutation::kNoDeduplication)) {
       context.counters.Add(Counter::kDuplicateOperations);
       continue;
     }
@@ -268,9 +271,9 @@ uint64_t Stream::GetUnexportedBytes() const {
 
 void Stream::Export(StreamRecord record, std::string& output) {
   const Mutation mutation = endpoint_.GetContext().mutation;
-  const bool omits_log = mutation == Mutation::kOmitSendLog;
+  const bool omits_log = IsMutated(mutation, Mutation::kOmitSendLog);
   const ByteSpan results =
-      mutation == Mutation::kForgetResults ? ByteSpan{} : results_.GetRecords();
+      IsMutated(mutation, Mutation::kForgetResults) ? ByteSpan{} : results_.GetRecords();
   record.remote = GetRemote();
   record.route_epoch = route_.epoch;
   record.acknowledged = omits_log ? log_.GetLastAppended() : log_.GetAcknowledged();

@@ -195,7 +195,7 @@ bool Stream::CheckTimeout(TimePoint now) {
   }
   router.GetRoutes().Repair(route_, now - unanswered_since_, now);
   if (link == nullptr || link->GetSilence(now) < link->GetRetransmitTimeout() ||
-      context.mutation == Mutation::kNoBackoff) {
+      IsMutated(context.mutation, Mutation::kNoBackoff)) {
     return true;
   }
   router.GetTimeoutMonitor().AddSuspendedRoute(route_, now);

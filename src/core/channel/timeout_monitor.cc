@@ -99,7 +99,7 @@ bool TimeoutMonitor::RepairRoute(VmId vm, const Link& link, TimePoint now) {
 }
 
 void TimeoutMonitor::UpdateBudget() {
-  if (context_.mutation == Mutation::kNoBackoff) return;
+  if (IsMutated(context_.mutation, Mutation::kNoBackoff)) return;
   links_.GetRetryBudget().SetRequestCount(retransmitting_stream_count_ + silent_links_.size());
 }
 

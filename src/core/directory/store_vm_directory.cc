@@ -65,7 +65,7 @@ class StoreVmDirectory::TransitionCall {
     query_.AppendGets(transaction.on_success);
     query_.AppendGets(transaction.on_failure);
 
-    if (directory_.options_.mutation == Mutation::kUnknownResultIsSuccess &&
+    if (IsMutated(directory_.options_.mutation, Mutation::kUnknownResultIsSuccess) &&
         plan.action == Action::kWrite) {
       step_ = directory_.client_.GetStore().Commit(
           std::move(transaction),

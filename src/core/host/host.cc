@@ -55,7 +55,7 @@ class ComposedHost final : public Host, private RouterDelegate {
       : self_(std::move(self)),
         environment_(environment),
         channel_context_{environment.timers, counters_, options.channel, options.mutation,
-                         options.migration.cut_mode == CutMode::kOneSided},
+                         IsOneSided(options.migration.cut_mode)},
         router_(channel_context_, environment.network, environment.directory, self_, *this),
         vms_(router_, {environment.program, environment.native, options.hypervisor_delays},
              [this](const Vm& vm) { ReportVcpu(vm); }),

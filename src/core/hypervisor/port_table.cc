@@ -48,7 +48,8 @@ Generation PortTable::StartBind(PortNumber port, VmId remote, PortNumber remote_
 void PortTable::FinishBind(const Binding& binding, bool is_accepted) {
   const Port* entry = Find(binding.port);
   if (entry == nullptr || entry->generation != binding.generation) return;
-  if (entry->state != Port::State::kBinding && mutation_ != Mutation::kBindResultOverridesClose) {
+  if (entry->state != Port::State::kBinding &&
+      !IsMutated(mutation_, Mutation::kBindResultOverridesClose)) {
     return;
   }
   if (is_accepted) {
@@ -127,7 +128,7 @@ bool PortTable::ImportChanges(ByteSpan input) {
   ByteReader reader(input);
   return reader.Read(bind_serial_) &&
          ports_.ImportChanges(reader.GetRemaining(), [this](PortNumber port, Port& entry) {
-           if (mutation_ == Mutation::kOmitPendingBits) entry.pending = 0;
+           if (IsMutated(mutation_, Mutation::kOmitPendingBits)) entry.pending = 0;
            if (entry.pending != 0 && entry.is_masked == 0) QueueInterrupt(port);
            return entry.state <= Port::State::kBound;
          });
@@ -136,7 +137,8 @@ bool PortTable::ImportChanges(ByteSpan input) {
 bool PortTable::IsCurrent(const Binding& binding) const {
   const Port* entry = Find(binding.port);
   return entry != nullptr && entry->HasBinding() && entry->remote == binding.remote &&
-         (entry->generation == binding.generation || mutation_ == Mutation::kIgnoreGeneration);
+         (entry->generation == binding.generation ||
+          IsMutated(mutation_, Mutation::kIgnoreGeneration));
 }
 
 void PortTable::CompleteBinding(PortNumber port) {
@@ -149,7 +151,7 @@ void PortTable::CompleteBinding(PortNumber port) {
 void PortTable::Unbind(PortNumber port) {
   Port& entry = ports_.Modify(port);
   entry.state = Port::State::kUnbound;
-  if (mutation_ == Mutation::kCloseClearsPending) entry.pending = 0;
+  if (IsMutated(mutation_, Mutation::kCloseClearsPending)) entry.pending = 0;
 }
 
 void PortTable::SetPending(PortNumber port, uint32_t notify_count) {

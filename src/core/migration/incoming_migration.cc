@@ -140,7 +140,8 @@ void IncomingMigration::OnForward(const Message& message) {
 }
 
 void IncomingMigration::LogFrame(const HostRef& from, ByteSpan body) {
-  if (context_.mutation == Mutation::kAcknowledgeUnforwardedFrames && state_ == State::kReady) {
+  if (IsMutated(context_.mutation, Mutation::kAcknowledgeUnforwardedFrames) &&
+      state_ == State::kReady) {
     context_.router.ApplyForwardedFrame(copy_->GetEndpoint(), from, body, attempt_.GetId().epoch);
   }
   const uint64_t size_bytes = sizeof(LoggedFrame) + body.size();
@@ -193,9 +194,9 @@ void IncomingMigration::OnTimer() {
   } else if (age < attempt_.GetHandoffTimeout()) {
     attempt_.Send(Message::READY);
     timer_.StartNoLaterThan(state_start_ + attempt_.GetHandoffTimeout());
-  } else if (context_.mutation == Mutation::kCommitWithoutDirectory) {
+  } else if (IsMutated(context_.mutation, Mutation::kCommitWithoutDirectory)) {
     RunGuest(/*is_committed=*/false);
-  } else if (context_.mutation == Mutation::kRejectAfterReady) {
+  } else if (IsMutated(context_.mutation, Mutation::kRejectAfterReady)) {
     Reject("RELEASE did not arrive");
   } else {
     // Rule 4.
@@ -254,7 +255,7 @@ void IncomingMigration::RunGuest(bool is_committed) {
   // After RELEASE, CONFIRM is a round trip away, and the directory's call would only delay it.
   request_ = nullptr;
   if (is_committed) Request(Transition::kSettle);
-  if (context_.mutation == Mutation::kNoOutputGate) OpenGate();
+  if (IsMutated(context_.mutation, Mutation::kNoOutputGate)) OpenGate();
 }
 
 void IncomingMigration::OpenGate() {
@@ -262,7 +263,7 @@ void IncomingMigration::OpenGate() {
   attempt_.Report(MigrationPhase::kGateOpened);
   Vm& vm = *context_.vms.Find(attempt_.GetId().vm);
   vm.Run(attempt_.GetId().epoch);
-  if (context_.mutation != Mutation::kNoDestinationMarker) owner_.AnnounceRoute(vm);
+  if (!IsMutated(context_.mutation, Mutation::kNoDestinationMarker)) owner_.AnnounceRoute(vm);
   gate_delay_ = state_start_ - final_time_;
   SendGateDelay(Message::OPENED);
   // The directory's call wakes threads, which would delay the acknowledgments that the gate held.

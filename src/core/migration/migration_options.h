@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
+#include "base/mutation.h"
 
 namespace cutover {
 
@@ -15,6 +16,11 @@ enum class CutMode : uint8_t {
   // An ordinary snapshot that ignores peers and loses their changes. It proves the checkers.
   kOneSided,
 };
+
+// Like a mutation, it is not compiled into cutoverd.
+static constexpr bool IsOneSided(CutMode mode) {
+  return kHasMutations && mode == CutMode::kOneSided;
+}
 
 // When the pages that same-host peers map directly are sent for the last time.
 enum class DirectMappingPolicy : uint8_t {

@@ -37,7 +37,7 @@ void Migrator::Start(Vm& vm, const HostRef& destination, const MigrationRequest&
                      Callback done) {
   // Attempts take even epochs, and each reserves the odd one above it.
   const AttemptId id{vm.GetId(), (vm.GetEpoch() | 1) + 1};
-  if (request.waits_for_record && context_.mutation != Mutation::kAnswerBeforeRecord) {
+  if (request.waits_for_record && !IsMutated(context_.mutation, Mutation::kAnswerBeforeRecord)) {
     record_callbacks_[id] = std::make_shared<Callback>(std::move(done));
   } else {
     callbacks_[id] = std::move(done);

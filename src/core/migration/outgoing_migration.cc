@@ -43,7 +43,7 @@ OutgoingMigration::OutgoingMigration(MigrationContext& context, OutgoingOwner& o
 void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
   // A successor knows nothing of what its predecessor did, so its REJECT proves nothing.
   if (!from.IsSameIncarnation(attempt_.GetDestination()) &&
-      context_.mutation != Mutation::kRejectForPredecessor) {
+      !IsMutated(context_.mutation, Mutation::kRejectForPredecessor)) {
     return;
   }
   reservation_.OnDestinationHeard();
@@ -180,7 +180,7 @@ void OutgoingMigration::CheckPrepare() {
 
 void OutgoingMigration::Advance() {
   if (phase_ != Phase::kCopying && phase_ != Phase::kPaused) return;
-  const bool skips_batches = context_.mutation == Mutation::kSealWithPagesInFlight &&
+  const bool skips_batches = IsMutated(context_.mutation, Mutation::kSealWithPagesInFlight) &&
                              precopy_->HasSentAllPages() && !state_sender_.IsBusy();
   if (precopy_->IsInRound() &&
       !(skips_batches && precopy_->HasSentTables() && preparation_->IsComplete()))
@@ -402,7 +402,7 @@ void OutgoingMigration::Seal() {
   tick_timer_.Stop();
   preparation_.reset();
   alignment_.reset();
-  if (mode == CutMode::kOneSided || context_.mutation == Mutation::kApplyAfterSeal) {
+  if (IsOneSided(mode) || IsMutated(context_.mutation, Mutation::kApplyAfterSeal)) {
     // The source goes on acknowledging what FINAL does not hold.
   } else if (ForwardsLateFrames()) {
     vm_->GetEndpoint().StartTap(CreateFrameForwarder(attempt_));
@@ -416,7 +416,7 @@ void OutgoingMigration::Seal() {
   context_.final_bytes_in_flight += final_budget_used_;
   summary_.set_final_bytes(final_budget_used_);
   handoff_.OnSealed();
-  if (mode != CutMode::kOneSided && !ForwardsLateFrames()) SendMarkers();
+  if (!IsOneSided(mode) && !ForwardsLateFrames()) SendMarkers();
 }
 
 bool OutgoingMigration::ForwardsLateFrames() const {

@@ -24,9 +24,8 @@ Precopy::Precopy(const Attempt& attempt, Vm& vm, StateSender& state_sender,
       listener_(listener),
       page_count_(vm.GetDomain().GetMemory().GetPageCount()) {
   const MigrationContext& context = attempt.GetContext();
-  vm.GetDomain().StartTracking(/*logs_peer_writes=*/context.options.cut_mode !=
-                                   CutMode::kOneSided &&
-                               context.mutation != Mutation::kNoPeerDirtyLog);
+  vm.GetDomain().StartTracking(/*logs_peer_writes=*/!IsOneSided(context.options.cut_mode) &&
+                               !IsMutated(context.mutation, Mutation::kNoPeerDirtyLog));
   context.scheduler.Add(*this, attempt.GetId(), attempt.GetDestination(), rank);
 }
 
@@ -239,7 +238,8 @@ void Precopy::ExportPeerWrites(uint64_t max_bytes, wire::VmState& state) {
 }
 
 void Precopy::EndRoundIfAcknowledged() {
-  const bool ignores_batches = attempt_.GetContext().mutation == Mutation::kPageInFlightTwice;
+  const bool ignores_batches =
+      IsMutated(attempt_.GetContext().mutation, Mutation::kPageInFlightTwice);
   if (!is_in_round_ || !is_sweep_done_ || state_sender_.IsBusy() ||
       (batches_in_flight_ > 0 && !ignores_batches)) {
     return;

@@ -52,7 +52,8 @@ void SourceHandoff::OnMessage(const Message& message) {
     case Message::RESUMED:
     case Message::SETTLED:
       // Rules 6 and 7. While reclaiming, a CONFIRM could open the gate of a run that is undone.
-      if (state_ == State::kReclaiming && context_.mutation != Mutation::kConfirmWhileReclaiming) {
+      if (state_ == State::kReclaiming &&
+          !IsMutated(context_.mutation, Mutation::kConfirmWhileReclaiming)) {
         break;
       }
       if (HoldsSealedCopy()) {
@@ -71,7 +72,7 @@ void SourceHandoff::OnMessage(const Message& message) {
 
 // Rule 3.
 void SourceHandoff::OnReady() {
-  if (state_ == State::kAborting && context_.mutation == Mutation::kReleaseWhileAborting) {
+  if (state_ == State::kAborting && IsMutated(context_.mutation, Mutation::kReleaseWhileAborting)) {
     attempt_.Send(Message::RELEASE);
   }
   if (state_ != State::kSealed) return;
@@ -83,7 +84,7 @@ void SourceHandoff::OnReady() {
   attempt_.Send(Message::RELEASE);
   listener_.OnReleased();
   attempt_.Report(MigrationPhase::kReleaseSent);
-  if (context_.mutation == Mutation::kFreeCopyOnRelease) FreeCopy();
+  if (IsMutated(context_.mutation, Mutation::kFreeCopyOnRelease)) FreeCopy();
 }
 
 void SourceHandoff::Enter(State state) {
@@ -135,7 +136,7 @@ void SourceHandoff::OnTimer() {
 // Rule 3.
 void SourceHandoff::StartAborting() {
   context_.counters.Add(Counter::kHandoffTimeouts);
-  if (context_.mutation == Mutation::kAbortWithoutDirectory) {
+  if (IsMutated(context_.mutation, Mutation::kAbortWithoutDirectory)) {
     Resume(v1::MIGRATION_OUTCOME_ABORTED, "the destination did not answer FINAL");
     return;
   }
@@ -178,8 +179,8 @@ void SourceHandoff::OnView(const VmView& view) {
   } else if (state_ == State::kAborting) {
     context_.counters.Add(Counter::kAbortsLostToCommit);
     Enter(State::kReleased);
-  } else if ((is_destination_fenced && context_.mutation != Mutation::kNoReclaim) ||
-             context_.mutation == Mutation::kReclaimWithoutFence) {
+  } else if ((is_destination_fenced && !IsMutated(context_.mutation, Mutation::kNoReclaim)) ||
+             IsMutated(context_.mutation, Mutation::kReclaimWithoutFence)) {
     // Rule 7.
     Enter(State::kReclaiming);
     Request(Transition::kReclaim);

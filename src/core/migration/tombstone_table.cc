@@ -37,7 +37,7 @@ void TombstoneTable::Add(VmId vm, Tombstone tombstone) {
 
 bool TombstoneTable::MayHaveForgotten(AttemptId attempt) const {
   return attempt.epoch <= highest_forgotten_epoch_ &&
-         context_.mutation != Mutation::kTrustForgottenAttempts;
+         !IsMutated(context_.mutation, Mutation::kTrustForgottenAttempts);
 }
 
 // A stale read could show a forgotten attempt as open, so this one passes through the consensus

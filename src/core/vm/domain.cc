@@ -48,7 +48,7 @@ OperationResult Domain::ApplyOperation(VmId sender, const OperationView& view) {
   OperationResult result;
   switch (operation.kind) {
     case OperationKind::kNotify:
-      if (mutation_ == Mutation::kDropNotifications && memory_.HasDirtyLog() &&
+      if (IsMutated(mutation_, Mutation::kDropNotifications) && memory_.HasDirtyLog() &&
           endpoint_.GetContext().counters.Get(Counter::kOperationsApplied) %
                   kNotificationsPerDrop ==
               0) {
@@ -166,11 +166,11 @@ uint64_t Domain::CountUnfinishedCalls() const {
 }
 
 void Domain::FenceDirectMappings() {
-  if (mutation_ != Mutation::kNoDirectMappingResend && logs_peer_writes_) {
+  if (!IsMutated(mutation_, Mutation::kNoDirectMappingResend) && logs_peer_writes_) {
     memory_.MarkDirectMappingsDirty();
   }
   memory_.UnmapDirectMappings();
-  are_direct_mappings_fenced_ = mutation_ != Mutation::kNoDirectMappingFence;
+  are_direct_mappings_fenced_ = !IsMutated(mutation_, Mutation::kNoDirectMappingFence);
 }
 
 void Domain::StartTracking(bool logs_peer_writes) {
@@ -210,7 +210,7 @@ void Domain::ExportChanges(wire::VmState& state) {
 
 bool Domain::ImportChanges(const wire::VmState& state) {
   const auto accept_grant = [&](GrantRef ref, GrantEntry& grant) {
-    if (mutation_ == Mutation::kWrongMapCount && ref == 1) ++grant.map_count;
+    if (IsMutated(mutation_, Mutation::kWrongMapCount) && ref == 1) ++grant.map_count;
     return grant.page < memory_.GetPageCount() && grant.access <= GrantEntry::Access::kWritable;
   };
   const auto accept_mapping = [](MappingHandle /*handle*/, const Mapping& mapping) {

@@ -183,7 +183,8 @@ Domain* Domain::FindDirectTarget(const Stream& stream) {
   if (link == nullptr || !link->IsLocal() || are_direct_mappings_fenced_ || !endpoint_.IsOpen()) {
     return nullptr;
   }
-  if (stream.GetLog().HasGrantAccess() && mutation_ != Mutation::kDirectMappingOvertakesStream) {
+  if (stream.GetLog().HasGrantAccess() &&
+      !IsMutated(mutation_, Mutation::kDirectMappingOvertakesStream)) {
     return nullptr;
   }
   Domain* target = owner_.FindLocalDomain(stream.GetRemote());
