@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from harness import CUTOVER, TIMEOUT_SECONDS, Cluster, is_running, run_program, wait_until
+from harness import CUTOVER, CUTOVERD, TIMEOUT_SECONDS, Cluster, is_running, run_program, wait_until
 
 
 def list_pids(cluster):
@@ -72,3 +72,21 @@ def test_commands_leave_a_directory_of_other_files_alone(tmp_path):
         for command in (("up",), ("down",), ("restart", "r0h0")):
             assert str(tmp_path) in cluster.run("cluster", *command, expected_status=2).stderr
     assert [path.name for path in tmp_path.iterdir()] == ["notes.txt"]
+
+
+MOCK_ETCD_3_7 = """#!/bin/bash
+[[ $1 != --version ]] || exec echo "etcd Version: 3.7.0"
+[[ $* != *--experimental-* && $* == *--peer-skip-client-san-verification* ]] || exit 2
+exec {etcd} "${{@/#--peer-skip-client-san-verification/--pre-vote}}"
+"""
+
+
+def test_up_passes_no_experimental_flag_to_etcd_3_7(tmp_path):
+    for program in (CUTOVER, CUTOVERD):
+        shutil.copy(program, tmp_path)
+    (tmp_path / "etcd").write_text(MOCK_ETCD_3_7.format(etcd=shutil.which("etcd")))
+    (tmp_path / "etcd").chmod(0o755)
+    with Cluster(tmp_path / "cluster") as cluster:
+        run_program([tmp_path / "cutover", "cluster", "up", "--racks", 1, "--hosts-per-rack", 1,
+                     "--directory-members", 1], environment=cluster.environment)
+        assert list(cluster.get_hosts()) == ["r0h0"]

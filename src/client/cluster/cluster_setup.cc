@@ -1,5 +1,6 @@
 #include "cluster/cluster_setup.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
@@ -40,7 +41,28 @@ absl::Status AssignPort(std::string& address, std::vector<PortReservation>& rese
   return absl::OkStatus();
 }
 
-void AppendTlsArguments(const CredentialFiles& files, std::vector<std::string>& arguments) {
+struct EtcdProgram {
+  std::string path;
+  std::string skip_address_check_flag;
+};
+
+absl::StatusOr<EtcdProgram> FindEtcd() {
+  const absl::StatusOr<std::filesystem::path> path = FindProgram("etcd");
+  if (!path.ok()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{}; on Debian, install the package etcd-server", std::string(path.status().message())));
+  }
+  const absl::StatusOr<std::string> output = ReadProgramOutput({*path, "--version"}, 60s);
+  if (!output.ok()) return output.status();
+  // etcd 3.6 renamed the flag, and 3.7 knows only the new name.
+  const bool is_experimental = absl::StrContains(*output, "etcd Version: 3.4.") ||
+                               absl::StrContains(*output, "etcd Version: 3.5.");
+  return EtcdProgram{*path, fmt::format("--{}peer-skip-client-san-verification",
+                                        is_experimental ? "experimental-" : "")};
+}
+
+void AppendTlsArguments(const CredentialFiles& files, const EtcdProgram& program,
+                        std::vector<std::string>& arguments) {
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");
     arguments.push_back(prefix + "trusted-ca-file=" + files.ca_file.string());
@@ -49,11 +71,11 @@ void AppendTlsArguments(const CredentialFiles& files, std::vector<std::string>& 
   }
   // A peer is known by its name and not by its source address, which a proxy changes.
   arguments.push_back(fmt::format("--peer-cert-allowed-cn={}", kMemberCertificateName));
-  arguments.emplace_back("--experimental-peer-skip-client-san-verification");
+  arguments.push_back(program.skip_address_check_flag);
 }
 
 NodeManifest BuildMember(const ClusterSpec& spec, size_t index, const ClusterDirectory& directory,
-                         const std::string& program) {
+                         const EtcdProgram& program) {
   std::vector<std::string> peers;
   for (const MemberSpec& peer : spec.members) {
     peers.push_back(GetMemberName(peers.size()) + "=" +
@@ -65,7 +87,7 @@ NodeManifest BuildMember(const ClusterSpec& spec, size_t index, const ClusterDir
                     .peer_url = FormatUrl(spec, member.advertised_peer_address)};
   const int64_t election_timeout_ms = spec.election_timeout / 1ms;
   node.arguments = {
-      program, "--name=" + node.name,
+      program.path, "--name=" + node.name,
       "--data-dir=" + directory.GetDataDirectory(node.name).string(),
       "--listen-client-urls=" + FormatUrl(spec, member.client_address),
       "--advertise-client-urls=" + FormatUrl(spec, member.advertised_client_address),
@@ -77,7 +99,8 @@ NodeManifest BuildMember(const ClusterSpec& spec, size_t index, const ClusterDir
       // A member that returns from a pause or a partition then does not depose the leader.
       "--pre-vote=true", "--auto-compaction-mode=revision", "--auto-compaction-retention=10000",
       "--enable-grpc-gateway=false", "--logger=zap", "--log-level=warn"};
-  if (spec.tls) AppendTlsArguments(directory.GetCredentialFiles(node.name), node.arguments);
+  if (spec.tls)
+    AppendTlsArguments(directory.GetCredentialFiles(node.name), program, node.arguments);
   return node;
 }
 
@@ -156,12 +179,8 @@ absl::StatusOr<ClusterManifest> BuildManifest(const ClusterSpec& spec,
     manifest.etcd_endpoints.push_back(member.is_local ? member.client_address
                                                       : member.advertised_client_address);
     if (!member.is_local) continue;
-    const absl::StatusOr<std::filesystem::path> program = FindProgram("etcd");
-    if (!program.ok()) {
-      return absl::FailedPreconditionError(
-          fmt::format("{}; on Debian, install the package etcd-server",
-                      std::string(program.status().message())));
-    }
+    const absl::StatusOr<EtcdProgram> program = FindEtcd();
+    if (!program.ok()) return program.status();
     manifest.nodes.push_back(BuildMember(spec, index, directory, *program));
   }
   if (spec.hosts.empty()) return manifest;

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -142,6 +143,22 @@ absl::StatusOr<ProcessId> StartProcess(const ProcessCommand& command) {
     return MakeSystemError("start " + arguments.front(), setup.error_number);
   }
   return ProcessId{pid, ReadProcessStartTicks(pid).value_or(0), ReadBootId()};
+}
+
+absl::StatusOr<std::string> ReadProgramOutput(std::vector<std::string> arguments,
+                                              Duration timeout) {
+  const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
+  if (!output.IsValid()) return MakeSystemError("create a file for the output of " + arguments[0]);
+  const fs::path path = fmt::format("/proc/self/fd/{}", output.Get());
+  const absl::StatusOr<ProcessId> process =
+      StartProcess({.arguments = std::move(arguments), .log_file = path});
+  if (!process.ok()) return process.status();
+  if (const absl::Status status = WaitForProcessExit(*process, timeout); !status.ok()) {
+    SignalProcess(*process, SIGKILL).IgnoreError();
+    return status;
+  }
+  std::ifstream file(path);
+  return std::string(std::istreambuf_iterator<char>(file), {});
 }
 
 bool IsProcessRunning(const ProcessId& process) {

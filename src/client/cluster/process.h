@@ -42,6 +42,9 @@ absl::StatusOr<std::filesystem::path> FindProgram(const std::string& name);
 // The process has its own session, default signal handling, and none of the caller's descriptors.
 absl::StatusOr<ProcessId> StartProcess(const ProcessCommand& command);
 
+// Runs a program to its end, and returns what it wrote to standard output and standard error.
+absl::StatusOr<std::string> ReadProgramOutput(std::vector<std::string> arguments, Duration timeout);
+
 // A stopped process counts as running.
 bool IsProcessRunning(const ProcessId& process);
 
