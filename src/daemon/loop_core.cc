@@ -74,11 +74,11 @@ void LoopCore::Update(Duration wake_delay, WakeMode wake_mode, TimePoint now) {
 
   // Linux leaves a thread where it last ran, which is then among the page threads.
   if (is_on_own_core) {
-    return_time_ = now + kMaxAbsence;
+    return_time_ = now + kMaxUnpinnedDuration;
   } else if (now >= return_time_) {
     pinned_cores_.ApplyToThread();
     cores->ApplyToThread();
-    return_time_ = now + kMaxAbsence;
+    return_time_ = now + kMaxUnpinnedDuration;
   }
 }
 

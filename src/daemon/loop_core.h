@@ -29,7 +29,7 @@ class LoopCore {
  public:
   static constexpr Duration kMaxWakeDelay = 1ms;
   static constexpr Duration kRetryInterval = 10s;
-  static constexpr Duration kMaxAbsence = 4ms;
+  static constexpr Duration kMaxUnpinnedDuration = 4ms;
 
   // Moves this process's threads off `candidates`, and claims one of those. Construct it before the
   // objects that start threads. Only claims with the same `scope` exclude each other.
@@ -37,8 +37,9 @@ class LoopCore {
 
   // Pins the calling thread to the claimed core. But a pinned thread cannot avoid a kernel thread
   // or another program there. So for kRetryInterval after a sleep on that core has ended late, the
-  // loop may also use its process's other cores, for kMaxAbsence at a time. It does so only while
-  // it batches: a timer wakes it where it slept, and a packet often on the sender's core.
+  // loop may also use its process's other cores, for kMaxUnpinnedDuration at a time. It does so
+  // only while it batches: a timer wakes it where it slept, and a packet often on the sender's
+  // core.
   void Update(Duration wake_delay, WakeMode wake_mode, TimePoint now);
 
  private:

@@ -66,7 +66,7 @@ TEST_F(LoopCoreTest, AnUnpinnedLoopIsMovedBackFromAnotherCore) {
   CoreSet(others_).ApplyToThread();
   core.Update(0s, WakeMode::kBatched, start_ + 1us);
   EXPECT_EQ(ListCurrentCores(), others_);
-  core.Update(0s, WakeMode::kBatched, start_ + LoopCore::kMaxAbsence);
+  core.Update(0s, WakeMode::kBatched, start_ + LoopCore::kMaxUnpinnedDuration);
   EXPECT_EQ(ListCurrentCores(), all_);
 }
 

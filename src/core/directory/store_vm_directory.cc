@@ -140,7 +140,7 @@ class StoreVmDirectory::CreationCall {
       : directory_(directory),
         self_(directory.options_.self),
         vm_{spec.id()},
-        stored_{CreateRestingRecord(spec, self_, 1)},
+        stored_{CreateIdleRecord(spec, self_, 1)},
         done_(std::move(done)) {
     stored_.value = stored_.record.SerializeAsString();
     StartRound();

@@ -31,9 +31,8 @@ Action CheckOwnership(const VmRecord& record, const HostRef& requester) {
     return is_owner || IsSameIncarnation(record.destination(), requester) ? Action::kWait
                                                                           : Action::kKeep;
   }
-  const bool is_resting =
-      record.state() == VmRecord::SETTLED || record.state() == VmRecord::ABORTED;
-  return is_owner && is_resting ? Action::kWrite : Action::kKeep;
+  const bool is_idle = record.state() == VmRecord::SETTLED || record.state() == VmRecord::ABORTED;
+  return is_owner && is_idle ? Action::kWrite : Action::kKeep;
 }
 
 // An abort is recorded even though its kBegin is not, because a copy of that may still be on its
@@ -43,7 +42,7 @@ TransitionPlan PlanUnrecordedAttempt(VmRecord record, const TransitionRequest& r
   // Only a restore erases an attempt whose destination has become the owner.
   if (request.transition == Transition::kSettle && IsRecordBehind(record, request.attempt.epoch)) {
     return {Action::kWrite,
-            CreateRestingRecord(record.spec(), request.destination, request.attempt.epoch)};
+            CreateIdleRecord(record.spec(), request.destination, request.attempt.epoch)};
   }
   const bool is_begin = request.transition == Transition::kBegin;
   if (!is_begin && request.transition != Transition::kAbort &&
@@ -70,7 +69,7 @@ TransitionPlan PlanRecordedAttempt(const VmRecord& record, Transition transition
 
 }  // namespace
 
-VmRecord CreateRestingRecord(const v1::VmSpec& spec, const HostRef& owner, Epoch epoch) {
+VmRecord CreateIdleRecord(const v1::VmSpec& spec, const HostRef& owner, Epoch epoch) {
   VmRecord record;
   record.set_format_version(kRecordFormatVersion);
   *record.mutable_spec() = spec;

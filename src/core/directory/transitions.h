@@ -24,7 +24,7 @@ struct TransitionPlan {
 };
 
 // The record of a VM that is at `owner` at `epoch`, with no attempt in progress.
-records::VmRecord CreateRestingRecord(const v1::VmSpec& spec, const HostRef& owner, Epoch epoch);
+records::VmRecord CreateIdleRecord(const v1::VmSpec& spec, const HostRef& owner, Epoch epoch);
 
 // True if the record does not yet say that the VM has reached `epoch`, and says nothing later.
 bool IsRecordBehind(const records::VmRecord& record, Epoch epoch);

@@ -15,7 +15,7 @@ class TransitionsTest : public testing::Test {
  protected:
   // The record after `transitions` of the attempt at epoch 2.
   VmRecord BuildRecord(const std::vector<Transition>& transitions) const {
-    VmRecord record = CreateRestingRecord({}, source_, 1);
+    VmRecord record = CreateIdleRecord({}, source_, 1);
     for (const Transition transition : transitions) {
       record = PlanTransition(record, {transition, {VmId{1}, 2}, destination_}, source_).record;
     }
@@ -47,7 +47,7 @@ class TransitionsTest : public testing::Test {
   HostRef destination_ = HostRef::Create("b", 1, "");
 };
 
-TEST_F(TransitionsTest, OnlyTheOwnerOrTheSettleOfAnErasedAttemptChangesARestingRecord) {
+TEST_F(TransitionsTest, OnlyTheOwnerOrTheSettleOfAnErasedAttemptChangesAnIdleRecord) {
   EXPECT_EQ(
       DescribePlans(BuildRecord({}), 2, source_),
       "MIGRATING at a 1, ABORTED at a 3, keep, SETTLED at b 2, ABORTED at a 3, DESTROYED at a 1");

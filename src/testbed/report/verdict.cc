@@ -28,12 +28,12 @@ PromiseVerdict JudgeOwnership(const Report& report) {
 PromiseVerdict JudgeLatency(const Report& report) {
   const uint64_t dropped =
       report.violations.unresolved_operations + report.operations.failed_unexplained;
-  const bool has_excused_waits = report.healthy_latency_ms.count < report.peer_latency_ms.count;
+  const bool has_exempt_waits = report.healthy_latency_ms.count < report.peer_latency_ms.count;
   return {"P5", "No send is dropped or waits over 200 ms",
           dropped == 0 && IsWithinLatencyBound(report),
           fmt::format("{} dropped, longest wait {} ms{}", FormatCount(dropped),
                       FormatFigure(report.healthy_latency_ms.max),
-                      has_excused_waits ? " between healthy owners" : "")};
+                      has_exempt_waits ? " between healthy owners" : "")};
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ std::string DescribePort(const PortStatus& status) {
 void CheckInboundPort(const FinalState& state, PortNumber port, const ClaimedChannel& channel) {
   const PortStatus status = GetPort(state, port);
   const ChannelClaim& claim = channel.claim;
-  const bool is_claim_complete = channel.excuse.has_missing_claims == 0;
+  const bool is_claim_complete = channel.exemption.has_missing_claims == 0;
   const auto add_violation = [&](std::string_view detail) {
     state.AddViolation(ViolationKind::kChannelState,
                        fmt::format("port {}, whose peer is {}, {}", port,
@@ -36,7 +36,7 @@ void CheckInboundPort(const FinalState& state, PortNumber port, const ClaimedCha
       (is_claim_complete && status.bind_count > 1 + claim.issued_rebind_count)) {
     add_violation(fmt::format("was bound {} times after 1 bind and {} acknowledged rebinds",
                               status.bind_count, claim.acknowledged_rebind_count));
-  } else if (channel.excuse.is_lost != 0) {
+  } else if (channel.exemption.is_lost != 0) {
     if (status.state == PortState::kFree) add_violation("is free");
   } else if (!IsBoundTo(status, channel.initiator) ||
              (is_claim_complete && claim.port != 0 && status.remote_port != claim.port)) {
@@ -47,7 +47,7 @@ void CheckInboundPort(const FinalState& state, PortNumber port, const ClaimedCha
 void CheckOutboundPort(const FinalState& state, const OutboundChannel& channel) {
   // A corrupt table is the memory check's finding.
   if (channel.target >= state.topology.GetVmCount()) return;
-  if (state.GetExcuse(channel.target).is_lost != 0) return;
+  if (state.GetExemption(channel.target).is_lost != 0) return;
   const PortStatus status = GetPort(state, channel.port);
   if (IsBoundTo(status, channel.target) && status.remote_port == channel.remote_port) return;
   state.AddViolation(ViolationKind::kChannelState,
@@ -72,7 +72,7 @@ void CheckNotifications(const FinalState& state) {
                       channel.claim.acknowledged_stamp),
           channel.claim.acknowledged_stamp - header.seen_stamp);
     }
-    if (header.request_producer != header.response_consumer && channel.excuse.is_lost == 0) {
+    if (header.request_producer != header.response_consumer && channel.exemption.is_lost == 0) {
       state.AddViolation(
           ViolationKind::kLostNotification,
           fmt::format("the ring of port {} hangs with {} requests, {} responses and {} consumed",
@@ -102,7 +102,7 @@ void CheckPorts(const FinalState& state) {
     const PortStatus& status = state.inspection.ports[port];
     if (is_used[port] || status.state != PortState::kBound) continue;
     const std::optional<VmIndex> remote = state.topology.FindVm(status.remote);
-    if (remote && state.GetExcuse(*remote).is_lost != 0) continue;
+    if (remote && state.GetExemption(*remote).is_lost != 0) continue;
     state.AddViolation(ViolationKind::kChannelState,
                        fmt::format("port {} was closed, but is {}", port, DescribePort(status)));
   }
@@ -121,7 +121,7 @@ void CheckOperationsEnded(const FinalState& state) {
   }
   for (uint32_t end = 0; end < state.layout.GetEndCount(); ++end) {
     const uint64_t count = state.Load<Backlog>(state.layout.GetBacklogAddress(end)).CountWaiting();
-    if (count == 0 || (end < state.inbound.size() && state.inbound[end].excuse.is_lost != 0)) {
+    if (count == 0 || (end < state.inbound.size() && state.inbound[end].exemption.is_lost != 0)) {
       continue;
     }
     state.AddViolation(ViolationKind::kUnresolvedOperation,

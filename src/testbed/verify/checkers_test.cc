@@ -189,7 +189,7 @@ TEST_F(CheckersTest, FindsAResumptionFromStaleRegisters) {
   EXPECT_EQ(fleet_.Finish().violations.dual_execution, 1);
 }
 
-TEST_F(CheckersTest, AKilledHostExcusesOnlyItsOwnVms) {
+TEST_F(CheckersTest, AKilledHostExemptsOnlyItsOwnVms) {
   fleet_.KillHost(1);
   fleet_.Migrate(kGuest, kDestination, 2ms);
   Report report = fleet_.Finish();

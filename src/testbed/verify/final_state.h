@@ -17,7 +17,7 @@ namespace cutover {
 struct ClaimedChannel {
   VmIndex initiator = 0;
   ChannelClaim claim;
-  ExcusedPeer excuse;
+  ExemptPeer exemption;
 };
 
 struct FinalState {
@@ -27,7 +27,7 @@ struct FinalState {
   GuestRegisters registers;
   std::vector<ClaimedChannel> inbound;
   // In ascending order of VM.
-  std::span<const ExcusedPeer> excused_peers;
+  std::span<const ExemptPeer> exempt_peers;
   ViolationLog& violations;
 
   template <typename Record>
@@ -37,7 +37,7 @@ struct FinalState {
     return record;
   }
 
-  ExcusedPeer GetExcuse(VmIndex peer) const;
+  ExemptPeer GetExemption(VmIndex peer) const;
   void AddViolation(ViolationKind kind, std::string_view detail, uint64_t count = 1) const;
 };
 

@@ -44,7 +44,7 @@ std::vector<GrantEntry> ListExpectedGrants(const FinalState& state) {
     for (PageIndex page = state.layout.GetRingPage(index);
          page < state.layout.GetRingPage(index + 1); ++page) {
       // A lost peer's mappings are released once the VM has learned of the loss.
-      const bool is_released = channel.excuse.is_lost != 0 && grants.size() < actual.size() &&
+      const bool is_released = channel.exemption.is_lost != 0 && grants.size() < actual.size() &&
                                actual[grants.size()].map_count == 0;
       grants.push_back({Topology::GetVmId(channel.initiator), is_released ? 0U : 1U, page,
                         GrantEntry::Access::kWritable});

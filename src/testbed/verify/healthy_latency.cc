@@ -65,8 +65,8 @@ bool IsLinkFaulted(const Ownership& first, const Ownership& second, const FaultF
                                .IsEmpty();
 }
 
-bool IsExcused(const std::vector<Ownership>& senders, const std::vector<Ownership>& targets,
-               const FaultFact& fault, const Interval& operation) {
+bool IsExempt(const std::vector<Ownership>& senders, const std::vector<Ownership>& targets,
+              const FaultFact& fault, const Interval& operation) {
   for (const Ownership& sender : senders) {
     for (const Ownership& target : targets) {
       if (IsOwnerFaulted(sender, fault, operation) || IsOwnerFaulted(target, fault, operation) ||
@@ -80,7 +80,7 @@ bool IsExcused(const std::vector<Ownership>& senders, const std::vector<Ownershi
 
 }  // namespace
 
-std::vector<SlowOperations> ListUnexcusedOperations(const std::vector<SlowOperations>& groups,
+std::vector<SlowOperations> ListNonExemptOperations(const std::vector<SlowOperations>& groups,
                                                     const RunRecord& record, const RunFacts& facts,
                                                     const std::vector<VmHistory>& histories) {
   std::vector<std::vector<Ownership>> owners;
@@ -88,16 +88,16 @@ std::vector<SlowOperations> ListUnexcusedOperations(const std::vector<SlowOperat
     owners.push_back(ListOwners(record.GetTopology().GetStartHost(vm), histories[vm]));
   }
   const int64_t origin = record.GetRecords().totals.origin;
-  std::vector<SlowOperations> unexcused;
+  std::vector<SlowOperations> non_exempt;
   for (const SlowOperations& group : groups) {
     const Interval operation{origin + group.latest_start, origin + group.earliest_end};
     if (std::ranges::none_of(facts.faults, [&](const FaultFact& fault) {
-          return IsExcused(owners.at(group.sender), owners.at(group.target), fault, operation);
+          return IsExempt(owners.at(group.sender), owners.at(group.target), fault, operation);
         })) {
-      unexcused.push_back(group);
+      non_exempt.push_back(group);
     }
   }
-  return unexcused;
+  return non_exempt;
 }
 
 }  // namespace cutover

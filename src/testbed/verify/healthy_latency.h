@@ -7,9 +7,9 @@
 
 namespace cutover {
 
-// P5: the logged slow operations that no fault excuses. An operation is excused if, while it was
+// P5: the logged slow operations that no fault exempts. An operation is exempt if, while it was
 // outstanding, the owner of either VM or the link between the two owners was faulted.
-std::vector<SlowOperations> ListUnexcusedOperations(const std::vector<SlowOperations>& groups,
+std::vector<SlowOperations> ListNonExemptOperations(const std::vector<SlowOperations>& groups,
                                                     const RunRecord& record, const RunFacts& facts,
                                                     const std::vector<VmHistory>& histories);
 

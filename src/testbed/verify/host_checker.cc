@@ -9,9 +9,9 @@
 
 namespace cutover {
 
-ExcusedPeer FinalState::GetExcuse(VmIndex peer) const {
-  const auto entry = std::ranges::lower_bound(excused_peers, peer, {}, &ExcusedPeer::vm);
-  return entry != excused_peers.end() && entry->vm == peer ? *entry : ExcusedPeer{.vm = peer};
+ExemptPeer FinalState::GetExemption(VmIndex peer) const {
+  const auto entry = std::ranges::lower_bound(exempt_peers, peer, {}, &ExemptPeer::vm);
+  return entry != exempt_peers.end() && entry->vm == peer ? *entry : ExemptPeer{.vm = peer};
 }
 
 void FinalState::AddViolation(ViolationKind kind, std::string_view detail, uint64_t count) const {
@@ -27,7 +27,7 @@ absl::StatusOr<HostChecker> HostChecker::Create(const Topology& topology, std::s
     if (running.vm < topology.GetVmCount()) checker.vms_.push_back(running.vm);
   });
   reader->CopyRecords(checker.claims_);
-  reader->CopyRecords(checker.excused_peers_);
+  reader->CopyRecords(checker.exempt_peers_);
   return checker;
 }
 
@@ -39,11 +39,11 @@ std::string HostChecker::CheckVm(VmIndex vm, const VmInspection& inspection,
                    .inspection = inspection,
                    .layout = topology_->GetLayout(vm),
                    .registers = std::bit_cast<GuestRegisters>(inspection.registers),
-                   .excused_peers = excused_peers_,
+                   .exempt_peers = exempt_peers_,
                    .violations = violations};
   findings.Append(CheckedVm{vm, host_, state.registers.taken_notify_count});
   for (const ChannelPlan& channel : topology_->ListInboundChannels(vm)) {
-    state.inbound.push_back({channel.initiator, {}, state.GetExcuse(channel.initiator)});
+    state.inbound.push_back({channel.initiator, {}, state.GetExemption(channel.initiator)});
   }
   for (const ChannelClaim& claim :
        std::ranges::equal_range(claims_, vm, {}, &ChannelClaim::target)) {

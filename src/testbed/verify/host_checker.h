@@ -37,7 +37,7 @@ class HostChecker {
   // In ascending order of target and port.
   std::vector<ChannelClaim> claims_;
   // In ascending order of VM.
-  std::vector<ExcusedPeer> excused_peers_;
+  std::vector<ExemptPeer> exempt_peers_;
 };
 
 }  // namespace cutover

@@ -37,7 +37,7 @@ void AddHealthyLatency(const ReportInput& input, Report& report) {
   }
   Histogram healthy = GetHistogram(input.records.histograms, LatencyClass::kUnlogged);
   SlowOperations slowest;
-  for (const SlowOperations& group : ListUnexcusedOperations(
+  for (const SlowOperations& group : ListNonExemptOperations(
            input.records.slow_operations, input.record, input.facts, input.histories)) {
     healthy.Record(group.max_latency, group.count);
     if (group.max_latency > slowest.max_latency) slowest = group;
@@ -45,7 +45,7 @@ void AddHealthyLatency(const ReportInput& input, Report& report) {
   report.healthy_latency_ms = SummarizeNanoseconds(healthy);
   if (ToMilliseconds(slowest.max_latency) < kMaxHealthyLatencyMs / 2) return;
   report.notes.push_back(fmt::format(
-      "the slowest operation that no fault excuses, from {} to {}, took {:.1f} ms and ended at "
+      "the slowest operation that no fault exempts, from {} to {}, took {:.1f} ms and ended at "
       "{:.3f} s",
       input.topology.GetVmName(slowest.sender), input.topology.GetVmName(slowest.target),
       ToMilliseconds(slowest.max_latency),

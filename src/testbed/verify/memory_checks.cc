@@ -87,7 +87,7 @@ class MemoryCheck {
     uint64_t answered_count = 0;
     for (uint32_t index = 0; index < state_.inbound.size(); ++index) {
       answered_count += CheckRingPage(index);
-      if (state_.inbound[index].excuse.has_missing_claims == 0) CheckDataPages(index);
+      if (state_.inbound[index].exemption.has_missing_claims == 0) CheckDataPages(index);
     }
     if (answered_count != state_.registers.answered_request_count) {
       state_.AddViolation(ViolationKind::kMemoryMismatch,

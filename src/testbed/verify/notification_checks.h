@@ -12,7 +12,7 @@ namespace cutover {
 std::vector<Violation> FindUntakenNotifications(const ReportInput& input);
 
 // Each ring round trip or delivery that took longer than faults and slow calls explain.
-// `max_healthy_latency` is that of the slowest call that no fault excuses, in nanoseconds.
+// `max_healthy_latency` is that of the slowest call that no fault exempts, in nanoseconds.
 std::vector<Violation> FindHungChannels(const ReportInput& input, int64_t max_healthy_latency);
 
 }  // namespace cutover

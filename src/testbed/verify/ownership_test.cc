@@ -146,7 +146,7 @@ TEST_F(OwnershipTest, ASourceHasALiveCopyUntilItHearsOfTheResumption) {
   EXPECT_EQ(Check().vms.lost, 1);
 }
 
-TEST_F(OwnershipTest, ADeadDestinationExcusesOnlyOnceItIsTheOwner) {
+TEST_F(OwnershipTest, ADeadDestinationExemptsOnlyOnceItIsTheOwner) {
   AddFault(FaultAction::kKill, kDestination, 100, 500);
   Reclaim(1100);
   AddSlowOperation(600, 1101);
@@ -155,7 +155,7 @@ TEST_F(OwnershipTest, ADeadDestinationExcusesOnlyOnceItIsTheOwner) {
   EXPECT_EQ(Check().healthy_latency_ms.count, 0);
 }
 
-TEST_F(OwnershipTest, ASourceKilledAfterReadyExcusesNothing) {
+TEST_F(OwnershipTest, ASourceKilledAfterReadyExemptsNothing) {
   AddPhase(kSource, MigrationPhase::kReady, 101);
   AddFault(FaultAction::kKill, kSource, 101, 5000);
   AddPhase(kDestination, MigrationPhase::kCommitted, 400);
@@ -164,7 +164,7 @@ TEST_F(OwnershipTest, ASourceKilledAfterReadyExcusesNothing) {
   EXPECT_DOUBLE_EQ(Check().healthy_latency_ms.max, 302);
 }
 
-TEST_F(OwnershipTest, ALinkFaultExcusesOnlyTheOperationsBetweenItsEnds) {
+TEST_F(OwnershipTest, ALinkFaultExemptsOnlyTheOperationsBetweenItsEnds) {
   AddSlowOperation(100, 400);
   AddFault(FaultAction::kPartition, kSource, 100, 390, kDestination);
   EXPECT_EQ(Check().healthy_latency_ms.count, 1);

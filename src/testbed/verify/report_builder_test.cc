@@ -118,7 +118,7 @@ TEST(ReportBuilderTest, CountsVmsLeftOnDrainedHosts) {
   EXPECT_THAT(report.notes, ::testing::Contains(::testing::StartsWith("5 VMs that a step")));
 }
 
-TEST(ReportBuilderTest, OnlyAFaultOfAnOwnerExcusesASlowOperation) {
+TEST(ReportBuilderTest, OnlyAFaultOfAnOwnerExemptsASlowOperation) {
   Scenario scenario = MakeSmallScenario();
   scenario.faults = {{.action = FaultAction::kPause}};
   for (const HostIndex paused_host : {0, 3}) {

@@ -14,7 +14,7 @@ namespace cutover {
 // A fault that took place. A "restart" step and a host that died by itself are kills too.
 struct FaultFact {
   FaultAction action = FaultAction::kKill;
-  // Absent if it hit only the directory or a link to the directory, which excuses nothing.
+  // Absent if it hit only the directory or a link to the directory, which exempts nothing.
   std::optional<HostIndex> host;
   // Set if it hit only the link between `host` and this one.
   std::optional<HostIndex> remote_host;

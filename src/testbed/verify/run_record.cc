@@ -117,25 +117,25 @@ void RunRecord::AddMissingLedger(HostIndex host) { records_.is_ledger_missing.at
 void RunRecord::IndexVms() {
   const std::vector<bool>& is_missing = records_.is_ledger_missing;
   for (VmIndex vm = 0; vm < topology_.GetVmCount(); ++vm) {
-    excuses_.push_back(
+    exemptions_.push_back(
         {.vm = vm, .is_lost = 1, .has_missing_claims = is_missing[topology_.GetStartHost(vm)]});
   }
   for (const auto& [event, did_host_survive] : records_.phase_events) {
     if (is_missing.at(event.attempt.source) || is_missing.at(event.attempt.destination)) {
-      excuses_.at(event.attempt.vm).has_missing_claims = 1;
+      exemptions_.at(event.attempt.vm).has_missing_claims = 1;
     }
   }
   host_vms_.resize(topology_.GetHosts().size());
   for (const SurvivingVm& running : records_.surviving_vms) {
     host_vms_.at(running.host).push_back(running.vm);
-    excuses_.at(running.vm).is_lost = 0;
+    exemptions_.at(running.vm).is_lost = 0;
   }
 }
 
 std::string RunRecord::ExportClaims(HostIndex host) {
   if (host_vms_.empty()) IndexVms();
   Ledger exported;
-  std::set<VmIndex> excused_peers;
+  std::set<VmIndex> exempt_peers;
   // A ledger lists its running VMs in ascending order.
   for (const VmIndex vm : host_vms_.at(host)) {
     exported.Append(SurvivingVm{vm, host});
@@ -146,12 +146,12 @@ std::string RunRecord::ExportClaims(HostIndex host) {
       if (claim.target_port <= merged.size()) MergeClaim(merged[claim.target_port - 1], claim);
     }
     for (const VmIndex peer : topology_.ListPeers(vm)) {
-      if (excuses_[peer].is_lost != 0 || excuses_[peer].has_missing_claims != 0) {
-        excused_peers.insert(peer);
+      if (exemptions_[peer].is_lost != 0 || exemptions_[peer].has_missing_claims != 0) {
+        exempt_peers.insert(peer);
       }
     }
   }
-  for (const VmIndex peer : excused_peers) exported.Append(excuses_[peer]);
+  for (const VmIndex peer : exempt_peers) exported.Append(exemptions_[peer]);
   return exported.Export();
 }
 

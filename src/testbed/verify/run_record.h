@@ -80,7 +80,7 @@ class RunRecord {
   MergedRecords records_;
   // Set by the first ExportClaims. Indexed by host and by VM.
   std::vector<std::vector<VmIndex>> host_vms_;
-  std::vector<ExcusedPeer> excuses_;
+  std::vector<ExemptPeer> exemptions_;
 };
 
 }  // namespace cutover

@@ -170,7 +170,7 @@ void LatencyRecorder::AggregateRun(CallRun calls) {
       GetHistogram(is_involved ? LatencyClass::kInvolved : LatencyClass::kBystander);
   for (const AcknowledgedCall& call : calls) histogram.Record(GetLatency(call));
   if (!is_involved) RecordBystanders(calls);
-  if (slow_threshold_ > 0) RecordExcusableCalls(calls);
+  if (slow_threshold_ > 0) RecordExemptibleCalls(calls);
 }
 
 void LatencyRecorder::RecordInterval(LatencyClass latency_class, int64_t start_time,
@@ -288,7 +288,7 @@ void LatencyRecorder::RecordStallCandidate(const AcknowledgedCall& call) {
   PushSuffixMaximum(track, point);
 }
 
-void LatencyRecorder::RecordExcusableCalls(CallRun calls) {
+void LatencyRecorder::RecordExemptibleCalls(CallRun calls) {
   SlowOperations** group = nullptr;
   for (const AcknowledgedCall& call : calls) {
     if (call.end_time - call.scheduled_time >= slow_threshold_) {

@@ -62,7 +62,7 @@ class LatencyRecorder {
   void RecordBaseline(const AcknowledgedCall& call);
   void RecordBystanders(CallRun calls);
   void RecordStallCandidate(const AcknowledgedCall& call);
-  void RecordExcusableCalls(CallRun calls);
+  void RecordExemptibleCalls(CallRun calls);
   bool StartSlowGroup(const AcknowledgedCall& call, SlowOperations*& group);
 
   const Topology& topology_;
@@ -72,7 +72,7 @@ class LatencyRecorder {
   const int64_t baseline_start_;
   const uint32_t baseline_window_count_;
   const int64_t max_slice_;
-  // 0 if no fault is planned, and so no operation can be excused.
+  // 0 if no fault is planned, and so no operation can be exempt.
   const int64_t slow_threshold_;
   uint64_t slow_record_count_ = 0;
   // Those of them that only a planned fault's lower threshold admitted.

@@ -32,7 +32,7 @@ enum class RecordType : uint32_t {
   kStallSample,
   kBaselineWindow,
   kSlowOperations,
-  kExcusedPeer,
+  kExemptPeer,
   kCheckedVm,
   kRecentCalls,
   kNotifyClaim,
@@ -310,8 +310,8 @@ struct SlowInterval {
 };
 
 // A peer against which a checker cannot hold a VM to everything.
-struct ExcusedPeer {
-  static constexpr RecordType kType = RecordType::kExcusedPeer;
+struct ExemptPeer {
+  static constexpr RecordType kType = RecordType::kExemptPeer;
 
   VmIndex vm = 0;
   uint16_t is_lost = 0;
