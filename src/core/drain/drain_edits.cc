@@ -48,6 +48,12 @@ int64_t GetDeadlineDurationMs(const DrainSnapshot& snapshot, const HostEntry& ho
   return 0;
 }
 
+void Pause(HostEntry& host) {
+  records::HostDirective& directive = host.EditDirective();
+  if (!directive.is_paused()) directive.set_pause_generation(directive.generation());
+  directive.set_is_paused(true);
+}
+
 // Continues a host that stopped itself or passed its deadline.
 void Restart(const DrainSnapshot& snapshot, HostEntry& host, int64_t now_unix_ms) {
   records::HostDirective& directive = host.EditDirective();
@@ -245,7 +251,7 @@ void UpdateDrain(DrainSnapshot& snapshot, uint64_t id, const v1::UpdateDrainsReq
     }
     if (!host.IsInDrain(id)) continue;
     if (request.action() == v1::UpdateDrainsRequest::ACTION_PAUSE) {
-      host.EditDirective().set_is_paused(true);
+      Pause(host);
     } else if (request.action() == v1::UpdateDrainsRequest::ACTION_RESUME) {
       host.EditDirective().set_is_paused(false);
       Restart(snapshot, host, now_unix_ms);

@@ -51,8 +51,8 @@ bool HostEntry::HasReported() const {
          usage.incarnation() == view.record.ref().incarnation();
 }
 
-bool HostEntry::HasAppliedDirective() const {
-  return HasReported() && usage.directive_generation() >= directive.generation();
+bool HostEntry::HasApplied(uint64_t generation) const {
+  return HasReported() && usage.directive_generation() >= generation;
 }
 
 bool HostEntry::IsBehind(uint64_t generation) const {

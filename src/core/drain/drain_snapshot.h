@@ -43,7 +43,8 @@ struct HostEntry {
   bool IsRemoved() const;
   // True if `usage` and `report` are from the incarnation that is running.
   bool HasReported() const;
-  bool HasAppliedDirective() const;
+  bool HasApplied(uint64_t generation) const;
+  bool HasAppliedDirective() const { return HasApplied(directive.generation()); }
   // True if the host may still follow a directive from before `generation`.
   bool IsBehind(uint64_t generation) const;
   bool IsFenced(uint64_t incarnation) const;

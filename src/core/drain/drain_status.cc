@@ -26,6 +26,15 @@ constexpr std::array<std::pair<v1::HostDrainState, v1::DrainState>, 7> kStatePre
     {v1::HOST_DRAIN_STATE_CANCELLED, v1::DRAIN_STATE_CANCELLED},
 }};
 
+// A later command that the host has not yet applied ends neither a pause nor a stop.
+bool IsPauseApplied(const HostEntry& host) {
+  const records::HostDirective& directive = host.directive;
+  return directive.is_paused() &&
+         host.HasApplied(directive.pause_generation() > directive.resume_generation()
+                             ? directive.pause_generation()
+                             : directive.generation());
+}
+
 v1::HostDrainState DeriveHostState(const HostEntry& host, int64_t start_unix_ms,
                                    int64_t now_unix_ms) {
   if (host.view.is_fenced) return v1::HOST_DRAIN_STATE_FENCED;
@@ -33,13 +42,14 @@ v1::HostDrainState DeriveHostState(const HostEntry& host, int64_t start_unix_ms,
   if (HasDeadlinePassed(host.directive.settings(), now_unix_ms)) {
     return v1::HOST_DRAIN_STATE_DEADLINE_EXCEEDED;
   }
-  if (host.directive.is_paused() && host.HasAppliedDirective()) return v1::HOST_DRAIN_STATE_PAUSED;
+  if (IsPauseApplied(host)) return v1::HOST_DRAIN_STATE_PAUSED;
   if (now_unix_ms - std::max(host.report.write_unix_ms(), start_unix_ms) > kMaxReportAgeMs) {
     return v1::HOST_DRAIN_STATE_UNREACHABLE;
   }
-  if (!host.HasAppliedDirective()) return v1::HOST_DRAIN_STATE_PENDING;
-  return host.report.stop_reason().empty() ? v1::HOST_DRAIN_STATE_DRAINING
-                                           : v1::HOST_DRAIN_STATE_STOPPED;
+  if (!host.report.stop_reason().empty() && host.HasApplied(host.directive.resume_generation())) {
+    return v1::HOST_DRAIN_STATE_STOPPED;
+  }
+  return host.HasAppliedDirective() ? v1::HOST_DRAIN_STATE_DRAINING : v1::HOST_DRAIN_STATE_PENDING;
 }
 
 std::string DescribeHostState(const HostEntry& host, v1::HostDrainState state) {
