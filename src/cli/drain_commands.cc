@@ -12,6 +12,7 @@
 #include "cli/drain_output.h"
 #include "cli/drain_report_output.h"
 #include "cli/drain_run.h"
+#include "cli/option_value.h"
 #include "cli/scenario_options.h"
 #include "client/confirmed_command.h"
 #include "daemon/wall_clock.h"
@@ -41,12 +42,6 @@ struct DrainArguments {
   v1::DrainSettings settings;
   std::string html_file;
 };
-
-template <typename Value>
-Value GetOptionValue(const std::string& option, const absl::StatusOr<Value>& parsed) {
-  if (!parsed.ok()) throw CLI::ValidationError(option, std::string(parsed.status().message()));
-  return *parsed;
-}
 
 void AddSettingsOptions(CLI::App& command, v1::DrainSettings& settings) {
   const auto add_text_option = [&](const std::string& name, const std::string& type,

@@ -1,11 +1,14 @@
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <memory>
 
 #include "base/allowed_cores.h"
 #include "base/check.h"
+#include "base/units.h"
 #include "cli/commands.h"
+#include "cli/option_value.h"
 #include "cli/scenario_options.h"
 #include "cli/simulate_swarm.h"
 #include "runner/tuning.h"
@@ -71,6 +74,32 @@ std::string ValidateScale(const std::string& text) {
   return is_valid ? "" : text + " is not a number from 0.0001 to 1";
 }
 
+void AddFabricOptions(CLI::App& command, CLI::Option* swarm, simulator::FabricOptions& fabric) {
+  const auto add_option = [&](const char* name, uint64_t& value, auto parse, const char* help) {
+    const auto set_value = [name, &value, parse](const std::string& text) {
+      value = GetOptionValue(name, parse(text));
+    };
+    command.add_option_function<std::string>(name, set_value, help)->excludes(swarm);
+  };
+  add_option("--host-rate", fabric.host_rate, ParseBandwidthLimit,
+             "Each host's link, such as 10Gbit/s (default: unlimited)");
+  add_option("--uplink-rate", fabric.uplink_rate, ParseBandwidthLimit,
+             "Each rack's uplink (default: unlimited)");
+  add_option("--buffer", fabric.queue_bytes, ParseSize, "Each link's queue (default: 4MiB)");
+  const auto add_slow_hosts = [&fabric](const std::vector<std::string>& entries) {
+    for (const std::string& entry : entries) {
+      const std::pair<std::string, std::string> parts = absl::StrSplit(entry, '=');
+      fabric.slow_host_rates[parts.first] =
+          GetOptionValue("--slow", ParseBandwidthLimit(parts.second));
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>("--slow", add_slow_hosts,
+                                                     "Another rate for one host, as NAME=RATE")
+      ->allow_extra_args(false)
+      ->excludes(swarm);
+}
+
 void AddOptions(CLI::App& command, SimulateArguments& arguments) {
   CLI::Option* file = AddScenarioOptions(command, arguments.scenario);
   command
@@ -87,6 +116,7 @@ void AddOptions(CLI::App& command, SimulateArguments& arguments) {
   add_scale("--traffic-scale", arguments.simulation.traffic_scale, "Multiplies the traffic rates");
   add_scale("--memory-scale", arguments.simulation.memory_scale,
             "Multiplies guest memory, dirty rates and migration bandwidth");
+  AddFabricOptions(command, swarm, arguments.simulation.fabric);
   const auto add_swarm_option = [&]<typename Integer>(const char* name, Integer& value,
                                                       uint64_t min, uint64_t max,
                                                       const char* description) {

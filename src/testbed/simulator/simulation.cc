@@ -73,7 +73,8 @@ size_t ChooseShardCount(const Topology& topology, const SimulationOptions& optio
   const bool has_phase_fault =
       std::ranges::any_of(topology.GetScenario().faults,
                           [](const ScenarioFault& fault) { return fault.phase.has_value(); });
-  return has_phase_fault || options.is_tracing || count < kMinShardCount ? 0 : count;
+  const bool is_serial = has_phase_fault || options.is_tracing || options.fabric.HasQueues();
+  return is_serial || count < kMinShardCount ? 0 : count;
 }
 
 WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& core,
@@ -102,6 +103,25 @@ WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& cor
     world.trace_sink = [&options](std::string_view line) { options.log(std::string(line)); };
   }
   return world;
+}
+
+absl::Status SetLinkRates(const Topology& topology, FabricOptions options, World& world) {
+  std::map<uint32_t, DuplexLink*> uplinks;
+  for (uint32_t index = 0; index < world.GetHostCount(); ++index) {
+    const HostPlan& host = topology.GetHosts()[index];
+    Machine& machine = world.GetMachine(index);
+    const auto slow_rate = options.slow_host_rates.extract(host.name);
+    machine.link.SetCapacity(slow_rate ? slow_rate.mapped() : options.host_rate,
+                             options.queue_bytes);
+    if (!host.rack || options.uplink_rate == 0) continue;
+    DuplexLink*& uplink = uplinks[*host.rack];
+    if (uplink == nullptr) uplink = &world.GetFabric().AddUplink();
+    uplink->SetCapacity(options.uplink_rate, options.queue_bytes);
+    machine.uplink = uplink;
+  }
+  if (options.slow_host_rates.empty()) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("the scenario has no host named {}", options.slow_host_rates.begin()->first));
 }
 
 absl::StatusOr<Report> RunFleet(const Topology& topology, VirtualFleet& fleet,
@@ -144,6 +164,7 @@ absl::StatusOr<Report> Simulate(Scenario scenario, const SimulationOptions& opti
   if (!topology.ok()) return topology.status();
 
   VirtualFleet fleet(*topology, CreateFleetOptions(*topology, core, options));
+  CUTOVER_RETURN_IF_ERROR(SetLinkRates(*topology, options.fabric, fleet.GetWorld()));
   absl::StatusOr<Report> report = RunFleet(*topology, fleet, options);
   if (!report.ok()) return report;
   report->mode = "simulate";

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <functional>
+#include <map>
 #include <string>
 
 #include "base/mutation.h"
@@ -12,7 +13,21 @@
 
 namespace cutover::simulator {
 
+// The links of a fleet. Each has a tail-drop queue in each direction.
+struct FabricOptions {
+  // In bytes per second; 0 is unlimited.
+  uint64_t host_rate = 0;
+  uint64_t uplink_rate = 0;
+  // By host name.
+  std::map<std::string, uint64_t> slow_host_rates;
+  uint64_t queue_bytes = 4 << 20;
+
+  bool HasQueues() const { return host_rate > 0 || uplink_rate > 0 || !slow_host_rates.empty(); }
+};
+
 struct SimulationOptions {
+  // With queues, the run has one thread.
+  FabricOptions fabric;
   CutMode cut_mode = CutMode::kUnaligned;
   // For tests, which prove the checkers with it.
   Mutation mutation = Mutation::kNone;
