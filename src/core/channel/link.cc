@@ -87,6 +87,11 @@ void Link::Probe(TimePoint now) {
   AppendPing(now);
 }
 
+void Link::SendPing(TimePoint now) {
+  ScheduleFlush(Urgency::kUrgent);
+  AppendPing(now);
+}
+
 void Link::AppendPing(TimePoint now) {
   // The pings of one flush need distinct times.
   last_ping_time_ = std::max(now, last_ping_time_ + Duration(1));
@@ -205,6 +210,10 @@ void Link::AddRoundTripSample(Duration sample, TimePoint now) {
 
 Duration Link::GetRetransmitTimeout() const {
   return round_trip_.GetRetransmitTimeout(table_.context_.options);
+}
+
+Duration Link::GetFailureTimeout() const {
+  return round_trip_.GetFailureTimeout(table_.context_.options);
 }
 
 void Link::WriteStreams(TimePoint now) {

@@ -70,6 +70,8 @@ class Link {
 
   // Pings the host, at a bounded rate.
   void Probe(TimePoint now);
+  // Pings it at once.
+  void SendPing(TimePoint now);
   // Before this time, Probe does nothing.
   TimePoint GetNextProbeTime() const;
   TimePoint GetLastHeard() const { return is_local_ ? kNever : last_heard_; }
@@ -83,6 +85,7 @@ class Link {
   Duration GetRoundTrip() const { return round_trip_.GetRoundTrip(); }
   Duration GetLatestRoundTrip() const { return round_trip_.GetLatestRoundTrip(); }
   Duration GetRetransmitTimeout() const;
+  Duration GetFailureTimeout() const;
   Duration GetReorderWindow() const { return round_trip_.GetReorderWindow(); }
 
   // Takes a sample for the estimator.

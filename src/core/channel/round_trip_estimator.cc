@@ -1,12 +1,13 @@
 #include "channel/round_trip_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace cutover {
 namespace {
 
-// The reorder window halves after this long without a pong that is at least half as late.
-constexpr Duration kReorderHalfLife = 1s;
+// The peak round trip and the reorder window halve in this time, unless a sample renews them.
+constexpr Duration kHalfLife = 1s;
 
 }  // namespace
 
@@ -31,6 +32,9 @@ void RoundTripEstimator::AddSample(Duration sample, TimePoint now, const Channel
     next_outlier_ = now + timeout;
   }
   sample = std::clamp<Duration>(sample, 1us, 2 * timeout);
+  // An idle time is no evidence that the link has improved, so it counts as one half-life at most.
+  const Duration age = std::min(now - std::exchange(last_sample_time_, now), kHalfLife);
+  peak_ = std::max(sample, peak_ - peak_ / 2 * (age / 1us) / (kHalfLife / 1us));
   if (smoothed_ == Duration::zero()) {
     smoothed_ = sample;
     deviation_ = sample / 2;
@@ -49,7 +53,7 @@ bool RoundTripEstimator::AddPong(TimePoint ping_time, TimePoint now) {
   }
   const Duration reordering = now - ping_time - latest_;
   if (now >= next_decay_) max_reordering_ /= 2;
-  if (now >= next_decay_ || reordering >= max_reordering_ / 2) next_decay_ = now + kReorderHalfLife;
+  if (now >= next_decay_ || reordering >= max_reordering_ / 2) next_decay_ = now + kHalfLife;
   max_reordering_ = std::max(max_reordering_, reordering);
   return is_in_order;
 }

@@ -13,6 +13,12 @@ class RoundTripEstimator {
   Duration GetDeviation() const { return deviation_; }
   Duration GetRetransmitTimeout(const ChannelOptions& options) const;
 
+  // How long a host that owes a reply can be silent before it has probably failed. A false verdict
+  // costs more than a spurious retransmission, so this also covers the recent worst round trip.
+  Duration GetFailureTimeout(const ChannelOptions& options) const {
+    return GetRetransmitTimeout(options) + peak_;
+  }
+
   // How long a packet can arrive after a later one without being lost. 0 on a link that keeps their
   // order.
   Duration GetReorderWindow() const;
@@ -28,6 +34,9 @@ class RoundTripEstimator {
  private:
   Duration smoothed_{};
   Duration deviation_{};
+  // The largest recent sample. Its excess over later samples decays with time.
+  Duration peak_{};
+  TimePoint last_sample_time_{};
   TimePoint next_outlier_{};
   TimePoint latest_ping_time_{};
   Duration latest_{};

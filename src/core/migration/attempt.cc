@@ -6,6 +6,9 @@
 namespace cutover {
 namespace {
 
+// A host that is heard from is probably only slow, but it may be behind a one-way partition.
+constexpr int kMaxExtensions = 3;
+
 void SendAttemptMessage(Link& link, AttemptId id, wire::AttemptMessage message,
                         bool is_to_destination, Urgency urgency) {
   message.set_vm(static_cast<uint64_t>(id.vm));
@@ -53,8 +56,14 @@ Duration Attempt::GetRepeatInterval() const {
   return configured / 5 + round_trip * 3 / 2;
 }
 
-Duration Attempt::GetHandoffTimeout() const {
-  return std::max(context_.options.handoff_timeout, 2 * GetLink().GetRoundTrip());
+TimePoint Attempt::GetHandoffDeadline(TimePoint start, Duration allowance) const {
+  const Link& link = GetLink();
+  const TimePoint limit =
+      start + std::max(context_.options.handoff_timeout, 2 * link.GetRoundTrip());
+  if (link.GetRoundTrip() == Duration::zero()) return limit;
+  const Duration timeout = link.GetFailureTimeout() + allowance;
+  return std::min(
+      limit, std::clamp(link.GetLastHeard(), start, start + kMaxExtensions * timeout) + timeout);
 }
 
 RequestHandle Attempt::Request(Transition transition, Urgency urgency,

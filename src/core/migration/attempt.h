@@ -66,9 +66,11 @@ class Attempt {
   void Send(wire::AttemptMessage message, Urgency urgency) const;
   void Send(Kind kind, Urgency urgency = Urgency::kUrgent) const;
 
-  // The options' intervals, stretched on a link whose round trip is long.
+  // Between copies of an unanswered message.
   Duration GetRepeatInterval() const;
-  Duration GetHandoffTimeout() const;
+  // When a wait for the other host that began at `start` times out, unless that host is heard from
+  // before then. `allowance` is added to the link's failure timeout (journal/handoff-timeout.md).
+  TimePoint GetHandoffDeadline(TimePoint start, Duration allowance = {}) const;
 
   [[nodiscard]] RequestHandle Request(Transition transition, Urgency urgency,
                                       VmDirectory::ViewCallback done) const;

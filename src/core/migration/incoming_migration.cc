@@ -117,6 +117,8 @@ void IncomingMigration::OnStateChunk(const Message& message) {
   } else {
     for (const v1::HostRef& host : state.hosts())
       unconnected_hosts_.push_back(HostRef::FromProto(host));
+    // The handoff's timeout needs samples of the round trip.
+    attempt_.GetLink().Probe(state_start_);
     state_receiver_.Acknowledge(ConnectToPeerHosts());
   }
 }
@@ -191,9 +193,10 @@ void IncomingMigration::OnTimer() {
   } else if (state_ == State::kOpen) {
     if (!is_settled_ && request_ == nullptr) Request(Transition::kSettle);
     FinishIfSettled();
-  } else if (age < attempt_.GetHandoffTimeout()) {
+  } else if (const TimePoint deadline = attempt_.GetHandoffDeadline(state_start_);
+             context_.timers.Now() < deadline) {
     attempt_.Send(Message::READY);
-    timer_.StartNoLaterThan(state_start_ + attempt_.GetHandoffTimeout());
+    timer_.StartNoLaterThan(deadline);
   } else if (IsMutated(context_.mutation, Mutation::kCommitWithoutDirectory)) {
     RunGuest(/*is_committed=*/false);
   } else if (IsMutated(context_.mutation, Mutation::kRejectAfterReady)) {

@@ -78,8 +78,9 @@ struct MigrationOptions {
   Duration attempt_interval = 5ms;
   // Interval between copies of an unanswered handoff message, until a round trip is measured.
   Duration repeat_interval = 10ms;
-  // How long either side waits for the other during the handoff before it asks the directory.
-  Duration handoff_timeout = 50ms;
+  // The longest that either side waits for the other during the handoff before it asks the
+  // directory. The timeout follows the link's round trip and jitter up to this bound.
+  Duration handoff_timeout = 100ms;
   // How long after a handoff message a host with idle cores polls for the reply, and does not sleep
   // (journal/blackout.md).
   Duration reply_poll_time = 500us;

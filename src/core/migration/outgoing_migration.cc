@@ -415,7 +415,7 @@ void OutgoingMigration::Seal() {
   final_budget_used_ = state_sender_.Start(final_state);
   context_.final_bytes_in_flight += final_budget_used_;
   summary_.set_final_bytes(final_budget_used_);
-  handoff_.OnSealed();
+  handoff_.OnSealed(final_budget_used_, vm_->GetHandoffTimeoutCount());
   if (!IsOneSided(mode) && !ForwardsLateFrames()) SendMarkers();
 }
 

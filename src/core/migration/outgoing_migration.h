@@ -110,6 +110,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   bool ForwardsLateFrames() const;
   void SendMarkers();
   void OnFinalEnded() override;
+  void OnHandoffTimeout() override { vm_->AddHandoffTimeout(); }
   void ReleaseInlineRound();
 
   void Abort(v1::MigrationOutcome outcome, const std::string& reason);

@@ -9,6 +9,10 @@ using Message = wire::AttemptMessage;
 using Verdict = Attempt::Verdict;
 
 constexpr Duration kMaxPollInterval = 100ms;
+// A pong tells a lossy path, which drops FINAL's large packets more often, from a dead destination.
+constexpr int kPingsPerTimeout = 4;
+// For a path whose pages were copied too briefly to measure their rate.
+constexpr double kAssumedBytesPerSecond = 16 << 20;
 
 }  // namespace
 
@@ -18,9 +22,21 @@ SourceHandoff::SourceHandoff(const Attempt& attempt, SourceHandoffListener& list
       listener_(listener),
       timer_(context_.timers, [this] { OnTimer(); }) {}
 
-void SourceHandoff::OnSealed() {
+void SourceHandoff::OnSealed(uint64_t final_bytes, uint32_t timeout_count) {
   Enter(State::kSealed);
-  timer_.StartAfter(attempt_.GetHandoffTimeout());
+  // A destination is silent until FINAL has arrived, and may always need longer to import it.
+  const auto rate = static_cast<double>(attempt_.GetPageRate());
+  const std::chrono::duration<double> transfer_time(static_cast<double>(final_bytes) /
+                                                    (rate > 0 ? rate : kAssumedBytesPerSecond));
+  allowance_ = std::chrono::duration_cast<Duration>(transfer_time) +
+               timeout_count * context_.options.handoff_timeout / 2;
+  ScheduleLivenessCheck();
+}
+
+void SourceHandoff::ScheduleLivenessCheck() {
+  const Duration ping_interval = attempt_.GetLink().GetFailureTimeout() / kPingsPerTimeout;
+  timer_.StartAt(std::min(attempt_.GetHandoffDeadline(state_start_, allowance_),
+                          context_.timers.Now() + ping_interval));
 }
 
 void SourceHandoff::AbortBeforeSeal() {
@@ -30,7 +46,7 @@ void SourceHandoff::AbortBeforeSeal() {
 }
 
 void SourceHandoff::OnProgress() {
-  if (state_ == State::kSealed) timer_.StartAfter(attempt_.GetHandoffTimeout());
+  if (state_ == State::kSealed) state_start_ = context_.timers.Now();
 }
 
 void SourceHandoff::OnLaterAttempt() {
@@ -104,7 +120,13 @@ void SourceHandoff::Enter(State state) {
 
 void SourceHandoff::OnTimer() {
   if (state_ == State::kSealed) {
-    StartAborting();
+    const TimePoint now = context_.timers.Now();
+    if (now < attempt_.GetHandoffDeadline(state_start_, allowance_)) {
+      attempt_.GetLink().SendPing(now);
+      ScheduleLivenessCheck();
+    } else {
+      StartAborting();
+    }
     return;
   }
   if (state_ == State::kRecordingAbort) {
@@ -119,7 +141,7 @@ void SourceHandoff::OnTimer() {
     // A commit can win after the destination has rejected, and only a repeated ABORT finds that
     // out.
     attempt_.Send(has_sent_release_ ? Message::RELEASE : Message::ABORT);
-    if (request_ != nullptr || age < attempt_.GetHandoffTimeout()) return;
+    if (request_ != nullptr || age < context_.options.handoff_timeout / 2) return;
     request_ = context_.directory.ReadVm(attempt_.GetId().vm, [this](const auto& view) {
       const RequestHandle finished = std::exchange(request_, nullptr);
       if (view.ok()) OnView(*view);
@@ -136,6 +158,7 @@ void SourceHandoff::OnTimer() {
 // Rule 3.
 void SourceHandoff::StartAborting() {
   context_.counters.Add(Counter::kHandoffTimeouts);
+  listener_.OnHandoffTimeout();
   if (IsMutated(context_.mutation, Mutation::kAbortWithoutDirectory)) {
     Resume(v1::MIGRATION_OUTCOME_ABORTED, "the destination did not answer FINAL");
     return;

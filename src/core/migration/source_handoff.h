@@ -15,6 +15,8 @@ class SourceHandoffListener {
   virtual void OnReleased() = 0;
   // READY has arrived, or the source no longer waits for it.
   virtual void OnFinalEnded() = 0;
+  // It no longer waits because of a timeout.
+  virtual void OnHandoffTimeout() = 0;
 
   // Exactly one of these is called, once.
   virtual void ResumeOnSource(v1::MigrationOutcome outcome, const std::string& reason) = 0;
@@ -31,7 +33,8 @@ class SourceHandoff {
   SourceHandoff(const Attempt& attempt, SourceHandoffListener& listener);
 
   // Exactly one of these starts it. Rule 1: before the seal, the source aborts by itself.
-  void OnSealed();
+  // `timeout_count` is how many of the VM's earlier handoffs from this host timed out.
+  void OnSealed(uint64_t final_bytes, uint32_t timeout_count);
   void AbortBeforeSeal();
 
   // `message` is from the destination's incarnation.
@@ -60,6 +63,7 @@ class SourceHandoff {
 
   bool HoldsSealedCopy() const { return state_ >= State::kSealed && state_ <= State::kReclaiming; }
   void Enter(State state);
+  void ScheduleLivenessCheck();
   void OnReady();
   void OnTimer();
   void StartAborting();
@@ -72,7 +76,9 @@ class SourceHandoff {
   MigrationContext& context_;
   SourceHandoffListener& listener_;
   State state_ = State::kNotStarted;
+  // While sealed, progress of FINAL resets it.
   TimePoint state_start_;
+  Duration allowance_{};
   bool has_sent_release_ = false;
   RequestHandle request_;
   Timer timer_;

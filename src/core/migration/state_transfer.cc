@@ -35,6 +35,8 @@ size_t StateSender::Start(const wire::VmState& state, bool is_guest_paused) {
   is_guest_paused_ = is_guest_paused;
   chunk_count_ = GetChunkCount(encoded_.size());
   acknowledged_count_ = sent_count_ = repeat_count_ = 0;
+  // The handoff's timeout needs samples of the round trip.
+  if (!state.is_final()) attempt_.GetLink().Probe(attempt_.GetContext().timers.Now());
   SendChunks();
   return encoded_.size();
 }

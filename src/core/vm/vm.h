@@ -69,6 +69,10 @@ class Vm final : private HypervisorOwner {
   // Bounds what the VM keeps of peers that are lost or destroyed. Does nothing while it migrates.
   void ForgetGonePeers();
 
+  // The handoffs of this copy that have timed out.
+  uint32_t GetHandoffTimeoutCount() const { return handoff_timeout_count_; }
+  void AddHandoffTimeout() { ++handoff_timeout_count_; }
+
   // Starts FINAL with what only it carries. A Domain's export adds the rest.
   void ExportFinal(wire::VmState& state) const;
   // Returns false if `state` is malformed. The copy must then be discarded.
@@ -88,6 +92,7 @@ class Vm final : private HypervisorOwner {
   VmSet& set_;
   bool is_running_ = false;
   bool is_queued_ = false;
+  uint32_t handoff_timeout_count_ = 0;
   Timer timer_;
   Domain domain_;
   GuestClock clock_;

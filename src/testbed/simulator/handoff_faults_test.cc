@@ -106,17 +106,21 @@ TEST_F(HandoffFaultsTest, SourceResumesIfACommitWinsAfterALostReject) {
   // The commit reaches the directory first, and its result reaches the destination after ABORT.
   Machine& directory = GetWorld().GetDirectory().GetMachine();
   OnNextPhase(Phase::kCut, [&](const MigrationEvent&) {
-    GetFabric().AddFault({&GetWorld().GetMachine(kSource), &directory, false, 20ms});
-    GetFabric().AddFault({&directory, &GetWorld().GetMachine(kDestination), false, 20ms});
+    GetFabric().AddFault({&GetWorld().GetMachine(kSource), &directory, false, 100ms});
+    GetFabric().AddFault({&directory, &GetWorld().GetMachine(kDestination), false, 100ms});
   });
   const auto migration = StartMigration(guest_, kDestination);
   RunUntilPhase(Phase::kCut);
   GetFabric().AddFault(
       {&GetWorld().GetMachine(kSource), &GetWorld().GetMachine(kDestination), false, 5ms});
   FilterPackets(FilterAction::kHold, [](const auto&, const DecodedPacket& packet) {
-    return packet.Contains(wire::AttemptMessage::READY);
+    return packet.Contains(wire::AttemptMessage::READY) ||
+           packet.Contains(wire::AttemptMessage::ABORT);
   });
-  RunFor(52ms);
+  for (const uint32_t host : {kSource, kDestination}) {
+    ASSERT_TRUE(GetWorld().RunUntil(
+        [&] { return GetHost(host).GetCounters().Get(Counter::kHandoffTimeouts) > 0; }, 1s));
+  }
   Deliver();
   DropMessages(wire::AttemptMessage::REJECT);
   RunFor(500ms);

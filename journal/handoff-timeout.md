@@ -1,0 +1,29 @@
+# The handoff's timeout
+
+## Problem
+
+Each side of a handoff waited 50 ms, or two round trips, before it asked the directory. In `fabric-faults` that was most of the longest healthy
+operation, 73 ms, on a path whose round trip is 0.2 ms.
+
+The two sides risk different things. A destination that times out early only spends two writes to the directory. A source that does so aborts, and repeats the whole copy.
+
+## Rule
+
+A side times out once the other has been **silent** for the link's failure timeout: the retransmission timeout (round trip, plus 10 ms or four deviations) plus the
+largest recent round trip. While the other is heard from, it waits up to four of those, and never longer than 100 ms or two round trips.
+
+- The source adds FINAL's size over the measured page rate, since a destination says nothing until FINAL has arrived.
+- It adds 50 ms for each earlier handoff of the VM that timed out, so a destination that always needs long for a VM is not retried for ever.
+- Both sides take a sample of the round trip with each round of pre-copy. The two hosts may share no channel.
+
+## Options
+
+`handoff_timeout_test` makes 100 simulated migrations over each of five paths: a round trip of 40 ms, jitter of 5 and of 40 ms, 5% loss, and 16 Mbit/s.
+
+| option | result | kept |
+| --- | --- | --- |
+| Silence for the failure timeout | With 5% loss and a round trip of 4 ms, the 52nd migration aborted: FINAL has only two tries in 18 ms | |
+| **And the sealed source pings four times in each timeout** | No abort on any path. A dead host is given up after 10 to 15 ms | yes |
+| Full timeouts for any VM whose last attempt aborted, which its epoch shows | Not built. One dead destination aborts many copies, and a second fault would find them all slow | no |
+
+A partition in one direction only, which leaves one side heard from, still costs about 45 ms.

@@ -1,0 +1,85 @@
+// How long each side of a handoff waits for the other. All times are virtual.
+#include "simulator/transcript_test.h"
+
+namespace cutover::simulator {
+namespace {
+
+class HandoffTimeoutTest : public TranscriptTest {
+ protected:
+  // Returns the time from `phase` until a handoff timeout on `host`.
+  Duration MeasureTimeout(uint32_t host, MigrationPhase phase) {
+    RunUntilPhase(phase);
+    const TimePoint start = GetHost(host).GetProcess().Now();
+    const uint64_t count = GetTimeoutCount(host);
+    EXPECT_TRUE(GetWorld().RunUntil([&] { return GetTimeoutCount(host) > count; }, 1s));
+    return GetHost(host).GetProcess().Now() - start;
+  }
+
+  uint64_t GetTimeoutCount(uint32_t host) {
+    return GetHost(host).GetCounters().Get(Counter::kHandoffTimeouts);
+  }
+
+  // Returns the id of the fault, once it is in force.
+  Future<uint64_t> DelayDestinationAtCut(Duration delay) {
+    auto fault = std::make_shared<std::optional<uint64_t>>();
+    OnNextPhase(MigrationPhase::kCut, [=, this](const MigrationEvent&) {
+      *fault = GetFabric().AddFault(
+          {.to = &GetWorld().GetMachine(kDestination), .is_partitioned = false, .delay = delay});
+    });
+    return fault;
+  }
+};
+
+TEST_F(HandoffTimeoutTest, SourceAbortsSoonAfterADestinationOnAFastLinkDies) {
+  KillAtPhase(MigrationPhase::kCut, kDestination);
+  const auto migration = StartMigration(guest_, kDestination);
+  EXPECT_LT(MeasureTimeout(kSource, MigrationPhase::kCut), 15ms);
+  EXPECT_THAT(Await(migration), IsAborted());
+}
+
+TEST_F(HandoffTimeoutTest, DestinationCommitsSoonAfterASourceOnAFastLinkDies) {
+  KillAtPhase(MigrationPhase::kReady, kSource);
+  StartMigration(guest_, kDestination);
+  EXPECT_LT(MeasureTimeout(kDestination, MigrationPhase::kReady), 15ms);
+  EXPECT_EQ(WaitForOwner(guest_), kDestination);
+}
+
+TEST_F(HandoffTimeoutTest, DestinationThatIsHeardFromGetsLongerButNotUnboundedTime) {
+  OnNextPhase(MigrationPhase::kCut,
+              [this](const MigrationEvent&) { DropMessages(wire::AttemptMessage::STATE_CHUNK); });
+  const auto migration = StartMigration(guest_, kDestination);
+  const Duration timeout = MeasureTimeout(kSource, MigrationPhase::kCut);
+  EXPECT_GT(timeout, 30ms);
+  EXPECT_LT(timeout, 60ms);
+  EXPECT_THAT(Await(migration), IsAborted());
+}
+
+TEST_F(HandoffTimeoutTest, RetryWaitsLongerForADestinationThatIsAlwaysSlowAtTheCut) {
+  const Future<uint64_t> fault = DelayDestinationAtCut(30ms);
+  EXPECT_THAT(Migrate(guest_, kDestination), IsAborted());
+  GetFabric().RemoveFault(Await(fault));
+  RunFor(5s);
+  DelayDestinationAtCut(30ms);
+  EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
+}
+
+class SlowPathTest : public HandoffTimeoutTest, public testing::WithParamInterface<LinkOptions> {};
+
+TEST_P(SlowPathTest, NoHandoffIsAborted) {
+  GetFabric().SetOptions(GetParam());
+  for (uint32_t index = 0; index < 100; ++index) {
+    ASSERT_THAT(Migrate(guest_, index % 2 == 0 ? kDestination : kSource), IsCompleted()) << index;
+    RunFor(500ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, SlowPathTest,
+                         testing::Values(LinkOptions{.latency = 20ms},
+                                         LinkOptions{.latency = 2ms, .jitter = 5ms},
+                                         LinkOptions{.latency = 2ms, .jitter = 40ms},
+                                         LinkOptions{.latency = 2ms, .loss_probability = 0.05},
+                                         LinkOptions{.egress_bytes_per_second = 2'000'000,
+                                                     .egress_queue_bytes = 1 << 20}));
+
+}  // namespace
+}  // namespace cutover::simulator
