@@ -156,6 +156,18 @@ macro(cutover_use_guest_options)
   set_directory_properties(PROPERTIES COMPILE_OPTIONS "-O2;-Wall;-Wextra;-Werror" LINK_OPTIONS "")
 endmacro()
 
+# cutover_embed_image(LIBRARY SOURCE TARGET FILE) lets SOURCE include TARGET's output FILE with
+# CUTOVER_EMBED_IMAGE. On other processors any file serves, and starting a native guest fails.
+function(cutover_embed_image library source target file)
+  if(CUTOVER_HAS_NATIVE_GUESTS)
+    add_dependencies(${library} ${target})
+  else()
+    set(file ${CMAKE_CURRENT_LIST_FILE})
+  endif()
+  set_source_files_properties(${source} PROPERTIES
+    COMPILE_DEFINITIONS CUTOVER_EMBEDDED_FILE="${file}" OBJECT_DEPENDS ${file})
+endfunction()
+
 # cutover_add_guest(NAME source...) builds the image guests/NAME.
 add_custom_target(guests)
 function(cutover_add_guest name)

@@ -9,6 +9,7 @@ import argparse
 import itertools
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -48,11 +49,16 @@ def create_scenario(base_text: str, cell: Cell, duration: str) -> str:
     )
 
 
+def set_native_execution(text: str) -> str:
+    if "[backends]" not in text:
+        text += "\n[backends]\n"
+    return re.sub(r"^\[(backends|\[guests\])\]$", '\\g<0>\nexecution = "native"', text, flags=re.M)
+
+
 def run_cell(arguments: argparse.Namespace, output_directory: Path, cell: Cell) -> CellResult:
     scenario_file = output_directory / f"{cell.get_name()}.toml"
-    scenario_file.write_text(
-        create_scenario(arguments.scenario.read_text(), cell, arguments.duration)
-    )
+    text = create_scenario(arguments.scenario.read_text(), cell, arguments.duration)
+    scenario_file.write_text(set_native_execution(text) if arguments.native else text)
     process = subprocess.run(
         [arguments.cutover, "bench", scenario_file, "--json", "--seed", str(arguments.seed)],
         capture_output=True,
@@ -106,6 +112,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--scenario", type=Path, default=REPOSITORY_ROOT / "scenarios/fault-cell.toml"
     )
+    parser.add_argument("--native", action="store_true", help="run every VM as a native guest")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", default="1s", help="how long each fault lasts")
     parser.add_argument(

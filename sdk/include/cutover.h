@@ -75,6 +75,8 @@ uint32_t cutover_take_pending(void);
 cutover_result cutover_find_vm(const char* name, cutover_vm* vm);
 // Offers a new port for `remote` to bind.
 cutover_result cutover_allocate_port(cutover_vm remote, cutover_port* port);
+// Notifications that arrive while a port is masked make it pending when it is unmasked.
+cutover_result cutover_set_port_mask(uint32_t port, bool is_masked);
 // `page` is any page-aligned address in the program's memory.
 cutover_result cutover_grant_page(cutover_vm remote, void* page, bool is_writable, uint32_t* ref);
 cutover_result cutover_revoke_grant(uint32_t ref);
@@ -96,7 +98,8 @@ cutover_result cutover_map_grant(cutover_vm remote, uint32_t ref, cutover_mappin
 cutover_result cutover_unmap_grant(cutover_mapping mapping, cutover_request* request);
 
 // While both VMs share a host, these are plain loads and stores on the granter's page, and end at
-// once. An aligned access of 4 or 8 bytes is atomic. A write copies `bytes` before it returns.
+// once. A write copies `bytes` before it returns. An aligned access of 4 bytes is atomic, and one
+// of up to 512 bytes copies aligned 8-byte words atomically and in ascending order.
 cutover_result cutover_write_grant(cutover_mapping mapping, uint32_t offset, const void* bytes,
                                    uint32_t size, cutover_request* request);
 cutover_result cutover_read_grant(cutover_mapping mapping, uint32_t offset, void* bytes,

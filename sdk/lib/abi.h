@@ -20,6 +20,9 @@
 #define ABI_WINDOW_PAGES 4096
 #define ABI_MAX_RECOVERY_DISTANCE 64
 
+// An access of at most this size whose offset and size are multiples of 8 copies words in order.
+#define ABI_MAX_ORDERED_BYTES 512
+
 #define ABI_QUEUE_BYTES (256U << 10)
 #define ABI_CONSOLE_BYTES (ABI_IMAGE_ADDRESS - ABI_CONSOLE_ADDRESS - 16)
 #define ABI_DIRTY_WORDS (ABI_MAX_MEMORY_BYTES / ABI_PAGE_SIZE / 64)
@@ -58,6 +61,8 @@ enum abi_kind {
   ABI_ALLOCATE_PORT,
   ABI_GRANT,
   ABI_REVOKE,
+  // Its value is 1 if the port was masked before.
+  ABI_MASK,
   ABI_BIND,
   ABI_REBIND,
   ABI_CLOSE,
@@ -66,10 +71,18 @@ enum abi_kind {
   ABI_UNMAP,
   ABI_WRITE,
   ABI_READ,
-  // From the daemon: `target` is the value and `argument` the result code.
+  // A payload for a benchmark's observer, which cutoverd discards. It has no completion.
+  ABI_TRACE,
+  // From the daemon: `target` is the value, `argument` the result code, and `remote` the id that
+  // ABI_FIND_VM found or else the remote VM's epoch.
   ABI_COMPLETION,
-  // From the daemon: `target` is the port.
+  // From the daemon: `target` is the port. The sum of `argument` counts the notifications.
   ABI_PENDING,
+  // From the daemon: as ABI_COMPLETION, for the port or handle that a call with `reports_start`
+  // takes.
+  ABI_STARTED,
+  // From the daemon: `cookie` is a benchmark's signal.
+  ABI_SIGNAL,
 };
 
 // A call or an event. `payload_bytes`, at most a page, follow it in the queue.
@@ -78,7 +91,8 @@ struct abi_message {
   uint64_t remote;
   uint32_t target;
   uint32_t argument;
-  uint16_t kind;
+  uint8_t kind;
+  uint8_t reports_start;
   uint16_t read_bytes;
   uint32_t payload_bytes;
 };
@@ -130,6 +144,8 @@ struct abi_control {
   // The guest's clock is CLOCK_MONOTONIC plus the offset. The generation changes with the host.
   int64_t clock_offset_ns;
   uint64_t clock_generation;
+  // Likewise for the host's clock, on which a benchmark measures.
+  int64_t host_clock_offset_ns;
   // The only timespec that clock_gettime may fill. The kernel cannot store to a protected page.
   int64_t clock_buffer[2];
 

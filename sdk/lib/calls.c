@@ -4,7 +4,7 @@
 
 #include "queues.h"
 
-static cutover_result run_call(struct abi_message call, const void* payload, void* output) {
+cutover_result cutover_run_call(struct abi_message call, const void* payload, void* output) {
   cutover_request request;
   cutover_submit_call(call, payload, output, &request);
   return cutover_wait_for_request(&request);
@@ -19,12 +19,16 @@ static struct abi_message make_call(enum abi_kind kind, cutover_vm remote, uint3
 cutover_result cutover_find_vm(const char* name, cutover_vm* vm) {
   const struct abi_message call = {.kind = ABI_FIND_VM,
                                    .payload_bytes = strnlen(name, CUTOVER_PAGE_SIZE)};
-  return run_call(call, name, vm);
+  return cutover_run_call(call, name, vm);
 }
 
 cutover_result cutover_allocate_port(cutover_vm remote, cutover_port* port) {
   port->remote = remote;
-  return run_call(make_call(ABI_ALLOCATE_PORT, remote, 0, 0), NULL, &port->number);
+  return cutover_run_call(make_call(ABI_ALLOCATE_PORT, remote, 0, 0), NULL, &port->number);
+}
+
+cutover_result cutover_set_port_mask(uint32_t port, bool is_masked) {
+  return cutover_run_call(make_call(ABI_MASK, 0, port, is_masked), NULL, NULL);
 }
 
 cutover_result cutover_grant_page(cutover_vm remote, void* page, bool is_writable, uint32_t* ref) {
@@ -32,11 +36,12 @@ cutover_result cutover_grant_page(cutover_vm remote, void* page, bool is_writabl
   if (offset % CUTOVER_PAGE_SIZE != 0 || offset >= ABI_MAX_MEMORY_BYTES) {
     return CUTOVER_OUT_OF_BOUNDS;
   }
-  return run_call(make_call(ABI_GRANT, remote, offset / CUTOVER_PAGE_SIZE, is_writable), NULL, ref);
+  return cutover_run_call(make_call(ABI_GRANT, remote, offset / CUTOVER_PAGE_SIZE, is_writable),
+                          NULL, ref);
 }
 
 cutover_result cutover_revoke_grant(uint32_t ref) {
-  return run_call(make_call(ABI_REVOKE, 0, ref, 0), NULL, NULL);
+  return cutover_run_call(make_call(ABI_REVOKE, 0, ref, 0), NULL, NULL);
 }
 
 cutover_result cutover_bind_port(cutover_vm remote, uint32_t remote_port, cutover_port* port,

@@ -34,23 +34,26 @@ static bool prepare_window(cutover_mapping mapping) {
 // Returns the number of bytes that were not copied, because the window faulted: the daemon has
 // fenced the mapping, or this guest has moved.
 static size_t copy_until_fault(void* destination, const void* source, size_t size) {
+  const int is_ordered = size % 8 == 0 && size - 1 < ABI_MAX_ORDERED_BYTES;
   __asm__ volatile(
       "  lea 4f(%%rip), %%r11\n"
-      "  cmp $8, %%rcx\n"
-      "  je 1f\n"
+      "  test %[is_ordered], %[is_ordered]\n"
+      "  jnz 1f\n"
       "  cmp $4, %%rcx\n"
       "  je 2f\n"
       "  rep movsb\n"
       "  jmp 4f\n"
       "1:mov (%%rsi), %%rax\n"
       "  mov %%rax, (%%rdi)\n"
-      "  jmp 3f\n"
+      "  add $8, %%rsi; add $8, %%rdi; sub $8, %%rcx\n"
+      "  jnz 1b\n"
+      "  jmp 4f\n"
       "2:mov (%%rsi), %%eax\n"
       "  mov %%eax, (%%rdi)\n"
-      "3:xor %%ecx, %%ecx\n"
+      "  xor %%ecx, %%ecx\n"
       "4:"
       : "+D"(destination), "+S"(source), "+c"(size)
-      :
+      : [is_ordered] "r"(is_ordered)
       : "rax", "r11", "cc", "memory");
   return size;
 }
@@ -80,6 +83,8 @@ cutover_result cutover_write_grant(cutover_mapping mapping, uint32_t offset, con
 cutover_result cutover_read_grant(cutover_mapping mapping, uint32_t offset, void* bytes,
                                   uint32_t size, cutover_request* request) {
   if (!is_within_page(offset, size)) return finish_request(request, CUTOVER_OUT_OF_BOUNDS);
+  // A ring's consumer stores its event index, and must not then load a stale producer index.
+  __atomic_thread_fence(__ATOMIC_SEQ_CST);
   // A destroyed granter's page reads as zeros, so the state is checked after the copy too.
   if (prepare_window(mapping) &&
       copy_until_fault(bytes, get_window_page(mapping.handle) + offset, size) == 0 &&

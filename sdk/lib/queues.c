@@ -24,6 +24,8 @@ struct call_context {
   uint16_t size_bytes;
   bool is_access;
   bool has_request;
+  bool is_lookup;
+  bool is_remote;
 };
 _Static_assert(sizeof(struct call_context) == 16, "a cookie has 16 bytes");
 
@@ -33,6 +35,8 @@ static uint32_t pending_count;
 static uint32_t pending_word_count;
 static uint32_t last_taken_port;
 static bool has_new_event;
+
+void (*cutover_event_observer)(const struct abi_message* event, cutover_request* request);
 
 static void wake_daemon(void) {
   if (LOAD(CONTROL->is_daemon_waiting) == 0) return;
@@ -64,7 +68,7 @@ static void set_pending(uint32_t port) {
   if (port / 64 >= pending_word_count) pending_word_count = port / 64 + 1;
 }
 
-static void complete_call(const struct abi_message* event, uint32_t payload_index) {
+static cutover_request* complete_call(const struct abi_message* event, uint32_t payload_index) {
   struct call_context context;
   memcpy(&context, event->cookie, sizeof(context));
   accounts[context.account_index].size_bytes -= context.size_bytes;
@@ -74,13 +78,14 @@ static void complete_call(const struct abi_message* event, uint32_t payload_inde
   if (output != NULL && event->argument == CUTOVER_OK) {
     if (context.is_access) {
       read_event_bytes(payload_index, output, event->payload_bytes);
-    } else if (event->remote != 0) {
+    } else if (context.is_lookup) {
       *(cutover_vm*)output = event->remote;
     } else {
       *(uint32_t*)output = event->target;
     }
   }
   finish_request(request, event->argument);
+  return context.is_remote ? request : NULL;
 }
 
 static void process_events(void) {
@@ -91,11 +96,13 @@ static void process_events(void) {
     struct abi_message event;
     read_event_bytes(head, &event, sizeof(event));
     head += sizeof(event);
+    cutover_request* request = NULL;
     if (event.kind == ABI_PENDING) {
       set_pending(event.target);
-    } else {
-      complete_call(&event, head);
+    } else if (event.kind == ABI_COMPLETION) {
+      request = complete_call(&event, head);
     }
+    if (cutover_event_observer != NULL) cutover_event_observer(&event, request);
     head += event.payload_bytes;
   }
   has_new_event = true;
@@ -163,6 +170,23 @@ bool cutover_is_blocked(cutover_vm remote) {
   return account->size_bytes >= MAX_UNFINISHED_BYTES;
 }
 
+static void push_call(const struct abi_message* call, const void* payload) {
+  const uint32_t size = sizeof(*call) + call->payload_bytes;
+  while (!has_call_space(size)) {
+    wake_daemon();
+    wait_for_daemon(CUTOVER_NO_DEADLINE, size);
+  }
+  const uint32_t tail = CONTROL->calls.tail;
+  write_call_bytes(tail, call, sizeof(*call));
+  if (call->payload_bytes > 0) write_call_bytes(tail + sizeof(*call), payload, call->payload_bytes);
+  STORE(CONTROL->calls.tail, tail + size);
+}
+
+void cutover_submit_trace(const void* payload, uint32_t size, bool is_urgent) {
+  push_call(&(struct abi_message){.kind = ABI_TRACE, .payload_bytes = size}, payload);
+  if (is_urgent) wake_daemon();
+}
+
 cutover_result cutover_submit_call(struct abi_message call, const void* payload, void* output,
                                    cutover_request* request) {
   const struct call_context context = {
@@ -170,22 +194,18 @@ cutover_result cutover_submit_call(struct abi_message call, const void* payload,
       .account_index = call.remote % ACCOUNT_COUNT,
       .size_bytes = CALL_OVERHEAD_BYTES + call.payload_bytes + call.read_bytes,
       .is_access = call.kind == ABI_WRITE || call.kind == ABI_READ || call.kind == ABI_UNMAP,
-      .has_request = request != NULL};
+      .has_request = request != NULL,
+      .is_lookup = call.kind == ABI_FIND_VM,
+      .is_remote = call.kind >= ABI_BIND};
   struct account* account = &accounts[context.account_index];
-  if (call.kind >= ABI_BIND && cutover_is_blocked(call.remote)) {
+  if (context.is_remote && cutover_is_blocked(call.remote)) {
     return finish_request(request, CUTOVER_WOULD_BLOCK);
   }
   account->size_bytes += context.size_bytes;
   account->access_count += context.is_access;
   if (request != NULL) *request = (cutover_request){.output = output};
   memcpy(call.cookie, &context, sizeof(context));
-
-  const uint32_t size = sizeof(call) + call.payload_bytes;
-  while (!has_call_space(size)) wait_for_daemon(CUTOVER_NO_DEADLINE, size);
-  const uint32_t tail = CONTROL->calls.tail;
-  write_call_bytes(tail, &call, sizeof(call));
-  if (call.payload_bytes > 0) write_call_bytes(tail + sizeof(call), payload, call.payload_bytes);
-  STORE(CONTROL->calls.tail, tail + size);
+  push_call(&call, payload);
   wake_daemon();
   return CUTOVER_OK;
 }

@@ -78,7 +78,6 @@ static void start_fetch(cutover_back_ring* ring) {
   ring->is_fetching = true;
   const uint32_t event = ring->request_producer + 1;
   write_page(ring, offsetof(cutover_ring_page, request_event), &event, sizeof(event));
-  __atomic_thread_fence(__ATOMIC_SEQ_CST);
   read_page(ring, offsetof(cutover_ring_page, request_producer), sizeof(uint32_t), NULL);
   read_page(ring, offsetof(cutover_ring_page, slots), ring->slot_count * ring->slot_bytes,
             &ring->fetch);

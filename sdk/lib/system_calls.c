@@ -8,8 +8,8 @@
 #include <sys/uio.h>
 #include <time.h>
 
-#include "cutover.h"
 #include "machine.h"
+#include "queues.h"
 
 #define NANOSECONDS_PER_SECOND 1000000000L
 #define STRINGIFY(value) #value
@@ -51,20 +51,27 @@ __asm__(
 
 extern char _end[];
 
-static int64_t read_clock(long clock) {
+static int64_t read_offset_clock(long clock, const int64_t* offset_ns) {
   const bool is_real_time = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE;
   for (;;) {
     const uint64_t generation = LOAD(CONTROL->clock_generation);
     call_kernel(SYS_clock_gettime, is_real_time ? CLOCK_REALTIME : CLOCK_MONOTONIC,
                 (long)CONTROL->clock_buffer, 0, 0);
     const int64_t time = LOAD(CONTROL->clock_buffer[0]) * NANOSECONDS_PER_SECOND +
-                         LOAD(CONTROL->clock_buffer[1]) +
-                         (is_real_time ? 0 : LOAD(CONTROL->clock_offset_ns));
+                         LOAD(CONTROL->clock_buffer[1]) + (is_real_time ? 0 : LOAD(*offset_ns));
     if (generation == LOAD(CONTROL->clock_generation)) return time;
   }
 }
 
+static int64_t read_clock(long clock) {
+  return read_offset_clock(clock, &CONTROL->clock_offset_ns);
+}
+
 int64_t cutover_get_time(void) { return read_clock(CLOCK_MONOTONIC); }
+
+int64_t cutover_get_host_time(void) {
+  return read_offset_clock(CLOCK_MONOTONIC, &CONTROL->host_clock_offset_ns);
+}
 
 // `output` is a timespec or a timeval, whose second field counts units of `unit_ns`.
 static long store_time(long clock, long* output, long unit_ns) {

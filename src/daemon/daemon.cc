@@ -107,6 +107,7 @@ class RealDaemon final : public Daemon, private MigrationObserver {
 
   Host& GetHost() override { return *host_; }
   const MemoryReserve& GetMemoryReserve() const override { return memory_reserve_; }
+  NativePlatform& GetNativePlatform() override { return native_platform_; }
   StoreClient& GetStoreClient() override { return *store_client_; }
   DrainAgent& GetDrainAgent() override { return *drain_agent_; }
   DrainClient& GetDrainClient() override { return *drain_client_; }

@@ -47,6 +47,7 @@ class Daemon {
 
   virtual Host& GetHost() = 0;
   virtual const MemoryReserve& GetMemoryReserve() const = 0;
+  virtual NativePlatform& GetNativePlatform() = 0;
   virtual StoreClient& GetStoreClient() = 0;
   virtual DrainAgent& GetDrainAgent() = 0;
   virtual DrainClient& GetDrainClient() = 0;

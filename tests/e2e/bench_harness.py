@@ -18,11 +18,13 @@ hosts_per_rack = 2
 
 [backends]
 memory = "4MiB"
+execution = "{backend_execution}"
 
 [[guests]]
 name = "web"
 per_host = 4
 memory = "1MiB"
+execution = "{guest_execution}"
 dirty_rate = "256KiB/s"
 backend_channels = 8
 sibling_channels = 4
@@ -52,9 +54,12 @@ def format_fault(action, target, **keys):
     return format_table("faults", action=action, target=target, **keys)
 
 
-def write_scenario(directory, *tables, cluster="directory_members = 1", settings=""):
+def write_scenario(directory, *tables, cluster="directory_members = 1", settings="",
+                   guest_execution="in-loop", backend_execution="in-loop"):
     path = directory / "scenario.toml"
-    path.write_text(BASE_SCENARIO.format(cluster=cluster, settings=settings) + "".join(tables))
+    text = BASE_SCENARIO.format(cluster=cluster, settings=settings, guest_execution=guest_execution,
+                                backend_execution=backend_execution)
+    path.write_text(text + "".join(tables))
     return path
 
 

@@ -234,6 +234,11 @@ class ComposedHost final : public Host, private RouterDelegate {
     return inspection;
   }
 
+  uint32_t CountBusyGuests() const override {
+    return std::ranges::count_if(
+        vms_.GetAll(), [](const auto& entry) { return entry.second->GetHypervisor().IsBusy(); });
+  }
+
   std::optional<v1::GuestExit> GetGuestExit(VmId id) const override {
     const Vm* vm = vms_.Find(id);
     if (vm == nullptr || !vm->GetEndpoint().IsOpen()) return std::nullopt;

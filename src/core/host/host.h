@@ -135,6 +135,8 @@ class Host : public PacketReceiver, public LocalVms {
 
   // Nullopt unless the VM is owned here and past the gate, and its native program has ended.
   virtual std::optional<v1::GuestExit> GetGuestExit(VmId vm) const = 0;
+  // The VMs for which Hypervisor::IsBusy is true.
+  virtual uint32_t CountBusyGuests() const = 0;
 
   virtual const HostRef& GetSelf() const = 0;
   virtual const Counters& GetCounters() const = 0;

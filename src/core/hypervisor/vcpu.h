@@ -85,6 +85,8 @@ class Vcpu {
   virtual const uint8_t* GetMemoryData() const = 0;
   virtual void Store(uint64_t address, ByteSpan bytes) = 0;
   virtual void Fill(uint64_t address, uint32_t length, uint64_t seed) = 0;
+  // A memory barrier, for a vCPU whose peers run on other cores.
+  virtual void OrderStoresBeforeLoads() {}
 
   // True while a migration holds the guest to a dirty page rate that it has used up. The program
   // must drop the bulk stores that are due, as if its CPU time had been taken.

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -62,6 +63,9 @@ class Hypervisor {
 
   // The calls and events that Export would add to FINAL now.
   virtual uint64_t GetQueuedBytes() const { return 0; }
+  // True while the guest executes outside RunSlice, or has yet to see an event.
+  virtual bool IsBusy() const { return false; }
+
   // The vCPU's part of FINAL. It must be paused.
   virtual void Export(wire::VmState& state) const = 0;
   // It also sets the VM's clock. Returns false if this copy cannot continue from `state`.
@@ -74,10 +78,24 @@ class Hypervisor {
   virtual std::optional<v1::GuestExit> GetExit() const { return std::nullopt; }
 };
 
+struct LoadedImage {
+  // With `native` set.
+  v1::VmSpec spec;
+  std::shared_ptr<GuestMemory> memory;
+};
+
+using ImageCallback = std::function<void(const absl::StatusOr<LoadedImage>&)>;
+using TraceObserver = std::function<void(const Domain& domain, ByteSpan payload)>;
+
 // What a host needs for the VMs whose spec has `native`.
 class NativePlatform {
  public:
   virtual ~NativePlatform() = default;
+
+  // Prepares the arguments of Host::CreateVm on another thread. `arguments` is the whole argv.
+  virtual void StartLoading(v1::VmSpec spec, std::string file, std::vector<std::string> arguments,
+                            ImageCallback done) = 0;
+  virtual void ObserveTraces(TraceObserver observer) = 0;
 
   // Zeroed memory for the VM. Fails if this host cannot run it.
   virtual absl::StatusOr<std::shared_ptr<GuestMemory>> AllocateMemory(const v1::VmSpec& spec) = 0;

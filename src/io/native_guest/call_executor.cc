@@ -45,18 +45,38 @@ absl::StatusOr<TimePoint> CallExecutor::ExecuteCalls(TimePoint now) {
   return now;
 }
 
-void CallExecutor::PushCompletion(const Completion& completion, VmId found_vm) {
+void CallExecutor::PushCompletion(const Completion& completion) {
   queues_.PushEvent({.cookie = {completion.cookie[0], completion.cookie[1]},
-                     .remote = static_cast<uint64_t>(found_vm),
+                     .remote = completion.remote_epoch,
                      .target = completion.result.value,
                      .argument = static_cast<uint32_t>(completion.result.code),
                      .kind = ABI_COMPLETION},
                     completion.data);
 }
 
+void CallExecutor::PushPendingPorts() {
+  if (!domain_.GetPorts().HasInterrupt()) return;
+  auto notify_count = static_cast<uint32_t>(domain_.GetPorts().TakePending(pending_ports_));
+  for (const PortNumber port : pending_ports_) {
+    queues_.PushEvent(
+        {.target = port, .argument = std::exchange(notify_count, 0), .kind = ABI_PENDING});
+  }
+}
+
 bool CallExecutor::ExecuteCall(const QueuedCall& call) {
+  if (call.message.kind == ABI_TRACE) {
+    if (context_.trace_observer) context_.trace_observer(domain_, call.GetPayload());
+    return true;
+  }
+  // A close discards the port's pending bit.
+  if (call.message.kind == ABI_CLOSE || call.message.kind == ABI_REBIND) PushPendingPorts();
   const CallResult result = CallDomain(call);
   if (result.code == ResultCode::kWouldBlock) return false;
+  if (call.message.reports_start != 0) {
+    queues_.PushEvent({.target = result.value,
+                       .argument = static_cast<uint32_t>(result.code),
+                       .kind = ABI_STARTED});
+  }
   if (!result.IsOk() || call.message.kind < ABI_BIND) PushCompletion({GetCookie(call), result});
   return true;
 }
@@ -77,6 +97,10 @@ CallResult CallExecutor::CallDomain(const QueuedCall& call) {
       return domain_.Grant(remote, message.target, message.argument != 0);
     case ABI_REVOKE:
       return domain_.Revoke(message.target);
+    case ABI_MASK: {
+      const bool was_masked = domain_.GetPorts().GetStatus(message.target).is_masked;
+      return {domain_.SetMasked(message.target, message.argument != 0).code, was_masked ? 1U : 0U};
+    }
     case ABI_BIND:
       return domain_.Bind(remote, message.argument, caller);
     case ABI_REBIND:
@@ -114,8 +138,11 @@ bool CallExecutor::FindVm(const QueuedCall& call) {
   next_lookup_time_ = context_.loop.Now() + (vm.ok() ? kLookupInterval : kFailedLookupInterval);
   // While the directory does not answer, the guest waits.
   if (!vm.ok() && !absl::IsNotFound(vm.status())) return false;
-  PushCompletion({GetCookie(call), {vm.ok() ? ResultCode::kOk : ResultCode::kRemoteGone}},
-                 vm.value_or(VmId{}));
+  queues_.PushEvent(
+      {.cookie = {call.message.cookie[0], call.message.cookie[1]},
+       .remote = static_cast<uint64_t>(vm.value_or(VmId{})),
+       .argument = static_cast<uint32_t>(vm.ok() ? ResultCode::kOk : ResultCode::kRemoteGone),
+       .kind = ABI_COMPLETION});
   return true;
 }
 

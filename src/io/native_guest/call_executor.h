@@ -18,7 +18,8 @@ class CallExecutor {
   // if the owner will be woken. An error says how the guest broke the protocol.
   absl::StatusOr<TimePoint> ExecuteCalls(TimePoint now);
 
-  void PushCompletion(const Completion& completion, VmId found_vm = {});
+  void PushCompletion(const Completion& completion);
+  void PushPendingPorts();
 
  private:
   // Each returns false if the call has to stay in the queue, with which it may also migrate.
@@ -31,6 +32,7 @@ class CallExecutor {
   GrantWindow& window_;
   Domain& domain_;
   DomainOwner& owner_;
+  std::vector<PortNumber> pending_ports_;
   RequestHandle lookup_;
   std::optional<absl::StatusOr<VmId>> lookup_result_;
   TimePoint next_lookup_time_;

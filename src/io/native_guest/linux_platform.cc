@@ -21,8 +21,7 @@ LinuxPlatform::LinuxPlatform(EventLoop& loop, NameResolver resolve_name)
 }
 
 void LinuxPlatform::StartLoading(v1::VmSpec spec, std::string file,
-                                 std::vector<std::string> arguments,
-                                 std::function<void(const absl::StatusOr<LoadedImage>&)> done) {
+                                 std::vector<std::string> arguments, ImageCallback done) {
   auto load = [this, spec = std::move(spec), file = std::move(file),
                arguments = std::move(arguments)]() -> absl::StatusOr<LoadedImage> {
     const auto memory = SharedMemory::Create(spec.memory_bytes(), context_.reclaim_thread);

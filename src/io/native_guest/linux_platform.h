@@ -9,22 +9,17 @@
 
 namespace cutover {
 
-struct LoadedImage {
-  // With `native` set.
-  v1::VmSpec spec;
-  std::shared_ptr<GuestMemory> memory;
-};
-
 // Runs native guests as Linux processes. It belongs to the thread of `loop`, and must outlive the
 // host. Runners use the cores that the constructing thread has.
 class LinuxPlatform final : public NativePlatform {
  public:
   LinuxPlatform(EventLoop& loop, NameResolver resolve_name);
 
-  // Prepares the arguments of Host::CreateVm on another thread. `arguments` is the whole argv.
   void StartLoading(v1::VmSpec spec, std::string file, std::vector<std::string> arguments,
-                    std::function<void(const absl::StatusOr<LoadedImage>&)> done);
-
+                    ImageCallback done) override;
+  void ObserveTraces(TraceObserver observer) override {
+    context_.trace_observer = std::move(observer);
+  }
   absl::StatusOr<std::shared_ptr<GuestMemory>> AllocateMemory(const v1::VmSpec& spec) override;
   std::unique_ptr<Hypervisor> CreateHypervisor(const HypervisorContext& context) override;
 

@@ -7,11 +7,10 @@
 
 #include "directory/request_handle.h"
 #include "event_loop/loop_thread.h"
-#include "hypervisor/guest_memory.h"
+#include "vm/hypervisor.h"
 
 namespace cutover {
 
-class Domain;
 class GrantWindow;
 
 // Looks up a VM's name in the directory. NotFound if no VM has it.
@@ -22,6 +21,10 @@ using NameResolver = std::function<RequestHandle(
 struct NativeContext {
   EventLoop& loop;
   NameResolver resolve_name;
+  // Receives each ABI_TRACE once, on the host that owns the VM. Only benchmarks set it.
+  TraceObserver trace_observer;
+  // How far the loop's clock is ahead of CLOCK_MONOTONIC.
+  Duration clock_offset = loop.Now() - std::chrono::steady_clock::now();
   std::map<const Domain*, GrantWindow*> windows;
   std::shared_ptr<LoopThread> reclaim_thread =
       std::make_shared<LoopThread>("runner-reclaim", ThreadPriority::kBackground);

@@ -26,6 +26,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   NativeHypervisor(NativeContext& context, const HypervisorContext& vm,
                    std::shared_ptr<SharedMemory> control, FileDescriptor doorbell)
       : vm_(vm),
+        host_clock_offset_(context.clock_offset),
         control_(InitializeControl(*control, vm.spec)),
         vcpu_(context, std::static_pointer_cast<SharedMemory>(vm.domain.GetMemory().GetMemory()),
               std::move(control), std::move(doorbell), *this),
@@ -43,7 +44,8 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   void Run() override {
     if (!vm_.domain.GetEndpoint().IsOpen()) return;
     StoreShared(control_.clock_offset_ns,
-                vm_.clock.ToGuestTime(TimePoint()).time_since_epoch().count());
+                vm_.clock.ToGuestTime(TimePoint(host_clock_offset_)).time_since_epoch().count());
+    StoreShared(control_.host_clock_offset_ns, host_clock_offset_.count());
     StoreShared(control_.clock_generation, vm_.domain.GetEndpoint().GetEpoch());
     vcpu_.Run();
   }
@@ -61,14 +63,19 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     for (const Completion& completion : completions) executor_.PushCompletion(completion);
   }
 
+  void DeliverSignal(Cookie value, TimePoint /*now*/) override {
+    if (!vcpu_.GetExit()) queues_.PushEvent({.cookie = {value[0], value[1]}, .kind = ABI_SIGNAL});
+  }
+
   TimePoint RunSlice(TimePoint now) override {
+    if (!vm_.domain.GetEndpoint().IsOpen()) return kNever;
     // A call that is queued after this store rings the doorbell.
     StoreShared(control_.is_daemon_waiting, 1);
     bool has_published = PublishEvents();
     TimePoint deadline = tracker_.UpdateThrottle(now);
     // A guest that takes no events gets no more, so its backlog is bounded.
     if (!queues_.HasEventBacklog()) {
-      PushPendingPorts();
+      if (!vcpu_.GetExit()) executor_.PushPendingPorts();
       deadline = std::min(deadline, ExecuteCalls(now));
       has_published |= PublishEvents();
     }
@@ -83,6 +90,10 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   void CollectDirtyPages() override { tracker_.CollectDirtyPages(); }
 
   uint64_t GetQueuedBytes() const override { return queues_.GetQueuedBytes(); }
+
+  bool IsBusy() const override {
+    return GetQueuedBytes() > 0 || LoadShared(control_.is_guest_waiting) == 0;
+  }
 
   void Export(wire::VmState& state) const override {
     AppendRecord(*state.mutable_vcpu(), vcpu_.GetRegisters());
@@ -126,14 +137,6 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     return has_published;
   }
 
-  void PushPendingPorts() {
-    if (!vm_.domain.GetPorts().HasInterrupt() || vcpu_.GetExit()) return;
-    vm_.domain.GetPorts().TakePending(pending_ports_);
-    for (const PortNumber port : pending_ports_) {
-      queues_.PushEvent({.target = port, .kind = ABI_PENDING});
-    }
-  }
-
   // The calls that a guest queued before a normal exit still take effect.
   TimePoint ExecuteCalls(TimePoint now) {
     if (vcpu_.GetExit() && !vcpu_.GetExit()->crash_reason().empty()) return kNever;
@@ -143,13 +146,13 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   }
 
   HypervisorContext vm_;
+  Duration host_clock_offset_;
   abi_control& control_;
   NativeVcpu vcpu_;
   GuestQueues queues_;
   DirtyTracker tracker_;
   GrantWindow window_;
   CallExecutor executor_;
-  std::vector<PortNumber> pending_ports_;
 };
 
 // Holds the memory of a guest for which the daemon has no descriptors left.

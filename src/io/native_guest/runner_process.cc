@@ -16,15 +16,11 @@
 
 #include "abi.h"
 #include "base/check.h"
+#include "native_guest/embedded_image.h"
 #include "system/system_error.h"
 
 // The daemon contains the runner, so that the two cannot differ in version after an upgrade.
-asm(".pushsection .rodata\n"
-    "kRunnerStart: .incbin \"" CUTOVER_RUNNER_FILE
-    "\"\n"
-    "kRunnerEnd:\n"
-    ".popsection");
-extern "C" const char kRunnerStart[], kRunnerEnd[];
+CUTOVER_EMBED_IMAGE(kRunnerStart, kRunnerEnd);
 
 namespace cutover {
 namespace {

@@ -8,6 +8,7 @@
 
 #include <cstring>
 
+#include "abi.h"
 #include "system/core_yielder.h"
 #include "system/system_error.h"
 
@@ -16,12 +17,15 @@ namespace {
 
 constexpr uint64_t kReleaseStepBytes = uint64_t{2} << 20;
 
-// A running guest must see a ring index change in one step.
+// A running guest must see a ring index change in one step, and after the slots before it.
 void CopySharedBytes(uint8_t* destination, const uint8_t* source, size_t size) {
   if (size == sizeof(uint32_t)) {
     std::memcpy(destination, source, sizeof(uint32_t));
-  } else if (size == sizeof(uint64_t)) {
-    std::memcpy(destination, source, sizeof(uint64_t));
+  } else if (size % sizeof(uint64_t) == 0 && size <= ABI_MAX_ORDERED_BYTES) {
+    for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+      std::memcpy(destination + offset, source + offset, sizeof(uint64_t));
+      std::atomic_signal_fence(std::memory_order_seq_cst);
+    }
   } else {
     std::copy_n(source, size, destination);
   }
@@ -67,6 +71,8 @@ SharedMemory::~SharedMemory() {
 }
 
 void SharedMemory::Read(uint64_t address, MutableByteSpan output) const {
+  // A peer's read of a ring's producer index must not overtake its write of the event index.
+  __sync_synchronize();
   CopySharedBytes(output.data(), bytes_.data() + address, output.size());
 }
 

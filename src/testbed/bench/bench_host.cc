@@ -11,9 +11,12 @@
 #include "event_loop/delay_queue.h"
 #include "memory/mapped_memory.h"
 #include "memory/memory_reserve.h"
+#include "native_guest/embedded_image.h"
 #include "runner/tuning.h"
 #include "verify/page_model.h"
 #include "workload/ledger.h"
+
+CUTOVER_EMBED_IMAGE(kWorkloadStart, kWorkloadEnd);
 
 namespace cutover {
 namespace {
@@ -90,6 +93,7 @@ absl::StatusOr<int> Serve(const BenchHostOptions& options, const DaemonConfig& c
                           }};
   return RunDaemon(loop, config, hooks, [&](Daemon& daemon) {
     agent->Attach(daemon.GetHost(), *image_allocator, daemon.GetDrainAgent());
+    agent->EnableNativeVms(daemon.GetNativePlatform(), {kWorkloadStart, kWorkloadEnd});
     control.StartServing(
         [&](const runner::HostCommand& command, const HostAgent::ReplyCallback& done) {
           if (command.has_create_vms()) {

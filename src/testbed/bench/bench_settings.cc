@@ -44,10 +44,6 @@ uint32_t MachineSettings::GetMemberMachine(uint32_t member_index) const {
 absl::StatusOr<Topology> CreateTopology(const ScenarioSource& source) {
   absl::StatusOr<Scenario> scenario = ParseScenario(source.text, source.file_name);
   if (!scenario.ok()) return scenario.status();
-  if (HasNativeVms(*scenario)) {
-    return absl::InvalidArgumentError(
-        fmt::format("{}: bench cannot run execution = \"native\"", source.file_name));
-  }
   HostOptions options;
   CUTOVER_RETURN_IF_ERROR(ApplyTuning(*scenario, options));
   scenario->seed = source.seed.value_or(scenario->seed);

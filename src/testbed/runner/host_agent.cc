@@ -10,7 +10,9 @@
 #include "runner/phase_triggers.h"
 #include "runner/status_callbacks.h"
 #include "verify/host_checker.h"
+#include "vm/hypervisor.h"
 #include "workload/image.h"
+#include "workload/native_memory.h"
 #include "workload/workload.h"
 
 namespace cutover {
@@ -35,6 +37,16 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
     host_ = &host;
     allocator_ = &allocator;
     drain_agent_ = &drain_agent;
+  }
+
+  void EnableNativeVms(NativePlatform& platform, std::string_view image) override {
+    native_platform_ = &platform;
+    native_image_ = image;
+    platform.ObserveTraces([this](const Domain& domain, ByteSpan trace) {
+      const Endpoint& endpoint = domain.GetEndpoint();
+      workload_->OnTrace(endpoint.GetVmId(), endpoint.GetEpoch(), domain.GetMemory().HasDirtyLog(),
+                         trace);
+    });
   }
 
   void Execute(const runner::HostCommand& command, ReplyCallback done) override {
@@ -83,7 +95,7 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
         CUTOVER_RETURN_IF_ERROR(triggers_.SetTriggers(command.set_triggers()));
         return reply;
       case runner::HostCommand::kCloseLedger:
-        if (!std::exchange(is_ledger_closed_, true)) workload_->CloseLedger();
+        if (!std::exchange(is_ledger_closed_, true)) CloseLedger();
         return reply;
       default:
         break;
@@ -91,12 +103,46 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
     return absl::InvalidArgumentError("unknown command: " + command.ShortDebugString());
   }
 
+  bool IsNative(VmIndex vm) const { return native_platform_ != nullptr && topology_.IsNative(vm); }
+
+  // A native VM keeps its claims in its memory.
+  void CloseLedger() {
+    for (const LocalVm& local : host_->ListVms()) {
+      const VmId id{local.spec->id()};
+      const std::optional<VmIndex> vm = topology_.FindVm(id);
+      if (!vm || !IsNative(*vm)) continue;
+      if (const std::optional<v1::GuestExit> exit = host_->GetGuestExit(id)) {
+        ViolationLog(environment_.ledger)
+            .Add(ViolationKind::kMemoryMismatch,
+                 fmt::format("{}: its program crashed: {}", local.spec->name(),
+                             exit->crash_reason()));
+      }
+      if (const std::optional<VmInspection> inspection = host_->InspectVm(id)) {
+        NativeMemoryMap(topology_, *vm).AppendClaims(*inspection->memory, environment_.ledger);
+      }
+    }
+    workload_->CloseLedger();
+  }
+
+  // The state of the program, in the addresses of its VmLayout.
+  std::optional<VmInspection> InspectProgram(VmIndex vm) const {
+    std::optional<VmInspection> inspection = host_->InspectVm(Topology::GetVmId(vm));
+    if (!inspection || !IsNative(vm)) return inspection;
+    const NativeMemoryMap map(topology_, vm);
+    inspection->registers = map.ReadRegisters(*inspection->memory);
+    inspection->memory = map.CreateLayoutView(inspection->memory);
+    for (GrantEntry& grant : inspection->grants) {
+      if (!grant.IsFree()) grant.page -= map.GetFirstPage();
+    }
+    return inspection;
+  }
+
   runner::HostStatus GetStatus() const {
     const WorkloadStatus workload = workload_->GetStatus();
     runner::HostStatus status;
     status.set_vm_count(workload.vm_count);
     status.set_lagging_vm_count(workload.lagging_vm_count);
-    status.set_busy_vm_count(workload.busy_vm_count);
+    status.set_busy_vm_count(std::max(workload.busy_vm_count, host_->CountBusyGuests()));
     status.set_step_count(workload.step_count);
     status.set_boot_error_count(workload.boot_error_count);
     status.set_unsettled_vm_count(std::ranges::count_if(
@@ -137,6 +183,7 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
     const auto finish = [done, name = topology_.GetVmName(vm)](const absl::Status& status) {
       done(AddContext(name, status));
     };
+    if (IsNative(vm)) return CreateNativeVm(vm, finish);
     const absl::StatusOr<std::shared_ptr<GuestMemory>> image =
         allocator_->Allocate(topology_.GetMemoryBytes(vm));
     if (!image.ok()) {
@@ -147,6 +194,21 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
         [this, vm, memory = image->get()] { BuildImage(topology_, vm, *memory); },
         [this, vm, memory = *image, finish] {
           host_->CreateVm(topology_.GetVmSpec(vm), memory, finish);
+        });
+  }
+
+  void CreateNativeVm(VmIndex vm, const Fleet::StatusCallback& done) {
+    const NativeMemoryMap map(topology_, vm);
+    v1::VmSpec spec = topology_.GetVmSpec(vm);
+    spec.clear_has_program();
+    spec.set_memory_bytes(map.GetSizeBytes());
+    native_platform_->StartLoading(
+        spec, std::string(native_image_), map.ListArguments(),
+        [this, map, done](const absl::StatusOr<LoadedImage>& loaded) {
+          if (!loaded.ok()) return done(loaded.status());
+          environment_.workers.Submit(
+              [map, memory = loaded->memory] { map.BuildImage(memory); },
+              [this, image = *loaded, done] { host_->CreateVm(image.spec, image.memory, done); });
         });
   }
 
@@ -175,7 +237,7 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
     const Fleet::StatusCallback barrier = CreateBarrier(
         checker->GetVms().size(), [reply, done](const absl::Status&) { done(*reply); });
     for (const VmIndex vm : checker->GetVms()) {
-      std::optional<VmInspection> inspection = host_->InspectVm(Topology::GetVmId(vm));
+      std::optional<VmInspection> inspection = InspectProgram(vm);
       if (!inspection.has_value()) {
         barrier(absl::OkStatus());
         continue;
@@ -196,6 +258,8 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
   Host* host_ = nullptr;
   MemoryAllocator* allocator_ = nullptr;
   DrainAgent* drain_agent_ = nullptr;
+  NativePlatform* native_platform_ = nullptr;
+  std::string_view native_image_;
   uint64_t completed_count_ = 0;
   uint64_t failed_count_ = 0;
   bool is_ledger_closed_ = false;

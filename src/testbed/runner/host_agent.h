@@ -68,6 +68,9 @@ class HostAgent {
   // Precedes the first command. The host must make no further call once the agent is destroyed.
   virtual void Attach(Host& host, MemoryAllocator& allocator, DrainAgent& drain_agent) = 0;
 
+  // Without it, VMs with `execution = "native"` run in the loop. `image` is native_workload/'s.
+  virtual void EnableNativeVms(NativePlatform& platform, std::string_view image) = 0;
+
   // `done` may run from within the call.
   virtual void Execute(const runner::HostCommand& command, ReplyCallback done) = 0;
 };

@@ -45,11 +45,6 @@ uint64_t CountGuests(const ScenarioCluster& cluster, const GuestGroup& group) {
   return group.racks.size() * cluster.hosts_per_rack * group.per_host;
 }
 
-bool HasNativeVms(const Scenario& scenario) {
-  return scenario.backends.execution == ExecutionMode::kNative ||
-         std::ranges::count(scenario.guests, ExecutionMode::kNative, &GuestGroup::execution) > 0;
-}
-
 std::string GetTargetName(const FaultTarget& target) {
   if (target.role == FaultRole::kNamedHost) return target.host;
   return std::string(kFaultRoleNames[static_cast<size_t>(target.role)]);

@@ -196,8 +196,6 @@ std::vector<std::string> GetStepHosts(const ScenarioCluster& cluster, const Scen
 
 uint64_t CountGuests(const ScenarioCluster& cluster, const GuestGroup& group);
 
-bool HasNativeVms(const Scenario& scenario);
-
 // The role or the host's name, as in the file.
 std::string GetTargetName(const FaultTarget& target);
 

@@ -130,6 +130,10 @@ void RunRecord::IndexVms() {
     host_vms_.at(running.host).push_back(running.vm);
     exemptions_.at(running.vm).is_lost = 0;
   }
+  // A native VM's claims are lost with its memory.
+  for (auto& peer : exemptions_) {
+    if (peer.is_lost != 0 && topology_.IsNative(peer.vm)) peer.has_missing_claims = 1;
+  }
 }
 
 std::string RunRecord::ExportClaims(HostIndex host) {

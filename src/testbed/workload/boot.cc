@@ -69,7 +69,7 @@ void CompleteConnectCall(Guest& guest, const Call& call, CallResult result) {
     guest.RecordViolation(
         ViolationKind::kBootError,
         fmt::format("a {} to {} failed with {}", call.number == 0 ? "bind" : "map",
-                    guest.host.topology.GetVmName(call.remote), GetResultName(result.code)));
+                    guest.host.recorder.GetVmName(call.remote), GetResultName(result.code)));
   }
   ContinueConnecting(guest);
 }

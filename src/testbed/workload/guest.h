@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -12,30 +10,18 @@
 #include "base/prefetch.h"
 #include "hypervisor/vcpu.h"
 #include "workload/content.h"
-#include "workload/latency_recorder.h"
-#include "workload/ledger_records.h"
+#include "workload/program_recorder.h"
 
 namespace cutover {
 
 // What the programs of one host share. None of it is a VM's state.
 struct ProgramContext {
-  ProgramContext(const Topology& host_topology, HostIndex host, Ledger& host_ledger,
-                 Duration host_clock_offset);
-
-  void CountAcknowledgedNotify(VmIndex target);
-
-  const Topology& topology;
+  // Only its seed and its traffic are read.
   const Scenario& scenario;
   // How far the host's clock is ahead of the common one.
   const Duration clock_offset;
-  Ledger& ledger;
   HostTotals& totals;
-  ViolationLog violations;
-  LatencyRecorder latency;
-  absl::flat_hash_map<std::pair<VmIndex, VmIndex>, Failure*> failures;
-  absl::flat_hash_map<VmIndex, NotifyClaim*> notify_claims;
-  // The completions of one acknowledgment have the same target.
-  NotifyClaim* last_notify_claim = nullptr;
+  ProgramRecorder& recorder;
   std::vector<PortNumber> pending_ports;
 };
 
@@ -180,8 +166,15 @@ class Guest {
     return result.code;
   }
 
-  void RecordFailure(VmIndex remote, ResultCode code);
-  void RecordViolation(ViolationKind kind, std::string_view detail);
+  void RecordFailure(VmIndex remote, ResultCode code) const {
+    host.recorder.RecordFailure(layout.vm, remote, code);
+  }
+
+  void RecordViolation(ViolationKind kind, std::string_view detail) const {
+    host.recorder.RecordViolation(layout.vm, kind, detail);
+  }
+
+  bool IsBusy() const { return registers.outstanding_call_count > 0 || registers.queue_length > 0; }
 
   Vcpu& vcpu;
   ProgramContext& host;

@@ -63,16 +63,14 @@ void HandleCompletion(Guest& guest, const Completion& completion) {
     CompleteConnectCall(guest, call, completion.result);
     return;
   }
-  if (code == ResultCode::kOk &&
-      (call.kind == CallKind::kNotify || call.kind == CallKind::kStampedNotify ||
-       call.kind == CallKind::kKick)) {
-    guest.host.CountAcknowledgedNotify(call.remote);
-  }
+  const bool is_notify = call.kind == CallKind::kNotify || call.kind == CallKind::kStampedNotify ||
+                         call.kind == CallKind::kKick;
   // A kick that crossed the initiator's close is refused, which is a right answer.
   if (code == ResultCode::kOk ||
       (call.kind == CallKind::kKick && code == ResultCode::kPortNotBound)) {
-    guest.host.latency.RecordCall({guest.layout.vm, call.remote, completion.remote_epoch,
-                                   call.scheduled_time, guest.GetTime()});
+    guest.host.recorder.RecordCall({guest.layout.vm, call.remote, completion.remote_epoch,
+                                    call.scheduled_time, guest.GetTime()},
+                                   is_notify && code == ResultCode::kOk);
   } else {
     guest.RecordFailure(call.remote, code);
   }

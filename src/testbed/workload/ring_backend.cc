@@ -29,7 +29,7 @@ void StartRead(Guest& guest, const Outbound& outbound, ChannelProgress& progress
 void RecordRingError(Guest& guest, ViolationKind kind, const OutboundChannel& channel,
                      std::string_view detail) {
   guest.RecordViolation(
-      kind, fmt::format("the ring of {} port {} {}", guest.host.topology.GetVmName(channel.target),
+      kind, fmt::format("the ring of {} port {} {}", guest.host.recorder.GetVmName(channel.target),
                         channel.remote_port, detail));
 }
 

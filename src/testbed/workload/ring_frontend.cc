@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "workload/backlog.h"
 
@@ -12,28 +13,29 @@ namespace {
 // Set in the time of a request that waited for a slot, which no bound on its latency allows for.
 constexpr int64_t kWasQueuedBit = 1;
 
-// The target's view of one ring. It works on a copy of the header.
+// The target's view of one ring. It works on a copy of the header. In a native guest, the initiator
+// writes to the page meanwhile.
 class FrontRing {
  public:
   FrontRing(Guest& guest, uint32_t index)
-      : guest_(guest),
-        index_(index),
-        address_(guest.layout.GetRingAddress(index)),
-        header_(guest.Load<RingHeader>(address_ + offsetof(SharedRing, header))) {}
+      : guest_(guest), index_(index), address_(guest.layout.GetRingAddress(index)) {
+    // Two equal copies hold the stamps of one moment.
+    for (RingHeader next = LoadHeader(); !HaveSameBytes(header_, next); next = LoadHeader())
+      header_ = next;
+    first_request_index_ = header_.request_producer;
+  }
 
   bool IsFull() const {
     return header_.request_producer - header_.response_consumer >= kRingSlotCount;
   }
 
-  // Returns whether the initiator needs a kick.
-  bool PushRequest(int64_t time) {
+  void PushRequest(int64_t time) {
     const uint32_t request_index = header_.request_producer++;
     const uint32_t request = GetRingRequest(GetSeed(), request_index);
     guest_.vcpu.Store(
         GetSlotAddress(offsetof(SharedRing, requests), request_index, sizeof(request)),
         ViewBytes(request));
     guest_.vcpu.Store(GetTimeAddress(request_index), ViewBytes(time));
-    return HasPassedEvent(header_.request_event, request_index, request_index + 1);
   }
 
   // Each returns whether it changed the header.
@@ -73,14 +75,30 @@ class FrontRing {
     return true;
   }
 
-  // Stores only the target's part of the header.
-  void StoreHeader() {
+  // Stores only the target's part of the header. Returns the initiator's part as it is afterwards.
+  RingHeader StoreHeader() {
     constexpr size_t kOffset = offsetof(RingHeader, request_producer);
     guest_.vcpu.Store(address_ + offsetof(SharedRing, header) + kOffset,
                       ViewBytes(header_).subspan(kOffset));
+    guest_.vcpu.OrderStoresBeforeLoads();
+    return LoadHeader();
+  }
+
+  // Each takes the result of StoreHeader.
+  bool NeedsKick(const RingHeader& stored) const {
+    return HasPassedEvent(stored.request_event, first_request_index_, header_.request_producer);
+  }
+
+  bool HasMissedResponses(const RingHeader& stored) const {
+    return stored.response_producer != header_.response_producer;
   }
 
  private:
+  RingHeader LoadHeader() const {
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    return guest_.Load<RingHeader>(address_ + offsetof(SharedRing, header));
+  }
+
   uint64_t GetSeed() const {
     return GetChannelSeed(guest_.host.scenario.seed, guest_.layout.vm, index_ + 1);
   }
@@ -106,12 +124,10 @@ class FrontRing {
   }
 
   void RecordInterval(LatencyClass latency_class, int64_t start_time, bool is_bounded) {
-    LatencyRecorder& recorder = guest_.host.latency;
-    const int64_t now = guest_.GetTime();
-    recorder.RecordInterval(latency_class, start_time, now);
-    if (!is_bounded || now - start_time < kMinSlowInterval.count()) return;
-    recorder.RecordSlowInterval({guest_.LoadInbound(index_).initiator, guest_.layout.vm, 1,
-                                 now - start_time, start_time, now});
+    // The initiator of a native guest may have read the clock later than this callback did.
+    guest_.host.recorder.RecordInterval({latency_class, is_bounded,
+                                         guest_.LoadInbound(index_).initiator, guest_.layout.vm,
+                                         start_time, std::max(start_time, guest_.GetTime())});
   }
 
   void RecordError(ViolationKind kind, std::string_view detail) {
@@ -122,6 +138,7 @@ class FrontRing {
   const uint32_t index_;
   const uint64_t address_;
   RingHeader header_;
+  uint32_t first_request_index_ = 0;
 };
 
 // A kick that finds the port unbound is not lost: the bind that follows sets the binder pending.
@@ -145,27 +162,28 @@ void SendRingRequest(Guest& guest, uint32_t inbound_index, int64_t time) {
                  [](Backlog& backlog) { ++backlog.request_count; });
     return;
   }
-  const bool needs_kick = ring.PushRequest(time & ~kWasQueuedBit);
-  ring.StoreHeader();
-  if (needs_kick) SendKick(guest, inbound_index, time);
+  ring.PushRequest(time & ~kWasQueuedBit);
+  if (ring.NeedsKick(ring.StoreHeader())) SendKick(guest, inbound_index, time);
 }
 
 void ReadInboundChannel(Guest& guest, uint32_t inbound_index) {
-  FrontRing ring(guest, inbound_index);
-  const bool was_full = ring.IsFull();
-  const bool has_stamps = ring.TakeStamps();
-  const bool has_responses = ring.TakeResponses();
-  if (!has_stamps && !has_responses) return;
-  bool needs_kick = false;
-  if (was_full) {
-    guest.ModifyBacklog(inbound_index, [&](Backlog& backlog) {
-      for (; backlog.request_count > 0 && !ring.IsFull(); --backlog.request_count) {
-        needs_kick |= ring.PushRequest(backlog.oldest_time | kWasQueuedBit);
-      }
-    });
+  for (bool is_unread = true; is_unread;) {
+    FrontRing ring(guest, inbound_index);
+    const bool was_full = ring.IsFull();
+    const bool has_stamps = ring.TakeStamps();
+    const bool has_responses = ring.TakeResponses();
+    if (!has_stamps && !has_responses) return;
+    if (was_full) {
+      guest.ModifyBacklog(inbound_index, [&](Backlog& backlog) {
+        for (; backlog.request_count > 0 && !ring.IsFull(); --backlog.request_count) {
+          ring.PushRequest(backlog.oldest_time | kWasQueuedBit);
+        }
+      });
+    }
+    const RingHeader stored = ring.StoreHeader();
+    if (ring.NeedsKick(stored)) SendKick(guest, inbound_index, guest.GetTime());
+    is_unread = ring.HasMissedResponses(stored);
   }
-  ring.StoreHeader();
-  if (needs_kick) SendKick(guest, inbound_index, guest.GetTime());
 }
 
 void RetryKick(Guest& guest, uint32_t inbound_index) {

@@ -55,6 +55,11 @@ uint64_t Topology::GetMemoryBytes(VmIndex vm) const {
   return IsBackend(vm) ? scenario_.backends.memory_bytes : GetGroup(vm).memory_bytes;
 }
 
+bool Topology::IsNative(VmIndex vm) const {
+  return (IsBackend(vm) ? scenario_.backends.execution : GetGroup(vm).execution) ==
+         ExecutionMode::kNative;
+}
+
 uint64_t Topology::GetResidentBytes(VmIndex vm) const {
   if (IsBackend(vm)) return GetMemoryBytes(vm);
   const uint64_t page_count = GetMemoryBytes(vm) / kPageSize;

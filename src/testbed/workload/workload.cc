@@ -9,6 +9,7 @@
 #include "workload/guest.h"
 #include "workload/probes.h"
 #include "workload/program.h"
+#include "workload/trace_reader.h"
 
 namespace cutover {
 namespace {
@@ -17,7 +18,12 @@ class HostWorkload final : public Workload {
  public:
   HostWorkload(const Topology& topology, HostIndex host, const Clock& clock, Ledger& ledger,
                SignalFunction signal_vm, Duration clock_offset)
-      : context_(topology, host, ledger, clock_offset),
+      : topology_(topology),
+        ledger_(ledger),
+        totals_(ledger.Append(HostTotals{.host = host})),
+        violations_(ledger),
+        recorder_(topology, host, ledger, violations_),
+        context_{topology.GetScenario(), clock_offset, totals_, recorder_},
         clock_(clock),
         signal_vm_(std::move(signal_vm)) {}
 
@@ -33,22 +39,35 @@ class HostWorkload final : public Workload {
     RunCallback(vcpu, [&](Guest& guest) { HandleSignal(guest, value); });
   }
 
+  void OnTrace(VmId id, Epoch epoch, bool is_migrating, ByteSpan trace) override {
+    const std::optional<VmIndex> index = topology_.FindVm(id);
+    if (!index) return;
+    last_id_ = {};
+    HostedVm& vm = vms_[id];
+    if (vm.trace_reader == nullptr) {
+      vm.trace_reader =
+          std::make_unique<TraceReader>(topology_, *index, ledger_, totals_, violations_);
+    }
+    const TraceHeader header = vm.trace_reader->ReadTrace(trace, epoch, is_migrating);
+    ++step_count_;
+    vm.stage = header.stage;
+    vm.is_busy = header.is_busy;
+  }
+
   void OnMigrationEvent(const MigrationEvent& event) override {
     const std::optional<AttemptKey> attempt =
         FindAttempt(event.attempt, event.source.name, event.destination.name);
     if (!attempt) return;
-    context_.ledger.Append(
-        PhaseEvent{*attempt, GetClockTime(), static_cast<uint64_t>(event.phase)});
-    SignalProbes(context_.topology, attempt->vm, event, signal_vm_);
+    ledger_.Append(PhaseEvent{*attempt, GetClockTime(), static_cast<uint64_t>(event.phase)});
+    SignalProbes(topology_, attempt->vm, event, signal_vm_);
   }
 
   void OnAttemptEnded(const v1::AttemptSummary& summary) override {
     const std::optional<AttemptKey> attempt = FindAttempt({VmId{summary.vm_id()}, summary.epoch()},
                                                           summary.source(), summary.destination());
     if (!attempt) return;
-    context_.ledger.Append(AttemptEnd{*attempt, GetClockTime(),
-                                      static_cast<uint64_t>(summary.outcome()),
-                                      summary.longest_throttle_us(), summary.wire_bytes()});
+    ledger_.Append(AttemptEnd{*attempt, GetClockTime(), static_cast<uint64_t>(summary.outcome()),
+                              summary.longest_throttle_us(), summary.wire_bytes()});
   }
 
   void OnVcpuStarted(VmId id, Epoch epoch) override {
@@ -69,10 +88,9 @@ class HostWorkload final : public Workload {
   }
 
   WorkloadStatus GetStatus() const override {
-    WorkloadStatus status{
-        .vm_count = static_cast<uint32_t>(running_vms_.size()),
-        .step_count = step_count_,
-        .boot_error_count = context_.violations.GetCount(ViolationKind::kBootError)};
+    WorkloadStatus status{.vm_count = static_cast<uint32_t>(running_vms_.size()),
+                          .step_count = step_count_,
+                          .boot_error_count = violations_.GetCount(ViolationKind::kBootError)};
     for (const VmIndex vm : running_vms_) {
       const auto entry = vms_.find(Topology::GetVmId(vm));
       const bool has_run = entry != vms_.end();
@@ -85,11 +103,11 @@ class HostWorkload final : public Workload {
   }
 
   void CloseLedger() override {
-    if (context_.totals.is_closed != 0) return;
+    if (totals_.is_closed != 0) return;
     for (const VmIndex vm : running_vms_) {
-      context_.ledger.Append(SurvivingVm{vm, context_.totals.host});
+      ledger_.Append(SurvivingVm{vm, totals_.host});
     }
-    context_.totals.is_closed = 1;
+    totals_.is_closed = 1;
   }
 
  private:
@@ -98,6 +116,8 @@ class HostWorkload final : public Workload {
     WorkloadStage stage = WorkloadStage::kCreated;
     bool is_busy = false;
     Resident resident;
+    // Instead of `resident`, for a native VM.
+    std::unique_ptr<TraceReader> trace_reader;
   };
 
   template <typename Handler>
@@ -112,7 +132,7 @@ class HostWorkload final : public Workload {
     handle(guest);
     ++step_count_;
     vm.stage = guest.registers.stage;
-    vm.is_busy = guest.registers.outstanding_call_count > 0 || guest.registers.queue_length > 0;
+    vm.is_busy = guest.IsBusy();
   }
 
   HostedVm& GetHostedVm(const Vcpu& vcpu, VmId id) {
@@ -120,7 +140,7 @@ class HostWorkload final : public Workload {
     if (is_new) {
       Resident& resident = entry->second.resident;
       vcpu.Load(0, ViewMutableBytes(resident.layout));
-      resident.claims = context_.ledger.AppendZeroed<ChannelClaim>(resident.layout.outbound_count);
+      resident.claims = ledger_.AppendZeroed<ChannelClaim>(resident.layout.outbound_count);
     }
     return entry->second;
   }
@@ -138,22 +158,27 @@ class HostWorkload final : public Workload {
   // Nullopt for a VM or a host that is not the scenario's.
   std::optional<AttemptKey> FindAttempt(AttemptId attempt, std::string_view source_name,
                                         std::string_view destination_name) const {
-    const std::optional<VmIndex> vm = context_.topology.FindVm(attempt.vm);
-    const std::optional<HostIndex> source = context_.topology.FindHost(source_name);
-    const std::optional<HostIndex> destination = context_.topology.FindHost(destination_name);
+    const std::optional<VmIndex> vm = topology_.FindVm(attempt.vm);
+    const std::optional<HostIndex> source = topology_.FindHost(source_name);
+    const std::optional<HostIndex> destination = topology_.FindHost(destination_name);
     if (!vm || !source || !destination) return std::nullopt;
     return AttemptKey{
         .vm = *vm, .source = *source, .destination = *destination, .epoch = attempt.epoch};
   }
 
   std::optional<VmIndex> RecordVcpuEvent(VmId id, Epoch epoch, bool is_start) {
-    const std::optional<VmIndex> vm = context_.topology.FindVm(id);
+    const std::optional<VmIndex> vm = topology_.FindVm(id);
     if (vm) {
-      context_.ledger.Append(VcpuEvent{*vm, context_.totals.host, epoch, GetClockTime(), is_start});
+      ledger_.Append(VcpuEvent{*vm, totals_.host, epoch, GetClockTime(), is_start});
     }
     return vm;
   }
 
+  const Topology& topology_;
+  Ledger& ledger_;
+  HostTotals& totals_;
+  ViolationLog violations_;
+  LedgerRecorder recorder_;
   ProgramContext context_;
   const Clock& clock_;
   const SignalFunction signal_vm_;

@@ -45,6 +45,9 @@ class Workload : public GuestProgram, public MigrationObserver {
   // later; for kStopped, the end of the schedule. A host that restarts needs only kStopped.
   virtual void RequestStage(WorkloadStage stage, TimePoint time) = 0;
 
+  // Takes one trace of a VM that runs the native image here.
+  virtual void OnTrace(VmId vm, Epoch epoch, bool is_migrating, ByteSpan trace) = 0;
+
   virtual WorkloadStatus GetStatus() const = 0;
 
   // Records that this incarnation survived and which VMs run on it. Call it once the fleet is

@@ -58,6 +58,8 @@ static void send_descriptor(int descriptor) {
 __attribute__((force_align_arg_pointer)) _Noreturn void _start(void) {
   require_success(call_kernel(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL, 0, 0), "set PDEATHSIG");
   call_kernel(SYS_prctl, PR_SET_NAME, (long)"cutover-runner", 0, 0);
+  // The default would delay each of the guest's timers by up to 50 us.
+  call_kernel(SYS_prctl, PR_SET_TIMERSLACK, 1000, 0, 0);
   require_success(call_kernel(SYS_prctl, PR_SET_DUMPABLE, 0, 0, 0), "disable core dumps");
   require_success(call_kernel(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0), "set NO_NEW_PRIVS");
   require_success(call_kernel(SYS_close_range, ABI_SOCKET_FD + 1, ~0U, 0, 0), "close descriptors");
