@@ -41,6 +41,18 @@ void EncodeOperation(const StoreOperation& operation, pb::RequestOp& encoded) {
   }
 }
 
+// etcd 3.4 checks its quota and the user's permissions only for the operations of the outer
+// transaction, in both branches. So if `transaction` has a put, the branch of `outer` that never
+// runs gets one too, on an unused key with the same prefix.
+void DeclareWrite(const Transaction& transaction, pb::TxnRequest& outer) {
+  for (const auto* operations : {&transaction.on_success, &transaction.on_failure}) {
+    const auto put =
+        std::ranges::find(*operations, StoreOperation::Kind::kPut, &StoreOperation::kind);
+    if (put == operations->end()) continue;
+    return outer.add_failure()->mutable_request_put()->set_key(put->key + "#never-written");
+  }
+}
+
 StoreOperationResult DecodeOperation(pb::ResponseOp& response) {
   StoreOperationResult result;
   if (!response.has_response_range()) return result;
@@ -135,6 +147,7 @@ void TransactionBatch::AddNested(const Transaction& transaction) {
   for (const StoreOperation& operation : transaction.on_failure) {
     EncodeOperation(operation, *nested.add_failure());
   }
+  if (request_.failure().empty()) DeclareWrite(transaction, request_);
 }
 
 absl::StatusOr<std::vector<TransactionResult>> TransactionBatch::Decode(
