@@ -28,12 +28,16 @@ int RunDaemon(EventLoop& loop, const DaemonConfig& config, const DaemonHooks& ho
     running_daemon->StartShutdown();
   });
   const ScopedLogging logging(config.name, config.log_level);
-  const absl::StatusOr<std::unique_ptr<Daemon>> daemon = Daemon::Create(loop, config, hooks);
+  absl::StatusOr<std::unique_ptr<Daemon>> daemon = Daemon::Create(loop, config, hooks);
   if (!daemon.ok()) return ReportResult(daemon.status());
   running_daemon = daemon->get();
   if (on_created) on_created(*running_daemon);
   loop.Post([] { NotifyServiceManager("READY=1"); });
-  return ReportResult(running_daemon->Run());
+  const absl::Status status = running_daemon->Run();
+  // Its threads log until they stop, and the cause of an exit must be the last line.
+  running_daemon = nullptr;
+  daemon->reset();
+  return ReportResult(status);
 }
 
 }  // namespace cutover
