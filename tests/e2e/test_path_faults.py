@@ -76,7 +76,11 @@ def run_check(directory, transport, check_name, *arguments):
     run_program(["ip", "link", "set", "lo", "up", "mtu", 1500, "gso_max_segs", 1])
     with Cluster(directory) as cluster:
         cluster.start("--racks", 1, "--hosts-per-rack", 3, "--directory-members", 1)
-        for host in cluster.get_hosts() if transport != "udp" else []:
+        hosts = list(cluster.get_hosts()) if transport != "udp" else []
+        # A host refuses to start while another one runs with a different transport.
+        for host in hosts:
+            cluster.kill(host)
+        for host in hosts:
             config = cluster.get_node_directory(host) / "config.toml"
             text, count = re.subn(r"(?m)^transport = .*", f'transport = "{transport}"',
                                   config.read_text())

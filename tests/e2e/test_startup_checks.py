@@ -8,7 +8,7 @@ import socket
 
 import pytest
 
-from harness import CUTOVERD, run_program, wait_until
+from harness import CUTOVERD, MEBIBYTE, run_program, wait_until
 from test_directory_recovery import (MEMBERS, erase_disk, get_flags, list_locations,
                                      restore_backup, run_etcdctl)
 
@@ -146,6 +146,33 @@ def test_start_names_a_missing_etcd_permission(start_cluster):
     run_etcdctl(cluster, "etcd0", "user", "add", "root", "--no-password")
     run_etcdctl(cluster, "etcd0", "auth", "enable")
     wait_for_log_message(cluster, "r0h0", "permission denied")
+
+
+def test_full_etcd_is_named_until_it_has_space(cluster):
+    cluster.create_vm("web", "r0h0")
+    run_etcdctl(cluster, "etcd0", "put", "large", input_text="x" * MEBIBYTE)
+    run_etcdctl(cluster, "etcd0", "defrag")
+    manifest = cluster.directory / "cluster.json"
+    manifest.write_text(manifest.read_text().replace(
+        '"--logger=zap"', f'"--logger=zap", "--quota-backend-bytes={MEBIBYTE}"'))
+    cluster.kill("etcd0")
+    cluster.run("cluster", "restart", "etcd0")
+
+    error = cluster.run("migrate", "web", "--to", "r0h1", expected_status=1).stderr
+    assert "not yet known" in error and "quota" in error
+    for command in (("vm", "create", "other", "--host", "r1h0", "--memory", "1MiB"),
+                    ("host", "cordon", "r1h0")):
+        assert "quota" in cluster.run(*command, expected_status=1).stderr
+    assert cluster.read_metrics("r0h0")["cutover_directory_available"] == 0
+    wait_for_log_message(cluster, "r1h1", "quota")
+
+    deletion = json.loads(run_etcdctl(cluster, "etcd0", "del", "large", "-w", "json").stdout)
+    run_etcdctl(cluster, "etcd0", "compact", "--physical", deletion["header"]["revision"])
+    run_etcdctl(cluster, "etcd0", "defrag")
+    run_etcdctl(cluster, "etcd0", "alarm", "disarm")
+    wait_until(lambda: cluster.get_vm("web")["host"] == "r0h1", "web has moved")
+    wait_until(lambda: cluster.get_hosts()["r1h1"]["state"] == "ready", "r1h1 is ready")
+    assert cluster.read_metrics("r0h0")["cutover_directory_available"] == 1
 
 
 def test_etcd_that_refuses_writes_is_named_until_it_accepts_them(cluster):
