@@ -19,6 +19,7 @@ int RunCli(int argument_count, const char* const* arguments) {
   AddMigrateCommand(tree);
   AddDrainCommands(tree);
   AddGuestCommand(tree);
+  AddCertificateCommand(tree);
   AddSimulateCommand(tree);
   AddBenchCommand(tree);
   AddDemoCommand(tree);

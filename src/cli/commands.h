@@ -6,6 +6,7 @@ class CommandTree;
 
 // Each is defined in the file of its command group, and called by RunCli.
 void AddBenchCommand(CommandTree& tree);
+void AddCertificateCommand(CommandTree& tree);
 void AddClusterCommands(CommandTree& tree);
 void AddCompletionCommand(CommandTree& tree);
 void AddDemoCommand(CommandTree& tree);

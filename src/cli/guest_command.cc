@@ -1,9 +1,12 @@
-#include <cstdio>
-#include <nlohmann/json.hpp>
+#include <unistd.h>
+
+#include <iostream>
+#include <utility>
 
 #include "base/check.h"
 #include "cli/cluster_handler.h"
 #include "cli/commands.h"
+#include "cli/line_reader.h"
 #include "client/guest_json.h"
 #include "client/guest_session.h"
 #include "directory/names.h"
@@ -11,48 +14,83 @@
 namespace cutover {
 namespace {
 
-// Returns false at the end of the input. It keeps only enough of an overlong line to refuse it.
-bool ReadLine(std::string& line) {
-  line.clear();
-  int character = 0;
-  while ((character = getchar_unlocked()) != EOF && character != '\n') {
-    if (line.size() <= kMaxGuestLineBytes) line.push_back(static_cast<char>(character));
-  }
-  return character != EOF || !line.empty();
-}
+// Reads ahead while lines are ready, so that the calls of a file or a busy pipe are pipelined.
+class GuestCommand {
+ public:
+  GuestCommand(ClusterClient& client, const std::string& name, GuestSessionOptions options)
+      : session_(client, name, options) {}
 
-absl::StatusOr<int> RunGuest(ClusterClient& client, const std::string& name) {
-  CUTOVER_RETURN_IF_ERROR(ValidateName("VM", name));
-  GuestSession session(client, name);
-  // Once the VM is gone, each line still gets its reply.
-  absl::Status vm_status = session.Open();
-  if (!absl::IsDataLoss(vm_status)) CUTOVER_RETURN_IF_ERROR(vm_status);
-  if (!vm_status.ok()) PrintError(vm_status);
-
-  for (std::string line; ReadLine(line);) {
-    const absl::StatusOr<v1::GuestCall> call = vm_status.ok() ? ParseGuestRequest(line) : vm_status;
-    const absl::StatusOr<v1::GuestReply> reply = call.ok() ? session.Call(*call) : call.status();
-    PrintJson(reply.ok() ? FormatGuestReply(call->operation(), *reply)
-                         : FormatGuestError(reply.status()));
-    if (vm_status.ok() && (absl::IsDataLoss(reply.status()) || absl::IsNotFound(reply.status()))) {
-      vm_status = reply.status();
-      PrintError(vm_status);
+  absl::StatusOr<int> Run() {
+    const absl::Status status = session_.Open();
+    if (!absl::IsDataLoss(status)) CUTOVER_RETURN_IF_ERROR(status);
+    CheckVmStatus(status);
+    while (!input_.HasEnded() || session_.HasCalls()) {
+      ReadRequests();
+      if (session_.HasCalls()) WaitForReplies();
+      std::cout << std::exchange(output_, {}) << std::flush;
     }
+    return vm_status_.ok() ? kExitSuccess : kExitFailure;
   }
-  return vm_status.ok() ? kExitSuccess : kExitFailure;
-}
+
+ private:
+  void ReadRequests() {
+    while (session_.HasCapacity() && bad_line_status_.ok()) {
+      const std::optional<std::string_view> line = input_.ReadLine(!session_.HasCalls());
+      if (!line.has_value()) break;
+      // Once the VM is gone, each line still gets its reply.
+      absl::StatusOr<v1::GuestCall> call = vm_status_.ok() ? ParseGuestRequest(*line) : vm_status_;
+      if (call.ok()) {
+        session_.AddCall(*std::move(call));
+      } else {
+        bad_line_status_ = call.status();
+      }
+    }
+    ReportBadLine();
+  }
+
+  void WaitForReplies() {
+    session_.WaitForReplies([this](const v1::GuestCall& call, const auto& reply) {
+      AppendGuestReply(call.operation(), reply, output_);
+      CheckVmStatus(reply.status());
+    });
+    ReportBadLine();
+  }
+
+  void ReportBadLine() {
+    if (session_.HasCalls() || bad_line_status_.ok()) return;
+    AppendGuestReply({}, std::exchange(bad_line_status_, absl::OkStatus()), output_);
+  }
+
+  void CheckVmStatus(const absl::Status& status) {
+    if (!vm_status_.ok() || !(absl::IsDataLoss(status) || absl::IsNotFound(status))) return;
+    vm_status_ = status;
+    PrintError(status);
+  }
+
+  GuestSession session_;
+  LineReader input_{STDIN_FILENO, kMaxGuestLineBytes};
+  std::string output_;
+  absl::Status vm_status_;
+  // Of a line whose reply waits for those of the earlier calls.
+  absl::Status bad_line_status_;
+};
 
 }  // namespace
 
 void AddGuestCommand(CommandTree& tree) {
   auto name = std::make_shared<std::string>();
+  auto options = std::make_shared<GuestSessionOptions>();
   CLI::App& command = tree.AddCommand(
       tree.GetRoot(),
       {"guest", "Act as a VM's program: read one JSON request per line, and write one reply",
        R"(echo '{"op": "allocate_port", "remote": "disk"}' | cutover guest web)"},
-      WithCluster(
-          [name](ClusterClient& client, bool /*is_json*/) { return RunGuest(client, *name); }));
+      WithCluster([name, options](ClusterClient& client, bool /*is_json*/) -> absl::StatusOr<int> {
+        CUTOVER_RETURN_IF_ERROR(ValidateName("VM", *name));
+        return GuestCommand(client, *name, *options).Run();
+      }));
   command.add_option("VM", *name, "Name of the VM")->required();
+  command.add_flag("--allow-reordering", options->allows_reordering,
+                   "Let notifications and grant accesses to different VMs overtake each other");
 }
 
 }  // namespace cutover

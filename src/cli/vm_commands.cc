@@ -112,12 +112,11 @@ absl::StatusOr<std::vector<v1::VmInfo>> SelectVms(ClusterClient& client, const V
     if (!hosts.ok()) return hosts.status();
     for (const HostReport& host : *hosts) host_names.insert(host.status.info().name());
   }
-  absl::StatusOr<std::vector<v1::VmInfo>> vms = ListVms(client);
+  absl::StatusOr<std::vector<v1::VmInfo>> vms = ListVms(client, host_names);
   if (!vms.ok()) return vms;
   std::erase_if(*vms, [&](const v1::VmInfo& vm) {
-    return (!host_names.empty() && !host_names.contains(vm.host())) ||
-           (!filter.states.empty() &&
-            std::ranges::count(filter.states, GetEnumName(vm.state())) == 0);
+    return !filter.states.empty() &&
+           std::ranges::count(filter.states, GetEnumName(vm.state())) == 0;
   });
   return vms;
 }

@@ -154,36 +154,6 @@ ordered_json FormatError(std::string_view code, const std::string& message) {
   return {{"ok", false}, {"error", code}, {"message", message}};
 }
 
-}  // namespace
-
-absl::StatusOr<GuestCall> ParseGuestRequest(std::string_view line) {
-  if (line.size() > kMaxGuestLineBytes) {
-    return CreateError("the line is longer than {} bytes", kMaxGuestLineBytes);
-  }
-  const absl::StatusOr<ordered_json> request = ParseFlatObject(line);
-  if (!request.ok()) return request.status();
-  const absl::StatusOr<const OperationSyntax*> found = FindOperation(*request);
-  if (!found.ok()) return found.status();
-  const OperationSyntax& syntax = **found;
-
-  GuestCall call;
-  call.set_operation(syntax.operation);
-  for (const auto& [key, value] : request->items()) {
-    if (key == "op") continue;
-    if (std::ranges::find(syntax.fields, key) == syntax.fields.end()) {
-      return CreateError("{} has no field {}; its fields are {}", syntax.name, Quote(key),
-                         fmt::join(syntax.fields, ", "));
-    }
-    CUTOVER_RETURN_IF_ERROR(ReadField(key, value, call));
-  }
-  for (const std::string_view field : syntax.fields) {
-    if (field != "timeout_ms" && !request->contains(field)) {
-      return CreateError("{} needs the field \"{}\"", syntax.name, field);
-    }
-  }
-  return call;
-}
-
 ordered_json FormatGuestReply(GuestCall::Operation operation, const v1::GuestReply& reply) {
   if (!reply.error().empty()) return FormatError(reply.error(), reply.message());
   ordered_json object = {{"ok", true}};
@@ -224,6 +194,48 @@ ordered_json FormatGuestError(const absl::Status& status) {
   if (absl::IsDataLoss(status)) return FormatError("vm_lost", message);
   if (absl::IsNotFound(status)) return FormatError("vm_destroyed", message);
   return FormatError("host_error", message);
+}
+
+}  // namespace
+
+absl::StatusOr<GuestCall> ParseGuestRequest(std::string_view line) {
+  if (line.size() > kMaxGuestLineBytes) {
+    return CreateError("the line is longer than {} bytes", kMaxGuestLineBytes);
+  }
+  const absl::StatusOr<ordered_json> request = ParseFlatObject(line);
+  if (!request.ok()) return request.status();
+  const absl::StatusOr<const OperationSyntax*> found = FindOperation(*request);
+  if (!found.ok()) return found.status();
+  const OperationSyntax& syntax = **found;
+
+  GuestCall call;
+  call.set_operation(syntax.operation);
+  for (const auto& [key, value] : request->items()) {
+    if (key == "op") continue;
+    if (std::ranges::find(syntax.fields, key) == syntax.fields.end()) {
+      return CreateError("{} has no field {}; its fields are {}", syntax.name, Quote(key),
+                         fmt::join(syntax.fields, ", "));
+    }
+    CUTOVER_RETURN_IF_ERROR(ReadField(key, value, call));
+  }
+  for (const std::string_view field : syntax.fields) {
+    if (field != "timeout_ms" && !request->contains(field)) {
+      return CreateError("{} needs the field \"{}\"", syntax.name, field);
+    }
+  }
+  return call;
+}
+
+void AppendGuestReply(GuestCall::Operation operation, const absl::StatusOr<v1::GuestReply>& reply,
+                      std::string& output) {
+  // The most frequent reply skips the JSON library.
+  if (operation == GuestCall::NOTIFY && reply.ok() && reply->error().empty()) {
+    output += "{\"ok\":true}\n";
+    return;
+  }
+  const ordered_json object =
+      reply.ok() ? FormatGuestReply(operation, *reply) : FormatGuestError(reply.status());
+  output += object.dump(-1, ' ', false, ordered_json::error_handler_t::replace) + '\n';
 }
 
 }  // namespace cutover

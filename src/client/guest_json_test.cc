@@ -76,13 +76,16 @@ TEST(GuestJsonTest, EnforcesTheSizeLimits) {
 
 TEST(GuestJsonTest, FormatsOnlyTheFieldsOfTheOperation) {
   v1::GuestReply reply;
-  EXPECT_EQ(FormatGuestReply(v1::GuestCall::NOTIFY, reply).dump(), R"({"ok":true})");
-  EXPECT_EQ(FormatGuestReply(v1::GuestCall::TAKE_PENDING, reply).dump(),
-            R"({"ok":true,"ports":[]})");
+  std::string output;
+  AppendGuestReply(v1::GuestCall::NOTIFY, reply, output);
+  AppendGuestReply(v1::GuestCall::TAKE_PENDING, reply, output);
   reply.set_error("read_only");
   reply.set_message("text");
-  EXPECT_EQ(FormatGuestReply(v1::GuestCall::MAP, reply).dump(),
-            R"({"ok":false,"error":"read_only","message":"text"})");
+  AppendGuestReply(v1::GuestCall::NOTIFY, reply, output);
+  EXPECT_EQ(output, R"({"ok":true}
+{"ok":true,"ports":[]}
+{"ok":false,"error":"read_only","message":"text"}
+)");
 }
 
 }  // namespace

@@ -1,8 +1,12 @@
 #include "client/guest_session.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <thread>
 
+#include "base/check.h"
+#include "base/guest_api_limits.h"
 #include "client/random_id.h"
 
 namespace cutover {
@@ -23,6 +27,8 @@ uint32_t GetRemainingMilliseconds(TimePoint deadline) {
   return std::chrono::ceil<std::chrono::milliseconds>(remaining).count();
 }
 
+size_t GetDataBytes(const v1::GuestCall& call) { return call.data().size() + call.remote().size(); }
+
 // The refusal of one copy of a call says nothing about an earlier copy that went unanswered.
 absl::StatusOr<v1::GuestReply> ConvertFailure(const absl::Status& status, bool may_have_run) {
   if (!may_have_run || absl::IsDataLoss(status) || absl::IsNotFound(status)) return status;
@@ -35,14 +41,19 @@ absl::StatusOr<v1::GuestReply> ConvertFailure(const absl::Status& status, bool m
 
 }  // namespace
 
-GuestSession::GuestSession(ClusterClient& client, std::string vm_name)
-    : client_(client), locator_(client, std::move(vm_name)), client_id_(DrawRandomId()) {}
+GuestSession::GuestSession(ClusterClient& client, std::string vm_name, GuestSessionOptions options)
+    : client_(client),
+      locator_(client, std::move(vm_name)),
+      options_(options),
+      client_id_(DrawRandomId()) {}
 
 GuestSession::~GuestSession() {
-  if (sequence_ == 0 || !is_owner_known_) return;
-  v1::GuestCall call;
-  call.set_operation(v1::GuestCall::END_SESSION);
-  const v1::CallGuestRequest request = CreateRequest(call);
+  if (sent_sequence_ == 0 || !is_owner_known_) return;
+  v1::CallGuestRequest request;
+  request.set_id(locator_.GetId());
+  request.mutable_call()->set_operation(v1::GuestCall::END_SESSION);
+  request.mutable_call()->set_client_id(client_id_);
+  request.mutable_call()->set_sequence(sent_sequence_ + 1);
   const auto end_session = [&] {
     return client_.GetRpc().Call<v1::GuestReply>(locator_.GetAddress(), request,
                                                  kEndSessionTimeout);
@@ -59,60 +70,165 @@ absl::Status GuestSession::Open() {
   return IsRetryable(status) && locator_.HasReachedHost() ? absl::OkStatus() : status;
 }
 
-v1::CallGuestRequest GuestSession::CreateRequest(v1::GuestCall call) {
-  call.set_client_id(client_id_);
-  call.set_sequence(++sequence_);
-  v1::CallGuestRequest request;
-  request.set_id(locator_.GetId());
-  *request.mutable_call() = std::move(call);
-  return request;
+bool GuestSession::HasCapacity() const {
+  return calls_.size() < kMaxStreamCalls && data_bytes_ + kMaxGuestDataBytes <= kMaxStreamDataBytes;
+}
+
+void GuestSession::AddCall(v1::GuestCall call) {
+  CUTOVER_CHECK(HasCapacity());
+  if (calls_.empty()) oldest_call_start_ = GetSteadyTime();
+  data_bytes_ += GetDataBytes(call);
+  calls_.push_back(std::move(call));
+}
+
+void GuestSession::RemoveOldestCall() {
+  data_bytes_ -= GetDataBytes(calls_.front());
+  calls_.pop_front();
+  if (confirmed_sequence_ > 0) ++confirmed_sequence_;
 }
 
 absl::StatusOr<v1::GuestReply> GuestSession::Call(v1::GuestCall call) {
-  if (sequence_ == 0) {
-    // A VM cannot tell call 1 of a forgotten client from that of a new one, so it has no effect.
-    v1::GuestCall first_call;
-    first_call.set_operation(v1::GuestCall::GET_PORT);
-    first_call.set_port(1);
-    if (const auto reply = RepeatUntilAnswered(first_call); !reply.ok()) {
-      sequence_ = 0;
-      return reply.status();
-    }
-  }
-  return RepeatUntilAnswered(std::move(call));
+  CUTOVER_CHECK(!HasCalls());
+  AddCall(std::move(call));
+  absl::StatusOr<v1::GuestReply> result;
+  WaitForReplies([&](const v1::GuestCall& /*call*/, const auto& reply) { result = reply; });
+  return result;
 }
 
-absl::StatusOr<v1::GuestReply> GuestSession::RepeatUntilAnswered(v1::GuestCall call) {
-  const TimePoint take_deadline = GetSteadyTime() + std::chrono::milliseconds(call.timeout_ms());
-  v1::CallGuestRequest request = CreateRequest(std::move(call));
-  bool may_have_run = false;
+void GuestSession::WaitForReplies(const ReplyCallback& on_reply) {
+  CUTOVER_CHECK(HasCalls());
+  absl::Status status = RepeatUntilAnswered();
+  if (status.ok() && confirmed_sequence_ == 0) {
+    confirmed_sequence_ = 1;
+    status = RepeatUntilAnswered();
+  }
+  oldest_call_start_ = GetSteadyTime();
+  if (!status.ok()) {
+    const bool may_have_run = confirmed_sequence_ > 0 && sent_sequence_ > confirmed_sequence_;
+    on_reply(calls_.front(), ConvertFailure(status, may_have_run));
+    return RemoveOldestCall();
+  }
+  for (v1::GuestReply& reply : *replies_.mutable_replies()) {
+    on_reply(calls_.front(), std::move(reply));
+    RemoveOldestCall();
+  }
+  // An idle session leaves only its last reply in the VM.
+  if (calls_.empty() && replies_.replies_size() > 1) WriteBatch();
+}
+
+absl::Status GuestSession::RepeatUntilAnswered() {
   for (Duration retry_delay{};; retry_delay = std::min(2 * retry_delay + 100us, kMaxRetryDelay)) {
     if (!is_owner_known_) {
-      const absl::Status status = locator_.WaitForOwner(Duration::max());
-      if (!status.ok()) return ConvertFailure(status, may_have_run);
-      request.set_id(locator_.GetId());
-      request.mutable_call()->set_timeout_ms(GetRemainingMilliseconds(take_deadline));
+      CUTOVER_RETURN_IF_ERROR(locator_.WaitForOwner(Duration::max()));
+      does_owner_stream_ = true;
     }
-    absl::StatusOr<v1::GuestReply> reply = CallOwner(request);
-    is_owner_known_ = reply.ok();
-    if (reply.ok()) {
-      if (!reply->is_session_forgotten() || may_have_run) return reply;
-      request.mutable_call()->set_sequence(++sequence_);
-    } else if (IsRetryable(reply.status()) || absl::IsAborted(reply.status()) ||
-               (may_have_run && absl::IsResourceExhausted(reply.status()))) {
-      may_have_run = true;
-      std::this_thread::sleep_for(retry_delay);
-    } else {
-      return ConvertFailure(reply.status(), may_have_run);
+    absl::Status status = does_owner_stream_ ? ExchangeOnStream() : CallWithoutStream();
+    if (does_owner_stream_ && absl::IsUnimplemented(status)) {
+      stream_.reset();
+      does_owner_stream_ = false;
+      status = CallWithoutStream();
     }
+    is_owner_known_ = status.ok();
+    if (status.ok()) return status;
+    stream_.reset();
+    const bool may_have_run = sent_sequence_ > confirmed_sequence_;
+    if (!IsRetryable(status) && !absl::IsAborted(status) &&
+        !(may_have_run && absl::IsResourceExhausted(status))) {
+      return status;
+    }
+    std::this_thread::sleep_for(retry_delay);
   }
 }
 
-absl::StatusOr<v1::GuestReply> GuestSession::CallOwner(const v1::CallGuestRequest& request) {
+void GuestSession::CopyCall(size_t index, v1::GuestCall& copy) const {
+  if (confirmed_sequence_ == 0) {
+    // A VM cannot tell call 1 of a forgotten client from that of a new one, so it has no effect.
+    copy.set_operation(v1::GuestCall::GET_PORT);
+    copy.set_port(1);
+    return;
+  }
+  copy = calls_[index];
+  if (index == 0 && copy.timeout_ms() > 0) {
+    copy.set_timeout_ms(GetRemainingMilliseconds(oldest_call_start_ + copy.timeout_ms() * 1ms));
+  }
+}
+
+void GuestSession::WriteBatch() {
+  batch_.Clear();
+  if (progress_.message_count == 0) {
+    batch_.set_vm_id(locator_.GetId());
+    batch_.set_client_id(client_id_);
+    batch_.set_first_new_sequence(std::max(sent_sequence_, confirmed_sequence_) + 1);
+    batch_.set_allow_reordering(options_.allows_reordering);
+  }
+  batch_.set_confirmed_sequence(confirmed_sequence_);
+  for (size_t index = progress_.written_sequence - confirmed_sequence_;
+       index < CountSendableCalls(); ++index) {
+    CopyCall(index, *batch_.add_calls());
+  }
+  if (batch_.calls().empty() && progress_.written_confirmation == confirmed_sequence_) return;
+  stream_->Write(batch_);
+  ++progress_.message_count;
+  progress_.written_confirmation = confirmed_sequence_;
+  progress_.written_sequence += batch_.calls_size();
+  sent_sequence_ = std::max(sent_sequence_, progress_.written_sequence);
+}
+
+absl::Status GuestSession::ExchangeOnStream() {
+  if (stream_ != nullptr && !stream_->CheckConnection().ok()) stream_.reset();
+  if (stream_ == nullptr) {
+    auto stream =
+        client_.GetRpc().OpenStream<v1::GuestCallBatch, v1::GuestReplyBatch>(locator_.GetAddress());
+    if (!stream.ok()) return stream.status();
+    stream_ = *std::move(stream);
+    progress_ = {sent_sequence_, confirmed_sequence_, confirmed_sequence_};
+  }
+  WriteBatch();
+  const std::function<bool()> has_vm_left = CreateDepartureCheck();
+  std::optional<absl::Status> status;
+  while (!(status = stream_->Read(replies_, kPollInterval)).has_value()) {
+    if (has_vm_left()) return absl::UnavailableError("the VM has left its host");
+  }
+  if (status->ok()) {
+    ++progress_.message_count;
+    const uint64_t count = replies_.replies_size();
+    if (count > 0 && count <= progress_.written_sequence - confirmed_sequence_) return *status;
+    return absl::InternalError(fmt::format("{} sent {} replies to {} calls", locator_.GetAddress(),
+                                           count,
+                                           progress_.written_sequence - confirmed_sequence_));
+  }
+  if (progress_.message_count == 1 && !IsRetryable(*status) && !absl::IsAborted(*status)) {
+    sent_sequence_ = progress_.initial_sent_sequence;
+  }
+  return *status;
+}
+
+absl::Status GuestSession::CallWithoutStream() {
+  const uint64_t sequence = confirmed_sequence_ + 1;
+  v1::CallGuestRequest request;
+  request.set_id(locator_.GetId());
+  CopyCall(0, *request.mutable_call());
+  request.mutable_call()->set_client_id(client_id_);
+  request.mutable_call()->set_sequence(sequence);
   const std::string address = locator_.GetAddress();
+  absl::StatusOr<v1::GuestReply> reply = client_.GetRpc().Call<v1::GuestReply>(
+      address, request, kCallTimeout, CreateDepartureCheck(), kPollInterval);
+  if (absl::IsAborted(reply.status()) && sequence < sent_sequence_) {
+    reply = ConvertFailure(absl::AbortedError("the VM's host keeps only the last call's reply"),
+                           /*may_have_run=*/true);
+  }
+  if (reply.ok() || IsRetryable(reply.status()) || absl::IsAborted(reply.status())) {
+    sent_sequence_ = std::max(sent_sequence_, sequence);
+  }
+  if (!reply.ok()) return reply.status();
+  replies_.Clear();
+  *replies_.add_replies() = *std::move(reply);
+  return absl::OkStatus();
+}
+
+std::function<bool()> GuestSession::CreateDepartureCheck() {
   const TimePoint start = GetSteadyTime();
-  TimePoint next_check = start;
-  const auto should_cancel = [&] {
+  return [this, address = locator_.GetAddress(), start, next_check = start]() mutable {
     if (GetSteadyTime() < next_check) return false;
     const Duration age = GetSteadyTime() - start;
     const Duration interval = std::clamp(age / 4, kPollInterval, kMaxCheckInterval);
@@ -120,8 +236,6 @@ absl::StatusOr<v1::GuestReply> GuestSession::CallOwner(const v1::CallGuestReques
     next_check = GetSteadyTime() + interval;
     return has_left;
   };
-  return client_.GetRpc().Call<v1::GuestReply>(address, request, kCallTimeout, should_cancel,
-                                               kPollInterval);
 }
 
 bool GuestSession::HasVmLeft(const std::string& address, Duration call_age, Duration timeout) {

@@ -3,18 +3,31 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
 #include <string>
 
 #include "client/vm_locator.h"
-#include "cutover/v1/guest.pb.h"
+#include "cutover/v1/api.pb.h"
 
 namespace cutover {
 
-// Makes calls as a VM's program, one at a time. Each takes effect exactly once, wherever the VM is.
+struct GuestSessionOptions {
+  // See GuestCallBatch.allow_reordering.
+  bool allows_reordering = false;
+};
+
+// Makes pipelined calls as a VM's program. Each takes effect exactly once, in order, wherever the
+// VM is. On a host of version 0.4.0 they run one at a time.
 class GuestSession {
  public:
+  // An error is VmLocator's, after which the call may or may not have taken effect, or a refusal.
+  using ReplyCallback =
+      std::function<void(const v1::GuestCall&, const absl::StatusOr<v1::GuestReply>&)>;
+
   // `client` must outlive the session.
-  GuestSession(ClusterClient& client, std::string vm_name);
+  GuestSession(ClusterClient& client, std::string vm_name, GuestSessionOptions options = {});
   GuestSession(const GuestSession&) = delete;
   GuestSession& operator=(const GuestSession&) = delete;
   // Frees the session's state in the VM, best effort.
@@ -24,21 +37,60 @@ class GuestSession {
   // is out of reach.
   absl::Status Open();
 
-  // Waits for as long as the VM is paused or out of reach. Fails with VmLocator's errors, after
-  // which the call may or may not have taken effect. It fills in the call's sequence fields.
+  // True if AddCall may be called, for a call with up to 1 MiB of data.
+  bool HasCapacity() const;
+  bool HasCalls() const { return !calls_.empty(); }
+  // Queues `call`, which WaitForReplies sends.
+  void AddCall(v1::GuestCall call);
+  // Reports the oldest calls, at least one, and removes them. It waits for as long as the VM is
+  // paused or out of reach. `on_reply` must not use the session.
+  void WaitForReplies(const ReplyCallback& on_reply);
+
+  // AddCall and WaitForReplies, for a session that has no other call.
   absl::StatusOr<v1::GuestReply> Call(v1::GuestCall call);
 
  private:
-  absl::StatusOr<v1::GuestReply> RepeatUntilAnswered(v1::GuestCall call);
-  absl::StatusOr<v1::GuestReply> CallOwner(const v1::CallGuestRequest& request);
+  // Those of the stream, for telling whether a refusal came before any call ran.
+  struct StreamProgress {
+    uint64_t initial_sent_sequence = 0;
+    uint64_t written_sequence = 0;
+    uint64_t written_confirmation = 0;
+    size_t message_count = 0;
+  };
+
+  // Fills `replies_`. An error is final for the oldest call.
+  absl::Status RepeatUntilAnswered();
+  absl::Status ExchangeOnStream();
+  absl::Status CallWithoutStream();
+  void WriteBatch();
+  // The number of calls that may be sent, and the one at `index` among them.
+  size_t CountSendableCalls() const { return confirmed_sequence_ == 0 ? 1 : calls_.size(); }
+  void CopyCall(size_t index, v1::GuestCall& copy) const;
+  void RemoveOldestCall();
+  // Returns a function that is polled while a call is unanswered.
+  std::function<bool()> CreateDepartureCheck();
   bool HasVmLeft(const std::string& address, Duration call_age, Duration timeout);
-  v1::CallGuestRequest CreateRequest(v1::GuestCall call);
 
   ClusterClient& client_;
   VmLocator locator_;
+  const GuestSessionOptions options_;
   const uint64_t client_id_;
-  uint64_t sequence_ = 0;
   bool is_owner_known_ = false;
+  bool does_owner_stream_ = true;
+
+  // Call 1 is the session's own. From then on, `calls_` are those after `confirmed_sequence_`.
+  uint64_t confirmed_sequence_ = 0;
+  // Calls up to this one may have run.
+  uint64_t sent_sequence_ = 0;
+  std::deque<v1::GuestCall> calls_;
+  size_t data_bytes_ = 0;
+  TimePoint oldest_call_start_;
+
+  std::unique_ptr<RpcStream> stream_;
+  StreamProgress progress_;
+  // Members, so that their elements are allocated once.
+  v1::GuestCallBatch batch_;
+  v1::GuestReplyBatch replies_;
 };
 
 }  // namespace cutover

@@ -99,7 +99,8 @@ absl::Status RequestDestruction(ClusterClient& client, VmLocator& locator) {
 
 // Listing a large fleet takes long enough that CallAnyHost would have several hosts do it. So one
 // host does, for as long as it answers probes.
-absl::StatusOr<v1::ListVmsReply> FetchVmList(ClusterClient& client) {
+absl::StatusOr<v1::ListVmsReply> FetchVmList(ClusterClient& client,
+                                             const v1::ListVmsRequest& request) {
   const TimePoint deadline = GetSteadyTime() + kDefaultCallTimeout;
   const v1::GetHostStatusRequest probe;
   Duration probe_timeout = kFirstProbeTimeout;
@@ -110,12 +111,12 @@ absl::StatusOr<v1::ListVmsReply> FetchVmList(ClusterClient& client) {
       return IsConnectionError(
           client.GetRpc().Call<v1::HostStatus>(address, probe, probe_timeout).status());
     };
-    auto reply = client.GetRpc().Call<v1::ListVmsReply>(address, v1::ListVmsRequest(), kListTimeout,
-                                                        is_silent, kProbeInterval);
+    auto reply = client.GetRpc().Call<v1::ListVmsReply>(address, request, kListTimeout, is_silent,
+                                                        kProbeInterval);
     if (!IsRetryable(reply.status())) return reply;
     // This host is cut off from the directory, and would win the next probe too.
     if (!IsConnectionError(reply.status())) {
-      return client.CallAnyHost<v1::ListVmsReply>(v1::ListVmsRequest());
+      return client.CallAnyHost<v1::ListVmsReply>(request);
     }
     if (!is_first_try && GetSteadyTime() >= deadline) return reply;
     probe_timeout = std::min(2 * probe_timeout, kDefaultCallTimeout);
@@ -211,8 +212,11 @@ absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name)
   return vms.front();
 }
 
-absl::StatusOr<std::vector<v1::VmInfo>> ListVms(ClusterClient& client) {
-  absl::StatusOr<v1::ListVmsReply> reply = FetchVmList(client);
+absl::StatusOr<std::vector<v1::VmInfo>> ListVms(ClusterClient& client,
+                                                const std::set<std::string>& host_names) {
+  v1::ListVmsRequest request;
+  request.mutable_hosts()->Assign(host_names.begin(), host_names.end());
+  absl::StatusOr<v1::ListVmsReply> reply = FetchVmList(client, request);
   if (!reply.ok()) return reply.status();
   auto& unsorted = *reply->mutable_vms();
   std::sort(unsorted.pointer_begin(), unsorted.pointer_end(),
@@ -221,6 +225,10 @@ absl::StatusOr<std::vector<v1::VmInfo>> ListVms(ClusterClient& client) {
             });
   std::vector<v1::VmInfo> vms(std::make_move_iterator(unsorted.begin()),
                               std::make_move_iterator(unsorted.end()));
+  // A host of version 0.4.0 ignores the filter.
+  std::erase_if(vms, [&](const v1::VmInfo& vm) {
+    return !host_names.empty() && !host_names.contains(vm.host());
+  });
   CUTOVER_RETURN_IF_ERROR(MarkSuspendedVms(client, vms));
   CUTOVER_RETURN_IF_ERROR(MarkEndedVms(client, vms));
   return vms;

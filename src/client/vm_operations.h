@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,8 @@ absl::Status DestroyVm(ClusterClient& client, const std::string& name, uint64_t 
 // These two ask the hosts of each migrating VM too, since the directory cannot tell an interrupted
 // handoff from a pre-copy. The list is in ascending order of name.
 absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name);
-absl::StatusOr<std::vector<v1::VmInfo>> ListVms(ClusterClient& client);
+// Unless `host_names` is empty, only the VMs of those hosts.
+absl::StatusOr<std::vector<v1::VmInfo>> ListVms(ClusterClient& client,
+                                                const std::set<std::string>& host_names = {});
 
 }  // namespace cutover

@@ -9,6 +9,7 @@
 #include "base/atomic_file.h"
 #include "base/check.h"
 #include "daemon/api.h"
+#include "daemon/audit_log.h"
 #include "daemon/credential_reloader.h"
 #include "daemon/host_loop.h"
 #include "daemon/logging.h"
@@ -142,6 +143,8 @@ class RealDaemon final : public Daemon, private MigrationObserver {
                           ? *config_.loop_cores
                           : ChooseDefaultLoopCores(CoreSet::GetCurrent())};
   LoopThread control_thread_{"control", ThreadPriority::kNormal};
+  std::shared_ptr<AuditLog> audit_log_ =
+      std::make_shared<AuditLog>(config_.name, config_.audit_file);
   std::unique_ptr<CredentialStore> credentials_;
   std::unique_ptr<CredentialReloader> credential_reloader_;
   std::unique_ptr<EtcdClient> etcd_;
@@ -169,16 +172,22 @@ class RealDaemon final : public Daemon, private MigrationObserver {
 
 RealDaemon::~RealDaemon() {
   server_.reset();
+  audit_log_->Stop();
   control_thread_.Stop();
   if (transport_ != nullptr) transport_->SetReceiver(nullptr);
 }
 
 absl::Status RealDaemon::Start() {
   CUTOVER_RETURN_IF_ERROR(OpenCredentials());
+  if (const absl::Status status = audit_log_->CheckWritable(); !status.ok()) {
+    return absl::InvalidArgumentError("audit_file: " + std::string(status.message()));
+  }
   BoundEndpoint endpoint;
   CUTOVER_RETURN_IF_ERROR(Assign(endpoint, BindEndpoint(config_.listen.peer)));
-  CUTOVER_RETURN_IF_ERROR(
-      Assign(server_, RpcServer::Create(config_.listen.api, credentials_.get())));
+  CUTOVER_RETURN_IF_ERROR(Assign(
+      server_, RpcServer::Create(config_.listen.api, credentials_.get(),
+                                 config_.tls.max_api_connection_age.value_or(kMaxConnectionAge))));
+  server_->SetInterceptor(std::bind_front(&AuditLog::RecordCall, audit_log_.get()));
   if (!config_.listen.metrics.empty()) {
     CUTOVER_RETURN_IF_ERROR(Assign(metrics_, MetricsServer::Create(config_.listen.metrics)));
   }

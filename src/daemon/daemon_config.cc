@@ -12,6 +12,7 @@
 #include "directory/names.h"
 #include "memory/memory_reserve.h"
 #include "rpc/address.h"
+#include "rpc/method.h"
 #include "system/core_set.h"
 
 namespace cutover {
@@ -67,6 +68,10 @@ void ReadPemPaths(const TomlTable& table, const path& base, Section& section) {
 void ReadTls(const TomlTable& table, const path& base, DaemonConfig::Tls& tls) {
   table.ReadBool("enabled", tls.enabled);
   ReadPemPaths(table, base, tls);
+  if (table.Contains("max_api_connection_age")) {
+    table.ReadDuration("max_api_connection_age", tls.max_api_connection_age.emplace(), 1s,
+                       kMaxConnectionAge);
+  }
   if (!tls.enabled) return;
   for (const std::string_view key : {"ca_file", "certificate_file", "key_file"}) table.Require(key);
 }
@@ -98,6 +103,7 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
   size_t log_level_index = 1;
   root.ReadEnum("log_level", log_level_index, kLogLevelNames);
   config.log_level = kLogLevelNames.at(log_level_index);
+  ReadPath(root, "audit_file", base, config.audit_file);
   ReadPath(root, "ready_file", base, config.ready_file);
   if (root.Contains("loop_cores")) {
     root.ReadIntegers("loop_cores", config.loop_cores.emplace(), 0, kMaxCoreIndex);
@@ -152,6 +158,7 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
   if (config.rack.has_value()) text += FormatKey("rack", *config.rack);
   text += FormatKey("pool", config.pool) + FormatKey("memory", config.memory_bytes) +
           FormatKey("log_level", config.log_level) + FormatKey("ready_file", config.ready_file);
+  if (!config.audit_file.empty()) text += FormatKey("audit_file", config.audit_file);
   if (config.memory_reserve_bytes.has_value()) {
     text += FormatKey("memory_reserve", *config.memory_reserve_bytes);
   }
@@ -163,6 +170,9 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
           FormatKey("api", config.listen.api) + FormatKey("metrics", config.listen.metrics) +
           FormatKey("advertise_host", config.listen.advertise_host);
   text += "\n[tls]\n" + FormatKey("enabled", config.tls.enabled) + FormatPemPaths(config.tls);
+  if (const std::optional<Duration>& age = config.tls.max_api_connection_age) {
+    text += FormatKey("max_api_connection_age", fmt::format("{}ms", *age / 1ms));
+  }
   text += "\n[directory]\n" + FormatKey("endpoints", config.directory.endpoints) +
           FormatPemPaths(config.directory);
   text += "\n[channel]\n" +

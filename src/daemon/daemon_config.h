@@ -33,6 +33,8 @@ struct DaemonConfig {
     std::string ca_file;
     std::string certificate_file;
     std::string key_file;
+    // Absent means kMaxConnectionAge.
+    std::optional<Duration> max_api_connection_age;
   };
 
   struct Directory {
@@ -65,6 +67,8 @@ struct DaemonConfig {
   std::optional<uint64_t> memory_reserve_bytes;
   // "debug", "info", "warning" or "error".
   std::string log_level = "info";
+  // Where AuditLog appends. Empty for standard error.
+  std::string audit_file;
   // If not empty, this JSON file appears once the host serves:
   // {"name", "incarnation", "pid", "peer_address", "api_address", "metrics_url"}.
   std::string ready_file;

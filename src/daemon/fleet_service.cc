@@ -52,7 +52,10 @@ void FleetService::AddMethods(RpcServer& server) {
   AddMethod(server, &FleetService::SetCordon);
   AddMethod(server, &FleetService::FenceHost);
   AddMethod(server, &FleetService::ListVms);
-  AddMethod(server, &FleetService::GetVm);
+  server.AddMethod<v1::GetVmRequest, v1::GetVmReply>(
+      [this](const auto& request, const auto& responder) {
+        responder.Send(GetVm(request, responder.GetCall().GetInfo()));
+      });
   AddMethod(server, &FleetService::GetVmHistory);
 }
 
@@ -150,14 +153,15 @@ void FleetService::OfferIfOrphaned(const VmView& view) const {
   if (view.IsInHandoff() && view.is_owner_fenced && !view.IsLost()) offer_view_(view);
 }
 
-absl::StatusOr<v1::ListVmsReply> FleetService::ListVms(
-    const v1::ListVmsRequest& /*request*/) const {
+absl::StatusOr<v1::ListVmsReply> FleetService::ListVms(const v1::ListVmsRequest& request) const {
   const absl::StatusOr<std::vector<VmView>> views = directory_.ListVms();
   if (!views.ok()) return views.status();
+  const std::set<std::string> hosts(request.hosts().begin(), request.hosts().end());
   v1::ListVmsReply reply;
   for (const VmView& view : *views) {
     OfferIfOrphaned(view);
-    *reply.add_vms() = ConvertVm(view);
+    v1::VmInfo vm = ConvertVm(view);
+    if (hosts.empty() || hosts.contains(vm.host())) *reply.add_vms() = std::move(vm);
   }
   return reply;
 }
@@ -197,11 +201,14 @@ absl::StatusOr<VmView> FleetService::ReadVm(VmId vm) const {
   return snapshot->view;
 }
 
-absl::StatusOr<v1::GetVmReply> FleetService::GetVm(const v1::GetVmRequest& request) const {
+absl::StatusOr<v1::GetVmReply> FleetService::GetVm(const v1::GetVmRequest& request,
+                                                   const CallInfo& call) const {
+  if (request.id() == 0) CUTOVER_RETURN_IF_ERROR(call.CheckVmAccess(request.name()));
   const absl::StatusOr<VmId> vm = ResolveVm(request);
   if (!vm.ok()) return vm.status();
   const absl::StatusOr<VmView> view = ReadVm(*vm);
   if (!view.ok()) return view.status();
+  CUTOVER_RETURN_IF_ERROR(call.CheckVmAccess(view->record.spec().name()));
   OfferIfOrphaned(*view);
   v1::GetVmReply reply;
   *reply.mutable_vm() = ConvertVm(*view);

@@ -1,7 +1,6 @@
 #include "daemon/guest_service.h"
 
 #include "directory/names.h"
-#include "vm/guest_sessions.h"
 
 namespace cutover {
 namespace {
@@ -10,63 +9,65 @@ namespace {
 // but a call does not wait longer than this for it.
 constexpr Duration kKnownNameTimeout = 50ms;
 
-v1::GuestReply CreateErrorReply(const std::string& code, const absl::Status& cause) {
-  v1::GuestReply reply;
-  reply.set_error(code);
-  reply.set_message(std::string(cause.message()));
-  return reply;
-}
-
 }  // namespace
 
-struct GuestService::PendingCall {
-  v1::CallGuestRequest request;
-  Responder<v1::GuestReply> responder;
-  std::optional<VmId> known_remote;
-  bool is_resolved = false;
+class GuestService::StreamClient final : public GuestStreamClient {
+ public:
+  StreamClient(GuestService& service, std::shared_ptr<ServerCall> call)
+      : service_(service), call_(std::move(call)) {}
+
+  void SendReplies(const v1::GuestReplyBatch& batch) override { call_->Write(batch); }
+  void Finish(const absl::Status& status) override { call_->Finish(status, nullptr); }
+  bool IsCancelled() const override { return call_->IsCancelled(); }
+  void ResolveVmName(const std::string& name, NameCallback done) override {
+    service_.ResolveVmName(name, std::move(done));
+  }
+
+ private:
+  GuestService& service_;
+  std::shared_ptr<ServerCall> call_;
+};
+
+struct GuestService::PendingName {
+  // Null once it has been called.
+  GuestStreamClient::NameCallback done;
   RequestHandle timeout;
+
+  void Finish(const absl::StatusOr<VmId>& vm) {
+    if (done) std::exchange(done, nullptr)(vm);
+  }
 };
 
 void GuestService::AddMethods(RpcServer& server) {
   server.AddMethod<v1::CallGuestRequest, v1::GuestReply>(
       [this](const auto& request, const auto& responder) { CallGuest(request, responder); });
+  server.AddStreamingMethod<v1::GuestCallBatch, v1::GuestReplyBatch>(
+      [this](auto batch, const std::shared_ptr<ServerCall>& call) {
+        if (batch == nullptr) return OnInputEnded(*call);
+        OnBatch(std::move(batch), call);
+      });
+}
+
+absl::Status GuestService::AuthorizeVm(ServerCall& call, VmId vm) const {
+  const std::optional<LocalVm> local = context_.host.FindVm(vm);
+  if (!local.has_value()) return absl::UnavailableError("the VM is not on this host");
+  call.SetVmName(local->spec->name());
+  return call.GetInfo().CheckVmAccess(local->spec->name());
 }
 
 void GuestService::CallGuest(const v1::CallGuestRequest& request,
                              const Responder<v1::GuestReply>& responder) {
-  const v1::GuestCall& call = request.call();
-  if (!HasRemoteField(call.operation())) return PassToHost(request, VmId{}, responder);
-  if (const absl::Status status = ValidateName("VM", call.remote()); !status.ok()) {
-    return responder.Send(CreateErrorReply("invalid_request", status));
-  }
-  const std::optional<VmId> known_remote = context_.host.FindVmByName(call.remote());
-  if (known_remote.has_value() && !context_.store_client.IsAvailable()) {
-    return PassToHost(request, *known_remote, responder);
-  }
-  ResolveRemote(std::make_shared<PendingCall>(PendingCall{request, responder, known_remote}));
-}
-
-void GuestService::ResolveRemote(const std::shared_ptr<PendingCall>& call) {
-  requests_.Run(
-      [&](const auto& done) {
-        return context_.session.GetFleetDirectory().ResolveVmName(call->request.call().remote(),
-                                                                  done);
-      },
-      [this, call](const absl::StatusOr<VmId>& remote) { OnRemoteResolved(*call, remote); });
-  if (call->known_remote.has_value()) {
-    call->timeout = context_.store_client.Schedule(kKnownNameTimeout, [this, pending = call.get()] {
-      OnRemoteResolved(*pending, *pending->known_remote);
-    });
-  }
-}
-
-void GuestService::OnRemoteResolved(PendingCall& call, const absl::StatusOr<VmId>& remote) {
-  if (std::exchange(call.is_resolved, true)) return;
-  if (remote.ok()) return PassToHost(call.request, *remote, call.responder);
-  // An earlier copy may have run before the remote VM was destroyed, and the host has its reply.
-  if (absl::IsNotFound(remote.status())) return PassToHost(call.request, VmId{}, call.responder);
-  if (!call.known_remote.has_value()) return call.responder.Send(remote.status());
-  PassToHost(call.request, *call.known_remote, call.responder);
+  const absl::Status status = AuthorizeVm(responder.GetCall(), VmId{request.id()});
+  if (!status.ok()) return responder.Send(status);
+  if (!HasRemoteField(request.call().operation())) return PassToHost(request, VmId{}, responder);
+  ResolveVmName(request.call().remote(), [this, request, responder](const auto& remote) {
+    if (absl::IsInvalidArgument(remote.status())) {
+      return responder.Send(MakeRefusalReply(remote.status()));
+    }
+    // An earlier copy may have run before the remote VM was destroyed, and the host has its reply.
+    if (!remote.ok() && !absl::IsNotFound(remote.status())) return responder.Send(remote.status());
+    PassToHost(request, remote.value_or(VmId{}), responder);
+  });
 }
 
 void GuestService::PassToHost(const v1::CallGuestRequest& request, VmId remote,
@@ -74,10 +75,47 @@ void GuestService::PassToHost(const v1::CallGuestRequest& request, VmId remote,
   context_.host.CallGuest(
       VmId{request.id()}, request.call(), remote,
       [responder](const absl::StatusOr<v1::GuestReply>& reply) {
-        const bool is_unknown = absl::IsNotFound(reply.status());
-        responder.Send(is_unknown ? CreateErrorReply("unknown_vm", reply.status()) : reply);
+        responder.Send(absl::IsNotFound(reply.status()) ? MakeRefusalReply(reply.status()) : reply);
       },
       [responder] { return responder.IsCancelled(); });
+}
+
+void GuestService::OnBatch(std::shared_ptr<const v1::GuestCallBatch> batch,
+                           const std::shared_ptr<ServerCall>& call) {
+  std::shared_ptr<GuestStream>& stream = streams_[call];
+  if (stream != nullptr) return stream->AddBatch(std::move(batch));
+  stream = std::make_shared<GuestStream>(std::make_unique<StreamClient>(*this, call));
+  const VmId vm{batch->vm_id()};
+  if (const absl::Status status = AuthorizeVm(*call, vm); !status.ok()) return stream->End(status);
+  stream->AddBatch(std::move(batch));
+  if (!stream->HasEnded()) context_.host.AddGuestStream(vm, stream);
+}
+
+void GuestService::OnInputEnded(ServerCall& call) {
+  const auto found = streams_.find(&call);
+  if (found == streams_.end()) return;
+  if (!call.IsCancelled()) return found->second->CloseInput();
+  found->second->End(absl::CancelledError("the client has closed the stream"));
+  streams_.erase(found);
+}
+
+void GuestService::ResolveVmName(const std::string& name, GuestStreamClient::NameCallback done) {
+  if (const absl::Status status = ValidateName("VM", name); !status.ok()) return done(status);
+  const std::optional<VmId> known_vm = context_.host.FindVmByName(name);
+  if (known_vm.has_value() && !context_.store_client.IsAvailable()) return done(*known_vm);
+  auto pending = std::make_shared<PendingName>(PendingName{std::move(done)});
+  requests_.Run(
+      [&](const auto& on_result) {
+        return context_.session.GetFleetDirectory().ResolveVmName(name, on_result);
+      },
+      [pending, known_vm](const absl::StatusOr<VmId>& vm) {
+        const bool is_answer = vm.ok() || absl::IsNotFound(vm.status());
+        pending->Finish(is_answer || !known_vm.has_value() ? vm : *known_vm);
+      });
+  if (known_vm.has_value()) {
+    pending->timeout = context_.store_client.Schedule(
+        kKnownNameTimeout, [pending = pending.get(), known_vm] { pending->Finish(*known_vm); });
+  }
 }
 
 }  // namespace cutover

@@ -1,14 +1,17 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "cutover/v1/api.pb.h"
 #include "daemon/daemon_context.h"
 #include "daemon/pending_requests.h"
 #include "rpc/rpc_server.h"
+#include "vm/guest_stream.h"
 
 namespace cutover {
 
-// CallGuest: resolves the name of the remote VM and passes the call to the host. It belongs to the
-// host's thread.
+// CallGuest and StreamGuest: checks that the client may act for the VM, resolves the names of
+// remote VMs, and passes the calls to the host. It belongs to the host's thread.
 class GuestService {
  public:
   explicit GuestService(const DaemonContext& context) : context_(context) {}
@@ -16,16 +19,22 @@ class GuestService {
   void AddMethods(RpcServer& server);
 
  private:
-  struct PendingCall;
+  class StreamClient;
+  struct PendingName;
 
+  absl::Status AuthorizeVm(ServerCall& call, VmId vm) const;
   void CallGuest(const v1::CallGuestRequest& request, const Responder<v1::GuestReply>& responder);
-  void ResolveRemote(const std::shared_ptr<PendingCall>& call);
-  void OnRemoteResolved(PendingCall& call, const absl::StatusOr<VmId>& remote);
   void PassToHost(const v1::CallGuestRequest& request, VmId remote,
                   const Responder<v1::GuestReply>& responder);
+  void OnBatch(std::shared_ptr<const v1::GuestCallBatch> batch,
+               const std::shared_ptr<ServerCall>& call);
+  void OnInputEnded(ServerCall& call);
+  void ResolveVmName(const std::string& name, GuestStreamClient::NameCallback done);
 
   DaemonContext context_;
   PendingRequests requests_;
+  // From a call's first batch until it is closed.
+  absl::flat_hash_map<std::shared_ptr<ServerCall>, std::shared_ptr<GuestStream>> streams_;
 };
 
 }  // namespace cutover

@@ -26,8 +26,7 @@ void AddHealthMethod(RpcServer& server, const HostRef& self) {
         HealthCheckResponse reply;
         reply.set_status(HealthCheckResponse::SERVING);
         responder.Send(reply);
-      },
-      Access::kAnyCertificate);
+      });
 }
 
 }  // namespace cutover

@@ -14,6 +14,11 @@ namespace {
 
 constexpr size_t kMaxKnownHosts = 1024;
 
+// The request has only the VM's id, and the audit log needs its name.
+void NameVmOfCall(const Host& host, VmId id, ServerCall& call) {
+  if (const std::optional<LocalVm> vm = host.FindVm(id)) call.SetVmName(vm->spec->name());
+}
+
 absl::StatusOr<v1::ListChannelsReply> ListChannels(const Host& host, VmId vm) {
   const std::optional<VmInspection> inspection = host.InspectVm(vm);
   if (!inspection.has_value()) {
@@ -47,7 +52,14 @@ void LocalService::AddMethods(RpcServer& server) {
   server.AddMethod<v1::GetHostStatusRequest, v1::HostStatus>(
       [this](const auto& request, const auto& responder) { SendHostStatus(request, responder); });
   server.AddMethod<v1::FindLocalVmRequest, v1::FindLocalVmReply>(
-      [this](const auto& request, const auto& responder) { responder.Send(FindLocalVm(request)); });
+      [this](const auto& request, const auto& responder) {
+        const v1::FindLocalVmReply reply = FindLocalVm(request);
+        const std::optional<LocalVm> vm = context_.host.FindVm(VmId{reply.id()});
+        const absl::Status status = responder.GetCall().GetInfo().CheckVmAccess(
+            vm.has_value() ? vm->spec->name() : request.name());
+        if (!status.ok()) return responder.Send(status);
+        responder.Send(reply);
+      });
   server.AddMethod<v1::ListChannelsRequest, v1::ListChannelsReply>(
       [this](const auto& request, const auto& responder) {
         responder.Send(ListChannels(context_.host, VmId{request.id()}));
@@ -60,10 +72,14 @@ void LocalService::AddMethods(RpcServer& server) {
       });
   server.AddMethod<v1::DestroyVmRequest, v1::DestroyVmReply>(
       [this](const auto& request, const auto& responder) {
+        NameVmOfCall(context_.host, VmId{request.id()}, responder.GetCall());
         DestroyVm(VmId{request.id()}, responder);
       });
   server.AddMethod<v1::MigrateVmRequest, v1::MigrateVmReply>(
-      [this](const auto& request, const auto& responder) { MigrateVm(request, responder); });
+      [this](const auto& request, const auto& responder) {
+        NameVmOfCall(context_.host, VmId{request.id()}, responder.GetCall());
+        MigrateVm(request, responder);
+      });
 }
 
 void LocalService::OnMigrationStarted(const MigrationEvent& event) {

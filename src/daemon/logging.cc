@@ -23,25 +23,33 @@ std::string DumpJson(const ordered_json& value) {
 class JsonFormatter final : public spdlog::formatter {
  public:
   void format(const spdlog::details::log_msg& line, spdlog::memory_buf_t& output) override {
-    const auto seconds = std::chrono::floor<std::chrono::seconds>(line.time);
-    const auto fraction = std::chrono::floor<std::chrono::microseconds>(line.time - seconds);
-    ordered_json object = {
-        {"time", fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(seconds.time_since_epoch().count()),
-                             fraction.count())},
-        {"level", fmt::to_string(spdlog::level::to_string_view(line.level))},
-        {"host", fmt::to_string(line.logger_name)}};
-    if (line.source.funcname != nullptr && std::string_view(line.source.funcname) == kEventMarker) {
-      object.update(ordered_json::parse(line.payload.begin(), line.payload.end()));
-    } else {
-      object["message"] = fmt::to_string(line.payload);
-    }
-    fmt::format_to(std::back_inserter(output), "{}\n", DumpJson(object));
+    const bool is_event =
+        line.source.funcname != nullptr && std::string_view(line.source.funcname) == kEventMarker;
+    const std::string text =
+        FormatLogLine(line.time, fmt::to_string(spdlog::level::to_string_view(line.level)),
+                      fmt::to_string(line.logger_name),
+                      is_event ? ordered_json::parse(line.payload.begin(), line.payload.end())
+                               : ordered_json{{"message", fmt::to_string(line.payload)}});
+    output.append(text);
   }
 
   std::unique_ptr<formatter> clone() const override { return std::make_unique<JsonFormatter>(); }
 };
 
 }  // namespace
+
+std::string FormatLogLine(std::chrono::system_clock::time_point time, const std::string& level,
+                          const std::string& host_name, const ordered_json& fields) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  const auto fraction = std::chrono::floor<std::chrono::microseconds>(time - seconds);
+  ordered_json object = {
+      {"time", fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(seconds.time_since_epoch().count()),
+                           fraction.count())},
+      {"level", level},
+      {"host", host_name}};
+  object.update(fields);
+  return DumpJson(object) + "\n";
+}
 
 ScopedLogging::ScopedLogging(const std::string& host_name, const std::string& level) {
   spdlog::init_thread_pool(kQueueLineCount, 1, [] { pthread_setname_np(pthread_self(), "log"); });

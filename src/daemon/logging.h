@@ -2,6 +2,7 @@
 
 #include <spdlog/common.h>
 
+#include <chrono>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -18,6 +19,10 @@ class ScopedLogging {
   // Writes the queued lines. No other thread may still log.
   ~ScopedLogging();
 };
+
+// One line of the log, with the members of the object `fields`.
+std::string FormatLogLine(std::chrono::system_clock::time_point time, const std::string& level,
+                          const std::string& host_name, const nlohmann::ordered_json& fields);
 
 // Logs a message with the members of the object `fields` beside it.
 void LogEvent(spdlog::level::level_enum level, const std::string& message,

@@ -62,6 +62,15 @@ def api(library_directory, monkeypatch):
 
 
 @pytest.fixture
+def api_methods(api):
+    """The gRPC path of every method that the public .proto files declare."""
+    files = [importlib.import_module(f"cutover.v1.{path.stem}_pb2").DESCRIPTOR
+             for path in (SOURCE_DIRECTORY / "proto/cutover/v1").glob("*.proto")]
+    return [f"/{service.full_name}/{method.name}" for file in files
+            for service in file.services_by_name.values() for method in service.methods]
+
+
+@pytest.fixture
 def start_bench(tmp_path_factory):
     """A function that starts `cutover bench --json` with the given arguments."""
     runs = []

@@ -9,12 +9,6 @@ from harness import CUTOVER, CUTOVERD, TIMEOUT_SECONDS, run_program, wait_until
 
 HEALTH_CHECK = "/grpc.health.v1.Health/Check"
 SERVING_REPLY = b"\x08\x01"
-OPERATOR_METHODS = [f"/cutover.v1.Cutover/{name}" for name in (
-    "ListHosts", "GetHost", "SetCordon", "FenceHost", "ListVms", "GetVm", "GetVmHistory",
-    "GetHostStatus", "FindLocalVm", "CreateVm", "DestroyVm", "MigrateVm", "CallGuest",
-    "GetLogSegment",
-)] + [f"/cutover.v1.DrainService/{name}" for name in (
-    "PlanDrain", "StartDrain", "GetDrains", "UpdateDrains")]
 NEW_KEY_ARGUMENTS = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-days", "1"]
 
 
@@ -68,11 +62,11 @@ def test_client_without_a_certificate_of_the_ca_gets_nothing(shared_cluster, tmp
         assert call_host(shared_cluster, *arguments) == grpc.StatusCode.UNAVAILABLE
 
 
-def test_host_certificate_can_only_check_health(shared_cluster, tmp_path):
+def test_host_certificate_can_only_check_health(api_methods, shared_cluster, tmp_path):
     node = shared_cluster.get_node_directory("r0h1")
     ca_file, host = node / "ca.crt", (node / "node.crt", node / "node.key")
     assert call_host(shared_cluster, ca_file, host) == SERVING_REPLY
-    for method in OPERATOR_METHODS:
+    for method in api_methods:
         assert call_host(shared_cluster, ca_file, host, method) == grpc.StatusCode.PERMISSION_DENIED
 
     for source, name in ((ca_file, "ca.crt"), (host[0], "client.crt"), (host[1], "client.key"),
@@ -82,9 +76,9 @@ def test_host_certificate_can_only_check_health(shared_cluster, tmp_path):
     assert "operator certificate" in result.stderr
 
 
-def test_bad_requests_get_errors_and_harm_no_host(shared_cluster):
+def test_bad_requests_get_errors_and_harm_no_host(api_methods, shared_cluster):
     operator = get_operator_files(shared_cluster)
-    for method in OPERATOR_METHODS:
+    for method in api_methods:
         assert call_host(shared_cluster, *operator, method, b"\xff" * 16) == (
             grpc.StatusCode.INVALID_ARGUMENT)
         call_host(shared_cluster, *operator, method, b"")

@@ -1,18 +1,37 @@
-"""The operator's calls: hosts, VMs, cordons and drains."""
+"""Every call of the API: hosts, VMs, guests and drains."""
 
+import contextlib
+import os
 import secrets
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from cutover.v1 import api_pb2, drain_pb2
+from cutover.v1 import api_pb2, drain_pb2, types_pb2
 
-from cutover_client import conversions
-from cutover_client.connection import RETRYABLE_CODES, Connection, CutoverError
-from cutover_client.models import Drain, DrainPlan, DrainSettings, Host, Vm
+from cutover_client import conversions, vm_operations
+from cutover_client.connection import Connection, CutoverError
+from cutover_client.guest import Guest
+from cutover_client.guest_session import GuestSession
+from cutover_client.locator import VmLocator
+from cutover_client.models import (
+    Attempt,
+    Channel,
+    ConsoleChunk,
+    Drain,
+    DrainPlan,
+    DrainReport,
+    DrainSettings,
+    Host,
+    HostStatus,
+    Vm,
+)
 
 POLL_INTERVAL_SECONDS = 0.1
+CONSOLE_POLL_INTERVAL_SECONDS = 0.02
+PROBE_TIMEOUT_SECONDS = 1.0
+VM_STATES = ("running", "migrating", "suspended", "lost", "exited", "crashed")
 
 
 class Client:
@@ -34,27 +53,147 @@ class Client:
     def close(self) -> None:
         self._connection.close()
 
-    def list_hosts(self) -> list[Host]:
-        request = api_pb2.ListHostsRequest()
-        reply = self._connection.call_method("Cutover/ListHosts", request, api_pb2.ListHostsReply)
-        return [conversions.decode_host(host) for host in reply.hosts]
+    def list_hosts(self, hosts: Sequence[str] = (), racks: Sequence[int] = ()) -> list[Host]:
+        """Returns the directory's view of `hosts` and the hosts of `racks`, or else of all."""
+        statuses = self._list_host_records()
+        known_hosts = [conversions.decode_host(status) for status in statuses]
+        if unknown_names := set(hosts) - {host.name for host in known_hosts}:
+            raise CutoverError("NOT_FOUND", f"no host is named {min(unknown_names)}")
+        if empty_racks := set(racks).difference(host.rack for host in known_hosts):
+            raise CutoverError("NOT_FOUND", f"rack {min(empty_racks)} has no hosts")
+        if not hosts and not racks:
+            return known_hosts
+        return [host for host in known_hosts if host.name in hosts or host.rack in racks]
 
-    def list_vms(self) -> list[Vm]:
-        request = api_pb2.ListVmsRequest()
-        reply = self._connection.call_method("Cutover/ListVms", request, api_pb2.ListVmsReply)
-        return [conversions.decode_vm(vm) for vm in reply.vms]
+    def get_host_status(self, name: str) -> HostStatus:
+        """Asks the host itself, so it fails if that does not answer."""
+        status = self._ask_host(self._get_host_info(name), self._connection.timeout_seconds)
+        # A host of version 0.4.0 does not check that its cordon is the latest.
+        if status.safe_to_reboot and not status.HasField("directive_generation"):
+            status.safe_to_reboot = any(
+                record.info.name == name and record.is_cordoned and not record.is_draining
+                for record in self._list_host_records()
+            )
+        return conversions.decode_host_status(status)
 
-    def cordon_hosts(self, hosts: Sequence[str]) -> None:
-        self._set_cordon(hosts, is_cordoned=True)
+    def cordon_hosts(self, hosts: Sequence[str] = (), racks: Sequence[int] = ()) -> None:
+        self._set_cordon(hosts, racks, is_cordoned=True)
 
-    def uncordon_hosts(self, hosts: Sequence[str]) -> None:
+    def uncordon_hosts(self, hosts: Sequence[str] = (), racks: Sequence[int] = ()) -> None:
         """Also removes the hosts from their drains."""
-        self._set_cordon(hosts, is_cordoned=False)
+        self._set_cordon(hosts, racks, is_cordoned=False)
+
+    def fence_host(self, name: str) -> None:
+        """Declares the host dead, for good. Refused while it answers."""
+        info = self._get_host_info(name)
+        # The host that serves the call checks this too, but it may be cut off from one that runs.
+        if not info.is_fenced and self._probe_host(info) is not None:
+            message = f"host {name} still answers: drain it or power it off before fencing it"
+            raise CutoverError("FAILED_PRECONDITION", message)
+        request = api_pb2.FenceHostRequest(host=name, incarnation=info.incarnation)
+        self._send_command("Cutover/FenceHost", request, api_pb2.FenceHostReply)
 
     def remove_hosts(self, hosts: Sequence[str]) -> None:
         """Takes fenced hosts out of the fleet, until they register again."""
         request = api_pb2.RemoveHostsRequest(hosts=hosts)
         self._send_command("Cutover/RemoveHosts", request, api_pb2.RemoveHostsReply)
+
+    def list_vms(
+        self, hosts: Sequence[str] = (), racks: Sequence[int] = (), states: Sequence[str] = ()
+    ) -> list[Vm]:
+        """Returns the VMs of `hosts` and `racks` that are in `states`. Empty means any."""
+        if unknown_states := set(states).difference(VM_STATES):
+            raise ValueError(f"states has {min(unknown_states)!r}; expected some of {VM_STATES}")
+        names = {host.name for host in self.list_hosts(hosts, racks)} if hosts or racks else set()
+        request = api_pb2.ListVmsRequest(hosts=names)
+        reply = self._connection.call_method("Cutover/ListVms", request, api_pb2.ListVmsReply)
+        # A host of version 0.4.0 ignores the filter.
+        vms = self._decode_vms([vm for vm in reply.vms if not names or vm.host in names])
+        return [vm for vm in vms if not states or vm.state in states]
+
+    def get_vm(self, name: str) -> Vm:
+        return self._decode_vms([VmLocator(self._connection, name).read_record().vm])[0]
+
+    def create_vm(
+        self,
+        name: str,
+        host: str,
+        memory_bytes: int,
+        *,
+        image: str | Path | None = None,
+        arguments: Sequence[str | bytes] = (),
+        anti_affinity_group: str = "",
+        pool: str = "",
+    ) -> Vm:
+        """Creates a VM that runs the file `image`, or else one that open_guest drives.
+
+        `memory_bytes` must be a multiple of 4,096. The default of `pool` is the host's.
+        """
+        image_bytes = b"" if image is None else Path(image).read_bytes()
+        if not image_bytes and (image is not None or arguments):
+            raise ValueError(f"image is {image}; expected a file that is not empty")
+        spec = types_pb2.VmSpec(
+            name=name, memory_bytes=memory_bytes, anti_affinity_group=anti_affinity_group, pool=pool
+        )
+        info = vm_operations.create_vm(
+            self._connection,
+            spec,
+            self._get_host_info(host),
+            image_bytes,
+            [os.fsencode(argument) for argument in arguments],
+        )
+        return conversions.decode_vm(info)
+
+    def destroy_vm(self, name: str, vm_id: int = 0) -> None:
+        """`vm_id` selects one of several VMs that a restore of the directory has left."""
+        vm_operations.destroy_vm(VmLocator(self._connection, name, vm_id))
+
+    def migrate_vm(self, name: str, destination: str = "", require_peers: bool = False) -> Attempt:
+        """Waits for the attempt to end. Check its `has_moved`."""
+        locator = VmLocator(self._connection, name)
+        attempt = vm_operations.migrate_vm(locator, destination, require_peers)
+        return conversions.decode_attempt(attempt)
+
+    def get_vm_history(self, name: str) -> list[Attempt]:
+        request = api_pb2.GetVmHistoryRequest(name=name)
+        reply_type = api_pb2.GetVmHistoryReply
+        reply = self._connection.call_method("Cutover/GetVmHistory", request, reply_type)
+        return [conversions.decode_attempt(attempt) for attempt in reply.attempts]
+
+    def list_channels(self, name: str) -> list[Channel]:
+        channels = (
+            VmLocator(self._connection, name)
+            .call_owner(
+                "Cutover/ListChannels", api_pb2.ListChannelsRequest(), api_pb2.ListChannelsReply
+            )
+            .channels
+        )
+        names = {vm_id: self._find_vm_name(vm_id) for vm_id in {c.remote_id for c in channels}}
+        return [conversions.decode_channel(entry, names[entry.remote_id]) for entry in channels]
+
+    def read_console(
+        self, name: str, follow: bool = True, offset: int = 0
+    ) -> Iterator[ConsoleChunk]:
+        """Yields the output of the VM's program across moves, and with `follow` until it ends."""
+        locator = VmLocator(self._connection, name)
+        while True:
+            request = api_pb2.ReadConsoleRequest(offset=offset)
+            reply = locator.call_owner("Cutover/ReadConsole", request, api_pb2.ReadConsoleReply)
+            chunk = ConsoleChunk(reply.offset, reply.data, conversions.decode_exit(reply))
+            if chunk.data or chunk.exit:
+                yield chunk
+            if chunk.exit or not follow:
+                return
+            offset = chunk.offset + len(chunk.data)
+            if not chunk.data:
+                time.sleep(CONSOLE_POLL_INTERVAL_SECONDS)
+
+    def open_guest(self, name: str, allow_reordering: bool = False) -> Guest:
+        """Acts as the VM's program. Close the result before the client.
+
+        `allow_reordering` lets pipelined calls to different VMs overtake each other.
+        """
+        return Guest(GuestSession(VmLocator(self._connection, name), allow_reordering))
 
     def plan_drain(
         self,
@@ -90,6 +229,20 @@ class Client:
         reply = self._connection.call_method("DrainService/GetDrains", request, drain_pb2.DrainList)
         return conversions.decode_drain(reply.drains[0])
 
+    def list_drains(self) -> list[Drain]:
+        """Returns the active and the recent drains, without their VMs."""
+        request = drain_pb2.ListDrainsRequest()
+        reply_type = drain_pb2.DrainList
+        reply = self._connection.call_method("DrainService/ListDrains", request, reply_type)
+        return [conversions.decode_drain(drain) for drain in reply.drains]
+
+    def get_drain_report(self, drain_id: int) -> DrainReport:
+        request = drain_pb2.GetDrainReportRequest(id=check_drain_id(drain_id))
+        reply_type = drain_pb2.DrainReport
+        report = self._connection.call_method("DrainService/GetDrainReport", request, reply_type)
+        attempts = tuple(map(conversions.decode_attempt, report.attempts))
+        return DrainReport(conversions.decode_drain(report.status), attempts)
+
     def watch_drain(self, drain_id: int) -> Iterator[Drain]:
         """Yields each new status, through any outage. The last one has `has_ended`."""
         previous = None
@@ -97,7 +250,7 @@ class Client:
             try:
                 drain = self.get_drain(drain_id, defer_loss_check=True)
             except CutoverError as error:
-                if error.code in (code.name for code in RETRYABLE_CODES):
+                if error.is_retryable:
                     continue
                 raise
             if drain != previous:
@@ -120,7 +273,55 @@ class Client:
     def update_drain(self, drain_id: int, settings: DrainSettings) -> None:
         self._update_drain(drain_id, "ACTION_UNSPECIFIED", settings)
 
-    def _set_cordon(self, hosts: Sequence[str], is_cordoned: bool) -> None:
+    def _list_host_records(self) -> Any:
+        request = api_pb2.ListHostsRequest()
+        reply = self._connection.call_method("Cutover/ListHosts", request, api_pb2.ListHostsReply)
+        return reply.hosts
+
+    def _get_host_info(self, name: str) -> Any:
+        request = api_pb2.GetHostRequest(name=name)
+        return self._connection.call_method("Cutover/GetHost", request, api_pb2.HostInfo)
+
+    def _ask_host(self, info: Any, timeout_seconds: float) -> Any:
+        request = api_pb2.GetHostStatusRequest(include_vms=True)
+        status = self._connection.call_host(
+            info.api_address, "Cutover/GetHostStatus", request, api_pb2.HostStatus, timeout_seconds
+        )
+        if status.info.name != info.name:
+            message = f"{info.api_address} now belongs to host {status.info.name}, not {info.name}"
+            raise CutoverError("UNAVAILABLE", message)
+        return status
+
+    def _probe_host(self, info: Any) -> Any | None:
+        with contextlib.suppress(CutoverError):
+            return self._ask_host(info, PROBE_TIMEOUT_SECONDS)
+        return None
+
+    def _decode_vms(self, vms: list[Any]) -> list[Vm]:
+        """Only its owner knows whether a native guest's program has ended."""
+        running = api_pb2.VmInfo.RUNNING
+        native_vms = [vm for vm in vms if vm.spec.HasField("native") and vm.state == running]
+        exits = {}
+        for host in {vm.host for vm in native_vms}:
+            if status := self._probe_host(self._get_host_info(host)):
+                exits.update(status.exits)
+        for vm in native_vms:
+            if vm.spec.id in exits:
+                vm.exit.CopyFrom(exits[vm.spec.id])
+                vm.state = api_pb2.VmInfo.CRASHED if vm.exit.crash_reason else api_pb2.VmInfo.EXITED
+        return sorted(map(conversions.decode_vm, vms), key=lambda vm: vm.name)
+
+    def _find_vm_name(self, vm_id: int) -> str | None:
+        try:
+            return str(VmLocator(self._connection, "", vm_id).read_record().vm.spec.name)
+        except CutoverError as error:
+            if error.code != "NOT_FOUND":
+                raise
+        return None
+
+    def _set_cordon(self, hosts: Sequence[str], racks: Sequence[int], is_cordoned: bool) -> None:
+        if racks:
+            hosts = [host.name for host in self.list_hosts(hosts, racks)]
         request = api_pb2.SetCordonRequest(hosts=hosts, is_cordoned=is_cordoned)
         self._send_command("Cutover/SetCordon", request, api_pb2.SetCordonReply)
 

@@ -1,9 +1,9 @@
 """Converts between the protobuf messages and the values of cutover_client.models."""
 
-from datetime import timedelta
+from datetime import datetime, timedelta, timezone
 from typing import Any
 
-from cutover.v1 import api_pb2, drain_pb2
+from cutover.v1 import api_pb2, drain_pb2, types_pb2
 
 from cutover_client import models
 
@@ -34,6 +34,54 @@ def decode_host(status: Any) -> models.Host:
     )
 
 
+def decode_host_status(status: Any) -> models.HostStatus:
+    return models.HostStatus(
+        host=decode_host(status),
+        vm_count=status.vm_count,
+        safe_to_reboot=status.safe_to_reboot,
+        is_draining=status.is_draining,
+        memory_bytes=status.info.memory_bytes,
+        reserved_bytes=status.reserved_bytes,
+        pool=status.info.pool,
+        api_address=status.info.api_address,
+        metrics_url=status.info.metrics_url,
+    )
+
+
+def decode_exit(message: Any) -> models.GuestExit | None:
+    """Decodes the field `exit` of `message`."""
+    if not message.HasField("exit"):
+        return None
+    return models.GuestExit(message.exit.crash_reason, message.exit.status)
+
+
+def decode_channel(channel: Any, remote: str | None) -> models.Channel:
+    return models.Channel(
+        port=channel.port,
+        is_bound=channel.is_bound,
+        remote=remote,
+        remote_port=channel.remote_port if channel.is_bound else None,
+        is_pending=channel.is_pending,
+        is_masked=channel.is_masked,
+    )
+
+
+def decode_attempt(attempt: Any) -> models.Attempt:
+    outcome = get_enum_name(types_pb2.MigrationOutcome, attempt.outcome, "MIGRATION_OUTCOME_")
+    return models.Attempt(
+        vm=attempt.vm_name,
+        epoch=attempt.epoch,
+        source=attempt.source,
+        destination=attempt.destination,
+        outcome=outcome.lower(),
+        reason=attempt.reason,
+        blackout=timedelta(microseconds=attempt.blackout_us),
+        wire_bytes=attempt.wire_bytes,
+        end_time=datetime.fromtimestamp(attempt.end_unix_ms / 1000, timezone.utc),
+        message=attempt,
+    )
+
+
 def decode_vm(info: Any) -> models.Vm:
     return models.Vm(
         name=info.spec.name,
@@ -41,6 +89,12 @@ def decode_vm(info: Any) -> models.Vm:
         epoch=info.epoch,
         state=get_enum_name(api_pb2.VmInfo.State, info.state, "STATE_").lower(),
         memory_bytes=info.spec.memory_bytes,
+        id=info.spec.id,
+        anti_affinity_group=info.spec.anti_affinity_group,
+        pool=info.spec.pool,
+        source=info.source,
+        destination=info.destination,
+        exit=decode_exit(info),
     )
 
 

@@ -1,8 +1,9 @@
 """The values that the client takes and returns. proto/cutover/v1 describes each field."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from enum import Enum, auto
+from typing import Any
 
 
 class DrainState(Enum):
@@ -37,13 +38,91 @@ class Host:
 
 
 @dataclass(frozen=True)
+class HostStatus:
+    """What a host says of itself."""
+
+    host: Host
+    vm_count: int
+    safe_to_reboot: bool
+    is_draining: bool
+    memory_bytes: int
+    reserved_bytes: int
+    pool: str
+    api_address: str
+    metrics_url: str
+
+
+@dataclass(frozen=True)
+class GuestExit:
+    # Empty if the program exited.
+    crash_reason: str
+    status: int
+
+
+@dataclass(frozen=True)
 class Vm:
     name: str
     host: str
     epoch: int
-    # "running", "migrating", "suspended" or "lost".
+    # "running", "migrating", "suspended", "lost", "exited" or "crashed".
     state: str
     memory_bytes: int
+    id: int = 0
+    anti_affinity_group: str = ""
+    pool: str = ""
+    # The two sides, while an attempt is in progress.
+    source: str = ""
+    destination: str = ""
+    exit: GuestExit | None = None
+
+
+@dataclass(frozen=True)
+class Channel:
+    port: int
+    is_bound: bool
+    # None if that VM was destroyed.
+    remote: str | None
+    remote_port: int | None
+    is_pending: bool
+    is_masked: bool
+
+
+@dataclass(frozen=True)
+class Port:
+    # "free", "unbound" or "bound".
+    state: str
+    remote: str | None
+    remote_port: int | None
+    bind_count: int
+
+
+@dataclass(frozen=True)
+class ConsoleChunk:
+    # Counted in bytes from the start of the output. It skips what the guest has overwritten.
+    offset: int
+    data: bytes
+    # Set if no output will follow.
+    exit: GuestExit | None
+
+
+@dataclass(frozen=True)
+class Attempt:
+    vm: str
+    epoch: int
+    source: str
+    destination: str
+    # "completed", "aborted", "refused" or "reclaimed".
+    outcome: str
+    reason: str
+    blackout: timedelta
+    wire_bytes: int
+    end_time: datetime
+    # The AttemptSummary, which has every measurement.
+    message: Any = field(compare=False, repr=False)
+
+    @property
+    def has_moved(self) -> bool:
+        return self.outcome == "completed"
 
 
 @dataclass(frozen=True)
@@ -113,3 +192,9 @@ class Drain:
     @property
     def has_ended(self) -> bool:
         return self.state not in (DrainState.RUNNING, DrainState.PAUSED)
+
+
+@dataclass(frozen=True)
+class DrainReport:
+    drain: Drain
+    attempts: tuple[Attempt, ...]

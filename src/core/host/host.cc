@@ -155,28 +155,35 @@ class ComposedHost final : public Host, private RouterDelegate {
         });
   }
 
-  void CallGuest(VmId id, const v1::GuestCall& call, VmId remote, GuestCallback done,
-                 std::function<bool()> is_abandoned) override {
+  absl::StatusOr<Vm*> FindVmForApi(VmId id) {
     Vm* vm = vms_.Find(id);
     if (IncomingMigration* incoming = migrator_.FindReceiving(id);
         incoming != nullptr && incoming->IsReady()) {
       vm = &incoming->GetVm();
     }
+    if (vm == nullptr) return absl::UnavailableError("the VM is not on this host");
     // The API's calls would take the program's notifications, and unmap what it has mapped.
-    if (vm != nullptr && vm->GetSpec().has_native()) {
-      return Defer([done = std::move(done)] {
-        done(absl::FailedPreconditionError("the VM runs an image, so the API cannot act for it"));
-      });
+    if (vm->GetSpec().has_native()) {
+      return absl::FailedPreconditionError("the VM runs an image, so the API cannot act for it");
     }
     // Only a slice removes calls, so a VM that runs none must not take them without bound.
-    if (vm != nullptr && (vm->CanServeCalls() || !vm->GetSessions().IsFull())) {
-      vm->Call(call, remote, std::move(done), std::move(is_abandoned));
-      return;
+    if (!vm->CanServeCalls() && vm->GetSessions().IsFull()) {
+      return absl::UnavailableError("the VM is in a handoff, and its call queue is full");
     }
-    const absl::Status status = absl::UnavailableError(
-        vm == nullptr ? "the VM is not on this host"
-                      : "the VM is in a handoff, and its call queue is full");
-    Defer([done = std::move(done), status] { done(status); });
+    return vm;
+  }
+
+  void CallGuest(VmId id, const v1::GuestCall& call, VmId remote, GuestCallback done,
+                 std::function<bool()> is_abandoned) override {
+    const absl::StatusOr<Vm*> vm = FindVmForApi(id);
+    if (!vm.ok()) return Defer([done = std::move(done), status = vm.status()] { done(status); });
+    (*vm)->Call(call, remote, std::move(done), std::move(is_abandoned));
+  }
+
+  void AddGuestStream(VmId id, std::shared_ptr<GuestStream> stream) override {
+    const absl::StatusOr<Vm*> vm = FindVmForApi(id);
+    if (!vm.ok()) return stream->End(vm.status());
+    (*vm)->AddStream(std::move(stream));
   }
 
   std::optional<VmId> FindVmByName(const std::string& name) const override {

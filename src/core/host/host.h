@@ -24,6 +24,8 @@
 
 namespace cutover {
 
+class GuestStream;
+
 class NativePlatform;
 
 struct HostOptions {
@@ -109,6 +111,8 @@ class Host : public PacketReceiver, public LocalVms {
   // 0, a call that names a VM gets its stored reply, or else NotFound.
   virtual void CallGuest(VmId vm, const v1::GuestCall& call, VmId remote, GuestCallback done,
                          std::function<bool()> is_abandoned) = 0;
+  // As CallGuest, for pipelined calls. `stream` must have its first batch, and gets any error.
+  virtual void AddGuestStream(VmId vm, std::shared_ptr<GuestStream> stream) = 0;
 
   // The first entry of ListVms with that id.
   virtual std::optional<LocalVm> FindVm(VmId vm) const = 0;

@@ -126,7 +126,11 @@ void OutgoingMigration::StartCopying(const Message& accept) {
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),
                    timeline_.start);
   does_destination_report_gate_ = accept.reports_gate();
-  if (accept.accepts_replies()) precopy_->EnableReplyTransfer();
+  if (accept.accepts_replies()) {
+    precopy_->EnableReplyTransfer();
+  } else {
+    vm_->GetSessions().DisablePipelining();
+  }
   preparation_.emplace(attempt_, vm_->GetEndpoint(), request_.require_peers,
                        [this] { tick_timer_.StartAfter(Duration::zero()); });
   precopy_->StartRound(RoundContent::kEveryPage);
@@ -252,7 +256,8 @@ bool OutgoingMigration::FitsHostBudget(uint64_t final_bytes) const {
 
 bool OutgoingMigration::IsCutBlocked() const {
   return !preparation_->IsComplete() || is_destination_connecting_ || IsSuspended() ||
-         vm_->IsFencing() || !FitsHostBudget(context_.options.final_budget_bytes);
+         vm_->IsFencing() || vm_->GetSessions().IsDrainingPipelines() ||
+         !FitsHostBudget(context_.options.final_budget_bytes);
 }
 
 // A native guest's fence waits for other processes, which a paused guest must not do.
@@ -457,6 +462,7 @@ void OutgoingMigration::ResumeOnSource(v1::MigrationOutcome outcome, const std::
   const bool have_peers_fenced = phase_ >= Phase::kAligning;
   RecordCopyStatistics();
   vm.GetDomain().StopTracking();
+  vm.GetSessions().EnablePipelining();
   vm.Run(attempt_.GetId().epoch + 1);
   if (have_peers_fenced) owner_.AnnounceRoute(vm);
   End(outcome, reason);

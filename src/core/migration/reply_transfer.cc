@@ -10,11 +10,20 @@ using Session = wire::GuestSessions::Session;
 // A smaller reply takes about as much room in FINAL as the rest of its session.
 constexpr uint64_t kMinExportedReplyBytes = 32;
 
+ReplyKey GetKey(const Session& session) { return {session.client_id(), session.sequence()}; }
+
+// Erases the client's replies that it had confirmed when `session` was exported.
+template <typename Container>
+void EraseConfirmed(const Session& session, Container& replies) {
+  const uint64_t first_sequence = session.sequence() - session.earlier_count();
+  replies.erase(replies.lower_bound({session.client_id(), 0}),
+                replies.lower_bound({session.client_id(), first_sequence}));
+}
+
 }  // namespace
 
 bool ReplySender::IsExported(const Session& session) const {
-  const auto found = exported_sequences_.find(session.client_id());
-  return found != exported_sequences_.end() && found->second == session.sequence();
+  return exported_.contains(GetKey(session));
 }
 
 uint64_t ReplySender::GetUnexportedBytes(const Session& session) const {
@@ -34,27 +43,43 @@ void ReplySender::ExportChanges(const GuestSessions& sessions, wire::VmState& st
   sessions.VisitSessions([&](const Session& session) {
     if (GetUnexportedBytes(session) == 0) return;
     *state.add_replies() = session;
-    exported_sequences_[session.client_id()] = session.sequence();
+    EraseConfirmed(session, exported_);
+    exported_.insert(GetKey(session));
   });
 }
 
 void ReplySender::RemoveExported(wire::VmState& final_state) const {
-  for (Session& session : *final_state.mutable_sessions()->mutable_active()) {
-    if (!session.has_reply() || !IsExported(session)) continue;
+  const auto remove_reply = [this](Session& session) {
+    if (!session.has_reply() || !IsExported(session)) return;
     session.clear_reply();
     session.set_is_reply_precopied(true);
+  };
+  for (Session& session : *final_state.mutable_sessions()->mutable_active()) {
+    remove_reply(session);
+    for (Session& earlier : *session.mutable_earlier()) remove_reply(earlier);
   }
 }
 
+bool ReplyReceiver::RestoreReply(Session& session) {
+  if (!session.is_reply_precopied()) return true;
+  const auto found = replies_.find(GetKey(session));
+  if (found == replies_.end()) return false;
+  session.clear_is_reply_precopied();
+  session.mutable_reply()->Swap(&found->second);
+  return true;
+}
+
 bool ReplyReceiver::Import(wire::VmState& state) {
-  for (Session& session : *state.mutable_replies()) sessions_[session.client_id()].Swap(&session);
+  for (Session& session : *state.mutable_replies()) {
+    EraseConfirmed(session, replies_);
+    replies_[GetKey(session)].Swap(session.mutable_reply());
+  }
   if (!state.is_final()) return true;
   for (Session& session : *state.mutable_sessions()->mutable_active()) {
-    if (!session.is_reply_precopied()) continue;
-    const auto found = sessions_.find(session.client_id());
-    if (found == sessions_.end() || found->second.sequence() != session.sequence()) return false;
-    session.clear_is_reply_precopied();
-    session.mutable_reply()->Swap(found->second.mutable_reply());
+    if (!RestoreReply(session)) return false;
+    for (Session& earlier : *session.mutable_earlier()) {
+      if (!RestoreReply(earlier)) return false;
+    }
   }
   return true;
 }

@@ -1,14 +1,18 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
+#include <map>
+#include <set>
+#include <utility>
 
 #include "vm/guest_sessions.h"
 
-// A VM keeps each API client's last reply, and together they can exceed FINAL's budget. A reply
+// A VM keeps each API client's unconfirmed replies, which can exceed FINAL's budget. A reply
 // never changes, so the rounds carry the large ones and FINAL only names them.
 namespace cutover {
+
+// A client id and the sequence of one of its calls.
+using ReplyKey = std::pair<uint64_t, uint64_t>;
 
 class ReplySender {
  public:
@@ -23,8 +27,7 @@ class ReplySender {
   // 0 if the session's reply is small or exported.
   uint64_t GetUnexportedBytes(const wire::GuestSessions::Session& session) const;
 
-  // By client id.
-  absl::flat_hash_map<uint64_t, uint64_t> exported_sequences_;
+  std::set<ReplyKey> exported_;
 };
 
 class ReplyReceiver {
@@ -34,8 +37,9 @@ class ReplyReceiver {
   bool Import(wire::VmState& state);
 
  private:
-  // By client id.
-  absl::flat_hash_map<uint64_t, wire::GuestSessions::Session> sessions_;
+  bool RestoreReply(wire::GuestSessions::Session& session);
+
+  std::map<ReplyKey, v1::GuestReply> replies_;
 };
 
 }  // namespace cutover

@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "base/guest_api_limits.h"
+
 namespace cutover {
 namespace {
 
@@ -60,9 +62,9 @@ GuestCallResult AccessMemory(Domain& domain, const Call& call) {
   if (!memory.Contains(call.address(), length)) {
     return FinishLocalCall(call, {ResultCode::kOutOfBounds});
   }
-  if (length > kMaxMemoryAccessBytes) {
+  if (length > kMaxGuestDataBytes) {
     return RejectCall(
-        fmt::format("length {} is above the limit of {} bytes", length, kMaxMemoryAccessBytes));
+        fmt::format("length {} is above the limit of {} bytes", length, kMaxGuestDataBytes));
   }
   if (is_write) {
     const TimePoint now = domain.GetEndpoint().GetContext().timers.Now();
@@ -75,6 +77,15 @@ GuestCallResult AccessMemory(Domain& domain, const Call& call) {
 }
 
 }  // namespace
+
+bool HasRemoteField(Call::Operation operation) {
+  return operation == Call::ALLOCATE_PORT || operation == Call::BIND || operation == Call::REBIND ||
+         operation == Call::GRANT || operation == Call::MAP;
+}
+
+bool HasReplyData(Call::Operation operation) {
+  return operation == Call::READ_GRANT || operation == Call::TAKE_PENDING;
+}
 
 GuestCallResult ExecuteGuestCall(Domain& domain, const Call& call, VmId remote,
                                  const Caller& caller, const PeerNames& names, bool may_wait) {
@@ -132,6 +143,15 @@ v1::GuestReply MakeGuestReply(Call::Operation operation, CallResult result, Byte
   } else if (!data.empty()) {
     reply.set_data(std::string(AsText(data)));
   }
+  return reply;
+}
+
+v1::GuestReply MakeRefusalReply(const absl::Status& cause) {
+  v1::GuestReply reply;
+  reply.set_error("host_error");
+  if (absl::IsNotFound(cause)) reply.set_error("unknown_vm");
+  if (absl::IsInvalidArgument(cause)) reply.set_error("invalid_request");
+  reply.set_message(std::string(cause.message()));
   return reply;
 }
 

@@ -21,23 +21,35 @@ size_t GetReplyBytes(const GuestSessionTable::Result& result) {
   return result.reply->data().size() + (result.reply->ports_size() * sizeof(PortNumber));
 }
 
-wire::GuestSessions::Session EncodeSession(const GuestSessionTable::Session& session) {
+// The entry of a session that ends with its result `index`.
+wire::GuestSessions::Session EncodeResult(const GuestSessionTable::Session& session, size_t index) {
+  const GuestSessionTable::Result& result = session.results[index];
   wire::GuestSessions::Session entry;
   entry.set_client_id(session.client_id);
-  entry.set_sequence(session.last_sequence);
-  if (session.results.empty()) return entry;
-  const GuestSessionTable::Result& last = session.results.back();
-  entry.set_operation(last.operation);
-  if (last.reply.has_value()) *entry.mutable_reply() = *last.reply;
+  entry.set_sequence(session.last_sequence - (session.results.size() - 1 - index));
+  entry.set_earlier_count(index);
+  entry.set_operation(result.operation);
+  if (result.reply.has_value()) *entry.mutable_reply() = *result.reply;
   return entry;
 }
 
-v1::GuestReply MakeForgottenReply() {
-  v1::GuestReply reply = MakeUnknownOutcomeReply(
-      "the VM has forgotten this client, so it cannot tell whether an earlier copy of the call "
-      "ran");
-  reply.set_is_session_forgotten(true);
-  return reply;
+wire::GuestSessions::Session EncodeSession(const GuestSessionTable::Session& session) {
+  if (session.results.empty()) {
+    wire::GuestSessions::Session entry;
+    entry.set_client_id(session.client_id);
+    entry.set_sequence(session.last_sequence);
+    return entry;
+  }
+  wire::GuestSessions::Session entry = EncodeResult(session, session.results.size() - 1);
+  for (size_t index = 0; index < entry.earlier_count(); ++index) {
+    const GuestSessionTable::Result& result = session.results[index];
+    entry.mutable_earlier_waiting_operations()->push_back(
+        static_cast<char>(result.reply.has_value() ? 0 : result.operation));
+    if (result.reply.has_value() && result.reply->ByteSizeLong() > 0) {
+      *entry.add_earlier() = EncodeResult(session, index);
+    }
+  }
+  return entry;
 }
 
 }  // namespace
@@ -74,7 +86,7 @@ absl::StatusOr<GuestSessionTable::Session*> GuestSessionTable::UseSession(uint64
   if (ended != ended_sessions_.rend()) {
     session.last_sequence = ended->last_sequence;
   } else if (sequence > 1 && ended_sessions_.size() >= kMaxEndedSessions) {
-    AddResult(session, sequence, {.reply = MakeForgottenReply()});
+    session.last_sequence = session.forgotten_sequence = sequence;
   }
   return &session;
 }
@@ -104,9 +116,7 @@ void GuestSessionTable::EndSession(uint64_t client_id) {
 }
 
 absl::Status GuestSessionTable::CheckReplyCapacity(v1::GuestCall::Operation operation) const {
-  const bool has_data =
-      operation == v1::GuestCall::READ_GRANT || operation == v1::GuestCall::TAKE_PENDING;
-  if (!has_data || reply_bytes_ < kMaxStoredReplyBytes) return absl::OkStatus();
+  if (!HasReplyData(operation) || reply_bytes_ < kMaxStoredReplyBytes) return absl::OkStatus();
   return absl::ResourceExhaustedError(
       fmt::format("the VM stores {} bytes of replies for its clients, and the limit is {}",
                   reply_bytes_, kMaxStoredReplyBytes));
@@ -115,30 +125,43 @@ absl::Status GuestSessionTable::CheckReplyCapacity(v1::GuestCall::Operation oper
 void GuestSessionTable::AddResult(Session& session, uint64_t sequence, Result result) {
   if (sequence != session.last_sequence + 1) ReleaseResults(session, session.last_sequence);
   session.last_sequence = sequence;
-  reply_bytes_ += GetReplyBytes(result);
+  CountResult(session, result, 1);
   session.results.push_back(std::move(result));
 }
 
-void GuestSessionTable::SetReply(Result& result, v1::GuestReply reply) {
-  reply_bytes_ -= GetReplyBytes(result);
+void GuestSessionTable::SetReply(Session& session, Result& result, v1::GuestReply reply) {
+  CountResult(session, result, -1);
   result.reply = std::move(reply);
-  reply_bytes_ += GetReplyBytes(result);
+  CountResult(session, result, 1);
+}
+
+void GuestSessionTable::CountResult(Session& session, const Result& result, int sign) {
+  const size_t size_bytes = sign * GetReplyBytes(result);
+  reply_bytes_ += size_bytes;
+  session.reply_bytes += size_bytes;
+  if (!result.reply.has_value()) session.unfinished_count += sign;
 }
 
 void GuestSessionTable::ReleaseResults(Session& session, uint64_t sequence) {
   const uint64_t kept_count = session.last_sequence - std::min(sequence, session.last_sequence);
   while (session.results.size() > kept_count) {
-    reply_bytes_ -= GetReplyBytes(session.results.front());
+    CountResult(session, session.results.front(), -1);
     session.results.pop_front();
   }
+}
+
+bool GuestSessionTable::HasEarlierResults() const {
+  return std::ranges::any_of(sessions_,
+                             [](const Session& session) { return session.results.size() > 1; });
 }
 
 void GuestSessionTable::VisitSessionsWithData(
     const std::function<void(const wire::GuestSessions::Session&)>& visit) const {
   if (reply_bytes_ == 0) return;
   for (const Session& session : sessions_) {
-    if (!session.results.empty() && GetReplyBytes(session.results.back()) > 0)
-      visit(EncodeSession(session));
+    for (size_t index = 0; session.reply_bytes > 0 && index < session.results.size(); ++index) {
+      if (GetReplyBytes(session.results[index]) > 0) visit(EncodeResult(session, index));
+    }
   }
 }
 
@@ -154,12 +177,34 @@ void GuestSessionTable::Export(wire::GuestSessions& output, TimePoint now) const
   }
 }
 
+void GuestSessionTable::ImportEarlierResults(const wire::GuestSessions::Session& entry,
+                                             Session& session) {
+  const std::string& operations = entry.earlier_waiting_operations();
+  if (operations.size() >= entry.sequence()) return;
+  uint64_t sequence = entry.sequence() - operations.size();
+  for (const char operation : operations) {
+    Result result;
+    if (operation != 0 && v1::GuestCall::Operation_IsValid(operation)) {
+      result.operation = static_cast<v1::GuestCall::Operation>(operation);
+    } else {
+      result.reply.emplace();
+    }
+    AddResult(session, sequence++, std::move(result));
+  }
+  for (const wire::GuestSessions::Session& earlier : entry.earlier()) {
+    if (Result* const result = session.FindResult(earlier.sequence())) {
+      SetReply(session, *result, earlier.reply());
+    }
+  }
+}
+
 void GuestSessionTable::Import(const wire::GuestSessions& input, TimePoint now) {
   for (const wire::GuestSessions::Session& entry : input.active()) {
     if (sessions_by_client_.contains(entry.client_id())) continue;
     const Duration idle_time =
         std::min<Duration>(entry.idle_seconds() * 1s, kGuestSessionRetention);
     Session& session = AddSession(entry.client_id(), now - idle_time);
+    ImportEarlierResults(entry, session);
     if (entry.has_reply()) {
       AddResult(session, entry.sequence(), {entry.operation(), entry.reply()});
     } else if (entry.operation() != v1::GuestCall::OPERATION_UNSPECIFIED) {

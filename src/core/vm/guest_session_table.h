@@ -35,6 +35,11 @@ class GuestSessionTable {
     // Those of the consecutive calls that end with `last_sequence`.
     std::deque<Result> results;
     TimePoint last_use_time;
+    // Calls up to this one may have run in a session that the VM has forgotten.
+    uint64_t forgotten_sequence = 0;
+    // Sums over `results`.
+    size_t unfinished_count = 0;
+    size_t reply_bytes = 0;
 
     // Null if the call has not started, or its result was released.
     Result* FindResult(uint64_t sequence);
@@ -42,8 +47,9 @@ class GuestSessionTable {
 
   Session* FindSession(uint64_t client_id);
 
-  // Finds or creates the session for the call `sequence` of a client. ResourceExhausted if the
-  // table is full. If that call may have run in a forgotten session, it gets a result that says so.
+  // Finds or creates the session of a client whose calls up to `sequence` may have been sent
+  // before. If they may have run in a forgotten session, they never run. ResourceExhausted if the
+  // table is full.
   absl::StatusOr<Session*> UseSession(uint64_t client_id, uint64_t sequence, TimePoint now);
   void EndSession(uint64_t client_id);
 
@@ -51,9 +57,11 @@ class GuestSessionTable {
   absl::Status CheckReplyCapacity(v1::GuestCall::Operation operation) const;
   // `sequence` must be above the session's last.
   void AddResult(Session& session, uint64_t sequence, Result result);
-  void SetReply(Result& result, v1::GuestReply reply);
+  void SetReply(Session& session, Result& result, v1::GuestReply reply);
   // Frees the results of the calls up to `sequence`.
   void ReleaseResults(Session& session, uint64_t sequence);
+  // True if a session has more than its last result.
+  bool HasEarlierResults() const;
 
   void VisitSessionsWithData(
       const std::function<void(const wire::GuestSessions::Session&)>& visit) const;
@@ -68,6 +76,9 @@ class GuestSessionTable {
 
   Session& AddSession(uint64_t client_id, TimePoint last_use_time);
   void EndExpiredSessions(TimePoint now);
+  // Adds `result` to the sums, or with a `sign` of -1 removes it.
+  void CountResult(Session& session, const Result& result, int sign);
+  void ImportEarlierResults(const wire::GuestSessions::Session& entry, Session& session);
 
   // Each from the least recently used to the most.
   std::list<Session> sessions_;

@@ -11,12 +11,18 @@ namespace {
 
 constexpr size_t kMaxWaitingCalls = 4096;
 
+v1::GuestReply MakeForgottenReply() {
+  v1::GuestReply reply = MakeUnknownOutcomeReply(
+      "the VM has forgotten this client, so it cannot tell whether an earlier copy of the call "
+      "ran");
+  reply.set_is_session_forgotten(true);
+  return reply;
+}
+
 }  // namespace
 
-bool HasRemoteField(v1::GuestCall::Operation operation) {
-  using Call = v1::GuestCall;
-  return operation == Call::ALLOCATE_PORT || operation == Call::BIND || operation == Call::REBIND ||
-         operation == Call::GRANT || operation == Call::MAP;
+GuestSessions::~GuestSessions() {
+  for (const auto& stream : streams_) stream->SetWakeCallback(nullptr);
 }
 
 void GuestSessions::AddCall(const v1::GuestCall& call, VmId remote, TimePoint now, Callback done,
@@ -29,17 +35,33 @@ void GuestSessions::AddCall(const v1::GuestCall& call, VmId remote, TimePoint no
                     std::move(done), std::move(is_abandoned), IsFull()});
 }
 
+void GuestSessions::EndStream(uint64_t client_id, const char* reason) {
+  std::erase_if(streams_, [&](const auto& stream) {
+    if (stream->GetClientId() == client_id) stream->End(absl::AbortedError(reason));
+    return stream->HasEnded();
+  });
+}
+
+void GuestSessions::AddStream(std::shared_ptr<GuestStream> stream) {
+  EndStream(stream->GetClientId(), "the client has opened a later stream");
+  if (streams_.size() == kMaxWaitingCalls) {
+    return stream->End(absl::ResourceExhaustedError(
+        fmt::format("the VM has {} streams, which is the limit", kMaxWaitingCalls)));
+  }
+  streams_.push_back(std::move(stream));
+}
+
 void GuestSessions::OnCompletion(const GuestEvent& event, ByteSpan data) {
   Session* const session = table_.FindSession(event.caller.cookie[0]);
   if (session == nullptr) return;
   if (GuestSessionTable::Result* const result = session->FindResult(event.caller.cookie[1])) {
-    table_.SetReply(*result,
+    table_.SetReply(*session, *result,
                     MakeGuestReply(result->operation,
                                    {static_cast<ResultCode>(event.code), event.value}, data));
   }
 }
 
-void GuestSessions::ServeCalls(TimePoint now) {
+TimePoint GuestSessions::ServeCalls(TimePoint now) {
   // A callback may add a call, which waits for the next slice.
   auto call = calls_.begin();
   for (size_t remaining = calls_.size(); remaining > 0; --remaining) {
@@ -50,6 +72,17 @@ void GuestSessions::ServeCalls(TimePoint now) {
       done(*result);
     }
   }
+  TimePoint deadline = kNever;
+  for (const Call& waiting : calls_) {
+    if (waiting.deadline > now) deadline = std::min(deadline, waiting.deadline);
+  }
+  const GuestStream::Context context = {domain_,   table_, names_,
+                                        counters_, now,    !pipeline_drain_deadline_.has_value()};
+  std::erase_if(streams_, [&](const auto& stream) {
+    deadline = std::min(deadline, stream->Serve(context));
+    return stream->HasEnded();
+  });
+  return deadline;
 }
 
 std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ServeCall(Call& call, TimePoint now) {
@@ -61,6 +94,7 @@ std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ServeCall(Call& cal
   // Otherwise a waiting TAKE_PENDING would clear bits that no client ever sees.
   if (call.is_abandoned && call.is_abandoned()) return absl::AbortedError("the client has gone");
   if (request.operation() == v1::GuestCall::END_SESSION) {
+    EndStream(request.client_id(), "the client has ended its session");
     table_.EndSession(request.client_id());
     return v1::GuestReply();
   }
@@ -71,6 +105,7 @@ std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ServeCall(Call& cal
       table_.UseSession(request.client_id(), request.sequence(), now);
   if (!session.ok()) return session.status();
   if (request.sequence() <= (*session)->last_sequence) {
+    if (request.sequence() <= (*session)->forgotten_sequence) return MakeForgottenReply();
     const GuestSessionTable::Result* const result = (*session)->FindResult(request.sequence());
     if (result == nullptr) {
       return MakeUnknownOutcomeReply(
@@ -115,17 +150,12 @@ std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ExecuteCall(Call& c
 
 bool GuestSessions::IsFull() const { return calls_.size() >= kMaxWaitingCalls; }
 
-TimePoint GuestSessions::GetNextDeadline(TimePoint now) const {
-  TimePoint deadline = kNever;
-  for (const Call& call : calls_) {
-    if (call.deadline > now) deadline = std::min(deadline, call.deadline);
-  }
-  return deadline;
-}
-
 void GuestSessions::FailCalls() {
-  for (const Call& call : std::exchange(calls_, {})) {
-    call.done(absl::UnavailableError("the VM has left this host"));
+  const absl::Status status = absl::UnavailableError("the VM has left this host");
+  for (const Call& call : std::exchange(calls_, {})) call.done(status);
+  for (const auto& stream : std::exchange(streams_, {})) {
+    stream->SetWakeCallback(nullptr);
+    stream->End(status);
   }
 }
 

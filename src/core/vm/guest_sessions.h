@@ -10,34 +10,45 @@
 #include "cutover/internal/wire.pb.h"
 #include "vm/guest_call.h"
 #include "vm/guest_session_table.h"
+#include "vm/guest_stream.h"
 
 namespace cutover {
 
-// True for the operations that have the field `remote`.
-bool HasRemoteField(v1::GuestCall::Operation operation);
-
-// The API clients of one VM. Each client's last call and its reply are part of the VM's state, so a
+// The API clients of one VM. The replies that each may yet ask for are part of the VM's state, so a
 // call that is repeated after a migration is answered and not run again.
 class GuestSessions {
  public:
   using Callback = std::function<void(const absl::StatusOr<v1::GuestReply>&)>;
 
   GuestSessions(Domain& domain, Counters& counters) : domain_(domain), counters_(counters) {}
+  GuestSessions(const GuestSessions&) = delete;
+  GuestSessions& operator=(const GuestSessions&) = delete;
+  ~GuestSessions();
 
   void AddCall(const v1::GuestCall& call, VmId remote, TimePoint now, Callback done,
                std::function<bool()> is_abandoned);
+  // `stream` must have its first batch. It replaces the earlier stream of its client.
+  void AddStream(std::shared_ptr<GuestStream> stream);
   void OnCompletion(const GuestEvent& event, ByteSpan data);
 
   // Runs and answers the calls that can be. Only for a VM that is running and past the gate.
-  void ServeCalls(TimePoint now);
-  bool HasCalls() const { return !calls_.empty(); }
+  // Returns when to call it again without a wake-up.
+  TimePoint ServeCalls(TimePoint now);
+  bool HasCalls() const { return !calls_.empty() || !streams_.empty(); }
   bool IsFull() const;
-  TimePoint GetNextDeadline(TimePoint now) const;
+
+  // A host of version 0.4.0 keeps only each client's last reply. So pipelining is disabled during a
+  // migration to one, and the cut waits, for a bounded time, until the earlier ones are confirmed.
+  void DisablePipelining() { pipeline_drain_deadline_ = GetTime() + kPipelineDrainTimeout; }
+  void EnablePipelining() { pipeline_drain_deadline_.reset(); }
+  bool IsDrainingPipelines() const {
+    return pipeline_drain_deadline_ > GetTime() && table_.HasEarlierResults();
+  }
 
   // Ends every call with Unavailable, because this copy of the VM will not run.
   void FailCalls();
 
-  // Visits those whose last reply has data or ports.
+  // Visits each stored reply that has data or ports, as a session that ends with it.
   void VisitSessions(const std::function<void(const wire::GuestSessions::Session&)>& visit) const {
     table_.VisitSessionsWithData(visit);
   }
@@ -50,6 +61,8 @@ class GuestSessions {
 
  private:
   using Session = GuestSessionTable::Session;
+
+  static constexpr Duration kPipelineDrainTimeout = 1s;
 
   struct Call {
     v1::GuestCall request;
@@ -67,11 +80,16 @@ class GuestSessions {
   std::optional<absl::StatusOr<v1::GuestReply>> ServeCall(Call& call, TimePoint now);
   std::optional<absl::StatusOr<v1::GuestReply>> ExecuteCall(Call& call, Session& session,
                                                             TimePoint now);
+  // Also removes the streams that have ended.
+  void EndStream(uint64_t client_id, const char* reason);
   TimePoint GetTime() const { return domain_.GetEndpoint().GetContext().timers.Now(); }
 
   Domain& domain_;
   Counters& counters_;
   std::list<Call> calls_;
+  std::vector<std::shared_ptr<GuestStream>> streams_;
+  // Set while pipelining is disabled.
+  std::optional<TimePoint> pipeline_drain_deadline_;
   GuestSessionTable table_;
   PeerNames names_;
 };

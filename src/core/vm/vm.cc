@@ -131,6 +131,12 @@ void Vm::Call(const v1::GuestCall& call, VmId remote, GuestSessions::Callback do
   Wake();
 }
 
+void Vm::AddStream(std::shared_ptr<GuestStream> stream) {
+  stream->SetWakeCallback([this] { Wake(); });
+  sessions_.AddStream(std::move(stream));
+  Wake();
+}
+
 void Vm::Signal(Cookie value) {
   if (GetEndpoint().IsClosed() || domain_.GetEvents().GetSize() > kMaxEventBytesForSignal) return;
   domain_.QueueEvent({value, Caller::Kind::kSignal}, {}, 0);
@@ -190,9 +196,8 @@ void Vm::RunSlice(TimePoint now) {
   if (is_open) DeliverEvents(now);
   TimePoint deadline = hypervisor_->RunSlice(now);
   if (is_open && sessions_.HasCalls()) {
-    sessions_.ServeCalls(now);
-    deadline = std::min(
-        {deadline, sessions_.GetNextDeadline(now), domain_.GetMemory().GetStoreRetryTime(now)});
+    deadline = std::min(deadline, sessions_.ServeCalls(now));
+    deadline = std::min(deadline, domain_.GetMemory().GetStoreRetryTime(now));
   }
   if (deadline <= now) {
     Wake();

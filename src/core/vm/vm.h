@@ -64,6 +64,7 @@ class Vm final : private HypervisorOwner {
 
   void Call(const v1::GuestCall& call, VmId remote, GuestSessions::Callback done,
             std::function<bool()> is_abandoned);
+  void AddStream(std::shared_ptr<GuestStream> stream);
   void Signal(Cookie value);
 
   // Bounds what the VM keeps of peers that are lost or destroyed. Does nothing while it migrates.

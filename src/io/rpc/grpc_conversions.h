@@ -2,11 +2,25 @@
 
 #include <absl/status/status.h>
 #include <google/protobuf/message.h>
+#include <grpcpp/client_context.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 #include <grpcpp/support/byte_buffer.h>
 #include <grpcpp/support/status.h>
 
+#include <string>
+
+#include "base/clock.h"
+
 namespace cutover {
+
+inline constexpr const char* kConnectionErrorPrefix = "no answer from ";
+
+gpr_timespec ConvertToDeadline(Duration timeout);
+
+// The result of a client's call to `address`. If `status` is OK, it parses `bytes` into `reply`.
+absl::Status ConvertCallResult(const std::string& address, const grpc::ClientContext& context,
+                               const grpc::Status& status, grpc::ByteBuffer& bytes,
+                               google::protobuf::Message& reply);
 
 // Abseil and gRPC number their codes alike.
 inline absl::Status ConvertStatus(const grpc::Status& status) {

@@ -11,24 +11,21 @@
 #include <map>
 #include <optional>
 
+#include "base/check.h"
 #include "rpc/grpc_conversions.h"
 #include "rpc/grpc_runtime.h"
+#include "rpc/grpc_stream.h"
 #include "rpc/method.h"
 
 namespace cutover {
 namespace {
 
-constexpr const char* kConnectionErrorPrefix = "no answer from ";
 constexpr Duration kHedgeDelay = 250ms;
 constexpr size_t kMaxCachedChannels = 64;
 // A server's limit varies by a tenth. Leaving earlier keeps a call from crossing its GOAWAY.
 constexpr Duration kMaxChannelAge = kMaxConnectionAge * 3 / 4;
 // Stays below the usual limit of 1,024 descriptors.
 constexpr size_t kMaxWindow = 768;
-
-gpr_timespec ConvertTimeout(Duration timeout) {
-  return gpr_time_from_nanos(std::max<int64_t>(timeout.count(), 0), GPR_TIMESPAN);
-}
 
 std::shared_ptr<grpc::ChannelCredentials> CreateCredentials(const Credentials* credentials) {
   ConfigureGrpc();
@@ -139,7 +136,7 @@ class RpcClient::CallSet {
     call.index = index;
     call.address = &address;
     call.channel = std::move(channel);
-    call.context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), ConvertTimeout(timeout)));
+    call.context.set_deadline(ConvertToDeadline(timeout));
     call.reader =
         grpc::GenericStub(call.channel).PrepareUnaryCall(&call.context, path_, request_, &queue_);
     call.reader->StartCall();
@@ -149,14 +146,14 @@ class RpcClient::CallSet {
   std::optional<Result> WaitForResult(Duration timeout) {
     void* tag = nullptr;
     bool is_ok = false;
-    const gpr_timespec deadline =
-        gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), ConvertTimeout(timeout));
+    const gpr_timespec deadline = ConvertToDeadline(timeout);
     if (queue_.AsyncNext(&tag, &is_ok, deadline) != grpc::CompletionQueue::GOT_EVENT) {
       return std::nullopt;
     }
     const auto call =
         std::ranges::find_if(calls_, [tag](const PendingCall& other) { return &other == tag; });
-    Result result = {call->index, ReadResult(*call)};
+    Result result = {call->index, ConvertCallResult(*call->address, call->context, call->status,
+                                                    call->reply, reply_)};
     calls_.erase(call);
     return result;
   }
@@ -172,21 +169,6 @@ class RpcClient::CallSet {
     grpc::Status status;
   };
 
-  absl::Status ReadResult(PendingCall& call) {
-    absl::Status status = ConvertStatus(call.status);
-    if (status.ok() && !ParseMessage(call.reply, reply_)) {
-      return absl::InternalError(fmt::format("{} sent a malformed reply", *call.address));
-    }
-    if (status.ok() || call.context.GetServerTrailingMetadata().contains(kAnswerMetadataKey)) {
-      return status;
-    }
-    // gRPC reports a connection that broke in mid-call with one of several codes.
-    const bool is_broken = absl::IsUnknown(status) || absl::IsInternal(status);
-    return {is_broken ? absl::StatusCode::kUnavailable : status.code(),
-            fmt::format("{}{}: {}", kConnectionErrorPrefix, *call.address,
-                        call.status.error_message())};
-  }
-
   const std::string path_;
   const grpc::ByteBuffer request_;
   Message& reply_;
@@ -198,6 +180,21 @@ RpcClient::RpcClient(const Credentials* credentials)
     : connections_(std::make_unique<Connections>(credentials)) {}
 
 RpcClient::~RpcClient() = default;
+
+absl::StatusOr<std::unique_ptr<RpcStream>> RpcClient::OpenUntypedStream(const std::string& address,
+                                                                        const Message& request,
+                                                                        const Message& reply) {
+  CUTOVER_RETURN_IF_ERROR(connections_->RefreshCredentials());
+  const std::shared_ptr<grpc::Channel> channel = connections_->GetChannel(address);
+  return std::make_unique<GrpcStream>(
+      address, channel, GetMethodPath(*request.GetDescriptor(), *reply.GetDescriptor()),
+      [this, address, channel] {
+        CUTOVER_RETURN_IF_ERROR(connections_->RefreshCredentials());
+        return connections_->GetChannel(address) == channel
+                   ? absl::OkStatus()
+                   : absl::UnavailableError("the connection was replaced");
+      });
+}
 
 absl::Status RpcClient::CallOne(const std::string& address, const Message& request, Message& reply,
                                 Duration timeout, const std::function<bool()>& should_cancel,

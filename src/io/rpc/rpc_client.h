@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "rpc/rpc_stream.h"
 #include "tls/credentials.h"
 
 namespace cutover {
@@ -21,7 +22,7 @@ bool IsRetryable(const absl::Status& status);
 // True if the error came from the connection, and so no host gave it as an answer.
 bool IsConnectionError(const absl::Status& status);
 
-// Makes unary gRPC calls from one thread, which blocks. Each calls the method that has the types of
+// Makes gRPC calls from one thread, which blocks. Each calls the method that has the types of
 // its request and reply (see GetMethodPath). A host that cannot be reached gives Unavailable or
 // DeadlineExceeded, and the call may then still take effect.
 class RpcClient {
@@ -71,6 +72,12 @@ class RpcClient {
     return reply;
   }
 
+  // The stream must not outlive the client.
+  template <typename Request, typename Reply>
+  absl::StatusOr<std::unique_ptr<RpcStream>> OpenStream(const std::string& address) {
+    return OpenUntypedStream(address, Request::default_instance(), Reply::default_instance());
+  }
+
  private:
   using Message = google::protobuf::Message;
   using ResultCallback = std::function<bool(size_t index, const absl::Status&)>;
@@ -88,6 +95,9 @@ class RpcClient {
     std::function<bool()> should_cancel;
   };
 
+  absl::StatusOr<std::unique_ptr<RpcStream>> OpenUntypedStream(const std::string& address,
+                                                               const Message& request,
+                                                               const Message& reply);
   absl::Status CallOne(const std::string& address, const Message& request, Message& reply,
                        Duration timeout, const std::function<bool()>& should_cancel,
                        Duration poll_interval);

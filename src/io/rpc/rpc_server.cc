@@ -1,6 +1,7 @@
 #include "rpc/rpc_server.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/wire_format_lite.h>
 #include <grpc/grpc_security_constants.h>
 #include <grpcpp/generic/async_generic_service.h>
 #include <grpcpp/server.h>
@@ -15,6 +16,7 @@
 #include "base/clock.h"
 #include "rpc/client_authenticator.h"
 #include "rpc/connection_acceptor.h"
+#include "rpc/grpc_call.h"
 #include "rpc/grpc_conversions.h"
 #include "rpc/grpc_runtime.h"
 #include "rpc/method.h"
@@ -28,108 +30,29 @@ namespace {
 using google::protobuf::Message;
 
 constexpr int kHandshakeTimeoutMs = 10'000;
+// A parsed field can take 60 times its encoded size, so a stream's request may not have more.
+constexpr size_t kMaxStreamRequestFields = 8192;
 
-class Call;
+using Event = GrpcCall::Event;
 
-// The tag of an operation in the completion queue.
-struct Event {
-  enum class Kind : uint8_t { kAccepted, kRead, kFinished, kClosed };
-
-  Call* call;
-  Kind kind;
-};
-
-// One call. It keeps itself alive while an operation is pending, and then frees its gRPC objects
-// even if a handler still refers to it, because the server's shutdown waits for them.
-class Call {
- public:
-  static void Accept(grpc::AsyncGenericService& service, grpc::ServerCompletionQueue& queue) {
-    auto call = std::make_shared<Call>();
-    call->self_ = call;
-    call->pending_count_ = 2;
-    call->stream_->context.AsyncNotifyWhenDone(&call->closed_);
-    service.RequestCall(&call->stream_->context, &call->stream_->stream, &queue, &queue,
-                        &call->accepted_);
+bool HasTooManyFields(grpc::ByteBuffer& bytes) {
+  using google::protobuf::internal::WireFormatLite;
+  if (bytes.Length() <= 2 * kMaxStreamRequestFields) return false;
+  grpc::ProtoBufferReader reader(&bytes);
+  google::protobuf::io::CodedInputStream input(&reader);
+  for (size_t count = 0; count <= kMaxStreamRequestFields; ++count) {
+    if (!WireFormatLite::SkipField(&input, input.ReadTag())) return false;
   }
+  return true;
+}
 
-  // These five are for the server's thread, while an operation is pending.
-  std::shared_ptr<Call> Share() const { return self_; }
-  const grpc::GenericServerContext& GetContext() const { return stream_->context; }
-  bool ParseRequest(Message& request) { return ParseMessage(stream_->request, request); }
-  void MarkClosed() { is_closed_ = true; }
-  void ReadRequest() {
-    const std::lock_guard lock(mutex_);
-    ++pending_count_;
-    stream_->stream.Read(&stream_->request, &read_);
-  }
-
-  // Returns true after the last operation.
-  bool EndOperation() {
-    std::shared_ptr<Call> self;
-    const std::lock_guard lock(mutex_);
-    if (--pending_count_ > 0) return false;
-    stream_.reset();
-    self = std::move(self_);
-    return true;
-  }
-
-  void Finish(const absl::Status& status, const Message* reply) {
-    const grpc::ByteBuffer bytes = reply != nullptr ? SerializeMessage(*reply) : grpc::ByteBuffer();
-    const std::lock_guard lock(mutex_);
-    if (is_closed_) return;
-    ++pending_count_;
-    if (reply != nullptr) {
-      stream_->stream.WriteAndFinish(bytes, {}, grpc::Status::OK, &finished_);
-    } else {
-      stream_->context.AddTrailingMetadata(kAnswerMetadataKey, "1");
-      stream_->stream.Finish(ConvertStatus(status), &finished_);
-    }
-  }
-
-  void Cancel() {
-    const std::lock_guard lock(mutex_);
-    if (!is_closed_) stream_->context.TryCancel();
-  }
-
-  bool IsClosed() const { return is_closed_; }
-
- private:
-  struct Stream {
-    grpc::GenericServerContext context;
-    grpc::GenericServerAsyncReaderWriter stream{&context};
-    grpc::ByteBuffer request;
-  };
-
-  Event accepted_{this, Event::Kind::kAccepted};
-  Event read_{this, Event::Kind::kRead};
-  Event finished_{this, Event::Kind::kFinished};
-  Event closed_{this, Event::Kind::kClosed};
-  std::atomic<bool> is_closed_ = false;
-
-  std::mutex mutex_;
-  int pending_count_ = 0;
-  std::unique_ptr<Stream> stream_ = std::make_unique<Stream>();
-  std::shared_ptr<Call> self_;
-};
-
-class CallHandle final : public ServerCall {
- public:
-  explicit CallHandle(std::shared_ptr<Call> call) : call_(std::move(call)) {}
-  CallHandle(const CallHandle&) = delete;
-  CallHandle& operator=(const CallHandle&) = delete;
-  ~CallHandle() override {
-    if (!is_finished_) call_->Cancel();
-  }
-
-  void Finish(const absl::Status& status, const Message* reply) override {
-    if (!is_finished_.exchange(true)) call_->Finish(status, reply);
-  }
-  bool IsCancelled() const override { return call_->IsClosed(); }
-
- private:
-  std::shared_ptr<Call> call_;
-  std::atomic<bool> is_finished_ = false;
-};
+// Null if `bytes` are malformed. An arena makes a request cheap to free on the handler's thread.
+std::shared_ptr<const Message> ParseRequest(const Message& prototype, grpc::ByteBuffer& bytes) {
+  auto arena = std::make_shared<google::protobuf::Arena>();
+  Message* const request = prototype.New(arena.get());
+  if (!ParseMessage(bytes, *request)) return nullptr;
+  return {std::move(arena), request};
+}
 
 std::string_view GetProperty(const grpc::AuthContext& peer, const std::string& name) {
   const std::vector<grpc::string_ref> values = peer.FindPropertyValues(name);
@@ -138,38 +61,45 @@ std::string_view GetProperty(const grpc::AuthContext& peer, const std::string& n
 
 class GrpcServer final : public RpcServer {
  public:
-  GrpcServer() = default;
+  explicit GrpcServer(Duration max_connection_age) : max_connection_age_(max_connection_age) {}
   GrpcServer(const GrpcServer&) = delete;
   GrpcServer& operator=(const GrpcServer&) = delete;
   ~GrpcServer() override;
 
   absl::Status Listen(const std::string& address, const CredentialStore* credentials);
   void SetExecutor(Executor executor) override { executor_ = std::move(executor); }
+  void SetInterceptor(Interceptor interceptor) override { interceptor_ = std::move(interceptor); }
   void Start() override { is_started_ = true; }
   uint16_t GetPort() const override { return port_; }
 
  private:
   struct Method {
     const Message* request_prototype;
-    Access access;
+    bool is_streaming;
     Executor executor;
     Handler handler;
   };
 
-  void AddUntypedMethod(const Message& request, const Message& reply, Access access,
+  void AddUntypedMethod(const Message& request, const Message& reply, bool is_streaming,
                         Handler handler) override {
     CUTOVER_CHECK(!is_started_ && executor_ != nullptr);
     methods_[GetMethodPath(*request.GetDescriptor(), *reply.GetDescriptor())] =
-        std::make_shared<const Method>(Method{&request, access, executor_, std::move(handler)});
+        std::make_shared<const Method>(
+            Method{&request, is_streaming, executor_, std::move(handler)});
   }
 
   void ServeQueue();
   void OnEvent(const Event& event, bool is_ok);
   void AcceptNextCall();
-  absl::Status CheckCall(const grpc::GenericServerContext& context);
-  absl::Status CheckAccess(const grpc::GenericServerContext& context, Access access);
-  void DispatchCall(Call& call, bool has_request);
+  absl::Status AdmitCall(GrpcCall& call);
+  absl::Status CheckAccess(GrpcCall& call);
+  void ReleaseCall(const GrpcCall::State& state);
+  absl::Status CheckStreamRequest(GrpcCall& call) const;
+  void DispatchRequest(GrpcCall& call, bool has_request);
+  void DispatchEndOfInput(const GrpcCall::State& state);
 
+  const Duration max_connection_age_;
+  Interceptor interceptor_;
   Executor executor_;
   // Constant once is_started_ is true.
   std::map<std::string, std::shared_ptr<const Method>> methods_;
@@ -177,7 +107,10 @@ class GrpcServer final : public RpcServer {
   // Empty for plaintext.
   std::optional<ClientAuthenticator> authenticator_;
   uint16_t port_ = 0;
+  // Of admitted calls: all, those of guests, and those of each guest.
   size_t call_count_ = 0;
+  size_t guest_call_count_ = 0;
+  std::map<std::string, size_t> call_counts_by_guest_;
 
   // gRPC forbids requesting a call from a server that has begun to shut down.
   std::mutex shutdown_mutex_;
@@ -208,7 +141,7 @@ absl::Status GrpcServer::Listen(const std::string& address, const CredentialStor
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
   builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_AGE_MS,
-                             static_cast<int>(kMaxConnectionAge / 1ms));
+                             static_cast<int>(max_connection_age_ / 1ms));
   builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
   queue_ = builder.AddCompletionQueue();
   server_ = builder.BuildAndStart();
@@ -248,21 +181,25 @@ void GrpcServer::ServeQueue() {
       event.call->EndOperation();
       continue;
     }
+    const std::shared_ptr<GrpcCall> call = event.call->Share();
     OnEvent(event, is_ok);
-    if (event.call->EndOperation()) --call_count_;
+    if (call->EndOperation()) ReleaseCall(call->GetState());
   }
 }
 
 void GrpcServer::OnEvent(const Event& event, bool is_ok) {
-  Call& call = *event.call;
+  GrpcCall& call = *event.call;
   if (event.kind == Event::Kind::kClosed) {
     call.MarkClosed();
+    DispatchEndOfInput(call.GetState());
+    call.GetState().handle.reset();
   } else if (event.kind == Event::Kind::kRead) {
-    DispatchCall(call, is_ok);
+    if (!call.IsClosed()) DispatchRequest(call, is_ok);
+  } else if (event.kind == Event::Kind::kWritable) {
+    call.OnWritable(is_ok);
   } else if (event.kind == Event::Kind::kAccepted) {
-    ++call_count_;
     AcceptNextCall();
-    const absl::Status status = CheckCall(call.GetContext());
+    const absl::Status status = AdmitCall(call);
     if (status.ok()) {
       call.ReadRequest();
     } else {
@@ -273,57 +210,123 @@ void GrpcServer::OnEvent(const Event& event, bool is_ok) {
 
 void GrpcServer::AcceptNextCall() {
   const std::lock_guard lock(shutdown_mutex_);
-  if (!is_shut_down_) Call::Accept(service_, *queue_);
+  if (!is_shut_down_) GrpcCall::Accept(service_, *queue_);
 }
 
-absl::Status GrpcServer::CheckCall(const grpc::GenericServerContext& context) {
+absl::Status GrpcServer::AdmitCall(GrpcCall& call) {
   if (!is_started_) return absl::UnavailableError("the host is starting");
-  const auto method = methods_.find(context.method());
-  if (method == methods_.end()) {
-    return absl::UnimplementedError("unknown method " + context.method());
-  }
-  if (authenticator_.has_value())
-    CUTOVER_RETURN_IF_ERROR(CheckAccess(context, method->second->access));
-  if (call_count_ > kMaxConcurrentCalls) {
+  GrpcCall::State& state = call.GetState();
+  CallInfo& info = state.info;
+  info.method = call.GetContext().method();
+  const auto method = methods_.find(info.method);
+  if (method == methods_.end()) return absl::UnimplementedError("unknown method " + info.method);
+  info.access = GetMethodAccess(info.method);
+  if (authenticator_.has_value()) CUTOVER_RETURN_IF_ERROR(CheckAccess(call));
+  if (call_count_ == kMaxConcurrentCalls) {
     return absl::ResourceExhaustedError(
-        fmt::format("the host has more than {} calls in progress", kMaxConcurrentCalls));
+        fmt::format("the host has {} calls in progress, which is the limit", kMaxConcurrentCalls));
+  }
+  if (info.IsFromGuest()) {
+    const auto own = call_counts_by_guest_.find(info.client->name);
+    const size_t own_count = own == call_counts_by_guest_.end() ? 0 : own->second;
+    if (own_count == kMaxCallsPerGuest || guest_call_count_ == kMaxGuestCalls) {
+      return absl::ResourceExhaustedError(fmt::format(
+          "the host has {} calls of this guest and {} of all guests, and the limits are {} and {}",
+          own_count, guest_call_count_, kMaxCallsPerGuest, kMaxGuestCalls));
+    }
+    ++call_counts_by_guest_[info.client->name];
+    ++guest_call_count_;
+  }
+  ++call_count_;
+  state.is_admitted = true;
+  state.is_streaming = method->second->is_streaming;
+  state.start_time = std::chrono::steady_clock::now();
+  return absl::OkStatus();
+}
+
+void GrpcServer::ReleaseCall(const GrpcCall::State& state) {
+  if (!state.is_admitted) return;
+  --call_count_;
+  if (!state.info.IsFromGuest()) return;
+  --guest_call_count_;
+  const std::string& name = state.info.client->name;
+  if (--call_counts_by_guest_[name] == 0) call_counts_by_guest_.erase(name);
+}
+
+absl::Status GrpcServer::CheckAccess(GrpcCall& call) {
+  const std::shared_ptr<const grpc::AuthContext> peer = call.GetContext().auth_context();
+  const absl::StatusOr<AuthenticatedClient> client =
+      authenticator_->Authenticate(GetProperty(*peer, GRPC_X509_PEM_CERT_PROPERTY_NAME),
+                                   GetProperty(*peer, GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME));
+  if (!client.ok()) return client.status();
+  GrpcCall::State& state = call.GetState();
+  state.info.client = client->identity;
+  state.certificate_expiry = client->expiry;
+  return CheckMethodAccess(state.info.method, client->identity);
+}
+
+absl::Status GrpcServer::CheckStreamRequest(GrpcCall& call) const {
+  const GrpcCall::State& state = call.GetState();
+  if (std::chrono::system_clock::now() >= state.certificate_expiry) {
+    return absl::UnauthenticatedError("a certificate of the client's chain has expired");
+  }
+  // A stream in progress would keep its connection from being replaced.
+  if (std::chrono::steady_clock::now() - state.start_time >= max_connection_age_) {
+    return absl::UnavailableError("the stream has reached its maximum age: open another");
+  }
+  if (HasTooManyFields(call.GetRequestBytes())) {
+    return absl::ResourceExhaustedError(
+        fmt::format("a request has more than {} fields", kMaxStreamRequestFields));
   }
   return absl::OkStatus();
 }
 
-absl::Status GrpcServer::CheckAccess(const grpc::GenericServerContext& context, Access access) {
-  const std::shared_ptr<const grpc::AuthContext> peer = context.auth_context();
-  const absl::StatusOr<AuthenticatedClient> client =
-      authenticator_->Authenticate(GetProperty(*peer, GRPC_X509_PEM_CERT_PROPERTY_NAME),
-                                   GetProperty(*peer, GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME));
-  if (!client.ok() || access == Access::kAnyCertificate) return client.status();
-  if (client->identity.has_value() && client->identity->role == Role::kOperator)
-    return absl::OkStatus();
-  return absl::PermissionDeniedError(
-      fmt::format("{} requires an operator certificate, with the SAN URI {}operator/NAME",
-                  context.method(), kIdentityUriPrefix));
+void GrpcServer::DispatchRequest(GrpcCall& call, bool has_request) {
+  GrpcCall::State& state = call.GetState();
+  const bool is_first = state.handle == nullptr;
+  if (!has_request && !is_first) return DispatchEndOfInput(state);
+  const std::shared_ptr<ServerCall> handle =
+      is_first ? GrpcCall::CreateHandle(call.Share()) : state.handle;
+  if (has_request && state.is_streaming) {
+    const absl::Status status = CheckStreamRequest(call);
+    if (!status.ok()) return handle->Finish(status, nullptr);
+  }
+  const std::shared_ptr<const Method>& method = methods_.at(state.info.method);
+  const std::shared_ptr<const Message> request =
+      has_request ? ParseRequest(*method->request_prototype, call.GetRequestBytes()) : nullptr;
+  if (request == nullptr) {
+    return handle->Finish(absl::InvalidArgumentError("the request is not a valid " +
+                                                     method->request_prototype->GetTypeName()),
+                          nullptr);
+  }
+  if (state.is_streaming) {
+    state.handle = handle;
+    call.OnRequestQueued();
+  }
+  auto run_handler = [method, request, handle, call = call.Share()](const absl::Status& status) {
+    if (!status.ok()) return handle->Finish(status, nullptr);
+    method->executor([method, request, handle, call] {
+      if (!handle->IsCancelled()) method->handler(request, handle);
+      if (method->is_streaming) call->OnRequestHandled();
+    });
+  };
+  if (is_first && interceptor_) return interceptor_(*handle, *request, std::move(run_handler));
+  run_handler(absl::OkStatus());
 }
 
-void GrpcServer::DispatchCall(Call& call, bool has_request) {
-  const std::shared_ptr<const Method>& method = methods_.at(call.GetContext().method());
-  std::shared_ptr<Message> request(method->request_prototype->New());
-  if (!has_request || !call.ParseRequest(*request)) {
-    call.Finish(absl::InvalidArgumentError("the request is not a valid " + request->GetTypeName()),
-                nullptr);
-    return;
-  }
-  method->executor(
-      [method, request = std::move(request), handle = std::make_shared<CallHandle>(call.Share())] {
-        if (!handle->IsCancelled()) method->handler(*request, handle);
-      });
+void GrpcServer::DispatchEndOfInput(const GrpcCall::State& state) {
+  if (state.handle == nullptr) return;
+  const std::shared_ptr<const Method>& method = methods_.at(state.info.method);
+  method->executor([method, handle = state.handle] { method->handler(nullptr, handle); });
 }
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<RpcServer>> RpcServer::Create(const std::string& address,
-                                                             const CredentialStore* credentials) {
+                                                             const CredentialStore* credentials,
+                                                             Duration max_connection_age) {
   ConfigureGrpc();
-  auto server = std::make_unique<GrpcServer>();
+  auto server = std::make_unique<GrpcServer>(max_connection_age);
   CUTOVER_RETURN_IF_ERROR(server->Listen(address, credentials));
   return server;
 }

@@ -8,69 +8,63 @@
 #include <memory>
 #include <string>
 
+#include "rpc/method.h"
+#include "rpc/server_call.h"
 #include "tls/credentials.h"
 
 namespace cutover {
 
 // More calls than this at once are refused with ResourceExhausted.
 inline constexpr size_t kMaxConcurrentCalls = 8192;
+// Guest certificates get at most this many of them, and each VM's at most kMaxCallsPerGuest.
+inline constexpr size_t kMaxGuestCalls = kMaxConcurrentCalls / 4 * 3;
+inline constexpr size_t kMaxCallsPerGuest = 1024;
 
-// A call that waits for its reply. Thread-safe. Dropping it unfinished cancels it, so the client
-// learns no more than from a broken connection.
-class ServerCall {
- public:
-  virtual ~ServerCall() = default;
-
-  // `reply` is null unless `status` is OK. Only the first call has an effect.
-  virtual void Finish(const absl::Status& status, const google::protobuf::Message* reply) = 0;
-  // True once the client has disconnected, has cancelled the call or has passed its deadline.
-  virtual bool IsCancelled() const = 0;
-};
-
-template <typename Reply>
-class Responder {
- public:
-  explicit Responder(std::shared_ptr<ServerCall> call) : call_(std::move(call)) {}
-
-  void Send(const absl::StatusOr<Reply>& result) const {
-    call_->Finish(result.status(), result.ok() ? &*result : nullptr);
-  }
-  bool IsCancelled() const { return call_->IsCancelled(); }
-
- private:
-  std::shared_ptr<ServerCall> call_;
-};
-
-enum class Access : uint8_t {
-  kOperator,
-  kAnyCertificate,
-};
-
-// Serves unary gRPC methods. One thread does all I/O, TLS and parsing, and passes each handler to
-// an executor.
+// Serves gRPC methods to the clients that CheckMethodAccess admits. One thread does all I/O, TLS
+// and parsing, and passes each handler to an executor.
 class RpcServer {
  public:
   // Runs a task on another thread. Called from the server's thread.
   using Executor = std::function<void(std::function<void()>)>;
 
+  // Sees the first request of each call, on the server's thread, and calls `done` from any thread;
+  // for a stream, before it returns. The handler runs after an OK status, and another ends the
+  // call.
+  using Interceptor = std::function<void(ServerCall&, const google::protobuf::Message& request,
+                                         std::function<void(const absl::Status&)> done)>;
+
   // Binds HOST:PORT. Null `credentials` means plaintext, with no authentication; otherwise each
   // handshake uses the store's current credentials. The store must outlive the server.
-  static absl::StatusOr<std::unique_ptr<RpcServer>> Create(const std::string& address,
-                                                           const CredentialStore* credentials);
+  static absl::StatusOr<std::unique_ptr<RpcServer>> Create(
+      const std::string& address, const CredentialStore* credentials,
+      Duration max_connection_age = kMaxConnectionAge);
   virtual ~RpcServer() = default;
 
   // Selects the executor of the methods that are added from now on. It must outlive the server.
   virtual void SetExecutor(Executor executor) = 0;
+  // Call it before Start.
+  virtual void SetInterceptor(Interceptor interceptor) = 0;
 
   // Serves the method that has these two types (see GetMethodPath). Call it before Start.
   template <typename Request, typename Reply>
-  void AddMethod(std::function<void(const Request&, Responder<Reply>)> handler,
-                 Access access = Access::kOperator) {
-    AddUntypedMethod(
-        Request::default_instance(), Reply::default_instance(), access,
-        [handler = std::move(handler)](const google::protobuf::Message& request, auto call) {
-          handler(static_cast<const Request&>(request), Responder<Reply>(std::move(call)));
-        });
+  void AddMethod(std::function<void(const Request&, Responder<Reply>)> handler) {
+    AddUntypedMethod(Request::default_instance(), Reply::default_instance(), /*is_streaming=*/false,
+                     [handler = std::move(handler)](const auto& request, const auto& call) {
+                       handler(static_cast<const Request&>(*request), Responder<Reply>(call));
+                     });
+  }
+
+  // As AddMethod, for a bidirectional stream, whose executor must keep the order of its tasks. The
+  // handler gets each request. After the first, it gets a null one when the client has sent its
+  // last, and a null one when the call is closed, for which IsCancelled is true.
+  template <typename Request, typename Reply>
+  void AddStreamingMethod(
+      std::function<void(std::shared_ptr<const Request>, const std::shared_ptr<ServerCall>&)>
+          handler) {
+    AddUntypedMethod(Request::default_instance(), Reply::default_instance(), /*is_streaming=*/true,
+                     [handler = std::move(handler)](const auto& request, const auto& call) {
+                       handler(std::static_pointer_cast<const Request>(request), call);
+                     });
   }
 
   // Calls that arrive earlier fail with Unavailable.
@@ -78,11 +72,11 @@ class RpcServer {
   virtual uint16_t GetPort() const = 0;
 
  protected:
-  using Handler =
-      std::function<void(const google::protobuf::Message&, std::shared_ptr<ServerCall>)>;
+  using Handler = std::function<void(const std::shared_ptr<const google::protobuf::Message>&,
+                                     const std::shared_ptr<ServerCall>&)>;
 
   virtual void AddUntypedMethod(const google::protobuf::Message& request,
-                                const google::protobuf::Message& reply, Access access,
+                                const google::protobuf::Message& reply, bool is_streaming,
                                 Handler handler) = 0;
 };
 

@@ -127,14 +127,18 @@ absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority,
   if (X509_check_private_key(issuers->front().get(), issuer_key->get()) != 1) {
     return TakeOpenSslError("use the CA's key with its certificate");
   }
-  return CreateKeyPair({.common_name = request.identity.name,
-                        .lifetime = request.lifetime,
-                        .extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
-                                       {NID_key_usage, "critical,digitalSignature"},
-                                       {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                       {NID_authority_key_identifier, "keyid,issuer"},
-                                       {NID_subject_alt_name, *names}}},
-                       issuers->front().get(), issuer_key->get());
+  CertificateTemplate fields = {.common_name = request.identity.name,
+                                .lifetime = request.lifetime,
+                                .extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                                               {NID_key_usage, "critical,digitalSignature"},
+                                               {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                               {NID_authority_key_identifier, "keyid,issuer"},
+                                               {NID_subject_alt_name, *names}}};
+  // Go refuses this critical extension, so an etcd that trusts the same CA refuses the certificate.
+  if (request.identity.role == Role::kReader || request.identity.role == Role::kGuest) {
+    fields.extensions.emplace_back(NID_netscape_cert_type, "critical,client");
+  }
+  return CreateKeyPair(fields, issuers->front().get(), issuer_key->get());
 }
 
 absl::StatusOr<Identity> ParseCertificateIdentity(std::string_view certificate_pem) {

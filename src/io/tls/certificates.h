@@ -28,7 +28,8 @@ struct CertificateRequest {
 
 absl::StatusOr<KeyPair> CreateCertificateAuthority(std::string_view name);
 
-// The certificate is valid for both TLS clients and TLS servers.
+// The certificate is valid for both TLS clients and TLS servers, except that a reader's or a
+// guest's is only for a client of the API.
 absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority,
                                          const CertificateRequest& request);
 

@@ -17,20 +17,6 @@ namespace {
 
 constexpr size_t kMaxPemFileBytes = size_t{256} << 10;
 
-absl::Status ReadPemFile(const std::filesystem::path& path, std::string& contents) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.IsValid()) return MakeSystemError("open " + path.string());
-  std::string buffer(kMaxPemFileBytes + 1, '\0');
-  const ssize_t size = read(file.Get(), buffer.data(), buffer.size());
-  if (size < 0) return MakeSystemError("read " + path.string());
-  if (std::cmp_greater(size, kMaxPemFileBytes)) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} is larger than {} bytes", path.string(), kMaxPemFileBytes));
-  }
-  contents.assign(buffer, 0, size);
-  return absl::OkStatus();
-}
-
 absl::Status AddPath(const std::filesystem::path& path, const absl::Status& status) {
   if (status.ok()) return status;
   return {status.code(), fmt::format("{}: {}", path.string(), std::string(status.message()))};
@@ -68,6 +54,20 @@ std::array<int64_t, 3> ReadFileVersion(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+absl::Status ReadPemFile(const std::filesystem::path& path, std::string& contents) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.IsValid()) return MakeSystemError("open " + path.string());
+  std::string buffer(kMaxPemFileBytes + 1, '\0');
+  const ssize_t size = read(file.Get(), buffer.data(), buffer.size());
+  if (size < 0) return MakeSystemError("read " + path.string());
+  if (std::cmp_greater(size, kMaxPemFileBytes)) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} is larger than {} bytes", path.string(), kMaxPemFileBytes));
+  }
+  contents.assign(buffer, 0, size);
+  return absl::OkStatus();
+}
 
 CredentialFileVersions ReadFileVersions(const CredentialFiles& files) {
   return {ReadFileVersion(files.ca_file), ReadFileVersion(files.certificate_file),

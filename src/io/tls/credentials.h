@@ -25,6 +25,7 @@ struct CredentialFiles {
 // The inode number and the change time of each file.
 using CredentialFileVersions = std::array<std::array<int64_t, 3>, 3>;
 
+absl::Status ReadPemFile(const std::filesystem::path& path, std::string& contents);
 CredentialFileVersions ReadFileVersions(const CredentialFiles& files);
 
 struct Credentials {

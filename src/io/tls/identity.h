@@ -8,7 +8,7 @@
 
 namespace cutover {
 
-enum class Role : uint8_t { kHost, kOperator, kEtcd };
+enum class Role : uint8_t { kHost, kOperator, kEtcd, kReader, kGuest };
 
 // The subject of a certificate, stored in its one SAN URI of the form cutover://ROLE/NAME.
 struct Identity {
@@ -21,6 +21,7 @@ struct Identity {
 
 inline constexpr std::string_view kIdentityUriPrefix = "cutover://";
 
+std::string_view GetRoleName(Role role);
 std::string FormatIdentityUri(const Identity& identity);
 absl::StatusOr<Identity> ParseIdentityUri(std::string_view uri);
 

@@ -1,0 +1,264 @@
+"""Pipelined guest calls that each take effect once, wherever the VM is."""
+
+import collections
+import contextlib
+import itertools
+import math
+import queue
+import secrets
+import threading
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+import grpc
+from cutover.v1 import api_pb2, guest_pb2
+
+from cutover_client.connection import CutoverError
+from cutover_client.locator import DepartureCheck, VmLocator
+
+# The limits of GuestCallBatch.
+MAX_CALL_COUNT = 4096
+MAX_DATA_BYTES = 2 << 20
+MAX_CALL_DATA_BYTES = 1 << 20
+POLL_INTERVAL_SECONDS = 0.04
+MAX_RETRY_DELAY_SECONDS = 0.1
+END_SESSION_TIMEOUT_SECONDS = 0.2
+
+
+def count_data_bytes(call: Any) -> int:
+    return len(call.data) + len(call.remote.encode())
+
+
+class GuestStream:
+    """One StreamGuest call to the VM's last known owner."""
+
+    def __init__(self, locator: VmLocator, confirmed_sequence: int) -> None:
+        self.written_sequence = self.written_confirmation = confirmed_sequence
+        # In both directions.
+        self.message_count = 0
+        self._locator = locator
+        self._address = locator.address
+        self._channel = locator.connection.get_channel(self._address)
+        self._requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+        self._replies: queue.SimpleQueue[Any] = queue.SimpleQueue()
+        self._call = locator.connection.open_stream(
+            self._address,
+            "Cutover/StreamGuest",
+            iter(self._requests.get, b""),
+            api_pb2.GuestReplyBatch,
+        )
+        # gRPC's iterator has no timeout.
+        threading.Thread(target=self._receive_replies, daemon=True).start()
+
+    def close(self) -> None:
+        self._call.cancel()
+        self._requests.put(b"")
+
+    def has_current_channel(self) -> bool:
+        return self._locator.connection.get_channel(self._address) is self._channel
+
+    def write_batch(self, batch: Any) -> None:
+        self._requests.put(batch.SerializeToString())
+        self.written_sequence += len(batch.calls)
+        self.written_confirmation = batch.confirmed_sequence
+        self.message_count += 1
+
+    def read_replies(self) -> Sequence[Any]:
+        has_vm_left = DepartureCheck(self._locator)
+        while True:
+            try:
+                item = self._replies.get(timeout=POLL_INTERVAL_SECONDS)
+            except queue.Empty:
+                item = None
+            if isinstance(item, grpc.RpcError):
+                raise self._locator.connection.convert_error(self._address, item)
+            if item is not None:
+                self.message_count += 1
+                return list(item.replies)
+            if has_vm_left():
+                raise CutoverError("UNAVAILABLE", "the VM has left its host")
+
+    def _receive_replies(self) -> None:
+        try:
+            for batch in self._call:
+                self._replies.put(batch)
+        except grpc.RpcError as error:
+            self._replies.put(error)
+
+
+class GuestSession:
+    """The client's side of the protocol that GuestCallBatch describes."""
+
+    def __init__(self, locator: VmLocator, allow_reordering: bool) -> None:
+        self._locator = locator
+        self._allow_reordering = allow_reordering
+        self._client_id = secrets.randbits(64) or 1
+        self._stream: GuestStream | None = None
+        self._is_owner_known = False
+        self._does_owner_stream = True
+        self._is_closed = False
+        # The calls after `_confirmed_sequence`. Those up to `_sent_sequence` may have run.
+        self._calls: collections.deque[Any] = collections.deque()
+        self._confirmed_sequence = 0
+        self._sent_sequence = 0
+        self._data_bytes = 0
+        self._oldest_call_start = 0.0
+        # A VM cannot tell call 1 of a forgotten client from that of a new one, so it has no effect.
+        list(self.run_calls([guest_pb2.GuestCall(operation="GET_PORT", port=1)]))
+
+    def close(self) -> None:
+        """Frees the session's state in the VM, best effort."""
+        self._close_stream()
+        was_closed, self._is_closed = self._is_closed, True
+        if was_closed or not self._is_owner_known:
+            return
+        call = guest_pb2.GuestCall(operation="END_SESSION")
+        with contextlib.suppress(CutoverError):
+            self._locator.wait_for_owner(deadline=0)
+            self._locator.connection.call_host(
+                self._locator.address,
+                "Cutover/CallGuest",
+                self._create_request(call, self._sent_sequence + 1),
+                guest_pb2.GuestReply,
+                END_SESSION_TIMEOUT_SECONDS,
+            )
+
+    def run_calls(self, calls: Iterable[Any]) -> Iterator[Any]:
+        if self._is_closed or self._calls:
+            raise ValueError("the session is closed, or another run_calls is in progress")
+        remaining_calls = iter(calls)
+        try:
+            while self._add_calls(remaining_calls):
+                yield from self._wait_for_replies()
+        finally:
+            # Calls without a reply may or may not run, so no later call may follow them.
+            if self._calls:
+                self.close()
+
+    def _add_calls(self, calls: Iterator[Any]) -> bool:
+        """Fills the window, and returns False if it is empty."""
+        if not self._calls:
+            self._oldest_call_start = time.monotonic()
+        while len(self._calls) < MAX_CALL_COUNT and (
+            self._data_bytes + MAX_CALL_DATA_BYTES <= MAX_DATA_BYTES
+        ):
+            call = next(calls, None)
+            if call is None:
+                break
+            size_bytes = count_data_bytes(call)
+            if size_bytes > MAX_CALL_DATA_BYTES:
+                raise ValueError(f"a call has {size_bytes} bytes, and the limit is 1 MiB")
+            self._data_bytes += size_bytes
+            self._calls.append(call)
+        return bool(self._calls)
+
+    def _wait_for_replies(self) -> Sequence[Any]:
+        delay_seconds = 0.0
+        while True:
+            try:
+                replies = self._exchange_with_owner()
+                break
+            except CutoverError as error:
+                self._close_stream()
+                self._is_owner_known = False
+                self._raise_unless_retryable(error)
+            time.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds + 0.0001, MAX_RETRY_DELAY_SECONDS)
+        self._oldest_call_start = time.monotonic()
+        self._confirmed_sequence += len(replies)
+        for _ in replies:
+            call = self._calls.popleft()
+            if self._data_bytes > 0:
+                self._data_bytes -= count_data_bytes(call)
+        # An idle session leaves only its last reply in the VM.
+        if self._stream is not None and not self._calls and len(replies) > 1:
+            self._write_batch(self._stream)
+        return replies
+
+    def _raise_unless_retryable(self, error: CutoverError) -> None:
+        may_have_run = self._sent_sequence > self._confirmed_sequence
+        if error.is_retryable and self._confirmed_sequence == 0 and not self._locator.vm_id:
+            raise error
+        if error.is_retryable or error.code == "ABORTED":
+            return
+        if not may_have_run or error.code in ("NOT_FOUND", "DATA_LOSS"):
+            raise error
+        if error.code != "RESOURCE_EXHAUSTED":
+            raise CutoverError("UNKNOWN", f"calls may have run, and cannot be repeated: {error}")
+
+    def _exchange_with_owner(self) -> Sequence[Any]:
+        if not self._is_owner_known:
+            timeout = math.inf if self._locator.vm_id else self._locator.connection.timeout_seconds
+            self._locator.wait_for_owner(time.monotonic() + timeout)
+            self._is_owner_known = self._does_owner_stream = True
+        if self._stream is not None and not self._stream.has_current_channel():
+            self._close_stream()
+        initial_sent_sequence = self._sent_sequence
+        try:
+            return self._exchange_on_stream() if self._does_owner_stream else [self._call_unary()]
+        except CutoverError as error:
+            is_first_request = self._stream is None or self._stream.message_count == 1
+            if is_first_request and not error.is_retryable and error.code != "ABORTED":
+                self._sent_sequence = initial_sent_sequence
+            if error.code != "UNIMPLEMENTED" or not self._does_owner_stream:
+                raise
+        # A host of version 0.4.0 takes one call at a time.
+        self._close_stream()
+        self._does_owner_stream = False
+        return self._exchange_with_owner()
+
+    def _exchange_on_stream(self) -> Sequence[Any]:
+        self._stream = self._stream or GuestStream(self._locator, self._confirmed_sequence)
+        self._write_batch(self._stream)
+        return self._stream.read_replies()
+
+    def _write_batch(self, stream: GuestStream) -> None:
+        first_index = stream.written_sequence - self._confirmed_sequence
+        batch = api_pb2.GuestCallBatch(
+            confirmed_sequence=self._confirmed_sequence,
+            calls=itertools.islice(self._calls, first_index, None),
+        )
+        if not batch.calls and stream.written_confirmation == self._confirmed_sequence:
+            return
+        if stream.message_count == 0:
+            batch.vm_id = self._locator.vm_id
+            batch.client_id = self._client_id
+            batch.first_new_sequence = self._sent_sequence + 1
+            batch.allow_reordering = self._allow_reordering
+            self._shorten_timeout(batch.calls[0])
+        stream.write_batch(batch)
+        self._sent_sequence = max(self._sent_sequence, stream.written_sequence)
+
+    def _call_unary(self) -> Any:
+        sequence = self._confirmed_sequence + 1
+        self._sent_sequence = max(self._sent_sequence, sequence)
+        try:
+            return self._locator.connection.call_host_until_cancelled(
+                self._locator.address,
+                "Cutover/CallGuest",
+                self._create_request(self._calls[0], sequence),
+                guest_pb2.GuestReply,
+                DepartureCheck(self._locator),
+            )
+        except CutoverError as error:
+            if error.code != "ABORTED" or sequence == self._sent_sequence:
+                raise
+        message = "the call may have run, but the VM's host keeps only the last call's reply"
+        return guest_pb2.GuestReply(error="outcome_unknown", message=message)
+
+    def _create_request(self, call: Any, sequence: int) -> Any:
+        request = api_pb2.CallGuestRequest(id=self._locator.vm_id, call=call)
+        request.call.client_id = self._client_id
+        request.call.sequence = sequence
+        self._shorten_timeout(request.call)
+        return request
+
+    def _shorten_timeout(self, oldest_call: Any) -> None:
+        elapsed_ms = int((time.monotonic() - self._oldest_call_start) * 1000)
+        oldest_call.timeout_ms = max(oldest_call.timeout_ms - elapsed_ms, 0)
+
+    def _close_stream(self) -> None:
+        if self._stream is not None:
+            self._stream.close()
+            self._stream = None

@@ -1,0 +1,138 @@
+"""Follows one VM from host to host."""
+
+import time
+from collections.abc import Iterable
+from typing import Any
+
+from cutover.v1 import api_pb2
+
+from cutover_client.connection import Connection, CutoverError
+
+OWNER_PRESENCES = (api_pb2.VM_PRESENCE_OWNED, api_pb2.VM_PRESENCE_OUTGOING)
+MAX_HINT_COUNT = 8
+FIRST_SEARCH_TIMEOUT_SECONDS = 0.1
+MAX_SEARCH_TIMEOUT_SECONDS = 4.0
+MAX_RETRY_DELAY_SECONDS = 0.2
+MAX_CHECK_INTERVAL_SECONDS = 1.0
+
+
+class VmLocator:
+    """Asks the last owner, then the directory, and if that does not answer, every endpoint.
+
+    It keeps to the VM's id once it has found it. The code NOT_FOUND means that the VM does not
+    exist or was destroyed, and DATA_LOSS that it is lost.
+    """
+
+    def __init__(self, connection: Connection, name: str, vm_id: int = 0) -> None:
+        self.connection = connection
+        self.name = name
+        self.vm_id = vm_id
+        # Of the last owner that was found.
+        self.address = ""
+        self.epoch = 0
+
+    def read_record(self, timeout_seconds: float | None = None, is_unique: bool = False) -> Any:
+        request = api_pb2.GetVmRequest(name=self.name, id=self.vm_id, require_unique_name=is_unique)
+        record = self.connection.call_method(
+            "Cutover/GetVm", request, api_pb2.GetVmReply, timeout_seconds
+        )
+        self.vm_id = record.vm.spec.id
+        return record
+
+    def ask_host(self, address: str, timeout_seconds: float) -> Any | None:
+        """Returns what the host holds of the VM, or None if it does not answer."""
+        request = api_pb2.FindLocalVmRequest(name=self.name, id=self.vm_id)
+        try:
+            return self.connection.call_host(
+                address, "Cutover/FindLocalVm", request, api_pb2.FindLocalVmReply, timeout_seconds
+            )
+        except CutoverError as error:
+            if not error.is_retryable:
+                raise
+        return None
+
+    def wait_for_owner(self, deadline: float) -> None:
+        """Sets `address`, or raises UNAVAILABLE once time.monotonic() has passed `deadline`."""
+        timeout_seconds = FIRST_SEARCH_TIMEOUT_SECONDS
+        delay_seconds = 0.001
+        while not (self._follow_hints(timeout_seconds) or self._search_fleet(timeout_seconds)):
+            if time.monotonic() >= deadline:
+                raise CutoverError("UNAVAILABLE", f"no host answers as the owner of VM {self.name}")
+            time.sleep(delay_seconds)
+            timeout_seconds = min(1.5 * timeout_seconds, MAX_SEARCH_TIMEOUT_SECONDS)
+            delay_seconds = min(1.5 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
+
+    def call_owner(self, method: str, request: Any, reply_type: Any) -> Any:
+        """Sets `request.id`, and repeats the call, which must change nothing, on each owner."""
+        timeout_seconds = self.connection.timeout_seconds
+        deadline = time.monotonic() + timeout_seconds
+        if not self.address:
+            self.wait_for_owner(deadline)
+        request.id = self.vm_id
+        while True:
+            try:
+                return self.connection.call_host(
+                    self.address, method, request, reply_type, timeout_seconds / 4
+                )
+            except CutoverError as error:
+                if not error.is_retryable or time.monotonic() >= deadline:
+                    raise
+            self.wait_for_owner(deadline)
+
+    def has_left(self, timeout_seconds: float) -> bool:
+        """True if another host than the last one owns the VM."""
+        address = self.address
+        if self._ask_hosts([address], timeout_seconds):
+            return False
+        return self._search_fleet(timeout_seconds) and self.address != address
+
+    def _accept_owner(self, address: str, reply: Any | None) -> bool:
+        if reply is None or reply.presence not in OWNER_PRESENCES:
+            return False
+        self.vm_id, self.address, self.epoch = reply.id, address, reply.epoch
+        return True
+
+    def _ask_hosts(self, addresses: Iterable[str], timeout_seconds: float) -> bool:
+        return any(
+            self._accept_owner(address, self.ask_host(address, timeout_seconds))
+            for address in addresses
+        )
+
+    def _follow_hints(self, timeout_seconds: float) -> bool:
+        address = self.address
+        for _ in range(MAX_HINT_COUNT):
+            reply = self.ask_host(address, timeout_seconds) if address else None
+            if reply is None or self._accept_owner(address, reply):
+                return reply is not None
+            if reply.presence != api_pb2.VM_PRESENCE_INCOMING:
+                address = reply.next_api_address
+        return False
+
+    def _search_fleet(self, timeout_seconds: float) -> bool:
+        try:
+            record = self.read_record(timeout_seconds)
+        except CutoverError as error:
+            if not error.is_retryable:
+                raise
+            return self._ask_hosts(self.connection.endpoints, timeout_seconds)
+        if record.vm.state == api_pb2.VmInfo.LOST:
+            message = f"VM {self.name} is lost: its only copy was on fenced host {record.vm.host}"
+            raise CutoverError("DATA_LOSS", message)
+        return self._ask_hosts(record.api_addresses, timeout_seconds)
+
+
+class DepartureCheck:
+    """Polled while a call is unanswered. It asks where the VM is less and less often."""
+
+    def __init__(self, locator: VmLocator) -> None:
+        self._locator = locator
+        self._start_time = self._next_check_time = time.monotonic()
+
+    def __call__(self) -> bool:
+        if time.monotonic() < self._next_check_time:
+            return False
+        age_seconds = time.monotonic() - self._start_time
+        interval_seconds = min(age_seconds / 4, MAX_CHECK_INTERVAL_SECONDS)
+        has_left = self._locator.has_left(max(interval_seconds, FIRST_SEARCH_TIMEOUT_SECONDS))
+        self._next_check_time = time.monotonic() + interval_seconds
+        return has_left

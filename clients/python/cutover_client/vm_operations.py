@@ -1,0 +1,138 @@
+"""Changes to one VM, which only the host concerned can make."""
+
+import secrets
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from cutover.v1 import api_pb2, types_pb2
+
+from cutover_client.connection import RETRY_INTERVAL_SECONDS, Connection, CutoverError
+from cutover_client.locator import VmLocator
+
+PROBE_INTERVAL_SECONDS = 0.5
+BUSY_PRESENCES = (api_pb2.VM_PRESENCE_OUTGOING, api_pb2.VM_PRESENCE_SEALED)
+
+
+def create_unknown_result_error(name: str, cause: object) -> CutoverError:
+    message = f"the result is not yet known ({cause}); get_vm({name!r}) will give it"
+    return CutoverError("UNKNOWN", message)
+
+
+def create_vm(
+    connection: Connection, spec: Any, host: Any, image: bytes, arguments: Sequence[bytes]
+) -> Any:
+    """`host` is a HostInfo. Returns the VmInfo."""
+    if host.is_fenced:
+        raise CutoverError("FAILED_PRECONDITION", f"host {host.name} is fenced")
+    if image and host.version.startswith("0.4."):
+        message = f"host {host.name} has version {host.version}, which cannot run an image"
+        raise CutoverError("FAILED_PRECONDITION", message)
+    request = api_pb2.CreateVmRequest(spec=spec, host=host.name, image=image, arguments=arguments)
+    request.spec.id = secrets.randbits(64) or 1
+    request.spec.pool = spec.pool or host.pool
+    try:
+        return connection.call_host(
+            host.api_address,
+            "Cutover/CreateVm",
+            request,
+            api_pb2.CreateVmReply,
+            connection.timeout_seconds,
+        ).vm
+    except CutoverError as error:
+        raise error if error.is_answer else create_unknown_result_error(spec.name, error)
+
+
+def destroy_vm(locator: VmLocator) -> None:
+    recorded_name = locator.read_record(is_unique=True).vm.spec.name
+    if recorded_name != locator.name:
+        message = f"VM {locator.vm_id:016x} is named {recorded_name}, not {locator.name}"
+        raise CutoverError("INVALID_ARGUMENT", message)
+    connection = locator.connection
+    call = ("Cutover/DestroyVm", api_pb2.DestroyVmRequest(id=locator.vm_id), api_pb2.DestroyVmReply)
+    deadline = time.monotonic() + connection.timeout_seconds
+    has_unanswered_copy = is_lost = False
+    while True:
+        try:
+            if is_lost:
+                connection.call_method(*call)
+            else:
+                locator.wait_for_owner(deadline)
+                connection.call_host(locator.address, *call, connection.timeout_seconds)
+            return
+        except CutoverError as error:
+            if error.code == "NOT_FOUND" and has_unanswered_copy:
+                return
+            if error.code == "DATA_LOSS" and not is_lost:
+                is_lost = True
+                continue
+            has_unanswered_copy |= not error.is_answer or (is_lost and error.is_retryable)
+            if not error.is_retryable or time.monotonic() >= deadline:
+                if has_unanswered_copy:
+                    raise create_unknown_result_error(locator.name, error) from None
+                raise
+        time.sleep(RETRY_INTERVAL_SECONDS)
+
+
+class SourceWatchdog:
+    """Polled during MigrateVm. Returns True once the source has long shown no attempt."""
+
+    def __init__(self, locator: VmLocator) -> None:
+        self._locator = locator
+        self._probe_time = self._activity_time = time.monotonic()
+
+    def __call__(self) -> bool:
+        if time.monotonic() - self._probe_time >= PROBE_INTERVAL_SECONDS:
+            reply = self._locator.ask_host(self._locator.address, 2 * PROBE_INTERVAL_SECONDS)
+            self._probe_time = time.monotonic()
+            if reply is not None and reply.presence in BUSY_PRESENCES:
+                self._activity_time = self._probe_time
+        return time.monotonic() - self._activity_time >= self._locator.connection.timeout_seconds
+
+
+def migrate_vm(locator: VmLocator, destination: str, require_peers: bool) -> Any:
+    """Returns the AttemptSummary, once the directory has recorded it."""
+    deadline = time.monotonic() + locator.connection.timeout_seconds
+    while True:
+        locator.wait_for_owner(deadline)
+        request = api_pb2.MigrateVmRequest(
+            id=locator.vm_id,
+            destination=destination,
+            require_peers=require_peers,
+            max_epoch=locator.epoch,
+        )
+        try:
+            reply = locator.connection.call_host_until_cancelled(
+                locator.address,
+                "Cutover/MigrateVm",
+                request,
+                api_pb2.MigrateVmReply,
+                SourceWatchdog(locator),
+            )
+            break
+        except CutoverError as error:
+            if not error.is_answer:
+                raise create_unknown_result_error(locator.name, error) from None
+            if not error.is_retryable or time.monotonic() >= deadline:
+                raise
+        time.sleep(RETRY_INTERVAL_SECONDS)
+    if not reply.is_recorded:
+        wait_for_record(locator, reply.attempt)
+    return reply.attempt
+
+
+def wait_for_record(locator: VmLocator, attempt: Any) -> None:
+    """A source of version 0.4.0 replies before the directory has recorded `attempt`."""
+    has_moved = attempt.outcome == types_pb2.MIGRATION_OUTCOME_COMPLETED
+    expected_epoch = attempt.epoch if has_moved else attempt.epoch + 1
+    deadline = time.monotonic() + locator.connection.timeout_seconds
+    while time.monotonic() < deadline:
+        try:
+            vm = locator.read_record().vm
+        except CutoverError as error:
+            raise create_unknown_result_error(locator.name, error) from None
+        is_final = vm.source in ("", vm.host)
+        if vm.epoch > attempt.epoch + 1 or (vm.epoch == expected_epoch and is_final):
+            return
+        time.sleep(RETRY_INTERVAL_SECONDS)
+    raise create_unknown_result_error(locator.name, f"epoch {attempt.epoch} is not recorded")

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/status/status.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <tuple>
+
+#include "event_loop/loop_thread.h"
+#include "rpc/server_call.h"
+
+namespace cutover {
+
+// Writes one JSON line for each change that a client requests, before it runs, and one for its
+// result. Unlike the host's log, it has no level and drops no line: a change that cannot be
+// recorded is refused (journal/api-roles.md).
+class AuditLog : public std::enable_shared_from_this<AuditLog> {
+ public:
+  // An empty `path` selects standard error. The file is opened for each line, so it can be rotated.
+  AuditLog(std::string host_name, std::string path);
+
+  absl::Status CheckWritable() const { return AppendText(""); }
+  // Writes the queued lines, and no later ones.
+  void Stop() { thread_.Stop(); }
+
+  // An RpcServer::Interceptor.
+  void RecordCall(ServerCall& call, const google::protobuf::Message& request,
+                  std::function<void(const absl::Status&)> done);
+
+ private:
+  bool IsNewGuestSession(const CallInfo& info, const google::protobuf::Message& request);
+  // `reply` and `done` may be null.
+  void QueueLine(nlohmann::ordered_json fields, const google::protobuf::Message* reply,
+                 std::function<void(const absl::Status&)> done);
+  absl::Status AppendText(const std::string& text) const;
+
+  const std::string host_name_;
+  const std::string path_;
+  // These two belong to the server's thread. A session is an operator, a VM id and a client id.
+  uint64_t call_count_ = 0;
+  absl::flat_hash_set<std::tuple<std::string, uint64_t, uint64_t>> recorded_sessions_;
+  std::atomic<size_t> queued_line_count_ = 0;
+  LoopThread thread_{"audit", ThreadPriority::kNormal};
+};
+
+}  // namespace cutover

@@ -1,0 +1,162 @@
+#include "rpc/grpc_call.h"
+
+#include <utility>
+
+#include "rpc/grpc_conversions.h"
+#include "rpc/method.h"
+
+namespace cutover {
+namespace {
+
+using google::protobuf::Message;
+
+constexpr int kMaxQueuedRequests = 4;
+// A stream whose client leaves more unread is cancelled.
+constexpr size_t kMaxOutputBytes = size_t{8} << 20;
+
+class CallHandle final : public ServerCall {
+ public:
+  explicit CallHandle(std::shared_ptr<GrpcCall> call) : call_(std::move(call)) {}
+  CallHandle(const CallHandle&) = delete;
+  CallHandle& operator=(const CallHandle&) = delete;
+  ~CallHandle() override {
+    if (is_finished_) return;
+    if (on_finished_)
+      on_finished_(absl::CancelledError("the call got no reply"), nullptr, vm_name_);
+    call_->Cancel();
+  }
+
+  const CallInfo& GetInfo() const override { return call_->GetState().info; }
+  std::string GetClientAddress() const override { return call_->GetClientAddress(); }
+
+  void SetVmName(const std::string& vm_name) override {
+    const std::lock_guard lock(mutex_);
+    vm_name_ = vm_name;
+  }
+
+  void SetFinishCallback(FinishCallback callback) override {
+    const std::lock_guard lock(mutex_);
+    on_finished_ = std::move(callback);
+  }
+
+  void Write(const Message& reply) override { call_->Write(reply); }
+
+  void Finish(const absl::Status& status, const Message* reply) override {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(is_finished_, true)) return;
+    if (on_finished_) on_finished_(status, reply, vm_name_);
+    call_->Finish(status, reply);
+  }
+
+  bool IsCancelled() const override { return call_->IsClosed(); }
+
+ private:
+  std::shared_ptr<GrpcCall> call_;
+  std::mutex mutex_;
+  bool is_finished_ = false;
+  std::string vm_name_;
+  FinishCallback on_finished_;
+};
+
+}  // namespace
+
+void GrpcCall::Accept(grpc::AsyncGenericService& service, grpc::ServerCompletionQueue& queue) {
+  auto call = std::make_shared<GrpcCall>(queue);
+  call->self_ = call;
+  call->pending_count_ = 2;
+  call->stream_->context.AsyncNotifyWhenDone(&call->closed_);
+  service.RequestCall(&call->stream_->context, &call->stream_->stream, &queue, &queue,
+                      &call->accepted_);
+}
+
+std::shared_ptr<ServerCall> GrpcCall::CreateHandle(std::shared_ptr<GrpcCall> call) {
+  return std::make_shared<CallHandle>(std::move(call));
+}
+
+std::string GrpcCall::GetClientAddress() {
+  const std::lock_guard lock(mutex_);
+  return stream_ != nullptr ? stream_->context.peer() : "";
+}
+
+void GrpcCall::StartRead() {
+  ++pending_count_;
+  stream_->stream.Read(&stream_->request, &read_);
+}
+
+void GrpcCall::ReadRequest() {
+  const std::lock_guard lock(mutex_);
+  StartRead();
+}
+
+void GrpcCall::OnRequestQueued() {
+  const std::lock_guard lock(mutex_);
+  if (++queued_request_count_ < kMaxQueuedRequests && !final_status_) StartRead();
+}
+
+void GrpcCall::OnRequestHandled() {
+  const std::lock_guard lock(mutex_);
+  if (queued_request_count_-- == kMaxQueuedRequests && !is_closed_ && !final_status_) StartRead();
+}
+
+bool GrpcCall::EndOperation() {
+  std::shared_ptr<GrpcCall> self;
+  const std::lock_guard lock(mutex_);
+  if (--pending_count_ > 0) return false;
+  stream_.reset();
+  self = std::move(self_);
+  return true;
+}
+
+// The server's thread encrypts and sends, so that the caller's thread does neither.
+void GrpcCall::Write(const Message& reply) {
+  const std::lock_guard lock(mutex_);
+  if (is_closed_ || final_status_) return;
+  if (output_.size() > kMaxOutputBytes) return stream_->context.TryCancel();
+  reply.AppendToString(&output_);
+  if (std::exchange(is_writing_, true)) return;
+  ++pending_count_;
+  if (!stream_->alarm) stream_->alarm.emplace();
+  stream_->alarm->Set(&queue_, gpr_inf_past(GPR_CLOCK_MONOTONIC), &writable_);
+}
+
+void GrpcCall::OnWritable(bool is_ok) {
+  std::unique_lock lock(mutex_);
+  if (is_closed_) return;
+  if (!is_ok) return stream_->context.TryCancel();
+  if (output_.empty()) {
+    is_writing_ = false;
+    if (final_status_) StartFinish();
+    return;
+  }
+  const grpc::Slice slice(output_);
+  output_.clear();
+  ++pending_count_;
+  lock.unlock();
+  stream_->stream.Write(grpc::ByteBuffer(&slice, 1), &writable_);
+}
+
+void GrpcCall::StartFinish() {
+  ++pending_count_;
+  if (!final_status_->ok()) stream_->context.AddTrailingMetadata(kAnswerMetadataKey, "1");
+  stream_->stream.Finish(ConvertStatus(*final_status_), &finished_);
+}
+
+void GrpcCall::Finish(const absl::Status& status, const Message* reply) {
+  const grpc::ByteBuffer bytes = reply != nullptr ? SerializeMessage(*reply) : grpc::ByteBuffer();
+  const std::lock_guard lock(mutex_);
+  if (is_closed_ || final_status_) return;
+  final_status_ = status;
+  if (reply != nullptr) {
+    ++pending_count_;
+    stream_->stream.WriteAndFinish(bytes, {}, grpc::Status::OK, &finished_);
+  } else if (!is_writing_) {
+    StartFinish();
+  }
+}
+
+void GrpcCall::Cancel() {
+  const std::lock_guard lock(mutex_);
+  if (!is_closed_) stream_->context.TryCancel();
+}
+
+}  // namespace cutover

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <grpcpp/alarm.h>
+#include <grpcpp/generic/async_generic_service.h>
+
+#include <atomic>
+#include <chrono>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "rpc/server_call.h"
+
+namespace cutover {
+
+// The gRPC operations of one call. It keeps itself alive while one is pending, and then frees its
+// gRPC objects even if a handler still refers to it, because the server's shutdown waits for them.
+class GrpcCall {
+ public:
+  // The tag of an operation in the completion queue.
+  struct Event {
+    enum class Kind : uint8_t { kAccepted, kRead, kWritable, kFinished, kClosed };
+
+    GrpcCall* call;
+    Kind kind;
+  };
+
+  // Set by the server's thread before any handler runs, except as noted.
+  struct State {
+    CallInfo info;
+    bool is_streaming = false;
+    // The rest belongs to the server's thread.
+    bool is_admitted = false;
+    std::chrono::steady_clock::time_point start_time;
+    std::chrono::system_clock::time_point certificate_expiry =
+        std::chrono::system_clock::time_point::max();
+    // Of a stream, from its first request until it is closed.
+    std::shared_ptr<ServerCall> handle;
+  };
+
+  explicit GrpcCall(grpc::ServerCompletionQueue& queue) : queue_(queue) {}
+
+  static void Accept(grpc::AsyncGenericService& service, grpc::ServerCompletionQueue& queue);
+  // The handlers' view of `call`.
+  static std::shared_ptr<ServerCall> CreateHandle(std::shared_ptr<GrpcCall> call);
+
+  // These are for the server's thread, while an operation is pending.
+  std::shared_ptr<GrpcCall> Share() const { return self_; }
+  const grpc::GenericServerContext& GetContext() const { return stream_->context; }
+  grpc::ByteBuffer& GetRequestBytes() { return stream_->request; }
+  void MarkClosed() { is_closed_ = true; }
+  void ReadRequest();
+  // Reads on, unless too many of a stream's requests wait for OnRequestHandled.
+  void OnRequestQueued();
+  void OnWritable(bool is_ok);
+  // Returns true after the last operation.
+  bool EndOperation();
+
+  // These are thread-safe.
+  State& GetState() { return state_; }
+  std::string GetClientAddress();
+  void OnRequestHandled();
+  void Write(const google::protobuf::Message& reply);
+  void Finish(const absl::Status& status, const google::protobuf::Message* reply);
+  void Cancel();
+  bool IsClosed() const { return is_closed_; }
+
+ private:
+  struct Stream {
+    grpc::GenericServerContext context;
+    grpc::GenericServerAsyncReaderWriter stream{&context};
+    grpc::ByteBuffer request;
+    std::optional<grpc::Alarm> alarm;
+  };
+
+  // These need `mutex_`.
+  void StartRead();
+  void StartFinish();
+
+  grpc::ServerCompletionQueue& queue_;
+  State state_;
+  Event accepted_{this, Event::Kind::kAccepted};
+  Event read_{this, Event::Kind::kRead};
+  Event writable_{this, Event::Kind::kWritable};
+  Event finished_{this, Event::Kind::kFinished};
+  Event closed_{this, Event::Kind::kClosed};
+  std::atomic<bool> is_closed_ = false;
+
+  std::mutex mutex_;
+  int pending_count_ = 0;
+  int queued_request_count_ = 0;
+  // While true, OnWritable will be called, and sends `output_` and then `final_status_`.
+  bool is_writing_ = false;
+  std::string output_;
+  std::optional<absl::Status> final_status_;
+  std::unique_ptr<Stream> stream_ = std::make_unique<Stream>();
+  std::shared_ptr<GrpcCall> self_;
+};
+
+}  // namespace cutover

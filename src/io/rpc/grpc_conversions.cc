@@ -1,0 +1,31 @@
+#include "rpc/grpc_conversions.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "rpc/method.h"
+
+namespace cutover {
+
+gpr_timespec ConvertToDeadline(Duration timeout) {
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                      gpr_time_from_nanos(std::max<int64_t>(timeout.count(), 0), GPR_TIMESPAN));
+}
+
+absl::Status ConvertCallResult(const std::string& address, const grpc::ClientContext& context,
+                               const grpc::Status& status, grpc::ByteBuffer& bytes,
+                               google::protobuf::Message& reply) {
+  absl::Status result = ConvertStatus(status);
+  if (result.ok() && !ParseMessage(bytes, reply)) {
+    return absl::InternalError(fmt::format("{} sent a malformed reply", address));
+  }
+  if (result.ok() || context.GetServerTrailingMetadata().contains(kAnswerMetadataKey))
+    return result;
+  // gRPC reports a connection that broke in mid-call with one of several codes.
+  const bool is_broken = absl::IsUnknown(result) || absl::IsInternal(result);
+  return {is_broken ? absl::StatusCode::kUnavailable : result.code(),
+          fmt::format("{}{}: {}", kConnectionErrorPrefix, address, status.error_message())};
+}
+
+}  // namespace cutover

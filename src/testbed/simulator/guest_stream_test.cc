@@ -1,0 +1,235 @@
+// Pipelined API calls take effect once and in order, whenever their stream breaks or their VM
+// moves.
+#include "vm/guest_stream.h"
+
+#include "base/guest_api_limits.h"
+#include "simulator/transcript_test.h"
+
+namespace cutover::simulator {
+namespace {
+
+using v1::GuestCall;
+
+constexpr uint64_t kClientId = 77;
+
+// What a host has sent on one stream.
+struct StreamOutput {
+  std::vector<v1::GuestReply> replies;
+  std::optional<absl::Status> status;
+};
+
+class RecordingClient final : public GuestStreamClient {
+ public:
+  RecordingClient(std::shared_ptr<StreamOutput> output, VmId remote)
+      : output_(std::move(output)), remote_(remote) {}
+
+  void SendReplies(const v1::GuestReplyBatch& batch) override {
+    output_->replies.insert(output_->replies.end(), batch.replies().begin(), batch.replies().end());
+  }
+  void Finish(const absl::Status& status) override { output_->status = status; }
+  bool IsCancelled() const override { return false; }
+  void ResolveVmName(const std::string& /*name*/, NameCallback done) override { done(remote_); }
+
+ private:
+  std::shared_ptr<StreamOutput> output_;
+  VmId remote_;
+};
+
+// The stream acts for `peer_`, which has mapped a page of `guest_`.
+class GuestStreamTest : public TranscriptTest {
+ protected:
+  // Repeats the calls that have no reply in `replies_`. The earlier stream is left open.
+  void OpenStream() {
+    host_ = FindOwner(peer_);
+    if (host_ == nullptr) return;
+    output_ = std::make_shared<StreamOutput>();
+    stream_ = std::make_shared<GuestStream>(std::make_unique<RecordingClient>(output_, guest_));
+    written_count_ = replies_.size();
+    const std::shared_ptr<v1::GuestCallBatch> batch = CreateBatch();
+    host_->GetProcess().Post([host = host_, stream = stream_, batch, vm = peer_] {
+      stream->AddBatch(batch);
+      if (!stream->HasEnded()) host->GetCore().AddGuestStream(vm, stream);
+    });
+  }
+
+  std::shared_ptr<v1::GuestCallBatch> CreateBatch() {
+    auto batch = std::make_shared<v1::GuestCallBatch>();
+    batch->set_client_id(kClientId);
+    batch->set_first_new_sequence(sent_count_ + 1);
+    batch->set_allow_reordering(allows_reordering_);
+    batch->set_confirmed_sequence(replies_.size());
+    for (; written_count_ < std::min(calls_.size(), replies_.size() + window_); ++written_count_) {
+      *batch->add_calls() = calls_[written_count_];
+    }
+    sent_count_ = std::max(sent_count_, written_count_);
+    return batch;
+  }
+
+  void ConfirmReplies() {
+    for (v1::GuestReply& reply : std::exchange(output_->replies, {})) replies_.push_back(reply);
+    host_->GetProcess().Post(
+        [stream = stream_, batch = CreateBatch()] { stream->AddBatch(batch); });
+  }
+
+  void AddCall(const GuestCall& call, v1::GuestReply expected_reply = {}) {
+    calls_.push_back(call);
+    expected_replies_.push_back(std::move(expected_reply));
+  }
+
+  // A repeated or reordered call would change a reply.
+  void AddRandomCall(Random& random) {
+    v1::GuestReply reply;
+    const std::string data(1 + random.DrawBelow(kPageSize), static_cast<char>(calls_.size()));
+    const uint64_t choice = random.DrawBelow(32);
+    if (choice == 0) {
+      reply.set_port(++last_port_);
+      AddCall(calls::AllocatePort(guest_).call, reply);
+    } else if (choice == 1) {
+      AddCall(calls::WriteMemory(0, data).call);
+      reply.set_data(data);
+      AddCall(calls::ReadMemory(0, data.size()).call, reply);
+    } else if (choice < 12) {
+      AddCall(calls::WriteGrant(handle_, 0, data).call);
+      reply.set_data(data);
+      AddCall(CreateRead(data.size()), reply);
+    } else {
+      AddCall(calls::Notify(peer_port_).call);
+    }
+  }
+
+  GuestCall CreateRead(uint32_t length) const {
+    GuestCall call;
+    call.set_operation(GuestCall::READ_GRANT);
+    call.set_handle(handle_);
+    call.set_length(length);
+    return call;
+  }
+
+  // Adds a notification of a third VM after one of `guest_`, whose host does not answer.
+  VmId NotifyStalledAndHealthyPeer() {
+    const VmId third = CreateVm(kSpareHost, kPageCount);
+    const uint32_t offer = Call(third, calls::AllocatePort(peer_)).port();
+    const uint32_t port = Call(peer_, calls::Bind(third, offer)).port();
+    FilterStreamFramesFrom(kSource, FilterAction::kHold);
+    AddCall(calls::Notify(peer_port_).call);
+    AddCall(calls::Notify(port).call);
+    OpenStream();
+    RunFor(10ms);
+    return third;
+  }
+
+  std::vector<GuestCall> calls_;
+  std::vector<v1::GuestReply> expected_replies_;
+  std::vector<v1::GuestReply> replies_;
+  size_t window_ = 512;
+  bool allows_reordering_ = false;
+  size_t written_count_ = 0;
+  size_t sent_count_ = 0;
+  uint32_t last_port_ = peer_port_;
+  VirtualHost* host_ = nullptr;
+  std::shared_ptr<GuestStream> stream_;
+  std::shared_ptr<StreamOutput> output_;
+};
+
+class RandomGuestStreamTest : public GuestStreamTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RandomGuestStreamTest, RepliesAreThoseOfOneSequentialRun) {
+  constexpr size_t kMigrationCount = 12;
+  Random random(GetParam());
+  window_ = size_t{1} << random.DrawBelow(13);
+  size_t migration_count = 0;
+  Future<v1::AttemptSummary> migration;
+  OpenStream();
+  for (int step = 0; migration_count < kMigrationCount || replies_.size() < calls_.size(); ++step) {
+    ASSERT_LT(step, 100'000);
+    while (migration_count < kMigrationCount && calls_.size() < replies_.size() + window_) {
+      AddRandomCall(random);
+    }
+    if (migration_count < kMigrationCount && (migration == nullptr || migration->has_value())) {
+      if (migration != nullptr) {
+        ASSERT_THAT(Await(migration), IsCompleted());
+      }
+      const VmId vm = random.DrawBelow(4) == 0 ? guest_ : peer_;
+      migration = StartMigration(vm, (FindOwner(vm)->GetIndex() + 1 + random.DrawBelow(3)) % 4);
+      ++migration_count;
+    }
+    RunFor(random.DrawBelow(300) * 1us);
+    if (host_ == nullptr || output_->status.has_value() || random.DrawBelow(20) == 0) {
+      OpenStream();
+    } else if (random.DrawBelow(2) == 0) {
+      ConfirmReplies();
+    }
+  }
+  for (size_t index = 0; index < calls_.size(); ++index) {
+    ASSERT_EQ(replies_[index].ShortDebugString(), expected_replies_[index].ShortDebugString())
+        << "call " << index + 1 << " of operation " << calls_[index].operation();
+  }
+  EXPECT_EQ(Call(peer_, calls::AllocatePort(guest_)).port(), last_port_ + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomGuestStreamTest, testing::Range(0, 24));
+
+TEST_F(GuestStreamTest, CallToAnotherVmWaitsForEarlierCalls) {
+  const VmId third = NotifyStalledAndHealthyPeer();
+  EXPECT_THAT(TakePending(third), testing::IsEmpty());
+  Deliver();
+  RunFor(100ms);
+  EXPECT_THAT(TakePending(third), testing::SizeIs(1));
+}
+
+TEST_F(GuestStreamTest, ReorderingPassesAStalledPeerAndKeepsTheOrderOfReplies) {
+  allows_reordering_ = true;
+  EXPECT_THAT(TakePending(NotifyStalledAndHealthyPeer()), testing::SizeIs(1));
+  EXPECT_THAT(output_->replies, testing::IsEmpty());
+  Deliver();
+  RunFor(100ms);
+  EXPECT_THAT(output_->replies, testing::SizeIs(2));
+}
+
+TEST_F(GuestStreamTest, ReadsWaitWhileTheClientConfirmsNothing) {
+  for (size_t index = 0; index < window_; ++index) AddCall(CreateRead(kPageSize));
+  OpenStream();
+  RunFor(100ms);
+  EXPECT_EQ(output_->replies.size(), 64);
+  ASSERT_THAT(Await(StartMigration(peer_, kSpareHost)), IsCompleted());
+  ASSERT_EQ(WaitForOwner(peer_), kSpareHost);
+  EXPECT_TRUE(absl::IsUnavailable(output_->status.value()));
+}
+
+TEST_F(GuestStreamTest, StreamEndsWhenItsClientExceedsTheWindow) {
+  window_ = kMaxStreamCalls + 1;
+  while (calls_.size() < window_) AddCall(calls::Notify(peer_port_).call);
+  OpenStream();
+  RunFor(10ms);
+  EXPECT_TRUE(absl::IsResourceExhausted(output_->status.value()));
+  EXPECT_THAT(TakePending(guest_), testing::IsEmpty());
+}
+
+TEST_F(GuestStreamTest, RepeatsByAForgottenClientDoNotRun) {
+  GuestCall end_session;
+  end_session.set_operation(GuestCall::END_SESSION);
+  for (int count = 0; count < 3; ++count) AddCall(calls::AllocatePort(guest_).call);
+  OpenStream();
+  RunFor(10ms);
+  // Enough sessions end to push the client's out of the VM's memory.
+  for (uint64_t client_id = kClientId; client_id < kClientId + 300; ++client_id) {
+    for (GuestCall call : {calls::TakePending().call, end_session}) {
+      call.set_client_id(client_id);
+      call.set_sequence(call.operation() == GuestCall::END_SESSION ? 9 : 4);
+      host_->GetProcess().Post([this, call] {
+        host_->GetCore().CallGuest(peer_, call, guest_, [](const auto&) {}, nullptr);
+      });
+      RunFor(1ms);
+    }
+  }
+  AddCall(calls::AllocatePort(guest_).call);
+  OpenStream();
+  RunFor(10ms);
+  ASSERT_EQ(output_->replies.size(), 4);
+  for (int index = 0; index < 3; ++index)
+    EXPECT_EQ(output_->replies[index].error(), "outcome_unknown");
+  EXPECT_EQ(output_->replies[3].port(), peer_port_ + 4);
+}
+
+}  // namespace
+}  // namespace cutover::simulator
