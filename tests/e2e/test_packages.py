@@ -5,10 +5,13 @@ import os
 import pwd
 import shutil
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
 import pytest
+
+from harness import CUTOVER, run_program
 
 ROOT = Path(__file__).resolve().parents[2]
 GLIBC_PREFIXES = ("libc.", "libm.", "libdl.", "libpthread.", "librt.", "libresolv.")
@@ -57,11 +60,26 @@ def test_tarball_needs_only_glibc(package_directory, install_directory):
     run_smoke_scenario(install_directory, install_directory, search_path="/nonexistent")
 
 
+def test_tarball_patches_a_fleet(package_directory, install_directory, cluster):
+    [tarball] = package_directory.glob("*.tar.gz")
+    run_program(["tar", "-xf", tarball, "--strip-components=1", "-C", install_directory])
+    assert "etcdctl version" in run_program([install_directory / "bin/etcdctl", "version"]).stdout
+
+    cluster.create_vm("web", "r0h0")
+    run_program([sys.executable, "-E", install_directory / "share/cutover/python/patch_fleet.py",
+                 "--cluster", cluster.directory, "--rack", 0, "--", CUTOVER, "cluster", "restart"],
+                environment=cluster.environment)
+    assert cluster.get_vm("web")["host"] in ("r1h0", "r1h1")
+
+
 def test_deb_runs_with_etcd_on_the_search_path(package_directory, install_directory):
     [deb] = package_directory.glob("*.deb")
     subprocess.run(["dpkg-deb", "--extract", deb, install_directory], check=True)
     shutil.copy(shutil.which("etcd"), install_directory)
 
     assert (install_directory / "lib/systemd/system/cutoverd.service").is_file()
+    search_path = (install_directory / "usr/lib/python3/dist-packages/cutover.pth").read_text()
+    run_program([sys.executable, "-c", "import cutover_client"],
+                environment={"PYTHONPATH": f"{install_directory}{search_path.strip()}"})
     assert not (install_directory / "etc/systemd").exists()
     run_smoke_scenario(install_directory / "usr", install_directory, search_path=install_directory)
