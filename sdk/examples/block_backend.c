@@ -69,7 +69,7 @@ static void finish_writes(void) {
 
 int main(int argument_count, char** arguments) {
   REQUIRE(argument_count == 3);
-  block_count = atol(arguments[2]) * (1 << 20) / BLOCK_BYTES;
+  block_count = strtol(arguments[2], NULL, 10) * (1 << 20) / BLOCK_BYTES;
   disk = calloc(block_count, BLOCK_BYTES);
   REQUIRE(disk != NULL);
   connect_to_frontend(wait_for_vm(arguments[1]));

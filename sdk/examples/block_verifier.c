@@ -46,7 +46,7 @@ static void verify_response(block_request response) {
 
 int main(int argument_count, char** arguments) {
   REQUIRE(argument_count == 3);
-  block_count = atol(arguments[2]) * (1 << 20) / BLOCK_BYTES;
+  block_count = strtol(arguments[2], NULL, 10) * (1 << 20) / BLOCK_BYTES;
   write_counts = calloc(block_count, sizeof(*write_counts));
   REQUIRE(block_count > 0 && write_counts != NULL);
   connect_to_backend(arguments[1]);

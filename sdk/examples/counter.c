@@ -8,8 +8,8 @@
 #include <unistd.h>
 
 int main(int argument_count, char** arguments) {
-  const long interval_ms = argument_count > 1 ? atol(arguments[1]) : 500;
-  const long line_count = argument_count > 2 ? atol(arguments[2]) : LONG_MAX;
+  const long interval_ms = argument_count > 1 ? strtol(arguments[1], NULL, 10) : 500;
+  const long line_count = argument_count > 2 ? strtol(arguments[2], NULL, 10) : LONG_MAX;
   for (long index = 0; index < line_count; ++index) {
     printf("line %ld\n", index);
     usleep(interval_ms * 1000);

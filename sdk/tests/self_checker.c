@@ -29,8 +29,8 @@ __attribute__((target_clones("avx512f", "avx2", "default"))) static void check_r
 
 int main(int argument_count, char** arguments) {
   REQUIRE(argument_count >= 2);
-  const size_t page_count = atol(arguments[1]) * (1 << 20) / CUTOVER_PAGE_SIZE;
-  const size_t stride = argument_count > 2 ? atol(arguments[2]) : 7919;
+  const size_t page_count = strtol(arguments[1], NULL, 10) * (1 << 20) / CUTOVER_PAGE_SIZE;
+  const size_t stride = argument_count > 2 ? strtol(arguments[2], NULL, 10) : 7919;
   volatile uint64_t* words = calloc(page_count + 1, CUTOVER_PAGE_SIZE);
   REQUIRE(words != NULL);
   int64_t last_time = cutover_get_time();

@@ -158,7 +158,7 @@ absl::StatusOr<MigrateResult> MigrateOperation::WaitForRecord(const v1::AttemptS
       "the directory has not shown the end of the attempt with epoch {}", attempt.epoch());
   return PollRecord(cause, [&](const v1::GetVmReply& record) -> Decision {
     const v1::VmInfo& vm = record.vm();
-    const MigrateResult result = ConvertRecordedAttempt(attempt);
+    MigrateResult result = ConvertRecordedAttempt(attempt);
     if (vm.epoch() > attempt.epoch() + 1 || (vm.epoch() == result.epoch && IsOwnerFinal(vm))) {
       return result;
     }
