@@ -62,7 +62,7 @@ class GuestCommand {
   }
 
   void CheckVmStatus(const absl::Status& status) {
-    if (!vm_status_.ok() || !(absl::IsDataLoss(status) || absl::IsNotFound(status))) return;
+    if (!vm_status_.ok() || !IsVmGone(status)) return;
     vm_status_ = status;
     PrintError(status);
   }

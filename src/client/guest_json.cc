@@ -6,7 +6,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
+#include <charconv>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <vector>
 
 #include "base/check.h"
@@ -139,6 +142,27 @@ absl::Status ReadField(const std::string& key, const ordered_json& value, GuestC
   return ReadInteger(key, value, call);
 }
 
+// The most frequent request skips the JSON library, which takes 2 us. Returns nothing for any other
+// line, and for an unusual spelling of this one.
+std::optional<GuestCall> ParsePlainNotify(std::string_view line) {
+  const auto consume = [&line](std::string_view token) {
+    if (line.starts_with(' ')) line.remove_prefix(1);
+    if (!line.starts_with(token)) return false;
+    line.remove_prefix(token.size());
+    return true;
+  };
+  constexpr std::array<std::string_view, 8> kTokens = {"{",  R"("op")",   ":", R"("notify")",
+                                                       ",", R"("port")", ":", ""};
+  if (!std::ranges::all_of(kTokens, consume) || line.starts_with('0')) return std::nullopt;
+  uint32_t port = 0;
+  const auto [end, error] = std::from_chars(line.begin(), line.end(), port);
+  if (error != std::errc() || std::string_view(end, line.end()) != "}") return std::nullopt;
+  GuestCall call;
+  call.set_operation(GuestCall::NOTIFY);
+  call.set_port(port);
+  return call;
+}
+
 absl::StatusOr<const OperationSyntax*> FindOperation(const ordered_json& request) {
   if (!request.contains("op")) return CreateError("field \"op\" is missing");
   const std::string* name = request["op"].get_ptr<const std::string*>();
@@ -202,6 +226,7 @@ absl::StatusOr<GuestCall> ParseGuestRequest(std::string_view line) {
   if (line.size() > kMaxGuestLineBytes) {
     return CreateError("the line is longer than {} bytes", kMaxGuestLineBytes);
   }
+  if (std::optional<GuestCall> call = ParsePlainNotify(line)) return *std::move(call);
   const absl::StatusOr<ordered_json> request = ParseFlatObject(line);
   if (!request.ok()) return request.status();
   const absl::StatusOr<const OperationSyntax*> found = FindOperation(*request);

@@ -31,7 +31,7 @@ size_t GetDataBytes(const v1::GuestCall& call) { return call.data().size() + cal
 
 // The refusal of one copy of a call says nothing about an earlier copy that went unanswered.
 absl::StatusOr<v1::GuestReply> ConvertFailure(const absl::Status& status, bool may_have_run) {
-  if (!may_have_run || absl::IsDataLoss(status) || absl::IsNotFound(status)) return status;
+  if (!may_have_run || IsVmGone(status)) return status;
   v1::GuestReply reply;
   reply.set_error("outcome_unknown");
   reply.set_message("the call may have run, and cannot be repeated: " +
@@ -104,9 +104,12 @@ void GuestSession::WaitForReplies(const ReplyCallback& on_reply) {
   }
   oldest_call_start_ = GetSteadyTime();
   if (!status.ok()) {
-    const bool may_have_run = confirmed_sequence_ > 0 && sent_sequence_ > confirmed_sequence_;
-    on_reply(calls_.front(), ConvertFailure(status, may_have_run));
-    return RemoveOldestCall();
+    do {
+      const bool may_have_run = confirmed_sequence_ > 0 && sent_sequence_ > confirmed_sequence_;
+      on_reply(calls_.front(), ConvertFailure(status, may_have_run));
+      RemoveOldestCall();
+    } while (HasCalls() && IsVmGone(status));
+    return;
   }
   for (v1::GuestReply& reply : *replies_.mutable_replies()) {
     on_reply(calls_.front(), std::move(reply));

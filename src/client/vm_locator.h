@@ -60,6 +60,11 @@ class VmLocator {
 
 bool IsOwned(v1::VmPresence presence);
 
+// For an error of VmLocator.
+inline bool IsVmGone(const absl::Status& status) {
+  return absl::IsDataLoss(status) || absl::IsNotFound(status);
+}
+
 std::string DescribeLoss(const v1::VmInfo& vm);
 
 // For a request about `vm_name` that may have taken effect, or may yet do so.
