@@ -151,7 +151,7 @@ std::optional<GuestCall> ParsePlainNotify(std::string_view line) {
     line.remove_prefix(token.size());
     return true;
   };
-  constexpr std::array<std::string_view, 8> kTokens = {"{",  R"("op")",   ":", R"("notify")",
+  constexpr std::array<std::string_view, 8> kTokens = {"{", R"("op")",   ":", R"("notify")",
                                                        ",", R"("port")", ":", ""};
   if (!std::ranges::all_of(kTokens, consume) || line.starts_with('0')) return std::nullopt;
   uint32_t port = 0;

@@ -77,8 +77,8 @@ TEST(GuestJsonTest, EnforcesTheSizeLimits) {
 // A trailing tab sends a line to the general parser.
 TEST(GuestJsonTest, PlainNotifyIsParsedAsByTheGeneralParser) {
   for (const std::string prefix : {R"({"op":"notify","port":)", R"({"op": "notify", "port": )"}) {
-    for (const char* suffix : {"1}", "0}", "01}", "-1}", "+1}", "4294967295}", "4294967296}", "1.0}",
-                               "1e1}", "}", "1}}", "1 }", "1,}", R"(1,"port":2})"}) {
+    for (const char* suffix : {"1}", "0}", "01}", "-1}", "+1}", "4294967295}", "4294967296}",
+                               "1.0}", "1e1}", "}", "1}}", "1 }", "1,}", R"(1,"port":2})"}) {
       const auto call = ParseGuestRequest(prefix + suffix);
       const auto expected_call = ParseGuestRequest(prefix + suffix + "\t");
       ASSERT_EQ(call.status(), expected_call.status()) << suffix;

@@ -103,7 +103,8 @@ void AuditLog::RecordCall(ServerCall& call, const Message& request,
           log->QueueLine(std::move(result), is_change ? reply : nullptr, nullptr);
         }
       });
-  if (is_change) return QueueLine(fields, nullptr, std::move(done));
+  // Standard error may be closed or slow on a host whose operator has not asked for an audit log.
+  if (is_change && !path_.empty()) return QueueLine(fields, nullptr, std::move(done));
   QueueLine(fields, nullptr, nullptr);
   done(absl::OkStatus());
 }

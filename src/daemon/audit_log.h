@@ -15,9 +15,9 @@
 
 namespace cutover {
 
-// Writes one JSON line for each change that a client requests, before it runs, and one for its
-// result. Unlike the host's log, it has no level and drops no line: a change that cannot be
-// recorded is refused (journal/api-roles.md).
+// Writes one JSON line for each change that a client requests, and one for its result. Unlike the
+// host's log, it has no level and its queue drops no line: when it is full, changes are refused.
+// With a file, a change also waits until its line is synced (journal/api-roles.md).
 class AuditLog : public std::enable_shared_from_this<AuditLog> {
  public:
   // An empty `path` selects standard error. The file is opened for each line, so it can be rotated.

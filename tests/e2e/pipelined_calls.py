@@ -1,10 +1,12 @@
 """A script of guest calls whose replies show any call that is repeated, dropped or reordered."""
 
+import contextlib
 import itertools
 import json
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
-from harness import open_channel
+from harness import TIMEOUT_SECONDS, open_channel, wait_until
 
 
 class CallScript:
@@ -69,3 +71,38 @@ class CallScript:
         for reply, (_, expected_reply) in zip(replies, expectations, strict=True):
             assert reply == api.GuestReply(**convert_fields(expected_reply))
             self.checked_count += 1
+
+
+@contextlib.contextmanager
+def run_scripts(api, cluster):
+    """Run one script through each client, for the VMs `command` and `library`.
+
+    It yields a function that waits until both have made progress.
+    """
+    scripts = [CallScript(cluster, name, "disk", page)
+               for page, name in enumerate(("command", "library"))]
+    with (api.Client(cluster.directory) as client, client.open_guest("library") as guest,
+          ThreadPoolExecutor() as executor):
+        futures = [executor.submit(scripts[0].check_command, cluster.spawn("guest", "command")),
+                   executor.submit(scripts[1].check_library, api, guest)]
+
+        def wait_for_progress():
+            for script, future in zip(scripts, futures):
+                count = script.checked_count
+                wait_until(lambda: future.done() or script.checked_count > count, "calls end")
+                assert not future.done(), future.exception()
+
+        try:
+            wait_for_progress()
+            yield wait_for_progress
+            wait_for_progress()
+        finally:
+            for script in scripts:
+                script.stop_event.set()
+        for future in futures:
+            future.result(TIMEOUT_SECONDS)
+
+
+def create_vms(cluster):
+    for name in ("command", "library", "disk"):
+        cluster.create_vm(name, "r0h0")

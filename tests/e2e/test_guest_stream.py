@@ -6,52 +6,15 @@ import json
 import os
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import grpc
 import pytest
 
-from harness import TIMEOUT_SECONDS, Cluster, run_program, wait_until
-from pipelined_calls import CallScript
-from test_upgrade import install_daemon
+from harness import TIMEOUT_SECONDS, wait_until
+from pipelined_calls import create_vms, run_scripts
 
 HOSTS = ("r0h0", "r0h1", "r1h0", "r1h1")
-
-
-@contextlib.contextmanager
-def run_scripts(api, cluster):
-    """Run one script through each client, for the VMs `command` and `library`.
-
-    It yields a function that waits until both have made progress.
-    """
-    scripts = [CallScript(cluster, name, "disk", page)
-               for page, name in enumerate(("command", "library"))]
-    with (api.Client(cluster.directory) as client, client.open_guest("library") as guest,
-          ThreadPoolExecutor() as executor):
-        futures = [executor.submit(scripts[0].check_command, cluster.spawn("guest", "command")),
-                   executor.submit(scripts[1].check_library, api, guest)]
-
-        def wait_for_progress():
-            for script, future in zip(scripts, futures):
-                count = script.checked_count
-                wait_until(lambda: future.done() or script.checked_count > count, "calls end")
-                assert not future.done(), future.exception()
-
-        try:
-            wait_for_progress()
-            yield wait_for_progress
-            wait_for_progress()
-        finally:
-            for script in scripts:
-                script.stop_event.set()
-        for future in futures:
-            future.result(TIMEOUT_SECONDS)
-
-
-def create_vms(cluster):
-    for name in ("command", "library", "disk"):
-        cluster.create_vm(name, "r0h0")
 
 
 def test_pipelined_calls_take_effect_once_while_all_vms_migrate(api, shared_cluster):
@@ -71,25 +34,6 @@ def test_calls_that_wait_for_a_paused_peer_move_with_their_vm(api, cluster):
         for name in ("command", "library"):
             cluster.run("migrate", name, "--to", "r0h1")
         cluster.send_signal("r1h1", signal.SIGCONT)
-
-
-@pytest.mark.skipif("CUTOVER_RELEASED_BIN_DIRECTORY" not in os.environ,
-                    reason="needs the last release's programs")
-def test_pipelined_calls_continue_on_a_host_of_the_last_release(api, tmp_path):
-    released = Path(os.environ["CUTOVER_RELEASED_BIN_DIRECTORY"]).resolve() / "cutover"
-    with Cluster(tmp_path) as cluster:
-        run_program([released, "cluster", "up", "--racks", 2, "--hosts-per-rack", 2],
-                    environment=cluster.environment)
-        for host in ("r0h0", "r0h1"):
-            install_daemon(cluster, host)
-            cluster.run("cluster", "restart", host)
-        create_vms(cluster)
-        cluster.run("migrate", "disk", "--to", "r0h1")
-        with run_scripts(api, cluster) as wait_for_progress:
-            for destination in ("r1h0", "r0h0") * 6:
-                for name in ("command", "library"):
-                    cluster.run("migrate", name, "--to", destination)
-                wait_for_progress()
 
 
 def list_client_ports(cluster, host):

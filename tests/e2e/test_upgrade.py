@@ -13,6 +13,10 @@ import pytest
 
 from harness import (CUTOVER, CUTOVERD, Cluster, Guest, fill_memory, open_channel, read_memory,
                      run_program, wait_until)
+from pipelined_calls import create_vms, run_scripts
+
+pytestmark = pytest.mark.skipif("CUTOVER_RELEASED_BIN_DIRECTORY" not in os.environ,
+                                reason="./dev test upgrade runs it")
 
 RACKS = (("r0h0", "r0h1"), ("r1h0", "r1h1"))
 SLOT_BYTES = 8
@@ -72,8 +76,6 @@ def wait_for_traffic(pairs, futures):
         assert not future.done(), future.exception()
 
 
-@pytest.mark.skipif("CUTOVER_RELEASED_BIN_DIRECTORY" not in os.environ,
-                    reason="./dev test upgrade runs it")
 def test_cluster_is_upgraded_rack_by_rack_with_nothing_lost(tmp_path):
     released = Path(os.environ["CUTOVER_RELEASED_BIN_DIRECTORY"]).resolve() / "cutover"
     with ThreadPoolExecutor() as executor, Cluster(tmp_path) as cluster:
@@ -111,3 +113,20 @@ def test_cluster_is_upgraded_rack_by_rack_with_nothing_lost(tmp_path):
         assert [vm["state"] for vm in cluster.run_json("vm", "list")] == ["running"] * 4
         final_history = cluster.run_json("vm", "history", "vm-r0h0")
         assert history and all(attempt in final_history for attempt in history)
+
+
+def test_pipelined_calls_continue_on_a_host_of_the_last_release(api, tmp_path):
+    released = Path(os.environ["CUTOVER_RELEASED_BIN_DIRECTORY"]).resolve() / "cutover"
+    with Cluster(tmp_path) as cluster:
+        run_program([released, "cluster", "up", "--racks", 2, "--hosts-per-rack", 2],
+                    environment=cluster.environment)
+        for host in ("r0h0", "r0h1"):
+            install_daemon(cluster, host)
+            cluster.run("cluster", "restart", host)
+        create_vms(cluster)
+        cluster.run("migrate", "disk", "--to", "r0h1")
+        with run_scripts(api, cluster) as wait_for_progress:
+            for destination in ("r1h0", "r0h0") * 6:
+                for name in ("command", "library"):
+                    cluster.run("migrate", name, "--to", destination)
+                wait_for_progress()
