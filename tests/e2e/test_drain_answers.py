@@ -6,21 +6,27 @@ import signal
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import TIMEOUT_SECONDS, fill_memory, wait_until
+from test_directory_recovery import run_etcdctl
 
 FAST = ("--bandwidth", "unlimited")
 
 
 class EtcdRelay:
-    """Restarts `host` with its etcd traffic through a relay, which holds it unless `is_open`."""
+    """Restarts `host` with its etcd traffic through a relay, which holds it unless `is_open`.
+
+    Each reply also takes `reply_delay_seconds`.
+    """
 
     def __init__(self, cluster, host):
         (endpoint,) = json.loads((cluster.directory / "cluster.json").read_text())["etcd_endpoints"]
         self.is_open = threading.Event()
         self.is_open.set()
+        self.reply_delay_seconds = 0
         listener = socket.create_server(("127.0.0.1", 0))
         threading.Thread(target=self.accept_connections, args=(listener, endpoint),
                          daemon=True).start()
@@ -33,14 +39,20 @@ class EtcdRelay:
         with contextlib.suppress(OSError):
             while True:
                 pair = listener.accept()[0], socket.create_connection(endpoint.rsplit(":", 1))
-                for ends in (pair, pair[::-1]):
-                    threading.Thread(target=self.copy_stream, args=ends, daemon=True).start()
+                for arguments in ((*pair, False), (*pair[::-1], True)):
+                    threading.Thread(target=self.copy_stream, args=arguments, daemon=True).start()
 
-    def copy_stream(self, source, destination):
-        with contextlib.suppress(OSError):
-            while chunk := source.recv(1 << 16):
-                self.is_open.wait()
-                destination.sendall(chunk)
+    def copy_stream(self, source, destination, is_reply):
+        def send_chunk(chunk, send_time):
+            time.sleep(max(0, send_time - time.monotonic()))
+            self.is_open.wait()
+            destination.sendall(chunk)
+
+        with contextlib.suppress(OSError, RuntimeError):
+            with ThreadPoolExecutor(1) as sender:
+                while chunk := source.recv(1 << 16):
+                    sender.submit(send_chunk, chunk,
+                                  time.monotonic() + is_reply * self.reply_delay_seconds)
             destination.shutdown(socket.SHUT_WR)
 
 
@@ -166,6 +178,32 @@ def test_host_is_not_safe_to_reboot_under_a_superseded_cordon(cluster):
     relay.is_open.set()
     wait_until(lambda: get_host()[1], "r0h1 is safe to reboot")
     assert "cordoned" in cluster.run("migrate", "web", "--to", "r0h1", expected_status=1).stderr
+
+
+def test_host_that_reads_commands_late_admits_no_vm_once_it_is_safe_to_reboot(cluster):
+    relay = EtcdRelay(cluster, "r0h1")
+    cluster.create_vm("web", "r0h0")
+    cluster.run("drain", "r0h1")
+    key = "/cutover/directives/r0h1"
+    directive = run_etcdctl(cluster, "etcd0", "get", key).stdout
+    # The host reads the uncordon after both commands are recorded, and the drain 1 s later.
+    relay.reply_delay_seconds = 3
+    cluster.spawn("host", "uncordon", "r0h1")
+    wait_until(lambda: run_etcdctl(cluster, "etcd0", "get", key).stdout != directive,
+               "the uncordon is recorded")
+    time.sleep(1)
+    cluster.spawn("drain", "r0h1", "--detach")
+    wait_until(lambda: cluster.run("drain", "status", 2, expected_status=None).returncode == 0,
+               "the drain is recorded")
+    relay.reply_delay_seconds = 0
+
+    wait_until(lambda: cluster.run_json("host", "list", "r0h1")[0]["safe_to_reboot"],
+               "r0h1 is safe to reboot")
+    deadline = time.monotonic() + 3
+    while time.monotonic() < deadline:
+        cluster.run("migrate", "web", "--to", "r0h1", expected_status=1)
+    cluster.run("cluster", "restart", "r0h1")
+    assert cluster.get_vm("web")["state"] == "running"
 
 
 def test_cordon_holds_when_it_returns_whichever_etcd_member_is_paused(start_cluster):

@@ -146,5 +146,19 @@ TEST_F(LateCopyTest, CopyOfARecordedCordonSucceedsOnlyOnceTheHostEnforcesIt) {
   EXPECT_TRUE(fleet_.Call(&DrainClient::SetCordon, request).ok());
 }
 
+// Version 0.4.0 keeps this field when it rewrites a record, so an upgraded fleet still has it.
+TEST_F(LateCopyTest, DrainRecordWithRequestIdsOfVersion030IsReadAndUpdated) {
+  AddHosts(1);
+  const uint64_t id = StartDrain(SelectRack(0));
+  // Field 5, packed, with the one id 7.
+  const std::string request_ids("\x2a\x08\x07\0\0\0\0\0\0\0", 10);
+  MemoryDatabase& database = fleet_.GetDatabase();
+  const std::string value = database.Get(GetDrainKey(id)).value().value + request_ids;
+  ASSERT_TRUE(database.Execute({.on_success = {StoreOperation::Put(GetDrainKey(id), value)}}).ok());
+
+  EXPECT_EQ(GetStatus(id).state(), v1::DRAIN_STATE_RUNNING);
+  EXPECT_THAT(UpdateDrains(Update::ACTION_CANCEL), ElementsAre(id));
+}
+
 }  // namespace
 }  // namespace cutover
