@@ -248,6 +248,21 @@ TEST_P(PageTransportTest, UrgentBatchOvertakesPacedBatches) {
   EXPECT_LT(results_.size(), sent_count_);
 }
 
+TEST_P(PageTransportTest, PacedBatchesAllArriveAndNoSoonerThanEitherRateAllows) {
+  const double rate = 10.0 * kPageCount * kPageSize;
+  // The first batch starts at once.
+  const double min_seconds = (kPageCount - kBasicBatchPages) * kPageSize / (rate * kPacingGain);
+  for (const PacingRates rates : {PacingRates{rate, 100 * rate}, PacingRates{100 * rate, rate}}) {
+    const TimePoint start = SteadyClock().Now();
+    SendAllPages(rates);
+    ASSERT_TRUE(WaitForLastResult().ok());
+    EXPECT_GE(ToSeconds(SteadyClock().Now() - start), min_seconds);
+    // Orders these stores before those of the next round, for ThreadSanitizer.
+    destination_->GetPages().StartReceiving(kAttempt, source_->self.id, copy_);
+  }
+  ExpectEqualMemories();
+}
+
 TEST_P(PageTransportTest, PartitionStallsBatchesUntilItHeals) {
   destination_->faults.SetForHost("source", {.drop_outbound = true, .drop_inbound = true});
   SendAllPages();

@@ -44,8 +44,11 @@ class ThrottleTest : public TranscriptTest {
   }
 
   // The throttle counts pages that become dirty, so it starts at the first page that was copied.
+  // One pass over the memory reaches that page.
   double MeasureThrottledProgress(Duration duration) {
-    for (int index = 0; index < 16 && MeasureProgress(2 * kWriteInterval) > 0; ++index) continue;
+    const uint64_t end_count = write_count_ + kMemoryBytes / kWriteBytes;
+    while (write_count_ <= end_count && MeasureProgress(2 * kWriteInterval) > 0) continue;
+    EXPECT_LE(write_count_, end_count);
     return MeasureProgress(duration);
   }
 
