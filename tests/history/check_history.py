@@ -8,13 +8,15 @@ import argparse
 import collections
 import json
 import os
+import platform
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
 from checks import find_violations, get_loss_reports
-from history import Call, Command, Fault, History, LateCopy, Migration, format_event, group_by
+from history import (Call, Command, Console, Fault, History, LateCopy, Migration, Procedure,
+                     format_event, group_by)
 from latency import LIMIT_SECONDS, select_covered_sends, select_late_sends
 
 DIRECTORY = Path(__file__).resolve().parent
@@ -36,6 +38,12 @@ def parse_arguments(arguments):
                         default=4 if core_count < 4 else 8, help="VMs that run at once")
     parser.add_argument("--concurrent-faults", type=int, default=2,
                         help="independent fault injectors, besides the drains and safe reboots")
+    parser.add_argument("--native-pairs", type=int, help="pairs of native guests that run at once",
+                        default=(platform.machine() == "x86_64") * (1 if core_count < 4 else 2))
+    parser.add_argument("--procedure-rounds", type=int, default=1,
+                        help="runs of each procedure, which follow the random faults")
+    parser.add_argument("--procedures", nargs="+", metavar="NAME",
+                        help="functions of procedures.py; by default all")
     parser.add_argument("--transport", choices=("udp", "tcp"), default="udp",
                         help="the hosts' channel.transport")
     parser.add_argument("--cut", choices=("unaligned", "aligned"), default="unaligned",
@@ -71,6 +79,8 @@ def count_events(history):
         "notifications": sum(call.op == "notify" and call.is_ok for call in calls),
         "migrations": sum(item.exit_status == 0 for item in history.select(Migration)),
         "failed_migrations": sum(item.exit_status != 0 for item in history.select(Migration)),
+        "console_lines": sum(len(console.lines) for console in history.select(Console)),
+        "procedures": len(history.select(Procedure)),
         "lost_vms": len(get_loss_reports(history)),
         "commands": len(history.select(Command)),
         "unknown_results": sum(not command.is_definite for command in history.select(Command)),

@@ -4,8 +4,11 @@ import bisect
 import math
 from dataclasses import dataclass
 
+from answer_checks import find_answer_violations
 from command_checks import find_command_violations
-from history import Call, Command, Failure, Fault, FinalState, Migration, Observation, group_by
+from console_checks import find_console_violations
+from history import (Call, Command, Failure, Fault, FinalState, History, Migration, Observation,
+                     group_by)
 from notification_checks import find_notification_violations
 
 PEER_LOSS_ERRORS = ("outcome_unknown", "remote_gone")
@@ -18,11 +21,22 @@ class Violation:
     evidence: list
 
 
+def remove_stale_answers(history):
+    """Until the hosts have repaired a restored directory, what it says of a VM may be old."""
+    restores = [fault for fault in history.select(Fault) if fault.kind == "restore"]
+    return History(
+        event for event in history.events
+        if not isinstance(event, (Observation, Migration))
+        or not any(fault.start < event.end and event.start < fault.end for fault in restores))
+
+
 def find_violations(history):
+    history = remove_stale_answers(history)
     return [Violation(check, evidence)
             for find in (find_reply_violations, find_notification_violations,
                          find_memory_violations, find_ownership_violations,
                          find_migration_violations, find_loss_violations, find_command_violations,
+                         find_answer_violations, find_console_violations,
                          find_final_state_violations)
             for check, *evidence in find(history)]
 
@@ -95,7 +109,11 @@ def find_memory_violations(history):
 
 
 def find_ownership_violations(history):
-    for observations in group_by(history.select(Observation), lambda item: item.vm).values():
+    refusals = [Observation(item.vm, item.result["host"], item.result["epoch"], "not moved",
+                            item.start, item.end)
+                for item in history.select(Migration) if item.exit_status and "host" in item.result]
+    for observations in group_by(history.select(Observation) + refusals,
+                                 lambda item: item.vm).values():
         owners = {}
         for item in observations:
             if owners.setdefault(item.epoch, item).host != item.host:
@@ -129,6 +147,7 @@ def find_migration_violations(history):
 def find_loss_violations(history):
     reports = get_loss_reports(history)
     last_successes = get_last_successes(history)
+    observations = group_by(history.select(Observation), lambda item: item.vm)
     for vm, report in reports.items():
         last_success = [last_successes[vm]] if vm in last_successes else []
         alive_time = last_success[0].start if last_success else 0
@@ -140,6 +159,10 @@ def find_loss_violations(history):
                          if any(reboot.start < kill.exit_time for kill in owner_kills)]
         is_every_host_killed = bool(owner_kills) and (
             report.destination in {None, *(fault.nodes[0] for fault in kills + early_reboots)})
+        # A native guest makes no calls. A fence precedes the end of its kill.
+        listed_time = max((item.start for item in observations[vm]
+                           if item.state == "running" and item.end < report.start), default=0)
+        is_every_host_killed &= any(fault.end > listed_time for fault in kills + early_reboots)
         if alive_time > report.end:
             yield "resurrected", report, *last_success
         elif not is_every_host_killed or all(kill.exit_time < alive_time for kill in kills):
@@ -168,8 +191,8 @@ def find_final_state_violations(history):
 
 def is_settled(state):
     """Return whether each VM runs or is lost, and each host holds exactly its running VMs."""
-    running = group_by((vm for vm in state.vms if vm["state"] == "running"), lambda vm: vm["host"])
-    return all(vm["state"] in ("running", "lost") for vm in state.vms) and all(
+    running = group_by((vm for vm in state.vms if vm["state"] != "lost"), lambda vm: vm["host"])
+    return all(vm["state"] in ("running", "exited", "lost") for vm in state.vms) and all(
         host["state"] == "ready" and host["vm_count"] == len(running[host["name"]])
         and host["reserved_bytes"] == sum(vm["memory_bytes"] for vm in running[host["name"]])
         for host in state.hosts)

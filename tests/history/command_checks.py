@@ -15,6 +15,7 @@ EVIDENCE_COUNT = 8
 # The id of a drain that no reply or reading has named.
 UNSEEN_ID = -1
 DESTROYED = "destroyed"
+RESTING_STATES = ("running", "lost")
 
 
 @dataclass
@@ -165,20 +166,21 @@ def model_vm_command(command):
                 return [host] if is_present else []
             case ["vm", "destroy", _]:
                 return [DESTROYED] if is_present else []
-        is_running = command.result and command.result["state"] == "running"
-        return [state] if not is_running or state == command.result["host"] else []
+        is_at_rest = command.result and command.result["state"] in RESTING_STATES
+        return [state] if not is_at_rest or state == command.result["host"] else []
     return apply
 
 
 def find_vm_violations(history):
     observations = group_by(history.select(Observation), lambda item: item.vm)
     commands = group_by(history.select(Command), lambda command: command.vm)
-    for vm in commands.keys() - {None}:
+    for vm in {command.vm for command in history.select(Command)
+               if command.arguments[:2] == ["vm", "create"]}:
         operations = [Operation(item, model_vm_command(item), item.is_definite)
                       for item in commands[vm] if item.is_definite or "show" not in item.arguments]
         operations += [
             Operation(item, lambda state, host=item.host: [state] if state == host else [])
-            for item in observations[vm] if item.state == "running"]
+            for item in observations[vm] if item.state in RESTING_STATES]
         for final_state in history.select(FinalState):
             if all(item["name"] != vm for item in final_state.vms):
                 operations.append(Operation(
@@ -201,6 +203,9 @@ def find_fence_violations(history):
     for fence in commands:
         if fence.arguments[:2] == ["host", "fence"] and fence.exit_status == 0:
             host = fence.arguments[2]
+            if not any(kill.nodes == [host] and kill.start < fence.end and fence.start < kill.end
+                       for kill in kills):
+                yield "live_host_fenced", fence
             restart_time = min((item.start for item in commands if item.start >= fence.end
                                 and item.arguments == ["cluster", "restart", host]), default=0)
             for reading in readings:

@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 import json
-import math
 import os
 import re
 import signal
@@ -11,17 +10,9 @@ import time
 
 from api import DelayingProxy, deliver_copies
 from harness import is_running, run_program, wait_until
-from history import Fault
-
-
-@contextlib.contextmanager
-def record_fault(run, kind, nodes, detail=""):
-    fault = Fault(kind, list(nodes), run.history.get_time(), math.inf, math.inf, detail)
-    run.history.add(fault)
-    try:
-        yield fault
-    finally:
-        fault.end = run.history.get_time()
+from history import record_fault
+from native_guests import list_runners
+from resource_limits import exhaust_descriptors, restrict_memory
 
 
 def check_running(run, node):
@@ -29,19 +20,37 @@ def check_running(run, node):
         run.history.add_failure(f"{node} exited by itself: {run.cluster.read_log(node)[-500:]}")
 
 
-def kill_and_restart(run, node, kind, down_seconds, record_fence=None):
-    """The caller holds the lock of `node`. `record_fence` is like Run.record_command."""
+@contextlib.contextmanager
+def record_kill(run, node, kind="kill"):
+    """Kill `node`, and restart it after the block. The caller holds its lock."""
     check_running(run, node)
+    runners = list_runners(run.cluster.get_pid(node))
     with record_fault(run, kind, [node]) as fault:
         with contextlib.suppress(ProcessLookupError):
             run.cluster.kill(node)
         fault.exit_time = run.history.get_time()
+        wait_until(lambda: not any(map(is_running, runners)), f"the runners of {node} have exited")
+        yield
+        restart = run.record_command("cluster", "restart", node)
+        assert restart.exit_status == 0, restart.message
+
+
+def kill_and_restart(run, node, kind, down_seconds, record_fence=None):
+    """`record_fence` is like Run.record_command."""
+    with record_kill(run, node, kind):
         time.sleep(down_seconds)
         if record_fence:
             record_fence("host", "fence", node)
             time.sleep(down_seconds)
-        restart = run.record_command("cluster", "restart", node)
-        assert restart.exit_status == 0, restart.message
+
+
+def wait_until_serving(run, host):
+    def is_serving():
+        assert is_running(run.cluster.get_pid(host)), f"{host} has exited"
+        hosts = run.run_command("host", "list", host)[1]
+        return hosts and hosts[0]["state"] in ("ready", "cordoned")
+
+    wait_until(is_serving, f"{host} serves its API")
 
 
 def list_sockets(run, node):
@@ -212,23 +221,56 @@ def interrupt_handoff(run, rng, host):
             time.sleep(0.005)
 
 
+@contextlib.contextmanager
+def shape_packets(run, kind, host, selector, rate, queue_length):
+    class_id = f"1:{next(run.id_counter) % 0xffff + 1:x}"
+    tc_class = ["dev", "lo", "parent", "1:", "classid", class_id]
+    run_program(["tc", "class", "add", *tc_class, "htb", "rate", rate, "burst", 1, "cburst", 1])
+    run_program(["tc", "qdisc", "add", "dev", "lo", "parent", class_id, "pfifo", "limit",
+                 queue_length])
+    with apply_rules(run, kind, [host], [f"{selector} meta priority set {class_id}"],
+                     hook="output") as fault:
+        yield
+        queue, = json.loads(run_program(
+            ["tc", "-s", "-j", "qdisc", "show", "dev", "lo", "parent", class_id]).stdout)
+        fault.detail = f"{rate}: {queue['packets']} sent, {queue['drops']} dropped"
+    run_program(["tc", "class", "delete", *tc_class])
+
+
 def congest_link(run, rng, host):
     """Send all or a share of a host's packets through a slow queue, which drops or reorders."""
     host = rng.choice([vm.host for vm in run.get_live_vms() if vm.host] or [host])
     kind, percent = rng.choice((("congestion", 100), ("reordering", 10), ("reordering", 40)))
     rate = f"{rng.choice((1, 3, 10)) * percent}kbit"
-    class_id = f"1:{next(run.id_counter) % 0xffff + 1:x}"
-    tc_class = ["dev", "lo", "parent", "1:", "classid", class_id]
-    run_program(["tc", "class", "add", *tc_class, "htb", "rate", rate])
-    run_program(["tc", "qdisc", "add", "dev", "lo", "parent", class_id, "pfifo", "limit", 4])
-    rule = (f"{run.transport} sport {get_port(run, host, 'peer_address')} "
-            f"numgen random mod 100 <= {percent - 1} meta priority set {class_id}")
-    with apply_rules(run, kind, [host], [rule], hook="output") as fault:
+    selector = (f"{run.transport} sport {get_port(run, host, 'peer_address')} "
+                f"numgen random mod 100 <= {percent - 1}")
+    with shape_packets(run, kind, host, selector, rate, 4):
         time.sleep(1 + choose_duration(rng))
-        queue, = json.loads(run_program(
-            ["tc", "-s", "-j", "qdisc", "show", "dev", "lo", "parent", class_id]).stdout)
-        fault.detail = f"{percent}% at {rate}: {queue['packets']} sent, {queue['drops']} dropped"
-    run_program(["tc", "class", "delete", *tc_class])
+
+
+def shape_directory_replies(run, host, rate):
+    """Delay what etcd sends to `host` on its present connections, in order."""
+    listeners = set().union(*(list_sockets(run, member)[1] for member in run.members))
+    # Bare acknowledgments pass, so that the host's requests do.
+    selector = (f"tcp sport {format_set(listeners)} "
+                f"tcp dport {format_set(list_sockets(run, host)[0])} ip length > 64")
+    return shape_packets(run, "directory_partition", host, selector, rate, 1000)
+
+
+def slow_directory_replies(run, rng, host, duration_seconds=None):
+    with shape_directory_replies(run, host, f"{rng.choice((1, 2, 4))}kbit"):
+        time.sleep(duration_seconds or 1 + choose_duration(rng))
+
+
+def limit_descriptors(run, rng, host):
+    with run.node_locks[host], exhaust_descriptors(run, host, rng.choice((0, 2, 8, 20))):
+        time.sleep(choose_duration(rng))
+
+
+def limit_memory(run, rng, host):
+    """The choices lie on both sides of the 64 MiB that a host keeps free."""
+    with run.node_locks[host], restrict_memory(run, host, rng.choice((12, 24, 48, 70, 80))):
+        time.sleep(1 + choose_duration(rng))
 
 
 def has_copy(run, host, *residencies):
@@ -241,7 +283,8 @@ def has_copy(run, host, *residencies):
 
 HOST_FAULTS = {kill_node: 2, pause_nodes: 2, isolate_node: 2, partition_link: 3,
                partition_directory: 1, discard_api_replies: 2, pause_directory: 1,
-               interrupt_handoff: 8, congest_link: 4, delay_fence: 2}
+               interrupt_handoff: 8, congest_link: 4, delay_fence: 2, slow_directory_replies: 2,
+               limit_descriptors: 2, limit_memory: 2}
 MEMBER_FAULTS = (kill_node, pause_nodes, isolate_node)
 
 
@@ -274,11 +317,15 @@ def inject_spare_host_faults(run, rng):
         rng.choice(SPARE_HOST_FAULTS)(run, rng, rng.choice(run.spare_hosts))
 
 
+def is_safe_to_reboot(run, host):
+    hosts = run.record_command("host", "list", host).result
+    return bool(hosts) and hosts[0]["safe_to_reboot"]
+
+
 def reboot_if_safe(run, host):
     """Kill and restart `host` at once if it reports safe_to_reboot, and return whether it did."""
     with run.node_locks[host]:
-        _, hosts = run.run_command("host", "list", host)
-        if not hosts or not hosts[0]["safe_to_reboot"]:
+        if not is_safe_to_reboot(run, host):
             return False
         kill_and_restart(run, host, "safe_reboot", 0)
         return True
@@ -308,6 +355,8 @@ def patch_host(run, rng, host):
             run.record_command("drain", rng.choice(("pause", "cancel")))
             run.record_command("drain", "resume")
             retry_command(run, "drain", host, "--detach")
+        elif choice < 0.7:
+            run.record_command("drain", host)
         wait_until(lambda: reboot_if_safe(run, host), f"{host} is safe to reboot")
     retry_command(run, "host", "uncordon", host)
 

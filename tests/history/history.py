@@ -1,6 +1,7 @@
 """The record of one run. Times are seconds on one monotonic clock."""
 
 import collections
+import contextlib
 import dataclasses
 import json
 import math
@@ -126,6 +127,19 @@ class LateCopy:
 
 
 @dataclass
+class Console:
+    """What `vm console` printed for a native guest in the run, and with --no-follow after it."""
+
+    vm: str
+    peer: str
+    lines: list
+    final_lines: list = field(default_factory=list)
+    # None while the command runs.
+    exit_status: int | None = None
+    message: str = ""
+
+
+@dataclass
 class Setup:
     """The spare hosts: the one that operators drain, and those between which they migrate."""
 
@@ -146,6 +160,15 @@ class Fault:
 
 
 @dataclass
+class Procedure:
+    """One finished function of procedures.py."""
+
+    name: str
+    start: float
+    end: float
+
+
+@dataclass
 class Failure:
     """A process that exited by itself, or a step of the run that could not finish."""
 
@@ -163,7 +186,7 @@ class FinalState:
 
 EVENT_TYPES = {event_type.__name__: event_type
                for event_type in (Call, Observation, Migration, Command, Reading, LateCopy, Setup,
-                                  Fault, Failure, FinalState)}
+                                  Console, Fault, Procedure, Failure, FinalState)}
 
 
 class History:
@@ -194,6 +217,16 @@ class History:
     def read(cls, path):
         with open(path) as file:
             return cls(EVENT_TYPES[row.pop("type")](**row) for row in map(json.loads, file))
+
+
+@contextlib.contextmanager
+def record_fault(run, kind, nodes, detail=""):
+    fault = Fault(kind, list(nodes), run.history.get_time(), math.inf, math.inf, detail)
+    run.history.add(fault)
+    try:
+        yield fault
+    finally:
+        fault.end = run.history.get_time()
 
 
 def group_by(items, get_key):

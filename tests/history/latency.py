@@ -39,6 +39,8 @@ def is_excused(call, previous_start, faults, observations):
     if len(active) != 1:
         return bool(active)
     fault = active[0]
+    if fault.kind == "restore":
+        return True
     if fault.kind == "directory_partition" or all(node.startswith("etcd") for node in fault.nodes):
         return False
     start = min(previous_start, fault.start)

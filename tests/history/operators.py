@@ -29,7 +29,7 @@ def operate_drains(run, rng):
     """Change the cordon and the drain of `run.drained_host`, whose VM has no destination."""
     deliveries, drain_id = [], None
     with DelayingProxy(run, rng) as proxy:
-        while not run.stop_load.wait(rng.uniform(0, 0.15)):
+        while not run.stop_operators.wait(rng.uniform(0, 0.15)):
             # Without an ID, a command would also stop the drain of a host that is being patched.
             selects_all = (drain_id is None or rng.random() < 0.5) and run.patch_lock.acquire(False)
             arguments = choose_drain_command(run, rng, None if selects_all else drain_id)
@@ -75,11 +75,11 @@ def watch_directory(run, rng):
 
 def migrate_probe_vms(run, rng):
     """Create a VM, and move it between `run.probe_hosts` until destroy_probe_vms has ended it."""
-    while not run.stop_load.is_set():
+    while not run.stop_operators.is_set():
         name, host = f"probe{next(run.id_counter)}", rng.choice(run.probe_hosts)
         run.record_command("vm", "create", name, "--host", host, "--memory", "1MiB")
         run.probe_vm = name
-        while not run.stop_load.wait(rng.uniform(0, 0.1)):
+        while not run.stop_operators.wait(rng.uniform(0, 0.1)):
             shown = run.record_command("vm", "show", name)
             if shown.exit_status == 2:
                 break
@@ -91,6 +91,6 @@ def migrate_probe_vms(run, rng):
 
 
 def destroy_probe_vms(run, rng):
-    while not run.stop_load.wait(rng.uniform(0.5, 4)):
+    while not run.stop_operators.wait(rng.uniform(0.5, 4)):
         if run.probe_vm:
             run.record_command("vm", "destroy", run.probe_vm)

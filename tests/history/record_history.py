@@ -11,11 +11,13 @@ import traceback
 from pathlib import Path
 
 import faults
+import native_guests
 import operators
+import procedures
 import scripts
 from checks import is_settled
 from harness import CUTOVER, Cluster, run_program, wait_until
-from history import FinalState, History, Migration, Observation, Setup
+from history import FinalState, History, Observation, Procedure, Setup
 from sessions import Run, Session, UnexpectedReply, Vm
 
 # On the limited hosts, a pre-copy overlaps the guests' writes.
@@ -56,15 +58,18 @@ def record_exceptions(history):
 
 
 def observe_vms(run):
-    start = run.history.get_time()
+    start, was_restoring = run.history.get_time(), run.is_restoring
     output = run_program(["timeout", LIST_TIMEOUT_SECONDS, CUTOVER, "vm", "list", "--json"], None,
                          environment=run.cluster.environment)
     vms = json.loads(output.stdout) if output.returncode == 0 else []
     end = run.history.get_time()
     for vm in vms:
+        # Observations go by name, which a restore can give to two VMs.
+        if vm["name"].startswith("namesake"):
+            continue
         run.history.add(Observation(vm["name"], vm["host"], vm["epoch"], vm["state"], start, end,
                                     vm.get("destination")))
-        if vm["name"] in run.vms:
+        if vm["name"] in run.vms and not (was_restoring or run.is_restoring):
             run.vms[vm["name"]].host = vm["host"]
             run.vms[vm["name"]].is_lost |= vm["state"] == "lost"
     return vms
@@ -90,31 +95,21 @@ def create_vm(run, rng, observers):
 
 def replace_lost_vms(run, rng, vm_count, observers):
     while not run.stop_load.wait(0.05):
-        if len(run.get_live_vms()) < vm_count:
-            create_vm(run, rng, observers)
+        with run.creation_lock:
+            if len(run.get_live_api_vms()) < vm_count:
+                create_vm(run, rng, observers)
 
 
 def migrate_vms(run, rng):
     while not run.stop_load.wait(rng.uniform(0, 0.03)):
         for vm in rng.sample(live_vms := run.get_live_vms(), min(1, len(live_vms))):
             others = [host for host in run.hosts if host != vm.host]
-            destination = rng.choice(others) if rng.random() < 0.8 else None
-            start = run.history.get_time()
-            process = run.cluster.run(
-                "migrate", vm.name, "--json", *(("--to", destination) if destination else ()),
-                expected_status=None)
-            end = run.history.get_time()
-            status, result = process.returncode, json.loads(process.stdout or "{}")
-            run.history.add(
-                Migration(vm.name, destination, status, result, start, end, process.stderr))
-            if status == 0:
-                run.history.add(
-                    Observation(vm.name, result["host"], result["epoch"], "running", start, end))
+            run.record_migration(vm.name, rng.choice(others) if rng.random() < 0.8 else None)
 
 
 def run_scripts(run, rng, script, pair_locks):
     while not run.stop_load.wait(0.01):
-        vms = run.get_live_vms()
+        vms = run.get_live_api_vms()
         if len(vms) >= 2:
             pair = rng.sample(vms, 2)
             with pair_locks.setdefault((script, *sorted(vm.name for vm in pair)), threading.Lock()):
@@ -133,9 +128,29 @@ def record_final_state(run):
     run.history.add(state)
 
 
+def run_procedures(run, rng, names, round_count):
+    for _ in range(round_count):
+        for name in rng.sample(names, len(names)):
+            start = run.history.get_time()
+            procedures.PROCEDURES[name](run, rng)
+            run.history.add(Procedure(name, start, run.history.get_time()))
+
+
+def audit_vms(run):
+    for vm in run.vms.values():
+        if not vm.is_native:
+            scripts.audit_vm(run, vm)
+    for follower in run.followers:
+        with record_exceptions(run.history):
+            native_guests.audit_console(run, follower)
+    with record_exceptions(run.history):
+        native_guests.audit_runners(run)
+
+
 def run_workload(run, options):
-    observers, load, injectors = (
-        Workers(run, f"{options['seed']} {name}") for name in ("observers", "load", "faults"))
+    observers, load, injectors, commands = (
+        Workers(run, f"{options['seed']} {name}")
+        for name in ("observers", "load", "faults", "commands"))
     for _ in range(options["vms"]):
         create_vm(run, load.rng, observers)
     run.history.add(Setup(run.drained_host, run.probe_hosts))
@@ -145,8 +160,9 @@ def run_workload(run, options):
         observers.start(operators.watch_directory)
     for operate in (*[operators.operate_drains] * 3, operators.migrate_probe_vms,
                     operators.destroy_probe_vms):
-        load.start(operate)
+        commands.start(operate)
     load.start(replace_lost_vms, options["vms"], observers)
+    load.start(native_guests.replace_broken_pairs, options["native_pairs"])
     pair_locks = {}
     for _ in range(options["vms"] // 2):
         load.start(migrate_vms)
@@ -157,15 +173,19 @@ def run_workload(run, options):
     for _ in range(options["concurrent_faults"]):
         injectors.start(faults.inject_faults)
     time.sleep(options["duration"])
-    for stop, workers in ((run.stop_faults, injectors), (run.stop_load, load)):
+    for stop, workers in ((run.stop_faults, injectors), (run.stop_operators, commands)):
         stop.set()
         workers.join()
     faults.retry_command(run, "host", "uncordon", run.drained_host)
+    commands.start(run_procedures, options["procedures"] or list(procedures.PROCEDURES),
+                   options["procedure_rounds"])
+    commands.join()
+    run.stop_load.set()
+    load.join()
     run.stop_observers.set()
     observers.join()
     record_final_state(run)
-    for vm in run.vms.values():
-        scripts.audit_vm(run, vm)
+    audit_vms(run)
     for node in run.all_hosts + run.members:
         faults.check_running(run, node)
 
@@ -188,7 +208,8 @@ def main():
             config.write_text(config.read_text().replace('pool = ""', f'pool = "{pool}"')
                               .replace('"udp"', f'"{options["transport"]}"')
                               .replace('"unaligned"', f'"{options["cut"]}"'))
-            cluster.limit_bandwidth(host, BANDWIDTHS[index % len(BANDWIDTHS)])
+            cluster.limit_bandwidth(host, procedures.PROBE_BANDWIDTH if pool == "probe"
+                                    else BANDWIDTHS[index % len(BANDWIDTHS)])
         members = [f"etcd{index}" for index in range(3)]
         spare_hosts, hosts = hosts[:len(SPARE_POOLS)], hosts[len(SPARE_POOLS):]
         run_workload(Run(cluster, history, hosts, spare_hosts, members, options["transport"]),

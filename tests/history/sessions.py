@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from api import Api
 from harness import CUTOVER, TIMEOUT_SECONDS, Guest
-from history import Call, Command, LateCopy
+from history import Call, Command, LateCopy, Migration, Observation
 
 OK = {"ok": True}
 
@@ -22,6 +22,7 @@ class UnexpectedReply(Exception):
 class Vm:
     name: str
     contents: str
+    is_native: bool = False
     # As last listed.
     host: str | None = None
     is_lost: bool = False
@@ -35,20 +36,25 @@ class Run:
     def __init__(self, cluster, history, hosts, spare_hosts, members, transport):
         self.cluster, self.history, self.hosts, self.members = cluster, history, hosts, members
         self.transport, self.vms, self.api = transport, {}, Api(cluster)
-        # Spare hosts are never killed, and take none of `vms`.
+        # Spare hosts take none of `vms`, and only procedures kill them.
         self.spare_hosts, self.all_hosts = spare_hosts, hosts + spare_hosts
         self.drained_host, *self.probe_hosts = spare_hosts
-        self.probe_vm = None
+        self.probe_vm, self.followers, self.is_restoring = None, [], False
+        # Held while the load creates a VM.
+        self.creation_lock = threading.Lock()
         # Held during a drain of one of `hosts`.
         self.patch_lock = threading.Lock()
-        self.stop_faults, self.stop_load, self.stop_observers = (
-            threading.Event() for _ in range(3))
+        self.stop_faults, self.stop_operators, self.stop_load, self.stop_observers = (
+            threading.Event() for _ in range(4))
         self.id_counter = itertools.count(1)
         # Held from a node's kill until it is back.
         self.node_locks = {node: threading.Lock() for node in self.all_hosts + members}
 
     def get_live_vms(self):
         return [vm for vm in list(self.vms.values()) if not vm.is_lost]
+
+    def get_live_api_vms(self):
+        return [vm for vm in self.get_live_vms() if not vm.is_native]
 
     def run_command(self, *arguments):
         """Return the exit status and the JSON output, or None, of a command that may fail."""
@@ -65,6 +71,18 @@ class Run:
                           process.stderr)
         self.history.add(command)
         return command
+
+    def record_migration(self, name, destination):
+        start = self.history.get_time()
+        process = self.cluster.run(
+            "migrate", name, "--json", *(("--to", destination) if destination else ()),
+            expected_status=None)
+        end = self.history.get_time()
+        status, result = process.returncode, json.loads(process.stdout or "{}")
+        self.history.add(Migration(name, destination, status, result, start, end, process.stderr))
+        if status == 0:
+            self.history.add(
+                Observation(name, result["host"], result["epoch"], "running", start, end))
 
     @contextlib.contextmanager
     def record_late_copy(self, method, host):

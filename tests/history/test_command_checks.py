@@ -88,8 +88,11 @@ BAD_HISTORIES = {
          FinalState([], [])],
         [CREATE, make_command(2, "vm destroy v"), make_observation(3, "a")],
         [CREATE, make_command(2, "vm show v", exit_status=2)],
+        [CREATE, make_command(2, "migrate v --to b", {"moved": True}),
+         make_command(3, "vm show v", {"state": "lost", "host": "a"})],
     ],
-    "live_host_fenced": [[*FENCE, make_hosts_reading(6, fenced=["k"])]],
+    "live_host_fenced": [[*FENCE, make_hosts_reading(6, fenced=["k"])],
+                         [*FENCE, make_command(6, "host fence k")]],
     "fence_without_effect": [[*FENCE, make_hosts_reading(3)]],
 }
 

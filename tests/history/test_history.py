@@ -1,6 +1,8 @@
-"""One short run of the history check on real processes."""
+"""Short runs of the history check on real processes, at once if the machine has the cores."""
 
+import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -8,17 +10,37 @@ import check_history
 from checks import find_violations
 from history import History
 
+CORES_PER_RUN = 4
+PROCEDURE_OPTIONS = "--duration 0 --hosts 4 --vms 4 --procedures"
+# The options of each run, and the events that it must have.
+RUNS = {
+    "faults": ("--duration 28 --procedure-rounds 0", "late_copies"),
+    "restore": (f"{PROCEDURE_OPTIONS} restore_an_old_backup", "procedures"),
+    "losses": (f"{PROCEDURE_OPTIONS} kill_both_sides_before_the_record "
+               "kill_both_sides_before_the_reply kill_a_side_of_a_drain", "procedures"),
+    "guards": (f"{PROCEDURE_OPTIONS} cordon_a_host_that_reads_late reboot_a_host_that_reads_late "
+               "fence_a_host_without_descriptors drain_into_hosts_without_memory", "procedures"),
+}
 
-def test_promises_hold_under_faults(tmp_path):
+
+@pytest.fixture(scope="module")
+def recordings(tmp_path_factory):
     probe = subprocess.run([*check_history.NAMESPACE_COMMAND, "true"], capture_output=True,
                            text=True, check=False)
     if probe.returncode:
         pytest.skip(f"this machine refuses user namespaces: {probe.stderr}")
-    options = check_history.parse_arguments(
-        ["--duration", "28", "--output-directory", str(tmp_path)])
-    history = History.read(check_history.record_history(options))
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_RUN)) as executor:
+        yield {name: executor.submit(check_history.record_history, check_history.parse_arguments(
+            [*options.split(), "--output-directory", str(tmp_path_factory.mktemp(name))]))
+            for name, (options, _) in RUNS.items()}
+
+
+@pytest.mark.parametrize("name", RUNS)
+def test_promises_hold(recordings, name):
+    history = History.read(recordings[name].result())
     check_history.print_latency(history, should_list_sends=False)
     assert check_history.format_violations(find_violations(history)) == ""
     counts = check_history.count_events(history)
-    assert all(counts[key] for key in ("notifications", "migrations", "late_copies", "faults")), (
+    assert all(counts[key] for key in ("notifications", "migrations", "faults", RUNS[name][1])), (
         counts)
+    assert counts["console_lines"] or not check_history.parse_arguments([]).native_pairs

@@ -1,0 +1,102 @@
+"""Hosts and VMs behave as the definite answers about cordons, reboots and drains have said."""
+
+import math
+
+from history import Command, Fault, Migration, Observation, group_by
+
+
+def get_cordon_change(command):
+    """Return the host and whether `command` cordons it, or None for another command."""
+    match command.arguments:
+        case ["host", "cordon" | "uncordon" as verb, host]:
+            return host, verb == "cordon"
+        case ["drain", host, *_] if host not in ("pause", "resume", "update", "cancel"):
+            return host, True
+    return None
+
+
+def is_emptiness_answer(command):
+    match command.arguments:
+        case ["host", "list", _]:
+            return bool(command.result) and command.result[0]["safe_to_reboot"]
+        case ["drain", _, *options] if get_cordon_change(command):
+            return command.exit_status == 0 and "--detach" not in options
+    return False
+
+
+def get_expiry_time(history, answer, host, is_cordoned):
+    """Return the first time at which something may have reversed the cordon that `answer` gave."""
+    return min([
+        *(command.start for command in history.select(Command)
+          if get_cordon_change(command) == (host, not is_cordoned)
+          and (command.end > answer.start or command.exit_status == 1 and not command.result)),
+        *(fault.start for fault in history.select(Fault) if fault.end > answer.start
+          and (fault.kind == "restore" or (fault.detail, fault.nodes) == ("SIGTERM", [host])))],
+        default=math.inf)
+
+
+def select_events(events, start, end):
+    return [event for event in events if start < event.start and event.end < end]
+
+
+def find_cordon_violations(history):
+    migrations = history.select(Migration)
+    residents = group_by((item for item in history.select(Observation) if item.state == "running"),
+                         lambda item: item.host)
+    for answer in history.select(Command):
+        if is_emptiness_answer(answer):
+            host = answer.arguments[2 if answer.arguments[0] == "host" else 1]
+            expiry_time = get_expiry_time(history, answer, host, True)
+            for item in select_events(residents[host], answer.end, expiry_time)[:1]:
+                yield "vm_on_safe_host", answer, item
+        if answer.exit_status or not get_cordon_change(answer):
+            continue
+        host, is_cordoned = get_cordon_change(answer)
+        for item in select_events(migrations, answer.end,
+                                  get_expiry_time(history, answer, host, is_cordoned)):
+            if is_cordoned and item.exit_status == 0 and item.result["host"] == host:
+                yield "admitted_while_cordoned", answer, item
+            elif not is_cordoned and item.destination == host and (
+                    "cordoned" in (item.result.get("reason") or "")):
+                yield "refused_while_uncordoned", answer, item
+
+
+def find_drain_result_violations(history):
+    """Check each waiting `drain`. The `drain --detach` that it has joined dates its start."""
+    observations = history.select(Observation)
+    reports = {item.vm: item for item in sorted(observations, key=lambda item: -item.end)
+               if item.state == "lost"}
+    drains = [command for command in history.select(Command)
+              if command.arguments[0] == "drain" and get_cordon_change(command) and command.result]
+    for drain in drains:
+        # A restored directory gives out an id again, so the latest command with it counts.
+        start_time = max((item.end for item in drains
+                          if "--detach" in item.arguments and item.end <= drain.start
+                          and item.arguments[1] == drain.arguments[1]
+                          and item.result["id"] == drain.result["id"]), default=math.inf)
+        if "--detach" in drain.arguments:
+            continue
+        reported_names = {vm["name"] for vm in drain.result["lost_vms"]}
+        if reported_names - reports.keys() or (reported_names and drain.exit_status == 0):
+            yield "wrong_drain_losses", drain
+        host = drain.arguments[1]
+        # Each of these shows that the drain had not ended.
+        held = [item for item in select_events(observations, start_time, drain.end)
+                if item.host == host and item.state in ("running", "migrating")]
+        held_names = {item.vm for item in held}
+        last_held_time = max((item.start for item in held), default=0)
+        for name in held_names & reports.keys() - reported_names:
+            if reports[name].end < last_held_time or reports[name].host == host:
+                yield "drain_hides_loss", drain, reports[name]
+        total_count = sum(drain.result["progress"].get(f"{kind}_vm_count", 0)
+                          for kind in ("moved", "remaining", "lost"))
+        # A drain does not count a VM that `migrate` moves.
+        migrated_names = {item.vm for item in history.select(Migration)
+                          if start_time < item.end and item.start < drain.end}
+        if len(held_names - migrated_names) > total_count:
+            yield "drain_total_too_low", drain
+
+
+def find_answer_violations(history):
+    yield from find_cordon_violations(history)
+    yield from find_drain_result_violations(history)

@@ -1,0 +1,87 @@
+"""Each check of an answer or a console fires on a planted bad history, and not on a good one."""
+
+import pytest
+
+from checks import find_violations
+from history import Console, Fault, FinalState, History, Migration, Observation
+from test_command_checks import make_command
+
+CORDON, UNCORDON = make_command(1, "host cordon h"), make_command(1, "host uncordon h")
+SAFE = make_command(1, "host list h", [{"safe_to_reboot": True}])
+ADMISSION = Migration("v", "h", 0, {"moved": True, "host": "h", "epoch": 2}, 3, 3.1)
+REFUSAL = Migration("v", "h", 1, {"host": "a", "epoch": 1, "reason": "h is cordoned"}, 3, 3.1)
+RESTORE = Fault("restore", ["etcd0"], 2, 2.5)
+
+
+def make_observation(start, vm, host, epoch=1, state="running"):
+    return Observation(vm, host, epoch, state, start, start + 0.1)
+
+
+def make_drain(exit_status, lost_names, moved_count):
+    """`v` moves to the host `a`, and is lost there while `w` has yet to move."""
+    result = {"id": 1, "lost_vms": [{"name": name} for name in lost_names],
+              "progress": {"moved_vm_count": moved_count, "lost_vm_count": len(lost_names)}}
+    return [make_command(1, "drain h --detach", {"id": 1}),
+            make_command(2, "drain h", result, exit_status, end=9), make_observation(3, "v", "h"),
+            Fault("kill", ["a"], 4, 4.5, 4.1), make_observation(5, "v", "a", 2, "lost"),
+            make_observation(6, "w", "h")]
+
+
+def make_consoles(*lines, **fields):
+    return [Console("v", "w", list(lines), **fields),
+            Console("w", "v", ["1 received 7", "2 sent 8"])]
+
+
+def find_checks(events):
+    vms = [{"name": event.vm, "state": "lost"} for event in events if type(event) is Observation]
+    return [violation.check
+            for violation in find_violations(History([*events, FinalState([], vms)]))]
+
+
+GOOD_HISTORIES = {
+    "uncordoned": [CORDON, make_command(2, "host uncordon h"), ADMISSION],
+    "unknown_uncordon": [make_command(0, "host uncordon h", exit_status=1), CORDON, ADMISSION],
+    "unknown_cordon": [make_command(1, "host cordon h", exit_status=1), ADMISSION],
+    "cordon_erased": [CORDON, RESTORE, ADMISSION],
+    "terminated": [UNCORDON, Fault("safe_reboot", ["h"], 2, 4, detail="SIGTERM"), REFUSAL],
+    "stale_during_restore": [make_observation(1, "v", "a", 2), RESTORE,
+                             make_observation(2.2, "v", "b", 1, "lost")],
+    "loss_reported": make_drain(1, ["v"], 1),
+    "consoles": make_consoles("1 sent 7", "2 received 8", "3 sent 9",
+                              final_lines=["7", "2 received 8"]),
+}
+
+BAD_HISTORIES = {
+    "admitted_while_cordoned": [[make_command(0, "host uncordon h"), CORDON, ADMISSION],
+                                [make_command(1, "drain h --detach", {"id": 1}), ADMISSION]],
+    "refused_while_uncordoned": [[UNCORDON, REFUSAL]],
+    "vm_on_safe_host": [[SAFE, make_observation(2, "v", "h")],
+                        [make_observation(10, "w", "h"),
+                         make_command(9, "drain h", {"id": 1, "lost_vms": [], "progress": {}})]],
+    "drain_hides_loss": [make_drain(0, [], 2)],
+    "wrong_drain_losses": [make_drain(0, ["v"], 1), make_drain(1, ["v", "w"], 0)],
+    "drain_total_too_low": [make_drain(1, ["v"], 0)],
+    "epoch_decreased": [[make_observation(1, "v", "b", 2), REFUSAL],
+                        [make_observation(1, "v", "b", 2), RESTORE, make_observation(3, "v", "a")]],
+    "unexplained_loss": [[Fault("kill", ["a"], 1, 2, 1.1), make_observation(3, "v", "a"),
+                          make_observation(4, "v", "a", state="lost")]],
+    "console_line_lost_or_repeated": [make_consoles("1 sent 7", "1 sent 7"),
+                                      make_consoles("2 received 8")],
+    "guests_disagree": [make_consoles("1 sent 7", "2 received 9")],
+    "console_rewritten": [make_consoles("1 sent 7", final_lines=["", "3 sent 9"])],
+    "console_ended": [make_consoles("1 sent 7", exit_status=1)],
+    "false_peer_loss": [make_consoles("1 sent 7", "peer lost", exit_status=0)],
+    "guest_failed": [make_consoles("1 sent 7", "FAILED: !is_notification_lost"),
+                     [make_observation(1, "v", "a", state="crashed")]],
+}
+
+
+@pytest.mark.parametrize("name", GOOD_HISTORIES)
+def test_good_history_passes(name):
+    assert find_checks(GOOD_HISTORIES[name]) == []
+
+
+@pytest.mark.parametrize("check, events", [
+    (check, events) for check, histories in BAD_HISTORIES.items() for events in histories])
+def test_bad_history_fires_only_its_check(check, events):
+    assert set(find_checks(events)) == {check}
