@@ -96,7 +96,8 @@ void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
 }
 
 Duration RateController::GetTargetDelay(const QueueSignal& signal) const {
-  return kTargetDelay + signal.noise + foreign_delay_;
+  // A shallow queue that overflows fluctuates like jitter, but then the rate is not delivered.
+  return kTargetDelay + (was_window_full_ ? Duration::zero() : signal.noise) + foreign_delay_;
 }
 
 void RateController::StartRound(TimePoint now) {

@@ -115,6 +115,8 @@ void EgressScheduler::Dispatch() {
                             now - path.last_progress_time > kStallTime + GetWindowTime(path);
     if (has_turn && flow.source->HasPages() && !is_stalled) active_paths.push_back(&path);
   }
+  // A path that waits only for its rate shows that the host's link is not what is full.
+  if (!active_paths.empty() && next_send_time == kNever) host_.controller.OnWindowFull();
   next_send_time_ = next_send_time;
   if (!is_busy) return;
   if (now >= next_probe_time_) SendProbes(now);
@@ -198,7 +200,6 @@ TimePoint EgressScheduler::ServeFlow(Flow& flow, TimePoint now) {
     const bool is_burst = flow.source->IsUrgent();
     if (!flow.source->IsGuestPaused()) {
       if (!is_burst && path.bytes_in_flight >= window_bytes) {
-        host_.controller.OnWindowFull();
         path.controller.OnWindowFull();
         return kNever;
       }
