@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace cutover {
+namespace {
+
+constexpr int kSettlingSampleCount = 32;
+
+}  // namespace
 
 void QueueEstimator::AddSample(TimePoint send_time, Duration round_trip) {
   if (GetLatestSendTime() == TimePoint::min()) base_ = recent_.front().delay = round_trip;
@@ -10,6 +15,11 @@ void QueueEstimator::AddSample(TimePoint send_time, Duration round_trip) {
   // RFC 3550's jitter, in which one long pause counts for little.
   const Duration change = std::chrono::abs(round_trip - recent_.front().delay);
   jitter_ += (std::min(change, 4 * jitter_ + base_ + 10us) - jitter_) / 16;
+  // The sender's own load adds to the jitter, and must not excuse the queue that it causes.
+  sample_count_ += sample_count_ < kSettlingSampleCount ? 1 : 0;
+  const bool is_settled = sample_count_ == kSettlingSampleCount;
+  least_jitter_ =
+      is_settled ? std::min(jitter_, least_jitter_ + (jitter_ - least_jitter_) / 512) : jitter_;
   std::shift_right(recent_.begin(), recent_.end(), 1);
   recent_.front() = {send_time, round_trip};
 }
@@ -18,7 +28,7 @@ QueueSignal QueueEstimator::GetSignal() const {
   const Duration delay = std::ranges::min(recent_, {}, &Sample::delay).delay;
   return {.start_time = std::ranges::min(recent_, {}, &Sample::send_time).send_time,
           .queue_delay = std::max(delay - base_, Duration::zero()),
-          .noise = 2 * jitter_ + base_ / 4};
+          .noise = std::min(2 * jitter_, 4 * least_jitter_) + base_ / 4};
 }
 
 }  // namespace cutover

@@ -39,6 +39,9 @@ class QueueEstimator {
   std::array<Sample, 3> recent_{};
   Duration base_{};
   Duration jitter_{};
+  // Follows `jitter_` down at once, and up slowly.
+  Duration least_jitter_{};
+  int sample_count_ = 0;
 };
 
 }  // namespace cutover

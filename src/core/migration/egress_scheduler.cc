@@ -26,8 +26,8 @@ constexpr size_t kMaxActivePaths = 4;
 constexpr Duration kStallTime = 100ms;
 
 // A round is short if it takes this long, within these sizes. One thread may have to send it all.
-constexpr Duration kUrgentRoundTime = 2ms;
-constexpr double kMinUrgentBytes = 512 << 10;
+constexpr Duration kUrgentRoundTime = 1ms;
+constexpr double kMinUrgentBytes = 64 << 10;
 constexpr double kMaxUrgentBytes = 16 << 20;
 
 // How far bursts may run ahead of a rate, and how much a late loop may make up for.
