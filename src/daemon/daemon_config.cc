@@ -119,6 +119,7 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
   channel.ReadBool("busy_poll", config.polls_between_batches);
   const TomlTable migration = root.ReadTable("migration");
   migration.ReadBandwidthLimit("bandwidth", config.migration.bytes_per_second);
+  migration.ReadInteger("dscp", config.page_dscp, 0, 63);
   migration.ReadEnum("cut", config.migration.cut_mode, kCutNames);
   CUTOVER_RETURN_IF_ERROR(document->Finish());
   return config;
@@ -182,6 +183,7 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
   CUTOVER_CHECK(config.migration.cut_mode != CutMode::kOneSided);
   text += "\n[migration]\n" +
           FormatKey("cut", kCutNames.at(static_cast<size_t>(config.migration.cut_mode)));
+  if (config.page_dscp != kDefaultPageDscp) text += FormatKey("dscp", config.page_dscp);
   if (config.migration.bytes_per_second != 0) {
     text += FormatKey("bandwidth", config.migration.bytes_per_second);
   }

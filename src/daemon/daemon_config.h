@@ -78,6 +78,7 @@ struct DaemonConfig {
 
   // `[channel] transport`: "udp", "tcp" or "udp-io-uring".
   ChannelProtocol channel_protocol = ChannelProtocol::kUdp;
+  uint32_t page_dscp = kDefaultPageDscp;
   // `[channel] busy_poll`: a host with enough traffic to batch never sleeps. It shortens the median
   // stall by a fifth, and is off because it takes the whole core, and lengthens the tail where a
   // hypervisor shares that core. Turn it on where the core is the loop's (journal/loop-cores.md).

@@ -192,7 +192,9 @@ void Link::OnQueueProbeReply(const wire::Control& reply) {
 void Link::AppendQueueProbes() {
   if (std::exchange(queue_probes_->is_probe_due, false)) {
     wire::Control probe;
-    probe.set_urgent_ping(table_.context_.timers.Now().time_since_epoch().count());
+    const TimePoint now = table_.context_.timers.Now();
+    queue_probes_->estimator.OnProbeSent(now);
+    probe.set_urgent_ping(now.time_since_epoch().count());
     AppendControl(probe);
   }
   if (const auto probe = std::exchange(queue_probes_->received_probe, std::nullopt)) {

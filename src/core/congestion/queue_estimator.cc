@@ -6,10 +6,21 @@ namespace cutover {
 namespace {
 
 constexpr int kSettlingSampleCount = 32;
+constexpr size_t kMaxUnansweredCount = 256;
 
 }  // namespace
 
+void QueueEstimator::OnProbeSent(TimePoint send_time) {
+  if (unanswered_times_.size() < kMaxUnansweredCount) unanswered_times_.push_back(send_time);
+}
+
 void QueueEstimator::AddSample(TimePoint send_time, Duration round_trip) {
+  std::erase(unanswered_times_, send_time);
+  // Jitter reorders probes, so only one that is overtaken by more than that is lost.
+  while (!unanswered_times_.empty() && unanswered_times_.front() < send_time - 4 * jitter_) {
+    loss_time_ = unanswered_times_.front();
+    unanswered_times_.pop_front();
+  }
   if (GetLatestSendTime() == TimePoint::min()) base_ = recent_.front().delay = round_trip;
   base_ = std::min(base_, round_trip);
   // RFC 3550's jitter, in which one long pause counts for little.
@@ -28,7 +39,8 @@ QueueSignal QueueEstimator::GetSignal() const {
   const Duration delay = std::ranges::min(recent_, {}, &Sample::delay).delay;
   return {.start_time = std::ranges::min(recent_, {}, &Sample::send_time).send_time,
           .queue_delay = std::max(delay - base_, Duration::zero()),
-          .noise = std::min(2 * jitter_, 4 * least_jitter_) + base_ / 4};
+          .noise = std::min(2 * jitter_, 4 * least_jitter_) + base_ / 4,
+          .loss_time = loss_time_};
 }
 
 }  // namespace cutover

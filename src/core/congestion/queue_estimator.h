@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <cstdint>
+#include <deque>
 
 #include "base/clock.h"
 
@@ -14,6 +14,8 @@ struct QueueSignal {
   Duration queue_delay{};
   // How much of `queue_delay` the path's jitter can explain.
   Duration noise{};
+  // When the latest probe that was lost had been sent.
+  TimePoint loss_time = TimePoint::min();
 };
 
 // Tells from probes how long packets queue on a network path.
@@ -21,6 +23,7 @@ struct QueueSignal {
 // neighbours (journal/page-pacing.md).
 class QueueEstimator {
  public:
+  void OnProbeSent(TimePoint send_time);
   // `round_trip` leaves out the waits for the two host loops, as far as they are known.
   void AddSample(TimePoint send_time, Duration round_trip);
 
@@ -35,6 +38,8 @@ class QueueEstimator {
     Duration delay{};
   };
 
+  std::deque<TimePoint> unanswered_times_;
+  TimePoint loss_time_ = TimePoint::min();
   // The latest first.
   std::array<Sample, 3> recent_{};
   Duration base_{};

@@ -7,12 +7,12 @@
 namespace cutover {
 namespace {
 
-constexpr Duration kTargetDelay = 150us;
+constexpr Duration kTargetDelay = 100us;
 // The first rate sends this much per round trip and kInitialInterval.
 constexpr double kInitialBytes = 256 << 10;
 constexpr Duration kInitialInterval = 2ms;
-constexpr double kDecreaseFactor = 0.88;
-constexpr double kSafeFraction = 0.95;
+constexpr double kDecreaseFactor = 0.86;
+constexpr double kSafeFraction = 0.92;
 // A round adds at least the geometric mean of this and the rate. Slower senders so gain more in
 // proportion, and all converge to equal shares.
 constexpr double kIncreaseBytesPerSecond = 5000;
@@ -35,12 +35,15 @@ void RateController::OnIdleEnded(Duration idle_time, TimePoint now) {
   if (decayed_rate < kMinBytesPerSecond) safe_rate_ = capacity_ = 0;
   episode_.reset();
   rate_ = std::max(decayed_rate, std::min(rate_, initial_rate_));
+  last_response_time_ = now;
   StartRound(now);
 }
 
 bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_congested,
                               TimePoint now) {
-  const bool has_queue = signal.queue_delay > GetTargetDelay(signal);
+  // A queue too shallow to reach the target shows only as loss.
+  const bool has_loss = signal.loss_time > last_response_time_;
+  const bool has_queue = signal.queue_delay > GetTargetDelay(signal) || has_loss;
   if (signal.start_time < round_start_ && (!has_queue || episode_)) return false;
 
   bool has_decreased = false;
@@ -53,6 +56,7 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
       IncreaseRate();
     }
   }
+  if (has_loss || has_decreased) last_response_time_ = now;
   foreign_delay_ -= foreign_delay_ / kForeignDecayRounds;
   StartRound(now);
   return has_decreased;
@@ -88,7 +92,7 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
 void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
   // The excess should drain in about the time that it took to notice.
   const double excess =
-      ToSeconds(signal.queue_delay - GetTargetDelay(signal)) / ToSeconds(now - signal.start_time);
+      std::max(ToSeconds(signal.queue_delay - GetTargetDelay(signal)), 0.0) / ToSeconds(now - signal.start_time);
   const double factor = IsInSlowStart() ? 0.5 : std::max(kDecreaseFactor / (1 + excess), 0.5);
   safe_rate_ = rate_ * (IsInSlowStart() ? kUsedFraction : kSafeFraction);
   capacity_ = std::max(safe_rate_, capacity_ - (capacity_ - safe_rate_) / 4);

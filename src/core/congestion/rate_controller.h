@@ -10,7 +10,7 @@ namespace cutover {
 // Finds the highest rate at which one bottleneck has no queue (journal/page-pacing.md). It decides
 // once per round, which lasts until the probes show the effect of its last decision:
 //
-// - A queue above the target lowers the rate, unless that queue is already draining.
+// - A lost probe, or a queue above the target, lowers the rate, unless that queue is already draining.
 // - Otherwise a rate that was used grows: slowly near the rate that last caused a queue, and
 //   faster with its distance from that.
 // - Far below the capacity that it has found, a queue is more likely noise, and must last longer.
@@ -61,6 +61,8 @@ class RateController {
   double capacity_ = 0;
   Duration foreign_delay_{};
   TimePoint round_start_;
+  // A probe that was sent before this and lost calls for no further response.
+  TimePoint last_response_time_;
   double round_bytes_ = 0;
   bool was_window_full_ = false;
   std::optional<Episode> episode_;

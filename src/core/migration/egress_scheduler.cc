@@ -9,10 +9,12 @@ namespace cutover {
 namespace {
 
 // Each batch costs several wake-ups, and a new rate applies only from the next one.
-constexpr Duration kBatchTime = 4ms;
+constexpr Duration kBatchTime = 2ms;
 constexpr Duration kMinBatchTime = 500us;
 constexpr double kMinBatchBytes = 32 << 10;
 constexpr double kBasicBatchBytes = kBasicBatchPages * kPageSize;
+
+constexpr Duration kProbeInterval = 500us;
 
 // The window is only a backstop for a path that delivers less than its rate. Besides the round
 // trip, it covers this much time in the page threads.
@@ -55,6 +57,7 @@ EgressScheduler::EgressScheduler(const ChannelContext& context, PageTransport& t
       links_(links),
       max_batch_pages_(std::clamp<uint32_t>(options.max_batch_pages, 1, kMaxBatchPages)),
       sharing_(options.link_sharing),
+      control_(options.page_control),
       dispatch_timer_(context.timers, [this] { Dispatch(); }) {}
 
 uint64_t EgressScheduler::GetMaxUrgentBytes(const HostRef& destination) {
@@ -116,7 +119,7 @@ void EgressScheduler::Dispatch() {
     if (has_turn && flow.source->HasPages() && !is_stalled) active_paths.push_back(&path);
   }
   // A path that waits only for its rate shows that the host's link is not what is full.
-  if (!active_paths.empty() && next_send_time == kNever) host_.controller.OnWindowFull();
+  if (!active_paths.empty() && next_send_time == kNever && control_ == PageControl::kPacedRate) host_.controller.OnWindowFull();
   next_send_time_ = next_send_time;
   if (!is_busy) return;
   if (now >= next_probe_time_) SendProbes(now);
@@ -185,6 +188,22 @@ TimePoint EgressScheduler::GetBurstTime(const Path& path) const {
   return std::max(host_.burst_bytes.GetIdleTime(), path.burst_bytes.GetIdleTime()) - kMaxBurstTime;
 }
 
+TimePoint EgressScheduler::GetBatchTime(Path& path, Duration window_time) {
+  const auto get_bytes = [&](Duration time) {
+    return static_cast<uint64_t>(GetRate(path) * ToSeconds(time));
+  };
+  if (control_ == PageControl::kDelayWindow) {
+    if (path.bytes_in_flight > get_bytes(window_time / 2)) return kNever;
+    return transport_.GetBandwidthLimit() > 0 ? host_.all_bytes.GetIdleTime() : TimePoint();
+  }
+  if (path.bytes_in_flight >= std::clamp(get_bytes(window_time),
+                                         kMinWindowBatches * GetBatchBytes(path), kMaxWindowBytes)) {
+    path.controller.OnWindowFull();
+    return kNever;
+  }
+  return std::max(host_.all_bytes.GetIdleTime(), path.all_bytes.GetIdleTime());
+}
+
 TimePoint EgressScheduler::ServeFlow(Flow& flow, TimePoint now) {
   Path& path = *flow.path;
   const Duration window_time = GetWindowTime(path);
@@ -193,19 +212,10 @@ TimePoint EgressScheduler::ServeFlow(Flow& flow, TimePoint now) {
     if (idle_time > window_time + kMaxBurstTime) bottleneck->controller.OnIdleEnded(idle_time, now);
   }
   AdvanceBuckets(path, now);
-  const uint64_t window_bytes =
-      std::clamp(static_cast<uint64_t>(GetRate(path) * ToSeconds(window_time)),
-                 kMinWindowBatches * GetBatchBytes(path), kMaxWindowBytes);
   while (flow.source->HasPages()) {
     const bool is_burst = flow.source->IsUrgent();
     if (!flow.source->IsGuestPaused()) {
-      if (!is_burst && path.bytes_in_flight >= window_bytes) {
-        path.controller.OnWindowFull();
-        return kNever;
-      }
-      const TimePoint send_time =
-          is_burst ? GetBurstTime(path)
-                   : std::max(host_.all_bytes.GetIdleTime(), path.all_bytes.GetIdleTime());
+      const TimePoint send_time = is_burst ? GetBurstTime(path) : GetBatchTime(path, window_time);
       if (send_time > now) return send_time;
     }
     SendBatch(flow, is_burst, now);
@@ -220,7 +230,7 @@ void EgressScheduler::SendBatch(Flow& flow, bool is_burst, TimePoint now) {
   PageBatch batch = flow.source->TakeBatch(static_cast<uint32_t>(
       std::min<uint64_t>({is_burst ? kMaxBatchPages : page_count, max_batch_pages_,
                           transport_.GetMaxBatchPages(flow.destination)})));
-  if (!is_burst) {
+  if (!is_burst && control_ == PageControl::kPacedRate) {
     batch.rates.host = std::max(GetHostRate(), RateController::kMinBytesPerSecond);
     batch.rates.path = std::min(batch.rates.host, path.controller.GetRate());
   }
@@ -272,12 +282,7 @@ void EgressScheduler::SendProbes(TimePoint now) {
     links_.GetLink(path->destination).ProbeQueue();
     probed_paths_.push_back(path);
   }
-  const Path& first = *probed_paths_.front();
-  const Duration batch_time =
-      FromSeconds(std::min(static_cast<double>(GetBatchBytes(first)) / GetRate(first),
-                           kBasicBatchBytes / GetHostRate()));
-  next_probe_time_ = now + std::max(std::clamp(batch_time, kMinBatchTime, kBatchTime) * 3 / 4,
-                                    GetEstimator(first).GetBaseRoundTrip() / 4);
+  next_probe_time_ = now + std::max(kProbeInterval, GetEstimator(*probed_paths_.front()).GetBaseRoundTrip() / 4);
 }
 
 void EgressScheduler::UpdateRates(TimePoint now) {
@@ -285,6 +290,7 @@ void EgressScheduler::UpdateRates(TimePoint now) {
   size_t signal_count = 0;
   bool has_new_result = false;
   TimePoint latest_start_time = TimePoint::min();
+  TimePoint shared_loss_time = kNever;
   for (const Path* path : probed_paths_) {
     const QueueEstimator& estimator = GetEstimator(*path);
     const QueueSignal signal = estimator.GetSignal();
@@ -296,14 +302,17 @@ void EgressScheduler::UpdateRates(TimePoint now) {
     ++signal_count;
     has_new_result |= estimator.GetLatestSendTime() != path->last_result_time;
     latest_start_time = std::max(latest_start_time, signal.start_time);
+    shared_loss_time = std::min(shared_loss_time, signal.loss_time);
     if (!shared || signal.queue_delay < shared->queue_delay) shared = signal;
   }
   if (!has_new_result) return;
   shared->start_time = latest_start_time;
+  shared->loss_time = shared_loss_time;
   // One path cannot show where its queue is, so the lower rate answers for it.
   if (signal_count == 1 &&
       probed_paths_.front()->controller.GetRate() <= host_.controller.GetRate()) {
     shared->queue_delay = {};
+    shared->loss_time = TimePoint::min();
   }
   const bool are_channels_congested = links_.IsCongested(now);
   bool has_decreased = host_.controller.OnSignal(*shared, are_channels_congested, now);
@@ -316,6 +325,7 @@ void EgressScheduler::UpdateRates(TimePoint now) {
       continue;
     }
     signal.queue_delay -= shared->queue_delay;
+    if (signal_count == 1 && signal.loss_time == shared->loss_time) signal.loss_time = TimePoint::min();
     has_decreased |= path->controller.OnSignal(signal, are_channels_congested, now);
   }
   if (has_decreased) context_.counters.Add(Counter::kPageRateDecreases);

@@ -121,6 +121,8 @@ class EgressScheduler {
   void AdvanceBuckets(Path& path, TimePoint now);
   TimePoint GetBurstTime(const Path& path) const;
 
+  // When the next ordinary batch may leave, or kNever if the window is full.
+  TimePoint GetBatchTime(Path& path, Duration window_time);
   // Returns when the flow can send again, or kNever if that depends on an acknowledgment.
   TimePoint ServeFlow(Flow& flow, TimePoint now);
   void SendBatch(Flow& flow, bool is_burst, TimePoint now);
@@ -134,6 +136,7 @@ class EgressScheduler {
   LinkTable& links_;
   uint32_t max_batch_pages_;
   LinkSharing sharing_;
+  PageControl control_;
   Bottleneck host_{Duration::zero()};
   std::map<HostId, Path> paths_;
   std::list<Flow> flows_;

@@ -48,6 +48,14 @@ enum class LateFramePolicy : uint8_t {
   kSourceForwards,
 };
 
+// How the congestion controller's decision limits pages (journal/page-pacing.md).
+enum class PageControl : uint8_t {
+  kPacedRate,
+  // A window of unpaced batches, which needs no timers. Off, because its bursts queue ahead of the
+  // channels; use it only to measure that.
+  kDelayWindow,
+};
+
 // How a host shares its link among its migrations (journal/pre-copy.md).
 enum class LinkSharing : uint8_t {
   kOldestFirst,
@@ -62,6 +70,7 @@ struct MigrationOptions {
   DirectMappingPolicy direct_mapping_policy = DirectMappingPolicy::kFenceAtPrepare;
   // For an unaligned cut. The others have no late frames to forward.
   LateFramePolicy late_frame_policy = LateFramePolicy::kBothApply;
+  PageControl page_control = PageControl::kPacedRate;
   LinkSharing link_sharing = LinkSharing::kOldestFirst;
   // The first round skips the pages that the guest has dirtied since the attempt began.
   bool sends_hot_pages_last = true;

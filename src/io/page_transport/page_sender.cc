@@ -45,6 +45,9 @@ PageSender::PageSender(EventLoop& loop, const LocalHost& local, FramePacer& host
 
 void PageSender::SetStream(EstablishedStream established) {
   stream_.emplace(loop_, std::move(established), local_, [this] { Run(); });
+  if (stream_->GetSession().purpose == Purpose::kPages) {
+    stream_->MarkAsBulk(local_.GetOptions().page_dscp);
+  }
 }
 
 void PageSender::Enqueue(std::shared_ptr<OutboundBatch> batch) {

@@ -30,6 +30,9 @@ struct VersionRange {
   uint32_t max = 3;
 };
 
+// The lower-effort class of RFC 8622.
+inline constexpr uint32_t kDefaultPageDscp = 1;
+
 struct TransportOptions {
   // Null means plaintext, with no authentication. Must outlive the transport, which notices a
   // reload by itself.
@@ -42,6 +45,8 @@ struct TransportOptions {
   KeyLimits key_limits;
   // Lowers the MTU of channel traffic below that of the route to the peer.
   size_t max_mtu = SIZE_MAX;
+  // Of the page connections, but for the one that carries a migration's last rounds.
+  uint32_t page_dscp = kDefaultPageDscp;
   // A page connection that is silent for this long fails its batches.
   Duration page_silence_timeout = 4s;
   Duration page_idle_timeout = 20s;

@@ -55,6 +55,7 @@ class SecureStream {
   // Frees the buffers that are empty.
   void ReleaseBuffers();
 
+  void MarkAsBulk(uint32_t dscp) { socket_.MarkAsBulk(dscp); }
   void SetPacingRate(uint64_t bytes_per_second) { socket_.SetPacingRate(bytes_per_second); }
 
  private:

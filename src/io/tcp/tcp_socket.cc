@@ -1,5 +1,6 @@
 #include "tcp/tcp_socket.h"
 
+#include <linux/pkt_sched.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
@@ -90,6 +91,15 @@ void TcpSocket::SetPacingRate(uint64_t bytes_per_second) {
   if (std::exchange(pacing_rate_, bytes_per_second) == bytes_per_second) return;
   const uint64_t value = bytes_per_second == 0 ? UINT64_MAX : bytes_per_second;
   setsockopt(socket_.Get(), SOL_SOCKET, SO_MAX_PACING_RATE, &value, sizeof(value));
+}
+
+void TcpSocket::MarkAsBulk(uint32_t dscp) {
+  const auto traffic_class = static_cast<int>(dscp << 2);
+  // An IPv6 socket uses the first for IPv4 peers, and an IPv4 socket refuses the second.
+  SetSocketOption(socket_.Get(), IPPROTO_IP, IP_TOS, traffic_class);
+  SetSocketOption(socket_.Get(), IPPROTO_IPV6, IPV6_TCLASS, traffic_class);
+  // IP_TOS overwrites the priority.
+  SetSocketOption(socket_.Get(), SOL_SOCKET, SO_PRIORITY, TC_PRIO_BULK);
 }
 
 void TcpSocket::SetInterest(bool wants_input, bool wants_output) {

@@ -38,6 +38,9 @@ class TcpSocket {
   // Has the kernel space the segments. 0 removes the limit.
   void SetPacingRate(uint64_t bytes_per_second);
 
+  // Marks the packets for switches, and gives them the lowest band of this host's own queue.
+  void MarkAsBulk(uint32_t dscp);
+
   // Says when to run `on_ready`; it may also run spuriously.
   void SetInterest(bool wants_input, bool wants_output);
   // Input counts as ready once this many bytes have arrived, or the stream has ended.

@@ -16,7 +16,7 @@ namespace cutover {
 namespace {
 
 using Field = std::variant<bool*, uint32_t*, uint64_t*, Duration*, DirectMappingPolicy*,
-                           LateFramePolicy*, LinkSharing*, Mutation*>;
+                           LateFramePolicy*, LinkSharing*, PageControl*, Mutation*>;
 
 // Each in the order of its enumerators.
 auto GetNames(DirectMappingPolicy /*type*/) {
@@ -25,6 +25,7 @@ auto GetNames(DirectMappingPolicy /*type*/) {
 auto GetNames(LateFramePolicy /*type*/) {
   return std::array{"both-apply", "peers-resend", "source-forwards"};
 }
+auto GetNames(PageControl /*type*/) { return std::array{"paced-rate", "delay-window"}; }
 auto GetNames(LinkSharing /*type*/) { return std::array{"oldest-first", "equal"}; }
 
 // To make an option tunable, add it here and to docs/benchmarking.md.
@@ -39,6 +40,7 @@ std::map<std::string_view, Field> ListFields(HostOptions& options) {
       {"max_retransmit_timeout", &channel.max_retransmit_timeout},
       {"direct_mappings", &migration.direct_mapping_policy},
       {"late_frames", &migration.late_frame_policy},
+      {"page_control", &migration.page_control},
       {"link_sharing", &migration.link_sharing},
       {"spreads_handshakes", &migration.spreads_handshakes},
       {"sends_hot_pages_last", &migration.sends_hot_pages_last},

@@ -1,0 +1,105 @@
+#include "congestion/rate_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/random.h"
+
+namespace cutover {
+namespace {
+
+constexpr Duration kStep = 500us;
+
+// Senders that share one queue, as a fluid.
+class RateControllerTest : public testing::Test {
+ protected:
+  struct Sender {
+    QueueEstimator estimator;
+    RateController controller{100us};
+    double sent_bytes = 0;
+  };
+
+  struct Result {
+    double utilization = 0;
+    Duration mean_queue_delay{};
+  };
+
+  Result RunFor(Duration duration) {
+    const int64_t step_count = duration / kStep;
+    Result result;
+    for (Sender& sender : senders_) sender.sent_bytes = 0;
+    for (int64_t step = 0; step < step_count; ++step) {
+      double rate = 0;
+      for (const Sender& sender : senders_) rate += sender.controller.GetRate();
+      queue_bytes_ = std::max(queue_bytes_ + (rate - capacity_) * ToSeconds(kStep), 0.0);
+      const Duration delay = FromSeconds(queue_bytes_ / capacity_);
+      for (Sender& sender : senders_) AdvanceSender(sender, std::min(capacity_ / rate, 1.0), delay);
+      now_ += kStep;
+      result.utilization += rate / capacity_ / static_cast<double>(step_count);
+      result.mean_queue_delay += delay / step_count;
+    }
+    return result;
+  }
+
+  void AdvanceSender(Sender& sender, double delivered_fraction, Duration queue_delay) {
+    const double size_bytes = sender.controller.GetRate() * ToSeconds(kStep) * delivered_fraction;
+    sender.sent_bytes += size_bytes;
+    sender.controller.AddDeliveredBytes(size_bytes);
+    sender.estimator.OnProbeSent(now_);
+    if (random_.DrawBool(loss_probability_)) return;
+    const Duration jitter(random_.DrawBelow(jitter_.count()));
+    sender.estimator.AddSample(now_, 100us + queue_delay + foreign_delay_ + jitter);
+    sender.controller.OnSignal(sender.estimator.GetSignal(), false, now_ + kStep);
+  }
+
+  std::vector<Sender> senders_{1};
+  double capacity_ = 1e9;
+  double queue_bytes_ = 0;
+  double loss_probability_ = 0;
+  Duration foreign_delay_{};
+  Duration jitter_ = 20us;
+  TimePoint now_ = TimePoint() + 1000s;
+  Random random_{1};
+};
+
+TEST_F(RateControllerTest, FindsAnyCapacityWithAlmostNoQueue) {
+  for (const double capacity : {1e10, 1e8, 1e9}) {
+    capacity_ = capacity;
+    RunFor(3s);
+    const Result result = RunFor(2s);
+    EXPECT_GT(result.utilization, 0.85) << capacity;
+    EXPECT_LT(result.mean_queue_delay, 100us) << capacity;
+  }
+}
+
+TEST_F(RateControllerTest, LatecomerGetsAnEqualShare) {
+  RunFor(1s);
+  senders_.emplace_back();
+  RunFor(2s);
+  EXPECT_GT(RunFor(2s).utilization, 0.85);
+  EXPECT_NEAR(senders_[0].sent_bytes / senders_[1].sent_bytes, 1, 0.3);
+}
+
+TEST_F(RateControllerTest, JitterIsNotAQueue) {
+  jitter_ = 3ms;
+  RunFor(2s);
+  EXPECT_GT(RunFor(2s).utilization, 0.7);
+}
+
+TEST_F(RateControllerTest, RareLossCostsLittle) {
+  loss_probability_ = 0.001;
+  RunFor(2s);
+  EXPECT_GT(RunFor(2s).utilization, 0.8);
+}
+
+TEST_F(RateControllerTest, AnotherSendersStandingQueueDoesNotStarveIt) {
+  RunFor(1s);
+  foreign_delay_ = 3ms;
+  RunFor(1s);
+  EXPECT_GT(RunFor(5s).utilization, 0.4);
+}
+
+}  // namespace
+}  // namespace cutover

@@ -1,0 +1,65 @@
+// Drains through links with queues, with no limit set by hand. All times are virtual.
+#include <gtest/gtest.h>
+
+#include "report/render.h"
+#include "report/verdict.h"
+#include "scenario/parser.h"
+#include "simulator/simulation.h"
+
+namespace cutover::simulator {
+namespace {
+
+constexpr uint64_t kGigabit = 125'000'000;
+constexpr uint32_t kSourceCount = 4;
+constexpr uint32_t kGuestsPerHost = 40;
+
+struct PacingCase {
+  const char* name;
+  FabricOptions fabric;
+  // Of all sources together, in bytes per second.
+  uint64_t capacity;
+  double min_utilization = 0.8;
+};
+
+Report SimulateDrain(const PacingCase& test_case) {
+  Scenario scenario = LoadScenario(CUTOVER_SOURCE_DIR "/scenarios/fabric-rack.toml").value();
+  scenario.guests.front().per_host = kGuestsPerHost;
+  scenario.guests.front().memory_bytes = 64 * kMiB;
+  scenario.traffic.warmup = scenario.traffic.cooldown = 300ms;
+  return Simulate(scenario, {.fabric = test_case.fabric, .traffic_scale = 0.1}).value();
+}
+
+class PagePacingTest : public testing::TestWithParam<PacingCase> {};
+
+TEST_P(PagePacingTest, DrainFillsTheBottleneckAndLeavesItsQueueShort) {
+  const Report report = SimulateDrain(GetParam());
+  SCOPED_TRACE(RenderText(report, false));
+  EXPECT_EQ(GetExitStatus(report), 0);
+  EXPECT_EQ(report.migrations.aborted, 0);
+  EXPECT_LT(report.peer_latency_ms.p50, 1.5 * report.baseline_latency_ms.p50);
+  EXPECT_LT(report.peer_latency_ms.p99, 3 * report.baseline_latency_ms.p99);
+  EXPECT_LT(report.switchover_stall_ms.p50, 3 * report.baseline_stall_ms.p50);
+  const double floor_seconds = static_cast<double>(kSourceCount * kGuestsPerHost * 64 * kMiB) /
+                               static_cast<double>(GetParam().capacity);
+  EXPECT_GT(floor_seconds / report.drain_seconds, GetParam().min_utilization);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Fabrics, PagePacingTest,
+    testing::Values(
+        PacingCase{"HostLinks", {.host_rate = 10 * kGigabit}, 40 * kGigabit},
+        PacingCase{
+            "Uplink", {.host_rate = 10 * kGigabit, .uplink_rate = 10 * kGigabit}, 10 * kGigabit},
+        PacingCase{
+            "ShallowUplink",
+            {.host_rate = 10 * kGigabit, .uplink_rate = 10 * kGigabit, .queue_bytes = 512 << 10},
+            10 * kGigabit,
+            0.7},
+        PacingCase{"SlowDestination",
+                   {.host_rate = 10 * kGigabit, .slow_host_rates = {{"r1h0", kGigabit}}},
+                   31 * kGigabit,
+                   0.6}),
+    [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace cutover::simulator
