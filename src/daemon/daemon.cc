@@ -252,7 +252,8 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
       Assign(transport_, Transport::Create(loop_, std::move(endpoint), session_->GetSelf(),
                                            {.credentials = credentials_.get(),
                                             .faults = hooks_.link_faults,
-                                            .channel_protocol = config_.channel_protocol, .page_dscp = config_.page_dscp})));
+                                            .channel_protocol = config_.channel_protocol,
+                                            .page_dscp = config_.page_dscp})));
   PageTransport& pages = transport_->GetPageTransport();
   pages.SetBandwidthLimit(config_.migration.bytes_per_second);
   const DrainEnvironment drain_environment = {loop_.GetTimers(), *store_client_,

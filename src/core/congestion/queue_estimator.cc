@@ -1,10 +1,13 @@
 #include "congestion/queue_estimator.h"
 
 #include <algorithm>
+#include <span>
 
 namespace cutover {
 namespace {
 
+constexpr size_t kMinSampleCount = 3;
+constexpr Duration kJitterPerSample = 100us;
 constexpr int kSettlingSampleCount = 32;
 constexpr size_t kMaxUnansweredCount = 256;
 
@@ -36,8 +39,11 @@ void QueueEstimator::AddSample(TimePoint send_time, Duration round_trip) {
 }
 
 QueueSignal QueueEstimator::GetSignal() const {
-  const Duration delay = std::ranges::min(recent_, {}, &Sample::delay).delay;
-  return {.start_time = std::ranges::min(recent_, {}, &Sample::send_time).send_time,
+  // The more a path jitters, the more probes it takes until one of them is not delayed.
+  const auto samples = std::span(recent_).first(
+      std::min<size_t>(kMinSampleCount + least_jitter_ / kJitterPerSample, recent_.size()));
+  const Duration delay = std::ranges::min(samples, {}, &Sample::delay).delay;
+  return {.start_time = std::ranges::min(samples, {}, &Sample::send_time).send_time,
           .queue_delay = std::max(delay - base_, Duration::zero()),
           .noise = std::min(2 * jitter_, 4 * least_jitter_) + base_ / 4,
           .loss_time = loss_time_};

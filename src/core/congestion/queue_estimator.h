@@ -41,7 +41,7 @@ class QueueEstimator {
   std::deque<TimePoint> unanswered_times_;
   TimePoint loss_time_ = TimePoint::min();
   // The latest first.
-  std::array<Sample, 3> recent_{};
+  std::array<Sample, 12> recent_{};
   Duration base_{};
   Duration jitter_{};
   // Follows `jitter_` down at once, and up slowly.

@@ -91,8 +91,8 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
 
 void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
   // The excess should drain in about the time that it took to notice.
-  const double excess =
-      std::max(ToSeconds(signal.queue_delay - GetTargetDelay(signal)), 0.0) / ToSeconds(now - signal.start_time);
+  const double excess = std::max(ToSeconds(signal.queue_delay - GetTargetDelay(signal)), 0.0) /
+                        ToSeconds(now - signal.start_time);
   const double factor = IsInSlowStart() ? 0.5 : std::max(kDecreaseFactor / (1 + excess), 0.5);
   safe_rate_ = rate_ * (IsInSlowStart() ? kUsedFraction : kSafeFraction);
   capacity_ = std::max(safe_rate_, capacity_ - (capacity_ - safe_rate_) / 4);

@@ -10,7 +10,8 @@ namespace cutover {
 // Finds the highest rate at which one bottleneck has no queue (journal/page-pacing.md). It decides
 // once per round, which lasts until the probes show the effect of its last decision:
 //
-// - A lost probe, or a queue above the target, lowers the rate, unless that queue is already draining.
+// - A lost probe, or a queue above the target, lowers the rate, unless that queue is already
+// draining.
 // - Otherwise a rate that was used grows: slowly near the rate that last caused a queue, and
 //   faster with its distance from that.
 // - Far below the capacity that it has found, a queue is more likely noise, and must last longer.

@@ -11,6 +11,7 @@ namespace cutover {
 namespace {
 
 constexpr Duration kStep = 500us;
+constexpr double kBufferBytes = 4 << 20;
 
 // Senders that share one queue, as a fluid.
 class RateControllerTest : public testing::Test {
@@ -33,7 +34,8 @@ class RateControllerTest : public testing::Test {
     for (int64_t step = 0; step < step_count; ++step) {
       double rate = 0;
       for (const Sender& sender : senders_) rate += sender.controller.GetRate();
-      queue_bytes_ = std::max(queue_bytes_ + (rate - capacity_) * ToSeconds(kStep), 0.0);
+      queue_bytes_ =
+          std::clamp(queue_bytes_ + (rate - capacity_) * ToSeconds(kStep), 0.0, kBufferBytes);
       const Duration delay = FromSeconds(queue_bytes_ / capacity_);
       for (Sender& sender : senders_) AdvanceSender(sender, std::min(capacity_ / rate, 1.0), delay);
       now_ += kStep;
@@ -47,6 +49,7 @@ class RateControllerTest : public testing::Test {
     const double size_bytes = sender.controller.GetRate() * ToSeconds(kStep) * delivered_fraction;
     sender.sent_bytes += size_bytes;
     sender.controller.AddDeliveredBytes(size_bytes);
+    if (delivered_fraction < 0.5) sender.controller.OnWindowFull();
     sender.estimator.OnProbeSent(now_);
     if (random_.DrawBool(loss_probability_)) return;
     const Duration jitter(random_.DrawBelow(jitter_.count()));

@@ -119,7 +119,8 @@ void EgressScheduler::Dispatch() {
     if (has_turn && flow.source->HasPages() && !is_stalled) active_paths.push_back(&path);
   }
   // A path that waits only for its rate shows that the host's link is not what is full.
-  if (!active_paths.empty() && next_send_time == kNever && control_ == PageControl::kPacedRate) host_.controller.OnWindowFull();
+  if (!active_paths.empty() && next_send_time == kNever && control_ == PageControl::kPacedRate)
+    host_.controller.OnWindowFull();
   next_send_time_ = next_send_time;
   if (!is_busy) return;
   if (now >= next_probe_time_) SendProbes(now);
@@ -197,7 +198,8 @@ TimePoint EgressScheduler::GetBatchTime(Path& path, Duration window_time) {
     return transport_.GetBandwidthLimit() > 0 ? host_.all_bytes.GetIdleTime() : TimePoint();
   }
   if (path.bytes_in_flight >= std::clamp(get_bytes(window_time),
-                                         kMinWindowBatches * GetBatchBytes(path), kMaxWindowBytes)) {
+                                         kMinWindowBatches * GetBatchBytes(path),
+                                         kMaxWindowBytes)) {
     path.controller.OnWindowFull();
     return kNever;
   }
@@ -282,7 +284,8 @@ void EgressScheduler::SendProbes(TimePoint now) {
     links_.GetLink(path->destination).ProbeQueue();
     probed_paths_.push_back(path);
   }
-  next_probe_time_ = now + std::max(kProbeInterval, GetEstimator(*probed_paths_.front()).GetBaseRoundTrip() / 4);
+  next_probe_time_ =
+      now + std::max(kProbeInterval, GetEstimator(*probed_paths_.front()).GetBaseRoundTrip() / 4);
 }
 
 void EgressScheduler::UpdateRates(TimePoint now) {
@@ -325,7 +328,8 @@ void EgressScheduler::UpdateRates(TimePoint now) {
       continue;
     }
     signal.queue_delay -= shared->queue_delay;
-    if (signal_count == 1 && signal.loss_time == shared->loss_time) signal.loss_time = TimePoint::min();
+    if (signal_count == 1 && signal.loss_time == shared->loss_time)
+      signal.loss_time = TimePoint::min();
     has_decreased |= path->controller.OnSignal(signal, are_channels_congested, now);
   }
   if (has_decreased) context_.counters.Add(Counter::kPageRateDecreases);
