@@ -209,7 +209,7 @@ STALL_P99 = "switchover_stall_ms.p99"
 STALL_MAX = "switchover_stall_ms.max"
 NOISE_FLOOR = Metric("baseline_stall_ms.p99")
 PROGRESS = Metric("guest_progress_ratio", None, True)
-ROWS = {
+LOOPBACK_ROWS = {
     "quarter-rack": Row(measure_quarter_rack, [
         Metric(STALL_P50), Metric(STALL_P99), NOISE_FLOOR, Metric("stall_p99_over_limit", 1),
         Metric("bare.stall_ms.p50"), Metric("bare.stall_ms.p99"),

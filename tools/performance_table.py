@@ -11,9 +11,11 @@ import statistics
 import subprocess
 import sys
 
-from performance_rows import ROWS, Metric, Row
+from fabric_rows import FABRIC_ROWS
+from performance_rows import LOOPBACK_ROWS, Metric, Row
 from scenario_runs import Figures, RunRefused, format_markdown, format_number, parse_names
 
+ROWS = FABRIC_ROWS | LOOPBACK_ROWS
 HEADER = ("row", "figure", "median", "worst", "target", "result")
 
 

@@ -1,6 +1,7 @@
 """Runs variants of a scenario, for performance_table.py and compare_options.py."""
 
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -11,7 +12,7 @@ from typing import Any
 
 REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = REPOSITORY_ROOT / "build/release"
-CUTOVER = BUILD_DIRECTORY / "bin/cutover"
+CUTOVER = Path(os.environ.get("CUTOVER_BINARY", BUILD_DIRECTORY / "bin/cutover"))
 EXIT_BAD_INPUT = 2
 
 # Numbers by dotted key, such as "blackout_ms.p99".

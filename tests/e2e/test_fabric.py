@@ -1,0 +1,26 @@
+"""A small drain through kernel queues, with tools/fabric.py. It checks results, and no timing."""
+
+import json
+import os
+import sys
+from pathlib import Path
+
+import pytest
+
+from bench_harness import SAFE_STATUSES, assert_no_violation, format_step, write_scenario
+from harness import CUTOVER, run_program
+
+FABRIC = Path(__file__).resolve().parents[2] / "tools/fabric.py"
+MACHINE_COUNT = 6
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or len(os.sched_getaffinity(0)) < MACHINE_COUNT,
+                    reason="fabric.py needs root, and a core for each machine")
+def test_drain_through_a_slow_shallow_uplink_loses_nothing(tmp_path):
+    scenario = write_scenario(tmp_path, format_step("drain", racks=[0]))
+    result = run_program([sys.executable, FABRIC, "--cutover", CUTOVER, "--uplink-rate", "100mbit",
+                          "--buffer", "256kb", scenario, "--json"], expected_status=None)
+    assert result.returncode in SAFE_STATUSES, result.stderr
+    report = json.loads(result.stdout)
+    assert_no_violation(report)
+    assert report["migrations"]["completed"] == 8
