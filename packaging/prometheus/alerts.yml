@@ -14,6 +14,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The host loop of {{ $labels.instance }} is stalled, and so are its VMs."
+      - alert: CutoverSendStalled
+        expr: max by (job, instance, peer_host) (cutover_stalled_send_seconds) > 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A VM on {{ $labels.instance }} has waited {{ $value | humanizeDuration }} for a peer on {{ $labels.peer_host }}."
+      - alert: CutoverSlowSends
+        expr: >-
+          increase(cutover_send_latency_seconds_count[10m])
+          > ignoring (le) increase(cutover_send_latency_seconds_bucket{le="0.2"}[10m]) + 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "An operation of a VM on {{ $labels.instance }} took over 200 ms."
+      - alert: CutoverVmLost
+        expr: max by (job) (cutover_fleet_vms{state="lost"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} VMs are lost. See cutover vm list --state lost."
       - alert: CutoverVmSuspended
         expr: >-
           cutover_vms{residency="sealed"} > 0
@@ -28,11 +45,21 @@ groups:
         annotations:
           summary: "A peer of a VM on {{ $labels.instance }} was lost or destroyed."
       - alert: CutoverDirectoryUnavailable
-        expr: cutover_directory_available == 0
+        expr: cutover_directory_available == 0 unless cutover_directory_refusing_writes == 1
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot reach etcd. Its VMs run on, but cannot migrate."
+      - alert: CutoverDirectoryRefusesWrites
+        expr: cutover_directory_refusing_writes == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd refuses the writes of {{ $labels.instance }}, so no VM can migrate. See etcdctl alarm list."
+      - alert: CutoverCertificateExpiring
+        expr: cutover_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }}, or its CA, expires in {{ $value | humanizeDuration }}."
       - alert: CutoverMigrationsFailing
         expr: increase(cutover_migration_attempts_total{outcome="aborted"}[10m]) > 5
         labels: {severity: warning}

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 
 namespace cutover {
 
@@ -14,6 +15,11 @@ inline constexpr TimePoint kNever = TimePoint::max();
 
 inline double ToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
+}
+
+// Rounds up, so that only a zero duration gives 0.
+inline uint64_t ToMicroseconds(Duration duration) {
+  return std::chrono::ceil<std::chrono::microseconds>(duration).count();
 }
 
 inline Duration FromSeconds(double seconds) {

@@ -27,8 +27,8 @@ class Histogram {
   }
 
   // Records nanoseconds. A negative duration counts as 0.
-  void Record(Duration duration) {
-    Record(static_cast<uint64_t>(std::max<int64_t>(duration.count(), 0)));
+  void Record(Duration duration, uint64_t count = 1) {
+    Record(static_cast<uint64_t>(std::max<int64_t>(duration.count(), 0)), count);
   }
 
   void Merge(const Histogram& other);

@@ -25,32 +25,36 @@ uint64_t GetBlackoutMicroseconds(const v1::AttemptSummary& attempt) {
 }
 
 nlohmann::ordered_json FormatAttempt(const v1::AttemptSummary& attempt) {
-  return {{"vm", attempt.vm_name()},
-          {"source", attempt.source()},
-          {"destination", attempt.destination()},
-          {"destination_epoch", attempt.epoch()},
-          {"abort_epoch", attempt.epoch() + 1},
-          {"outcome", GetEnumName(attempt.outcome())},
-          {"reason", attempt.reason()},
-          {"cancelled", attempt.was_cancelled()},
-          {"phases_ms",
-           {{"queued", ConvertToMilliseconds(attempt.queued_us())},
-            {"precopy", ConvertToMilliseconds(attempt.precopy_us())},
-            {"prepared", ConvertToMilliseconds(attempt.prepared_us())},
-            {"paused", ConvertToMilliseconds(attempt.paused_us())},
-            {"handoff", ConvertToMilliseconds(attempt.handoff_us())}}},
-          {"blackout_ms", ConvertToMilliseconds(GetBlackoutMicroseconds(attempt))},
-          {"longest_throttle_ms", ConvertToMilliseconds(attempt.longest_throttle_us())},
-          {"round_count", attempt.round_count()},
-          {"wire_bytes", attempt.wire_bytes()},
-          {"final_bytes", attempt.final_bytes()},
-          {"end_unix_ms", attempt.end_unix_ms()}};
+  return {
+      {"vm", attempt.vm_name()},
+      {"source", attempt.source()},
+      {"destination", attempt.destination()},
+      {"destination_epoch", attempt.epoch()},
+      {"abort_epoch", attempt.epoch() + 1},
+      {"outcome", GetEnumName(attempt.outcome())},
+      {"reason", attempt.reason()},
+      {"cancelled", attempt.was_cancelled()},
+      {"phases_ms",
+       {{"queued", ConvertToMilliseconds(attempt.queued_us())},
+        {"precopy", ConvertToMilliseconds(attempt.precopy_us())},
+        {"prepared", ConvertToMilliseconds(attempt.prepared_us())},
+        {"paused", ConvertToMilliseconds(attempt.paused_us())},
+        {"handoff", ConvertToMilliseconds(attempt.handoff_us())}}},
+      {"blackout_ms", ConvertToMilliseconds(GetBlackoutMicroseconds(attempt))},
+      {"peer_stall_ms", attempt.has_peer_stall_us()
+                            ? nlohmann::ordered_json(ConvertToMilliseconds(attempt.peer_stall_us()))
+                            : nullptr},
+      {"longest_throttle_ms", ConvertToMilliseconds(attempt.longest_throttle_us())},
+      {"round_count", attempt.round_count()},
+      {"wire_bytes", attempt.wire_bytes()},
+      {"final_bytes", attempt.final_bytes()},
+      {"end_unix_ms", attempt.end_unix_ms()}};
 }
 
 void PrintAttemptTable(const std::vector<v1::AttemptSummary>& attempts) {
   std::vector<std::vector<std::string>> rows = {
       {"ENDED", "EPOCHS", "SOURCE", "DESTINATION", "OUTCOME", "QUEUED", "PRECOPY", "PREPARED",
-       "PAUSED", "HANDOFF", "BLACKOUT", "SENT", "REASON"}};
+       "PAUSED", "HANDOFF", "BLACKOUT", "PEER_STALL", "SENT", "REASON"}};
   for (const v1::AttemptSummary& attempt : attempts) {
     rows.push_back(
         {fmt::format("{:%FT%TZ}", fmt::gmtime(attempt.end_unix_ms() / 1000)),
@@ -59,8 +63,9 @@ void PrintAttemptTable(const std::vector<v1::AttemptSummary>& attempts) {
          FormatMicroseconds(attempt.queued_us()), FormatMicroseconds(attempt.precopy_us()),
          FormatMicroseconds(attempt.prepared_us()), FormatMicroseconds(attempt.paused_us()),
          FormatMicroseconds(attempt.handoff_us()),
-         FormatMicroseconds(GetBlackoutMicroseconds(attempt)), FormatSize(attempt.wire_bytes()),
-         attempt.reason()});
+         FormatMicroseconds(GetBlackoutMicroseconds(attempt)),
+         attempt.has_peer_stall_us() ? FormatMicroseconds(attempt.peer_stall_us()) : "-",
+         FormatSize(attempt.wire_bytes()), attempt.reason()});
   }
   PrintTable(rows);
 }

@@ -24,6 +24,10 @@ std::string DescribeMove(const std::string& vm, const MigrateResult& result) {
     const std::chrono::microseconds pause(GetBlackoutMicroseconds(*attempt));
     text += fmt::format(": sent {}, paused for {}", FormatSize(attempt->wire_bytes()),
                         FormatDuration(pause));
+    if (attempt->peer_stall_us() > 0) {
+      text += fmt::format(", peers waited up to {}",
+                          FormatDuration(std::chrono::microseconds(attempt->peer_stall_us())));
+    }
   }
   return text;
 }

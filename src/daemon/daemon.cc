@@ -16,6 +16,7 @@
 #include "daemon/metrics.h"
 #include "daemon/registration.h"
 #include "daemon/shutdown_drain.h"
+#include "daemon/stall_logger.h"
 #include "daemon/startup_checks.h"
 #include "daemon/wall_clock.h"
 #include "directory/liveness_challenge.h"
@@ -165,6 +166,7 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   RequestHandle challenge_watch_;
   std::unique_ptr<DrainClient> drain_client_;
   std::unique_ptr<ShutdownDrain> shutdown_drain_;
+  std::optional<StallLogger> stall_logger_;
   std::unique_ptr<Api> api_;
   std::unique_ptr<MetricsServer> metrics_;
   std::unique_ptr<RpcServer> server_;
@@ -298,7 +300,8 @@ void RealDaemon::StartServices() {
   shutdown_drain_ =
       std::make_unique<ShutdownDrain>(context, *drain_client_, [this] { loop_.Stop(); });
   api_ = std::make_unique<Api>(*server_, context, *etcd_, control_thread_, credentials_.get());
-  if (metrics_ != nullptr) metrics_->Start(context, *etcd_);
+  if (metrics_ != nullptr) metrics_->Start(context, *etcd_, credentials_.get());
+  stall_logger_.emplace(loop_.GetTimers(), *host_);
   control_thread_.Start();
 }
 

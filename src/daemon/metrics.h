@@ -8,6 +8,7 @@
 #include "cutover/v1/types.pb.h"
 #include "daemon/daemon_context.h"
 #include "etcd/etcd_client.h"
+#include "tls/credentials.h"
 
 namespace cutover {
 
@@ -21,8 +22,9 @@ class MetricsServer {
 
   virtual uint16_t GetPort() const = 0;
 
-  // The arguments must outlive the server.
-  virtual void Start(const DaemonContext& context, const EtcdClient& etcd) = 0;
+  // The arguments must outlive the server. `credentials` is null without TLS.
+  virtual void Start(const DaemonContext& context, EtcdClient& etcd,
+                     const CredentialStore* credentials) = 0;
 
   virtual void RecordAttempt(const v1::AttemptSummary& attempt) = 0;
 };

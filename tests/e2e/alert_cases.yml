@@ -1,4 +1,4 @@
-# For `promtool test rules`: each rule fires for the host "bad" or "slow", and none for "ok".
+# For `promtool test rules`: each rule fires for the host "bad", "slow" or "full", and none for "ok".
 rule_files: [../../packaging/prometheus/alerts.yml]
 evaluation_interval: 30s
 tests:
@@ -13,6 +13,22 @@ tests:
       - {series: 'cutover_migration_handoff_seconds_count{instance="ok"}', values: 0+2x90}
       - {series: 'cutover_migration_handoff_seconds_bucket{le="0.2",instance="ok"}', values: 0+2x90}
       - {series: 'cutover_host_draining{instance="ok"}', values: 0x40 1x50}
+      - {series: 'cutover_migration_attempts_total{outcome="cancelled",instance="ok"}', values: 0+9x90}
+      - {series: 'cutover_stalled_send_seconds{instance="ok"}', values: 0.3x90}
+      - {series: 'cutover_send_latency_seconds_count{instance="ok"}', values: 7+900x90}
+      - {series: 'cutover_send_latency_seconds_bucket{le="0.2",instance="ok"}', values: 0+900x90}
+      - {series: 'cutover_fleet_vms{state="running",job="ok"}', values: 5x90}
+      - {series: 'cutover_fleet_vms{state="lost",job="ok"}', values: 0x90}
+      - {series: 'cutover_directory_refusing_writes{instance="ok"}', values: 0x90}
+      - {series: 'cutover_certificate_expiry_timestamp_seconds{instance="ok"}', values: 1300000x90}
+      - {series: 'cutover_stalled_send_seconds{instance="bad"}', values: 0+30x90}
+      - {series: 'cutover_send_latency_seconds_count{instance="slow"}', values: 0+900x70 63901+900x19}
+      - {series: 'cutover_send_latency_seconds_bucket{le="0.2",instance="slow"}', values: 0+900x90}
+      - {series: 'cutover_fleet_vms{state="lost",job="bad",instance="first"}', values: 2x90}
+      - {series: 'cutover_fleet_vms{state="lost",job="bad",instance="second"}', values: 2x90}
+      - {series: 'cutover_directory_available{instance="full"}', values: 0x90}
+      - {series: 'cutover_directory_refusing_writes{instance="full"}', values: 1x90}
+      - {series: 'cutover_certificate_expiry_timestamp_seconds{instance="bad"}', values: 1200000x90}
       - {series: 'up{job="cutover",instance="bad"}', values: 0x90}
       - {series: 'cutover_host_loop_responsive{instance="bad"}', values: 0x90}
       - {series: 'cutover_vms{residency="sealed",instance="bad"}', values: 1x90}
@@ -28,6 +44,11 @@ tests:
         exp_samples:
           - {labels: '{alertname="CutoverHostDown",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverHostLoopStalled",instance="bad"}', value: 1}
+          - {labels: '{alertname="CutoverSendStalled",instance="bad"}', value: 1}
+          - {labels: '{alertname="CutoverSlowSends",instance="slow"}', value: 1}
+          - {labels: '{alertname="CutoverVmLost"}', value: 1}
+          - {labels: '{alertname="CutoverDirectoryRefusesWrites",instance="full"}', value: 1}
+          - {labels: '{alertname="CutoverCertificateExpiring",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverVmSuspended",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverPeerVmGone",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverDirectoryUnavailable",instance="bad"}', value: 1}

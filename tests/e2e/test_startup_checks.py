@@ -193,6 +193,7 @@ def test_etcd_that_refuses_writes_is_named_until_it_accepts_them(cluster):
     error = cluster.run("migrate", "web", "--to", "r0h1", expected_status=1).stderr
     assert "not yet known" in error and "permission denied" in error
     assert cluster.read_metrics("r0h0")["cutover_directory_available"] == 0
+    assert cluster.read_metrics("r0h0")["cutover_directory_refusing_writes"] == 1
 
     run_etcdctl(cluster, "etcd0", "auth", "disable")
     wait_until(lambda: cluster.get_vm("web")["host"] == "r0h1", "web has moved")

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/counters.h"
+#include "base/histogram.h"
 #include "base/mutation.h"
 #include "base/timer.h"
 #include "channel/channel_options.h"
@@ -11,6 +12,8 @@ namespace cutover {
 struct ChannelContext {
   TimerQueue& timers;
   Counters& counters;
+  // From a guest's call until the operation is acknowledged.
+  Histogram& send_latency;
   ChannelOptions options;
   Mutation mutation = Mutation::kNone;
   // For the one-sided cut, whose destination has no record of what the source applied last.

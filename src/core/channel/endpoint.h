@@ -56,6 +56,10 @@ class Endpoint {
   const ChannelContext& GetContext() const { return context_; }
   StreamHandler& GetHandler() const { return handler_; }
 
+  // The time at which the VM's operations count as issued. It saves a clock read for each.
+  TimePoint GetSliceTime() const { return slice_time_; }
+  void SetSliceTime(TimePoint now) { slice_time_ = now; }
+
   bool IsOpen() const { return mode_ == Mode::kOpen; }
   bool IsClosed() const { return mode_ == Mode::kClosed; }
 
@@ -108,6 +112,7 @@ class Endpoint {
   StreamHandler& handler_;
   VmId vm_;
   Epoch epoch_ = 0;
+  TimePoint slice_time_{};
   Mode mode_ = Mode::kClosed;
   FrameTap tap_;
   absl::flat_hash_set<HostId> exported_hosts_;

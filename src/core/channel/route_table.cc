@@ -38,6 +38,16 @@ wire::Route Route::ToProto() const {
   return proto;
 }
 
+void Route::TrackMove(Epoch next_epoch) {
+  if (std::exchange(tracked_epoch, next_epoch) != next_epoch) longest_latency = {};
+}
+
+Duration Route::GetLongestWait(TimePoint now) const {
+  TimePoint oldest = now;
+  for (const Stream* stream : streams) oldest = std::min(oldest, stream->GetOldestSendTime());
+  return std::max(longest_latency, now - oldest);
+}
+
 RouteTable::RouteTable(const ChannelContext& context, LinkTable& links, VmDirectory& directory)
     : context_(context),
       links_(links),
@@ -66,6 +76,7 @@ void RouteTable::Update(Route& route, Epoch epoch, Link& link) {
   if (route.is_gone || epoch == route.epoch) return;
   if (epoch < route.epoch && !IsMutated(context_.mutation, Mutation::kAcceptStaleRoute)) return;
   if (route.link != nullptr && route.link != &link) route.alternate = route.link;
+  route.TrackMove(epoch);
   route.epoch = epoch;
   route.link = &link;
   route.needs_lookup = false;

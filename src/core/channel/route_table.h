@@ -24,6 +24,8 @@ struct Route {
   Link* link = nullptr;
   // The VM is lost or destroyed. Permanent.
   bool is_gone = false;
+  // Of the operations toward the VM that were acknowledged since TrackMove.
+  Duration longest_latency{};
   // The other end of the VM's latest known migration.
   Link* alternate = nullptr;
   std::vector<Stream*> streams;
@@ -38,7 +40,13 @@ struct Route {
   TimePoint next_alternate_query{};
   TimePoint last_used{};
 
+  Epoch tracked_epoch = 0;
+
   wire::Route ToProto() const;
+  // Resets longest_latency at the first sign of the VM's move to `next_epoch`.
+  void TrackMove(Epoch next_epoch);
+  // The longest that an operation toward the VM has waited since then, or is still waiting.
+  Duration GetLongestWait(TimePoint now) const;
 };
 
 // A host's routes, and their repair through redirects, heartbeats and the directory.

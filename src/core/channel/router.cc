@@ -187,6 +187,8 @@ void Router::OnMarker(Link& from, const wire::Announcement& marker) {
   if (reply.peers().empty()) return;
   reply.set_vm(marker.route().vm());
   reply.set_epoch(marker.route().epoch());
+  reply.set_longest_wait_us(
+      ToMicroseconds(routes_.GetRoute(vm).GetLongestWait(context_.timers.Now())));
   // Only an aligned cut waits for the reply, and its marker comes from the host that the VM leaves.
   const bool is_aligned = marker.route().host().name() != from.GetHost().name;
   from.SendControl(control, is_aligned ? Urgency::kUrgent : Urgency::kBatched);

@@ -61,6 +61,7 @@ class Router {
   Route& ResolveRoute(VmId vm, bool may_look_up);
 
   TimeoutMonitor& GetTimeoutMonitor() { return timeout_monitor_; }
+  const TimeoutMonitor& GetTimeoutMonitor() const { return timeout_monitor_; }
 
  private:
   bool DispatchPacket(Link& from, ByteSpan packet, TimePoint now);

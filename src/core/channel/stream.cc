@@ -31,6 +31,8 @@ Stream::~Stream() {
   std::erase(route_.streams, this);
 }
 
+VmId Stream::GetSender() const { return endpoint_.GetVmId(); }
+
 void Stream::PrefetchRouteAndLog() const {
   Prefetch(&route_, offsetof(Route, alternate));
   log_.PrefetchOldest();
@@ -46,6 +48,7 @@ ResultCode Stream::CheckWritable() {
 
 void Stream::Send(const Caller& caller, const Operation& operation, ByteSpan payload) {
   log_.Append(caller, operation, payload);
+  send_times_.OnIssued(log_.GetLastAppended(), endpoint_.GetSliceTime());
   if (IsMutated(endpoint_.GetContext().mutation, Mutation::kAcknowledgeFromSendLog)) {
     endpoint_.GetHandler().OnOperationsEnded(route_, log_.GetOperations().last(1), ResultCode::kOk,
                                              {});
@@ -88,6 +91,9 @@ void Stream::ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now) {
 }
 
 void Stream::EndAcknowledgedOperations(Sequence acknowledged, ByteSpan results, TimePoint now) {
+  route_.longest_latency = std::max(route_.longest_latency, now - send_times_.GetOldest());
+  send_times_.OnAcknowledged(log_.GetAcknowledged() + 1, acknowledged, now,
+                             endpoint_.GetContext().send_latency);
   ResultView result;
   for (ByteReader reader(results); ReadResult(reader, result);) {
     if (result.header.sequence <= log_.GetAcknowledged()) continue;
@@ -95,6 +101,7 @@ void Stream::EndAcknowledgedOperations(Sequence acknowledged, ByteSpan results, 
     EndOperations(result.header.sequence, static_cast<ResultCode>(result.header.code), result.data);
   }
   EndOperations(acknowledged, ResultCode::kOk);
+  if (log_.IsEmpty()) send_times_.Clear();
   sampled_sequence_ = 0;
   timer_start_ = now;
   unanswered_since_ = log_.IsEmpty() ? kNever : now;
@@ -257,6 +264,7 @@ void Stream::FailLog() {
   endpoint_.GetContext().counters.Add(Counter::kPeersLost);
   StreamHandler& handler = endpoint_.GetHandler();
   EndOperations(log_.GetLastAppended(), ResultCode::kOutcomeUnknown);
+  send_times_.Clear();
   results_.DropConfirmed(applied_);
   handler.OnRemoteGone(GetRemote());
   if (std::exchange(is_blocked_, false)) handler.OnWritable();
@@ -291,8 +299,15 @@ void Stream::Export(StreamRecord record, std::string& output) {
 bool Stream::Import(const StreamRecord& record, ByteSpan log_records, ByteSpan results) {
   applied_ = record.applied;
   is_remote_gone_ = record.is_remote_gone != 0;
-  return log_.Import(record.acknowledged, log_records) && results_.Import(results, applied_) &&
-         (!is_remote_gone_ || log_.IsEmpty());
+  const bool keeps_operations = record.acknowledged < log_.GetLastAppended();
+  if (!log_.Import(record.acknowledged, log_records)) return false;
+  // The source's clock means nothing here, so an operation's latency counts from its arrival.
+  if (!keeps_operations) {
+    send_times_.Clear();
+    if (!log_.IsEmpty())
+      send_times_.OnIssued(record.acknowledged + 1, endpoint_.GetContext().timers.Now());
+  }
+  return results_.Import(results, applied_) && (!is_remote_gone_ || log_.IsEmpty());
 }
 
 void Stream::QueueOnLink() {

@@ -11,6 +11,7 @@
 #include "channel/result_cache.h"
 #include "channel/route_table.h"
 #include "channel/send_log.h"
+#include "channel/send_times.h"
 
 namespace cutover {
 
@@ -43,6 +44,9 @@ class Stream {
   VmId GetRemote() const { return route_.vm; }
   Route& GetRoute() const { return route_; }
   const SendLog& GetLog() const { return log_; }
+  VmId GetSender() const;
+  // When the oldest unacknowledged operation was issued; kNever if there is none.
+  TimePoint GetOldestSendTime() const { return send_times_.GetOldest(); }
   Sequence GetApplied() const { return applied_; }
 
   void PrefetchRouteAndLog() const;
@@ -127,6 +131,7 @@ class Stream {
   Route& route_;
   Link* queued_link_ = nullptr;
   SendLog log_;
+  SendTimes send_times_;
   Sequence applied_ = 0;
 
   bool is_acknowledgment_due_ = false;

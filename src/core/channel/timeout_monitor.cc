@@ -59,6 +59,31 @@ void TimeoutMonitor::ResumeStreams(const Link& link) {
   UpdateBudget();
 }
 
+std::vector<UnacknowledgedSend> TimeoutMonitor::ListOldestSends() const {
+  const TimePoint now = context_.timers.Now();
+  std::map<std::string_view, UnacknowledgedSend> oldest_by_host;
+  const auto add_stream = [&](const Stream* stream) {
+    if (stream->GetOldestSendTime() == kNever) return;
+    const Link* link = stream->GetRoute().link;
+    const std::string_view host = link == nullptr ? std::string_view() : link->GetHost().name;
+    const Duration age = now - stream->GetOldestSendTime();
+    UnacknowledgedSend& oldest = oldest_by_host[host];
+    if (age >= oldest.age)
+      oldest = {stream->GetSender(), stream->GetRemote(), std::string(host), age};
+  };
+  std::ranges::for_each(watched_streams_, add_stream);
+  for (const auto& [host, silent] : silent_links_) {
+    for (const VmId vm : silent.vms) {
+      if (const Route* route = routes_.Find(vm)) std::ranges::for_each(route->streams, add_stream);
+    }
+  }
+  std::vector<UnacknowledgedSend> sends;
+  sends.reserve(oldest_by_host.size());
+  for (auto& [host, send] : oldest_by_host) sends.push_back(std::move(send));
+  std::ranges::stable_sort(sends, std::greater(), &UnacknowledgedSend::age);
+  return sends;
+}
+
 void TimeoutMonitor::RetrySilentLink(HostId host) {
   const TimePoint now = context_.timers.Now();
   SilentLink& silent = silent_links_.at(host);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "channel/route_table.h"
+#include "channel/unacknowledged_send.h"
 
 namespace cutover {
 
@@ -24,6 +25,10 @@ class TimeoutMonitor {
   // A stream of `route` has been suspended. The route's link has an unanswered probe.
   void AddSuspendedRoute(const Route& route, TimePoint now);
   void ResumeStreams(const Link& link);
+
+  // The oldest toward each host, in descending order of age. It reads only the streams that are
+  // watched or suspended, so it omits those of a VM in a handoff.
+  std::vector<UnacknowledgedSend> ListOldestSends() const;
 
  private:
   struct SilentLink {

@@ -54,8 +54,9 @@ class ComposedHost final : public Host, private RouterDelegate {
   ComposedHost(HostRef self, const HostOptions& options, const HostEnvironment& environment)
       : self_(std::move(self)),
         environment_(environment),
-        channel_context_{environment.timers, counters_, options.channel, options.mutation,
-                         IsOneSided(options.migration.cut_mode)},
+        channel_context_{environment.timers, counters_,
+                         send_latency_,      options.channel,
+                         options.mutation,   IsOneSided(options.migration.cut_mode)},
         router_(channel_context_, environment.network, environment.directory, self_, *this),
         vms_(router_, {environment.program, environment.native, options.hypervisor_delays},
              [this](const Vm& vm) { ReportVcpu(vm); }),
@@ -196,6 +197,14 @@ class ComposedHost final : public Host, private RouterDelegate {
     return std::nullopt;
   }
 
+  std::string GetVmName(VmId id) const override {
+    if (const Vm* vm = vms_.Find(id)) return vm->GetSpec().name();
+    for (const auto& [other_id, vm] : vms_.GetAll()) {
+      if (const std::string* name = vm->GetSessions().FindPeerName(id)) return *name;
+    }
+    return fmt::format("{:016x}", static_cast<uint64_t>(id));
+  }
+
   std::optional<std::string> FindOwner(VmId id) const override {
     if (const Vm* vm = vms_.Find(id); vm != nullptr && !vm->GetEndpoint().IsClosed()) {
       return self_.name;
@@ -254,6 +263,10 @@ class ComposedHost final : public Host, private RouterDelegate {
 
   const HostRef& GetSelf() const override { return self_; }
   const Counters& GetCounters() const override { return counters_; }
+  const Histogram& GetSendLatency() const override { return send_latency_; }
+  std::vector<UnacknowledgedSend> ListOldestSends() const override {
+    return router_.GetTimeoutMonitor().ListOldestSends();
+  }
   size_t GetLinkCount() const override { return router_.GetLinks().GetRemoteCount(); }
 
   std::vector<LocalVm> ListVms() const override {
@@ -398,6 +411,7 @@ class ComposedHost final : public Host, private RouterDelegate {
   HostRef self_;
   HostEnvironment environment_;
   Counters counters_;
+  Histogram send_latency_;
   ChannelContext channel_context_;
   Router router_;
   VmSet vms_;

@@ -9,10 +9,12 @@
 #include <vector>
 
 #include "base/counters.h"
+#include "base/histogram.h"
 #include "base/mutation.h"
 #include "base/timer.h"
 #include "channel/channel_options.h"
 #include "channel/network.h"
+#include "channel/unacknowledged_send.h"
 #include "cutover/v1/guest.pb.h"
 #include "directory/vm_directory.h"
 #include "drain/local_vms.h"
@@ -120,6 +122,9 @@ class Host : public PacketReceiver, public LocalVms {
   // The id of a VM that is here, or that one of them has named in a call. It needs no directory.
   virtual std::optional<VmId> FindVmByName(const std::string& name) const = 0;
 
+  // The name of a VM that is here, or that one of them has named in a call; else its id.
+  virtual std::string GetVmName(VmId vm) const = 0;
+
   // The name of the host that was last known to own the VM. A hint.
   virtual std::optional<std::string> FindOwner(VmId vm) const = 0;
 
@@ -144,6 +149,10 @@ class Host : public PacketReceiver, public LocalVms {
 
   virtual const HostRef& GetSelf() const = 0;
   virtual const Counters& GetCounters() const = 0;
+  // In nanoseconds, from a guest's call until its operation is acknowledged.
+  virtual const Histogram& GetSendLatency() const = 0;
+  // The oldest unacknowledged operation toward each host, in descending order of age.
+  virtual std::vector<UnacknowledgedSend> ListOldestSends() const = 0;
   // The number of hosts that this one has a link to.
   virtual size_t GetLinkCount() const = 0;
 };

@@ -36,8 +36,4 @@ void AttemptTimeline::Summarize(const Attempt& attempt, v1::AttemptSummary& summ
   summary.set_handoff_us(measure(seal, now));
 }
 
-uint64_t ToMicroseconds(Duration duration) {
-  return std::chrono::ceil<std::chrono::microseconds>(duration).count();
-}
-
 }  // namespace cutover

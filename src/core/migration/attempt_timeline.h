@@ -29,6 +29,4 @@ struct AttemptTimeline {
   void Summarize(const Attempt& attempt, v1::AttemptSummary& summary) const;
 };
 
-uint64_t ToMicroseconds(Duration duration);
-
 }  // namespace cutover

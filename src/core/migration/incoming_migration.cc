@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "migration/attempt_timeline.h"
-
 namespace cutover {
 namespace {
 
@@ -277,6 +275,9 @@ void IncomingMigration::SendGateDelay(Attempt::Kind kind) const {
   Message message;
   message.set_kind(kind);
   message.set_gate_delay_us(ToMicroseconds(gate_delay_));
+  if (const std::optional<uint64_t> stall_us = owner_.GetPeerStallMicroseconds(attempt_.GetId())) {
+    message.set_peer_stall_us(*stall_us);
+  }
   attempt_.Send(std::move(message), Urgency::kBatched);
 }
 

@@ -17,6 +17,8 @@ class IncomingOwner {
   // Repeats the marker for the VM's current epoch until each peer has fenced.
   virtual void AnnounceRoute(const Vm& vm) = 0;
   virtual bool HaveReachablePeersFenced(VmId vm) const = 0;
+  // Nullopt unless each peer has reported its wait in a reply to the attempt's marker.
+  virtual std::optional<uint64_t> GetPeerStallMicroseconds(AttemptId attempt) const = 0;
 };
 
 // The destination's side of one attempt: its reservation, the copy that it assembles, the frames

@@ -86,6 +86,12 @@ bool Migrator::HaveReachablePeersFenced(VmId vm) const {
          found->second.GetAge() >= 2 * timeout;
 }
 
+std::optional<uint64_t> Migrator::GetPeerStallMicroseconds(AttemptId attempt) const {
+  const auto found = markers_.find(attempt.vm);
+  if (found == markers_.end() || found->second.GetEpoch() != attempt.epoch) return std::nullopt;
+  return found->second.GetPeerStallMicroseconds();
+}
+
 void Migrator::OnAttemptEnded(const v1::AttemptSummary& summary) {
   // The VM's next owner announces its route from here on.
   if (summary.outcome() == v1::MIGRATION_OUTCOME_COMPLETED) markers_.erase(VmId{summary.vm_id()});
@@ -305,6 +311,8 @@ void Migrator::RemoveFinished() {
   }
   std::erase_if(outgoing_, [](const auto& entry) { return entry.second->IsFinished(); });
   std::erase_if(markers_, [&](const auto& entry) {
+    // An attempt that has not finished has yet to report the peers' stall.
+    if (incoming_.contains({entry.first, entry.second.GetEpoch()})) return false;
     return entry.second.IsComplete() || (context_.vms.Find(entry.first) == nullptr &&
                                          entry.second.GetAge() > kDestructionAnnouncementTime);
   });

@@ -48,6 +48,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
  private:
   void AnnounceRoute(const Vm& vm) override;
   bool HaveReachablePeersFenced(VmId vm) const override;
+  std::optional<uint64_t> GetPeerStallMicroseconds(AttemptId attempt) const override;
   void OnAttemptEnded(const v1::AttemptSummary& summary) override;
   void OnAttemptRecorded() override;
 

@@ -53,6 +53,7 @@ void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
     is_destination_connecting_ = message.is_connecting();
     if (precopy_) precopy_->OnStateAcknowledged();
   } else if (phase_ >= Phase::kSealed) {
+    if (message.has_peer_stall_us()) summary_.set_peer_stall_us(message.peer_stall_us());
     handoff_.OnMessage(message);
     if (message.gate_delay_us() > 0 && timeline_.gate == kNever && timeline_.seal != kNever) {
       const TimePoint now = context_.timers.Now();

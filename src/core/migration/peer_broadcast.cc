@@ -56,6 +56,8 @@ void PeerBroadcast::SendMarkersOnce(const Endpoint& endpoint, const wire::Route&
 
 bool PeerBroadcast::OnReply(const wire::PeerReply& reply) {
   if (reply.epoch() != route_.epoch()) return false;
+  if (!reply.has_longest_wait_us()) peer_stall_us_.reset();
+  if (peer_stall_us_) peer_stall_us_ = std::max(*peer_stall_us_, reply.longest_wait_us());
   std::vector<uint64_t> peers(reply.peers().begin(), reply.peers().end());
   std::ranges::sort(peers);
   std::erase_if(pending_, [&](VmId peer) {

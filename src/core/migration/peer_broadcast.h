@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "migration/attempt.h"
@@ -28,6 +29,10 @@ class PeerBroadcast {
   bool IsComplete() const { return pending_.empty(); }
   // True if each peer has replied, or is on a host that has been silent for `silence`.
   bool HaveReachablePeersReplied(Duration silence) const;
+  // The longest wait that the replies to a marker report. Nullopt unless every peer reported.
+  std::optional<uint64_t> GetPeerStallMicroseconds() const {
+    return IsComplete() ? peer_stall_us_ : std::nullopt;
+  }
   // The hosts of the peers that have not replied.
   std::string DescribePendingHosts() const;
 
@@ -39,6 +44,7 @@ class PeerBroadcast {
   wire::Route route_;
   TimePoint start_;
   std::vector<VmId> pending_;
+  std::optional<uint64_t> peer_stall_us_ = 0;
   Duration repeat_interval_;
   Timer repeat_timer_;
 };

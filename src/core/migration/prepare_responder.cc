@@ -20,6 +20,7 @@ void PrepareResponder::OnPrepare(const Link& from, const wire::Announcement& pre
   if (!IsIntroduction(prepare)) {
     Route& route = context_.router.GetRoutes().GetRoute(VmId{next.vm()});
     if (route.epoch < next.epoch() && !route.is_gone) {
+      route.TrackMove(next.epoch());
       route.alternate = &context_.router.GetLinks().GetLink(pending.destination);
     }
   }

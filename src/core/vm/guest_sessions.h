@@ -54,6 +54,10 @@ class GuestSessions {
   }
 
   std::optional<VmId> FindPeer(const std::string& name) const;
+  const std::string* FindPeerName(VmId vm) const {
+    const auto found = names_.find(vm);
+    return found == names_.end() ? nullptr : &found->second;
+  }
   void ForgetPeer(VmId vm) { names_.erase(vm); }
 
   void Export(wire::GuestSessions& output) const;

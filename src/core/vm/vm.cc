@@ -191,6 +191,7 @@ Domain* Vm::FindLocalDomain(VmId vm) {
 void Vm::RunSlice(TimePoint now) {
   is_queued_ = false;
   if (!is_running_) return;
+  GetEndpoint().SetSliceTime(now);
   // A gated run may yet be discarded, so it must not learn that a call has ended.
   const bool is_open = GetEndpoint().IsOpen();
   if (is_open) DeliverEvents(now);
