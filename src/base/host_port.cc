@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -24,8 +25,9 @@ bool IsValidHost(std::string_view host) {
   if (host.size() > 2 && host.front() == '[' && host.back() == ']') {
     const std::string_view address = host.substr(1, host.size() - 2);
     const size_t zone_start = address.find('%');
-    return address.substr(0, zone_start).find_first_not_of("0123456789abcdefABCDEF:.") ==
-               std::string_view::npos &&
+    in6_addr parsed{};
+    return inet_pton(AF_INET6, std::string(address.substr(0, zone_start)).c_str(), &parsed) == 1 &&
+           address.find('\0') == std::string_view::npos &&
            (zone_start == std::string_view::npos || IsValidName(address.substr(zone_start + 1)));
   }
   return IsValidName(host);
@@ -47,8 +49,17 @@ absl::StatusOr<HostPort> ParseHostPort(std::string_view address) {
     if (error == std::errc() && end == port.end() && IsValidHost(result.host)) return result;
   }
   return absl::InvalidArgumentError(
-      fmt::format("\"{}\" is not HOST:PORT, such as \"10.0.0.5:7400\"",
+      fmt::format("\"{}\" is not HOST:PORT, such as \"10.0.0.5:7400\" or \"[2001:db8::5]:7400\"",
                   absl::CHexEscape(std::string(address.substr(0, kMaxHostBytes)))));
+}
+
+absl::StatusOr<std::string> ParseHost(std::string_view host) {
+  if (IsValidHost(host)) return std::string(host);
+  std::string bracketed = fmt::format("[{}]", host);
+  if (IsValidHost(bracketed)) return bracketed;
+  return absl::InvalidArgumentError(
+      fmt::format("\"{}\" is not a DNS name or an IP address with no port",
+                  absl::CHexEscape(std::string(host.substr(0, kMaxHostBytes)))));
 }
 
 }  // namespace cutover

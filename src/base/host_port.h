@@ -21,4 +21,7 @@ struct HostPort {
 // Parses HOST:PORT or [IPV6]:PORT, without resolving it.
 absl::StatusOr<HostPort> ParseHostPort(std::string_view address);
 
+// Parses a host with no port. An IPv6 address may lack its brackets, which the result has.
+absl::StatusOr<std::string> ParseHost(std::string_view host);
+
 }  // namespace cutover

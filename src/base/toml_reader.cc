@@ -258,7 +258,7 @@ size_t TomlTable::GetChoiceIndex(std::string_view key, size_t fallback,
                                  const std::vector<std::string_view>& names) const {
   const toml::node* node = state_->FindValue(index_, key);
   if (node == nullptr) return fallback;
-  const auto found = std::ranges::find(names, node->value_or(std::string_view()));
+  const auto found = std::ranges::find(names, absl::AsciiStrToLower(node->value_or(std::string())));
   if (found != names.end()) return static_cast<size_t>(found - names.begin());
   Reject(key, DescribeMismatch(fmt::format("one of \"{}\"", fmt::join(names, "\", \"")), *node));
   return fallback;

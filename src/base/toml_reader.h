@@ -60,7 +60,8 @@ class TomlTable {
   void ReadBandwidthLimit(std::string_view key, uint64_t& bytes_per_second) const;
   void ReadDuration(std::string_view key, Duration& value, Duration min, Duration max) const;
 
-  // `names` holds the name of each enumerator, indexed by its value.
+  // `names` holds the name of each enumerator, indexed by its value, in lower case. The file may
+  // use any case.
   template <typename Enum, typename Names>
   void ReadEnum(std::string_view key, Enum& value, const Names& names) const {
     value = static_cast<Enum>(

@@ -80,7 +80,7 @@ void AddCompletionCommand(CommandTree& tree) {
                                       });
   command.add_option("SHELL", *shell, "The shell")
       ->required()
-      ->check(CLI::IsMember({"bash", "zsh"}));
+      ->transform(CLI::IsMember({"bash", "zsh"}, CLI::ignore_case));
 }
 
 }  // namespace cutover

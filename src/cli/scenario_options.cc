@@ -47,7 +47,8 @@ CLI::Option* AddScenarioOptions(CLI::App& command, ScenarioOptions& options) {
                                                     kCutModeNames.begin());
           },
           "The kind of cut. one-sided ignores peers, to show what is then lost")
-      ->check(CLI::IsMember(std::vector<std::string>(kCutModeNames.begin(), kCutModeNames.end())));
+      ->transform(CLI::IsMember(
+          std::vector<std::string>(kCutModeNames.begin(), kCutModeNames.end()), CLI::ignore_case));
   return command.add_option("FILE", options.file, "The scenario, a TOML file");
 }
 

@@ -9,7 +9,7 @@ cutover_add_component(daemon
           cutover_rpc
           cutover_transport
           nlohmann_json::nlohmann_json
-          prometheus-cpp::pull
+          prometheus-cpp::core
 )
 target_compile_definitions(cutover_daemon PRIVATE CUTOVER_VERSION="${PROJECT_VERSION}")
 target_compile_definitions(daemon_test PRIVATE CUTOVER_GUEST_DIRECTORY="${PROJECT_BINARY_DIR}/guests")

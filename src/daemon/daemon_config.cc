@@ -50,8 +50,10 @@ void ReadListenAddress(const TomlTable& table, std::string_view key, bool is_adv
 void ReadListen(const TomlTable& table, DaemonConfig::Listen& listen) {
   table.ReadString("advertise_host", listen.advertise_host);
   const bool is_advertised = listen.advertise_host.empty();
-  if (!is_advertised && !ParseHostPort(listen.advertise_host + ":0").ok()) {
-    table.Reject("advertise_host", "must be a DNS name, an IPv4 address or [IPV6], with no port");
+  if (!is_advertised) {
+    const absl::StatusOr<std::string> host = ParseHost(listen.advertise_host);
+    RejectIfError(table, "advertise_host", host.status());
+    listen.advertise_host = host.value_or("");
   }
   ReadListenAddress(table, "peer", is_advertised, listen.peer);
   ReadListenAddress(table, "api", is_advertised, listen.api);

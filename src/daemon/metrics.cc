@@ -2,15 +2,19 @@
 
 #include <fmt/format.h>
 #include <prometheus/counter.h>
-#include <prometheus/exposer.h>
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
 
 #include <future>
+#include <optional>
 
 #include "daemon/fleet_vm_counter.h"
 #include "daemon/host_metrics.h"
+#include "daemon/metrics_listener.h"
 #include "rpc/enum_names.h"
+#include "socket/endpoint.h"
+#include "socket/socket_address.h"
 
 namespace cutover {
 namespace {
@@ -19,8 +23,8 @@ constexpr Duration kLoopTimeout = 2s;
 constexpr double kSecondsPerMicrosecond = 1e-6;
 constexpr const char* kCancelledOutcome = "cancelled";
 
-// The exposer calls it from its one thread.
-class HostCollector final : public prometheus::Collectable {
+// It belongs to the listener's thread.
+class HostCollector {
  public:
   HostCollector(const DaemonContext& context, EtcdClient& etcd, const CredentialStore* credentials)
       : context_(context),
@@ -28,7 +32,7 @@ class HostCollector final : public prometheus::Collectable {
         credentials_(credentials),
         vm_counter_(etcd, context.host.GetSelf().name) {}
 
-  std::vector<prometheus::MetricFamily> Collect() const override {
+  std::vector<prometheus::MetricFamily> Collect() {
     auto promise = std::make_shared<std::promise<MetricFamilies>>();
     std::future<MetricFamilies> future = promise->get_future();
     context_.loop.Post(
@@ -57,13 +61,13 @@ class HostCollector final : public prometheus::Collectable {
   DaemonContext context_;
   const EtcdClient& etcd_;
   const CredentialStore* credentials_;
-  mutable FleetVmCounter vm_counter_;
+  FleetVmCounter vm_counter_;
 };
 
 class PrometheusServer final : public MetricsServer {
  public:
-  explicit PrometheusServer(const std::string& address)
-      : exposer_({"listening_ports", address, "num_threads", "1", "request_timeout_ms", "2000"}) {
+  explicit PrometheusServer(FileDescriptor socket)
+      : port_(SocketAddress::GetLocalAddress(socket.Get()).GetPort()), socket_(std::move(socket)) {
     auto& attempts = prometheus::BuildCounter()
                          .Name("cutover_migration_attempts_total")
                          .Help("Attempts that ended, with this host as the source.")
@@ -75,13 +79,16 @@ class PrometheusServer final : public MetricsServer {
     attempt_counters_[kCancelledOutcome] = &attempts.Add({{"outcome", kCancelledOutcome}});
   }
 
-  uint16_t GetPort() const override { return exposer_.GetListeningPorts().at(0); }
+  uint16_t GetPort() const override { return port_; }
 
   void Start(const DaemonContext& context, EtcdClient& etcd,
              const CredentialStore* credentials) override {
-    collector_ = std::make_shared<HostCollector>(context, etcd, credentials);
-    exposer_.RegisterCollectable(collector_);
-    exposer_.RegisterCollectable(registry_);
+    collector_.emplace(context, etcd, credentials);
+    listener_.emplace(std::move(socket_), [this] {
+      const prometheus::TextSerializer serializer;
+      return serializer.Serialize(collector_->Collect()) +
+             serializer.Serialize(registry_->Collect());
+    });
   }
 
   void RecordAttempt(const v1::AttemptSummary& attempt) override {
@@ -115,19 +122,23 @@ class PrometheusServer final : public MetricsServer {
   prometheus::Histogram& pause_ =
       AddHistogram("cutover_migration_pause_seconds",
                    "The guest's longest pause, until its gate opens, or throttling.");
-  std::shared_ptr<HostCollector> collector_;
-  prometheus::Exposer exposer_;
+  uint16_t port_;
+  // Until Start.
+  FileDescriptor socket_;
+  std::optional<HostCollector> collector_;
+  std::optional<MetricsListener> listener_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<MetricsServer>> MetricsServer::Create(const std::string& address) {
-  try {
-    return std::make_unique<PrometheusServer>(address);
-  } catch (const std::runtime_error& error) {
-    return absl::FailedPreconditionError(
-        fmt::format("cannot listen on metrics address {}: {}", address, error.what()));
+  absl::StatusOr<FileDescriptor> socket = BindTcpListener(address);
+  if (!socket.ok()) {
+    return absl::FailedPreconditionError(fmt::format("cannot listen on metrics address {}: {}",
+                                                     address,
+                                                     std::string(socket.status().message())));
   }
+  return std::make_unique<PrometheusServer>(*std::move(socket));
 }
 
 }  // namespace cutover

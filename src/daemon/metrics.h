@@ -12,7 +12,7 @@
 
 namespace cutover {
 
-// Serves /metrics over HTTP from threads of its own. A scrape reads the host through a task on its
+// Serves /metrics over HTTP from a thread of its own. A scrape reads the host through a task on its
 // loop, so the data path keeps only plain counters. It is destroyed after the loop's last dispatch.
 class MetricsServer {
  public:

@@ -42,6 +42,18 @@ def test_first_machine_prints_the_merged_report(tmp_path, start_machine):
         assert not run.has_left_files()
 
 
+def test_machines_may_have_ipv6_addresses(tmp_path, start_bench):
+    scenario = write_scenario(tmp_path, DRAIN)
+    (tmp_path / "secret").write_text("0123456789abcdef")
+    # Below the ephemeral ports.
+    port = random.randrange(10000, 30000)
+    runs = [start_bench(scenario, "--machines", f"[::1]:{port},[::1]:{port + 100}", "--cut",
+                        "Unaligned", "--machine-index", index, "--secret-file", tmp_path / "secret")
+            for index in range(2)]
+    assert_no_violation(runs[0].finish())
+    runs[1].finish([0])
+
+
 def test_machine_with_another_secret_or_seed_is_refused(tmp_path, start_machine):
     scenario = write_scenario(tmp_path, DRAIN)
     first = start_machine(scenario, 0, 2)

@@ -4,10 +4,12 @@ import functools
 import json
 import re
 import signal
+import socket
 import time
+import urllib.parse
 
-from harness import (SOURCE_DIRECTORY, fetch_text, fill_memory, open_channel, run_program,
-                     wait_until)
+from harness import (SOURCE_DIRECTORY, TIMEOUT_SECONDS, fetch_text, fill_memory, open_channel,
+                     run_program, wait_until)
 from prometheus_harness import RULES, Prometheus
 
 DASHBOARD = SOURCE_DIRECTORY / "packaging/grafana/dashboard.json"
@@ -93,6 +95,17 @@ def test_lost_vm_fires_an_alert_until_it_is_destroyed(cluster, tmp_path):
     prometheus.wait_for_alert("CutoverVmLost")
     cluster.run("vm", "destroy", "web")
     wait_until(lambda: prometheus.query_values(lost_counts) == [0, 0], "no VM is lost")
+
+
+def test_metrics_port_outlasts_other_requests_and_a_silent_client(shared_cluster):
+    url = urllib.parse.urlsplit(shared_cluster.get_addresses("r0h0")["metrics_url"])
+    for request, expected_reply in ((b"GET / HTTP/1.1\r\n\r\n", b"HTTP/1.1 404"),
+                                    (b"GET /metrics?a=b HTTP/1.0\r\n\r\n", b"HTTP/1.1 200"),
+                                    (b"GET /met", b"")):
+        with socket.create_connection((url.hostname, url.port), TIMEOUT_SECONDS) as connection:
+            connection.sendall(request)
+            assert connection.recv(12) == expected_reply
+    assert shared_cluster.read_metrics("r0h0")["cutover_host_loop_responsive"] == 1
 
 
 def test_certificate_expiry_is_that_of_the_file(shared_cluster):

@@ -59,8 +59,9 @@ absl::StatusOr<std::vector<HostPort>> ParseMachineList(std::string_view text,
   const std::vector<std::string> entries =
       absl::StrSplit(std::string(text), absl::ByAnyChar(", \t\r\n"), absl::SkipEmpty());
   for (const std::string& entry : entries) {
-    const absl::StatusOr<HostPort> address = ParseHostPort(
-        entry.find(':') == std::string::npos ? HostPort{entry, default_port}.Format() : entry);
+    const absl::StatusOr<std::string> host = ParseHost(entry);
+    const absl::StatusOr<HostPort> address =
+        host.ok() ? HostPort{*host, default_port} : ParseHostPort(entry);
     if (!address.ok() || address->port == 0) {
       return absl::InvalidArgumentError(
           fmt::format("the machine \"{}\" is neither HOST nor HOST:PORT", entry));

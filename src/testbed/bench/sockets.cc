@@ -9,6 +9,7 @@
 
 #include <tuple>
 
+#include "base/host_port.h"
 #include "system/system_error.h"
 
 namespace cutover {
@@ -35,14 +36,19 @@ struct UnixAddress {
 }  // namespace
 
 absl::StatusOr<SocketAddress> ResolveTcpAddress(const std::string& host, uint16_t port) {
-  return SocketAddress::Resolve(fmt::format("{}:{}", host, port), AF_INET,
-                                SocketAddress::Lookup::kAllowNames);
+  const absl::StatusOr<std::string> parsed = ParseHost(host);
+  if (!parsed.ok()) return parsed.status();
+  const std::string text = HostPort{*parsed, port}.Format();
+  // Every machine must choose the same one of a name's two addresses.
+  const auto ipv4 = SocketAddress::Resolve(text, AF_INET, SocketAddress::Lookup::kAllowNames);
+  return ipv4.ok() ? ipv4
+                   : SocketAddress::Resolve(text, AF_INET6, SocketAddress::Lookup::kAllowNames);
 }
 
 absl::StatusOr<FileDescriptor> ListenOnTcp(const std::string& host, uint16_t port) {
   const absl::StatusOr<SocketAddress> address = ResolveTcpAddress(host, port);
   if (!address.ok()) return address.status();
-  FileDescriptor listener = CreateSocket(AF_INET);
+  FileDescriptor listener = CreateSocket(address->GetFamily());
   SetSocketOption(listener.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
   // Accepted sockets inherit it.
   SetSocketOption(listener.Get(), IPPROTO_TCP, TCP_NODELAY, 1);

@@ -1,5 +1,6 @@
 #include "runner/tuning.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -82,7 +83,7 @@ template <typename Enum>
   requires std::is_enum_v<Enum>
 absl::Status ParseValue(const std::string& text, Enum* field) {
   const auto names = GetNames(*field);
-  const auto name = std::ranges::find(names, text);
+  const auto name = std::ranges::find(names, absl::AsciiStrToLower(text));
   if (name == names.end()) {
     return absl::InvalidArgumentError(
         fmt::format("\"{}\" is not one of {}", text, fmt::join(names, ", ")));
