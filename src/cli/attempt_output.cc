@@ -24,6 +24,15 @@ uint64_t GetBlackoutMicroseconds(const v1::AttemptSummary& attempt) {
                                    : attempt.paused_us() + attempt.handoff_us();
 }
 
+std::string GetBottleneckName(v1::Bottleneck bottleneck) {
+  return bottleneck == v1::BOTTLENECK_UNSPECIFIED ? "none" : GetEnumName(bottleneck);
+}
+
+uint64_t GetBytesPerSecond(const v1::AttemptSummary& attempt) {
+  const uint64_t copy_us = attempt.precopy_us() + attempt.prepared_us() + attempt.paused_us();
+  return copy_us == 0 ? 0 : static_cast<uint64_t>(1e6 * attempt.wire_bytes() / copy_us);
+}
+
 nlohmann::ordered_json FormatAttempt(const v1::AttemptSummary& attempt) {
   return {
       {"vm", attempt.vm_name()},
@@ -47,6 +56,8 @@ nlohmann::ordered_json FormatAttempt(const v1::AttemptSummary& attempt) {
       {"longest_throttle_ms", ConvertToMilliseconds(attempt.longest_throttle_us())},
       {"round_count", attempt.round_count()},
       {"wire_bytes", attempt.wire_bytes()},
+      {"bytes_per_second", GetBytesPerSecond(attempt)},
+      {"bottleneck", GetBottleneckName(attempt.bottleneck())},
       {"final_bytes", attempt.final_bytes()},
       {"end_unix_ms", attempt.end_unix_ms()}};
 }
@@ -54,7 +65,7 @@ nlohmann::ordered_json FormatAttempt(const v1::AttemptSummary& attempt) {
 void PrintAttemptTable(const std::vector<v1::AttemptSummary>& attempts) {
   std::vector<std::vector<std::string>> rows = {
       {"ENDED", "EPOCHS", "SOURCE", "DESTINATION", "OUTCOME", "QUEUED", "PRECOPY", "PREPARED",
-       "PAUSED", "HANDOFF", "BLACKOUT", "PEER_STALL", "SENT", "REASON"}};
+       "PAUSED", "HANDOFF", "BLACKOUT", "PEER_STALL", "SENT", "RATE", "BOTTLENECK", "REASON"}};
   for (const v1::AttemptSummary& attempt : attempts) {
     rows.push_back(
         {fmt::format("{:%FT%TZ}", fmt::gmtime(attempt.end_unix_ms() / 1000)),
@@ -65,7 +76,8 @@ void PrintAttemptTable(const std::vector<v1::AttemptSummary>& attempts) {
          FormatMicroseconds(attempt.handoff_us()),
          FormatMicroseconds(GetBlackoutMicroseconds(attempt)),
          attempt.has_peer_stall_us() ? FormatMicroseconds(attempt.peer_stall_us()) : "-",
-         FormatSize(attempt.wire_bytes()), attempt.reason()});
+         FormatSize(attempt.wire_bytes()), FormatRate(GetBytesPerSecond(attempt)),
+         GetBottleneckName(attempt.bottleneck()), attempt.reason()});
   }
   PrintTable(rows);
 }

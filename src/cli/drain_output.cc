@@ -1,6 +1,7 @@
 #include "cli/drain_output.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
@@ -11,6 +12,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "cli/attempt_output.h"
 #include "cli/output.h"
 #include "daemon/wall_clock.h"
 #include "drain/drain_status.h"
@@ -47,6 +49,22 @@ uint64_t GetBytesPerSecond(const v1::HostDrainStatus& host) {
   if (host.state() != v1::HOST_DRAIN_STATE_DRAINING || progress.estimated_remaining_ms() == 0)
     return 0;
   return progress.remaining_bytes() * 1000 / progress.estimated_remaining_ms();
+}
+
+std::string DescribeBottleneck(const v1::Transfer& transfer) {
+  if (transfer.bottleneck() == v1::BOTTLENECK_LIMIT) return "its bandwidth limit";
+  if (transfer.bottleneck() == v1::BOTTLENECK_LINK) return "its link";
+  const uint64_t rate = transfer.bytes_per_second();
+  return fmt::format("{} {}{}",
+                     transfer.bottleneck() == v1::BOTTLENECK_PATH ? "path to" : "destination",
+                     transfer.destination(), rate == 0 ? "" : " at " + FormatRate(rate));
+}
+
+std::string DescribeBottlenecks(const v1::HostDrainStatus& host) {
+  std::set<std::string> descriptions;
+  for (const v1::Transfer& transfer : host.transfers())
+    descriptions.insert(DescribeBottleneck(transfer));
+  return descriptions.empty() ? "-" : absl::StrJoin(descriptions, ", ");
 }
 
 std::string FormatLimits(const v1::DrainSettings& settings) {
@@ -111,11 +129,18 @@ Json ConvertHost(const v1::HostDrainStatus& host) {
                    {"destination", vm.destination()},
                    {"failure_count", vm.failure_count()}});
   }
+  Json transfers = Json::array();
+  for (const v1::Transfer& transfer : host.transfers()) {
+    transfers.push_back({{"destination", transfer.destination()},
+                         {"bytes_per_second", transfer.bytes_per_second()},
+                         {"bottleneck", GetBottleneckName(transfer.bottleneck())}});
+  }
   return {{"name", host.name()},
           {"state", cutover::GetStateName(host.state())},
           {"safe_to_reboot", host.safe_to_reboot()},
           {"detail", host.detail()},
           {"bytes_per_second", GetBytesPerSecond(host)},
+          {"transfers", std::move(transfers)},
           {"progress", ConvertProgress(host.progress())},
           {"vms", std::move(vms)}};
 }
@@ -211,7 +236,8 @@ std::vector<std::string> ListProblems(const v1::DrainStatus& status) {
 }
 
 void PrintStatus(const v1::DrainStatus& status) {
-  Table hosts = {{"HOST", "STATE", "SAFE_TO_REBOOT", "MOVED", "LEFT", "LOST", "RATE", "DETAIL"}};
+  Table hosts = {
+      {"HOST", "STATE", "SAFE_TO_REBOOT", "MOVED", "LEFT", "LOST", "RATE", "BOTTLENECK", "DETAIL"}};
   Table vms = {{"VM", "HOST", "MEMORY", "WAITING", "DESTINATION", "FAILURES", "DETAIL"}};
   for (const v1::HostDrainStatus& host : status.hosts()) {
     hosts.push_back({host.name(), GetStateName(host.state()), host.safe_to_reboot() ? "yes" : "no",
@@ -219,7 +245,7 @@ void PrintStatus(const v1::DrainStatus& status) {
                      fmt::to_string(host.progress().remaining_vm_count()),
                      fmt::to_string(host.progress().lost_vm_count()),
                      GetBytesPerSecond(host) == 0 ? "-" : FormatRate(GetBytesPerSecond(host)),
-                     host.detail()});
+                     DescribeBottlenecks(host), host.detail()});
     for (const v1::VmDrainStatus& vm : host.vms()) {
       vms.push_back({vm.name(), host.name(), FormatSize(vm.memory_bytes()),
                      GetReasonName(vm.wait_reason()), vm.destination(),

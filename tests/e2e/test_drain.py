@@ -309,7 +309,7 @@ def test_report_has_the_attempts_of_its_own_drain_only(cluster, tmp_path):
     cluster.run("drain", "r0h0")
 
     report = cluster.run_json("drain", "report", 1, "--html", tmp_path / "report.html")
-    assert len(report["attempts"]) == report["pause_ms"]["count"] == len(contents)
+    assert len(report["attempts"]) == report["blackout_ms"]["count"] == len(contents)
     assert report["wire_bytes"] >= sum(map(len, contents.values()))
     for text in ((tmp_path / "report.html").read_text(), cluster.run("drain", "report", 1).stdout):
         assert "3/3 VMs moved" in text and all(name in text for name in contents)

@@ -98,6 +98,9 @@ v1::HostDrainStatus DeriveHostStatus(const records::DrainRecord::Member& member,
                        : v1::HOST_DRAIN_STATE_PENDING);
   status.set_detail(DescribeHostState(host, status.state()));
   *status.mutable_progress() = host.report.progress();
+  if (status.state() == v1::HOST_DRAIN_STATE_DRAINING) {
+    *status.mutable_transfers() = host.report.transfers();
+  }
   if (host.IsSafeToReboot()) {
     ClearRemainingWork(status);
   } else if (include_vms) {

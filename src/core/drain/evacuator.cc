@@ -23,6 +23,19 @@ bool IsLeaving(const LocalVm& vm) {
   return vm.residency == Residency::kOutgoing || vm.residency == Residency::kSealed;
 }
 
+void AddTransfers(const std::vector<LocalVm>& vms, records::HostReport& report) {
+  std::map<std::string_view, const LocalVm*> vms_by_destination;
+  for (const LocalVm& vm : vms) {
+    if (vm.bottleneck != v1::BOTTLENECK_UNSPECIFIED) vms_by_destination[vm.destination] = &vm;
+  }
+  for (const auto& [destination, vm] : vms_by_destination) {
+    v1::Transfer& transfer = *report.add_transfers();
+    transfer.set_destination(vm->destination);
+    transfer.set_bytes_per_second(vm->page_bytes_per_second);
+    transfer.set_bottleneck(vm->bottleneck);
+  }
+}
+
 }  // namespace
 
 Evacuator::Evacuator(const DrainEnvironment& environment, LocalVms& vms,
@@ -100,7 +113,7 @@ TimePoint Evacuator::Advance() {
   MonitorAttempts(vms_.ListVms());
   if (GetHoldReason().empty() && !IsStartDelayed()) StartAttempts(vms_.ListVms());
   const v1::DrainProgress progress = MeasureProgress(vms_.ListVms());
-  rate_.AddSample(environment_.timers.Now(), progress.moved_bytes(),
+  rate_.AddSample(environment_.timers.Now(), progress.moved_bytes(), progress.remaining_bytes(),
                   progress.in_flight_count() > 0 && !is_suspended_);
   return is_active ? GetNextEventTime() : kNever;
 }
@@ -304,6 +317,7 @@ void Evacuator::DescribeWait(const LocalVm& vm, v1::VmDrainStatus& status) const
 
 void Evacuator::FillReport(const std::vector<LocalVm>& vms, records::HostReport& report) const {
   report.set_stop_reason(stop_reason_);
+  AddTransfers(vms, report);
   size_t report_bytes = 0;
   bool is_blocked = !IsInDrain() || !GetHoldReason().empty();
   for (const LocalVm& vm : vms) {

@@ -38,6 +38,8 @@ struct LocalVm {
   // For that or kOutgoing: the rate of all pages between the two hosts; 0 if it is not yet
   // measured.
   uint64_t page_bytes_per_second = 0;
+  // For kOutgoing: what its pages have lately waited on.
+  v1::Bottleneck bottleneck = v1::BOTTLENECK_UNSPECIFIED;
 };
 
 // How many operations a VM has exchanged with the VMs that are now on each other host.

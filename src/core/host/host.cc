@@ -389,6 +389,7 @@ class ComposedHost final : public Host, private RouterDelegate {
       entry.destination = outgoing->GetAttempt().GetDestination().name;
       entry.remaining_bytes = outgoing->GetRemainingBytes();
       entry.page_bytes_per_second = outgoing->GetAttempt().GetPageRate();
+      entry.bottleneck = outgoing->GetRecentBottleneck();
       entry.wait_reason = outgoing->GetWaitReason();
     } else if (changes_.contains(vm.GetId())) {
       entry.residency = Residency::kIncoming;

@@ -37,6 +37,9 @@ constexpr Duration kMaxBurstTime = 10ms;
 
 constexpr Duration kPathLifetime = 10s;
 
+// Only for reports: a queue this long shows that TCP has filled the path.
+constexpr Duration kFullPathDelay = 2ms;
+
 }  // namespace
 
 void EgressScheduler::Bottleneck::Advance(TimePoint now, double max_rate, Duration lateness) {
@@ -107,13 +110,16 @@ void EgressScheduler::Dispatch() {
   bool is_busy = false;
   for (Flow& flow : flows_) {
     is_busy |= flow.bytes_in_flight > 0;
+    flow.source->OnBottleneck(v1::BOTTLENECK_UNSPECIFIED, now);
     if (!flow.source->HasPages()) continue;
     is_busy = true;
     const Path& path = *flow.path;
     const bool has_turn =
         active_paths.size() < kMaxActivePaths && std::ranges::count(active_paths, &path) == 0;
     if (!has_turn && !flow.source->IsGuestPaused()) continue;
-    next_send_time = std::min(next_send_time, ServeFlow(flow, now));
+    const TimePoint send_time = ServeFlow(flow, now);
+    flow.source->OnBottleneck(FindBottleneck(flow, send_time), now);
+    next_send_time = std::min(next_send_time, send_time);
     const bool is_stalled = path.bytes_in_flight > 0 &&
                             now - path.last_progress_time > kStallTime + GetWindowTime(path);
     if (has_turn && flow.source->HasPages() && !is_stalled) active_paths.push_back(&path);
@@ -204,6 +210,18 @@ TimePoint EgressScheduler::GetBatchTime(Path& path, Duration window_time) {
     return kNever;
   }
   return std::max(host_.all_bytes.GetIdleTime(), path.all_bytes.GetIdleTime());
+}
+
+v1::Bottleneck EgressScheduler::FindBottleneck(const Flow& flow, TimePoint send_time) {
+  if (!flow.source->HasPages()) return v1::BOTTLENECK_UNSPECIFIED;
+  if (send_time == kNever) {
+    // The window is full. Only the probes show whether its pages wait in the network.
+    const Duration queue_delay = GetEstimator(*flow.path).GetSignal().queue_delay;
+    return queue_delay > kFullPathDelay ? v1::BOTTLENECK_PATH : v1::BOTTLENECK_DESTINATION;
+  }
+  if (flow.path->all_bytes.GetIdleTime() >= host_.all_bytes.GetIdleTime())
+    return v1::BOTTLENECK_PATH;
+  return GetHostRate() < host_.controller.GetRate() ? v1::BOTTLENECK_LIMIT : v1::BOTTLENECK_LINK;
 }
 
 TimePoint EgressScheduler::ServeFlow(Flow& flow, TimePoint now) {

@@ -11,6 +11,7 @@
 #include "channel/link.h"
 #include "congestion/rate_controller.h"
 #include "congestion/token_bucket.h"
+#include "cutover/v1/types.pb.h"
 #include "migration/migration_options.h"
 #include "migration/page_transport.h"
 
@@ -28,6 +29,8 @@ class PageSource {
   virtual bool IsGuestPaused() const = 0;
   virtual PageBatch TakeBatch(uint32_t max_pages) = 0;
   virtual void OnBatchEnded(const absl::StatusOr<uint64_t>& wire_bytes) = 0;
+  // For operators: what the next batch waits on from now on.
+  virtual void OnBottleneck(v1::Bottleneck bottleneck, TimePoint now) = 0;
 };
 
 // Decides when a host's migrations send, so that they form no queue for its channels to wait in
@@ -120,6 +123,8 @@ class EgressScheduler {
   Duration GetWindowTime(const Path& path);
   void AdvanceBuckets(Path& path, TimePoint now);
   TimePoint GetBurstTime(const Path& path) const;
+  // `send_time` is the result of ServeFlow.
+  v1::Bottleneck FindBottleneck(const Flow& flow, TimePoint send_time);
 
   // When the next ordinary batch may leave, or kNever if the window is full.
   TimePoint GetBatchTime(Path& path, Duration window_time);

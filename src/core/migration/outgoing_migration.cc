@@ -482,6 +482,7 @@ void OutgoingMigration::RecordCopyStatistics() {
   summary_.set_longest_throttle_us(
       ToMicroseconds(vm_->GetDomain().GetMemory().GetLongestThrottle()));
   summary_.set_wire_bytes(precopy_->GetWireBytes() + summary_.final_bytes());
+  summary_.set_bottleneck(precopy_->GetBottlenecks().GetOverall());
   summary_.set_round_count(precopy_->GetRoundCount());
 }
 

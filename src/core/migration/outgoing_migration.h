@@ -56,6 +56,9 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   const v1::AttemptSummary& GetSummary() const { return summary_; }
   uint64_t GetRemainingBytes() const;
   std::string GetWaitReason() const;
+  v1::Bottleneck GetRecentBottleneck() const {
+    return precopy_ ? precopy_->GetBottlenecks().GetRecent() : v1::BOTTLENECK_UNSPECIFIED;
+  }
 
  private:
   enum class Phase : uint8_t {

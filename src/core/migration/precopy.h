@@ -6,6 +6,7 @@
 
 #include "base/bitmap.h"
 #include "migration/attempt.h"
+#include "migration/bottleneck_tracker.h"
 #include "migration/egress_scheduler.h"
 #include "migration/mapped_page_hashes.h"
 #include "migration/reply_transfer.h"
@@ -56,6 +57,7 @@ class Precopy final : private PageSource {
   bool HasSentTables() const { return has_sent_tables_; }
   uint32_t GetRoundCount() const { return round_count_; }
   uint64_t GetWireBytes() const { return wire_bytes_; }
+  const BottleneckTracker& GetBottlenecks() const { return bottlenecks_; }
   uint64_t GetRemainingBytes() const;
 
   // The pages in the last round, and the time from its first batch to its end.
@@ -81,6 +83,9 @@ class Precopy final : private PageSource {
   bool IsGuestPaused() const override { return vm_.IsPaused(); }
   PageBatch TakeBatch(uint32_t max_pages) override;
   void OnBatchEnded(const absl::StatusOr<uint64_t>& wire_bytes) override;
+  void OnBottleneck(v1::Bottleneck bottleneck, TimePoint now) override {
+    bottlenecks_.SetCurrent(bottleneck, now);
+  }
 
   PageIndex FindNextPage(PageIndex start) const;
   void EndMeteredBatch(uint64_t wire_bytes);
@@ -117,6 +122,7 @@ class Precopy final : private PageSource {
   PageIndex hash_cursor_ = 0;
 
   uint64_t wire_bytes_ = 0;
+  BottleneckTracker bottlenecks_;
   uint64_t round_page_bytes_ = 0;
   TimePoint round_start_;
   Duration round_duration_{};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "report/report.h"
 
@@ -15,8 +16,17 @@ std::string RenderText(const Report& report, bool use_color);
 // One page that needs no network and no script.
 std::string RenderHtml(const Report& report);
 
+struct TitledTable {
+  std::string title;
+  // The first is the header.
+  std::vector<std::vector<std::string>> rows;
+  // The columns after these hold numbers.
+  size_t text_column_count = 0;
+};
+
 // The page of an operator's drain, whose `blackout_ms` are the pauses that the sources recorded. It
 // also reads `scenario`, `drain_seconds`, `transfer.wire_bytes`, `errors` and `timelines`.
-std::string RenderDrainHtml(const Report& report, const std::string& outcome);
+std::string RenderDrainHtml(const Report& report, const std::string& outcome,
+                            const std::vector<TitledTable>& tables);
 
 }  // namespace cutover

@@ -156,6 +156,18 @@ std::string RenderWorstMigrations(const Report& report, std::string_view title, 
                        RenderTable(BuildWorstMigrationTable(report, ranking), 3, true));
 }
 
+// A real drain has no sample for a phase that did not happen, or a VM whose peers sent nothing.
+std::string RenderNonzeroHistogram(const Report& report, std::string_view title,
+                                   std::string_view note, double MigrationTimeline::* field,
+                                   const Distribution& summary) {
+  std::vector<double> values_ms;
+  for (const MigrationTimeline& timeline : report.timelines) {
+    if (timeline.*field > 0) values_ms.push_back(timeline.*field);
+  }
+  if (values_ms.empty()) return "";
+  return RenderSection(title, note, DrawHistogram(values_ms, {{"p99", summary.p99}}));
+}
+
 }  // namespace
 
 std::string RenderHtml(const Report& report) {
@@ -180,21 +192,24 @@ std::string RenderHtml(const Report& report) {
                      fmt::arg("outcome", DescribeOutcome(report)), fmt::arg("sections", sections));
 }
 
-std::string RenderDrainHtml(const Report& report, const std::string& outcome) {
+std::string RenderDrainHtml(const Report& report, const std::string& outcome,
+                            const std::vector<TitledTable>& tables) {
   std::string sections =
-      RenderColumns("tiles", RenderLatencyTile("Guest pause, p99", report.blackout_ms) +
+      RenderColumns("tiles", RenderLatencyTile("Peer stall, p99", report.switchover_stall_ms) +
+                                 RenderLatencyTile("Guest blackout, p99", report.blackout_ms) +
                                  RenderTile("Drain time", FormatFigure(report.drain_seconds) + " s",
                                             FormatSize(report.transfer.wire_bytes) + " sent"));
   sections += RenderSection("Errors", "", RenderList(report.errors)) + RenderTimeline(report);
-  std::vector<double> pauses_ms;
-  for (const MigrationTimeline& timeline : report.timelines) {
-    if (timeline.blackout_ms > 0) pauses_ms.push_back(timeline.blackout_ms);
-  }
-  if (!pauses_ms.empty()) {
-    sections += RenderColumns(
-        "", RenderSection("Guest pause",
-                          "Migrations by the time from the pause to the end of the handoff.",
-                          DrawHistogram(pauses_ms, {{"p99", report.blackout_ms.p99}})));
+  sections += RenderColumns(
+      "",
+      RenderNonzeroHistogram(report, "Peer stall", "Migrations by the longest wait of any peer.",
+                             &MigrationTimeline::stall_ms, report.switchover_stall_ms) +
+          RenderNonzeroHistogram(report, "Guest blackout",
+                                 "Migrations by the guest's longest pause.",
+                                 &MigrationTimeline::blackout_ms, report.blackout_ms));
+  for (const TitledTable& table : tables) {
+    sections +=
+        RenderSection(table.title, "", RenderTable(table.rows, table.text_column_count, true));
   }
   return fmt::format(kPage, fmt::arg("name", EscapeHtml(report.scenario)),
                      fmt::arg("style", kStyleSheet), fmt::arg("run", "drain report"),
