@@ -128,14 +128,15 @@ enum abi_window_state {
 struct abi_window_entry {
   uint16_t state;
   uint16_t is_writable;
-  // In the granter's memory.
-  uint32_t page;
+  // Of the granted page, in the file of the granter's memory.
+  uint64_t file_offset;
 };
 
 // Shared by the daemon and one runner. Only the registers and the queues migrate.
 struct abi_control {
   // Set before the runner starts.
   uint64_t memory_bytes;
+  uint64_t memory_file_offset;
   uint64_t text_address;
   uint64_t text_bytes;
   uint64_t system_call_entry;

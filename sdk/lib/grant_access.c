@@ -26,7 +26,7 @@ static bool prepare_window(cutover_mapping mapping) {
     was_mapped[mapping.handle] = true;
     call_kernel6(SYS_mmap, (long)get_window_page(mapping.handle), ABI_PAGE_SIZE,
                  entry->is_writable ? PROT_READ | PROT_WRITE : PROT_READ, MAP_SHARED | MAP_FIXED,
-                 ABI_GRANTER_FD, (long)entry->page * ABI_PAGE_SIZE);
+                 ABI_GRANTER_FD, entry->file_offset);
   }
   return is_window_mapped(mapping.handle);
 }

@@ -8,6 +8,8 @@
 #define MAX_UNFINISHED_BYTES (512U << 10)
 #define CALL_OVERHEAD_BYTES 64
 #define ACCOUNT_COUNT 8192
+#define MIN_POLL_NS 10000
+#define MAX_POLL_NS 320000
 #define PORT_WORD_COUNT (131072 / 64)
 
 // The unfinished calls to the VMs whose ids are equal modulo ACCOUNT_COUNT.
@@ -35,6 +37,7 @@ static uint32_t pending_count;
 static uint32_t pending_word_count;
 static uint32_t last_taken_port;
 static bool has_new_event;
+static int64_t poll_ns;
 
 void (*cutover_event_observer)(const struct abi_message* event, cutover_request* request);
 
@@ -114,13 +117,34 @@ static bool has_call_space(uint32_t size) {
   return ABI_QUEUE_BYTES - (CONTROL->calls.tail - LOAD(CONTROL->calls.head)) >= size;
 }
 
-// Sleeps until an event, `deadline`, or `call_bytes` of free space. It may return earlier. A move
+static bool must_wait(uint32_t call_bytes) {
+  return CONTROL->events.head == LOAD(CONTROL->events.tail) && !has_call_space(call_bytes);
+}
+
+// As KVM's halt polling does, it polls for longer after a sleep that polling could have avoided,
+// and for less time after any other (journal/native-guests.md).
+static void adapt_poll_time(int64_t wait_ns) {
+  if (wait_ns > MAX_POLL_NS) {
+    poll_ns = poll_ns > MIN_POLL_NS ? poll_ns / 2 : 0;
+  } else if (poll_ns < MAX_POLL_NS) {
+    poll_ns = poll_ns == 0 ? MIN_POLL_NS : poll_ns * 2;
+  }
+}
+
+// Waits until an event, `deadline`, or `call_bytes` of free space. It may return earlier. A move
 // clears the futex, so a wait that began on another host ends.
 static void wait_for_daemon(int64_t deadline, uint32_t call_bytes) {
+  const int64_t start_time = cutover_get_time();
+  int64_t now = start_time;
+  for (; must_wait(call_bytes) && now - start_time < poll_ns && now < deadline;
+       now = cutover_get_time()) {
+    __builtin_ia32_pause();
+  }
   STORE(CONTROL->is_guest_waiting, 1);
-  if (CONTROL->events.head == LOAD(CONTROL->events.tail) && !has_call_space(call_bytes)) {
+  if (must_wait(call_bytes) && now < deadline) {
     wait_on_futex(&CONTROL->is_guest_waiting, 1,
-                  deadline == CUTOVER_NO_DEADLINE ? INT64_MAX : deadline - cutover_get_time());
+                  deadline == CUTOVER_NO_DEADLINE ? INT64_MAX : deadline - now);
+    adapt_poll_time(must_wait(call_bytes) ? INT64_MAX : cutover_get_time() - start_time);
   }
   STORE(CONTROL->is_guest_waiting, 0);
   process_events();

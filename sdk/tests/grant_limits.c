@@ -43,7 +43,7 @@ static void run_mapper(cutover_vm granter) {
   REQUIRE(cutover_wait_for_request(&request) == CUTOVER_READ_ONLY);
 
   const long address = ABI_WINDOW_ADDRESS + mapping.handle * ABI_PAGE_SIZE;
-  const long page = CONTROL->window[mapping.handle].page;
+  const long page = CONTROL->window[mapping.handle].file_offset / ABI_PAGE_SIZE;
   REQUIRE(map_granter(address, 1, PROT_READ, page) == address);
   REQUIRE(map_granter(address, 1, PROT_READ | PROT_WRITE, page) == -EPERM);
   REQUIRE(map_granter(address, 1, PROT_READ, page + 1) == -EPERM);

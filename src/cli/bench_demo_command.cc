@@ -10,6 +10,7 @@
 #include "bench/run_bench.h"
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
+#include "native_guest/linux_platform.h"
 #include "report/render.h"
 #include "report/verdict.h"
 
@@ -37,8 +38,14 @@ void PrintComparison(const Report& unaligned, const Report& one_sided) {
 }
 
 absl::StatusOr<int> RunDemo(const CommandContext& context) {
+  const absl::Status native_support = CheckNativeGuestSupport();
+  if (!native_support.ok()) {
+    std::cerr << "The guests are simulated, because native ones cannot run here: "
+              << native_support.message() << "\n";
+  }
   BenchSettings settings{
-      .scenario = {.text = CreateDemoScenario(CountAllowedCores(), GetAvailableMemory()),
+      .scenario = {.text = CreateDemoScenario(CountAllowedCores(), GetAvailableMemory(),
+                                              native_support.ok()),
                    .file_name = "demo"},
       .should_prefault = true};
   std::cerr << "Draining a rack while peers notify, write, close and rebind.\n";

@@ -99,6 +99,7 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
   if (root.Contains("memory_reserve")) {
     root.ReadSize("memory_reserve", config.memory_reserve_bytes.emplace(), 0, kMaxReserveBytes);
   }
+  root.ReadBool("native_memory_reserve", config.has_native_memory_reserve);
   if (root.Contains("overcommit_memory")) {
     root.ReadBool("overcommit_memory", config.overcommits_memory.emplace());
   }
@@ -165,6 +166,7 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
   if (config.memory_reserve_bytes.has_value()) {
     text += FormatKey("memory_reserve", *config.memory_reserve_bytes);
   }
+  if (config.has_native_memory_reserve) text += FormatKey("native_memory_reserve", true);
   if (config.overcommits_memory.has_value()) {
     text += FormatKey("overcommit_memory", *config.overcommits_memory);
   }

@@ -65,6 +65,10 @@ struct DaemonConfig {
   std::optional<bool> overcommits_memory;
   // `memory_reserve`: see MemoryReserve. Absent means its default, or 0 on a host that overcommits.
   std::optional<uint64_t> memory_reserve_bytes;
+  // `native_memory_reserve`: the reserve serves native guests instead of the others, and then they
+  // arrive several times faster. It is off because such a reserve takes ten times the CPU to fill;
+  // turn it on if the host runs native guests (journal/native-guests.md).
+  bool has_native_memory_reserve = false;
   // "debug", "info", "warning" or "error".
   std::string log_level = "info";
   // Where AuditLog appends. Empty for standard error.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import platform
 import pwd
 import shutil
 import subprocess
@@ -70,6 +71,34 @@ def test_tarball_patches_a_fleet(package_directory, install_directory, cluster):
                  "--cluster", cluster.directory, "--rack", 0, "--", CUTOVER, "cluster", "restart"],
                 environment=cluster.environment)
     assert cluster.get_vm("web")["host"] in ("r1h0", "r1h1")
+
+
+CMAKE_PROJECT = """
+cmake_minimum_required(VERSION 3.25)
+project(counter C)
+find_package(CutoverGuest REQUIRED)
+add_executable(counter ${SOURCE})
+target_link_libraries(counter PRIVATE cutover-guest)
+"""
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="native guests need x86-64")
+def test_tarball_sdk_builds_a_guest(package_directory, tmp_path, cluster):
+    [tarball] = package_directory.glob("*.tar.gz")
+    run_program(["tar", "-xf", tarball, "--strip-components=1", "-C", tmp_path])
+    source = tmp_path / "share/cutover/sdk/examples/counter.c"
+    flags = run_program(["pkg-config", "--cflags", "--libs",
+                         tmp_path / "lib/pkgconfig/cutover-guest.pc"]).stdout.split()
+    run_program(["gcc", source, *flags, "-o", tmp_path / "counter"])
+    (tmp_path / "CMakeLists.txt").write_text(CMAKE_PROJECT)
+    run_program(["cmake", "-GNinja", "-S", tmp_path, "-B", tmp_path / "build", f"-DSOURCE={source}",
+                 f"-DCMAKE_PREFIX_PATH={tmp_path}"])
+    run_program(["cmake", "--build", tmp_path / "build"])
+
+    for index, image in enumerate(("counter", "build/counter", "lib/cutover/guests/counter")):
+        cluster.run("vm", "create", f"counter-{index}", "--host", "r0h0", "--memory", "4MiB",
+                    "--image", tmp_path / image, "--", 0, 2)
+        assert cluster.run("vm", "console", f"counter-{index}").stdout == "line 0\nline 1\n"
 
 
 def test_deb_runs_with_etcd_on_the_search_path(package_directory, install_directory):

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -21,7 +22,7 @@ void GeneratePageUncached(uint64_t seed, uint8_t* page);
 
 // The bytes of one VM, initially zero. It keeps no dirty log, and callers check bounds.
 //
-// The host's thread makes every call. Page threads use only GetData().
+// The host's thread makes every call. Page threads use only GetData() and RemoveHoles().
 class GuestMemory {
  public:
   virtual ~GuestMemory() = default;
@@ -35,6 +36,11 @@ class GuestMemory {
 
   // The contiguous bytes, or null for memory that is stored compactly.
   virtual uint8_t* GetData() const = 0;
+
+  // Removes from `pages`, in ascending order, those that a read would allocate. They are zero.
+  virtual void RemoveHoles(std::vector<PageIndex>& /*pages*/) const {}
+  // A hint that every page from `first_page` on is about to be written.
+  virtual void PopulateFrom(PageIndex /*first_page*/) {}
 
   PageIndex GetPageCount() const { return static_cast<PageIndex>(GetSizeBytes() / kPageSize); }
 };

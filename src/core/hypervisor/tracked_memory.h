@@ -63,6 +63,10 @@ class TrackedMemory {
   TimePoint GetStoreRetryTime(TimePoint now) const {
     return throttle_ && throttle_->next_store_time > now ? throttle_->next_store_time : kNever;
   }
+  // For a guest that waits for quota outside the calls above.
+  void RecordThrottleWait(Duration wait) {
+    throttle_.value().longest_wait = std::max(GetLongestThrottle(), wait);
+  }
   Duration GetLongestThrottle() const { return throttle_ ? throttle_->longest_wait : Duration{}; }
 
  private:

@@ -118,8 +118,7 @@ class MappedMemoryAllocator final : public MemoryAllocator {
     void* start = mapping;
     size_t available_bytes = mapping_bytes;
     std::align(kHugePageSize, size_bytes, start, available_bytes);
-    madvise(start, size_bytes, MADV_HUGEPAGE);
-    madvise(start, size_bytes, MADV_DONTDUMP);
+    MarkAsGuestMemory({static_cast<uint8_t*>(start), size_bytes});
     return std::make_shared<MappedMemory>(
         MutableByteSpan(static_cast<uint8_t*>(mapping), mapping_bytes),
         MutableByteSpan(static_cast<uint8_t*>(start), size_bytes), reclaimer_);
@@ -132,6 +131,11 @@ class MappedMemoryAllocator final : public MemoryAllocator {
 };
 
 }  // namespace
+
+void MarkAsGuestMemory(MutableByteSpan range) {
+  madvise(range.data(), range.size(), MADV_HUGEPAGE);
+  madvise(range.data(), range.size(), MADV_DONTDUMP);
+}
 
 std::unique_ptr<MemoryAllocator> CreateMappedMemoryAllocator(MemoryPolicy policy,
                                                              MemoryReserve* reserve) {

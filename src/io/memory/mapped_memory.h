@@ -11,6 +11,9 @@ class MemoryReserve;
 
 inline constexpr size_t kHugePageSize = size_t{2} << 20;
 
+// Asks for huge pages, and keeps the range out of core dumps.
+void MarkAsGuestMemory(MutableByteSpan range);
+
 // Allocates each guest a new anonymous mapping with transparent huge pages, so it starts as zeroes
 // and holds no earlier tenant's bytes. A background thread unmaps it after its last reference is
 // dropped. The allocator is thread-safe, and its memory may outlive it. An allocation must pass

@@ -3,12 +3,14 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <optional>
 
 #include "base/ids.h"
 #include "base/timer.h"
 #include "event_loop/loop_thread.h"
+#include "system/file_descriptor.h"
 
 namespace cutover {
 
@@ -17,8 +19,19 @@ inline constexpr uint64_t kMaxReserveBytes = uint64_t{128} << 30;
 // For all hosts of this machine together.
 uint64_t GetDefaultReserveBytes();
 
+// A range of a memfd, and its mapping.
+struct SharedPages {
+  std::shared_ptr<const FileDescriptor> file;
+  uint64_t file_offset = 0;
+  MutableByteSpan bytes;
+};
+
+// Populates a shared mapping that is aligned to huge pages, with those if the kernel can
+// (Linux 6.1).
+void PopulateSharedPages(MutableByteSpan bytes);
+
 // Memory that is populated before a VM needs it, so that a migration does not wait for page faults
-// (journal/first-touch.md). It consists of new anonymous pages, and no guest's memory returns to
+// (journal/first-touch.md). It consists of new pages, and no guest's memory returns to
 // it.
 //
 // A background thread fills it while the host migrates nothing, and frees it when the machine or a
@@ -26,8 +39,9 @@ uint64_t GetDefaultReserveBytes();
 class MemoryReserve {
  public:
   // Without `size_bytes`, it is this host's share of the default. With the guests' memory, it stays
-  // within `capacity_bytes`.
-  MemoryReserve(std::optional<uint64_t> size_bytes, uint64_t capacity_bytes);
+  // within `capacity_bytes`. If `is_shared`, its pages are those of a memfd, as native guests need.
+  MemoryReserve(std::optional<uint64_t> size_bytes, uint64_t capacity_bytes,
+                bool is_shared = false);
   MemoryReserve(const MemoryReserve&) = delete;
   MemoryReserve& operator=(const MemoryReserve&) = delete;
   ~MemoryReserve();
@@ -37,7 +51,10 @@ class MemoryReserve {
 
   // Zeroed huge pages that cover `size_bytes`, which the caller unmaps; empty if there are too few.
   // It makes no system call and never waits.
-  MutableByteSpan TakePages(uint64_t size_bytes);
+  MutableByteSpan TakePages(uint64_t size_bytes) { return TakeSharedPages(size_bytes).bytes; }
+  // The same for a shared reserve. The caller also punches the range out of the file.
+  SharedPages TakeSharedPages(uint64_t size_bytes);
+  bool IsShared() const { return file_ != nullptr; }
 
   // Keeps the page faults of a refill away from a migration's cores.
   void PostponeRefill() { is_refill_postponed_ = true; }
@@ -50,6 +67,8 @@ class MemoryReserve {
   // Each returns true if it has changed the size.
   bool ResizeOneStep();
   bool AddPages(uint64_t size_bytes);
+  bool MapNextPages(MutableByteSpan pages);
+  void FreePages(uint64_t size_bytes);
   void UnmapArena();
 
   std::optional<uint64_t> size_bytes_;
@@ -59,6 +78,9 @@ class MemoryReserve {
   std::atomic<uint64_t> populated_bytes_ = 0;
   std::mutex mutex_;
   MutableByteSpan populated_;
+  // Null unless it is shared. No offset is used twice.
+  std::shared_ptr<const FileDescriptor> file_;
+  uint64_t populated_end_offset_ = 0;
 
   // The rest belongs to the background thread.
   std::function<uint64_t()> get_guest_bytes_;

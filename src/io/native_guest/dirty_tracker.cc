@@ -64,7 +64,10 @@ TimePoint DirtyTracker::UpdateThrottle(TimePoint now) {
     return kNever;
   }
   if (remaining_quota_ && now < next_refill_time_) return next_refill_time_;
-  StoreShared(control_.fault_quota, 0);
+  // A guest that has used its quota has waited since the last refill at most.
+  if (TakeShared(control_.fault_quota) == 0 && remaining_quota_) {
+    memory_.RecordThrottleWait(now - next_refill_time_ + kRefillInterval);
+  }
   StoreShared(control_.is_throttled, 1);
   CollectDirtyPages();
   // One fault may have begun before the limit.

@@ -15,6 +15,10 @@ uint64_t GetWindowAddress(MappingHandle handle) {
   return ABI_WINDOW_ADDRESS + (uint64_t{handle} * kPageSize);
 }
 
+uint64_t GetFileOffset(const DirectPage& page) {
+  return GetSharedMemory(*page.granter)->GetFileOffset() + (uint64_t{page.page} * kPageSize);
+}
+
 void RefuseCall(int listener, uint64_t id) {
   seccomp_notif_resp response{.id = id, .error = -EPERM};
   ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
@@ -80,7 +84,7 @@ void GrantWindow::Offer(MappingHandle handle) {
   if (LoadShared(shared.state) != ABI_WINDOW_CLOSED) return;
   const std::optional<DirectPage> page = FindMappablePage(handle);
   if (!page) return;
-  shared.page = page->page;
+  shared.file_offset = GetFileOffset(*page);
   shared.is_writable = page->is_writable ? 1 : 0;
   StoreShared(shared.state, ABI_WINDOW_OFFERED);
 }
@@ -123,12 +127,12 @@ std::shared_ptr<SharedMemory> GrantWindow::ApproveMapping(MappingHandle handle,
   const uint64_t protection = page->is_writable ? PROT_READ | PROT_WRITE : PROT_READ;
   const std::array<uint64_t, 6> expected = {
       GetWindowAddress(handle), kPageSize,      protection,
-      MAP_SHARED | MAP_FIXED,   ABI_GRANTER_FD, uint64_t{page->page} * kPageSize};
+      MAP_SHARED | MAP_FIXED,   ABI_GRANTER_FD, GetFileOffset(*page)};
   if (!std::ranges::equal(request.data.args, expected)) return nullptr;
   entries_[handle] = {*page};
   StoreShared(control_.window_limit, entries_.rbegin()->first + 1);
   StoreShared(control_.window[handle].state, ABI_WINDOW_MAPPED);
-  return std::static_pointer_cast<SharedMemory>(page->granter->GetMemory().GetMemory());
+  return GetSharedMemory(*page->granter);
 }
 
 // The runner is in this system call, so no approved mmap is still to be executed.

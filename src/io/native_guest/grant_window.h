@@ -10,6 +10,11 @@
 
 namespace cutover {
 
+// `domain` is a native guest's.
+inline std::shared_ptr<SharedMemory> GetSharedMemory(Domain& domain) {
+  return std::static_pointer_cast<SharedMemory>(domain.GetMemory().GetMemory());
+}
+
 // The pages of same-host native guests that one guest maps directly. The daemon offers a page, and
 // the guest calls mmap, which seccomp holds until the daemon has checked its arguments. The
 // granter's dirty log sees none of the stores through such a mapping. To revoke one, the daemon

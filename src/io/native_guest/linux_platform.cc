@@ -1,6 +1,8 @@
 #include "native_guest/linux_platform.h"
 
 #include <fmt/core.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -8,23 +10,45 @@
 #include "native_guest/image_loader.h"
 #include "native_guest/native_hypervisor.h"
 #include "native_guest/processor_features.h"
+#include "native_guest/runner_process.h"
 #include "native_guest/shared_memory.h"
 
 namespace cutover {
 
-LinuxPlatform::LinuxPlatform(EventLoop& loop, NameResolver resolve_name)
+absl::Status CheckNativeGuestSupport() {
+  const auto reclaim_thread =
+      std::make_shared<LoopThread>("runner-reclaim", ThreadPriority::kNormal);
+  const FileDescriptor doorbell(eventfd(0, EFD_CLOEXEC));
+  const auto memory = SharedMemory::Create(kPageSize, reclaim_thread);
+  const auto control = SharedMemory::Create(sizeof(abi_control), reclaim_thread);
+  CUTOVER_RETURN_IF_ERROR(memory.status());
+  CUTOVER_RETURN_IF_ERROR(control.status());
+  auto& parameters = *reinterpret_cast<abi_control*>((*control)->GetData());
+  parameters.memory_bytes = parameters.text_bytes = kPageSize;
+  parameters.text_address = ABI_MEMORY_ADDRESS;
+  parameters.daemon_pid = getpid();
+  return RunnerProcess::Spawn(
+             {doorbell.Get(), (*memory)->GetDescriptor(), (*control)->GetDescriptor()},
+             reclaim_thread)
+      .status();
+}
+
+LinuxPlatform::LinuxPlatform(EventLoop& loop, NameResolver resolve_name, MemoryPolicy policy,
+                             MemoryReserve* shared_reserve)
     : processor_features_(ReadProcessorFeatures()),
       mailbox_(loop),
-      context_{loop, std::move(resolve_name)} {
+      context_{loop, std::move(resolve_name)},
+      allocator_(policy, shared_reserve, context_.reclaim_thread) {
   // If the daemon's parent ignored this signal, the kernel would reap runners and reuse their ids.
   std::signal(SIGCHLD, SIG_DFL);
 }
 
 void LinuxPlatform::StartLoading(v1::VmSpec spec, std::string file,
                                  std::vector<std::string> arguments, ImageCallback done) {
-  auto load = [this, spec = std::move(spec), file = std::move(file),
+  const absl::StatusOr<std::shared_ptr<SharedMemory>> memory =
+      allocator_.Allocate(spec.memory_bytes());
+  auto load = [this, memory, spec = std::move(spec), file = std::move(file),
                arguments = std::move(arguments)]() -> absl::StatusOr<LoadedImage> {
-    const auto memory = SharedMemory::Create(spec.memory_bytes(), context_.reclaim_thread);
     if (!memory.ok()) return memory.status();
     absl::StatusOr<v1::NativeImage> image = LoadImage(AsBytes(file), arguments, **memory);
     if (!image.ok()) return image.status();
@@ -45,7 +69,7 @@ absl::StatusOr<std::shared_ptr<GuestMemory>> LinuxPlatform::AllocateMemory(const
         fmt::format("{} started on a processor with features that this host lacks: {}", spec.name(),
                     FormatProcessorFeatures(missing)));
   }
-  return SharedMemory::Create(spec.memory_bytes(), context_.reclaim_thread);
+  return allocator_.Allocate(spec.memory_bytes());
 }
 
 std::unique_ptr<Hypervisor> LinuxPlatform::CreateHypervisor(const HypervisorContext& context) {

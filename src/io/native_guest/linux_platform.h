@@ -5,15 +5,21 @@
 
 #include "event_loop/mailbox.h"
 #include "native_guest/native_context.h"
+#include "native_guest/shared_memory_allocator.h"
 #include "vm/hypervisor.h"
 
 namespace cutover {
+
+// Starts a runner with no guest, to learn whether this processor, kernel and sandbox allow one.
+absl::Status CheckNativeGuestSupport();
 
 // Runs native guests as Linux processes. It belongs to the thread of `loop`, and must outlive the
 // host. Runners use the cores that the constructing thread has.
 class LinuxPlatform final : public NativePlatform {
  public:
-  LinuxPlatform(EventLoop& loop, NameResolver resolve_name);
+  LinuxPlatform(EventLoop& loop, NameResolver resolve_name,
+                MemoryPolicy policy = MemoryPolicy::kOvercommit,
+                MemoryReserve* shared_reserve = nullptr);
 
   void StartLoading(v1::VmSpec spec, std::string file, std::vector<std::string> arguments,
                     ImageCallback done) override;
@@ -27,6 +33,7 @@ class LinuxPlatform final : public NativePlatform {
   uint64_t processor_features_;
   Mailbox mailbox_;
   NativeContext context_;
+  SharedMemoryAllocator allocator_;
 };
 
 }  // namespace cutover

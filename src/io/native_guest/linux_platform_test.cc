@@ -27,5 +27,11 @@ TEST(LinuxPlatformTest, AdmitsOnlyGuestsWhoseProcessorFeaturesItHas) {
               testing::EndsWith("lacks: feature 63"));
 }
 
+#ifdef __x86_64__
+TEST(LinuxPlatformTest, RunnerStartsOnThisMachine) {
+  EXPECT_EQ(CheckNativeGuestSupport(), absl::OkStatus());
+}
+#endif
+
 }  // namespace
 }  // namespace cutover

@@ -11,9 +11,11 @@
 namespace cutover {
 namespace {
 
-abi_control& InitializeControl(const SharedMemory& memory, const v1::VmSpec& spec) {
+abi_control& InitializeControl(const SharedMemory& memory, const HypervisorContext& vm) {
+  const v1::VmSpec& spec = vm.spec;
   auto& control = *reinterpret_cast<abi_control*>(memory.GetData());
   control.memory_bytes = spec.memory_bytes();
+  control.memory_file_offset = GetSharedMemory(vm.domain)->GetFileOffset();
   control.text_address = spec.native().text_address();
   control.text_bytes = spec.native().text_bytes();
   control.system_call_entry = spec.native().system_call_entry();
@@ -27,9 +29,8 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
                    std::shared_ptr<SharedMemory> control, FileDescriptor doorbell)
       : vm_(vm),
         host_clock_offset_(context.clock_offset),
-        control_(InitializeControl(*control, vm.spec)),
-        vcpu_(context, std::static_pointer_cast<SharedMemory>(vm.domain.GetMemory().GetMemory()),
-              std::move(control), std::move(doorbell), *this),
+        control_(InitializeControl(*control, vm)),
+        vcpu_(context, GetSharedMemory(vm.domain), std::move(control), std::move(doorbell), *this),
         queues_(control_.calls, control_.events),
         tracker_(control_, vcpu_, vm.domain.GetMemory()),
         window_(context, control_, vcpu_, vm.domain, vm.owner),

@@ -5,7 +5,7 @@
 
 #include "event_loop/loop_thread.h"
 #include "hypervisor/guest_memory.h"
-#include "system/file_descriptor.h"
+#include "memory/memory_reserve.h"
 
 namespace cutover {
 
@@ -27,13 +27,14 @@ Word TakeShared(Word& word) {
 
 void WakeFutex(uint32_t& word);
 
-// A memfd that the daemon and runners map. `reclaim_thread` frees its pages.
+// A range of a memfd that the daemon and runners map. `reclaim_thread` frees its pages.
 class SharedMemory final : public GuestMemory {
  public:
   static absl::StatusOr<std::shared_ptr<SharedMemory>> Create(
       uint64_t size_bytes, std::shared_ptr<LoopThread> reclaim_thread);
 
-  SharedMemory(FileDescriptor file, MutableByteSpan bytes,
+  // `pages` may be longer than `size_bytes`.
+  SharedMemory(SharedPages pages, uint64_t size_bytes, bool is_populated,
                std::shared_ptr<LoopThread> reclaim_thread);
   SharedMemory(const SharedMemory&) = delete;
   SharedMemory& operator=(const SharedMemory&) = delete;
@@ -45,11 +46,18 @@ class SharedMemory final : public GuestMemory {
   void Write(uint64_t address, ByteSpan bytes) override;
   void Fill(uint64_t address, uint32_t length, uint64_t seed) override;
 
-  int GetDescriptor() const { return file_.Get(); }
+  void RemoveHoles(std::vector<PageIndex>& pages) const override;
+  void PopulateFrom(PageIndex first_page) override;
+
+  int GetDescriptor() const { return pages_.file->Get(); }
+  uint64_t GetFileOffset() const { return pages_.file_offset; }
+  // The bytes for which the kernel has yet to allocate pages.
+  uint64_t MeasureHoleBytes() const;
 
  private:
-  FileDescriptor file_;
+  SharedPages pages_;
   MutableByteSpan bytes_;
+  bool is_populated_;
   std::shared_ptr<LoopThread> reclaim_thread_;
 };
 

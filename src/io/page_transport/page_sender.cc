@@ -133,6 +133,7 @@ absl::Status PageSender::WriteNextBatch() {
 PageSender::Frame PageSender::BuildFrame(const OutboundBatch& outbound) {
   const PageBatch& batch = outbound.batch;
   Frame frame{.header = {.attempt = batch.attempt}, .pages = batch.pages};
+  if (batch.is_first_copy) batch.memory->RemoveHoles(frame.pages);
   for (const PageIndex page : frame.pages) Prefetch(GetProbedWord(GetPage(*batch.memory, page)));
   const auto zero_pages = ReadRacingMemory([&] {
     return std::ranges::stable_partition(

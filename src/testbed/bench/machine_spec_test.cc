@@ -104,8 +104,8 @@ TEST(MemoryReserveSizeTest, StaysWithinTheSpareMemory) {
 TEST(DemoScenarioTest, FitsSmallAndLargeMachines) {
   for (const auto& [core_count, available_bytes] :
        {std::pair(1U, 2 * kGiB), std::pair(32U, 4 * kGiB), std::pair(256U, kTiB)}) {
-    const absl::StatusOr<Topology> topology =
-        CreateTopology({.text = CreateDemoScenario(core_count, available_bytes)});
+    const absl::StatusOr<Topology> topology = CreateTopology(
+        {.text = CreateDemoScenario(core_count, available_bytes, /*is_native=*/true)});
     ASSERT_TRUE(topology.ok()) << topology.status();
     EXPECT_TRUE(CheckMemoryFit(*topology, {}, available_bytes).ok()) << core_count;
   }

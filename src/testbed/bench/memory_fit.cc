@@ -13,7 +13,13 @@ namespace cutover {
 namespace {
 
 constexpr uint64_t kHostOverheadBytes = 32 * kMiB;
+// The workload's image, its heap and queues, and the kernel's memory for a process.
+constexpr uint64_t kNativeOverheadBytes = 3 * kMiB;
 constexpr uint64_t kMemberOverheadBytes = 64 * kMiB;
+
+uint64_t EstimateVmBytes(const Topology& topology, VmIndex vm) {
+  return topology.GetResidentBytes(vm) + (topology.IsNative(vm) ? kNativeOverheadBytes : 0);
+}
 
 // The most VMs that one host sends at once in any step.
 uint32_t GetMaxInFlight(const Scenario& scenario) {
@@ -39,8 +45,8 @@ uint64_t EstimatePeakMemory(const Topology& topology, const MachineSettings& mac
     if (is_local) local_bytes += kHostOverheadBytes;
     std::vector<uint64_t> sizes;
     for (const VmIndex vm : topology.GetHosts()[host].vms) {
-      if (is_local) local_bytes += topology.GetResidentBytes(vm);
-      if (topology.MayMigrate(vm)) sizes.push_back(topology.GetResidentBytes(vm));
+      if (is_local) local_bytes += EstimateVmBytes(topology, vm);
+      if (topology.MayMigrate(vm)) sizes.push_back(EstimateVmBytes(topology, vm));
     }
     std::ranges::sort(sizes, std::greater());
     movable_bytes += std::reduce(sizes.begin(), sizes.end());
@@ -78,7 +84,7 @@ std::vector<uint64_t> DivideMemoryReserve(const Topology& topology, const Machin
     bool is_source = false;
     for (const VmIndex vm : topology.GetHosts()[host].vms) {
       is_source |= topology.MayMigrate(vm);
-      if (topology.MayMigrate(vm)) movable_bytes += topology.GetResidentBytes(vm);
+      if (topology.MayMigrate(vm)) movable_bytes += EstimateVmBytes(topology, vm);
     }
     if (!topology.GetHosts()[host].rack.has_value()) continue;
     rack_hosts.push_back(host);

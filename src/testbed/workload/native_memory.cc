@@ -10,6 +10,8 @@ namespace {
 
 // The stack, the console, the image and a small heap.
 constexpr uint64_t kImageBytes = 3456 << 10;
+// Large guests start on huge pages, as they do if they are created from a reserve.
+constexpr uint64_t kMinPopulatedBytes = 32 << 20;
 constexpr uint64_t kMinCallsPerPeer = 128;
 // A backend has many channels to each peer, and more traffic.
 constexpr uint64_t kCallsPerChannel = 16;
@@ -66,6 +68,10 @@ std::vector<std::string> NativeMemoryMap::ListArguments() const {
 }
 
 void NativeMemoryMap::BuildImage(const std::shared_ptr<GuestMemory>& memory) const {
+  if (const uint64_t size_bytes = topology_.GetResidentBytes(vm_);
+      size_bytes >= kMinPopulatedBytes) {
+    memory->PopulateFrom(memory->GetPageCount() - (size_bytes / kPageSize));
+  }
   memory->Write(state_address_, ViewBytes(state_));
   MemorySuffix layout_pages(memory, state_.first_page);
   cutover::BuildImage(topology_, vm_, layout_pages);

@@ -67,9 +67,10 @@ __attribute__((force_align_arg_pointer)) _Noreturn void _start(void) {
   map_file(ABI_CONTROL_ADDRESS, sizeof(*CONTROL), PROT_READ | PROT_WRITE, ABI_CONTROL_FD, 0);
   // The daemon may have died before PDEATHSIG was set.
   if (call_kernel(SYS_getppid, 0, 0, 0, 0) != CONTROL->daemon_pid) report_crash(SIGKILL, 0, 0);
-  map_file(ABI_MEMORY_ADDRESS, CONTROL->memory_bytes, PROT_READ | PROT_WRITE, ABI_MEMORY_FD, 0);
+  map_file(ABI_MEMORY_ADDRESS, CONTROL->memory_bytes, PROT_READ | PROT_WRITE, ABI_MEMORY_FD,
+           CONTROL->memory_file_offset);
   map_file(CONTROL->text_address, CONTROL->text_bytes, PROT_READ | PROT_EXEC, ABI_MEMORY_FD,
-           CONTROL->text_address - ABI_MEMORY_ADDRESS);
+           CONTROL->memory_file_offset + CONTROL->text_address - ABI_MEMORY_ADDRESS);
   call_kernel(SYS_close_range, ABI_MEMORY_FD, ABI_CONTROL_FD, 0, 0);
 
   const int fault_descriptor = register_memory();

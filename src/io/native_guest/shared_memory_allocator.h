@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "memory/memory_limits.h"
+#include "native_guest/shared_memory.h"
+
+namespace cutover {
+
+// Allocates the memory of native guests, within CheckMemoryLimits. It belongs to one thread.
+class SharedMemoryAllocator {
+ public:
+  // Unless `reserve` is null, it is a shared one, which the allocator starts and takes from first.
+  SharedMemoryAllocator(MemoryPolicy policy, MemoryReserve* reserve,
+                        std::shared_ptr<LoopThread> reclaim_thread);
+
+  absl::StatusOr<std::shared_ptr<SharedMemory>> Allocate(uint64_t size_bytes);
+
+ private:
+  MemoryPolicy policy_;
+  MemoryReserve* reserve_;
+  std::shared_ptr<LoopThread> reclaim_thread_;
+  std::vector<std::weak_ptr<SharedMemory>> allocations_;
+  std::shared_ptr<std::atomic<uint64_t>> allocated_bytes_ =
+      std::make_shared<std::atomic<uint64_t>>();
+};
+
+}  // namespace cutover
