@@ -46,3 +46,15 @@ was bound by CPU on the backend's loop and flat: the program and its hypercalls 
 
 The generator could issue new operations ahead of overdue ones, which would remove the wait from the figure. That was not done,
 because it changes the workload to pass the test. Only a lower cost per operation shortens the catch-up.
+
+## Faults at the peak of a drain, in 0.4.0
+
+[`faults-at-peak.toml`](../scenarios/faults-at-peak.toml) injects six faults into one drain. Each seed ran once at commit ae6c4b7, on the
+second machine, and all ten exit 0 with no violation. Seven also meet the target of 100 ms.
+
+| seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `healthy_latency_ms.max` | 156 | 103 | 91 | 68 | 91 | 74 | 70 | 62 | 77 | 117 |
+| `baseline_stall_ms.p50` | 1.4 | 0.8 | 0.8 | 0.7 | 0.7 | 0.7 | 0.7 | 0.7 | 0.7 | 0.7 |
+
+The baseline is taken before any fault, and is about 0.7 ms when the machine has its cores to itself.

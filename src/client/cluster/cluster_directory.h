@@ -44,7 +44,7 @@ struct ReadyHost {
   std::string metrics_url;
 };
 
-// The files of a local cluster; docs/directory.md lists them.
+// The files of a local cluster; docs/reference.md lists them.
 class ClusterDirectory {
  public:
   // `root` is absolute.
