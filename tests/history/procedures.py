@@ -13,25 +13,25 @@ from concurrent.futures import ThreadPoolExecutor
 
 import faults
 import resource_limits
-from harness import CUTOVERD, wait_until
+from harness import CUTOVERD, fill_memory, wait_until
 from history import Command, record_fault
 from sessions import Session, UnexpectedReply, Vm
 from test_directory_recovery import erase_disk, restore_backup, run_etcdctl
 
-# A VM of this size takes 2 s to leave or enter a probe host.
-SLOW_VM_BYTES = 1 << 20
+# A mebibyte takes 2 s to leave or enter a probe host.
 PROBE_BANDWIDTH = "512KiB/s"
 # The wait of the documented procedure.
 REPAIR_SECONDS = 30
 
 
-def create_slow_vm(run, rng, host, is_recorded=True):
+def create_slow_vm(run, host, size_mebibytes=1, is_recorded=True):
     """A VM that a drain moves cannot be recorded, since only commands move one in the model."""
     name = f"slow{next(run.id_counter)}"
     (run.record_command if is_recorded else run.run_command)(
-        "vm", "create", name, "--host", host, "--memory", "1MiB")
-    run.cluster.run("guest", name, input_text=json.dumps(
-        {"op": "write_memory", "address": 0, "hex": rng.randbytes(SLOW_VM_BYTES).hex()}) + "\n")
+        "vm", "create", name, "--host", host, "--memory", f"{size_mebibytes}MiB")
+    guest = run.cluster.open_guest(name)
+    fill_memory(guest, size_mebibytes)
+    guest.close()
     return name
 
 
@@ -56,7 +56,7 @@ def record_slow_migration(run, name, destination):
 
 def kill_both_sides_before_the_record(run, rng):
     source, destination = rng.sample(run.probe_hosts, 2)
-    name = create_slow_vm(run, rng, source)
+    name = create_slow_vm(run, source)
     with record_slow_migration(run, name, destination), contextlib.ExitStack() as restarts:
         rules = faults.build_partition_rules(run, [destination], run.members, True)
         with faults.apply_rules(run, "directory_partition", [destination], rules):
@@ -68,7 +68,7 @@ def kill_both_sides_before_the_record(run, rng):
 
 def kill_both_sides_before_the_reply(run, rng):
     source, destination = rng.sample(run.probe_hosts, 2)
-    name = create_slow_vm(run, rng, source)
+    name = create_slow_vm(run, source)
     rule = f"tcp sport {faults.get_port(run, source, 'api_address')} drop"
     with record_slow_migration(run, name, destination) as client:
         with faults.apply_rules(run, "api_partition", [source], [rule]):
@@ -82,7 +82,7 @@ def kill_both_sides_before_the_reply(run, rng):
 def kill_a_side_of_a_drain(run, rng):
     for is_source_killed in (False, True):
         source, destination = rng.sample(run.probe_hosts, 2)
-        names = [create_slow_vm(run, rng, source, is_recorded=False) for _ in range(2)]
+        names = [create_slow_vm(run, source, is_recorded=False) for _ in range(2)]
         faults.retry_command(run, "drain", source, "--detach", "--max-in-flight", 1)
         with ThreadPoolExecutor() as executor:
             drain = executor.submit(run.record_command, "drain", source)
@@ -195,7 +195,8 @@ def restore_an_old_backup(run, rng):
     namesake = Vm(f"namesake{next(run.id_counter)}", rng.randbytes(64).hex())
     backup = cluster.directory / f"backup{next(run.id_counter)}"
     cluster.create_vm(namesake.name, first_host)
-    name = create_slow_vm(run, rng, first_host)
+    # Its pre-copy outlasts the restart of etcd.
+    name = create_slow_vm(run, first_host, 5)
     # A client cannot find a VM that has no record yet, so the load creates none meanwhile.
     with run.creation_lock:
         run_etcdctl(cluster, run.members[0], "snapshot", "save", backup)

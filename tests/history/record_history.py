@@ -203,6 +203,9 @@ def main():
         pools = [*SPARE_POOLS, *["load"] * options["hosts"]]
         cluster.start("--racks", 1, "--hosts-per-rack", len(pools), "--directory-members", 3)
         hosts = sorted(cluster.get_hosts())
+        # A host does not start beside one with another transport.
+        for host in hosts:
+            cluster.kill(host)
         for index, (host, pool) in enumerate(zip(hosts, pools), -len(SPARE_POOLS)):
             config = cluster.get_node_directory(host) / "config.toml"
             config.write_text(config.read_text().replace('pool = ""', f'pool = "{pool}"')
