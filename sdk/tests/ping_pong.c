@@ -54,7 +54,7 @@ static void send_value(uint64_t round) {
   printf("%lu sent %lu\n", round, value);
   for (size_t index = 1; index <= WORD_COUNT; ++index) {
     // The pauses spread the plain stores of a same-host peer over the phases of a migration.
-    if (index % 4 == 0) usleep(random() % 5000);
+    usleep(random() % 1000);
     cutover_write_grant(peer_page, index * sizeof(word), &word, sizeof(word), NULL);
   }
   cutover_notify_port(port, &request);
