@@ -1,5 +1,7 @@
 # When a host sends its frames
 
+[A later policy](batch-interval.md) has replaced the constants here.
+
 ## Problem
 
 A packet costs about 15 us of CPU across both ends when caches are cold: 10 in the kernel and 5 in

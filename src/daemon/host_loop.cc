@@ -1,18 +1,23 @@
 #include "daemon/host_loop.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "daemon/acknowledgment_poll.h"
 #include "daemon/batch_policy.h"
-#include "daemon/core_wait_estimator.h"
-#include "system/scheduler_times.h"
+#include "system/contention_monitor.h"
 #include "system/thread_priority.h"
 
 namespace cutover {
 namespace {
 
-// Work that has taken this long has let further packets arrive.
-constexpr Duration kRereadAfter = 200us;
+// Work that has taken this long has let further packets arrive. Unless they are read, they wait
+// for a whole interval (journal/stall-tail.md).
+constexpr Duration kRereadAfterGuests = 200us;
+constexpr Duration kRereadAfterFlush = 80us;
+// A loop with a longer interval gains little by preempting. Where many loops share few cores, it
+// would interrupt the others' batches.
+constexpr Duration kMaxPromptInterval = 1500us;
 
 class HostLoop {
  public:
@@ -26,17 +31,16 @@ class HostLoop {
     const bool has_handoff_message = host_.GetReplyPollEnd() > reply_poll_end_;
     if (has_handoff_message || !loop_.IsSaturated()) host_.Flush(FlushScope::kUrgent);
     const bool has_more_work = host_.Poll();
-    if (!policy_.IsBatching() || loop_.Now() < policy_.GetNextFlush() + kRereadAfter) {
+    if (!policy_.IsBatching() || loop_.Now() < policy_.GetNextFlushTime() + kRereadAfterGuests) {
       return has_more_work;
     }
-    // Otherwise their acknowledgments would wait for a whole interval.
     host_.Flush(FlushScope::kUrgent);
     loop_.WaitAndDispatch(TimePoint(), WakeMode::kBatched);
     return host_.Poll();
   }
 
   void Flush() {
-    if (const TimePoint now = loop_.Now(); now >= policy_.GetNextFlush()) {
+    if (const TimePoint now = loop_.Now(); now >= policy_.GetNextFlushTime()) {
       FlushBatch(now);
     } else {
       host_.Flush(FlushScope::kUrgent);
@@ -45,35 +49,39 @@ class HostLoop {
   }
 
   void WaitAndDispatch(bool has_more_work) {
-    if (estimator_.HasIdleCores()) loop_.PollUntil(std::max(reply_poll_end_, GetTrafficPollEnd()));
-    const TimePoint deadline = policy_.IsBatching() ? policy_.GetNextFlush() : kNever;
+    loop_.PollUntil(contention_.IsContended() ? TimePoint()
+                                              : std::max(reply_poll_end_, GetTrafficPollEnd()));
+    const TimePoint deadline = policy_.IsBatching() ? policy_.GetNextFlushTime() : kNever;
     const WakeMode mode = policy_.IsBatching() ? WakeMode::kBatched : WakeMode::kImmediate;
     loop_.WaitAndDispatch(has_more_work ? TimePoint() : deadline, mode);
-    const std::optional<Duration> wake_delay = loop_.GetLastWakeDelay();
-    if (wake_delay.has_value()) estimator_.OnWake(*wake_delay);
-    core_.Update(wake_delay.value_or(0s), mode, loop_.Now());
+    core_.Update(contention_.IsContended(), mode, loop_.Now());
   }
 
  private:
   void FlushBatch(TimePoint now) {
     const Duration round_trip = host_.HasUnsentFrames() ? host_.GetTypicalRoundTrip() : Duration{};
     host_.Flush(FlushScope::kAll);
-    policy_.SetActiveLinkCount(host_.GetActiveLinkCount());
-    const bool were_cores_short = policy_.AreCoresShort();
-    policy_.OnFlush(now, loop_.Now(), round_trip, estimator_.GetWait(), loop_.IsSaturated());
-    if (policy_.AreCoresShort() != were_cores_short) SetPromptnessSuspended(!were_cores_short);
-    if (policy_.ShouldReadAfterFlush()) loop_.SkipNextSleep();
+    const TimePoint end = loop_.Now();
+    // An idle host takes no samples.
+    if (round_trip > Duration::zero() || policy_.IsBatching()) contention_.Update(end);
+    policy_.OnFlush(end, {.active_link_count = host_.GetActiveLinkCount(),
+                          .round_trip = round_trip,
+                          .run_queue_delay = contention_.GetRunQueueDelay(),
+                          .is_saturated = loop_.IsSaturated()});
+    UpdatePromptness();
+    if (policy_.IsBatching() && end - now > kRereadAfterFlush) loop_.SkipNextSleep();
     acknowledgment_poll_.OnFlush(now, round_trip,
                                  host_.GetCounters().Get(Counter::kPacketsReceived));
-    estimator_.OnFlush();
-    if ((round_trip > Duration::zero() || policy_.IsBatching()) && estimator_.IsSampleDue(now)) {
-      estimator_.AddSample(ReadSchedulerTimes(), now);
-    }
+  }
+
+  void UpdatePromptness() {
+    const bool is_prompt = policy_.GetInterval() <= kMaxPromptInterval;
+    if (std::exchange(is_prompt_, is_prompt) != is_prompt) SetPromptnessSuspended(!is_prompt);
   }
 
   TimePoint GetTrafficPollEnd() const {
     if (!policy_.IsBatching()) return acknowledgment_poll_.GetEnd();
-    return polls_between_batches_ ? policy_.GetNextFlush() : TimePoint();
+    return polls_between_batches_ ? policy_.GetNextFlushTime() : TimePoint();
   }
 
   EventLoop& loop_;
@@ -81,16 +89,17 @@ class HostLoop {
   LoopCore& core_;
   bool polls_between_batches_;
   BatchPolicy policy_;
-  CoreWaitEstimator estimator_;
+  ContentionMonitor contention_;
   AcknowledgmentPoll acknowledgment_poll_;
   TimePoint reply_poll_end_;
+  bool is_prompt_ = true;
 };
 
 }  // namespace
 
 void RunHostLoop(EventLoop& loop, Host& host, LoopCore& core, bool polls_between_batches) {
   SetThreadPriority(ThreadPriority::kPrompt);
-  core.Update(0s, WakeMode::kImmediate, loop.Now());
+  core.Update(/*is_contended=*/false, WakeMode::kImmediate, loop.Now());
   HostLoop host_loop(loop, host, core, polls_between_batches);
   while (!loop.IsStopped()) {
     const bool has_more_work = host_loop.RunGuests();

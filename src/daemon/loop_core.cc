@@ -65,9 +65,9 @@ LoopCore::LoopCore(std::span<const uint32_t> candidates, std::string_view scope)
   }
 }
 
-void LoopCore::Update(Duration wake_delay, WakeMode wake_mode, TimePoint now) {
+void LoopCore::Update(bool is_contended, WakeMode wake_mode, TimePoint now) {
   const bool is_on_own_core = !claim_.IsValid() || std::cmp_equal(sched_getcpu(), claimed_core_);
-  if (is_on_own_core && wake_delay > kMaxWakeDelay) retry_time_ = now + kRetryInterval;
+  if (is_on_own_core && is_contended) retry_time_ = now + kRetryInterval;
   const CoreSet* const cores =
       now < retry_time_ && wake_mode == WakeMode::kBatched ? &unpinned_cores_ : &pinned_cores_;
   if (std::exchange(applied_cores_, cores) != cores) cores->ApplyToThread();

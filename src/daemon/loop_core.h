@@ -27,7 +27,6 @@ absl::Status ValidateLoopCores(std::span<const uint32_t> candidates);
 // finds every core claimed runs anywhere. It belongs to the loop's thread.
 class LoopCore {
  public:
-  static constexpr Duration kMaxWakeDelay = 1ms;
   static constexpr Duration kRetryInterval = 10s;
   static constexpr Duration kMaxUnpinnedDuration = 4ms;
 
@@ -36,11 +35,11 @@ class LoopCore {
   explicit LoopCore(std::span<const uint32_t> candidates = {}, std::string_view scope = "cutover");
 
   // Pins the calling thread to the claimed core. But a pinned thread cannot avoid a kernel thread
-  // or another program there. So for kRetryInterval after a sleep on that core has ended late, the
+  // or another program there. So for kRetryInterval after that core was contended, the
   // loop may also use its process's other cores, for kMaxUnpinnedDuration at a time. It does so
   // only while it batches: a timer wakes it where it slept, and a packet often on the sender's
   // core.
-  void Update(Duration wake_delay, WakeMode wake_mode, TimePoint now);
+  void Update(bool is_contended, WakeMode wake_mode, TimePoint now);
 
  private:
   CoreSet pinned_cores_;

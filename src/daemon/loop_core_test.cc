@@ -16,6 +16,9 @@ using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
+constexpr bool kContended = true;
+constexpr bool kUncontended = false;
+
 std::vector<uint32_t> ListCurrentCores() { return CoreSet::GetCurrent().ListCores(); }
 
 class LoopCoreTest : public ::testing::Test {
@@ -36,7 +39,7 @@ class LoopCoreTest : public ::testing::Test {
 TEST_F(LoopCoreTest, ThreadsThatAPinnedLoopStartsAvoidItsCore) {
   LoopCore core(candidates_, scope_);
   LoopThread thread("test", ThreadPriority::kNormal);
-  core.Update(0s, WakeMode::kBatched, start_);
+  core.Update(kUncontended, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), candidates_);
 
   // The first task may run before its thread has been moved.
@@ -47,62 +50,62 @@ TEST_F(LoopCoreTest, ThreadsThatAPinnedLoopStartsAvoidItsCore) {
   thread.Stop();
 }
 
-TEST_F(LoopCoreTest, ALateWakeUnpinsTheLoopForTheRetryInterval) {
+TEST_F(LoopCoreTest, ContentionUnpinsTheLoopForTheRetryInterval) {
   LoopCore core(candidates_, scope_);
-  core.Update(LoopCore::kMaxWakeDelay, WakeMode::kBatched, start_);
+  core.Update(kUncontended, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), candidates_);
-  core.Update(2 * LoopCore::kMaxWakeDelay, WakeMode::kBatched, start_);
+  core.Update(kContended, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), all_);
-  core.Update(0s, WakeMode::kBatched, start_ + LoopCore::kRetryInterval - 1ms);
+  core.Update(kUncontended, WakeMode::kBatched, start_ + LoopCore::kRetryInterval - 1ms);
   EXPECT_EQ(ListCurrentCores(), all_);
-  core.Update(0s, WakeMode::kBatched, start_ + LoopCore::kRetryInterval);
+  core.Update(kUncontended, WakeMode::kBatched, start_ + LoopCore::kRetryInterval);
   EXPECT_EQ(ListCurrentCores(), candidates_);
 }
 
 TEST_F(LoopCoreTest, AnUnpinnedLoopIsMovedBackFromAnotherCore) {
   LoopCore core(candidates_, scope_);
-  core.Update(0s, WakeMode::kBatched, start_);
-  core.Update(2 * LoopCore::kMaxWakeDelay, WakeMode::kBatched, start_);
+  core.Update(kUncontended, WakeMode::kBatched, start_);
+  core.Update(kContended, WakeMode::kBatched, start_);
   CoreSet(others_).ApplyToThread();
-  core.Update(0s, WakeMode::kBatched, start_ + 1us);
+  core.Update(kUncontended, WakeMode::kBatched, start_ + 1us);
   EXPECT_EQ(ListCurrentCores(), others_);
-  core.Update(0s, WakeMode::kBatched, start_ + LoopCore::kMaxUnpinnedDuration);
+  core.Update(kUncontended, WakeMode::kBatched, start_ + LoopCore::kMaxUnpinnedDuration);
   EXPECT_EQ(ListCurrentCores(), all_);
 }
 
 TEST_F(LoopCoreTest, ALoopThatDoesNotBatchStaysPinned) {
   LoopCore core(candidates_, scope_);
-  core.Update(0s, WakeMode::kImmediate, start_);
-  core.Update(2 * LoopCore::kMaxWakeDelay, WakeMode::kImmediate, start_);
+  core.Update(kUncontended, WakeMode::kImmediate, start_);
+  core.Update(kContended, WakeMode::kImmediate, start_);
   EXPECT_EQ(ListCurrentCores(), candidates_);
 }
 
-TEST_F(LoopCoreTest, ALateWakeOnAnotherCoreDoesNotExtendTheRetryInterval) {
+TEST_F(LoopCoreTest, ContentionOnAnotherCoreDoesNotExtendTheRetryInterval) {
   LoopCore core(candidates_, scope_);
-  core.Update(0s, WakeMode::kBatched, start_);
-  core.Update(2 * LoopCore::kMaxWakeDelay, WakeMode::kBatched, start_);
+  core.Update(kUncontended, WakeMode::kBatched, start_);
+  core.Update(kContended, WakeMode::kBatched, start_);
   CoreSet(others_).ApplyToThread();
-  core.Update(2 * LoopCore::kMaxWakeDelay, WakeMode::kBatched, start_ + 1s);
-  core.Update(0s, WakeMode::kBatched, start_ + LoopCore::kRetryInterval);
+  core.Update(kContended, WakeMode::kBatched, start_ + 1s);
+  core.Update(kUncontended, WakeMode::kBatched, start_ + LoopCore::kRetryInterval);
   EXPECT_EQ(ListCurrentCores(), candidates_);
 }
 
 TEST_F(LoopCoreTest, ACoreHasOneClaimAtATime) {
   std::optional<LoopCore> first(std::in_place, candidates_, scope_);
   LoopCore second(candidates_, scope_);
-  second.Update(0s, WakeMode::kBatched, start_);
+  second.Update(kUncontended, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), all_);
 
   first.reset();
   LoopCore third(candidates_, scope_);
-  third.Update(0s, WakeMode::kBatched, start_);
+  third.Update(kUncontended, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), candidates_);
 }
 
 TEST_F(LoopCoreTest, NoCandidatesChangeNothing) {
   LoopCore core;
-  core.Update(0s, WakeMode::kBatched, start_);
-  core.Update(1s, WakeMode::kBatched, start_);
+  core.Update(kUncontended, WakeMode::kBatched, start_);
+  core.Update(kContended, WakeMode::kBatched, start_);
   EXPECT_EQ(ListCurrentCores(), all_);
 }
 

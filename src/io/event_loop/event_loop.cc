@@ -14,7 +14,6 @@ namespace cutover {
 namespace {
 
 constexpr size_t kMaxEventsPerDispatch = 64;
-constexpr Duration kMaxUncontendedYield = 10us;
 constexpr uint64_t kTimerSlackNanoseconds = 5000;
 
 timespec ToTimespec(Duration duration) {
@@ -55,8 +54,6 @@ void EventLoop::WaitAndDispatch(TimePoint deadline, WakeMode mode) {
   if (event_count == 0) event_count = WaitForEvents(deadline, events);
   last_wake_time_ = Now();
   if (may_sleep) last_sleep_end_ = last_wake_time_;
-  last_wake_delay_.reset();
-  if (may_sleep && last_wake_time_ >= deadline) last_wake_delay_ = last_wake_time_ - deadline;
 
   ready_events_.assign(events.begin(), events.begin() + event_count);
   if (mode == WakeMode::kBatched) {
@@ -82,13 +79,11 @@ void EventLoop::Stop() {
 }
 
 // Linux often wakes a thread on its waker's core, so the sender of the awaited event may be queued
-// behind this thread. Polling yields to it, and ends once the core turns out to be shared.
+// behind this thread. Polling yields to it.
 size_t EventLoop::PollForEvents(TimePoint deadline, std::span<epoll_event> events) {
   while (posted_tasks_.IsEmpty() && Now() < std::min(deadline, poll_end_)) {
     if (const size_t count = WaitForEvents(TimePoint(), events); count > 0) return count;
-    const TimePoint yield_start = Now();
     std::this_thread::yield();
-    if (Now() - yield_start > kMaxUncontendedYield) break;
   }
   return 0;
 }

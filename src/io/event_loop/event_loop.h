@@ -6,7 +6,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -47,17 +46,13 @@ class EventLoop {
   // runs the ready watches, the posted tasks and the due timers, in that order.
   void WaitAndDispatch(TimePoint deadline, WakeMode mode = WakeMode::kImmediate);
 
-  // How long after its deadline the last wait ended, if it slept until then. On a machine that is
-  // short of cores, this is the time that the thread spent waiting for one.
-  std::optional<Duration> GetLastWakeDelay() const { return last_wake_delay_; }
-
   // True if every wait has been only a poll for longer than a batch takes, so there is a backlog.
   bool IsSaturated() const { return last_wake_time_ - last_sleep_end_ >= 10ms; }
 
   // Makes the next wait only poll, because a deferrable watch may have unread input.
   void SkipNextSleep() { skips_next_sleep_ = true; }
 
-  // Until `time`, a wait polls while it has its core to itself, so that ending it takes no wake-up.
+  // Until `time`, a wait polls, so that ending it takes no wake-up.
   void PollUntil(TimePoint time) { poll_end_ = time; }
 
   // Dispatches until Stop is called.
@@ -80,7 +75,6 @@ class EventLoop {
   WakeMode mode_ = WakeMode::kImmediate;
   bool has_timer_slack_ = false;
   bool skips_next_sleep_ = false;
-  std::optional<Duration> last_wake_delay_;
   TimePoint poll_end_;
   TimePoint last_wake_time_;
   TimePoint last_sleep_end_;

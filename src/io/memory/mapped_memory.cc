@@ -11,7 +11,7 @@
 #include "base/check.h"
 #include "event_loop/loop_thread.h"
 #include "memory/memory_reserve.h"
-#include "system/core_yielder.h"
+#include "system/contention_monitor.h"
 #include "system/system_error.h"
 
 namespace cutover {
@@ -23,13 +23,13 @@ constexpr size_t kReleaseStepBytes = 4 * kHugePageSize;
 // faults on older kernels. MADV_DONTNEED shares that lock, and releases it after each step.
 void ReleaseMapping(MutableByteSpan mapping) {
   const size_t misalignment = reinterpret_cast<uintptr_t>(mapping.data()) % kHugePageSize;
-  CoreYielder yielder;
+  ContentionMonitor contention;
   size_t step_bytes = kReleaseStepBytes - misalignment;
   for (MutableByteSpan rest = mapping; !rest.empty(); step_bytes = kReleaseStepBytes) {
     const size_t length = std::min(step_bytes, rest.size());
     madvise(rest.data(), length, MADV_DONTNEED);
     rest = rest.subspan(length);
-    yielder.YieldCore();
+    contention.YieldUnlessContended();
   }
   munmap(mapping.data(), mapping.size());
 }

@@ -11,7 +11,7 @@
 #include "base/units.h"
 #include "memory/mapped_memory.h"
 #include "memory/memory_limits.h"
-#include "system/core_yielder.h"
+#include "system/contention_monitor.h"
 
 namespace cutover {
 namespace {
@@ -53,7 +53,7 @@ void UnmapRange(MutableByteSpan range, int advice = MADV_DONTNEED) {
 void PopulateSharedPages(MutableByteSpan bytes) {
   // MADV_COLLAPSE, which Debian 12's headers lack. Unlike a fault, it ignores shmem_enabled.
   constexpr int kCollapseAdvice = 25;
-  CoreYielder yielder;
+  ContentionMonitor contention;
   for (uint64_t offset = 0; offset < bytes.size(); offset += kHugePageSize) {
     uint8_t* const data = bytes.data() + offset;
     const uint64_t size_bytes = std::min(bytes.size() - offset, kHugePageSize);
@@ -61,7 +61,7 @@ void PopulateSharedPages(MutableByteSpan bytes) {
     madvise(data, kPageSize, MADV_POPULATE_WRITE);
     madvise(data, size_bytes, kCollapseAdvice);
     madvise(data, size_bytes, MADV_POPULATE_WRITE);
-    yielder.YieldCore();
+    contention.YieldUnlessContended();
   }
 }
 
@@ -163,11 +163,11 @@ bool MemoryReserve::MapNextPages(MutableByteSpan pages) {
     return true;
   }
   if (mprotect(pages.data(), pages.size(), kProtection) != 0) return false;
-  CoreYielder yielder;
+  ContentionMonitor contention;
   volatile uint8_t* const data = pages.data();
   for (uint64_t offset = 0; offset < pages.size(); offset += kPageSize) {
     data[offset] = 0;
-    if (offset % kHugePageSize == 0) yielder.YieldCore();
+    if (offset % kHugePageSize == 0) contention.YieldUnlessContended();
   }
   return true;
 }

@@ -11,7 +11,7 @@
 
 #include "abi.h"
 #include "memory/mapped_memory.h"
-#include "system/core_yielder.h"
+#include "system/contention_monitor.h"
 #include "system/system_error.h"
 
 namespace cutover {
@@ -79,14 +79,14 @@ SharedMemory::SharedMemory(SharedPages pages, uint64_t size_bytes, bool is_popul
 // Closing the file would free nothing while another guest's runner still maps a granted page.
 SharedMemory::~SharedMemory() {
   reclaim_thread_->Post([pages = pages_] {
-    CoreYielder yielder;
+    ContentionMonitor contention;
     for (uint64_t offset = 0; offset < pages.bytes.size(); offset += kHugePageSize) {
       const uint64_t size_bytes = std::min(pages.bytes.size() - offset, kHugePageSize);
       // Otherwise each page would be unmapped by itself.
       madvise(pages.bytes.data() + offset, size_bytes, MADV_DONTNEED);
       fallocate(pages.file->Get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                 static_cast<off_t>(pages.file_offset + offset), static_cast<off_t>(size_bytes));
-      yielder.YieldCore();
+      contention.YieldUnlessContended();
     }
     munmap(pages.bytes.data(), pages.bytes.size());
   });

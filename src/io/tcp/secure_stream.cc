@@ -117,7 +117,7 @@ absl::Status SecureStream::SendPages(SegmentList& pages, SplicePipe& pipe) {
 }
 
 void SecureStream::YieldUnlessUrgent() {
-  if (session_.purpose == Purpose::kPages) yielder_.YieldCore();
+  if (session_.purpose == Purpose::kPages) contention_.YieldUnlessContended();
 }
 
 void SecureStream::Wait(bool wants_input, bool has_unsent_pages) {

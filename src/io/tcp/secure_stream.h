@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "session/handshake.h"
-#include "system/core_yielder.h"
+#include "system/contention_monitor.h"
 #include "tcp/tcp_socket.h"
 
 namespace cutover {
@@ -67,7 +67,7 @@ class SecureStream {
   TcpSocket socket_;
   ByteQueue input_;
   ByteQueue output_;
-  CoreYielder yielder_;
+  ContentionMonitor contention_;
 };
 
 }  // namespace cutover
