@@ -114,6 +114,10 @@ def measure_host_pair() -> Figures:
     return figures | {"millions_per_core_second": figures["notifications_per_core_second"] / 1e6}
 
 
+def measure_many_links() -> Figures:
+    return flatten_numbers(run_json_command([build_benchmark("many_links_benchmark")]))
+
+
 def measure_roofline(command: str) -> Figures:
     return flatten_numbers(
         run_json_command([build_benchmark("roofline_benchmark"), command]))
@@ -250,6 +254,10 @@ LOOPBACK_ROWS = {
         Metric("bare_dtls_p50_us"), Metric("lone_over_bare", 1.5),
         Metric("one_core.lone_p50_us"), Metric("one_core.bare_p50_us"),
         Metric("one_core.bare_dtls_p50_us"), Metric("one_core.lone_over_bare")], 2),
+    "many-links": Row(measure_many_links, [
+        Metric("host.cpu_us_per_operation"), Metric("host.operations_per_second"),
+        Metric("bare.cpu_us_per_operation"), Metric("bare_dtls.cpu_us_per_operation"),
+        Metric("host_over_bare", 1.5), Metric("host_over_bare_dtls")], 8),
     "scaling": Row(measure_scaling, [
         Metric("blackout_ms.p50"), Metric("channels_10x.blackout_ms.p50"),
         Metric("channels_10x.growth", 2), Metric("memory_10x.blackout_ms.p50"),

@@ -54,48 +54,88 @@ class LockingStore final : public KeyValueStore {
   MemoryStore store_;
 };
 
-// A host on its own thread, with the daemon's loop and the real transport on loopback, for tests
-// and benchmarks. It links no gRPC. Other threads call its methods, and block until they are done.
-class LoopbackHost final : private Admission, private MigrationObserver {
+inline v1::VmSpec CreateSpec(VmId vm, uint64_t memory_bytes, bool has_program) {
+  v1::VmSpec spec;
+  spec.set_id(static_cast<uint64_t>(vm));
+  spec.set_name("vm" + std::to_string(spec.id()));
+  spec.set_memory_bytes(memory_bytes);
+  spec.set_has_program(has_program);
+  return spec;
+}
+
+// A registered host with the real transport on loopback. It belongs to the thread of `cluster`.
+class LoopbackStack final : private Admission, private MigrationObserver {
  public:
-  LoopbackHost(LoopbackFleet& fleet, const std::string& name, GuestProgram& program)
-      : LoopbackHost(fleet, name, &program, {}) {}
-  LoopbackHost(LoopbackFleet& fleet, const std::string& name, GuestProgram* program,
-               const HostOptions& host_options)
-      : store_(fleet, cluster_.GetLoop().GetTimers()) {
+  LoopbackStack(LoopbackFleet& fleet, TestCluster& cluster, const std::string& name,
+                GuestProgram* program, const HostOptions& host_options = {})
+      : loop_(cluster.GetLoop()), store_(fleet, loop_.GetTimers()) {
     auto credentials = std::make_shared<CredentialStore>(
         CredentialFiles{}, IssueCredentials(fleet.authority, {.identity = {Role::kHost, name}}));
-    network_ = cluster_.StartHost({.name = name, .credentials = credentials});
+    network_ = cluster.StartHost({.name = name, .credentials = credentials});
     HostSessionOptions options;
     *options.record.mutable_ref() = network_->self.ToProto();
     bool is_registered = false;
     options.on_registered = [&](const absl::Status& status) { is_registered = status.ok(); };
     session_.emplace(client_, std::move(options));
-    CUTOVER_CHECK(cluster_.RunUntil([&] { return is_registered; }));
+    CUTOVER_CHECK(cluster.RunUntil([&] { return is_registered; }));
     host_ =
         Host::Create(network_->self, host_options,
-                     {cluster_.GetLoop().GetTimers(), network_->GetNetwork(), network_->GetPages(),
+                     {loop_.GetTimers(), network_->GetNetwork(), network_->GetPages(),
                       session_->GetVmDirectory(), *allocator_, *this, *this, program, &platform_});
     network_->transport->SetReceiver(host_.get());
-    thread_ = std::thread([this] {
-      LoopCore core;
-      RunHostLoop(cluster_.GetLoop(), *host_, core);
-    });
   }
+
+  Host& GetHost() const { return *host_; }
+  LinuxPlatform& GetPlatform() { return platform_; }
+  void ObserveMigrations(std::function<void(const MigrationEvent&)> callback) {
+    on_migration_event_ = std::move(callback);
+  }
+
+ private:
+  absl::Status Admit(const v1::VmSpec& /*spec*/) override { return absl::OkStatus(); }
+  void OnMigrationEvent(const MigrationEvent& event) override {
+    if (on_migration_event_) on_migration_event_(event);
+  }
+
+  std::function<void(const MigrationEvent&)> on_migration_event_;
+  EventLoop& loop_;
+  std::unique_ptr<MemoryAllocator> allocator_ = CreateMappedMemoryAllocator();
+  LockingStore store_;
+  StoreClient client_{store_, loop_.GetTimers(), 1};
+  std::optional<HostSession> session_;
+  std::unique_ptr<TestHost> network_;
+  LinuxPlatform platform_{loop_, [this](const std::string& name, const auto& done) {
+                            return session_->GetFleetDirectory().ResolveVmName(name, done);
+                          }};
+  std::unique_ptr<Host> host_;
+};
+
+// A host on its own thread, with the daemon's loop and the real transport on loopback, for tests
+// and benchmarks. It links no gRPC. Other threads call its methods, and block until they are done.
+class LoopbackHost final {
+ public:
+  LoopbackHost(LoopbackFleet& fleet, const std::string& name, GuestProgram& program)
+      : LoopbackHost(fleet, name, &program, {}) {}
+  LoopbackHost(LoopbackFleet& fleet, const std::string& name, GuestProgram* program,
+               const HostOptions& host_options)
+      : stack_(fleet, cluster_, name, program, host_options), thread_([this] {
+          LoopCore core;
+          RunHostLoop(cluster_.GetLoop(), stack_.GetHost(), core);
+        }) {}
   LoopbackHost(const LoopbackHost&) = delete;
   LoopbackHost& operator=(const LoopbackHost&) = delete;
-  ~LoopbackHost() override {
+  ~LoopbackHost() {
     cluster_.GetLoop().Stop();
     thread_.join();
   }
 
-  const HostRef& GetRef() const { return network_->self; }
+  const HostRef& GetRef() const { return stack_.GetHost().GetSelf(); }
 
   // Runs `function` on the host's thread, and returns its result.
   template <typename Function>
   auto Call(const Function& function) {
-    const auto task = std::make_shared<std::packaged_task<decltype(function(*host_))()>>(
-        [&] { return function(*host_); });
+    const auto task = std::make_shared<std::packaged_task<decltype(function(stack_.GetHost()))()>>(
+        [&] { return function(stack_.GetHost()); });
     auto result = task->get_future();
     cluster_.GetLoop().Post([task] { (*task)(); });
     return result.get();
@@ -103,14 +143,12 @@ class LoopbackHost final : private Admission, private MigrationObserver {
 
   // `callback` runs on the host's thread.
   void ObserveMigrations(std::function<void(const MigrationEvent&)> callback) {
-    Call([&](Host& /*host*/) { on_migration_event_ = std::move(callback); });
+    Call([&](Host& /*host*/) { stack_.ObserveMigrations(std::move(callback)); });
   }
 
   // The VM's program first runs when it is signalled.
   void CreateVm(VmId vm, uint64_t memory_bytes) {
-    v1::VmSpec spec = CreateSpec(vm, memory_bytes);
-    spec.set_has_program(true);
-    StartVm({spec, nullptr});
+    StartVm({CreateSpec(vm, memory_bytes, /*has_program=*/true), nullptr});
   }
 
   // The VM's name is "vm" and its id.
@@ -118,21 +156,14 @@ class LoopbackHost final : private Admission, private MigrationObserver {
     const auto image = std::make_shared<std::promise<LoadedImage>>();
     std::future<LoadedImage> result = image->get_future();
     Call([&](Host& /*host*/) {
-      platform_.StartLoading(CreateSpec(vm, 3 << 20), file, arguments,
-                             [image](const auto& loaded) { image->set_value(loaded.value()); });
+      stack_.GetPlatform().StartLoading(
+          CreateSpec(vm, 3 << 20, /*has_program=*/false), file, arguments,
+          [image](const auto& loaded) { image->set_value(loaded.value()); });
     });
     StartVm(result.get());
   }
 
  private:
-  static v1::VmSpec CreateSpec(VmId vm, uint64_t memory_bytes) {
-    v1::VmSpec spec;
-    spec.set_id(static_cast<uint64_t>(vm));
-    spec.set_name("vm" + std::to_string(spec.id()));
-    spec.set_memory_bytes(memory_bytes);
-    return spec;
-  }
-
   void StartVm(const LoadedImage& image) {
     const auto is_created = std::make_shared<std::promise<bool>>();
     std::future<bool> result = is_created->get_future();
@@ -144,22 +175,8 @@ class LoopbackHost final : private Admission, private MigrationObserver {
     CUTOVER_CHECK(result.get());
   }
 
-  absl::Status Admit(const v1::VmSpec& /*spec*/) override { return absl::OkStatus(); }
-  void OnMigrationEvent(const MigrationEvent& event) override {
-    if (on_migration_event_) on_migration_event_(event);
-  }
-
-  std::function<void(const MigrationEvent&)> on_migration_event_;
   TestCluster cluster_;
-  std::unique_ptr<MemoryAllocator> allocator_ = CreateMappedMemoryAllocator();
-  LockingStore store_;
-  StoreClient client_{store_, cluster_.GetLoop().GetTimers(), 1};
-  std::optional<HostSession> session_;
-  std::unique_ptr<TestHost> network_;
-  LinuxPlatform platform_{cluster_.GetLoop(), [this](const std::string& name, const auto& done) {
-                            return session_->GetFleetDirectory().ResolveVmName(name, done);
-                          }};
-  std::unique_ptr<Host> host_;
+  LoopbackStack stack_;
   std::thread thread_;
 };
 
