@@ -57,7 +57,7 @@ void Pause(HostEntry& host) {
 // Continues a host that stopped itself or passed its deadline.
 void Restart(const DrainSnapshot& snapshot, HostEntry& host, int64_t now_unix_ms) {
   records::HostDirective& directive = host.EditDirective();
-  directive.set_resume_generation(directive.generation());
+  if (!directive.is_paused()) directive.set_resume_generation(directive.generation());
   if (HasDeadlinePassed(directive.settings(), now_unix_ms)) {
     const int64_t duration_ms = GetDeadlineDurationMs(snapshot, host);
     directive.set_deadline_duration_ms(duration_ms);

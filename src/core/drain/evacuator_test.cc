@@ -120,13 +120,15 @@ TEST_F(EvacuatorTest, PauseHoldsAttemptsAndResumeFinishesThem) {
   EXPECT_EQ(fleet_.GetHistory().size(), 40);
 }
 
-TEST_F(EvacuatorTest, UnconfirmedUpdateLeavesTheDrainPaused) {
+TEST_F(EvacuatorTest, UnconfirmedUpdateOrJoinLeavesTheDrainPaused) {
   const uint64_t id = StartLongDrain(1);
   UpdateDrains(Update::ACTION_PAUSE);
   fleet_.KillHost("r0h0");
   Update update;
   update.mutable_settings()->set_max_in_flight(2);
   EXPECT_FALSE(fleet_.Call(&DrainClient::UpdateDrains, update).ok());
+  EXPECT_EQ(GetStatus(id).state(), v1::DRAIN_STATE_PAUSED);
+  EXPECT_FALSE(fleet_.Call(&DrainClient::StartDrain, SelectHosts({"r0h0"})).ok());
   EXPECT_EQ(GetStatus(id).state(), v1::DRAIN_STATE_PAUSED);
 }
 
