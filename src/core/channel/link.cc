@@ -11,6 +11,8 @@
 namespace cutover {
 namespace {
 
+constexpr size_t kMaxReceivedProbeCount = 256;
+
 // A shorter silence may be a rise of the round trip or a host that waits for a core. Holding its
 // operations could then break the bound of 200 ms, which a longer silence has broken already.
 constexpr int kOutageTimeoutCount = 5;
@@ -173,10 +175,11 @@ void Link::ProbeQueue() {
 }
 
 void Link::OnQueueProbe(const wire::Control& probe) {
-  QueueProbes& probes = GetQueueProbes();
-  probes.received_probe = probe.urgent_ping();
-  const Duration receive_delay = table_.network_.GetReceiveDelay();
-  probes.arrival_time = table_.context_.timers.Now() - receive_delay;
+  // Each gets a reply, since the sender takes a missing one for congestion.
+  auto& probes = GetQueueProbes().received_probes;
+  if (probes.size() == kMaxReceivedProbeCount) return;
+  probes.emplace_back(probe.urgent_ping(),
+                      table_.context_.timers.Now() - table_.network_.GetReceiveDelay());
   ScheduleFlush(Urgency::kUrgent);
 }
 
@@ -197,12 +200,13 @@ void Link::AppendQueueProbes() {
     probe.set_urgent_ping(now.time_since_epoch().count());
     AppendControl(probe);
   }
-  if (const auto probe = std::exchange(queue_probes_->received_probe, std::nullopt)) {
+  for (const auto& [probe, arrival_time] : queue_probes_->received_probes) {
     wire::Control reply;
-    reply.set_urgent_pong(*probe);
-    reply.set_reply_delay_us((table_.context_.timers.Now() - queue_probes_->arrival_time) / 1us);
+    reply.set_urgent_pong(probe);
+    reply.set_reply_delay_us((table_.context_.timers.Now() - arrival_time) / 1us);
     AppendControl(reply);
   }
+  queue_probes_->received_probes.clear();
 }
 
 void Link::AddRoundTripSample(Duration sample, TimePoint now) {

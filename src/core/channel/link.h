@@ -101,9 +101,8 @@ class Link {
   struct QueueProbes {
     QueueEstimator estimator;
     bool is_probe_due = false;
-    // The probe to answer, and when it reached this machine.
-    std::optional<int64_t> received_probe;
-    TimePoint arrival_time;
+    // Those that await a reply, with their arrival times.
+    std::vector<std::pair<int64_t, TimePoint>> received_probes;
   };
 
   QueueProbes& GetQueueProbes();

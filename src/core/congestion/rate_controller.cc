@@ -64,7 +64,10 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
 
 void RateController::IncreaseRate() {
   const double distance = rate_ < safe_rate_ ? (safe_rate_ - rate_) / 4 : (rate_ - safe_rate_) / 16;
-  rate_ += IsInSlowStart() ? rate_ : distance + std::sqrt(rate_ * kIncreaseBytesPerSecond);
+  // Well beyond the safe rate, the queue that set it is gone or was noise.
+  const double surplus = std::max(rate_ - safe_rate_ / kUsedFraction, 0.0) / 4;
+  rate_ +=
+      IsInSlowStart() ? rate_ : distance + surplus + std::sqrt(rate_ * kIncreaseBytesPerSecond);
 }
 
 bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_congested,

@@ -128,7 +128,7 @@ TEST_F(EvacuatorTest, UnconfirmedUpdateOrJoinLeavesTheDrainPaused) {
   update.mutable_settings()->set_max_in_flight(2);
   EXPECT_FALSE(fleet_.Call(&DrainClient::UpdateDrains, update).ok());
   EXPECT_EQ(GetStatus(id).state(), v1::DRAIN_STATE_PAUSED);
-  EXPECT_FALSE(fleet_.Call(&DrainClient::StartDrain, SelectHosts({"r0h0"})).ok());
+  EXPECT_EQ(StartDrain(SelectHosts({"r0h0"})), id);
   EXPECT_EQ(GetStatus(id).state(), v1::DRAIN_STATE_PAUSED);
 }
 

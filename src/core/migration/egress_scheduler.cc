@@ -14,7 +14,8 @@ constexpr Duration kMinBatchTime = 500us;
 constexpr double kMinBatchBytes = 32 << 10;
 constexpr double kBasicBatchBytes = kBasicBatchPages * kPageSize;
 
-constexpr Duration kProbeInterval = 500us;
+// A probe costs two wake-ups, so a host that sends little or is short of cores probes less.
+constexpr double kBytesPerProbe = 160 << 10;
 
 // The window is only a backstop for a path that delivers less than its rate. Besides the round
 // trip, it covers this much time in the page threads.
@@ -302,8 +303,10 @@ void EgressScheduler::SendProbes(TimePoint now) {
     links_.GetLink(path->destination).ProbeQueue();
     probed_paths_.push_back(path);
   }
+  const Duration transmit_time = FromSeconds(kBytesPerProbe / GetRate(*probed_paths_.front()));
   next_probe_time_ =
-      now + std::max(kProbeInterval, GetEstimator(*probed_paths_.front()).GetBaseRoundTrip() / 4);
+      now + std::max({std::clamp(transmit_time, kMinBatchTime, 2 * kBatchTime), 2 * loop_delay_,
+                      GetEstimator(*probed_paths_.front()).GetBaseRoundTrip() / 4});
 }
 
 void EgressScheduler::UpdateRates(TimePoint now) {
