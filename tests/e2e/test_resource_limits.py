@@ -16,8 +16,10 @@ from harness import MEBIBYTE, TIMEOUT_SECONDS, fill_memory, read_memory, wait_un
 def limit_resource(pid, kind, soft_limit):
     original = resource.prlimit(pid, kind)
     resource.prlimit(pid, kind, (soft_limit, original[1]))
-    yield
-    resource.prlimit(pid, kind, original)
+    try:
+        yield
+    finally:
+        resource.prlimit(pid, kind, original)
 
 
 def limit_memory(pid, name, spare_mebibytes):

@@ -86,7 +86,8 @@ def find_drain_result_violations(history):
         held_names = {item.vm for item in held}
         last_held_time = max((item.start for item in held), default=0)
         for name in held_names & reports.keys() - reported_names:
-            if reports[name].end < last_held_time or reports[name].host == host:
+            if reports[name].end < (get_expiry_time(history, drain, host, True)
+                                    if reports[name].host == host else last_held_time):
                 yield "drain_hides_loss", drain, reports[name]
         total_count = sum(drain.result["progress"].get(f"{kind}_vm_count", 0)
                           for kind in ("moved", "remaining", "lost"))

@@ -47,6 +47,9 @@ GOOD_HISTORIES = {
     "stale_during_restore": [make_observation(1, "v", "a", 2), RESTORE,
                              make_observation(2.2, "v", "b", 1, "lost")],
     "loss_reported": make_drain(1, ["v"], 1),
+    "lost_after_return": [*make_drain(0, [], 2)[:3], make_command(10, "host uncordon h"),
+                          Fault("kill", ["h"], 11, 12, 11.1),
+                          make_observation(13, "v", "h", 4, "lost")],
     "consoles": make_consoles("1 sent 7", "2 received 8", "3 sent 9",
                               final_lines=["7", "2 received 8"]),
 }
@@ -58,7 +61,9 @@ BAD_HISTORIES = {
     "vm_on_safe_host": [[SAFE, make_observation(2, "v", "h")],
                         [make_observation(10, "w", "h"),
                          make_command(9, "drain h", {"id": 1, "lost_vms": [], "progress": {}})]],
-    "drain_hides_loss": [make_drain(0, [], 2)],
+    "drain_hides_loss": [
+        make_drain(0, [], 2), [*make_drain(0, [], 2)[:3], Fault("kill", ["h"], 4, 5, 4.1),
+                               make_observation(10, "v", "h", 1, "lost")]],
     "wrong_drain_losses": [make_drain(0, ["v"], 1), make_drain(1, ["v", "w"], 0)],
     "drain_total_too_low": [make_drain(1, ["v"], 0)],
     "epoch_decreased": [[make_observation(1, "v", "b", 2), REFUSAL],
