@@ -1,5 +1,6 @@
 #include "daemon/daemon_config.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -27,8 +28,24 @@ constexpr std::array<std::string_view, 2> kCutNames = {"unaligned", "aligned"};
 constexpr std::array<std::string_view, 3> kChannelProtocolNames = {"udp", "tcp", "udp-io-uring"};
 constexpr std::array<std::string_view, 4> kLogLevelNames = {"debug", "info", "warning", "error"};
 
+// Above 0 and below 2^20, with no unit.
+bool IsSmallNumber(const std::string& text) {
+  double number = 0;
+  return absl::SimpleAtod(text, &number) && number > 0 && number < kMiB;
+}
+
 void RejectIfError(const TomlTable& table, std::string_view key, const absl::Status& status) {
   if (!status.ok()) table.Reject(key, std::string(status.message()));
+}
+
+// A small number with no unit would be bytes, although its writer meant `likely_unit`.
+void RejectMissingUnit(const TomlTable& table, std::string_view key, std::string_view likely_unit) {
+  std::string text;
+  table.ReadScalarAsString(key, text);
+  if (IsSmallNumber(text)) {
+    table.Reject(key, fmt::format("{0} has no unit; write it with one, such as \"{0}{1}\"", text,
+                                  likely_unit));
+  }
 }
 
 void ReadPath(const TomlTable& table, std::string_view key, const path& base, std::string& value) {
@@ -95,8 +112,10 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
   DaemonConfig config;
   ReadIdentity(root, config);
   root.Require("memory");
+  RejectMissingUnit(root, "memory", "MiB");
   root.ReadSize("memory", config.memory_bytes, 4 * kKiB, kMaxHostMemoryBytes);
   if (root.Contains("memory_reserve")) {
+    RejectMissingUnit(root, "memory_reserve", "MiB");
     root.ReadSize("memory_reserve", config.memory_reserve_bytes.emplace(), 0, kMaxReserveBytes);
   }
   root.ReadBool("native_memory_reserve", config.has_native_memory_reserve);
@@ -121,6 +140,7 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
   channel.ReadEnum("transport", config.channel_protocol, kChannelProtocolNames);
   channel.ReadBool("busy_poll", config.polls_between_batches);
   const TomlTable migration = root.ReadTable("migration");
+  RejectMissingUnit(migration, "bandwidth", "Mbit/s");
   migration.ReadBandwidthLimit("bandwidth", config.migration.bytes_per_second);
   migration.ReadInteger("dscp", config.page_dscp, 0, 63);
   migration.ReadEnum("cut", config.migration.cut_mode, kCutNames);
@@ -132,6 +152,11 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
 std::string FormatKey(std::string_view key, const nlohmann::json& value) {
   return fmt::format("{} = {}\n", key,
                      value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+std::string FormatQuantityKey(std::string_view key, uint64_t value, std::string_view unit) {
+  const std::string number = fmt::to_string(value);
+  return IsSmallNumber(number) ? FormatKey(key, number + std::string(unit)) : FormatKey(key, value);
 }
 
 template <typename Section>
@@ -160,11 +185,11 @@ absl::StatusOr<DaemonConfig> ParseDaemonConfig(std::string_view text, const std:
 std::string FormatDaemonConfig(const DaemonConfig& config) {
   std::string text = FormatKey("name", config.name);
   if (config.rack.has_value()) text += FormatKey("rack", *config.rack);
-  text += FormatKey("pool", config.pool) + FormatKey("memory", config.memory_bytes) +
+  text += FormatKey("pool", config.pool) + FormatQuantityKey("memory", config.memory_bytes, "B") +
           FormatKey("log_level", config.log_level) + FormatKey("ready_file", config.ready_file);
   if (!config.audit_file.empty()) text += FormatKey("audit_file", config.audit_file);
   if (config.memory_reserve_bytes.has_value()) {
-    text += FormatKey("memory_reserve", *config.memory_reserve_bytes);
+    text += FormatQuantityKey("memory_reserve", *config.memory_reserve_bytes, "B");
   }
   if (config.has_native_memory_reserve) text += FormatKey("native_memory_reserve", true);
   if (config.overcommits_memory.has_value()) {
@@ -189,7 +214,7 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
           FormatKey("cut", kCutNames.at(static_cast<size_t>(config.migration.cut_mode)));
   if (config.page_dscp != kDefaultPageDscp) text += FormatKey("dscp", config.page_dscp);
   if (config.migration.bytes_per_second != 0) {
-    text += FormatKey("bandwidth", config.migration.bytes_per_second);
+    text += FormatQuantityKey("bandwidth", config.migration.bytes_per_second, "B/s");
   }
   return text;
 }

@@ -70,6 +70,19 @@ TEST(DaemonConfigTest, ErrorsGiveFileLineAndKey) {
   EXPECT_THAT(GetError("key_file = \"host.key\"", ""), HasSubstr("tls.key_file"));
 }
 
+TEST(DaemonConfigTest, EnumeratedValuesMayHaveAnyLetterCase) {
+  EXPECT_EQ(ParseVariant("rack = 3", "log_level = \"WARNING\"").value().log_level, "warning");
+  EXPECT_EQ(ParseVariant("aligned", "Aligned").value().migration.cut_mode, CutMode::kAligned);
+}
+
+TEST(DaemonConfigTest, SmallQuantityNeedsAUnit) {
+  EXPECT_THAT(GetError("\"256 GiB\"", "262144"), HasSubstr("\"262144MiB\""));
+  EXPECT_THAT(GetError("\"8Gbit/s\"", "8000"), HasSubstr("\"8000Mbit/s\""));
+  EXPECT_EQ(ParseVariant("\"256 GiB\"", "1048576").value().memory_bytes, 1 << 20);
+  const std::string text = FormatDaemonConfig(ParseVariant("8Gbit/s", "8000 B/s").value());
+  EXPECT_EQ(ParseDaemonConfig(text, "host.toml").value().migration.bytes_per_second, 8000);
+}
+
 TEST(DaemonConfigTest, RefusesTheOneSidedCut) {
   EXPECT_THAT(GetError("aligned", "one-sided"), HasSubstr("/etc/host.toml:12: migration.cut"));
 }

@@ -44,6 +44,10 @@ def test_patch_night_fails_no_operation_and_loses_no_vm(start_cluster):
     for name, vm in vms.items():
         assert vm["state"] == "running" and vm["epoch"] > old_vms[name]["epoch"]
 
+    drain_report = cluster.run_json("drain", "report", 1)
+    stalls_ms = [attempt["peer_stall_ms"] for attempt in drain_report["attempts"]]
+    assert drain_report["peer_stall_ms"]["max"] == max(filter(None, stalls_ms))
+
     # Exit status 3 is a verdict on latency alone, which depends on the machine's load.
     report = cluster.run_json("cluster", "verify", expected_status=None)
     assert set(report["violations"].values()) == {0}

@@ -76,6 +76,9 @@ def decode_attempt(attempt: Any) -> models.Attempt:
         outcome=outcome.lower(),
         reason=attempt.reason,
         blackout=timedelta(microseconds=attempt.blackout_us),
+        peer_stall=(timedelta(microseconds=attempt.peer_stall_us)
+                    if attempt.HasField("peer_stall_us") else None),
+        bottleneck=get_enum_name(types_pb2.Bottleneck, attempt.bottleneck, "BOTTLENECK_").lower(),
         wire_bytes=attempt.wire_bytes,
         end_time=datetime.fromtimestamp(attempt.end_unix_ms / 1000, timezone.utc),
         message=attempt,

@@ -115,6 +115,10 @@ class Attempt:
     outcome: str
     reason: str
     blackout: timedelta
+    # None if the VM did not move, or a peer's host did not report.
+    peer_stall: timedelta | None
+    # "limit", "link", "path", "destination" or "unspecified".
+    bottleneck: str
     wire_bytes: int
     end_time: datetime
     # The AttemptSummary, which has every measurement.

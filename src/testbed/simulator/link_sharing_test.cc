@@ -41,6 +41,11 @@ class LinkSharingTest : public testing::Test, protected Testbed {
     return {AwaitSeconds(older), AwaitSeconds(younger)};
   }
 
+  // Limits the host's link to half of its cap.
+  void LimitLink(uint32_t host) {
+    GetWorld().GetMachine(host).link.SetCapacity(kGuestBytes / 2, /*queue_bytes=*/1 << 20);
+  }
+
   double AwaitSeconds(const Future<v1::AttemptSummary>& migration) {
     const v1::AttemptSummary summary = Await(migration);
     EXPECT_THAT(summary, IsCompleted());
@@ -65,6 +70,32 @@ TEST_F(LinkSharingTest, AttemptsToOneSlowDestinationStayInOrder) {
   const auto [older_seconds, younger_seconds] = MigrateTwoVms(kSlowHost, kSlowHost);
   EXPECT_NEAR(older_seconds, 4, 0.1);
   EXPECT_NEAR(younger_seconds, 8, 0.1);
+}
+
+TEST_F(LinkSharingTest, AttemptNamesTheSourcesCapAsItsBottleneck) {
+  EXPECT_EQ(Migrate(CreateFullVm(), kDestination).bottleneck(), v1::BOTTLENECK_LIMIT);
+}
+
+TEST_F(LinkSharingTest, AttemptNamesTheDestinationsCapAsItsBottleneck) {
+  EXPECT_EQ(Migrate(CreateFullVm(), kSlowHost).bottleneck(), v1::BOTTLENECK_DESTINATION);
+}
+
+TEST_F(LinkSharingTest, AttemptNamesASlowPathAsItsBottleneckAndItsSiblingDoesNot) {
+  LimitLink(kDestination);
+  const auto slow = StartMigration(CreateFullVm(), kDestination);
+  EXPECT_EQ(Migrate(CreateFullVm(), kSpareHost).bottleneck(), v1::BOTTLENECK_LIMIT);
+  EXPECT_EQ(Await(slow).bottleneck(), v1::BOTTLENECK_PATH);
+}
+
+TEST_F(LinkSharingTest, OneOfTwoAttemptsNamesTheLinkThatTheyShareAsItsBottleneck) {
+  LimitLink(kSource);
+  const auto older = StartMigration(CreateFullVm(), kDestination);
+  const auto younger = StartMigration(CreateFullVm(), kSpareHost);
+  EXPECT_THAT(Await(older), IsCompleted());
+  EXPECT_THAT(Await(younger), IsCompleted());
+  // The one that started alone may keep a path rate that the shared queue has lowered.
+  EXPECT_THAT((std::array{Await(older).bottleneck(), Await(younger).bottleneck()}),
+              testing::Contains(v1::BOTTLENECK_LINK));
 }
 
 }  // namespace
