@@ -3,12 +3,13 @@
 
 The model has one attempt to move one VM: its source, its destination, the directory and one
 peer. A sent message may be delivered at any later time, any number of times, or never. Timeouts
-may fire and either host may crash at any time. It checks safety, that recovery stays possible,
-and that two live hosts can finish without the directory. Each mutant breaks one rule and must
-produce a counterexample. A run takes about 6 minutes on 4 cores, or 30 s with --operations=1.
+may fire and either host may crash at any time. The directory may once be restored from a backup,
+under the conditions of docs/directory.md. It checks safety, that recovery stays possible, and
+that two live hosts can finish without the directory. Each mutant breaks one rule and must
+produce a counterexample. A run takes about 10 minutes on 4 cores, or 1 with --operations=1.
 
 Not modelled: time, pages, ports, direct mappings, a second attempt, a peer that migrates too,
-and a false fence.
+a false fence, and the repair of a restored record that names neither host.
 """
 
 import argparse
@@ -16,10 +17,10 @@ import sys
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from functools import partial
 from typing import Any, NamedTuple
 
 SOURCE_EPOCH, COMMIT_EPOCH, ABORT_EPOCH = 1, 2, 3
+SEALED_PHASES = ("sealed", "aborting", "released", "reclaiming")
 MUTANTS = (
     "apply_after_seal",
     "no_deduplication",
@@ -36,6 +37,13 @@ MUTANTS = (
     "accept_stale_marker",
     "forward_without_applying",
 )
+RESTORE_MUTANTS = (
+    "no_settle_of_erased_attempt",
+    "commit_erased_attempt",
+    "no_repeated_intent",
+    "restore_with_sealed_source",
+    "restore_with_ready_destination",
+)
 
 
 class Guest(NamedTuple):
@@ -45,13 +53,15 @@ class Guest(NamedTuple):
 
 class State(NamedTuple):
     operation_count: int  # how many operations the peer sends; constant in one run
+    allows_restore: bool  # constant in one run
     source: str = "running"
     destination: str = "receiving"
-    record: str = "migrating"  # directory: migrating, committed, settled or aborted
+    record: str = "migrating"  # directory: erased, migrating, committed, settled or aborted
     source_guest: Guest = Guest()
     destination_guest: Guest = Guest()
     destination_ran: bool = False
     destination_fenced: bool = False  # the directory has proof that the destination is dead
+    is_restored: bool = False
     route: int = SOURCE_EPOCH
     acknowledged: int = 0
     observed_output: int = 0
@@ -115,9 +125,9 @@ def step_source(state: State, record: str | None, mutant: str) -> Iterator[Step]
         yield "source seals", sealed.send("marker", COMMIT_EPOCH)
         yield "source seals and its marker is lost", sealed
     if phase == "resumed":
-        request = "reclaim" if state.has("reject") else "abort"
+        request = "reclaim" if state.has("reject") or state.is_restored else "abort"
         yield "source announces abort", state.send("marker", ABORT_EPOCH).send("cas", request)
-    if phase in ("sealed", "aborting", "released", "reclaiming"):
+    if phase in SEALED_PHASES:
         yield from apply_next(state, "source", "operation", mutant)
     if phase == "sealed":
         if mutant == "apply_after_seal":
@@ -135,10 +145,16 @@ def step_source(state: State, record: str | None, mutant: str) -> Iterator[Step]
         yield "source reads aborted", resumed
     if phase == "aborting" and record == "committed":
         yield "source reads committed", state._replace(source="released")
-    may_reclaim = state.destination_fenced or mutant == "reclaim_without_fence"
+    if phase == "released" and record == "erased" and mutant != "no_repeated_intent":
+        yield "source repeats its intent", state.send("cas", "begin")
+    if phase == "done":
+        yield "source requests the settle", state.send("cas", "source_settle")
+    # A record shows the destination's fence only while it holds the attempt.
+    sees_fence = state.destination_fenced and state.record != "erased"
+    may_reclaim = sees_fence or mutant == "reclaim_without_fence"
     if phase == "released" and may_reclaim and mutant != "no_reclaim":
         yield "source reclaims", state._replace(source="reclaiming").send("cas", "reclaim")
-    if phase in ("sealed", "aborting", "released", "reclaiming"):
+    if phase in SEALED_PHASES:
         done = state._replace(source="done").send("confirm")
         may_confirm = phase != "reclaiming" or mutant == "confirm_while_reclaiming"
         if record == "settled" or (may_confirm and state.has("resumed")):
@@ -179,12 +195,17 @@ def step_destination(state: State, record: str | None, mutant: str) -> Iterator[
             yield "destination repeats the marker", state.send("marker", COMMIT_EPOCH)
 
 
-def step_directory(state: State) -> Iterator[Step]:
+def step_directory(state: State, mutant: str) -> Iterator[Step]:
+    undecided = ("migrating", "committed")
+    settle_from = undecided if mutant == "no_settle_of_erased_attempt" else ("erased", *undecided)
+    commit_from = ("erased", "migrating") if mutant == "commit_erased_attempt" else ("migrating",)
     transitions = {
-        "abort": (("migrating",), "aborted"),
-        "commit": (("migrating",), "committed"),
-        "settle": (("migrating", "committed"), "settled"),
-        "reclaim": (("migrating", "committed"), "aborted"),
+        "begin": (("erased",), "migrating"),
+        "abort": (("erased", "migrating"), "aborted"),
+        "commit": (commit_from, "committed"),
+        "settle": (settle_from, "settled"),
+        "source_settle": (settle_from, "settled"),
+        "reclaim": (("erased", *undecided), "aborted"),
     }
     for request, (expected, result) in transitions.items():
         if state.destination_fenced and request in ("commit", "settle"):
@@ -193,6 +214,30 @@ def step_directory(state: State) -> Iterator[Step]:
             yield f"directory applies {request}", state._replace(record=result)
     if state.destination == "dead":
         yield "destination is fenced", state._replace(destination_fenced=True)
+
+
+def step_restore(state: State, mutant: str) -> Iterator[Step]:
+    """Replaces the record with a backup, and forgets the destination's fence."""
+    if state.is_restored or not state.allows_restore:
+        return
+    if state.source in SEALED_PHASES and mutant != "restore_with_sealed_source":
+        return
+    backups = ["erased", "migrating"]
+    if state.record != "migrating" and state.has("cas", "commit"):
+        backups.append("committed")
+    has_final = any(message[0] == "final" for message in state.messages)
+    may_commit = has_final and state.destination in ("receiving", "ready")
+    if may_commit and mutant != "restore_with_ready_destination":
+        # Step 2 of the procedure ends this handoff unless the source is dead.
+        backups = ["erased"] if state.source == "dead" else []
+    # Requests end with their connections. Live hosts send theirs again, or repair the record.
+    messages = {message for message in state.messages if message[0] != "cas"}
+    if state.destination in ("gated", "running"):
+        messages.add(("cas", "settle"))
+    restored = state._replace(is_restored=True, destination_fenced=False,
+                              messages=frozenset(messages))
+    for backup in backups:
+        yield f"directory is restored to {backup}", restored._replace(record=backup)
 
 
 def step_peer(state: State, mutant: str) -> Iterator[Step]:
@@ -214,7 +259,7 @@ def step_without_crash(state: State, mutant: str, is_directory_up: bool) -> Iter
     yield from step_destination(state, record, mutant)
     yield from step_peer(state, mutant)
     if is_directory_up:
-        yield from step_directory(state)
+        yield from step_directory(state, mutant)
 
 
 def get_running_guests(state: State) -> list[Guest]:
@@ -237,7 +282,7 @@ def find_violation(previous: State, state: State) -> str | None:
         return "the destination runs a VM that the directory assigns to the source"
     if state.record == "aborted" and state.source == "done":
         return "the directory assigns the VM to a source that freed it"
-    is_committed = state.record == "committed" and not state.has("reject")
+    is_committed = state.record == "committed" and not (state.has("reject") or state.is_restored)
     if (is_committed or state.record == "settled") and state.source == "resumed":
         return "the source runs a VM that the directory assigns to the destination"
     if state.route < previous.route:
@@ -250,7 +295,8 @@ def must_recover(state: State) -> bool:
     if state.source != "dead":
         return state.destination != "dead" or not state.destination_ran
     was_ready = state.destination != "dead" and state.has("ready")
-    return was_ready and (state.destination_ran or not state.has("abort"))
+    may_commit = state.record != "erased" or state.has("release")
+    return was_ready and (state.destination_ran or (may_commit and not state.has("abort")))
 
 
 def is_serving(state: State) -> bool:
@@ -292,13 +338,14 @@ def format_trace(parents: dict[State, Step | None], state: State) -> str:
     return "; ".join(reversed(labels))
 
 
-def check_model(operation_count: int, mutant: str) -> tuple[int, str | None]:
+def check_model(initial: State, mutant: str) -> tuple[int, str | None]:
     """Returns the state count and the shortest counterexample, if any."""
-    parents: dict[State, Step | None] = {State(operation_count): None}
+    parents: dict[State, Step | None] = {initial: None}
     queue = deque(parents)
     while queue:
         state = queue.popleft()
         steps = list(step_without_crash(state, mutant, is_directory_up=True))
+        steps.extend(step_restore(state, mutant))
         steps.append(("source crashes", state._replace(source="dead")))
         steps.append(("destination crashes", state._replace(destination="dead")))
         for label, successor in steps:
@@ -323,13 +370,21 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--operations", type=int, default=2, choices=(1, 2),
                         help="how many operations the peer sends")
-    check_mutant = partial(check_model, parser.parse_args().operations)
+    operation_count = parser.parse_args().operations
+    # A restore multiplies the states by about 30, so that run has one operation less.
+    runs = [(State(operation_count, False), mutant) for mutant in ("", *MUTANTS)]
+    runs += [(State(operation_count - 1, True), mutant) for mutant in ("", *RESTORE_MUTANTS)]
+    has_failed = False
     with ProcessPoolExecutor(max_workers=4) as executor:
-        (state_count, violation), *mutant_results = executor.map(check_mutant, ("", *MUTANTS))
-    print(f"protocol: {state_count} states, {violation or 'no violation'}")
-    for mutant, (_, counterexample) in zip(MUTANTS, mutant_results):
-        print(f"{mutant}: {counterexample or 'NOT DETECTED'}")
-    return int(violation is not None or any(result is None for _, result in mutant_results))
+        results = executor.map(check_model, *zip(*runs))
+        for (initial, mutant), (state_count, violation) in zip(runs, results):
+            has_failed |= bool(mutant) != bool(violation)
+            if mutant:
+                print(f"{mutant}: {violation or 'NOT DETECTED'}")
+            else:
+                name = "protocol with a restore" if initial.allows_restore else "protocol"
+                print(f"{name}: {state_count} states, {violation or 'no violation'}")
+    return int(has_failed)
 
 
 if __name__ == "__main__":
