@@ -17,7 +17,7 @@ run reported a fit on dead hosts, `migrate` spent its three attempts on them, an
 
 The host that plans is rarely a source, so its own view of a partition is the wrong one. It asks the source to ping instead, with the
 introduction message that 0.4.0 already answers. If the source is silent too, its own ping decides. A destination that several sources share is
-probed from one of them; each source probes again before its attempts.
+probed from each, since one probe missed a partition from the others. A host that is silent toward three sources counts as down.
 
 ## What failed
 

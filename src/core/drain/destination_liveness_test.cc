@@ -111,5 +111,46 @@ TEST_P(DestinationLivenessTest, ProbeCountDoesNotGrowWithTheFleet) {
   EXPECT_LE(fleet_.GetProbeCount(), 20);
 }
 
+class SourcePartitionTest : public DrainFixture {
+ protected:
+  SourcePartitionTest() {
+    for (const char* name : {"first", "second"}) {
+      fleet_.StartHost(name);
+      fleet_.CreateVms(name, 2, 4 * kMiB);
+    }
+  }
+
+  v1::DrainPlan PlanDrain() {
+    return fleet_.Call(&DrainClient::PlanDrain, SelectHosts({"first", "second"})).value();
+  }
+};
+
+TEST_F(SourcePartitionTest, DryRunBlocksExactlyTheVmsOfTheSourceThatIsCutOff) {
+  fleet_.StartHost("shared");
+  fleet_.RunFor(1s);
+  for (const std::string source : {"first", "second"}) {
+    fleet_.GetHost("shared").partitioned_sources = {source};
+    const v1::DrainPlan plan = PlanDrain();
+    EXPECT_FALSE(plan.fits());
+    ASSERT_EQ(plan.blockers_size(), 2);
+    for (const auto& blocker : plan.blockers()) EXPECT_EQ(blocker.source(), source);
+  }
+}
+
+TEST_F(SourcePartitionTest, DryRunFitsIfEachSourceReachesAnotherHost) {
+  fleet_.StartHost("a");
+  fleet_.StartHost("b");
+  fleet_.RunFor(1s);
+  for (const auto& [of_first, of_second] : {std::pair("a", "b"), std::pair("b", "a")}) {
+    fleet_.GetHost(of_first).partitioned_sources = {"second"};
+    fleet_.GetHost(of_second).partitioned_sources = {"first"};
+    const v1::DrainPlan plan = PlanDrain();
+    ASSERT_EQ(plan.moves_size(), 4);
+    for (const auto& move : plan.moves()) {
+      EXPECT_EQ(move.destination(), move.source() == "first" ? of_first : of_second);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cutover

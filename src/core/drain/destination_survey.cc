@@ -17,6 +17,13 @@ namespace {
 
 constexpr size_t kProbesPerSilentHost = 4;
 constexpr size_t kMaxGroupSize = 256;
+// A host that has answered none of this many sources is taken to be down.
+constexpr size_t kMaxSilentSources = 3;
+
+struct Path {
+  std::string source;
+  std::string destination;
+};
 
 class DestinationSurvey : public std::enable_shared_from_this<DestinationSurvey> {
  public:
@@ -30,7 +37,7 @@ class DestinationSurvey : public std::enable_shared_from_this<DestinationSurvey>
         source_names_(drained_names_),
         done_(std::move(done)),
         timer_(environment_.timers,
-               [this] { probed_hosts_.empty() ? ProbePlannedHosts() : EvaluateAnswers(); }) {
+               [this] { answers_.empty() ? ProbePlannedHosts() : EvaluateAnswers(); }) {
     // A host that is already in a drain keeps its plan.
     std::erase_if(source_names_, [&](const std::string& name) {
       return !is_dry_run && !snapshot_.hosts.at(name).directive.drain_ids().empty();
@@ -45,66 +52,101 @@ class DestinationSurvey : public std::enable_shared_from_this<DestinationSurvey>
 
   void ProbePlannedHosts() {
     if (source_names_.empty()) return Finish();
-    const v1::DrainPlan plan = CreatePlanner().DescribePlan();
-    for (const v1::PlannedMove& move : plan.moves()) {
-      if (probed_hosts_.contains(move.destination())) continue;
-      sources_.push_back(snapshot_.hosts.at(move.source()).view.GetRef());
-      ProbeHost(snapshot_.hosts.at(move.destination()).view.GetRef(), sources_.back());
-    }
-    if (probed_hosts_.empty()) return Finish();
+    ProbePlannedPaths(CreatePlanner());
+    required_host_count_ = answers_.size();
+    if (answers_.empty()) return Finish();
     timer_.StartAfter(kProbeHedgeDelay);
   }
 
-  void ProbeHost(const HostRef& host, const HostRef& source) {
-    probed_hosts_.insert(host.name);
+  void ProbePlannedPaths(const DrainPlanner& planner) {
+    const v1::DrainPlan plan = planner.DescribePlan();
+    for (const v1::PlannedMove& move : plan.moves()) ProbePath({move.source(), move.destination()});
+  }
+
+  void ProbePath(const Path& path) {
+    if (!answers_[path.destination].emplace(path.source, false).second) return;
+    ++probe_count_;
     ++pending_count_;
-    environment_.probe_host({host, source},
-                            [weak_self = weak_from_this(), name = host.name](bool is_reachable) {
+    environment_.probe_host({snapshot_.hosts.at(path.destination).view.GetRef(),
+                             snapshot_.hosts.at(path.source).view.GetRef()},
+                            [weak_self = weak_from_this(), path](bool is_reachable) {
                               const std::shared_ptr<DestinationSurvey> self = weak_self.lock();
                               if (self == nullptr || !self->done_) return;
-                              if (is_reachable) self->reachable_hosts_.insert(name);
+                              self->answers_[path.destination][path.source] = is_reachable;
+                              if (is_reachable) ++self->answer_count_;
                               if (--self->pending_count_ == 0) self->timer_.StartAfter(0s);
                             });
   }
 
-  void EvaluateAnswers() {
-    const size_t required_count = sources_.size();
-    const bool has_enough_hosts = reachable_hosts_.size() >= required_count;
-    if (has_enough_hosts && probed_hosts_.size() == required_count) return Finish();
+  // Returns how many hosts have answered a source.
+  size_t ApplyAnswers() {
+    for (auto& [name, host] : snapshot_.hosts) host.is_reachable = false;
+    size_t reachable_count = 0;
+    for (const auto& [name, answers] : answers_) {
+      HostEntry& host = snapshot_.hosts.at(name);
+      host.unreachable_sources.clear();
+      for (const auto& [source, has_answered] : answers) {
+        if (!has_answered) host.unreachable_sources.insert(source);
+      }
+      host.is_reachable = host.unreachable_sources.size() < answers.size();
+      if (host.is_reachable) ++reachable_count;
+    }
+    return reachable_count;
+  }
 
-    for (auto& [name, host] : snapshot_.hosts) host.is_reachable = reachable_hosts_.contains(name);
+  void EvaluateAnswers() {
+    const bool is_first_evaluation = !std::exchange(has_evaluated_, true);
+    if (is_first_evaluation && answer_count_ == probe_count_) return Finish();
+
+    const size_t reachable_count = ApplyAnswers();
+    const bool has_enough_hosts = reachable_count >= required_host_count_;
+    const size_t earlier_probe_count = probe_count_;
+    const size_t silent_count = probe_count_ - answer_count_;
     const DrainPlanner planner = CreatePlanner();
     const Placement& placement = planner.GetPlacement();
-    if (has_enough_hosts && placement.CountUnplaced() == 0) return Finish();
-
-    std::vector<const Candidate*> group = ListUsefulHosts(placement, has_enough_hosts);
-    const size_t silent_count = probed_hosts_.size() - reachable_hosts_.size();
-    group.resize(
-        std::min({group.size(), (silent_count + 1) * kProbesPerSilentHost, kMaxGroupSize}));
-    for (const Candidate* candidate : group) {
-      ProbeHost(candidate->host, sources_[probed_hosts_.size() % sources_.size()]);
+    ProbePlannedPaths(planner);
+    if (has_enough_hosts && placement.CountUnplaced() == 0) {
+      if (probe_count_ == earlier_probe_count) return Finish();
+    } else {
+      std::vector<Path> group = ListUsefulPaths(placement, has_enough_hosts);
+      group.resize(
+          std::min({group.size(), (silent_count + 1) * kProbesPerSilentHost, kMaxGroupSize}));
+      for (const Path& path : group) ProbePath(path);
     }
     if (pending_count_ == 0) return Finish();
     timer_.StartAfter(kProbeHedgeDelay);
   }
 
-  // The hosts that are not yet probed and could hold a VM. Patched ones are first, and the order is
-  // otherwise random, since hosts with adjacent names tend to be powered off together.
-  std::vector<const Candidate*> ListUsefulHosts(const Placement& placement,
-                                                bool is_for_unplaced_only) {
-    std::map<std::tuple<bool, uint64_t>, const Candidate*> ranking;
+  // One path that is not yet probed to each host that could hold a VM. Hosts with no probe and
+  // patched ones are first, and the order is otherwise random, since hosts with adjacent names tend
+  // to be powered off together.
+  std::vector<Path> ListUsefulPaths(const Placement& placement, bool is_for_unplaced_only) {
+    const std::vector<std::string> sources(source_names_.begin(), source_names_.end());
+    std::map<std::tuple<size_t, bool, uint64_t>, Path> ranking;
     for (const Candidate& candidate : placement.candidates) {
-      if (probed_hosts_.contains(candidate.host.name)) continue;
-      const bool is_useful = std::ranges::any_of(placement.moves, [&](const Placement::Move& move) {
-        return !(is_for_unplaced_only && move.destination_index) &&
-               candidate.capacity.CheckFit(*move.vm) == Fit::kUnreachable;
-      });
-      if (!is_useful) continue;
-      ranking[{!candidate.is_patched, environment_.store.GetRandom().DrawBits()}] = &candidate;
+      const std::set<std::string>& silent_sources =
+          snapshot_.hosts.at(candidate.host.name).unreachable_sources;
+      if (candidate.capacity.is_reachable || silent_sources.size() >= kMaxSilentSources) continue;
+      const bool needs_unplaced_vm = is_for_unplaced_only || !silent_sources.empty();
+      const uint64_t random_bits = environment_.store.GetRandom().DrawBits();
+      // The random start spreads the probes over the sources.
+      for (size_t index = 0; index < placement.moves.size(); ++index) {
+        const Placement::Move& move =
+            placement.moves[(random_bits + index) % placement.moves.size()];
+        const std::string& source = sources[move.source_index];
+        if ((needs_unplaced_vm && move.destination_index) || silent_sources.contains(source) ||
+            candidate.capacity.CheckFit(*move.vm) != Fit::kUnreachable) {
+          continue;
+        }
+        ranking[{silent_sources.size(), !candidate.is_patched, random_bits}] = {
+            source, candidate.host.name};
+        break;
+      }
     }
-    std::vector<const Candidate*> hosts;
-    for (const auto& [key, candidate] : ranking) hosts.push_back(candidate);
-    return hosts;
+    std::vector<Path> paths;
+    paths.reserve(ranking.size());
+    for (const auto& [key, path] : ranking) paths.push_back(path);
+    return paths;
   }
 
   // The callback may destroy this object.
@@ -116,10 +158,13 @@ class DestinationSurvey : public std::enable_shared_from_this<DestinationSurvey>
   std::set<std::string> drained_names_;
   std::set<std::string> source_names_;
   ResultCallback<DrainSnapshot> done_;
-  // One for each destination of the plan that assumes that every host is alive.
-  std::vector<HostRef> sources_;
-  std::set<std::string> probed_hosts_;
-  std::set<std::string> reachable_hosts_;
+  // The destinations of the plan that assumes that every host is alive.
+  size_t required_host_count_ = 0;
+  // By destination and source. False until the destination has answered.
+  std::map<std::string, std::map<std::string, bool>> answers_;
+  bool has_evaluated_ = false;
+  size_t probe_count_ = 0;
+  size_t answer_count_ = 0;
   size_t pending_count_ = 0;
   Timer timer_;
 };

@@ -66,7 +66,12 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
   std::vector<Candidate> candidates;
   for (const auto& [name, host] : snapshot.hosts) {
     std::optional<Candidate> candidate = host.ToCandidate(newest_level);
-    if (candidate && !drained_names.contains(name)) candidates.push_back(*std::move(candidate));
+    if (!candidate || drained_names.contains(name)) continue;
+    for (const std::string& source : host.unreachable_sources) {
+      for (const v1::VmDrainStatus& vm : snapshot.hosts.at(source).report.vms())
+        candidate->capacity.unreachable_vm_ids.insert(vm.id());
+    }
+    candidates.push_back(*std::move(candidate));
   }
   for (const auto& [name, host] : snapshot.hosts) {
     if (host.IsDraining() && !source_names.contains(name)) ReservePlannedMoves(host, candidates);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,8 @@ struct HostEntry {
   records::HostReport report;
   // Cleared by the destination survey for a host that has not answered.
   bool is_reachable = true;
+  // The sources whose probes it has not answered.
+  std::set<std::string> unreachable_sources;
 
   bool IsRegistered() const { return view.record.has_ref(); }
   bool IsRemoved() const;

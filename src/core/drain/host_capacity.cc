@@ -10,7 +10,7 @@ Fit HostCapacity::CheckFit(const v1::VmSpec& vm) const {
   if (!pool.empty() && pool != vm.pool()) return Fit::kWrongPool;
   if (vm.memory_bytes() > GetFreeBytes()) return Fit::kInsufficientMemory;
   if (anti_affinity_groups.contains(vm.anti_affinity_group())) return Fit::kAntiAffinityConflict;
-  return is_reachable ? Fit::kFits : Fit::kUnreachable;
+  return is_reachable && !unreachable_vm_ids.contains(vm.id()) ? Fit::kFits : Fit::kUnreachable;
 }
 
 absl::Status HostCapacity::Admit(const v1::VmSpec& vm, const std::string& host_name) const {

@@ -26,6 +26,8 @@ struct HostCapacity {
   std::set<std::string> anti_affinity_groups;
   // False for a host that placement must not count on. It is the last cause that CheckFit reports.
   bool is_reachable = true;
+  // The VMs whose own hosts cannot reach it.
+  std::set<uint64_t> unreachable_vm_ids;
 
   uint64_t GetFreeBytes() const {
     return used_bytes < capacity_bytes ? capacity_bytes - used_bytes : 0;
