@@ -18,7 +18,7 @@ namespace {
 class GuestCommand {
  public:
   GuestCommand(ClusterClient& client, const std::string& name, GuestSessionOptions options)
-      : session_(client, name, options) {}
+      : session_(client, name, std::move(options)) {}
 
   absl::StatusOr<int> Run() {
     const absl::Status status = session_.Open();
@@ -86,6 +86,9 @@ void AddGuestCommand(CommandTree& tree) {
        R"(echo '{"op": "allocate_port", "remote": "disk"}' | cutover guest web)"},
       WithCluster([name, options](ClusterClient& client, bool /*is_json*/) -> absl::StatusOr<int> {
         CUTOVER_RETURN_IF_ERROR(ValidateName("VM", *name));
+        options->on_wait = [name](const absl::Status& cause) {
+          std::cerr << "still waiting for VM " + *name + ": " + std::string(cause.message()) + "\n";
+        };
         return GuestCommand(client, *name, *options).Run();
       }));
   command.add_option("VM", *name, "Name of the VM")->required();

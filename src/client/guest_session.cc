@@ -20,6 +20,7 @@ constexpr Duration kMaxCheckInterval = 1s;
 // A source ends its calls when the handoff ends, unless it is cut off from the directory too.
 constexpr Duration kHandoffTimeout = 500ms;
 constexpr Duration kEndSessionTimeout = 200ms;
+constexpr Duration kWaitReportInterval = 5s;
 constexpr Duration kMaxRetryDelay = 100ms;
 
 uint32_t GetRemainingMilliseconds(TimePoint deadline) {
@@ -44,7 +45,7 @@ absl::StatusOr<v1::GuestReply> ConvertFailure(const absl::Status& status, bool m
 GuestSession::GuestSession(ClusterClient& client, std::string vm_name, GuestSessionOptions options)
     : client_(client),
       locator_(client, std::move(vm_name)),
-      options_(options),
+      options_(std::move(options)),
       client_id_(DrawRandomId()) {}
 
 GuestSession::~GuestSession() {
@@ -119,10 +120,18 @@ void GuestSession::WaitForReplies(const ReplyCallback& on_reply) {
   if (calls_.empty() && replies_.replies_size() > 1) WriteBatch();
 }
 
+absl::Status GuestSession::WaitForOwner() {
+  while (true) {
+    absl::Status status = locator_.WaitForOwner(kWaitReportInterval);
+    if (!IsRetryable(status) || !locator_.HasReachedHost()) return status;
+    if (options_.on_wait) options_.on_wait(status);
+  }
+}
+
 absl::Status GuestSession::RepeatUntilAnswered() {
   for (Duration retry_delay{};; retry_delay = std::min(2 * retry_delay + 100us, kMaxRetryDelay)) {
     if (!is_owner_known_) {
-      CUTOVER_RETURN_IF_ERROR(locator_.WaitForOwner(Duration::max()));
+      CUTOVER_RETURN_IF_ERROR(WaitForOwner());
       does_owner_stream_ = true;
     }
     absl::Status status = does_owner_stream_ ? ExchangeOnStream() : CallWithoutStream();

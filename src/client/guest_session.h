@@ -16,6 +16,8 @@ namespace cutover {
 struct GuestSessionOptions {
   // See GuestCallBatch.allow_reordering.
   bool allows_reordering = false;
+  // Unless null, it receives the cause every few seconds while no host answers for the VM.
+  std::function<void(const absl::Status&)> on_wait;
 };
 
 // Makes pipelined calls as a VM's program. Each takes effect exactly once, in order, wherever the
@@ -59,6 +61,7 @@ class GuestSession {
   };
 
   // Fills `replies_`. An error is final for the oldest call.
+  absl::Status WaitForOwner();
   absl::Status RepeatUntilAnswered();
   absl::Status ExchangeOnStream();
   absl::Status CallWithoutStream();

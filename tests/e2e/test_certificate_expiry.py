@@ -120,3 +120,26 @@ def test_running_clients_report_expiry_and_reload_a_renewal(api, shared_cluster,
         for guest in guests:
             assert guest.call("read_memory", address=0, length=1)["hex"] == "01"
         assert [vm.name for vm in client.list_vms() + idle_client.list_vms()] == ["web"] * 2
+
+
+def test_waiting_guest_names_a_ca_that_does_not_match_and_reloads_the_right_one(
+        shared_cluster, tmp_path):
+    shared_cluster.create_vm("web", "r0h0")
+    for name in ("ca.crt", "client.crt", "client.key", "client.toml"):
+        shutil.copy(shared_cluster.directory / name, tmp_path)
+    guest = Guest(shared_cluster.spawn("guest", "web", "--cluster", tmp_path))
+    guest.call("write_memory", address=0, hex="01")
+
+    # The client's certificate stays valid under the new CA, and the hosts' do not.
+    run_program(["env", "-C", tmp_path, "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
+                 "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=other", "-keyout", "other.key",
+                 "-out", "other.crt"])
+    issue_certificate(tmp_path, "client", "other", OPERATOR_EXTENSION, time.time() + 3600)
+    shutil.copy(tmp_path / "other.crt", tmp_path / "ca.crt")
+    guest.send("read_memory", address=0, length=1)
+    report = guest.process.stderr.readline()
+    assert "still waiting for VM web" in report and "certificate" in report
+
+    for name in ("ca.crt", "client.crt", "client.key"):
+        shutil.copy(shared_cluster.directory / name, tmp_path)
+    assert guest.receive()["hex"] == "01"
