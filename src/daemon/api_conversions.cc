@@ -1,5 +1,7 @@
 #include "daemon/api_conversions.h"
 
+#include <fmt/format.h>
+
 namespace cutover {
 namespace {
 
@@ -56,6 +58,12 @@ v1::VmPresence ConvertResidency(Residency residency) {
       return v1::VM_PRESENCE_INCOMING;
   }
   return v1::VM_PRESENCE_ABSENT;
+}
+
+absl::Status CheckVmName(const v1::VmSpec& vm, const std::string& name) {
+  if (name.empty() || name == vm.name()) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("the VM with id {:016x} is named '{}', not '{}'", vm.id(), vm.name(), name));
 }
 
 }  // namespace cutover

@@ -14,4 +14,7 @@ v1::VmInfo ConvertVm(const VmView& view);
 
 v1::VmPresence ConvertResidency(Residency residency);
 
+// InvalidArgument if a request that selected `vm` by its id has another `name` that is not empty.
+absl::Status CheckVmName(const v1::VmSpec& vm, const std::string& name);
+
 }  // namespace cutover

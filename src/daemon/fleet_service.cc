@@ -209,6 +209,7 @@ absl::StatusOr<v1::GetVmReply> FleetService::GetVm(const v1::GetVmRequest& reque
   const absl::StatusOr<VmView> view = ReadVm(*vm);
   if (!view.ok()) return view.status();
   CUTOVER_RETURN_IF_ERROR(call.CheckVmAccess(view->record.spec().name()));
+  CUTOVER_RETURN_IF_ERROR(CheckVmName(view->record.spec(), request.name()));
   OfferIfOrphaned(*view);
   v1::GetVmReply reply;
   *reply.mutable_vm() = ConvertVm(*view);

@@ -10,7 +10,7 @@ namespace {
 // Indexed by Residency.
 constexpr std::array kResidencyNames = {"resident", "settling", "outgoing", "sealed", "incoming"};
 
-void CollectState(const DaemonContext& context, MetricFamilies& families) {
+void CollectState(const DaemonContext& context, bool is_safe_to_reboot, MetricFamilies& families) {
   const records::HostRecord& record = context.session.GetView().record;
   families.AddGauge("host_info", "Always 1. Its labels identify the host.", 1,
                     {{"host", record.ref().name()},
@@ -20,8 +20,8 @@ void CollectState(const DaemonContext& context, MetricFamilies& families) {
   families.AddGauge("host_cordoned", "1 if cordoned.", context.drain_agent.IsCordoned());
   families.AddGauge("host_draining", "1 while in a drain and not yet safe to reboot.",
                     context.drain_agent.IsDraining());
-  families.AddGauge("host_safe_to_reboot", "1 if cordoned and empty.",
-                    context.drain_agent.IsSafeToReboot());
+  families.AddGauge("host_safe_to_reboot",
+                    "1 if empty, under a cordon that etcd has just confirmed.", is_safe_to_reboot);
   families.AddGauge("directory_available", "0 while etcd is silent or refuses writes.",
                     context.store_client.IsAvailable());
   families.AddGauge("directory_refusing_writes",
@@ -67,9 +67,9 @@ void CollectSends(const Host& host, MetricFamilies& families) {
 
 }  // namespace
 
-MetricFamilies CollectHostMetrics(const DaemonContext& context) {
+MetricFamilies CollectHostMetrics(const DaemonContext& context, bool is_safe_to_reboot) {
   MetricFamilies families;
-  CollectState(context, families);
+  CollectState(context, is_safe_to_reboot, families);
   CollectVms(context, families);
   CollectSends(context.host, families);
   for (size_t index = 0; index < kCounterNames.size(); ++index) {

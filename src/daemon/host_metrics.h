@@ -6,6 +6,6 @@
 namespace cutover {
 
 // Reads the state that belongs to the host loop, on whose thread it must run.
-MetricFamilies CollectHostMetrics(const DaemonContext& context);
+MetricFamilies CollectHostMetrics(const DaemonContext& context, bool is_safe_to_reboot);
 
 }  // namespace cutover

@@ -55,8 +55,9 @@ void LocalService::AddMethods(RpcServer& server) {
       [this](const auto& request, const auto& responder) {
         const v1::FindLocalVmReply reply = FindLocalVm(request);
         const std::optional<LocalVm> vm = context_.host.FindVm(VmId{reply.id()});
-        const absl::Status status = responder.GetCall().GetInfo().CheckVmAccess(
+        absl::Status status = responder.GetCall().GetInfo().CheckVmAccess(
             vm.has_value() ? vm->spec->name() : request.name());
+        if (vm.has_value()) status.Update(CheckVmName(*vm->spec, request.name()));
         if (!status.ok()) return responder.Send(status);
         responder.Send(reply);
       });
@@ -156,6 +157,9 @@ absl::Status LocalService::ValidateCreation(const v1::CreateVmRequest& request) 
   if (request.spec().has_native()) {
     return absl::InvalidArgumentError("spec.native must be absent; send `image` instead");
   }
+  if (request.image().empty() && !request.arguments().empty()) {
+    return absl::InvalidArgumentError("arguments must be empty unless there is an image");
+  }
   if (request.spec().has_program()) {
     return absl::InvalidArgumentError("spec.has_program must be false");
   }
@@ -189,6 +193,11 @@ void LocalService::StartVm(const v1::VmSpec& spec, std::shared_ptr<GuestMemory> 
 
   const std::optional<LocalVm> earlier = context_.host.FindVm(VmId{spec.id()});
   if (earlier.has_value() && earlier->spec->name() == spec.name()) {
+    if (earlier->spec->SerializeAsString() != spec.SerializeAsString()) {
+      return responder.Send(
+          absl::AlreadyExistsError(fmt::format("VM {} exists with another spec: {{{}}}",
+                                               spec.name(), earlier->spec->ShortDebugString())));
+    }
     if (earlier->residency == Residency::kResident) return responder.Send(reply);
     return responder.Send(
         absl::UnavailableError(fmt::format("VM {} is still being recorded", spec.name())));

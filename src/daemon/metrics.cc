@@ -12,6 +12,7 @@
 #include "daemon/fleet_vm_counter.h"
 #include "daemon/host_metrics.h"
 #include "daemon/metrics_listener.h"
+#include "daemon/pending_requests.h"
 #include "rpc/enum_names.h"
 #include "socket/endpoint.h"
 #include "socket/socket_address.h"
@@ -35,8 +36,14 @@ class HostCollector {
   std::vector<prometheus::MetricFamily> Collect() {
     auto promise = std::make_shared<std::promise<MetricFamilies>>();
     std::future<MetricFamilies> future = promise->get_future();
-    context_.loop.Post(
-        [promise, context = context_] { promise->set_value(CollectHostMetrics(context)); });
+    context_.loop.Post([this, promise] {
+      const auto finish = [this, promise](bool is_safe_to_reboot) {
+        promise->set_value(CollectHostMetrics(context_, is_safe_to_reboot));
+      };
+      DrainAgent& agent = context_.drain_agent;
+      if (!agent.IsSafeToReboot()) return finish(false);
+      requests_.Run([&](const auto& done) { return agent.ConfirmSafeToReboot(done); }, finish);
+    });
     const bool is_responsive = future.wait_for(kLoopTimeout) == std::future_status::ready;
     MetricFamilies families = is_responsive ? future.get() : MetricFamilies();
     families.AddGauge("host_loop_responsive", "0 if the host loop did not answer this scrape.",
@@ -62,6 +69,8 @@ class HostCollector {
   const EtcdClient& etcd_;
   const CredentialStore* credentials_;
   FleetVmCounter vm_counter_;
+  // Only the host loop uses it.
+  PendingRequests requests_;
 };
 
 class PrometheusServer final : public MetricsServer {

@@ -164,7 +164,8 @@ def test_host_is_not_safe_to_reboot_under_a_superseded_cordon(cluster):
 
     def get_host():
         (host,) = cluster.run_json("host", "list", "r0h1")
-        return host["state"], host["safe_to_reboot"]
+        metric = cluster.read_metrics("r0h1")["cutover_host_safe_to_reboot"]
+        return host["state"], host["safe_to_reboot"] or metric == 1
 
     uncordon = cluster.spawn("host", "uncordon", "r0h1")
     wait_until(lambda: get_host()[0] == "pending", "the uncordon is recorded")

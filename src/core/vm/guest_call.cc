@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "base/guest_api_limits.h"
@@ -76,6 +77,30 @@ GuestCallResult AccessMemory(Domain& domain, const Call& call) {
   return {Progress::kDone, MakeGuestReply(call.operation(), {}, data)};
 }
 
+// The name of a field that `call` sets and its operation does not read, or null.
+const char* FindUnusedField(const Call& call) {
+  const auto is_unused = [operation =
+                              call.operation()](std::initializer_list<Call::Operation> users) {
+    return std::ranges::count(users, operation) == 0;
+  };
+  if (!call.remote().empty() && !HasRemoteField(call.operation())) return "remote";
+  if (call.port() != 0 && is_unused({Call::REBIND, Call::CLOSE, Call::NOTIFY, Call::MASK,
+                                     Call::UNMASK, Call::GET_PORT}))
+    return "port";
+  if (call.remote_port() != 0 && is_unused({Call::BIND, Call::REBIND})) return "remote_port";
+  if (call.page() != 0 && is_unused({Call::GRANT})) return "page";
+  if (call.writable() && is_unused({Call::GRANT})) return "writable";
+  if (call.ref() != 0 && is_unused({Call::REVOKE, Call::MAP})) return "ref";
+  if (call.handle() != 0 && is_unused({Call::UNMAP, Call::WRITE_GRANT, Call::READ_GRANT}))
+    return "handle";
+  if (call.offset() != 0 && is_unused({Call::WRITE_GRANT, Call::READ_GRANT})) return "offset";
+  if (call.length() != 0 && is_unused({Call::READ_GRANT, Call::READ_MEMORY})) return "length";
+  if (call.address() != 0 && is_unused({Call::WRITE_MEMORY, Call::READ_MEMORY})) return "address";
+  if (!call.data().empty() && is_unused({Call::WRITE_GRANT, Call::WRITE_MEMORY})) return "data";
+  if (call.timeout_ms() != 0 && is_unused({Call::TAKE_PENDING})) return "timeout_ms";
+  return nullptr;
+}
+
 }  // namespace
 
 bool HasRemoteField(Call::Operation operation) {
@@ -89,6 +114,11 @@ bool HasReplyData(Call::Operation operation) {
 
 GuestCallResult ExecuteGuestCall(Domain& domain, const Call& call, VmId remote,
                                  const Caller& caller, const PeerNames& names, bool may_wait) {
+  if (const char* field = FindUnusedField(call);
+      field != nullptr && Call::Operation_IsValid(call.operation())) {
+    return RejectCall(
+        fmt::format("{} does not apply to {}", field, Call::Operation_Name(call.operation())));
+  }
   switch (call.operation()) {
     case Call::ALLOCATE_PORT:
       return FinishLocalCall(call, domain.AllocatePort(remote));
