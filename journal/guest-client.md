@@ -39,10 +39,10 @@ idle and was dropped, and the repeat ran `bind` again.
 | --- | --- |
 | A larger table that still drops the oldest | Moves the fault to a larger number of clients |
 | Never drop a session | Clients that die without `END_SESSION` would fill the table for good |
-| Drop only when full, and only after 5 idle minutes; otherwise refuse the new client (chosen) | 16,384 sessions absorb 54 dead clients a second. Idle time migrates with the VM. A full table adds 330 KB to the cut |
+| Drop only when full, and only after 5 idle minutes; otherwise refuse the new client (chosen) | 16,384 sessions absorb 54 dead clients a second. Idle time migrates with the VM. A full table is 330 KB, which the rounds carry |
 
 Safety does not rest on the 5 minutes: once a VM may have forgotten a client, it does not run a call
-above number 1 from an unknown one, and the first call of `cutover guest` has no effect.
+above number 1 from an unknown one. Call 1 has a filter of its own ([answers-under-test.md](answers-under-test.md)).
 
 ## The verdict of `migrate`
 

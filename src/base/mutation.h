@@ -46,6 +46,17 @@ enum class Mutation : uint8_t {
   // State that a host has forgotten.
   kTrustForgottenAttempts,
   kTrustForgottenPeers,
+  kRunForgottenCalls,
+  // Answers to operators.
+  kAnswerBeforeHostsConfirm,
+  kTrustAppliedCordon,
+  kIgnoreLossesAfterMove,
+  // A directory that was restored from a backup.
+  kNoSettleOfErasedAttempt,
+  kNoRepeatedIntent,
+  kNoRecordRepair,
+  kForgetNamesakes,
+  kTrustRestoredHostRecord,
   // Rare faults that later traffic hides. A scenario sets them with the tuning key `mutation`.
   kDropNotifications,
   kWrongMapCount,

@@ -78,16 +78,6 @@ void ConfigureHeap() {
   mallopt(M_TOP_PAD, kHeapStepBytes);
 }
 
-std::vector<OwnedVm> ListRunningVms(const Host& host) {
-  std::vector<OwnedVm> vms;
-  for (const LocalVm& vm : host.ListVms()) {
-    if (vm.residency != Residency::kIncoming && vm.residency != Residency::kSealed) {
-      vms.push_back({*vm.spec, vm.epoch});
-    }
-  }
-  return vms;
-}
-
 // Moves a successful result into `target`.
 template <typename Value>
 absl::Status Assign(Value& target, absl::StatusOr<Value> result) {
@@ -299,7 +289,7 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
 void RealDaemon::StartServices() {
   const DaemonContext context = {loop_,     *host_,         *drain_agent_,
                                  *session_, *store_client_, native_platform_};
-  record_repair_ = session_->EnableRepair([this] { return ListRunningVms(*host_); });
+  record_repair_ = session_->EnableRepair([this] { return host_->ListRunningVms(); });
   challenge_watch_ = AnswerChallenges(*store_client_, session_->GetSelf());
   shutdown_drain_ =
       std::make_unique<ShutdownDrain>(context, *drain_client_, [this] { loop_.Stop(); });

@@ -43,7 +43,8 @@ FleetDirectory& HostSession::GetFleetDirectory() {
 }
 
 RequestHandle HostSession::EnableRepair(RecordRepair::VmLister list_running_vms) {
-  auto repair = std::make_shared<RecordRepair>(client_, view_, std::move(list_running_vms));
+  auto repair = std::make_shared<RecordRepair>(client_, view_, std::move(list_running_vms),
+                                               options_.mutation);
   repair_ = repair;
   return repair;
 }
@@ -52,7 +53,9 @@ absl::StatusOr<StoreClient::KeyUpdate> HostSession::PlanRegistration(
     const std::optional<KeyValue>& entry) {
   uint64_t incarnation = std::max<uint64_t>(options_.record.ref().incarnation(), 1);
   const absl::Status entry_status =
-      options_.check_entry ? options_.check_entry(entry) : absl::OkStatus();
+      options_.check_entry && !IsMutated(options_.mutation, Mutation::kTrustRestoredHostRecord)
+          ? options_.check_entry(entry)
+          : absl::OkStatus();
   if (entry) {
     const absl::StatusOr<HostView> current = DecodeHost(*entry);
     if (!current.ok()) return current.status();

@@ -72,6 +72,9 @@ bool Transaction::IsPlainRead() const {
          });
 }
 
+// No record is stored at this key.
+void Transaction::RequireLog() { compares.push_back(Compare::RevisionEquals("/cutover/", 0)); }
+
 bool Transaction::ReadsRange() const {
   return std::ranges::any_of(on_success, [](const StoreOperation& operation) {
     return operation.kind == StoreOperation::Kind::kGet && !operation.range_end.empty();

@@ -76,6 +76,8 @@ enum class Priority : uint8_t {
 struct Transaction {
   // A transaction with only gets does not pass through the consensus log, so its result is a hint.
   bool IsPlainRead() const;
+  // Adds a compare that is always true, so that the result is more than a hint.
+  void RequireLog();
   bool ReadsRange() const;
   bool IsUrgent() const { return priority == Priority::kUrgent; }
   size_t GetLongestListSize() const;

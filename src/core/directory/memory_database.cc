@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -29,6 +30,14 @@ std::optional<KeyValue> MemoryDatabase::Get(const std::string& key) const {
   const auto entry = entries_.find(key);
   if (entry == entries_.end()) return std::nullopt;
   return KeyValue{key, entry->second.value, entry->second.revision};
+}
+
+void MemoryDatabase::Restore(const Backup& backup) {
+  entries_ = backup.entries;
+  revision_ = backup.revision;
+  std::set<std::string> keys;
+  for (const auto& [key, callback] : subscribers_) keys.insert(key);
+  for (const std::string& key : keys) NotifySubscribers(key);
 }
 
 RequestHandle MemoryDatabase::Subscribe(const std::string& key,

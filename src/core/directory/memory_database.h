@@ -16,6 +16,16 @@ namespace cutover {
 // through a KeyValueStore that adds delay and faults. Not thread-safe.
 class MemoryDatabase {
  public:
+  struct Entry {
+    std::string value;
+    Revision revision = 0;
+  };
+
+  struct Backup {
+    std::map<std::string, Entry> entries;
+    Revision revision = 1;
+  };
+
   MemoryDatabase() = default;
   MemoryDatabase(const MemoryDatabase&) = delete;
   MemoryDatabase& operator=(const MemoryDatabase&) = delete;
@@ -26,17 +36,16 @@ class MemoryDatabase {
   std::optional<KeyValue> Get(const std::string& key) const;
   Revision GetRevision() const { return revision_; }
 
+  Backup CreateBackup() const { return {entries_, revision_}; }
+  // Also reports to every subscriber, as a watch does when it reconnects.
+  void Restore(const Backup& backup);
+
   // Runs `on_change` at the end of each Execute that changes `key`, until the handle is dropped.
   // The callback must not call Execute, and the handle must not outlive the database.
   [[nodiscard]] RequestHandle Subscribe(const std::string& key,
                                         KeyValueStore::WatchCallback on_change);
 
  private:
-  struct Entry {
-    std::string value;
-    Revision revision = 0;
-  };
-
   bool Evaluate(const Compare& compare) const;
   StoreOperationResult Run(const StoreOperation& operation, std::vector<std::string>& changed_keys);
   void NotifySubscribers(const std::string& key);

@@ -39,15 +39,17 @@ std::optional<VmId> DecodeNameOwner(const std::optional<KeyValue>& entry) {
 
 }  // namespace
 
-RecordRepair::RecordRepair(StoreClient& client, HostView self, VmLister list_running_vms)
+RecordRepair::RecordRepair(StoreClient& client, HostView self, VmLister list_running_vms,
+                           Mutation mutation)
     : client_(client),
       self_(std::move(self)),
       list_running_vms_(std::move(list_running_vms)),
+      mutation_(mutation),
       pass_timer_(client.GetTimers(), [this] { StartPass(); }),
       own_record_timer_(client.GetTimers(), [this] { RepairOwnRecord(); }) {}
 
 void RecordRepair::RequestPass() {
-  if (pass_timer_.IsActive()) return;
+  if (pass_timer_.IsActive() || IsMutated(mutation_, Mutation::kNoRecordRepair)) return;
   pass_timer_.StartAfter(kPassDelay + Duration(client_.GetRandom().DrawBelow(kPassJitter.count())));
 }
 
@@ -114,7 +116,7 @@ void RecordRepair::RepairVm(size_t index, const VmEntries& entries) {
   // A VM that has the name was destroyed after the backup, or else was created after the restore
   // and runs. This host cannot tell which, so that record stays.
   if (const std::optional<VmId> namesake = DecodeNameOwner(entries.name);
-      namesake && *namesake != id) {
+      namesake && *namesake != id && !IsMutated(mutation_, Mutation::kForgetNamesakes)) {
     transaction.on_success.push_back(StoreOperation::Put(GetNamesakeKey(vm.spec.name(), *namesake),
                                                          EncodeNameRecord(*namesake)));
   }

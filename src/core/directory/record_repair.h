@@ -4,10 +4,14 @@
 #include <optional>
 #include <vector>
 
+#include "base/mutation.h"
 #include "directory/schema.h"
 #include "directory/store_client.h"
 
 namespace cutover {
+
+// Covers a host's reconnection to a restored directory, and the delay of its pass.
+inline constexpr Duration kRecordRepairTime = 8s;
 
 // A VM that a host owns and runs past the gate, at its current epoch.
 struct OwnedVm {
@@ -22,7 +26,8 @@ class RecordRepair {
  public:
   using VmLister = std::function<std::vector<OwnedVm>()>;
 
-  RecordRepair(StoreClient& client, HostView self, VmLister list_running_vms);
+  RecordRepair(StoreClient& client, HostView self, VmLister list_running_vms,
+               Mutation mutation = Mutation::kNone);
 
   // Starts a pass after a random delay. Requests that arrive before then share it.
   void RequestPass();
@@ -46,6 +51,7 @@ class RecordRepair {
   StoreClient& client_;
   HostView self_;
   VmLister list_running_vms_;
+  Mutation mutation_;
   Timer pass_timer_;
   Timer own_record_timer_;
   RequestHandle own_record_request_;

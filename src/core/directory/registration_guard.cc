@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "directory/record_repair.h"
 
 namespace cutover {
 namespace {
@@ -14,8 +15,6 @@ namespace {
 // start of a cluster waits for an election too, so the limit is higher if there is no entry.
 constexpr Duration kMinOutage = 1500ms;
 constexpr Duration kMinOutageWithoutEntry = 10s;
-// Covers a host's reconnection and the delay of its RecordRepair pass.
-constexpr Duration kRepairTime = 8s;
 
 }  // namespace
 
@@ -29,7 +28,7 @@ absl::Status RegistrationGuard::CheckEntry(const std::optional<KeyValue>& entry,
   const TimePoint previous_answer_time = std::exchange(last_answer_time_, now);
   if (previous_answer_time >= repair_end_time_ &&
       now - previous_answer_time > (entry ? kMinOutage : kMinOutageWithoutEntry)) {
-    repair_end_time_ = now + kRepairTime;
+    repair_end_time_ = now + kRecordRepairTime;
   }
   if (entry) {
     absl::StatusOr<HostView> host = DecodeHost(*entry);
@@ -52,7 +51,7 @@ absl::Status RegistrationGuard::CheckEntry(const std::optional<KeyValue>& entry,
     return absl::FailedPreconditionError(fmt::format(
         "the directory was unavailable and may have been restored, so the running hosts get {} to "
         "repair it",
-        FormatDuration(kRepairTime)));
+        FormatDuration(kRecordRepairTime)));
   }
   return absl::OkStatus();
 }

@@ -141,30 +141,36 @@ namespace {
 class PrefixRead {
  public:
   PrefixRead(StoreClient& client, const std::string& prefix, Duration timeout,
-             ResultCallback<std::vector<KeyValue>> done)
+             ResultCallback<std::vector<KeyValue>> done, bool is_logged)
       : client_(client),
         range_end_(GetPrefixEnd(prefix)),
         timeout_(timeout),
+        is_logged_(is_logged),
         done_(std::move(done)) {
     ReadPage(prefix);
   }
 
  private:
   void ReadPage(std::string first_key) {
-    step_ = client_.Commit(
-        {.on_success = {StoreOperation::GetRange(std::move(first_key), range_end_, kPageKeyCount)}},
-        timeout_, [this](absl::StatusOr<TransactionResult> result) {
-          if (!result.ok()) return std::exchange(done_, nullptr)(result.status());
-          StoreOperationResult& page = result->results.front();
-          std::ranges::move(page.entries, std::back_inserter(entries_));
-          if (page.has_more && !entries_.empty()) return ReadPage(entries_.back().key + '\0');
-          std::exchange(done_, nullptr)(std::move(entries_));
-        });
+    Transaction transaction{
+        .on_success = {StoreOperation::GetRange(std::move(first_key), range_end_, kPageKeyCount)}};
+    if (is_logged_) transaction.RequireLog();
+    step_ = client_.Commit(std::move(transaction), timeout_,
+                           [this](absl::StatusOr<TransactionResult> result) {
+                             if (!result.ok())
+                               return std::exchange(done_, nullptr)(result.status());
+                             StoreOperationResult& page = result->results.front();
+                             std::ranges::move(page.entries, std::back_inserter(entries_));
+                             if (page.has_more && !entries_.empty())
+                               return ReadPage(entries_.back().key + '\0');
+                             std::exchange(done_, nullptr)(std::move(entries_));
+                           });
   }
 
   StoreClient& client_;
   std::string range_end_;
   Duration timeout_;
+  bool is_logged_;
   ResultCallback<std::vector<KeyValue>> done_;
   std::vector<KeyValue> entries_;
   RequestHandle step_;
@@ -242,7 +248,12 @@ RequestHandle StoreClient::Commit(Transaction transaction, Duration timeout,
 
 RequestHandle StoreClient::ReadPrefix(const std::string& prefix, Duration timeout,
                                       ResultCallback<std::vector<KeyValue>> done) {
-  return std::make_shared<PrefixRead>(*this, prefix, timeout, std::move(done));
+  return std::make_shared<PrefixRead>(*this, prefix, timeout, std::move(done), /*is_logged=*/false);
+}
+
+RequestHandle StoreClient::ReadPrefixThroughLog(const std::string& prefix, Duration timeout,
+                                                ResultCallback<std::vector<KeyValue>> done) {
+  return std::make_shared<PrefixRead>(*this, prefix, timeout, std::move(done), /*is_logged=*/true);
 }
 
 RequestHandle StoreClient::UpdateKey(std::string key, std::vector<Compare> guards, Updater update,

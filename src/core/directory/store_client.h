@@ -57,6 +57,9 @@ class StoreClient {
   // Reads every key with the prefix, in pages that are not one snapshot. `timeout` is per page.
   [[nodiscard]] RequestHandle ReadPrefix(const std::string& prefix, Duration timeout,
                                          ResultCallback<std::vector<KeyValue>> done);
+  // The same, with Transaction::RequireLog.
+  [[nodiscard]] RequestHandle ReadPrefixThroughLog(const std::string& prefix, Duration timeout,
+                                                   ResultCallback<std::vector<KeyValue>> done);
 
   // Compare-and-swap loop on one key; `done` receives the resulting entry or the updater's error.
   // `update` runs once per entry found, and may find its own earlier write, so it must be

@@ -46,6 +46,15 @@ class StoreVmDirectory::TransitionCall {
  private:
   using Action = TransitionPlan::Action;
 
+  TransitionPlan CreatePlan(const records::VmRecord& record) const {
+    if (IsMutated(directory_.options_.mutation, Mutation::kNoSettleOfErasedAttempt) &&
+        request_.transition == Transition::kSettle &&
+        record.attempt_epoch() < request_.attempt.epoch) {
+      return {};
+    }
+    return PlanTransition(record, request_, self_);
+  }
+
   void StartRound(const StoredVm* expected) {
     Transaction transaction{.compares = {RequireUnfenced(self_)}};
     transaction.priority = request_.is_urgent ? Priority::kUrgent : Priority::kNormal;
@@ -53,7 +62,7 @@ class StoreVmDirectory::TransitionCall {
     query_.AddHost(self_.name);
     TransitionPlan plan;
     if (expected != nullptr) {
-      plan = PlanTransition(expected->record, request_, self_);
+      plan = CreatePlan(expected->record);
       query_.AddHostsOf(expected->record);
     }
     if (expected != nullptr && plan.action == Action::kWrite) {
@@ -95,7 +104,7 @@ class StoreVmDirectory::TransitionCall {
           fmt::format("the directory has no usable record of this host, '{}'", self_.name)));
     }
     directory_.cache_.Store(request_.attempt.vm, *stored);
-    const Action action = PlanTransition(stored->record, request_, self_).action;
+    const Action action = CreatePlan(stored->record).action;
     if (action == Action::kWait) return Poll();
     if (action == Action::kWrite || !view) return StartRound(&*stored);
     if (IsRecordBehind(stored->record, request_.attempt.epoch) &&

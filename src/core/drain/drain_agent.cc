@@ -48,10 +48,12 @@ class DrainAgentImpl final : public DrainAgent {
         environment_(environment),
         bandwidth_bytes_per_second_(options_.bandwidth_bytes_per_second),
         publisher_(
-            environment, HostRef::FromProto(self.ref()), [this] { return CollectRecords(); },
+            environment, HostRef::FromProto(self.ref()),
             [this] {
-              if (on_ready_) std::exchange(on_ready_, nullptr)();
-            }),
+              if (manifest_state_ == ManifestState::kNew) manifest_state_ = ManifestState::kWriting;
+              return CollectRecords();
+            },
+            [this] { OnRecordsWritten(); }),
         update_timer_(environment.timers, [this] { Update(); }) {}
 
   void Start(LocalVms& vms, std::function<void()> on_ready) override {
@@ -113,7 +115,9 @@ class DrainAgentImpl final : public DrainAgent {
   uint64_t GetDirectiveGeneration() const override { return directive_.generation(); }
 
   RequestHandle ConfirmSafeToReboot(std::function<void(bool)> done) override {
-    SnapshotQuery query;
+    if (IsMutated(environment_.mutation, Mutation::kTrustAppliedCordon))
+      return environment_.store.Schedule(0s, [this, done] { done(IsSafeToReboot()); });
+    SnapshotQuery query{.is_logged = true};
     query.AddHost(GetName());
     return ReadSnapshot(
         environment_.store, query, {}, kConfirmationTimeout,
@@ -125,6 +129,8 @@ class DrainAgentImpl final : public DrainAgent {
   }
 
  private:
+  enum class ManifestState : uint8_t { kNew, kWriting, kRecorded };
+
   const std::string& GetName() const { return self_.ref().name(); }
   PatchLevel GetPatchLevel() const { return {self_.version(), directive_.last_drained_id()}; }
 
@@ -156,6 +162,7 @@ class DrainAgentImpl final : public DrainAgent {
     });
     for (const uint64_t id : directive_.drain_ids()) {
       if (manifests_.contains(id)) continue;
+      manifest_state_ = ManifestState::kNew;
       records::DrainManifest& manifest = manifests_[id];
       manifest.set_format_version(kRecordFormatVersion);
       manifest.set_drain_id(id);
@@ -165,8 +172,18 @@ class DrainAgentImpl final : public DrainAgent {
     }
   }
 
+  void OnRecordsWritten() {
+    if (manifest_state_ == ManifestState::kWriting) {
+      manifest_state_ = ManifestState::kRecorded;
+      NotifyVmsChanged();
+    }
+    if (on_ready_) std::exchange(on_ready_, nullptr)();
+  }
+
   void Update() {
-    const TimePoint next_event_time = evacuator_->Advance();
+    // If this host died, nothing else would show that a VM which has left belongs to the drain.
+    const TimePoint next_event_time =
+        evacuator_->Advance(manifest_state_ == ManifestState::kRecorded);
     const std::vector<LocalVm> vms = vms_->ListVms();
     const TimePoint now = environment_.timers.Now();
     // A drain refills its slots at once.
@@ -229,6 +246,8 @@ class DrainAgentImpl final : public DrainAgent {
   records::HostDirective directive_;
   // By drain id.
   std::map<uint64_t, records::DrainManifest> manifests_;
+  // That of the newest manifest.
+  ManifestState manifest_state_ = ManifestState::kRecorded;
   bool is_directive_known_ = false;
   absl::Status directive_status_ = absl::UnavailableError("the host is starting");
   uint64_t bandwidth_bytes_per_second_;

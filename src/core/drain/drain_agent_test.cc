@@ -23,6 +23,20 @@ TEST_F(DrainAgentTest, AdmissionCountsReservations) {
   EXPECT_TRUE(fleet_.CreateVm("b", 36 * kMiB).ok());
 }
 
+TEST_F(DrainAgentTest, MovesNoVmUntilTheManifestIsRecorded) {
+  FakeFleet::Host& host = fleet_.StartHost("a");
+  fleet_.StartHost("b");
+  fleet_.CreateVms("a", 1, kMiB);
+  fleet_.RunFor(1s);
+  host.store.SetFault(MemoryStore::Fault::kLoseRequests);
+  const uint64_t id = StartDrain(SelectHosts({"a"}));
+  fleet_.RunFor(500ms);
+  EXPECT_TRUE(fleet_.GetAttempts().empty() && fleet_.GetHistory().empty());
+
+  host.store.SetFault(MemoryStore::Fault::kNone);
+  EXPECT_EQ(WaitForDrain(id).state(), v1::DRAIN_STATE_COMPLETED);
+}
+
 TEST_F(DrainAgentTest, SealedCopyConflictsWithItsGroupButNotWithItself) {
   FakeFleet::Host& host = fleet_.StartHost("a");
   auto& [spec, residency] = host.vms.at(fleet_.CreateVm("a", kMiB, "db").value());

@@ -254,6 +254,8 @@ class DrainClientImpl final : public DrainClient {
 
   template <typename Reply>
   void RunEdit(DrainCommand command, Function<Reply> edit, Callback<Reply> done) {
+    if (IsMutated(environment_.mutation, Mutation::kAnswerBeforeHostsConfirm))
+      command.list_pending_hosts = nullptr;
     command.apply = [edit = std::move(edit)](DrainSnapshot& snapshot) {
       return EncodeCommandResult(edit(snapshot));
     };

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/mutation.h"
 #include "base/timer.h"
 #include "directory/store_client.h"
 #include "directory/vm_directory.h"
@@ -22,6 +23,7 @@ struct DrainEnvironment {
   // Unless null, GetDrains passes it each VM whose source died during an attempt, since the
   // destination may not know of that attempt.
   std::function<void(const VmView&)> on_orphaned_vm = nullptr;
+  Mutation mutation = Mutation::kNone;
 };
 
 }  // namespace cutover

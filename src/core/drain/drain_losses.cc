@@ -164,7 +164,7 @@ DrainLossCheck::DrainLossCheck(const v1::DrainStatus& status, bool is_deferred)
 
 DrainQuery DrainLossCheck::BuildQuery() const {
   const auto query_manifests = [id = drain_id_](const DrainSnapshot& /*snapshot*/) {
-    return SnapshotQuery{.prefixes = {GetManifestPrefix(id)}};
+    return SnapshotQuery{.prefixes = {GetManifestPrefix(id)}, .is_logged = true};
   };
   const auto query_fences = [*this](const DrainSnapshot& snapshot) {
     std::set<std::string> names;
@@ -172,7 +172,7 @@ DrainQuery DrainLossCheck::BuildQuery() const {
       names.insert(vm.record.owner().name());
       if (vm.IsInHandoff()) names.insert(vm.record.destination().name());
     }
-    SnapshotQuery query;
+    SnapshotQuery query{.is_logged = true};
     for (const std::string& name : names) {
       if (!snapshot.hosts.contains(name))
         query.gets.push_back(StoreOperation::Get(GetHostKey(name)));
@@ -182,7 +182,7 @@ DrainQuery DrainLossCheck::BuildQuery() const {
   // A VM may have left its host between the two reads. Only a record that is read after the fence
   // proves a loss.
   const auto query_fenced_vms = [*this](const DrainSnapshot& snapshot) {
-    SnapshotQuery query;
+    SnapshotQuery query{.is_logged = true};
     for (const VmView& vm : ListViews(snapshot)) {
       if (vm.is_owner_fenced)
         query.gets.push_back(StoreOperation::Get(GetVmKey(VmId{vm.record.spec().id()})));
@@ -201,11 +201,12 @@ bool DrainLossCheck::Covers(const DrainSnapshot& snapshot, const Member& member)
 }
 
 SnapshotQuery DrainLossCheck::QueryVms(const DrainSnapshot& snapshot) const {
-  SnapshotQuery query;
+  SnapshotQuery query{.is_logged = true};
   for (const Member& member : snapshot.drains.at(drain_id_).record.members()) {
     if (!Covers(snapshot, member)) continue;
     const Source source = DescribeSource(snapshot, drain_id_, member);
-    // Without a manifest, only the VMs' own records show all that a dead host held.
+    // Without a manifest, only the VMs' own records show all that a dead host held. The scan is
+    // not logged, since it would hold up every write.
     if (has_ended_ && source.is_fenced && source.manifest == nullptr) {
       return {.prefixes = {std::string(kVmKeyPrefix)}};
     }

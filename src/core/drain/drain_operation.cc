@@ -90,7 +90,7 @@ class DrainCommandRun {
 
   void ScheduleHostPoll() {
     step_ = store_.Schedule(poll_interval_, [this] {
-      step_ = RunDrainQuery(store_, command_.query, timeout_,
+      step_ = RunDrainQuery(store_, RequireLog(command_.query), timeout_,
                             [this](const auto& snapshot) { CheckHosts(snapshot); });
     });
     poll_interval_ *= 2;
@@ -123,6 +123,17 @@ class DrainCommandRun {
 };
 
 }  // namespace
+
+DrainQuery RequireLog(DrainQuery query) {
+  for (auto& round : query) {
+    round = [create_query = round](const DrainSnapshot& snapshot) {
+      SnapshotQuery logged = create_query(snapshot);
+      logged.is_logged = true;
+      return logged;
+    };
+  }
+  return query;
+}
 
 bool IsUnconfirmed(const absl::Status& status) {
   return absl::StartsWith(status.message(), kUnconfirmedPrefix);

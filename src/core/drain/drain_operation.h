@@ -29,6 +29,9 @@ struct DrainCommand {
   SnapshotSurvey survey = nullptr;
 };
 
+// `query` with SnapshotQuery::is_logged in each round.
+DrainQuery RequireLog(DrainQuery query);
+
 // True for the Unavailable of a command that is recorded, but that a host may not enforce yet.
 bool IsUnconfirmed(const absl::Status& status);
 

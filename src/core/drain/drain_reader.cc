@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -24,16 +25,16 @@ class DrainListRead {
 
  private:
   void ReadStatuses() {
-    step_ = RunDrainQuery(environment_.store, ReadDrains(selection_.id, selection_.includes_ended),
-                          timeout_, [this](absl::StatusOr<DrainSnapshot> snapshot) {
-                            if (!snapshot.ok()) return Finish(snapshot.status());
-                            auto list =
-                                DeriveDrainList(*snapshot, selection_, environment_.get_unix_ms());
-                            if (!list.ok()) return Finish(list.status());
-                            snapshot_ = *std::move(snapshot);
-                            list_ = *std::move(list);
-                            CheckDrainsFrom(0);
-                          });
+    step_ = RunDrainQuery(
+        environment_.store, RequireLog(ReadDrains(selection_.id, selection_.includes_ended)),
+        timeout_, [this](absl::StatusOr<DrainSnapshot> snapshot) {
+          if (!snapshot.ok()) return Finish(snapshot.status());
+          auto list = DeriveDrainList(*snapshot, selection_, environment_.get_unix_ms());
+          if (!list.ok()) return Finish(list.status());
+          snapshot_ = *std::move(snapshot);
+          list_ = *std::move(list);
+          CheckDrainsFrom(0);
+        });
   }
 
   void CheckDrainsFrom(int index) {
@@ -51,6 +52,13 @@ class DrainListRead {
     const auto apply_check = [this, check, index](absl::StatusOr<DrainSnapshot> snapshot) {
       if (!snapshot.ok()) return Finish(snapshot.status());
       snapshot_ = *std::move(snapshot);
+      if (IsMutated(environment_.mutation, Mutation::kIgnoreLossesAfterMove)) {
+        const auto& hosts = list_.drains(index).hosts();
+        std::erase_if(snapshot_.vms, [&](const auto& vm) {
+          return std::ranges::count(hosts, vm.second.owner().name(), &v1::HostDrainStatus::name) ==
+                 0;
+        });
+      }
       v1::DrainStatus& status = *list_.mutable_drains(index);
       const std::vector<VmView> orphaned_vms =
           check.Apply(snapshot_, environment_.get_unix_ms(), status);

@@ -104,18 +104,19 @@ void Evacuator::OrderPlannedVms(const records::EvacuationPlan& plan) {
   }
 }
 
-TimePoint Evacuator::Advance() {
+TimePoint Evacuator::Advance(bool may_start_attempts) {
   const bool is_active = IsInDrain() && !HasDeadlinePassed(settings_, environment_.get_unix_ms());
   if (!is_active) CancelAttempts();
   SetSuspended(is_active && is_paused_);
   if (!IsInDrain()) return kNever;
 
   MonitorAttempts(vms_.ListVms());
-  if (GetHoldReason().empty() && !IsStartDelayed()) StartAttempts(vms_.ListVms());
+  if (may_start_attempts && GetHoldReason().empty() && !IsStartDelayed())
+    StartAttempts(vms_.ListVms());
   const v1::DrainProgress progress = MeasureProgress(vms_.ListVms());
   rate_.AddSample(environment_.timers.Now(), progress.moved_bytes(), progress.remaining_bytes(),
                   progress.in_flight_count() > 0 && !is_suspended_);
-  return is_active ? GetNextEventTime() : kNever;
+  return is_active && may_start_attempts ? GetNextEventTime() : kNever;
 }
 
 void Evacuator::SetSuspended(bool is_suspended) {

@@ -24,7 +24,7 @@ class Evacuator {
                     uint64_t bandwidth_bytes_per_second);
 
   // Starts or cancels attempts. Returns when the start delay, a backoff or the deadline next ends.
-  TimePoint Advance();
+  TimePoint Advance(bool may_start_attempts);
 
   bool IsInDrain() const { return !drain_ids_.empty(); }
   bool IsSuspended() const { return is_suspended_; }

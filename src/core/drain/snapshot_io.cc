@@ -22,15 +22,18 @@ class SnapshotRead {
 
   void Start(StoreClient& store, const SnapshotQuery& query, Duration timeout) {
     for (const std::string& prefix : query.prefixes) {
-      requests_.push_back(store.ReadPrefix(prefix, timeout, [this](const auto& entries) {
+      const auto add_entries = [this](const absl::StatusOr<std::vector<KeyValue>>& entries) {
         if (entries.ok()) AddEntries(*entries);
         FinishRequest(entries.status());
-      }));
+      };
+      requests_.push_back(query.is_logged ? store.ReadPrefixThroughLog(prefix, timeout, add_entries)
+                                          : store.ReadPrefix(prefix, timeout, add_entries));
     }
     Transaction transaction;
     for (const StoreOperation& get : query.gets) {
       transaction.on_success.push_back(get);
       if (transaction.on_success.size() == kMaxGetsPerTransaction || &get == &query.gets.back()) {
+        if (query.is_logged) transaction.RequireLog();
         Send(store, std::exchange(transaction, {}), timeout);
       }
     }

@@ -14,6 +14,8 @@ namespace cutover {
 struct SnapshotQuery {
   std::vector<std::string> prefixes;
   std::vector<StoreOperation> gets;
+  // For reads that decide an answer, which a stale member must not serve.
+  bool is_logged = false;
 
   void AddDrains() { prefixes.emplace_back(kDrainKeyPrefix); }
   void AddReport(std::string_view host_name);

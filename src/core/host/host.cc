@@ -279,6 +279,16 @@ class ComposedHost final : public Host, private RouterDelegate {
     return list;
   }
 
+  std::vector<OwnedVm> ListRunningVms() const override {
+    std::vector<OwnedVm> vms;
+    for (const LocalVm& vm : ListVms()) {
+      if (vm.residency != Residency::kIncoming && vm.residency != Residency::kSealed) {
+        vms.push_back({*vm.spec, vm.epoch});
+      }
+    }
+    return vms;
+  }
+
   std::optional<LocalVm> FindVm(VmId id) const override {
     if (const Vm* vm = vms_.Find(id)) return DescribeVm(*vm);
     const IncomingMigration* incoming = migrator_.FindReceiving(id);

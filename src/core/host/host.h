@@ -16,6 +16,7 @@
 #include "channel/network.h"
 #include "channel/unacknowledged_send.h"
 #include "cutover/v1/guest.pb.h"
+#include "directory/record_repair.h"
 #include "directory/vm_directory.h"
 #include "drain/local_vms.h"
 #include "hypervisor/grant_table.h"
@@ -118,6 +119,9 @@ class Host : public PacketReceiver, public LocalVms {
 
   // The first entry of ListVms with that id.
   virtual std::optional<LocalVm> FindVm(VmId vm) const = 0;
+
+  // The VMs that are owned here and past the gate.
+  virtual std::vector<OwnedVm> ListRunningVms() const = 0;
 
   // The id of a VM that is here, or that one of them has named in a call. It needs no directory.
   virtual std::optional<VmId> FindVmByName(const std::string& name) const = 0;

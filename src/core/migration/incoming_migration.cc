@@ -106,7 +106,7 @@ void IncomingMigration::OnStateChunk(const Message& message) {
   const bool is_parsed = state.ParseFromString(*encoded);
   // The source seals only when every batch is acknowledged, so no page is still to come.
   if (state.is_final()) Enter(State::kReady);
-  if (!is_parsed || !replies_.Import(state) || !copy_->Import(state)) {
+  if (!is_parsed || !sessions_.Import(state) || !copy_->Import(state)) {
     Reject("the VM's state is malformed");
   } else if (state.is_final()) {
     final_time_ = state_start_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "directory/record_repair.h"
+
 namespace cutover {
 namespace {
 
@@ -181,7 +183,7 @@ void Migrator::OnInactiveAttemptMessage(Link& from, AttemptId id, const Message&
   if (id.epoch < tombstone.epoch) {
     // Either it is settled, or this host will never run it. Its record may still be open, because a
     // later attempt that was cancelled before its intent leaves a tombstone too.
-    if (is_inquiry) RecordOrphanedAttempt(id);
+    if (is_inquiry) RecordOrphanedAttemptAfterRepair(id);
     return;
   }
   if (id.epoch > tombstone.epoch) {
@@ -195,6 +197,7 @@ void Migrator::OnInactiveAttemptMessage(Link& from, AttemptId id, const Message&
     if (status.ok()) return;
     tombstone = {id.epoch, false, std::string(status.message())};
     tombstones_.Add(id.vm, tombstone);
+    if (is_inquiry && is_checked) RecordOrphanedAttemptAfterRepair(id);
   }
   if (is_inquiry) {
     if (!tombstone.has_run) RecordOrphanedAttempt(id);
@@ -270,6 +273,18 @@ void Migrator::RecordOrphanedAttempt(AttemptId id) {
         const auto finished = orphan_requests_.extract(id);
         context_.router.GetRoutes().Update(view);
       });
+}
+
+// This host may have run the attempt. If a restore has reopened its record, the abort would show a
+// live VM as lost, so the VM's owner gets the time to repair the record first.
+void Migrator::RecordOrphanedAttemptAfterRepair(AttemptId id) {
+  if (orphan_requests_.contains(id)) return;
+  const auto timer = std::make_shared<Timer>(context_.timers, [this, id] {
+    const auto finished = orphan_requests_.extract(id);
+    RecordOrphanedAttempt(id);
+  });
+  timer->StartAfter(kRecordRepairTime);
+  orphan_requests_[id] = timer;
 }
 
 std::vector<v1::AttemptSummary> Migrator::TakeMeasuredAttempts() {

@@ -16,6 +16,8 @@ using Step = Convergence::Step;
 constexpr uint32_t kMaxHostRounds = 3;
 // Inline rounds bypass the bandwidth limit, and share their socket with the peers' frames.
 constexpr uint32_t kMaxInlineRoundsPerHost = 2;
+// Longer than a read lasts, since the next one cancels it.
+constexpr Duration kDirectoryCheckInterval = 2s;
 
 }  // namespace
 
@@ -128,7 +130,7 @@ void OutgoingMigration::StartCopying(const Message& accept) {
                    timeline_.start);
   does_destination_report_gate_ = accept.reports_gate();
   if (accept.accepts_replies()) {
-    precopy_->EnableReplyTransfer();
+    precopy_->EnableSessionTransfer();
   } else {
     vm_->GetSessions().DisablePipelining();
   }
@@ -273,7 +275,7 @@ RoundResult OutgoingMigration::MeasureRound() const {
   const uint64_t event_bytes = domain.GetEvents().GetSize() + vm_->GetHypervisor().GetQueuedBytes();
   return {.guest_bytes = log.GetGuestBytes(),
           .peer_bytes = log.GetPeerBytes() + domain.GetUnexportedBytes() +
-                        precopy_->GetUnexportedReplyBytes() + event_bytes,
+                        precopy_->GetUnexportedSessionBytes() + event_bytes,
           .sent_page_bytes = precopy_->GetRoundPageBytes(),
           .duration = precopy_->GetRoundDuration(),
           .is_guest_paused = phase_ == Phase::kPaused,
@@ -358,6 +360,12 @@ void OutgoingMigration::Throttle() {
 }
 
 void OutgoingMigration::CheckSuspension() {
+  // Only a request can find an outage, and a pre-copy makes none.
+  const TimePoint now = context_.timers.Now();
+  if (convergence_.GetDirtyRateLimit() > 0 && !IsSuspended() && now >= next_directory_check_) {
+    next_directory_check_ = now + kDirectoryCheckInterval;
+    directory_check_ = context_.directory.ReadVm(attempt_.GetId().vm, [](const auto&) {});
+  }
   if (was_suspended_ == IsSuspended()) return;
   was_suspended_ = !was_suspended_;
   if (!was_suspended_) convergence_.OnRoundsResumed();

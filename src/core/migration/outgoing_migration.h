@@ -132,6 +132,8 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   MigrationRequest request_;
   Phase phase_ = Phase::kWaiting;
   RequestHandle intent_;
+  RequestHandle directory_check_;
+  TimePoint next_directory_check_;
   Reservation reservation_;
 
   StateSender state_sender_;

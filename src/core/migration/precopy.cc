@@ -43,7 +43,7 @@ void Precopy::StartRound(RoundContent content) {
   if (content != RoundContent::kEveryPage) {
     wire::VmState state;
     vm_.GetDomain().ExportChanges(state);
-    if (replies_) replies_->ExportChanges(vm_.GetSessions(), state);
+    if (sessions_) sessions_->ExportChanges(vm_.GetSessions(), state);
     has_sent_tables_ = has_sent_tables_ || vm_.GetDomain().GetUnexportedBytes() == 0;
     if (content == RoundContent::kWritesAndTables && has_sent_tables_)
       ExportPeerWrites(kMaxForwardedBytes, state);
@@ -87,7 +87,11 @@ wire::VmState Precopy::ExportFinal() {
   CUTOVER_CHECK(has_sent_tables_);
   wire::VmState state;
   vm_.ExportFinal(state);
-  if (replies_) replies_->RemoveExported(state);
+  if (sessions_) {
+    sessions_->ExportChanges(vm_.GetSessions(), state);
+  } else {
+    vm_.GetSessions().ExportActive(*state.mutable_sessions());
+  }
   vm_.GetDomain().ExportChanges(state);
   ExportGuestPages(UINT64_MAX, state);
   ExportPeerWrites(UINT64_MAX, state);

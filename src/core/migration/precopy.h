@@ -9,7 +9,7 @@
 #include "migration/bottleneck_tracker.h"
 #include "migration/egress_scheduler.h"
 #include "migration/mapped_page_hashes.h"
-#include "migration/reply_transfer.h"
+#include "migration/session_transfer.h"
 #include "migration/state_transfer.h"
 
 namespace cutover {
@@ -71,10 +71,10 @@ class Precopy final : private PageSource {
 
   // All that has changed since the last round. The VM must be paused, and HasSentTables() true.
   wire::VmState ExportFinal();
-  // For a destination that accepts them, makes rounds carry the sessions' large replies.
-  void EnableReplyTransfer() { replies_.emplace(); }
-  uint64_t GetUnexportedReplyBytes() const {
-    return replies_ ? replies_->GetUnexportedBytes(vm_.GetSessions()) : 0;
+  // For a destination that accepts them, makes rounds carry the API clients' sessions.
+  void EnableSessionTransfer() { sessions_.emplace(); }
+  uint64_t GetUnexportedSessionBytes() const {
+    return sessions_ ? sessions_->GetUnexportedBytes(vm_.GetSessions()) : 0;
   }
 
  private:
@@ -101,7 +101,7 @@ class Precopy final : private PageSource {
   const Attempt& attempt_;
   Vm& vm_;
   StateSender& state_sender_;
-  std::optional<ReplySender> replies_;
+  std::optional<SessionSender> sessions_;
   PrecopyListener& listener_;
   PageIndex page_count_;
 

@@ -48,13 +48,13 @@ void ReplySender::ExportChanges(const GuestSessions& sessions, wire::VmState& st
   });
 }
 
-void ReplySender::RemoveExported(wire::VmState& final_state) const {
+void ReplySender::RemoveExported(wire::VmState& state) const {
   const auto remove_reply = [this](Session& session) {
     if (!session.has_reply() || !IsExported(session)) return;
     session.clear_reply();
     session.set_is_reply_precopied(true);
   };
-  for (Session& session : *final_state.mutable_sessions()->mutable_active()) {
+  for (Session& session : *state.mutable_changed_sessions()) {
     remove_reply(session);
     for (Session& earlier : *session.mutable_earlier()) remove_reply(earlier);
   }

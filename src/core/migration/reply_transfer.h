@@ -8,7 +8,7 @@
 #include "vm/guest_sessions.h"
 
 // A VM keeps each API client's unconfirmed replies, which can exceed FINAL's budget. A reply
-// never changes, so the rounds carry the large ones and FINAL only names them.
+// never changes, so each large one is sent once, and its session only names it.
 namespace cutover {
 
 // A client id and the sequence of one of its calls.
@@ -17,10 +17,10 @@ using ReplyKey = std::pair<uint64_t, uint64_t>;
 class ReplySender {
  public:
   uint64_t GetUnexportedBytes(const GuestSessions& sessions) const;
-  // Adds to a round's `state` the large replies that no earlier round has carried.
+  // Adds to `state` the large replies that no earlier one has carried.
   void ExportChanges(const GuestSessions& sessions, wire::VmState& state);
-  // Removes from FINAL the replies that a round has carried.
-  void RemoveExported(wire::VmState& final_state) const;
+  // Removes the exported replies from the changed sessions of `state`.
+  void RemoveExported(wire::VmState& state) const;
 
  private:
   bool IsExported(const wire::GuestSessions::Session& session) const;
@@ -32,8 +32,8 @@ class ReplySender {
 
 class ReplyReceiver {
  public:
-  // Takes the replies out of a round's `state`, and puts them into FINAL's. Returns false if FINAL
-  // names a reply that no round has carried.
+  // Takes the replies out of `state`, and puts them into FINAL's sessions. Returns false if one of
+  // those names a reply that has not arrived.
   bool Import(wire::VmState& state);
 
  private:

@@ -179,7 +179,8 @@ void SourceHandoff::Request(Transition transition) {
 void SourceHandoff::OnView(const VmView& view) {
   const Verdict verdict = attempt_.GetVerdict(view);
   if (!HoldsSealedCopy()) {
-    if (verdict == Verdict::kUndecided) {
+    if (verdict == Verdict::kUndecided &&
+        !IsMutated(context_.mutation, Mutation::kNoSettleOfErasedAttempt)) {
       // A restored record names an earlier owner until this host has repaired it.
       timer_.StartAfter(kMaxPollInterval);
     } else {
@@ -207,6 +208,13 @@ void SourceHandoff::OnView(const VmView& view) {
     // Rule 7.
     Enter(State::kReclaiming);
     Request(Transition::kReclaim);
+  } else if (view.record.attempt_epoch() < attempt_.GetId().epoch &&
+             !IsMutated(context_.mutation, Mutation::kNoRepeatedIntent)) {
+    // A restore may have erased the attempt, and only its record shows the destination's fence.
+    request_ =
+        attempt_.Request(Transition::kBegin, Urgency::kBatched, [this](const VmView& /*view*/) {
+          const RequestHandle finished = std::exchange(request_, nullptr);
+        });
   }
 }
 

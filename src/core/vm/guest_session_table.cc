@@ -10,10 +10,7 @@
 namespace cutover {
 namespace {
 
-// Version 0.4.0 keeps as many, so in the state of either version a full list means that sessions
-// may have been forgotten.
-constexpr size_t kMaxEndedSessions = 256;
-// Above this, expired sessions end early, since each cut carries their replies.
+// Above this, expired sessions end early, since each migration carries their replies.
 constexpr size_t kTargetReplyBytes = size_t{1} << 20;
 
 size_t GetReplyBytes(const GuestSessionTable::Result& result) {
@@ -59,6 +56,12 @@ GuestSessionTable::Result* GuestSessionTable::Session::FindResult(uint64_t seque
   return &results[results.size() - 1 - (last_sequence - sequence)];
 }
 
+wire::GuestSessions::Session GuestSessionTable::Session::Encode(TimePoint now) const {
+  wire::GuestSessions::Session entry = EncodeSession(*this);
+  entry.set_idle_seconds((now - last_use_time) / 1s);
+  return entry;
+}
+
 GuestSessionTable::Session* GuestSessionTable::FindSession(uint64_t client_id) {
   const auto found = sessions_by_client_.find(client_id);
   return found == sessions_by_client_.end() ? nullptr : &*found->second;
@@ -74,10 +77,10 @@ absl::StatusOr<GuestSessionTable::Session*> GuestSessionTable::UseSession(uint64
     return &sessions_.back();
   }
   EndExpiredSessions(now);
-  if (sessions_.size() >= kMaxGuestSessions) {
+  if (sessions_.size() >= context_.options.max_guest_sessions) {
     return absl::ResourceExhaustedError(fmt::format(
         "the VM has {} client sessions, which is the limit; end unused ones with END_SESSION",
-        kMaxGuestSessions));
+        context_.options.max_guest_sessions));
   }
   Session& session = AddSession(client_id, now);
   const auto ended =
@@ -85,7 +88,7 @@ absl::StatusOr<GuestSessionTable::Session*> GuestSessionTable::UseSession(uint64
                    [&](const EndedSession& candidate) { return candidate.client_id == client_id; });
   if (ended != ended_sessions_.rend()) {
     session.last_sequence = ended->last_sequence;
-  } else if (sequence > 1 && ended_sessions_.size() >= kMaxEndedSessions) {
+  } else if (MayHaveForgotten(client_id, sequence)) {
     session.last_sequence = session.forgotten_sequence = sequence;
   }
   return &session;
@@ -98,10 +101,22 @@ GuestSessionTable::Session& GuestSessionTable::AddSession(uint64_t client_id,
   return sessions_.back();
 }
 
+// Call 1 of a forgotten client looks like that of a new one, so only the filter tells them apart.
+bool GuestSessionTable::MayHaveForgotten(uint64_t client_id, uint64_t sequence) const {
+  if (IsMutated(context_.mutation, Mutation::kRunForgottenCalls)) return false;
+  if (ended_sessions_.size() < context_.options.max_ended_guest_sessions) return false;
+  return sequence > 1 || (sequence == 1 && expired_first_callers_.MayContain(client_id));
+}
+
 void GuestSessionTable::EndExpiredSessions(TimePoint now) {
-  while ((sessions_.size() >= kMaxGuestSessions || reply_bytes_ > kTargetReplyBytes) &&
-         now - sessions_.front().last_use_time >= kGuestSessionRetention) {
-    EndSession(sessions_.front().client_id);
+  const ChannelOptions& options = context_.options;
+  while ((sessions_.size() >= options.max_guest_sessions || reply_bytes_ > kTargetReplyBytes) &&
+         now - sessions_.front().last_use_time >= options.guest_session_retention) {
+    const Session& session = sessions_.front();
+    const bool is_repeatable =
+        !session.results.empty() && session.results.back().operation == v1::GuestCall::GET_PORT;
+    if (session.last_sequence == 1 && !is_repeatable) expired_first_callers_.Add(session.client_id);
+    EndSession(session.client_id);
   }
 }
 
@@ -111,7 +126,8 @@ void GuestSessionTable::EndSession(uint64_t client_id) {
   Session& session = *entry.mapped();
   ReleaseResults(session, session.last_sequence);
   ended_sessions_.push_back({client_id, session.last_sequence});
-  if (ended_sessions_.size() > kMaxEndedSessions) ended_sessions_.pop_front();
+  if (ended_sessions_.size() > context_.options.max_ended_guest_sessions)
+    ended_sessions_.pop_front();
   sessions_.erase(entry.mapped());
 }
 
@@ -165,11 +181,8 @@ void GuestSessionTable::VisitSessionsWithData(
   }
 }
 
-void GuestSessionTable::Export(wire::GuestSessions& output, TimePoint now) const {
-  for (const Session& session : sessions_) {
-    wire::GuestSessions::Session& entry = *output.add_active() = EncodeSession(session);
-    entry.set_idle_seconds((now - session.last_use_time) / 1s);
-  }
+void GuestSessionTable::ExportEnded(wire::GuestSessions& output) const {
+  output.set_expired_first_callers(expired_first_callers_.GetBits());
   for (const EndedSession& session : ended_sessions_) {
     wire::GuestSessions::Session& entry = *output.add_ended();
     entry.set_client_id(session.client_id);
@@ -202,7 +215,7 @@ void GuestSessionTable::Import(const wire::GuestSessions& input, TimePoint now) 
   for (const wire::GuestSessions::Session& entry : input.active()) {
     if (sessions_by_client_.contains(entry.client_id())) continue;
     const Duration idle_time =
-        std::min<Duration>(entry.idle_seconds() * 1s, kGuestSessionRetention);
+        std::min<Duration>(entry.idle_seconds() * 1s, context_.options.guest_session_retention);
     Session& session = AddSession(entry.client_id(), now - idle_time);
     ImportEarlierResults(entry, session);
     if (entry.has_reply()) {
@@ -212,6 +225,7 @@ void GuestSessionTable::Import(const wire::GuestSessions& input, TimePoint now) 
     }
     session.last_sequence = entry.sequence();
   }
+  expired_first_callers_ = ClientFilter(input.expired_first_callers());
   for (const wire::GuestSessions::Session& entry : input.ended()) {
     ended_sessions_.push_back({entry.client_id(), entry.sequence()});
   }

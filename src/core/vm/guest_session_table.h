@@ -9,14 +9,13 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "channel/channel_context.h"
 #include "cutover/internal/wire.pb.h"
+#include "vm/client_filter.h"
 
 namespace cutover {
 
-inline constexpr size_t kMaxGuestSessions = 16384;
 inline constexpr size_t kMaxStoredReplyBytes = size_t{16} << 20;
-// A session that its client has not ended is kept for at least this long after its last use.
-inline constexpr Duration kGuestSessionRetention = std::chrono::minutes(5);
 
 // What a VM remembers of its API clients' calls. It migrates with the VM. When it is full it
 // refuses new work, and never drops a session that is in use (journal/guest-client.md).
@@ -43,9 +42,14 @@ class GuestSessionTable {
 
     // Null if the call has not started, or its result was released.
     Result* FindResult(uint64_t sequence);
+    wire::GuestSessions::Session Encode(TimePoint now) const;
   };
 
+  explicit GuestSessionTable(const ChannelContext& context) : context_(context) {}
+
   Session* FindSession(uint64_t client_id);
+  bool HasSession(uint64_t client_id) const { return sessions_by_client_.contains(client_id); }
+  const std::list<Session>& GetSessions() const { return sessions_; }
 
   // Finds or creates the session of a client whose calls up to `sequence` may have been sent
   // before. If they may have run in a forgotten session, they never run. ResourceExhausted if the
@@ -65,7 +69,8 @@ class GuestSessionTable {
 
   void VisitSessionsWithData(
       const std::function<void(const wire::GuestSessions::Session&)>& visit) const;
-  void Export(wire::GuestSessions& output, TimePoint now) const;
+  // Exports all but GetSessions().
+  void ExportEnded(wire::GuestSessions& output) const;
   void Import(const wire::GuestSessions& input, TimePoint now);
 
  private:
@@ -76,14 +81,17 @@ class GuestSessionTable {
 
   Session& AddSession(uint64_t client_id, TimePoint last_use_time);
   void EndExpiredSessions(TimePoint now);
+  bool MayHaveForgotten(uint64_t client_id, uint64_t sequence) const;
   // Adds `result` to the sums, or with a `sign` of -1 removes it.
   void CountResult(Session& session, const Result& result, int sign);
   void ImportEarlierResults(const wire::GuestSessions::Session& entry, Session& session);
 
+  const ChannelContext& context_;
   // Each from the least recently used to the most.
   std::list<Session> sessions_;
   std::list<EndedSession> ended_sessions_;
   absl::flat_hash_map<uint64_t, std::list<Session>::iterator> sessions_by_client_;
+  ClientFilter expired_first_callers_;
   size_t reply_bytes_ = 0;
 };
 

@@ -168,12 +168,17 @@ std::optional<VmId> GuestSessions::FindPeer(const std::string& name) const {
 }
 
 void GuestSessions::Export(wire::GuestSessions& output) const {
-  table_.Export(output, GetTime());
+  table_.ExportEnded(output);
   for (const auto& [vm, name] : names_) {
     wire::GuestSessions::Name& entry = *output.add_names();
     entry.set_vm(static_cast<uint64_t>(vm));
     entry.set_name(name);
   }
+}
+
+void GuestSessions::ExportActive(wire::GuestSessions& output) const {
+  for (const Session& session : table_.GetSessions())
+    *output.add_active() = session.Encode(GetTime());
 }
 
 void GuestSessions::Import(const wire::GuestSessions& input) {

@@ -20,7 +20,8 @@ class GuestSessions {
  public:
   using Callback = std::function<void(const absl::StatusOr<v1::GuestReply>&)>;
 
-  GuestSessions(Domain& domain, Counters& counters) : domain_(domain), counters_(counters) {}
+  GuestSessions(Domain& domain, Counters& counters)
+      : domain_(domain), counters_(counters), table_(domain.GetEndpoint().GetContext()) {}
   GuestSessions(const GuestSessions&) = delete;
   GuestSessions& operator=(const GuestSessions&) = delete;
   ~GuestSessions();
@@ -48,6 +49,9 @@ class GuestSessions {
   // Ends every call with Unavailable, because this copy of the VM will not run.
   void FailCalls();
 
+  const GuestSessionTable& GetTable() const { return table_; }
+  TimePoint GetTime() const { return domain_.GetEndpoint().GetContext().timers.Now(); }
+
   // Visits each stored reply that has data or ports, as a session that ends with it.
   void VisitSessions(const std::function<void(const wire::GuestSessions::Session&)>& visit) const {
     table_.VisitSessionsWithData(visit);
@@ -60,7 +64,9 @@ class GuestSessions {
   }
   void ForgetPeer(VmId vm) { names_.erase(vm); }
 
+  // The first omits the active sessions, which rounds can carry instead.
   void Export(wire::GuestSessions& output) const;
+  void ExportActive(wire::GuestSessions& output) const;
   void Import(const wire::GuestSessions& input);
 
  private:
@@ -86,7 +92,6 @@ class GuestSessions {
                                                             TimePoint now);
   // Also removes the streams that have ended.
   void EndStream(uint64_t client_id, const char* reason);
-  TimePoint GetTime() const { return domain_.GetEndpoint().GetContext().timers.Now(); }
 
   Domain& domain_;
   Counters& counters_;

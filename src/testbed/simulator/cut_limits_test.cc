@@ -76,20 +76,16 @@ TEST_F(ThrottleTest, IsLiftedWhileTheDrainIsPaused) {
 }
 
 TEST_F(ThrottleTest, IsLiftedWhileTheDirectoryIsDown) {
-  const auto set_members_up = [&](bool is_up) {
-    for (uint32_t index = 0; index < 3; ++index)
-      GetWorld().GetDirectory().SetMemberUp(index, is_up);
-  };
-  // The pause keeps the attempt from cutting before its host has noticed the outage.
-  GetHost(kSource).GetCore().SetMigrationsSuspended(true);
-  set_members_up(false);
-  // A host notices an outage when a request fails.
-  StartMigration(guest_, kSpareHost);
-  RunFor(5s);
-  GetHost(kSource).GetCore().SetMigrationsSuspended(false);
+  // The held pages keep the attempt from cutting before its host has noticed the outage.
+  GetFabric().SetFilter([](const Transmission& transmission) {
+    return transmission.pages.empty() ? FilterAction::kDeliver : FilterAction::kHold;
+  });
+  GetWorld().GetDirectory().SetAllMembersUp(false);
+  RunFor(4s);
+  Deliver();
   EXPECT_GT(MeasureProgress(1s), 0.9);
   EXPECT_FALSE(migration_->has_value());
-  set_members_up(true);
+  GetWorld().GetDirectory().SetAllMembersUp(true);
   EXPECT_THAT(Await(migration_), IsCompleted());
 }
 

@@ -53,6 +53,33 @@ using ForgottenAttemptTest = ForgottenStateTest;
 INSTANTIATE_TEST_SUITE_P(KeptAndBroken, ForgottenAttemptTest,
                          testing::Values(Mutation::kNone, Mutation::kTrustForgottenAttempts));
 
+using RestoredAttemptTest = ForgottenStateTest;
+INSTANTIATE_TEST_SUITE_P(Kept, RestoredAttemptTest, testing::Values(Mutation::kNone));
+
+TEST_P(RestoredAttemptTest, DestinationDoesNotAbortAnAttemptThatItRanAndForgot) {
+  VirtualDirectory& directory = GetWorld().GetDirectory();
+  const auto read_view = [&] { return GetWorld().ReadVm(guest_).value(); };
+  const uint64_t fault = CutOffFromDirectory(kDestination);
+  KillAtPhase(MigrationPhase::kReady, kSource);
+  StartMigration(guest_, kDestination);
+  RunUntilPhase(MigrationPhase::kReady);
+  GetWorld().FenceHost(kSource);
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return read_view().is_owner_fenced; }, 1s));
+  const MemoryDatabase::Backup backup = directory.GetDatabase().CreateBackup();
+  GetFabric().RemoveFault(fault);
+  RunUntilPhase(MigrationPhase::kGateOpened);
+  ASSERT_THAT(Migrate(guest_, kSpareHost), IsCompleted());
+  RunFor(5s);
+
+  directory.SetAllMembersUp(false);
+  RestoreDirectory(backup);
+  directory.SetAllMembersUp(true);
+  VirtualHost& host = GetHost(kDestination);
+  host.GetProcess().Post([&host, view = read_view()] { host.GetCore().OfferView(view); });
+  EXPECT_FALSE(GetWorld().RunUntil([&] { return read_view().IsLost(); }, 30s));
+  EXPECT_EQ(read_view().record.owner().name(), GetHost(kSpareHost).GetName());
+}
+
 TEST_P(ForgottenAttemptTest, LateReleaseIsNotRejected) {
   OnNextPhase(MigrationPhase::kReleased, [&](const MigrationEvent&) {
     CutOffFromDirectory(kSource);

@@ -18,7 +18,7 @@ GuestClient::GuestClient(World& world, VmId vm, uint64_t client_id, double reply
       random_(client_id),
       retry_timer_(world.GetOperator().GetTimers(), [this] {
         const std::optional<VmView> view = world_.ReadVm(vm_);
-        if (!view || view->IsGone()) {
+        if (view && view->IsGone()) {
           Finish(absl::NotFoundError("the VM is lost or destroyed"));
           return;
         }

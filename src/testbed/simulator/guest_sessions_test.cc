@@ -5,6 +5,9 @@
 namespace cutover::simulator {
 namespace {
 
+constexpr uint64_t kMaxGuestSessions = ChannelOptions().max_guest_sessions;
+constexpr Duration kGuestSessionRetention = ChannelOptions().guest_session_retention;
+
 using Replies = std::vector<absl::StatusOr<v1::GuestReply>>;
 
 class GuestSessionsTest : public TranscriptTest {
@@ -79,6 +82,57 @@ TEST_F(GuestSessionsTest, RepeatByAForgottenClientDoesNotRun) {
   EXPECT_EQ(reply.error(), "outcome_unknown");
   EXPECT_TRUE(reply.is_session_forgotten());
   EXPECT_EQ(AllocatePortAs(kFirstClient, 3)->port(), port + 1);
+}
+
+TEST_F(GuestSessionsTest, RepeatOfCallOneByAForgottenClientDoesNotRun) {
+  const uint32_t port = AllocatePortAs(kFirstClient, 1)->port();
+  FillTable(kFirstClient + 1);
+  RunFor(kGuestSessionRetention);
+  // These push the client out of the list of ended sessions too.
+  for (const auto& reply : CallAs(1'000'000, kBatchSize, 1, calls::TakePending().call)) {
+    EXPECT_THAT(reply.value(), Succeeded());
+  }
+  MoveGuest(kDestination);
+
+  EXPECT_TRUE(AllocatePortAs(kFirstClient, 1)->is_session_forgotten());
+  EXPECT_EQ(AllocatePortAs(2'000'000, 1)->port(), port + 1);
+}
+
+TEST_F(GuestSessionsTest, FinalCarriesOnlyTheSessionsThatChangedSinceTheLastRound) {
+  FillTable(kFirstClient);
+  const v1::AttemptSummary summary = Migrate(guest_, kDestination);
+  EXPECT_THAT(summary, IsCompleted());
+  EXPECT_LT(summary.final_bytes(), kPageSize);
+}
+
+TEST_F(GuestSessionsTest, SessionsThatChangeAfterTheirRoundArriveChanged) {
+  const uint32_t port = AllocatePortAs(kFirstClient, 1)->port();
+  FillTable(kFirstClient + 1);
+  // A peer that does not answer PREPARE holds the cut, and not the rounds.
+  const uint64_t fault = PartitionOneWay(kPeerHost, kSource);
+  const Future<v1::AttemptSummary> migration =
+      StartMigration(guest_, kDestination, {.require_peers = true});
+  RunFor(500ms);
+  EXPECT_EQ(AllocatePortAs(kFirstClient, 2)->port(), port + 1);
+  v1::GuestCall end_session;
+  end_session.set_operation(v1::GuestCall::END_SESSION);
+  CallAs(kFirstClient + 1, 1, 2, end_session);
+  ASSERT_FALSE(migration->has_value());
+  GetFabric().RemoveFault(fault);
+  ASSERT_THAT(Await(migration), IsCompleted());
+
+  ASSERT_EQ(WaitForOwner(guest_), kDestination);
+  EXPECT_EQ(AllocatePortAs(kFirstClient, 2)->port(), port + 1);
+  EXPECT_EQ(AllocatePortAs(1'000'000, 1)->port(), port + 2);
+  EXPECT_TRUE(absl::IsResourceExhausted(AllocatePortAs(1'000'001, 1).status()));
+}
+
+TEST_F(GuestSessionsTest, RefusesAFieldThatTheOperationWouldIgnore) {
+  ApiCall read = calls::ReadMemory(0, 1);
+  read.call.set_offset(8);
+  const v1::GuestReply reply = Call(guest_, read);
+  EXPECT_EQ(reply.error(), "invalid_request");
+  EXPECT_EQ(reply.message(), "offset does not apply to READ_MEMORY");
 }
 
 TEST_F(GuestSessionsTest, RefusesAReadWhoseReplyCannotBeStored) {

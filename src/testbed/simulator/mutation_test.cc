@@ -1,6 +1,6 @@
-// The mutations that the swarm does not catch: one only costs time, and the other needs a message
-// to arrive within one round trip to the directory. Each transcript runs with and without its
-// mutation.
+// The mutations that the swarm does not catch: one only costs time, one needs a message to arrive
+// within one round trip to the directory, and one a death before a restored directory is repaired.
+// Each transcript runs with and without its mutation.
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {
@@ -50,6 +50,25 @@ TEST_P(ReclaimTest, KeepsTheOnlyCopyWhenALateResumedArrives) {
   };
   ASSERT_TRUE(GetWorld().RunUntil(is_reclaiming, 5s));
   Deliver();
+  EXPECT_EQ(WaitForOwner(guest_) == kSource, IsRuleKept());
+}
+
+using ErasedIntentTest = MutationTest;
+INSTANTIATE_TEST_SUITE_P(KeptAndBroken, ErasedIntentTest,
+                         testing::Values(Mutation::kNone, Mutation::kNoRepeatedIntent));
+
+TEST_P(ErasedIntentTest, SourceReclaimsFromADestinationThatDiesAfterTheRestore) {
+  VirtualDirectory& directory = GetWorld().GetDirectory();
+  const MemoryDatabase::Backup backup = directory.GetDatabase().CreateBackup();
+  StartStalledMigration();
+  directory.SetAllMembersUp(false);
+  RestoreDirectory(backup);
+  directory.SetAllMembersUp(true);
+  KillAtPhase(MigrationPhase::kReleaseSent, kDestination);
+  Deliver();
+  RunUntilPhase(MigrationPhase::kReleaseSent);
+  GetWorld().FenceHost(kDestination);
+  RunFor(10s);
   EXPECT_EQ(WaitForOwner(guest_) == kSource, IsRuleKept());
 }
 

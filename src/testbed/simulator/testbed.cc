@@ -71,7 +71,7 @@ Testbed::Testbed(WorldOptions options, GuestProgram* program)
 VmId Testbed::CreateVm(uint32_t host_index, v1::VmSpec spec, std::shared_ptr<GuestMemory> image) {
   const VmId vm{++vm_count_};
   spec.set_id(vm_count_);
-  spec.set_name(GetVmName(vm));
+  if (spec.name().empty()) spec.set_name(GetVmName(vm));
   VirtualHost& host = GetHost(host_index);
   const auto result = std::make_shared<std::optional<absl::Status>>();
   host.GetProcess().Post([&host, spec, image = std::move(image), result] {
@@ -88,6 +88,13 @@ VmId Testbed::CreateVm(uint32_t host_index, PageIndex page_count) {
   v1::VmSpec spec;
   spec.set_memory_bytes(uint64_t{page_count} * kPageSize);
   return CreateVm(host_index, spec);
+}
+
+void Testbed::RestoreDirectory(const MemoryDatabase::Backup& backup) {
+  for (const v1::AttemptSummary& summary : attempts_) {
+    attempts_before_restore_.insert({VmId{summary.vm_id()}, summary.epoch()});
+  }
+  world_.GetDirectory().Restore(backup);
 }
 
 VirtualHost* Testbed::FindOwner(VmId vm) {
@@ -132,12 +139,14 @@ Future<v1::AttemptSummary> Testbed::StartMigration(VmId vm, uint32_t destination
       return;
     }
     source->GetProcess().Post([=, this, destination = GetHost(destination_index).GetRef()] {
+      is_starting_migration_ = true;
       const absl::Status status = source->GetCore().StartMigration(
           vm, destination, request, [=, this](const v1::AttemptSummary& summary) {
             if (source->IsDead()) return;
             if (request.waits_for_record) CheckAttemptIsRecorded(summary);
             *result = summary;
           });
+      is_starting_migration_ = false;
       if (!status.ok()) fail(status.ToString());
     });
   });
@@ -145,6 +154,7 @@ Future<v1::AttemptSummary> Testbed::StartMigration(VmId vm, uint32_t destination
 }
 
 void Testbed::CheckAttemptIsRecorded(const v1::AttemptSummary& summary) {
+  if (attempts_before_restore_.contains({VmId{summary.vm_id()}, summary.epoch()})) return;
   const records::VmRecord record = world_.ReadVm(VmId{summary.vm_id()}).value_or(VmView()).record;
   if (record.state() == records::VmRecord::DESTROYED || record.epoch() > summary.epoch() + 1)
     return;

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "simulator/execution_checker.h"
 #include "simulator/guest_calls.h"
@@ -41,9 +42,14 @@ class Testbed {
   // The attempts that have ended, in order.
   const std::vector<v1::AttemptSummary>& GetAttempts() const { return attempts_; }
 
-  // Fills in the id and the name. A null `image` means zeroes.
+  // Fills in the id, and the name if that is empty. A null `image` means zeroes.
   VmId CreateVm(uint32_t host_index, v1::VmSpec spec, std::shared_ptr<GuestMemory> image = nullptr);
   VmId CreateVm(uint32_t host_index, PageIndex page_count = 8);
+
+  uint64_t GetVmCount() const { return vm_count_; }
+
+  // As VirtualDirectory::Restore. It may erase the results of the attempts that have ended.
+  void RestoreDirectory(const MemoryDatabase::Backup& backup);
 
   // The live host that owns the VM past the gate, or null.
   VirtualHost* FindOwner(VmId vm);
@@ -55,6 +61,8 @@ class Testbed {
   // An attempt that cannot start has no outcome, and the error as its reason.
   Future<v1::AttemptSummary> StartMigration(VmId vm, uint32_t destination_index,
                                             const MigrationRequest& request = {});
+  // True within the call by which StartMigration starts its attempt.
+  bool IsStartingMigration() const { return is_starting_migration_; }
   v1::AttemptSummary Migrate(VmId vm, uint32_t destination_index) {
     return Await(StartMigration(vm, destination_index));
   }
@@ -91,6 +99,8 @@ class Testbed {
   std::list<std::pair<MigrationPhase, PhaseHook>> next_phase_hooks_;
   PhaseHook every_phase_hook_;
   uint64_t vm_count_ = 0;
+  bool is_starting_migration_ = false;
+  std::set<AttemptId> attempts_before_restore_;
   World world_;
   std::deque<GuestClient> clients_;
   std::multimap<VmId, GuestClient*> idle_clients_;

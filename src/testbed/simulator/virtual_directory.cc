@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace cutover::simulator {
 namespace {
 
@@ -11,6 +13,10 @@ constexpr int kMaxQueuedWrites = 5000;
 
 absl::Status MakeUnknownResult() {
   return absl::UnavailableError("the request's result is unknown");
+}
+
+bool HasPut(const std::vector<StoreOperation>& operations) {
+  return std::ranges::count(operations, StoreOperation::Kind::kPut, &StoreOperation::kind) > 0;
 }
 
 }  // namespace
@@ -32,6 +38,10 @@ void VirtualDirectory::Execute(Transaction transaction, ReplyCallback reply) {
     const bool is_stale =
         options_.max_lag > 0s && DrawEvent(random, options_.stale_read_probability);
     reply((is_stale ? lagging_database_ : database_).Execute(transaction));
+    return;
+  }
+  if (is_quota_exceeded_ && (HasPut(transaction.on_success) || HasPut(transaction.on_failure))) {
+    reply(absl::FailedPreconditionError("database space exceeded"));
     return;
   }
   if (DrawEvent(random, options_.late_write_probability)) {
@@ -59,7 +69,9 @@ void VirtualDirectory::Execute(Transaction transaction, ReplyCallback reply) {
 void VirtualDirectory::ScheduleLateWrite(Transaction transaction) {
   const Duration delay =
       leader_ ? DrawDuration(machine_.random, options_.max_lag) : kLeaderPollInterval;
-  machine_.scheduler.ScheduleAfter(delay, [this, transaction = std::move(transaction)]() mutable {
+  machine_.scheduler.ScheduleAfter(delay, [this, restore_count = restore_count_,
+                                           transaction = std::move(transaction)]() mutable {
+    if (restore_count != restore_count_) return;
     if (leader_) {
       ApplyWrite(std::move(transaction)).IgnoreError();
     } else {
@@ -95,6 +107,13 @@ void VirtualDirectory::Watch(const std::string& key, Watcher watcher) {
         if (watcher(entry)) return;
         machine_.scheduler.ScheduleAfter({}, [this, id] { subscriptions_.erase(id); });
       });
+}
+
+void VirtualDirectory::Restore(const MemoryDatabase::Backup& backup) {
+  CUTOVER_CHECK(!leader_ && unreplicated_writes_.empty());
+  ++restore_count_;
+  lagging_database_.Restore(backup);
+  database_.Restore(backup);
 }
 
 bool VirtualDirectory::HasQuorum() const {

@@ -50,6 +50,13 @@ class VirtualDirectory {
   void SetAllMembersUp(bool is_up);
   std::optional<uint32_t> GetLeader() const { return leader_; }
 
+  // At its quota, the store refuses each transaction that has a put.
+  void SetQuotaExceeded(bool is_exceeded) { is_quota_exceeded_ = is_exceeded; }
+
+  // Every member must have been down for longer than `max_lag`.
+  void Restore(const MemoryDatabase::Backup& backup);
+  uint64_t GetRestoreCount() const { return restore_count_; }
+
  private:
   absl::StatusOr<TransactionResult> ApplyWrite(Transaction transaction);
   void ScheduleLateWrite(Transaction transaction);
@@ -65,6 +72,8 @@ class VirtualDirectory {
   std::vector<bool> is_member_up_;
   std::optional<uint32_t> leader_ = 0;
   uint64_t term_ = 0;
+  uint64_t restore_count_ = 0;
+  bool is_quota_exceeded_ = false;
 
   std::map<uint64_t, RequestHandle> subscriptions_;
   uint64_t next_subscription_id_ = 0;

@@ -28,7 +28,8 @@ records::HostRecord CreateHostRecord(const VirtualHostOptions& options) {
 // seeing that part.
 class VirtualHost::Adapters final : public MigrationObserver,
                                     public GuestProgram,
-                                    public Admission {
+                                    public Admission,
+                                    public MemoryAllocator {
  public:
   explicit Adapters(VirtualHost& host)
       : host_(host),
@@ -73,16 +74,25 @@ class VirtualHost::Adapters final : public MigrationObserver,
     return absl::ResourceExhaustedError("the VM does not fit the host's capacity");
   }
 
+  absl::StatusOr<std::shared_ptr<GuestMemory>> Allocate(uint64_t size_bytes) override {
+    if (host_.is_short_of_memory_)
+      return absl::ResourceExhaustedError("the host is short of memory");
+    return host_.allocator_.Allocate(size_bytes);
+  }
+
  private:
   VirtualHost& host_;
   MigrationObserver& observer_;
   GuestProgram* program_;
 };
 
-DrainEnvironment CreateDrainEnvironment(Process& process, StoreClient& store) {
+DrainEnvironment CreateDrainEnvironment(Process& process, StoreClient& store, Mutation mutation) {
   const Scheduler& scheduler = process.GetMachine().scheduler;
-  return {process.GetTimers(), store,
-          [&scheduler] { return (scheduler.Now() - kStartTime + kUnixTimeOffset) / 1ms; }};
+  return {.timers = process.GetTimers(),
+          .store = store,
+          .get_unix_ms =
+              [&scheduler] { return (scheduler.Now() - kStartTime + kUnixTimeOffset) / 1ms; },
+          .mutation = mutation};
 }
 
 VirtualHost::VirtualHost(uint32_t index, const VirtualHostOptions& options, Fabric& fabric,
@@ -126,15 +136,17 @@ void VirtualHost::StartCore() {
   fabric_.Trace(process_.GetMachine(), "registered incarnation {}", self.incarnation);
   Admission* admission = adapters_.get();
   if (options_.has_drain_agent) {
-    drain_agent_ = DrainAgent::Create(session_->GetView().record,
-                                      {options_.bandwidth_bytes_per_second,
-                                       [this](uint64_t limit) { pages_.SetBandwidthLimit(limit); }},
-                                      CreateDrainEnvironment(process_, *store_client_));
+    drain_agent_ = DrainAgent::Create(
+        session_->GetView().record,
+        {options_.bandwidth_bytes_per_second,
+         [this](uint64_t limit) { pages_.SetBandwidthLimit(limit); }},
+        CreateDrainEnvironment(process_, *store_client_, options_.core.mutation));
     admission = drain_agent_.get();
   }
   core_ = Host::Create(self, options_.core,
                        {process_.GetTimers(), network_, pages_, session_->GetVmDirectory(),
-                        allocator_, *admission, *adapters_, adapters_->GetProgram()});
+                        *adapters_, *admission, *adapters_, adapters_->GetProgram()});
+  KeepRequest(session_->EnableRepair([this] { return core_->ListRunningVms(); }));
   if (options_.network_costs) network_.EnableCosts(*options_.network_costs, options_.core.mutation);
   network_.Listen(self, *core_);
   process_.SetTurnHandler([this] { return RunTurn(); });
@@ -182,6 +194,7 @@ void VirtualHost::Kill() {
 
 void VirtualHost::FreeProduct() {
   if (core_) final_counters_ = core_->GetCounters();
+  requests_.clear();
   core_.reset();
   extension_.reset();
   drain_agent_.reset();

@@ -84,6 +84,11 @@ class VirtualHost {
   Host& GetCore() const { return *core_; }
   DrainAgent& GetDrainAgent() const { return *drain_agent_; }
   HostExtension& GetExtension() const { return *extension_; }
+  // Keeps a request of the host's own until the host dies.
+  void KeepRequest(RequestHandle request) { requests_.push_back(std::move(request)); }
+
+  // While it is set, each allocation of guest memory fails.
+  void SetShortOfMemory(bool is_short) { is_short_of_memory_ = is_short; }
 
  private:
   class Adapters;
@@ -102,6 +107,7 @@ class VirtualHost {
   VirtualStore store_;
   CompactAllocator allocator_;
   bool is_ready_ = false;
+  bool is_short_of_memory_ = false;
   TimePoint next_flush_time_{};
   Counters final_counters_;
 
@@ -111,9 +117,11 @@ class VirtualHost {
   std::unique_ptr<HostSession> session_;
   std::unique_ptr<DrainAgent> drain_agent_;
   std::unique_ptr<Host> core_;
+  std::vector<RequestHandle> requests_;
 };
 
 // The environment of a drain agent or client in `process`.
-DrainEnvironment CreateDrainEnvironment(Process& process, StoreClient& store);
+DrainEnvironment CreateDrainEnvironment(Process& process, StoreClient& store,
+                                        Mutation mutation = Mutation::kNone);
 
 }  // namespace cutover::simulator

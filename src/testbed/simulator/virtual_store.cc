@@ -28,7 +28,8 @@ struct VirtualStore::Request {
 
 struct VirtualStore::Subscription {
   WatchCallback on_change;
-  Revision revision = 0;
+  // The restore count and the revision of the latest report.
+  std::pair<uint64_t, Revision> version;
 };
 
 RequestHandle VirtualStore::Commit(Transaction transaction, CommitCallback done) {
@@ -98,13 +99,14 @@ RequestHandle VirtualStore::Watch(std::string key, WatchCallback on_change) {
 
 void VirtualStore::SendChange(std::optional<KeyValue> entry,
                               std::weak_ptr<Subscription> subscription) {
-  Action report = [entry = std::move(entry), subscription = std::move(subscription),
-                   revision = directory_.GetDatabase().GetRevision()] {
-    const std::shared_ptr<Subscription> live_subscription = subscription.lock();
-    if (!live_subscription || revision < live_subscription->revision) return;
-    live_subscription->revision = revision;
-    live_subscription->on_change(entry);
-  };
+  Action report =
+      [entry = std::move(entry), subscription = std::move(subscription),
+       version = std::pair(directory_.GetRestoreCount(), directory_.GetDatabase().GetRevision())] {
+        const std::shared_ptr<Subscription> live_subscription = subscription.lock();
+        if (!live_subscription || version < live_subscription->version) return;
+        live_subscription->version = version;
+        live_subscription->on_change(entry);
+      };
   fabric_.SendReliably(
       directory_.GetMachine(), process_.GetMachine(), {},
       [this, report = std::move(report)]() mutable { process_.Dispatch(std::move(report)); });

@@ -33,6 +33,12 @@ VirtualHost& World::StartHost(uint32_t index, Machine& machine) {
                                     create_extension_);
 }
 
+VirtualHost& World::FindHost(const std::string& name) {
+  const auto host = std::ranges::find(latest_hosts_, name, &VirtualHost::GetName);
+  CUTOVER_CHECK(host != latest_hosts_.end());
+  return **host;
+}
+
 bool World::AreAllHostsReady() const {
   return std::ranges::all_of(latest_hosts_, &VirtualHost::IsReady);
 }

@@ -46,6 +46,7 @@ class World {
   uint32_t GetHostCount() const { return static_cast<uint32_t>(latest_hosts_.size()); }
   // The latest incarnation, which may be dead.
   VirtualHost& GetHost(uint32_t index) { return *latest_hosts_.at(index); }
+  VirtualHost& FindHost(const std::string& name);
   Machine& GetMachine(uint32_t index) { return GetHost(index).GetProcess().GetMachine(); }
   bool AreAllHostsReady() const;
   // Summed over every incarnation.

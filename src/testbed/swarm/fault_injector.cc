@@ -16,14 +16,22 @@ void FaultInjector::Start() {
   ScheduleRandomFault();
 }
 
+void FaultInjector::Restart() {
+  is_stopped_ = false;
+  may_kill_ = false;
+  Start();
+}
+
 void FaultInjector::Heal() {
   is_stopped_ = true;
   world_.GetFabric().SetOptions(plan_.world.links);
   world_.GetFabric().RemoveAllFaults();
   world_.GetDirectory().GetOptions() = plan_.world.directory;
   world_.GetDirectory().SetAllMembersUp(true);
+  world_.GetDirectory().SetQuotaExceeded(false);
   for (uint32_t index = 0; index < world_.GetHostCount(); ++index) {
     world_.GetHost(index).GetProcess().Resume();
+    world_.GetHost(index).SetShortOfMemory(false);
   }
 }
 
@@ -68,7 +76,7 @@ void FaultInjector::Inject(uint32_t target, uint32_t other,
   const size_t index = DrawWeightedIndex(random_, plan_.fault_weights);
   const auto kind = static_cast<FaultKind>(index);
   if (kind == FaultKind::kKill &&
-      (counts_[index] >= plan_.max_kill_count || world_.GetHost(target).IsDead())) {
+      (!may_kill_ || counts_[index] >= plan_.max_kill_count || world_.GetHost(target).IsDead())) {
     return;
   }
   ++counts_[index];
@@ -99,6 +107,16 @@ void FaultInjector::Inject(uint32_t target, uint32_t other,
     case FaultKind::kDelay:
       AddLinkFault(
           {first, second, false, simulator::DrawDuration(random_, std::min(duration, kMaxDelay))},
+          duration);
+      break;
+    case FaultKind::kDirectoryQuota:
+      ExhaustResource(
+          std::bind_front(&simulator::VirtualDirectory::SetQuotaExceeded, &world_.GetDirectory()),
+          duration);
+      break;
+    case FaultKind::kMemoryShortage:
+      ExhaustResource(
+          std::bind_front(&simulator::VirtualHost::SetShortOfMemory, &world_.GetHost(target)),
           duration);
       break;
     default:
@@ -133,6 +151,11 @@ void FaultInjector::PauseHost(uint32_t index, Duration duration) {
 void FaultInjector::AddLinkFault(const simulator::LinkFault& fault, Duration duration) {
   const uint64_t id = world_.GetFabric().AddFault(fault);
   world_.GetScheduler().ScheduleAfter(duration, [this, id] { world_.GetFabric().RemoveFault(id); });
+}
+
+void FaultInjector::ExhaustResource(const std::function<void(bool)>& set, Duration duration) {
+  set(true);
+  world_.GetScheduler().ScheduleAfter(duration, [set] { set(false); });
 }
 
 void FaultInjector::StopDirectory(bool is_outage, Duration duration) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 
 #include "simulator/world.h"
@@ -18,6 +19,8 @@ class FaultInjector {
 
   // Makes the links and the directory unreliable, and injects faults at random times.
   void Start();
+  // As Start, after Heal. It kills no host.
+  void Restart();
   // Ends every fault but those of dead hosts, which end as scheduled.
   void Heal();
 
@@ -39,6 +42,8 @@ class FaultInjector {
   void PauseHost(uint32_t index, Duration duration);
   void AddLinkFault(const simulator::LinkFault& fault, Duration duration);
   void StopDirectory(bool is_outage, Duration duration);
+  // Calls `set(true)` now, and `set(false)` after `duration`.
+  void ExhaustResource(const std::function<void(bool)>& set, Duration duration);
   uint32_t DrawHost() { return static_cast<uint32_t>(random_.DrawBelow(world_.GetHostCount())); }
 
   simulator::World& world_;
@@ -47,6 +52,7 @@ class FaultInjector {
   FaultCounts counts_{};
   uint32_t unhandled_death_count_ = 0;
   bool is_stopped_ = false;
+  bool may_kill_ = true;
 };
 
 }  // namespace cutover::swarm

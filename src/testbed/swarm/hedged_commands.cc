@@ -1,5 +1,6 @@
 #include "swarm/hedged_commands.h"
 
+#include <algorithm>
 #include <limits>
 #include <optional>
 #include <utility>
@@ -26,15 +27,17 @@ struct HedgedCommands::Command {
 // The host that executes one copy, and its connection to the directory.
 class HedgedCommands::Copy final : public KeyValueStore {
  public:
-  Copy(simulator::Testbed& testbed, const Command& command, Random& random, Duration pause_duration)
+  Copy(simulator::Testbed& testbed, const Command& command, Random& random, Duration pause_duration,
+       Mutation mutation)
       : testbed_(testbed),
         command_(command),
         pause_index_(DrawBetween(random, 0, kMaxPauseIndex)),
         pause_duration_(pause_duration),
         store_client_(*this, testbed.GetWorld().GetOperator().GetTimers(), random.DrawBits()),
-        drain_client_(DrainClient::Create(
-            simulator::CreateDrainEnvironment(testbed.GetWorld().GetOperator(), store_client_),
-            kCallTimeout)) {}
+        drain_client_(
+            DrainClient::Create(simulator::CreateDrainEnvironment(testbed.GetWorld().GetOperator(),
+                                                                  store_client_, mutation),
+                                kCallTimeout)) {}
 
   DrainClient& GetClient() { return *drain_client_; }
 
@@ -57,9 +60,11 @@ class HedgedCommands::Copy final : public KeyValueStore {
  private:
   void SendTransaction(const Transaction& transaction,
                        const std::weak_ptr<CommitCallback>& callback) {
+    const bool is_write = std::ranges::any_of(transaction.on_success, [](const auto& operation) {
+      return operation.kind != StoreOperation::Kind::kGet;
+    });
     requests_.push_back(testbed_.GetWorld().GetOperatorStore().Commit(
-        transaction, [this, callback, is_write = !transaction.IsPlainRead()](
-                         absl::StatusOr<TransactionResult> result) {
+        transaction, [this, callback, is_write](absl::StatusOr<TransactionResult> result) {
           if (is_write && result.ok() && result->succeeded &&
               result->revision > command_.return_revision) {
             testbed_.GetViolations().Add(
@@ -80,8 +85,8 @@ class HedgedCommands::Copy final : public KeyValueStore {
   std::unique_ptr<DrainClient> drain_client_;
 };
 
-HedgedCommands::HedgedCommands(simulator::Testbed& testbed, uint64_t seed)
-    : testbed_(testbed), random_(seed) {}
+HedgedCommands::HedgedCommands(simulator::Testbed& testbed, Mutation mutation, uint64_t seed)
+    : testbed_(testbed), mutation_(mutation), random_(seed) {}
 
 HedgedCommands::~HedgedCommands() = default;
 
@@ -93,7 +98,8 @@ void HedgedCommands::SendCopies(
   const uint32_t copy_count = DrawBetween(random_, 1, 3);
   for (uint32_t index = 0; index < copy_count; ++index) {
     const Duration pause_duration = index == 0 ? 0s : DrawLogDuration(random_, 100us, 300ms);
-    copies_.push_back(std::make_unique<Copy>(testbed_, command, random_, pause_duration));
+    copies_.push_back(
+        std::make_unique<Copy>(testbed_, command, random_, pause_duration, mutation_));
     ++pending_copy_count_;
     send_copy(copies_.back()->GetClient(),
               [this, &command](const CopyResult& result) { CheckResult(command, result); });

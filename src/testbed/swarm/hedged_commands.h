@@ -17,18 +17,20 @@ namespace cutover::swarm {
 // after its command has returned, or if two copies return different results.
 class HedgedCommands {
  public:
-  HedgedCommands(simulator::Testbed& testbed, uint64_t seed);
+  HedgedCommands(simulator::Testbed& testbed, Mutation mutation, uint64_t seed);
   ~HedgedCommands();
 
-  // Call it from an event of the operator's process.
+  // Call it from an event of the operator's process. `on_success`, unless null, runs for each copy
+  // that succeeds.
   template <typename Request, typename Reply>
   void Send(void (DrainClient::*method)(const Request&, DrainClient::Callback<Reply>),
-            Request request) {
+            Request request, const std::function<void()>& on_success = nullptr) {
     request.set_request_id(commands_.size() + 1);
     request.set_log_segment(1);
-    SendCopies([method, request](DrainClient& client, const CopyCallback& done) {
-      (client.*method)(request, [done](const absl::StatusOr<Reply>& reply) {
+    SendCopies([method, request, on_success](DrainClient& client, const CopyCallback& done) {
+      (client.*method)(request, [done, on_success](const absl::StatusOr<Reply>& reply) {
         if (IsUnconfirmed(reply.status())) return done(std::nullopt);
+        if (reply.ok() && on_success) on_success();
         done(reply.ok() ? reply->ShortDebugString() : reply.status().ToString());
       });
     });
@@ -48,6 +50,7 @@ class HedgedCommands {
   void CheckResult(Command& command, const CopyResult& result);
 
   simulator::Testbed& testbed_;
+  Mutation mutation_;
   Random random_;
   std::vector<std::unique_ptr<Command>> commands_;
   std::vector<std::unique_ptr<Copy>> copies_;

@@ -65,7 +65,7 @@ simulator::WorldOptions DrawWorld(Random& random, const PlanOverrides& overrides
   core.migration.cut_mode = overrides.cut_mode.value_or(core.migration.cut_mode);
   simulator::WorldOptions world = simulator::CreateWorldOptions(DrawBetween(random, 2, 5), core);
   world.seed = random.DrawBits();
-  const bool has_drain_agents = random.DrawBool(0.1);
+  const bool has_drain_agents = random.DrawBool(0.15);
   const bool has_skew = random.DrawBool(0.5);
   for (simulator::VirtualHostOptions& host : world.hosts) {
     host.has_drain_agent = has_drain_agents;
@@ -125,7 +125,7 @@ void DrawFaults(Random& random, Plan& plan) {
   plan.mean_fault_interval = DrawLogDuration(random, 20ms, 1s);
   plan.max_fault_duration = DrawLogDuration(random, 10ms, 400ms);
   // In the order of FaultKind.
-  plan.fault_weights = {4, 3, 3, 3, 1, 1, 2, 1, 1};
+  plan.fault_weights = {4, 3, 3, 3, 1, 1, 2, 1, 1, 1, 1};
   for (uint32_t& weight : plan.fault_weights) weight = DrawWeight(random, weight);
   ++plan.fault_weights[static_cast<size_t>(FaultKind::kPartitionOneWay)];
   plan.max_kill_count = DrawBetween(random, 1, 3);
@@ -169,6 +169,18 @@ void DrawForgetting(Random& random, Plan& plan) {
   plan.retires_destroyed_vms = true;
 }
 
+void DrawSessionLimits(Random& random, Plan& plan) {
+  const uint32_t max_sessions = DrawBetween(random, 1, 4);
+  const uint32_t max_ended_sessions = DrawBetween(random, 0, 2);
+  const Duration retention = DrawLogDuration(random, 100us, 100ms);
+  for (simulator::VirtualHostOptions& host : plan.world.hosts) {
+    host.core.channel.max_guest_sessions = max_sessions;
+    host.core.channel.max_ended_guest_sessions = max_ended_sessions;
+    host.core.channel.guest_session_retention = retention;
+  }
+  plan.has_client_crowd = true;
+}
+
 void DrawCongestion(Random& random, simulator::LinkOptions& links) {
   links.egress_bytes_per_second = static_cast<uint64_t>(DrawLogUniform(random, 50e3, 5e6));
   links.egress_queue_bytes = static_cast<uint64_t>(DrawLogUniform(random, 500, 100e3));
@@ -198,6 +210,8 @@ Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
       host.core.hypervisor_delays.fence = DrawLogDuration(random, 10us, 20ms);
     }
   }
+  if (random.DrawBool(0.1)) DrawSessionLimits(random, plan);
+  plan.restores_directory = random.DrawBool(0.1);
   return plan;
 }
 

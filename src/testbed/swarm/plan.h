@@ -20,6 +20,8 @@ enum class FaultKind : uint8_t {
   kDirectoryPartition,
   kDirectoryLeader,
   kDirectoryOutage,
+  kDirectoryQuota,
+  kMemoryShortage,
   kCount,
 };
 
@@ -31,7 +33,9 @@ inline constexpr std::array kFaultNames = {"kill",
                                            "delay",
                                            "directory_partition",
                                            "directory_leader",
-                                           "directory_outage"};
+                                           "directory_outage",
+                                           "directory_quota",
+                                           "memory_shortage"};
 static_assert(kFaultNames.size() == static_cast<size_t>(FaultKind::kCount));
 
 enum class OperatorAction : uint8_t {
@@ -65,6 +69,8 @@ struct Plan {
 
   std::vector<GuestBehavior> guests;
   bool has_api_pair = false;
+  bool has_client_crowd = false;
+  bool restores_directory = false;
 
   Duration duration{};
   Duration mean_operator_interval{};

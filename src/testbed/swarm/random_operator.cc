@@ -15,20 +15,29 @@ void PostToCore(VirtualHost& host, std::function<void(Host&)> call, Duration del
 RandomOperator::RandomOperator(simulator::Testbed& testbed, const Plan& plan, uint64_t seed)
     : testbed_(testbed), world_(testbed.GetWorld()), plan_(plan), random_(seed) {
   if (plan.world.hosts.front().has_drain_agent) {
-    commands_ = std::make_unique<HedgedCommands>(testbed, MixBits(seed));
+    const Mutation mutation = plan.world.hosts.front().core.mutation;
+    commands_ = std::make_unique<HedgedCommands>(testbed, mutation, MixBits(seed));
+    answers_ = std::make_unique<AnswerChecker>(testbed, mutation, random_.DrawBits());
   }
 }
 
 void RandomOperator::Start(std::vector<VmId> vms) {
   vms_ = std::move(vms);
+  if (answers_) answers_->Start();
   ScheduleRandomAction();
 }
 
 void RandomOperator::Stop() {
   is_stopped_ = true;
   if (!commands_) return;
+  answers_->Stop();
   is_uncordon_pending_ = true;
   UncordonWhenIdle();
+}
+
+void RandomOperator::SetCordon(const std::vector<std::string>& hosts, bool is_cordoned) {
+  const v1::SetCordonRequest request = CreateCordonRequest(hosts, is_cordoned);
+  commands_->Send(&DrainClient::SetCordon, request, answers_->CreateCordonCheck(request));
 }
 
 void RandomOperator::UncordonWhenIdle() {
@@ -40,7 +49,7 @@ void RandomOperator::UncordonWhenIdle() {
         }
         std::vector<std::string> names;
         for (const auto& host : plan_.world.hosts) names.push_back(host.name);
-        commands_->Send(&DrainClient::SetCordon, CreateCordonRequest(names, false));
+        SetCordon(names, false);
         is_uncordon_pending_ = false;
       },
       5ms);
@@ -110,7 +119,8 @@ void RandomOperator::PerformAction(VmId vm) {
       StartDrain(owner->GetIndex());
       break;
     default:
-      ChangeDrains(owner->GetIndex());
+      // A drained host owns no VM.
+      ChangeDrains(random_.DrawBool(0.5) ? owner->GetIndex() : destination);
   }
 }
 
@@ -163,10 +173,8 @@ void RandomOperator::StartDrain(uint32_t host_index) {
 }
 
 void RandomOperator::ChangeDrains(uint32_t host_index) {
-  if (random_.DrawBool(0.25)) {
-    commands_->Send(
-        &DrainClient::SetCordon,
-        CreateCordonRequest({world_.GetHost(host_index).GetName()}, random_.DrawBool(0.3)));
+  if (random_.DrawBool(0.5)) {
+    SetCordon({world_.GetHost(host_index).GetName()}, random_.DrawBool(0.3));
     return;
   }
   using Request = v1::UpdateDrainsRequest;

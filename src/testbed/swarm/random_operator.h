@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "simulator/testbed.h"
+#include "swarm/answer_checker.h"
 #include "swarm/hedged_commands.h"
 #include "swarm/plan.h"
 
@@ -20,8 +21,14 @@ class RandomOperator {
   void Stop();
   // True once Stop has taken effect.
   bool IsIdle() const {
-    return !is_uncordon_pending_ && (!commands_ || commands_->HaveAllCopiesEnded());
+    return !is_uncordon_pending_ &&
+           (!commands_ || (commands_->HaveAllCopiesEnded() && answers_->IsIdle()));
   }
+
+  void OnMigrationEvent(const MigrationEvent& event) {
+    if (answers_) answers_->OnMigrationEvent(event);
+  }
+  uint64_t GetAnswerCount() const { return answers_ ? answers_->GetAnswerCount() : 0; }
 
   // Schedules one action that involves `vm`. May be called from any event.
   void ScheduleActionOn(VmId vm);
@@ -37,6 +44,7 @@ class RandomOperator {
   void ScheduleRetirement();
   void StartDrain(uint32_t host_index);
   void ChangeDrains(uint32_t host_index);
+  void SetCordon(const std::vector<std::string>& hosts, bool is_cordoned);
   void UncordonWhenIdle();
   VmId DrawVm() { return vms_[random_.DrawBelow(vms_.size())]; }
   uint32_t DrawOtherHost(const simulator::VirtualHost& host);
@@ -49,8 +57,9 @@ class RandomOperator {
   // Those that have not been refused.
   std::multiset<VmId> destroy_requests_;
   std::vector<RequestHandle> retirements_;
-  // Null if the hosts have no drain agents.
+  // Both are null if the hosts have no drain agents.
   std::unique_ptr<HedgedCommands> commands_;
+  std::unique_ptr<AnswerChecker> answers_;
   bool is_uncordon_pending_ = false;
   bool is_stopped_ = false;
 };

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "swarm/api_pair.h"
+#include "swarm/client_crowd.h"
 #include "swarm/convergence.h"
+#include "swarm/directory_restore.h"
 #include "swarm/draw.h"
 #include "swarm/random_operator.h"
 
@@ -32,12 +34,13 @@ class SeedRun {
         testbed_(plan.world, &guests_),
         world_(testbed_.GetWorld()),
         faults_(world_, plan, random_.DrawBits()),
-        operator_(testbed_, plan, random_.DrawBits()) {}
+        operator_(testbed_, plan, random_.DrawBits()),
+        restore_(testbed_, plan, vms_, random_.DrawBits()) {}
 
   SeedResult Run() {
     for (const auto stage :
-         {&SeedRun::SetUp, &SeedRun::RunFaults, &SeedRun::Converge, &SeedRun::MigrateOnce,
-          &SeedRun::ReleaseGrants, &SeedRun::DestroyVms}) {
+         {&SeedRun::SetUp, &SeedRun::RunFaults, &SeedRun::Converge, &SeedRun::RestoreDirectory,
+          &SeedRun::MigrateOnce, &SeedRun::ReleaseGrants, &SeedRun::DestroyVms}) {
       if (!HasFailed()) (this->*stage)();
     }
     return CollectResult();
@@ -78,6 +81,11 @@ class SeedRun {
         vm = CreateVm({}, std::make_shared<simulator::CompactMemory>(2 * kPageSize));
       api_pair_.emplace(testbed_, pair, random_.DrawBits(), is_gone);
     }
+    if (plan_.has_client_crowd) {
+      const VmId vm = CreateVm(
+          {}, std::make_shared<simulator::CompactMemory>(ClientCrowd::kPageCount * kPageSize));
+      crowd_.emplace(testbed_, vm, vms_.front(), random_.DrawBits());
+    }
     testbed_.OnEveryPhase([this](const MigrationEvent& event) { OnPhase(event); });
     for (uint32_t round = DrawBetween(random_, 0, 4); round > 0; --round) {
       SignalAllGuests(GuestSignal::kSetUp);
@@ -100,17 +108,12 @@ class SeedRun {
       Signal(GetGuestId(index), signal);
   }
 
-  uint32_t FindHostIndex(const HostRef& host) {
-    uint32_t index = 0;
-    while (world_.GetHost(index).GetName() != host.name) ++index;
-    return index;
-  }
-
   void OnPhase(const MigrationEvent& event) {
     if (event.phase == MigrationPhase::kGateOpened) guests_.OnGateOpened(event.attempt);
+    operator_.OnMigrationEvent(event);
     if (!is_injecting_) return;
-    const uint32_t source = FindHostIndex(event.source);
-    const uint32_t destination = FindHostIndex(event.destination);
+    const uint32_t source = world_.FindHost(event.source.name).GetIndex();
+    const uint32_t destination = world_.FindHost(event.destination.name).GetIndex();
     for (size_t index = 0; index < guests_.GetGuestCount(); ++index) {
       if (!random_.DrawBool(plan_.phase_signal_probability)) continue;
       // A gated guest has no owner.
@@ -130,6 +133,8 @@ class SeedRun {
     is_injecting_ = true;
     SignalAllGuests(GuestSignal::kAct);
     if (api_pair_) api_pair_->Start();
+    if (crowd_) crowd_->Start(plan_.duration);
+    if (plan_.restores_directory) restore_.ScheduleBackup();
     faults_.Start();
     operator_.Start(vms_);
     RunFor(plan_.duration);
@@ -143,6 +148,21 @@ class SeedRun {
     }
     Trace("HEALING");
     faults_.Heal();
+  }
+
+  void RestoreDirectory() {
+    if (!plan_.restores_directory) return;
+    if (restore_.Restore()) {
+      is_injecting_ = true;
+      faults_.Restart();
+      RunFor(plan_.duration);
+      is_injecting_ = false;
+      faults_.Heal();
+      restore_.FinishRepair();
+      // The backup may hold drains.
+      operator_.Stop();
+    }
+    Converge();
   }
 
   void WaitUntilClear(absl::FunctionRef<Blocker()> find_blocker) {
@@ -175,6 +195,7 @@ class SeedRun {
       blocker = FindUnfinishedWork(testbed_, GetGuestId(index), guests_.GetModel(index));
     }
     if (!blocker && api_pair_ && !api_pair_->IsIdle()) return "an API call has no reply";
+    if (!blocker && crowd_ && !crowd_->IsIdle()) return "a client of the crowd has no reply";
     return blocker;
   }
 
@@ -184,6 +205,7 @@ class SeedRun {
       if (world_.Now() > inspection_time) OfferOrphanedViews();
       return FindBlocker();
     });
+    if (crowd_) crowd_->CheckGrants();
     SignalAllGuests(GuestSignal::kCheck);
     RunFor(1ms);
   }
@@ -248,6 +270,9 @@ class SeedRun {
                   .virtual_us = static_cast<uint64_t>((world_.Now() - simulator::kStartTime) / 1us),
                   .completion_count = guests_.GetCompletionCount(),
                   .api_reply_count = api_pair_ ? api_pair_->GetReplyCount() : 0,
+                  .refused_call_count = crowd_ ? crowd_->GetRefusalCount() : 0,
+                  .operator_answer_count = operator_.GetAnswerCount(),
+                  .restore_count = world_.GetDirectory().GetRestoreCount(),
                   .fault_counts = faults_.GetCounts(),
                   .counters = world_.SumCounters()};
     for (const v1::AttemptSummary& attempt : testbed_.GetAttempts()) {
@@ -273,7 +298,9 @@ class SeedRun {
   FaultInjector faults_;
   RandomOperator operator_;
   std::optional<ApiPair> api_pair_;
+  std::optional<ClientCrowd> crowd_;
   std::vector<VmId> vms_;
+  DirectoryRestore restore_;
   bool is_injecting_ = false;
 };
 
@@ -286,6 +313,9 @@ void Statistics::Add(const Statistics& other) {
   virtual_us += other.virtual_us;
   completion_count += other.completion_count;
   api_reply_count += other.api_reply_count;
+  refused_call_count += other.refused_call_count;
+  operator_answer_count += other.operator_answer_count;
+  restore_count += other.restore_count;
   lost_vm_count += other.lost_vm_count;
   AddElements(outcome_counts, other.outcome_counts);
   AddElements(fault_counts, other.fault_counts);

@@ -18,6 +18,9 @@ struct Statistics {
   uint64_t virtual_us = 0;
   uint64_t completion_count = 0;
   uint64_t api_reply_count = 0;
+  uint64_t refused_call_count = 0;
+  uint64_t operator_answer_count = 0;
+  uint64_t restore_count = 0;
   uint64_t lost_vm_count = 0;
   // Indexed by v1::MigrationOutcome.
   std::array<uint64_t, v1::MigrationOutcome_ARRAYSIZE> outcome_counts{};

@@ -25,6 +25,9 @@ TEST(SwarmTest, SeedsPassAndReachEveryRareBranch) {
   }
   EXPECT_EQ(result.statistics.seed_count, 6000);
   EXPECT_GT(result.statistics.repeated_seed_count, 0);
+  EXPECT_GT(result.statistics.refused_call_count, 0);
+  EXPECT_GT(result.statistics.operator_answer_count, 0);
+  EXPECT_GT(result.statistics.restore_count, 0);
   EXPECT_THAT(result.statistics.fault_counts, testing::Each(testing::Gt(0)));
   for (size_t index = 0; index < kCounterNames.size(); ++index) {
     const bool is_expected = static_cast<Counter>(index) != Counter::kMalformedPackets;
@@ -50,6 +53,7 @@ std::vector<int> ListSwarmMutations() {
   // simulator/mutation_test.cc catches these.
   std::erase(numbers, static_cast<int>(Mutation::kNoDestinationMarker));
   std::erase(numbers, static_cast<int>(Mutation::kConfirmWhileReclaiming));
+  std::erase(numbers, static_cast<int>(Mutation::kNoRepeatedIntent));
   // simulator/forgotten_state_test.cc catches this.
   std::erase(numbers, static_cast<int>(Mutation::kTrustForgottenPeers));
   // simulator/simulation_test.cc catches these.

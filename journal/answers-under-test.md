@@ -1,0 +1,48 @@
+# Checking answers and restores
+
+The faults of 0.4.0 were in answers, guards and restores, which neither the model nor the swarm covered. Both now do, and each old
+fault is a mutation that a test must catch.
+
+## The model, with a restore
+
+The settle of an erased attempt had been added on an argument alone. The model now restores the record once, to "erased" or to a
+state that it had, and forgets the fence. The rule holds in 1,294,812 states with one peer operation. Three things came out of it.
+
+- **A stuck source.** If the destination died after RELEASE, the erased record never showed its fence, so the source kept its sealed
+  copy for good. The source now repeats its intent. Letting it ask for the fence alone was the other option, but the reclaim needs
+  the attempt in the record anyway.
+- **The condition of the procedure** is that no source holds a sealed copy, and no destination can still commit. The first version of
+  the model allowed a restore after a source had resumed and while its FINAL was still on its way, and found two running copies.
+- **A commit must not apply to an erased attempt,** as the argument had said: the mutant resumes from stale state.
+
+A restore multiplies the states by about 30, so that run has one operation less than the other.
+
+## What the swarm found
+
+| fault | first seen | fix |
+| --- | --- | --- |
+| A host began to evacuate before its manifest was written, and died. The drain completed and omitted a moved VM that was then lost | 1 of 150,000 seeds | No attempt starts until the manifest is recorded: one write's latency for each drain |
+| A backup held an open attempt with a fenced source. After the restore, the destination had forgotten that it ran the attempt and aborted it, so a live VM was lost | 1 of 150,000 seeds | A host that may have run the attempt waits 8 s, in which the owner repairs the record |
+
+For the second, a flag "the directory may have been restored", set by the watch's reconnection, was rejected: another host's inquiry can arrive before it.
+
+Confirmations of cordons, `safe_to_reboot` and a drain's losses were decided from plain reads, which etcd 3.4 can serve stale. They now pass
+through the log. This was found by reading, and not by a seed.
+
+The first version of the swarm missed the stale `safe_to_reboot` in 20,000 seeds, because it uncordoned only hosts that owned a VM.
+
+## Call 1 of a forgotten client
+
+It looks like the first call of a new client.
+
+| option | verdict |
+| --- | --- |
+| Document that call 1 must have no effect | The earlier state. A raw API client could run it twice |
+| Once any such client is forgotten, answer every call 1 with `outcome_unknown` | One crashed client would burden all later ones for the VM's life |
+| Keep every id | Unbounded state |
+| A 4 KiB Bloom filter of the clients that expired after call 1 (chosen) | No false negative. A false positive gets `is_session_forgotten`, and the call does not run |
+
+## Not checked by the swarm
+
+Descriptors, threads and real memory limits are I/O, so `tests/e2e/test_resource_limits.py` covers them. The swarm injects their effect on the
+core: failed allocations, a full etcd, and full session tables.

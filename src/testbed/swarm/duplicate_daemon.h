@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+
+#include "directory/host_session.h"
+#include "directory/registration_guard.h"
+#include "simulator/testbed.h"
+
+namespace cutover::swarm {
+
+// A second daemon with the name of a live host. It tries to register until it is stopped, as
+// cutoverd does. Success would fence that host, and is a violation.
+class DuplicateDaemon {
+ public:
+  DuplicateDaemon(simulator::Testbed& testbed, const HostRef& live_host, Mutation mutation);
+
+  void Stop();
+
+ private:
+  void Register();
+
+  simulator::Process& process_;
+  StoreClient& store_;
+  HostSessionOptions options_;
+  RegistrationGuard guard_;
+  std::unique_ptr<HostSession> session_;
+  Timer retry_timer_;
+};
+
+}  // namespace cutover::swarm
