@@ -2,6 +2,7 @@
 
 import importlib
 import platform
+from datetime import timedelta
 
 import pytest
 
@@ -82,14 +83,18 @@ def check_native_guest(client):
 
 
 def check_drain(api, client):
+    with client.open_guest("web") as web:
+        web.write_memory(0, b"\x01" * MEBIBYTE)
     assert client.plan_drain(["r0h0"]).fits
     drain_id = client.start_drain(["r0h0"], settings=api.DrainSettings(
-        bandwidth_bytes_per_second=64 << 10))
+        bandwidth_bytes_per_second=64 << 10, max_aborts=5, abort_window=timedelta(minutes=1)))
+    wait_until(lambda: [transfer for transfer in client.get_drain(drain_id).hosts[0].transfers
+                        if transfer.bottleneck == "limit"], "the limit is the bottleneck")
     client.update_drain(drain_id, api.DrainSettings(bandwidth_bytes_per_second=0))
     assert list(client.watch_drain(drain_id))[-1].state == api.DrainState.COMPLETED
     assert [drain.id for drain in client.list_drains()] == [drain_id]
-    (attempt,) = wait_until(lambda: client.get_vm_history("web"), "the attempt is recorded")
-    assert client.get_drain_report(drain_id).attempts == (attempt,)
+    attempt = wait_until(lambda: client.get_vm_history("web"), "the attempt is recorded")[-1]
+    assert client.get_drain_report(drain_id).attempts[-1].epoch == attempt.epoch
     assert (attempt.source, attempt.destination) == ("r0h0", client.get_vm("web").host)
     assert client.get_host_status("r0h0").safe_to_reboot
 

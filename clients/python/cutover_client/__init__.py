@@ -22,6 +22,7 @@ from cutover_client.models import (
     LostVm,
     PlannedMove,
     Port,
+    Transfer,
     Vm,
     WaitingVm,
 )
@@ -49,6 +50,7 @@ __all__ = [
     "LostVm",
     "PlannedMove",
     "Port",
+    "Transfer",
     "Vm",
     "WaitingVm",
 ]

@@ -13,12 +13,14 @@ def get_enum_name(enum_type: Any, value: int, prefix: str) -> str:
 
 
 def encode_settings(settings: models.DrainSettings) -> Any:
-    deadline = settings.deadline
+    deadline, window = settings.deadline, settings.abort_window
     return drain_pb2.DrainSettings(
         max_in_flight=settings.max_in_flight,
         bandwidth_bytes_per_second=settings.bandwidth_bytes_per_second,
         require_peers=settings.require_peers,
         deadline_unix_ms=None if deadline is None else round(deadline.timestamp() * 1000),
+        max_aborts=settings.max_aborts,
+        abort_window_ms=None if window is None else window // timedelta(milliseconds=1),
     )
 
 
@@ -66,8 +68,18 @@ def decode_channel(channel: Any, remote: str | None) -> models.Channel:
     )
 
 
+def decode_bottleneck(value: int) -> str | None:
+    return get_enum_name(types_pb2.Bottleneck, value, "BOTTLENECK_").lower() if value else None
+
+
+def decode_transfer(transfer: Any) -> models.Transfer:
+    bottleneck = decode_bottleneck(transfer.bottleneck)
+    return models.Transfer(transfer.destination, transfer.bytes_per_second, bottleneck)
+
+
 def decode_attempt(attempt: Any) -> models.Attempt:
     outcome = get_enum_name(types_pb2.MigrationOutcome, attempt.outcome, "MIGRATION_OUTCOME_")
+    peer_stall = timedelta(microseconds=attempt.peer_stall_us)
     return models.Attempt(
         vm=attempt.vm_name,
         epoch=attempt.epoch,
@@ -76,9 +88,8 @@ def decode_attempt(attempt: Any) -> models.Attempt:
         outcome=outcome.lower(),
         reason=attempt.reason,
         blackout=timedelta(microseconds=attempt.blackout_us),
-        peer_stall=(timedelta(microseconds=attempt.peer_stall_us)
-                    if attempt.HasField("peer_stall_us") else None),
-        bottleneck=get_enum_name(types_pb2.Bottleneck, attempt.bottleneck, "BOTTLENECK_").lower(),
+        peer_stall=peer_stall if attempt.HasField("peer_stall_us") else None,
+        bottleneck=decode_bottleneck(attempt.bottleneck),
         wire_bytes=attempt.wire_bytes,
         end_time=datetime.fromtimestamp(attempt.end_unix_ms / 1000, timezone.utc),
         message=attempt,
@@ -128,6 +139,7 @@ def decode_host_drain(host: Any) -> models.HostDrain:
         safe_to_reboot=host.safe_to_reboot,
         detail=host.detail,
         vms=tuple(map(decode_waiting_vm, host.vms)),
+        transfers=tuple(map(decode_transfer, host.transfers)),
     )
 
 

@@ -117,8 +117,8 @@ class Attempt:
     blackout: timedelta
     # None if the VM did not move, or a peer's host did not report.
     peer_stall: timedelta | None
-    # "limit", "link", "path", "destination" or "unspecified".
-    bottleneck: str
+    # "limit", "link", "path", "destination" or None.
+    bottleneck: str | None
     wire_bytes: int
     end_time: datetime
     # The AttemptSummary, which has every measurement.
@@ -137,6 +137,8 @@ class DrainSettings:
     bandwidth_bytes_per_second: int | None = None
     require_peers: bool | None = None
     deadline: datetime | None = None
+    max_aborts: int | None = None
+    abort_window: timedelta | None = None
 
 
 @dataclass(frozen=True)
@@ -166,12 +168,21 @@ class WaitingVm:
 
 
 @dataclass(frozen=True)
+class Transfer:
+    destination: str
+    bytes_per_second: int
+    # As in Attempt.
+    bottleneck: str | None
+
+
+@dataclass(frozen=True)
 class HostDrain:
     name: str
     state: HostDrainState
     safe_to_reboot: bool
     detail: str
     vms: tuple[WaitingVm, ...]
+    transfers: tuple[Transfer, ...] = ()
 
 
 @dataclass(frozen=True)
