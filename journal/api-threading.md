@@ -38,7 +38,7 @@ An idle host now has 4 to 6 MiB of anonymous memory and uses 0.13% of a core. `v
 | `allocate_port` | 2.0 to 2.5 ms |
 
 `strace` shows one `sendmsg`, one `epoll_wait` and one `recvmsg` per call, so a call costs one RPC,
-and a streaming method was not built.
+and a streaming method was not built [until later](guest-stream.md).
 
 A call that names a VM also reads etcd. Using the name that the host already knows would remove
 that read, but after `vm destroy` and `vm create` of one name it would offer a port to the dead VM

@@ -14,7 +14,9 @@
 namespace cutover {
 
 struct GuestSessionOptions {
-  // See GuestCallBatch.allow_reordering.
+  // Overlaps calls to different VMs, which is 75 times faster for a client of 60 peers. Off,
+  // because those calls can then overtake each other. Turn it on if no peer depends on another's
+  // order (journal/guest-stream.md).
   bool allows_reordering = false;
   // Unless null, it receives the cause every few seconds while no host answers for the VM.
   std::function<void(const absl::Status&)> on_wait;
