@@ -77,10 +77,6 @@ class PageCopy {
 
   PageIndex GetPageCount() const { return original_->GetPageCount(); }
 
-  size_t GetMaxBatchPages() const {
-    return source_->GetPages().GetMaxBatchPages(destination_->self);
-  }
-
   void Send(PageBatch batch) {
     batch.attempt = kAttempt;
     batch.memory = original_;
@@ -114,8 +110,7 @@ void MeasurePageThroughput(const Options& options) {
   PageCopy copy(options);
   const Stopwatch stopwatch;
   for (PageIndex page = 0; page < copy.GetPageCount();) {
-    std::vector<PageIndex> pages(
-        std::min<size_t>(copy.GetMaxBatchPages(), copy.GetPageCount() - page));
+    std::vector<PageIndex> pages(std::min<size_t>(kMaxBatchPages, copy.GetPageCount() - page));
     std::iota(pages.begin(), pages.end(), page);
     page += pages.size();
     copy.WaitUntilPendingBelow(options.window_batches);

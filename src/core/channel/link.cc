@@ -139,7 +139,6 @@ void Link::MeasureReordering(TimePoint now) { dense_ping_end_ = now + kDensePing
 
 void Link::OnPing(wire::Control& ping) {
   inbound_reorder_window_ = ping.reorder_window_us() * 1us;
-  holds_acknowledgments_ = ping.sent_bytes() > 0;
   ping.set_pong(ping.ping());
   ping.set_received_bytes(received_bytes_);
   ping.clear_reorder_window_us();

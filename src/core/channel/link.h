@@ -62,9 +62,6 @@ class Link {
   // How long a gap in the other host's frames must last before it is reported.
   Duration GetInboundReorderWindow() const { return inbound_reorder_window_; }
 
-  // False for a host before 0.4.0, which drops every result behind a lost one.
-  bool HoldsAcknowledgments() const { return holds_acknowledgments_; }
-
   // The packet being filled, with room for at least `size_bytes` more.
   ByteQueue& ReservePacketSpace(size_t size_bytes);
 
@@ -117,7 +114,6 @@ class Link {
   bool is_local_;
   bool is_scheduled_ = false;
   bool is_urgent_ = false;
-  bool holds_acknowledgments_ = false;
   ByteQueue packet_;
   // In the order in which they get room.
   std::vector<Stream*> streams_;

@@ -86,8 +86,7 @@ void Stream::FetchResults(const std::vector<SequenceRange>& gaps, TimePoint now)
 
 // They skip the link's window, since they replace results that have left it.
 void Stream::RepeatResults(SequenceRange duplicates, TimePoint now) {
-  if (!endpoint_.IsOpen() || !route_.link->HoldsAcknowledgments() ||
-      results_.GetRecords().size() <= kMaxSmallResultBytes)
+  if (!endpoint_.IsOpen() || results_.GetRecords().size() <= kMaxSmallResultBytes)
     return results_.Rewind();
   duplicates.last = std::min(duplicates.last, results_.GetLastTransmitted());
   while (duplicates.first <= duplicates.last) {

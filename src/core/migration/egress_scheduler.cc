@@ -248,9 +248,8 @@ void EgressScheduler::SendBatch(Flow& flow, bool is_burst, TimePoint now) {
   Path& path = *flow.path;
   const auto page_count = static_cast<uint64_t>(static_cast<double>(GetBatchBytes(path)) /
                                                 flow.wire_fraction / kPageSize);
-  PageBatch batch = flow.source->TakeBatch(static_cast<uint32_t>(
-      std::min<uint64_t>({is_burst ? kMaxBatchPages : page_count, max_batch_pages_,
-                          transport_.GetMaxBatchPages(flow.destination)})));
+  PageBatch batch = flow.source->TakeBatch(static_cast<uint32_t>(std::min<uint64_t>(
+      {is_burst ? kMaxBatchPages : page_count, max_batch_pages_, kMaxBatchPages})));
   if (!is_burst && control_ == PageControl::kPacedRate) {
     batch.rates.host = std::max(GetHostRate(), RateController::kMinBytesPerSecond);
     batch.rates.path = std::min(batch.rates.host, path.controller.GetRate());

@@ -15,7 +15,6 @@ namespace cutover {
 
 inline constexpr PageIndex kPagesPerHugePage = 512;
 inline constexpr size_t kMaxBatchPages = kPagesPerHugePage;
-// What a host of any protocol version accepts.
 inline constexpr size_t kBasicBatchPages = 256;
 
 struct PageBatch {
@@ -46,8 +45,6 @@ class PageTransport {
 
   // Opens the connections to `to` ahead of the first Send.
   virtual void Connect(const HostRef& to) = 0;
-  // The most pages in a batch for `to`. It is at least kBasicBatchPages.
-  virtual size_t GetMaxBatchPages(const HostRef& to) const = 0;
   virtual void Send(const HostRef& to, PageBatch batch, Callback done) = 0;
 
   // Drops the attempt's queued batches. None of its callbacks runs afterwards.

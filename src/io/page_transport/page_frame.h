@@ -14,7 +14,6 @@ struct PageFrameHeader {
   AttemptId attempt;
   uint32_t data_page_count = 0;
   uint16_t zero_page_count = 0;
-  // Always 0 before kLargeFrameVersion, when only the connection said so.
   uint16_t is_urgent = 0;
 
   uint64_t GetPageCount() const { return uint64_t{data_page_count} + zero_page_count; }

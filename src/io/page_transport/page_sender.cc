@@ -141,8 +141,7 @@ PageSender::Frame PageSender::BuildFrame(const OutboundBatch& outbound) {
   });
   frame.header.data_page_count = frame.pages.size() - zero_pages.size();
   frame.header.zero_page_count = batch.is_first_copy ? 0 : zero_pages.size();
-  frame.header.is_urgent =
-      batch.is_urgent && stream_->GetSession().version >= kLargeFrameVersion ? 1 : 0;
+  frame.header.is_urgent = batch.is_urgent ? 1 : 0;
   frame.pages.resize(frame.header.GetPageCount());
   if (batch.rates.path > 0) {
     frame.start_time = ReserveFrame(host_pacer_, *outbound.path_pacer, batch.rates,

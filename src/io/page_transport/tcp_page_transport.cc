@@ -72,15 +72,8 @@ void TcpPageTransport::Connect(const HostRef& to) {
   }
 }
 
-size_t TcpPageTransport::GetMaxBatchPages(const HostRef& to) const {
-  const auto found = destinations_.find({to.id, to.incarnation});
-  return found != destinations_.end() && found->second.protocol_version >= kLargeFrameVersion
-             ? kMaxBatchPages
-             : kBasicBatchPages;
-}
-
 void TcpPageTransport::Send(const HostRef& to, PageBatch batch, Callback done) {
-  CUTOVER_CHECK(batch.pages.size() <= GetMaxBatchPages(to) && batch.memory->GetData() != nullptr);
+  CUTOVER_CHECK(batch.pages.size() <= kMaxBatchPages && batch.memory->GetData() != nullptr);
   Connect(to);
   Destination& destination = UseDestination(to);
   if (NeedsAnotherConnection(destination, batch)) OpenConnection(destination, Purpose::kPages);
@@ -144,10 +137,10 @@ TcpPageTransport::Connection& TcpPageTransport::SelectConnection(Destination& de
                                                                  const PageBatch& batch) const {
   const Purpose purpose = batch.is_urgent ? Purpose::kUrgentPages : Purpose::kPages;
   // One thread would bound a hot guest's last rounds, and the others are free to share them.
-  const bool may_use_any = batch.is_urgent && destination.protocol_version >= kLargeFrameVersion &&
-                           std::ranges::all_of(pending_batches_, [](const auto& entry) {
-                             return entry.second.outbound->batch.is_urgent;
-                           });
+  const bool may_use_any =
+      batch.is_urgent && std::ranges::all_of(pending_batches_, [](const auto& entry) {
+        return entry.second.outbound->batch.is_urgent;
+      });
   const auto get_rank = [&](const Connection& connection) {
     // Two threads that fault in the same huge page would each allocate and clear one.
     const bool has_region = batch.is_first_copy && !batch.pages.empty() &&
@@ -188,14 +181,11 @@ void TcpPageTransport::OpenConnection(Destination& destination, Purpose purpose)
       callbacks.on_failed(status);
       return;
     }
-    const uint32_t version = (*stream)->session.version;
     PostToSender(worker, id,
                  [stream](PageSender& sender) { sender.SetStream(std::move(**stream)); });
-    mailbox_.Post([this, host, id, version] {
+    mailbox_.Post([this, host, id] {
       Connection* const connection = FindConnection(host, id);
-      if (connection == nullptr) return;
-      connection->is_established = true;
-      destinations_.at({host.id, host.incarnation}).protocol_version = version;
+      if (connection != nullptr) connection->is_established = true;
     });
   };
   handshake_thread_.Post([=, this] { handshaker_.Connect(host, purpose, done); });

@@ -24,7 +24,6 @@ class TcpPageTransport final : public PageTransport {
   void AddStream(const StreamHandshaker::StreamPtr& stream);
 
   void Connect(const HostRef& to) override;
-  size_t GetMaxBatchPages(const HostRef& to) const override;
   void Send(const HostRef& to, PageBatch batch, Callback done) override;
   void CancelSending(AttemptId attempt) override;
   void StartReceiving(AttemptId attempt, HostId source,
@@ -51,8 +50,6 @@ class TcpPageTransport final : public PageTransport {
     HostRef host;
     std::vector<Connection> connections;
     std::shared_ptr<FramePacer> pacer = std::make_shared<FramePacer>();
-    // Set by the first handshake.
-    uint32_t protocol_version = 0;
     uint64_t sent_bytes = 0;
     TimePoint last_use_time;
   };

@@ -22,11 +22,9 @@ enum class ChannelProtocol : uint8_t {
   kUdpIoUring,
 };
 
-// From this version on, a page frame may have kMaxBatchPages pages, and says if it is urgent.
-inline constexpr uint32_t kLargeFrameVersion = 2;
-
 struct VersionRange {
-  uint32_t min = 1;
+  // That of release 0.4.0.
+  uint32_t min = 2;
   uint32_t max = 3;
 };
 

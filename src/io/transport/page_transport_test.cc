@@ -112,25 +112,11 @@ TEST_P(PageTransportTest, UrgentBatchesOnOrdinaryConnectionsSkipTheDestinationsD
   EXPECT_TRUE(WaitForLastResult().ok());
 }
 
-TEST_P(PageTransportTest, AllowsLargeBatchesOnceTheDestinationsVersionIsKnown) {
-  EXPECT_EQ(source_->GetPages().GetMaxBatchPages(destination_->self), kBasicBatchPages);
+TEST_P(PageTransportTest, CopiesBatchesOfTheMaximumSize) {
   SendBatch({.pages = {0}});
-  ASSERT_TRUE(WaitForLastResult().ok());
-  ASSERT_TRUE(cluster_.RunUntil(
-      [&] { return source_->GetPages().GetMaxBatchPages(destination_->self) == kMaxBatchPages; }));
   SendBatch({.pages = ListPages(1, kMaxBatchPages)});
   SendBatch({.pages = ListPages(1 + kMaxBatchPages, kPageCount - kMaxBatchPages - 1)});
   ExpectEqualMemories();
-}
-
-TEST_P(PageTransportTest, AllowsNoLargeBatchForADestinationOfVersionOne) {
-  TestHostOptions options = cluster_.CreateOptions("older");
-  options.transport.versions = {1, 1};
-  destination_ = cluster_.StartHost(options);
-  AllocateMemories(kPageCount);
-  SendAllPages();
-  ExpectEqualMemories();
-  EXPECT_EQ(source_->GetPages().GetMaxBatchPages(destination_->self), kBasicBatchPages);
 }
 
 TEST_P(PageTransportTest, CopiesScatteredBatchesOfEverySize) {

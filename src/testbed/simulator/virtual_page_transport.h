@@ -19,7 +19,6 @@ class VirtualPageTransport final : public PageTransport {
   VirtualPageTransport(Fabric& fabric, Process& process);
 
   void Connect(const HostRef& /*to*/) override {}
-  size_t GetMaxBatchPages(const HostRef& /*to*/) const override { return kMaxBatchPages; }
   void Send(const HostRef& to, PageBatch batch, Callback done) override;
   void CancelSending(AttemptId attempt) override;
   void StartReceiving(AttemptId attempt, HostId source,
