@@ -46,6 +46,9 @@ class EventLoop {
   // runs the ready watches, the posted tasks and the due timers, in that order.
   void WaitAndDispatch(TimePoint deadline, WakeMode mode = WakeMode::kImmediate);
 
+  // That of the current or last dispatch.
+  WakeMode GetWakeMode() const { return mode_; }
+
   // True if every wait has been only a poll for longer than a batch takes, so there is a backlog.
   bool IsSaturated() const { return last_wake_time_ - last_sleep_end_ >= 10ms; }
 

@@ -41,6 +41,8 @@ bool ImportQueue(const wire::NativeState::Queue& input, abi_queue& queue) {
 
 }  // namespace
 
+bool GuestQueues::HasCalls() const { return LoadShared(calls_.tail) != call_head_; }
+
 absl::StatusOr<bool> GuestQueues::PeekCall(QueuedCall& call) {
   if (call_head_ == call_tail_) call_tail_ = LoadShared(calls_.tail);
   const uint32_t size = call_tail_ - call_head_;

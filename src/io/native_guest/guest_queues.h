@@ -24,6 +24,7 @@ class GuestQueues {
  public:
   GuestQueues(abi_queue& calls, abi_queue& events) : calls_(calls), events_(events) {}
 
+  bool HasCalls() const;
   // Copies the oldest call. Returns false if there is none, and an error if the queue is corrupt.
   absl::StatusOr<bool> PeekCall(QueuedCall& call);
   void PopCall(const QueuedCall& call);

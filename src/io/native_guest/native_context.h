@@ -7,6 +7,7 @@
 
 #include "directory/request_handle.h"
 #include "event_loop/loop_thread.h"
+#include "native_guest/queue_poller.h"
 #include "vm/hypervisor.h"
 
 namespace cutover {
@@ -25,6 +26,7 @@ struct NativeContext {
   TraceObserver trace_observer;
   // How far the loop's clock is ahead of CLOCK_MONOTONIC.
   Duration clock_offset = loop.Now() - std::chrono::steady_clock::now();
+  QueuePoller poller{loop};
   std::map<const Domain*, GrantWindow*> windows;
   std::shared_ptr<LoopThread> reclaim_thread =
       std::make_shared<LoopThread>("runner-reclaim", ThreadPriority::kBackground);

@@ -28,6 +28,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   NativeHypervisor(NativeContext& context, const HypervisorContext& vm,
                    std::shared_ptr<SharedMemory> control, FileDescriptor doorbell)
       : vm_(vm),
+        poller_(context.poller),
         host_clock_offset_(context.clock_offset),
         control_(InitializeControl(*control, vm)),
         vcpu_(context, GetSharedMemory(vm.domain), std::move(control), std::move(doorbell), *this),
@@ -36,7 +37,14 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
         window_(context, control_, vcpu_, vm.domain, vm.owner),
         executor_(context, queues_, window_, vm.domain, vm.owner) {
     vcpu_.SetRegisters(CreateBootRegisters(vm.spec.native()));
+    poller_.Add(this, [this] {
+      UpdateDoorbell();
+      if (queues_.HasCalls() || queues_.HasEventBacklog()) vm_.owner.Wake();
+    });
   }
+  NativeHypervisor(const NativeHypervisor&) = delete;
+  NativeHypervisor& operator=(const NativeHypervisor&) = delete;
+  ~NativeHypervisor() override { poller_.Remove(this); }
 
   bool IsStarting() const override { return vcpu_.IsStarting(); }
 
@@ -70,8 +78,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
 
   TimePoint RunSlice(TimePoint now) override {
     if (!vm_.domain.GetEndpoint().IsOpen()) return kNever;
-    // A call that is queued after this store rings the doorbell.
-    StoreShared(control_.is_daemon_waiting, 1);
+    UpdateDoorbell();
     bool has_published = PublishEvents();
     TimePoint deadline = tracker_.UpdateThrottle(now);
     // A guest that takes no events gets no more, so its backlog is bounded.
@@ -126,6 +133,13 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     vm_.owner.Wake();
   }
 
+  // A call that is queued after this is polled for, or rings the doorbell.
+  void UpdateDoorbell() {
+    const uint32_t is_waiting = poller_.IsPolling() ? 0 : 1;
+    if (LoadShared(control_.is_daemon_waiting) != is_waiting)
+      StoreShared(control_.is_daemon_waiting, is_waiting);
+  }
+
   bool PublishEvents() {
     bool has_published = queues_.Publish();
     if (queues_.HasEventBacklog()) {
@@ -147,6 +161,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   }
 
   HypervisorContext vm_;
+  QueuePoller& poller_;
   Duration host_clock_offset_;
   abi_control& control_;
   NativeVcpu vcpu_;
