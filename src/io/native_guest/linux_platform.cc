@@ -69,6 +69,8 @@ absl::StatusOr<std::shared_ptr<GuestMemory>> LinuxPlatform::AllocateMemory(const
         fmt::format("{} started on a processor with features that this host lacks: {}", spec.name(),
                     FormatProcessorFeatures(missing)));
   }
+  // A destination reports no phase of a migration until the handoff.
+  allocator_.PostponeRefill();
   return allocator_.Allocate(spec.memory_bytes());
 }
 

@@ -16,6 +16,9 @@ class SharedMemoryAllocator {
                         std::shared_ptr<LoopThread> reclaim_thread);
 
   absl::StatusOr<std::shared_ptr<SharedMemory>> Allocate(uint64_t size_bytes);
+  void PostponeRefill() {
+    if (reserve_ != nullptr) reserve_->PostponeRefill();
+  }
 
  private:
   MemoryPolicy policy_;
