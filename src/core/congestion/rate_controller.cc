@@ -8,7 +8,7 @@ namespace cutover {
 namespace {
 
 constexpr Duration kTargetDelay = 100us;
-// The first rate sends this much per round trip and kInitialInterval.
+// The first rate sends this much per kInitialInterval and a quarter of the round trip.
 constexpr double kInitialBytes = 256 << 10;
 constexpr Duration kInitialInterval = 2ms;
 constexpr double kDecreaseFactor = 0.86;
@@ -26,8 +26,8 @@ constexpr Duration kIdleHalfLife = 200ms;
 }  // namespace
 
 RateController::RateController(Duration round_trip)
-    : initial_rate_(
-          std::max(kInitialBytes / ToSeconds(round_trip + kInitialInterval), kMinBytesPerSecond)),
+    : initial_rate_(std::max(kInitialBytes / ToSeconds(round_trip / 4 + kInitialInterval),
+                             kMinBytesPerSecond)),
       rate_(initial_rate_) {}
 
 void RateController::OnIdleEnded(Duration idle_time, TimePoint now) {
@@ -78,7 +78,7 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
       delay < std::exchange(episode_->last_delay, delay) - (now - round_start_) / 16;
   const bool is_noise =
       ++episode_->round_count < 3 * std::log2(std::max(capacity_, initial_rate_) / rate_);
-  if (is_draining || is_noise) return false;
+  if (is_draining || (is_noise && !was_window_full_)) return false;
   // A path that does not even deliver the rate proves nothing about whose queue it has.
   if (was_window_full_) episode_->start_rate = rate_;
   if (rate_ > std::max(episode_->start_rate / kForeignRateDivisor, kMinBytesPerSecond)) {
@@ -99,7 +99,13 @@ void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
   const double factor = IsInSlowStart() ? 0.5 : std::max(kDecreaseFactor / (1 + excess), 0.5);
   safe_rate_ = rate_ * (IsInSlowStart() ? kUsedFraction : kSafeFraction);
   capacity_ = std::max(safe_rate_, capacity_ - (capacity_ - safe_rate_) / 4);
-  rate_ = std::max(rate_ * factor, kMinBytesPerSecond);
+  // A path that did not deliver the rate has shown its capacity, which may be far lower.
+  const double delivered_rate = round_bytes_ / ToSeconds(now - round_start_);
+  const double max_rate =
+      was_window_full_ && signal.queue_delay > kInitialInterval + 4 * signal.noise + foreign_delay_
+          ? std::max(kUsedFraction * delivered_rate, rate_ / 4)
+          : rate_;
+  rate_ = std::max(std::min(rate_ * factor, max_rate), kMinBytesPerSecond);
 }
 
 Duration RateController::GetTargetDelay(const QueueSignal& signal) const {

@@ -26,6 +26,8 @@ class RateController {
   double GetRate() const { return rate_; }
   // True until a queue shows, while the rate doubles in each round.
   bool IsInSlowStart() const { return safe_rate_ == 0; }
+  // True while the latest probes show a queue that it is working to remove.
+  bool HasQueue() const { return episode_.has_value(); }
   // How much of a queue it attributes to other senders.
   Duration GetForeignDelay() const { return foreign_delay_; }
 

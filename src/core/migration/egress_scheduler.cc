@@ -115,8 +115,9 @@ void EgressScheduler::Dispatch() {
     if (!flow.source->HasPages()) continue;
     is_busy = true;
     const Path& path = *flow.path;
-    const bool has_turn =
-        active_paths.size() < kMaxActivePaths && std::ranges::count(active_paths, &path) == 0;
+    const bool has_turn = active_paths.size() < kMaxActivePaths &&
+                          std::ranges::count(active_paths, &path) == 0 &&
+                          !MayTakeQueueForBase(path);
     if (!has_turn && !flow.source->IsGuestPaused()) continue;
     const TimePoint send_time = ServeFlow(flow, now);
     flow.source->OnBottleneck(FindBottleneck(flow, send_time), now);
@@ -174,8 +175,10 @@ uint64_t EgressScheduler::GetBatchBytes(const Path& path) const {
   const double max_bytes = is_doubling(path.controller) || is_doubling(host_.controller)
                                ? kMinBatchBytes
                                : kBasicBatchBytes;
+  // Short batches gain nothing on a loop that is late anyway.
+  const Duration batch_time = std::max(kBatchTime, 2 * loop_delay_);
   return static_cast<uint64_t>(
-      std::max(std::clamp(rate * ToSeconds(kBatchTime), kMinBatchBytes, max_bytes),
+      std::max(std::clamp(rate * ToSeconds(batch_time), kMinBatchBytes, max_bytes),
                std::min<double>(rate * ToSeconds(kMinBatchTime), kMaxBatchPages * kPageSize)));
 }
 
@@ -190,6 +193,19 @@ void EgressScheduler::AdvanceBuckets(Path& path, TimePoint now) {
   const Duration lateness = std::min(now - std::min(now, next_send_time_), kMaxBurstTime);
   host_.Advance(now, GetHostRate(), lateness);
   path.Advance(now, path.controller.GetRate(), lateness);
+}
+
+// A new path's first probes may have waited in the queue that another path sees. It would then
+// keep that queue full, so it waits until that has drained.
+bool EgressScheduler::MayTakeQueueForBase(const Path& path) {
+  const Duration base = GetEstimator(path).GetBaseRoundTrip();
+  return std::ranges::any_of(probed_paths_, [&](const Path* other) {
+    if (other == &path || !other->controller.HasQueue()) return false;
+    const QueueEstimator& estimator = GetEstimator(*other);
+    const Duration delay = estimator.GetSignal().queue_delay;
+    return delay > kBatchTime && other->bytes_in_flight > 0 &&
+           (base == Duration::zero() || base > estimator.GetBaseRoundTrip() + delay / 2);
+  });
 }
 
 TimePoint EgressScheduler::GetBurstTime(const Path& path) const {

@@ -122,6 +122,7 @@ class EgressScheduler {
   uint64_t GetBatchBytes(const Path& path) const;
   Duration GetWindowTime(const Path& path);
   void AdvanceBuckets(Path& path, TimePoint now);
+  bool MayTakeQueueForBase(const Path& path);
   TimePoint GetBurstTime(const Path& path) const;
   // `send_time` is the result of ServeFlow.
   v1::Bottleneck FindBottleneck(const Flow& flow, TimePoint send_time);

@@ -41,9 +41,9 @@ class LinkSharingTest : public testing::Test, protected Testbed {
     return {AwaitSeconds(older), AwaitSeconds(younger)};
   }
 
-  // Limits the host's link to half of its cap.
+  // Limits the host's link to an eighth of its cap.
   void LimitLink(uint32_t host) {
-    GetWorld().GetMachine(host).link.SetCapacity(kGuestBytes / 2, /*queue_bytes=*/1 << 20);
+    GetWorld().GetMachine(host).link.SetCapacity(kGuestBytes / 8, /*queue_bytes=*/1 << 20);
   }
 
   double AwaitSeconds(const Future<v1::AttemptSummary>& migration) {
