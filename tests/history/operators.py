@@ -7,6 +7,7 @@ import time
 import grpc
 
 from api import DelayingProxy, deliver_copies
+from harness import wait_until
 from history import Reading
 
 READ_TIMEOUT_SECONDS = 0.5
@@ -88,6 +89,14 @@ def migrate_probe_vms(run, rng):
                 if run.record_command("migrate", name, "--to", destination).exit_status:
                     # A successful repeat would hide a late move.
                     time.sleep(rng.uniform(0.5, 3))
+
+
+def destroy_remaining_probe_vms(run):
+    """The procedures drain the probe hosts, and in the model only a command moves such a VM."""
+    for vm in wait_until(lambda: run.run_command("vm", "list")[1], "the VMs are listed"):
+        if vm["name"].startswith("probe"):
+            wait_until(lambda: run.record_command("vm", "destroy", vm["name"]).exit_status != 1,
+                       f"{vm['name']} is destroyed")
 
 
 def destroy_probe_vms(run, rng):

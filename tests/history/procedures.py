@@ -167,8 +167,12 @@ def destroy_lost_namesake(run, name):
             run.cluster.run("vm", "destroy", name, "--id", lost_id[1])
 
 
-def restore_directory(run, backup, duplicate_arguments):
-    """Return once the records agree with the hosts, or after the documented wait."""
+@contextlib.contextmanager
+def restore_directory(run, backup, duplicate_host):
+    """Start a second daemon of `duplicate_host` while etcd is down.
+
+    After the block, wait until the records agree with the hosts, or for the documented time.
+    """
     pids = {host: run.cluster.get_pid(host) for host in run.all_hosts}
 
     def is_repaired():
@@ -180,13 +184,16 @@ def restore_directory(run, backup, duplicate_arguments):
         run.is_restoring = True
         for member in run.members:
             erase_disk(run.cluster, member)
-        duplicate = run.cluster.spawn(*duplicate_arguments, program=CUTOVERD)
+        duplicate = run.cluster.spawn(
+            "--config", run.cluster.get_node_directory(duplicate_host) / "config.toml",
+            program=CUTOVERD)
         restore_backup(run.cluster, backup)
         restart_time = time.monotonic()
+        yield
         wait_until(lambda: is_repaired() or time.monotonic() > restart_time + REPAIR_SECONDS,
                    "the hosts have repaired their records")
         run.is_restoring = False
-    return duplicate
+    duplicate.kill()
 
 
 def restore_an_old_backup(run, rng):
@@ -205,10 +212,8 @@ def restore_an_old_backup(run, rng):
         with contextlib.suppress(UnexpectedReply), Session(run, namesake) as session:
             session.call("write_memory", address=0, hex=namesake.contents)
             faults.patch_host(run, rng, rebooted_host := rng.choice(run.hosts))
-            with record_slow_migration(run, name, second_host):
-                duplicate = restore_directory(run, backup, (
-                    "--config", cluster.get_node_directory(rebooted_host) / "config.toml"))
-            duplicate.kill()
+            with contextlib.ExitStack() as repair, record_slow_migration(run, name, second_host):
+                repair.enter_context(restore_directory(run, backup, rebooted_host))
             run.record_command("vm", "destroy", name)
             faults.kill_and_restart(run, first_host, "kill", 0)
             destroy_lost_namesake(run, namesake.name)

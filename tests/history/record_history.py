@@ -177,6 +177,7 @@ def run_workload(run, options):
         stop.set()
         workers.join()
     faults.retry_command(run, "host", "uncordon", run.drained_host)
+    operators.destroy_remaining_probe_vms(run)
     commands.start(run_procedures, options["procedures"] or list(procedures.PROCEDURES),
                    options["procedure_rounds"])
     commands.join()
