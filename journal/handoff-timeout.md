@@ -26,4 +26,12 @@ largest recent round trip. While the other is heard from, it waits up to four of
 | **And the sealed source pings four times in each timeout** | No abort on any path. A dead host is given up after 10 to 15 ms | yes |
 | Full timeouts for any VM whose last attempt aborted, which its epoch shows | Not built. One dead destination aborts many copies, and a second fault would find them all slow | no |
 
+## Result
+
+On a fresh machine, `fabric-faults` on a 10 Gbit/s uplink had a longest healthy operation of 20.8 and 29.9 ms, and 46.5 in a run from which the outer host withheld 29 s.
+The interrupted handoffs had blackouts of 19 to 24 ms in the first two.
+
+**The cost** is that a destination which is frozen for over about 15 ms at the cut now loses the attempt. On a machine with a load average of 120, none of 960 migrations aborted.
+With 15 s withheld, one of `backend-storm` did, and 250 of a `rack-drain` with 411 s withheld. Their reasons were not recorded.
+
 A partition in one direction only, which leaves one side heard from, still costs about 45 ms.

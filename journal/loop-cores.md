@@ -66,3 +66,16 @@ on a busier outer host had 1.1 to 1.8.
 
 **The cost** is that a local cluster with 16 hosts and no bandwidth limit copies on 16 of 32 cores. A long copy among that many hosts was not timed, and may take up to twice as long;
 `reserve_loop_cores = false` undoes it. A host on its own machine gives up one core of at least eight.
+
+## Three cores
+
+A host of `tools/fabric.py` has three cores, and reserved none. In a scheduler trace of one `fabric-heavy-traffic` drain, the ten loops waited over 1 ms behind their own page threads 535 times,
+for up to 5 ms. A source's page threads used 5 to 6.5 s of CPU time for 5 GiB, so two cores carry 10 Gbit/s. The default now starts at three cores in place of eight.
+
+These runs alternated on a machine that other work overloaded, so the drains are slow and the tails are not the product's alone. Times are in ms.
+
+| option | stall p50 | stall p99 | operation p99 | drain, s |
+| --- | --- | --- | --- | --- |
+| Shared cores | 4.4, 5.2, 6.0 | 14, 13, 23 | 4.1, 4.8, 6.4 | 12.0, 12.6, 11.7 |
+| **A core for the loop** | 2.8, 2.4 | 7.0, 16 | 2.3, 2.4 | 12.0, 13.2 |
+| Page threads yield even when contended | 4.5, 7.8 | 9.5, 32 | 4.0, 10 | 13.2, 50 |

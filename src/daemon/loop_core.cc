@@ -12,8 +12,6 @@
 namespace cutover {
 namespace {
 
-constexpr size_t kMinCoresForDefault = 8;
-
 // The name of an abstract socket is unique in the network namespace, and needs no file or
 // privilege. Nothing can connect to it, since it does not listen.
 FileDescriptor ClaimCore(std::string_view scope, uint32_t core) {
@@ -28,7 +26,7 @@ FileDescriptor ClaimCore(std::string_view scope, uint32_t core) {
 }  // namespace
 
 std::vector<uint32_t> ChooseDefaultLoopCores(const CoreSet& allowed) {
-  if (allowed.ListCores().size() < kMinCoresForDefault) return {};
+  if (allowed.ListCores().size() < kMinCoresForPinnedLoop) return {};
   return SelectLeastInterruptedCores(allowed, 1, ReadInterruptCounts());
 }
 

@@ -117,10 +117,9 @@ TEST_F(LoopCoreTest, RefusesAnAbsentCoreAndAListOfAllCores) {
   EXPECT_EQ(ListCurrentCores(), all_);
 }
 
-TEST(ChooseDefaultLoopCoresTest, TakesOneOfEightOrMore) {
-  EXPECT_THAT(ChooseDefaultLoopCores(CoreSet(std::array{0U, 1U, 2U, 3U})), IsEmpty());
-  EXPECT_THAT(ChooseDefaultLoopCores(CoreSet(std::array{0U, 1U, 2U, 3U, 8U, 9U, 10U, 11U})),
-              SizeIs(1));
+TEST(ChooseDefaultLoopCoresTest, TakesOneOfThreeOrMore) {
+  EXPECT_THAT(ChooseDefaultLoopCores(CoreSet(std::array{0U, 1U})), IsEmpty());
+  EXPECT_THAT(ChooseDefaultLoopCores(CoreSet(std::array{0U, 1U, 8U})), SizeIs(1));
 }
 
 }  // namespace

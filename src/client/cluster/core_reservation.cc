@@ -16,6 +16,7 @@ constexpr uint64_t kCopyBytesPerCoreSecond = kGiB;
 }  // namespace
 
 bool HasCoresForLoops(size_t host_count, uint64_t bytes_per_second, size_t core_count) {
+  if (host_count == 1) return core_count >= kMinCoresForPinnedLoop;
   // A copy with no limit would use every core. Stalls come first, so it gets half.
   size_t shared_count = std::max(core_count / 2, kBaseCoreCount);
   if (bytes_per_second != 0) {

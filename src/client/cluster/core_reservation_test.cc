@@ -20,8 +20,13 @@ TEST(HasCoresForLoopsTest, LeavesALimitedCopyWhatItCanUse) {
 }
 
 TEST(HasCoresForLoopsTest, ASmallMachineHasNone) {
-  EXPECT_FALSE(HasCoresForLoops(1, kMiB, 4));
+  EXPECT_FALSE(HasCoresForLoops(2, kMiB, 4));
   EXPECT_FALSE(HasCoresForLoops(1, 0, 0));
+}
+
+TEST(HasCoresForLoopsTest, ALoneHostNeedsThreeCores) {
+  EXPECT_TRUE(HasCoresForLoops(1, 0, 3));
+  EXPECT_FALSE(HasCoresForLoops(1, 0, 2));
 }
 
 TEST(CoreReservationTest, AvoidsTheAssignedCoresUntilItEnds) {

@@ -10,6 +10,9 @@
 namespace cutover {
 
 inline constexpr uint32_t kMaxCoreIndex = CPU_SETSIZE - 1;
+// A lone host gives its loop a core if it has this many. Two others can encrypt 10 Gbit/s of pages
+// (journal/loop-cores.md).
+inline constexpr size_t kMinCoresForPinnedLoop = 3;
 
 // A CPU affinity mask. A thread inherits its creator's, so a class whose threads the host loop may
 // start reads the mask when it is constructed, and applies that to each thread.
