@@ -25,7 +25,7 @@ GuestCallResult FinishRemoteCall(const Call& call, CallResult result) {
 
 GuestCallResult RejectCall(std::string message) {
   GuestCallResult result;
-  result.reply.set_error("invalid_argument");
+  result.reply.set_error("invalid_request");
   result.reply.set_message(std::move(message));
   return result;
 }
