@@ -51,6 +51,19 @@ On kernel queues, single runs on a machine with a load average of 11 from other 
 - **Judging the planned host anew for each VM, at two thirds.** It gained 0.4 s with one slow link. But a source whose destinations were all
   equally slow returned to one of them (19 s against 5.8 s), and the uneven rack took 86 s.
 
+## Stragglers on a shared destination
+
+At the end of the uneven rack with 40 slots, five or more sources choose the same spare from reports that are a second old. Each took its share of
+that link as permanent, so three cancelled within 0.6 s, although each cancel speeds up the others. Eight fleets (seeds 1 to 8 of the test's link rates), in virtual time:
+
+| option | aborts in all, and most in one fleet | mean time of the last source |
+| --- | --- | --- |
+| Time to finish at the source's share | 37, 6 | 49.3 s |
+| Also leave a slow host only for a gain of a quarter | 46, 11 | 48.7 s |
+| Mean of the times at the share and at the destination's whole rate (chosen) | 11, 4 | 50.6 s |
+
+So the cancels were not useless: a third as many cost 2.5% of the drain. With the default of 4 slots, seed 1 has no abort either way. The sources still meet on one spare.
+
 ## Not solved
 
 A link that is ten times slower gets no more VMs after the first two, which leaves 3% of that rack's capacity unused. A host that was slow is not

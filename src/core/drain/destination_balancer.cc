@@ -181,7 +181,10 @@ bool DestinationBalancer::IsStraggler(const LocalVm& vm, const std::vector<Local
                                       const CandidateFilter& filter, bool allows_trial) {
   if (vm.page_bytes_per_second == 0) return false;
   const DestinationRates::Path path = rates_.GetPath(vm.destination);
-  const double finish_seconds = static_cast<double>(path.queued_bytes) / path.measured_rate;
+  // Other sources of the destination also finish or leave, so the time lies between that at this
+  // source's share and that at the destination's whole rate.
+  const double finish_seconds =
+      static_cast<double>(path.queued_bytes) * (1 / path.measured_rate + 1 / path.total_rate) / 2;
   if (finish_seconds < ToSeconds(kStragglerMargin)) return false;
   uint64_t other_bytes = vm.spec->memory_bytes();
   for (const LocalVm& other : vms) {
