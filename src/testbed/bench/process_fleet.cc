@@ -111,39 +111,37 @@ void ProcessFleet::MeasureUsage(std::function<void(const FleetUsage&)> done) {
   CallEachMachine(request, add_usage, [this, done = std::move(done)] { done(usage_); });
 }
 
-void ProcessFleet::CollectLedgers(std::function<void(const CollectedLedgers&)> done) {
-  const auto collected = std::make_shared<CollectedLedgers>();
-  const auto read_machine = [this, collected](size_t machine, const StatusCallback& finish) {
-    const auto ledgers = std::make_shared<std::vector<std::string>>();
-    ReadLedgers(machine, {}, ledgers,
-                [this, collected, machine, ledgers, finish](const absl::Status& status) {
+void ProcessFleet::CollectLedgers(LedgerCallback on_ledger, HostListCallback done) {
+  const auto incomplete_hosts = std::make_shared<std::vector<uint32_t>>();
+  const auto read_machine = [=, this](size_t machine, const StatusCallback& finish) {
+    ReadLedgers(machine, {}, std::make_shared<std::string>(), on_ledger,
+                [=, this](const absl::Status& status) {
                   if (!status.ok() || !roster_.HasKeptLedgers(machine)) {
                     std::ranges::copy(ListMachineHosts(topology_, machines_, machine),
-                                      std::back_inserter(collected->incomplete_hosts));
+                                      std::back_inserter(*incomplete_hosts));
                   }
-                  if (status.ok())
-                    std::ranges::move(*ledgers, std::back_inserter(collected->ledgers));
                   finish(absl::OkStatus());
                 });
   };
-  RunConcurrently(machines_.GetCount(), kMaxConcurrentLedgerCalls, read_machine,
-                  [collected, done = std::move(done)](const absl::Status&) { done(*collected); });
+  RunConcurrently(
+      machines_.GetCount(), kMaxConcurrentLedgerCalls, read_machine,
+      [incomplete_hosts, done = std::move(done)](const absl::Status&) { done(*incomplete_hosts); });
 }
 
 void ProcessFleet::ReadLedgers(uint32_t machine, const bench::LedgerPosition& position,
-                               const std::shared_ptr<std::vector<std::string>>& ledgers,
-                               const StatusCallback& done) {
+                               const std::shared_ptr<std::string>& buffer,
+                               const LedgerCallback& on_ledger, const StatusCallback& done) {
   bench::Request request;
   *request.mutable_read_ledger() = position;
   roster_.Call(machine, request, [=, this](const absl::StatusOr<bench::Reply>& reply) {
     if (!reply.ok() || position.index() >= reply->ledger_count()) return done(reply.status());
-    if (position.offset() == 0) ledgers->emplace_back();
-    ledgers->back() += reply->ledger_chunk();
-    const bool is_whole = ledgers->back().size() >= reply->ledger_bytes();
+    *buffer += reply->ledger_chunk();
+    const bool is_whole = buffer->size() >= reply->ledger_bytes();
+    if (is_whole) on_ledger(std::exchange(*buffer, {}));
     bench::LedgerPosition next;
     next.set_index(position.index() + (is_whole ? 1 : 0));
-    next.set_offset(is_whole ? 0 : ledgers->back().size());
-    ReadLedgers(machine, next, ledgers, done);
+    next.set_offset(buffer->size());
+    ReadLedgers(machine, next, buffer, on_ledger, done);
   });
 }
 

@@ -25,7 +25,7 @@ class ProcessFleet final : public Fleet {
   void SetLinkFaults(const std::vector<LinkFaultRule>& rules, StatusCallback done) override;
   void FindDirectoryLeader(std::function<void(const absl::StatusOr<uint32_t>&)> done) override;
   void MeasureUsage(std::function<void(const FleetUsage&)> done) override;
-  void CollectLedgers(std::function<void(const CollectedLedgers&)> done) override;
+  void CollectLedgers(LedgerCallback on_ledger, HostListCallback done) override;
 
   // Gives a machine that has come back the link faults that are in force.
   void RestoreLinkFaults(uint32_t machine_index);
@@ -38,9 +38,10 @@ class ProcessFleet final : public Fleet {
   // Runs `on_reply` for each machine, also for one that is down, and then `done`.
   void CallEachMachine(const bench::Request& request, const MachineReplyCallback& on_reply,
                        const std::function<void()>& done);
-  // Appends the machine's ledgers from `position` on, a chunk at a time.
+  // Reads the machine's ledgers from `position` on, a chunk at a time. `buffer` has the bytes of the
+  // current one before `position`.
   void ReadLedgers(uint32_t machine, const bench::LedgerPosition& position,
-                   const std::shared_ptr<std::vector<std::string>>& ledgers,
+                   const std::shared_ptr<std::string>& buffer, const LedgerCallback& on_ledger,
                    const StatusCallback& done);
   void TrackLeader(const std::stop_token& stop);
 

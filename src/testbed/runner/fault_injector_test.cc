@@ -97,7 +97,7 @@ class FaultInjectorTest : public testing::Test, private Fleet, private PhaseList
     done(leader_);
   }
   void MeasureUsage(std::function<void(const FleetUsage&)> done) override { done({}); }
-  void CollectLedgers(std::function<void(const CollectedLedgers&)> done) override { done({}); }
+  void CollectLedgers(LedgerCallback /*on_ledger*/, HostListCallback done) override { done({}); }
 
   void OnPhaseHit(const runner::PhaseHit& hit) override {
     ++hit_count_;

@@ -63,13 +63,6 @@ struct FleetUsage {
   uint64_t max_overhead_bytes = 0;
 };
 
-struct CollectedLedgers {
-  // The exported ledger of every incarnation of every host, killed ones too.
-  std::vector<std::string> ledgers;
-  // The hosts of which some ledger is gone, as after a power loss.
-  std::vector<uint32_t> incomplete_hosts;
-};
-
 // The hosts and the directory of one run, as real processes or in virtual time. All of them are up
 // before the runner starts. Calls and callbacks are on the runner's thread, and a callback may run
 // from within its call.
@@ -77,6 +70,8 @@ class Fleet {
  public:
   using StatusCallback = std::function<void(const absl::Status&)>;
   using ReplyCallback = std::function<void(const absl::StatusOr<runner::HostReply>&)>;
+  using LedgerCallback = std::function<void(std::string_view exported)>;
+  using HostListCallback = std::function<void(const std::vector<uint32_t>&)>;
 
   virtual ~Fleet() = default;
 
@@ -97,7 +92,10 @@ class Fleet {
 
   virtual void MeasureUsage(std::function<void(const FleetUsage&)> done) = 0;
 
-  virtual void CollectLedgers(std::function<void(const CollectedLedgers&)> done) = 0;
+  // Passes the exported ledger of every incarnation of every host, killed ones too, to `on_ledger`,
+  // and holds only a few at a time. `done` receives the hosts of which some ledger is gone, as after
+  // a power loss.
+  virtual void CollectLedgers(LedgerCallback on_ledger, HostListCallback done) = 0;
 };
 
 }  // namespace cutover

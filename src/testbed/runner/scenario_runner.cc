@@ -154,6 +154,12 @@ class StagedRunner final : public ScenarioRunner {
       facts_.cpu_seconds = usage.cpu_seconds;
       facts_.max_overhead_bytes = usage.max_overhead_bytes;
     });
+    TimePoint first_fault_time = kNever;
+    for (const FaultFact& fault : ListFaults()) {
+      if (fault.host.has_value()) first_fault_time = std::min(first_fault_time, fault.start);
+    }
+    // A host may still die while the traffic stops.
+    record_.SetFirstFaultTime(std::min(first_fault_time, facts_.end));
     workload_.StopAndCheck(facts_.end, record_, [this] {
       CompleteFacts();
       Finish(BuildReport(record_, facts_));
@@ -167,21 +173,27 @@ class StagedRunner final : public ScenarioRunner {
     for (const std::string& name : steps_.GetDrainedHosts()) {
       facts_.drained_hosts.push_back(*context_.nodes.FindHost(name));
     }
+    facts_.faults = ListFaults();
+  }
+
+  std::vector<FaultFact> ListFaults() const {
+    std::vector<FaultFact> faults;
     for (const InjectedFault& injected : faults_.GetFaults()) {
-      facts_.faults.push_back(ConvertToFact(injected));
+      faults.push_back(ConvertToFact(injected));
     }
     for (const HostOutage& outage : context_.nodes.GetOutages()) {
-      const bool is_listed = std::ranges::any_of(facts_.faults, [&](const FaultFact& fact) {
+      const bool is_listed = std::ranges::any_of(faults, [&](const FaultFact& fact) {
         return fact.action == FaultAction::kKill && fact.host == outage.host_index &&
                fact.start <= outage.start && outage.start < fact.end;
       });
       if (is_listed) continue;
-      facts_.faults.push_back(
+      faults.push_back(
           {.host = outage.host_index,
            .start = outage.start,
            .end = outage.end,
            .description = context_.nodes.GetName(Node::CreateHost(outage.host_index)) + " down"});
     }
+    return faults;
   }
 
   void Finish(Report report) {

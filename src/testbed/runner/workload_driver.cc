@@ -139,17 +139,17 @@ void WorkloadDriver::StopAndCheck(TimePoint end, RunRecord& record,
 }
 
 void WorkloadDriver::CollectLedgers(RunRecord& record, const std::function<void()>& done) {
-  context_.fleet.CollectLedgers([this, &record, done](CollectedLedgers collected) {
-    for (const uint32_t host : collected.incomplete_hosts) record.AddMissingLedger(host);
-    const auto ledgers = std::make_shared<std::vector<std::string>>(std::move(collected.ledgers));
-    context_.ScheduleLoop(
-        ledgers->size(),
-        [this, &record, ledgers](size_t index) {
-          const std::string ledger = std::move((*ledgers)[index]);
-          context_.RecordError("cannot read a ledger", record.AddLedger(ledger));
-        },
-        [this, &record, done] { CheckVms(record, done); });
-  });
+  const auto size_bytes = std::make_shared<uint64_t>();
+  context_.fleet.CollectLedgers(
+      [this, &record, size_bytes](std::string_view ledger) {
+        *size_bytes += ledger.size();
+        context_.RecordError("cannot read a ledger", record.AddLedger(ledger));
+      },
+      [this, &record, size_bytes, done](const std::vector<uint32_t>& incomplete_hosts) {
+        context_.Log(fmt::format("read {} of ledgers", FormatSize(*size_bytes)));
+        for (const uint32_t host : incomplete_hosts) record.AddMissingLedger(host);
+        CheckVms(record, done);
+      });
 }
 
 void WorkloadDriver::CheckVms(RunRecord& record, const std::function<void()>& done) {

@@ -227,10 +227,9 @@ void VirtualFleet::FindDirectoryLeader(std::function<void(const absl::StatusOr<u
   }
 }
 
-void VirtualFleet::CollectLedgers(std::function<void(const CollectedLedgers&)> done) {
-  CollectedLedgers collected;
-  for (const Ledger& ledger : ledgers_) collected.ledgers.push_back(ledger.Export());
-  done(collected);
+void VirtualFleet::CollectLedgers(LedgerCallback on_ledger, HostListCallback done) {
+  for (const Ledger& ledger : ledgers_) on_ledger(ledger.Export());
+  done({});
 }
 
 }  // namespace cutover::simulator

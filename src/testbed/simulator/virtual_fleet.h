@@ -31,7 +31,7 @@ class VirtualFleet final : public Fleet {
   void FindDirectoryLeader(std::function<void(const absl::StatusOr<uint32_t>&)> done) override;
   // All zeroes: virtual hosts take no time, and share one address space.
   void MeasureUsage(std::function<void(const FleetUsage&)> done) override { done({}); }
-  void CollectLedgers(std::function<void(const CollectedLedgers&)> done) override;
+  void CollectLedgers(LedgerCallback on_ledger, HostListCallback done) override;
 
  private:
   class Extension;

@@ -136,6 +136,33 @@ TEST(ReportBuilderTest, OnlyAFaultOfAnOwnerExemptsASlowOperation) {
   }
 }
 
+TEST(ReportBuilderTest, SlowOperationsBeforeTheFirstFaultAreAggregatedWithTheSameResult) {
+  Scenario scenario = MakeSmallScenario();
+  scenario.faults = {{.action = FaultAction::kPause}};
+  TestFleet fleet(scenario);
+  TimePoint start;
+  // Only the last pause is a fault.
+  for (const Duration pause : {150ms, 100ms, 300ms}) {
+    fleet.world.RunFor(50ms);
+    start = fleet.world.clock.Now();
+    fleet.GetVm(kGuest).Freeze();
+    fleet.world.RunFor(pause);
+    fleet.GetVm(kGuest).Thaw();
+  }
+  fleet.facts.faults = {{FaultAction::kPause, 0, {}, start, fleet.world.clock.Now()}};
+  fleet.world.RunFor(200ms);
+  fleet.StopTraffic();
+  RunRecord full(fleet.topology);
+  RunRecord aggregated(fleet.topology);
+  aggregated.SetFirstFaultTime(start);
+  const Report report = fleet.Check(aggregated);
+  EXPECT_EQ(RenderJson(report), RenderJson(fleet.Check(full)));
+  EXPECT_NEAR(report.healthy_latency_ms.max, 150, 10);
+  // The last pause has 55% of the slow operations.
+  EXPECT_LT(aggregated.GetRecords().slow_operations.size(),
+            full.GetRecords().slow_operations.size() * 6 / 10);
+}
+
 TEST(ReportBuilderTest, TheSameSeedGivesTheSameReport) {
   const auto render_run = [](uint64_t seed) {
     Scenario scenario = MakeSmallScenario();

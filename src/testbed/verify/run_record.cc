@@ -1,6 +1,7 @@
 #include "verify/run_record.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "workload/latency_recorder.h"
@@ -83,7 +84,7 @@ absl::Status RunRecord::AddLedger(std::string_view exported) {
 }
 
 void RunRecord::AddLatencyRecords(const LedgerReader& reader) {
-  reader.CopyRecords(records_.slow_operations);
+  reader.VisitRecords<SlowOperations>(std::bind_front(&RunRecord::AddSlowOperations, this));
   reader.CopyRecords(records_.backend_slices);
   reader.VisitRecords<LatencyHistogram>([&](const LatencyHistogram& record) {
     Histogram& merged = record.latency_class == LatencyClass::kBackendBaseline
@@ -110,6 +111,17 @@ void RunRecord::AddLatencyRecords(const LedgerReader& reader) {
       records_.stall_points.at(track.baseline.target).push_back(track.suffix_maxima.at(index));
     }
   });
+}
+
+void RunRecord::AddSlowOperations(const SlowOperations& group) {
+  if (TimePoint(Duration(records_.totals.origin + group.earliest_end)) < first_fault_time_) {
+    if (group.max_latency <= max_unexcusable_latency_) {
+      return records_.histograms[LatencyClass::kUnlogged].Record(group.max_latency, group.count);
+    }
+    // The report names the VMs of the slowest.
+    max_unexcusable_latency_ = group.max_latency;
+  }
+  records_.slow_operations.push_back(group);
 }
 
 void RunRecord::AddMissingLedger(HostIndex host) { records_.is_ledger_missing.at(host) = true; }

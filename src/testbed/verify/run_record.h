@@ -60,6 +60,10 @@ class RunRecord {
   // `topology` must outlive the record.
   explicit RunRecord(const Topology& topology);
 
+  // Says that no fault of a host or a link between hosts began before `time`. Later ledgers then
+  // keep single records only of the slow operations that a fault could excuse.
+  void SetFirstFaultTime(TimePoint time) { first_fault_time_ = time; }
+
   absl::Status AddLedger(std::string_view exported);
   // Says that the ledger of one of the host's incarnations is gone, as after a power loss.
   void AddMissingLedger(HostIndex host);
@@ -74,10 +78,14 @@ class RunRecord {
 
  private:
   void AddLatencyRecords(const LedgerReader& reader);
+  void AddSlowOperations(const SlowOperations& group);
   void IndexVms();
 
   const Topology& topology_;
   MergedRecords records_;
+  TimePoint first_fault_time_ = TimePoint::min();
+  // Of the slow operations that ended before first_fault_time_.
+  int64_t max_unexcusable_latency_ = 0;
   // Set by the first ExportClaims. Indexed by host and by VM.
   std::vector<std::vector<VmIndex>> host_vms_;
   std::vector<ExemptPeer> exemptions_;

@@ -130,6 +130,10 @@ class TestFleet {
 
   Report Check() {
     RunRecord record(topology);
+    return Check(record);
+  }
+
+  Report Check(RunRecord& record) {
     for (HostIndex host = 0; host < workloads.size(); ++host) {
       if (!is_killed_[host]) workloads[host]->CloseLedger();
       CUTOVER_CHECK(record.AddLedger(ledgers_[host].Export()).ok());
