@@ -10,13 +10,12 @@ namespace {
 constexpr uint64_t kReopenSegmentCount = 4;
 constexpr Duration kRoundTripPerSegment = 500us;
 
-constexpr Duration kMaxQueueDelay = 20ms;
 constexpr Duration kNegligibleReordering = 5ms;
 constexpr double kHeavyLoss = 1.0 / 6;
 constexpr double kNegligibleLoss = 1.0 / 16;
 
 Duration GetMaxQueueDelay(const RoundTripEstimator& path) {
-  return kMaxQueueDelay + path.GetReorderWindow() / 2;
+  return CongestionWindow::kMaxQueueDelay + path.GetReorderWindow() / 2;
 }
 
 }  // namespace

@@ -18,6 +18,8 @@ namespace cutover {
 // handoff holds no part of the window. A pong means that all before its ping has left the network.
 class CongestionWindow {
  public:
+  // A longer queue is congestion.
+  static constexpr Duration kMaxQueueDelay = 20ms;
   static constexpr Duration kLimitLifetime = 1s;
 
   struct Pong {

@@ -9,6 +9,8 @@ namespace {
 // Bounds of the retry interval while the budget does not lengthen it.
 constexpr Duration kMinRetryInterval = 15ms;
 constexpr Duration kMaxRetryInterval = 40ms;
+// A repeat costs the budget of this many probes, since a flight and its reply are fragmented.
+constexpr size_t kRetryWeight = 4;
 // Each applies to one request. A started handshake has work to lose, and so a long timeout.
 constexpr Duration kSlotTimeout = 500ms;
 constexpr Duration kProbeTimeout = 2s;
@@ -61,7 +63,7 @@ void HandshakeScheduler::BeginRequest(Entry& entry) {
 void HandshakeScheduler::ScheduleRetry(Entry& entry) {
   if (!has_backoff_) return entry.timer.StartAfter(kMinRetryInterval);
   const TimePoint now = timers_.Now();
-  budget_.SetRequestCount(entries_.size());
+  budget_.SetRequestCount(entries_.size() * kRetryWeight);
   // An early repeat of a first request would only reach the end of the queue sooner.
   const Duration expected_wait = entry.stage == Stage::kProbing
                                      ? budget_.GetFairInterval() / 2

@@ -28,7 +28,8 @@ Link::Link(LinkTable& table, HostRef host, TimePoint now)
       is_local_(host.id == table.self_),
       window_(table.context_.options.window_bytes),
       last_used_(now),
-      host_(std::move(host)) {}
+      host_(std::move(host)),
+      pacing_timer_(table.context_.timers, [this] { table_.scheduled_.push_back(this); }) {}
 
 void Link::SendControl(const wire::Control& control, Urgency urgency) {
   ScheduleFlush(urgency);
@@ -130,7 +131,7 @@ void Link::OnFrameWritten(size_t size_bytes, bool has_content, TimePoint now) {
   }
   // A ping with each lone acknowledgment would add a packet for its pong.
   if (window_.GetSentBytes() - last_ping_sent_bytes_ >= segment_bytes ||
-      ((has_content || !HasRoom()) && now - last_ping_time_ >= interval)) {
+      ((has_content || !HasRoom() || pacer_.IsPacing()) && now - last_ping_time_ >= interval)) {
     AppendPing(now);
   }
 }
@@ -147,7 +148,11 @@ void Link::OnPing(wire::Control& ping) {
 
 void Link::OnPong(const wire::Control& pong, TimePoint now) {
   const TimePoint ping_time{Duration(pong.pong())};
-  if (ping_time < outage_end_ || ping_time > last_ping_time_) return;
+  if (ping_time > last_ping_time_) return;
+  // A queue that is long enough looks like a series of outages, so the pacer takes every pong.
+  pacer_.OnPong(now - ping_time, table_.context_.options);
+  if (pacing_timer_.IsActive()) pacing_timer_.StartAt(pacer_.GetNextSendTime());
+  if (ping_time < outage_end_) return;
   // The typical round trip sets the batch interval. The pings of one busy link would dominate it,
   // which pays only under jitter that dwarfs a batch: fewer packets then overtake each other.
   if (ping_time == last_probe_ || GetReorderWindow() > kHeavyReordering) {
@@ -221,6 +226,12 @@ Duration Link::GetFailureTimeout() const {
   return round_trip_.GetFailureTimeout(table_.context_.options);
 }
 
+bool Link::PostponeFlush(TimePoint now) {
+  if (now >= pacer_.GetNextSendTime()) return false;
+  pacing_timer_.StartAt(pacer_.GetNextSendTime());
+  return true;
+}
+
 void Link::WriteStreams(TimePoint now) {
   for (const Stream* stream : streams_) Prefetch(stream);
   for (const Stream* stream : streams_) stream->GetLog().PrefetchUntransmitted();
@@ -243,6 +254,8 @@ void Link::Flush(TimePoint now) {
   own_buffer.ConsumeAndShrink(own_buffer.GetSize());
   if (queue_probes_ != nullptr) AppendQueueProbes();
   WriteStreams(now);
+  // A full congestion window spaces the packets already.
+  if (!packet_.IsEmpty() && (streams_.empty() || IsInOutage())) pacer_.OnPacketSent(now);
   SendPacket();
   table_.flush_buffer_ = std::exchange(packet_, std::move(own_buffer));
   is_urgent_ = false;
@@ -307,6 +320,10 @@ void LinkTable::FlushUrgent() { FlushLinks(urgent_); }
 
 void LinkTable::FlushAll() {
   FlushUrgent();
+  if (!scheduled_.empty()) {
+    const TimePoint now = context_.timers.Now();
+    std::erase_if(scheduled_, [now](Link* link) { return link->PostponeFlush(now); });
+  }
   for (Link* link : scheduled_) link->is_scheduled_ = false;
   FlushLinks(scheduled_);
 }

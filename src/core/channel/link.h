@@ -14,6 +14,7 @@
 #include "channel/congestion_window.h"
 #include "channel/frame.h"
 #include "channel/network.h"
+#include "channel/packet_pacer.h"
 #include "channel/retry_budget.h"
 #include "channel/round_trip_estimator.h"
 #include "congestion/queue_estimator.h"
@@ -74,6 +75,7 @@ class Link {
   TimePoint GetLastHeard() const { return is_local_ ? kNever : last_heard_; }
   // How long probes have gone unanswered.
   Duration GetSilence(TimePoint now) const { return now - std::min(now, first_unanswered_probe_); }
+  bool IsInOutage() const { return outage_end_ == kNever; }
 
   // Turns `ping` into its pong, and sends that.
   void OnPing(wire::Control& ping);
@@ -106,6 +108,8 @@ class Link {
   void AppendQueueProbes();
   void AppendPing(TimePoint now);
   void OnHeard(TimePoint now);
+  // Returns true if the pacer postpones the batched flush.
+  bool PostponeFlush(TimePoint now);
   void WriteStreams(TimePoint now);
   void Flush(TimePoint now);
   void SendPacket();
@@ -114,6 +118,7 @@ class Link {
   bool is_local_;
   bool is_scheduled_ = false;
   bool is_urgent_ = false;
+  PacketPacer pacer_;
   ByteQueue packet_;
   // In the order in which they get room.
   std::vector<Stream*> streams_;
@@ -134,6 +139,8 @@ class Link {
   std::unique_ptr<QueueProbes> queue_probes_;
   TimePoint last_used_;
   HostRef host_;
+  // Active while the link is scheduled, and the pacer keeps it out of the table's list.
+  Timer pacing_timer_;
 };
 
 // The links of one host: only those to the hosts that it talks to.

@@ -53,7 +53,9 @@ void TimeoutMonitor::ResumeStreams(const Link& link) {
     const Route* route = routes_.Find(vm);
     if (route == nullptr) continue;
     for (Stream* stream : route->streams) {
-      if (stream->IsSuspended()) stream->WatchForTimeout(now);
+      if (!stream->IsSuspended()) continue;
+      // After an outage, the retransmission shares the packet that the link sends at once.
+      if (!link.IsInOutage() || stream->CheckTimeout(now)) stream->WatchForTimeout(now);
     }
   }
   UpdateBudget();

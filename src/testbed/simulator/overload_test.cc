@@ -9,9 +9,9 @@ namespace {
 
 constexpr uint32_t kHostCount = 64;
 constexpr size_t kChannelCount = kHostCount * (kHostCount - 1) / 2;
-// About three times what each core needs for its handshakes and binds.
-constexpr Duration kConnectTimeout = 3s;
-constexpr Duration kRecoveryTimeout = 2s;
+// About twice what each core needs for its handshakes and binds.
+constexpr Duration kConnectTimeout = 2s;
+constexpr Duration kRecoveryTimeout = 300ms;
 
 // One VM on each host, and a channel between each two.
 class Mesh : public Testbed {

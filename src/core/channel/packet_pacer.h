@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "channel/channel_options.h"
+#include "channel/congestion_window.h"
+
+namespace cutover {
+
+// Spaces a link's packets while its pongs show a queue. A host with a thousand peers can be
+// overloaded by packets that are too small to fill any congestion window, and no sender's own
+// budget bounds their sum. Fewer packets carry the same operations (journal/retry-collapse.md).
+class PacketPacer {
+ public:
+  void OnPong(Duration round_trip, const ChannelOptions& options) {
+    base_round_trip_ = std::min(base_round_trip_, round_trip);
+    const Duration excess = round_trip - base_round_trip_ - CongestionWindow::kMaxQueueDelay;
+    interval_ = std::clamp(excess / kPacketsPerQueueDelay, Duration::zero(),
+                           kMaxIntervalTimeouts * options.max_retransmit_timeout);
+  }
+  void OnPacketSent(TimePoint now) { last_send_time_ = now; }
+
+  bool IsPacing() const { return interval_ > Duration::zero(); }
+  TimePoint GetNextSendTime() const { return last_send_time_ + interval_; }
+
+ private:
+  // A round trip includes the intervals of both hosts, so this must exceed 2 for them to decay.
+  static constexpr int kPacketsPerQueueDelay = 4;
+  // Keeps the first operation after an overload within the bound of 200 ms.
+  static constexpr int kMaxIntervalTimeouts = 4;
+
+  Duration interval_{};
+  TimePoint last_send_time_{};
+  Duration base_round_trip_ = Duration::max();
+};
+
+}  // namespace cutover
