@@ -30,6 +30,8 @@ constexpr Duration kMinProbeTimeout = 600ms;
 constexpr Duration kHandshakeProbeTimeout = 1500ms;
 // Longer than an election, after which the other members would be no better.
 constexpr Duration kLeaderlessTimeout = 1s;
+// A member that applies its log is only overloaded, but is left after this long without an answer.
+constexpr Duration kMaxOverloadedSilence = 60s;
 constexpr Duration kTlsReloadInterval = 1s;
 constexpr Duration kMismatchLogInterval = 5s;
 constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
@@ -229,7 +231,11 @@ absl::Status MemberSet::EndCall(size_t index, TimePoint send_time, const grpc::S
       index == current_index_ ? member.last_answer_time
                               : std::max(member.last_answer_time, member.last_probe_answer_time);
   const bool has_timed_out = status.error_code() == grpc::DEADLINE_EXCEEDED;
-  if (has_timed_out && last_sign_of_life < send_time) {
+  const TimePoint now = loop_.GetTimers().Now();
+  if (has_timed_out && member.last_progress_time > send_time + (now - send_time) / 2 &&
+      member.silent_since > now - kMaxOverloadedSilence) {
+    pacer_.OnOverload(now);
+  } else if (has_timed_out && last_sign_of_life < send_time) {
     if (index == current_index_) SwitchMember();
     on_unresponsive_(index);
   }
@@ -251,6 +257,11 @@ void MemberSet::ProbeIfLate() {
       std::min(least + 4 * probe_latency_ + call_latency_, options_.request_timeout),
       [this, index, now](const grpc::Status& status, const etcdserverpb::StatusResponse& response) {
         RecordTerm(response.header().raft_term());
+        Member& member = members_[index];
+        if (const uint64_t applied = response.raft_applied_index();
+            status.ok() && applied > std::exchange(member.applied_index, applied)) {
+          member.last_progress_time = loop_.GetTimers().Now();
+        }
         EndProbe(index, now, status.ok(), response.leader() != 0);
       });
 }

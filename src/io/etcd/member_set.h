@@ -81,6 +81,9 @@ class MemberSet {
     std::multiset<TimePoint> pending_calls;
     TimePoint last_answer_time;
     TimePoint last_probe_answer_time;
+    // From the last probe, and when one last showed an increase.
+    uint64_t applied_index = UINT64_MAX;
+    TimePoint last_progress_time;
   };
 
   template <typename Response, typename Request>

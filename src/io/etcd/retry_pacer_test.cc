@@ -38,5 +38,17 @@ TEST_F(RetryPacerTest, AnswerEndsThePacingAndAConnectionFailureRefundsOneRetry) 
   EXPECT_EQ(CountAdmitted(200ms), 20);
 }
 
+TEST(RetryPacerTest, OnlyAnAnswerEndsThePauseAfterAnOverload) {
+  const TimePoint now(100s);
+  RetryPacer pacer(1);
+  pacer.OnOverload(now);
+  pacer.AllowNextRetry();
+  EXPECT_FALSE(pacer.AdmitRetry(now));
+  EXPECT_TRUE(pacer.AdmitRetry(now + RetryPacer::kMaxPause));
+  pacer.OnOverload(now + RetryPacer::kMaxPause);
+  pacer.OnAnswer();
+  EXPECT_TRUE(pacer.AdmitRetry(now + RetryPacer::kMaxPause));
+}
+
 }  // namespace
 }  // namespace cutover
