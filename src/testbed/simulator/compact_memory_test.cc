@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "workload/content.h"
 
 namespace cutover::simulator {
 namespace {
@@ -50,6 +51,26 @@ TEST(CompactMemoryTest, WritesAcrossPages) {
   std::array<uint8_t, 4> actual{};
   memory.Read(kPageSize - 2, actual);
   EXPECT_EQ(AsText(actual), "abcd");
+}
+
+TEST(CompactMemoryTest, ImageAndItsCopyExpandOnlyAroundAStore) {
+  constexpr PageIndex kPageCount = 2000;
+  constexpr PageIndex kFirstImagePage = 100;
+  constexpr PageIndex kStoredPage = 1900;
+  CompactMemory memory(kPageCount * kPageSize);
+  CompactMemory copy(kPageCount * kPageSize);
+  for (PageIndex page = kFirstImagePage; page < kPageCount; ++page) {
+    memory.Fill(uint64_t{page} * kPageSize, kPageSize, page * kImageSeedStride);
+    copy.SetPage(page, memory.GetPage(page));
+  }
+  EXPECT_EQ(memory.CountExpandedPages() + copy.CountExpandedPages(), 0);
+  memory.Fill(uint64_t{kStoredPage} * kPageSize, kPageSize, 1);
+  EXPECT_EQ(memory.CountExpandedPages(), kPageCount % 512);
+  for (PageIndex page = 0; page < kPageCount; ++page) {
+    const uint64_t seed = page < kFirstImagePage ? 0 : page * kImageSeedStride;
+    ASSERT_EQ(copy.GetPage(page).GetPatternSeed(), seed);
+    ASSERT_EQ(memory.GetPage(page).GetPatternSeed(), page == kStoredPage ? 1 : seed);
+  }
 }
 
 TEST(CompactPageTest, ComparesBytesAndNotTheRepresentation) {

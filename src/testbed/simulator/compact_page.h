@@ -25,6 +25,8 @@ class CompactPage {
   void Write(uint32_t offset, ByteSpan bytes);
   void Fill(uint32_t offset, uint32_t length, uint64_t seed);
 
+  // The seed if the page is stored as one pattern, and otherwise 0.
+  uint64_t GetPatternSeed() const { return overlay_ ? 0 : base_seed_; }
   bool IsZero() const;
   bool HasSameBytes(const CompactPage& other) const;
 

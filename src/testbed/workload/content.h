@@ -78,13 +78,16 @@ inline PatternWrite GetStore(const VmLayout& layout, uint64_t store_seed, uint64
   return {page, static_cast<uint32_t>(offset), layout.store_bytes, store_seed + store_index};
 }
 
+// The difference between the seeds of two adjacent pages of an image.
+inline constexpr uint64_t kImageSeedStride = 2;
+
 // Calls fill(offset, length, seed) for each range of a page that is not zero in the image. `page`
 // is past the tables, and `ring_port` is the port whose ring it holds, or 0.
 template <typename FillFunction>
 void FillImagePage(const VmLayout& layout, uint64_t image_seed, PageIndex page,
                    PortNumber ring_port, const FillFunction& fill) {
   if (page < layout.first_resident_page) return;
-  const uint64_t seed = image_seed + (uint64_t{page} * 2);
+  const uint64_t seed = image_seed + (page * kImageSeedStride);
   if (ring_port == 0) {
     fill(0, kPageSize, seed);
     return;
