@@ -38,8 +38,8 @@ class ProcessFleet final : public Fleet {
   // Runs `on_reply` for each machine, also for one that is down, and then `done`.
   void CallEachMachine(const bench::Request& request, const MachineReplyCallback& on_reply,
                        const std::function<void()>& done);
-  // Reads the machine's ledgers from `position` on, a chunk at a time. `buffer` has the bytes of the
-  // current one before `position`.
+  // Reads the machine's ledgers from `position` on, a chunk at a time. `buffer` has the bytes of
+  // the current one before `position`.
   void ReadLedgers(uint32_t machine, const bench::LedgerPosition& position,
                    const std::shared_ptr<std::string>& buffer, const LedgerCallback& on_ledger,
                    const StatusCallback& done);

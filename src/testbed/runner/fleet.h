@@ -93,8 +93,8 @@ class Fleet {
   virtual void MeasureUsage(std::function<void(const FleetUsage&)> done) = 0;
 
   // Passes the exported ledger of every incarnation of every host, killed ones too, to `on_ledger`,
-  // and holds only a few at a time. `done` receives the hosts of which some ledger is gone, as after
-  // a power loss.
+  // and holds only a few at a time. `done` receives the hosts of which some ledger is gone, as
+  // after a power loss.
   virtual void CollectLedgers(LedgerCallback on_ledger, HostListCallback done) = 0;
 };
 

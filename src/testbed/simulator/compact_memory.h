@@ -8,8 +8,8 @@
 
 namespace cutover::simulator {
 
-// Guest memory that costs 16 bytes for each page that is zero or holds one pattern, and 24 bytes for
-// each 2 MiB that are zero or still hold the workload's image.
+// Guest memory that costs 16 bytes for each page that is zero or holds one pattern, and 24 bytes
+// for each 2 MiB that are zero or still hold the workload's image.
 class CompactMemory final : public GuestMemory {
  public:
   explicit CompactMemory(uint64_t size_bytes)

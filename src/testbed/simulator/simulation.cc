@@ -47,14 +47,15 @@ void ScaleScenario(const SimulationOptions& options, Scenario& scenario) {
 
 absl::Status CheckMemory(const Scenario& scenario) {
   uint64_t size_bytes =
-      scenario.backends.count * CompactMemory::EstimateCost(scenario.backends.memory_bytes, scenario.backends.memory_bytes);
+      scenario.backends.count *
+      CompactMemory::EstimateCost(scenario.backends.memory_bytes, scenario.backends.memory_bytes);
   for (const GuestGroup& group : scenario.guests) {
     const uint64_t channel_count = group.backend_channels + (group.sibling_channels / 2);
     const uint64_t working_set_bytes =
         group.dirty_rate == 0 ? 0 : ScaleValue(group.memory_bytes, group.working_set_fraction);
-    size_bytes +=
-        CountGuests(scenario.cluster, group) *
-        (CompactMemory::EstimateCost(group.memory_bytes, working_set_bytes) + channel_count * kBytesPerChannel);
+    size_bytes += CountGuests(scenario.cluster, group) *
+                  (CompactMemory::EstimateCost(group.memory_bytes, working_set_bytes) +
+                   channel_count * kBytesPerChannel);
   }
   const auto physical_bytes =
       static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
