@@ -6,7 +6,7 @@
 namespace cutover {
 namespace {
 
-// Bounds of the retry interval while the budget does not lengthen it.
+// Bounds of a first request's retry interval while the budget does not lengthen it.
 constexpr Duration kMinRetryInterval = 15ms;
 constexpr Duration kMaxRetryInterval = 40ms;
 // A repeat costs the budget of this many probes, since a flight and its reply are fragmented.
@@ -35,6 +35,7 @@ void HandshakeScheduler::OnReachable(Id id) {
   Entry& entry = entries_.at(id);
   if (entry.stage != Stage::kProbing) return;
   entry.stage = Stage::kQueued;
+  entry.last_reply_time = timers_.Now() - entry.first_send_time;
   entry.timer.Stop();
   queue_.push_back(id);
   start_timer_.StartNoLaterThan(timers_.Now());
@@ -42,8 +43,9 @@ void HandshakeScheduler::OnReachable(Id id) {
 
 void HandshakeScheduler::OnProgress(Id id) {
   Entry& entry = entries_.at(id);
+  entry.last_reply_time = timers_.Now() - entry.first_send_time;
   // The cap keeps one paused peer from slowing the retries toward the others.
-  const Duration sample = std::min(timers_.Now() - entry.first_send_time,
+  const Duration sample = std::min(entry.last_reply_time,
                                    4 * std::max(smoothed_reply_time_, kMinRetryInterval));
   smoothed_reply_time_ += (sample - smoothed_reply_time_) / 8;
   BeginRequest(entry);
@@ -68,8 +70,13 @@ void HandshakeScheduler::ScheduleRetry(Entry& entry) {
   const Duration expected_wait = entry.stage == Stage::kProbing
                                      ? budget_.GetFairInterval() / 2
                                      : std::min(2 * smoothed_reply_time_, kSlotTimeout);
-  const Duration interval = std::max(
-      expected_wait, std::clamp(now - entry.first_send_time, kMinRetryInterval, kMaxRetryInterval));
+  const Duration silence = now - entry.first_send_time;
+  // A peer that has answered the first request is more likely busy with other hosts than cut off.
+  const Duration max_interval = entry.stage == Stage::kProbing
+                                    ? kMaxRetryInterval
+                                    : RetryBudget::kMaxInterval;
+  const Duration interval =
+      std::max(expected_wait, std::clamp(std::max(silence, entry.last_reply_time), kMinRetryInterval, max_interval));
   entry.timer.StartAt(budget_.GetRetryTime(entry.first_send_time, now, interval));
 }
 

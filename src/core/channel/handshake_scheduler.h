@@ -59,6 +59,8 @@ class HandshakeScheduler {
     Stage stage = Stage::kProbing;
     // Of the current request.
     TimePoint first_send_time{};
+    // How long the previous request took. It shows a queue at this peer.
+    Duration last_reply_time{};
     Timer timer;
   };
 

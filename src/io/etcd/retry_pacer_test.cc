@@ -38,7 +38,7 @@ TEST_F(RetryPacerTest, AnswerEndsThePacingAndAConnectionFailureRefundsOneRetry) 
   EXPECT_EQ(CountAdmitted(200ms), 20);
 }
 
-TEST(RetryPacerTest, OnlyAnAnswerEndsThePauseAfterAnOverload) {
+TEST(OverloadPauseTest, OnlyAnAnswerEndsThePauseAfterAnOverload) {
   const TimePoint now(100s);
   RetryPacer pacer(1);
   pacer.OnOverload(now);

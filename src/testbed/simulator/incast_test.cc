@@ -1,4 +1,4 @@
-// Many peers notify one host at ten times the packet rate that its core can serve.
+// Many peers offer one host ten times the packets or handshakes that its core can serve.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -107,6 +107,30 @@ TEST_F(IncastTest, LatencyRecoversAfterAPauseOfTheBusyHost) {
   testbed_.GetHost(0).GetProcess().Resume();
   OfferLoad(kCapacity / 2, 2s);
   EXPECT_LE(OfferLoad(kCapacity / 2, 1s).max_latency, 2 * normal_latency);
+}
+
+TEST(HandshakeIncastTest, GoodputHoldsWhenAllPeersConnectAtOnce) {
+  constexpr Duration kFlightCost = 7ms;
+  // Two flights with cryptography, and five round trips with the bind's.
+  constexpr Duration kSessionCost = 2 * kFlightCost + 10 * kPacketCost;
+  WorldOptions options = CreateWorldOptions(kPeerCount + 1);
+  for (VirtualHostOptions& host : options.hosts) {
+    host.network_costs = {.packet = kPacketCost, .handshake_flight = kFlightCost};
+  }
+  Testbed testbed(options);
+  const VmId target = testbed.CreateVm(0, 1);
+  std::vector<std::pair<VmId, uint32_t>> ports;
+  for (uint32_t index = 1; index <= kPeerCount; ++index) {
+    const VmId peer = testbed.CreateVm(index, 1);
+    ports.emplace_back(peer, testbed.Call(target, calls::AllocatePort(peer)).port());
+  }
+  const TimePoint start = testbed.GetWorld().Now();
+  std::vector<Future<v1::GuestReply>> binds;
+  for (const auto& [peer, port] : ports) {
+    binds.push_back(testbed.StartCall(peer, calls::Bind(target, port)));
+  }
+  for (const auto& bind : binds) ASSERT_EQ(testbed.Await(bind).port(), 1);
+  EXPECT_GT(ToSeconds(kPeerCount * kSessionCost) / ToSeconds(testbed.GetWorld().Now() - start), 0.8);
 }
 
 }  // namespace
