@@ -45,8 +45,8 @@ void HandshakeScheduler::OnProgress(Id id) {
   Entry& entry = entries_.at(id);
   entry.last_reply_time = timers_.Now() - entry.first_send_time;
   // The cap keeps one paused peer from slowing the retries toward the others.
-  const Duration sample = std::min(entry.last_reply_time,
-                                   4 * std::max(smoothed_reply_time_, kMinRetryInterval));
+  const Duration sample =
+      std::min(entry.last_reply_time, 4 * std::max(smoothed_reply_time_, kMinRetryInterval));
   smoothed_reply_time_ += (sample - smoothed_reply_time_) / 8;
   BeginRequest(entry);
 }
@@ -72,11 +72,11 @@ void HandshakeScheduler::ScheduleRetry(Entry& entry) {
                                      : std::min(2 * smoothed_reply_time_, kSlotTimeout);
   const Duration silence = now - entry.first_send_time;
   // A peer that has answered the first request is more likely busy with other hosts than cut off.
-  const Duration max_interval = entry.stage == Stage::kProbing
-                                    ? kMaxRetryInterval
-                                    : RetryBudget::kMaxInterval;
-  const Duration interval =
-      std::max(expected_wait, std::clamp(std::max(silence, entry.last_reply_time), kMinRetryInterval, max_interval));
+  const Duration max_interval =
+      entry.stage == Stage::kProbing ? kMaxRetryInterval : RetryBudget::kMaxInterval;
+  const Duration interval = std::max(
+      expected_wait,
+      std::clamp(std::max(silence, entry.last_reply_time), kMinRetryInterval, max_interval));
   entry.timer.StartAt(budget_.GetRetryTime(entry.first_send_time, now, interval));
 }
 

@@ -130,7 +130,8 @@ TEST(HandshakeIncastTest, GoodputHoldsWhenAllPeersConnectAtOnce) {
     binds.push_back(testbed.StartCall(peer, calls::Bind(target, port)));
   }
   for (const auto& bind : binds) ASSERT_EQ(testbed.Await(bind).port(), 1);
-  EXPECT_GT(ToSeconds(kPeerCount * kSessionCost) / ToSeconds(testbed.GetWorld().Now() - start), 0.8);
+  EXPECT_GT(ToSeconds(kPeerCount * kSessionCost) / ToSeconds(testbed.GetWorld().Now() - start),
+            0.8);
 }
 
 }  // namespace
