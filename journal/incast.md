@@ -44,6 +44,11 @@ The 64-host mesh of `overload_test` needed 2.05 s against a bound of 2 s, with 1
 After its partition that mesh needed 330 ms against a bound of 300. Retransmitting in the first packet, and not after the next scan, moved the last
 acknowledgment from about 190 to 100 ms. The test still failed, because its API client tried each of 64 hosts before it returned to the owner. It now retries on the owner.
 
+## Idle peers
+
+In `idle-links`, each of 2,000 peers has one link, and so pinged it every second. Their common host used 23% of a core. A pong now carries its sender's link count, and the peers
+share 16 checks a second. With 500 peers the host then used 0.6%, on another machine. The price is that an idle peer of a host with 2,000 links learns of its loss after up to 125 s.
+
 ## etcd
 
 With five members on one machine with 8 cores, 2,160 hosts took 40 s to start and had not created their VMs two minutes later. Over half of the transactions had timed out.

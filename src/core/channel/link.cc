@@ -142,6 +142,7 @@ void Link::OnPing(wire::Control& ping) {
   inbound_reorder_window_ = ping.reorder_window_us() * 1us;
   ping.set_pong(ping.ping());
   ping.set_received_bytes(received_bytes_);
+  ping.set_link_count(static_cast<uint32_t>(table_.GetRemoteCount()));
   ping.clear_reorder_window_us();
   SendControl(ping, Urgency::kBatched);
 }
@@ -149,6 +150,7 @@ void Link::OnPing(wire::Control& ping) {
 void Link::OnPong(const wire::Control& pong, TimePoint now) {
   const TimePoint ping_time{Duration(pong.pong())};
   if (ping_time > last_ping_time_) return;
+  peer_link_count_ = pong.link_count();
   // A queue that is long enough looks like a series of outages, so the pacer takes every pong.
   pacer_.OnPong(now - ping_time, table_.context_.options);
   if (pacing_timer_.IsActive()) pacing_timer_.StartAt(pacer_.GetNextSendTime());

@@ -76,6 +76,8 @@ class Link {
   // How long probes have gone unanswered.
   Duration GetSilence(TimePoint now) const { return now - std::min(now, first_unanswered_probe_); }
   bool IsInOutage() const { return outage_end_ == kNever; }
+  // How many links the other host had at its last pong; 0 if unknown.
+  uint32_t GetPeerLinkCount() const { return peer_link_count_; }
 
   // Turns `ping` into its pong, and sends that.
   void OnPing(wire::Control& ping);
@@ -118,6 +120,7 @@ class Link {
   bool is_local_;
   bool is_scheduled_ = false;
   bool is_urgent_ = false;
+  uint32_t peer_link_count_ = 0;
   PacketPacer pacer_;
   ByteQueue packet_;
   // In the order in which they get room.

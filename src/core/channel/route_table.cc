@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/random.h"
 #include "channel/link_batches.h"
 #include "channel/stream.h"
 #include "cutover/internal/wire.pb.h"
@@ -17,6 +18,8 @@ constexpr uint64_t kHeartbeatsPerRouteCheck = 4;
 constexpr int kMaxCheckedRoutes = 1000;
 // Makes the packets of an idle host independent of its number of links.
 constexpr size_t kMaxLinksPerHeartbeat = 16;
+// Bounds the delay that a peer's link count can cause.
+constexpr size_t kMaxHeartbeatsPerCheck = 256;
 
 // A higher epoch alone does not show it: attempts that abort before their intent is recorded raise
 // the epoch too, on the owner, or on a destination that has not yet recorded `settled`.
@@ -256,19 +259,37 @@ void RouteTable::CheckIdleRoutes() {
   links_.RemoveLinksUnusedSince(now - kRetention);
 }
 
+// A host with far more links than this one would otherwise answer all its peers every heartbeat.
+std::vector<HostId> RouteTable::TakeScheduledHosts(std::vector<HostId>& hosts) const {
+  const size_t min_link_count = 2 * std::max(hosts.size(), kMaxLinksPerHeartbeat);
+  const auto self = static_cast<uint64_t>(links_.GetLocalLink().GetHost().id);
+  std::vector<HostId> due_hosts;
+  std::erase_if(hosts, [&](HostId host) {
+    const size_t link_count = links_.FindLink(host)->GetPeerLinkCount();
+    if (link_count <= min_link_count) return false;
+    const size_t period = std::min(link_count / kMaxLinksPerHeartbeat, kMaxHeartbeatsPerCheck);
+    const uint64_t phase = CombineSeeds(self, static_cast<uint64_t>(host)) % period;
+    if (heartbeat_count_ % period == phase) due_hosts.push_back(host);
+    return true;
+  });
+  return due_hosts;
+}
+
 // A host that answers pings need not own the VM. It may have restarted, or the VM may have left
 // while this host heard no marker, and then been lost.
 void RouteTable::CheckNextLinks(std::vector<HostId> hosts, TimePoint now) {
   std::ranges::sort(hosts);
   hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
+  const std::vector<HostId> due_hosts = TakeScheduledHosts(hosts);
   const bool takes_turns = hosts.size() > kMaxLinksPerHeartbeat;
   const bool checks_routes = ++heartbeat_count_ % kHeartbeatsPerRouteCheck == 0 || takes_turns;
   if (takes_turns) {
     std::ranges::rotate(hosts, std::ranges::upper_bound(hosts, last_checked_host_));
     hosts.resize(kMaxLinksPerHeartbeat);
     last_checked_host_ = hosts.back();
-    std::ranges::sort(hosts);
   }
+  hosts.insert(hosts.end(), due_hosts.begin(), due_hosts.end());
+  std::ranges::sort(hosts);
   LinkBatches batches(kMaxCheckedRoutes);
   for (const auto& [vm, route] : routes_) {
     if (route.streams.empty() || route.link == nullptr ||
@@ -278,7 +299,7 @@ void RouteTable::CheckNextLinks(std::vector<HostId> hosts, TimePoint now) {
     if (route.link->GetLastHeard() < now - context_.options.heartbeat_interval / 2) {
       route.link->Probe(now);
     }
-    if (checks_routes) batches.Add(route);
+    if (checks_routes || std::ranges::binary_search(due_hosts, route.link->GetHost().id)) batches.Add(route);
   }
   wire::Control control;
   for (const auto& [link, vms] : batches.GetBatches()) {

@@ -84,6 +84,9 @@ class RouteTable {
   void LookUp(Route& route, TimePoint now);
   void OnLookupResult(Route& route, const VmView& view);
   void CheckIdleRoutes();
+  // Removes from `hosts` those that are checked on a schedule of their own, and returns the ones
+  // that are due, in the same order.
+  std::vector<HostId> TakeScheduledHosts(std::vector<HostId>& hosts) const;
   // `hosts` has the host of each route that has a stream.
   void CheckNextLinks(std::vector<HostId> hosts, TimePoint now);
 

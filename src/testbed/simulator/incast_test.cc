@@ -109,6 +109,19 @@ TEST_F(IncastTest, LatencyRecoversAfterAPauseOfTheBusyHost) {
   EXPECT_LE(OfferLoad(kCapacity / 2, 1s).max_latency, 2 * normal_latency);
 }
 
+TEST_F(IncastTest, IdlePeersShareOneRateOfChecksAndAllLearnOfALoss) {
+  World& world = testbed_.GetWorld();
+  OfferLoad(/*total_rate=*/1e-3, 3s);
+  const uint64_t initial_count = testbed_.GetHost(0).GetCounters().Get(Counter::kPacketsSent);
+  world.RunFor(10s);
+  // 16 checks a second, and as many answers.
+  EXPECT_LE(testbed_.GetHost(0).GetCounters().Get(Counter::kPacketsSent) - initial_count, 400);
+  testbed_.GetHost(0).Kill();
+  world.FenceHost(0);
+  world.RunFor(kPeerCount / 16 * 1s + 4s);
+  EXPECT_EQ(world.SumCounters().Get(Counter::kPeersLost), kPeerCount);
+}
+
 TEST(HandshakeIncastTest, GoodputHoldsWhenAllPeersConnectAtOnce) {
   constexpr Duration kFlightCost = 7ms;
   // Two flights with cryptography, and five round trips with the bind's.
