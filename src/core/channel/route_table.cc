@@ -299,7 +299,8 @@ void RouteTable::CheckNextLinks(std::vector<HostId> hosts, TimePoint now) {
     if (route.link->GetLastHeard() < now - context_.options.heartbeat_interval / 2) {
       route.link->Probe(now);
     }
-    if (checks_routes || std::ranges::binary_search(due_hosts, route.link->GetHost().id)) batches.Add(route);
+    if (checks_routes || std::ranges::binary_search(due_hosts, route.link->GetHost().id))
+      batches.Add(route);
   }
   wire::Control control;
   for (const auto& [link, vms] : batches.GetBatches()) {
