@@ -152,7 +152,7 @@ void Link::OnPong(const wire::Control& pong, TimePoint now) {
   if (ping_time > last_ping_time_) return;
   peer_link_count_ = pong.link_count();
   // A queue that is long enough looks like a series of outages, so the pacer takes every pong.
-  pacer_.OnPong(now - ping_time, table_.context_.options);
+  pacer_.OnPong(now - ping_time, now, table_.context_.options);
   if (pacing_timer_.IsActive()) pacing_timer_.StartAt(pacer_.GetNextSendTime());
   if (ping_time < outage_end_) return;
   // The typical round trip sets the batch interval. The pings of one busy link would dominate it,

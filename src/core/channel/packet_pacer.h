@@ -13,13 +13,18 @@ namespace cutover {
 // budget bounds their sum. Fewer packets carry the same operations (journal/retry-collapse.md).
 class PacketPacer {
  public:
-  void OnPong(Duration round_trip, const ChannelOptions& options) {
+  void OnPong(Duration round_trip, TimePoint now, const ChannelOptions& options) {
+    expiry_time_ = now + round_trip + CongestionWindow::kLimitLifetime;
     base_round_trip_ = std::min(base_round_trip_, round_trip);
     const Duration excess = round_trip - base_round_trip_ - CongestionWindow::kMaxQueueDelay;
     interval_ = std::clamp(excess / kPacketsPerQueueDelay, Duration::zero(),
                            kMaxIntervalTimeouts * options.max_retransmit_timeout);
   }
-  void OnPacketSent(TimePoint now) { last_send_time_ = now; }
+  void OnPacketSent(TimePoint now) {
+    last_send_time_ = now;
+    // A link that carries only control messages sends no ping that would renew the interval.
+    if (now > expiry_time_) interval_ = {};
+  }
 
   bool IsPacing() const { return interval_ > Duration::zero(); }
   TimePoint GetNextSendTime() const { return last_send_time_ + interval_; }
@@ -32,6 +37,7 @@ class PacketPacer {
 
   Duration interval_{};
   TimePoint last_send_time_{};
+  TimePoint expiry_time_{};
   Duration base_round_trip_ = Duration::max();
 };
 
