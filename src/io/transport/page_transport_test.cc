@@ -225,7 +225,10 @@ TEST_P(PageTransportTest, UrgentBatchOvertakesBatchesThatTheDestinationsLimitHol
 }
 
 TEST_P(PageTransportTest, UrgentBatchOvertakesPacedBatches) {
-  SendAllPages({.path = 4096, .host = 4096});
+  // No page may be in flight twice, so these leave out the urgent one.
+  for (PageIndex page = kBasicBatchPages; page < kPageCount; page += kBasicBatchPages) {
+    SendBatch({.pages = ListPages(page, kBasicBatchPages), .rates = {.path = 4096, .host = 4096}});
+  }
   cluster_.RunFor(100ms);
   const size_t earlier_count = results_.size();
   SendBatch({.pages = {0}, .is_urgent = true});
