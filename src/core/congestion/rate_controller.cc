@@ -78,7 +78,7 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
       delay < std::exchange(episode_->last_delay, delay) - (now - round_start_) / 16;
   const bool is_noise =
       ++episode_->round_count < 3 * std::log2(std::max(capacity_, initial_rate_) / rate_);
-  if (is_draining || (is_noise && !was_window_full_)) return false;
+  if (is_draining || (is_noise && !IsOverloaded(signal))) return false;
   // A path that does not even deliver the rate proves nothing about whose queue it has.
   if (was_window_full_) episode_->start_rate = rate_;
   if (rate_ > std::max(episode_->start_rate / kForeignRateDivisor, kMinBytesPerSecond)) {
@@ -99,18 +99,19 @@ void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
   const double factor = IsInSlowStart() ? 0.5 : std::max(kDecreaseFactor / (1 + excess), 0.5);
   safe_rate_ = rate_ * (IsInSlowStart() ? kUsedFraction : kSafeFraction);
   capacity_ = std::max(safe_rate_, capacity_ - (capacity_ - safe_rate_) / 4);
-  // A path that did not deliver the rate has shown its capacity, which may be far lower.
+  // An overloaded path has shown its capacity, which may be far lower.
   const double delivered_rate = round_bytes_ / ToSeconds(now - round_start_);
-  const double max_rate =
-      was_window_full_ && signal.queue_delay > kInitialInterval + 4 * signal.noise + foreign_delay_
-          ? std::max(kUsedFraction * delivered_rate, rate_ / 4)
-          : rate_;
+  const double max_rate = IsOverloaded(signal) ? std::max(kUsedFraction * delivered_rate, rate_ / 4) : rate_;
   rate_ = std::max(std::min(rate_ * factor, max_rate), kMinBytesPerSecond);
 }
 
+// True if the path has not delivered the rate, and has a queue that no noise explains.
+bool RateController::IsOverloaded(const QueueSignal& signal) const {
+  return was_window_full_ && signal.queue_delay > kInitialInterval + 4 * signal.noise + foreign_delay_;
+}
+
 Duration RateController::GetTargetDelay(const QueueSignal& signal) const {
-  // A shallow queue that overflows fluctuates like jitter, but then the rate is not delivered.
-  return kTargetDelay + (was_window_full_ ? Duration::zero() : signal.noise) + foreign_delay_;
+  return kTargetDelay + signal.noise + foreign_delay_;
 }
 
 void RateController::StartRound(TimePoint now) {

@@ -53,6 +53,7 @@ class RateController {
   void IncreaseRate();
   bool OnQueue(const QueueSignal& signal, bool are_channels_congested, TimePoint now);
   void DecreaseRate(const QueueSignal& signal, TimePoint now);
+  bool IsOverloaded(const QueueSignal& signal) const;
   Duration GetTargetDelay(const QueueSignal& signal) const;
   void StartRound(TimePoint now);
 
