@@ -101,13 +101,15 @@ void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
   capacity_ = std::max(safe_rate_, capacity_ - (capacity_ - safe_rate_) / 4);
   // An overloaded path has shown its capacity, which may be far lower.
   const double delivered_rate = round_bytes_ / ToSeconds(now - round_start_);
-  const double max_rate = IsOverloaded(signal) ? std::max(kUsedFraction * delivered_rate, rate_ / 4) : rate_;
+  const double max_rate =
+      IsOverloaded(signal) ? std::max(kUsedFraction * delivered_rate, rate_ / 4) : rate_;
   rate_ = std::max(std::min(rate_ * factor, max_rate), kMinBytesPerSecond);
 }
 
 // True if the path has not delivered the rate, and has a queue that no noise explains.
 bool RateController::IsOverloaded(const QueueSignal& signal) const {
-  return was_window_full_ && signal.queue_delay > kInitialInterval + 4 * signal.noise + foreign_delay_;
+  return was_window_full_ &&
+         signal.queue_delay > kInitialInterval + 4 * signal.noise + foreign_delay_;
 }
 
 Duration RateController::GetTargetDelay(const QueueSignal& signal) const {
