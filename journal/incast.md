@@ -31,7 +31,7 @@ The two later runs of `fleet-wide-2000` lost no machine, although one machine ha
 | --- | --- |
 | A flight repeats every 40 ms | 0.49 |
 | Its interval doubles once the peer has answered | 0.71 |
-| It starts at the previous flight's reply time | over 0.8 |
+| It starts at the previous flight's reply time | 0.83 |
 
 The 64-host mesh of `overload_test` needed 2.05 s against a bound of 2 s, with 12,470 repeats for 2,016 handshakes. Each option alone:
 

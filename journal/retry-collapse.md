@@ -32,6 +32,19 @@ timed out and lost the cryptography that they had done.
 The remedies were not timed one by one on real hosts. The simulator's `kNoBackoff` removes the first three together. With 64 hosts in a full mesh, 300 us per packet and
 5 ms per flight, it connects 0 of 2,016 channels in 5 s; with them all connect in 2.25 s, where the cores need about 1.1 s.
 
+After [the later changes](incast.md), each remedy was removed alone in the simulator:
+
+| removed | the mesh connects, s | share of one host's handshake capacity | packets a second from a partitioned host | backlog after the partition, ms |
+| --- | --- | --- | --- | --- |
+| Nothing | 1.64 | 0.83 | 574 | 130 |
+| The handshakes' backoff | no channel in 10 | 0.32 | | |
+| No pings while a session opens | 3.01 | 0.51 | 580 | 170 |
+| The budget of probes and retransmissions | 1.67 | 0.83 | 1,516 | 70 |
+| Suspension | 1.65 | 0.83 | 568 | 200 |
+| The window | 1.19 | 0.83 | 574 | 160 |
+
+The window costs time there. The simulator charges nothing for a scan, and has no limit on a server's unfinished handshakes, so it cannot show what suspension and the window are for.
+
 The fair share replaces a token bucket for retries: it needs no queue, starves no link, and changes nothing while few requests are unanswered, so one
 healed link is still noticed within 40 ms. Handshakes use the same rule with their own count, since they run on another thread.
 
