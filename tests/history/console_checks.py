@@ -35,6 +35,5 @@ def find_line_violations(console, peer_lines, lost_vms):
                 line.split()[-1] != peer_lines[index].split()[-1]):
             yield "guests_disagree", f"{line}, but the peer printed {peer_lines[index]}"
             return
-    # The VM's buffer may start within a line.
-    for line in sorted(set(console.final_lines[1:]) - set(console.lines))[:1]:
+    for line in sorted(set(console.final_lines) - set(console.lines))[:1]:
         yield "console_rewritten", line

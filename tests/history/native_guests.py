@@ -59,7 +59,8 @@ def audit_console(run, follower):
     console = follower.console
     if not follower.vm.is_lost:
         output = run.cluster.run("vm", "console", console.vm, "--no-follow", expected_status=None)
-        console.final_lines = output.stdout.split("\n")[:-1]
+        # The VM's buffer may start and end within a line.
+        console.final_lines = output.stdout.split("\n")[1:-1]
     if follower.is_pair_intact:
         line_count = len(console.lines)
         wait_until(lambda: console.exit_status is not None or (

@@ -51,7 +51,7 @@ GOOD_HISTORIES = {
                           Fault("kill", ["h"], 11, 12, 11.1),
                           make_observation(13, "v", "h", 4, "lost")],
     "consoles": make_consoles("1 sent 7", "2 received 8", "3 sent 9",
-                              final_lines=["7", "2 received 8"]),
+                              final_lines=["2 received 8"]),
 }
 
 BAD_HISTORIES = {
@@ -73,7 +73,7 @@ BAD_HISTORIES = {
     "console_line_lost_or_repeated": [make_consoles("1 sent 7", "1 sent 7"),
                                       make_consoles("2 received 8")],
     "guests_disagree": [make_consoles("1 sent 7", "2 received 9")],
-    "console_rewritten": [make_consoles("1 sent 7", final_lines=["", "3 sent 9"])],
+    "console_rewritten": [make_consoles("1 sent 7", final_lines=["3 sent 9"])],
     "console_ended": [make_consoles("1 sent 7", exit_status=1)],
     "false_peer_loss": [make_consoles("1 sent 7", "peer lost", exit_status=0)],
     "guest_failed": [make_consoles("1 sent 7", "FAILED: !is_notification_lost"),
