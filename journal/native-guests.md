@@ -1,7 +1,7 @@
 # Native guests
 
 The brief's central race, a peer's plain store during the cut, cannot happen when guests are callbacks on the host loop. Native guests are processes, which
-raised five questions. Every number here is from one 32-core virtual machine with Linux 7.3 **while other jobs saturated it** (load average 50 to 130).
+raised the questions below. Every number here is from one 32-core virtual machine with Linux 7.3 **while other jobs saturated it** (load average 50 to 650).
 Only comparisons within a table mean much. Rows marked "real-time" ran under `chrt -r 1`.
 
 ## Dirty tracking
@@ -15,8 +15,20 @@ Only comparisons within a table mean much. Rows marked "real-time" ran under `ch
 | asynchronous protection and `PAGEMAP_SCAN` | 1.3 to 1.7 | 23 to 64 µs for each 64 MiB (an earlier probe), so 1 to 2 ms for 2 GiB | only by stopping the process | 6.7 |
 
 The asynchronous design is the roofline for the guest's speed, and was only probed. Debian 12's kernel lacks it, and its last scan alone exceeds the
-whole blackout (0.3 to 0.6 ms). At 250 MiB/s, a guest whose every store faults loses about 30% of its speed with signals, and would lose 9% with it. But a page
+whole pause (0.3 to 0.6 ms). At 250 MiB/s, a guest whose every store faults loses about 30% of its speed with signals, and would lose 9% with it. But a page
 faults only after it has been copied, and hot pages go last, so most of a migration has no fault.
+
+The daemon protects a batch on the host loop, with one call for pages that are close together. Assuming that a page in between costs nanoseconds was wrong: it costs
+0.18 µs, so a sparse round blocked the loop for 30 ms, and a throttled guest waited as long for its quota. Two moves of the 2 GiB guest each:
+
+| largest gap in one call, pages | µs for each page of a sparse batch | blackout with throttling, ms |
+| --- | --- | --- |
+| 4 | 20.4 | 2.3 and 7.4 |
+| 16 | 12.3 | 4.3 and 5.8 |
+| **64** | 6.2 | 2.4 and 5.3 |
+| 256 | 10.1 | 33.5 and 33.9 |
+
+Moving these calls to the page threads is the next step. So is prefaulting the destination's runner: after a move, this guest runs about 17% slower until it has touched each page.
 
 The runner writes the log, so a guest can falsify it. That corrupts only its own memory, and one that logs more than its quota is ended.
 
@@ -79,3 +91,6 @@ Real concurrency needed three changes that callbacks had hidden, all found by re
 a small access must copy words in ascending order, and the daemon needs a barrier between a peer's write and its next read.
 
 The hosts are `cutoverd-bench` and not `cutoverd`, because probes and faults are triggered by migration phases, which no production daemon may expose.
+
+In `tools/fault_table.py --native`, no run had a violation. 80 of 90 cells kept P5. The other ten were partitions, with waits of 0.3 to 3.3 s, and ran while
+the load average passed 600. Their cause was not traced: a second run of those rows passed, as did one with in-loop guests.

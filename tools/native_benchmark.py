@@ -19,7 +19,8 @@ from typing import Any
 
 REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 HOSTS = ("r0h0", "r0h1", "r0h2", "r0h3")
-SETTLING_SECONDS = 2
+# After a move, the first access to each page takes a minor fault.
+SETTLING_SECONDS = 5
 
 
 class Cluster:

@@ -7,8 +7,9 @@
 namespace cutover {
 namespace {
 
-// Protecting a page again costs nanoseconds, and each call costs an inter-processor interrupt.
-constexpr PageIndex kMaxProtectedGapPages = 256;
+// Protecting a page again costs about 0.2 us, and a call 20 us with its inter-processor interrupt
+// (journal/native-guests.md).
+constexpr PageIndex kMaxProtectedGapPages = 64;
 constexpr Duration kRefillInterval = 1ms;
 
 template <typename Function>
