@@ -23,6 +23,7 @@ A restore multiplies the states by about 30, so that run has one operation less 
 | --- | --- | --- |
 | A host began to evacuate before its manifest was written, and died. The drain completed and omitted a moved VM that was then lost | 1 of 150,000 seeds | No attempt starts until the manifest is recorded: one write's latency for each drain |
 | A backup held an open attempt with a fenced source. After the restore, the destination had forgotten that it ran the attempt and aborted it, so a live VM was lost | 1 of 150,000 seeds | A host that may have run the attempt waits 8 s, in which the owner repairs the record |
+| A fenced host restarted between a cordon's read and its write, so the command succeeded before the new incarnation enforced it | 1 of 400,000 seeds | A command that changes a directive always checks its hosts after the write |
 
 For the second, a flag "the directory may have been restored", set by the watch's reconnection, was rejected: another host's inquiry can arrive before it.
 

@@ -75,6 +75,8 @@ class DrainCommandRun {
     CommandPlan plan{.result = command_.apply(snapshot)};
     if (!plan.result.ok()) return plan;
     if (command_.list_pending_hosts) pending_hosts_ = command_.list_pending_hosts(snapshot);
+    has_changed_directive_ = std::ranges::any_of(
+        snapshot.hosts, [](const auto& entry) { return entry.second.is_directive_changed; });
     plan.writes = ListConditions(snapshot, command_.depends_on_unchanged_hosts);
     std::ranges::move(ListChanges(snapshot), std::back_inserter(plan.writes));
     return plan;
@@ -83,7 +85,9 @@ class DrainCommandRun {
   void WaitForHosts(const absl::StatusOr<CommandOutcome>& outcome) {
     result_ = outcome.ok() ? outcome->result : outcome.status();
     if (!result_.ok() || !command_.list_pending_hosts) return Finish(result_);
-    if (!outcome->is_from_log && pending_hosts_.empty()) return Finish(result_);
+    // A host that was fenced in the plan's snapshot may have restarted before the write.
+    if (!outcome->is_from_log && pending_hosts_.empty() && !has_changed_directive_)
+      return Finish(result_);
     host_deadline_ = store_.GetTimers().Now() + kHostTimeout;
     ScheduleHostPoll();
   }
@@ -117,6 +121,7 @@ class DrainCommandRun {
   ResultCallback<std::string> done_;
   CommandResult result_;
   std::set<std::string> pending_hosts_;
+  bool has_changed_directive_ = false;
   Duration poll_interval_ = kFirstHostPollInterval;
   TimePoint host_deadline_;
   RequestHandle step_;

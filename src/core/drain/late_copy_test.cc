@@ -51,6 +51,29 @@ TEST_F(LateCopyTest, PauseDoesNotUndoTheResume) {
   EXPECT_EQ(GetStatus(id).state(), v1::DRAIN_STATE_RUNNING);
 }
 
+TEST_F(LateCopyTest, CordonWaitsForAFencedHostThatRestartsBeforeItsWrite) {
+  for (int delay_ms = 0;; ++delay_ms) {
+    const std::string name = "host" + std::to_string(delay_ms);
+    fleet_.StartHost(name);
+    fleet_.KillHost(name);
+    fleet_.FenceHost(name);
+    std::optional<absl::Status> result;
+    fleet_.GetClient().SetCordon(CreateCordonRequest({name}, true),
+                                 [&](const auto& reply) { result = reply.status(); });
+    fleet_.RunFor(delay_ms * 1ms);
+    const bool is_written = IsCordoned(name);
+    if (!is_written) {
+      records::HostRecord successor = fleet_.GetHost(name).record;
+      successor.mutable_ref()->set_incarnation(successor.ref().incarnation() + 1);
+      const StoreOperation put = StoreOperation::Put(GetHostKey(name), EncodeHost({successor}));
+      ASSERT_TRUE(fleet_.GetDatabase().Execute({.on_success = {put}}).ok());
+    }
+    ASSERT_TRUE(fleet_.RunUntil([&] { return result.has_value(); }));
+    EXPECT_EQ(IsUnconfirmed(result.value_or(absl::OkStatus())), !is_written) << delay_ms;
+    if (is_written) break;
+  }
+}
+
 TEST_F(LateCopyTest, CancelWithoutLogSegmentDoesNotCancelTheNextDrain) {
   AddHosts(1);
   const uint64_t first_id = StartDrain(SelectRack(0));
