@@ -42,12 +42,10 @@ QueueSignal QueueEstimator::GetSignal() const {
   // The more a path jitters, the more probes it takes until one of them is not delayed.
   const auto samples = std::span(recent_).first(
       std::min<size_t>(kMinSampleCount + least_jitter_ / kJitterPerSample, recent_.size()));
-  // A path with much jitter also has long pauses, which delay all of the samples.
-  const Duration tail = samples.size() == recent_.size() ? 2 * jitter_ : Duration::zero();
   const Duration delay = std::ranges::min(samples, {}, &Sample::delay).delay;
   return {.start_time = std::ranges::min(samples, {}, &Sample::send_time).send_time,
           .queue_delay = std::max(delay - base_, Duration::zero()),
-          .noise = std::min(2 * jitter_, 4 * least_jitter_) + base_ / 2 + tail,
+          .noise = std::min(2 * jitter_, 4 * least_jitter_) + base_ / 2,
           .loss_time = loss_time_};
 }
 
