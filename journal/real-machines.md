@@ -174,3 +174,93 @@ was half of the cause: [congestion](congestion.md) has the rest, and the fixes.
 With the same limit and jitter on another eight machines, two runs drained in 51 s with no violation. Their p99 over all operations was 1.8 and 2.0 s, and their longest took 6.7.
 **So the windows did not cure this case**, although they did on loopback. Before the drain, the stall's p99 was 73 and 84 ms, so the channels alone fit. My guess is
 that the page connections, whose limit of 64 MiB/s is far above the link, fill its queue, and the channels' window yields to them. That was not traced, and no run had a lower bandwidth limit.
+
+## The runs of versions 0.1.0 to 0.4.0
+
+Times are in ms, as p50 / p99. **Bare ping** is the network's floor: during the drain each source's machine sends a UDP packet every 5 ms
+to one other machine, and the figure is the longest round trip in each 100 ms. A VM's stall is the longest over many such paths.
+
+### 8 machines
+
+Three sources, three destinations and a backend host each have 4 cores, and run `rack-drain`'s guests and traffic (commit 3917df4).
+The idle round trip is 2.4 to 3.2 ms. One TCP stream from each source carries 58 to 92 MiB/s, and 64 to 125 at an MTU of 1,500. Every
+run exits 0.
+
+| MTU | stall | baseline | bare ping | longest operation | drain, s |
+| --- | --- | --- | --- | --- | --- |
+| 60,000 | 21 / 84 | 6 / 11 | 10 / 69 | 111 | 11.3 |
+| 60,000 | 30 / 88 | 8 / 16 | 14 / 95 | 133 | 11.3 |
+| 60,000 | 16 / 63 | 7 / 10 | 8 / 69 | 116 | 12.7 |
+| 1,500 | 10 / 76 | 4 / 7 | 7 / 68 | 130 | 10.7 |
+| 1,500 | 13 / 67 | 7 / 16 | 7 / 75 | 129 | 11.1 |
+| 1,500 | 12 / 63 | 11 / 18 | 7 / 72 | 129 | 10.4 |
+
+The first run at 1,500 bytes was checked for IP fragments, and had none.
+
+Later versions alternated in pairs on eight other machines, with two backends on the backend host. In the first series, the outer hosts
+withheld up to a third of a machine's busy time. Bandwidth and bare ping were not measured. No run had a violation.
+
+| version | runs | stall p99: median, range | longest operation: median, range | drain, s | runs that exit 3 |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 11 | 79, 57 to 96 | 119, 96 to 200 | 14 to 29 | 0 |
+| 0.3.0 | 11 | 86, 60 to 245 | 122, 86 to 2,303 | 13 to 33 | **2**, at 263 and 2,303 ms |
+| 0.3.0, in a second series | 3 | 61, 57 to 95 | 91, 85 to 140 | 10 to 12 | 0 |
+| 0.4.0, in that series | 4 | 64, 61 to 91 | 105, 90 to 112 | 10 to 11 | 0 |
+
+The cause of those two is not known; [the journal](real-machines.md#version-030) has what was tried.
+
+**A source whose link is too slow for its drain breaks the 200 ms bound.** With one source at 140 Mbit/s and up to 60 ms of jitter, and a bandwidth limit of almost four times that, two runs
+of 0.4.0 took 51 s, and their longest operations 6.7 s. The page copy is the suspect, so keep `migration.bandwidth` below what the link has left after channel traffic.
+
+### rack-drain on 93 machines
+
+Each host has a machine with 4 cores, which is about half busy (commit dc9a499). The median round trip from source to destination is 2.8 ms
+when idle, and 4.1 ms during the drain. Idle, four TCP streams on each of the 40 paths at once carry 67 to 347 MiB/s, with a median of 155.
+
+| run | stall | baseline | bare ping | blackout | longest operation | longest bare ping | aborted attempts | drain, s | exit status |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 31 / 114 | 19 / 54 | 9 / 74 | 8 / 61 | 244 | 189 | 11 | 23.2 | 3 |
+| 2 | 30 / 107 | 22 / 61 | 8 / 68 | 9 / 59 | 210 | 179 | 1 | 26.9 | 3 |
+| 3 | 31 / 95 | 19 / 42 | 8 / 70 | 9 / 53 | 181 | 153 | 4 | 27.8 | 0 |
+
+Each moved all 1,600 guests, and checked 59 to 70 million operations. Half of the sources were empty after 11 s. The aborts are handoffs
+that timed out after 50 ms.
+
+### fleet-2000 on 254 machines
+
+2,160 host processes run 80,640 VMs, 8 or 9 hosts to a machine (commit 203eed8). The machines of the draining rack and of its 13 backend
+hosts have 6 cores, the first has 8, and the rest have 4: 1,126 in all. The draining rack has its full traffic. The idle round trip is
+3.0 ms. Bandwidth was not measured.
+
+Starting the hosts takes 14 s. Creating all VMs at once takes 21 to 22 s, and connecting their channels 2 s, with no election and no new
+connection to etcd.
+
+| tenants' `traffic_factor` | loaded round trip | stall | baseline | bare ping | longest operation | moved | drain, s | exit status |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.02 | 6.5 | 46 / 127 | 11 / 49 | 13 / 53 | 731 | 1,600 | 108.7 | 3 |
+| 0.1, the scenario's; etcd's leader killed for 5 s | 19.4 | | | 29 / 77 | | 1,041 | timeout at 110 | no report |
+
+The first run checked 503 million operations. Its 99.9th percentile was 118 ms, and its longest bare ping 269 ms.
+
+In the second, the tunnel's delay was seven times its idle one, and memory moved at 6% of the cap. The leader's death caused one
+election and no visible rise in requests, and only that member's watches restarted. Verification did not end, so **that run was not checked**.
+
+### Faults
+
+These runs are of version 0.1.0, and were not repeated. Each has 4 sources, 4 destinations and 2 backend hosts, each on a machine with 4 cores, and 160 guests at Relay's traffic.
+`migration_bandwidth` is 24 MiB/s, so an undisturbed drain takes 27 s. Faults come from outside, during the drain, once each.
+Every run had **no violation, no VM lost with a live copy**, and no lost VM or failed operation that a dead host does not explain.
+
+| fault | lost VMs | aborted attempts | longest healthy operation | drain, s | exit status |
+| --- | --- | --- | --- | --- | --- |
+| power loss of a source, started again | 34, not yet moved | 0 | 127 | 26.9 | 0 |
+| power loss of a destination, started again | 1, already moved | 39 | 104 | 42.6 | 0 |
+| power loss of a backend host | its 2 backends | 0 | 65 | 26.9 | 0 |
+| power loss of a machine with an etcd member and a source (no dedicated machine) | 36, not yet moved | 0 | 88 | 29.2 | 0 |
+| partition between the racks, 5 s | 0 | 287 | 5,332 | 53.8 | 3 |
+| one-way partition, sources to all other hosts, 5 s | 0 | 256 | 5,646 | 49.0 | 3 |
+| 1% loss of what each host sends | 0 | 0 | 95 | 27.0 | 0 |
+| a destination destroyed, and replaced 50 s later (8 MiB/s: 80 s undisturbed) | 8, already moved | 32 | 75 | 129.2 | 0 |
+| wall clocks off by up to 10 minutes, and two stepped by 1 hour (2 hosts a machine) | 0 | 0 | 159 | 27.4 | 0 |
+
+The partitions exit 3 because the runner does not know of them, and so counts the operations that crossed them as healthy.
