@@ -91,10 +91,7 @@ def find_drain_result_violations(history):
                 yield "drain_hides_loss", drain, reports[name]
         total_count = sum(drain.result["progress"].get(f"{kind}_vm_count", 0)
                           for kind in ("moved", "remaining", "lost"))
-        # A drain does not count a VM that `migrate` moves.
-        migrated_names = {item.vm for item in history.select(Migration)
-                          if start_time < item.end and item.start < drain.end}
-        if len(held_names - migrated_names) > total_count:
+        if len(held_names) > total_count:
             yield "drain_total_too_low", drain
 
 

@@ -86,8 +86,16 @@ class DrainAgentImpl final : public DrainAgent {
 
   void MigrateVm(const MigrateVmRequest& request, MigrateCallback done) override {
     const uint64_t id = next_migration_id_++;
-    auto finish = [this, id, done = std::move(done)](const auto& result) {
+    uint64_t memory_bytes = 0;
+    for (const LocalVm& vm : vms_->ListVms()) {
+      if (VmId{vm.spec->id()} == request.vm) memory_bytes = vm.spec->memory_bytes();
+    }
+    auto finish = [this, id, memory_bytes, done = std::move(done)](const auto& result) {
       const MigrateCallback callback = done;
+      if (result.ok() && result->outcome() == v1::MIGRATION_OUTCOME_COMPLETED &&
+          evacuator_->IsInDrain()) {
+        evacuator_->RecordMove(memory_bytes);
+      }
       migrations_.erase(id);
       NotifyVmsChanged();
       callback(result);

@@ -209,6 +209,11 @@ bool Evacuator::StartAttempt(const v1::VmSpec& spec, VmState& state) {
   return status.ok();
 }
 
+void Evacuator::RecordMove(uint64_t memory_bytes) {
+  totals_.set_moved_vm_count(totals_.moved_vm_count() + 1);
+  totals_.set_moved_bytes(totals_.moved_bytes() + memory_bytes);
+}
+
 void Evacuator::FinishAttempt(VmId vm, uint64_t memory_bytes, const HostRef& destination,
                               const v1::AttemptSummary& summary) {
   request_advance_();
@@ -216,8 +221,7 @@ void Evacuator::FinishAttempt(VmId vm, uint64_t memory_bytes, const HostRef& des
     vm_states_.erase(vm);
     aborts_.RecordCompletion(destination);
     chooser_.RecordAttempt(destination, /*is_completed=*/true);
-    totals_.set_moved_vm_count(totals_.moved_vm_count() + 1);
-    totals_.set_moved_bytes(totals_.moved_bytes() + memory_bytes);
+    RecordMove(memory_bytes);
     return;
   }
   VmState& state = vm_states_[vm];

@@ -29,6 +29,9 @@ class Evacuator {
   bool IsInDrain() const { return !drain_ids_.empty(); }
   bool IsSuspended() const { return is_suspended_; }
 
+  // Counts a VM that has left the host, whichever command moved it.
+  void RecordMove(uint64_t memory_bytes);
+
   // Fills in everything but the report's format version and time.
   void FillReport(const std::vector<LocalVm>& vms, records::HostReport& report) const;
 

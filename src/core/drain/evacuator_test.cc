@@ -132,6 +132,21 @@ TEST_F(EvacuatorTest, UnconfirmedUpdateOrJoinLeavesTheDrainPaused) {
   EXPECT_EQ(GetStatus(id).state(), v1::DRAIN_STATE_PAUSED);
 }
 
+TEST_F(EvacuatorTest, VmThatMigrateMovesStaysInTheDrainsTotal) {
+  fleet_.AddRack(0, 2);
+  fleet_.CreateVms("r0h0", 1, kGiB);
+  fleet_.CreateVms("r0h0", 1, 16 * kMiB);
+  settings_.set_max_in_flight(1);
+  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
+  fleet_.RunFor(1100ms);
+  const VmId vm = fleet_.GetHost("r0h0").vms.rbegin()->first;
+  ASSERT_EQ(fleet_.MigrateVm("r0h0", {.vm = vm}).value().outcome(),
+            v1::MIGRATION_OUTCOME_COMPLETED);
+  const v1::DrainProgress progress = WaitForDrain(id).progress();
+  EXPECT_EQ(progress.moved_vm_count(), 2);
+  EXPECT_EQ(progress.moved_bytes(), kGiB + 16 * kMiB);
+}
+
 TEST_F(EvacuatorTest, CancelledDrainKeepsTheCordonAndCanStartAgain) {
   const uint64_t id = StartLongDrain(1);
   UpdateDrains(Update::ACTION_PAUSE);
