@@ -81,7 +81,7 @@ std::string CreateSmallVm(ClusterClient& client, const v1::HostInfo& host) {
 }
 
 void MeasureStream(ClusterClient& client, const std::vector<HostReport>& hosts, size_t peer_count,
-                   size_t window, GuestSessionOptions options = {}) {
+                   size_t window, const GuestSessionOptions& options = {}) {
   const v1::HostInfo& sender_host = hosts.at(0).status.info();
   const v1::HostInfo& peer_host = hosts.at(1).status.info();
   std::vector<std::string> names = {CreateSmallVm(client, sender_host)};

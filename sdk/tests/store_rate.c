@@ -29,13 +29,13 @@ static long calibrate_steps(double pages_per_second) {
 
 int main(int argument_count, char** arguments) {
   REQUIRE(argument_count == 4);
-  const size_t resident_bytes = atol(arguments[1]) << 20;
-  const size_t page_count = (atol(arguments[2]) << 20) / CUTOVER_PAGE_SIZE;
+  const size_t resident_bytes = strtol(arguments[1], NULL, 10) << 20;
+  const size_t page_count = (strtol(arguments[2], NULL, 10) << 20) / CUTOVER_PAGE_SIZE;
   uint8_t* bytes = malloc(resident_bytes);
   REQUIRE(bytes != NULL);
   memset(bytes, 1, resident_bytes);
   volatile uint8_t* working_set = bytes + resident_bytes - page_count * CUTOVER_PAGE_SIZE;
-  const long step_count = calibrate_steps(atof(arguments[3]));
+  const long step_count = calibrate_steps(strtod(arguments[3], NULL));
 
   int64_t report_time = cutover_get_time();
   for (uint64_t count = 1, reported_count = 0;; ++count) {

@@ -18,7 +18,8 @@ class BottleneckTracker {
     const v1::Bottleneck ended = std::exchange(current_, bottleneck);
     if (ended == v1::BOTTLENECK_UNSPECIFIED) return;
     total_times_.at(ended) += elapsed;
-    if ((recent_times_.at(ended) += elapsed) < kRecentTime) return;
+    recent_times_.at(ended) += elapsed;
+    if (recent_times_.at(ended) < kRecentTime) return;
     for (Duration& time : recent_times_) time /= 2;
   }
 
