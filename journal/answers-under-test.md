@@ -32,6 +32,12 @@ through the log. This was found by reading, and not by a seed.
 
 The first version of the swarm missed the stale `safe_to_reboot` in 20,000 seeds, because it uncordoned only hosts that owned a VM.
 
+## A second daemon and an empty restore
+
+Two seeds in a million fence a live host. A duplicate on another machine gets its first answer from an empty directory, after an
+outage of under 10 s, so it cannot tell the restore from a cluster's first start. This is open: the only remedy found is that
+every first start waits 8 s. Tracing it showed that the wait for the cluster id had hidden every outage from the guard, which is fixed.
+
 ## Call 1 of a forgotten client
 
 It looks like the first call of a new client.

@@ -235,12 +235,14 @@ absl::Status RealDaemon::Register(uint16_t peer_port) {
                                  .metrics = metrics_ ? metrics_->GetPort() : uint16_t{0}});
   if (!record.ok()) return record.status();
   CUTOVER_RETURN_IF_ERROR(CheckLocalConfiguration(config_, *record, credentials_.get()));
-  CUTOVER_RETURN_IF_ERROR(WaitForDirectory(loop_, *etcd_));
+  const absl::StatusOr<Duration> outage_duration = WaitForDirectory(loop_, *etcd_);
+  if (!outage_duration.ok()) return outage_duration.status();
   CUTOVER_RETURN_IF_ERROR(CheckFleetCompatibility(loop_, *store_client_, config_, *record));
-  return Assign(session_, RegisterHost(loop_, *store_client_, *record, local_incarnations_, [this] {
-                  is_fenced_ = true;
-                  loop_.Stop();
-                }));
+  return Assign(session_, RegisterHost(loop_, *store_client_, *outage_duration, *record,
+                                       local_incarnations_, [this] {
+                                         is_fenced_ = true;
+                                         loop_.Stop();
+                                       }));
 }
 
 absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {

@@ -92,11 +92,14 @@ absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
   return record;
 }
 
-absl::Status WaitForDirectory(EventLoop& loop, EtcdClient& etcd) {
+absl::StatusOr<Duration> WaitForDirectory(EventLoop& loop, EtcdClient& etcd) {
   WaitLog wait_log(loop.GetTimers());
+  const TimePoint start_time = loop.Now();
   while (!loop.IsStopped()) {
+    const Duration outage_duration = loop.Now() - start_time;
     absl::Status status = etcd.CheckEndpoints(kEndpointTimeout);
-    if (status.ok() || absl::IsInvalidArgument(status)) return status;
+    if (status.ok()) return outage_duration;
+    if (absl::IsInvalidArgument(status)) return status;
     wait_log.SetNextReason(std::string(status.message()));
     DispatchFor(loop, kEndpointRetryInterval);
   }
@@ -104,6 +107,7 @@ absl::Status WaitForDirectory(EventLoop& loop, EtcdClient& etcd) {
 }
 
 absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, StoreClient& client,
+                                                          Duration outage_duration,
                                                           const records::HostRecord& record,
                                                           LocalIncarnations& local_incarnations,
                                                           const std::function<void()>& on_fenced) {
@@ -112,7 +116,7 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, Store
   const auto is_proved_dead = [self = record.process()](const records::HostRecord& predecessor) {
     return IsProvedDead(predecessor.process(), self);
   };
-  RegistrationGuard guard(is_proved_dead, loop.GetTimers().Now());
+  RegistrationGuard guard(is_proved_dead, loop.GetTimers().Now() - outage_duration);
   const HostSessionOptions options = {
       .record = record,
       .is_proved_dead = is_proved_dead,

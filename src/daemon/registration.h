@@ -26,11 +26,13 @@ absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
 
 // Dispatches `loop` until an etcd member answers, and logs why none does. InvalidArgument if the
 // endpoints belong to different clusters, and Cancelled if the loop is stopped first.
-absl::Status WaitForDirectory(EventLoop& loop, EtcdClient& etcd);
+// Returns how long no member answered.
+absl::StatusOr<Duration> WaitForDirectory(EventLoop& loop, EtcdClient& etcd);
 
 // Dispatches `loop` until `record` is registered, and logs what that waits for. Cancelled if the
 // loop is stopped first.
 absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, StoreClient& client,
+                                                          Duration outage_duration,
                                                           const records::HostRecord& record,
                                                           LocalIncarnations& local_incarnations,
                                                           const std::function<void()>& on_fenced);

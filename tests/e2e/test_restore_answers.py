@@ -82,3 +82,14 @@ def test_duplicate_daemons_do_not_fence_a_host_whose_record_was_erased(cluster, 
         wait_for_refusal(daemon, "a restored directory has no record")
     cluster.send_signal("r0h0", signal.SIGCONT)
     wait_until(lambda: list_vms(cluster) == [("web", "r0h0", "running")], "web is repaired")
+
+
+def test_daemon_that_starts_during_the_outage_waits_for_the_repair(cluster, tmp_path):
+    back_up_etcd(cluster, tmp_path)
+    cluster.kill("r0h0")
+    cluster.send_signal("etcd0", signal.SIGSTOP)
+    daemon = cluster.spawn("--config", cluster.get_node_directory("r0h0") / "config.toml",
+                           program=CUTOVERD)
+    wait_for_refusal(daemon, "waiting to register")
+    restore_etcd(cluster, tmp_path)
+    wait_for_refusal(daemon, "may have been restored")
