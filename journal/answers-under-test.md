@@ -34,9 +34,10 @@ The first version of the swarm missed the stale `safe_to_reboot` in 20,000 seeds
 
 ## A second daemon and an empty restore
 
-Two seeds in a million fence a live host. A duplicate on another machine gets its first answer from an empty directory, after an
-outage of under 10 s, so it cannot tell the restore from a cluster's first start. This is open: the only remedy found is that
-every first start waits 8 s. Tracing it showed that the wait for the cluster id had hidden every outage from the guard, which is fixed.
+Three seeds in a million fenced a live host. A duplicate on another machine gets its first answer from an empty directory, after an
+outage of under 10 s, so it cannot tell the restore from a cluster's first start. So a host that finds its record missing or fenced now waits 8 s,
+unless it advertises a loopback address, where the abstract socket finds any duplicate. A restart after a crash does not wait, since that would delay every report of a loss.
+Tracing it showed that the wait for the cluster id had hidden every outage from the guard, which is fixed.
 
 ## Call 1 of a forgotten client
 

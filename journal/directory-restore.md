@@ -59,8 +59,8 @@ before the restore. A source also keeps an attempt open until the record has rea
 now remembers the highest incarnation that it has seen. For one that starts after the restore, each running daemon holds an abstract
 Unix socket whose name has its incarnation; a lock would not do, since the successor of a paused and fenced daemon must start.
 A host that reboots during the restore would fence its predecessor before the VMs that left it are repaired, so a daemon that
-saw an outage waits 8 s. A duplicate on another machine that starts in the 4 s between a restore and the repair of a missing or
-fenced record has none of these signs.
+saw an outage waits 8 s. A duplicate on another machine has none of these signs, so it also waits if its record is
+missing or fenced. One case remains: it starts in the 4 s after a restore whose backup names a dead daemon of its own machine.
 
 ## What is left to the operator
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/host_port.h"
+#include "daemon/startup_checks.h"
 #include "daemon/wall_clock.h"
 #include "directory/registration_guard.h"
 #include "etcd/process_identity.h"
@@ -116,7 +117,8 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, Store
   const auto is_proved_dead = [self = record.process()](const records::HostRecord& predecessor) {
     return IsProvedDead(predecessor.process(), self);
   };
-  RegistrationGuard guard(is_proved_dead, loop.GetTimers().Now() - outage_duration);
+  RegistrationGuard guard(is_proved_dead, loop.GetTimers().Now() - outage_duration,
+                          /*has_remote_fleet=*/!IsLoopbackAddress(record.ref().address()));
   const HostSessionOptions options = {
       .record = record,
       .is_proved_dead = is_proved_dead,

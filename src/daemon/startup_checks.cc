@@ -82,8 +82,7 @@ absl::Status CheckCertificateAddress(const DaemonConfig& config, const Credentia
 absl::Status CheckLoopbackUse(const records::HostRecord& record, std::string_view other,
                               const std::string& other_address) {
   for (const std::string& text : {record.ref().address(), record.api_address()}) {
-    const absl::StatusOr<SocketAddress> address = ResolveAddress(text);
-    if (!address.ok() || !address->IsLoopback() || !IsRemoteAddress(other_address)) continue;
+    if (!IsLoopbackAddress(text) || !IsRemoteAddress(other_address)) continue;
     return absl::InvalidArgumentError(
         fmt::format("this host advertises the loopback address {}, but {} is on another machine, "
                     "at {}: set listen.peer and listen.api to an address that the fleet can reach",
@@ -127,6 +126,11 @@ absl::StatusOr<TransactionResult> ReadHostSample(EventLoop& loop, StoreClient& c
 }
 
 }  // namespace
+
+bool IsLoopbackAddress(const std::string& text) {
+  const absl::StatusOr<SocketAddress> address = ResolveAddress(text);
+  return address.ok() && address->IsLoopback();
+}
 
 absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::HostRecord& record,
                                      const CredentialStore* credentials) {

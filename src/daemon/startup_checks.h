@@ -19,4 +19,7 @@ absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::
 absl::Status CheckFleetCompatibility(EventLoop& loop, StoreClient& client,
                                      const DaemonConfig& config, const records::HostRecord& record);
 
+// False if `text` is no address.
+bool IsLoopbackAddress(const std::string& text);
+
 }  // namespace cutover

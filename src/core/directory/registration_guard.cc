@@ -18,8 +18,12 @@ constexpr Duration kMinOutageWithoutEntry = 10s;
 
 }  // namespace
 
-RegistrationGuard::RegistrationGuard(DeathProof is_proved_dead, TimePoint now)
-    : is_proved_dead_(std::move(is_proved_dead)), last_answer_time_(now), repair_end_time_(now) {}
+RegistrationGuard::RegistrationGuard(DeathProof is_proved_dead, TimePoint now,
+                                     bool has_remote_fleet)
+    : is_proved_dead_(std::move(is_proved_dead)),
+      must_wait_without_record_(has_remote_fleet),
+      last_answer_time_(now),
+      repair_end_time_(now) {}
 
 absl::Status RegistrationGuard::CheckEntry(const std::optional<KeyValue>& entry,
                                            uint64_t local_incarnation, TimePoint now) {
@@ -37,6 +41,10 @@ absl::Status RegistrationGuard::CheckEntry(const std::optional<KeyValue>& entry,
       latest_predecessor_ = *std::move(host);
     }
   }
+  if (std::exchange(must_wait_without_record_, false) &&
+      (!entry || latest_predecessor_.is_fenced)) {
+    repair_end_time_ = now + kRecordRepairTime;
+  }
   uint64_t live_incarnation = local_incarnation;
   if (!latest_predecessor_.is_fenced && !is_proved_dead_(latest_predecessor_.record)) {
     live_incarnation = std::max(live_incarnation, latest_predecessor_.record.ref().incarnation());
@@ -48,10 +56,10 @@ absl::Status RegistrationGuard::CheckEntry(const std::optional<KeyValue>& entry,
         live_incarnation));
   }
   if (now < repair_end_time_) {
-    return absl::FailedPreconditionError(fmt::format(
-        "the directory was unavailable and may have been restored, so the running hosts get {} to "
-        "repair it",
-        FormatDuration(kRecordRepairTime)));
+    return absl::FailedPreconditionError(
+        fmt::format("the directory was unavailable or has no live record of this host, and may "
+                    "have been restored, so the running hosts get {} to repair it",
+                    FormatDuration(kRecordRepairTime)));
   }
   return absl::OkStatus();
 }

@@ -18,7 +18,9 @@ class RegistrationGuard {
  public:
   using DeathProof = std::function<bool(const records::HostRecord&)>;
 
-  RegistrationGuard(DeathProof is_proved_dead, TimePoint now);
+  // `has_remote_fleet` is true if an incarnation may run on another machine. A missing or fenced
+  // record then proves nothing until that incarnation has had the time to repair it.
+  RegistrationGuard(DeathProof is_proved_dead, TimePoint now, bool has_remote_fleet = false);
 
   // `entry` was just read at the host's key. `local_incarnation` is the highest incarnation of the
   // host that runs on this machine, or 0. FailedPrecondition means that the daemon must try again.
@@ -27,6 +29,7 @@ class RegistrationGuard {
 
  private:
   DeathProof is_proved_dead_;
+  bool must_wait_without_record_;
   // The highest incarnation that any entry has shown.
   HostView latest_predecessor_;
   TimePoint last_answer_time_;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "directory/record_repair.h"
+
 namespace cutover {
 namespace {
 
@@ -26,6 +28,16 @@ class RegistrationGuardTest : public testing::Test {
 TEST_F(RegistrationGuardTest, AcceptsANewHostAndARestartWithoutDelay) {
   EXPECT_TRUE(guard_.CheckEntry(std::nullopt, 0, kStart).ok());
   EXPECT_TRUE(guard_.CheckEntry(CreateEntry(kDeadIncarnation), 0, kStart).ok());
+}
+
+TEST_F(RegistrationGuardTest, HostOfARemoteFleetWaitsForRepairsOfAMissingOrFencedRecord) {
+  for (const auto& entry : {std::optional<KeyValue>(), std::optional(CreateEntry(1, true))}) {
+    RegistrationGuard guard([](const auto&) { return false; }, kStart, /*has_remote_fleet=*/true);
+    for (Duration time = 0s; time < kRecordRepairTime; time += 1s) {
+      EXPECT_FALSE(guard.CheckEntry(entry, 0, kStart + time).ok());
+    }
+    EXPECT_TRUE(guard.CheckEntry(entry, 0, kStart + kRecordRepairTime).ok());
+  }
 }
 
 TEST_F(RegistrationGuardTest, RefusesUntilAnErasedPredecessorIsFenced) {
