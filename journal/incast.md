@@ -22,7 +22,7 @@ The two later runs of `fleet-wide-2000` lost no machine, although one machine ha
 | considered | why not |
 | --- | --- |
 | Back off by a link's silence | A healed partition would be noticed late. Late pongs tell a queue from a partition |
-| An interval that lasts until the next pong | Built first. In 2 of 40,000 swarm seeds a stale one held a destination's ACCEPT past a shrunken timeout, on every attempt. It now expires |
+| An interval that lasts until the next pong | Built first. In 2 of 40,000 swarm seeds a stale one held a destination's ACCEPT past a shrunken timeout, on every attempt. It now expires, and within a bounded time: adding the pong's round trip kept it for 17 s after a pause, in one seed of a million |
 | Pace a link whose congestion window is full too | Built first. A migration over such a link took so much longer that `SenderMigratesWhileItsLinkIsFull` failed; its trace had two lost state chunks |
 
 ## Handshakes

@@ -14,7 +14,9 @@ namespace cutover {
 class PacketPacer {
  public:
   void OnPong(Duration round_trip, TimePoint now, const ChannelOptions& options) {
-    expiry_time_ = now + round_trip + CongestionWindow::kLimitLifetime;
+    // A pong that waited out a pause of either host says nothing of the next round trip.
+    expiry_time_ = now + std::min(round_trip, CongestionWindow::kLimitLifetime) +
+                   CongestionWindow::kLimitLifetime;
     base_round_trip_ = std::min(base_round_trip_, round_trip);
     const Duration excess = round_trip - base_round_trip_ - CongestionWindow::kMaxQueueDelay;
     interval_ = std::clamp(excess / kPacketsPerQueueDelay, Duration::zero(),
