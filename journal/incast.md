@@ -71,3 +71,14 @@ The coordinator now merges each ledger as it arrives. It read 0.9 to 2.5 GiB of 
   connected within 70 s, but all 400 backends then made no progress for 15 s. My guess is that their route hints had expired after 60 s, and that etcd, on the same full cores, answered no look-up.
   100 hosts with 10% loss and a round trip of 300 ms did not reproduce it.
 - On four machines with 8 cores, `fleet-wide-400` offers each tunnel 150,000 packets a second. The coordinator lost machines, and the run gave no report.
+
+## Backoff against loss
+
+A silent peer may be busy or behind a lossy path, and a started handshake cannot tell which. The cap on its retry interval trades one for the other.
+
+| cap | one host's goodput when all peers connect | five sessions at 40% loss each way |
+| --- | --- | --- |
+| 1,500 ms | over 80% | 15 s; one did not open in 10 s |
+| 600 ms, chosen | over 80% | 9.2 s |
+| 400 ms | 78% | 6.8 s |
+| 120 ms | 59% | 2.8 s |

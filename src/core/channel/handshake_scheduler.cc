@@ -9,6 +9,8 @@ namespace {
 // Bounds of a first request's retry interval while the budget does not lengthen it.
 constexpr Duration kMinRetryInterval = 15ms;
 constexpr Duration kMaxRetryInterval = 40ms;
+// Silence may also be loss, and a lossy path needs tens of tries for a flight.
+constexpr Duration kMaxStartedRetryInterval = 600ms;
 // A repeat costs the budget of this many probes, since a flight and its reply are fragmented.
 constexpr size_t kRetryWeight = 4;
 // Each applies to one request. A started handshake has work to lose, and so a long timeout.
@@ -73,7 +75,7 @@ void HandshakeScheduler::ScheduleRetry(Entry& entry) {
   const Duration silence = now - entry.first_send_time;
   // A peer that has answered the first request is more likely busy with other hosts than cut off.
   const Duration max_interval =
-      entry.stage == Stage::kProbing ? kMaxRetryInterval : RetryBudget::kMaxInterval;
+      entry.stage == Stage::kProbing ? kMaxRetryInterval : kMaxStartedRetryInterval;
   const Duration interval = std::max(
       expected_wait,
       std::clamp(std::max(silence, entry.last_reply_time), kMinRetryInterval, max_interval));
