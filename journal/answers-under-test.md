@@ -36,7 +36,7 @@ The first version of the swarm missed the stale `safe_to_reboot` in 20,000 seeds
 
 Three seeds in a million fenced a live host. A duplicate on another machine gets its first answer from an empty directory, after an
 outage of under 10 s, so it cannot tell the restore from a cluster's first start. So a host that finds its record missing or fenced now waits 8 s,
-unless it advertises a loopback address, where the abstract socket finds any duplicate. A restart after a crash does not wait, since that would delay every report of a loss.
+unless it advertises a loopback address, where the abstract socket finds any duplicate. Always waiting made a script that starts 45 hosts in turn take six minutes, so a registration of another host in the last 2 minutes skips the wait; the swarm does not model that, and a restore within those minutes is unguarded. A restart after a crash does not wait, since that would delay every report of a loss.
 Tracing it showed that the wait for the cluster id had hidden every outage from the guard, which is fixed.
 
 ## Call 1 of a forgotten client

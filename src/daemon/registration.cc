@@ -117,8 +117,10 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, Store
   const auto is_proved_dead = [self = record.process()](const records::HostRecord& predecessor) {
     return IsProvedDead(predecessor.process(), self);
   };
-  RegistrationGuard guard(is_proved_dead, loop.GetTimers().Now() - outage_duration,
-                          /*has_remote_fleet=*/!IsLoopbackAddress(record.ref().address()));
+  const TimePoint outage_start = loop.GetTimers().Now() - outage_duration;
+  const absl::StatusOr<bool> may_have_namesake = MayHaveErasedNamesake(loop, client, record);
+  if (!may_have_namesake.ok()) return may_have_namesake.status();
+  RegistrationGuard guard(is_proved_dead, outage_start, *may_have_namesake);
   const HostSessionOptions options = {
       .record = record,
       .is_proved_dead = is_proved_dead,

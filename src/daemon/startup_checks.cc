@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/host_port.h"
 #include "base/units.h"
+#include "daemon/wall_clock.h"
 #include "directory/schema.h"
 #include "socket/port_probe.h"
 #include "socket/socket_address.h"
@@ -21,6 +22,11 @@ constexpr Duration kDirectoryTimeout = 5s;
 
 absl::StatusOr<SocketAddress> ResolveAddress(const std::string& address) {
   return SocketAddress::Resolve(address, AF_UNSPEC, SocketAddress::Lookup::kAllowNames);
+}
+
+bool IsLoopbackAddress(const std::string& text) {
+  const absl::StatusOr<SocketAddress> address = ResolveAddress(text);
+  return address.ok() && address->IsLoopback();
 }
 
 bool IsRemoteAddress(const std::string& text) {
@@ -127,11 +133,6 @@ absl::StatusOr<TransactionResult> ReadHostSample(EventLoop& loop, StoreClient& c
 
 }  // namespace
 
-bool IsLoopbackAddress(const std::string& text) {
-  const absl::StatusOr<SocketAddress> address = ResolveAddress(text);
-  return address.ok() && address->IsLoopback();
-}
-
 absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::HostRecord& record,
                                      const CredentialStore* credentials) {
   CUTOVER_RETURN_IF_ERROR(CheckListener("listen.peer", config.listen.peer, record.ref().address()));
@@ -144,6 +145,20 @@ absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::
         CheckCertificateAddress(config, *credentials->Get(), record.api_address()));
   }
   return CheckCapacity(config);
+}
+
+absl::StatusOr<bool> MayHaveErasedNamesake(EventLoop& loop, StoreClient& client,
+                                           const records::HostRecord& record) {
+  constexpr int64_t kMaxRegistrationAgeMs = 120'000;
+  if (IsLoopbackAddress(record.ref().address())) return false;
+  const absl::StatusOr<TransactionResult> sample =
+      ReadHostSample(loop, client, record.ref().name());
+  if (!sample.ok()) return sample.status();
+  return std::ranges::none_of(sample->results[1].entries, [&](const KeyValue& entry) {
+    const absl::StatusOr<HostView> other = DecodeHost(entry);
+    return other.ok() && std::abs(GetUnixMilliseconds() - other->record.registration_unix_ms()) <
+                             kMaxRegistrationAgeMs;
+  });
 }
 
 absl::Status CheckFleetCompatibility(EventLoop& loop, StoreClient& client,

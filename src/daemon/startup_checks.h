@@ -19,7 +19,10 @@ absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::
 absl::Status CheckFleetCompatibility(EventLoop& loop, StoreClient& client,
                                      const DaemonConfig& config, const records::HostRecord& record);
 
-// False if `text` is no address.
-bool IsLoopbackAddress(const std::string& text);
+// True if a restore may have just erased the record of a namesake on another machine. A recent
+// registration of another host rules that out, since that host has waited for the repairs or
+// followed one that has. Dispatches `loop` like CheckFleetCompatibility.
+absl::StatusOr<bool> MayHaveErasedNamesake(EventLoop& loop, StoreClient& client,
+                                           const records::HostRecord& record);
 
 }  // namespace cutover

@@ -19,9 +19,9 @@ constexpr Duration kMinOutageWithoutEntry = 10s;
 }  // namespace
 
 RegistrationGuard::RegistrationGuard(DeathProof is_proved_dead, TimePoint now,
-                                     bool has_remote_fleet)
+                                     bool may_have_namesake)
     : is_proved_dead_(std::move(is_proved_dead)),
-      must_wait_without_record_(has_remote_fleet),
+      must_wait_without_record_(may_have_namesake),
       last_answer_time_(now),
       repair_end_time_(now) {}
 

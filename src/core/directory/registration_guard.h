@@ -18,9 +18,10 @@ class RegistrationGuard {
  public:
   using DeathProof = std::function<bool(const records::HostRecord&)>;
 
-  // `has_remote_fleet` is true if an incarnation may run on another machine. A missing or fenced
-  // record then proves nothing until that incarnation has had the time to repair it.
-  RegistrationGuard(DeathProof is_proved_dead, TimePoint now, bool has_remote_fleet = false);
+  // `may_have_namesake` is true if a restore may have erased an incarnation on another machine. A
+  // missing or fenced record then proves nothing until that incarnation has had the time to repair
+  // it.
+  RegistrationGuard(DeathProof is_proved_dead, TimePoint now, bool may_have_namesake = false);
 
   // `entry` was just read at the host's key. `local_incarnation` is the highest incarnation of the
   // host that runs on this machine, or 0. FailedPrecondition means that the daemon must try again.

@@ -32,7 +32,7 @@ TEST_F(RegistrationGuardTest, AcceptsANewHostAndARestartWithoutDelay) {
 
 TEST_F(RegistrationGuardTest, HostOfARemoteFleetWaitsForRepairsOfAMissingOrFencedRecord) {
   for (const auto& entry : {std::optional<KeyValue>(), std::optional(CreateEntry(1, true))}) {
-    RegistrationGuard guard([](const auto&) { return false; }, kStart, /*has_remote_fleet=*/true);
+    RegistrationGuard guard([](const auto&) { return false; }, kStart, /*may_have_namesake=*/true);
     for (Duration time = 0s; time < kRecordRepairTime; time += 1s) {
       EXPECT_FALSE(guard.CheckEntry(entry, 0, kStart + time).ok());
     }

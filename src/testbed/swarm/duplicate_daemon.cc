@@ -18,7 +18,7 @@ DuplicateDaemon::DuplicateDaemon(simulator::Testbed& testbed, const HostRef& liv
                      return record.ref().incarnation() < live_host.incarnation;
                    },
                .mutation = mutation},
-      guard_(options_.is_proved_dead, process_.Now(), /*has_remote_fleet=*/true),
+      guard_(options_.is_proved_dead, process_.Now(), /*may_have_namesake=*/true),
       retry_timer_(process_.GetTimers(), [this] { Register(); }) {
   *options_.record.mutable_ref() = HostRef::Create(live_host.name, kIncarnation, "").ToProto();
   options_.check_entry = [this](const std::optional<KeyValue>& entry) {
