@@ -61,10 +61,45 @@ was unfinished after 108 s before, and took 58 s after. The two changes were not
 
 The coordinator now merges each ledger as it arrives. It read 0.9 to 2.5 GiB of ledgers in 10 to 41 s. Its peak was 2.6 GiB in the run of 2,160 hosts without faults.
 
+## A stream's standing backlog
+
+In `fleet-wide-full` one stream of a backend had a backlog for 57 s. The hottest stream needs about 1.5 MB/s, and the run's operations took 37 ms at p50 and 195 at p99.
+The workload charges a backlog's whole duration to each operation in it. I suspected the congestion window, and then the pacer.
+
+In the simulator, one backend made 5,000 writes of up to 4 KiB and 50,000 notifications a second for 20 s, toward one guest or toward four, of which the hottest got half. "Slow" is a fifth of that rate.
+Pauses of a host or of the network last 100 to 400 ms, about every 2 s. Jitter is in each direction. A wandering round trip moves to a new random value every 100 to 400 ms, whatever the link sends.
+Figures are the longest operation in ms, as the range of three seeds of the pauses and the wandering. Each column is one change alone. `backlog_test.cc` has shorter forms of the first two rows.
+
+| round trip in ms, and path | before | no pacer | no reduction for a queue | **scaled stream window** |
+| --- | --- | --- | --- | --- |
+| 30, one guest | 4,248 | 4,247 | 4,248 | 37 |
+| 10, jitter of 10, 1% loss, pauses, one guest | 2,104 to 2,394 | 1,581 to 3,053 | 2,104 to 2,394 | 425 to 446 |
+| 20, jitter of 20, 2% loss, pauses | 5,864 to 7,103 | 6,038 to 7,198 | 5,864 to 7,103 | 524 to 623 |
+| 30, jitter of 30, 5% loss, one guest, slow | 2,027 | 1,925 | 2,027 | 434 |
+| Wanders from 10 to 90, 1% loss, pauses | 945 to 1,598 | 2,621 to 4,309 | 2,555 to 3,676 | 499 to 932 |
+| Wanders from 10 to 210, slow | 1,404 to 2,011 | 1,388 to 2,410 | 233 to 239 | 1,404 to 2,011 |
+| Wanders from 10 to 410, one guest, slow | 2,290 to 7,385 | 4,591 to 6,716 | 4,263 to 5,695 | 3,054 to 6,719 |
+| 20, jitter of 10, 1% loss, pauses, 15 MB/s with a queue of 200 KB | 10,427 to 10,719 | 9,668 to 10,727 | 10,427 to 10,719 | 5,672 to 8,318 |
+
+The pacer is not a cause, and in the first four rows the congestion window had almost no events. The bound was the stream's own window: 256 KiB per round trip, or per repair of a loss, since held frames are not acknowledged.
+A stream above that rate never catches up. A link with a congestion limit already gave its streams the whole log, so in the fifth row a wrong reduction helped.
+The window now grows by `window_bytes` for each 5 ms of the round trip, and is the whole log from 20 ms on. A receiver of 0.4.0 already holds that much behind a gap.
+Steps of 10 ms, or the whole log on every link, gave the same figures within the seeds' spread. The scaled window leaves the bursts on a short link as they were.
+It can cost where a burst overflows a queue: one guest over 20 ms, with pauses and 25 MB/s into 300 KB, went from 585 to 848 ms, to 525 to 1,138. The log of 1 MiB per round trip remains a bound.
+
+Two causes are not fixed.
+
+- **A round trip that rises for other reasons counts as the link's own queue.** Each further 20 ms lowers the limit, to 32 KiB within 400 ms, and regaining 1 MB takes eight or more long rounds.
+  With the scaled window, a floor of 256 KiB for these reductions gave 426 to 743 ms in the sixth row and 1,583 to 1,875 in the seventh; without any such reduction the seventh took 411 at most.
+  The floor was not kept: a host with 80 links could then queue 20 MiB, and that cost was not measured.
+- **A backlog behind a shallow queue, with jitter, drains slowly.** In the last row up to 39% of the bytes were taken for random loss, so the limit stayed above what the path holds. I suspect the unpaced bursts.
+  At 25 MB/s it still takes 4,460 to 7,243 ms, and 528 to 555 with a queue of 3 MB.
+
+The operation of 593 ms in `rack-real-size`, at 4% of its traffic, did not recur. The longest now takes 127 ms, and the report is the same with either window. That run aborted 36 attempts, where the earlier one aborted 3; I did not trace them.
+
 ## Open
 
-- In `fleet-wide-full` one stream of a backend had a backlog for 57 s, on a machine whose bare ping was 30 ms. The hottest stream needs about 1.5 MB/s, so I suspect the congestion window's
-  reaction to a queue that is not its own. It was not traced. The workload charges a backlog's whole duration to each operation in it.
+- The [standing backlog](#a-streams-standing-backlog) has two more causes in the simulator, and no real run has been repeated with the fix of the first.
 - A few sources on slow machines take the last 80 s of a 135 s drain.
 - A host's overhead reached 510 MiB in `fleet-wide-2000`. I did not find out which host, or why.
 - 800 hosts on 32 cores did not connect. Before the handshakes' backoff each machine sent 100,000 packets a second, and the coordinator lost three. After it they sent 38,000, and every guest

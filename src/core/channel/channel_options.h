@@ -11,7 +11,7 @@ struct ChannelOptions {
   // Bound of one stream's send log, and so of the results that its receiver caches. A stream always
   // accepts one operation.
   uint32_t send_log_bytes = 1 << 20;
-  // Bound of one stream's transmitted and unacknowledged operations.
+  // Bound of one stream's transmitted and unacknowledged operations, on a short round trip.
   uint32_t window_bytes = 256 << 10;
 
   // Bounds of the retransmission timeout, which follows the measured round trip.
@@ -35,7 +35,7 @@ struct ChannelOptions {
   // A few idle links are probed this often, in turn. One interval of silence causes a look-up.
   Duration heartbeat_interval = 1s;
 
-  // The window of a stream whose link has a limit of its own.
+  // The window of a stream whose link has a long round trip, or a limit of its own.
   uint32_t GetMaxWindowBytes() const { return std::max(window_bytes, send_log_bytes); }
 };
 

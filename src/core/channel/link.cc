@@ -21,6 +21,10 @@ constexpr int kOutageTimeoutCount = 5;
 constexpr Duration kDensePingDuration = 1s;
 constexpr Duration kHeavyReordering = 10ms;
 
+// A fixed window would bound a stream's rate by the round trip, and a stream above that rate would
+// never end its backlog (journal/incast.md).
+constexpr Duration kRoundTripPerStreamWindow = 5ms;
+
 }  // namespace
 
 Link::Link(LinkTable& table, HostRef host, TimePoint now)
@@ -117,7 +121,10 @@ void Link::OnHeard(TimePoint now) {
 
 uint32_t Link::GetStreamWindowBytes() const {
   const ChannelOptions& options = table_.context_.options;
-  return window_.IsLimited() ? options.GetMaxWindowBytes() : options.window_bytes;
+  if (window_.IsLimited()) return options.GetMaxWindowBytes();
+  const int64_t scaled_bytes = options.window_bytes * GetRoundTrip() / kRoundTripPerStreamWindow;
+  return static_cast<uint32_t>(
+      std::clamp<int64_t>(scaled_bytes, options.window_bytes, options.GetMaxWindowBytes()));
 }
 
 void Link::OnFrameWritten(size_t size_bytes, bool has_content, TimePoint now) {

@@ -49,8 +49,8 @@ class Link {
   void ForgetStream(const Stream& stream) { std::erase(streams_, &stream); }
   void ScheduleFlush(Urgency urgency);
 
-  // The bound of one stream's operations in flight. The whole log may be, while the link has a
-  // limit of its own.
+  // The bound of one stream's operations in flight. It grows with the round trip up to the whole
+  // log, and is the whole log while the link has a limit of its own.
   uint32_t GetStreamWindowBytes() const;
   // False while the congestion window is full. Streams then send no operation and no large result.
   // Acknowledgments and control messages never wait.

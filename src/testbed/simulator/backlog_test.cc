@@ -1,0 +1,108 @@
+// A backend's stream carries a whole link's traffic over a path that is long, or has jitter and
+// loss.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulator/guest_calls.h"
+#include "simulator/testbed.h"
+
+namespace cutover::simulator {
+namespace {
+
+// 5,000 writes and 50,000 notifications a second, or about 11 MB/s.
+constexpr Duration kWriteInterval = 200us;
+constexpr uint64_t kCallsPerWrite = 11;
+
+// Calls on port 1 and mapping 1 in an open loop, from the first signal on. A call's latency counts
+// from its scheduled time, so it includes the wait for room in the send log.
+class BackendProgram final : public GuestProgram {
+ public:
+  void OnSignal(Vcpu& vcpu, Cookie /*value*/) override {
+    start_time_ = vcpu.GetTime();
+    IssueDueCalls(vcpu);
+  }
+  void OnTimer(Vcpu& vcpu) override { IssueDueCalls(vcpu); }
+  void OnWritable(Vcpu& vcpu) override { IssueDueCalls(vcpu); }
+  void OnInterrupt(Vcpu& /*vcpu*/) override {}
+  void OnCompletions(Vcpu& /*vcpu*/, std::span<const Completion> completions) override {
+    completed_count_ += completions.size();
+  }
+
+  TimePoint GetOldestIncompleteTime() const { return GetScheduledTime(completed_count_); }
+
+ private:
+  TimePoint GetScheduledTime(uint64_t call_index) const {
+    return start_time_ + static_cast<int64_t>(call_index / kCallsPerWrite) * kWriteInterval;
+  }
+
+  void IssueDueCalls(Vcpu& vcpu) {
+    for (; GetScheduledTime(issued_count_) <= vcpu.GetTime(); ++issued_count_) {
+      const CallResult result =
+          issued_count_ % kCallsPerWrite == 0
+              ? vcpu.WriteGrant(1, 0, ByteSpan(page_).first(1 + random_.DrawBelow(kPageSize)), {})
+              : vcpu.Notify(1, {});
+      if (result.code != ResultCode::kOk) return;
+    }
+    vcpu.SetTimer(GetScheduledTime(issued_count_));
+  }
+
+  std::array<uint8_t, kPageSize> page_{};
+  Random random_{1};
+  TimePoint start_time_{};
+  uint64_t issued_count_ = 0;
+  uint64_t completed_count_ = 0;
+};
+
+class BacklogTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    v1::VmSpec spec;
+    spec.set_memory_bytes(kPageSize);
+    spec.set_has_program(true);
+    const VmId backend = testbed_.CreateVm(0, spec);
+    const VmId guest = testbed_.CreateVm(1, 1);
+    const uint32_t port = testbed_.Call(guest, calls::AllocatePort(backend)).port();
+    ASSERT_EQ(testbed_.Call(backend, calls::Bind(guest, port)).port(), 1);
+    const uint32_t ref = testbed_.Call(guest, calls::Grant(backend, 0)).ref();
+    ASSERT_EQ(testbed_.Call(backend, calls::Map(guest, ref)).handle(), 1);
+    testbed_.GetFabric().SetOptions({.latency = 1500us});
+    VirtualHost& host = testbed_.GetHost(0);
+    host.GetProcess().Post([&host, backend] { host.GetCore().SignalVm(backend, {}); });
+    testbed_.GetWorld().RunFor(500ms);
+  }
+  void TearDown() override {
+    EXPECT_THAT(testbed_.GetViolations().GetMessages(), testing::IsEmpty());
+  }
+
+  // Runs for `duration`, and returns the greatest age of an incomplete call in milliseconds.
+  int64_t MeasureMaxLatencyMs(Duration duration) {
+    const Process& process = testbed_.GetHost(0).GetProcess();
+    Duration max_latency{};
+    for (; duration > 0s; duration -= 1ms) {
+      testbed_.GetWorld().RunFor(1ms);
+      max_latency = std::max(max_latency, process.Now() - program_.GetOldestIncompleteTime());
+    }
+    return max_latency / 1ms;
+  }
+
+  BackendProgram program_;
+  Testbed testbed_{CreateWorldOptions(2), &program_};
+};
+
+TEST_F(BacklogTest, StreamKeepsItsRateAfterARiseOfTheRoundTrip) {
+  testbed_.GetFabric().SetOptions({.latency = 15ms});
+  EXPECT_THAT(MeasureMaxLatencyMs(3s), testing::AllOf(testing::Ge(30), testing::Lt(60)));
+}
+
+TEST_F(BacklogTest, BacklogOfAPauseEndsDespiteJitterAndLoss) {
+  testbed_.GetFabric().SetOptions({.latency = 5ms, .jitter = 10ms, .loss_probability = 0.01});
+  EXPECT_LT(MeasureMaxLatencyMs(1s), 200);
+  testbed_.GetHost(0).GetProcess().Pause();
+  EXPECT_GE(MeasureMaxLatencyMs(400ms), 400);
+  testbed_.GetHost(0).GetProcess().Resume();
+  testbed_.GetWorld().RunFor(1s);
+  EXPECT_LT(MeasureMaxLatencyMs(2s), 200);
+}
+
+}  // namespace
+}  // namespace cutover::simulator
