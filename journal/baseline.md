@@ -108,3 +108,132 @@ Four alternating runs on a quiet Zen 3, in ms. The main difference is [a core fo
 | `rack-drain` stall p99 | 14.9, 15.1, 28.3, 15.5 | 15.7, 16.5, 16.9, 15.9 |
 
 `rack-drain` reserves no cores, and is about 6% worse. The pings of [the congestion window](congestion.md) are the suspect; that was not traced.
+
+## Version 0.5.0
+
+Commit `2a041be`, three alternating runs on a Zen 3, in ms. The outer host withheld 5.1, 2.5 and 0.5 s in its runs, and at most 0.4 s in the baseline's.
+
+| | | baseline | `2a041be` |
+| --- | --- | --- | --- |
+| `quarter-rack` | stall p99 (baseline overstated) | 7.1, 7.3, 7.6 | 2.1, 1.8, 1.7 |
+| | blackout p99 | 2.1, 2.1, 1.9 | 1.1, 0.94, 0.96 |
+| | peer latency p99 | 4.5, 4.5, 4.3 | 1.1, 1.0, 1.0 |
+| | CPU per operation, µs | 12.0, 12.1, 11.9 | 11.8, 11.0, 11.2 |
+| `rack-drain` | stall p99 | | 39, 43, 32 |
+| | longest operation | | 119, 129, 130 |
+| | drain, s | | 12.05, 12.3, 11.8 |
+
+`rack-drain` is more than twice as slow at its p99 as in 0.4.0's series above. Alternating with 0.4.0, `single-vm` copied at 6.2, 6.6 and 5.8 GiB/s
+against 8.7, 9.3 and 8.4. Neither regression was traced in these runs.
+
+## The full table of version 0.4.0
+
+The **first** machine is a Zen 3 and the **second** a Zen 5, each with 32 cores. Hosts talk over loopback with TLS, and no run had a violation.
+The **noise floor** is the stall's p99 with no migration. Destinations touched their memory before the timed steps, which that version's `cutoverd` could not.
+In a series in which the outer host withheld up to half of the CPU time, the stall p99 was 3 to 76 ms in `quarter-rack` and 28 to 397 in `rack-drain`,
+which broke the 200 ms bound in two runs of four. Version 0.3.0 did so in three.
+
+### Switchover
+
+Times are in milliseconds, on the first machine, at commit ae6c4b7. The racks and the storms ran four times, and the other rows three times.
+
+| scenario | figure | median | worst | target | result |
+| --- | --- | --- | --- | --- | --- |
+| `quarter-rack`: 24 hosts, 400 VMs in flight | stall p50 | 0.88 | 0.93 | | |
+| | stall p99; the noise floor is 1.3 | 1.8 | 2.9 | 2, or 1.5 × the run's noise floor | met in three runs; 5% over in one |
+| | blackout p99 | 0.67 | 0.75 | 2 | met |
+| | longest operation | 5.7 | 8.4 | 20 | met |
+| `rack-drain`: 93 hosts, 1,600 VMs in flight | stall p50 | 10.1 | 10.3 | | |
+| | stall p99; the noise floor is 8.0 | 16.2 | 16.9 | 20 | met |
+| | blackout p99 | 5.6 | 5.9 | 20 | met |
+| | longest operation | 35 | 41 | 50 | met |
+| | drain; the link's floor is 10 s | 10.4 s | 10.4 s | 12 s | met |
+| `backend-storm`: 5,000 of a backend's channels move | bystander p99 in the worst second, over its baseline of 0.60 | 1.18× | 1.29× | 1.25× | met in two runs; 2 and 3% over in two |
+| | longest bystander operation | 1.7 | 2.6 | 5 | met |
+| | stall p99 | 2.8 | 4.0 | | |
+| | drain | 0.31 s | 0.32 s | | |
+| `backend-storm-50000` | bystander p99, over its baseline of 0.84 | 1.6× | 1.74× | 2× | met |
+| | longest bystander operation | 2.5 | 2.8 | 5 | met |
+| | stall p99 | 2.8 | 4.1 | | |
+| `backend-migrates`: 5,000 channels, five moves | stall max | 1.4 | 1.5 | 5 | met |
+| | blackout max | 0.37 | 0.51 | | |
+| `heavy-precopy`, onto two destinations | stall max | 3.3 | 4.7 | 5 | met |
+| | blackout max | 3.8 | 4.7 | 10 | met |
+| | guest progress ratio | 1.0 | 0.999 | 0.95 | met |
+| `host-drain-2gib` | drain; the link's floor is 68.7 s | 69.0 s | 69.0 s | 74 s | met |
+| | blackout p99, which is the worst of 40 | 0.30 | 0.38 | 1 | met |
+| | stall p50 | 0.26 | 0.28 | | |
+| | stall p99; the noise floor is 0.42 | 1.9 | 2.6 | 2 | met in two runs; 30% over in one |
+| `repeated-moves`: nine moves, on a busy outer host | blackout p50 | 0.22 | 0.85 | | |
+| | with 10 × the channels | 1.1× | 1.97× | 2× | met |
+| | with 10 × the memory | 1.3× | 1.8× | 2× | met |
+
+**These rows missed in another series** of three runs, in the first two of which the outer host withheld 54 to 323 s of CPU time. `host-drain-2gib` had stalls of 27, 28 and 2.1 ms, blackouts of 3.4, 3.4 and
+0.5, and once took 88 s. `heavy-precopy` had stalls of 9 s, 10 ms and 7.9 ms, and the last of those, on a quiet host, is not explained. In its first run the hosts were already 13 s behind their traffic before the drain.
+`backend-migrates` had 13, 5.3 and 1.7 ms. None had a violation.
+
+Neither rack throttles a guest, and a host of `rack-drain` needs 43 MiB beyond its guests' memory. `repeated-moves` keeps the VM's
+traffic and dirty rate as it grows.
+
+### One VM against QEMU
+
+`single-vm` alternates with `tools/qemu_baseline.py`, on the second machine. Each moves one 2 GiB guest that dirties 250 MiB/s. QEMU is
+10.0.2 from bookworm-backports, with 8 multifd channels and a 1 ms downtime limit. Cells give the median, and the worst run in parentheses.
+
+| | | Cutover | QEMU | gain | target | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| TLS | GiB/s | 13.8 (11.9) | 2.6 (2.3) | 5.3× (4.5×) | 3× | met |
+| | CPU s/GiB, both ends | 0.97 (1.07) | 5.2 (5.8) | 5.5× (4.6×) | 3× | met |
+| | blackout, ms | 0.18 (0.21) | 3.5 (11.8) | 23× (16×) | 5× | met |
+| plaintext | GiB/s | 19.7 (19.3) | 13.1 (12.4) | 1.5× (1.4×) | | |
+| | CPU s/GiB, both ends | 0.37 (0.38) | 0.71 (0.77) | 1.91× (1.82×) | 2× | **missed** by 5%; met in one run |
+| | blackout, ms | 0.14 (0.16) | 2.0 (2.0) | 14× (12×) | 2× | met |
+
+The gains also depend on the processor: in [four pairs of version 0.3.0 on the first machine](page-transfer.md#plaintext-against-qemu),
+the CPU gain was 2.6 to 3.3 with TLS and 1.9 to 2.1 without.
+
+A gain is computed for each pair of runs, and both sides count GiB of guest memory. The two jobs differ:
+
+- QEMU runs a real guest under TCG, tracks its stores through the emulated MMU, and moves vCPU and device state. Cutover's guest marks
+  its own dirty pages and has no such state, which favours its blackout.
+- Cutover carries 60 live channels. Its time includes the drain's planning, the directory's writes and the TLS handshakes.
+- QEMU encrypts with GnuTLS and a pre-shared key, and Cutover with OpenSSL, certificates and [a faster AES-GCM](cipher.md).
+
+### One pair of hosts, and the API
+
+| figure | machine | median | worst | target | result |
+| --- | --- | --- | --- | --- | --- |
+| acknowledged notifications per second and core, saturated | first | 11.5 million | 10.3 million | 5 million | met |
+| a lone notification, 87 to 105 µs, over a bare UDP round trip; two runs | a fresh one | 1.0× | 1.02× | 1.5× | met |
+| the same with both ends on one core, 48 µs over 20 µs | first | 2.4× | 2.6× | | |
+| CPU per operation with 750 links, 13 to 16 µs, over bare UDP; two runs | a fresh one | 2.1× | 2.4× | 1.5× | **missed** |
+| the same over bare UDP with DTLS | a fresh one | 1.3× | 1.3× | | |
+| CPU use of an idle host | second | 0.08% of a core | 0.08% | 1% | met |
+
+Each end has a core unless the row says otherwise. The sending host [polls](batching.md#a-lone-operation) for its acknowledgment and the bare sender sleeps.
+
+These medians are from the second machine, with eight hosts and three etcd members. The two marked * are from before version 0.2.0.
+
+| operation | time |
+| --- | --- |
+| `cutover cluster up` ([larger clusters](cluster-start.md)) | 0.4 s |
+| an empty RPC; a guest's `notify` to another host | 0.29 and 0.48 ms |
+| `cutover guest`: its start, and each line | 75 and 0.3 ms * |
+| create one VM | 3.5 ms |
+| create 80,000 VMs, from 128 clients that name the host; from 16 that look it up | 8.8 s; 45 s in one run * |
+| `cutover vm list` with 80,000 VMs | 1.1 s |
+
+### What limits each row
+
+`./dev bench` measures each floor beside its row. The two **midpoint** rows run a rack's traffic as it is spread half-way through the drain,
+with no migration, so their noise floor is the least that the drain's stall can be. The **roofline** rows use bare sockets.
+
+| row | floor | what is above it |
+| --- | --- | --- |
+| `quarter-rack` | 1.1 ms (1.09 to 1.16) for the same traffic over bare UDP | The p99 is about the [longest delay of any backend's host](stall-tail.md) in the drain, on top of up to three batches |
+| `rack-drain` | 11 ms (9.7 to 14) at the midpoint, in version 0.3.0 | Hosts share the cores, so they [batch](batching.md) for 2 to 3 ms, and an operation waits for up to three batches |
+| `backend-storm` | 1.08× (1.03 to 1.13) for a backend that only shares the machine with the storm, in version 0.3.0 | 0.06 ms. The backend's loop has more peers to send to while its guests move |
+| `host-drain-2gib` | 0.64 ms (0.50 to 0.88) for the worst of 40 windows of bare UDP beside a bare copy, with under 0.5 s withheld by the outer host. An earlier series on the second machine had 2.9 (1.8 to 2.9) | The three runs had 0.45, 1.9 and 2.6 ms, with 0.4, 0.8 and 2.1 s withheld. In earlier traces, the long waits were [for an idle virtual core or behind kernel workers](copy-interference.md#what-remains) |
+| QEMU, CPU in plaintext | A bare copy took 0.39 CPU s/GiB a quarter of an hour after those runs, against a target of 0.35 | Nothing measurable: the migration took 0.37 |
+| QEMU, CPU with TLS on the first machine | Bare AES-GCM over TCP takes 1.44, against a target of 1.5 to 2.1 | 0.3 to 0.5, mostly OpenSSL's [copies and record layer](cipher.md#the-copies-around-the-cipher) |
+| lone notification on one core | A bare DTLS round trip takes 32 µs on the first machine, which is 1.6× by itself | 16 µs for the protocol, the guest and the poll |
