@@ -30,6 +30,8 @@ def used_names(api, monkeypatch):
 
     for name in ("call_host", "call_host_until_cancelled", "open_stream"):
         wrap_method(api.connection.Connection, name, list_call_names)
+    wrap_method(api.connection.Connection, "call_method",
+                lambda *arguments: list_call_names(None, *arguments))
     wrap_method(importlib.import_module("cutover_client.guest_session").GuestStream, "write_batch",
                 lambda batch: [call.operation for call in batch.calls])
     return names

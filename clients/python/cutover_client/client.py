@@ -31,6 +31,9 @@ from cutover_client.models import (
 POLL_INTERVAL_SECONDS = 0.1
 CONSOLE_POLL_INTERVAL_SECONDS = 0.02
 PROBE_TIMEOUT_SECONDS = 1.0
+# A host of version 0.4.0 never sets is_confirmed. It answers a repeated request as soon as the
+# hosts have confirmed, and otherwise after this time.
+UNCONFIRMED_REPLY_DELAY_SECONDS = 1.0
 VM_STATES = ("running", "migrating", "suspended", "lost", "exited", "crashed")
 
 
@@ -340,7 +343,16 @@ class Client:
         request.log_segment = self._connection.call_method(
             "Cutover/GetLogSegment", api_pb2.GetLogSegmentRequest(), api_pb2.GetLogSegmentReply
         ).log_segment
-        return self._connection.call_method(method, request, reply_type)
+        deadline = time.monotonic() + self._connection.timeout_seconds
+        reply = self._connection.call_method(method, request, reply_type)
+        while not getattr(reply, "is_confirmed", True):
+            if (send_time := time.monotonic()) >= deadline:
+                message = "the command is recorded, but not yet confirmed by every host"
+                raise CutoverError("UNAVAILABLE", message)
+            reply = self._connection.call_method(method, request, reply_type)
+            if time.monotonic() < send_time + UNCONFIRMED_REPLY_DELAY_SECONDS:
+                break
+        return reply
 
 
 def check_drain_id(drain_id: int) -> int:

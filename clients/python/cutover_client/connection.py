@@ -1,5 +1,6 @@
 """gRPC calls to one host of a cluster, or to whichever answers."""
 
+import queue
 import time
 import tomllib
 from collections.abc import Callable, Iterator
@@ -16,7 +17,7 @@ from cutover_client.credentials import (
 )
 
 RETRYABLE_CODES = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED")
-FIRST_ATTEMPT_TIMEOUT_SECONDS = 2.0
+HEDGE_DELAY_SECONDS = 0.5
 RETRY_INTERVAL_SECONDS = 0.05
 # Less than the age at which a host closes a connection to replace its keys.
 MAX_CHANNEL_AGE_SECONDS = 75.0
@@ -68,28 +69,54 @@ class Connection:
     def call_method(
         self, method: str, request: Any, reply_type: Any, timeout_seconds: float | None = None
     ) -> Any:
-        """Calls `method` ("Service/Method") on any host. Several hosts may execute `request`."""
+        """Calls `method` ("Service/Method") on any host. Several hosts may execute `request`.
+
+        An unanswered call stays open while the next endpoints are called, twice as many each time.
+        """
         deadline = time.monotonic() + (timeout_seconds or self.timeout_seconds)
-        attempt_timeout_seconds = FIRST_ATTEMPT_TIMEOUT_SECONDS
-        unimplemented_count = 0
-        while True:
-            address = self.endpoints[self._endpoint_index % len(self.endpoints)]
-            try:
-                seconds = min(attempt_timeout_seconds, deadline - time.monotonic())
-                return self.call_host(address, method, request, reply_type, seconds)
-            except CutoverError as error:
-                self._endpoint_index += 1
-                # In a mixed fleet, a newer host may have the method.
-                unimplemented_count += error.code == "UNIMPLEMENTED"
-                if error.code == "UNIMPLEMENTED" and unimplemented_count < len(self.endpoints):
+        calls: dict[str, Any] = {}
+        ended_addresses: queue.SimpleQueue[str] = queue.SimpleQueue()
+        # In a mixed fleet, a newer host may have a method that these lack.
+        older_addresses: set[str] = set()
+        last_error = CutoverError("DEADLINE_EXCEEDED", "no host answered", is_answer=False)
+        window = 1
+        try:
+            while calls or time.monotonic() < deadline:
+                while len(calls) < window and (seconds := deadline - time.monotonic()) > 0:
+                    if not (address := self._select_endpoint(calls.keys() | older_addresses)):
+                        break
+                    invoke = self._prepare_call(address, method, type(request), reply_type)
+                    calls[address] = invoke.future(request, timeout=seconds)
+                    calls[address].add_done_callback(
+                        lambda _, address=address: ended_addresses.put(address)
+                    )
+                try:
+                    address = ended_addresses.get(timeout=HEDGE_DELAY_SECONDS)
+                    reply = calls.pop(address).result()
+                except queue.Empty:
+                    window = min(2 * window, MAX_CHANNEL_COUNT)
                     continue
-                if not error.is_retryable or time.monotonic() + RETRY_INTERVAL_SECONDS >= deadline:
-                    raise
-                if error.code == "DEADLINE_EXCEEDED":
-                    attempt_timeout_seconds *= 1.5
-            time.sleep(RETRY_INTERVAL_SECONDS)
-            # A restarted host may have a new port.
-            self._read_config()
+                except grpc.RpcError as rpc_error:
+                    error = self.convert_error(address, rpc_error)
+                else:
+                    if address in self.endpoints:
+                        self._endpoint_index = self.endpoints.index(address)
+                    return reply
+                if error.code == "UNIMPLEMENTED":
+                    older_addresses.add(address)
+                    if not older_addresses.issuperset(self.endpoints):
+                        continue
+                if not error.is_retryable:
+                    raise error
+                if error.is_answer or not last_error.is_answer:
+                    last_error = error
+                time.sleep(RETRY_INTERVAL_SECONDS / window)
+                # A restarted host may have a new port.
+                self._read_config()
+            raise last_error
+        finally:
+            for call in calls.values():
+                call.cancel()
 
     def call_host(
         self, address: str, method: str, request: Any, reply_type: Any, timeout_seconds: float
@@ -153,6 +180,15 @@ class Connection:
             expiry = time.monotonic() + MAX_CHANNEL_AGE_SECONDS
             self._channels[address] = (self._open_channel(address), expiry)
         return self._channels[address][0]
+
+    def _select_endpoint(self, excluded_addresses: set[str]) -> str:
+        """Returns the next endpoint, or "" if all are excluded."""
+        for _ in self.endpoints:
+            address = self.endpoints[self._endpoint_index % len(self.endpoints)]
+            self._endpoint_index += 1
+            if address not in excluded_addresses:
+                return address
+        return ""
 
     def _prepare_call(self, address: str, method: str, request_type: Any, reply_type: Any) -> Any:
         return self.get_channel(address).unary_unary(

@@ -7,8 +7,10 @@
 #include <grpcpp/security/credentials.h>
 
 #include <algorithm>
+#include <deque>
 #include <list>
 #include <map>
+#include <numeric>
 #include <optional>
 
 #include "base/check.h"
@@ -213,49 +215,72 @@ absl::Status RpcClient::CallOne(const std::string& address, const Message& reque
 
 absl::Status RpcClient::CallInOrder(std::vector<std::string>& addresses, const Message& request,
                                     Message& reply, Duration timeout) {
-  absl::Status result = absl::UnavailableError(fmt::format("{}any host", kConnectionErrorPrefix));
+  std::optional<absl::Status> result;
+  std::optional<absl::Status> unimplemented;
   size_t answered_index = 0;
   RunCalls(addresses, request, reply,
            {.call_timeout = timeout,
             .deadline = GetSteadyTime() + timeout,
-            .window_interval = std::min(kHedgeDelay, timeout / 4)},
+            .window_interval = std::min(kHedgeDelay, timeout / 4),
+            .repeats_failed_calls = true},
            [&](size_t index, const absl::Status& status) {
              // In a mixed fleet, a newer host may have the method.
-             const bool is_final = !IsRetryable(status) && !absl::IsUnimplemented(status);
-             if (is_final || IsConnectionError(result)) result = status;
+             if (absl::IsUnimplemented(status)) {
+               unimplemented = status;
+               return false;
+             }
+             const bool is_final = !IsRetryable(status);
+             if (is_final || !result || !IsConnectionError(status) || IsConnectionError(*result))
+               result = status;
              if (is_final) answered_index = index;
              return is_final;
            });
   if (answered_index != 0) std::swap(addresses.front(), addresses[answered_index]);
-  return result;
+  if (!result) {
+    return unimplemented.value_or(
+        absl::UnavailableError(fmt::format("{}any host", kConnectionErrorPrefix)));
+  }
+  // Unimplemented would be a definite answer, but the host that gave none may have the method.
+  if (unimplemented && IsRetryable(*result)) {
+    return absl::UnavailableError(fmt::format("{}; another host answered: {}",
+                                              std::string(result->message()),
+                                              std::string(unimplemented->message())));
+  }
+  return *result;
 }
 
 void RpcClient::RunCalls(const std::vector<std::string>& addresses, const Message& request,
                          Message& reply, const Schedule& schedule,
                          const ResultCallback& on_result) {
   if (const absl::Status status = connections_->RefreshCredentials(); !status.ok()) {
-    for (size_t index = 0; index < addresses.size(); ++index) {
-      if (on_result(index, status)) break;
-    }
+    size_t index = 0;
+    while (index < addresses.size() && !on_result(index, status)) ++index;
     return;
   }
   CallSet calls(request, reply);
   size_t window = schedule.window;
-  size_t next_index = 0;
+  std::deque<size_t> queued_indexes(addresses.size());
+  std::iota(queued_indexes.begin(), queued_indexes.end(), 0);
+  std::vector<size_t> failed_indexes;
   while (true) {
-    for (; next_index < addresses.size() && calls.GetSize() < window; ++next_index) {
+    for (; !queued_indexes.empty() && calls.GetSize() < window; queued_indexes.pop_front()) {
       const Duration timeout = std::min(schedule.call_timeout, schedule.deadline - GetSteadyTime());
       if (timeout <= Duration::zero()) break;
-      const std::string& address = addresses[next_index];
-      calls.Start(next_index, address, connections_->GetChannel(address), timeout);
+      const std::string& address = addresses[queued_indexes.front()];
+      calls.Start(queued_indexes.front(), address, connections_->GetChannel(address), timeout);
     }
     if (calls.GetSize() == 0) return;
-    if (const auto result = calls.WaitForResult(schedule.window_interval)) {
-      if (on_result(result->index, result->status)) return;
-    } else {
+    const auto result = calls.WaitForResult(schedule.window_interval);
+    if (!result) {
       if (schedule.should_cancel && schedule.should_cancel()) return;
+      queued_indexes.insert(queued_indexes.end(), failed_indexes.begin(), failed_indexes.end());
+      failed_indexes.clear();
       window = std::min(window + schedule.window, kMaxWindow);
+      continue;
     }
+    if (on_result(result->index, result->status)) return;
+    if (schedule.repeats_failed_calls && IsRetryable(result->status))
+      failed_indexes.push_back(result->index);
   }
 }
 

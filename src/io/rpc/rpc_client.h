@@ -61,7 +61,8 @@ class RpcClient {
   }
 
   // Calls the addresses in order, moving on when one fails or is slow, and returns the first result
-  // that is not retryable, or else the most informative error. It moves the address that gave the
+  // that is not retryable, or else the most informative error. While a call is unanswered, it
+  // repeats those that failed, so `request` must be idempotent. It moves the address that gave the
   // result to the front.
   template <typename Reply>
   absl::StatusOr<Reply> CallFirst(std::vector<std::string>& addresses,
@@ -93,6 +94,8 @@ class RpcClient {
     Duration window_interval{};
     // Called after each such interval; true ends the calls.
     std::function<bool()> should_cancel;
+    // Whether the calls that gave a retryable error are queued again after each such interval.
+    bool repeats_failed_calls = false;
   };
 
   absl::StatusOr<std::unique_ptr<RpcStream>> OpenUntypedStream(const std::string& address,

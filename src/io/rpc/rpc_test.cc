@@ -25,16 +25,19 @@ v1::GetVmRequest CreateRequest(const std::string& name) {
   return request;
 }
 
-// Echoes the name, or never answers if `is_silent`.
+// Echoes the name after `failure_count` retryable errors, or never answers if `is_silent`.
 class TestServer {
  public:
-  explicit TestServer(const CredentialStore* credentials, bool is_silent = false)
-      : server_(RpcServer::Create("127.0.0.1:0", credentials).value()) {
+  explicit TestServer(const CredentialStore* credentials, bool is_silent = false,
+                      int failure_count = 0)
+      : failure_count_(failure_count),
+        server_(RpcServer::Create("127.0.0.1:0", credentials).value()) {
     server_->SetExecutor([](const std::function<void()>& task) { task(); });
     server_->AddMethod<v1::GetVmRequest, v1::GetVmReply>(
         [this, is_silent](const v1::GetVmRequest& request, const auto& responder) {
           if (is_silent) return unanswered_.push_back(responder);
           if (request.name().empty()) return responder.Send(absl::UnavailableError("no name"));
+          if (failure_count_-- > 0) return responder.Send(absl::UnavailableError("not yet"));
           v1::GetVmReply reply;
           reply.mutable_vm()->set_host(request.name());
           responder.Send(reply);
@@ -45,6 +48,7 @@ class TestServer {
   std::string GetAddress() const { return HostPort{"127.0.0.1", server_->GetPort()}.Format(); }
 
  private:
+  std::atomic<int> failure_count_;
   std::vector<Responder<v1::GetVmReply>> unanswered_;
   std::unique_ptr<RpcServer> server_;
 };
@@ -106,6 +110,30 @@ TEST(RpcTest, CallFirstPassesOverASilentHost) {
   EXPECT_EQ(client.CallFirst<v1::GetVmReply>(addresses, CreateRequest("a"), kTimeout)->vm().host(),
             "a");
   EXPECT_EQ(addresses.front(), healthy.GetAddress());
+}
+
+TEST(RpcTest, CallFirstRepeatsAFailedCallWhileAnotherHostIsSilent) {
+  const TestServer silent(nullptr, true);
+  for (const bool is_silent_first : {true, false}) {
+    const TestServer recovering(nullptr, false, /*failure_count=*/2);
+    std::vector<std::string> addresses = {recovering.GetAddress(), silent.GetAddress()};
+    if (is_silent_first) std::ranges::reverse(addresses);
+    RpcClient client(nullptr);
+    EXPECT_EQ(client.CallFirst<v1::GetVmReply>(addresses, CreateRequest("a"), kTimeout).status(),
+              absl::OkStatus());
+  }
+}
+
+TEST(RpcTest, CallFirstReturnsUnimplementedOnlyIfEveryHostAnswersSo) {
+  const TestServer server(nullptr);
+  std::vector<std::string> addresses = {server.GetAddress()};
+  RpcClient client(nullptr);
+  const auto list_vms = [&] {
+    return client.CallFirst<v1::ListVmsReply>(addresses, v1::ListVmsRequest(), kTimeout).status();
+  };
+  EXPECT_TRUE(absl::IsUnimplemented(list_vms()));
+  addresses.push_back(TestServer(nullptr).GetAddress());
+  EXPECT_TRUE(absl::IsUnavailable(list_vms()));
 }
 
 TEST(RpcTest, CallEachReachesHostsBehindManySilentOnes) {
