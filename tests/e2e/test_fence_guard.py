@@ -1,12 +1,15 @@
 """Each sign of life refuses a fence by itself."""
 
 import resource
+import shutil
 import socket
+import time
 import tomllib
 
 import pytest
 
 from harness import run_program, wait_until
+from test_certificate_expiry import LIFETIME_SECONDS, issue_certificate
 from test_directory_recovery import run_etcdctl
 
 
@@ -41,6 +44,31 @@ def test_host_whose_certificate_is_rejected_is_not_fenced(cluster, tmp_path):
                  "-out", tls["certificate_file"]])
     wait_until(lambda: cluster.get_hosts()["r0h0"]["state"] == "unreachable", "clients reject r0h0")
     assert_fence_is_refused(cluster, "at " + cluster.get_addresses("r0h0")["api_address"])
+
+
+@pytest.mark.parametrize("address, lifetime_seconds", [
+    ("127.0.0.1", 2 * LIFETIME_SECONDS), ("127.0.0.2", 3600)], ids=["expired", "lacks_address"])
+def test_host_whose_certificate_became_invalid_is_not_fenced(
+        cluster, tmp_path, address, lifetime_seconds, api):
+    def install_certificate(address, lifetime_seconds):
+        issue_certificate(tmp_path, "node", cluster.directory / "ca",
+                          f"subjectAltName=URI:cutover://host/r0h0,IP:{address}",
+                          time.time() + lifetime_seconds)
+        for name in ("node.crt", "node.key"):
+            shutil.copy(tmp_path / name, cluster.get_node_directory("r0h0"))
+
+    cluster.create_guest("web", "r0h0").call("write_memory", address=0, hex="01")
+    install_certificate(address, lifetime_seconds)
+    wait_until(lambda: cluster.get_hosts()["r0h0"]["state"] == "unreachable", "clients reject r0h0")
+    assert_fence_is_refused(cluster, "at " + cluster.get_addresses("r0h0")["api_address"])
+    # The CLI probes the host itself, so only this call tests the guard behind the API.
+    with api.Client(cluster.directory) as client:
+        with pytest.raises(api.CutoverError, match="still answers"):
+            client.fence_host("r0h0")
+
+    install_certificate("127.0.0.1", 3600)
+    wait_until(lambda: cluster.get_hosts()["r0h0"]["state"] == "ready", "clients accept r0h0")
+    assert cluster.open_guest("web").call("read_memory", address=0, length=1)["hex"] == "01"
 
 
 @pytest.mark.parametrize("is_peer_port_open", [True, False])
