@@ -59,8 +59,26 @@ before the restore. A source also keeps an attempt open until the record has rea
 now remembers the highest incarnation that it has seen. For one that starts after the restore, each running daemon holds an abstract
 Unix socket whose name has its incarnation; a lock would not do, since the successor of a paused and fenced daemon must start.
 A host that reboots during the restore would fence its predecessor before the VMs that left it are repaired, so a daemon that
-saw an outage waits 8 s. A duplicate on another machine has none of these signs, so it also waits if its record is
-missing or fenced. One case remains: it starts in the 4 s after a restore whose backup names a dead daemon of its own machine.
+saw an outage waits 8 s. A duplicate on another machine has none of these signs: see the next section.
+
+## A duplicate on another machine
+
+No key can show that a restore has happened, since the backup may hold any key's value. The duplicate needs another proof that the directory has
+run for the 8 s that a repair takes.
+
+| proof | verdict |
+| --- | --- |
+| Its own wait of 8 s, if its record is missing or fenced | Hosts that start one after another each waited, and a record of a dead daemon on its own machine was still trusted |
+| Another host has registered in the last 2 minutes | Wrong: the backup may hold that registration |
+| A running host's word that its connection is old | Not built: it needs a new call between hosts before registration |
+| The start time in etcd's metrics | Not built: it needs an HTTPS client, and each member's answer, since one may have waited long for its quorum |
+| The time that a shared lease has counted down | Chosen. A new leader restarts each countdown, and a restore always elects one |
+
+The first host that finds no lease grants one, and all hosts that start within its 4 minutes share one wait of 8 to 9 s. A lease of years would
+remove the wait from every later start, but etcd can be set to checkpoint the remaining time of a lease above 5 minutes, which a backup would then hold.
+
+The live host replaces an unfenced stale record only after 15 s. So it first puts its own process identity into that record, which fences
+nothing and leaves the duplicate nothing to prove dead.
 
 ## What is left to the operator
 

@@ -238,7 +238,7 @@ absl::Status RealDaemon::Register(uint16_t peer_port) {
   const absl::StatusOr<Duration> outage_duration = WaitForDirectory(loop_, *etcd_);
   if (!outage_duration.ok()) return outage_duration.status();
   CUTOVER_RETURN_IF_ERROR(CheckFleetCompatibility(loop_, *store_client_, config_, *record));
-  return Assign(session_, RegisterHost(loop_, *store_client_, *outage_duration, *record,
+  return Assign(session_, RegisterHost(loop_, *etcd_, *store_client_, *outage_duration, *record,
                                        local_incarnations_, [this] {
                                          is_fenced_ = true;
                                          loop_.Stop();

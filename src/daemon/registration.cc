@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "base/host_port.h"
-#include "daemon/startup_checks.h"
 #include "daemon/wall_clock.h"
 #include "directory/registration_guard.h"
 #include "etcd/process_identity.h"
@@ -61,6 +60,19 @@ void DispatchFor(EventLoop& loop, Duration duration) {
   while (loop.Now() < deadline && !loop.IsStopped()) loop.WaitAndDispatch(deadline);
 }
 
+// Null for a fleet on one machine, where LocalIncarnations shows every running incarnation.
+RegistrationGuard::StartTimeReader CreateStartTimeReader(EtcdClient& etcd,
+                                                         const records::HostRecord& record) {
+  const absl::StatusOr<SocketAddress> address =
+      SocketAddress::Resolve(record.ref().address(), AF_UNSPEC, SocketAddress::Lookup::kAllowNames);
+  if (address.ok() && address->IsLoopback()) return nullptr;
+  return [&etcd]() -> absl::StatusOr<TimePoint> {
+    const absl::StatusOr<Duration> uptime = etcd.ReadLeaderUptime();
+    if (!uptime.ok()) return uptime.status();
+    return SteadyClock().Now() - *uptime;
+  };
+}
+
 }  // namespace
 
 absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
@@ -107,7 +119,8 @@ absl::StatusOr<Duration> WaitForDirectory(EventLoop& loop, EtcdClient& etcd) {
   return absl::CancelledError("stopped before the directory answered");
 }
 
-absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, StoreClient& client,
+absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, EtcdClient& etcd,
+                                                          StoreClient& client,
                                                           Duration outage_duration,
                                                           const records::HostRecord& record,
                                                           LocalIncarnations& local_incarnations,
@@ -118,9 +131,7 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, Store
     return IsProvedDead(predecessor.process(), self);
   };
   const TimePoint outage_start = loop.GetTimers().Now() - outage_duration;
-  const absl::StatusOr<bool> may_have_namesake = MayHaveErasedNamesake(loop, client, record);
-  if (!may_have_namesake.ok()) return may_have_namesake.status();
-  RegistrationGuard guard(is_proved_dead, outage_start, *may_have_namesake);
+  RegistrationGuard guard(is_proved_dead, outage_start, CreateStartTimeReader(etcd, record));
   const HostSessionOptions options = {
       .record = record,
       .is_proved_dead = is_proved_dead,

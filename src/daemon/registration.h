@@ -31,7 +31,8 @@ absl::StatusOr<Duration> WaitForDirectory(EventLoop& loop, EtcdClient& etcd);
 
 // Dispatches `loop` until `record` is registered, and logs what that waits for. Cancelled if the
 // loop is stopped first.
-absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, StoreClient& client,
+absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, EtcdClient& etcd,
+                                                          StoreClient& client,
                                                           Duration outage_duration,
                                                           const records::HostRecord& record,
                                                           LocalIncarnations& local_incarnations,

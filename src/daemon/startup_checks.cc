@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "base/host_port.h"
 #include "base/units.h"
-#include "daemon/wall_clock.h"
 #include "directory/schema.h"
 #include "socket/port_probe.h"
 #include "socket/socket_address.h"
@@ -145,20 +144,6 @@ absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::
         CheckCertificateAddress(config, *credentials->Get(), record.api_address()));
   }
   return CheckCapacity(config);
-}
-
-absl::StatusOr<bool> MayHaveErasedNamesake(EventLoop& loop, StoreClient& client,
-                                           const records::HostRecord& record) {
-  constexpr int64_t kMaxRegistrationAgeMs = 120'000;
-  if (IsLoopbackAddress(record.ref().address())) return false;
-  const absl::StatusOr<TransactionResult> sample =
-      ReadHostSample(loop, client, record.ref().name());
-  if (!sample.ok()) return sample.status();
-  return std::ranges::none_of(sample->results[1].entries, [&](const KeyValue& entry) {
-    const absl::StatusOr<HostView> other = DecodeHost(entry);
-    return other.ok() && std::abs(GetUnixMilliseconds() - other->record.registration_unix_ms()) <
-                             kMaxRegistrationAgeMs;
-  });
 }
 
 absl::Status CheckFleetCompatibility(EventLoop& loop, StoreClient& client,

@@ -19,10 +19,4 @@ absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::
 absl::Status CheckFleetCompatibility(EventLoop& loop, StoreClient& client,
                                      const DaemonConfig& config, const records::HostRecord& record);
 
-// True if a restore may have just erased the record of a namesake on another machine. A recent
-// registration of another host rules that out, since that host has waited for the repairs or
-// followed one that has. Dispatches `loop` like CheckFleetCompatibility.
-absl::StatusOr<bool> MayHaveErasedNamesake(EventLoop& loop, StoreClient& client,
-                                           const records::HostRecord& record);
-
 }  // namespace cutover

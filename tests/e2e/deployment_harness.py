@@ -49,6 +49,7 @@ class Deployment(Cluster):
                      "sysctl -qw net.ipv6.conf.all.forwarding=1 net.ipv6.conf.default.accept_dad=0")
         self.run_openssl("ca")
         self.issue_certificate("client", "URI:cutover://operator/night")
+        self.issue_certificate("etcd", f"IP:{ROUTER_ADDRESS}")
         self.start_etcd()
         for name, (rack, memory) in hosts.items():
             self.add_host(name, rack, memory)
@@ -72,9 +73,8 @@ class Deployment(Cluster):
             return subprocess.Popen(command, cwd=self.directory, stdout=log, stderr=log)
 
     def start_etcd(self):
-        self.issue_certificate("etcd", f"IP:{ROUTER_ADDRESS}")
         url = f"https://[{ROUTER_ADDRESS}]:2379"
-        self.start_program(
+        self.daemons["etcd"] = self.start_program(
             "etcd", "etcd", "--data-dir=/run/etcd", f"--listen-client-urls={url}",
             f"--advertise-client-urls={url}", "--cert-file=etcd.crt", "--key-file=etcd.key",
             "--trusted-ca-file=ca.crt", "--client-cert-auth")

@@ -65,12 +65,27 @@ void RecordRepair::StartPass() {
 void RecordRepair::OnOwnEntry(const std::optional<KeyValue>& entry) {
   // Without a record, the guard of every other write is false.
   if (!entry) return RepairOwnRecord();
+  if (!IsBehind(entry, self_)) return RepairVms();
   // Any daemon may register over a fenced record, and replacing it shows no further VM as lost.
-  if (IsBehind(entry, self_) && DecodeHost(*entry)->is_fenced) return RepairOwnRecord();
-  if (IsBehind(entry, self_) && !own_record_timer_.IsActive()) {
-    own_record_timer_.StartAfter(kStaleHostRecordDelay);
-  }
+  if (DecodeHost(*entry)->is_fenced) return RepairOwnRecord();
+  if (!own_record_timer_.IsActive()) own_record_timer_.StartAfter(kStaleHostRecordDelay);
+  RecordOwnProcess();
   RepairVms();
+}
+
+// Until the stale record is replaced, a second daemon must not be able to prove its process dead.
+void RecordRepair::RecordOwnProcess() {
+  own_record_request_ = client_.UpdateKey(
+      GetHostKey(self_.record.ref().name()), {},
+      [this](const std::optional<KeyValue>& entry) {
+        if (!IsBehind(entry, self_)) return StoreClient::KeyUpdate::Keep();
+        HostView host = entry ? *DecodeHost(*entry) : self_;
+        *host.record.mutable_process() = self_.record.process();
+        std::string value = EncodeHost(host);
+        return entry && entry->value == value ? StoreClient::KeyUpdate::Keep()
+                                              : StoreClient::KeyUpdate::Put(std::move(value));
+      },
+      kNoTimeout, [](const auto& /*entry*/) {});
 }
 
 void RecordRepair::RepairOwnRecord() {

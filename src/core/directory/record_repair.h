@@ -44,6 +44,7 @@ class RecordRepair {
 
   void StartPass();
   void OnOwnEntry(const std::optional<KeyValue>& entry);
+  void RecordOwnProcess();
   void RepairOwnRecord();
   void RepairVms();
   void RepairVm(size_t index, const VmEntries& entries);

@@ -19,9 +19,9 @@ constexpr Duration kMinOutageWithoutEntry = 10s;
 }  // namespace
 
 RegistrationGuard::RegistrationGuard(DeathProof is_proved_dead, TimePoint now,
-                                     bool may_have_namesake)
+                                     StartTimeReader read_directory_start_time)
     : is_proved_dead_(std::move(is_proved_dead)),
-      must_wait_without_record_(may_have_namesake),
+      read_directory_start_time_(std::move(read_directory_start_time)),
       last_answer_time_(now),
       repair_end_time_(now) {}
 
@@ -41,10 +41,6 @@ absl::Status RegistrationGuard::CheckEntry(const std::optional<KeyValue>& entry,
       latest_predecessor_ = *std::move(host);
     }
   }
-  if (std::exchange(must_wait_without_record_, false) &&
-      (!entry || latest_predecessor_.is_fenced)) {
-    repair_end_time_ = now + kRecordRepairTime;
-  }
   uint64_t live_incarnation = local_incarnation;
   if (!latest_predecessor_.is_fenced && !is_proved_dead_(latest_predecessor_.record)) {
     live_incarnation = std::max(live_incarnation, latest_predecessor_.record.ref().incarnation());
@@ -55,10 +51,18 @@ absl::Status RegistrationGuard::CheckEntry(const std::optional<KeyValue>& entry,
         "record of it; if it is dead, restart this daemon",
         live_incarnation));
   }
-  if (now < repair_end_time_) {
+  bool may_be_stale = now < repair_end_time_;
+  if (!may_be_stale && read_directory_start_time_) {
+    const absl::StatusOr<TimePoint> start_time = read_directory_start_time_();
+    if (!start_time.ok()) return absl::FailedPreconditionError(start_time.status().message());
+    // `entry` was read after the previous answer.
+    may_be_stale = previous_answer_time < *start_time + kRecordRepairTime;
+    if (may_be_stale) repair_end_time_ = *start_time + kRecordRepairTime;
+  }
+  if (may_be_stale) {
     return absl::FailedPreconditionError(
-        fmt::format("the directory was unavailable or has no live record of this host, and may "
-                    "have been restored, so the running hosts get {} to repair it",
+        fmt::format("the directory may have been restored just now, so the running hosts get {} to "
+                    "repair it",
                     FormatDuration(kRecordRepairTime)));
   }
   return absl::OkStatus();

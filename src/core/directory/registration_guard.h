@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/status/status.h>
+#include <absl/status/statusor.h>
 
 #include <cstdint>
 #include <functional>
@@ -17,11 +17,12 @@ namespace cutover {
 class RegistrationGuard {
  public:
   using DeathProof = std::function<bool(const records::HostRecord&)>;
+  // Returns a time since which the directory has run without a restore.
+  using StartTimeReader = std::function<absl::StatusOr<TimePoint>()>;
 
-  // `may_have_namesake` is true if a restore may have erased an incarnation on another machine. A
-  // missing or fenced record then proves nothing until that incarnation has had the time to repair
-  // it.
-  RegistrationGuard(DeathProof is_proved_dead, TimePoint now, bool may_have_namesake = false);
+  // `read_directory_start_time` may be null if no other machine can run an incarnation.
+  RegistrationGuard(DeathProof is_proved_dead, TimePoint now,
+                    StartTimeReader read_directory_start_time = nullptr);
 
   // `entry` was just read at the host's key. `local_incarnation` is the highest incarnation of the
   // host that runs on this machine, or 0. FailedPrecondition means that the daemon must try again.
@@ -30,7 +31,7 @@ class RegistrationGuard {
 
  private:
   DeathProof is_proved_dead_;
-  bool must_wait_without_record_;
+  StartTimeReader read_directory_start_time_;
   // The highest incarnation that any entry has shown.
   HostView latest_predecessor_;
   TimePoint last_answer_time_;

@@ -18,11 +18,13 @@ KeyValue CreateEntry(uint64_t incarnation, bool is_fenced = false) {
   return {GetHostKey("a"), EncodeHost(host)};
 }
 
+bool IsDead(const records::HostRecord& host) {
+  return host.ref().incarnation() == kDeadIncarnation;
+}
+
 class RegistrationGuardTest : public testing::Test {
  protected:
-  RegistrationGuard guard_{
-      [](const records::HostRecord& host) { return host.ref().incarnation() == kDeadIncarnation; },
-      kStart};
+  RegistrationGuard guard_{IsDead, kStart};
 };
 
 TEST_F(RegistrationGuardTest, AcceptsANewHostAndARestartWithoutDelay) {
@@ -30,14 +32,32 @@ TEST_F(RegistrationGuardTest, AcceptsANewHostAndARestartWithoutDelay) {
   EXPECT_TRUE(guard_.CheckEntry(CreateEntry(kDeadIncarnation), 0, kStart).ok());
 }
 
-TEST_F(RegistrationGuardTest, HostOfARemoteFleetWaitsForRepairsOfAMissingOrFencedRecord) {
-  for (const auto& entry : {std::optional<KeyValue>(), std::optional(CreateEntry(1, true))}) {
-    RegistrationGuard guard([](const auto&) { return false; }, kStart, /*may_have_namesake=*/true);
-    for (Duration time = 0s; time < kRecordRepairTime; time += 1s) {
+TEST_F(RegistrationGuardTest, HostOfARemoteFleetWaitsForRepairsOfAMissingFencedOrDeadRecord) {
+  for (const auto& entry :
+       {std::optional<KeyValue>(), std::optional(CreateEntry(kLiveIncarnation, true)),
+        std::optional(CreateEntry(kDeadIncarnation))}) {
+    RegistrationGuard guard(IsDead, kStart, [] { return kStart; });
+    for (Duration time = 0s; time <= kRecordRepairTime; time += 1s) {
       EXPECT_FALSE(guard.CheckEntry(entry, 0, kStart + time).ok());
     }
-    EXPECT_TRUE(guard.CheckEntry(entry, 0, kStart + kRecordRepairTime).ok());
+    EXPECT_TRUE(guard.CheckEntry(entry, 0, kStart + kRecordRepairTime + 1ms).ok());
   }
+}
+
+TEST_F(RegistrationGuardTest, HostOfARemoteFleetStartsAtOnceIfTheDirectoryHasRunLongEnough) {
+  RegistrationGuard guard(IsDead, kStart + kRecordRepairTime, [] { return kStart; });
+  EXPECT_TRUE(guard.CheckEntry(std::nullopt, 0, kStart + kRecordRepairTime).ok());
+}
+
+TEST_F(RegistrationGuardTest, RestoreDuringTheWaitRestartsIt) {
+  absl::StatusOr<TimePoint> directory_start_time = kStart;
+  RegistrationGuard guard(IsDead, kStart, [&] { return directory_start_time; });
+  for (Duration time = 0s; time <= 7s + kRecordRepairTime; time += 1s) {
+    if (time == 7s) directory_start_time = kStart + time;
+    EXPECT_FALSE(guard.CheckEntry(std::nullopt, 0, kStart + time).ok());
+  }
+  directory_start_time = absl::UnavailableError("no leader");
+  EXPECT_TRUE(absl::IsFailedPrecondition(guard.CheckEntry(std::nullopt, 0, kStart + 16s)));
 }
 
 TEST_F(RegistrationGuardTest, RefusesUntilAnErasedPredecessorIsFenced) {

@@ -14,6 +14,11 @@ namespace {
 
 namespace pb = etcdserverpb;
 
+// A lease with no keys, which serves as a clock: a new leader restarts the countdown of each lease.
+constexpr int64_t kUptimeLeaseId = 0x6375'746f'7665'72;
+// Below etcd's checkpoint interval of 5 minutes, so that no backup holds the remaining time.
+constexpr std::chrono::seconds kUptimeLeaseDuration = 240s;
+
 class GrpcEtcdClient final : public EtcdClient {
  public:
   GrpcEtcdClient(const EtcdOptions& options, grpc::SslCredentialsOptions tls)
@@ -48,8 +53,26 @@ class GrpcEtcdClient final : public EtcdClient {
     return result.get();
   }
 
+  absl::StatusOr<Duration> ReadLeaderUptime() override {
+    pb::LeaseTimeToLiveRequest query;
+    query.set_id(kUptimeLeaseId);
+    const auto lease = Call<pb::LeaseTimeToLiveResponse>("Lease/LeaseTimeToLive", query);
+    if (!lease.ok()) return lease.status();
+    if (lease->granted_seconds() != 0) {
+      return std::chrono::seconds(
+          std::max<int64_t>(lease->granted_seconds() - lease->remaining_seconds() - 1, 0));
+    }
+    pb::LeaseGrantRequest grant;
+    grant.set_id(kUptimeLeaseId);
+    grant.set_ttl_seconds(kUptimeLeaseDuration.count());
+    const absl::Status status = Call<pb::LeaseGrantResponse>("Lease/LeaseGrant", grant).status();
+    // Unavailable includes a grant that another client's has preceded.
+    if (!status.ok() && !absl::IsUnavailable(status)) return status;
+    return Duration::zero();
+  }
+
   absl::Status ReplaceMember(const std::string& peer_url) override {
-    const auto list = Call<pb::MemberListResponse>("MemberList", pb::MemberListRequest());
+    const auto list = Call<pb::MemberListResponse>("Cluster/MemberList", pb::MemberListRequest());
     if (!list.ok()) return list.status();
     for (const pb::MemberListResponse::Member& member : list->members()) {
       if (std::ranges::count(member.peer_urls(), peer_url) == 0) continue;
@@ -57,11 +80,12 @@ class GrpcEtcdClient final : public EtcdClient {
       if (!has_ever_started) return absl::OkStatus();
       pb::MemberRemoveRequest removal;
       removal.set_id(member.id());
-      CUTOVER_RETURN_IF_ERROR(Call<pb::MemberRemoveResponse>("MemberRemove", removal).status());
+      CUTOVER_RETURN_IF_ERROR(
+          Call<pb::MemberRemoveResponse>("Cluster/MemberRemove", removal).status());
     }
     pb::MemberAddRequest addition;
     addition.add_peer_urls(peer_url);
-    return Call<pb::MemberAddResponse>("MemberAdd", addition).status();
+    return Call<pb::MemberAddResponse>("Cluster/MemberAdd", addition).status();
   }
 
   EtcdStatistics GetStatistics() const override { return backend_.GetStatistics(); }
@@ -90,7 +114,7 @@ class GrpcEtcdClient final : public EtcdClient {
         });
   }
 
-  // Blocks on one method of the Cluster service.
+  // Blocks. `method` is "Service/Method".
   template <typename Response, typename Request>
   absl::StatusOr<Response> Call(const std::string& method, const Request& request) {
     const auto result = std::make_shared<std::promise<absl::StatusOr<Response>>>();
@@ -98,7 +122,7 @@ class GrpcEtcdClient final : public EtcdClient {
     loop_->Post([this, method, request, result] {
       MemberSet& members = backend_.GetMembers();
       members.Call<Response>(
-          members.GetCurrentMember(), "/etcdserverpb.Cluster/" + method, request, request_timeout_,
+          members.GetCurrentMember(), "/etcdserverpb." + method, request, request_timeout_,
           [result](absl::StatusOr<Response> response) { result->set_value(std::move(response)); });
     });
     return future.get();

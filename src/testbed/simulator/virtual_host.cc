@@ -111,9 +111,11 @@ VirtualHost::VirtualHost(uint32_t index, const VirtualHostOptions& options, Fabr
           std::make_unique<StoreClient>(store_, process_.GetTimers(), machine.random.DrawBits())) {
   pages_.SetBandwidthLimit(options.bandwidth_bytes_per_second);
   process_.Post([this] {
+    records::HostRecord record = CreateHostRecord(options_);
+    record.mutable_process()->set_start_ticks(process_.Now().time_since_epoch().count());
     session_ = std::make_unique<HostSession>(
         *store_client_, HostSessionOptions{
-                            .record = CreateHostRecord(options_),
+                            .record = std::move(record),
                             .is_proved_dead = [](const records::HostRecord&) { return true; },
                             .mutation = options_.core.mutation,
                             .on_registered =

@@ -50,6 +50,14 @@ void DirectoryRestore::ReuseName(uint32_t host_index) {
   namesakes_ = {first, vms_.emplace_back(testbed_.CreateVm(host_index, spec))};
 }
 
+void DirectoryRestore::StartDuplicate() {
+  if (!duplicated_host_) return;
+  duplicate_.emplace(
+      testbed_, *duplicated_host_, [this] { return restore_time_; },
+      plan_.world.hosts.front().core.mutation);
+  duplicated_host_.reset();
+}
+
 void DirectoryRestore::StartMigrations() {
   for (const VmId vm : vms_) {
     const uint32_t destination = DrawBetween(random_, 0, world_.GetHostCount() - 1);
@@ -84,8 +92,11 @@ bool DirectoryRestore::Restore() {
   const uint32_t host_index = DrawBetween(random_, 0, world_.GetHostCount() - 2);
   if (world_.GetHost(host_index).IsReady()) {
     if (random_.DrawBool(0.2)) ReuseName(host_index);
-    duplicate_.emplace(testbed_, world_.GetHost(host_index).GetRef(),
-                       plan_.world.hosts.front().core.mutation);
+    const std::string key = GetHostKey(world_.GetHost(host_index).GetRef().name);
+    duplicated_host_ = DecodeHost(world_.GetDirectory().GetDatabase().Get(key).value_or(KeyValue()))
+                           .value()
+                           .record;
+    if (random_.DrawBool(0.4)) StartDuplicate();
     world_.RunFor(100ms);
   }
   SuspendMigrations(true);
@@ -103,6 +114,7 @@ bool DirectoryRestore::Restore() {
   if (may_restore) {
     world_.GetFabric().Trace(directory.GetMachine(), "RESTORING revision {}", backup_.revision);
     testbed_.RestoreDirectory(backup_);
+    restore_time_ = world_.GetOperator().Now();
   } else if (duplicate_) {
     duplicate_->Stop();
   }
@@ -133,9 +145,11 @@ void DirectoryRestore::CheckNamesakes() {
 }
 
 void DirectoryRestore::FinishRepair() {
+  const Duration duplicate_delay = DrawLogDuration(random_, 100ms, 20s);
   for (Duration age{}; age < kRepairDuration && testbed_.GetViolations().IsEmpty();
        age += kCheckInterval) {
     CheckNoVmIsLost();
+    if (age + kCheckInterval > duplicate_delay) StartDuplicate();
     world_.RunFor(kCheckInterval);
   }
   if (duplicate_) duplicate_->Stop();

@@ -31,6 +31,7 @@ class DirectoryRestore {
   void TakeBackup();
   std::set<VmId> ListGoneVms() const;
   void ReuseName(uint32_t host_index);
+  void StartDuplicate();
   void StartMigrations();
   void SuspendMigrations(bool is_suspended);
   bool HasSealedCopy() const;
@@ -46,6 +47,9 @@ class DirectoryRestore {
   std::set<VmId> gone_at_backup_;
   // A VM that was destroyed after the backup, and the one that took its name.
   std::set<VmId> namesakes_;
+  // The host for which a duplicate daemon is yet to start.
+  std::optional<records::HostRecord> duplicated_host_;
+  TimePoint restore_time_;
   std::optional<DuplicateDaemon> duplicate_;
 };
 

@@ -8,11 +8,13 @@
 
 namespace cutover::swarm {
 
-// A second daemon with the name of a live host. It tries to register until it is stopped, as
-// cutoverd does. Success would fence that host, and is a violation.
+// A second daemon with the name of a live host, on the machine of all its predecessors. It tries to
+// register until it is stopped, as cutoverd does. Success would fence that host, and is a
+// violation.
 class DuplicateDaemon {
  public:
-  DuplicateDaemon(simulator::Testbed& testbed, const HostRef& live_host, Mutation mutation);
+  DuplicateDaemon(simulator::Testbed& testbed, const records::HostRecord& live_host,
+                  RegistrationGuard::StartTimeReader read_directory_start_time, Mutation mutation);
 
   void Stop();
 
