@@ -60,7 +60,7 @@ EgressScheduler::EgressScheduler(const ChannelContext& context, PageTransport& t
       transport_(transport),
       links_(links),
       max_batch_pages_(std::clamp<uint32_t>(options.max_batch_pages, 1, kMaxBatchPages)),
-      sharing_(options.link_sharing),
+      flow_order_(CreateFlowOrder(options.link_sharing)),
       control_(options.page_control),
       dispatch_timer_(context.timers, [this] { Dispatch(); }) {}
 
@@ -78,7 +78,7 @@ void EgressScheduler::Add(PageSource& source, AttemptId attempt, const HostRef& 
     return path.flow_count == 0 && now - path.last_use_time > kPathLifetime &&
            std::ranges::count(probed_paths_, &path) == 0;
   });
-  const Flow added{&source, attempt, destination, &GetPath(destination), rank};
+  const Flow added{&source, attempt, destination, &GetPath(destination), {.rank = rank}};
   ++added.path->flow_count;
   flows_.insert(
       std::ranges::find_if(flows_, [&](const Flow& flow) { return added.Precedes(flow); }), added);
@@ -93,10 +93,13 @@ void EgressScheduler::Remove(const PageSource& source) {
   flows_.erase(flow);
 }
 
-// A first round loses nothing by waiting, but a later one loses what the rounds have gained.
 void EgressScheduler::OnFirstRoundEnded(const PageSource& source) {
-  if (sharing_ == LinkSharing::kEqual) return;
-  std::ranges::find(flows_, &source, &Flow::source)->is_in_first_round = false;
+  Flow& flow = *std::ranges::find(flows_, &source, &Flow::source);
+  SetPriority(flow, flow_order_->GetAfterFirstRound(flow.priority));
+}
+
+void EgressScheduler::SetPriority(Flow& flow, FlowPriority priority) {
+  if (std::exchange(flow.priority, priority) == priority) return;
   flows_.sort(std::mem_fn(&Flow::Precedes));
 }
 
@@ -297,9 +300,7 @@ void EgressScheduler::OnBatchEnded(Flow& flow, const SentBatch& batch,
     flow.wire_fraction = std::clamp(wire_bytes / static_cast<double>(batch.page_bytes),
                                     std::max(flow.wire_fraction / 2, 1.0 / 64), 1.0);
   }
-  if (sharing_ == LinkSharing::kEqual) {
-    flows_.splice(flows_.end(), flows_, std::ranges::find(flows_, flow.source, &Flow::source));
-  }
+  SetPriority(flow, flow_order_->GetAfterBatch(flow.priority, context_.timers.Now()));
   flow.source->OnBatchEnded(result);  // May remove the flow.
   Dispatch();
 }

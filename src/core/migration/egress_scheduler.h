@@ -4,7 +4,6 @@
 #include <list>
 #include <map>
 #include <optional>
-#include <tuple>
 #include <vector>
 
 #include "base/timer.h"
@@ -12,6 +11,7 @@
 #include "congestion/rate_controller.h"
 #include "congestion/token_bucket.h"
 #include "cutover/v1/types.pb.h"
+#include "migration/flow_order.h"
 #include "migration/migration_options.h"
 #include "migration/page_transport.h"
 
@@ -99,15 +99,12 @@ class EgressScheduler {
     AttemptId attempt;
     HostRef destination;
     Path* path;
-    TimePoint rank;
-    bool is_in_first_round = true;
+    FlowPriority priority;
     // Estimates of the size on the wire, where a zero page takes almost none.
     uint64_t bytes_in_flight = 0;
     double wire_fraction = 1;
 
-    bool Precedes(const Flow& other) const {
-      return std::tie(is_in_first_round, rank) < std::tie(other.is_in_first_round, other.rank);
-    }
+    bool Precedes(const Flow& other) const { return priority < other.priority; }
   };
 
   struct SentBatch {
@@ -115,6 +112,7 @@ class EgressScheduler {
     uint64_t estimated_bytes;
   };
 
+  void SetPriority(Flow& flow, FlowPriority priority);
   Path& GetPath(const HostRef& destination);
   const QueueEstimator& GetEstimator(const Path& path);
   double GetHostRate() const;
@@ -141,7 +139,7 @@ class EgressScheduler {
   PageTransport& transport_;
   LinkTable& links_;
   uint32_t max_batch_pages_;
-  LinkSharing sharing_;
+  std::unique_ptr<FlowOrder> flow_order_;
   PageControl control_;
   Bottleneck host_{Duration::zero()};
   std::map<HostId, Path> paths_;

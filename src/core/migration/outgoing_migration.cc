@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "migration/frame_forwarder.h"
-
 namespace cutover {
 namespace {
 
@@ -99,8 +97,8 @@ void OutgoingMigration::OnTick() {
   }
   if (reservation_.IsReserveDue() || is_destination_connecting_) reservation_.SendReserve();
   CheckSuspension();
-  if (phase_ == Phase::kAligning) {
-    CheckAlignment();
+  if (phase_ == Phase::kCutting) {
+    SealIfReady();
   } else if (is_prepare_sent) {
     CheckPrepare();
   }
@@ -145,8 +143,8 @@ void OutgoingMigration::OnFirstBatch() {
 }
 
 void OutgoingMigration::OnFirstRoundSent() {
-  if (!FencesAtCut())
-    vm_->FenceDirectMappings([this] { tick_timer_.StartAfter(Duration::zero()); });
+  precopy_->GetMappingFence().OnFirstRoundSent(
+      [this] { tick_timer_.StartAfter(Duration::zero()); });
   preparation_->OnFirstRoundSent();
 }
 
@@ -212,7 +210,7 @@ void OutgoingMigration::Advance() {
     StartRound();
     return;
   }
-  if (is_hashing_ && StartHashRound()) return;
+  if (precopy_->StartMappingRound(/*is_pause_due=*/false)) return;
   const Step step = convergence_.ChooseStep(round);
   const bool must_wait =
       step == Step::kCut && !FitsHostBudget(round.guest_bytes + round.peer_bytes);
@@ -221,12 +219,12 @@ void OutgoingMigration::Advance() {
 
 void OutgoingMigration::TakeStep(Step step) {
   const bool pauses = step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
-  if (pauses && StartHashRound()) return;
+  if (pauses && precopy_->StartMappingRound(/*is_pause_due=*/true)) return;
   const bool was_running = phase_ == Phase::kCopying;
   if (pauses && was_running && !Pause(step)) return;
   switch (step) {
     case Step::kCut:
-      Cut(was_running);
+      BeginCut(was_running);
       return;
     case Step::kPause:
     case Step::kPauseInline:
@@ -263,12 +261,6 @@ bool OutgoingMigration::IsCutBlocked() const {
          !FitsHostBudget(context_.options.final_budget_bytes);
 }
 
-// A native guest's fence waits for other processes, which a paused guest must not do.
-bool OutgoingMigration::FencesAtCut() const {
-  return context_.options.direct_mapping_policy != DirectMappingPolicy::kFenceAtPrepare &&
-         !attempt_.GetSpec().has_native();
-}
-
 RoundResult OutgoingMigration::MeasureRound() const {
   Domain& domain = vm_->GetDomain();
   const DirtyLog& log = domain.GetMemory().GetDirtyLog();
@@ -299,14 +291,6 @@ bool OutgoingMigration::StartInlineRound() {
   return true;
 }
 
-// As late as possible, so that peers have the least time to change the hashed pages.
-bool OutgoingMigration::StartHashRound() {
-  is_hashing_ = context_.options.direct_mapping_policy == DirectMappingPolicy::kHashAtCut &&
-                FencesAtCut() && !precopy_->IsInRound() && precopy_->HasUnhashedPages();
-  if (is_hashing_) precopy_->StartRound(RoundContent::kMappedPages);
-  return is_hashing_;
-}
-
 bool OutgoingMigration::Pause(Step step) {
   phase_ = Phase::kPausing;
   timeline_.pause = context_.timers.Now();
@@ -332,10 +316,7 @@ void OutgoingMigration::OnPaused() {
   phase_ = Phase::kPaused;
   vm_->GetHypervisor().CollectDirtyPages();
   attempt_.Report(MigrationPhase::kPaused);
-  if (FencesAtCut()) {
-    precopy_->UnmapUnchangedPages();
-    vm_->GetDomain().FenceDirectMappings();
-  }
+  precopy_->GetMappingFence().OnPaused();
   pause_timer_.StartAfter(context_.options.pause_timeout + 2 * attempt_.GetLink().GetRoundTrip());
 }
 
@@ -376,53 +357,39 @@ void OutgoingMigration::ApplyDirtyRateLimit() {
   vm_->SetDirtyRateLimit(was_suspended_ ? 0 : convergence_.GetDirtyRateLimit());
 }
 
-void OutgoingMigration::Cut(bool was_running) {
-  if (was_running && FencesAtCut() &&
+void OutgoingMigration::BeginCut(bool was_running) {
+  if (was_running && precopy_->GetMappingFence().DirtiesPagesAtPause() &&
       MeasureRound().guest_bytes > context_.options.final_budget_bytes) {
     StartRound();
     return;
   }
   pause_timer_.Stop();
-  if (context_.options.cut_mode != CutMode::kAligned) {
-    Seal();
-    return;
-  }
-  phase_ = Phase::kAligning;
-  alignment_.emplace(attempt_, vm_->GetEndpoint());
-  CheckAlignment();
+  phase_ = Phase::kCutting;
+  cut_ = StartCut(attempt_, *vm_);
+  SealIfReady();
 }
 
 void OutgoingMigration::OnMarkerReply(const wire::PeerReply& reply) {
-  if (phase_ != Phase::kAligning) return;
-  alignment_->OnMarkerReply(reply);
-  CheckAlignment();
+  if (phase_ != Phase::kCutting) return;
+  cut_->OnMarkerReply(reply);
+  SealIfReady();
 }
 
-void OutgoingMigration::CheckAlignment() {
-  const PeerBroadcast& markers = alignment_->GetMarkers();
-  if (alignment_->IsAligned()) {
+void OutgoingMigration::SealIfReady() {
+  const absl::StatusOr<bool> is_ready = cut_->CheckReadiness();
+  if (!is_ready.ok()) {
+    Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(is_ready.status().message()));
+  } else if (*is_ready) {
     Seal();
-  } else if (!markers.IsComplete() && markers.GetAge() >= context_.options.peer_timeout) {
-    Abort(v1::MIGRATION_OUTCOME_ABORTED,
-          fmt::format("peers on {} did not answer the marker of an aligned cut",
-                      markers.DescribePendingHosts()));
   }
 }
 
 void OutgoingMigration::Seal() {
-  const CutMode mode = context_.options.cut_mode;
   phase_ = Phase::kSealed;
   timeline_.seal = context_.timers.Now();
   tick_timer_.Stop();
   preparation_.reset();
-  alignment_.reset();
-  if (IsOneSided(mode) || IsMutated(context_.mutation, Mutation::kApplyAfterSeal)) {
-    // The source goes on acknowledging what FINAL does not hold.
-  } else if (ForwardsLateFrames()) {
-    vm_->GetEndpoint().StartTap(CreateFrameForwarder(attempt_));
-  } else {
-    vm_->Seal();
-  }
+  if (!IsMutated(context_.mutation, Mutation::kApplyAfterSeal)) cut_->Seal();
   attempt_.Report(MigrationPhase::kCut);
 
   const wire::VmState final_state = precopy_->ExportFinal();
@@ -430,24 +397,7 @@ void OutgoingMigration::Seal() {
   context_.final_bytes_in_flight += final_budget_used_;
   summary_.set_final_bytes(final_budget_used_);
   handoff_.OnSealed(final_budget_used_, vm_->GetHandoffTimeoutCount());
-  if (!IsOneSided(mode) && !ForwardsLateFrames()) SendMarkers();
-}
-
-bool OutgoingMigration::ForwardsLateFrames() const {
-  return context_.options.cut_mode == CutMode::kUnaligned &&
-         context_.options.late_frame_policy != LateFramePolicy::kPeersResend;
-}
-
-void OutgoingMigration::OnReleased() {
-  if (ForwardsLateFrames()) SendMarkers();
-}
-
-void OutgoingMigration::SendMarkers() {
-  const wire::Route route = attempt_.GetDestinationRoute();
-  if (context_.options.cut_mode == CutMode::kUnaligned) {
-    PeerBroadcast::SendMarkersOnce(vm_->GetEndpoint(), route);
-  }
-  context_.router.GetRoutes().Update(route);
+  cut_->OnFinalSent();
 }
 
 void OutgoingMigration::OnFinalEnded() {
@@ -468,7 +418,7 @@ void OutgoingMigration::Abort(v1::MigrationOutcome outcome, const std::string& r
 
 void OutgoingMigration::ResumeOnSource(v1::MigrationOutcome outcome, const std::string& reason) {
   Vm& vm = *vm_;
-  const bool have_peers_fenced = phase_ >= Phase::kAligning;
+  const bool have_peers_fenced = phase_ >= Phase::kCutting;
   RecordCopyStatistics();
   vm.GetDomain().StopTracking();
   vm.GetSessions().EnablePipelining();
@@ -502,7 +452,7 @@ void OutgoingMigration::End(v1::MigrationOutcome outcome, const std::string& rea
   OnFinalEnded();
   precopy_.reset();
   preparation_.reset();
-  alignment_.reset();
+  cut_.reset();
   ReleaseInlineRound();
 
   timeline_.Summarize(attempt_, summary_);

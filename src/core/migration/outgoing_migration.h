@@ -3,9 +3,9 @@
 #include <optional>
 #include <string>
 
-#include "migration/aligned_cut.h"
 #include "migration/attempt_timeline.h"
 #include "migration/convergence.h"
+#include "migration/cut.h"
 #include "migration/peer_preparation.h"
 #include "migration/precopy.h"
 #include "migration/reservation.h"
@@ -68,7 +68,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
     kCopying,
     kPausing,  // The vCPU has been asked to stop.
     kPaused,
-    kAligning,
+    kCutting,  // Until the Cut is ready for the seal.
     kSealed,
     kEnded,
   };
@@ -90,13 +90,10 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   bool IsSuspended() const;
   bool FitsHostBudget(uint64_t final_bytes) const;
   bool IsCutBlocked() const;
-  bool FencesAtCut() const;
   RoundResult MeasureRound() const;
   void StartRound();
   // Returns false if this attempt is in a round, or the host is at its limit of inline ones.
   bool StartInlineRound();
-  // Returns false if no directly mapped page is left to hash.
-  bool StartHashRound();
   // Returns false if the vCPU stops later. OnLatePause then continues with `step`.
   bool Pause(Convergence::Step step);
   void OnLatePause(Convergence::Step step, uint64_t expected_bytes);
@@ -107,18 +104,16 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Lifts the dirty rate limit while the attempt is suspended, and restores it afterwards.
   void CheckSuspension();
   void ApplyDirtyRateLimit();
-  void Cut(bool was_running);
-  void CheckAlignment();
+  void BeginCut(bool was_running);
+  void SealIfReady();
   void Seal();
-  bool ForwardsLateFrames() const;
-  void SendMarkers();
   void OnFinalEnded() override;
   void OnHandoffTimeout() override { vm_->AddHandoffTimeout(); }
   void ReleaseInlineRound();
 
   void Abort(v1::MigrationOutcome outcome, const std::string& reason);
   void ResumeOnSource(v1::MigrationOutcome outcome, const std::string& reason) override;
-  void OnReleased() override;
+  void OnReleased() override { cut_->OnReleased(); }
   void FreeSealedCopy() override;
   void OnRecorded() override { owner_.OnAttemptRecorded(); }
   void RecordCopyStatistics();
@@ -143,13 +138,12 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   std::optional<PeerPreparation> preparation_;
   bool does_destination_report_gate_ = false;
   bool was_suspended_ = false;
-  bool is_hashing_ = false;
   bool is_in_inline_round_ = false;
   bool is_destination_connecting_ = false;
   uint32_t host_round_count_ = 0;
   uint64_t final_budget_used_ = 0;
 
-  std::optional<AlignedCut> alignment_;
+  std::unique_ptr<Cut> cut_;
 
   SourceHandoff handoff_;
   Timer tick_timer_;

@@ -78,9 +78,10 @@ uint64_t Precopy::GetRemainingBytes() const {
   return std::min<uint64_t>(pages, page_count_) * kPageSize;
 }
 
-void Precopy::UnmapUnchangedPages() {
-  attempt_.GetContext().counters.Add(Counter::kUnchangedMappedPages,
-                                     hashes_.UnmapUnchangedPages(GetMemory()));
+bool Precopy::StartMappingRound(bool is_pause_due) {
+  if (is_in_round_ || !mapping_fence_->RequestRound(is_pause_due)) return false;
+  StartRound(RoundContent::kMappedPages);
+  return true;
 }
 
 wire::VmState Precopy::ExportFinal() {
@@ -123,7 +124,6 @@ PageBatch Precopy::TakeBatch(uint32_t max_pages) {
           : page_count_;
   while (cursor_ < end && batch.pages.size() < max_pages) {
     GetDirtyLog().ClearPage(cursor_);
-    if (cursor_ < hash_cursor_) hashes_.ForgetCopy(cursor_);
     batch.pages.push_back(cursor_);
     cursor_ = FindNextPage(cursor_ + 1);
   }
@@ -131,6 +131,7 @@ PageBatch Precopy::TakeBatch(uint32_t max_pages) {
   if (is_sweep_done_ && round_count_ == 1) listener_.OnFirstRoundSent();
   // Only this class clears dirty bits, so the page that kept the sweep going is still there.
   CUTOVER_CHECK(!batch.pages.empty());
+  mapping_fence_->OnPagesSent(batch.pages);
   vm_.GetHypervisor().ProtectPages(batch.pages);
   round_page_bytes_ += batch.pages.size() * kPageSize;
   ++batches_in_flight_;
@@ -190,7 +191,7 @@ ByteSpan Precopy::ExportExtent(const Extent& extent, wire::VmState& state) {
   output.resize(output.size() + extent.length);
   auto* end = reinterpret_cast<uint8_t*>(output.data() + output.size());
   GetMemory().Read(extent.GetAddress(), {end - extent.length, end});
-  hashes_.ForgetCopy(extent.page);
+  mapping_fence_->OnPagesSent({&extent.page, 1});
   return {end - extent.length, end};
 }
 
@@ -216,16 +217,13 @@ void Precopy::ExportGuestPages(uint64_t max_bytes, wire::VmState& state) {
   }
 }
 
-// They travel in the state, because a page thread would read them while a peer stores to them.
 void Precopy::ExportMappedPages(wire::VmState& state) {
   pages_in_state_ = Bitmap(page_count_);
-  for (hash_cursor_ = GetMemory().FindMappedPage(hash_cursor_);
-       hash_cursor_ < page_count_ && state.memory().size() < kMaxForwardedBytes;
-       hash_cursor_ = GetMemory().FindMappedPage(hash_cursor_ + 1)) {
-    GetDirtyLog().ClearPage(hash_cursor_);
-    pages_in_state_.Insert(hash_cursor_);
-    hashes_.RecordCopy(hash_cursor_, ExportExtent({hash_cursor_, 0, kPageSize}, state));
-  }
+  mapping_fence_->ExportPages(kMaxForwardedBytes, [&](PageIndex page) {
+    GetDirtyLog().ClearPage(page);
+    pages_in_state_.Insert(page);
+    return ExportExtent({page, 0, kPageSize}, state);
+  });
 }
 
 void Precopy::ExportPeerWrites(uint64_t max_bytes, wire::VmState& state) {

@@ -8,7 +8,7 @@
 #include "migration/attempt.h"
 #include "migration/bottleneck_tracker.h"
 #include "migration/egress_scheduler.h"
-#include "migration/mapped_page_hashes.h"
+#include "migration/mapping_fence.h"
 #include "migration/session_transfer.h"
 #include "migration/state_transfer.h"
 
@@ -32,7 +32,7 @@ enum class RoundContent : uint8_t {
   kPagesAndTables,   // The pages that peers have written to, and changes to tables and streams.
   kWritesAndTables,  // Those changes, and only the bytes that peers have written.
   kInlinePages,      // Like kWritesAndTables, with no batch: some guest pages are in the state.
-  kMappedPages,      // Like kPagesAndTables, and hashed copies of the next directly mapped pages.
+  kMappedPages,      // Like kPagesAndTables, and the pages that the MappingFence exports.
 };
 
 // Copies a VM's memory and tables in rounds. A round starts only when the last is acknowledged, and
@@ -64,10 +64,9 @@ class Precopy final : private PageSource {
   uint64_t GetRoundPageBytes() const { return round_page_bytes_; }
   Duration GetRoundDuration() const { return round_duration_; }
 
-  // True until kMappedPages rounds have passed over every directly mapped page once.
-  bool HasUnhashedPages() const { return GetMemory().FindMappedPage(hash_cursor_) < page_count_; }
-  // Call just before the direct mappings are fenced, between rounds.
-  void UnmapUnchangedPages();
+  MappingFence& GetMappingFence() { return *mapping_fence_; }
+  // Starts a round if none is in flight and the fence requests one. Returns whether it did.
+  bool StartMappingRound(bool is_pause_due);
 
   // All that has changed since the last round. The VM must be paused, and HasSentTables() true.
   wire::VmState ExportFinal();
@@ -104,6 +103,7 @@ class Precopy final : private PageSource {
   std::optional<SessionSender> sessions_;
   PrecopyListener& listener_;
   PageIndex page_count_;
+  std::unique_ptr<MappingFence> mapping_fence_ = CreateMappingFence(attempt_, vm_);
 
   uint32_t round_count_ = 0;
   RoundContent content_ = RoundContent::kEveryPage;
@@ -118,8 +118,6 @@ class Precopy final : private PageSource {
   std::deque<uint64_t> metered_batch_bytes_;
   // Pages with bytes in this round's state, which could arrive after a newer copy of the page.
   Bitmap pages_in_state_;
-  MappedPageHashes hashes_;
-  PageIndex hash_cursor_ = 0;
 
   uint64_t wire_bytes_ = 0;
   BottleneckTracker bottlenecks_;

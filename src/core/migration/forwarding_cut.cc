@@ -1,0 +1,30 @@
+#include "migration/forwarding_cut.h"
+
+#include <string>
+#include <utility>
+
+#include "migration/peer_broadcast.h"
+
+namespace cutover {
+
+void SendMarkers(const Attempt& attempt, Vm& vm) {
+  const wire::Route route = attempt.GetDestinationRoute();
+  PeerBroadcast::SendMarkersOnce(vm.GetEndpoint(), route);
+  attempt.GetContext().router.GetRoutes().Update(route);
+}
+
+void ForwardingCut::Seal() {
+  vm_.GetEndpoint().StartTap([this](const Link& from, ByteSpan body) {
+    wire::AttemptMessage message;
+    message.set_kind(wire::AttemptMessage::FORWARD);
+    message.set_forward_sequence(TakeForwardSequence());
+    *message.mutable_forwarded_from() = from.GetHost().ToProto();
+    message.set_data(std::string(AsText(body)));
+    // A frame that is left out is like one that is lost: its sender repeats it after the marker.
+    if (message.ByteSizeLong() <= kMaxAttemptMessageBytes) {
+      attempt_.Send(std::move(message), Urgency::kUrgent);
+    }
+  });
+}
+
+}  // namespace cutover
