@@ -87,7 +87,7 @@ The window now grows by `window_bytes` for each 5 ms of the round trip, and is t
 Steps of 10 ms, or the whole log on every link, gave the same figures within the seeds' spread. The scaled window leaves the bursts on a short link as they were.
 It can cost where a burst overflows a queue: one guest over 20 ms, with pauses and 25 MB/s into 300 KB, went from 585 to 848 ms, to 525 to 1,138. The log of 1 MiB per round trip remains a bound.
 
-Two causes are not fixed.
+Two more causes have [their own entry](backlog.md).
 
 - **A round trip that rises for other reasons counts as the link's own queue.** Each further 20 ms lowers the limit, to 32 KiB within 400 ms, and regaining 1 MB takes eight or more long rounds.
   With the scaled window, a floor of 256 KiB for these reductions gave 426 to 743 ms in the sixth row and 1,583 to 1,875 in the seventh; without any such reduction the seventh took 411 at most.
@@ -99,7 +99,7 @@ The operation of 593 ms in `rack-real-size`, at 4% of its traffic, did not recur
 
 ## Open
 
-- The [standing backlog](#a-streams-standing-backlog) has two more causes in the simulator, and no real run has been repeated with the fix of the first.
+- No real run has been repeated with the fixes of the [standing backlog](#a-streams-standing-backlog).
 - A few sources on slow machines take the last 80 s of a 135 s drain.
 - A host's overhead reached 510 MiB in `fleet-wide-2000`. I did not find out which host, or why.
 - 800 hosts on 32 cores did not connect. Before the handshakes' backoff each machine sent 100,000 packets a second, and the coordinator lost three. After it they sent 38,000, and every guest

@@ -13,10 +13,15 @@ constexpr Duration kRoundTripPerSegment = 500us;
 constexpr Duration kNegligibleReordering = 5ms;
 constexpr double kHeavyLoss = 1.0 / 6;
 constexpr double kNegligibleLoss = 1.0 / 16;
+// A round that loses more has contained a short partition.
+constexpr double kMaxRandomLoss = 0.5;
 
-Duration GetMaxQueueDelay(const RoundTripEstimator& path) {
-  return CongestionWindow::kMaxQueueDelay + path.GetReorderWindow() / 2;
-}
+constexpr double kMinUtilization = 0.875;
+// The pacing rate is this multiple of the limit per round trip.
+constexpr double kPacingGain = 1.25;
+constexpr Duration kMinPacingBurst = 1ms;
+// A reduction leaves this fraction of the sustained rate, which bounds the cost of a wrong one.
+constexpr double kMinSustainedRateFraction = 0.875;
 
 }  // namespace
 
@@ -27,12 +32,35 @@ void CongestionWindow::Reopen(TimePoint now) {
   growth_eighths_ = 0;
   last_blocked_ = now;
   // The path may be new, and its longer round trip would count as a queue.
-  base_round_trip_ = reference_round_trip_ = Duration::max();
+  queue_detector_.ResetBaseRoundTrip();
+}
+
+void CongestionWindow::AdvancePacing(TimePoint now, Duration round_trip) {
+  if (!IsLimited() || limit_bytes_ == 0 || is_reopening_ || round_trip == Duration::zero()) {
+    return pacing_bucket_.reset();
+  }
+  if (!pacing_bucket_) pacing_bucket_.emplace();
+  const double rate = kPacingGain * static_cast<double>(limit_bytes_) / ToSeconds(round_trip);
+  const Duration burst = FromSeconds(static_cast<double>(GetMinLimitBytes()) / rate);
+  pacing_bucket_->Advance(now, rate, std::max(burst, kMinPacingBurst));
+  pacing_time_ = now;
+}
+
+// Returns the bytes that the other host has received since the previous pong's ping.
+uint64_t CongestionWindow::ConfirmBytes(Pong& pong) {
+  pong.sent_bytes = std::clamp(pong.sent_bytes, confirmed_bytes_, sent_bytes_);
+  const uint64_t start_bytes = std::exchange(confirmed_bytes_, pong.sent_bytes);
+  const uint64_t received_bytes =
+      pong.received_bytes - std::exchange(peer_received_bytes_, pong.received_bytes);
+  // A count that has restarted wraps around.
+  const bool is_count_valid =
+      pong.received_bytes != 0 && received_bytes <= sent_bytes_ - start_bytes;
+  return is_count_valid ? received_bytes : pong.sent_bytes - start_bytes;
 }
 
 bool CongestionWindow::OnPong(Pong pong, const RoundTripEstimator& path) {
-  confirmed_bytes_ = pong.sent_bytes = std::clamp(pong.sent_bytes, confirmed_bytes_, sent_bytes_);
-  const bool has_queue_grown = DetectQueueGrowth(path);
+  const uint64_t delivered_bytes = ConfirmBytes(pong);
+  const bool has_queue_grown = queue_detector_.OnPong(pong.ping_time, delivered_bytes, path);
   bool is_congested = false;
   if (std::exchange(is_reopening_, false)) {
     limit_bytes_ =
@@ -53,30 +81,35 @@ bool CongestionWindow::EndRound(const Pong& pong, const RoundTripEstimator& path
   // Until the reorder window was known, late bytes counted as lost.
   if (path.GetReorderWindow() > 2 * round_.reorder_window + kNegligibleReordering) {
     limit_bytes_ = kUnlimited;
-    had_heavy_loss_ = false;
+    heavy_loss_expiry_time_ = {};
   }
   const double loss = MeasureExcessLoss(pong, path.GetReorderWindow());
   const bool has_heavy_loss = loss > kHeavyLoss;
-  // One round of it may be a short partition, so that sets no limit.
-  const bool is_loss_confirmed = std::exchange(had_heavy_loss_, has_heavy_loss) || IsLimited();
-  // The base drifts upward, so that it follows a change of path.
-  if (!has_queue_grown) base_round_trip_ += (GetSustainedRoundTrip() - base_round_trip_) / 256;
-  if (has_queue_grown || (has_heavy_loss && is_loss_confirmed)) {
-    // The queue may be another sender's, so its part of the round trip at most halves the limit.
-    const Duration round_trip = std::min(
-        path.GetRoundTrip(),
-        std::max(base_round_trip_ + GetMaxQueueDelay(path), path.GetLatestRoundTrip() / 2));
-    const double capacity_bytes = delivered_bytes_per_second_ * ToSeconds(round_trip);
-    limit_bytes_ =
-        std::max(GetMinLimitBytes(), std::min(limit_bytes_, static_cast<uint64_t>(capacity_bytes)));
+  // One round of it may be a short partition, so that sets no limit. The second need not be the
+  // next, since bursts alternate with their repairs.
+  const bool is_loss_confirmed = pong.arrival_time < heavy_loss_expiry_time_ || IsLimited();
+  if (has_heavy_loss)
+    heavy_loss_expiry_time_ =
+        pong.arrival_time + kLimitLifetime + 2 * (pong.arrival_time - round_.start.arrival_time);
+  const uint64_t sent_bytes = pong.sent_bytes - round_.start.sent_bytes;
+  const bool has_loss = pong.received_bytes - round_.start.received_bytes < sent_bytes;
+  const bool has_queue = has_queue_grown || queue_detector_.HasStandingQueue(path, has_loss);
+  if (!has_queue) queue_detector_.RaiseBaseRoundTrip();
+  if (has_queue || (has_heavy_loss && is_loss_confirmed)) {
+    LowerLimit(path);
     growth_eighths_ = 0;
     last_blocked_ = pong.arrival_time;
     return true;
   }
   if (pong.arrival_time - last_blocked_ > kLimitLifetime) limit_bytes_ = kUnlimited;
   if (IsLimited() && last_blocked_ >= round_.start.ping_time) {
-    const Duration queue_delay = GetSustainedRoundTrip() - reference_round_trip_;
-    RaiseLimit(loss <= kNegligibleLoss && queue_delay < GetMaxQueueDelay(path) / 4);
+    // A limit far above the bytes in flight would no longer pace their bursts.
+    const double used_bytes = static_cast<double>(sent_bytes) /
+                              ToSeconds(pong.arrival_time - round_.start.arrival_time) *
+                              ToSeconds(std::max(path.GetRoundTrip(), path.GetLatestRoundTrip()));
+    RaiseLimit(used_bytes >= kMinUtilization * static_cast<double>(limit_bytes_) &&
+               loss <= kNegligibleLoss &&
+               queue_detector_.GetRecentRise() < QueueDetector::GetMaxQueueDelay(path) / 4);
   }
   return false;
 }
@@ -90,7 +123,8 @@ double CongestionWindow::MeasureExcessLoss(const Pong& pong, Duration reorder_wi
   const double lost_bytes =
       pong.received_bytes == 0 ? 0 : std::max(sent_bytes - received_bytes, 0.0);
   // What is lost at a rate that the link has just delivered is not lost to congestion.
-  if (sent_bytes <= delivered_bytes_per_second_ * ToSeconds(pong.ping_time - start.ping_time)) {
+  if (sent_bytes <= delivered_bytes_per_second_ * ToSeconds(pong.ping_time - start.ping_time) &&
+      lost_bytes <= kMaxRandomLoss * sent_bytes) {
     random_loss_ += (lost_bytes - random_loss_ * sent_bytes) /
                     (sent_bytes + static_cast<double>(max_segment_bytes_));
   }
@@ -102,20 +136,18 @@ double CongestionWindow::MeasureExcessLoss(const Pong& pong, Duration reorder_wi
          late_fraction - random_loss_;
 }
 
-// One rise of the round trip may be a new path, a pause or another sender's queue. Only a second on
-// top of it counts, and only while it continues.
-bool CongestionWindow::DetectQueueGrowth(const RoundTripEstimator& path) {
-  const Duration latest = path.GetLatestRoundTrip();
-  if (base_round_trip_ == Duration::max()) recent_round_trips_.fill(latest);
-  std::shift_right(recent_round_trips_.begin(), recent_round_trips_.end(), 1);
-  recent_round_trips_.front() = latest;
-  const Duration sample = GetSustainedRoundTrip();
-  base_round_trip_ = std::min(base_round_trip_, sample);
-  reference_round_trip_ = std::min(reference_round_trip_, sample);
-  const Duration max_delay = GetMaxQueueDelay(path);
-  if (sample - reference_round_trip_ <= max_delay) return false;
-  return std::exchange(reference_round_trip_, sample) - base_round_trip_ > max_delay / 2 &&
-         latest - sample > max_delay / 32;
+void CongestionWindow::LowerLimit(const RoundTripEstimator& path) {
+  // The queue may be another sender's, so its part of the round trip at most halves the limit.
+  const Duration round_trip =
+      std::min(path.GetRoundTrip(),
+               std::max(queue_detector_.GetBaseRoundTrip() + QueueDetector::GetMaxQueueDelay(path),
+                        path.GetLatestRoundTrip() / 2));
+  const double capacity_bytes =
+      std::max(delivered_bytes_per_second_ * ToSeconds(round_trip),
+               kMinSustainedRateFraction * queue_detector_.GetSustainedBytesPerSecond() *
+                   ToSeconds(path.GetLatestRoundTrip()));
+  limit_bytes_ =
+      std::max(GetMinLimitBytes(), std::min(limit_bytes_, static_cast<uint64_t>(capacity_bytes)));
 }
 
 // The additive part lets links that share a bottleneck converge to equal shares.

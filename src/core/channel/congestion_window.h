@@ -1,25 +1,26 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
+#include "channel/queue_detector.h"
 #include "channel/round_trip_estimator.h"
+#include "congestion/token_bucket.h"
 
 namespace cutover {
 
 // Bounds the bytes of stream frames in flight on a link (journal/congestion.md). There is no limit,
 // and so no slow start, until the link shows heavy loss or a growing queue, or has an outage. The
 // limit then follows the delivery rate, and is removed once it has not been reached for a second.
+// A limited link is paced, since a burst of a whole window would overflow a shallow queue.
 //
 // Bytes are confirmed by pings and not by acknowledgments, so a stream whose receiver is in a
 // handoff holds no part of the window. A pong means that all before its ping has left the network.
 class CongestionWindow {
  public:
-  // A longer queue is congestion.
-  static constexpr Duration kMaxQueueDelay = 20ms;
   static constexpr Duration kLimitLifetime = 1s;
 
   struct Pong {
@@ -36,12 +37,21 @@ class CongestionWindow {
       : max_segment_bytes_(std::max<uint32_t>(stream_window_bytes / 2, 16)) {}
 
   bool IsLimited() const { return limit_bytes_ != kUnlimited; }
-  bool HasRoom() const { return sent_bytes_ - confirmed_bytes_ < limit_bytes_; }
+  bool HasRoom() const { return !IsFull() && !IsAheadOfPacingRate(); }
+  // When pacing next gives room; kNever if there is room, or if only a pong can give it.
+  TimePoint GetNextRoomTime() const {
+    return !IsFull() && IsAheadOfPacingRate() ? pacing_bucket_->GetIdleTime() : kNever;
+  }
   uint64_t GetSentBytes() const { return sent_bytes_; }
   // How many bytes may be sent between two pings.
   uint64_t GetSegmentBytes() const { return std::min(limit_bytes_ / 8, max_segment_bytes_); }
 
-  void AddSentBytes(size_t size_bytes) { sent_bytes_ += size_bytes; }
+  // Precedes each flush.
+  void AdvancePacing(TimePoint now, Duration round_trip);
+  void AddSentBytes(size_t size_bytes) {
+    sent_bytes_ += size_bytes;
+    if (pacing_bucket_) pacing_bucket_->AddBytes(static_cast<double>(size_bytes));
+  }
   // Notes that a stream waits for room.
   void OnBlocked(TimePoint now) { last_blocked_ = now; }
 
@@ -65,31 +75,36 @@ class CongestionWindow {
   };
 
   uint64_t GetMinLimitBytes() const { return max_segment_bytes_ / 4; }
-  Duration GetSustainedRoundTrip() const { return std::ranges::min(recent_round_trips_); }
+  bool IsFull() const { return sent_bytes_ - confirmed_bytes_ >= limit_bytes_; }
+  bool IsAheadOfPacingRate() const {
+    return pacing_bucket_ && pacing_bucket_->GetIdleTime() > pacing_time_;
+  }
+  uint64_t ConfirmBytes(Pong& pong);
   bool EndRound(const Pong& pong, const RoundTripEstimator& path, bool has_queue_grown);
   double MeasureExcessLoss(const Pong& pong, Duration reorder_window);
-  bool DetectQueueGrowth(const RoundTripEstimator& path);
+  void LowerLimit(const RoundTripEstimator& path);
   void RaiseLimit(bool has_spare_capacity);
 
   uint64_t sent_bytes_ = 0;
   uint64_t confirmed_bytes_ = 0;
   uint64_t limit_bytes_ = kUnlimited;
   uint64_t max_segment_bytes_;
+  // Empty while there is no limit.
+  std::optional<TokenBucket> pacing_bucket_;
+  TimePoint pacing_time_{};
+  uint64_t peer_received_bytes_ = 0;
   TimePoint last_blocked_{};
+  // Until then, a further round of heavy loss sets a limit.
+  TimePoint heavy_loss_expiry_time_{};
   Round round_;
   bool is_reopening_ = false;
-  bool had_heavy_loss_ = false;
   // The multiplicative increase of the last round, in eighths.
   uint8_t growth_eighths_ = 0;
   // In the last round.
   double delivered_bytes_per_second_ = 0;
   // The fraction of bytes that is lost at any rate of sending.
   double random_loss_ = 0;
-  // The latest first. A queue delays all of them, and a late wake-up only some.
-  std::array<Duration, 4> recent_round_trips_{};
-  // The round trip without a queue, and the one from which a further rise is measured.
-  Duration base_round_trip_ = Duration::max();
-  Duration reference_round_trip_ = Duration::max();
+  QueueDetector queue_detector_;
 };
 
 }  // namespace cutover

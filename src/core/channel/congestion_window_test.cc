@@ -58,6 +58,27 @@ TEST_F(CongestionWindowTest, TwoRoundsOfHeavyLossLimitItToWhatWasDelivered) {
   EXPECT_NEAR(CountRoomBytes(), kRoundBytes * 0.25, kFrameBytes);
 }
 
+TEST_F(CongestionWindowTest, RoundsOfHeavyLossNeedNotBeConsecutive) {
+  RunHealthyRounds();
+  EXPECT_FALSE(RunRound(kRoundBytes, kRoundBytes / 4));
+  for (int index = 0; index < 4; ++index) RunHealthyRounds();
+  EXPECT_FALSE(RunRound(kRoundBytes, kRoundBytes / 4));
+  RunHealthyRounds();
+  EXPECT_TRUE(RunRound(kRoundBytes, kRoundBytes / 4));
+}
+
+TEST_F(CongestionWindowTest, LimitIsSpreadOverTheRoundTrip) {
+  Congest();
+  const TimePoint start = now_;
+  for (TimePoint time = now_; time != kNever; time = window_.GetNextRoomTime()) {
+    window_.AdvancePacing(now_ = time, 10ms);
+    ASSERT_LT(CountRoomBytes(), kSegmentBytes);
+    ASSERT_GT(CountRoomBytes(), 0);
+    window_.AddSentBytes(CountRoomBytes());
+  }
+  EXPECT_NEAR(ToSeconds(now_ - start), 0.007, 0.001);
+}
+
 TEST_F(CongestionWindowTest, LightLossSetsNoLimit) {
   RunHealthyRounds();
   for (int index = 0; index < 100; ++index) EXPECT_FALSE(RunRound(kRoundBytes, kRoundBytes * 0.9));
@@ -81,9 +102,16 @@ TEST_F(CongestionWindowTest, GrowingQueueSetsALimit) {
   RunHealthyRounds();
   for (Duration delay = 10ms; delay < 80ms; delay += 5ms) {
     EXPECT_FALSE(delay < 50ms && window_.IsLimited());
-    RunRound(kRoundBytes, kRoundBytes, delay);
+    const uint64_t size_bytes = kRoundBytes * (delay / 5ms) / 2;
+    RunRound(size_bytes, size_bytes, delay);
   }
   EXPECT_TRUE(window_.IsLimited());
+}
+
+TEST_F(CongestionWindowTest, RoundTripThatRisesWithoutMoreBytesInFlightSetsNoLimit) {
+  RunHealthyRounds();
+  for (Duration delay = 10ms; delay < 80ms; delay += 5ms) RunRound(kRoundBytes, kRoundBytes, delay);
+  EXPECT_FALSE(window_.IsLimited());
 }
 
 TEST_F(CongestionWindowTest, StepsOfTheRoundTripSetNoLimit) {

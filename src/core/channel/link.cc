@@ -33,7 +33,8 @@ Link::Link(LinkTable& table, HostRef host, TimePoint now)
       window_(table.context_.options.window_bytes),
       last_used_(now),
       host_(std::move(host)),
-      pacing_timer_(table.context_.timers, [this] { table_.scheduled_.push_back(this); }) {}
+      pacing_timer_(table.context_.timers, [this] { table_.scheduled_.push_back(this); }),
+      room_timer_(table.context_.timers, [this] { ScheduleFlush(Urgency::kUrgent); }) {}
 
 void Link::SendControl(const wire::Control& control, Urgency urgency) {
   ScheduleFlush(urgency);
@@ -168,13 +169,20 @@ void Link::OnPong(const wire::Control& pong, TimePoint now) {
     table_.AddTypicalSample(now - ping_time);
   }
   round_trip_.AddSample(now - ping_time, now, table_.context_.options);
+  // A pause of this host would count as reordering.
+  if (round_trip_.IsOvertaken(ping_time) &&
+      table_.network_.GetReceiveDelay() > table_.context_.options.min_retransmit_timeout) {
+    return MeasureReordering(now);
+  }
   if (!round_trip_.AddPong(ping_time, now)) return MeasureReordering(now);
   const bool had_room = HasRoom();
   if (window_.OnPong({ping_time, now, pong.sent_bytes(), pong.received_bytes()}, round_trip_)) {
     table_.context_.counters.Add(Counter::kCongestionEvents);
     table_.congestion_end_ = now + CongestionWindow::kLimitLifetime;
   }
+  window_.AdvancePacing(now, GetRoundTrip());
   if (!had_room && HasRoom()) ScheduleFlush(Urgency::kUrgent);
+  if (!streams_.empty()) StartRoomTimer();
 }
 
 Link::QueueProbes& Link::GetQueueProbes() {
@@ -244,6 +252,7 @@ bool Link::PostponeFlush(TimePoint now) {
 void Link::WriteStreams(TimePoint now) {
   for (const Stream* stream : streams_) Prefetch(stream);
   for (const Stream* stream : streams_) stream->GetLog().PrefetchUntransmitted();
+  window_.AdvancePacing(now, GetRoundTrip());
   // The stream that fills the window goes to the end of the queue.
   Stream* served = nullptr;
   size_t waiting_count = 0;
@@ -254,7 +263,13 @@ void Link::WriteStreams(TimePoint now) {
   }
   streams_.resize(waiting_count);
   if (served != nullptr) streams_.push_back(served);
-  if (!streams_.empty()) window_.OnBlocked(now);
+  if (streams_.empty()) return;
+  window_.OnBlocked(now);
+  StartRoomTimer();
+}
+
+void Link::StartRoomTimer() {
+  if (const TimePoint time = window_.GetNextRoomTime(); time != kNever) room_timer_.StartAt(time);
 }
 
 void Link::Flush(TimePoint now) {

@@ -113,6 +113,7 @@ class Link {
   // Returns true if the pacer postpones the batched flush.
   bool PostponeFlush(TimePoint now);
   void WriteStreams(TimePoint now);
+  void StartRoomTimer();
   void Flush(TimePoint now);
   void SendPacket();
 
@@ -144,6 +145,8 @@ class Link {
   HostRef host_;
   // Active while the link is scheduled, and the pacer keeps it out of the table's list.
   Timer pacing_timer_;
+  // Active while streams wait for the congestion window's pacing.
+  Timer room_timer_;
 };
 
 // The links of one host: only those to the hosts that it talks to.

@@ -18,7 +18,7 @@ class PacketPacer {
     expiry_time_ = now + std::min(round_trip, CongestionWindow::kLimitLifetime) +
                    CongestionWindow::kLimitLifetime;
     base_round_trip_ = std::min(base_round_trip_, round_trip);
-    const Duration excess = round_trip - base_round_trip_ - CongestionWindow::kMaxQueueDelay;
+    const Duration excess = round_trip - base_round_trip_ - QueueDetector::kMaxQueueDelay;
     interval_ = std::clamp(excess / kPacketsPerQueueDelay, Duration::zero(),
                            kMaxIntervalTimeouts * options.max_retransmit_timeout);
   }

@@ -46,7 +46,7 @@ void RoundTripEstimator::AddSample(Duration sample, TimePoint now, const Channel
 }
 
 bool RoundTripEstimator::AddPong(TimePoint ping_time, TimePoint now) {
-  const bool is_in_order = ping_time >= latest_ping_time_;
+  const bool is_in_order = !IsOvertaken(ping_time);
   if (is_in_order) {
     latest_ping_time_ = ping_time;
     latest_ = now - ping_time;

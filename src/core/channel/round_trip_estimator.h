@@ -28,7 +28,9 @@ class RoundTripEstimator {
 
   void AddSample(Duration sample, TimePoint now, const ChannelOptions& options);
 
-  // Returns false if a later ping has been answered first.
+  // True if a later ping has been answered first.
+  bool IsOvertaken(TimePoint ping_time) const { return ping_time < latest_ping_time_; }
+  // Returns false if the ping is overtaken.
   bool AddPong(TimePoint ping_time, TimePoint now);
 
  private:

@@ -85,6 +85,27 @@ class BacklogTest : public testing::Test {
     return max_latency / 1ms;
   }
 
+  // Moves the one-way latency linearly to `latency`, and returns as MeasureMaxLatencyMs.
+  int64_t RampLatency(Duration latency, Duration duration) {
+    LinkOptions options = testbed_.GetFabric().GetOptions();
+    int64_t max_latency_ms = 0;
+    for (; duration > 0s; duration -= 1ms) {
+      options.latency += (latency - options.latency) / (duration / 1ms);
+      testbed_.GetFabric().SetOptions(options);
+      max_latency_ms = std::max(max_latency_ms, MeasureMaxLatencyMs(1ms));
+    }
+    return max_latency_ms;
+  }
+
+  void ExpectRecoveryFromPause(Duration timeout) {
+    EXPECT_LT(MeasureMaxLatencyMs(1s), 200);
+    testbed_.GetHost(0).GetProcess().Pause();
+    EXPECT_GE(MeasureMaxLatencyMs(400ms), 400);
+    testbed_.GetHost(0).GetProcess().Resume();
+    testbed_.GetWorld().RunFor(timeout);
+    EXPECT_LT(MeasureMaxLatencyMs(2s), 200);
+  }
+
   BackendProgram program_;
   Testbed testbed_{CreateWorldOptions(2), &program_};
 };
@@ -96,12 +117,24 @@ TEST_F(BacklogTest, StreamKeepsItsRateAfterARiseOfTheRoundTrip) {
 
 TEST_F(BacklogTest, BacklogOfAPauseEndsDespiteJitterAndLoss) {
   testbed_.GetFabric().SetOptions({.latency = 5ms, .jitter = 10ms, .loss_probability = 0.01});
-  EXPECT_LT(MeasureMaxLatencyMs(1s), 200);
-  testbed_.GetHost(0).GetProcess().Pause();
-  EXPECT_GE(MeasureMaxLatencyMs(400ms), 400);
-  testbed_.GetHost(0).GetProcess().Resume();
-  testbed_.GetWorld().RunFor(1s);
-  EXPECT_LT(MeasureMaxLatencyMs(2s), 200);
+  ExpectRecoveryFromPause(1s);
+}
+
+TEST_F(BacklogTest, BacklogOfAPauseEndsBehindAShallowQueueWithJitter) {
+  testbed_.GetFabric().SetOptions({.latency = 10ms,
+                                   .jitter = 5ms,
+                                   .egress_bytes_per_second = 25'000'000,
+                                   .egress_queue_bytes = 200'000});
+  ExpectRecoveryFromPause(2s);
+}
+
+TEST_F(BacklogTest, RoundTripThatRisesWithoutAQueueCausesNoBacklog) {
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_LT(RampLatency(40ms, 200ms), 120);
+    EXPECT_LT(MeasureMaxLatencyMs(100ms), 120);
+    EXPECT_LT(RampLatency(1500us, 200ms), 120);
+  }
+  EXPECT_EQ(testbed_.GetHost(0).GetCounters().Get(Counter::kCongestionEvents), 0);
 }
 
 }  // namespace

@@ -78,6 +78,14 @@ TEST_F(CongestionTest, OverloadOfADeepQueueLeavesItShort) {
   EXPECT_LT(FinishCalls(), 1.1);
 }
 
+TEST_F(CongestionTest, FallOfTheCapacityUnderSteadyTrafficLeavesTheQueueBounded) {
+  StartCalls(1s);
+  GetFabric().SetOptions({.egress_bytes_per_second = 7'500'000, .egress_queue_bytes = 100'000'000});
+  StartCalls(4s);
+  EXPECT_LT(GetWorld().GetMachine(kPeerHost).link.egress.idle_time - GetWorld().Now(), 200ms);
+  EXPECT_LT(FinishCalls(), 1.1);
+}
+
 TEST_F(CongestionTest, SenderMigratesWhileItsLinkIsFull) {
   GetFabric().SetOptions({.egress_bytes_per_second = 4'000'000, .egress_queue_bytes = 200'000});
   StartCalls(400ms);
