@@ -55,6 +55,8 @@ inline constexpr size_t kMaxCompletionsPerCall = 128;
 struct HypervisorDelays {
   Duration pause{};
   Duration fence{};
+  // How long a new copy of a VM is starting.
+  Duration start{};
 };
 
 // What a guest program can do. Valid only during a GuestProgram callback.

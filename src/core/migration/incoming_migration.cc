@@ -20,6 +20,7 @@ IncomingMigration::IncomingMigration(MigrationContext& context, IncomingOwner& o
       owner_(owner),
       attempt_(context, id, spec, source, context.self),
       state_start_(context.timers.Now()),
+      start_deadline_(state_start_ + context.options.peer_timeout),
       copy_(std::make_unique<Vm>(context.vms, spec, memory)),
       state_receiver_(attempt_),
       timer_(context.timers, [this] { OnTimer(); }) {
@@ -35,7 +36,7 @@ IncomingMigration::~IncomingMigration() {
 void IncomingMigration::OnMessage(const Message& message) {
   switch (message.kind()) {
     case Message::RESERVE:
-      if (state_ != State::kReceiving) break;
+      if (state_ != State::kReceiving || RejectIfGuestCannotRun()) break;
       state_start_ = context_.timers.Now();
       page_bytes_per_second_ = message.page_bytes_per_second();
       SendAccept();
@@ -94,11 +95,19 @@ bool IncomingMigration::ConnectToPeerHosts() {
   return !unconnected_hosts_.empty() || copy_->GetHypervisor().IsStarting();
 }
 
-void IncomingMigration::OnStateChunk(const Message& message) {
-  if (const std::optional<v1::GuestExit> exit = copy_->GetHypervisor().GetExit()) {
+// The source's keepalives renew the reservation, so nothing else would end the wait for a runner.
+bool IncomingMigration::RejectIfGuestCannotRun() {
+  const Hypervisor& hypervisor = copy_->GetHypervisor();
+  if (const std::optional<v1::GuestExit> exit = hypervisor.GetExit()) {
     Reject("the destination cannot run the guest: " + exit->crash_reason());
-    return;
+  } else if (hypervisor.IsStarting() && context_.timers.Now() >= start_deadline_) {
+    Reject("the destination timed out while it started the guest's runner");
   }
+  return state_ == State::kRejected;
+}
+
+void IncomingMigration::OnStateChunk(const Message& message) {
+  if (RejectIfGuestCannotRun()) return;
   state_start_ = context_.timers.Now();
   const std::optional<std::string> encoded = state_receiver_.OnChunk(message);
   if (!encoded) return;

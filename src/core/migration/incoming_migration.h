@@ -59,6 +59,8 @@ class IncomingMigration {
     std::string body;
   };
 
+  // Returns true if it has rejected the attempt.
+  bool RejectIfGuestCannotRun();
   void OnStateChunk(const wire::AttemptMessage& message);
   void SendAccept();
   // Returns true while a connection is worth waiting for.
@@ -79,6 +81,8 @@ class IncomingMigration {
   State state_ = State::kReceiving;
   // When the state was entered; while receiving, when the source was last heard.
   TimePoint state_start_;
+  // For the hypervisor of `copy_`.
+  TimePoint start_deadline_;
   TimePoint final_time_;
   // From final_time_ until the gate opened.
   Duration gate_delay_{};

@@ -10,7 +10,10 @@ InLoopHypervisor::InLoopHypervisor(const HypervisorContext& vm, GuestProgram* pr
       pause_timer_(vm.domain.GetEndpoint().GetContext().timers,
                    [this] { vm_.owner.OnVcpuStopped(); }),
       fence_timer_(vm.domain.GetEndpoint().GetContext().timers,
-                   [this] { vm_.owner.OnMappingsFenced(); }) {}
+                   [this] { vm_.owner.OnMappingsFenced(); }),
+      start_timer_(vm.domain.GetEndpoint().GetContext().timers, [] {}) {
+  if (delays.start > Duration::zero()) start_timer_.StartAfter(delays.start);
+}
 
 bool InLoopHypervisor::Pause() {
   if (delays_.pause > Duration::zero()) pause_timer_.StartAfter(delays_.pause);

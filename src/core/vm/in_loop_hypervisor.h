@@ -10,6 +10,7 @@ class InLoopHypervisor : public Hypervisor {
  public:
   InLoopHypervisor(const HypervisorContext& vm, GuestProgram* program, HypervisorDelays delays);
 
+  bool IsStarting() const override { return start_timer_.IsActive(); }
   void Run() override { pause_timer_.Stop(); }
   bool Pause() override;
   void Halt() override { pause_timer_.Stop(); }
@@ -31,6 +32,7 @@ class InLoopHypervisor : public Hypervisor {
   HypervisorDelays delays_;
   Timer pause_timer_;
   Timer fence_timer_;
+  Timer start_timer_;
 };
 
 }  // namespace cutover

@@ -88,7 +88,7 @@ class MappedMemoryAllocator final : public MemoryAllocator {
  public:
   MappedMemoryAllocator(MemoryPolicy policy, MemoryReserve* reserve)
       : policy_(policy), reserve_(reserve) {
-    if (reserve != nullptr) {
+    if (reserve != nullptr && !reserve->IsShared()) {
       reserve->Start([reclaimer = reclaimer_] { return reclaimer->mapped_bytes.load(); });
     }
     reclaimer_->thread.Start();
@@ -103,7 +103,7 @@ class MappedMemoryAllocator final : public MemoryAllocator {
     const uint64_t reserve_bytes = reserve_ != nullptr ? reserve_->GetPopulatedBytes() : 0;
     CUTOVER_RETURN_IF_ERROR(
         CheckMemoryLimits({size_bytes, reclaimer_->mapped_bytes, policy_, reserve_bytes}));
-    if (size_bytes >= kHugePageSize && size_bytes <= reserve_bytes) {
+    if (size_bytes >= kHugePageSize && size_bytes <= reserve_bytes && !reserve_->IsShared()) {
       if (const MutableByteSpan pages = reserve_->TakePages(size_bytes); !pages.empty()) {
         return std::make_shared<MappedMemory>(pages, pages.first(size_bytes), reclaimer_);
       }

@@ -24,6 +24,8 @@ struct MemoryRequest {
   MemoryPolicy policy = MemoryPolicy::kReserve;
   // Resident memory that the process gives up for guests: its MemoryReserve.
   uint64_t reclaimable_bytes = 0;
+  // The unwritten part of shared guest memory. It has its address space already.
+  uint64_t hole_bytes = 0;
 };
 
 // ResourceExhausted, with the limit's name, unless the request and the headroom fit RLIMIT_DATA,

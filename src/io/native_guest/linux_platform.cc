@@ -43,8 +43,20 @@ LinuxPlatform::LinuxPlatform(EventLoop& loop, NameResolver resolve_name, MemoryP
   std::signal(SIGCHLD, SIG_DFL);
 }
 
+// A task that is posted to a thread that cannot be created would wait without bound.
+absl::Status LinuxPlatform::StartThreads() {
+  if (context_.runner_thread.TryStart() && context_.reclaim_thread->TryStart()) {
+    return absl::OkStatus();
+  }
+  return absl::ResourceExhaustedError(
+      "the host cannot create the threads for native guests: it is at a limit on memory or threads");
+}
+
 void LinuxPlatform::StartLoading(v1::VmSpec spec, std::string file,
                                  std::vector<std::string> arguments, ImageCallback done) {
+  if (const absl::Status status = StartThreads(); !status.ok()) {
+    return mailbox_.Post([done = std::move(done), status] { done(status); });
+  }
   const absl::StatusOr<std::shared_ptr<SharedMemory>> memory =
       allocator_.Allocate(spec.memory_bytes());
   auto load = [this, memory, spec = std::move(spec), file = std::move(file),
@@ -69,6 +81,7 @@ absl::StatusOr<std::shared_ptr<GuestMemory>> LinuxPlatform::AllocateMemory(const
         fmt::format("{} started on a processor with features that this host lacks: {}", spec.name(),
                     FormatProcessorFeatures(missing)));
   }
+  CUTOVER_RETURN_IF_ERROR(StartThreads());
   // A destination reports no phase of a migration until the handoff.
   allocator_.PostponeRefill();
   return allocator_.Allocate(spec.memory_bytes());

@@ -30,6 +30,8 @@ class LinuxPlatform final : public NativePlatform {
   std::unique_ptr<Hypervisor> CreateHypervisor(const HypervisorContext& context) override;
 
  private:
+  absl::Status StartThreads();
+
   uint64_t processor_features_;
   Mailbox mailbox_;
   NativeContext context_;

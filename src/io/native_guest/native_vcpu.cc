@@ -58,6 +58,7 @@ void NativeVcpu::OnSpawned(const absl::StatusOr<std::shared_ptr<RunnerProcess>>&
   exit_watch_.emplace(loop_, process_->GetExitDescriptor(), [this] { OnProcessExit(); });
   state_ = State::kStarting;
   process_->SendSignal(ABI_PAUSE_SIGNAL);
+  pause_watchdog_.Start(*process_);
   listener_.OnProcessStarted();
 }
 

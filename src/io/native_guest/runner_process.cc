@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/userfaultfd.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -24,6 +25,9 @@ CUTOVER_EMBED_IMAGE(kRunnerStart, kRunnerEnd);
 
 namespace cutover {
 namespace {
+
+constexpr Duration kStartTimeout = 30s;
+constexpr Duration kStartPollInterval = 100ms;
 
 FileDescriptor CreateRunnerFile() {
   // MFD_EXEC, which Linux rejects before 6.3, and needs from then on if vm.memfd_noexec is 1.
@@ -104,9 +108,22 @@ RunnerProcess::~RunnerProcess() {
                                          std::move(userfault_))] { waitpid(pid, nullptr, 0); });
 }
 
+// Every later runner waits for this one. Counting polls excludes the time for which the daemon was
+// stopped.
+absl::Status RunnerProcess::WaitForInput(int socket) const {
+  pollfd readiness{.fd = socket, .events = POLLIN};
+  for (Duration waited{}; waited < kStartTimeout; waited += kStartPollInterval) {
+    if (poll(&readiness, 1, kStartPollInterval / 1ms) > 0) return absl::OkStatus();
+    SendSignal(SIGCONT);
+  }
+  return absl::DeadlineExceededError(
+      fmt::format("the runner did not start within {} s", ToSeconds(kStartTimeout)));
+}
+
 absl::Status RunnerProcess::ReceiveDescriptors(int socket) {
   FileDescriptor end_of_stream;
   for (FileDescriptor* target : {&userfault_, &listener_, &end_of_stream}) {
+    CUTOVER_RETURN_IF_ERROR(WaitForInput(socket));
     absl::StatusOr<FileDescriptor> descriptor = ReceiveDescriptor(socket);
     if (!descriptor.ok()) return descriptor.status();
     *target = *std::move(descriptor);

@@ -48,6 +48,7 @@ class RunnerProcess {
   int WriteProtect(uint64_t address, uint64_t size_bytes) const;
 
  private:
+  absl::Status WaitForInput(int socket) const;
   absl::Status ReceiveDescriptors(int socket);
 
   pid_t pid_;

@@ -7,7 +7,7 @@ namespace cutover {
 SharedMemoryAllocator::SharedMemoryAllocator(MemoryPolicy policy, MemoryReserve* reserve,
                                              std::shared_ptr<LoopThread> reclaim_thread)
     : policy_(policy), reserve_(reserve), reclaim_thread_(std::move(reclaim_thread)) {
-  if (reserve != nullptr) reserve->Start([total = allocated_bytes_] { return total->load(); });
+  if (HasSharedReserve()) reserve->Start([total = allocated_bytes_] { return total->load(); });
 }
 
 absl::StatusOr<std::shared_ptr<SharedMemory>> SharedMemoryAllocator::Allocate(uint64_t size_bytes) {
@@ -18,9 +18,9 @@ absl::StatusOr<std::shared_ptr<SharedMemory>> SharedMemoryAllocator::Allocate(ui
     if (const auto memory = allocation.lock()) hole_bytes += memory->MeasureHoleBytes();
   }
   const uint64_t reserve_bytes = reserve_ != nullptr ? reserve_->GetPopulatedBytes() : 0;
-  CUTOVER_RETURN_IF_ERROR(CheckMemoryLimits({size_bytes + hole_bytes, 0, policy_, reserve_bytes}));
+  CUTOVER_RETURN_IF_ERROR(CheckMemoryLimits({size_bytes, 0, policy_, reserve_bytes, hole_bytes}));
 
-  SharedPages pages = reserve_ != nullptr ? reserve_->TakeSharedPages(size_bytes) : SharedPages{};
+  SharedPages pages = HasSharedReserve() ? reserve_->TakeSharedPages(size_bytes) : SharedPages{};
   const absl::StatusOr<std::shared_ptr<SharedMemory>> created =
       pages.bytes.empty() ? SharedMemory::Create(size_bytes, reclaim_thread_)
                           : std::make_shared<SharedMemory>(std::move(pages), size_bytes,

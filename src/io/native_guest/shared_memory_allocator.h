@@ -11,7 +11,7 @@ namespace cutover {
 // Allocates the memory of native guests, within CheckMemoryLimits. It belongs to one thread.
 class SharedMemoryAllocator {
  public:
-  // Unless `reserve` is null, it is a shared one, which the allocator starts and takes from first.
+  // If `reserve` is shared, the allocator starts it and takes from it first. Any other only counts as free memory.
   SharedMemoryAllocator(MemoryPolicy policy, MemoryReserve* reserve,
                         std::shared_ptr<LoopThread> reclaim_thread);
 
@@ -21,6 +21,8 @@ class SharedMemoryAllocator {
   }
 
  private:
+  bool HasSharedReserve() const { return reserve_ != nullptr && reserve_->IsShared(); }
+
   MemoryPolicy policy_;
   MemoryReserve* reserve_;
   std::shared_ptr<LoopThread> reclaim_thread_;
