@@ -19,8 +19,7 @@ from typing import Any
 
 REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 HOSTS = ("r0h0", "r0h1", "r0h2", "r0h3")
-# After a move, the first access to each page takes a minor fault.
-SETTLING_SECONDS = 5
+SETTLING_SECONDS = 3
 
 
 class Cluster:
@@ -83,8 +82,10 @@ def measure_stores(cluster: Cluster, move_count: int, memory: str, *arguments: i
         summary = cluster.migrate_vm("writer", HOSTS[(index + 1) % 2])
         during = statistics.mean(cluster.read_numbers("writer")[len(before):])
         idle = statistics.mean(before[-20:])
+        time.sleep(1)
+        after = statistics.mean(cluster.read_numbers("writer")[-20:])
         print(f"{idle:,.0f} stores/s, {during / idle:.1%} of that during the move, "
-              f"{format_move(summary)}")
+              f"{after / idle:.1%} in the next second, {format_move(summary)}")
 
 
 def format_move(summary: Any) -> str:

@@ -27,6 +27,7 @@
 #define ABI_CONSOLE_BYTES (ABI_IMAGE_ADDRESS - ABI_CONSOLE_ADDRESS - 16)
 #define ABI_DIRTY_WORDS (ABI_MAX_MEMORY_BYTES / ABI_PAGE_SIZE / 64)
 #define ABI_MAX_FAULT_PAGES 16
+#define ABI_MAX_POLL_NS 320000
 #define ABI_NOTE_NAME "Cutover"
 #define ABI_PAUSE_SIGNAL SIGUSR1
 // The runner unmaps each revoked page of the window, and then calls msync there.
@@ -161,6 +162,8 @@ struct abi_control {
 
   // Each side sets its flag before it sleeps. The other clears it and wakes that side.
   uint32_t is_guest_waiting __attribute__((aligned(64)));
+  // How long the guest polls before it sleeps, at most ABI_MAX_POLL_NS.
+  uint32_t poll_ns;
   uint32_t is_daemon_waiting __attribute__((aligned(64)));
   // The daemon has events that did not fit in the queue.
   uint32_t has_event_backlog;

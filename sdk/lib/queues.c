@@ -9,7 +9,6 @@
 #define CALL_OVERHEAD_BYTES 64
 #define ACCOUNT_COUNT 8192
 #define MIN_POLL_NS 10000
-#define MAX_POLL_NS 320000
 #define PORT_WORD_COUNT (131072 / 64)
 
 // The unfinished calls to the VMs whose ids are equal modulo ACCOUNT_COUNT.
@@ -124,9 +123,9 @@ static bool must_wait(uint32_t call_bytes) {
 // As KVM's halt polling does, it polls for longer after a sleep that polling could have avoided,
 // and for less time after any other (journal/native-guests.md).
 static void adapt_poll_time(int64_t wait_ns) {
-  if (wait_ns > MAX_POLL_NS) {
+  if (wait_ns > ABI_MAX_POLL_NS) {
     poll_ns = poll_ns > MIN_POLL_NS ? poll_ns / 2 : 0;
-  } else if (poll_ns < MAX_POLL_NS) {
+  } else if (poll_ns < ABI_MAX_POLL_NS) {
     poll_ns = poll_ns == 0 ? MIN_POLL_NS : poll_ns * 2;
   }
 }
@@ -136,6 +135,7 @@ static void adapt_poll_time(int64_t wait_ns) {
 static void wait_for_daemon(int64_t deadline, uint32_t call_bytes) {
   const int64_t start_time = cutover_get_time();
   int64_t now = start_time;
+  CONTROL->poll_ns = poll_ns;
   for (; must_wait(call_bytes) && now - start_time < poll_ns && now < deadline;
        now = cutover_get_time()) {
     __builtin_ia32_pause();

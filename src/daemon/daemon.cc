@@ -145,16 +145,15 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   std::unique_ptr<HostSession> session_;
   MemoryReserve memory_reserve_{GetReserveSize(config_), config_.memory_bytes,
                                 config_.has_native_memory_reserve};
-  std::unique_ptr<MemoryAllocator> allocator_ = CreateMappedMemoryAllocator(
-      GetMemoryPolicy(config_), &memory_reserve_);
+  std::unique_ptr<MemoryAllocator> allocator_ =
+      CreateMappedMemoryAllocator(GetMemoryPolicy(config_), &memory_reserve_);
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<DrainAgent> drain_agent_;
   LinuxPlatform native_platform_{loop_,
                                  [this](const std::string& name, const auto& done) {
                                    return session_->GetFleetDirectory().ResolveVmName(name, done);
                                  },
-                                 GetMemoryPolicy(config_),
-                                 &memory_reserve_};
+                                 GetMemoryPolicy(config_), &memory_reserve_};
   std::unique_ptr<Host> host_;
   RequestHandle record_repair_;
   RequestHandle challenge_watch_;

@@ -80,7 +80,9 @@ class HostLoop {
   }
 
   TimePoint GetTrafficPollEnd() const {
-    if (!policy_.IsBatching()) return acknowledgment_poll_.GetEnd();
+    if (!policy_.IsBatching()) {
+      return std::max(acknowledgment_poll_.GetEnd(), loop_.GetSuggestedPollEnd());
+    }
     return polls_between_batches_ ? policy_.GetNextFlushTime() : TimePoint();
   }
 

@@ -120,6 +120,19 @@ def test_guest_that_outruns_the_link_is_throttled_and_moves(cluster, page_stride
     assert cluster.read_metrics("r0h0")["cutover_throttle_steps_total"] > 0
 
 
+def read_shared_mebibytes(pid):
+    return int(re.search(r"RssShmem:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) / 1024
+
+
+def test_runner_maps_resident_pages_after_a_move_and_fills_no_hole(cluster):
+    create_native_vm(cluster, "writer", "store-rate", 16, 1, 1000, memory="128MiB")
+    wait_until(lambda: read_console(cluster, "writer"), "writer has filled its memory")
+    move_vms(cluster, ["writer"], 1)
+    runner, = list_runners(cluster, "r0h1")
+    wait_until(lambda: read_shared_mebibytes(runner) >= 12, "the runner has mapped the pages")
+    assert read_shared_mebibytes(runner) < 32
+
+
 CRASH_REASONS = {
     "abort": "SIGABRT",
     "write-text": "SIGSEGV on address 0x40",

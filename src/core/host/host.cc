@@ -54,14 +54,18 @@ class ComposedHost final : public Host, private RouterDelegate {
   ComposedHost(HostRef self, const HostOptions& options, const HostEnvironment& environment)
       : self_(std::move(self)),
         environment_(environment),
+        native_pages_(environment.native != nullptr
+                          ? environment.native->WrapPageTransport(environment.pages)
+                          : nullptr),
+        pages_(native_pages_ != nullptr ? *native_pages_ : environment.pages),
         channel_context_{environment.timers, counters_,
                          send_latency_,      options.channel,
                          options.mutation,   IsOneSided(options.migration.cut_mode)},
         router_(channel_context_, environment.network, environment.directory, self_, *this),
         vms_(router_, {environment.program, environment.native, options.hypervisor_delays},
              [this](const Vm& vm) { ReportVcpu(vm); }),
-        scheduler_(channel_context_, environment.pages, router_.GetLinks(), options.migration),
-        introducer_(environment.timers, router_.GetLinks(), environment.pages, options.migration),
+        scheduler_(channel_context_, pages_, router_.GetLinks(), options.migration),
+        introducer_(environment.timers, router_.GetLinks(), pages_, options.migration),
         migration_context_{self_,
                            options.migration,
                            options.mutation,
@@ -70,7 +74,7 @@ class ComposedHost final : public Host, private RouterDelegate {
                            router_,
                            vms_,
                            environment.directory,
-                           environment.pages,
+                           pages_,
                            scheduler_,
                            introducer_,
                            environment.observer},
@@ -421,6 +425,8 @@ class ComposedHost final : public Host, private RouterDelegate {
 
   HostRef self_;
   HostEnvironment environment_;
+  std::unique_ptr<PageTransport> native_pages_;
+  PageTransport& pages_;
   Counters counters_;
   Histogram send_latency_;
   ChannelContext channel_context_;

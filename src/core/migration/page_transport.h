@@ -28,6 +28,8 @@ struct PageBatch {
   bool is_urgent = false;
   // With rates of 0, it leaves at once and as fast as TCP allows.
   PacingRates rates;
+  // From Hypervisor::PrepareProtection. The result of NativePlatform::WrapPageTransport runs it.
+  std::function<void()> protect_pages;
 };
 
 // Copies pages between hosts, off the host's thread. Batches may arrive in any order: the caller

@@ -132,7 +132,7 @@ PageBatch Precopy::TakeBatch(uint32_t max_pages) {
   // Only this class clears dirty bits, so the page that kept the sweep going is still there.
   CUTOVER_CHECK(!batch.pages.empty());
   mapping_fence_->OnPagesSent(batch.pages);
-  vm_.GetHypervisor().ProtectPages(batch.pages);
+  batch.protect_pages = vm_.GetHypervisor().PrepareProtection(batch.pages);
   round_page_bytes_ += batch.pages.size() * kPageSize;
   ++batches_in_flight_;
   // Later rounds are too short to show a rate.
@@ -205,7 +205,8 @@ void Precopy::ExportGuestPages(uint64_t max_bytes, wire::VmState& state) {
        page = dirty_pages.FindNext(page + 1)) {
     pages.push_back(page);
   }
-  if (!state.is_final()) vm_.GetHypervisor().ProtectPages(pages);
+  const std::function<void()> protect_pages = vm_.GetHypervisor().PrepareProtection(pages);
+  if (protect_pages && !state.is_final()) protect_pages();
   const uint8_t* const data = GetMemory().GetMemory()->GetData();
   for (size_t index = 0; index < pages.size(); ++index) {
     // Dirty pages are scattered, so the processor's own prefetcher starts again at each.

@@ -13,6 +13,8 @@
 
 namespace cutover {
 
+class PageTransport;
+
 class HypervisorOwner : public DomainOwner {
  public:
   // Ends a Hypervisor::Pause that returned false. It is never called from within a call.
@@ -56,9 +58,12 @@ class Hypervisor {
   // it has ended. Otherwise OnMappingsFenced follows.
   virtual bool FenceMappings() = 0;
 
-  // Call it before `pages`, in ascending order, are read for a copy. A later store to one of them
-  // reaches the dirty log in a CollectDirtyPages, at the latest in the first after a pause.
-  virtual void ProtectPages(std::span<const PageIndex> /*pages*/) {}
+  // Unless the result is null, it must run, on any thread, before `pages` are read for a copy. They
+  // are in ascending order. A later store to one of them reaches the dirty log in a
+  // CollectDirtyPages, at the latest in the first after a pause.
+  virtual std::function<void()> PrepareProtection(std::span<const PageIndex> /*pages*/) {
+    return nullptr;
+  }
   virtual void CollectDirtyPages() {}
 
   // The calls and events that Export would add to FINAL now.
@@ -101,6 +106,8 @@ class NativePlatform {
   virtual absl::StatusOr<std::shared_ptr<GuestMemory>> AllocateMemory(const v1::VmSpec& spec) = 0;
   // The domain's memory is from this platform.
   virtual std::unique_ptr<Hypervisor> CreateHypervisor(const HypervisorContext& context) = 0;
+  // A transport that calls each batch's `protect_pages` and then passes it to `transport`.
+  virtual std::unique_ptr<PageTransport> WrapPageTransport(PageTransport& transport) = 0;
 };
 
 }  // namespace cutover

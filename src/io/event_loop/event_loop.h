@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -57,6 +58,9 @@ class EventLoop {
 
   // Until `time`, a wait polls, so that ending it takes no wake-up.
   void PollUntil(TimePoint time) { poll_end_ = time; }
+  // Tells the caller of PollUntil that an event is expected before `time`.
+  void SuggestPollEnd(TimePoint time) { suggested_poll_end_ = std::max(suggested_poll_end_, time); }
+  TimePoint GetSuggestedPollEnd() const { return suggested_poll_end_; }
 
   // Dispatches until Stop is called.
   void Run();
@@ -79,6 +83,7 @@ class EventLoop {
   bool has_timer_slack_ = false;
   bool skips_next_sleep_ = false;
   TimePoint poll_end_;
+  TimePoint suggested_poll_end_;
   TimePoint last_wake_time_;
   TimePoint last_sleep_end_;
   std::vector<FdWatch*> deferrable_watches_;

@@ -17,7 +17,8 @@ void MarkAsGuestMemory(MutableByteSpan range);
 // Allocates each guest a new anonymous mapping with transparent huge pages, so it starts as zeroes
 // and holds no earlier tenant's bytes. A background thread unmaps it after its last reference is
 // dropped. The allocator is thread-safe, and its memory may outlive it. An allocation must pass
-// CheckMemoryLimits. Unless `reserve` is null or shared, the allocator starts it and takes from it first.
+// CheckMemoryLimits. Unless `reserve` is null or shared, the allocator starts it and takes from it
+// first.
 std::unique_ptr<MemoryAllocator> CreateMappedMemoryAllocator(
     MemoryPolicy policy = MemoryPolicy::kOvercommit, MemoryReserve* reserve = nullptr);
 

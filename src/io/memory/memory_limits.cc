@@ -102,8 +102,10 @@ class ResidentMemoryCheck {
   ResidentMemoryCheck(const MemoryRequest& request, const ProcessMemory& process)
       : request_(request) {
     const uint64_t max_heap_bytes = SubtractSaturating(process.data_bytes, request.mapped_bytes);
-    max_unwritten_bytes_ = request.hole_bytes + SubtractSaturating(
-        request.mapped_bytes, SubtractSaturating(process.resident_anonymous_bytes, max_heap_bytes));
+    max_unwritten_bytes_ =
+        request.hole_bytes +
+        SubtractSaturating(request.mapped_bytes,
+                           SubtractSaturating(process.resident_anonymous_bytes, max_heap_bytes));
   }
 
   absl::Status CheckMachine(const path& root) const {

@@ -1,5 +1,7 @@
 #include "native_guest/dirty_tracker.h"
 
+#include <spdlog/spdlog.h>
+
 #include <bit>
 
 #include "system/system_error.h"
@@ -19,23 +21,30 @@ void TakeEachBit(uint64_t& word, uint64_t word_index, const Function& visit) {
   }
 }
 
-}  // namespace
-
-void DirtyTracker::ProtectPages(std::span<const PageIndex> pages) {
-  if (vcpu_.GetProcess() == nullptr) return;
+void ProtectPages(RunnerProcess& process, std::span<const PageIndex> pages) {
   while (!pages.empty()) {
     size_t count = 1;
     while (count < pages.size() && pages[count] - pages[count - 1] <= kMaxProtectedGapPages)
       ++count;
-    const int error =
-        vcpu_.GetProcess()->WriteProtect(ABI_MEMORY_ADDRESS + (uint64_t{pages[0]} * kPageSize),
-                                         uint64_t{pages[count - 1] - pages[0] + 1} * kPageSize);
+    const int error = process.WriteProtect(ABI_MEMORY_ADDRESS + (uint64_t{pages[0]} * kPageSize),
+                                           uint64_t{pages[count - 1] - pages[0] + 1} * kPageSize);
     if (error == ESRCH) return;
     if (error != 0) {
-      vcpu_.Crash(std::string(MakeSystemError("write-protect its memory", error).message()));
+      spdlog::error("killing a runner: {}",
+                    std::string(MakeSystemError("write-protect its memory", error).message()));
+      return process.SendSignal(SIGKILL);
     }
     pages = pages.subspan(count);
   }
+}
+
+}  // namespace
+
+std::function<void()> DirtyTracker::PrepareProtection(std::span<const PageIndex> pages) {
+  return [weak_process = std::weak_ptr(vcpu_.GetProcess()),
+          pages = std::vector(pages.begin(), pages.end())] {
+    if (const auto process = weak_process.lock()) ProtectPages(*process, pages);
+  };
 }
 
 void DirtyTracker::CollectDirtyPages() {

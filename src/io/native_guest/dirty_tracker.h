@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -16,7 +17,7 @@ class DirtyTracker {
   DirtyTracker(abi_control& control, NativeVcpu& vcpu, TrackedMemory& memory)
       : control_(control), vcpu_(vcpu), memory_(memory) {}
 
-  void ProtectPages(std::span<const PageIndex> pages);
+  std::function<void()> PrepareProtection(std::span<const PageIndex> pages);
   void CollectDirtyPages();
 
   // Passes the memory's dirty rate limit on to the runner. Returns when to call it again.

@@ -10,6 +10,7 @@
 #include "native_guest/image_loader.h"
 #include "native_guest/native_hypervisor.h"
 #include "native_guest/processor_features.h"
+#include "native_guest/protecting_transport.h"
 #include "native_guest/runner_process.h"
 #include "native_guest/shared_memory.h"
 
@@ -49,7 +50,8 @@ absl::Status LinuxPlatform::StartThreads() {
     return absl::OkStatus();
   }
   return absl::ResourceExhaustedError(
-      "the host cannot create the threads for native guests: it is at a limit on memory or threads");
+      "the host cannot create the threads for native guests: it is at a limit on memory or "
+      "threads");
 }
 
 void LinuxPlatform::StartLoading(v1::VmSpec spec, std::string file,
@@ -89,6 +91,10 @@ absl::StatusOr<std::shared_ptr<GuestMemory>> LinuxPlatform::AllocateMemory(const
 
 std::unique_ptr<Hypervisor> LinuxPlatform::CreateHypervisor(const HypervisorContext& context) {
   return CreateNativeHypervisor(context_, context);
+}
+
+std::unique_ptr<PageTransport> LinuxPlatform::WrapPageTransport(PageTransport& transport) {
+  return CreateProtectingTransport(context_.loop, transport);
 }
 
 }  // namespace cutover

@@ -28,6 +28,7 @@ class LinuxPlatform final : public NativePlatform {
   }
   absl::StatusOr<std::shared_ptr<GuestMemory>> AllocateMemory(const v1::VmSpec& spec) override;
   std::unique_ptr<Hypervisor> CreateHypervisor(const HypervisorContext& context) override;
+  std::unique_ptr<PageTransport> WrapPageTransport(PageTransport& transport) override;
 
  private:
   absl::Status StartThreads();

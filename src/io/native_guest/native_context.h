@@ -33,6 +33,7 @@ struct NativeContext {
   // Makes the system calls that wait for a runner. It is the parent of each, and gives them its
   // cores.
   LoopThread runner_thread{"runners", ThreadPriority::kNormal};
+  LoopThread prefault_thread{"prefault", ThreadPriority::kBackground};
 };
 
 }  // namespace cutover

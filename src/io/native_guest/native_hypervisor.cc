@@ -5,8 +5,10 @@
 #include "native_guest/call_executor.h"
 #include "native_guest/dirty_tracker.h"
 #include "native_guest/image_loader.h"
+#include "native_guest/prefault.h"
 #include "system/system_error.h"
 #include "vm/in_loop_hypervisor.h"
+#include "vm/vm_set.h"
 
 namespace cutover {
 namespace {
@@ -28,6 +30,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   NativeHypervisor(NativeContext& context, const HypervisorContext& vm,
                    std::shared_ptr<SharedMemory> control, FileDescriptor doorbell)
       : vm_(vm),
+        loop_(context.loop),
         poller_(context.poller),
         host_clock_offset_(context.clock_offset),
         control_(InitializeControl(*control, vm)),
@@ -35,7 +38,9 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
         queues_(control_.calls, control_.events),
         tracker_(control_, vcpu_, vm.domain.GetMemory()),
         window_(context, control_, vcpu_, vm.domain, vm.owner),
-        executor_(context, queues_, window_, vm.domain, vm.owner) {
+        executor_(context, queues_, window_, vm.domain, vm.owner),
+        prefault_timer_(context.loop.GetTimers(),
+                        [this, &context] { StartPrefault(context.prefault_thread); }) {
     vcpu_.SetRegisters(CreateBootRegisters(vm.spec.native()));
     poller_.Add(this, [this] {
       UpdateDoorbell();
@@ -79,6 +84,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   TimePoint RunSlice(TimePoint now) override {
     if (!vm_.domain.GetEndpoint().IsOpen()) return kNever;
     UpdateDoorbell();
+    const bool has_calls = queues_.HasCalls();
     bool has_published = PublishEvents();
     TimePoint deadline = tracker_.UpdateThrottle(now);
     // A guest that takes no events gets no more, so its backlog is bounded.
@@ -87,6 +93,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
       deadline = std::min(deadline, ExecuteCalls(now));
       has_published |= PublishEvents();
     }
+    if (has_calls || has_published) PollWithGuest(now);
     if (has_published && TakeShared(control_.is_guest_waiting) != 0) {
       WakeFutex(control_.is_guest_waiting);
     }
@@ -94,7 +101,9 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   }
 
   bool FenceMappings() override { return window_.FenceMappings(); }
-  void ProtectPages(std::span<const PageIndex> pages) override { tracker_.ProtectPages(pages); }
+  std::function<void()> PrepareProtection(std::span<const PageIndex> pages) override {
+    return tracker_.PrepareProtection(pages);
+  }
   void CollectDirtyPages() override { tracker_.CollectDirtyPages(); }
 
   uint64_t GetQueuedBytes() const override { return queues_.GetQueuedBytes(); }
@@ -117,6 +126,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     }
     vcpu_.SetRegisters(registers);
     vm_.clock.Import(state, kNever, now);
+    prefault_timer_.StartAfter(kPostHandoffDelay);
     if (state.native().has_exit()) vcpu_.End(state.native().exit());
     return true;
   }
@@ -131,6 +141,22 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   void OnEnded() override {
     window_.OnGuestEnded();
     vm_.owner.Wake();
+  }
+
+  // A call maps pages of one mapping only, so it skips the stack and the code.
+  void StartPrefault(LoopThread& thread) {
+    if (!thread.TryStart()) return;
+    const v1::NativeImage& image = vm_.spec.native();
+    thread.Post([process = std::weak_ptr(vcpu_.GetProcess()), memory = GetSharedMemory(vm_.domain),
+                 address = image.text_address() + image.text_bytes() - ABI_MEMORY_ADDRESS] {
+      PrefaultRunner(process, *memory, address);
+    });
+  }
+
+  // A guest that polls expects an event sooner than a sleeping loop would deliver it.
+  void PollWithGuest(TimePoint now) {
+    loop_.SuggestPollEnd(
+        now + Duration(std::min<uint32_t>(LoadShared(control_.poll_ns), ABI_MAX_POLL_NS)));
   }
 
   // A call that is queued after this is polled for, or rings the doorbell.
@@ -161,6 +187,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   }
 
   HypervisorContext vm_;
+  EventLoop& loop_;
   QueuePoller& poller_;
   Duration host_clock_offset_;
   abi_control& control_;
@@ -169,6 +196,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   DirtyTracker tracker_;
   GrantWindow window_;
   CallExecutor executor_;
+  Timer prefault_timer_;
 };
 
 // Holds the memory of a guest for which the daemon has no descriptors left.

@@ -51,6 +51,11 @@ NativeVcpu::NativeVcpu(NativeContext& context, std::shared_ptr<SharedMemory> mem
   });
 }
 
+// Another thread may still hold the process.
+NativeVcpu::~NativeVcpu() {
+  if (process_ != nullptr) process_->SendSignal(SIGKILL);
+}
+
 void NativeVcpu::OnSpawned(const absl::StatusOr<std::shared_ptr<RunnerProcess>>& process) {
   if (!process.ok()) Crash(std::string(process.status().message()));
   if (state_ == State::kEnded) return;

@@ -31,6 +31,9 @@ class NativeVcpu {
   NativeVcpu(NativeContext& context, std::shared_ptr<SharedMemory> memory,
              std::shared_ptr<SharedMemory> control, FileDescriptor doorbell,
              NativeVcpuListener& listener);
+  NativeVcpu(const NativeVcpu&) = delete;
+  NativeVcpu& operator=(const NativeVcpu&) = delete;
+  ~NativeVcpu();
 
   bool IsStarting() const { return state_ == State::kSpawning || state_ == State::kStarting; }
   // Null until OnProcessStarted.

@@ -159,7 +159,19 @@ bool RunnerProcess::IsPageUnmapped(uint64_t address) const {
   return ioctl(userfault_.Get(), UFFDIO_REGISTER, &request) != 0 && errno == EINVAL;
 }
 
-int RunnerProcess::WriteProtect(uint64_t address, uint64_t size_bytes) const {
+int64_t RunnerProcess::MapResidentPages(uint64_t address, uint64_t size_bytes) {
+  const std::scoped_lock lock(mapping_mutex_);
+  if (has_protected_pages_) return -ECANCELED;
+  uffdio_continue request{.range = {address, size_bytes}, .mode = UFFDIO_CONTINUE_MODE_DONTWAKE};
+  ioctl(userfault_.Get(), UFFDIO_CONTINUE, &request);
+  return request.mapped > 0 ? request.mapped : -errno;
+}
+
+int RunnerProcess::WriteProtect(uint64_t address, uint64_t size_bytes) {
+  if (!has_protected_pages_) {
+    const std::scoped_lock lock(mapping_mutex_);
+    has_protected_pages_ = true;
+  }
   uffdio_writeprotect request{.range = {address, size_bytes}, .mode = UFFDIO_WRITEPROTECT_MODE_WP};
   return ioctl(userfault_.Get(), UFFDIO_WRITEPROTECT, &request) == 0 ? 0 : errno;
 }

@@ -3,8 +3,10 @@
 #include <absl/status/statusor.h>
 #include <sys/types.h>
 
+#include <atomic>
 #include <csignal>
 #include <memory>
+#include <mutex>
 
 #include "base/clock.h"
 #include "event_loop/loop_thread.h"
@@ -12,7 +14,7 @@
 
 namespace cutover {
 
-// A confined runner, and the kernel's handles on it. Destroying it kills the process.
+// A confined runner, and the kernel's handles on it. Destroying it kills the process. Thread-safe.
 class RunnerProcess {
  public:
   struct Descriptors {
@@ -45,7 +47,11 @@ class RunnerProcess {
   // The addresses are the runner's.
   bool IsPageUnmapped(uint64_t address) const;
   // Returns 0 or an error number. After 0, no core can store to that range of guest memory.
-  int WriteProtect(uint64_t address, uint64_t size_bytes) const;
+  int WriteProtect(uint64_t address, uint64_t size_bytes);
+  // Maps pages of guest memory, up to the first that is a hole or is mapped. Returns their size, or
+  // a negated error number: EFAULT at a hole, EEXIST at a mapped page, ECANCELED after
+  // WriteProtect.
+  int64_t MapResidentPages(uint64_t address, uint64_t size_bytes);
 
  private:
   absl::Status WaitForInput(int socket) const;
@@ -56,6 +62,9 @@ class RunnerProcess {
   FileDescriptor userfault_;
   FileDescriptor listener_;
   std::shared_ptr<LoopThread> reclaim_thread_;
+  // Mapping a page would remove its protection.
+  std::mutex mapping_mutex_;
+  std::atomic<bool> has_protected_pages_ = false;
 };
 
 }  // namespace cutover

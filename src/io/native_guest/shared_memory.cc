@@ -99,14 +99,20 @@ void SharedMemory::RemoveHoles(std::vector<PageIndex>& pages) const {
   std::vector<uint8_t> is_resident(pages.back() - first_page + 1);
   mincore(bytes_.data() + (uint64_t{first_page} * kPageSize), is_resident.size() * kPageSize,
           is_resident.data());
-  off_t data_offset = -1;
+  uint64_t data_address = 0;
   std::erase_if(pages, [&](PageIndex page) {
     if ((is_resident[page - first_page] & 1) != 0) return false;
-    const off_t offset = off_t{page} * kPageSize;
-    if (data_offset < offset) data_offset = lseek(GetDescriptor(), offset, SEEK_DATA);
-    if (data_offset < 0 && errno == ENXIO) data_offset = std::ssize(bytes_);
-    return offset < data_offset;
+    const uint64_t address = uint64_t{page} * kPageSize;
+    if (data_address <= address) data_address = FindData(address);
+    return address < data_address;
   });
+}
+
+uint64_t SharedMemory::FindData(uint64_t address) const {
+  const off_t offset =
+      lseek(GetDescriptor(), static_cast<off_t>(GetFileOffset() + address), SEEK_DATA);
+  if (offset >= 0) return offset - GetFileOffset();
+  return errno == ENXIO ? bytes_.size() : address;
 }
 
 void SharedMemory::PopulateFrom(PageIndex first_page) {

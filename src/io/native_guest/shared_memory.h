@@ -51,6 +51,8 @@ class SharedMemory final : public GuestMemory {
 
   int GetDescriptor() const { return pages_.file->Get(); }
   uint64_t GetFileOffset() const { return pages_.file_offset; }
+  // The first address from `address` on that is not in a hole. It may be past the end.
+  uint64_t FindData(uint64_t address) const;
   // The bytes for which the kernel has yet to allocate pages.
   uint64_t MeasureHoleBytes() const;
 

@@ -11,7 +11,8 @@ namespace cutover {
 // Allocates the memory of native guests, within CheckMemoryLimits. It belongs to one thread.
 class SharedMemoryAllocator {
  public:
-  // If `reserve` is shared, the allocator starts it and takes from it first. Any other only counts as free memory.
+  // If `reserve` is shared, the allocator starts it and takes from it first. Any other only counts
+  // as free memory.
   SharedMemoryAllocator(MemoryPolicy policy, MemoryReserve* reserve,
                         std::shared_ptr<LoopThread> reclaim_thread);
 
