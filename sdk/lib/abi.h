@@ -133,6 +133,17 @@ struct abi_window_entry {
   uint64_t file_offset;
 };
 
+// The results of CPUID that list instruction set extensions, by leaf and register.
+enum abi_cpuid_word {
+  ABI_CPUID_1_ECX,
+  ABI_CPUID_7_EBX,
+  ABI_CPUID_7_ECX,
+  ABI_CPUID_7_EDX,
+  ABI_CPUID_7_1_EAX,
+  ABI_CPUID_EXTENDED_ECX,
+  ABI_CPUID_WORD_COUNT,
+};
+
 // Shared by the daemon and one runner. Only the registers and the queues migrate.
 struct abi_control {
   // Set before the runner starts.
@@ -142,6 +153,7 @@ struct abi_control {
   uint64_t text_bytes;
   uint64_t system_call_entry;
   int64_t daemon_pid;
+  uint32_t hidden_cpuid_bits[ABI_CPUID_WORD_COUNT];
 
   // The guest's clock is CLOCK_MONOTONIC plus the offset. The generation changes with the host.
   int64_t clock_offset_ns;

@@ -1,6 +1,7 @@
 # Guests for the tests, and for tools/native_benchmark.py.
 include_directories(../examples ../lib)
 add_compile_definitions(_GNU_SOURCE)
+cutover_add_guest(cpuid-reporter cpuid_reporter.c)
 cutover_add_guest(grant-race grant_race.c)
 cutover_add_guest(misbehaving misbehaving.c)
 cutover_add_guest(self-checker self_checker.c)

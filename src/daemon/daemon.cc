@@ -153,7 +153,8 @@ class RealDaemon final : public Daemon, private MigrationObserver {
                                  [this](const std::string& name, const auto& done) {
                                    return session_->GetFleetDirectory().ResolveVmName(name, done);
                                  },
-                                 GetMemoryPolicy(config_), &memory_reserve_};
+                                 GetMemoryPolicy(config_), &memory_reserve_,
+                                 config_.hidden_processor_features};
   std::unique_ptr<Host> host_;
   RequestHandle record_repair_;
   RequestHandle challenge_watch_;

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "directory/names.h"
 #include "memory/memory_reserve.h"
+#include "native_guest/processor_features.h"
 #include "rpc/address.h"
 #include "rpc/method.h"
 #include "system/core_set.h"
@@ -119,6 +120,11 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
     root.ReadSize("memory_reserve", config.memory_reserve_bytes.emplace(), 0, kMaxReserveBytes);
   }
   root.ReadBool("native_memory_reserve", config.has_native_memory_reserve);
+  root.ReadStrings("hidden_processor_features", config.hidden_processor_features);
+  for (const std::string& name : config.hidden_processor_features) {
+    if (FindProcessorFeature(name) != 0) continue;
+    root.Reject("hidden_processor_features", fmt::format("unknown feature \"{}\"", name));
+  }
   if (root.Contains("overcommit_memory")) {
     root.ReadBool("overcommit_memory", config.overcommits_memory.emplace());
   }
@@ -192,6 +198,9 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
     text += FormatQuantityKey("memory_reserve", *config.memory_reserve_bytes, "B");
   }
   if (config.has_native_memory_reserve) text += FormatKey("native_memory_reserve", true);
+  if (!config.hidden_processor_features.empty()) {
+    text += FormatKey("hidden_processor_features", config.hidden_processor_features);
+  }
   if (config.overcommits_memory.has_value()) {
     text += FormatKey("overcommit_memory", *config.overcommits_memory);
   }

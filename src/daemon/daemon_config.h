@@ -69,6 +69,8 @@ struct DaemonConfig {
   // arrive several times faster. It is off because such a reserve takes ten times the CPU to fill;
   // turn it on if the host runs native guests (journal/native-guests.md).
   bool has_native_memory_reserve = false;
+  // Flags of /proc/cpuinfo that a native guest that is created here does not see.
+  std::vector<std::string> hidden_processor_features;
   // "debug", "info", "warning" or "error".
   std::string log_level = "info";
   // Where AuditLog appends. Empty for standard error.

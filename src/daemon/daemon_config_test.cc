@@ -61,6 +61,13 @@ TEST(DaemonConfigTest, KeepsAnEmptyListOfLoopCoresDistinctFromTheDefault) {
   EXPECT_THAT(GetError("[tls]", "loop_cores = [1024]\n[tls]"), HasSubstr(":4: loop_cores"));
 }
 
+TEST(DaemonConfigTest, ChecksHiddenProcessorFeatures) {
+  const auto config = ParseVariant("[tls]", "hidden_processor_features = [\"avx2\"]\n[tls]");
+  EXPECT_THAT(FormatDaemonConfig(config.value()), HasSubstr("avx2"));
+  EXPECT_THAT(GetError("[tls]", "hidden_processor_features = [\"avx3\"]\n[tls]"),
+              HasSubstr("unknown feature \"avx3\""));
+}
+
 TEST(DaemonConfigTest, ErrorsGiveFileLineAndKey) {
   EXPECT_THAT(GetError("rack", "rak"), HasSubstr("/etc/host.toml:2: rak"));
   EXPECT_THAT(GetError("= 3", "= \"3\""), HasSubstr("/etc/host.toml:2: rack"));

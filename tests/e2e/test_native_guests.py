@@ -133,6 +133,23 @@ def test_runner_maps_resident_pages_after_a_move_and_fills_no_hole(cluster):
     assert read_shared_mebibytes(runner) < 32
 
 
+@pytest.mark.skipif("cpuid_fault" not in Path("/proc/cpuinfo").read_text(),
+                    reason="the processor cannot trap CPUID")
+def test_hidden_processor_feature_stays_hidden_on_every_host(cluster):
+    config = cluster.get_node_directory("r0h0") / "config.toml"
+    config.write_text('hidden_processor_features = ["popcnt"]\n' + config.read_text())
+    cluster.run("cluster", "restart", "r0h0")
+    create_native_vm(cluster, "masked", "cpuid-reporter")
+    create_native_vm(cluster, "unmasked", "cpuid-reporter", host="r0h1")
+    for name, destination, has_popcnt in (("masked", "r0h1", 0), ("unmasked", "r0h0", 1)):
+        wait_until(lambda: read_console(cluster, name), f"{name} has started")
+        cluster.run("migrate", name, "--to", destination)
+        line_count = read_console(cluster, name).count("\n")
+        wait_until(lambda: read_console(cluster, name).count("\n") > line_count + 1,
+                   f"{name} reports again")
+        assert set(read_console(cluster, name).splitlines()) == {f"ssse3 1 popcnt {has_popcnt}"}
+
+
 CRASH_REASONS = {
     "abort": "SIGABRT",
     "write-text": "SIGSEGV on address 0x40",

@@ -35,11 +35,12 @@ absl::Status CheckNativeGuestSupport() {
 }
 
 LinuxPlatform::LinuxPlatform(EventLoop& loop, NameResolver resolve_name, MemoryPolicy policy,
-                             MemoryReserve* shared_reserve)
+                             MemoryReserve* reserve, std::span<const std::string> hidden_features)
     : processor_features_(ReadProcessorFeatures()),
+      new_guest_features_(ReadProcessorFeatures(hidden_features)),
       mailbox_(loop),
       context_{loop, std::move(resolve_name)},
-      allocator_(policy, shared_reserve, context_.reclaim_thread) {
+      allocator_(policy, reserve, context_.reclaim_thread) {
   // If the daemon's parent ignored this signal, the kernel would reap runners and reuse their ids.
   std::signal(SIGCHLD, SIG_DFL);
 }
@@ -66,7 +67,7 @@ void LinuxPlatform::StartLoading(v1::VmSpec spec, std::string file,
     if (!memory.ok()) return memory.status();
     absl::StatusOr<v1::NativeImage> image = LoadImage(AsBytes(file), arguments, **memory);
     if (!image.ok()) return image.status();
-    image->set_processor_features(processor_features_);
+    image->set_processor_features(new_guest_features_);
     LoadedImage loaded{spec, *memory};
     *loaded.spec.mutable_native() = *std::move(image);
     return loaded;

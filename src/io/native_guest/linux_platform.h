@@ -18,8 +18,8 @@ absl::Status CheckNativeGuestSupport();
 class LinuxPlatform final : public NativePlatform {
  public:
   LinuxPlatform(EventLoop& loop, NameResolver resolve_name,
-                MemoryPolicy policy = MemoryPolicy::kOvercommit,
-                MemoryReserve* shared_reserve = nullptr);
+                MemoryPolicy policy = MemoryPolicy::kOvercommit, MemoryReserve* reserve = nullptr,
+                std::span<const std::string> hidden_features = {});
 
   void StartLoading(v1::VmSpec spec, std::string file, std::vector<std::string> arguments,
                     ImageCallback done) override;
@@ -34,6 +34,7 @@ class LinuxPlatform final : public NativePlatform {
   absl::Status StartThreads();
 
   uint64_t processor_features_;
+  uint64_t new_guest_features_;
   Mailbox mailbox_;
   NativeContext context_;
   SharedMemoryAllocator allocator_;

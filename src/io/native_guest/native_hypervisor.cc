@@ -6,6 +6,7 @@
 #include "native_guest/dirty_tracker.h"
 #include "native_guest/image_loader.h"
 #include "native_guest/prefault.h"
+#include "native_guest/processor_features.h"
 #include "system/system_error.h"
 #include "vm/in_loop_hypervisor.h"
 #include "vm/vm_set.h"
@@ -22,6 +23,7 @@ abi_control& InitializeControl(const SharedMemory& memory, const HypervisorConte
   control.text_bytes = spec.native().text_bytes();
   control.system_call_entry = spec.native().system_call_entry();
   control.daemon_pid = getpid();
+  HideOtherProcessorFeatures(spec.native().processor_features(), control);
   return control;
 }
 

@@ -72,6 +72,7 @@ void install_confinement_filter(int fault_descriptor) {
         {HIGH_HALF(1), clock_buffer >> 32}}},
       {2, {{NUMBER, SYS_arch_prctl}, {LOW_HALF(0), ARCH_GET_FS}}},
       {2, {{NUMBER, SYS_arch_prctl}, {LOW_HALF(0), ARCH_SET_FS}}},
+      {2, {{NUMBER, SYS_arch_prctl}, {LOW_HALF(0), ARCH_SET_CPUID}}},
       {2, {{NUMBER, SYS_close}, {LOW_HALF(0), ABI_SOCKET_FD}}},
       {1, {{NUMBER, SYS_exit_group}}},
       WINDOW_RULE(SYS_munmap),

@@ -2,6 +2,8 @@
 // with the guest, so once the guest has run, only the kernel's restrictions on it can be trusted.
 #pragma once
 
+#include <stdbool.h>
+
 #include "machine.h"
 
 // Returns `result`, unless it is an error. Then it reports `operation` to the daemon and exits.
@@ -13,3 +15,8 @@ void install_signal_handlers(int fault_descriptor);
 // Returns the descriptor on which the daemon approves or refuses each change to the window.
 int install_window_filter(void);
 void install_confinement_filter(int fault_descriptor);
+
+// Makes CPUID fault if the processor has a feature that the guest must not see.
+void enable_cpuid_trap(void);
+// `registers` are a ucontext_t's. Returns false if the faulting instruction is not CPUID.
+bool emulate_cpuid(long long* registers);

@@ -119,6 +119,7 @@ static void handle_signal(int number, siginfo_t* information, ucontext_t* contex
   greg_t* registers = context->uc_mcontext.gregs;
   const uint64_t address = (uint64_t)information->si_addr;
   const uint64_t offset = address - ABI_MEMORY_ADDRESS;
+  if (number == SIGSEGV && information->si_code == SI_KERNEL && emulate_cpuid(registers)) return;
   if (number == ABI_PAUSE_SIGNAL) {
     pause_guest(context);
   } else if (number == ABI_REVOKE_SIGNAL) {

@@ -75,6 +75,7 @@ __attribute__((force_align_arg_pointer)) _Noreturn void _start(void) {
 
   const int fault_descriptor = register_memory();
   install_signal_handlers(fault_descriptor);
+  enable_cpuid_trap();
   send_descriptor(fault_descriptor);
   send_descriptor(install_window_filter());
   install_confinement_filter(fault_descriptor);
