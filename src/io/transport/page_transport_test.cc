@@ -237,6 +237,16 @@ TEST_P(PageTransportTest, UrgentBatchOvertakesPacedBatches) {
   EXPECT_LT(results_.size(), sent_count_);
 }
 
+TEST_P(PageTransportTest, PacedBatchesArriveAfterAnUrgentOne) {
+  const double rate = 4.0 * kPageCount * kPageSize;
+  for (PageIndex page = kBasicBatchPages; page < kPageCount; page += kBasicBatchPages) {
+    SendBatch({.pages = ListPages(page, kBasicBatchPages), .rates = {rate, rate}});
+  }
+  ASSERT_TRUE(cluster_.RunUntil([&] { return !results_.empty(); }));
+  SendBatch({.pages = ListPages(0, kBasicBatchPages), .is_urgent = true});
+  ExpectEqualMemories();
+}
+
 TEST_P(PageTransportTest, PacedBatchesAllArriveAndNoSoonerThanEitherRateAllows) {
   const double rate = 10.0 * kPageCount * kPageSize;
   // The first batch starts at once.

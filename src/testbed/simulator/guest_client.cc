@@ -22,9 +22,9 @@ GuestClient::GuestClient(World& world, VmId vm, uint64_t client_id, double reply
           Finish(absl::NotFoundError("the VM is lost or destroyed"));
           return;
         }
-        host_index_ = (host_index_ + 1) % world_.GetHostCount();
         // A tour of 64 hosts would add 200 ms to the latency that a test measures.
-        if (reply_loss_probability_ == 0) SelectOwner();
+        if (reply_loss_probability_ > 0 || !IsOwner(host_index_))
+          host_index_ = (host_index_ + 1) % world_.GetHostCount();
         SendCopy();
       }) {}
 
@@ -35,16 +35,16 @@ void GuestClient::Call(v1::GuestCall call, VmId remote, Callback done) {
   call_.set_sequence(++sequence_);
   remote_ = remote;
   done_ = std::move(done);
-  SelectOwner();
+  for (uint32_t index = 0; index < world_.GetHostCount(); ++index) {
+    if (IsOwner(index)) host_index_ = index;
+  }
   SendCopy();
   world_.GetOperator().Wake();
 }
 
-void GuestClient::SelectOwner() {
-  for (uint32_t index = 0; index < world_.GetHostCount(); ++index) {
-    const VirtualHost& host = world_.GetHost(index);
-    if (host.IsReady() && host.GetCore().InspectVm(vm_)) host_index_ = index;
-  }
+bool GuestClient::IsOwner(uint32_t host_index) const {
+  const VirtualHost& host = world_.GetHost(host_index);
+  return host.IsReady() && host.GetCore().InspectVm(vm_);
 }
 
 void GuestClient::SendCopy() {

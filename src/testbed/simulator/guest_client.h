@@ -8,7 +8,8 @@
 namespace cutover::simulator {
 
 // An API client of one VM. It repeats a call on the VM's owner until that answers, or on one host
-// after another if it loses replies. It lives as long as the world runs, which must have no shards.
+// after another if the VM has left or it loses replies. It lives as long as the world runs, which
+// must have no shards.
 class GuestClient {
  public:
   using Callback = std::function<void(const absl::StatusOr<v1::GuestReply>&)>;
@@ -20,8 +21,7 @@ class GuestClient {
   void Call(v1::GuestCall call, VmId remote, Callback done);
 
  private:
-  // Keeps the current host if the VM has no owner.
-  void SelectOwner();
+  bool IsOwner(uint32_t host_index) const;
   void SendCopy();
   void OnReply(uint64_t copy_number, const absl::StatusOr<v1::GuestReply>& reply);
   void Finish(const absl::StatusOr<v1::GuestReply>& reply);
