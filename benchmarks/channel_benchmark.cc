@@ -69,7 +69,7 @@ class NotifyProgram final : public GuestProgram {
 
   void OnInterrupt(Vcpu& vcpu) override {
     thread_local std::vector<PortNumber> ports;
-    vcpu.TakePending(ports);
+    vcpu.TakePending(ports, nullptr);
   }
 
   void OnCompletions(Vcpu& vcpu, std::span<const Completion> completions) override {

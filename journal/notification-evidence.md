@@ -22,6 +22,15 @@ A port counts the notifications that coalesce into its pending bit, and the gues
 bit loses its count. The count shares the pending byte and a reserved one, which keeps the record that 0.4.0 reads. The pending byte
 alone was the first attempt, but it saturates at 254, which a busy channel exceeds in one handoff timeout.
 
+## A surplus hides a loss
+
+The first check was "at least as many as were acknowledged", so any surplus on a VM offset as many losses. A surplus is now a violation too.
+A lost peer leaves a legitimate one, since its last notifications arrive with no acknowledgment. So a scenario that kills or restarts a host also
+counts per channel in guest memory, and compares each pair of VMs. Other scenarios do not pay for the dirty pages.
+
+The mutation itself first fired on a multiple of the host's count of all operations, so `smoke` failed with 3 of 12 seeds. It now counts only
+notifications to migrating VMs, and drops the first of each 10,000.
+
 ## The bound on rings and deliveries
 
 A fixed 200 ms would fail a loaded machine, and a ring request is up to eight calls in sequence, each of which P5 allows 200 ms. The

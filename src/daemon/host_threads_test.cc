@@ -73,7 +73,7 @@ class ExchangeProgram final : public GuestProgram {
 
   void OnInterrupt(Vcpu& vcpu) override {
     std::vector<PortNumber> ports;
-    vcpu.TakePending(ports);
+    vcpu.TakePending(ports, nullptr);
     uint64_t& seen_sequence = vcpu.GetRegisters()[kSeenSequence];
     const uint64_t previous_sequence = seen_sequence;
     vcpu.Load(0, GetBytes(seen_sequence));

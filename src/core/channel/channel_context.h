@@ -18,6 +18,8 @@ struct ChannelContext {
   Mutation mutation = Mutation::kNone;
   // For the one-sided cut, whose destination has no record of what the source applied last.
   bool skips_missing_operations = false;
+  // For Mutation::kDropNotifications: those that have reached a migrating VM.
+  mutable uint64_t mutated_notify_count = 0;
 };
 
 }  // namespace cutover

@@ -65,7 +65,8 @@ void PortTable::SetMasked(PortNumber port, bool is_masked) {
   if (!is_masked && entry.pending != 0) QueueInterrupt(port);
 }
 
-uint64_t PortTable::TakePending(std::vector<PortNumber>& ports) {
+uint64_t PortTable::TakePending(std::vector<PortNumber>& ports,
+                                std::vector<uint32_t>* notify_counts) {
   ports.clear();
   uint64_t notify_count = 0;
   for (const PortNumber port : candidates_) {
@@ -73,6 +74,7 @@ uint64_t PortTable::TakePending(std::vector<PortNumber>& ports) {
     const Port* entry = Find(port);
     if (entry == nullptr || entry->pending == 0 || entry->is_masked != 0) continue;
     notify_count += GetNotifyCount(*entry);
+    if (notify_counts != nullptr) notify_counts->push_back(GetNotifyCount(*entry));
     ports_.Modify(port).pending = 0;
     ports.push_back(port);
   }

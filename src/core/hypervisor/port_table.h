@@ -60,7 +60,8 @@ class PortTable {
   void FinishBind(const Binding& binding, bool is_accepted);
   void Free(PortNumber port) { ports_.Erase(port); }
   void SetMasked(PortNumber port, bool is_masked);
-  uint64_t TakePending(std::vector<PortNumber>& ports);
+  uint64_t TakePending(std::vector<PortNumber>& ports,
+                       std::vector<uint32_t>* notify_counts = nullptr);
 
   // True once after a port became pending and unmasked.
   bool TakeInterrupt() { return std::exchange(has_interrupt_, false); }

@@ -99,8 +99,10 @@ class Vcpu {
   virtual CallResult SetMasked(PortNumber port, bool is_masked) = 0;
   virtual PortStatus GetPort(PortNumber port) const = 0;
   // Replaces `ports` with those that are pending and unmasked, and clears their pending bits.
-  // Returns the sum of their PortStatus::notify_count.
-  virtual uint64_t TakePending(std::vector<PortNumber>& ports) = 0;
+  // Returns the sum of their PortStatus::notify_count, and appends each to `notify_counts` unless
+  // that is null.
+  virtual uint64_t TakePending(std::vector<PortNumber>& ports,
+                               std::vector<uint32_t>* notify_counts) = 0;
   virtual CallResult Grant(VmId remote, PageIndex page, bool is_writable) = 0;
   virtual CallResult Revoke(GrantRef ref) = 0;
 

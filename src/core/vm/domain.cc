@@ -8,7 +8,8 @@
 namespace cutover {
 namespace {
 
-// For Mutation::kDropNotifications.
+// For Mutation::kDropNotifications. It starts with a host's first, so that a short run loses one
+// too.
 constexpr uint64_t kNotificationsPerDrop = 10000;
 
 }  // namespace
@@ -49,9 +50,7 @@ OperationResult Domain::ApplyOperation(VmId sender, const OperationView& view) {
   switch (operation.kind) {
     case OperationKind::kNotify:
       if (IsMutated(mutation_, Mutation::kDropNotifications) && memory_.HasDirtyLog() &&
-          endpoint_.GetContext().counters.Get(Counter::kOperationsApplied) %
-                  kNotificationsPerDrop ==
-              0) {
+          endpoint_.GetContext().mutated_notify_count++ % kNotificationsPerDrop == 0) {
         break;
       }
       result.code = ports_.AcceptNotify(binding);

@@ -61,8 +61,9 @@ class ProgramVcpu final : public Vcpu {
     return domain_.SetMasked(port, is_masked);
   }
   PortStatus GetPort(PortNumber port) const override { return domain_.GetPorts().GetStatus(port); }
-  uint64_t TakePending(std::vector<PortNumber>& ports) override {
-    return domain_.GetPorts().TakePending(ports);
+  uint64_t TakePending(std::vector<PortNumber>& ports,
+                       std::vector<uint32_t>* notify_counts) override {
+    return domain_.GetPorts().TakePending(ports, notify_counts);
   }
   CallResult Grant(VmId remote, PageIndex page, bool is_writable) override {
     return domain_.Grant(remote, page, is_writable);

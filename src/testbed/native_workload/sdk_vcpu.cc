@@ -113,7 +113,9 @@ PortStatus SdkVcpu::GetPort(PortNumber port) const {
                        RunCall({.target = port, .argument = 1, .kind = ABI_MASK}).value != 0};
 }
 
-uint64_t SdkVcpu::TakePending(std::vector<PortNumber>& ports) {
+// The SDK's events carry only the sum of the counts.
+uint64_t SdkVcpu::TakePending(std::vector<PortNumber>& ports,
+                              std::vector<uint32_t>* /*notify_counts*/) {
   ports.clear();
   // The limit ends the loop if notifications arrive as fast as they are taken.
   constexpr size_t kMaxPortCount = 1024;

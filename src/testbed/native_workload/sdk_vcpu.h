@@ -46,7 +46,8 @@ class SdkVcpu final : public Vcpu {
   CallResult SetMasked(PortNumber port, bool is_masked) override;
   // It has only `is_masked`. The daemon delivers a port's notifications before it closes the port.
   PortStatus GetPort(PortNumber port) const override;
-  uint64_t TakePending(std::vector<PortNumber>& ports) override;
+  uint64_t TakePending(std::vector<PortNumber>& ports,
+                       std::vector<uint32_t>* notify_counts) override;
   CallResult Grant(VmId remote, PageIndex page, bool is_writable) override;
   CallResult Revoke(GrantRef ref) override;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -182,6 +183,11 @@ struct Scenario {
   std::vector<TuningSetting> tuning;
   // Not a key of the file: hosts may also fail in ways that `faults` and `steps` do not list.
   bool has_unplanned_faults = false;
+
+  bool KillsHosts() const {
+    return std::ranges::count(faults, FaultAction::kKill, &ScenarioFault::action) > 0 ||
+           std::ranges::count(steps, StepAction::kRestart, &ScenarioStep::action) > 0;
+  }
 };
 
 // "r0h3" and "b0".

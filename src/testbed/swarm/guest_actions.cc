@@ -101,7 +101,7 @@ class ActionRunner {
       if (status.is_pending && !status.is_masked) expected.push_back(port);
     }
     std::vector<PortNumber> actual;
-    vcpu_.TakePending(actual);
+    vcpu_.TakePending(actual, nullptr);
     std::ranges::sort(actual);
     if (actual != expected) {
       guest_.Report("P1: it took the ports [{}], but [{}] are pending", fmt::join(actual, " "),

@@ -67,6 +67,28 @@ TEST_F(CheckersTest, LaterNotificationsDoNotHideOneLostOnABusyChannel) {
   EXPECT_EQ(fleet_.Finish().violations.lost_notifications, 1);
 }
 
+TEST_F(CheckersTest, FindsARepeatedNotification) {
+  fleet_.GetVm(kGuest).AddNotifications(1, 1);
+  EXPECT_EQ(fleet_.Finish().violations.lost_notifications, 1);
+}
+
+TEST(NotificationCountTest, UnacknowledgedNotificationsOfALostPeerDoNotHideALoss) {
+  Scenario scenario = MakeSmallScenario();
+  scenario.faults = {{.action = FaultAction::kKill}};
+  TestFleet fleet(scenario);
+  const VmIndex lost_peer = fleet.topology.ListInboundChannels(kGuest).front().initiator;
+  fleet.GetVm(kGuest).AddNotifications(1, 10);
+  fleet.world.should_drop = [&, is_done = false](const RemoteCall& call) mutable {
+    return !is_done && call.target == kGuest && call.type == CallType::kNotify &&
+           fleet.GetVm(kGuest).ports[call.port].remote != Topology::GetVmId(lost_peer) &&
+           (is_done = true);
+  };
+  fleet.Migrate(lost_peer, kDestination, 2ms);
+  fleet.world.RunFor(500ms);
+  fleet.KillHost(kDestination);
+  EXPECT_EQ(fleet.Finish().violations.lost_notifications, 1);
+}
+
 TEST_F(CheckersTest, FindsAChannelThatHangsAndRecovers) {
   fleet_.GetVm(kGuest).SetMasked(ring_probe_port_, true);
   fleet_.Migrate(kGuest, kDestination, 2ms);

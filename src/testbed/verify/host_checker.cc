@@ -4,10 +4,35 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 
 #include "verify/final_state.h"
 
 namespace cutover {
+namespace {
+
+void AppendTakenNotifications(const FinalState& state, Ledger& findings) {
+  const VmLayout& layout = state.layout;
+  if (!state.topology.CountsByChannel(layout.vm)) {
+    findings.Append(NotifyCount{.target = layout.vm, .count = state.registers.taken_notify_count});
+    return;
+  }
+  std::map<VmIndex, uint64_t> counts_by_peer;
+  const uint32_t inbound_count = layout.inbound.GetCount();
+  for (uint32_t end = 0; end < layout.GetEndCount(); ++end) {
+    const VmIndex peer =
+        end < inbound_count
+            ? state.inbound.at(end).initiator
+            : state.Load<OutboundChannel>(layout.GetOutboundAddress(end - inbound_count)).target;
+    // A corrupt table is the memory check's finding.
+    if (peer >= state.topology.GetVmCount()) continue;
+    counts_by_peer[peer] += state.Load<Backlog>(layout.GetBacklogAddress(end)).taken_notify_count;
+  }
+  for (const auto& [peer, count] : counts_by_peer)
+    findings.Append(NotifyCount{peer, layout.vm, count});
+}
+
+}  // namespace
 
 ExemptPeer FinalState::GetExemption(VmIndex peer) const {
   const auto entry = std::ranges::lower_bound(exempt_peers, peer, {}, &ExemptPeer::vm);
@@ -41,7 +66,7 @@ std::string HostChecker::CheckVm(VmIndex vm, const VmInspection& inspection,
                    .registers = std::bit_cast<GuestRegisters>(inspection.registers),
                    .exempt_peers = exempt_peers_,
                    .violations = violations};
-  findings.Append(CheckedVm{vm, host_, state.registers.taken_notify_count});
+  findings.Append(CheckedVm{vm, host_});
   for (const ChannelPlan& channel : topology_->ListInboundChannels(vm)) {
     state.inbound.push_back({channel.initiator, {}, state.GetExemption(channel.initiator)});
   }
@@ -61,6 +86,7 @@ std::string HostChecker::CheckVm(VmIndex vm, const VmInspection& inspection,
   CheckMemory(state, model);
   // A run that failed while VMs connected has no channels to check.
   if (state.registers.origin != 0) {
+    AppendTakenNotifications(state, findings);
     CheckNotifications(state);
     CheckPorts(state);
     CheckGrants(state);

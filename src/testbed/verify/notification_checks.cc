@@ -28,18 +28,35 @@ Violation MakeViolation(std::string_view detail, uint64_t count) {
   return violation;
 }
 
+// A lost sender's last notifications may arrive with no acknowledgment, and a count may saturate.
+bool MayExceedAcknowledgments(const ReportInput& input, const NotifyCount& taken) {
+  const std::vector<VmIndex> senders = taken.sender == NotifyCount::kAnySender
+                                           ? input.topology.ListPeers(taken.target)
+                                           : std::vector{taken.sender};
+  return taken.count >= UINT32_MAX || !std::ranges::all_of(senders, [&](VmIndex sender) {
+           return input.record.HasEveryResult(sender);
+         });
+}
+
 }  // namespace
 
-std::vector<Violation> FindUntakenNotifications(const ReportInput& input) {
+std::vector<Violation> CompareNotificationCounts(const ReportInput& input) {
   std::vector<Violation> violations;
-  for (const CheckedVm& checked : input.records.checked_vms) {
-    const uint64_t acknowledged_count = input.records.acknowledged_notify_counts.at(checked.vm);
-    if (checked.taken_notify_count >= acknowledged_count) continue;
+  const auto& acknowledged_counts = input.records.acknowledged_notify_counts;
+  for (const NotifyCount& taken : input.records.taken_notifications) {
+    const auto entry = acknowledged_counts.find({taken.sender, taken.target});
+    const uint64_t acknowledged_count = entry == acknowledged_counts.end() ? 0 : entry->second;
+    if (taken.count == acknowledged_count ||
+        (taken.count > acknowledged_count && MayExceedAcknowledgments(input, taken)))
+      continue;
     violations.push_back(MakeViolation(
-        fmt::format("{}: it took {} notifications, but its peers were told that {} arrived",
-                    input.topology.GetVmName(checked.vm), checked.taken_notify_count,
+        fmt::format("{}: it took {} notifications from {}, but {} were acknowledged",
+                    input.topology.GetVmName(taken.target), taken.count,
+                    taken.sender == NotifyCount::kAnySender
+                        ? "its peers"
+                        : input.topology.GetVmName(taken.sender),
                     acknowledged_count),
-        acknowledged_count - checked.taken_notify_count));
+        std::max(acknowledged_count, taken.count) - std::min(acknowledged_count, taken.count)));
   }
   return violations;
 }

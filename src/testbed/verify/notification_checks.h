@@ -8,8 +8,8 @@
 
 namespace cutover {
 
-// Each VM that has taken fewer notifications than its peers were told had arrived.
-std::vector<Violation> FindUntakenNotifications(const ReportInput& input);
+// Each VM that has not taken exactly the notifications that its peers were told had arrived.
+std::vector<Violation> CompareNotificationCounts(const ReportInput& input);
 
 // Each ring round trip or delivery that took longer than faults and slow calls explain.
 // `max_healthy_latency` is that of the slowest call that no fault exempts, in nanoseconds.

@@ -144,7 +144,7 @@ Report BuildReport(const RunRecord& record, const RunFacts& facts) {
   AddOperationCounts(input, outcomes, report);
   AddMigrationSection(input, report);
   AddLatencySection(input, report);
-  AddLostNotifications(FindUntakenNotifications(input), report);
+  AddLostNotifications(CompareNotificationCounts(input), report);
   AddLostNotifications(
       FindHungChannels(input, FromSeconds(report.healthy_latency_ms.max / 1e3).count()), report);
   AddHostSummary(input, report);

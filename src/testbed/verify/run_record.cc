@@ -44,7 +44,6 @@ LedgerReader AggregateRecentCalls(const Topology& topology, const LedgerReader& 
 
 RunRecord::RunRecord(const Topology& topology) : topology_(topology) {
   records_.is_ledger_missing.resize(topology.GetHosts().size());
-  records_.acknowledged_notify_counts.resize(topology.GetVmCount());
   records_.claims.resize(topology.GetVmCount());
   records_.stall_points.resize(topology.GetVmCount());
   records_.baseline_windows_us.resize(topology.GetVmCount());
@@ -73,8 +72,10 @@ absl::Status RunRecord::AddLedger(std::string_view exported) {
   reader->VisitRecords<ChannelClaim>([&](const ChannelClaim& claim) {
     if (claim.target_port != 0) records_.claims.at(claim.target).push_back(claim);
   });
-  reader->VisitRecords<NotifyClaim>([&](const NotifyClaim& claim) {
-    records_.acknowledged_notify_counts.at(claim.target) += claim.count;
+  reader->VisitRecords<NotifyCount>([&](const NotifyCount& claim) {
+    const VmIndex sender =
+        topology_.CountsByChannel(claim.target) ? claim.sender : NotifyCount::kAnySender;
+    records_.acknowledged_notify_counts[{sender, claim.target}] += claim.count;
   });
   reader->VisitRecords<SlowInterval>(
       [&](const SlowInterval& slow) { records_.slow_intervals.push_back(slow.interval); });
@@ -162,9 +163,7 @@ std::string RunRecord::ExportClaims(HostIndex host) {
       if (claim.target_port <= merged.size()) MergeClaim(merged[claim.target_port - 1], claim);
     }
     for (const VmIndex peer : topology_.ListPeers(vm)) {
-      if (exemptions_[peer].is_lost != 0 || exemptions_[peer].has_missing_claims != 0) {
-        exempt_peers.insert(peer);
-      }
+      if (!HasEveryResult(peer)) exempt_peers.insert(peer);
     }
   }
   for (const VmIndex peer : exempt_peers) exported.Append(exemptions_[peer]);
@@ -175,6 +174,7 @@ absl::Status RunRecord::AddFindings(std::string_view findings) {
   const absl::StatusOr<LedgerReader> reader = LedgerReader::Parse(findings);
   if (!reader.ok()) return reader.status();
   reader->CopyRecords(records_.checked_vms);
+  reader->CopyRecords(records_.taken_notifications);
   reader->CopyRecords(records_.violations);
   return absl::OkStatus();
 }

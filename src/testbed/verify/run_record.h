@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/status/status.h>
 
 #include <array>
@@ -36,8 +37,9 @@ struct MergedRecords {
   std::vector<Failure> failures;
   std::vector<SlowOperations> slow_operations;
   std::vector<SlowOperations> slow_intervals;
-  // Indexed by target.
-  std::vector<uint64_t> acknowledged_notify_counts;
+  // By sender and target, as in `taken_notifications`.
+  absl::flat_hash_map<std::pair<VmIndex, VmIndex>, uint64_t> acknowledged_notify_counts;
+  std::vector<NotifyCount> taken_notifications;
   std::vector<BackendSlice> backend_slices;
   // These three are indexed by target. A channel may have a claim from each host that its initiator
   // ran on, and a window without operations has latency 0.
@@ -72,6 +74,11 @@ class RunRecord {
   std::string ExportClaims(HostIndex host);
 
   absl::Status AddFindings(std::string_view findings);
+
+  // Once claims are exported. Whether the ledgers hold the result of each call that the VM made.
+  bool HasEveryResult(VmIndex vm) const {
+    return exemptions_.at(vm).is_lost == 0 && exemptions_.at(vm).has_missing_claims == 0;
+  }
 
   const Topology& GetTopology() const { return topology_; }
   const MergedRecords& GetRecords() const { return records_; }

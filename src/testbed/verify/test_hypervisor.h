@@ -145,13 +145,15 @@ class TestVm final : public Vcpu {
     return {};
   }
 
-  uint64_t TakePending(std::vector<PortNumber>& pending) override {
+  uint64_t TakePending(std::vector<PortNumber>& pending,
+                       std::vector<uint32_t>* notify_counts) override {
     uint64_t notify_count = 0;
     pending.clear();
     for (PortNumber port = 1; port < ports.size(); ++port) {
       if (ports[port].is_masked) continue;
       if (!std::exchange(ports[port].is_pending, false)) continue;
       pending.push_back(port);
+      if (notify_counts != nullptr) notify_counts->push_back(ports[port].notify_count);
       notify_count += std::exchange(ports[port].notify_count, 0);
     }
     return notify_count;
@@ -198,11 +200,15 @@ class TestVm final : public Vcpu {
                remote.remote_port != port) {
              return ResultCode::kPortNotBound;
            }
-           ++target.ports[status.remote_port].notify_count;
-           target.SetPending(status.remote_port);
+           target.AddNotifications(status.remote_port, 1);
            return ResultCode::kOk;
          });
     return {};
+  }
+
+  void AddNotifications(PortNumber port, uint32_t count) {
+    ports[port].notify_count += count;
+    SetPending(port);
   }
 
   CallResult Map(VmId remote, GrantRef ref, Cookie cookie) override {

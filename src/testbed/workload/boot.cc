@@ -59,7 +59,7 @@ void ContinueConnecting(Guest& guest) {
   }
   if (registers.outstanding_call_count > 0) return;
   // Each bind set its port pending, and no ring can hold a request yet.
-  guest.vcpu.TakePending(guest.host.pending_ports);
+  guest.vcpu.TakePending(guest.host.pending_ports, nullptr);
   registers.is_connecting = 0;
   registers.stage = WorkloadStage::kConnected;
 }

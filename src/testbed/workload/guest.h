@@ -16,13 +16,17 @@ namespace cutover {
 
 // What the programs of one host share. None of it is a VM's state.
 struct ProgramContext {
-  // Only its seed and its traffic are read.
+  // A native guest's has only the seed and the traffic.
   const Scenario& scenario;
   // How far the host's clock is ahead of the common one.
   const Duration clock_offset;
   HostTotals& totals;
   ProgramRecorder& recorder;
   std::vector<PortNumber> pending_ports;
+  // Whether Backlog::taken_notify_count is kept. It dirties pages, so only a scenario that loses
+  // VMs pays for it (journal/notification-evidence.md).
+  const bool counts_by_channel = scenario.KillsHosts();
+  std::vector<uint32_t> notify_counts;
 };
 
 // A host's records of one VM, and a copy of its constant layout.
@@ -152,6 +156,14 @@ class Guest {
 
   ChannelClaim& GetClaim(uint32_t outbound_index) const { return resident_.claims[outbound_index]; }
   Execution& GetExecution() const { return *resident_.execution; }
+
+  void CountTakenNotifications(uint32_t end, uint64_t count) {
+    if (!host.counts_by_channel || count == 0) return;
+    ModifyBacklog(end, [count](Backlog& backlog) {
+      backlog.taken_notify_count =
+          std::min<uint64_t>(backlog.taken_notify_count + count, UINT32_MAX);
+    });
+  }
 
   // Counts one operation of the report's `scheduled`.
   void CountScheduled(int64_t scheduled_time);

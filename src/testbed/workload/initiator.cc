@@ -122,7 +122,9 @@ bool TryRebind(Guest& guest, const Outbound& outbound, int64_t time) {
     return result.code != ResultCode::kWouldBlock;
   }
   // A close discards pending kicks, and the bind sets the port pending in their stead.
-  guest.registers.taken_notify_count += kick_count - guest.vcpu.GetPort(channel.port).notify_count;
+  const uint32_t discarded_count = kick_count - guest.vcpu.GetPort(channel.port).notify_count;
+  guest.registers.taken_notify_count += discarded_count;
+  guest.CountTakenNotifications(end, discarded_count);
   guest.ModifyBacklog(end, [&](Backlog& state) { state.issued_rebind_count = number; });
   if (is_one_call) return true;
   SetPort(guest, outbound.index, 0);

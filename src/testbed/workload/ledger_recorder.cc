@@ -11,12 +11,14 @@ Execution& LedgerRecorder::StartExecution(VmIndex vm, Epoch epoch, uint64_t firs
 
 void LedgerRecorder::RecordCall(const AcknowledgedCall& call, bool is_acknowledged_notify) {
   if (is_acknowledged_notify) {
-    if (last_notify_claim_ == nullptr || last_notify_claim_->target != call.target) {
-      NotifyClaim*& claim = notify_claims_[call.target];
-      if (claim == nullptr) claim = &ledger_.Append(NotifyClaim{.target = call.target});
-      last_notify_claim_ = claim;
+    const VmIndex sender = counts_by_sender_ ? call.sender : NotifyCount::kAnySender;
+    if (last_notify_count_ == nullptr || last_notify_count_->target != call.target ||
+        last_notify_count_->sender != sender) {
+      NotifyCount*& record = notify_counts_[{sender, call.target}];
+      if (record == nullptr) record = &ledger_.Append(NotifyCount{sender, call.target});
+      last_notify_count_ = record;
     }
-    ++last_notify_claim_->count;
+    ++last_notify_count_->count;
   }
   latency_.RecordCall(call);
 }

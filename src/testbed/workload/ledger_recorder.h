@@ -33,9 +33,10 @@ class LedgerRecorder final : public ProgramRecorder {
   ViolationLog& violations_;
   LatencyRecorder latency_;
   absl::flat_hash_map<std::pair<VmIndex, VmIndex>, Failure*> failures_;
-  absl::flat_hash_map<VmIndex, NotifyClaim*> notify_claims_;
-  // The completions of one acknowledgment have the same target.
-  NotifyClaim* last_notify_claim_ = nullptr;
+  const bool counts_by_sender_ = topology_.GetScenario().KillsHosts();
+  absl::flat_hash_map<std::pair<VmIndex, VmIndex>, NotifyCount*> notify_counts_;
+  // The completions of one acknowledgment have the same sender and target.
+  NotifyCount* last_notify_count_ = nullptr;
 };
 
 }  // namespace cutover

@@ -35,7 +35,7 @@ enum class RecordType : uint32_t {
   kExemptPeer,
   kCheckedVm,
   kRecentCalls,
-  kNotifyClaim,
+  kNotifyCount,
   kSlowInterval,
 };
 
@@ -104,11 +104,15 @@ struct ChannelClaim {
   PortNumber port = 0;
 };
 
-// The notifications to `target`, kicks included, that were acknowledged to the VMs on one host.
-struct NotifyClaim {
-  static constexpr RecordType kType = RecordType::kNotifyClaim;
+// The notifications from `sender` to `target`, kicks included. In a ledger they are those that were
+// acknowledged on its host, and in a checker's findings those that `target` took.
+struct NotifyCount {
+  static constexpr RecordType kType = RecordType::kNotifyCount;
+  // For a target that does not count by channel.
+  static constexpr VmIndex kAnySender = UINT32_MAX;
 
-  uint64_t target = 0;
+  VmIndex sender = kAnySender;
+  VmIndex target = 0;
   uint64_t count = 0;
 };
 
@@ -325,7 +329,6 @@ struct CheckedVm {
 
   VmIndex vm = 0;
   HostIndex host = 0;
-  uint64_t taken_notify_count = 0;
 };
 
 // Appends violations to a ledger, with one record for each kind.

@@ -102,9 +102,27 @@ void HandleTimer(Guest& guest) {
   }
 }
 
-void HandleInterrupt(Guest& guest) {
+const std::vector<PortNumber>& TakePendingPorts(Guest& guest) {
   std::vector<PortNumber>& ports = guest.host.pending_ports;
-  guest.registers.taken_notify_count += guest.vcpu.TakePending(ports);
+  std::vector<uint32_t>& counts = guest.host.notify_counts;
+  counts.clear();
+  guest.registers.taken_notify_count +=
+      guest.vcpu.TakePending(ports, guest.host.counts_by_channel ? &counts : nullptr);
+  const VmLayout& layout = guest.layout;
+  for (size_t index = 0; index < counts.size(); ++index) {
+    const PortNumber port = ports[index];
+    if (port > layout.GetEndCount()) continue;
+    const uint32_t end =
+        port <= layout.inbound.GetCount()
+            ? port - 1
+            : guest.GetOutboundEnd(guest.Load<uint32_t>(layout.GetPortMapAddress(port)));
+    guest.CountTakenNotifications(end, counts[index]);
+  }
+  return ports;
+}
+
+void HandleInterrupt(Guest& guest) {
+  const std::vector<PortNumber>& ports = TakePendingPorts(guest);
   if (guest.registers.stage < WorkloadStage::kConnected) return;
   const VmLayout& layout = guest.layout;
   absl::InlinedVector<uint32_t, kMaxCompletionsPerCall> rings;

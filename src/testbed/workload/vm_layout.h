@@ -104,8 +104,10 @@ struct Backlog {
   // Grant writes of an initiator, or ring requests of a target.
   uint32_t request_count = 0;
   uint32_t rebind_count = 0;
-  uint32_t issued_rebind_count = 0;
-  uint32_t flags = 0;
+  uint32_t issued_rebind_count : 28 = 0;
+  uint32_t flags : 4 = 0;
+  // This end's share of GuestRegisters::taken_notify_count.
+  uint32_t taken_notify_count = 0;
 
   bool Has(uint32_t flag) const { return (flags & flag) != 0; }
 
