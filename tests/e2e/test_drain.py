@@ -286,6 +286,15 @@ def test_fenced_host_without_vms_drains_with_status_0(cluster):
     assert (result["hosts"][0]["state"], result["lost_vms"]) == ("fenced", [])
 
 
+def test_drained_host_stays_drained_when_it_is_retired(cluster):
+    cluster.create_vm("web", "r0h0")
+    cluster.run("drain", "r0h0")
+    cluster.kill("r0h0")
+    for command in ("fence", "remove"):
+        cluster.run("host", command, "r0h0")
+        assert "1/1 hosts drained, 1/1 VMs moved" in cluster.run("drain", "status", 1).stdout
+
+
 def test_host_stops_itself_when_a_required_peer_keeps_aborting_it(cluster):
     web, disk = cluster.create_guest("web", "r0h0"), cluster.create_guest("disk", "r1h1")
     open_channel(web, "web", disk, "disk")

@@ -66,8 +66,8 @@ void Restart(const DrainSnapshot& snapshot, HostEntry& host, int64_t now_unix_ms
 }
 
 v1::HostDrainState GetFinalState(const HostEntry& host) {
-  if (host.view.is_fenced) return v1::HOST_DRAIN_STATE_FENCED;
-  return host.IsSafeToReboot() ? v1::HOST_DRAIN_STATE_DRAINED : v1::HOST_DRAIN_STATE_CANCELLED;
+  if (host.HasReportedSafe()) return v1::HOST_DRAIN_STATE_DRAINED;
+  return host.view.is_fenced ? v1::HOST_DRAIN_STATE_FENCED : v1::HOST_DRAIN_STATE_CANCELLED;
 }
 
 void RemoveFromDirective(HostEntry& host, uint64_t id) {

@@ -67,9 +67,9 @@ bool HostEntry::IsInDrain(uint64_t id) const {
   return std::ranges::count(directive.drain_ids(), id) != 0;
 }
 
-bool HostEntry::IsSafeToReboot() const {
-  return IsCordoned() && (view.is_fenced || (HasReported() && usage.safe_cordon_generation() ==
-                                                                  directive.cordon_generation()));
+bool HostEntry::HasReportedSafe() const {
+  return IsCordoned() && usage.incarnation() == view.record.ref().incarnation() &&
+         usage.safe_cordon_generation() == directive.cordon_generation();
 }
 
 PatchLevel HostEntry::GetPatchLevel() const {

@@ -53,7 +53,9 @@ struct HostEntry {
   bool IsFenced(uint64_t incarnation) const;
   bool IsCordoned() const { return directive.cordon_generation() != 0; }
   bool IsInDrain(uint64_t id) const;
-  bool IsSafeToReboot() const;
+  // It stays true after a fence.
+  bool HasReportedSafe() const;
+  bool IsSafeToReboot() const { return (IsCordoned() && view.is_fenced) || HasReportedSafe(); }
   bool IsDraining() const { return !directive.drain_ids().empty() && !IsSafeToReboot(); }
   PatchLevel GetPatchLevel() const;
 

@@ -37,8 +37,8 @@ bool IsPauseApplied(const HostEntry& host) {
 
 v1::HostDrainState DeriveHostState(const HostEntry& host, int64_t start_unix_ms,
                                    int64_t now_unix_ms) {
+  if (host.HasReportedSafe()) return v1::HOST_DRAIN_STATE_DRAINED;
   if (host.view.is_fenced) return v1::HOST_DRAIN_STATE_FENCED;
-  if (host.IsSafeToReboot()) return v1::HOST_DRAIN_STATE_DRAINED;
   if (HasDeadlinePassed(host.directive.settings(), now_unix_ms)) {
     return v1::HOST_DRAIN_STATE_DEADLINE_EXCEEDED;
   }
