@@ -1,5 +1,7 @@
 #include "cli/drain_report_output.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -122,6 +124,28 @@ Table BuildLongestWaitTable(std::vector<MigrationTimeline> timelines) {
   return rows;
 }
 
+// One row for each host, those with lost or remaining VMs first, after a header.
+Table BuildHostTable(const v1::DrainStatus& status) {
+  std::vector<v1::HostDrainStatus> hosts(status.hosts().begin(), status.hosts().end());
+  std::ranges::stable_sort(hosts, std::greater(), [](const v1::HostDrainStatus& host) {
+    return std::pair(host.progress().lost_vm_count(), host.progress().remaining_vm_count());
+  });
+  Table rows = {{"host", "state", "moved", "left", "lost"}};
+  for (const v1::HostDrainStatus& host : hosts) {
+    const v1::DrainProgress& progress = host.progress();
+    rows.push_back({host.name(), GetEnumName(host.state()), FormatCount(progress.moved_vm_count()),
+                    FormatCount(progress.remaining_vm_count()),
+                    FormatCount(progress.lost_vm_count())});
+  }
+  return rows;
+}
+
+// Turns a terminal's column name, such as PEER_STALL_MS, into a page's.
+std::string FormatHtmlHeader(const std::string& name) {
+  if (name == "VM") return name;
+  return absl::StrReplaceAll(absl::AsciiStrToLower(name), {{"_ms", " (ms)"}, {"_", " "}});
+}
+
 nlohmann::ordered_json ConvertDistribution(const Distribution& values) {
   return {{"count", values.count}, {"p50", values.p50}, {"p99", values.p99}, {"max", values.max}};
 }
@@ -163,11 +187,14 @@ void PrintAsText(const v1::DrainReport& drain, const Report& report,
 absl::Status PrintDrainReport(const v1::DrainReport& drain, bool is_json,
                               const std::string& html_file) {
   const Report report = SummarizeDrain(drain);
-  const std::vector<TitledTable> tables = {
-      {"Longest waits", BuildLongestWaitTable(report.timelines), 4},
-      {"Slowest destinations", BuildDestinationTable(drain), 2}};
+  std::vector<TitledTable> tables = {{"Longest waits", BuildLongestWaitTable(report.timelines), 4},
+                                     {"Slowest destinations", BuildDestinationTable(drain), 2}};
   is_json ? PrintAsJson(drain, report) : PrintAsText(drain, report, tables);
   if (html_file.empty()) return absl::OkStatus();
+  for (TitledTable& table : tables) {
+    for (std::string& name : table.rows.front()) name = FormatHtmlHeader(name);
+  }
+  tables.push_back({"Hosts", BuildHostTable(drain.status()), 2});
   return WriteHtmlFile(html_file, RenderDrainHtml(report, FormatSummary(drain.status()), tables));
 }
 

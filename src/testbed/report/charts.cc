@@ -63,12 +63,15 @@ void AddFaults(const Report& report, const Axis& time_axis, double bottom, SvgIm
 }
 
 std::vector<Lane> AssignLanes(Lane timelines) {
+  // A drain's records round each attempt's time to this.
+  constexpr double kResolutionSeconds = 0.001;
   const auto get_end_seconds = [](const Lane& lane) { return GetEndSeconds(*lane.back()); };
   std::ranges::sort(timelines, {}, &MigrationTimeline::start_seconds);
   std::vector<Lane> lanes;
   for (const MigrationTimeline* timeline : timelines) {
-    const auto free_lane = std::ranges::find_if(
-        lanes, [&](const Lane& lane) { return get_end_seconds(lane) <= timeline->start_seconds; });
+    const auto free_lane = std::ranges::find_if(lanes, [&](const Lane& lane) {
+      return get_end_seconds(lane) <= timeline->start_seconds + kResolutionSeconds;
+    });
     (free_lane == lanes.end() ? lanes.emplace_back() : *free_lane).push_back(timeline);
   }
   std::ranges::sort(lanes, {}, get_end_seconds);
