@@ -40,7 +40,9 @@ int main(int argument_count, char** arguments) {
     for (size_t index = 0; index < page_count; ++index) {
       REQUIRE(words[index * stride % page_count * WORDS_PER_PAGE]++ == pass);
     }
-    check_registers(10000);
+    // A short loop ends before the pause's interrupt arrives, and the next system call takes the
+    // signal.
+    check_registers(page_count == 0 ? 1000000 : 10000);
     REQUIRE(thread_local_count++ == pass);
     const int64_t now = cutover_get_time();
     REQUIRE(now >= last_time);
