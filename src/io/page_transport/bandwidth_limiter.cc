@@ -23,17 +23,18 @@ BandwidthLimiter::Ticket BandwidthLimiter::Reserve(uint64_t size_bytes, bool is_
   return ticket;
 }
 
-BandwidthLimiter::Ticket BandwidthLimiter::ReserveInTurn(uint64_t size_bytes, bool is_urgent,
-                                                         uint64_t& turn_bytes, TimePoint now) {
+BandwidthLimiter::Ticket BandwidthLimiter::ReserveInQuantum(uint64_t size_bytes, bool is_urgent,
+                                                            uint64_t& quantum_bytes,
+                                                            TimePoint now) {
   Ticket ticket = Reserve(size_bytes, is_urgent, now);
   const std::lock_guard lock(mutex_);
-  if (static_cast<double>(turn_bytes + size_bytes) <=
-      std::min(bytes_per_second_ * ToSeconds(kTurn), kMaxTurnBytes)) {
+  if (static_cast<double>(quantum_bytes + size_bytes) <=
+      std::min(bytes_per_second_ * ToSeconds(kQuantum), kMaxQuantumBytes)) {
     ticket.offset_bytes = 0;
   } else {
-    turn_bytes = 0;
+    quantum_bytes = 0;
   }
-  turn_bytes += size_bytes;
+  quantum_bytes += size_bytes;
   return ticket;
 }
 

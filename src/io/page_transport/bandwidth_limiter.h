@@ -23,9 +23,9 @@ class BandwidthLimiter {
   // How much unused time is made up for, so that late wake-ups cost no throughput.
   static constexpr Duration kBurst = 20ms;
   static constexpr Duration kUrgentBurst = 100ms;
-  static constexpr Duration kTurn = 8ms;
-  // A fast link has many connections, whose long turns would add up to a long wait for each.
-  static constexpr double kMaxTurnBytes = 1 << 20;
+  static constexpr Duration kQuantum = 8ms;
+  // A fast link has many connections, whose long quanta would add up to a long wait for each.
+  static constexpr double kMaxQuantumBytes = 1 << 20;
 
   // 0 means unlimited. It also applies to existing tickets. It never waits for the lock.
   void SetRate(uint64_t bytes_per_second, TimePoint now);
@@ -33,9 +33,10 @@ class BandwidthLimiter {
   Ticket Reserve(uint64_t size_bytes, bool is_urgent, TimePoint now);
 
   // Like Reserve, for a connection whose share must not depend on the size of its batches. After
-  // each wait it continues for kTurn of the rate, or kMaxTurnBytes. `turn_bytes` is its state,
-  // initially 0.
-  Ticket ReserveInTurn(uint64_t size_bytes, bool is_urgent, uint64_t& turn_bytes, TimePoint now);
+  // each wait it continues for kQuantum of the rate, or kMaxQuantumBytes. `quantum_bytes` is its
+  // state, initially 0.
+  Ticket ReserveInQuantum(uint64_t size_bytes, bool is_urgent, uint64_t& quantum_bytes,
+                          TimePoint now);
 
   // Zero if the batch may start. Ask again after the delay, or sooner to notice a changed rate.
   Duration GetDelay(const Ticket& ticket, TimePoint now);

@@ -36,7 +36,7 @@ TEST_F(BandwidthLimiterTest, ConnectionsWithSmallAndLargeBatchesGetEqualShares) 
   struct Connection {
     uint64_t batch_bytes;
     uint64_t total_bytes = 0;
-    uint64_t turn_bytes = 0;
+    uint64_t quantum_bytes = 0;
     BandwidthLimiter::Ticket ticket;
   };
   std::array<Connection, 2> connections = {{{100}, {4000}}};
@@ -44,8 +44,8 @@ TEST_F(BandwidthLimiterTest, ConnectionsWithSmallAndLargeBatchesGetEqualShares) 
     for (Connection& connection : connections) {
       while (limiter_.GetDelay(connection.ticket, now_) == Duration::zero()) {
         connection.total_bytes += connection.batch_bytes;
-        connection.ticket =
-            limiter_.ReserveInTurn(connection.batch_bytes, false, connection.turn_bytes, now_);
+        connection.ticket = limiter_.ReserveInQuantum(connection.batch_bytes, false,
+                                                      connection.quantum_bytes, now_);
       }
     }
   }
@@ -55,12 +55,12 @@ TEST_F(BandwidthLimiterTest, ConnectionsWithSmallAndLargeBatchesGetEqualShares) 
 }
 
 TEST_F(BandwidthLimiterTest, TurnOnAFastLinkEndsAfterItsByteLimit) {
-  constexpr auto kBatchBytes = static_cast<uint64_t>(BandwidthLimiter::kMaxTurnBytes / 2);
+  constexpr auto kBatchBytes = static_cast<uint64_t>(BandwidthLimiter::kMaxQuantumBytes / 2);
   limiter_.SetRate(1000 * kRate, now_);
   limiter_.Reserve(1000 * kRate, false, now_);
-  uint64_t turn_bytes = 0;
+  uint64_t quantum_bytes = 0;
   for (const bool expects_wait : {false, false, true}) {
-    const auto ticket = limiter_.ReserveInTurn(kBatchBytes, false, turn_bytes, now_);
+    const auto ticket = limiter_.ReserveInQuantum(kBatchBytes, false, quantum_bytes, now_);
     EXPECT_EQ(limiter_.GetDelay(ticket, now_) > Duration::zero(), expects_wait);
   }
 }

@@ -84,7 +84,8 @@ absl::Status PageReceiver::ReadFrame() {
           timer_.StartAt(now + delay);
           return absl::OkStatus();
         }
-        ticket_ = limiter_.ReserveInTurn(header_.GetFrameBytes(), IsUrgent(), turn_bytes_, now);
+        ticket_ =
+            limiter_.ReserveInQuantum(header_.GetFrameBytes(), IsUrgent(), quantum_bytes_, now);
         state_ = State::kThrottled;
         break;
       case State::kThrottled:

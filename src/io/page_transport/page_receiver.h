@@ -52,7 +52,7 @@ class PageReceiver {
   std::array<PageIndex, kMaxBatchPages> pages_{};
   TimePoint yield_deadline_;
   BandwidthLimiter::Ticket ticket_;
-  uint64_t turn_bytes_ = 0;
+  uint64_t quantum_bytes_ = 0;
   // Null for a refused frame, whose data is read into `discarded_page_`.
   std::shared_ptr<GuestMemory> memory_;
   ByteQueue discarded_page_;
