@@ -54,3 +54,16 @@ It looks like the first call of a new client.
 
 Descriptors, threads and real memory limits are I/O, so `tests/e2e/test_resource_limits.py` covers them. The swarm injects their effect on the
 core: failed allocations, a full etcd, and full session tables.
+
+## The history check's procedures against 0.4.0
+
+| procedure | what it finds in version 0.4.0 |
+| --- | --- |
+| `kill_both_sides_before_the_record` | `migrate` reports a move that is never recorded |
+| `kill_both_sides_before_the_reply` | `migrate` denies a recorded move |
+| `kill_a_side_of_a_drain` | `drain` hides a lost VM, and its total shrinks |
+| `cordon_a_host_that_reads_late` | A cordoned host admits a VM, and an uncordoned one refuses it |
+| `reboot_a_host_that_reads_late` | A host admits a VM after `drain` has returned |
+| `fence_a_host_without_descriptors` | A live host is fenced |
+| `drain_into_hosts_without_memory` | A destination aborts with its VMs |
+| `restore_an_old_backup` | A move is not recorded, a second daemon fences a live host, and `vm destroy` removes a running namesake |
