@@ -113,6 +113,7 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   void StartServices();
   absl::Status AnnounceReadiness() const;
 
+  void OnReceivingVm() override { memory_reserve_.PostponeRefill(); }
   void OnMigrationEvent(const MigrationEvent& event) override;
   void OnAttemptEnded(const v1::AttemptSummary& summary) override {
     observer_.OnAttemptEnded(summary);

@@ -73,6 +73,7 @@ void IncomingMigration::OnMessage(const Message& message) {
 }
 
 void IncomingMigration::SendAccept() {
+  context_.observer.OnReceivingVm();
   Message message;
   message.set_kind(Message::ACCEPT);
   message.set_reports_gate(true);

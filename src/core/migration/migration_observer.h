@@ -36,6 +36,8 @@ class MigrationObserver {
  public:
   virtual ~MigrationObserver() = default;
 
+  // Repeats while a destination receives a VM, from its admission until the cut.
+  virtual void OnReceivingVm() {}
   virtual void OnMigrationEvent(const MigrationEvent& /*event*/) {}
 
   // On the source, once the VM runs on one side again.
