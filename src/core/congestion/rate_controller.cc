@@ -51,8 +51,10 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
     has_decreased = OnQueue(signal, are_channels_congested, now);
   } else {
     episode_.reset();
+    // Much of what a round delivers was sent before the last doubling.
+    const double sent_rate = IsInSlowStart() ? rate_ / 2 : rate_;
     if (!was_window_full_ &&
-        round_bytes_ >= kUsedFraction * rate_ * ToSeconds(now - round_start_)) {
+        round_bytes_ >= kUsedFraction * sent_rate * ToSeconds(now - round_start_)) {
       IncreaseRate();
     }
   }

@@ -36,6 +36,9 @@ constexpr double kMaxUrgentBytes = 16 << 20;
 // How far bursts may run ahead of a rate, and how much a late loop may make up for.
 constexpr Duration kMaxBurstTime = 10ms;
 
+// Handoffs hold pages back for at most this share of the time.
+constexpr int kHoldDivisor = 12;
+
 constexpr Duration kPathLifetime = 10s;
 
 // Only for reports: a queue this long shows that TCP has filled the path.
@@ -90,6 +93,11 @@ void EgressScheduler::Remove(const PageSource& source) {
   if (flows_.size() > 1) dispatch_timer_.StartAfter(Duration::zero());
   flow->path->bytes_in_flight -= flow->bytes_in_flight;
   --flow->path->flow_count;
+  if (flow->hold_start != kNever) {
+    const TimePoint now = context_.timers.Now();
+    next_hold_time_ = std::max(next_hold_time_, now - 2 * kStallTime) +
+                      kHoldDivisor * (std::min(now, flow->hold_end) - flow->hold_start);
+  }
   flows_.erase(flow);
 }
 
@@ -139,6 +147,24 @@ void EgressScheduler::Dispatch() {
   dispatch_timer_.StartAt(std::min(next_send_time, next_probe_time_ + kMinBatchTime));
 }
 
+bool EgressScheduler::ClearLinkForHandoff(const PageSource& source) {
+  const TimePoint now = context_.timers.Now();
+  Flow& flow = *std::ranges::find(flows_, &source, &Flow::source);
+  if (flow.hold_start == kNever) {
+    const bool is_capped = GetHostRate() < host_.controller.GetRate();
+    if (is_capped || now < next_hold_time_) return true;
+    flow.hold_start = now;
+    // One half is for the pages in flight, and the other for the handoff.
+    flow.hold_end = now + 2 * GetWindowTime(*flow.path);
+  }
+  return now - flow.hold_start >= flow.hold_end - now ||
+         std::ranges::all_of(flows_, [](const Flow& other) { return other.bytes_in_flight == 0; });
+}
+
+TimePoint EgressScheduler::GetHoldEnd() const {
+  return std::ranges::max_element(flows_, {}, &Flow::hold_end)->hold_end;
+}
+
 TimePoint EgressScheduler::GetStateSendTime(const HostRef& destination) {
   Path& path = GetPath(destination);
   AdvanceBuckets(path, context_.timers.Now());
@@ -170,14 +196,16 @@ double EgressScheduler::GetRate(const Path& path) const {
   return std::min(GetHostRate(), path.controller.GetRate());
 }
 
-uint64_t EgressScheduler::GetBatchBytes(const Path& path) const {
-  const double rate = GetRate(path);
-  const auto is_doubling = [rate](const RateController& controller) {
+bool EgressScheduler::IsRateDoubling(const Path& path) const {
+  const auto is_doubling = [rate = GetRate(path)](const RateController& controller) {
     return controller.IsInSlowStart() && controller.GetRate() == rate;
   };
-  const double max_bytes = is_doubling(path.controller) || is_doubling(host_.controller)
-                               ? kMinBatchBytes
-                               : kBasicBatchBytes;
+  return is_doubling(path.controller) || is_doubling(host_.controller);
+}
+
+uint64_t EgressScheduler::GetBatchBytes(const Path& path) const {
+  const double rate = GetRate(path);
+  const double max_bytes = IsRateDoubling(path) ? kMinBatchBytes : kBasicBatchBytes;
   // Short batches gain nothing on a loop that is late anyway.
   const Duration batch_time = std::max(kBatchTime, 2 * loop_delay_);
   return static_cast<uint64_t>(
@@ -255,7 +283,8 @@ TimePoint EgressScheduler::ServeFlow(Flow& flow, TimePoint now) {
   while (flow.source->HasPages()) {
     const bool is_burst = flow.source->IsUrgent();
     if (!flow.source->IsGuestPaused()) {
-      const TimePoint send_time = is_burst ? GetBurstTime(path) : GetBatchTime(path, window_time);
+      const TimePoint send_time =
+          is_burst ? GetBurstTime(path) : std::max(GetBatchTime(path, window_time), GetHoldEnd());
       if (send_time > now) return send_time;
     }
     SendBatch(flow, is_burst, now);
@@ -319,10 +348,14 @@ void EgressScheduler::SendProbes(TimePoint now) {
     links_.GetLink(path->destination).ProbeQueue();
     probed_paths_.push_back(path);
   }
-  const Duration transmit_time = FromSeconds(kBytesPerProbe / GetRate(*probed_paths_.front()));
+  const Path& first = *probed_paths_.front();
+  // Each doubling waits for several probes.
+  const Duration interval =
+      IsRateDoubling(first)
+          ? kMinBatchTime / 2
+          : std::clamp(FromSeconds(kBytesPerProbe / GetRate(first)), kMinBatchTime, 2 * kBatchTime);
   next_probe_time_ =
-      now + std::max({std::clamp(transmit_time, kMinBatchTime, 2 * kBatchTime), 2 * loop_delay_,
-                      GetEstimator(*probed_paths_.front()).GetBaseRoundTrip() / 4});
+      now + std::max({interval, 2 * loop_delay_, GetEstimator(first).GetBaseRoundTrip() / 4});
 }
 
 void EgressScheduler::UpdateRates(TimePoint now) {

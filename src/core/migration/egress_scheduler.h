@@ -36,7 +36,7 @@ class PageSource {
 // Decides when a host's migrations send, so that they form no queue for its channels to wait in
 // (journal/page-pacing.md). In order of priority:
 //
-// 1. Handoff messages and the data of a paused guest never wait.
+// 1. Handoff messages and the data of a paused guest never wait, and paced pages wait for them.
 // 2. Channels do not pass through here. Probes on their path set the rates of the rest.
 // 3. VM state and short rounds leave in bursts, within the rates.
 // 4. Pages are paced, and get what remains. The oldest attempt takes all that its path carries, so
@@ -61,6 +61,10 @@ class EgressScheduler {
 
   // Sends what the rates allow. Call it when a source has gained pages.
   void Dispatch();
+
+  // Call it while `source` is about to cut. Paced pages then wait until Remove, or a timeout, so
+  // that the handoff has an empty link. Returns false while earlier pages are still on their way.
+  bool ClearLinkForHandoff(const PageSource& source);
 
   // The earliest time for further state of a running guest.
   TimePoint GetStateSendTime(const HostRef& destination);
@@ -103,6 +107,9 @@ class EgressScheduler {
     // Estimates of the size on the wire, where a zero page takes almost none.
     uint64_t bytes_in_flight = 0;
     double wire_fraction = 1;
+    // The interval for which its handoff holds back the host's paced pages.
+    TimePoint hold_start = kNever;
+    TimePoint hold_end = TimePoint::min();
 
     bool Precedes(const Flow& other) const { return priority < other.priority; }
   };
@@ -117,11 +124,13 @@ class EgressScheduler {
   const QueueEstimator& GetEstimator(const Path& path);
   double GetHostRate() const;
   double GetRate(const Path& path) const;
+  bool IsRateDoubling(const Path& path) const;
   uint64_t GetBatchBytes(const Path& path) const;
   Duration GetWindowTime(const Path& path);
   void AdvanceBuckets(Path& path, TimePoint now);
   bool MayTakeQueueForBase(const Path& path);
   TimePoint GetBurstTime(const Path& path) const;
+  TimePoint GetHoldEnd() const;
   // `send_time` is the result of ServeFlow.
   v1::Bottleneck FindBottleneck(const Flow& flow, TimePoint send_time);
 
@@ -149,6 +158,7 @@ class EgressScheduler {
   TimePoint next_probe_time_;
   // The earliest time for which a flow waits.
   TimePoint next_send_time_ = kNever;
+  TimePoint next_hold_time_;
   // How late this host's loop has been lately.
   Duration loop_delay_{};
   Timer dispatch_timer_;

@@ -211,6 +211,13 @@ void OutgoingMigration::Advance() {
     return;
   }
   if (precopy_->StartMappingRound(/*is_pause_due=*/false)) return;
+  // A guest with a larger remainder would dirty more during the wait than its handoff can gain.
+  if (phase_ == Phase::kCopying &&
+      round.guest_bytes + round.peer_bytes <= context_.options.final_budget_bytes &&
+      !precopy_->ClearLinkForHandoff()) {
+    tick_timer_.StartAfter(context_.options.reply_poll_time / 2);
+    return;
+  }
   const Step step = convergence_.ChooseStep(round);
   const bool must_wait =
       step == Step::kCut && !FitsHostBudget(round.guest_bytes + round.peer_bytes);

@@ -52,6 +52,8 @@ class Precopy final : private PageSource {
   void StartRound(RoundContent content);
   void OnStateAcknowledged() { EndRoundIfAcknowledged(); }
 
+  bool ClearLinkForHandoff() { return attempt_.GetContext().scheduler.ClearLinkForHandoff(*this); }
+
   bool IsInRound() const { return is_in_round_; }
   bool HasSentAllPages() const { return is_sweep_done_; }
   bool HasSentTables() const { return has_sent_tables_; }
