@@ -17,11 +17,8 @@ constexpr double kBasicBatchBytes = kBasicBatchPages * kPageSize;
 // A probe costs two wake-ups, so a host that sends little or is short of cores probes less.
 constexpr double kBytesPerProbe = 160 << 10;
 
-// The window is only a backstop for a path that delivers less than its rate. Besides the round
-// trip, it covers this much time in the page threads.
+// Besides the round trip, the window covers this much time in the page threads.
 constexpr Duration kProcessingTime = 6ms;
-constexpr uint64_t kMinWindowBatches = 8;
-constexpr uint64_t kMaxWindowBytes = uint64_t{64} << 20;
 
 // Bounds how many attempts share a host whose own page threads are the limit.
 constexpr size_t kMaxActivePaths = 4;
@@ -64,7 +61,7 @@ EgressScheduler::EgressScheduler(const ChannelContext& context, PageTransport& t
       links_(links),
       max_batch_pages_(std::clamp<uint32_t>(options.max_batch_pages, 1, kMaxBatchPages)),
       flow_order_(CreateFlowOrder(options.link_sharing)),
-      control_(options.page_control),
+      regulator_(CreatePageRegulator(options.page_control)),
       dispatch_timer_(context.timers, [this] { Dispatch(); }) {}
 
 uint64_t EgressScheduler::GetMaxUrgentBytes(const HostRef& destination) {
@@ -138,8 +135,7 @@ void EgressScheduler::Dispatch() {
     if (has_turn && flow.source->HasPages() && !is_stalled) active_paths.push_back(&path);
   }
   // A path that waits only for its rate shows that the host's link is not what is full.
-  if (!active_paths.empty() && next_send_time == kNever && control_ == PageControl::kPacedRate)
-    host_.controller.OnWindowFull();
+  if (!active_paths.empty() && next_send_time == kNever) regulator_->OnWindowFull(host_.controller);
   next_send_time_ = next_send_time;
   if (!is_busy) return;
   if (now >= next_probe_time_) SendProbes(now);
@@ -244,20 +240,14 @@ TimePoint EgressScheduler::GetBurstTime(const Path& path) const {
 }
 
 TimePoint EgressScheduler::GetBatchTime(Path& path, Duration window_time) {
-  const auto get_bytes = [&](Duration time) {
-    return static_cast<uint64_t>(GetRate(path) * ToSeconds(time));
-  };
-  if (control_ == PageControl::kDelayWindow) {
-    if (path.bytes_in_flight > get_bytes(window_time / 2)) return kNever;
-    return transport_.GetBandwidthLimit() > 0 ? host_.all_bytes.GetIdleTime() : TimePoint();
-  }
-  if (path.bytes_in_flight >= std::clamp(get_bytes(window_time),
-                                         kMinWindowBatches * GetBatchBytes(path),
-                                         kMaxWindowBytes)) {
-    path.controller.OnWindowFull();
+  const auto rate_bytes = static_cast<uint64_t>(GetRate(path) * ToSeconds(window_time));
+  if (path.bytes_in_flight >= regulator_->GetWindowBytes(rate_bytes, GetBatchBytes(path))) {
+    regulator_->OnWindowFull(path.controller);
     return kNever;
   }
-  return std::max(host_.all_bytes.GetIdleTime(), path.all_bytes.GetIdleTime());
+  return regulator_->GetSendTime({.host = host_.all_bytes.GetIdleTime(),
+                                  .path = path.all_bytes.GetIdleTime(),
+                                  .has_operator_limit = transport_.GetBandwidthLimit() > 0});
 }
 
 v1::Bottleneck EgressScheduler::FindBottleneck(const Flow& flow, TimePoint send_time) {
@@ -298,9 +288,10 @@ void EgressScheduler::SendBatch(Flow& flow, bool is_burst, TimePoint now) {
                                                 flow.wire_fraction / kPageSize);
   PageBatch batch = flow.source->TakeBatch(static_cast<uint32_t>(std::min<uint64_t>(
       {is_burst ? kMaxBatchPages : page_count, max_batch_pages_, kMaxBatchPages})));
-  if (!is_burst && control_ == PageControl::kPacedRate) {
-    batch.rates.host = std::max(GetHostRate(), RateController::kMinBytesPerSecond);
-    batch.rates.path = std::min(batch.rates.host, path.controller.GetRate());
+  if (!is_burst) {
+    const double host_rate = std::max(GetHostRate(), RateController::kMinBytesPerSecond);
+    batch.rates = regulator_->GetPacingRates(
+        {.path = std::min(host_rate, path.controller.GetRate()), .host = host_rate});
   }
   const uint64_t page_bytes = batch.pages.size() * kPageSize;
   const SentBatch sent{page_bytes,

@@ -13,6 +13,7 @@
 #include "cutover/v1/types.pb.h"
 #include "migration/flow_order.h"
 #include "migration/migration_options.h"
+#include "migration/page_regulator.h"
 #include "migration/page_transport.h"
 
 namespace cutover {
@@ -149,7 +150,7 @@ class EgressScheduler {
   LinkTable& links_;
   uint32_t max_batch_pages_;
   std::unique_ptr<FlowOrder> flow_order_;
-  PageControl control_;
+  std::unique_ptr<PageRegulator> regulator_;
   Bottleneck host_{Duration::zero()};
   std::map<HostId, Path> paths_;
   std::list<Flow> flows_;
