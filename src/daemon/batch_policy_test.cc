@@ -53,8 +53,16 @@ TEST(FlushIntervalTest, FollowsTheRoundTripTheRunQueueDelayAndABacklog) {
   EXPECT_EQ(get_interval({.active_link_count = 1, .is_saturated = true}), 500us);
 }
 
-TEST(FlushIntervalTest, StaysShortWithFewLinksOnAContendedCore) {
-  EXPECT_EQ(BatchPolicy::GetFlushInterval({.active_link_count = 5, .run_queue_delay = 1ms}), 320us);
+TEST(FlushIntervalTest, FewLinksBoundItLessOnAContendedCore) {
+  const auto get_interval = BatchPolicy::GetFlushInterval;
+  EXPECT_EQ(get_interval({.active_link_count = 5, .round_trip = 12ms}), 320us);
+  EXPECT_EQ(get_interval({.active_link_count = 2, .run_queue_delay = 200us}), 880us);
+  EXPECT_EQ(get_interval({.active_link_count = 1, .run_queue_delay = 1ms}), 0us);
+}
+
+TEST_F(BatchPolicyTest, LongIntervalMakesUpForALateFlush) {
+  Flush(100, 10us, {.active_link_count = 90, .run_queue_delay = 200us});
+  EXPECT_EQ(policy_.GetNextFlushTime() - now_, 2350us);
 }
 
 }  // namespace

@@ -15,9 +15,6 @@ namespace {
 // for a whole interval (journal/stall-tail.md).
 constexpr Duration kRereadAfterGuests = 200us;
 constexpr Duration kRereadAfterFlush = 80us;
-// A loop with a longer interval gains little by preempting. Where many loops share few cores, it
-// would interrupt the others' batches.
-constexpr Duration kMaxPromptInterval = 1500us;
 
 class HostLoop {
  public:
@@ -31,7 +28,7 @@ class HostLoop {
     const bool has_handoff_message = host_.GetReplyPollEnd() > reply_poll_end_;
     if (has_handoff_message || !loop_.IsSaturated()) host_.Flush(FlushScope::kUrgent);
     const bool has_more_work = host_.Poll();
-    if (!policy_.IsBatching() || loop_.Now() < policy_.GetNextFlushTime() + kRereadAfterGuests) {
+    if (!MayReread() || loop_.Now() < policy_.GetNextFlushTime() + kRereadAfterGuests) {
       return has_more_work;
     }
     host_.Flush(FlushScope::kUrgent);
@@ -69,13 +66,15 @@ class HostLoop {
                           .run_queue_delay = contention_.GetRunQueueDelay(),
                           .is_saturated = loop_.IsSaturated()});
     UpdatePromptness();
-    if (policy_.IsBatching() && end - now > kRereadAfterFlush) loop_.SkipNextSleep();
+    if (MayReread() && end - now > kRereadAfterFlush) loop_.SkipNextSleep();
     acknowledgment_poll_.OnFlush(now, round_trip,
                                  host_.GetCounters().Get(Counter::kPacketsReceived));
   }
 
+  bool MayReread() const { return policy_.IsBatching() && !policy_.IsIntervalLong(); }
+
   void UpdatePromptness() {
-    const bool is_prompt = policy_.GetInterval() <= kMaxPromptInterval;
+    const bool is_prompt = !policy_.IsIntervalLong();
     if (std::exchange(is_prompt_, is_prompt) != is_prompt) SetPromptnessSuspended(!is_prompt);
   }
 
