@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kTargetDelay = 100us;
 // The first rate sends this much per kInitialInterval and a quarter of the round trip.
-constexpr double kInitialBytes = 256 << 10;
+constexpr double kInitialBytes = 64 << 10;
 constexpr Duration kInitialInterval = 2ms;
 constexpr double kDecreaseFactor = 0.86;
 constexpr double kSafeFraction = 0.92;
@@ -51,10 +51,8 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
     has_decreased = OnQueue(signal, are_channels_congested, now);
   } else {
     episode_.reset();
-    // Much of what a round delivers was sent before the last doubling.
-    const double sent_rate = IsInSlowStart() ? rate_ / 2 : rate_;
     if (!was_window_full_ &&
-        round_bytes_ >= kUsedFraction * sent_rate * ToSeconds(now - round_start_)) {
+        round_bytes_ >= kUsedFraction * rate_ * ToSeconds(now - round_start_)) {
       IncreaseRate();
     }
   }
@@ -78,8 +76,10 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
   if (!episode_) episode_ = {.start_time = now, .start_rate = rate_};
   const bool is_draining =
       delay < std::exchange(episode_->last_delay, delay) - (now - round_start_) / 16;
-  const bool is_noise =
-      ++episode_->round_count < 3 * std::log2(std::max(capacity_, initial_rate_) / rate_);
+  // The first rate is low enough for a slow link, and is no estimate of the capacity.
+  const double expected_rate = std::max(capacity_, 4 * initial_rate_);
+  const bool is_noise = ++episode_->round_count < 3 * std::log2(expected_rate / rate_) &&
+                        now - episode_->start_time < kForeignQueueTime / 4;
   if (is_draining || (is_noise && !IsOverloaded(signal))) return false;
   // A path that does not even deliver the rate proves nothing about whose queue it has.
   if (was_window_full_) episode_->start_rate = rate_;

@@ -46,7 +46,7 @@ std::optional<Duration> Fabric::DrawDatagramDelay(Machine& from, const Machine& 
   if (DrawEvent(from.random, options_.straggler_probability)) {
     delay += DrawDuration(from.random, options_.straggler_delay);
   }
-  return delay + DrawDuration(from.random, options_.jitter);
+  return delay + DrawDuration(from.random, options_.jitter + from.jitter);
 }
 
 absl::InlinedVector<LinkQueue*, 4> Fabric::ListQueues(Machine& from, Machine& to) const {

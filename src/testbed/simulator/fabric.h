@@ -41,6 +41,8 @@ struct Machine {
   DuplexLink link;
   // That of its rack. Null for a machine on the spine.
   DuplexLink* uplink = nullptr;
+  // Adds to LinkOptions::jitter for what this machine sends.
+  Duration jitter{};
 };
 
 struct LinkOptions {

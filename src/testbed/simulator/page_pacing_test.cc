@@ -39,6 +39,7 @@ TEST_P(PagePacingTest, DrainFillsTheBottleneckAndLeavesItsQueueShort) {
   EXPECT_LT(report.peer_latency_ms.p50, 1.5 * report.baseline_latency_ms.p50);
   EXPECT_LT(report.peer_latency_ms.p99, 3 * report.baseline_latency_ms.p99);
   EXPECT_LT(report.switchover_stall_ms.p50, 3 * report.baseline_stall_ms.p50);
+  EXPECT_LT(report.blackout_ms.p99, 2);
   const double floor_seconds = static_cast<double>(kSourceCount * kGuestsPerHost * 64 * kMiB) /
                                static_cast<double>(GetParam().capacity);
   EXPECT_GT(floor_seconds / report.drain_seconds, GetParam().min_utilization);
@@ -60,6 +61,36 @@ INSTANTIATE_TEST_SUITE_P(
                    31 * kGigabit,
                    0.6}),
     [](const auto& info) { return info.param.name; });
+
+class SlowSourceTest : public testing::TestWithParam<std::tuple<int, int, int>> {};
+
+// The source's channels need a large part of its link, and its probes can show little.
+TEST_P(SlowSourceTest, PagesYieldToChannels) {
+  const auto [megabits, jitter_ms, queue_ms] = GetParam();
+  const uint64_t rate = megabits * kGigabit / 1000;
+  Scenario scenario = LoadScenario(CUTOVER_SOURCE_DIR "/scenarios/fabric-rack.toml").value();
+  scenario.cluster.hosts_per_rack = 2;
+  scenario.guests.front().per_host = 8;
+  scenario.guests.front().memory_bytes = 8 * kMiB;
+  scenario.guests.front().dirty_rate = 64 << 10;
+  scenario.traffic.warmup = 2s;
+  scenario.traffic.cooldown = 300ms;
+  const FabricOptions fabric{.host_rate = kGigabit,
+                             .slow_host_rates = {{"r0h0", rate}},
+                             .queue_bytes = rate * queue_ms / 1000,
+                             .slow_host_jitter = jitter_ms * 1ms};
+  const Report report = Simulate(scenario, {.fabric = fabric}).value();
+  SCOPED_TRACE(RenderText(report, false));
+  EXPECT_EQ(report.migrations.completed, 16);
+  EXPECT_EQ(report.migrations.aborted, 0);
+  EXPECT_LT(report.peer_latency_ms.p99, jitter_ms + 40);
+  // An operation can wait for one packet of the source, and then for the three of a handoff.
+  EXPECT_LT(report.peer_latency_ms.max, 4 * jitter_ms + 60);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, SlowSourceTest,
+                         testing::Combine(testing::Values(140, 300), testing::Values(0, 20, 60),
+                                          testing::Values(50, 200)));
 
 }  // namespace
 }  // namespace cutover::simulator

@@ -117,6 +117,7 @@ absl::Status SetLinkRates(const Topology& topology, FabricOptions options, World
     const auto slow_rate = options.slow_host_rates.extract(host.name);
     machine.link.SetCapacity(slow_rate ? slow_rate.mapped() : options.host_rate,
                              options.queue_bytes);
+    if (slow_rate) machine.jitter = options.slow_host_jitter;
     if (!host.rack || options.uplink_rate == 0) continue;
     DuplexLink*& uplink = uplinks[*host.rack];
     if (uplink == nullptr) uplink = &world.GetFabric().AddUplink();

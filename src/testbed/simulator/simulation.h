@@ -21,6 +21,8 @@ struct FabricOptions {
   // By host name.
   std::map<std::string, uint64_t> slow_host_rates;
   uint64_t queue_bytes = 4 << 20;
+  // The bound of a uniform extra delay for what the hosts in `slow_host_rates` send.
+  Duration slow_host_jitter{};
 
   bool HasQueues() const { return host_rate > 0 || uplink_rate > 0 || !slow_host_rates.empty(); }
 };
