@@ -30,6 +30,10 @@ RateController::RateController(Duration round_trip)
                              kMinBytesPerSecond)),
       rate_(initial_rate_) {}
 
+void RateController::OnPossibleQueue(double rate) {
+  if (IsInSlowStart()) rate_ = safe_rate_ = std::min(rate_, rate / kUsedFraction);
+}
+
 void RateController::OnIdleEnded(Duration idle_time, TimePoint now) {
   const double decayed_rate = rate_ * std::exp2(-ToSeconds(idle_time) / ToSeconds(kIdleHalfLife));
   if (decayed_rate < kMinBytesPerSecond) safe_rate_ = capacity_ = 0;
@@ -43,7 +47,10 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
                               TimePoint now) {
   // A queue too shallow to reach the target shows only as loss.
   const bool has_loss = signal.loss_time > last_response_time_;
-  const bool has_queue = signal.queue_delay > GetTargetDelay(signal) || has_loss;
+  // TCP's own congestion control then keeps the pages to their fair share.
+  const bool competes = foreign_delay_ > kTargetDelay && rate_ < required_rate_ / kUsedFraction &&
+                        !are_channels_congested;
+  const bool has_queue = !competes && (signal.queue_delay > GetTargetDelay(signal) || has_loss);
   if (signal.start_time < round_start_ && (!has_queue || episode_)) return false;
 
   bool has_decreased = false;

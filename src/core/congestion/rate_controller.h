@@ -34,8 +34,13 @@ class RateController {
   void AddDeliveredBytes(double size_bytes) { round_bytes_ += size_bytes; }
   // Notes that the path has not delivered what the rate allowed.
   void OnWindowFull() { was_window_full_ = true; }
+  // Ends slow start, because a queue that may be this bottleneck's has lowered another to `rate`.
+  void OnPossibleQueue(double rate);
   // Other senders may have taken the capacity meanwhile.
   void OnIdleEnded(Duration idle_time, TimePoint now);
+
+  // The rate that a deadline needs. It yields no further than that to another sender's queue.
+  void SetRequiredRate(double rate) { required_rate_ = rate; }
 
   // `are_channels_congested` is true while this host's channels back off, in which case no queue
   // is another sender's. Returns true if it has lowered the rate.
@@ -63,6 +68,7 @@ class RateController {
   double safe_rate_ = 0;
   // The highest safe rate, which each later one pulls down a little.
   double capacity_ = 0;
+  double required_rate_ = 0;
   Duration foreign_delay_{};
   TimePoint round_start_;
   // A probe that was sent before this and lost calls for no further response.

@@ -104,5 +104,21 @@ TEST_F(RateControllerTest, AnotherSendersStandingQueueDoesNotStarveIt) {
   EXPECT_GT(RunFor(5s).utilization, 0.4);
 }
 
+TEST_F(RateControllerTest, KeepsTheRequiredRateBesideAQueueThatGrowsAndOverflows) {
+  senders_[0].controller.SetRequiredRate(0.6 * capacity_);
+  RunFor(1s);
+  foreign_delay_ = 3ms;
+  RunFor(1s);
+  foreign_delay_ = 9ms;
+  loss_probability_ = 0.05;
+  EXPECT_GT(RunFor(1s).utilization, 0.6);
+}
+
+TEST_F(RateControllerTest, RequiredRateDoesNotExcuseItsOwnQueue) {
+  senders_[0].controller.SetRequiredRate(2 * capacity_);
+  RunFor(1s);
+  EXPECT_LT(RunFor(2s).mean_queue_delay, 100us);
+}
+
 }  // namespace
 }  // namespace cutover

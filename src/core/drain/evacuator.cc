@@ -108,6 +108,7 @@ TimePoint Evacuator::Advance(bool may_start_attempts) {
   const bool is_active = IsInDrain() && !HasDeadlinePassed(settings_, environment_.get_unix_ms());
   if (!is_active) CancelAttempts();
   SetSuspended(is_active && is_paused_);
+  vms_.SetRequiredPageRate(0);
   if (!IsInDrain()) return kNever;
 
   MonitorAttempts(vms_.ListVms());
@@ -116,6 +117,11 @@ TimePoint Evacuator::Advance(bool may_start_attempts) {
   const v1::DrainProgress progress = MeasureProgress(vms_.ListVms());
   rate_.AddSample(environment_.timers.Now(), progress.moved_bytes(), progress.remaining_bytes(),
                   progress.in_flight_count() > 0 && !is_suspended_);
+  const int64_t remaining_ms = settings_.deadline_unix_ms() - environment_.get_unix_ms();
+  if (settings_.deadline_unix_ms() != 0 && remaining_ms > 0) {
+    vms_.SetRequiredPageRate(static_cast<double>(progress.remaining_bytes()) * 1000 /
+                             static_cast<double>(remaining_ms));
+  }
   return is_active && may_start_attempts ? GetNextEventTime() : kNever;
 }
 

@@ -175,6 +175,17 @@ TEST_F(EvacuatorTest, SettingsChangeWhileRunningAndBandwidthIsRestored) {
   EXPECT_EQ(fleet_.GetHost("r0h0").bandwidth_limit, 64 * kMiB);
 }
 
+TEST_F(EvacuatorTest, DeadlineSetsTheRequiredPageRateUntilItPasses) {
+  settings_.set_deadline_unix_ms(fleet_.GetUnixMs() + 4000);
+  const uint64_t id = StartLongDrain(1);
+  // The drain does not fit its deadline.
+  EXPECT_GT(fleet_.GetHost("r0h0").required_page_rate,
+            FakeHostOptions().bandwidth_bytes_per_second);
+  WaitForDrain(id);
+  fleet_.RunFor(20ms);
+  EXPECT_EQ(fleet_.GetHost("r0h0").required_page_rate, 0);
+}
+
 TEST_F(EvacuatorTest, DeadlineCancelsAttemptsUntilResumed) {
   settings_.set_deadline_unix_ms(fleet_.GetUnixMs() + 4000);
   const uint64_t id = StartLongDrain(1);

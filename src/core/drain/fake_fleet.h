@@ -63,6 +63,7 @@ class FakeFleet {
                                 const MigrationRequest& request, MigrationCallback done) override;
     void CancelMigration(VmId vm) override;
     void SetMigrationsSuspended(bool value) override { is_suspended = value; }
+    void SetRequiredPageRate(double rate) override { required_page_rate = rate; }
 
     uint64_t GetLinkRate() const {
       return GetLowerLimit(bandwidth_limit, options.link_bytes_per_second);
@@ -71,6 +72,7 @@ class FakeFleet {
     records::HostRecord record;
     FakeHostOptions options;
     uint64_t bandwidth_limit;
+    double required_page_rate = 0;
     std::map<VmId, std::pair<v1::VmSpec, Residency>> vms;
     std::map<VmId, PeerTraffic> peer_traffic;
     PageRateMeter page_rates;

@@ -75,6 +75,8 @@ class LocalVms {
 
   // While true, attempts that have not paused their guest send no pages and do not cut.
   virtual void SetMigrationsSuspended(bool is_suspended) = 0;
+  // Pages take this many bytes per second even from other senders that keep a queue full.
+  virtual void SetRequiredPageRate(double bytes_per_second) = 0;
 };
 
 // Decides whether the host takes a VM, whether new or migrating.

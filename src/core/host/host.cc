@@ -340,6 +340,8 @@ class ComposedHost final : public Host, private RouterDelegate {
     if (OutgoingMigration* outgoing = migrator_.FindOutgoing(vm)) outgoing->Cancel();
   }
 
+  void SetRequiredPageRate(double rate) override { scheduler_.SetRequiredRate(rate); }
+
   void SetMigrationsSuspended(bool is_suspended) override {
     migration_context_.is_suspended = is_suspended;
     scheduler_.Dispatch();

@@ -219,7 +219,8 @@ Duration EgressScheduler::GetWindowTime(const Path& path) {
 void EgressScheduler::AdvanceBuckets(Path& path, TimePoint now) {
   const Duration lateness = std::min(now - std::min(now, next_send_time_), kMaxBurstTime);
   host_.Advance(now, GetHostRate(), lateness);
-  path.Advance(now, path.controller.GetRate(), lateness);
+  // A path also makes up for its wait behind another path's batch.
+  path.Advance(now, path.controller.GetRate(), lateness + kBatchTime);
 }
 
 // A new path's first probes may have waited in the queue that another path sees. It would then
@@ -266,6 +267,7 @@ TimePoint EgressScheduler::ServeFlow(Flow& flow, TimePoint now) {
   Path& path = *flow.path;
   const Duration window_time = GetWindowTime(path);
   for (Bottleneck* bottleneck : {&host_, static_cast<Bottleneck*>(&path)}) {
+    bottleneck->controller.SetRequiredRate(required_rate_);
     const Duration idle_time = now - std::exchange(bottleneck->last_use_time, now);
     if (idle_time > window_time + kMaxBurstTime) bottleneck->controller.OnIdleEnded(idle_time, now);
   }
@@ -391,7 +393,10 @@ void EgressScheduler::UpdateRates(TimePoint now) {
     signal.queue_delay -= shared->queue_delay;
     if (signal_count == 1 && signal.loss_time == shared->loss_time)
       signal.loss_time = TimePoint::min();
-    has_decreased |= path->controller.OnSignal(signal, are_channels_congested, now);
+    if (!path->controller.OnSignal(signal, are_channels_congested, now)) continue;
+    has_decreased = true;
+    // Otherwise the next path would start on top of a link that is already full.
+    if (signal_count == 1) host_.controller.OnPossibleQueue(path->controller.GetRate());
   }
   if (has_decreased) context_.counters.Add(Counter::kPageRateDecreases);
 }

@@ -60,6 +60,9 @@ class EgressScheduler {
   // No call reaches `source` afterwards.
   void Remove(const PageSource& source);
 
+  // The rate that a drain's deadline needs, in bytes per second, or 0.
+  void SetRequiredRate(double rate) { required_rate_ = rate; }
+
   // Sends what the rates allow. Call it when a source has gained pages.
   void Dispatch();
 
@@ -160,6 +163,7 @@ class EgressScheduler {
   // The earliest time for which a flow waits.
   TimePoint next_send_time_ = kNever;
   TimePoint next_hold_time_;
+  double required_rate_ = 0;
   // How late this host's loop has been lately.
   Duration loop_delay_{};
   Timer dispatch_timer_;

@@ -114,6 +114,8 @@ void StepExecutor::Drain(const ScenarioStep& step, const StepCallbacks& callback
     settings.set_max_in_flight(std::min(step.max_in_flight_per_host, kMaxInFlightLimit));
   }
   settings.set_require_peers(step.require_peers);
+  if (step.deadline > 0s)
+    settings.set_deadline_unix_ms(context_.get_unix_ms() + (step.deadline / 1ms));
   // The scenario's timeout is the only limit on retries.
   settings.set_max_aborts(0);
   drains_->StartDrain(

@@ -114,6 +114,8 @@ struct ScenarioStep {
   uint32_t count = 0;
   // 0 leaves the choice to the hosts.
   uint32_t max_in_flight_per_host = 0;
+  // Of a drain, from its start; 0 is none.
+  Duration deadline{};
   bool require_peers = false;
   bool wait = true;
   // For wait.

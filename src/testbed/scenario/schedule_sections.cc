@@ -28,6 +28,8 @@ class ScheduleReader {
     ReadStepGroup(table, step);
     table.ReadInteger("max_in_flight_per_host", step.max_in_flight_per_host, 1, 100'000);
     table.ReadBool("require_peers", step.require_peers);
+    if (step.action == StepAction::kDrain)
+      table.ReadDuration("deadline", step.deadline, 0s, kMaxScenarioDuration);
     table.ReadBool("wait", step.wait);
     table.ReadDuration("duration", step.duration, 0s, kMaxScenarioDuration);
     return step;
