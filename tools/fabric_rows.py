@@ -33,6 +33,7 @@ def measure_fabric(scenario_name: str, flags: Sequence[str], overrides: Override
     stall_limit_ms = max(5, 2 * figures["baseline_stall_ms.p99"])
     return figures | {
         "stall_p50_ratio": get_ratio("switchover_stall_ms", "baseline_stall_ms", "p50"),
+        "stall_p99_ratio": get_ratio("switchover_stall_ms", "baseline_stall_ms", "p99"),
         "stall_p99_over_limit": figures["switchover_stall_ms.p99"] / stall_limit_ms,
         "peer_p50_ratio": get_ratio("peer_latency_ms", "baseline_latency_ms", "p50"),
         "peer_p99_ratio": get_ratio("peer_latency_ms", "baseline_latency_ms", "p99"),
@@ -59,6 +60,9 @@ FABRIC_ROWS = {
         (), *INVISIBILITY_METRICS, Metric("drain_seconds", 6.5),
         Metric("hosts.cpu_us_per_operation", 10), Metric("baseline_latency_ms.p99", 1)),
     "fabric-uplink": create_row(UPLINK, *UPLINK_METRICS),
+    "fabric-native": create_row(
+        UPLINK, Metric("stall_p50_ratio", 3), Metric("stall_p99_ratio", 2),
+        Metric("blackout_ms.p99", 5), Metric("drain_seconds"), scenario_name="fabric-native"),
     "fabric-shallow": create_row((*UPLINK, "--buffer", "512kb"), *UPLINK_METRICS),
     "fabric-deep-bbr": create_row(
         (*UPLINK, "--buffer", "32mb", "--congestion-control", "bbr"), *UPLINK_METRICS),

@@ -99,9 +99,9 @@ def measure_qemu(uses_tls: bool) -> Figures:
             "blackout_ms": migration["stop_to_resume_ms"]}
 
 
-def measure_against_qemu(uses_tls: bool) -> Figures:
+def measure_against_qemu(uses_tls: bool, execution: str) -> Figures:
     qemu = measure_qemu(uses_tls)
-    figures = run_scenario("single-vm", {"cluster.tls": uses_tls})
+    figures = run_scenario("single-vm", {"cluster.tls": uses_tls, "guests.0.execution": execution})
     return figures | prefix_keys("qemu", qemu) | {
         "speed_gain": figures["transfer.gib_per_second"] / qemu["gib_per_second"],
         "cpu_gain": qemu["cpu_seconds_per_gib"] / figures["transfer.cpu_seconds_per_gib"],
@@ -197,8 +197,9 @@ def create_storm_row(name: str, max_ratio: float | None, max_ms: float | None = 
     ], 16)
 
 
-def create_qemu_row(uses_tls: bool, speed: float | None, cpu: float, blackout: float) -> Row:
-    return Row(partial(measure_against_qemu, uses_tls), [
+def create_qemu_row(uses_tls: bool, speed: float | None, cpu: float, blackout: float,
+                    execution: str = "in-loop") -> Row:
+    return Row(partial(measure_against_qemu, uses_tls, execution), [
         Metric("transfer.gib_per_second", None, True), Metric("qemu.gib_per_second", None, True),
         Metric("speed_gain", speed, True),
         Metric("transfer.cpu_seconds_per_gib"), Metric("qemu.cpu_seconds_per_gib"),
@@ -229,6 +230,7 @@ LOOPBACK_ROWS = {
     "backend-storm-50000": create_storm_row("backend-storm-50000", 2),
     "backend-storm-floor": create_storm_row("backend-storm-floor", None, None),
     "qemu-tls": create_qemu_row(True, speed=3, cpu=3, blackout=5),
+    "qemu-native": create_qemu_row(True, speed=3, cpu=3, blackout=3, execution="native"),
     "qemu-plaintext": create_qemu_row(False, speed=None, cpu=2, blackout=2),
     "copy-roofline": Row(partial(measure_roofline, "copy"), [
         Metric(f"{name}.{figure}", None, figure == "gib_per_second")
