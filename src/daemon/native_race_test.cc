@@ -106,6 +106,8 @@ class NativeRaceTest : public testing::Test {
       MigrateVm(vm, 1);
       output = WaitForOutput();
     }
+    // A crashed granter keeps its grants, so the writer would not notice.
+    EXPECT_FALSE(hosts_[0]->Call([](Host& host) { return host.GetGuestExit(kGranter); }));
     return output;
   }
 

@@ -21,10 +21,14 @@ void TakeEachBit(uint64_t& word, uint64_t word_index, const Function& visit) {
   }
 }
 
-void ProtectPages(RunnerProcess& process, std::span<const PageIndex> pages) {
+// Before Linux 6.4, a call must stay within one mapping.
+void ProtectPages(RunnerProcess& process, std::span<const PageIndex> mapping_ends,
+                  std::span<const PageIndex> pages) {
   while (!pages.empty()) {
+    const PageIndex mapping_end = *std::ranges::upper_bound(mapping_ends, pages[0]);
     size_t count = 1;
-    while (count < pages.size() && pages[count] - pages[count - 1] <= kMaxProtectedGapPages)
+    while (count < pages.size() && pages[count] < mapping_end &&
+           pages[count] - pages[count - 1] <= kMaxProtectedGapPages)
       ++count;
     const int error = process.WriteProtect(ABI_MEMORY_ADDRESS + (uint64_t{pages[0]} * kPageSize),
                                            uint64_t{pages[count - 1] - pages[0] + 1} * kPageSize);
@@ -40,10 +44,17 @@ void ProtectPages(RunnerProcess& process, std::span<const PageIndex> pages) {
 
 }  // namespace
 
+DirtyTracker::DirtyTracker(abi_control& control, NativeVcpu& vcpu, TrackedMemory& memory)
+    : control_(control), vcpu_(vcpu), memory_(memory) {
+  const PageIndex text_start = (control.text_address - ABI_MEMORY_ADDRESS) / kPageSize;
+  const PageIndex text_end = text_start + (control.text_bytes / kPageSize);
+  mapping_ends_ = {text_start, text_end, memory.GetPageCount()};
+}
+
 std::function<void()> DirtyTracker::PrepareProtection(std::span<const PageIndex> pages) {
-  return [weak_process = std::weak_ptr(vcpu_.GetProcess()),
+  return [weak_process = std::weak_ptr(vcpu_.GetProcess()), mapping_ends = mapping_ends_,
           pages = std::vector(pages.begin(), pages.end())] {
-    if (const auto process = weak_process.lock()) ProtectPages(*process, pages);
+    if (const auto process = weak_process.lock()) ProtectPages(*process, mapping_ends, pages);
   };
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <span>
@@ -14,8 +15,8 @@ namespace cutover {
 // tampers with that log corrupts only its own memory, and is ended if it exceeds its quota.
 class DirtyTracker {
  public:
-  DirtyTracker(abi_control& control, NativeVcpu& vcpu, TrackedMemory& memory)
-      : control_(control), vcpu_(vcpu), memory_(memory) {}
+  // The guest has not run yet, so `control` is as the daemon wrote it.
+  DirtyTracker(abi_control& control, NativeVcpu& vcpu, TrackedMemory& memory);
 
   std::function<void()> PrepareProtection(std::span<const PageIndex> pages);
   void CollectDirtyPages();
@@ -31,6 +32,8 @@ class DirtyTracker {
   abi_control& control_;
   NativeVcpu& vcpu_;
   TrackedMemory& memory_;
+  // The code divides the runner's view of the memory into three mappings.
+  std::array<PageIndex, 3> mapping_ends_{};
   // While throttled: at most how many more pages the runner may log.
   std::optional<int64_t> remaining_quota_;
   TimePoint next_refill_time_;

@@ -90,6 +90,13 @@ static uint64_t count_fault_pages(uint64_t page) {
   return run_end - page;
 }
 
+static bool unprotect_pages(uint64_t page, uint64_t page_count) {
+  struct uffdio_writeprotect request = {
+      .range = {ABI_MEMORY_ADDRESS + page * ABI_PAGE_SIZE, page_count * ABI_PAGE_SIZE},
+      .mode = UFFDIO_WRITEPROTECT_MODE_DONTWAKE};
+  return call_kernel(SYS_ioctl, userfault_descriptor, UFFDIO_WRITEPROTECT, (long)&request, 0) == 0;
+}
+
 // The page is unprotected before it is logged. In the other order, the daemon could take the bit
 // and protect the page in between, and later stores would go unseen.
 static bool log_write_fault(uint64_t page) {
@@ -103,11 +110,10 @@ static bool log_write_fault(uint64_t page) {
     __atomic_fetch_sub(&CONTROL->fault_quota, 1, __ATOMIC_SEQ_CST);
     page_count = 1;
   }
-  struct uffdio_writeprotect request = {
-      .range = {ABI_MEMORY_ADDRESS + page * ABI_PAGE_SIZE, page_count * ABI_PAGE_SIZE},
-      .mode = UFFDIO_WRITEPROTECT_MODE_DONTWAKE};
-  if (call_kernel(SYS_ioctl, userfault_descriptor, UFFDIO_WRITEPROTECT, (long)&request, 0) != 0) {
-    return false;
+  // Before Linux 6.4, a run that leaves its mapping fails.
+  while (!unprotect_pages(page, page_count)) {
+    if (page_count == 1) return false;
+    page_count = 1;
   }
   __atomic_fetch_or(&CONTROL->dirty_pages[page / 64], ((1UL << page_count) - 1) << page % 64,
                     __ATOMIC_SEQ_CST);
