@@ -1,12 +1,12 @@
 # Native guests
 
 The brief's central race, a peer's plain store during the cut, cannot happen when guests are callbacks on the host loop. Native guests are processes, which
-raised the questions below. Every number here is from one 32-core virtual machine with Linux 7.3 **while other jobs saturated it** (load average 50 to 650).
-Only comparisons within a table mean much. Rows marked "real-time" ran under `chrt -r 1`.
+raised the questions below. The numbers are from 32-core virtual machines with Linux 7.3. Those marked **loaded** were taken at a load average of 50 to 650,
+so only comparisons within a table mean much, and "real-time" ones also ran under `chrt -r 1`. The others are from an idle Intel Xeon.
 
 ## Dirty tracking
 
-`write_fault_benchmark`, real-time, three runs: the first store to a scattered page of a memfd.
+`write_fault_benchmark`, loaded and real-time, three runs: the first store to a scattered page of a memfd.
 
 | design | µs a first store | collecting the log | throttle | kernel |
 | --- | --- | --- | --- | --- |
@@ -18,8 +18,8 @@ The asynchronous design is the roofline for the guest's speed, and was only prob
 whole pause (0.3 to 0.6 ms). At 250 MiB/s, a guest whose every store faults loses about 30% of its speed with signals, and would lose 9% with it. But a page
 faults only after it has been copied, and hot pages go last, so most of a migration has no fault.
 
-The daemon protects a batch on the host loop, with one call for pages that are close together. Assuming that a page in between costs nanoseconds was wrong: it costs
-0.18 µs, so a sparse round blocked the loop for 30 ms, and a throttled guest waited as long for its quota. Two moves of the 2 GiB guest each:
+The daemon first protected a batch on the host loop, with one call for pages that are close together. Assuming that a page in between costs nanoseconds was wrong: it costs
+0.18 µs, so a sparse round blocked the loop for 30 ms, and a throttled guest waited as long for its quota. Two moves of the 2 GiB guest each, loaded:
 
 | largest gap in one call, pages | µs for each page of a sparse batch | blackout with throttling, ms |
 | --- | --- | --- |
@@ -28,7 +28,22 @@ The daemon protects a batch on the host loop, with one call for pages that are c
 | **64** | 6.2 | 2.4 and 5.3 |
 | 256 | 10.1 | 33.5 and 33.9 |
 
-Moving these calls to the page threads is the next step. So is prefaulting the destination's runner: after a move, this guest runs about 17% slower until it has touched each page.
+On an idle machine, 85% of that time is the interrupt that flushes the guest's TLB. `single-vm`, four alternating runs each:
+
+| where batches are protected | a peer's longest operation, ms | blackout, ms | its cause |
+| --- | --- | --- | --- |
+| on the host loop | 9.4 to 12.6, and up to 30 in four more runs | 1.6 to 3.2 | the throttle |
+| on one worker thread | 1.3 to 7.5 | 1.2 to 2.1 | the throttle |
+| **on four** | 1.7 to 3.0, and once 87 (not traced) | 0.3 to 2.0 | the last round |
+
+Protecting a paused guest's pages only if it resumes shortened the paused round from 1.1 to 1.7 ms to 0.4 to 1.8. That is inside the noise, so it was removed.
+The page threads could make the call themselves and save two wake-ups a batch; that was not measured.
+
+After a move, the runner took a minor fault for each page. The daemon now maps the resident ones with `UFFDIO_CONTINUE`, which fills no hole, and stops at the next
+migration's first protection, which it would undo. In the second after a move, the 2 GiB guest ran at 82 and 93% of its speed before, and at 97 to 102% now.
+
+Before Linux 6.4, one call cannot span mappings, and the code divides a guest's memory into three. So on Debian 12's own kernel **every migration ended the guest**, until that
+kernel was booted under QEMU. The race test passed even there, because a crashed granter keeps its grants; it now checks that the granter runs.
 
 The runner writes the log, so a guest can falsify it. That corrupts only its own memory, and one that logs more than its quota is ended.
 
@@ -46,16 +61,16 @@ Without the fence the same test reports a lost write within 0.2 s.
 
 ## Doorbells
 
-Toward the daemon. 80 guests at 57,000 operations a second per host, three alternating pairs:
+Toward the daemon. 80 guests at 57,000 operations a second per host, loaded, three alternating pairs:
 
 | design | doorbells an operation | host loops, µs an operation | guests, µs an operation | p50 latency, ms |
 | --- | --- | --- | --- | --- |
 | an eventfd whenever the daemon has emptied the queue | 0.43 | 17.3 to 18.5 | 50 to 53 | 2.0 to 2.7 |
 | **the same, but a loop that batches polls the queues instead** | 0.004 to 0.10 | 12.2 to 14.6 | 36 to 44 | 1.6 to 3.4 |
 
-The latency is inside the noise. What remains in the guests is not traced; each sleeps and wakes about once an operation.
+The latency is inside the noise. Each guest sleeps and wakes about once an operation, and the context switch is the largest item in its profile, at 28%.
 
-Toward the guest. The block example across hosts at queue depth 32, real-time, two alternating pairs:
+Toward the guest. The block example across hosts at queue depth 32, loaded and real-time, two alternating pairs:
 
 | design | IOPS |
 | --- | --- |
@@ -63,12 +78,27 @@ Toward the guest. The block example across hosts at queue depth 32, real-time, t
 | **poll first, for 0 to 320 µs, adapted as in KVM's halt polling** | 53,400 and 61,400 |
 
 Resetting the poll time after one long sleep, instead of halving it, was expected to save the idle guests' CPU time. It saved none (36 to 45 µs against 41 to 56).
-The target of 100,000 IOPS is missed. At 58,600 the busier host's process used 0.66 cores, over a third of it in `sendmmsg`, which puts one loop's limit near 90,000.
-A read also crosses the network four times and a write six, since the backend fetches the ring and the data, and a busy loop flushes at most every 100 µs.
+
+A read crosses the network four times and a write six, since the backend fetches the ring and the data. I first extrapolated the loop's CPU time to a limit of 90,000 IOPS.
+That was wrong: the 32 requests move in lockstep, each step woke a sleeping loop, and much of the time in `sendmmsg` was that wake-up.
+
+| the host loop, after a call or an event | IOPS, three samples of 0.5 s |
+| --- | --- |
+| sleeps | 42,000 to 48,000 |
+| **polls for as long as the guest does, unless its core is contended** | 177,000 to 192,000 |
+
+It needs no second controller, and costs up to a core while a guest polls. With 40 guests on three cores the loop batches, and two more ideas gained nothing.
+One run each of `fabric-native` with 16 MiB guests:
+
+| design | stall p50 / p99, ms | blackout p99, ms |
+| --- | --- | --- |
+| **as it is** | 2.9 / 17 | 3.4 |
+| guests do not poll while the loop batches | 3.1 / 10 | 5.1 |
+| that, and runners with `SCHED_BATCH` at nice 5 | 3.6 / 19 | 4.7 |
 
 ## Memory
 
-CPU seconds a GiB, from a bare probe:
+CPU seconds a GiB, from a bare probe, loaded:
 
 | memory | to populate | to free |
 | --- | --- | --- |
@@ -82,6 +112,25 @@ A profile then showed the destination refilling it during the copy, at 36% of th
 
 Reading a hole of a memfd allocates it, so the first copy made a sparse guest fully resident. It now skips holes.
 
+Five migrations into a destination that was short of memory once hung for 185 s, and left no log. Five hang in the same way if the destination cannot create the thread
+that starts runners: the task waited in its queue, and the source's keepalives renewed the reservation. Whether that was the original cause is unknown, so the wait for a runner
+now has a deadline, besides the refusal at admission. A drain into two machines with 450 MiB free then had five refusals and finished.
+
+## Leading zero pages defeat slow start
+
+Native `single-vm` keeps 18 cores of page threads busy, as in-loop keeps 19, but only after 0.2 to 0.4 s. A guest starts with its stack, which is mostly holes. After six such batches the scheduler
+expects almost no wire bytes, and sends a window of batches 32 times as large. A trace showed 16 MiB of them paced at the initial 76 MB/s, and the rate cannot grow until they have left.
+Any guest that starts with zero pages pays this on a new path. The estimate should fall more slowly during slow start; that is open.
+
+## Different processors
+
+A guest could move only to hosts with every feature of its first one, and on a newer host `CPUID` showed it features that the next might lack. The runner now traps `CPUID`,
+and `hidden_processor_features` sets a fleet's common baseline.
+
+No rented cluster mixed processors: one was all Zen 4 and the other all Zen 5. So paused guests were also carried as files, 20 each way between the Xeon and a Zen 5,
+and all passed their checks. AVX-512 state was live in 7 and 17 of them, and a control with that state zeroed failed. The first attempt proved nothing: `self-checker`'s loop was so
+short that every pause landed in the next system call.
+
 ## The workload as a guest
 
 Its callbacks compile unchanged into a static image, over a `Vcpu` that uses the SDK. A guest may be paused in the middle of a store to the ledger, so it
@@ -90,7 +139,12 @@ cannot share the host's. It sends records through its call queue instead, which 
 Real concurrency needed three changes that callbacks had hidden, all found by reading: a ring's producer must load the event index after it stores its own index,
 a small access must copy words in ascending order, and the daemon needs a barrier between a peer's write and its next read.
 
-The hosts are `cutoverd-bench` and not `cutoverd`, because probes and faults are triggered by migration phases, which no production daemon may expose.
+The hosts are `cutoverd-bench`, which runs the same `RunDaemon`. `cutoverd` would need an API for each of these, and the last two must not exist in production:
 
-In `tools/fault_table.py --native`, no run had a violation. 80 of 90 cells kept P5. The other ten were partitions, with waits of 0.3 to 3.3 s, and ran while
-the load average passed 600. Their cause was not traced: a second run of those rows passed, as did one with in-loop guests.
+- creating a VM with a chosen id and prepared memory, signalling it, and reading its memory, ports and grants in bulk;
+- the guests' records, and each vCPU start, stop and migration phase, written to a ledger that survives SIGKILL before the host goes on;
+- blocking the loop in a phase until a fault has been injected;
+- link faults, `[tuning]`, mutations and the one-sided cut.
+
+Loaded, ten partition cells of `tools/fault_table.py --native` missed P5, with waits of 0.3 to 3.3 s. On the idle machine all 90 cells passed, the partitions twice,
+and the longest operation took 78 ms.

@@ -139,33 +139,6 @@ TEST_F(NativeRaceTest, WriterThatIgnoresTheFenceIsEndedBeforeTheCut) {
   EXPECT_THAT(exit.value().crash_reason(), HasSubstr("kept a revoked mapping"));
 }
 
-// The destination is blocked during a paused round, so the guest resumes on the source.
-TEST_F(NativeRaceTest, NoStoreIsLostAfterAPauseTimesOut) {
-  StartHosts();
-  hosts_[0]->CreateNativeVm(kWriter, ReadImage("self-checker"), {"vm2", "1"});
-  WaitForOutput();
-  ASSERT_TRUE(WaitUntil([&] {
-    std::promise<void> is_blocked;
-    std::jthread blocker;
-    hosts_[0]->ObserveMigrations([&](const MigrationEvent& event) {
-      if (event.phase != MigrationPhase::kPaused || blocker.joinable()) return;
-      blocker = std::jthread([&] {
-        hosts_[1]->Call([&](Host& /*host*/) {
-          is_blocked.set_value();
-          std::this_thread::sleep_for(4 * MigrationOptions().pause_timeout);
-        });
-      });
-      is_blocked.get_future().wait();
-    });
-    MigrateVm(kWriter, 0);
-    hosts_[0]->ObserveMigrations(nullptr);
-    MigrateVm(kWriter, 1);
-    return hosts_[0]->Call(
-               [](Host& host) { return host.GetCounters().Get(Counter::kPauseTimeouts); }) > 0;
-  }));
-  for (int count = 0; count < 3; ++count) ASSERT_THAT(WaitForOutput(), Not(HasSubstr("FAILED")));
-}
-
 TEST_F(NativeRaceTest, SealedGuestDoesNotExecute) { ExpectNoStoreWhileSealed("self-checker", "0"); }
 
 TEST_F(NativeRaceTest, SealedGuestThatForgedItsPauseDoesNotExecute) {

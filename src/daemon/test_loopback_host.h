@@ -157,7 +157,7 @@ class LoopbackHost final {
     std::future<LoadedImage> result = image->get_future();
     Call([&](Host& /*host*/) {
       stack_.GetPlatform().StartLoading(
-          CreateSpec(vm, 4 << 20, /*has_program=*/false), file, arguments,
+          CreateSpec(vm, 3 << 20, /*has_program=*/false), file, arguments,
           [image](const auto& loaded) { image->set_value(loaded.value()); });
     });
     StartVm(result.get());
