@@ -80,6 +80,12 @@ remove the wait from every later start, but etcd can be set to checkpoint the re
 The live host replaces an unfenced stale record only after 15 s. So it first puts its own process identity into that record, which fences
 nothing and leaves the duplicate nothing to prove dead.
 
+## A fence before the repair
+
+The swarm found an operator's fence of a dead host that was retried until just after a restore. The backup still had a VM on that host, which
+then showed as lost. A daemon now delays a fence until 8 s after it has reconnected to etcd. It does not use the lease, which would delay
+every fence. A write that it has already sent times out after a few seconds, so the swarm's operator, which has no timeout, drops its own at a restore.
+
 ## What is left to the operator
 
 A forgotten decision cannot be recovered from one side. If a source is still sealed and cut off from a

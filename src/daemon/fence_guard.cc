@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "base/check.h"
 #include "daemon/health.h"
 #include "directory/liveness_challenge.h"
+#include "directory/record_repair.h"
 #include "drain/drain_snapshot.h"
 #include "etcd/process_identity.h"
 #include "grpc/health/v1/health.pb.h"
@@ -67,6 +70,14 @@ absl::Status CheckHostIsSilent(const HostView& host, const BlockingDirectory& di
       });
   if (!has_written.ok()) return has_written.status();
   return *has_written ? CreateRefusal(host, "through etcd") : absl::OkStatus();
+}
+
+absl::Status WaitForRecordRepair(EtcdClient& etcd) {
+  const TimePoint outage_end = etcd.GetLastOutageEnd();
+  const TimePoint now = GetSteadyTime();
+  std::this_thread::sleep_for(std::max(outage_end + kRecordRepairTime, now) - now);
+  if (etcd.GetLastOutageEnd() == outage_end) return absl::OkStatus();
+  return absl::UnavailableError("etcd was down again just now, and may have been restored");
 }
 
 }  // namespace cutover

@@ -13,4 +13,8 @@ namespace cutover {
 absl::Status CheckHostIsSilent(const HostView& host, const BlockingDirectory& directory,
                                const CredentialStore* credentials);
 
+// Blocks until the hosts have had the time to repair a directory that may just have been restored.
+// An earlier fence would show the VMs that have left its host since the backup as lost.
+absl::Status WaitForRecordRepair(EtcdClient& etcd);
+
 }  // namespace cutover

@@ -33,7 +33,8 @@ Result AwaitDrainClient(const BlockingDirectory& directory, const Start& start) 
 
 FleetService::FleetService(EtcdClient& etcd, const HostRef& self,
                            const CredentialStore* credentials, ViewSink offer_view)
-    : directory_(etcd, self, kDirectoryTimeout),
+    : etcd_(etcd),
+      directory_(etcd, self, kDirectoryTimeout),
       credentials_(credentials),
       offer_view_(std::move(offer_view)) {}
 
@@ -125,6 +126,7 @@ absl::StatusOr<v1::FenceHostReply> FleetService::DecideFence(const HostView& hos
   reply.set_incarnation(incarnation != 0 ? incarnation : latest.incarnation());
   if (reply.incarnation() == latest.incarnation() && !host.is_fenced) {
     CUTOVER_RETURN_IF_ERROR(CheckHostIsSilent(host, directory_, credentials_));
+    CUTOVER_RETURN_IF_ERROR(WaitForRecordRepair(etcd_));
   }
   return reply;
 }

@@ -46,6 +46,7 @@ class FleetService {
   absl::StatusOr<v1::FenceHostReply> DecideFence(const HostView& host, uint64_t incarnation) const;
   void OfferIfOrphaned(const VmView& view) const;
 
+  EtcdClient& etcd_;
   BlockingDirectory directory_;
   const CredentialStore* credentials_;
   ViewSink offer_view_;

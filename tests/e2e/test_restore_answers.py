@@ -67,6 +67,17 @@ def test_destroy_needs_an_id_while_a_vm_has_a_namesake(cluster, tmp_path):
     cluster.run("vm", "destroy", "web")
 
 
+def test_fence_just_after_a_restore_shows_no_moved_vm_as_lost(cluster, tmp_path):
+    cluster.create_vm("web", "r0h0")
+    back_up_etcd(cluster, tmp_path)
+    cluster.run("migrate", "web", "--to", "r0h1")
+    cluster.kill("r0h0")
+    restore_etcd(cluster, tmp_path)
+    wait_until(lambda: cluster.run("host", "fence", "r0h0", expected_status=None).returncode == 0,
+               "r0h0 is fenced")
+    assert list_vms(cluster) == [("web", "r0h1", "running")]
+
+
 def test_duplicate_daemons_do_not_fence_a_host_whose_record_was_erased(cluster, tmp_path):
     back_up_etcd(cluster, tmp_path)
     cluster.run("cluster", "restart", "r0h0")

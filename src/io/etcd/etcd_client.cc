@@ -88,6 +88,8 @@ class GrpcEtcdClient final : public EtcdClient {
     return Call<pb::MemberAddResponse>("Cluster/MemberAdd", addition).status();
   }
 
+  TimePoint GetLastOutageEnd() override { return backend_.GetMembers().GetLastOutageEnd(); }
+
   EtcdStatistics GetStatistics() const override { return backend_.GetStatistics(); }
 
  private:

@@ -69,6 +69,10 @@ class EtcdClient {
   // and has no vote from its earlier life to forget. After an error, call it again to continue.
   virtual absl::Status ReplaceMember(const std::string& peer_url) = 0;
 
+  // When a member last answered after a broken connection or the silence of all, as at a restore.
+  // TimePoint::min() if never.
+  virtual TimePoint GetLastOutageEnd() = 0;
+
   virtual EtcdStatistics GetStatistics() const = 0;
 };
 

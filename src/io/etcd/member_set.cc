@@ -105,7 +105,9 @@ void MemberSet::LeaveSilentMember() {
 }
 
 void MemberSet::ReportFailure(size_t index) {
-  if (index == current_index_ && !IsConnected(index)) SwitchMember();
+  if (index != current_index_ || IsConnected(index)) return;
+  has_lost_connection_ = true;
+  SwitchMember();
 }
 
 bool MemberSet::IsConnected(size_t index) const {
@@ -201,6 +203,8 @@ TimePoint MemberSet::BeginCall(size_t index) {
   const TimePoint now = loop_.GetTimers().Now();
   pacer_.OnCall(now);
   Member& member = members_[index];
+  // A watch's stream can end before the channel's state shows it, and ReportFailure then misses it.
+  has_lost_connection_ |= member.last_answer_time != TimePoint() && !IsConnected(index);
   member.silent_since = std::min(member.silent_since, now);
   member.pending_calls.insert(now);
   if (!is_probing_ && !probe_timer_.IsActive()) probe_timer_.StartAfter(kMinProbeInterval);
@@ -214,6 +218,10 @@ absl::Status MemberSet::EndCall(size_t index, TimePoint send_time, const grpc::S
     pacer_.OnAnswer();
     member.silent_since = leaderless_since_ = kNever;
     member.last_answer_time = loop_.GetTimers().Now();
+    if (has_lost_connection_ || left_member_count_ >= members_.size())
+      last_outage_end_ = member.last_answer_time;
+    has_lost_connection_ = false;
+    left_member_count_ = 0;
     call_latency_ = member.last_answer_time - send_time;
     probe_latency_ = std::min(probe_latency_, call_latency_);
     if (members_[current_index_].silent_since != kNever) {
@@ -298,6 +306,7 @@ void MemberSet::RecordChange() {
 
 // Prefers the next member whose connection is not known to be failing.
 void MemberSet::SwitchMember() {
+  ++left_member_count_;
   size_t next_index = (current_index_ + 1) % members_.size();
   for (size_t offset = 1; offset <= members_.size(); ++offset) {
     const size_t index = (current_index_ + offset) % members_.size();

@@ -37,6 +37,7 @@ class MemberSet {
   size_t GetCount() const { return members_.size(); }
   // Thread-safe.
   uint64_t GetSwitchCount() const { return switch_count_; }
+  TimePoint GetLastOutageEnd() const { return last_outage_end_; }
 
   size_t GetCurrentMember() const { return current_index_; }
   // For an urgent retry: moves on, with no probe, from a member that has left a call unanswered.
@@ -152,6 +153,10 @@ class MemberSet {
   TimePoint next_mismatch_log_time_;
   size_t current_index_;
   std::atomic<uint64_t> switch_count_ = 0;
+  // Since the last answer.
+  size_t left_member_count_ = 0;
+  bool has_lost_connection_ = false;
+  std::atomic<TimePoint> last_outage_end_ = TimePoint::min();
   RetryPacer pacer_;
 
   Timer probe_timer_;

@@ -56,6 +56,7 @@ class World {
   void RestartHost(uint32_t index);
   // Fences a dead host, retrying until the directory has recorded it.
   void FenceHost(uint32_t index);
+  void CancelFences() { fence_requests_.clear(); }
 
   // The current record, without a request. Nullopt if there is none.
   std::optional<VmView> ReadVm(VmId vm) const;

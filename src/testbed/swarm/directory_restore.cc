@@ -113,6 +113,9 @@ bool DirectoryRestore::Restore() {
   const bool may_restore = !HasSealedCopy();
   if (may_restore) {
     world_.GetFabric().Trace(directory.GetMachine(), "RESTORING revision {}", backup_.revision);
+    // A daemon's fence times out sooner than this outage. FinishRepair repeats it.
+    world_.CancelFences();
+    world_.RunFor(100ms);
     testbed_.RestoreDirectory(backup_);
     restore_time_ = world_.GetOperator().Now();
   } else if (duplicate_) {
