@@ -8,8 +8,8 @@ namespace {
 
 constexpr size_t kMinSampleCount = 3;
 constexpr Duration kJitterPerSample = 100us;
-// The least of many samples varies by about half the jitter. A wider margin for pauses would hide a
-// queue that peers notice.
+// The least of many samples varies by about half the jitter. A wider margin, for pauses or for a
+// long path, would hide a queue that peers notice.
 constexpr Duration kMaxNoiseMargin = 5ms;
 constexpr int kSettlingSampleCount = 32;
 constexpr size_t kMaxUnansweredCount = 256;
@@ -48,8 +48,8 @@ QueueSignal QueueEstimator::GetSignal() const {
   const Duration delay = std::ranges::min(samples, {}, &Sample::delay).delay;
   return {.start_time = std::ranges::min(samples, {}, &Sample::send_time).send_time,
           .queue_delay = std::max(delay - base_, Duration::zero()),
-          .noise =
-              std::min({2 * jitter_, 4 * least_jitter_, jitter_ / 2 + kMaxNoiseMargin}) + base_ / 2,
+          .noise = std::min({2 * jitter_, 4 * least_jitter_, jitter_ / 2 + kMaxNoiseMargin}) +
+                   std::min(base_ / 2, kMaxNoiseMargin),
           .loss_time = loss_time_};
 }
 
