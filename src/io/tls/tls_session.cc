@@ -45,10 +45,12 @@ absl::StatusOr<bool> TlsSession::ContinueHandshake(ByteSpan& input, ByteQueue& o
   if (IsPlaintext() || peer_.has_value()) return true;
   input_ = &input;
   output_ = &output;
+  const HandshakeBuffer::TrackingScope tracking_scope(handshake_buffer_);
   const int result = SSL_do_handshake(session_.get());
   input_ = nullptr;
   output_ = nullptr;
   if (result == 1) {
+    handshake_buffer_.ReleaseZeroPages();
     CUTOVER_RETURN_IF_ERROR(ReadPeerCertificate());
     return true;
   }

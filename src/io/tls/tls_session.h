@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "tls/handshake_buffer.h"
 #include "tls/key_limits.h"
 #include "tls/tls_context.h"
 
@@ -83,6 +84,7 @@ class TlsSession {
   ByteSpan* input_ = nullptr;
   ByteQueue* output_ = nullptr;
   std::optional<PeerCertificate> peer_;
+  HandshakeBuffer handshake_buffer_;
 };
 
 }  // namespace cutover
