@@ -42,7 +42,7 @@ class UdpNetwork::UdpSession final : public ChannelSession,
     if (sizeof(DatagramHeader) + kRecordOverheadBytes + packet.size() > kMinDatagramBytes) {
       ProbePathMtu();
     }
-    if (network_.loop_.IsSaturated() || !network_.send_thread_.IsIdle()) {
+    if (network_.ShouldUseSendThread(packet.size())) {
       // What this thread has queued goes first.
       network_.socket_.GetWriter().Flush();
       network_.send_thread_.Queue(shared_from_this(), packet, is_urgent);
@@ -140,6 +140,16 @@ UdpNetwork::UdpNetwork(EventLoop& loop, const BoundEndpoint& endpoint,
 void UdpNetwork::Flush() {
   socket_.GetWriter().Flush();
   send_thread_.Flush();
+}
+
+// A loop that waits for a core looks saturated too. The send thread would then only add a second
+// such wait, unless there is bulk data to encrypt (journal/fleet-scale.md).
+bool UdpNetwork::ShouldUseSendThread(size_t packet_bytes) {
+  if (!send_thread_.IsIdle()) return true;
+  if (!loop_.IsSaturated()) return false;
+  if (packet_bytes >= kMaxPacketBytes / 2) return true;
+  contention_.Update(loop_.Now());
+  return !contention_.IsContended();
 }
 
 Duration UdpNetwork::GetReceiveDelay() const {

@@ -11,6 +11,7 @@
 #include "event_loop/mailbox.h"
 #include "session/session_network.h"
 #include "socket/endpoint.h"
+#include "system/contention_monitor.h"
 
 namespace cutover {
 
@@ -36,6 +37,7 @@ class UdpNetwork final : public SessionNetwork {
   };
 
   void Connect(const HostRef& target) override;
+  bool ShouldUseSendThread(size_t packet_bytes);
   void AdoptSession(EstablishedDatagramSession established);
   void HandleUnknownSession(const DatagramPeer& from, const DatagramHeader& header,
                             ByteSpan payload);
@@ -55,6 +57,7 @@ class UdpNetwork final : public SessionNetwork {
   Mailbox mailbox_;
   DatagramSocket socket_;
   SendThread send_thread_;
+  ContentionMonitor contention_;
   int wake_socket_;
   FdWatch wake_watch_;
   DatagramHandshaker handshaker_;
