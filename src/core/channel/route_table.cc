@@ -20,6 +20,8 @@ constexpr int kMaxCheckedRoutes = 1000;
 constexpr size_t kMaxLinksPerHeartbeat = 16;
 // Bounds the delay that a peer's link count can cause.
 constexpr size_t kMaxHeartbeatsPerCheck = 256;
+// The host's other transactions queue behind no more look-ups than this.
+constexpr size_t kLookupWindowSize = 16;
 
 // A higher epoch alone does not show it: attempts that abort before their intent is recorded raise
 // the epoch too, on the owner, or on a destination that has not yet recorded `settled`.
@@ -82,7 +84,7 @@ void RouteTable::Update(Route& route, Epoch epoch, Link& link) {
   route.TrackMove(epoch);
   route.epoch = epoch;
   route.link = &link;
-  route.needs_lookup = false;
+  route.needs_lookup = route.is_waiting_for_lookup_slot = false;
   route.next_lookup = {};
   route.lookup_backoff = {};
   for (Stream* stream : route.streams) stream->OnRouteChanged();
@@ -131,7 +133,8 @@ void RouteTable::Update(const VmView& view) {
 void RouteTable::MarkGone(VmId vm) {
   Route& route = GetRoute(vm);
   if (std::exchange(route.is_gone, true)) return;
-  route.lookup = nullptr;
+  route.is_waiting_for_lookup_slot = false;
+  if (std::exchange(route.lookup, nullptr) != nullptr) lookup_timer_.StartAfter(Duration::zero());
   for (Stream* stream : route.streams) stream->OnRouteChanged();
   route.link = route.alternate = nullptr;
 }
@@ -181,7 +184,8 @@ void RouteTable::RequestLookup(Route& route, TimePoint now) {
 
 void RouteTable::StartQueuedLookups() {
   const TimePoint now = context_.timers.Now();
-  while (!lookup_queue_.IsEmpty()) {
+  FillLookupWindow();
+  while (!lookup_queue_.IsEmpty() && started_lookups_.size() < kLookupWindowSize) {
     if (now < lookup_queue_.GetNextTokenTime()) {
       lookup_timer_.StartAt(lookup_queue_.GetNextTokenTime());
       return;
@@ -202,18 +206,37 @@ void RouteTable::StartQueuedLookups() {
 }
 
 void RouteTable::LookUp(Route& route, TimePoint now) {
-  if (route.lookup != nullptr || now < route.next_lookup) return;
+  if (route.lookup != nullptr || route.is_waiting_for_lookup_slot || now < route.next_lookup)
+    return;
   const ChannelOptions& options = context_.options;
   // A look-up long after the last one belongs to a new outage.
   if (now - route.next_lookup > 2 * options.heartbeat_interval) route.lookup_backoff = {};
   route.lookup_backoff = std::min(std::max(2 * route.lookup_backoff, options.first_lookup_delay),
                                   options.max_lookup_delay);
   route.next_lookup = now + route.lookup_backoff;
-  context_.counters.Add(Counter::kRouteLookups);
-  route.lookup = directory_.ReadVm(route.vm, [this, &route](const absl::StatusOr<VmView>& view) {
-    const RequestHandle finished = std::exchange(route.lookup, nullptr);
-    if (view.ok()) OnLookupResult(route, *view);
+  route.is_waiting_for_lookup_slot = true;
+  waiting_lookups_.push_back(route.vm);
+  FillLookupWindow();
+}
+
+void RouteTable::FillLookupWindow() {
+  std::erase_if(started_lookups_, [this](VmId vm) {
+    const Route* route = Find(vm);
+    return route == nullptr || route->lookup == nullptr;
   });
+  while (!waiting_lookups_.empty() && started_lookups_.size() < kLookupWindowSize) {
+    Route* route = Find(waiting_lookups_.front());
+    waiting_lookups_.pop_front();
+    if (route == nullptr || !std::exchange(route->is_waiting_for_lookup_slot, false)) continue;
+    context_.counters.Add(Counter::kRouteLookups);
+    started_lookups_.push_back(route->vm);
+    route->lookup =
+        directory_.LookUpVm(route->vm, [this, route](const absl::StatusOr<VmView>& view) {
+          const RequestHandle finished = std::exchange(route->lookup, nullptr);
+          lookup_timer_.StartAfter(Duration::zero());
+          if (view.ok()) OnLookupResult(*route, *view);
+        });
+  }
 }
 
 void RouteTable::OnLookupResult(Route& route, const VmView& view) {
@@ -239,7 +262,8 @@ void RouteTable::CheckIdleRoutes() {
   heartbeat_timer_.StartAfter(interval);
   const TimePoint now = context_.timers.Now();
   std::erase_if(routes_, [&](const auto& entry) {
-    return entry.second.streams.empty() && now - entry.second.last_used > kRetention;
+    return entry.second.streams.empty() && entry.second.lookup == nullptr &&
+           now - entry.second.last_used > kRetention;
   });
   std::vector<HostId> hosts;
   for (auto& [vm, route] : routes_) {

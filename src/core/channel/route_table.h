@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <vector>
@@ -32,6 +33,7 @@ struct Route {
 
   // The host has restarted or the route is unknown, so only the directory can repair it.
   bool needs_lookup = false;
+  bool is_waiting_for_lookup_slot = false;
   RequestHandle lookup;
   // kNever unless the route is in the queue of speculative look-ups.
   TimePoint last_lookup_request = kNever;
@@ -82,6 +84,7 @@ class RouteTable {
   void RequestLookup(Route& route, TimePoint now);
   void StartQueuedLookups();
   void LookUp(Route& route, TimePoint now);
+  void FillLookupWindow();
   void OnLookupResult(Route& route, const VmView& view);
   void CheckIdleRoutes();
   // Removes from `hosts` those that are checked on a schedule of their own, and returns the ones
@@ -96,6 +99,9 @@ class RouteTable {
   OrphanHandler on_orphan_;
   std::map<VmId, Route> routes_;
   LookupQueue lookup_queue_;
+  std::deque<VmId> waiting_lookups_;
+  // May also hold those that were cancelled since FillLookupWindow.
+  std::vector<VmId> started_lookups_;
   Timer lookup_timer_;
   Timer heartbeat_timer_;
   uint64_t heartbeat_count_ = 0;

@@ -225,8 +225,16 @@ RequestHandle StoreVmDirectory::CreateVm(const v1::VmSpec& spec,
 }
 
 RequestHandle StoreVmDirectory::ReadVm(VmId vm, ReadCallback done) {
+  return ReadAndCacheVm(vm, kReadTimeout, std::move(done));
+}
+
+RequestHandle StoreVmDirectory::LookUpVm(VmId vm, ReadCallback done) {
+  return ReadAndCacheVm(vm, kNoTimeout, std::move(done));
+}
+
+RequestHandle StoreVmDirectory::ReadAndCacheVm(VmId vm, Duration timeout, ReadCallback done) {
   const StoredVm* cached = cache_.Find(vm);
-  return ReadVmSnapshot(client_, vm, cached != nullptr ? &cached->record : nullptr, kReadTimeout,
+  return ReadVmSnapshot(client_, vm, cached != nullptr ? &cached->record : nullptr, timeout,
                         [this, vm, done = std::move(done)](absl::StatusOr<VmSnapshot> snapshot) {
                           if (!snapshot.ok()) return done(snapshot.status());
                           cache_.Store(vm, std::move(snapshot->stored));

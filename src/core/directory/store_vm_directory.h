@@ -36,6 +36,7 @@ class StoreVmDirectory final : public VmDirectory {
 
   RequestHandle CreateVm(const v1::VmSpec& spec, std::function<void(absl::Status)> done) override;
   RequestHandle ReadVm(VmId vm, ReadCallback done) override;
+  RequestHandle LookUpVm(VmId vm, ReadCallback done) override;
   RequestHandle Apply(const TransitionRequest& request, ViewCallback done) override;
   void RecordAttempt(const v1::AttemptSummary& summary, bool is_followed,
                      std::function<void()> done) override;
@@ -45,6 +46,8 @@ class StoreVmDirectory final : public VmDirectory {
  private:
   class CreationCall;
   class TransitionCall;
+
+  RequestHandle ReadAndCacheVm(VmId vm, Duration timeout, ReadCallback done);
 
   StoreClient& client_;
   Options options_;

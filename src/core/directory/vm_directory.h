@@ -74,6 +74,9 @@ class VmDirectory {
 
   // One try, which may return a stale view: Unavailable or NotFound on failure.
   [[nodiscard]] virtual RequestHandle ReadVm(VmId vm, ReadCallback done) = 0;
+  // The same with no timeout, for a caller that would only repeat the read. An overloaded directory
+  // would serve the abandoned reads too (journal/retry-collapse.md).
+  [[nodiscard]] virtual RequestHandle LookUpVm(VmId vm, ReadCallback done) = 0;
 
   // Retried until the transition has applied or its condition is known to be false for good.
   // `done` receives the resulting view, and never runs if this incarnation is fenced.

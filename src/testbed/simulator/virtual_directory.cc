@@ -37,7 +37,11 @@ void VirtualDirectory::Execute(Transaction transaction, ReplyCallback reply) {
   if (transaction.IsPlainRead()) {
     const bool is_stale =
         options_.max_lag > 0s && DrawEvent(random, options_.stale_read_probability);
-    reply((is_stale ? lagging_database_ : database_).Execute(transaction));
+    auto result = (is_stale ? lagging_database_ : database_).Execute(transaction);
+    if (options_.read_interval == 0s) return reply(std::move(result));
+    next_read_time_ = std::max(next_read_time_, machine_.scheduler.Now()) + options_.read_interval;
+    machine_.scheduler.ScheduleAt(
+        next_read_time_, [result = std::move(result), reply = std::move(reply)] { reply(result); });
     return;
   }
   if (is_quota_exceeded_ && (HasPut(transaction.on_success) || HasPut(transaction.on_failure))) {

@@ -16,6 +16,8 @@ struct DirectoryOptions {
   Duration write_latency = 1500us;
   Duration write_interval = 80us;
   Duration election_duration = 150ms;
+  // Plain reads queue without bound, and are served even if their client has gone, as in etcd.
+  Duration read_interval{};
 
   // A write that fails at once, and applies up to `max_lag` later.
   double late_write_probability = 0;
@@ -68,6 +70,7 @@ class VirtualDirectory {
   MemoryDatabase lagging_database_;
   std::deque<Transaction> unreplicated_writes_;
   TimePoint next_write_time_{};
+  TimePoint next_read_time_{};
 
   std::vector<bool> is_member_up_;
   std::optional<uint32_t> leader_ = 0;
