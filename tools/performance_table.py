@@ -12,10 +12,11 @@ import subprocess
 import sys
 
 from fabric_rows import FABRIC_ROWS
+from fleet_rows import FLEET_ROWS
 from performance_rows import LOOPBACK_ROWS, Metric, Row
 from scenario_runs import Figures, RunRefused, format_markdown, format_number, parse_names
 
-ROWS = FABRIC_ROWS | LOOPBACK_ROWS
+ROWS = FABRIC_ROWS | LOOPBACK_ROWS | FLEET_ROWS
 HEADER = ("row", "figure", "median", "worst", "target", "result")
 
 
