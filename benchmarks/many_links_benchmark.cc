@@ -128,8 +128,10 @@ void RunPeerHosts(const std::stop_token& stop, LoopbackFleet& fleet, GuestProgra
     }
   };
   for (uint32_t link = first_link; link < kLinkCount; link += kPeerThreadCount) {
-    Host& host =
-        peers.emplace_back(fleet, cluster, "peer" + std::to_string(link), &program).GetHost();
+    Host& host = peers
+                     .emplace_back(fleet, cluster, "peer" + std::to_string(link), &program,
+                                   HostOptions(), /*runs_native_guests=*/false)
+                     .GetHost();
     host.CreateVm(CreateSpec(GetPeerVm(link), kPageSize, /*has_program=*/true), nullptr,
                   [&host, link](const absl::Status& status) {
                     CUTOVER_CHECK(status.ok());

@@ -67,8 +67,15 @@ inline v1::VmSpec CreateSpec(VmId vm, uint64_t memory_bytes, bool has_program) {
 class LoopbackStack final : private Admission, private MigrationObserver {
  public:
   LoopbackStack(LoopbackFleet& fleet, TestCluster& cluster, const std::string& name,
-                GuestProgram* program, const HostOptions& host_options = {})
+                GuestProgram* program, const HostOptions& host_options = {},
+                bool runs_native_guests = true)
       : loop_(cluster.GetLoop()), store_(fleet, loop_.GetTimers()) {
+    if (runs_native_guests) {
+      platform_ =
+          std::make_unique<LinuxPlatform>(loop_, [this](const std::string& name, const auto& done) {
+            return session_->GetFleetDirectory().ResolveVmName(name, done);
+          });
+    }
     auto credentials = std::make_shared<CredentialStore>(
         CredentialFiles{}, IssueCredentials(fleet.authority, {.identity = {Role::kHost, name}}));
     network_ = cluster.StartHost({.name = name, .credentials = credentials});
@@ -78,15 +85,15 @@ class LoopbackStack final : private Admission, private MigrationObserver {
     options.on_registered = [&](const absl::Status& status) { is_registered = status.ok(); };
     session_.emplace(client_, std::move(options));
     CUTOVER_CHECK(cluster.RunUntil([&] { return is_registered; }));
-    host_ =
-        Host::Create(network_->self, host_options,
-                     {loop_.GetTimers(), network_->GetNetwork(), network_->GetPages(),
-                      session_->GetVmDirectory(), *allocator_, *this, *this, program, &platform_});
+    host_ = Host::Create(
+        network_->self, host_options,
+        {loop_.GetTimers(), network_->GetNetwork(), network_->GetPages(),
+         session_->GetVmDirectory(), *allocator_, *this, *this, program, platform_.get()});
     network_->transport->SetReceiver(host_.get());
   }
 
   Host& GetHost() const { return *host_; }
-  LinuxPlatform& GetPlatform() { return platform_; }
+  LinuxPlatform& GetPlatform() { return *platform_; }
   void ObserveMigrations(std::function<void(const MigrationEvent&)> callback) {
     on_migration_event_ = std::move(callback);
   }
@@ -104,9 +111,7 @@ class LoopbackStack final : private Admission, private MigrationObserver {
   StoreClient client_{store_, loop_.GetTimers(), 1};
   std::optional<HostSession> session_;
   std::unique_ptr<TestHost> network_;
-  LinuxPlatform platform_{loop_, [this](const std::string& name, const auto& done) {
-                            return session_->GetFleetDirectory().ResolveVmName(name, done);
-                          }};
+  std::unique_ptr<LinuxPlatform> platform_;
   std::unique_ptr<Host> host_;
 };
 
