@@ -62,3 +62,22 @@ as in the smaller fleets. The fleet as a whole made about 20,000 directory reque
 included, so ten such racks are near the limit of one etcd cluster.
 
 These runs predate [admission control](etcd-overload.md).
+
+## 400 real hosts on 32 cores
+
+Before its drain, `fleet-wide-400` already keeps 27 cores busy with 500,000 packets a second. Nearly each packet wakes a process with cold caches, and the profile is flat:
+the kernel has 36% of the busy time, our code 27% and OpenSSL with the cipher 17%. The drain takes the remaining cores.
+
+In a 3 s scheduler trace of the drain, the longest waits for a core were 149 ms for a host loop, 311 for a send thread and 493 for etcd. Bare UDP pings between idle processes beside it took 17 ms at most,
+so only busy processes wait that long. With a quarter of the traffic and 16 MiB/s for each source, the same links and moves had a longest operation of 22 ms.
+
+334 hosts had run their send thread, for 4% of the machine. A loop that waits 10 ms for a core counts as saturated, and its packets then waited for a second thread. Small packets now stay on a contended loop.
+Alternating runs, in which [the session memory](session-memory.md) and [the look-up window](retry-collapse.md#look-ups) changed too:
+
+| | before | after |
+| --- | --- | --- |
+| longest operation, ms | 870, 367, 487 | 612, 288, 286 |
+| stall p99, ms | 282, 166, 202 | 171, 131, 141 |
+| drain, s | timeout at 120, 67, 60 | 96, 59, 44 |
+
+The outer host withheld less CPU time in each later run, which favours the second column, and the ranges of the first and last rows overlap. So the gain's size is not established.

@@ -95,16 +95,16 @@ Two more causes have [their own entry](backlog.md).
 - **A backlog behind a shallow queue, with jitter, drains slowly.** In the last row up to 39% of the bytes were taken for random loss, so the limit stayed above what the path holds. I suspect the unpaced bursts.
   At 25 MB/s it still takes 4,460 to 7,243 ms, and 528 to 555 with a queue of 3 MB.
 
-The operation of 593 ms in `rack-real-size`, at 4% of its traffic, did not recur. The longest now takes 127 ms, and the report is the same with either window. That run aborted 36 attempts, where the earlier one aborted 3; I did not trace them.
+The operation of 593 ms in `rack-real-size`, at 4% of its traffic, did not recur. The longest now takes 127 ms, and the report is the same with either window. That run aborted 36 attempts, where the earlier one aborted 3; I did not trace them. With an eighth of the memory, none aborts.
 
 ## Open
 
 - No real run has been repeated with the fixes of the [standing backlog](#a-streams-standing-backlog).
 - A few sources on slow machines take the last 80 s of a 135 s drain.
-- A host's overhead reached 510 MiB in `fleet-wide-2000`. I did not find out which host, or why.
-- 800 hosts on 32 cores did not connect. Before the handshakes' backoff each machine sent 100,000 packets a second, and the coordinator lost three. After it they sent 38,000, and every guest
+- A host's overhead reached 510 MiB in `fleet-wide-2000`. I did not find out which host, or why. Sessions to every host explain at most 160 MiB, and a round trip of 120 ms added only 28 MiB to a host with four busy backends.
+- 800 hosts on 32 slower cores did not connect. Before the handshakes' backoff each machine sent 100,000 packets a second, and the coordinator lost three. After it they sent 38,000, and every guest
   connected within 70 s, but all 400 backends then made no progress for 15 s. My guess is that their route hints had expired after 60 s, and that etcd, on the same full cores, answered no look-up.
-  100 hosts with 10% loss and a round trip of 300 ms did not reproduce it.
+  100 hosts with 10% loss and a round trip of 300 ms did not reproduce it. [Look-ups did collapse](retry-collapse.md#look-ups), but that run was not repeated.
 - On four machines with 8 cores, `fleet-wide-400` offers each tunnel 150,000 packets a second. The coordinator lost machines, and the run gave no report.
 
 ## Backoff against loss

@@ -51,4 +51,19 @@ healed link is still noticed within 40 ms. Handshakes use the same rule with the
 Idle links are not entirely silent. A watch on all host records would announce fences without packets, but not a VM that left unseen and was then
 lost. Checks in turn cover both at a constant rate, and the price is time: 47 s with 750 links.
 
-Connecting now costs the same for each pair of hosts from 100 to 400 ([figures](../docs/performance.md#fleets-without-locality)).
+Connecting now costs about the same for each link from 100 to 800 hosts ([figures](../docs/performance.md#fleets-without-locality)).
+
+## Look-ups
+
+800 hosts had failed to connect, and I guessed that etcd answered none of their look-ups. The simulator's directory got a cost per read. In `lookup_overload_test`, 32 hosts each
+need 128 routes at once from a directory that serves 250 look-ups a second, which is eleven times what fits a read's timeout of 1.5 s.
+
+| | look-ups that end |
+| --- | --- |
+| Every route reads at once, with that timeout | 84 of 4,096 in 30 s: 1% of the capacity |
+| **16 at a time from each host, with no timeout** | All in 16.6 s: 98% |
+
+The timeout included the wait in the host's own admission queue. A look-up is two reads, and the second joined the end of that queue and expired there. The token bucket did not help, since it covers only routes that are known.
+The window keeps the host's other transactions from waiting behind thousands of look-ups. The two parts were not measured apart.
+
+This does not prove the guess. On a faster machine 800 hosts connected without the fix, in 35.8 s, which is before their route hints expire.
