@@ -81,3 +81,4 @@ Alternating runs, in which [the session memory](session-memory.md) and [the look
 | drain, s | timeout at 120, 67, 60 | 96, 59, 44 |
 
 The outer host withheld less CPU time in each later run, which favours the second column, and the ranges of the first and last rows overlap. So the gain's size is not established.
+With the later page pacing and flush intervals, two runs on a Xeon drained in 19 and 24 s, with longest operations of 305 and 280 ms.
