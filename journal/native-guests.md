@@ -120,7 +120,7 @@ now has a deadline, besides the refusal at admission. A drain into two machines 
 
 Native `single-vm` keeps 18 cores of page threads busy, as in-loop keeps 19, but only after 0.2 to 0.4 s. A guest starts with its stack, which is mostly holes. After six such batches the scheduler
 expects almost no wire bytes, and sends a window of batches 32 times as large. A trace showed 16 MiB of them paced at the initial 76 MB/s, and the rate cannot grow until they have left.
-Any guest that starts with zero pages pays this on a new path. The estimate should fall more slowly during slow start; that is open.
+Any guest that starts with zero pages paid this on a new path. During slow start the estimate now stays above a quarter, and each acknowledgment refunds the path's tokens.
 
 ## Different processors
 

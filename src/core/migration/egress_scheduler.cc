@@ -318,9 +318,12 @@ void EgressScheduler::OnBatchEnded(Flow& flow, const SentBatch& batch,
     host_.controller.AddDeliveredBytes(wire_bytes);
     path.controller.AddDeliveredBytes(wire_bytes);
     host_.all_bytes.AddBytes(wire_bytes - static_cast<double>(batch.estimated_bytes));
+    path.all_bytes.AddBytes(wire_bytes - static_cast<double>(batch.estimated_bytes));
     // The estimate falls by steps, since it is too low for a whole window after a run of zeroes.
+    // That window is paced at the current rate, so it would hold up slow start.
+    const double min_fraction = IsRateDoubling(path) ? 1.0 / 4 : 1.0 / 64;
     flow.wire_fraction = std::clamp(wire_bytes / static_cast<double>(batch.page_bytes),
-                                    std::max(flow.wire_fraction / 2, 1.0 / 64), 1.0);
+                                    std::max(flow.wire_fraction / 2, min_fraction), 1.0);
   }
   SetPriority(flow, flow_order_->GetAfterBatch(flow.priority, context_.timers.Now()));
   flow.source->OnBatchEnded(result);  // May remove the flow.

@@ -20,9 +20,9 @@ class LinkSharingTest : public testing::Test, protected Testbed {
     return options;
   }
 
-  VmId CreateFullVm() {
+  VmId CreateFullVm(uint64_t leading_zero_bytes = 0) {
     const auto image = std::make_shared<CompactMemory>(kGuestBytes);
-    for (uint64_t address = 0; address < kGuestBytes; address += kPageSize) {
+    for (uint64_t address = leading_zero_bytes; address < kGuestBytes; address += kPageSize) {
       image->Fill(address, kPageSize, address + 1);
     }
     v1::VmSpec spec;
@@ -70,6 +70,11 @@ TEST_F(LinkSharingTest, AttemptsToOneSlowDestinationStayInOrder) {
   const auto [older_seconds, younger_seconds] = MigrateTwoVms(kSlowHost, kSlowHost);
   EXPECT_NEAR(older_seconds, 4, 0.1);
   EXPECT_NEAR(younger_seconds, 8, 0.1);
+}
+
+TEST_F(LinkSharingTest, LeadingZeroPagesTakeAlmostNoneOfTheCap) {
+  const VmId vm = CreateFullVm(/*leading_zero_bytes=*/kGuestBytes / 4 * 3);
+  EXPECT_NEAR(AwaitSeconds(StartMigration(vm, kDestination)), 0.25, 0.08);
 }
 
 TEST_F(LinkSharingTest, AttemptNamesTheSourcesCapAsItsBottleneck) {
