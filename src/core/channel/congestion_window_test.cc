@@ -114,6 +114,14 @@ TEST_F(CongestionWindowTest, RoundTripThatRisesWithoutMoreBytesInFlightSetsNoLim
   EXPECT_FALSE(window_.IsLimited());
 }
 
+TEST_F(CongestionWindowTest, PersistentRiseWithoutMoreBytesInFlightSetsALimit) {
+  RunHealthyRounds();
+  const TimePoint deadline = now_ + 2500ms;
+  for (Duration delay = 10ms; now_ + delay < deadline; delay += 5ms)
+    RunRound(kRoundBytes, kRoundBytes, delay);
+  EXPECT_TRUE(window_.IsLimited());
+}
+
 TEST_F(CongestionWindowTest, StepsOfTheRoundTripSetNoLimit) {
   for (const Duration round_trip : {10ms, 80ms, 150ms}) RunHealthyRounds(round_trip);
   EXPECT_FALSE(window_.IsLimited());
