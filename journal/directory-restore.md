@@ -84,7 +84,12 @@ nothing and leaves the duplicate nothing to prove dead.
 
 The swarm found an operator's fence of a dead host that was retried until just after a restore. The backup still had a VM on that host, which
 then showed as lost. A daemon now delays a fence until 8 s after it has reconnected to etcd. It does not use the lease, which would delay
-every fence. A write that it has already sent times out after a few seconds, so the swarm's operator, which has no timeout, drops its own at a restore.
+every fence. A write that it has already sent times out after a few seconds, so the swarm's operator, which has no timeout, drops its own at a restore,
+and repeats it 8 s later.
+
+The first version looked for a further outage at the end of the wait. It missed one that was still in progress, and the fence's reads then
+waited for the restored etcd: a moved VM showed as lost in 6 of 6 runs. The check now follows the last read. A write that was already
+sent can still cross a restore that takes less than its 3 s timeout.
 
 ## What is left to the operator
 

@@ -50,6 +50,11 @@ bool IsAddressReassigned(const HostView& host, const CredentialStore* store) {
   return !IsConnectionError(status) && (absl::IsNotFound(status) || absl::IsUnavailable(status));
 }
 
+Duration GetRemainingRepairTime(EtcdClient& etcd) {
+  const TimePoint now = GetSteadyTime();
+  return std::max(etcd.GetLastOutageEnd() + kRecordRepairTime, now) - now;
+}
+
 }  // namespace
 
 absl::Status CheckHostIsSilent(const HostView& host, const BlockingDirectory& directory,
@@ -72,12 +77,13 @@ absl::Status CheckHostIsSilent(const HostView& host, const BlockingDirectory& di
   return *has_written ? CreateRefusal(host, "through etcd") : absl::OkStatus();
 }
 
-absl::Status WaitForRecordRepair(EtcdClient& etcd) {
-  const TimePoint outage_end = etcd.GetLastOutageEnd();
-  const TimePoint now = GetSteadyTime();
-  std::this_thread::sleep_for(std::max(outage_end + kRecordRepairTime, now) - now);
-  if (etcd.GetLastOutageEnd() == outage_end) return absl::OkStatus();
-  return absl::UnavailableError("etcd was down again just now, and may have been restored");
+void WaitForRecordRepair(EtcdClient& etcd) {
+  std::this_thread::sleep_for(GetRemainingRepairTime(etcd));
+}
+
+absl::Status CheckNoRecentOutage(EtcdClient& etcd) {
+  if (GetRemainingRepairTime(etcd) == Duration::zero()) return absl::OkStatus();
+  return absl::UnavailableError("etcd was down just now, and may have been restored");
 }
 
 }  // namespace cutover

@@ -15,6 +15,10 @@ absl::Status CheckHostIsSilent(const HostView& host, const BlockingDirectory& di
 
 // Blocks until the hosts have had the time to repair a directory that may just have been restored.
 // An earlier fence would show the VMs that have left its host since the backup as lost.
-absl::Status WaitForRecordRepair(EtcdClient& etcd);
+void WaitForRecordRepair(EtcdClient& etcd);
+
+// UNAVAILABLE if WaitForRecordRepair would block. Call it after a fence's last read, since only an
+// answer from etcd reveals an outage that began during the wait.
+absl::Status CheckNoRecentOutage(EtcdClient& etcd);
 
 }  // namespace cutover

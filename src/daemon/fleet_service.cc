@@ -126,7 +126,7 @@ absl::StatusOr<v1::FenceHostReply> FleetService::DecideFence(const HostView& hos
   reply.set_incarnation(incarnation != 0 ? incarnation : latest.incarnation());
   if (reply.incarnation() == latest.incarnation() && !host.is_fenced) {
     CUTOVER_RETURN_IF_ERROR(CheckHostIsSilent(host, directory_, credentials_));
-    CUTOVER_RETURN_IF_ERROR(WaitForRecordRepair(etcd_));
+    WaitForRecordRepair(etcd_);
   }
   return reply;
 }
@@ -141,9 +141,10 @@ absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(
   if (absl::IsUnavailable(decision.status())) return decision.status();
   auto reply = DecodeCommandResult<v1::FenceHostReply>(directory_.Await<CommandResult>(
       [&](StoreClient& /*client*/, FleetDirectory& fleet, auto done) {
-        return fleet.RunFenceCommand(CommandId::FromRequest(request), request.host(),
-                                     decision.ok() ? decision->incarnation() : 0,
-                                     EncodeCommandResult(decision), done);
+        return fleet.RunFenceCommand(
+            CommandId::FromRequest(request), request.host(),
+            decision.ok() ? decision->incarnation() : 0, EncodeCommandResult(decision),
+            [this] { return CheckNoRecentOutage(etcd_); }, done);
       }));
   if (reply.ok()) {
     spdlog::warn("fenced incarnation {} of host {}", reply->incarnation(), request.host());

@@ -4,8 +4,11 @@ import json
 import re
 import shutil
 import signal
+import time
 
 from harness import CUTOVERD, TIMEOUT_SECONDS, fill_memory, wait_until
+
+RECORD_REPAIR_SECONDS = 8
 
 
 def back_up_etcd(cluster, backup_directory):
@@ -75,6 +78,26 @@ def test_fence_just_after_a_restore_shows_no_moved_vm_as_lost(cluster, tmp_path)
     restore_etcd(cluster, tmp_path)
     wait_until(lambda: cluster.run("host", "fence", "r0h0", expected_status=None).returncode == 0,
                "r0h0 is fenced")
+    assert list_vms(cluster) == [("web", "r0h1", "running")]
+
+
+def test_fence_that_waits_across_a_restore_shows_no_moved_vm_as_lost(cluster, tmp_path):
+    cluster.create_vm("web", "r0h0")
+    back_up_etcd(cluster, tmp_path)
+    cluster.run("migrate", "web", "--to", "r0h1")
+    cluster.kill("r0h0")
+    # This outage makes the fence wait. The wait then ends while etcd is down again.
+    cluster.run("cluster", "restart", "etcd0")
+    wait_until(lambda: cluster.run("vm", "list", expected_status=None).returncode == 0,
+               "etcd answers")
+    fence = cluster.spawn("host", "fence", "r0h0")
+    time.sleep(RECORD_REPAIR_SECONDS / 2)
+    cluster.send_signal("etcd0", signal.SIGSTOP)
+    time.sleep(RECORD_REPAIR_SECONDS / 2)
+    restore_etcd(cluster, tmp_path)
+
+    if fence.wait(TIMEOUT_SECONDS) != 0:
+        cluster.run("host", "fence", "r0h0")
     assert list_vms(cluster) == [("web", "r0h1", "running")]
 
 

@@ -42,7 +42,7 @@ class CommandTest : public DirectoryTest {
   CommandResult RunFence(const CommandId& id, const HostRef& host, const CommandResult& result) {
     return Await<CommandResult>(RegisterHost(fmt::format("requester{}", hosts_.size())).GetFleet(),
                                 &FleetDirectory::RunFenceCommand, id, host.name, host.incarnation,
-                                result);
+                                result, [] { return absl::OkStatus(); });
   }
 
   bool IsFenced(const HostRef& host) const {

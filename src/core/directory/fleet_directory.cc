@@ -7,6 +7,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "base/check.h"
 #include "directory/names.h"
 #include "directory/vm_snapshot.h"
 
@@ -166,16 +167,20 @@ RequestHandle FleetDirectory::FenceHost(const std::string& name, uint64_t incarn
 
 RequestHandle FleetDirectory::RunFenceCommand(const CommandId& id, const std::string& name,
                                               uint64_t incarnation, const CommandResult& result,
+                                              const std::function<absl::Status()>& check_write,
                                               ResultCallback<std::string> done) {
   if (absl::Status status = ValidateName("host", name); !status.ok()) {
     return FailLater(client_, std::move(done), status);
   }
-  const auto create_plan = [this, name, incarnation, result](ResultCallback<CommandPlan> on_plan) {
+  const auto create_plan = [=, this](ResultCallback<CommandPlan> on_plan) {
     return client_.Commit(
         {.on_success = {StoreOperation::Get(GetHostKey(name))}}, timeout_,
-        ConvertResult<TransactionResult>(std::move(on_plan), [=](const TransactionResult& read) {
-          return PlanFenceCommand(name, incarnation, result, read.GetEntry(0));
-        }));
+        ConvertResult<TransactionResult>(
+            std::move(on_plan), [=](const TransactionResult& read) -> absl::StatusOr<CommandPlan> {
+              CommandPlan plan = PlanFenceCommand(name, incarnation, result, read.GetEntry(0));
+              if (!plan.writes.empty()) CUTOVER_RETURN_IF_ERROR(check_write());
+              return plan;
+            }));
   };
   return RunCommand(
       client_, {id, create_plan, GetGuards()}, timeout_,

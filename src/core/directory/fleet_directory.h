@@ -35,8 +35,10 @@ class FleetDirectory {
                                         ResultCallback<HostView> done);
   // FenceHost as an operator's command. If `result` is an error, the command records that refusal
   // and fences nothing. `done` receives the result of whichever copy finished first.
+  // `check_write` runs between the last read and the fence's write. Its error is not recorded.
   [[nodiscard]] RequestHandle RunFenceCommand(const CommandId& id, const std::string& name,
                                               uint64_t incarnation, const CommandResult& result,
+                                              const std::function<absl::Status()>& check_write,
                                               ResultCallback<std::string> done);
 
   [[nodiscard]] RequestHandle ResolveVmName(const std::string& name, ResultCallback<VmId> done);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/record_repair.h"
 #include "swarm/convergence.h"
 #include "swarm/draw.h"
 #include "swarm/random_operator.h"
@@ -149,14 +150,24 @@ void DirectoryRestore::CheckNamesakes() {
 
 void DirectoryRestore::FinishRepair() {
   const Duration duplicate_delay = DrawLogDuration(random_, 100ms, 20s);
+  // The earliest time at which a daemon writes a fence.
+  TimePoint fence_time = restore_time_ + kRecordRepairTime;
   for (Duration age{}; age < kRepairDuration && testbed_.GetViolations().IsEmpty();
        age += kCheckInterval) {
     CheckNoVmIsLost();
+    if (world_.GetOperator().Now() >= fence_time) {
+      fence_time = kNever;
+      FenceDeadHosts();
+    }
     if (age + kCheckInterval > duplicate_delay) StartDuplicate();
     world_.RunFor(kCheckInterval);
   }
   if (duplicate_) duplicate_->Stop();
   if (!namesakes_.empty()) CheckNamesakes();
+  FenceDeadHosts();
+}
+
+void DirectoryRestore::FenceDeadHosts() {
   for (uint32_t index = 0; index < world_.GetHostCount(); ++index) {
     if (world_.GetHost(index).IsDead()) world_.FenceHost(index);
   }

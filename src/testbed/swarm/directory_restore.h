@@ -37,6 +37,7 @@ class DirectoryRestore {
   bool HasSealedCopy() const;
   void CheckNoVmIsLost();
   void CheckNamesakes();
+  void FenceDeadHosts();
 
   simulator::Testbed& testbed_;
   simulator::World& world_;
