@@ -61,15 +61,15 @@ void DispatchFor(EventLoop& loop, Duration duration) {
 }
 
 // Null for a fleet on one machine, where LocalIncarnations shows every running incarnation.
-RegistrationGuard::StartTimeReader CreateStartTimeReader(EtcdClient& etcd,
+RegistrationGuard::StartTimeReader CreateStartTimeReader(EventLoop& loop, EtcdClient& etcd,
                                                          const records::HostRecord& record) {
   const absl::StatusOr<SocketAddress> address =
       SocketAddress::Resolve(record.ref().address(), AF_UNSPEC, SocketAddress::Lookup::kAllowNames);
   if (address.ok() && address->IsLoopback()) return nullptr;
-  return [&etcd]() -> absl::StatusOr<TimePoint> {
+  return [&loop, &etcd]() -> absl::StatusOr<TimePoint> {
     const absl::StatusOr<Duration> uptime = etcd.ReadLeaderUptime();
     if (!uptime.ok()) return uptime.status();
-    return SteadyClock().Now() - *uptime;
+    return loop.Now() - *uptime;
   };
 }
 
@@ -131,7 +131,7 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, EtcdC
     return IsProvedDead(predecessor.process(), self);
   };
   const TimePoint outage_start = loop.GetTimers().Now() - outage_duration;
-  RegistrationGuard guard(is_proved_dead, outage_start, CreateStartTimeReader(etcd, record));
+  RegistrationGuard guard(is_proved_dead, outage_start, CreateStartTimeReader(loop, etcd, record));
   const HostSessionOptions options = {
       .record = record,
       .is_proved_dead = is_proved_dead,
