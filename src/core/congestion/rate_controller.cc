@@ -80,6 +80,9 @@ void RateController::IncreaseRate() {
 bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_congested,
                              TimePoint now) {
   const Duration delay = signal.queue_delay;
+  // Another sender's queue fluctuates, so each episode may end before it has proved anything.
+  const bool is_starved = required_rate_ <= peak_rate_ && rate_ < required_rate_ / 4;
+  if (is_starved && !was_window_full_ && !are_channels_congested) foreign_delay_ = delay;
   if (!episode_) episode_ = {.start_time = now, .start_rate = rate_};
   const bool is_draining =
       delay < std::exchange(episode_->last_delay, delay) - (now - round_start_) / 16;
@@ -107,6 +110,7 @@ void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
                         ToSeconds(now - signal.start_time);
   const double factor = IsInSlowStart() ? 0.5 : std::max(kDecreaseFactor / (1 + excess), 0.5);
   safe_rate_ = rate_ * (IsInSlowStart() ? kUsedFraction : kSafeFraction);
+  peak_rate_ = std::max(peak_rate_, safe_rate_);
   capacity_ = std::max(safe_rate_, capacity_ - (capacity_ - safe_rate_) / 4);
   // An overloaded path has shown its capacity, which may be far lower.
   const double delivered_rate = round_bytes_ / ToSeconds(now - round_start_);

@@ -69,6 +69,8 @@ class RateController {
   // The highest safe rate, which each later one pulls down a little.
   double capacity_ = 0;
   double required_rate_ = 0;
+  // The highest safe rate so far.
+  double peak_rate_ = 0;
   Duration foreign_delay_{};
   TimePoint round_start_;
   // A probe that was sent before this and lost calls for no further response.

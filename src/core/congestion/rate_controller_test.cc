@@ -114,6 +114,19 @@ TEST_F(RateControllerTest, KeepsTheRequiredRateBesideAQueueThatGrowsAndOverflows
   EXPECT_GT(RunFor(1s).utilization, 0.6);
 }
 
+TEST_F(RateControllerTest, KeepsTheRequiredRateBesideAQueueThatOftenEmpties) {
+  senders_[0].controller.SetRequiredRate(0.5 * capacity_);
+  RunFor(1s);
+  double utilization = 0;
+  for (int cycle = 0; cycle < 40; ++cycle) {
+    foreign_delay_ = 3ms;
+    utilization += RunFor(95ms).utilization / 40;
+    foreign_delay_ = {};
+    RunFor(5ms);
+  }
+  EXPECT_GT(utilization, 0.5);
+}
+
 TEST_F(RateControllerTest, RequiredRateDoesNotExcuseItsOwnQueue) {
   senders_[0].controller.SetRequiredRate(2 * capacity_);
   RunFor(1s);

@@ -65,6 +65,7 @@ void Evacuator::SetDirective(const records::HostDirective& directive, const Patc
   drain_ids_.assign(directive.drain_ids().begin(), directive.drain_ids().end());
   settings_ = FillDefaults(directive.settings());
   bandwidth_bytes_per_second_ = bandwidth_bytes_per_second;
+  required_page_rate_ = 0;
   resume_generation_ = directive.resume_generation();
   is_paused_ = directive.is_paused();
 }
@@ -119,8 +120,10 @@ TimePoint Evacuator::Advance(bool may_start_attempts) {
                   progress.in_flight_count() > 0 && !is_suspended_);
   const int64_t remaining_ms = settings_.deadline_unix_ms() - environment_.get_unix_ms();
   if (settings_.deadline_unix_ms() != 0 && remaining_ms > 0) {
-    vms_.SetRequiredPageRate(static_cast<double>(progress.remaining_bytes()) * 1000 /
-                             static_cast<double>(remaining_ms));
+    required_page_rate_ =
+        std::max(required_page_rate_, static_cast<double>(progress.remaining_bytes()) * 1000 /
+                                          static_cast<double>(remaining_ms));
+    vms_.SetRequiredPageRate(required_page_rate_);
   }
   return is_active && may_start_attempts ? GetNextEventTime() : kNever;
 }

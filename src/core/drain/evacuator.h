@@ -84,6 +84,9 @@ class Evacuator {
   v1::DrainSettings settings_;
   TimePoint start_time_;
   uint64_t bandwidth_bytes_per_second_ = 0;
+  // It never falls under one directive, or the drain would spend its margin and end at the
+  // deadline.
+  double required_page_rate_ = 0;
   uint64_t resume_generation_ = 0;
   bool is_paused_ = false;
   bool is_suspended_ = false;
