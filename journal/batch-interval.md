@@ -77,3 +77,23 @@ That is 1.1 round trips against 1.4, so it reproduces only part of the excess. T
 | A machine with steal | 16.3 | 6.9 | 12.3 |
 
 The host is at 1.9 to 2.4 times plain sockets, and 1.3 times the encrypted ones. libssl's record layer alone takes the bare program to 1.5 to 1.8 times.
+
+## Ninety-three loops on 32 cores
+
+`rack-drain` had regressed from a stall p99 of 17 ms to 41, with operations of 246 ms. A profile showed the memory reserve refilling on up to eight cores during the drain's first seconds:
+a destination reported no migration until its first handoff. With that fixed, the longest operation was 94 ms and the drain 10.9 s instead of 12.1, but the stall stayed.
+
+A trace then showed that hosts with few links flushed every 0.3 ms while all others waited for cores. These are single runs with 16 guests a host, on a noisy Xeon.
+
+| option | stall p50 | stall p99 |
+| --- | --- | --- |
+| Before | 15.0 | 31 |
+| Each link's bound grows by four run-queue delays | 15.8 | 23 |
+| Only: a long interval makes up for a late flush | 14.7 | 32 |
+| Only: a long interval reads once | 15.8 | 31 |
+| All three, from 1.5 ms | 15.0 | 25 |
+| **All three, from 1 ms** | 12.1 | 20 |
+| The same with page batches four times as long (not kept) | 11.6 | 21 |
+| 0.4.0 | 9.1 | 17 |
+
+At full size, two alternating pairs gave 28 and 96 for the first option, and 22 and 53 for the chosen one.

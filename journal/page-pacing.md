@@ -49,15 +49,67 @@ Pacing costs a tenth of the throughput and is the default. The last row shows th
 - **An allowance for long pauses** on jittery paths: 69 s against 75 on 94 machines, with a stall p99 of 307 against 248.
 - **One reply for the latest probe.** Two probes in one batch looked like a loss, and ended slow start at a third of loopback's rate.
 
+## An empty link for each handoff
+
+With pacing, the blackout's p99 was still 3.3 ms on a floor of 0.9. I blamed the queue. A trace of each handoff message showed probes of 0.03 / 0.57 ms, and a source loop that stood for 1 to 10 ms.
+Two thirds of the samples in those waits were inside `sendmmsg`: whoever sends runs the queueing discipline's backlog, and so the loop was forwarding the next guest's pages.
+
+An attempt that is about to cut now holds back its host's paced pages, waits for those in flight, and lets them go when it ends. Holds take at most a twelfth of the time.
+
+| | blackout p99 without | with | drain without, s | with |
+| --- | --- | --- | --- | --- |
+| `fabric-rack` on a Xeon, two alternating runs | 4.1, 3.3 | 2.4, 1.9 | 6.2, 6.2 | 6.1, 6.1 |
+| simulated host links | 1.48 | 0.26 | 2.41 | 2.46 |
+| simulated uplink | 1.72 | 0.95 | 9.32 | 9.38 |
+| the same with 512 KiB queues | 4.15 | 1.30 | 9.25 | 9.17 |
+
+## A slow source
+
+A real source with 140 Mbit/s and 60 ms of jitter had operations of 2.2 s. `SlowSourceTest` reproduced it, and to my surprise needed no jitter. The first rate was seven times the link's.
+A lone path learned the limit while the host's rate stayed high, so the next path started on a full link, and took that queue for its base.
+
+| simulated 140 Mbit/s with a 50 ms queue: longest operation | no jitter | 60 ms |
+| --- | --- | --- |
+| before | 619 | 1,553 |
+| all four changes below, with a first rate of 16 MB/s | 24 | 227 |
+| without the lower first rate | 453 | 249 |
+| without the bound on noise: half the jitter plus 5 ms | 24 | 603 |
+| without the 50 ms limit on taking a queue for noise | 48 | 376 |
+| without a lone path's queue ending the host's slow start | 24 | 265 |
+| a first rate of 33 MB/s, which is the default | 26 | 203 |
+
+I dropped the fourth change as useless, and put it back when another timing gave 275 ms without jitter, for the cause above. The jittery case varies from 200 to 360 with unrelated changes.
+
+On the real link the delay is nearly a constant 62 ms, and half of that base also counted as noise. Bounding it at 5 ms took the longest operation from 732, 698 and 513 ms to 590, 337 and 424.
+With the copy capped at 2 MiB/s it is 404, since a cut needs four or more such delays.
+
+**Rejected:** doubling once half of the rate is delivered. Slow start on loopback fell from 40 ms to 18, but its overshoot raised the longest simulated operation at 10 Gbit/s from 2.6 to 20 ms.
+Treating a lost probe as overload changed nothing.
+
+## Deadlines beside other senders
+
+Beside four loss-based flows, 6 GiB took 15.9 and 16.5 s. A deadline of 14 s needs 3.7 Gbit/s of a fair 5.
+
+| rule | result with that deadline |
+| --- | --- |
+| Keep the required rate once a queue is proved foreign | Missed twice. The queue fluctuates, so episodes ended before the proof, and one source sank to 1 MB/s |
+| And call it foreign at a quarter of a required rate that was once safe | 14.0, missed, 14.0: the required rate fell as the drain got ahead |
+| **And never lower the required rate** | 13.1, 13.1, 10.9 s |
+
 ## Size
 
-The page path had three controllers (window, queue estimator and the sender's bandwidth limiter) with 20 `constexpr` lines. It now has one controller, used for the host and for each
-destination, but **37 such lines**, counting the receiver's limiter in both. Channels keep their own window.
+The page path had three controllers (window, queue estimator and the sender's bandwidth limiter), and now has one, used for the host and for each destination. Channels keep their own window.
+The aim of fewer constants is **missed**. Lines with `constexpr`:
+
+| | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| pages, with the receiver's limiter | 20 | 39 |
+| batching and contention | 26 | 17 |
+| channels, which gained backoff, budgets and pacing | 29 | 59 |
 
 ## Open
 
 - A simulated buffer of 128 KiB, which is 0.1 ms, overflows before the delay shows: the stall p99 is about 40 ms.
-- Beside four loss-based flows the short drain got 3.9 Gbit/s, of a fair share of 5. No deadline raises that rate.
-- A source at 140 Mbit/s with 60 ms of jitter fills its 50 ms queue at 6 to 9 MB/s beside its channels, and its longest operation was 2.2 s. Congested channels only keep the controller
-  from calling a queue foreign, and do not lower the rate by themselves.
+- With no deadline, a source beside a fluctuating foreign queue can stay near its least rate for seconds.
+- A short core lengthens batches and probes' intervals, but does not lower the rate.
 - Pages cannot use an interface of their own.

@@ -264,3 +264,8 @@ Every run had **no violation, no VM lost with a live copy**, and no lost VM or f
 | wall clocks off by up to 10 minutes, and two stepped by 1 hour (2 hosts a machine) | 0 | 0 | 159 | 27.4 | 0 |
 
 The partitions exit 3 because the runner does not know of them, and so counts the operations that crossed them as healthy.
+
+## Slow starts on 94 machines
+
+Hosts of version 0.5.0 took 54 s to start there, and 11 s with as many namespaces on one machine. Their logs showed the delay growing with the machine's index.
+The wait before registration mixed the machine's monotonic clock with the host loop's, which `cutoverd-bench` sets to the coordinator's. It now uses the loop's; that was not rerun on real machines.
