@@ -105,6 +105,7 @@ ClusterSpec CreateMachineSpec(const Topology& topology, const BenchSettings& set
         CreateHostSpec(scenario.cluster, topology.GetHosts()[host], machines, spec.hosts.size()));
     spec.hosts.back().arguments = arguments;
     spec.hosts.back().config.memory_reserve_bytes = reserve_sizes[host];
+    spec.hosts.back().config.hidden_processor_features = scenario.cluster.hidden_processor_features;
     spec.hosts.back().config.has_native_memory_reserve =
         std::ranges::count(scenario.guests, ExecutionMode::kNative, &GuestGroup::execution) > 0;
   }

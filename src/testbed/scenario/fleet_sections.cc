@@ -40,6 +40,7 @@ void ReadCluster(const TomlTable& table, ScenarioCluster& cluster) {
   table.ReadNumber("packet_loss", cluster.packet_loss, 0, 0.5);
   table.ReadEnum("channel_transport", cluster.channel_transport, kScenarioTransportNames);
   table.ReadBool("reserve_loop_cores", cluster.reserves_loop_cores);
+  table.ReadStrings("hidden_processor_features", cluster.hidden_processor_features);
   table.ReadBool("busy_poll", cluster.polls_between_batches);
   table.ReadInteger("directory_members", cluster.directory_members, 1, 9);
   table.ReadBool("tls", cluster.tls);

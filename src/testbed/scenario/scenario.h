@@ -35,6 +35,7 @@ struct ScenarioCluster {
   // These two are for `bench`. Without the first, hosts have no `loop_cores`.
   bool reserves_loop_cores = true;
   bool polls_between_batches = false;
+  std::vector<std::string> hidden_processor_features;
   uint32_t directory_members = 3;
   bool tls = true;
 };
