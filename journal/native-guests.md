@@ -127,7 +127,7 @@ Any guest that starts with zero pages paid this on a new path. During slow start
 A guest could move only to hosts with every feature of its first one, and on a newer host `CPUID` showed it features that the next might lack. The runner now traps `CPUID`,
 and `hidden_processor_features` sets a fleet's common baseline.
 
-No rented cluster mixed processors: one was all Zen 4 and the other all Zen 5. So paused guests were also carried as files, 20 each way between the Xeon and a Zen 5,
+No rented cluster mixed processors: one was all Zen 4 and two were all Zen 5. The last, of 34 machines, drained 140 guests twice with exit status 0 and AVX-512 hidden. So paused guests were also carried as files, 20 each way between the Xeon and a Zen 5,
 and all passed their checks. AVX-512 state was live in 7 and 17 of them, and a control with that state zeroed failed. The first attempt proved nothing: `self-checker`'s loop was so
 short that every pause landed in the next system call.
 
