@@ -126,6 +126,37 @@ Commit `2a041be`, three alternating runs on a Zen 3, in ms. The outer host withh
 `rack-drain` is more than twice as slow at its p99 as in 0.4.0's series above. Alternating with 0.4.0, `single-vm` copied at 6.2, 6.6 and 5.8 GiB/s
 against 8.7, 9.3 and 8.4. Neither regression was traced in these runs.
 
+Commit `5fd880b` ran two more series on a Zen 3. In the one against the baseline, its steal time was 19, 3.4 and 1.9 s, and the baseline's at most 2.2.
+
+| `quarter-rack` | baseline | `5fd880b` |
+| --- | --- | --- |
+| stall p50 | 5.0, 5.1, 5.2 | 1.7, 1.2, 1.1 |
+| stall p99 (baseline overstated) | 8.7, 7.6, 7.6 | 4.4, 2.9, 2.2 |
+| stall p99 with no migration | 3.0, 3.3, 2.8 | 4.9, 4.3, 1.3 |
+| blackout p99 | 2.6, 2.5, 2.2 | 2.2, 1.3, 1.1 |
+| peer latency p99 | 5.0, 5.2, 5.3 | 1.6, 1.2, 1.1 |
+| longest operation | 12, 11, 10 | 18, 5.9, 6.6 |
+| drain, s | 10.1, 10.0, 10.0 | 10.3, 10.4, 10.3 |
+| CPU per operation, µs | 12.4, 12.3, 12.3 | 12.5, 12.8, 12.6 |
+
+The other alternated with 0.4.0. Its third `rack-drain` exceeded the 200 ms bound and exited with status 3, with no violation. Steal time was recorded for each pass, not for each row.
+
+| | | 0.4.0 | `5fd880b` |
+| --- | --- | --- | --- |
+| whole pass | duration, s | 76, 65, 64 | 383, 379, 394 |
+| | steal time, s | 5.8, 2.2, 0.4 | 15, 2.8, 223 |
+| `fabric` | stall p99 | 27, 15, 13 | 6.3, 3.6, 4.9 |
+| | blackout p99 | 7.5, 9.4, 8.8 | 1.9, 1.4, 1.7 |
+| `fabric-uplink` | stall p99 | 79, 19, 19 | 2.8, 6.9, 4.3 |
+| | blackout p99 | 11, 12, 12 | 1.4, 1.9, 1.3 |
+| `rack-drain` | stall p99 | 26, 16, 15 | 30.1, 24, 180 |
+| | blackout p99 | 7.2, 5.9, 5.2 | 16, 13, 69 |
+| | longest operation | 70, 34, 46 | 43, 37, 280 |
+| | drain, s | 10.6, 10.4, 10.4 | 12.5, 11.3, 18.5 |
+| `single-vm` | GiB/s | 8.8, 8.6, 8.8 | 6.5, 5.6, 4.3 |
+
+At `2a041be`, the two fabric rows had median blackouts of 3.3 and 3.6 at p99, and stalls of 4.2 and 2.9. The blackout has halved, and the stall's increase is within this series' range.
+
 ## The full table of version 0.4.0
 
 The **first** machine is a Zen 3 and the **second** a Zen 5, each with 32 cores. Hosts talk over loopback with TLS, and no run had a violation.
