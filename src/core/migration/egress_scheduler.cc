@@ -260,7 +260,8 @@ v1::Bottleneck EgressScheduler::FindBottleneck(const Flow& flow, TimePoint send_
   }
   if (flow.path->all_bytes.GetIdleTime() >= host_.all_bytes.GetIdleTime())
     return v1::BOTTLENECK_PATH;
-  return GetHostRate() < host_.controller.GetRate() ? v1::BOTTLENECK_LIMIT : v1::BOTTLENECK_LINK;
+  if (GetHostRate() < host_.controller.GetRate()) return v1::BOTTLENECK_LIMIT;
+  return has_seen_shared_queue_ ? v1::BOTTLENECK_LINK : v1::BOTTLENECK_PATH;
 }
 
 TimePoint EgressScheduler::ServeFlow(Flow& flow, TimePoint now) {
@@ -385,6 +386,7 @@ void EgressScheduler::UpdateRates(TimePoint now) {
   }
   const bool are_channels_congested = links_.IsCongested(now);
   bool has_decreased = host_.controller.OnSignal(*shared, are_channels_congested, now);
+  has_seen_shared_queue_ |= has_decreased && signal_count > 1;
   for (Path* path : probed_paths_) {
     const QueueEstimator& estimator = GetEstimator(*path);
     QueueSignal signal = estimator.GetSignal();

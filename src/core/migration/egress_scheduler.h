@@ -162,6 +162,9 @@ class EgressScheduler {
   TimePoint next_probe_time_;
   // The earliest time for which a flow waits.
   TimePoint next_send_time_ = kNever;
+  // True once several paths have shown the same queue. Until then the host's rate may be one
+  // path's.
+  bool has_seen_shared_queue_ = false;
   TimePoint next_hold_time_;
   double required_rate_ = 0;
   // How late this host's loop has been lately.

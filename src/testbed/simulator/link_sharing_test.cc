@@ -92,6 +92,13 @@ TEST_F(LinkSharingTest, AttemptNamesASlowPathAsItsBottleneckAndItsSiblingDoesNot
   EXPECT_EQ(Await(slow).bottleneck(), v1::BOTTLENECK_PATH);
 }
 
+TEST_F(LinkSharingTest, AttemptsOnOneSlowPathNeverNameTheSourcesLink) {
+  LimitLink(kDestination);
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(Migrate(CreateFullVm(), kDestination).bottleneck(), v1::BOTTLENECK_PATH);
+  }
+}
+
 TEST_F(LinkSharingTest, OneOfTwoAttemptsNamesTheLinkThatTheyShareAsItsBottleneck) {
   LimitLink(kSource);
   const auto older = StartMigration(CreateFullVm(), kDestination);
