@@ -51,8 +51,10 @@ def test_connections_are_renewed_under_calls_and_around_a_waiting_one(api, clust
     create_vms(cluster)
     with run_scripts(api, cluster) as wait_for_progress:
         for _ in range(2):
-            old_ports = list_client_ports(cluster, "r0h0")
-            assert len(old_ports) >= 2
+            # A client has no connection between the end of one and the start of the next.
+            old_ports = wait_until(
+                lambda: len(ports := list_client_ports(cluster, "r0h0")) >= 2 and ports,
+                "both clients are connected")
             wait_until(lambda: not old_ports & list_client_ports(cluster, "r0h0"),
                        "every connection is replaced")
             wait_for_progress()
