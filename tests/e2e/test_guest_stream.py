@@ -54,7 +54,7 @@ def test_connections_are_renewed_under_calls_and_around_a_waiting_one(api, clust
             # A client has no connection between the end of one and the start of the next.
             old_ports = wait_until(
                 lambda: len(ports := list_client_ports(cluster, "r0h0")) >= 2 and ports,
-                "both clients are connected")
+                "at least two connections are established")
             wait_until(lambda: not old_ports & list_client_ports(cluster, "r0h0"),
                        "every connection is replaced")
             wait_for_progress()
