@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import faults
 import resource_limits
 from harness import CUTOVERD, fill_memory, wait_until
-from history import Command, record_fault
+from history import Command, Observation, record_fault
 from sessions import Session, UnexpectedReply, Vm
 from test_directory_recovery import erase_disk, restore_backup, run_etcdctl
 
@@ -79,6 +79,13 @@ def kill_both_sides_before_the_reply(run, rng):
         client.send_signal(signal.SIGCONT)
 
 
+def wait_for_listing(run, names):
+    """Wait until a listing that begins after this call has recorded each of the VMs."""
+    start = run.history.get_time()
+    wait_until(lambda: set(names) <= {item.vm for item in run.history.select(Observation)
+                                      if item.start > start}, f"{names} are listed")
+
+
 def kill_a_side_of_a_drain(run, rng):
     for is_source_killed in (False, True):
         source, destination = rng.sample(run.probe_hosts, 2)
@@ -91,6 +98,8 @@ def kill_a_side_of_a_drain(run, rng):
                        f"one of {names} has moved")
             faults.kill_and_restart(run, source if is_source_killed else destination, "kill", 0)
             drain.result()
+        # The checks compare the drain's losses with the listings, which omit a destroyed VM.
+        wait_for_listing(run, names)
         faults.retry_command(run, "host", "uncordon", source)
         for name in names:
             run.record_command("vm", "destroy", name)
