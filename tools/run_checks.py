@@ -38,12 +38,11 @@ PRESET_TARGETS = {"release": ["all"], "asan": ["all"], "fuzz": ["fuzzers"],
 # The cores that each of the test suites that run side by side may count on.
 CORES_PER_SUITE = 8
 CORES_PER_E2E_FILE = 4
-# Version 0.4.0, from which the upgrade test starts.
-RELEASED_COMMIT = "f39a3a6"
-RELEASED_SOURCE = BUILD / f"released-{RELEASED_COMMIT}"
-RELEASED_BUILD = RELEASED_SOURCE / "build/release"
-RELEASED_BIN_VARIABLE = "CUTOVER_RELEASED_BIN_DIRECTORY"
-UPGRADE_TEST = Path("tests/e2e/test_upgrade.py")
+# The commits of versions 0.4.0 and 0.5.0, from which the upgrade tests start, by the variable that
+# holds the directory of their programs.
+RELEASED_COMMITS = {"CUTOVER_RELEASED_BIN_DIRECTORY": "f39a3a6",
+                    "CUTOVER_RELEASED_0_5_BIN_DIRECTORY": "37bf44b"}
+UPGRADE_TEST_PATTERN = "test_upgrade*.py"
 # With fewer jobs, the costly stages take over an hour, and run only when they are named.
 MIN_JOBS_FOR_COSTLY_STAGES = 4
 SHELL_SCRIPTS = ("dev", ".ci/run", "packaging/build-packages", "packaging/debian/postinst",
@@ -77,6 +76,10 @@ def count_test_cases(report_directory: Path) -> Tally:
 def find_files(pattern: str, *directories: str) -> list[Path]:
     return sorted(path.relative_to(ROOT) for directory in directories
                   for path in (ROOT / directory).rglob(pattern))
+
+
+def get_released_source(commit: str) -> Path:
+    return BUILD / f"released-{commit}"
 
 
 def run_command(command: Command, environment: dict[str, str], log: IO[str],
@@ -150,24 +153,27 @@ class Checks:
         output = f"{log_path.read_text(errors='replace')}\nFull output: {log_path}"
         return self.record_result(name, start_time, tally, output)
 
-    def build_released_programs(self) -> bool:
-        stamp = RELEASED_SOURCE / "built"
-        if RELEASED_BIN_VARIABLE in os.environ or stamp.exists():
+    def build_released_programs(self, commit: str) -> bool:
+        source = get_released_source(commit)
+        stamp = source / "built"
+        if stamp.exists():
             return True
-        RELEASED_SOURCE.mkdir(parents=True, exist_ok=True)
-        archive = RELEASED_SOURCE / "source.tar"
+        source.mkdir(parents=True, exist_ok=True)
+        archive = source / "source.tar"
         return self.run_commands(
-            "build-released", ["git", "archive", "--output", archive, RELEASED_COMMIT],
-            ["tar", "--extract", "--file", archive, "--directory", RELEASED_SOURCE],
-            ["sed", "-i", "/cutover_optimize_at_link_time/d", RELEASED_SOURCE / "CMakeLists.txt"],
-            ["cmake", "-S", RELEASED_SOURCE, "--preset", "release"],
-            ["cmake", "--build", RELEASED_BUILD, "--target", "programs"], ["touch", stamp],
-            timeout_seconds=BUILD_TIMEOUT_SECONDS)
+            f"build-released-{commit}", ["git", "archive", "--output", archive, commit],
+            ["tar", "--extract", "--file", archive, "--directory", source],
+            # Link-time optimization would only slow the build.
+            ["sed", "-i", "s/^if(.*NOT CUTOVER_SANITIZERS)/if(FALSE)/", source / "CMakeLists.txt"],
+            ["cmake", "-S", source, "--preset", "release"],
+            ["cmake", "--build", source / "build/release", "--target", "programs"],
+            ["touch", stamp], timeout_seconds=BUILD_TIMEOUT_SECONDS)
 
     def build_preset(self, preset: str) -> bool:
         with self._compiler_lock:
             if preset == "released":
-                return self.build_released_programs()
+                return all(variable in os.environ or self.build_released_programs(commit)
+                           for variable, commit in RELEASED_COMMITS.items())
             if preset not in self._build_results:
                 self._build_results[preset] = self.run_commands(
                     f"build-{preset}", ["cmake", "--preset", preset],
@@ -198,16 +204,20 @@ class Checks:
     def check_units(self) -> None:
         self.run_ctest("release")
 
-    def check_end_to_end(self) -> None:
-        files = [path for path in find_files("test_*.py", "tests/e2e") if path != UPGRADE_TEST]
+    def run_test_files(self, files: list[Path], *variables: str) -> None:
         with ThreadPoolExecutor(max(JOB_COUNT // CORES_PER_E2E_FILE, 1)) as executor:
             list(executor.map(lambda path: self.run_commands(
-                "e2e-" + path.stem.removeprefix("test_"), [*PYTEST, path]), files))
+                "e2e-" + path.stem.removeprefix("test_"), ["env", *variables, *PYTEST, path]),
+                files))
+
+    def check_end_to_end(self) -> None:
+        self.run_test_files([path for path in find_files("test_*.py", "tests/e2e")
+                             if not path.match(UPGRADE_TEST_PATTERN)])
 
     def check_upgrade(self) -> None:
-        directory = os.environ.get(RELEASED_BIN_VARIABLE, RELEASED_BUILD / "bin")
-        self.run_commands("upgrade",
-                          ["env", f"{RELEASED_BIN_VARIABLE}={directory}", *PYTEST, UPGRADE_TEST])
+        self.run_test_files(find_files(UPGRADE_TEST_PATTERN, "tests/e2e"), *(
+            f"{variable}={get_released_source(commit)}/build/release/bin"
+            for variable, commit in RELEASED_COMMITS.items() if variable not in os.environ))
 
     def check_history(self) -> None:
         self.run_commands("history", [*PYTEST, "tests/history"])
@@ -264,7 +274,7 @@ def parse_object_path(compile_command: str) -> str:
 @dataclass(frozen=True)
 class Stage:
     check: Callable[[Checks], None]
-    # The CMake preset that must be built first, or "released" for the last release's programs.
+    # The CMake preset that must be built first, or "released" for the released programs.
     preset: str | None = None
     # True if its processes have timeouts on the real clock.
     is_real_time: bool = False

@@ -1,10 +1,12 @@
-"""A running cluster of the last release is upgraded rack by rack, under guest traffic.
+"""A running cluster of each release is upgraded rack by rack, under guest traffic.
 
-CUTOVER_RELEASED_BIN_DIRECTORY holds that release's programs; `./dev test upgrade` builds them.
+CUTOVER_RELEASED_BIN_DIRECTORY holds the programs of 0.4.0, and CUTOVER_RELEASED_0_5_BIN_DIRECTORY
+those of 0.5.0. `./dev test upgrade` builds them.
 """
 
 import json
 import os
+import platform
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,10 +16,13 @@ import pytest
 from harness import (CUTOVER, CUTOVERD, Cluster, Guest, fill_memory, open_channel, read_memory,
                      run_program, wait_until)
 from pipelined_calls import create_vms, run_scripts
+from test_native_guests import wait_for_progress as wait_for_native_progress
 
 pytestmark = pytest.mark.skipif("CUTOVER_RELEASED_BIN_DIRECTORY" not in os.environ,
                                 reason="./dev test upgrade runs it")
 
+RELEASED_BIN_VARIABLES = {"0.4.0": "CUTOVER_RELEASED_BIN_DIRECTORY",
+                          "0.5.0": "CUTOVER_RELEASED_0_5_BIN_DIRECTORY"}
 RACKS = (("r0h0", "r0h1"), ("r1h0", "r1h1"))
 SLOT_BYTES = 8
 SLOT_COUNT = 512
@@ -53,6 +58,24 @@ class GuestPair:
         assert read_memory(self.writer, len(self.writer_memory)) == self.writer_memory
 
 
+@pytest.fixture(params=RELEASED_BIN_VARIABLES)
+def released(request):
+    """The `cutover` program of each release."""
+    return Path(os.environ[RELEASED_BIN_VARIABLES[request.param]]).resolve() / "cutover"
+
+
+def create_native_vms(run_released, released):
+    """Start a disk and its verifier from the release's own images. Return the verifiers."""
+    images = released.parents[1] / "guests"
+    if platform.machine() != "x86_64" or not images.exists():
+        return []
+    for name, host, image, peer in (("disk", "r1h0", "block-backend", "web"),
+                                    ("web", "r0h0", "block-verifier", "disk")):
+        run_released("vm", "create", name, "--host", host, "--memory", "16MiB", "--image",
+                     images / image, "--", peer, 8)
+    return ["web"]
+
+
 def install_daemon(cluster, host):
     path = cluster.directory / "cluster.json"
     manifest = json.loads(path.read_text())
@@ -76,8 +99,7 @@ def wait_for_traffic(pairs, futures):
         assert not future.done(), future.exception()
 
 
-def test_cluster_is_upgraded_rack_by_rack_with_nothing_lost(tmp_path):
-    released = Path(os.environ["CUTOVER_RELEASED_BIN_DIRECTORY"]).resolve() / "cutover"
+def test_cluster_is_upgraded_rack_by_rack_with_nothing_lost(tmp_path, released):
     with ThreadPoolExecutor() as executor, Cluster(tmp_path) as cluster:
         def run_released(*arguments):
             return run_program([released, *arguments], environment=cluster.environment)
@@ -87,6 +109,7 @@ def test_cluster_is_upgraded_rack_by_rack_with_nothing_lost(tmp_path):
             run_released("vm", "create", f"vm-{host}", "--host", host, "--memory", "4MiB")
         pairs = [GuestPair(cluster, released, "vm-r0h0", "vm-r1h0"),
                  GuestPair(cluster, CUTOVER, "vm-r1h1", "vm-r0h1")]
+        verifiers = create_native_vms(run_released, released)
         stop_event = threading.Event()
         futures = [executor.submit(pair.exchange_until, stop_event) for pair in pairs]
         wait_for_traffic(pairs, futures)
@@ -103,6 +126,8 @@ def test_cluster_is_upgraded_rack_by_rack_with_nothing_lost(tmp_path):
         upgrade_rack(cluster, 1)
         cluster.run("drain", "--rack", 0)
         wait_for_traffic(pairs, futures)
+        for name in verifiers:
+            wait_for_native_progress(cluster, name)
 
         stop_event.set()
         for pair, future in zip(pairs, futures):
@@ -110,13 +135,13 @@ def test_cluster_is_upgraded_rack_by_rack_with_nothing_lost(tmp_path):
             pair.check_memory()
         version = run_program([CUTOVERD, "--version"]).stdout.split()[1]
         assert {host["version"] for host in cluster.get_hosts().values()} == {version}
-        assert [vm["state"] for vm in cluster.run_json("vm", "list")] == ["running"] * 4
+        states = [vm["state"] for vm in cluster.run_json("vm", "list")]
+        assert states == ["running"] * (4 + 2 * len(verifiers))
         final_history = cluster.run_json("vm", "history", "vm-r0h0")
         assert history and all(attempt in final_history for attempt in history)
 
 
-def test_pipelined_calls_continue_on_a_host_of_the_last_release(api, tmp_path):
-    released = Path(os.environ["CUTOVER_RELEASED_BIN_DIRECTORY"]).resolve() / "cutover"
+def test_pipelined_calls_continue_on_a_host_of_the_last_release(api, tmp_path, released):
     with Cluster(tmp_path) as cluster:
         run_program([released, "cluster", "up", "--racks", 2, "--hosts-per-rack", 2],
                     environment=cluster.environment)
