@@ -86,9 +86,7 @@ void AddGuestCommand(CommandTree& tree) {
        R"(echo '{"op": "allocate_port", "remote": "disk"}' | cutover guest web)"},
       WithCluster([name, options](ClusterClient& client, bool /*is_json*/) -> absl::StatusOr<int> {
         CUTOVER_RETURN_IF_ERROR(ValidateName("VM", *name));
-        options->on_wait = [name](const absl::Status& cause) {
-          std::cerr << "still waiting for VM " + *name + ": " + std::string(cause.message()) + "\n";
-        };
+        options->on_wait = [name](const absl::Status& cause) { PrintWaitNotice(*name, cause); };
         return GuestCommand(client, *name, *options).Run();
       }));
   command.add_option("VM", *name, "Name of the VM")->required();

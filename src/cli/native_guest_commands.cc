@@ -61,6 +61,10 @@ absl::StatusOr<int> RunConsole(ClusterClient& client, const std::string& name, b
                                bool is_json) {
   for (ConsoleReader reader(client, name);;) {
     const absl::StatusOr<ConsoleReader::Chunk> chunk = reader.ReadChunk();
+    if (follows && IsRetryable(chunk.status()) && reader.HasFoundVm()) {
+      PrintWaitNotice(name, chunk.status());
+      continue;
+    }
     if (!chunk.ok()) return chunk.status();
     PrintChunk(*chunk, is_json);
     if (!follows) return kExitSuccess;

@@ -24,6 +24,10 @@ int GetExitStatus(const absl::Status& status) {
 
 void PrintError(const absl::Status& status) { std::cerr << "error: " << status.message() << '\n'; }
 
+void PrintWaitNotice(const std::string& vm_name, const absl::Status& cause) {
+  std::cerr << "still waiting for VM " + vm_name + ": " + std::string(cause.message()) + "\n";
+}
+
 void PrintJson(const nlohmann::ordered_json& value) {
   std::cout << value.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + '\n'
             << std::flush;

@@ -17,6 +17,8 @@ int GetExitStatus(const absl::Status& status);
 
 // Prints to standard error.
 void PrintError(const absl::Status& status);
+// Tells standard error why a command that waits without limit has no answer for the VM yet.
+void PrintWaitNotice(const std::string& vm_name, const absl::Status& cause);
 
 // Prints one line to standard output and flushes it. Invalid UTF-8 is replaced.
 void PrintJson(const nlohmann::ordered_json& value);

@@ -36,12 +36,8 @@ std::string FormatCell(const Json& value) {
 
 absl::StatusOr<int> PrintVmChannels(ClusterClient& client, const std::string& name, bool is_json) {
   CUTOVER_RETURN_IF_ERROR(ValidateName("VM", name));
-  VmLocator locator(client, name);
-  CUTOVER_RETURN_IF_ERROR(locator.WaitForOwner(kDefaultCallTimeout));
-  v1::ListChannelsRequest request;
-  request.set_id(locator.GetId());
-  const auto reply = client.GetRpc().Call<v1::ListChannelsReply>(locator.GetAddress(), request,
-                                                                 kDefaultCallTimeout);
+  const auto reply =
+      VmLocator(client, name).CallOwner<v1::ListChannelsReply>(v1::ListChannelsRequest());
   if (!reply.ok()) return reply.status();
   const absl::StatusOr<std::vector<v1::VmInfo>> vms = ListVms(client);
   if (!vms.ok()) return vms.status();

@@ -18,18 +18,15 @@ class ConsoleReader {
   };
 
   // `client` must outlive the reader.
-  ConsoleReader(ClusterClient& client, std::string name)
-      : client_(client), locator_(client, std::move(name)) {}
+  ConsoleReader(ClusterClient& client, std::string name) : locator_(client, std::move(name)) {}
 
   // Returns what was written since the last call, which may be nothing.
   absl::StatusOr<Chunk> ReadChunk();
+  // True once a host or the directory has shown that the VM exists.
+  bool HasFoundVm() const { return locator_.GetId() != 0; }
 
  private:
-  absl::StatusOr<v1::ReadConsoleReply> CallOwner();
-
-  ClusterClient& client_;
   VmLocator locator_;
-  bool is_owner_known_ = false;
   uint64_t offset_ = 0;
 };
 

@@ -121,6 +121,18 @@ absl::Status VmLocator::SearchFleet(Duration timeout) {
                   vm.source(), vm.destination()));
 }
 
+absl::Status VmLocator::RepeatOnOwner(const std::function<absl::Status(Duration)>& call) {
+  const TimePoint deadline = GetSteadyTime() + kDefaultCallTimeout;
+  if (address_.empty()) CUTOVER_RETURN_IF_ERROR(WaitForOwner(kDefaultCallTimeout));
+  for (Duration timeout = kDefaultCallTimeout / 4;;) {
+    absl::Status status = call(timeout);
+    if (!IsRetryable(status) || GetSteadyTime() >= deadline) return status;
+    if (absl::IsDeadlineExceeded(status)) timeout = kDefaultCallTimeout;
+    std::this_thread::sleep_for(kFirstRetryDelay);
+    CUTOVER_RETURN_IF_ERROR(WaitForOwner(deadline - GetSteadyTime()));
+  }
+}
+
 absl::Status VmLocator::WaitForOwner(Duration timeout) {
   const TimePoint start = GetSteadyTime();
   Duration search_timeout = address_.empty() ? kFirstConnectTimeout : kFirstTimeout;

@@ -3,10 +3,12 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/check.h"
 #include "client/cluster_client.h"
 #include "cutover/v1/api.pb.h"
 
@@ -32,6 +34,19 @@ class VmLocator {
   // Repeats Search until its result is not retryable or `timeout` has passed.
   absl::Status WaitForOwner(Duration timeout);
 
+  // Sets `request.id`, and repeats the call, which must change nothing, on each owner in turn until
+  // its result is not retryable or kDefaultCallTimeout has passed.
+  template <typename Reply, typename Request>
+  absl::StatusOr<Reply> CallOwner(Request request) {
+    absl::StatusOr<Reply> reply;
+    CUTOVER_RETURN_IF_ERROR(RepeatOnOwner([&](Duration timeout) {
+      request.set_id(id_);
+      reply = client_.GetRpc().Call<Reply>(address_, request, timeout);
+      return reply.status();
+    }));
+    return reply;
+  }
+
   // Asks one host what it holds of the VM.
   absl::StatusOr<v1::FindLocalVmReply> AskHost(const std::string& address, Duration timeout);
   // Returns the record of a lost VM too.
@@ -48,6 +63,7 @@ class VmLocator {
 
  private:
   v1::FindLocalVmRequest CreateRequest() const;
+  absl::Status RepeatOnOwner(const std::function<absl::Status(Duration)>& call);
   bool FollowHints(Duration timeout);
   bool AskHosts(const std::vector<std::string>& addresses, Duration timeout);
 

@@ -9,6 +9,7 @@ import pytest
 
 from bench_harness import BenchRun
 from harness import SOURCE_DIRECTORY, Cluster, run_program, stop_process
+from proxy_harness import ProxiedFleet
 
 # Hosts r0h0, r0h1, r1h0 and r1h1, and the etcd member etcd0.
 DEFAULT_ARGUMENTS = ("--racks", 2, "--hosts-per-rack", 2, "--directory-members", 1)
@@ -68,6 +69,13 @@ def api_methods(api):
              for path in (SOURCE_DIRECTORY / "proto/cutover/v1").glob("*.proto")]
     return [f"/{service.full_name}/{method.name}" for file in files
             for service in file.services_by_name.values() for method in service.methods]
+
+
+@pytest.fixture
+def proxied_fleet(shared_cluster, api, tmp_path):
+    messages = importlib.import_module("cutover.v1.api_pb2")
+    with contextlib.ExitStack() as exit_stack:
+        yield ProxiedFleet(shared_cluster, tmp_path, messages, exit_stack)
 
 
 @pytest.fixture

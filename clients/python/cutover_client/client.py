@@ -177,11 +177,19 @@ class Client:
     def read_console(
         self, name: str, follow: bool = True, offset: int = 0
     ) -> Iterator[ConsoleChunk]:
-        """Yields the output of the VM's program across moves, and with `follow` until it ends."""
+        """Yields the output of the VM's program across moves, and with `follow` until it ends.
+
+        With `follow`, it waits without limit while the VM is out of reach.
+        """
         locator = VmLocator(self._connection, name)
         while True:
             request = api_pb2.ReadConsoleRequest(offset=offset)
-            reply = locator.call_owner("Cutover/ReadConsole", request, api_pb2.ReadConsoleReply)
+            try:
+                reply = locator.call_owner("Cutover/ReadConsole", request, api_pb2.ReadConsoleReply)
+            except CutoverError as error:
+                if follow and error.is_retryable and locator.vm_id:
+                    continue
+                raise
             chunk = ConsoleChunk(reply.offset, reply.data, conversions.decode_exit(reply))
             if chunk.data or chunk.exit:
                 yield chunk

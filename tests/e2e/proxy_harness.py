@@ -1,0 +1,106 @@
+"""Plaintext proxies of a cluster's API ports, with which a test scripts the result of each call."""
+
+import contextlib
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+
+from harness import CUTOVER, TIMEOUT_SECONDS, run_program
+from test_late_commands import open_channel
+
+ADDRESS_METHODS = ("GetVm", "GetHost", "ListHosts", "FindLocalVm")
+
+
+class CallError(Exception):
+    """Ends a proxied call with `code`. Without `is_answer`, it looks like a broken connection."""
+
+    def __init__(self, code, message="scripted error", is_answer=True):
+        super().__init__(message)
+        self.code, self.is_answer = code, is_answer
+
+
+class HostProxy(grpc.GenericRpcHandler):
+    def __init__(self, fleet, host, channel):
+        self.fleet, self.host, self.channel = fleet, host, channel
+        self.server = grpc.server(ThreadPoolExecutor(16), [self])
+        self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
+        self.server.start()
+
+    def service(self, handler_call_details):
+        path = handler_call_details.method
+        if path.endswith("/StreamGuest"):
+            return grpc.stream_stream_rpc_method_handler(
+                lambda requests, context: self.handle_stream(path, requests, context))
+        return grpc.unary_unary_rpc_method_handler(
+            lambda request, context: self.handle_call(path, request, context))
+
+    def handle_call(self, path, request, context):
+        with report_errors(context):
+            reply = self.run_hook(path, request, lambda message: self.channel.unary_unary(path)(
+                message, timeout=TIMEOUT_SECONDS))
+            return self.fleet.replace_addresses(path.rpartition("/")[2], reply)
+
+    def handle_stream(self, path, requests, context):
+        def forward_stream(messages):
+            call = self.channel.stream_stream(path)(messages)
+            context.add_callback(call.cancel)
+            return call
+
+        with report_errors(context):
+            yield from self.run_hook(path, requests, forward_stream)
+
+    def run_hook(self, path, request, forward):
+        hook = self.fleet.hooks.get(path.rpartition("/")[2])
+        return hook(self.host, request, forward) if hook else forward(request)
+
+
+@contextlib.contextmanager
+def report_errors(context):
+    try:
+        try:
+            yield
+        except grpc.RpcError as error:
+            raise CallError(error.code().name, error.details()) from None
+    except CallError as error:
+        if error.is_answer:
+            context.set_trailing_metadata([("cutover-answer", "1")])
+        context.abort(grpc.StatusCode[error.code], str(error))
+
+
+class ProxiedFleet:
+    """`directory` is a client directory through which every call passes a proxy.
+
+    `hooks[method](host, request, forward)` returns the reply or raises CallError, and
+    `forward(request)` calls the host. Messages are bytes, or iterators of them for a stream.
+    """
+
+    def __init__(self, cluster, directory, messages, exit_stack):
+        self.directory, self.messages, self.hooks = directory, messages, {}
+        self.has_ended = threading.Event()
+        self.proxies = {}
+        for name, host in cluster.get_hosts().items():
+            proxy = HostProxy(self, name, exit_stack.enter_context(open_channel(cluster, name)))
+            exit_stack.callback(lambda proxy=proxy: proxy.server.stop(None).wait())
+            self.proxies[host["api_address"]] = proxy
+        exit_stack.callback(self.has_ended.set)
+        addresses = json.dumps([proxy.address for proxy in self.proxies.values()])
+        (directory / "client.toml").write_text(f"endpoints = {addresses}\ntls = false\n")
+
+    def run(self, *arguments, expected_status=0, input_text=""):
+        return run_program([CUTOVER, *arguments, "--cluster", self.directory], expected_status,
+                           input_text)
+
+    def replace_addresses(self, method, data):
+        if method not in ADDRESS_METHODS:
+            return data
+        reply = getattr(self.messages, f"{method}Reply", self.messages.HostInfo).FromString(data)
+        if method == "GetVm":
+            reply.api_addresses[:] = [self.proxies[entry].address for entry in reply.api_addresses]
+        elif method == "FindLocalVm" and reply.next_api_address:
+            reply.next_api_address = self.proxies[reply.next_api_address].address
+        elif method != "FindLocalVm":
+            for info in [reply] if method == "GetHost" else [host.info for host in reply.hosts]:
+                info.api_address = self.proxies[info.api_address].address
+        return reply.SerializeToString()
