@@ -118,6 +118,9 @@ class Cluster:
         # pytest keeps its directories, and each etcd member preallocates 128 MB of log.
         for data_directory in self.directory.glob("nodes/*/data"):
             shutil.rmtree(data_directory, ignore_errors=True)
+        self.check_logs()
+
+    def check_logs(self):
         for log in self.directory.glob("nodes/*/log"):
             text = log.read_text(errors="replace")
             for marker in ("Sanitizer", "runtime error:", "invariant violated"):
