@@ -62,7 +62,10 @@ ordered_json DescribeSession(const Message& request) {
 }  // namespace
 
 AuditLog::AuditLog(std::string host_name, std::string path)
-    : host_name_(std::move(host_name)), path_(std::move(path)) {}
+    : host_name_(std::move(host_name)), path_(std::move(path)) {
+  // Later the host may be short of memory or threads, and its queue would fill for good.
+  thread_.Start();
+}
 
 // A guest's calls are too many to record. An operator who acts as one is recorded once per session.
 bool AuditLog::IsNewGuestSession(const CallInfo& info, const Message& request) {

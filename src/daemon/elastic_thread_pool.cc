@@ -21,7 +21,7 @@ void ElasticThreadPool::Post(std::function<void()> task) {
   if (is_stopped_) return;
   tasks_.push_back(std::move(task));
   if (std::exchange(has_idle_thread_, false)) return task_posted_.notify_one();
-  if (thread_count_ == max_thread_count_ || !HasAddressSpaceForThread()) return;
+  if (thread_count_ == max_thread_count_ || !CheckAddressSpaceForThread().ok()) return;
   try {
     StartThread(/*is_permanent=*/false);
   } catch (const std::system_error& error) {

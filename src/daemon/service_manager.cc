@@ -15,6 +15,8 @@ namespace {
 FileDescriptor OpenStopSignals() {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
+  // A memfd or a log that would exceed RLIMIT_FSIZE then fails with EFBIG.
+  std::signal(SIGXFSZ, SIG_IGN);
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);

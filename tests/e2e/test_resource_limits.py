@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import platform
 import re
 import resource
 import socket
@@ -9,7 +10,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import MEBIBYTE, TIMEOUT_SECONDS, fill_memory, read_memory, wait_until
+from harness import BIN_DIRECTORY, MEBIBYTE, TIMEOUT_SECONDS, fill_memory, read_memory, wait_until
+
+COUNTER_IMAGE = BIN_DIRECTORY.parent / "guests/counter"
+needs_native_guests = pytest.mark.skipif(platform.machine() != "x86_64",
+                                         reason="native guests need x86-64")
 
 
 @contextlib.contextmanager
@@ -80,3 +85,47 @@ def test_host_that_cannot_create_a_thread_still_sends_its_vms(cluster):
         cluster.run("drain", "r0h0")
     assert read_memory(web, len(contents)) == contents
     assert cluster.get_hosts()["r0h0"]["state"] == "cordoned"
+
+
+def list_thread_names(pid):
+    names = []
+    for path in Path(f"/proc/{pid}/task").glob("*/comm"):
+        with contextlib.suppress(OSError):
+            names.append(path.read_text().strip())
+    return names
+
+
+@needs_native_guests
+def test_refused_native_guest_leaves_the_host_its_memory(cluster):
+    resident = cluster.create_guest("resident", "r0h0")
+    fill_memory(resident, 1)
+    cluster.run("vm", "create", "counter", "--host", "r0h1", "--memory", "4MiB",
+                "--image", COUNTER_IMAGE)
+    pid = cluster.get_pid("r0h0")
+    with limit_memory(pid, "RLIMIT_DATA", 17):
+        assert "RLIMIT_DATA" in cluster.run("migrate", "counter", "--to", "r0h0",
+                                            expected_status=1).stderr
+        assert not {"runners", "runner-reclaim"} & set(list_thread_names(pid))
+        contents = fill_memory(resident, 1)
+        assert read_memory(resident, len(contents)) == contents
+    cluster.run("migrate", "counter", "--to", "r0h0")
+
+
+@needs_native_guests
+def test_host_refuses_a_native_guest_above_its_file_size_limit(cluster):
+    arguments = ("--memory", "256MiB", "--image", COUNTER_IMAGE)
+    cluster.run("vm", "create", "counter", "--host", "r0h1", *arguments)
+    with limit_resource(cluster.get_pid("r0h0"), resource.RLIMIT_FSIZE, 128 * MEBIBYTE):
+        for command in (("migrate", "counter", "--to", "r0h0"),
+                        ("vm", "create", "other", "--host", "r0h0", *arguments)):
+            assert "RLIMIT_FSIZE" in cluster.run(*command, expected_status=1).stderr
+    cluster.run("migrate", "counter", "--to", "r0h0")
+
+
+def test_audit_log_needs_no_new_thread(cluster):
+    cluster.create_vm("web", "r0h1")
+    cluster.run("migrate", "web", "--to", "r0h0")
+    with limit_memory(cluster.get_pid("r0h0"), "RLIMIT_DATA", 7):
+        cluster.open_guest("web").call("read_memory", address=0, length=1)
+        wait_until(lambda: re.search("audit request.*StreamGuest", cluster.read_log("r0h0")),
+                   "r0h0 has logged the session")

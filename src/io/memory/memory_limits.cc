@@ -1,6 +1,8 @@
 #include "memory/memory_limits.h"
 
+#include <absl/status/statusor.h>
 #include <fmt/format.h>
+#include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -19,8 +21,10 @@ namespace {
 
 using std::filesystem::path;
 
-// A stack of 8 MiB, and the 64 MiB of address space that glibc reserves for a thread's heap.
-constexpr uint64_t kThreadBytes = uint64_t{72} << 20;
+// The address space that glibc reserves for a thread's heap, and the part that is writable at
+// first.
+constexpr uint64_t kThreadHeapAddressBytes = 64 * kMiB;
+constexpr uint64_t kThreadHeapDataBytes = 2 * kMiB;
 // Page tables take 1/512 of a guest's size, and dirty logs and page lists less than that.
 constexpr uint64_t kGuestBytesPerOverheadByte = 256;
 
@@ -55,14 +59,16 @@ std::optional<uint64_t> ReadNumber(const path& file, std::string_view key = {}) 
   return stream >> value ? std::optional(value) : std::nullopt;
 }
 
-std::optional<ProcessMemory> ReadProcessMemory(const path& root) {
+absl::StatusOr<ProcessMemory> ReadProcessMemory(const path& root) {
   uint64_t total = 0;
   uint64_t resident = 0;
   uint64_t shared = 0;
   uint64_t unused = 0;
   uint64_t data = 0;
   std::ifstream stream(root / "proc/self/statm");
-  if (!(stream >> total >> resident >> shared >> unused >> unused >> data)) return std::nullopt;
+  if (!(stream >> total >> resident >> shared >> unused >> unused >> data)) {
+    return absl::ResourceExhaustedError(MakeSystemError("read /proc/self/statm").message());
+  }
   const uint64_t page_bytes = getpagesize();
   return ProcessMemory{total * page_bytes, data * page_bytes, (resident - shared) * page_bytes};
 }
@@ -82,12 +88,22 @@ absl::Status CheckFit(uint64_t size_bytes, uint64_t free_bytes, std::string_view
                   FormatSize(free_bytes), FormatSize(required_bytes)));
 }
 
-absl::Status CheckResourceLimits(uint64_t size_bytes, const ProcessMemory& process) {
+absl::Status CheckResourceLimits(uint64_t data_bytes, uint64_t address_bytes,
+                                 const ProcessMemory& process) {
   CUTOVER_RETURN_IF_ERROR(
-      CheckFit(size_bytes, SubtractSaturating(GetSoftLimit(RLIMIT_DATA), process.data_bytes),
+      CheckFit(data_bytes, SubtractSaturating(GetSoftLimit(RLIMIT_DATA), process.data_bytes),
                "RLIMIT_DATA"));
-  return CheckFit(size_bytes, SubtractSaturating(GetSoftLimit(RLIMIT_AS), process.virtual_bytes),
+  return CheckFit(address_bytes, SubtractSaturating(GetSoftLimit(RLIMIT_AS), process.virtual_bytes),
                   "RLIMIT_AS");
+}
+
+uint64_t GetThreadStackBytes() {
+  pthread_attr_t attributes;
+  size_t size_bytes = 0;
+  pthread_attr_init(&attributes);
+  pthread_attr_getstacksize(&attributes, &size_bytes);
+  pthread_attr_destroy(&attributes);
+  return size_bytes;
 }
 
 bool HasOneProcess(const path& cgroup) {
@@ -159,11 +175,9 @@ class ResidentMemoryCheck {
 }  // namespace
 
 absl::Status CheckMemoryLimits(const MemoryRequest& request, const path& root) {
-  const std::optional<ProcessMemory> process = ReadProcessMemory(root);
-  if (!process) {
-    return absl::ResourceExhaustedError(MakeSystemError("read /proc/self/statm").message());
-  }
-  CUTOVER_RETURN_IF_ERROR(CheckResourceLimits(request.size_bytes, *process));
+  const absl::StatusOr<ProcessMemory> process = ReadProcessMemory(root);
+  if (!process.ok()) return process.status();
+  CUTOVER_RETURN_IF_ERROR(CheckResourceLimits(request.size_bytes, request.size_bytes, *process));
   const ResidentMemoryCheck check(request, *process);
   CUTOVER_RETURN_IF_ERROR(check.CheckCgroups(root));
   return check.CheckMachine(root);
@@ -173,10 +187,13 @@ bool HasAddressSpaceLimit() {
   return std::min(GetSoftLimit(RLIMIT_DATA), GetSoftLimit(RLIMIT_AS)) != RLIM_INFINITY;
 }
 
-bool HasAddressSpaceForThread() {
-  if (!HasAddressSpaceLimit()) return true;
-  const std::optional<ProcessMemory> process = ReadProcessMemory("/");
-  return process && CheckResourceLimits(kThreadBytes, *process).ok();
+absl::Status CheckAddressSpaceForThread() {
+  if (!HasAddressSpaceLimit()) return absl::OkStatus();
+  const absl::StatusOr<ProcessMemory> process = ReadProcessMemory("/");
+  if (!process.ok()) return process.status();
+  const uint64_t stack_bytes = GetThreadStackBytes();
+  return CheckResourceLimits(stack_bytes + kThreadHeapDataBytes,
+                             stack_bytes + kThreadHeapAddressBytes, *process);
 }
 
 uint64_t GetPhysicalMemoryBytes() {

@@ -37,8 +37,9 @@ absl::Status CheckMemoryLimits(const MemoryRequest& request,
 // True under RLIMIT_DATA or RLIMIT_AS.
 bool HasAddressSpaceLimit();
 
-// Whether another thread's stack and heap leave the headroom under RLIMIT_DATA and RLIMIT_AS.
-bool HasAddressSpaceForThread();
+// ResourceExhausted unless another thread's stack and heap leave the headroom under RLIMIT_DATA and
+// RLIMIT_AS.
+absl::Status CheckAddressSpaceForThread();
 
 uint64_t GetPhysicalMemoryBytes();
 

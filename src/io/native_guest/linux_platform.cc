@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "memory/thread_start.h"
 #include "native_guest/image_loader.h"
 #include "native_guest/native_hypervisor.h"
 #include "native_guest/processor_features.h"
@@ -47,12 +48,11 @@ LinuxPlatform::LinuxPlatform(EventLoop& loop, NameResolver resolve_name, MemoryP
 
 // A task that is posted to a thread that cannot be created would wait without bound.
 absl::Status LinuxPlatform::StartThreads() {
-  if (context_.runner_thread.TryStart() && context_.reclaim_thread->TryStart()) {
-    return absl::OkStatus();
-  }
-  return absl::ResourceExhaustedError(
-      "the host cannot create the threads for native guests: it is at a limit on memory or "
-      "threads");
+  absl::Status status = StartThreadWithinLimits(context_.runner_thread);
+  if (status.ok()) status = StartThreadWithinLimits(*context_.reclaim_thread);
+  if (status.ok()) return status;
+  return absl::ResourceExhaustedError("cannot create the threads for native guests: " +
+                                      std::string(status.message()));
 }
 
 void LinuxPlatform::StartLoading(v1::VmSpec spec, std::string file,

@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include "memory/thread_start.h"
 #include "native_guest/call_executor.h"
 #include "native_guest/dirty_tracker.h"
 #include "native_guest/image_loader.h"
@@ -147,7 +148,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
 
   // A call maps pages of one mapping only, so it skips the stack and the code.
   void StartPrefault(LoopThread& thread) {
-    if (!thread.TryStart()) return;
+    if (!StartThreadWithinLimits(thread).ok()) return;
     const v1::NativeImage& image = vm_.spec.native();
     thread.Post([process = std::weak_ptr(vcpu_.GetProcess()), memory = GetSharedMemory(vm_.domain),
                  address = image.text_address() + image.text_bytes() - ABI_MEMORY_ADDRESS] {

@@ -6,7 +6,7 @@
 
 #include "event_loop/loop_thread.h"
 #include "event_loop/mailbox.h"
-#include "memory/memory_limits.h"
+#include "memory/thread_start.h"
 
 namespace cutover {
 namespace {
@@ -68,9 +68,7 @@ class ProtectingTransport final : public PageTransport {
   Worker* SelectWorker() {
     Worker& worker = *std::ranges::min_element(
         workers_, {}, [](const Worker& other) { return other.batch_count.load(); });
-    return worker.thread.IsStarted() || (HasAddressSpaceForThread() && worker.thread.TryStart())
-               ? &worker
-               : nullptr;
+    return StartThreadWithinLimits(worker.thread).ok() ? &worker : nullptr;
   }
 
   void SendProtectedBatch(uint64_t id) {

@@ -60,7 +60,9 @@ absl::StatusOr<std::shared_ptr<SharedMemory>> SharedMemory::Create(
   }
   if (data == MAP_FAILED) {
     return absl::ResourceExhaustedError(
-        MakeSystemError(fmt::format("map {} bytes of shared memory", size_bytes)).message());
+        MakeSystemError(fmt::format("map {} bytes of shared memory{}", size_bytes,
+                                    errno == EFBIG ? " under RLIMIT_FSIZE" : ""))
+            .message());
   }
   const MutableByteSpan bytes(static_cast<uint8_t*>(data), size_bytes);
   MarkAsGuestMemory(bytes);

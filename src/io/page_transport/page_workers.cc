@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/allowed_cores.h"
-#include "memory/memory_limits.h"
+#include "memory/thread_start.h"
 
 namespace cutover {
 namespace {
@@ -37,9 +37,7 @@ PageWorker& PageWorkers::SelectWorker(Purpose purpose) {
   if (purpose == Purpose::kUrgentPages) return urgent_worker_;
   PageWorker& worker =
       *workers_[selection_count_++ % std::min(workers_.size(), GetMaxConnectionCount())];
-  const bool is_running =
-      worker.thread.IsStarted() || (HasAddressSpaceForThread() && worker.thread.TryStart());
-  return is_running ? worker : urgent_worker_;
+  return StartThreadWithinLimits(worker.thread).ok() ? worker : urgent_worker_;
 }
 
 void PageWorkers::Stop() {

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <cstdint>
+
+namespace cutover {
+
+// What memory is for, in descending order of how much it must leave free.
+enum class MemoryUse : uint8_t {
+  // A VM that is created or arrives, and a thread that the host can do without.
+  kAdmission,
+  // Data whose sender can wait or repeat it: long send logs, large requests and replies, and the
+  // state of an arriving VM.
+  kBuffer,
+  // What a resident VM keeps: table entries and stored results.
+  kState,
+  // The little that a resident VM, a client or a departing VM needs to make progress.
+  kEssential,
+};
+
+// Decides whether a host's memory may grow. It measures what is in use, so nothing is credited back
+// when memory is freed. Thread-safe. This base class has no limit.
+class MemoryAccount {
+ public:
+  static MemoryAccount& GetUnlimited() {
+    static MemoryAccount account;
+    return account;
+  }
+
+  virtual ~MemoryAccount() = default;
+
+  // Call it just before allocating `size_bytes`. After ResourceExhausted, which names the limit,
+  // the work must wait or be refused.
+  virtual absl::Status Charge(uint64_t /*size_bytes*/, MemoryUse /*use*/) {
+    return absl::OkStatus();
+  }
+};
+
+}  // namespace cutover
