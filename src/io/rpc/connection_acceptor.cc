@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kLogInterval = 5s;
+// gRPC closes a connection only after its write in progress, which a dead client never accepts.
+constexpr int kUnacknowledgedDataTimeoutMs = 30'000;
 
 }  // namespace
 
@@ -39,6 +41,7 @@ void ConnectionAcceptor::AcceptConnection() {
     LogRefusal(EMFILE);
   } else {
     SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+    SetSocketOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedDataTimeoutMs);
     on_accepted_(socket);
   }
 }

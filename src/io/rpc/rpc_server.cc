@@ -30,6 +30,9 @@ namespace {
 using google::protobuf::Message;
 
 constexpr int kHandshakeTimeoutMs = 10'000;
+// A connection with calls in progress is pinged, and closed if its client does not answer.
+constexpr int kKeepaliveIntervalMs = 10'000;
+constexpr int kKeepaliveTimeoutMs = 20'000;
 // A parsed field can take 60 times its encoded size, so a stream's request may not have more.
 constexpr size_t kMaxStreamRequestFields = 8192;
 
@@ -143,6 +146,10 @@ absl::Status GrpcServer::Listen(const std::string& address, const CredentialStor
   builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_AGE_MS,
                              static_cast<int>(max_connection_age_ / 1ms));
   builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  // By default, gRPC stops pinging a connection that carries no data.
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   queue_ = builder.AddCompletionQueue();
   server_ = builder.BuildAndStart();
   if (server_ == nullptr) return absl::InternalError("cannot start the gRPC server at " + address);
