@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 #include <utility>
 
 #include "base/check.h"
@@ -32,8 +31,6 @@ constexpr Duration kWriteIntervalPerVm = 200us;
 
 // Half of the time that a client waits for a host's status.
 constexpr Duration kConfirmationTimeout = 500ms;
-// Keeps a write within a transaction's limits. The manifests of older drains stay as last written.
-constexpr size_t kMaxManifestsPerWrite = 4;
 
 bool IsMigrating(const LocalVm& vm) {
   return vm.residency != Residency::kResident && vm.residency != Residency::kSettling;
@@ -48,19 +45,15 @@ class DrainAgentImpl final : public DrainAgent {
         environment_(environment),
         bandwidth_bytes_per_second_(options_.bandwidth_bytes_per_second),
         publisher_(
-            environment, HostRef::FromProto(self.ref()),
-            [this] {
-              if (manifest_state_ == ManifestState::kNew) manifest_state_ = ManifestState::kWriting;
-              return CollectRecords();
-            },
+            environment, HostRef::FromProto(self.ref()), [this] { return CollectRecords(); },
             [this] { OnRecordsWritten(); }),
         update_timer_(environment.timers, [this] { Update(); }) {}
 
   void Start(LocalVms& vms, std::function<void()> on_ready) override {
     vms_ = &vms;
     on_ready_ = std::move(on_ready);
-    evacuator_ =
-        std::make_unique<Evacuator>(environment_, vms, GetName(), [this] { NotifyVmsChanged(); });
+    evacuator_ = std::make_unique<Evacuator>(environment_, vms, ledger_, GetName(),
+                                             [this] { NotifyVmsChanged(); });
     watch_ = environment_.store.GetStore().Watch(
         GetDirectiveKey(GetName()), [this](const auto& entry) { ApplyDirective(entry); });
   }
@@ -90,25 +83,24 @@ class DrainAgentImpl final : public DrainAgent {
     for (const LocalVm& vm : vms_->ListVms()) {
       if (VmId{vm.spec->id()} == request.vm) memory_bytes = vm.spec->memory_bytes();
     }
-    auto finish = [this, id, memory_bytes, done = std::move(done)](const auto& result) {
+    auto finish = [this, id, memory_bytes, vm = request.vm,
+                   done = std::move(done)](const auto& result) {
       const MigrateCallback callback = done;
-      if (result.ok() && result->outcome() == v1::MIGRATION_OUTCOME_COMPLETED &&
-          evacuator_->IsInDrain()) {
-        evacuator_->RecordMove(memory_bytes);
-      }
-      migrations_.erase(id);
+      if (result.ok() && result->outcome() == v1::MIGRATION_OUTCOME_COMPLETED)
+        evacuator_->RecordMove(vm, memory_bytes);
+      migrations_.erase({vm, id});
       NotifyVmsChanged();
       callback(result);
     };
     if (evacuator_->IsSuspended()) {
       const absl::Status error = absl::FailedPreconditionError(
           fmt::format("the drain of host {} is paused; resume or cancel it first", GetName()));
-      migrations_[id] = environment_.store.Schedule(
+      migrations_[{request.vm, id}] = environment_.store.Schedule(
           0s, [=] { finish(absl::StatusOr<v1::AttemptSummary>(error)); });
       return;
     }
-    migrations_[id] = std::make_shared<SingleMigration>(environment_.store, *vms_, GetName(),
-                                                        GetPatchLevel(), request, finish);
+    migrations_[{request.vm, id}] = std::make_shared<SingleMigration>(
+        environment_.store, *vms_, GetName(), GetPatchLevel(), request, finish);
   }
 
   void NotifyVmsChanged() override {
@@ -119,7 +111,9 @@ class DrainAgentImpl final : public DrainAgent {
 
   bool IsCordoned() const override { return directive_.cordon_generation() != 0; }
   bool IsDraining() const override { return !directive_.drain_ids().empty() && !IsSafeToReboot(); }
-  bool IsSafeToReboot() const override { return IsCordoned() && vms_->IsEmpty(); }
+  bool IsSafeToReboot() const override {
+    return IsCordoned() && vms_->IsEmpty() && !ledger_.HasRemainingVms();
+  }
   uint64_t GetDirectiveGeneration() const override { return directive_.generation(); }
 
   RequestHandle ConfirmSafeToReboot(std::function<void(bool)> done) override {
@@ -137,8 +131,6 @@ class DrainAgentImpl final : public DrainAgent {
   }
 
  private:
-  enum class ManifestState : uint8_t { kNew, kWriting, kRecorded };
-
   const std::string& GetName() const { return self_.ref().name(); }
   PatchLevel GetPatchLevel() const { return {self_.version(), directive_.last_drained_id()}; }
 
@@ -151,7 +143,7 @@ class DrainAgentImpl final : public DrainAgent {
     // A watch also reports after each reconnection, which is the only sign of a restore.
     if (std::exchange(is_directive_known_, true)) publisher_.RequestCheck();
     if (directive.ok()) directive_ = *std::move(directive);
-    UpdateManifests();
+    ledger_.SetDrains(directive_);
 
     const uint64_t limit = GetLowerLimit(options_.bandwidth_bytes_per_second,
                                          directive_.settings().bandwidth_bytes_per_second());
@@ -163,35 +155,25 @@ class DrainAgentImpl final : public DrainAgent {
     publisher_.RequestWrite(0s);
   }
 
-  // A host in a drain is cordoned, so it gains no VM after it has entered the drain.
-  void UpdateManifests() {
-    std::erase_if(manifests_, [this](const auto& entry) {
-      return std::ranges::count(directive_.drain_ids(), entry.first) == 0;
+  void UpdateLedger(const std::vector<LocalVm>& vms) {
+    ledger_.Update(vms, [this](VmId vm) {
+      const auto migration = migrations_.lower_bound({vm, 0});
+      return evacuator_->HasAttempt(vm) ||
+             (migration != migrations_.end() && migration->first.first == vm);
     });
-    for (const uint64_t id : directive_.drain_ids()) {
-      if (manifests_.contains(id)) continue;
-      manifest_state_ = ManifestState::kNew;
-      records::DrainManifest& manifest = manifests_[id];
-      manifest.set_format_version(kRecordFormatVersion);
-      manifest.set_drain_id(id);
-      manifest.set_host(GetName());
-      manifest.set_incarnation(self_.ref().incarnation());
-      for (const LocalVm& vm : vms_->ListVms()) manifest.add_vm_ids(vm.spec->id());
-    }
   }
 
   void OnRecordsWritten() {
-    if (manifest_state_ == ManifestState::kWriting) {
-      manifest_state_ = ManifestState::kRecorded;
-      NotifyVmsChanged();
-    }
+    if (!ledger_.IsRecorded()) NotifyVmsChanged();
+    ledger_.MarkRecorded();
     if (on_ready_) std::exchange(on_ready_, nullptr)();
   }
 
   void Update() {
+    if (evacuator_->IsInDrain()) UpdateLedger(vms_->ListVms());
     // If this host died, nothing else would show that a VM which has left belongs to the drain.
-    const TimePoint next_event_time =
-        evacuator_->Advance(manifest_state_ == ManifestState::kRecorded);
+    const TimePoint next_event_time = evacuator_->Advance(ledger_.IsRecorded());
+    if (!ledger_.IsRecorded()) publisher_.RequestWrite(0s);
     const std::vector<LocalVm> vms = vms_->ListVms();
     const TimePoint now = environment_.timers.Now();
     // A drain refills its slots at once.
@@ -214,8 +196,9 @@ class DrainAgentImpl final : public DrainAgent {
     }
   }
 
-  UsagePublisher::Records CollectRecords() const {
+  UsagePublisher::Records CollectRecords() {
     const std::vector<LocalVm> vms = vms_->ListVms();
+    UpdateLedger(vms);
     UsagePublisher::Records current{.shows_liveness = IsDraining()};
     records::HostUsage& usage = current.usage;
     HostCapacity capacity;
@@ -238,10 +221,8 @@ class DrainAgentImpl final : public DrainAgent {
     usage.set_directive_generation(directive_.generation());
     if (IsSafeToReboot()) usage.set_safe_cordon_generation(directive_.cordon_generation());
     evacuator_->FillReport(vms, current.report);
-    for (const auto& [id, manifest] : std::views::reverse(manifests_)) {
-      if (current.manifests.size() == kMaxManifestsPerWrite) break;
-      *current.manifests.emplace_back(manifest).mutable_progress() = current.report.progress();
-    }
+    ledger_.FillReport(current.report);
+    current.manifests = ledger_.CollectManifests(current.report);
     return current;
   }
 
@@ -252,17 +233,15 @@ class DrainAgentImpl final : public DrainAgent {
   std::function<void()> on_ready_;
 
   records::HostDirective directive_;
-  // By drain id.
-  std::map<uint64_t, records::DrainManifest> manifests_;
-  // That of the newest manifest.
-  ManifestState manifest_state_ = ManifestState::kRecorded;
+  DrainLedger ledger_{HostRef::FromProto(self_.ref())};
   bool is_directive_known_ = false;
   absl::Status directive_status_ = absl::UnavailableError("the host is starting");
   uint64_t bandwidth_bytes_per_second_;
 
   std::unique_ptr<Evacuator> evacuator_;
   UsagePublisher publisher_;
-  std::map<uint64_t, RequestHandle> migrations_;
+  // By VM and call.
+  std::map<std::pair<VmId, uint64_t>, RequestHandle> migrations_;
   uint64_t next_migration_id_ = 0;
   Timer update_timer_;
   TimePoint next_update_time_;

@@ -89,7 +89,7 @@ void CloseMember(DrainEntry& drain, records::DrainRecord::Member& member, HostEn
                  int64_t now_unix_ms) {
   if (member.final_state() != v1::HOST_DRAIN_STATE_UNSPECIFIED) return;
   member.set_final_state(GetFinalState(host));
-  *member.mutable_final_progress() = host.report.progress();
+  *member.mutable_final_progress() = host.GetProgress(drain.record.id(), member);
   member.set_final_unix_ms(now_unix_ms);
   drain.is_changed = true;
   // A start of many hosts may not have reached this directive yet, and must then conflict.

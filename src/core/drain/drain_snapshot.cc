@@ -76,6 +76,20 @@ PatchLevel HostEntry::GetPatchLevel() const {
   return {view.record.version(), directive.last_drained_id()};
 }
 
+const v1::DrainProgress* HostEntry::FindProgress(uint64_t drain_id) const {
+  const auto drain = std::ranges::find(report.drains(), drain_id, &records::HostReport::Drain::id);
+  return drain == report.drains().end() ? nullptr : &drain->progress();
+}
+
+v1::DrainProgress HostEntry::GetProgress(uint64_t drain_id,
+                                         const records::DrainRecord::Member& member) const {
+  if (const v1::DrainProgress* progress = FindProgress(drain_id)) return *progress;
+  v1::DrainProgress progress = report.progress();
+  const uint32_t moved_count = progress.moved_vm_count();
+  progress.set_moved_vm_count(moved_count - std::min(moved_count, member.start_moved_vm_count()));
+  return progress;
+}
+
 std::optional<Candidate> HostEntry::ToCandidate(const PatchLevel& source_level) const {
   if (IsCordoned() || !HasReported()) return std::nullopt;
   return Candidate{.host = view.GetRef(),

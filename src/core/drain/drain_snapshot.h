@@ -58,6 +58,11 @@ struct HostEntry {
   bool IsSafeToReboot() const { return (IsCordoned() && view.is_fenced) || HasReportedSafe(); }
   bool IsDraining() const { return !directive.drain_ids().empty() && !IsSafeToReboot(); }
   PatchLevel GetPatchLevel() const;
+  // Null if the host has not reported under that drain, or its version does not count by drain.
+  const v1::DrainProgress* FindProgress(uint64_t drain_id) const;
+  // As the host has last reported it.
+  v1::DrainProgress GetProgress(uint64_t drain_id,
+                                const records::DrainRecord::Member& member) const;
 
   // Nullopt if the host is cordoned, fenced or not yet ready.
   std::optional<Candidate> ToCandidate(const PatchLevel& source_level) const;

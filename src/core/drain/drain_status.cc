@@ -97,7 +97,7 @@ v1::HostDrainStatus DeriveHostStatus(const records::DrainRecord::Member& member,
                        ? DeriveHostState(host, drain.start_unix_ms(), now_unix_ms)
                        : v1::HOST_DRAIN_STATE_PENDING);
   status.set_detail(DescribeHostState(host, status.state()));
-  *status.mutable_progress() = host.report.progress();
+  *status.mutable_progress() = host.GetProgress(drain.id(), member);
   if (status.state() == v1::HOST_DRAIN_STATE_DRAINING) {
     *status.mutable_transfers() = host.report.transfers();
   }

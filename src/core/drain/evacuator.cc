@@ -38,10 +38,11 @@ void AddTransfers(const std::vector<LocalVm>& vms, records::HostReport& report) 
 
 }  // namespace
 
-Evacuator::Evacuator(const DrainEnvironment& environment, LocalVms& vms,
+Evacuator::Evacuator(const DrainEnvironment& environment, LocalVms& vms, DrainLedger& ledger,
                      const std::string& self_name, std::function<void()> request_advance)
     : environment_(environment),
       vms_(vms),
+      ledger_(ledger),
       request_advance_(std::move(request_advance)),
       chooser_(environment.store, vms, aborts_, self_name, request_advance_) {}
 
@@ -75,7 +76,7 @@ void Evacuator::ResetDrainState() {
     state.failures = {};
     state.no_fit_reason.clear();
   }
-  totals_.Clear();
+  moved_bytes_ = 0;
   rate_ = {};
   aborts_ = {};
   stop_reason_.clear();
@@ -218,9 +219,14 @@ bool Evacuator::StartAttempt(const v1::VmSpec& spec, VmState& state) {
   return status.ok();
 }
 
-void Evacuator::RecordMove(uint64_t memory_bytes) {
-  totals_.set_moved_vm_count(totals_.moved_vm_count() + 1);
-  totals_.set_moved_bytes(totals_.moved_bytes() + memory_bytes);
+void Evacuator::RecordMove(VmId vm, uint64_t memory_bytes) {
+  ledger_.RecordMove(vm);
+  moved_bytes_ += memory_bytes;
+}
+
+bool Evacuator::HasAttempt(VmId vm) const {
+  const auto state = vm_states_.find(vm);
+  return state != vm_states_.end() && !state->second.destination.empty();
 }
 
 void Evacuator::FinishAttempt(VmId vm, uint64_t memory_bytes, const HostRef& destination,
@@ -230,7 +236,7 @@ void Evacuator::FinishAttempt(VmId vm, uint64_t memory_bytes, const HostRef& des
     vm_states_.erase(vm);
     aborts_.RecordCompletion(destination);
     chooser_.RecordAttempt(destination, /*is_completed=*/true);
-    RecordMove(memory_bytes);
+    RecordMove(vm, memory_bytes);
     return;
   }
   VmState& state = vm_states_[vm];
@@ -238,7 +244,7 @@ void Evacuator::FinishAttempt(VmId vm, uint64_t memory_bytes, const HostRef& des
   if (std::exchange(state.is_cancelled, false) || summary.was_cancelled()) return;
 
   const TimePoint now = environment_.timers.Now();
-  totals_.set_failed_attempt_count(totals_.failed_attempt_count() + 1);
+  ledger_.RecordFailedAttempt();
   chooser_.RecordAttempt(destination, /*is_completed=*/false);
   state.failures.Record(destination, summary.reason(), now, environment_.store.GetRandom());
   // An abort during an outage of the directory says nothing of the destination.
@@ -287,7 +293,8 @@ std::string Evacuator::GetHoldReason() const {
 }
 
 v1::DrainProgress Evacuator::MeasureProgress(const std::vector<LocalVm>& vms) const {
-  v1::DrainProgress progress = IsInDrain() ? totals_ : v1::DrainProgress();
+  v1::DrainProgress progress;
+  progress.set_moved_bytes(IsInDrain() ? moved_bytes_ : 0);
   for (const LocalVm& vm : vms) {
     const uint64_t size_bytes = vm.spec->memory_bytes();
     const uint64_t remaining_bytes =

@@ -8,6 +8,7 @@
 
 #include "drain/destination_chooser.h"
 #include "drain/drain_environment.h"
+#include "drain/drain_ledger.h"
 #include "drain/rate_estimator.h"
 
 namespace cutover {
@@ -16,8 +17,8 @@ namespace cutover {
 class Evacuator {
  public:
   // `request_advance` asks the owner to call Advance soon, but not from within the call.
-  Evacuator(const DrainEnvironment& environment, LocalVms& vms, const std::string& self_name,
-            std::function<void()> request_advance);
+  Evacuator(const DrainEnvironment& environment, LocalVms& vms, DrainLedger& ledger,
+            const std::string& self_name, std::function<void()> request_advance);
 
   // `bandwidth_bytes_per_second` is the limit that is in force, for the estimate of the time left.
   void SetDirective(const records::HostDirective& directive, const PatchLevel& patch_level,
@@ -30,9 +31,10 @@ class Evacuator {
   bool IsSuspended() const { return is_suspended_; }
 
   // Counts a VM that has left the host, whichever command moved it.
-  void RecordMove(uint64_t memory_bytes);
+  void RecordMove(VmId vm, uint64_t memory_bytes);
+  bool HasAttempt(VmId vm) const;
 
-  // Fills in everything but the report's format version and time.
+  // Fills in everything but the report's format version, its time, and what DrainLedger counts.
   void FillReport(const std::vector<LocalVm>& vms, records::HostReport& report) const;
 
  private:
@@ -76,6 +78,7 @@ class Evacuator {
 
   DrainEnvironment environment_;
   LocalVms& vms_;
+  DrainLedger& ledger_;
   std::function<void()> request_advance_;
   AbortTracker aborts_;
   DestinationChooser chooser_;
@@ -96,8 +99,8 @@ class Evacuator {
   std::map<VmId, VmState> vm_states_;
   // VMs of one size start in ascending order of id. An entry gives a VM the turn of another id.
   std::map<VmId, VmId> sort_keys_;
-  // The counts of finished attempts.
-  v1::DrainProgress totals_;
+  // For the rate: the sizes of the VMs that have left.
+  uint64_t moved_bytes_ = 0;
   RateEstimator rate_;
 };
 

@@ -87,6 +87,7 @@ class FakeFleet {
     std::set<std::string> partitioned_sources;
     MemoryStore store;
     StoreClient client;
+    std::vector<RequestHandle> delayed_results;
     // Null while the host is dead.
     std::unique_ptr<DrainAgent> agent;
 
@@ -138,6 +139,8 @@ class FakeFleet {
 
   // An admitted attempt for which this returns true aborts.
   std::function<bool(const Attempt&)> should_abort;
+  // The time from the end of an attempt to its callback.
+  Duration result_delay{};
 
  private:
   using LinkBudgets = std::map<std::string, uint64_t>;

@@ -125,6 +125,7 @@ void FakeFleet::KillHost(const std::string& name) {
     if (attempt.is_admitted) destination.vms.erase(VmId{attempt.vm.id()});
     return true;
   });
+  GetHost(name).delayed_results.clear();
   GetHost(name).agent = nullptr;
   GetHost(name).vms.clear();
 }
@@ -296,7 +297,9 @@ void FakeFleet::EndAttempt(const Attempt& attempt, v1::MigrationOutcome outcome,
   summary.set_outcome(outcome);
   summary.set_reason(reason);
   summary.set_was_cancelled(attempt.is_cancelled && outcome != v1::MIGRATION_OUTCOME_COMPLETED);
-  attempt.done(summary);
+  if (result_delay == 0s) return attempt.done(summary);
+  source.delayed_results.push_back(
+      source.client.Schedule(result_delay, std::bind_front(attempt.done, summary)));
 }
 
 }  // namespace cutover

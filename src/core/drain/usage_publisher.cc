@@ -75,6 +75,8 @@ void UsagePublisher::Write() {
   const TimePoint now = environment_.timers.Now();
   const std::string usage = current.usage.SerializeAsString();
   std::string content = usage + current.report.SerializeAsString();
+  for (const records::DrainManifest& manifest : current.manifests)
+    content += manifest.SerializeAsString();
   const bool is_liveness_due = current.shows_liveness && now >= write_time_ + kLivenessInterval;
   if (content == written_content_ && !is_liveness_due) return;
   written_content_ = std::move(content);

@@ -20,7 +20,6 @@ class UsagePublisher {
   struct Records {
     records::HostUsage usage;
     records::HostReport report;
-    // They change only together with `usage` or `report`.
     std::vector<records::DrainManifest> manifests;
     // Write even unchanged records every few seconds, so that operators can tell a blocked host
     // from a dead one. Only a host that is draining does so.
@@ -59,7 +58,7 @@ class UsagePublisher {
   Priority request_priority_ = Priority::kBackground;
   TimePoint write_time_ = TimePoint::min();
   std::string written_usage_;
-  // The usage and the report without its time; empty if they must be written again.
+  // The records, without the report's time; empty if they must be written again.
   std::string written_content_;
   // Each write is conditional on it, so that a delayed copy of an old write cannot apply.
   Revision revision_ = 0;

@@ -1,0 +1,58 @@
+#include <tuple>
+
+#include "drain/drain_fixture.h"
+
+namespace cutover {
+namespace {
+
+class DrainCountTest : public DrainFixture {
+ protected:
+  // Moved, remaining and lost.
+  using Counts = std::tuple<uint32_t, uint32_t, uint32_t>;
+
+  Counts GetCounts(uint64_t id) {
+    const v1::DrainProgress progress = GetStatus(id).progress();
+    return {progress.moved_vm_count(), progress.remaining_vm_count(), progress.lost_vm_count()};
+  }
+
+  void StartMigration(const std::string& source, VmId vm, const std::string& destination) {
+    fleet_.GetHost(source).agent->MigrateVm({vm, destination}, [](const auto& /*summary*/) {});
+    fleet_.RunFor(100ms);
+  }
+};
+
+TEST_F(DrainCountTest, CountsAVmThatMigrateMovesLast) {
+  fleet_.AddRack(0, 2);
+  fleet_.result_delay = 1s;
+  StartMigration("r0h0", fleet_.CreateVm("r0h0", 64 * kMiB).value(), "r0h1");
+  const uint64_t id = WaitForDrain(StartDrain(SelectHosts({"r0h0"}))).id();
+
+  EXPECT_EQ(GetCounts(id), Counts(1, 0, 0));
+}
+
+TEST_F(DrainCountTest, OmitsAVmThatLeftBeforeTheDrain) {
+  fleet_.AddRack(0, 2);
+  fleet_.result_delay = 1s;
+  fleet_.CreateVms("r0h0", 1, kGiB);
+  StartMigration("r0h0", fleet_.CreateVm("r0h0", kMiB).value(), "r0h1");
+  const uint64_t id = WaitForDrain(StartDrain(SelectHosts({"r0h0"}))).id();
+
+  EXPECT_EQ(GetCounts(id), Counts(1, 0, 0));
+}
+
+TEST_F(DrainCountTest, EachDrainOfAHostCountsItsOwnVms) {
+  fleet_.AddRack(0, 2);
+  fleet_.AddRack(1, 1);
+  fleet_.CreateVms("r0h0", 3, 64 * kMiB);
+  settings_.set_max_in_flight(1);
+  const uint64_t first_id = StartDrain(SelectHosts({"r0h0"}));
+  fleet_.RunUntil([&] { return CountVms("r0h0") == 2; });
+  const uint64_t second_id = StartDrain(SelectHosts({"r0h0", "r1h0"}));
+  WaitForDrain(second_id);
+
+  EXPECT_EQ(GetCounts(first_id), Counts(3, 0, 0));
+  EXPECT_EQ(GetCounts(second_id), Counts(2, 0, 0));
+}
+
+}  // namespace
+}  // namespace cutover
