@@ -32,6 +32,7 @@ class StreamHandler {
 
   // A hint that ApplyOperation is about to be called with `operation`.
   virtual void PrefetchTarget(const Operation& operation) const = 0;
+  // kWouldBlock postpones the operation until Stream::ResumeOperations. Only an open endpoint may.
   virtual OperationResult ApplyOperation(VmId sender, const OperationView& view) = 0;
   // Each of `operations` has ended with `code` and `data`.
   virtual void OnOperationsEnded(const Route& receiver, std::span<const LoggedOperation> operations,

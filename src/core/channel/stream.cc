@@ -134,27 +134,33 @@ void Stream::ReceiveOperations(const StreamFrame& frame, TimePoint now) {
     HoldFrame(frame, now);
   } else if (header.operation_count > 0) {
     is_acknowledgment_due_ = true;
+    const SequenceRange range{header.first_sequence,
+                              header.first_sequence + header.operation_count - 1};
     // The sender has not seen our results, or it would not repeat itself.
-    if (header.first_sequence <= applied_) {
-      RepeatResults({header.first_sequence, header.first_sequence + header.operation_count - 1},
-                    now);
-    }
-    ApplyOperations(header.first_sequence, frame.operations);
+    if (range.first <= applied_) RepeatResults(range, now);
+    if (!ApplyOperations(range, frame.operations)) return;
   }
   if (held_frames_ != nullptr) ApplyHeldFrames();
 }
 
-void Stream::ApplyOperations(Sequence first_sequence, ByteSpan operations) {
+bool Stream::ApplyOperations(SequenceRange range, ByteSpan operations) {
   const ChannelContext& context = endpoint_.GetContext();
   ByteReader reader(operations);
   OperationView view;
-  for (Sequence sequence = first_sequence; ReadOperation(reader, view); ++sequence) {
+  ByteSpan remaining = operations;
+  for (Sequence sequence = range.first; ReadOperation(reader, view); ++sequence) {
+    const ByteSpan unapplied = remaining;
+    remaining = remaining.subspan(sizeof(Operation) + view.payload.size());
     if (sequence <= applied_ && !IsMutated(context.mutation, Mutation::kNoDeduplication)) {
       context.counters.Add(Counter::kDuplicateOperations);
       continue;
     }
-    if (results_.GetRecords().size() >= context.options.send_log_bytes) return;
+    if (results_.GetRecords().size() >= context.options.send_log_bytes) return true;
     const OperationResult result = endpoint_.GetHandler().ApplyOperation(GetRemote(), view);
+    if (result.code == ResultCode::kWouldBlock) [[unlikely]] {
+      HoldOperations({sequence, range.last}, unapplied);
+      return false;
+    }
     context.counters.Add(Counter::kOperationsApplied);
     if (sequence <= applied_) continue;
     applied_ = sequence;
@@ -163,6 +169,7 @@ void Stream::ApplyOperations(Sequence first_sequence, ByteSpan operations) {
       results_.Append(sequence, result.code, result.data);
     }
   }
+  return true;
 }
 
 bool Stream::WriteQueuedFrames(TimePoint now) {

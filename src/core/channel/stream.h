@@ -57,6 +57,8 @@ class Stream {
 
   // `frame` has passed the epoch check.
   void Receive(const StreamFrame& frame, TimePoint now);
+  // Applies the operations that are held behind one for which the handler returned kWouldBlock.
+  void ResumeOperations();
 
   // Each writes what is due into the packet of the route's link, and returns false if operations
   // or results still wait for room in its window.
@@ -96,7 +98,9 @@ class Stream {
   // Reports and removes the operations up to `last`.
   void EndOperations(Sequence last, ResultCode code, ByteSpan data = {});
   void ReceiveOperations(const StreamFrame& frame, TimePoint now);
-  void ApplyOperations(Sequence first_sequence, ByteSpan operations);
+  // Returns false if the handler postponed an operation, which is then held with those after it.
+  bool ApplyOperations(SequenceRange range, ByteSpan operations);
+  void HoldOperations(SequenceRange range, ByteSpan operations);
   void HoldFrame(const StreamFrame& frame, TimePoint now);
   void ApplyHeldFrames();
   void HoldAcknowledgment(const StreamFrame& frame, TimePoint now);
@@ -155,7 +159,7 @@ class Stream {
   // The operations to send again, in ascending order.
   std::vector<SequenceRange> lost_ranges_;
 
-  // Null unless operations are missing.
+  // Null unless operations are missing or postponed.
   std::unique_ptr<ReorderBuffer> held_frames_;
   // Null unless results are missing.
   std::unique_ptr<ReorderBuffer> held_acknowledgments_;

@@ -32,6 +32,18 @@ void Stream::HoldFrame(const StreamFrame& frame, TimePoint now) {
   if (held_frames_->Add(frame, now)) is_acknowledgment_due_ = true;
 }
 
+void Stream::HoldOperations(SequenceRange range, ByteSpan operations) {
+  if (held_frames_ == nullptr) held_frames_ = CreateReorderBuffer();
+  held_frames_->Add(range, operations, endpoint_.GetContext().timers.Now());
+}
+
+void Stream::ResumeOperations() {
+  if (held_frames_ == nullptr || !endpoint_.IsOpen()) return;
+  ApplyHeldFrames();
+  is_acknowledgment_due_ = true;
+  QueueOnLink();
+}
+
 void Stream::ApplyHeldFrames() {
   // During a handoff both copies must apply the same frames, and the other does not have these.
   if (!endpoint_.IsOpen()) {
@@ -39,8 +51,8 @@ void Stream::ApplyHeldFrames() {
     return;
   }
   while (const std::optional<ReorderBuffer::HeldFrame> held = held_frames_->TakeNext(applied_)) {
+    if (!ApplyOperations(held->range, AsBytes(held->operations))) return;
     endpoint_.GetContext().counters.Add(Counter::kFramesReordered);
-    ApplyOperations(held->range.first, AsBytes(held->operations));
   }
   if (!held_frames_->HasGap(applied_)) held_frames_ = nullptr;
 }

@@ -10,8 +10,6 @@ namespace {
 
 // A round that leaves more than this share of the last remainder has made no real progress.
 constexpr double kPlateauRatio = 0.8;
-// One such round may be noise.
-constexpr uint32_t kPlateauRounds = 2;
 // A remainder below this share of the budget is not worth another round.
 constexpr uint64_t kSmallBudgetDivisor = 8;
 // If a round with many peer writes takes longer, the host's thread is too busy for inline rounds.
@@ -36,6 +34,12 @@ constexpr uint64_t kMinAllowanceBytes = uint64_t{32} << 10;
 constexpr uint64_t kMaxAllowanceBytes = uint64_t{256} << 20;
 constexpr double kMinPagesPerSecond = 250;
 
+void GrowAllowance(uint64_t& size_bytes) {
+  size_bytes = std::clamp(2 * size_bytes, kMinAllowanceBytes, kMaxAllowanceBytes);
+}
+
+}  // namespace
+
 uint32_t CountPlateau(uint32_t count, uint64_t bytes, uint64_t& least_bytes) {
   const bool has_shrunk =
       static_cast<double>(bytes) < kPlateauRatio * static_cast<double>(least_bytes);
@@ -44,13 +48,18 @@ uint32_t CountPlateau(uint32_t count, uint64_t bytes, uint64_t& least_bytes) {
   return has_shrunk ? 0 : count + 1;
 }
 
-void GrowAllowance(uint64_t& size_bytes) {
-  size_bytes = std::clamp(2 * size_bytes, kMinAllowanceBytes, kMaxAllowanceBytes);
+Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
+  const Step step = ChooseStepForSizes(round);
+  // No allowance covers accesses, since a PeerConvergence can reduce them.
+  return step == Step::kCut && round.access_bytes > round.max_access_bytes ? Step::kContinue : step;
 }
 
-}  // namespace
+bool Convergence::CanGuestShortenRounds(const RoundResult& round) const {
+  return round.guest_bytes > guest_allowance_ + (options_.final_budget_bytes / 2) &&
+         pages_per_second_ != kMinPagesPerSecond;
+}
 
-Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
+Convergence::Step Convergence::ChooseStepForSizes(const RoundResult& round) {
   const uint64_t budget_bytes = options_.final_budget_bytes;
   if (round.is_guest_paused && round.event_bytes > budget_bytes + peer_allowance_) {
     // A guest that always has this much in flight would otherwise never be cut.
@@ -152,8 +161,11 @@ void Convergence::TrackPeers(const RoundResult& round, bool is_guest_small) {
     return;
   }
   peer_plateau_count_ = CountPlateau(peer_plateau_count_, round.peer_bytes, least_peer_bytes_);
-  // Peers cannot be slowed, so if even forwarding does not keep up, FINAL has to grow.
-  if (is_guest_small && !has_decreased && peer_plateau_count_ > 2 * kPlateauRounds) {
+  // If even forwarding does not keep up, FINAL grows by what it may have to carry.
+  const uint64_t final_bytes =
+      round.peer_bytes - round.access_bytes + std::min(round.access_bytes, round.max_access_bytes);
+  if (is_guest_small && !has_decreased && peer_plateau_count_ > 2 * kPlateauRounds &&
+      peer_allowance_ < final_bytes) {
     GrowAllowance(peer_allowance_);
   }
 }

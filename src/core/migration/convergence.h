@@ -27,7 +27,17 @@ struct RoundResult {
   bool is_guest_paused = false;
   // The queued events among peer_bytes. No round carries them: a running guest consumes them.
   uint64_t event_bytes = 0;
+  // The part of peer_bytes that peers' writes and reads have added, and the most of it that FINAL
+  // can carry in time.
+  uint64_t access_bytes = 0;
+  uint64_t max_access_bytes = 0;
 };
+
+// One round without progress may be noise.
+inline constexpr uint32_t kPlateauRounds = 2;
+
+// Returns `count` plus one, or 0 if a remainder of `bytes` is real progress. Updates `least_bytes`.
+uint32_t CountPlateau(uint32_t count, uint64_t bytes, uint64_t& least_bytes);
 
 // Decides after each round whether to cut, pause, throttle or go on (journal/pre-copy.md).
 class Convergence {
@@ -55,6 +65,9 @@ class Convergence {
   // True if peer writes should go as byte ranges with the tables, and not as whole pages.
   bool ShouldForwardWrites(uint64_t peer_bytes) const;
 
+  // True while the guest's own pages lengthen the rounds, and a lower limit can still reduce them.
+  bool CanGuestShortenRounds(const RoundResult& round) const;
+
   // Lowers the limit, because a pause did not end in time.
   void OnPauseTimeout(const RoundResult& round);
   // Rounds have stopped for a while, so the next remainder says nothing about their progress.
@@ -62,6 +75,7 @@ class Convergence {
   double GetDirtyRateLimit() const { return pages_per_second_; }
 
  private:
+  Step ChooseStepForSizes(const RoundResult& round);
   bool IsOutlier(const RoundResult& round) const;
   // Nullopt if neither the last round nor the next is inline.
   std::optional<Step> ChooseInlineStep(const RoundResult& round);

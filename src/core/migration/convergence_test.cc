@@ -109,6 +109,15 @@ TEST_F(ConvergenceTest, PlateauOfLongRoundsHalvesTheDirtyRateUntilAPause) {
   EXPECT_EQ(step, Step::kPause);
 }
 
+TEST_F(ConvergenceTest, AccessesThatFinalCannotCarryInTimeAreNeverCut) {
+  RoundResult round{0, 4 * kMiB, 4 * kMiB, 100ms};
+  round.access_bytes = round.peer_bytes;
+  round.max_access_bytes = kMiB;
+  EXPECT_EQ(RepeatRound(round), Step::kContinue);
+  round.max_access_bytes = round.access_bytes;
+  EXPECT_EQ(RepeatRound(round), Step::kCut);
+}
+
 TEST_F(ConvergenceTest, PeerWritesAboveTheBudgetGrowItAndNeverThrottleTheGuest) {
   const RoundResult round{0, 4 * kMiB, 4 * kMiB, 100ms};
   EXPECT_FALSE(convergence_.ShouldForwardWrites(round.peer_bytes));

@@ -6,6 +6,12 @@
 #include "migration/peer_broadcast.h"
 
 namespace cutover {
+namespace {
+
+// A link of 100 Mbit/s carries this in about 20 ms.
+constexpr uint64_t kMaxLateFrameBytes = uint64_t{256} << 10;
+
+}  // namespace
 
 void SendMarkers(const Attempt& attempt, Vm& vm) {
   const wire::Route route = attempt.GetDestinationRoute();
@@ -15,6 +21,10 @@ void SendMarkers(const Attempt& attempt, Vm& vm) {
 
 void ForwardingCut::Seal() {
   vm_.GetEndpoint().StartTap([this](const Link& from, ByteSpan body) {
+    // Forwarded frames queue ahead of the handoff's own messages. Any later frame is left out too,
+    // since the destination may apply none that follows one which only this copy has applied.
+    forwarded_bytes_ += body.size();
+    if (forwarded_bytes_ > kMaxLateFrameBytes) return;
     wire::AttemptMessage message;
     message.set_kind(wire::AttemptMessage::FORWARD);
     message.set_forward_sequence(TakeForwardSequence());

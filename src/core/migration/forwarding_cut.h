@@ -22,6 +22,7 @@ class ForwardingCut : public Cut {
   const Attempt& attempt_;
   Vm& vm_;
   uint64_t frame_count_ = 0;
+  uint64_t forwarded_bytes_ = 0;
 };
 
 }  // namespace cutover

@@ -126,6 +126,7 @@ void OutgoingMigration::StartCopying(const Message& accept) {
   reservation_.OnAccepted();
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),
                    timeline_.start);
+  peer_convergence_.emplace(vm_->GetDomain().GetPeerThrottle());
   does_destination_report_gate_ = accept.reports_gate();
   if (accept.accepts_replies()) {
     precopy_->EnableSessionTransfer();
@@ -218,6 +219,14 @@ void OutgoingMigration::Advance() {
     tick_timer_.StartAfter(context_.options.reply_poll_time / 2);
     return;
   }
+  // The guest is slowed first, since that delays no peer.
+  if (!convergence_.CanGuestShortenRounds(round)) {
+    const absl::Status status = peer_convergence_->OnRoundEnded(round, precopy_->GetWireBytes());
+    if (!status.ok()) {
+      Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(status.message()));
+      return;
+    }
+  }
   const Step step = convergence_.ChooseStep(round);
   const bool must_wait =
       step == Step::kCut && !FitsHostBudget(round.guest_bytes + round.peer_bytes);
@@ -272,13 +281,19 @@ RoundResult OutgoingMigration::MeasureRound() const {
   Domain& domain = vm_->GetDomain();
   const DirtyLog& log = domain.GetMemory().GetDirtyLog();
   const uint64_t event_bytes = domain.GetEvents().GetSize() + vm_->GetHypervisor().GetQueuedBytes();
+  // The other half of the handoff's timeout is a margin.
+  const Duration final_time =
+      (context_.options.handoff_timeout / 2) + attempt_.GetLink().GetRoundTrip();
   return {.guest_bytes = log.GetGuestBytes(),
           .peer_bytes = log.GetPeerBytes() + domain.GetUnexportedBytes() +
                         precopy_->GetUnexportedSessionBytes() + event_bytes,
           .sent_page_bytes = precopy_->GetRoundPageBytes(),
           .duration = precopy_->GetRoundDuration(),
           .is_guest_paused = phase_ == Phase::kPaused,
-          .event_bytes = event_bytes};
+          .event_bytes = event_bytes,
+          .access_bytes = log.GetPeerBytes() + domain.GetUnexportedReadBytes(),
+          .max_access_bytes = std::max(context_.options.final_budget_bytes,
+                                       state_sender_.GetMaxBytesWithin(final_time))};
 }
 
 void OutgoingMigration::StartRound() {
@@ -350,13 +365,16 @@ void OutgoingMigration::Throttle() {
 void OutgoingMigration::CheckSuspension() {
   // Only a request can find an outage, and a pre-copy makes none.
   const TimePoint now = context_.timers.Now();
-  if (convergence_.GetDirtyRateLimit() > 0 && !IsSuspended() && now >= next_directory_check_) {
+  const bool is_throttling = convergence_.GetDirtyRateLimit() > 0 ||
+                             (peer_convergence_ && peer_convergence_->IsThrottling());
+  if (is_throttling && !IsSuspended() && now >= next_directory_check_) {
     next_directory_check_ = now + kDirectoryCheckInterval;
     directory_check_ = context_.directory.ReadVm(attempt_.GetId().vm, [](const auto&) {});
   }
   if (was_suspended_ == IsSuspended()) return;
   was_suspended_ = !was_suspended_;
   if (!was_suspended_) convergence_.OnRoundsResumed();
+  if (peer_convergence_) peer_convergence_->SetSuspended(was_suspended_);
   if (convergence_.GetDirtyRateLimit() > 0) ApplyDirtyRateLimit();
 }
 
@@ -458,6 +476,7 @@ void OutgoingMigration::End(v1::MigrationOutcome outcome, const std::string& rea
   pause_timer_.Stop();
   OnFinalEnded();
   precopy_.reset();
+  peer_convergence_.reset();
   preparation_.reset();
   cut_.reset();
   ReleaseInlineRound();

@@ -6,6 +6,7 @@
 #include "migration/attempt_timeline.h"
 #include "migration/convergence.h"
 #include "migration/cut.h"
+#include "migration/peer_convergence.h"
 #include "migration/peer_preparation.h"
 #include "migration/precopy.h"
 #include "migration/reservation.h"
@@ -101,7 +102,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   void Unpause();
   void OnPauseTimeout();
   void Throttle();
-  // Lifts the dirty rate limit while the attempt is suspended, and restores it afterwards.
+  // Lifts the rate limits while the attempt is suspended, and restores them afterwards.
   void CheckSuspension();
   void ApplyDirtyRateLimit();
   void BeginCut(bool was_running);
@@ -136,6 +137,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   Convergence convergence_;
   // From the first round to the seal.
   std::optional<PeerPreparation> preparation_;
+  std::optional<PeerConvergence> peer_convergence_;
   bool does_destination_report_gate_ = false;
   bool was_suspended_ = false;
   bool is_in_inline_round_ = false;

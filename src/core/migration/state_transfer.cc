@@ -12,6 +12,8 @@ constexpr size_t kChunkBytes = kMaxAttemptMessageBytes - 64;
 constexpr uint32_t kWindowChunks = 24;
 constexpr uint32_t kChunksPerAcknowledgment = 12;
 constexpr uint32_t kMaxStateBytes = 1 << 30;
+// A small state passes within the burst of a slow link, so it says little about a larger one.
+constexpr double kMaxExtrapolation = 2;
 
 uint32_t GetChunkCount(size_t size_bytes) {
   return static_cast<uint32_t>((size_bytes + kChunkBytes - 1) / kChunkBytes);
@@ -30,6 +32,7 @@ StateSender::StateSender(const Attempt& attempt)
 
 size_t StateSender::Start(const wire::VmState& state, bool is_guest_paused) {
   CUTOVER_CHECK(!IsBusy());
+  start_time_ = attempt_.GetContext().timers.Now();
   state.SerializeToString(&encoded_);
   ++sequence_;
   is_guest_paused_ = is_guest_paused;
@@ -53,8 +56,15 @@ bool StateSender::OnAcknowledgment(const wire::AttemptMessage& message) {
     SendChunks();
   } else {
     repeat_timer_.Stop();
+    transfer_time_ = attempt_.GetContext().timers.Now() - start_time_;
   }
   return true;
+}
+
+uint64_t StateSender::GetMaxBytesWithin(Duration duration) const {
+  const double ratio = ToSeconds(duration) / ToSeconds(std::max<Duration>(transfer_time_, 1us));
+  return static_cast<uint64_t>(static_cast<double>(encoded_.size()) *
+                               std::min(ratio, kMaxExtrapolation));
 }
 
 void StateSender::SendChunks() {

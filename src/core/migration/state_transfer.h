@@ -20,6 +20,8 @@ class StateSender {
   size_t Start(const wire::VmState& state, bool is_guest_paused = true);
   void Stop() { repeat_timer_.Stop(); }
   bool IsBusy() const { return acknowledged_count_ < chunk_count_; }
+  // The size of a state that would be acknowledged within `duration`, judging by the last one.
+  uint64_t GetMaxBytesWithin(Duration duration) const;
 
   // Returns true if the acknowledgment is progress.
   bool OnAcknowledgment(const wire::AttemptMessage& message);
@@ -29,6 +31,8 @@ class StateSender {
 
   const Attempt& attempt_;
   std::string encoded_;
+  TimePoint start_time_;
+  Duration transfer_time_{};
   uint64_t sequence_ = 0;
   uint32_t chunk_count_ = 0;
   uint32_t acknowledged_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include "vm/domain.h"
 
+#include <algorithm>
+
 #include "channel/router.h"
 #include "cutover/internal/wire.pb.h"
 
@@ -67,7 +69,8 @@ OperationResult Domain::ApplyOperation(VmId sender, const OperationView& view) {
       return {grants_.AcceptUnmap(operation.target, sender)};
     case OperationKind::kWrite:
     case OperationKind::kRead:
-      return ApplyAccess(sender, view, /*is_direct=*/false);
+      return peer_throttle_ == nullptr ? ApplyAccess(sender, view, /*is_direct=*/false)
+                                       : ApplyThrottledAccess(sender, view);
   }
   if (ports_.HasInterrupt()) owner_.Wake();
   return result;
@@ -94,6 +97,17 @@ OperationResult Domain::ApplyAccess(VmId sender, const OperationView& view, bool
     memory_.GetMemory()->Write(extent.GetAddress(), view.payload);
   }
   return {};
+}
+
+// A write to bytes that are dirty already adds nothing to the remainder, and so costs nothing.
+OperationResult Domain::ApplyThrottledAccess(VmId sender, const OperationView& view) {
+  if (!peer_throttle_->TryStartAccess(sender)) return {ResultCode::kWouldBlock};
+  const DirtyLog& log = memory_.GetDirtyLog();
+  const uint64_t previous_bytes = log.GetPeerBytes();
+  const OperationResult result = ApplyAccess(sender, view, /*is_direct=*/false);
+  peer_throttle_->AddBytes(sender, log.GetPeerBytes() - previous_bytes + result.data.size());
+  read_bytes_since_export_ += result.data.size();
+  return result;
 }
 
 void Domain::OnOperationsEnded(const Route& receiver, std::span<const LoggedOperation> operations,
@@ -182,6 +196,7 @@ void Domain::StartTracking(bool logs_peer_writes) {
   mappings_.StartTracking();
   rebinds_.StartTracking();
   endpoint_.ForgetExports();
+  peer_throttle_ = std::make_unique<PeerThrottle>(endpoint_);
 }
 
 void Domain::StopTracking() {
@@ -192,6 +207,7 @@ void Domain::StopTracking() {
   grants_.StopTracking();
   mappings_.StopTracking();
   rebinds_.StopTracking();
+  peer_throttle_ = nullptr;
 }
 
 uint64_t Domain::GetUnexportedBytes() const {
@@ -199,7 +215,13 @@ uint64_t Domain::GetUnexportedBytes() const {
          rebinds_.GetChangedBytes() + endpoint_.GetUnexportedLogBytes();
 }
 
+uint64_t Domain::GetUnexportedReadBytes() const {
+  if (read_bytes_since_export_ == 0) return 0;
+  return std::min(read_bytes_since_export_, endpoint_.GetUnexportedLogBytes());
+}
+
 void Domain::ExportChanges(wire::VmState& state) {
+  read_bytes_since_export_ = 0;
   ports_.ExportChanges(*state.mutable_ports());
   grants_.ExportChanges(*state.mutable_grants());
   mappings_.ExportChanges(*state.mutable_mappings());

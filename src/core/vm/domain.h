@@ -9,6 +9,7 @@
 #include "hypervisor/grant_table.h"
 #include "hypervisor/port_table.h"
 #include "hypervisor/tracked_memory.h"
+#include "vm/peer_throttle.h"
 
 namespace cutover {
 
@@ -99,6 +100,9 @@ class Domain final : private StreamHandler {
   void StartTracking(bool logs_peer_writes);
   void StopTracking();
   uint64_t GetUnexportedBytes() const;
+  // The part of that which peers' reads have added since the last export, as cached results.
+  uint64_t GetUnexportedReadBytes() const;
+  PeerThrottle& GetPeerThrottle() { return *peer_throttle_; }
   void ExportChanges(wire::VmState& state);
   bool ImportChanges(const wire::VmState& state);
 
@@ -126,6 +130,7 @@ class Domain final : private StreamHandler {
                          const Caller& caller);
   Domain* FindDirectTarget(const Stream& stream);
   OperationResult ApplyAccess(VmId sender, const OperationView& view, bool is_direct);
+  OperationResult ApplyThrottledAccess(VmId sender, const OperationView& view);
   void AppendEvent(const Caller& caller, CallResult result, Epoch remote_epoch, ByteSpan data);
   CallResult FinishBindOrMap(VmId remote, const Operation& operation, ResultCode code);
   void FinishRebindHalf(uint64_t index, ResultCode code, Epoch remote_epoch);
@@ -143,6 +148,9 @@ class Domain final : private StreamHandler {
   TrackedTable<Mapping, kMaxGrantIndex> mappings_;
   TrackedTable<PendingRebind> rebinds_;
   std::vector<uint8_t> read_buffer_;
+  // Null unless changes are tracked.
+  std::unique_ptr<PeerThrottle> peer_throttle_;
+  uint64_t read_bytes_since_export_ = 0;
 };
 
 }  // namespace cutover

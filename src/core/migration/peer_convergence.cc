@@ -1,0 +1,48 @@
+#include "migration/peer_convergence.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "hypervisor/guest_memory.h"
+
+namespace cutover {
+namespace {
+
+// A write of a whole page then waits at most 63 ms for the one before it.
+constexpr double kMinBytesPerSecond = 16 * kPageSize;
+
+}  // namespace
+
+absl::Status PeerConvergence::OnRoundEnded(const RoundResult& round, uint64_t total_sent_bytes) {
+  if (round.access_bytes <= round.max_access_bytes) {
+    pass_end_bytes_ = 0;
+    least_access_bytes_ = UINT64_MAX;
+    return absl::OkStatus();
+  }
+  if (total_sent_bytes < pass_end_bytes_) return absl::OkStatus();
+  pass_end_bytes_ = total_sent_bytes + round.access_bytes;
+  const double highest_rate = throttle_.TakeHighestRate();
+  plateau_count_ = CountPlateau(plateau_count_, round.access_bytes, least_access_bytes_);
+  if (plateau_count_ < kPlateauRounds) return absl::OkStatus();
+  if (bytes_per_second_ == kMinBytesPerSecond) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the VM's peers access its memory faster than it can be copied: at {} bytes per second "
+        "each, they leave {} bytes, and the handoff can carry {}",
+        kMinBytesPerSecond, round.access_bytes, round.max_access_bytes));
+  }
+  const double rate = IsThrottling() ? std::min(highest_rate, bytes_per_second_) : highest_rate;
+  bytes_per_second_ = std::max(kMinBytesPerSecond, rate / 2);
+  throttle_.SetRateLimit(bytes_per_second_);
+  plateau_count_ = 0;
+  least_access_bytes_ = round.access_bytes;
+  return absl::OkStatus();
+}
+
+void PeerConvergence::SetSuspended(bool is_suspended) {
+  throttle_.SetRateLimit(is_suspended ? 0 : bytes_per_second_);
+  pass_end_bytes_ = 0;
+  least_access_bytes_ = UINT64_MAX;
+}
+
+}  // namespace cutover

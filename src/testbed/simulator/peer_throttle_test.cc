@@ -1,0 +1,188 @@
+// Peers access a VM's granted pages faster than its host can copy them to the destination.
+#include "simulator/transcript_test.h"
+
+namespace cutover::simulator {
+namespace {
+
+constexpr uint64_t kLinkBytesPerSecond = 12 << 20;
+constexpr uint64_t kFastLinkBytesPerSecond = uint64_t{10} << 30;
+constexpr PageIndex kGrantedPageCount = 1024;
+
+// From the first signal on, each VM keeps its send log full of accesses to its mappings, in turn.
+// Each write holds its own number.
+class FloodProgram final : public GuestProgram {
+ public:
+  struct Progress {
+    uint64_t issued_count = 0;
+    uint64_t completed_count = 0;
+  };
+
+  void OnSignal(Vcpu& vcpu, Cookie value) override {
+    handle_count_ = value[0];
+    IssueCalls(vcpu);
+  }
+  void OnTimer(Vcpu& vcpu) override { IssueCalls(vcpu); }
+  void OnWritable(Vcpu& vcpu) override { IssueCalls(vcpu); }
+  void OnInterrupt(Vcpu& /*vcpu*/) override {}
+  void OnCompletions(Vcpu& vcpu, std::span<const Completion> completions) override {
+    for (const Completion& completion : completions) {
+      EXPECT_TRUE(completion.result.IsOk());
+      EXPECT_EQ(completion.cookie[0], progress_[vcpu.GetVmId()].completed_count++);
+    }
+    IssueCalls(vcpu);
+  }
+
+  void UseReads() { is_reading_ = true; }
+  void Stop() { is_stopped_ = true; }
+  const Progress& GetProgress(VmId vm) { return progress_[vm]; }
+
+ private:
+  static constexpr uint64_t kMaxUnfinishedCount = 64;
+
+  void IssueCalls(Vcpu& vcpu) {
+    Progress& progress = progress_[vcpu.GetVmId()];
+    while (!is_stopped_ && progress.issued_count < progress.completed_count + kMaxUnfinishedCount) {
+      const auto handle = static_cast<MappingHandle>(1 + (progress.issued_count % handle_count_));
+      const Cookie cookie{progress.issued_count, 0};
+      std::string page = std::to_string(progress.issued_count);
+      page.resize(kPageSize, ' ');
+      const CallResult result = is_reading_ ? vcpu.ReadGrant(handle, 0, kPageSize, cookie)
+                                            : vcpu.WriteGrant(handle, 0, AsBytes(page), cookie);
+      if (!result.IsOk()) return;
+      ++progress.issued_count;
+    }
+  }
+
+  std::map<VmId, Progress> progress_;
+  uint64_t handle_count_ = 0;
+  bool is_reading_ = false;
+  bool is_stopped_ = false;
+};
+
+// The path from kSource to kDestination is slow. A quiet VM on kSpareHost writes and notifies.
+class PeerThrottleTest : public testing::Test {
+ protected:
+  PeerThrottleTest() {
+    const uint32_t port = testbed_.Call(guest_, calls::AllocatePort(quiet_peer_)).port();
+    testbed_.Call(quiet_peer_, calls::Bind(guest_, port));
+    MapPage(quiet_peer_, kGrantedPageCount);
+  }
+  void TearDown() override {
+    EXPECT_THAT(testbed_.GetViolations().GetMessages(), testing::IsEmpty());
+  }
+
+  void MapPage(VmId peer, PageIndex page) {
+    const uint32_t ref = testbed_.Call(guest_, calls::Grant(peer, page)).ref();
+    EXPECT_THAT(testbed_.Call(peer, calls::Map(guest_, ref)), Succeeded());
+  }
+
+  DuplexLink& GetLink(uint32_t host_index) {
+    DuplexLink& link = testbed_.GetWorld().GetMachine(host_index).link;
+    link.SetCapacity(kFastLinkBytesPerSecond, 1 << 20);
+    return link;
+  }
+
+  void StartFlood(uint32_t peer_count, Duration latency = 4ms) {
+    v1::VmSpec spec;
+    spec.set_memory_bytes(kPageSize);
+    spec.set_has_program(true);
+    while (peers_.size() < peer_count) peers_.push_back(testbed_.CreateVm(kPeerHost, spec));
+    for (PageIndex page = 0; page < kGrantedPageCount; ++page) {
+      MapPage(peers_[page % peer_count], page);
+    }
+    testbed_.GetFabric().SetOptions({.latency = latency});
+    VirtualHost& host = testbed_.GetHost(kPeerHost);
+    host.GetProcess().Post([this, &host] {
+      for (const VmId peer : peers_) {
+        host.GetCore().SignalVm(peer, {kGrantedPageCount / peers_.size(), 0});
+      }
+    });
+    testbed_.GetWorld().RunFor(100ms);
+  }
+
+  // Expects the quiet peer's sends to meet the bound throughout.
+  v1::AttemptSummary AwaitAttempt(const Future<v1::AttemptSummary>& migration) {
+    const auto get_time = [&] { return testbed_.GetWorld().GetOperator().Now(); };
+    const TimePoint deadline = get_time() + 60s;
+    Duration max_latency{};
+    while (!migration->has_value() && get_time() < deadline) {
+      for (const ApiCall& call : {calls::WriteGrant(1, 0, "quiet"), calls::Notify(1)}) {
+        const TimePoint start = get_time();
+        EXPECT_THAT(testbed_.Call(quiet_peer_, call), Succeeded());
+        max_latency = std::max(max_latency, get_time() - start);
+      }
+    }
+    EXPECT_LT(max_latency / 1ms, 200);
+    return migration->value_or(v1::AttemptSummary());
+  }
+
+  void ExpectBoundedMove() {
+    const v1::AttemptSummary summary = AwaitAttempt(testbed_.StartMigration(guest_, kDestination));
+    EXPECT_THAT(summary, IsCompleted());
+    EXPECT_LT(summary.final_bytes(), kLinkBytesPerSecond / 10);
+  }
+
+  void ExpectEveryLastWrite() {
+    program_.Stop();
+    testbed_.GetWorld().RunFor(2s);
+    const uint64_t handle_count = kGrantedPageCount / peers_.size();
+    for (size_t index = 0; index < peers_.size(); ++index) {
+      const FloodProgram::Progress& progress = program_.GetProgress(peers_[index]);
+      ASSERT_EQ(progress.completed_count, progress.issued_count);
+      for (uint64_t call = progress.issued_count - handle_count; call < progress.issued_count;
+           ++call) {
+        const uint64_t page = (call % handle_count * peers_.size()) + index;
+        ASSERT_THAT(testbed_.Call(guest_, calls::ReadMemory(page * kPageSize, 16)).data(),
+                    testing::StartsWith(std::to_string(call) + " "));
+      }
+    }
+  }
+
+  FloodProgram program_;
+  Testbed testbed_{CreateWorldOptions(4), &program_};
+  const VmId guest_ = testbed_.CreateVm(kSource, kGrantedPageCount + 1);
+  const VmId quiet_peer_ = testbed_.CreateVm(kSpareHost);
+  std::vector<VmId> peers_;
+};
+
+TEST_F(PeerThrottleTest, OneWriterIsSlowedUntilFinalFitsTheHandoff) {
+  StartFlood(1);
+  GetLink(kSource).egress.bytes_per_second = kLinkBytesPerSecond;
+  ExpectBoundedMove();
+  ExpectEveryLastWrite();
+}
+
+TEST_F(PeerThrottleTest, ManyWritersAreSlowedUntilFinalFitsTheHandoff) {
+  StartFlood(16);
+  GetLink(kSource).egress.bytes_per_second = kLinkBytesPerSecond;
+  ExpectBoundedMove();
+  ExpectEveryLastWrite();
+}
+
+TEST_F(PeerThrottleTest, ReadersAreSlowedUntilTheirResultsFitTheHandoff) {
+  program_.UseReads();
+  StartFlood(16);
+  GetLink(kDestination).ingress.bytes_per_second = kLinkBytesPerSecond;
+  ExpectBoundedMove();
+}
+
+TEST_F(PeerThrottleTest, AbortedAttemptLosesNoPostponedWrite) {
+  StartFlood(4);
+  GetLink(kSource).egress.bytes_per_second = kLinkBytesPerSecond;
+  testbed_.OnNextPhase(MigrationPhase::kCut,
+                       [&](const MigrationEvent&) { testbed_.GetHost(kDestination).Kill(); });
+  EXPECT_THAT(AwaitAttempt(testbed_.StartMigration(guest_, kDestination)), IsAborted());
+  ExpectEveryLastWrite();
+}
+
+TEST_F(PeerThrottleTest, AttemptThatTheLowestLimitCannotSaveEndsWithItsCause) {
+  StartFlood(32, 15ms);
+  GetLink(kDestination).ingress.bytes_per_second = 3 << 19;
+  const v1::AttemptSummary summary = AwaitAttempt(testbed_.StartMigration(guest_, kDestination));
+  EXPECT_THAT(summary, IsAborted());
+  EXPECT_THAT(summary.reason(), testing::HasSubstr("peers access its memory faster"));
+  ExpectEveryLastWrite();
+}
+
+}  // namespace
+}  // namespace cutover::simulator
