@@ -83,6 +83,10 @@ uint64_t PortTable::TakePending(std::vector<PortNumber>& ports,
   return notify_count;
 }
 
+void PortTable::RestorePending(PortNumber port) {
+  if (Find(port) != nullptr) SetPending(port, 0);
+}
+
 ResultCode PortTable::AcceptBind(const Binding& binding, PortNumber remote_port) {
   const Port* offered = Find(binding.port);
   if (offered == nullptr || offered->state != Port::State::kUnbound ||

@@ -62,6 +62,8 @@ class PortTable {
   void SetMasked(PortNumber port, bool is_masked);
   uint64_t TakePending(std::vector<PortNumber>& ports,
                        std::vector<uint32_t>* notify_counts = nullptr);
+  // Undoes TakePending for a port that the owner has not closed since.
+  void RestorePending(PortNumber port);
 
   // True once after a port became pending and unmasked.
   bool TakeInterrupt() { return std::exchange(has_interrupt_, false); }
