@@ -1,5 +1,6 @@
 """gRPC calls to one host of a cluster, or to whichever answers."""
 
+import ipaddress
 import queue
 import time
 import tomllib
@@ -30,6 +31,17 @@ CHANNEL_OPTIONS = (
 )
 # Trailing metadata of each error that a host answers with, which gRPC's own errors lack.
 ANSWER_METADATA_KEY = "cutover-answer"
+
+
+def _normalize_address(address: str) -> str:
+    """Spells an IPv6 address in canonical form, since gRPC compares it with a certificate's."""
+    host, _, port = address.rpartition(":")
+    if not host.startswith("["):
+        return address
+    try:
+        return f"[{ipaddress.IPv6Address(host.strip('[]'))}]:{port}"
+    except ValueError as error:
+        raise CutoverError("INVALID_ARGUMENT", f"endpoint {address}: {error}") from error
 
 
 class CutoverError(Exception):
@@ -198,7 +210,7 @@ class Connection:
     def _read_config(self) -> None:
         config_path = self._directory / "client.toml"
         config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
-        self.endpoints = config.get("endpoints", [])
+        self.endpoints = [_normalize_address(text) for text in config.get("endpoints", [])]
         if not self.endpoints:
             raise CutoverError("INVALID_ARGUMENT", f"{config_path} has no endpoints")
         if config.get("tls", True):
