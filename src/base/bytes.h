@@ -73,6 +73,13 @@ class ByteQueue {
   ByteSpan GetBytes() const { return {data_.get() + head_, GetSize()}; }
   MutableByteSpan GetMutableBytes() { return {data_.get() + head_, GetSize()}; }
 
+  // The storage that it holds, and the new storage that Extend(size) would allocate.
+  uint32_t GetCapacity() const { return capacity_; }
+  size_t GetGrowthBytes(size_t size) const {
+    const size_t min_capacity = 2 * (GetSize() + size);
+    return tail_ + size <= capacity_ || min_capacity <= capacity_ ? 0 : min_capacity;
+  }
+
   // Returns the new, uninitialized bytes.
   MutableByteSpan Extend(size_t size) {
     if (tail_ + size > capacity_) MakeRoom(2 * (GetSize() + size));

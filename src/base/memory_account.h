@@ -8,11 +8,10 @@ namespace cutover {
 
 // What memory is for, in descending order of how much it must leave free.
 enum class MemoryUse : uint8_t {
-  // A VM that is created or arrives, and a thread that the host can do without.
-  kAdmission,
-  // Data whose sender can wait or repeat it: long send logs, large requests and replies, and the
-  // state of an arriving VM.
+  // Data whose sender can wait or repeat it: long send logs, and large requests and replies.
   kBuffer,
+  // The state of a VM that is arriving, whose attempt can be rejected.
+  kArrival,
   // What a resident VM keeps: table entries and stored results.
   kState,
   // The little that a resident VM, a client or a departing VM needs to make progress.

@@ -146,15 +146,17 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   std::unique_ptr<HostSession> session_;
   MemoryReserve memory_reserve_{GetReserveSize(config_), config_.memory_bytes,
                                 config_.has_native_memory_reserve};
+  std::shared_ptr<HostMemoryAccount> memory_account_ =
+      std::make_shared<HostMemoryAccount>(GetMemoryPolicy(config_), &memory_reserve_);
   std::unique_ptr<MemoryAllocator> allocator_ =
-      CreateMappedMemoryAllocator(GetMemoryPolicy(config_), &memory_reserve_);
+      CreateMappedMemoryAllocator(memory_account_, &memory_reserve_);
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<DrainAgent> drain_agent_;
   LinuxPlatform native_platform_{loop_,
                                  [this](const std::string& name, const auto& done) {
                                    return session_->GetFleetDirectory().ResolveVmName(name, done);
                                  },
-                                 GetMemoryPolicy(config_), &memory_reserve_,
+                                 memory_account_, &memory_reserve_,
                                  config_.hidden_processor_features};
   std::unique_ptr<Host> host_;
   RequestHandle record_repair_;
@@ -279,7 +281,8 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
                         .admission = *drain_agent_,
                         .observer = *this,
                         .program = hooks_.program,
-                        .native = &native_platform_});
+                        .native = &native_platform_,
+                        .memory = *memory_account_});
 
   bool is_ready = false;
   drain_agent_->Start(*host_, [&is_ready] { is_ready = true; });

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import platform
 import re
 import resource
 import socket
@@ -10,28 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import BIN_DIRECTORY, MEBIBYTE, TIMEOUT_SECONDS, fill_memory, read_memory, wait_until
-
-COUNTER_IMAGE = BIN_DIRECTORY.parent / "guests/counter"
-needs_native_guests = pytest.mark.skipif(platform.machine() != "x86_64",
-                                         reason="native guests need x86-64")
-
-
-@contextlib.contextmanager
-def limit_resource(pid, kind, soft_limit):
-    original = resource.prlimit(pid, kind)
-    resource.prlimit(pid, kind, (soft_limit, original[1]))
-    try:
-        yield
-    finally:
-        resource.prlimit(pid, kind, original)
-
-
-def limit_memory(pid, name, spare_mebibytes):
-    field = {"RLIMIT_DATA": "VmData", "RLIMIT_AS": "VmSize"}[name]
-    used_kib = int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
-    return limit_resource(pid, getattr(resource, name),
-                          used_kib * 1024 + spare_mebibytes * MEBIBYTE)
+from harness import MEBIBYTE, TIMEOUT_SECONDS, fill_memory, read_memory, wait_until
+from limits_harness import COUNTER_IMAGE, limit_memory, limit_resource, needs_native_guests
 
 
 @contextlib.contextmanager

@@ -6,7 +6,7 @@ import resource
 import socket
 
 from history import record_fault
-from test_resource_limits import limit_memory, limit_resource
+from limits_harness import limit_memory, limit_resource
 
 CONNECTION_COUNT = 40
 

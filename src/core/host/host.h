@@ -10,6 +10,7 @@
 
 #include "base/counters.h"
 #include "base/histogram.h"
+#include "base/memory_account.h"
 #include "base/mutation.h"
 #include "base/timer.h"
 #include "channel/channel_options.h"
@@ -52,6 +53,7 @@ struct HostEnvironment {
   GuestProgram* program = nullptr;
   // Null on a host that refuses native guests.
   NativePlatform* native = nullptr;
+  MemoryAccount& memory = MemoryAccount::GetUnlimited();
 };
 
 // A VM's state, for checkers.

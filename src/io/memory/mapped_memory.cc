@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstring>
 #include <utility>
 
@@ -21,7 +20,7 @@ constexpr size_t kReleaseStepBytes = 4 * kHugePageSize;
 
 // munmap would free the pages under a lock that blocks other threads' calls to mmap, and their page
 // faults on older kernels. MADV_DONTNEED shares that lock, and releases it after each step.
-void ReleaseMapping(MutableByteSpan mapping) {
+void ReleasePages(MutableByteSpan mapping) {
   const size_t misalignment = reinterpret_cast<uintptr_t>(mapping.data()) % kHugePageSize;
   ContentionMonitor contention;
   size_t step_bytes = kReleaseStepBytes - misalignment;
@@ -31,12 +30,11 @@ void ReleaseMapping(MutableByteSpan mapping) {
     rest = rest.subspan(length);
     contention.YieldUnlessContended();
   }
-  munmap(mapping.data(), mapping.size());
 }
 
 // What an allocator shares with its memory.
 struct Reclaimer {
-  std::atomic<uint64_t> mapped_bytes = 0;
+  std::shared_ptr<HostMemoryAccount> account;
   LoopThread thread{"reclaim", ThreadPriority::kBackground};
 };
 
@@ -44,16 +42,16 @@ class MappedMemory final : public GuestMemory {
  public:
   MappedMemory(MutableByteSpan mapping, MutableByteSpan bytes, std::shared_ptr<Reclaimer> reclaimer)
       : mapping_(mapping), bytes_(bytes), reclaimer_(std::move(reclaimer)) {
-    reclaimer_->mapped_bytes += bytes_.size();
+    reclaimer_->account->AddPrivateGuest(bytes_);
   }
   MappedMemory(const MappedMemory&) = delete;
   MappedMemory& operator=(const MappedMemory&) = delete;
   ~MappedMemory() override {
-    reclaimer_->thread.Post(
-        [&mapped_bytes = reclaimer_->mapped_bytes, mapping = mapping_, size_bytes = bytes_.size()] {
-          ReleaseMapping(mapping);
-          mapped_bytes -= size_bytes;
-        });
+    reclaimer_->thread.Post([&account = *reclaimer_->account, mapping = mapping_, bytes = bytes_] {
+      ReleasePages(mapping);
+      account.RemoveGuest(bytes);
+      munmap(mapping.data(), mapping.size());
+    });
   }
 
   uint64_t GetSizeBytes() const override { return bytes_.size(); }
@@ -86,10 +84,11 @@ class MappedMemory final : public GuestMemory {
 
 class MappedMemoryAllocator final : public MemoryAllocator {
  public:
-  MappedMemoryAllocator(MemoryPolicy policy, MemoryReserve* reserve)
-      : policy_(policy), reserve_(reserve) {
+  MappedMemoryAllocator(const std::shared_ptr<HostMemoryAccount>& account, MemoryReserve* reserve)
+      : reserve_(reserve) {
+    reclaimer_->account = account;
     if (reserve != nullptr && !reserve->IsShared()) {
-      reserve->Start([reclaimer = reclaimer_] { return reclaimer->mapped_bytes.load(); });
+      reserve->Start([account] { return account->GetPrivateGuestBytes(); });
     }
     reclaimer_->thread.Start();
   }
@@ -101,8 +100,7 @@ class MappedMemoryAllocator final : public MemoryAllocator {
                       kPageSize, kPageSize, kMaxVmMemoryBytes));
     }
     const uint64_t reserve_bytes = reserve_ != nullptr ? reserve_->GetPopulatedBytes() : 0;
-    CUTOVER_RETURN_IF_ERROR(
-        CheckMemoryLimits({size_bytes, reclaimer_->mapped_bytes, policy_, reserve_bytes}));
+    CUTOVER_RETURN_IF_ERROR(reclaimer_->account->CheckNewGuest(size_bytes));
     if (size_bytes >= kHugePageSize && size_bytes <= reserve_bytes && !reserve_->IsShared()) {
       if (const MutableByteSpan pages = reserve_->TakePages(size_bytes); !pages.empty()) {
         return std::make_shared<MappedMemory>(pages, pages.first(size_bytes), reclaimer_);
@@ -125,7 +123,6 @@ class MappedMemoryAllocator final : public MemoryAllocator {
   }
 
  private:
-  MemoryPolicy policy_;
   MemoryReserve* reserve_;
   std::shared_ptr<Reclaimer> reclaimer_ = std::make_shared<Reclaimer>();
 };
@@ -137,9 +134,9 @@ void MarkAsGuestMemory(MutableByteSpan range) {
   madvise(range.data(), range.size(), MADV_DONTDUMP);
 }
 
-std::unique_ptr<MemoryAllocator> CreateMappedMemoryAllocator(MemoryPolicy policy,
-                                                             MemoryReserve* reserve) {
-  return std::make_unique<MappedMemoryAllocator>(policy, reserve);
+std::unique_ptr<MemoryAllocator> CreateMappedMemoryAllocator(
+    const std::shared_ptr<HostMemoryAccount>& account, MemoryReserve* reserve) {
+  return std::make_unique<MappedMemoryAllocator>(account, reserve);
 }
 
 }  // namespace cutover

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "hypervisor/guest_memory.h"
-#include "memory/memory_limits.h"
+#include "memory/host_memory_account.h"
 
 namespace cutover {
 
@@ -16,10 +16,11 @@ void MarkAsGuestMemory(MutableByteSpan range);
 
 // Allocates each guest a new anonymous mapping with transparent huge pages, so it starts as zeroes
 // and holds no earlier tenant's bytes. A background thread unmaps it after its last reference is
-// dropped. The allocator is thread-safe, and its memory may outlive it. An allocation must pass
-// CheckMemoryLimits. Unless `reserve` is null or shared, the allocator starts it and takes from it
+// dropped. The allocator is thread-safe, and its memory may outlive it. An allocation must fit
+// `account`. Unless `reserve` is null or shared, the allocator starts it and takes from it
 // first.
 std::unique_ptr<MemoryAllocator> CreateMappedMemoryAllocator(
-    MemoryPolicy policy = MemoryPolicy::kOvercommit, MemoryReserve* reserve = nullptr);
+    const std::shared_ptr<HostMemoryAccount>& account = std::make_shared<HostMemoryAccount>(),
+    MemoryReserve* reserve = nullptr);
 
 }  // namespace cutover

@@ -1,6 +1,5 @@
 #include "memory/memory_limits.h"
 
-#include <absl/status/statusor.h>
 #include <fmt/format.h>
 #include <pthread.h>
 #include <sys/resource.h>
@@ -47,8 +46,6 @@ constexpr CgroupLayout kCgroupV1 = {":memory:/", "sys/fs/cgroup/memory", "memory
                                     "memory.usage_in_bytes", "total_"};
 constexpr CgroupLayout kCgroupV2 = {"0::/", "sys/fs/cgroup", "memory.max", "memory.current", ""};
 
-uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
-
 // Reads the number after `key` at the start of a line, or with no key the file's first word.
 std::optional<uint64_t> ReadNumber(const path& file, std::string_view key = {}) {
   std::ifstream stream(file);
@@ -79,22 +76,11 @@ uint64_t GetSoftLimit(int resource) {
   return limit.rlim_cur;
 }
 
-absl::Status CheckFit(uint64_t size_bytes, uint64_t free_bytes, std::string_view limit_name) {
-  const uint64_t required_bytes =
-      size_bytes + (size_bytes / kGuestBytesPerOverheadByte) + kMemoryHeadroomBytes;
-  if (required_bytes <= free_bytes) return absl::OkStatus();
-  return absl::ResourceExhaustedError(
-      fmt::format("{} leaves the host {} of memory, and it needs {} including headroom", limit_name,
-                  FormatSize(free_bytes), FormatSize(required_bytes)));
-}
-
-absl::Status CheckResourceLimits(uint64_t data_bytes, uint64_t address_bytes,
-                                 const ProcessMemory& process) {
-  CUTOVER_RETURN_IF_ERROR(
-      CheckFit(data_bytes, SubtractSaturating(GetSoftLimit(RLIMIT_DATA), process.data_bytes),
-               "RLIMIT_DATA"));
-  return CheckFit(address_bytes, SubtractSaturating(GetSoftLimit(RLIMIT_AS), process.virtual_bytes),
-                  "RLIMIT_AS");
+MemoryLimit ReadResourceLimit(int resource, const ProcessMemory& process) {
+  const bool is_data = resource == RLIMIT_DATA;
+  const uint64_t free_bytes = SubtractSaturating(
+      GetSoftLimit(resource), is_data ? process.data_bytes : process.virtual_bytes);
+  return {is_data ? "RLIMIT_DATA" : "RLIMIT_AS", free_bytes, free_bytes};
 }
 
 uint64_t GetThreadStackBytes() {
@@ -112,75 +98,106 @@ bool HasOneProcess(const path& cgroup) {
   return stream >> pid && !(stream >> pid);
 }
 
-// Checks the limits that count a page only once it is written.
-class ResidentMemoryCheck {
+// Reads the limits that count a page only once it is written.
+class ResidentLimitReader {
  public:
-  ResidentMemoryCheck(const MemoryRequest& request, const ProcessMemory& process)
-      : request_(request) {
-    const uint64_t max_heap_bytes = SubtractSaturating(process.data_bytes, request.mapped_bytes);
-    max_unwritten_bytes_ =
+  ResidentLimitReader(const MemoryRequest& request, const ProcessMemory& process,
+                      std::vector<MemoryLimit>& limits)
+      : request_(request), limits_(limits) {
+    const uint64_t heap_bytes = request.resident_heap_bytes.value_or(
+        SubtractSaturating(process.data_bytes, request.mapped_bytes));
+    const uint64_t unwritten_bytes =
         request.hole_bytes +
         SubtractSaturating(request.mapped_bytes,
-                           SubtractSaturating(process.resident_anonymous_bytes, max_heap_bytes));
+                           SubtractSaturating(process.resident_anonymous_bytes, heap_bytes));
+    committed_bytes_ = unwritten_bytes + (unwritten_bytes / kGuestBytesPerOverheadByte);
   }
 
-  absl::Status CheckMachine(const path& root) const {
+  void ReadMachine(const path& root) {
     const std::optional<uint64_t> available_kib =
         ReadNumber(root / "proc/meminfo", "MemAvailable:");
-    if (!available_kib) return absl::OkStatus();
-    return CheckFreeBytes(*available_kib * kKiB, /*is_shared=*/true, "the machine");
+    if (available_kib) AddLimit(*available_kib * kKiB, /*is_shared=*/true, "the machine");
   }
 
-  absl::Status CheckCgroups(const path& root) const {
+  void ReadCgroups(const path& root) {
     std::ifstream stream(root / "proc/self/cgroup");
     for (std::string line; std::getline(stream, line);) {
       const CgroupLayout& layout = line.starts_with(kCgroupV2.marker) ? kCgroupV2 : kCgroupV1;
       const size_t offset = line.find(layout.marker);
       if (offset == std::string::npos) continue;
       for (path name = line.substr(offset + layout.marker.size());; name = name.parent_path()) {
-        CUTOVER_RETURN_IF_ERROR(CheckCgroup(root / layout.mount_point / name, layout));
+        ReadCgroup(root / layout.mount_point / name, layout);
         if (!name.has_relative_path()) break;
       }
     }
-    return absl::OkStatus();
   }
 
  private:
-  absl::Status CheckCgroup(const path& cgroup, const CgroupLayout& layout) const {
+  void ReadCgroup(const path& cgroup, const CgroupLayout& layout) {
     const path limit_file = cgroup / layout.limit_file;
     const std::optional<uint64_t> limit_bytes = ReadNumber(limit_file);
-    if (!limit_bytes || *limit_bytes >= GetPhysicalMemoryBytes()) return absl::OkStatus();
+    if (!limit_bytes || *limit_bytes >= GetPhysicalMemoryBytes()) return;
     uint64_t used_bytes = ReadNumber(cgroup / layout.usage_file).value_or(0);
     for (const char* reclaimable : {"active_file", "inactive_file"}) {
       const std::string key = std::string(layout.statistic_prefix) + reclaimable;
       used_bytes =
           SubtractSaturating(used_bytes, ReadNumber(cgroup / "memory.stat", key).value_or(0));
     }
-    return CheckFreeBytes(SubtractSaturating(*limit_bytes, used_bytes), !HasOneProcess(cgroup),
-                          limit_file.native());
+    AddLimit(SubtractSaturating(*limit_bytes, used_bytes), !HasOneProcess(cgroup),
+             limit_file.native());
   }
 
-  absl::Status CheckFreeBytes(uint64_t free_bytes, bool is_shared, std::string_view name) const {
+  void AddLimit(uint64_t free_bytes, bool is_shared, std::string name) {
     free_bytes += request_.reclaimable_bytes;
-    if (is_shared && request_.policy == MemoryPolicy::kOvercommit)
-      return CheckFit(0, free_bytes, name);
-    return CheckFit(request_.size_bytes, SubtractSaturating(free_bytes, max_unwritten_bytes_),
-                    name);
+    const bool is_overcommitted = is_shared && request_.policy == MemoryPolicy::kOvercommit;
+    limits_.push_back({std::move(name), free_bytes,
+                       SubtractSaturating(free_bytes, is_overcommitted ? 0 : committed_bytes_),
+                       is_overcommitted});
   }
 
-  MemoryRequest request_;
-  uint64_t max_unwritten_bytes_ = 0;
+  const MemoryRequest& request_;
+  std::vector<MemoryLimit>& limits_;
+  uint64_t committed_bytes_ = 0;
 };
 
 }  // namespace
 
-absl::Status CheckMemoryLimits(const MemoryRequest& request, const path& root) {
+absl::StatusOr<std::vector<MemoryLimit>> ListMemoryLimits(const MemoryRequest& request,
+                                                          const path& root) {
   const absl::StatusOr<ProcessMemory> process = ReadProcessMemory(root);
   if (!process.ok()) return process.status();
-  CUTOVER_RETURN_IF_ERROR(CheckResourceLimits(request.size_bytes, request.size_bytes, *process));
-  const ResidentMemoryCheck check(request, *process);
-  CUTOVER_RETURN_IF_ERROR(check.CheckCgroups(root));
-  return check.CheckMachine(root);
+  std::vector limits = {ReadResourceLimit(RLIMIT_DATA, *process),
+                        ReadResourceLimit(RLIMIT_AS, *process)};
+  ResidentLimitReader reader(request, *process, limits);
+  reader.ReadCgroups(root);
+  reader.ReadMachine(root);
+  return limits;
+}
+
+uint64_t GetRequiredBytes(uint64_t size_bytes) {
+  return size_bytes + (size_bytes / kGuestBytesPerOverheadByte) + kMemoryHeadroomBytes;
+}
+
+absl::Status CheckGuestFits(uint64_t size_bytes, const std::vector<MemoryLimit>& limits) {
+  for (const MemoryLimit& limit : limits) {
+    const uint64_t required_bytes = GetRequiredBytes(limit.is_overcommitted ? 0 : size_bytes);
+    if (required_bytes > limit.uncommitted_bytes) {
+      return MakeShortageError(limit.name, limit.uncommitted_bytes, required_bytes);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status MakeShortageError(std::string_view limit_name, uint64_t free_bytes,
+                               uint64_t required_bytes) {
+  return absl::ResourceExhaustedError(
+      fmt::format("{} leaves the host {} of memory, and it needs {} including headroom", limit_name,
+                  FormatSize(free_bytes), FormatSize(required_bytes)));
+}
+
+absl::Status CheckMemoryLimits(const MemoryRequest& request, const path& root) {
+  const absl::StatusOr<std::vector<MemoryLimit>> limits = ListMemoryLimits(request, root);
+  return limits.ok() ? CheckGuestFits(request.size_bytes, *limits) : limits.status();
 }
 
 bool HasAddressSpaceLimit() {
@@ -192,8 +209,10 @@ absl::Status CheckAddressSpaceForThread() {
   const absl::StatusOr<ProcessMemory> process = ReadProcessMemory("/");
   if (!process.ok()) return process.status();
   const uint64_t stack_bytes = GetThreadStackBytes();
-  return CheckResourceLimits(stack_bytes + kThreadHeapDataBytes,
-                             stack_bytes + kThreadHeapAddressBytes, *process);
+  CUTOVER_RETURN_IF_ERROR(CheckGuestFits(stack_bytes + kThreadHeapDataBytes,
+                                         {ReadResourceLimit(RLIMIT_DATA, *process)}));
+  return CheckGuestFits(stack_bytes + kThreadHeapAddressBytes,
+                        {ReadResourceLimit(RLIMIT_AS, *process)});
 }
 
 uint64_t GetPhysicalMemoryBytes() {

@@ -1,9 +1,13 @@
 #pragma once
 
-#include <absl/status/status.h>
+#include <absl/status/statusor.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
 
 namespace cutover {
 
@@ -26,7 +30,32 @@ struct MemoryRequest {
   uint64_t reclaimable_bytes = 0;
   // The unwritten part of shared guest memory. It has its address space already.
   uint64_t hole_bytes = 0;
+  // The resident anonymous memory that is no guest's. Without it, all that is mapped is assumed.
+  std::optional<uint64_t> resident_heap_bytes;
 };
+
+// What one limit leaves the process.
+struct MemoryLimit {
+  std::string name;
+  uint64_t free_bytes = UINT64_MAX;
+  // What remains once the guests have written every page, as far as the policy requires.
+  uint64_t uncommitted_bytes = UINT64_MAX;
+  // A guest's pages count only once they are written.
+  bool is_overcommitted = false;
+};
+
+inline uint64_t SubtractSaturating(uint64_t left, uint64_t right) {
+  return left - std::min(left, right);
+}
+
+// The limits that CheckMemoryLimits names; at least one. It ignores `request.size_bytes`.
+absl::StatusOr<std::vector<MemoryLimit>> ListMemoryLimits(const MemoryRequest& request,
+                                                          const std::filesystem::path& root);
+// What must be free for a guest of `size_bytes`, with its overhead and the headroom.
+uint64_t GetRequiredBytes(uint64_t size_bytes);
+absl::Status CheckGuestFits(uint64_t size_bytes, const std::vector<MemoryLimit>& limits);
+absl::Status MakeShortageError(std::string_view limit_name, uint64_t free_bytes,
+                               uint64_t required_bytes);
 
 // ResourceExhausted, with the limit's name, unless the request and the headroom fit RLIMIT_DATA,
 // RLIMIT_AS, the limit of each enclosing cgroup (version 1 or 2) and the machine's available

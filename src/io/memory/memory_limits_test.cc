@@ -1,46 +1,27 @@
 #include "memory/memory_limits.h"
 
-#include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <unistd.h>
 
-#include <fstream>
-
-#include "base/units.h"
-#include "tls/test_directory.h"
+#include "memory/test_system_files.h"
 
 namespace cutover {
 namespace {
 
 using testing::HasSubstr;
 
-class MemoryLimitsTest : public testing::Test {
+class MemoryLimitsTest : public testing::Test, protected TestSystemFiles {
  protected:
-  void SetUp() override {
-    SetProcessMemory(0, 0);
-    WriteFile("proc/meminfo", "MemTotal: 9999999 kB\nMemAvailable:  1048576 kB\n");
-  }
-
-  void WriteFile(const std::string& name, const std::string& text) const {
-    const std::filesystem::path path = root_ / name;
-    std::filesystem::create_directories(path.parent_path());
-    std::ofstream(path) << text;
-  }
-
   void SetProcessMemory(uint64_t mapped_mib, uint64_t resident_mib) {
     mapped_bytes_ = mapped_mib * kMiB;
-    WriteFile("proc/self/statm", fmt::format("{0} {1} 0 0 0 {0} 0", mapped_bytes_ / getpagesize(),
-                                             resident_mib * kMiB / getpagesize()));
+    WriteProcessMemory(mapped_mib, resident_mib);
   }
 
   std::string GetRefusal(uint64_t size_mib, MemoryPolicy policy = MemoryPolicy::kReserve) const {
     return std::string(
-        CheckMemoryLimits({size_mib * kMiB, mapped_bytes_, policy}, root_).message());
+        CheckMemoryLimits({size_mib * kMiB, mapped_bytes_, policy}, GetRoot()).message());
   }
 
  private:
-  CredentialDirectory directory_;
-  std::filesystem::path root_ = directory_.GetFiles().ca_file.parent_path();
   uint64_t mapped_bytes_ = 0;
 };
 

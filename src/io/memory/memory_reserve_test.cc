@@ -37,7 +37,7 @@ class MemoryReserveTest : public testing::Test {
 
   MemoryReserve reserve_{16 * kMiB, /*capacity_bytes=*/64 * kMiB};
   std::unique_ptr<MemoryAllocator> allocator_ =
-      CreateMappedMemoryAllocator(MemoryPolicy::kOvercommit, &reserve_);
+      CreateMappedMemoryAllocator(std::make_shared<HostMemoryAccount>(), &reserve_);
 };
 
 TEST_F(MemoryReserveTest, EachGuestGetsResidentZeroesAfterADirtyGuestIsFreed) {

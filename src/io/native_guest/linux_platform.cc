@@ -35,13 +35,14 @@ absl::Status CheckNativeGuestSupport() {
       .status();
 }
 
-LinuxPlatform::LinuxPlatform(EventLoop& loop, NameResolver resolve_name, MemoryPolicy policy,
-                             MemoryReserve* reserve, std::span<const std::string> hidden_features)
+LinuxPlatform::LinuxPlatform(EventLoop& loop, NameResolver resolve_name,
+                             std::shared_ptr<HostMemoryAccount> account, MemoryReserve* reserve,
+                             std::span<const std::string> hidden_features)
     : processor_features_(ReadProcessorFeatures()),
       new_guest_features_(ReadProcessorFeatures(hidden_features)),
       mailbox_(loop),
       context_{loop, std::move(resolve_name)},
-      allocator_(policy, reserve, context_.reclaim_thread) {
+      allocator_(std::move(account), reserve, context_.reclaim_thread) {
   // If the daemon's parent ignored this signal, the kernel would reap runners and reuse their ids.
   std::signal(SIGCHLD, SIG_DFL);
 }

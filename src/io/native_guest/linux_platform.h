@@ -18,7 +18,8 @@ absl::Status CheckNativeGuestSupport();
 class LinuxPlatform final : public NativePlatform {
  public:
   LinuxPlatform(EventLoop& loop, NameResolver resolve_name,
-                MemoryPolicy policy = MemoryPolicy::kOvercommit, MemoryReserve* reserve = nullptr,
+                std::shared_ptr<HostMemoryAccount> account = std::make_shared<HostMemoryAccount>(),
+                MemoryReserve* reserve = nullptr,
                 std::span<const std::string> hidden_features = {});
 
   void StartLoading(v1::VmSpec spec, std::string file, std::vector<std::string> arguments,

@@ -1,19 +1,17 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
-#include "memory/memory_limits.h"
+#include "memory/host_memory_account.h"
 #include "native_guest/shared_memory.h"
 
 namespace cutover {
 
-// Allocates the memory of native guests, within CheckMemoryLimits. It belongs to one thread.
+// Allocates the memory of native guests, within its host's account. It belongs to one thread.
 class SharedMemoryAllocator {
  public:
-  // If `reserve` is shared, the allocator starts it and takes from it first. Any other only counts
-  // as free memory.
-  SharedMemoryAllocator(MemoryPolicy policy, MemoryReserve* reserve,
+  // If `reserve` is shared, the allocator starts it and takes from it first.
+  SharedMemoryAllocator(std::shared_ptr<HostMemoryAccount> account, MemoryReserve* reserve,
                         std::shared_ptr<LoopThread> reclaim_thread);
 
   absl::StatusOr<std::shared_ptr<SharedMemory>> Allocate(uint64_t size_bytes);
@@ -24,10 +22,9 @@ class SharedMemoryAllocator {
  private:
   bool HasSharedReserve() const { return reserve_ != nullptr && reserve_->IsShared(); }
 
-  MemoryPolicy policy_;
+  std::shared_ptr<HostMemoryAccount> account_;
   MemoryReserve* reserve_;
   std::shared_ptr<LoopThread> reclaim_thread_;
-  std::vector<std::weak_ptr<SharedMemory>> allocations_;
   std::shared_ptr<std::atomic<uint64_t>> allocated_bytes_ =
       std::make_shared<std::atomic<uint64_t>>();
 };

@@ -29,7 +29,8 @@ TEST(SharedMemoryTest, RemovesHolesWithoutAllocatingThem) {
 }
 
 TEST(SharedMemoryAllocatorTest, RefusesMoreThanTheMachineHas) {
-  SharedMemoryAllocator allocator(MemoryPolicy::kReserve, nullptr, CreateReclaimThread());
+  SharedMemoryAllocator allocator(std::make_shared<HostMemoryAccount>(MemoryPolicy::kReserve),
+                                  nullptr, CreateReclaimThread());
   EXPECT_TRUE(absl::IsResourceExhausted(allocator.Allocate(GetPhysicalMemoryBytes()).status()));
 }
 
@@ -38,7 +39,8 @@ TEST(SharedMemoryAllocatorTest, GivesEachGuestItsOwnZeroedRangeOfTheReserve) {
     GTEST_SKIP() << "less than a quarter of the machine's memory is available";
   }
   MemoryReserve reserve(8 * kMiB, /*capacity_bytes=*/64 * kMiB, /*is_shared=*/true);
-  SharedMemoryAllocator allocator(MemoryPolicy::kOvercommit, &reserve, CreateReclaimThread());
+  SharedMemoryAllocator allocator(std::make_shared<HostMemoryAccount>(), &reserve,
+                                  CreateReclaimThread());
   uint64_t min_offset = 0;
   for (int count = 0; count < 4; ++count) {
     while (reserve.GetPopulatedBytes() < 8 * kMiB) std::this_thread::sleep_for(1ms);

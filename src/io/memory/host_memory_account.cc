@@ -1,0 +1,162 @@
+#include "memory/host_memory_account.h"
+
+#include <fmt/format.h>
+#include <malloc.h>
+
+#include <algorithm>
+#include <fstream>
+#include <utility>
+
+#include "base/units.h"
+#include "memory/memory_reserve.h"
+
+namespace cutover {
+namespace {
+
+constexpr Duration kMinRecheckInterval = 5ms;
+constexpr Duration kMinLifetime = 100ms;
+constexpr Duration kMaxLifetime = 1s;
+constexpr Duration kTrimInterval = 1s;
+// Measurements take at most this part of the time: for a refused charge, and otherwise.
+constexpr int kRecheckIdleFactor = 5;
+constexpr int kLifetimeIdleFactor = 50;
+// A guest takes up to three memory maps, and the rest are for the heap and for stacks.
+constexpr uint64_t kMapsPerGuest = 4;
+
+// The part of the headroom that `use` must leave.
+uint64_t GetMarginBytes(MemoryUse use) {
+  switch (use) {
+    case MemoryUse::kBuffer:
+      return 48 * kMiB;
+    case MemoryUse::kArrival:
+      return 40 * kMiB;
+    case MemoryUse::kState:
+      return 32 * kMiB;
+    case MemoryUse::kEssential:
+      break;
+  }
+  return 8 * kMiB;
+}
+
+uintptr_t GetStart(ByteSpan range) { return reinterpret_cast<uintptr_t>(range.data()); }
+
+const MemoryLimit& FindLeastUncommitted(const std::vector<MemoryLimit>& limits) {
+  return *std::ranges::min_element(limits, {}, &MemoryLimit::uncommitted_bytes);
+}
+
+}  // namespace
+
+HostMemoryAccount::HostMemoryAccount(MemoryPolicy policy, const MemoryReserve* reserve,
+                                     std::filesystem::path root)
+    : policy_(policy), reserve_(reserve), root_(std::move(root)) {}
+
+absl::Status HostMemoryAccount::Charge(uint64_t size_bytes, MemoryUse use) {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = SteadyClock().Now();
+  if (now >= expiry_time_ ||
+      (now >= recheck_time_ && !Fits(charged_bytes_ + size_bytes, use) && Fits(size_bytes, use))) {
+    Measure(size_bytes);
+  }
+  if (Fits(charged_bytes_ + size_bytes, use)) {
+    charged_bytes_ += size_bytes;
+    return absl::OkStatus();
+  }
+  const MemoryLimit& limit = measurement_.uncommitted;
+  return MakeShortageError(limit.name, SubtractSaturating(limit.uncommitted_bytes, charged_bytes_),
+                           size_bytes + GetMarginBytes(use));
+}
+
+// The headroom is the daemon's own. So its heap may fill it even if another process has taken what
+// the guests have yet to write, and may reuse freed memory that the kernel still counts.
+bool HostMemoryAccount::Fits(uint64_t size_bytes, MemoryUse use) const {
+  const uint64_t margin_bytes = GetMarginBytes(use);
+  if (size_bytes + margin_bytes <= measurement_.uncommitted.uncommitted_bytes) return true;
+  return use != MemoryUse::kArrival && size_bytes + margin_bytes <= measurement_.entitled_bytes &&
+         size_bytes + (margin_bytes / 2) <= measurement_.current.free_bytes;
+}
+
+absl::StatusOr<std::vector<MemoryLimit>> HostMemoryAccount::ListLimits(
+    uint64_t required_bytes) const {
+  MemoryRequest request{
+      .mapped_bytes = private_guest_bytes_,
+      .policy = policy_,
+      .reclaimable_bytes = reserve_ != nullptr ? reserve_->GetPopulatedBytes() : 0};
+  for (const auto& [start, measure_hole_bytes] : shared_guests_) {
+    request.hole_bytes += measure_hole_bytes();
+  }
+  absl::StatusOr<std::vector<MemoryLimit>> limits = ListMemoryLimits(request, root_);
+  const auto needs_exact_count = [&](const MemoryLimit& limit) {
+    return limit.uncommitted_bytes < std::min(limit.free_bytes, required_bytes);
+  };
+  if (!limits.ok() || std::ranges::none_of(*limits, needs_exact_count)) return limits;
+  request.resident_heap_bytes = MeasureResidentHeapBytes(private_guests_);
+  return ListMemoryLimits(request, root_);
+}
+
+void HostMemoryAccount::Measure(uint64_t required_bytes) {
+  const TimePoint start = SteadyClock().Now();
+  const uint64_t expected_bytes = SubtractSaturating(measurement_.uncommitted.uncommitted_bytes,
+                                                     std::exchange(charged_bytes_, 0));
+  // A host that has no descriptor left goes on with its last measurement.
+  if (const auto limits = ListLimits(required_bytes + kMemoryHeadroomBytes); limits.ok()) {
+    measurement_ = {FindLeastUncommitted(*limits),
+                    *std::ranges::min_element(*limits, {}, &MemoryLimit::free_bytes)};
+    const uint64_t uncommitted_bytes = measurement_.uncommitted.uncommitted_bytes;
+    if (uncommitted_bytes >= kMemoryHeadroomBytes) {
+      heap_ceiling_bytes_.reset();
+    } else {
+      const uint64_t heap_bytes = MeasureAllocatedHeapBytes();
+      heap_ceiling_bytes_ =
+          std::max(heap_bytes + uncommitted_bytes,
+                   heap_ceiling_bytes_.value_or(heap_bytes +
+                                                std::min(expected_bytes, kMemoryHeadroomBytes)));
+      measurement_.entitled_bytes = *heap_ceiling_bytes_ - heap_bytes;
+    }
+  }
+  const TimePoint end = SteadyClock().Now();
+  recheck_time_ = end + std::max(kMinRecheckInterval, kRecheckIdleFactor * (end - start));
+  expiry_time_ = end + std::clamp(kLifetimeIdleFactor * (end - start), kMinLifetime, kMaxLifetime);
+}
+
+absl::Status HostMemoryAccount::CheckNewGuest(uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t guest_count = private_guests_.size() + shared_guests_.size();
+  if (uint64_t map_count = 0; std::ifstream(root_ / "proc/sys/vm/max_map_count") >> map_count &&
+                              guest_count >= map_count / kMapsPerGuest) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the host has {} VMs, which is the limit for a vm.max_map_count of {}",
+                    guest_count, map_count));
+  }
+  const auto check_limits = [&] {
+    const auto limits = ListLimits(GetRequiredBytes(size_bytes));
+    return limits.ok() ? CheckGuestFits(size_bytes, *limits) : limits.status();
+  };
+  absl::Status status = check_limits();
+  const TimePoint now = SteadyClock().Now();
+  if (status.ok() || now < next_trim_time_) return status;
+  // The heap may still hold the pages of a burst that has ended.
+  next_trim_time_ = now + kTrimInterval;
+  return malloc_trim(0) != 0 ? check_limits() : status;
+}
+
+void HostMemoryAccount::AddPrivateGuest(ByteSpan range) {
+  const std::lock_guard lock(mutex_);
+  private_guests_.emplace(GetStart(range), GetStart(range) + range.size());
+  private_guest_bytes_ += range.size();
+  expiry_time_ = {};
+}
+
+void HostMemoryAccount::AddSharedGuest(ByteSpan range,
+                                       std::function<uint64_t()> measure_hole_bytes) {
+  const std::lock_guard lock(mutex_);
+  shared_guests_.emplace(GetStart(range), std::move(measure_hole_bytes));
+  expiry_time_ = {};
+}
+
+void HostMemoryAccount::RemoveGuest(ByteSpan range) {
+  const std::lock_guard lock(mutex_);
+  if (private_guests_.erase(GetStart(range)) > 0) private_guest_bytes_ -= range.size();
+  shared_guests_.erase(GetStart(range));
+}
+
+}  // namespace cutover

@@ -1,0 +1,65 @@
+"""Puts a running host under resource limits."""
+
+import contextlib
+import os
+import platform
+import re
+import resource
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import BIN_DIRECTORY, MEBIBYTE, wait_until
+
+COUNTER_IMAGE = BIN_DIRECTORY.parent / "guests/counter"
+needs_native_guests = pytest.mark.skipif(platform.machine() != "x86_64",
+                                         reason="native guests need x86-64")
+
+
+@contextlib.contextmanager
+def limit_resource(pid, kind, soft_limit):
+    original = resource.prlimit(pid, kind)
+    resource.prlimit(pid, kind, (soft_limit, original[1]))
+    try:
+        yield
+    finally:
+        resource.prlimit(pid, kind, original)
+
+
+def limit_memory(pid, name, spare_mebibytes):
+    field = {"RLIMIT_DATA": "VmData", "RLIMIT_AS": "VmSize"}[name]
+    used_kib = int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+    return limit_resource(pid, getattr(resource, name),
+                          used_kib * 1024 + spare_mebibytes * MEBIBYTE)
+
+
+@contextlib.contextmanager
+def enter_cgroup(pid, controller):
+    """Move the process into a new child of its version 1 cgroup, and yield that directory."""
+    match = re.search(rf":{controller}:/(.*)", Path(f"/proc/{pid}/cgroup").read_text())
+    parent = Path("/sys/fs/cgroup", controller, match[1]) if match else None
+    if parent is None or not os.access(parent, os.W_OK):
+        pytest.skip(f"needs a writable {controller} cgroup of version 1")
+    cgroup = Path(tempfile.mkdtemp(prefix="cutover-test-", dir=parent))
+
+    def remove_cgroup():
+        for member in (cgroup / "cgroup.procs").read_text().split():
+            with contextlib.suppress(ProcessLookupError):
+                (parent / "cgroup.procs").write_text(member)
+        with contextlib.suppress(OSError):
+            cgroup.rmdir()
+        return not cgroup.exists()
+
+    try:
+        (cgroup / "cgroup.procs").write_text(str(pid))
+        yield cgroup
+    finally:
+        wait_until(remove_cgroup, "the cgroup is removed")
+
+
+def disable_overcommit(cluster, host):
+    """Restart an empty host with the memory policy of a production host."""
+    config = cluster.get_node_directory(host) / "config.toml"
+    config.write_text("overcommit_memory = false\nmemory_reserve = 0\n" + config.read_text())
+    cluster.run("cluster", "restart", host)
