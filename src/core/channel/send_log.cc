@@ -26,7 +26,6 @@ void SendLog::Append(const Caller& caller, const Operation& operation, ByteSpan 
                                          operation.kind, operation.length, operation.target,
                                          operation.argument, operation.generation);
   payloads_.Append(payload);
-  if (operation.AccessesGrant()) ++grant_access_count_;
 }
 
 uint16_t SendLog::Transmit(ByteQueue& packet, size_t max_packet_bytes, uint32_t window_bytes) {
@@ -58,16 +57,13 @@ Sequence SendLog::FindLastWithin(uint32_t size_bytes) const {
 void SendLog::RemoveOldest(uint32_t count) {
   uint32_t payload_bytes = 0;
   uint32_t window_cost = 0;
-  uint32_t grant_access_count = 0;
   for (const LoggedOperation& logged : GetOperations().first(count)) {
     payload_bytes += logged.operation.GetPayloadBytes();
     window_cost += GetWindowCost(logged.operation);
-    grant_access_count += logged.operation.AccessesGrant() ? 1 : 0;
   }
   records_.ConsumeAndShrink(count * sizeof(LoggedOperation));
   payloads_.ConsumeAndShrink(payload_bytes);
   acknowledged_ += count;
-  grant_access_count_ -= grant_access_count;
   // After a rewind, an earlier copy can be acknowledged ahead of the cursor.
   if (count >= transmitted_.count) {
     Rewind();

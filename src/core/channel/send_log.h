@@ -49,7 +49,6 @@ class SendLog {
   Sequence GetLastTransmitted() const { return acknowledged_ + transmitted_.count; }
   Sequence GetLastAppended() const { return acknowledged_ + GetCount(); }
   bool HasTransmitted() const { return transmitted_.count > 0; }
-  bool HasGrantAccess() const { return grant_access_count_ > 0; }
 
   // From the oldest on. Valid until the log is changed.
   std::span<const LoggedOperation> GetOperations() const {
@@ -112,7 +111,6 @@ class SendLog {
   Sequence acknowledged_ = 0;
   Cursor transmitted_;
   uint32_t window_used_bytes_ = 0;
-  uint32_t grant_access_count_ = 0;
 };
 
 }  // namespace cutover

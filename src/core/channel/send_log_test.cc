@@ -94,7 +94,7 @@ TEST_F(SendLogTest, MatchesAQueueWithACursor) {
     TakeRandomStep();
     EXPECT_EQ(log_.GetLastTransmitted(), acknowledged_ + transmitted_count_);
     EXPECT_EQ(log_.GetLastAppended(), acknowledged_ + payloads_.size());
-    EXPECT_EQ(log_.HasGrantAccess(), !payloads_.empty());
+    EXPECT_EQ(log_.IsEmpty(), payloads_.empty());
   }
 }
 

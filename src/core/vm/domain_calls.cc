@@ -177,13 +177,13 @@ std::optional<DirectPage> Domain::FindDirectPage(MappingHandle handle) {
   return DirectPage{granter, page.value, check_access(/*is_write=*/true).IsOk()};
 }
 
-// A direct store would overtake the accesses that are still in the stream, so those go first.
+// A direct store would overtake the operations that are still in the stream, so those go first.
 Domain* Domain::FindDirectTarget(const Stream& stream) {
   const Link* link = stream.GetRoute().link;
   if (link == nullptr || !link->IsLocal() || are_direct_mappings_fenced_ || !endpoint_.IsOpen()) {
     return nullptr;
   }
-  if (stream.GetLog().HasGrantAccess() &&
+  if (!stream.GetLog().IsEmpty() &&
       !IsMutated(mutation_, Mutation::kDirectMappingOvertakesStream)) {
     return nullptr;
   }

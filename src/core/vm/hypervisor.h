@@ -38,7 +38,7 @@ class Hypervisor {
  public:
   virtual ~Hypervisor() = default;
 
-  // True until it is known whether this host can run the guest. A migration waits for that.
+  // True while it is not known whether this host can run the guest. A migration waits for that.
   virtual bool IsStarting() const { return false; }
 
   // Runs the vCPU, and cancels a pause that is in progress. It is repeated when the gate opens.
@@ -65,6 +65,13 @@ class Hypervisor {
     return nullptr;
   }
   virtual void CollectDirtyPages() {}
+
+  // Adds a bounded part of the events that the guest has not read to a state before FINAL. Later
+  // exports omit it, until ForgetExports.
+  virtual void ExportEvents(wire::VmState& /*state*/) {}
+  virtual void ForgetExports() {}
+  // Returns false if the events in `state`, which is not FINAL, are malformed.
+  virtual bool ImportEvents(const wire::VmState& /*state*/) { return true; }
 
   // The calls and events that Export would add to FINAL now.
   virtual uint64_t GetQueuedBytes() const { return 0; }
