@@ -34,7 +34,8 @@ void CollectVms(const DaemonContext& context, MetricFamilies& families) {
   std::array<uint64_t, kResidencyNames.size()> vm_counts{};
   uint64_t reserved_bytes = 0;
   for (const LocalVm& vm : context.host.ListVms()) {
-    ++vm_counts.at(static_cast<size_t>(vm.residency));
+    // Either side of an undecided handoff can still ask the directory for the VM.
+    ++vm_counts.at(static_cast<size_t>(vm.is_ready ? Residency::kSealed : vm.residency));
     reserved_bytes += vm.spec->memory_bytes();
   }
   for (size_t index = 0; index < vm_counts.size(); ++index) {

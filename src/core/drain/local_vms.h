@@ -35,6 +35,8 @@ struct LocalVm {
   std::string wait_reason;
   // For a VM that is being received.
   std::string source;
+  // For that: the copy is whole, and waits for the handoff's decision.
+  bool is_ready = false;
   // For that or kOutgoing: the rate of all pages between the two hosts; 0 if it is not yet
   // measured.
   uint64_t page_bytes_per_second = 0;

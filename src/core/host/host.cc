@@ -46,6 +46,7 @@ LocalVm DescribeIncoming(const IncomingMigration& incoming) {
           .epoch = attempt.GetId().epoch,
           .wait_reason = "arriving from " + attempt.GetSource().name,
           .source = attempt.GetSource().name,
+          .is_ready = incoming.IsReady(),
           .page_bytes_per_second = incoming.GetPageRate()};
 }
 

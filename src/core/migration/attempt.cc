@@ -109,4 +109,12 @@ void SendToSource(Link& link, AttemptId id, Attempt::Kind kind, const std::strin
   SendAttemptMessage(link, id, std::move(message), /*is_to_destination=*/false, Urgency::kUrgent);
 }
 
+void SendAbort(Link& destination, AttemptId id) {
+  wire::AttemptMessage message;
+  message.set_kind(wire::AttemptMessage::ABORT);
+  message.set_destination_incarnation(destination.GetHost().incarnation);
+  SendAttemptMessage(destination, id, std::move(message), /*is_to_destination=*/true,
+                     Urgency::kBatched);
+}
+
 }  // namespace cutover

@@ -91,7 +91,8 @@ class Attempt {
 
 wire::Route MakeRoute(VmId vm, Epoch epoch, const HostRef& host);
 
-// Sends a message about an attempt that this host no longer has an Attempt for.
+// Each sends a message about an attempt that this host no longer has an Attempt for.
 void SendToSource(Link& link, AttemptId id, Attempt::Kind kind, const std::string& reason = {});
+void SendAbort(Link& destination, AttemptId id);
 
 }  // namespace cutover

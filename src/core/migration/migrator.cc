@@ -125,6 +125,10 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
   } else if (control.has_to_source()) {
     if (OutgoingMigration* outgoing = find_outgoing(control.to_source())) {
       outgoing->OnMessage(from.GetHost(), control.to_source());
+    } else if (control.to_source().kind() == Message::READY) {
+      // The attempt has ended, so it was aborted unless the destination has run the guest. That one
+      // ignores ABORT, as does one whose source was this host's predecessor.
+      SendAbort(from, {VmId{control.to_source().vm()}, control.to_source().epoch()});
     }
     if (control.to_source().kind() == Message::OPENED) {
       cleanup_timer_.StartNoLaterThan(context_.timers.Now() + kPostHandoffDelay);

@@ -16,6 +16,12 @@ constexpr uint32_t kMaxHostRounds = 3;
 constexpr uint32_t kMaxInlineRoundsPerHost = 2;
 // Longer than a read lasts, since the next one cancels it.
 constexpr Duration kDirectoryCheckInterval = 2s;
+// A cut needs an intent that the directory has shown this recently.
+constexpr Duration kMaxIntentAge = 1s;
+
+bool PausesGuest(Step step) {
+  return step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
+}
 
 }  // namespace
 
@@ -82,6 +88,7 @@ void OutgoingMigration::Cancel() {
 void OutgoingMigration::OnTick() {
   if (phase_ == Phase::kWaiting && !owner_.HasUnrecordedAttempt(attempt_.GetId()) &&
       !vm_->GetHypervisor().IsStarting()) {
+    phase_ = Phase::kRecordingIntent;
     RecordIntent();
     return;
   }
@@ -105,20 +112,37 @@ void OutgoingMigration::OnTick() {
 }
 
 void OutgoingMigration::RecordIntent() {
-  phase_ = Phase::kRecordingIntent;
   intent_ = attempt_.Request(Transition::kBegin, Urgency::kBatched, [this](const VmView& view) {
-    if (view.record.attempt_epoch() != attempt_.GetId().epoch ||
-        view.record.state() != records::VmRecord::MIGRATING) {
-      Abort(v1::MIGRATION_OUTCOME_REFUSED, "the VM's record does not allow a new attempt");
-    } else if (view.is_destination_fenced) {
-      Abort(v1::MIGRATION_OUTCOME_REFUSED,
-            fmt::format("{} is fenced", attempt_.GetDestination().name));
-    } else {
-      phase_ = Phase::kReserving;
-      reservation_.Start(view.record);
-      OnTick();
-    }
+    const RequestHandle finished = std::exchange(intent_, nullptr);
+    OnIntentView(view);
   });
+}
+
+void OutgoingMigration::OnIntentView(const VmView& view) {
+  const bool is_first = phase_ == Phase::kRecordingIntent;
+  const auto outcome = is_first ? v1::MIGRATION_OUTCOME_REFUSED : v1::MIGRATION_OUTCOME_ABORTED;
+  if (view.record.attempt_epoch() != attempt_.GetId().epoch ||
+      view.record.state() != records::VmRecord::MIGRATING) {
+    return Abort(outcome, is_first ? "the VM's record does not allow a new attempt"
+                                   : "the VM's record no longer holds the attempt");
+  }
+  if (view.is_destination_fenced) {
+    return Abort(outcome, fmt::format("{} is fenced", attempt_.GetDestination().name));
+  }
+  intent_confirmation_time_ = context_.timers.Now();
+  if (is_first) {
+    phase_ = Phase::kReserving;
+    reservation_.Start(view.record);
+  }
+  OnTick();
+}
+
+// Only the record can decide a handoff whose source dies. Since the attempt began, the directory
+// may have stopped, or a restore may have erased the intent.
+bool OutgoingMigration::ConfirmIntent() {
+  if (context_.timers.Now() - intent_confirmation_time_ <= kMaxIntentAge) return true;
+  if (intent_ == nullptr) RecordIntent();
+  return false;
 }
 
 void OutgoingMigration::StartCopying(const Message& accept) {
@@ -212,13 +236,7 @@ void OutgoingMigration::Advance() {
     return;
   }
   if (precopy_->StartMappingRound(/*is_pause_due=*/false)) return;
-  // A guest with a larger remainder would dirty more during the wait than its handoff can gain.
-  if (phase_ == Phase::kCopying &&
-      round.guest_bytes + round.peer_bytes <= context_.options.final_budget_bytes &&
-      !precopy_->ClearLinkForHandoff()) {
-    tick_timer_.StartAfter(context_.options.reply_poll_time / 2);
-    return;
-  }
+  if (phase_ == Phase::kCopying && !PrepareForPause(round)) return;
   // The guest is slowed first, since that delays no peer.
   if (!convergence_.CanGuestShortenRounds(round)) {
     const absl::Status status = peer_convergence_->OnRoundEnded(round, precopy_->GetWireBytes());
@@ -233,8 +251,20 @@ void OutgoingMigration::Advance() {
   TakeStep(must_wait ? Step::kContinue : step);
 }
 
+bool OutgoingMigration::PrepareForPause(const RoundResult& round) {
+  const bool fits_final =
+      round.guest_bytes + round.peer_bytes <= context_.options.final_budget_bytes;
+  // The copy of `convergence_` keeps a round that is measured again from counting twice.
+  if (!fits_final && !PausesGuest(Convergence(convergence_).ChooseStep(round))) return true;
+  if (!ConfirmIntent()) return false;
+  // A guest with a larger remainder would dirty more during the wait than its handoff can gain.
+  if (!fits_final || precopy_->ClearLinkForHandoff()) return true;
+  tick_timer_.StartAfter(context_.options.reply_poll_time / 2);
+  return false;
+}
+
 void OutgoingMigration::TakeStep(Step step) {
-  const bool pauses = step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
+  const bool pauses = PausesGuest(step);
   if (pauses && precopy_->StartMappingRound(/*is_pause_due=*/true)) return;
   const bool was_running = phase_ == Phase::kCopying;
   if (pauses && was_running && !Pause(step)) return;
@@ -506,7 +536,8 @@ std::string OutgoingMigration::GetWaitReason() const {
   if (phase_ != Phase::kCopying) return "paused for the cut";
   if (context_.is_suspended) return "the drain is paused";
   if (timeline_.precopy == kNever) return "waiting for the link";
-  if (!preparation_->IsFirstRoundSent() || (preparation_->IsComplete() && !IsCutBlocked()))
+  if (!preparation_->IsFirstRoundSent() ||
+      (preparation_->IsComplete() && !IsCutBlocked() && intent_ == nullptr))
     return "copying memory";
   return preparation_->IsComplete() && !is_destination_connecting_
              ? "waiting for the directory before the cut"

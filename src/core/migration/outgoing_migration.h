@@ -77,6 +77,9 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Checks the timeouts of the phases before the seal, and repeats RESERVE.
   void OnTick();
   void RecordIntent();
+  void OnIntentView(const VmView& view);
+  // Returns true if the directory has just shown the intent, and otherwise records it again.
+  bool ConfirmIntent();
   void StartCopying(const wire::AttemptMessage& accept);
 
   void OnFirstBatch() override;
@@ -86,6 +89,9 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
 
   // Takes the next step, if no round is in flight.
   void Advance();
+  // Returns false if the next step may pause the guest, and must wait for the directory or the
+  // link.
+  bool PrepareForPause(const RoundResult& round);
   void TakeStep(Convergence::Step step);
   // The drain is paused or the directory is down, so nothing is copied, for an unknown time.
   bool IsSuspended() const;
@@ -127,7 +133,9 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   Attempt attempt_;
   MigrationRequest request_;
   Phase phase_ = Phase::kWaiting;
+  // Null unless the request is in progress.
   RequestHandle intent_;
+  TimePoint intent_confirmation_time_;
   RequestHandle directory_check_;
   TimePoint next_directory_check_;
   Reservation reservation_;

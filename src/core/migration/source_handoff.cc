@@ -88,6 +88,10 @@ void SourceHandoff::OnMessage(const Message& message) {
 
 // Rule 3.
 void SourceHandoff::OnReady() {
+  // The destination has missed every ABORT, and only this one ends its request for a commit.
+  if (state_ == State::kRecordingAbort || state_ == State::kFinished) {
+    attempt_.Send(Message::ABORT, Urgency::kBatched);
+  }
   if (state_ == State::kAborting && IsMutated(context_.mutation, Mutation::kReleaseWhileAborting)) {
     attempt_.Send(Message::RELEASE);
   }

@@ -1,0 +1,90 @@
+// Handoffs that overlap an outage or a restore of the directory.
+#include "simulator/transcript_test.h"
+
+namespace cutover::simulator {
+namespace {
+
+class RestoredHandoffTest : public TranscriptTest {
+ protected:
+  VirtualDirectory& GetDirectory() { return GetWorld().GetDirectory(); }
+
+  // The source aborts through the directory, and its destination is READY and does not know.
+  void AbortWhileDestinationIsCutOff() {
+    OnNextPhase(MigrationPhase::kCut, [this](const MigrationEvent&) {
+      backup_ = GetDirectory().GetDatabase().CreateBackup();
+      GetFabric().AddFault({&GetWorld().GetMachine(kDestination), &GetDirectory().GetMachine()});
+      FilterPackets(FilterAction::kDrop, [](const auto&, const DecodedPacket& packet) {
+        return packet.Contains(wire::AttemptMessage::READY) ||
+               packet.Contains(wire::AttemptMessage::ABORT);
+      });
+    });
+    ASSERT_THAT(Migrate(guest_, kDestination), IsAborted());
+    ASSERT_FALSE(GetHost(kDestination).GetCore().IsEmpty());
+  }
+
+  void HealAndRestore() {
+    GetDirectory().SetAllMembersUp(false);
+    Deliver();
+    RunFor(1s);
+    EXPECT_TRUE(GetHost(kDestination).GetCore().IsEmpty());
+    RestoreDirectory(backup_);
+    GetFabric().RemoveAllFaults();
+    GetDirectory().SetAllMembersUp(true);
+    RunFor(10s);
+  }
+
+  MemoryDatabase::Backup backup_;
+};
+
+TEST_F(RestoredHandoffTest, SourceAnswersReadyAfterItHasForgottenTheAttempt) {
+  AbortWhileDestinationIsCutOff();
+  RunFor(1s);
+  HealAndRestore();
+  EXPECT_EQ(WaitForOwner(guest_), kSource);
+}
+
+TEST_F(RestoredHandoffTest, SourceAnswersReadyWhileItRecordsTheAbort) {
+  AbortWhileDestinationIsCutOff();
+  HealAndRestore();
+  EXPECT_EQ(WaitForOwner(guest_), kSource);
+}
+
+TEST_F(RestoredHandoffTest, SourceAnswersReadyAfterTheVmHasMovedOn) {
+  AbortWhileDestinationIsCutOff();
+  FilterPackets(FilterAction::kDrop, [this](const Transmission& transmission, const auto&) {
+    return &transmission.from == &GetWorld().GetMachine(kDestination);
+  });
+  ASSERT_THAT(Migrate(guest_, kSpareHost), IsCompleted());
+  HealAndRestore();
+  EXPECT_EQ(WaitForOwner(guest_), kSpareHost);
+}
+
+TEST_F(RestoredHandoffTest, SourceMayDieAtReadyAfterARestoreHasErasedItsIntent) {
+  const MemoryDatabase::Backup backup = GetDirectory().GetDatabase().CreateBackup();
+  StartStalledMigration();
+  GetDirectory().SetAllMembersUp(false);
+  RunFor(1500ms);
+  RestoreDirectory(backup);
+  GetDirectory().SetAllMembersUp(true);
+  KillAtPhase(MigrationPhase::kReady, kSource);
+  Deliver();
+  RunUntilPhase(MigrationPhase::kReady);
+  GetWorld().FenceHost(kSource);
+  EXPECT_EQ(WaitForOwner(guest_), kDestination);
+  EXPECT_EQ(ReadPage(kLastPage), "end");
+}
+
+TEST_F(RestoredHandoffTest, NoCutStartsWhileTheDirectoryIsDown) {
+  const Future<v1::AttemptSummary> migration = StartStalledMigration();
+  GetDirectory().SetAllMembersUp(false);
+  RunFor(1500ms);
+  Deliver();
+  RunFor(10s);
+  EXPECT_FALSE(migration->has_value());
+  EXPECT_THAT(Call(peer_, calls::Notify(peer_port_)), Succeeded());
+  GetDirectory().SetAllMembersUp(true);
+  EXPECT_THAT(Await(migration), IsCompleted());
+}
+
+}  // namespace
+}  // namespace cutover::simulator
