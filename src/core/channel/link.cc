@@ -210,7 +210,9 @@ void Link::OnQueueProbeReply(const wire::Control& reply) {
   const Duration network_delay = table_.context_.timers.Now() - send_time - host_delay;
   // Receive timestamps are on the wall clock, which may have stepped.
   if (network_delay < Duration::zero()) return;
-  GetQueueProbes().estimator.AddSample(send_time, network_delay);
+  QueueEstimator& estimator = GetQueueProbes().estimator;
+  estimator.AddSample(send_time, network_delay);
+  round_trip_.ApplyLowerBound(estimator.GetBaseRoundTrip());
 }
 
 void Link::AppendQueueProbes() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/clock.h"
 #include "channel/channel_options.h"
 
@@ -27,6 +29,8 @@ class RoundTripEstimator {
   Duration GetLatestRoundTrip() const { return latest_; }
 
   void AddSample(Duration sample, TimePoint now, const ChannelOptions& options);
+  // For the least round trip that the network has shown, which capped samples reach only slowly.
+  void ApplyLowerBound(Duration round_trip) { smoothed_ = std::max(smoothed_, round_trip); }
 
   // True if a later ping has been answered first.
   bool IsOvertaken(TimePoint ping_time) const { return ping_time < latest_ping_time_; }

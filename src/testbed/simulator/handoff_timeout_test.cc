@@ -63,6 +63,12 @@ TEST_F(HandoffTimeoutTest, RetryWaitsLongerForADestinationThatIsAlwaysSlowAtTheC
   EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
 }
 
+TEST_F(HandoffTimeoutTest, FirstHandoffOnALongPathWaitsForItsRoundTrip) {
+  GetFabric().SetOptions({.latency = 100ms});
+  EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
+  EXPECT_EQ(GetTimeoutCount(kSource), 0);
+}
+
 class SlowPathTest : public HandoffTimeoutTest, public testing::WithParamInterface<LinkOptions> {};
 
 TEST_P(SlowPathTest, NoHandoffIsAborted) {
