@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace cutover {
+namespace {
+
+// Rounds may go on for long after every peer has replied, so required peers are asked again.
+constexpr Duration kRequiredPeerCheckInterval = 250ms;
+
+}  // namespace
 
 PeerPreparation::PeerPreparation(const Attempt& attempt, const Endpoint& endpoint,
                                  bool requires_peers, std::function<void()> on_prepare_sent)
@@ -31,9 +37,13 @@ void PeerPreparation::OnFirstRoundSent() {
 
 void PeerPreparation::SendPrepareIfDue() {
   if (!is_first_round_sent_ || !are_hosts_introduced_) return;
+  SendPrepare();
+  on_prepare_sent_();
+}
+
+void PeerPreparation::SendPrepare() {
   prepare_.emplace(attempt_.GetContext(), PeerBroadcast::Kind::kPrepare, endpoint_,
                    attempt_.GetDestinationRoute(), Urgency::kBatched);
-  on_prepare_sent_();
 }
 
 absl::Status PeerPreparation::CheckReplies() {
@@ -41,12 +51,16 @@ absl::Status PeerPreparation::CheckReplies() {
   const MigrationOptions& options = context.options;
   const PeerBroadcast& prepare = prepare_.value();
   is_complete_ = is_complete_ || prepare.IsComplete();
-  if (is_complete_) return absl::OkStatus();
   if (requires_peers_) {
+    if (prepare.IsComplete()) {
+      if (prepare.GetAge() >= kRequiredPeerCheckInterval) SendPrepare();
+      return absl::OkStatus();
+    }
     if (prepare.GetAge() < options.peer_timeout) return absl::OkStatus();
     return absl::UnavailableError(fmt::format("peers on {} are unreachable, and peers are required",
                                               prepare.DescribePendingHosts()));
   }
+  if (is_complete_) return absl::OkStatus();
   is_complete_ =
       prepare.GetAge() >= options.prepare_timeout + 2 * attempt_.GetLink().GetRoundTrip() ||
       prepare.HaveReachablePeersReplied(options.prepare_timeout);

@@ -34,6 +34,7 @@ class PeerPreparation {
 
  private:
   void SendPrepareIfDue();
+  void SendPrepare();
 
   const Attempt& attempt_;
   const Endpoint& endpoint_;
