@@ -40,6 +40,12 @@ def check_black_hole(cluster, mtu, *port_fields):
     assert read_memory(web, len(contents)) == b"\xcd" * 4096 + contents[4096:]
 
 
+def check_small_mtu_channel(cluster):
+    drop_packets(cluster, ["sport"], 800)
+    open_channel(cluster.create_guest("web", "r0h0"), "web",
+                 cluster.create_guest("disk", "r0h1"), "disk")
+
+
 def check_partition(cluster):
     web, disk = cluster.create_guest("web", "r0h0"), cluster.create_guest("disk", "r0h1")
     web_port, disk_port = open_channel(web, "web", disk, "disk")
@@ -62,9 +68,13 @@ def run_in_namespace(directory, transport, check, *arguments):
 
 @pytest.mark.parametrize("transport, mtu, port_fields", [
     ("udp", 1400, ["dport", "sport"]), ("udp", 1400, ["sport"]), ("udp", 1000, ["dport", "sport"]),
-    ("tcp", 1400, ["dport", "sport"])])
+    ("tcp", 1400, ["dport", "sport"]), ("udp", 576, ["dport", "sport"])])
 def test_channels_and_pages_cross_a_path_mtu_black_hole(tmp_path, transport, mtu, port_fields):
     run_in_namespace(tmp_path, transport, check_black_hole, mtu, *port_fields)
+
+
+def test_tcp_channel_opens_although_the_path_drops_the_servers_first_flight(tmp_path):
+    run_in_namespace(tmp_path, "tcp", check_small_mtu_channel)
 
 
 def test_tcp_channel_replaces_a_connection_that_a_partition_has_stalled(tmp_path):

@@ -76,8 +76,20 @@ class StreamHandshaker::Connection {
     absl::Status status = handshake_.Continue(input, output_);
     input_.Consume(input_.GetSize() - input.size());
     // The stream sends the server's hello, once it can apply the peer's link faults.
-    if (!handshake_.IsComplete()) status.Update(socket_.Send(output_));
+    if (!handshake_.IsComplete()) status.Update(SendFlight());
     return status;
+  }
+
+  // The last byte is a segment of its own. If the path drops the others, the client receives it out
+  // of order, and so can tell a black hole from a slow server.
+  absl::Status SendFlight() {
+    if (output_.GetSize() > 1) {
+      ByteQueue head;
+      head.Append(output_.GetBytes().first(output_.GetSize() - 1));
+      CUTOVER_RETURN_IF_ERROR(socket_.Send(head));
+      output_.Consume(output_.GetSize() - 1 - head.GetSize());
+    }
+    return socket_.Send(output_);
   }
 
   void Finish(const absl::StatusOr<StreamPtr>& result) {
