@@ -6,7 +6,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
+#include <optional>
 
 namespace cutover {
 namespace {
@@ -21,16 +23,22 @@ bool IsValidName(std::string_view name) {
          });
 }
 
-bool IsValidHost(std::string_view host) {
-  if (host.size() > 2 && host.front() == '[' && host.back() == ']') {
-    const std::string_view address = host.substr(1, host.size() - 2);
-    const size_t zone_start = address.find('%');
-    in6_addr parsed{};
-    return inet_pton(AF_INET6, std::string(address.substr(0, zone_start)).c_str(), &parsed) == 1 &&
-           address.find('\0') == std::string_view::npos &&
-           (zone_start == std::string_view::npos || IsValidName(address.substr(zone_start + 1)));
+// Spells an IPv6 address as inet_ntop does, since gRPC compares that text with a certificate's.
+std::optional<std::string> NormalizeHost(std::string_view host) {
+  if (host.size() <= 2 || host.front() != '[' || host.back() != ']') {
+    return IsValidName(host) ? std::optional<std::string>(host) : std::nullopt;
   }
-  return IsValidName(host);
+  const std::string_view address = host.substr(1, host.size() - 2);
+  const size_t zone_start = std::min(address.find('%'), address.size());
+  const std::string_view zone = address.substr(zone_start);
+  in6_addr parsed{};
+  if (inet_pton(AF_INET6, std::string(address.substr(0, zone_start)).c_str(), &parsed) != 1 ||
+      address.find('\0') != std::string_view::npos ||
+      (!zone.empty() && !IsValidName(zone.substr(1)))) {
+    return std::nullopt;
+  }
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return fmt::format("[{}{}]", inet_ntop(AF_INET6, &parsed, text.data(), text.size()), zone);
 }
 
 }  // namespace
@@ -43,10 +51,11 @@ std::string HostPort::Format() const { return fmt::format("{}:{}", host, port); 
 
 absl::StatusOr<HostPort> ParseHostPort(std::string_view address) {
   if (const size_t colon = address.rfind(':'); colon != std::string_view::npos) {
-    HostPort result = {.host = std::string(address.substr(0, colon))};
+    const std::optional<std::string> host = NormalizeHost(address.substr(0, colon));
+    HostPort result = {.host = host.value_or("")};
     const std::string_view port = address.substr(colon + 1);
     const auto [end, error] = std::from_chars(port.begin(), port.end(), result.port);
-    if (error == std::errc() && end == port.end() && IsValidHost(result.host)) return result;
+    if (error == std::errc() && end == port.end() && host.has_value()) return result;
   }
   return absl::InvalidArgumentError(
       fmt::format("\"{}\" is not HOST:PORT, such as \"10.0.0.5:7400\" or \"[2001:db8::5]:7400\"",
@@ -54,9 +63,9 @@ absl::StatusOr<HostPort> ParseHostPort(std::string_view address) {
 }
 
 absl::StatusOr<std::string> ParseHost(std::string_view host) {
-  if (IsValidHost(host)) return std::string(host);
-  std::string bracketed = fmt::format("[{}]", host);
-  if (IsValidHost(bracketed)) return bracketed;
+  for (const std::string& text : {std::string(host), fmt::format("[{}]", host)}) {
+    if (std::optional<std::string> normalized = NormalizeHost(text)) return *std::move(normalized);
+  }
   return absl::InvalidArgumentError(
       fmt::format("\"{}\" is not a DNS name or an IP address with no port",
                   absl::CHexEscape(std::string(host.substr(0, kMaxHostBytes)))));

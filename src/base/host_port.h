@@ -9,7 +9,7 @@
 namespace cutover {
 
 struct HostPort {
-  // A DNS name, an IPv4 address, or an IPv6 address in brackets.
+  // A DNS name, an IPv4 address, or an IPv6 address in canonical form and in brackets.
   std::string host;
   uint16_t port = 0;
 

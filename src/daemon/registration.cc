@@ -102,6 +102,7 @@ absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
   record.set_version(CUTOVER_VERSION);
   record.set_memory_bytes(config.memory_bytes);
   record.set_channel_transport(config.channel_protocol == ChannelProtocol::kTcp ? "tcp" : "udp");
+  record.set_peer_listen_address(listen.peer);
   return record;
 }
 

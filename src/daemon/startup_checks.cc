@@ -96,8 +96,17 @@ absl::Status CheckLoopbackUse(const records::HostRecord& record, std::string_vie
   return absl::OkStatus();
 }
 
-absl::Status CompareHosts(const records::HostRecord& record, const SocketAddress& bound_address,
-                          const records::HostRecord& other) {
+absl::Status CheckIpVersions(const records::HostRecord& from, const records::HostRecord& to) {
+  const absl::StatusOr<SocketAddress> bound = ResolveAddress(from.peer_listen_address());
+  const absl::StatusOr<SocketAddress> target = ResolveAddress(to.ref().address());
+  if (!bound.ok() || !target.ok() || SupportsFamily(*bound, target->GetFamily()))
+    return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "listen.peer of host {} is {}, which cannot reach host {} at {}: their IP versions differ",
+      from.ref().name(), from.peer_listen_address(), to.ref().name(), to.ref().address()));
+}
+
+absl::Status CompareHosts(const records::HostRecord& record, const records::HostRecord& other) {
   const std::string& name = other.ref().name();
   if (!other.channel_transport().empty() &&
       other.channel_transport() != record.channel_transport()) {
@@ -105,12 +114,8 @@ absl::Status CompareHosts(const records::HostRecord& record, const SocketAddress
         "channel.transport is {}, but the running host {} uses {}: all hosts must agree",
         record.channel_transport(), name, other.channel_transport()));
   }
-  const absl::StatusOr<SocketAddress> address = ResolveAddress(other.ref().address());
-  if (address.ok() && !SupportsFamily(bound_address, address->GetFamily())) {
-    return absl::InvalidArgumentError(
-        fmt::format("listen.peer is {}, which cannot reach host {} at {}: their IP versions differ",
-                    bound_address.ToString(), name, other.ref().address()));
-  }
+  CUTOVER_RETURN_IF_ERROR(CheckIpVersions(record, other));
+  CUTOVER_RETURN_IF_ERROR(CheckIpVersions(other, record));
   return CheckLoopbackUse(record, "host " + name, other.ref().address());
 }
 
@@ -149,8 +154,7 @@ absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::
 absl::Status CheckFleetCompatibility(EventLoop& loop, StoreClient& client,
                                      const DaemonConfig& config,
                                      const records::HostRecord& record) {
-  const absl::StatusOr<SocketAddress> bound_address = ResolveAddress(config.listen.peer);
-  if (!bound_address.ok()) return bound_address.status();
+  CUTOVER_RETURN_IF_ERROR(ResolveAddress(config.listen.peer).status());
   const absl::StatusOr<TransactionResult> sample =
       ReadHostSample(loop, client, record.ref().name());
   if (!sample.ok()) return sample.status();
@@ -163,7 +167,7 @@ absl::Status CheckFleetCompatibility(EventLoop& loop, StoreClient& client,
       continue;
     const absl::StatusOr<HostView> other = DecodeHost(entry);
     if (!other.ok() || other->is_fenced) continue;
-    absl::Status conflict = CompareHosts(record, *bound_address, other->record);
+    absl::Status conflict = CompareHosts(record, other->record);
     if (conflict.ok()) continue;
     addresses.push_back(other->record.ref().address());
     conflicts.push_back(std::move(conflict));

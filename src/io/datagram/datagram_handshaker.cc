@@ -205,7 +205,10 @@ void DatagramHandshaker::ContinueServer(Server& server, const DatagramPeer& from
   absl::Status status = server.handshake->Continue(request, server.reply);
   if (status.ok() && server.handshake->IsComplete()) {
     // This precedes the reply, so the host loop can find the session of the client's first packet.
-    Establish(server.handshake->TakeSession(), session_id, from.address);
+    Session session = server.handshake->TakeSession();
+    const HostRef client = session.peer;
+    Establish(std::move(session), session_id, from.address);
+    ResolveClientAddress(client, session_id, from.address);
     server.handshake = nullptr;
     return;
   }
@@ -216,6 +219,15 @@ void DatagramHandshaker::ContinueServer(Server& server, const DatagramPeer& from
   if (status.ok()) return;
   local_.LogFailure("refused a channel session from " + from.address.ToString(), status);
   server.handshake = nullptr;
+}
+
+// A wildcard socket sends from an address of the kernel's choice, which may expire or be removed.
+void DatagramHandshaker::ResolveClientAddress(const HostRef& client, uint64_t session_id,
+                                              const SocketAddress& from) {
+  resolver_.Resolve(client.address, [=, this](const absl::StatusOr<SocketAddress>& address) {
+    if (address.ok() && *address != from)
+      callbacks_.on_address_resolved(client.id, session_id, *address);
+  });
 }
 
 uint64_t DatagramHandshaker::ComputeCookie(const SocketAddress& address,

@@ -31,6 +31,8 @@ class DatagramHandshaker {
  public:
   struct Callbacks {
     std::function<void(std::shared_ptr<EstablishedDatagramSession>)> on_established;
+    // Follows on_established if the client advertises another address than it has sent from.
+    std::function<void(HostId peer, uint64_t session_id, const SocketAddress&)> on_address_resolved;
     // DeadlineExceeded and Aborted mean that another attempt may follow at once.
     std::function<void(const HostRef& target, const absl::Status&)> on_failed;
   };
@@ -72,6 +74,7 @@ class DatagramHandshaker {
   void RemoveClient(HostId host);
   void FailClient(HostRef target, const absl::Status& status);
 
+  void ResolveClientAddress(const HostRef& client, uint64_t session_id, const SocketAddress& from);
   void HandleRequest(const DatagramPeer& from, const DatagramHeader& header, ByteSpan payload);
   bool HasPrecedence(const DatagramPeer& from, uint64_t session_id) const;
   bool MakeRoomForServer();

@@ -56,13 +56,20 @@ class UdpNetwork::UdpSession final : public ChannelSession,
     ByteQueue& record = writer.GetScratchBuffer();
     record.Clear();
     DatagramHeader header{.type = DatagramType::kPacket, .session_id = id_};
+    DatagramPeer peer;
     {
       const std::scoped_lock lock(mutex_);
       if (!session_.tls->Encrypt(packet, record)) return;
       header.sequence = ++packet_count_;
+      peer = peer_;
     }
-    writer.QueueFragments(peer_, header, record.GetBytes(), datagram_bytes_);
-    if (is_urgent) writer.RequestWake(peer_);
+    writer.QueueFragments(peer, header, record.GetBytes(), datagram_bytes_);
+    if (is_urgent) writer.RequestWake(peer);
+  }
+
+  void SetAddress(const SocketAddress& address) {
+    const std::scoped_lock lock(mutex_);
+    peer_.address = address;
   }
 
   std::optional<size_t> Decrypt(ByteSpan record, MutableByteSpan packet) {
@@ -106,7 +113,7 @@ class UdpNetwork::UdpSession final : public ChannelSession,
   PathMtuProber prober_;
   // The result of prober_, for the send thread.
   std::atomic<size_t> datagram_bytes_;
-  // Guards packet_count_ and the TLS state, which the send thread uses too.
+  // Guards changes to peer_, packet_count_ and the TLS state, which the send thread uses too.
   std::mutex mutex_;
   uint32_t packet_count_ = 0;
   Session session_;
@@ -131,6 +138,13 @@ UdpNetwork::UdpNetwork(EventLoop& loop, const BoundEndpoint& endpoint,
           {.on_established =
                [this](const std::shared_ptr<EstablishedDatagramSession>& established) {
                  mailbox_.Post([this, established] { AdoptSession(std::move(*established)); });
+               },
+           .on_address_resolved =
+               [this](HostId peer, uint64_t session_id, const SocketAddress& address) {
+                 mailbox_.Post([=, this] {
+                   const auto session = FindSession({.sender = peer, .session_id = session_id});
+                   if (session != nullptr) session->SetAddress(address);
+                 });
                },
            .on_failed =
                [this](const HostRef& target, const absl::Status& status) {

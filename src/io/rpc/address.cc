@@ -7,9 +7,12 @@ void ReadAddresses(const TomlTable& table, std::string_view key,
   table.Require(key);
   table.ReadStrings(key, addresses);
   if (addresses.empty()) table.Reject(key, "must list at least one HOST:PORT");
-  for (const std::string& address : addresses) {
-    const absl::Status status = ParseHostPort(address).status();
-    if (!status.ok()) table.Reject(key, std::string(status.message()));
+  for (std::string& address : addresses) {
+    if (const absl::StatusOr<HostPort> parsed = ParseHostPort(address); parsed.ok()) {
+      address = parsed->Format();
+    } else {
+      table.Reject(key, std::string(parsed.status().message()));
+    }
   }
 }
 
