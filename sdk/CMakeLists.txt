@@ -1,12 +1,13 @@
 include(GNUInstallDirs)
 cutover_use_guest_options()
 
-add_library(cutover-guest STATIC lib/calls.c lib/grant_access.c lib/queues.c lib/rings.c
-            lib/system_calls.c)
+set(emulation_sources lib/clocks.c lib/descriptors.c lib/signal_actions.c lib/system_calls.c)
+add_library(cutover-guest STATIC lib/accounts.c lib/calls.c lib/grant_access.c lib/queues.c
+            lib/rings.c ${emulation_sources})
 target_include_directories(cutover-guest PUBLIC
   $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 target_link_options(cutover-guest INTERFACE -static -Wl,-u,cutover_image_note)
-set_source_files_properties(lib/system_calls.c PROPERTIES
+set_source_files_properties(${emulation_sources} PROPERTIES
   COMPILE_OPTIONS "-mgeneral-regs-only;-fno-stack-protector")
 
 add_subdirectory(examples)

@@ -17,7 +17,8 @@ extern "C" {
 
 typedef enum {
   CUTOVER_OK,
-  // Too many calls to that VM are unfinished. Nothing happened: call cutover_wait_until and retry.
+  // 512 KiB of calls to that VM, or calls to 8,192 other VMs, are unfinished. Nothing happened:
+  // call cutover_wait_until and retry.
   CUTOVER_WOULD_BLOCK,
   CUTOVER_INVALID_PORT,
   CUTOVER_PORT_NOT_BOUND,
@@ -83,23 +84,25 @@ cutover_result cutover_revoke_grant(uint32_t ref);
 
 // Calls to another VM
 //
-// They take effect once, and in order for each remote VM. A result other than CUTOVER_OK means that
-// the call was not started. In both cases `request`, which may be null, receives the final result.
-// Outputs must stay valid until the call ends.
+// They take effect once, and in order for each remote VM, even if the program ends first. A result
+// other than CUTOVER_OK means that the call was not started. In both cases `request`, which may be
+// null, receives the final result. Outputs must stay valid until the call ends.
 
 cutover_result cutover_bind_port(cutover_vm remote, uint32_t remote_port, cutover_port* port,
                                  cutover_request* request);
 cutover_result cutover_rebind_port(cutover_port* port, cutover_vm remote, uint32_t remote_port,
                                    cutover_request* request);
+// It discards the port's pending bit.
 cutover_result cutover_close_port(cutover_port port, cutover_request* request);
 cutover_result cutover_notify_port(cutover_port port, cutover_request* request);
 cutover_result cutover_map_grant(cutover_vm remote, uint32_t ref, cutover_mapping* mapping,
                                  cutover_request* request);
 cutover_result cutover_unmap_grant(cutover_mapping mapping, cutover_request* request);
 
-// While both VMs share a host, these are plain loads and stores on the granter's page, and end at
-// once. A write copies `bytes` before it returns. An aligned access of 4 bytes is atomic, and one
-// of up to 512 bytes copies aligned 8-byte words atomically and in ascending order.
+// While both VMs share a host and no call to the granter is unfinished, these are plain loads and
+// stores on its page, and end at once. A write copies `bytes` before it returns. An aligned access
+// of 4 bytes is atomic, and any access of up to 512 bytes copies its aligned 8-byte words
+// atomically and in ascending order.
 cutover_result cutover_write_grant(cutover_mapping mapping, uint32_t offset, const void* bytes,
                                    uint32_t size, cutover_request* request);
 cutover_result cutover_read_grant(cutover_mapping mapping, uint32_t offset, void* bytes,

@@ -20,7 +20,7 @@
 #define ABI_WINDOW_PAGES 4096
 #define ABI_MAX_RECOVERY_DISTANCE 64
 
-// An access of at most this size whose offset and size are multiples of 8 copies words in order.
+// An access of at most this size copies its aligned 8-byte words atomically, in ascending order.
 #define ABI_MAX_ORDERED_BYTES 512
 
 #define ABI_QUEUE_BYTES (256U << 10)
@@ -79,8 +79,8 @@ enum abi_kind {
   ABI_COMPLETION,
   // From the daemon: `target` is the port. The sum of `argument` counts the notifications.
   ABI_PENDING,
-  // From the daemon: as ABI_COMPLETION, for the port or handle that a call with `reports_start`
-  // takes.
+  // From the daemon: it has executed a call with `reports_start`. As ABI_COMPLETION, with the port
+  // or handle that the call takes.
   ABI_STARTED,
   // From the daemon: `cookie` is a benchmark's signal.
   ABI_SIGNAL,
@@ -119,6 +119,17 @@ struct abi_registers {
 };
 enum { ABI_STACK_POINTER = 15, ABI_INSTRUCTION_POINTER = 16, ABI_MXCSR_OFFSET = 24 };
 
+// The other state that an unprivileged instruction can set. Version 0.5 does not move it. Every
+// byte is 0 unless the guest has changed that state.
+struct abi_extra_registers {
+  uint64_t gs_base;
+  uint16_t ds, es, fs, gs;
+  // Each is XORed with its initial value.
+  uint32_t cs, pkru;
+  // XSAVE components 3, 4 and 19 (MPX and APX).
+  uint8_t extended[64 + 64 + 128];
+};
+
 enum abi_window_state {
   ABI_WINDOW_CLOSED,
   ABI_WINDOW_OFFERED,
@@ -144,7 +155,8 @@ enum abi_cpuid_word {
   ABI_CPUID_WORD_COUNT,
 };
 
-// Shared by the daemon and one runner. Only the registers and the queues migrate.
+// Shared by the daemon and one runner. Only the registers and the queues migrate. Images contain
+// the offsets of its fields, so a new field goes at the end.
 struct abi_control {
   // Set before the runner starts.
   uint64_t memory_bytes;
@@ -191,4 +203,13 @@ struct abi_control {
   // A bit for each page that the runner has unprotected, and one for each nonzero word of those.
   uint64_t dirty_summary[ABI_DIRTY_WORDS / 64];
   uint64_t dirty_pages[ABI_DIRTY_WORDS];
+
+  // The CPU time that the guest has used on earlier hosts. It is in the last page that version 0.5
+  // maps, where it reads as 0.
+  int64_t cpu_clock_offset_ns;
+  // Set before the runner starts: Linux allows WRFSBASE and WRGSBASE.
+  uint32_t has_fsgsbase;
+  // The runner sets it before the guest's first instruction on this host.
+  uint32_t has_resumed;
+  struct abi_extra_registers extra_registers;
 };

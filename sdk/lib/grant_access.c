@@ -19,7 +19,7 @@ static bool is_window_mapped(uint32_t handle) {
 static bool prepare_window(cutover_mapping mapping) {
   if (mapping.handle >= ABI_WINDOW_PAGES) return false;
   struct abi_window_entry* entry = &CONTROL->window[mapping.handle];
-  if (LOAD(entry->state) == ABI_WINDOW_CLOSED || cutover_has_queued_access(mapping.remote)) {
+  if (LOAD(entry->state) == ABI_WINDOW_CLOSED || cutover_has_queued_call(mapping.remote)) {
     return false;
   }
   if (LOAD(entry->state) == ABI_WINDOW_OFFERED) {
@@ -58,17 +58,38 @@ static size_t copy_until_fault(void* destination, const void* source, size_t siz
   return size;
 }
 
+// As copy_until_fault, for the bytes at `offset` of a page. Those outside its aligned words are
+// copied apart from them.
+static size_t copy_page_bytes(uint8_t* destination, const uint8_t* source, size_t offset,
+                              size_t size) {
+  size_t remaining = size;
+  while (remaining > 0) {
+    size_t count = remaining;
+    if (size <= ABI_MAX_ORDERED_BYTES && remaining >= 8) {
+      count = offset % 8 != 0 ? 8 - offset % 8 : remaining - remaining % 8;
+    }
+    const size_t uncopied = copy_until_fault(destination, source, count);
+    remaining -= count;
+    if (uncopied > 0) return remaining + uncopied;
+    destination += count;
+    source += count;
+    offset += count;
+  }
+  return 0;
+}
+
 static bool is_within_page(uint64_t offset, uint64_t size) {
   return offset + size <= ABI_PAGE_SIZE;
 }
 
 cutover_result cutover_write_grant(cutover_mapping mapping, uint32_t offset, const void* bytes,
                                    uint32_t size, cutover_request* request) {
-  if (!is_within_page(offset, size)) return finish_request(request, CUTOVER_OUT_OF_BOUNDS);
+  if (!is_within_page(offset, size)) return cutover_finish_request(request, CUTOVER_OUT_OF_BOUNDS);
   uint32_t copied = 0;
-  if (prepare_window(mapping)) {
-    copied = size - copy_until_fault(get_window_page(mapping.handle) + offset, bytes, size);
-    if (copied == size) return finish_request(request, CUTOVER_OK);
+  // Only a store would find out that the page is read-only.
+  if (size > 0 && prepare_window(mapping)) {
+    copied = size - copy_page_bytes(get_window_page(mapping.handle) + offset, bytes, offset, size);
+    if (copied == size) return cutover_finish_request(request, CUTOVER_OK);
   }
   const struct abi_message call = {.kind = ABI_WRITE,
                                    .remote = mapping.remote,
@@ -82,14 +103,14 @@ cutover_result cutover_write_grant(cutover_mapping mapping, uint32_t offset, con
 
 cutover_result cutover_read_grant(cutover_mapping mapping, uint32_t offset, void* bytes,
                                   uint32_t size, cutover_request* request) {
-  if (!is_within_page(offset, size)) return finish_request(request, CUTOVER_OUT_OF_BOUNDS);
+  if (!is_within_page(offset, size)) return cutover_finish_request(request, CUTOVER_OUT_OF_BOUNDS);
   // A ring's consumer stores its event index, and must not then load a stale producer index.
   __atomic_thread_fence(__ATOMIC_SEQ_CST);
   // A destroyed granter's page reads as zeros, so the state is checked after the copy too.
   if (prepare_window(mapping) &&
-      copy_until_fault(bytes, get_window_page(mapping.handle) + offset, size) == 0 &&
+      copy_page_bytes(bytes, get_window_page(mapping.handle) + offset, offset, size) == 0 &&
       is_window_mapped(mapping.handle)) {
-    return finish_request(request, CUTOVER_OK);
+    return cutover_finish_request(request, CUTOVER_OK);
   }
   const struct abi_message call = {.kind = ABI_READ,
                                    .remote = mapping.remote,

@@ -2,39 +2,35 @@
 
 #include <string.h>
 
+#include "accounts.h"
 #include "machine.h"
 
-// Half of a stream's send log, so that the daemon need not hold up the queue for one slow peer.
-#define MAX_UNFINISHED_BYTES (512U << 10)
 #define CALL_OVERHEAD_BYTES 64
-#define ACCOUNT_COUNT 8192
 #define MIN_POLL_NS 10000
+#define BACKLOG_POLL_NS 100000
 #define PORT_WORD_COUNT (131072 / 64)
-
-// The unfinished calls to the VMs whose ids are equal modulo ACCOUNT_COUNT.
-struct account {
-  uint32_t size_bytes;
-  uint32_t access_count;
-};
 
 // A call's cookie.
 struct call_context {
   // A cutover_request if `has_request`, and otherwise the output.
   void* pointer;
-  uint16_t account_index;
+  account_index account;
+  // Of the VM to which a rebind sends its close.
+  account_index old_account;
   uint16_t size_bytes;
-  bool is_access;
+  // An abi_kind.
+  uint8_t kind;
   bool has_request;
-  bool is_lookup;
-  bool is_remote;
 };
 _Static_assert(sizeof(struct call_context) == 16, "a cookie has 16 bytes");
 
-static struct account accounts[ACCOUNT_COUNT];
 static uint64_t pending_ports[PORT_WORD_COUNT];
 static uint32_t pending_count;
 static uint32_t pending_word_count;
 static uint32_t last_taken_port;
+// The close of `closing_port` is queued, and the daemon has yet to report its start.
+static bool is_close_queued;
+static uint32_t closing_port;
 static bool has_new_event;
 static int64_t poll_ns;
 
@@ -70,24 +66,44 @@ static void set_pending(uint32_t port) {
   if (port / 64 >= pending_word_count) pending_word_count = port / 64 + 1;
 }
 
+static void clear_pending(uint32_t port) {
+  const uint64_t mask = 1UL << port % 64;
+  pending_count -= (pending_ports[port / 64] & mask) != 0;
+  pending_ports[port / 64] &= ~mask;
+}
+
+static cutover_result set_result(cutover_request* request, cutover_result result) {
+  if (request != NULL) *request = (cutover_request){.is_done = true, .result = result};
+  return result;
+}
+
+cutover_result cutover_finish_request(cutover_request* request, cutover_result result) {
+  has_new_event = true;
+  return set_result(request, result);
+}
+
 static cutover_request* complete_call(const struct abi_message* event, uint32_t payload_index) {
   struct call_context context;
   memcpy(&context, event->cookie, sizeof(context));
-  accounts[context.account_index].size_bytes -= context.size_bytes;
-  accounts[context.account_index].access_count -= context.is_access;
+  cutover_refund_account(context.account, context.size_bytes);
+  cutover_refund_account(context.old_account, context.size_bytes);
+  // A refused rebind frees its port with no close.
+  if (context.kind == ABI_ALLOCATE_PORT && event->argument == CUTOVER_OK) {
+    clear_pending(event->target);
+  }
   cutover_request* request = context.has_request ? context.pointer : NULL;
   void* output = request != NULL ? request->output : context.pointer;
   if (output != NULL && event->argument == CUTOVER_OK) {
-    if (context.is_access) {
+    if (context.kind == ABI_READ) {
       read_event_bytes(payload_index, output, event->payload_bytes);
-    } else if (context.is_lookup) {
+    } else if (context.kind == ABI_FIND_VM) {
       *(cutover_vm*)output = event->remote;
     } else {
       *(uint32_t*)output = event->target;
     }
   }
-  finish_request(request, event->argument);
-  return context.is_remote ? request : NULL;
+  set_result(request, event->argument);
+  return context.kind >= ABI_BIND ? request : NULL;
 }
 
 static void process_events(void) {
@@ -103,6 +119,9 @@ static void process_events(void) {
       set_pending(event.target);
     } else if (event.kind == ABI_COMPLETION) {
       request = complete_call(&event, head);
+    } else if (event.kind == ABI_STARTED && is_close_queued) {
+      is_close_queued = false;
+      if (event.argument == CUTOVER_OK) clear_pending(closing_port);
     }
     if (cutover_event_observer != NULL) cutover_event_observer(&event, request);
     head += event.payload_bytes;
@@ -177,21 +196,20 @@ uint32_t cutover_take_pending(void) {
     word = pending_ports[index];
   }
   last_taken_port = index * 64 + __builtin_ctzl(word);
-  pending_ports[index] &= ~(1UL << last_taken_port % 64);
-  --pending_count;
+  clear_pending(last_taken_port);
   return last_taken_port;
 }
 
-bool cutover_has_queued_access(cutover_vm remote) {
-  const struct account* account = &accounts[remote % ACCOUNT_COUNT];
-  if (account->access_count > 0) process_events();
-  return account->access_count > 0;
+bool cutover_has_queued_call(cutover_vm remote) {
+  if (!cutover_has_account(remote)) return false;
+  process_events();
+  return cutover_has_account(remote);
 }
 
 bool cutover_is_blocked(cutover_vm remote) {
-  const struct account* account = &accounts[remote % ACCOUNT_COUNT];
-  if (account->size_bytes >= MAX_UNFINISHED_BYTES) process_events();
-  return account->size_bytes >= MAX_UNFINISHED_BYTES;
+  if (!cutover_is_account_full(remote)) return false;
+  process_events();
+  return cutover_is_account_full(remote);
 }
 
 static void push_call(const struct abi_message* call, const void* payload) {
@@ -211,25 +229,57 @@ void cutover_submit_trace(const void* payload, uint32_t size, bool is_urgent) {
   if (is_urgent) wake_daemon();
 }
 
-cutover_result cutover_submit_call(struct abi_message call, const void* payload, void* output,
-                                   cutover_request* request) {
-  const struct call_context context = {
-      .pointer = request != NULL ? request : output,
-      .account_index = call.remote % ACCOUNT_COUNT,
-      .size_bytes = CALL_OVERHEAD_BYTES + call.payload_bytes + call.read_bytes,
-      .is_access = call.kind == ABI_WRITE || call.kind == ABI_READ || call.kind == ABI_UNMAP,
-      .has_request = request != NULL,
-      .is_lookup = call.kind == ABI_FIND_VM,
-      .is_remote = call.kind >= ABI_BIND};
-  struct account* account = &accounts[context.account_index];
-  if (context.is_remote && cutover_is_blocked(call.remote)) {
-    return finish_request(request, CUTOVER_WOULD_BLOCK);
+// The daemon executes every call that was queued before it reported a backlog, and may hold a later
+// one until the guest has read its events. It wakes no guest when it clears the flag.
+static void drain_event_backlog(void) {
+  while (LOAD(CONTROL->has_event_backlog) != 0) {
+    wake_daemon();
+    wait_for_daemon(cutover_get_time() + BACKLOG_POLL_NS, UINT32_MAX);
   }
-  account->size_bytes += context.size_bytes;
-  account->access_count += context.is_access;
+}
+
+static cutover_result submit_call(struct abi_message call, cutover_vm old_remote,
+                                  const void* payload, void* output, cutover_request* request) {
+  struct call_context context = {
+      .pointer = request != NULL ? request : output,
+      .size_bytes = CALL_OVERHEAD_BYTES + call.payload_bytes + call.read_bytes,
+      .kind = call.kind,
+      .has_request = request != NULL};
+  if (call.kind >= ABI_BIND) {
+    const bool has_old_remote = old_remote != call.remote;
+    if (cutover_is_blocked(call.remote) || (has_old_remote && cutover_is_blocked(old_remote))) {
+      return set_result(request, CUTOVER_WOULD_BLOCK);
+    }
+    context.account = cutover_charge_account(call.remote, context.size_bytes);
+    if (has_old_remote)
+      context.old_account = cutover_charge_account(old_remote, context.size_bytes);
+  }
   if (request != NULL) *request = (cutover_request){.output = output};
   memcpy(call.cookie, &context, sizeof(context));
   push_call(&call, payload);
   wake_daemon();
+  drain_event_backlog();
   return CUTOVER_OK;
+}
+
+cutover_result cutover_submit_call(struct abi_message call, const void* payload, void* output,
+                                   cutover_request* request) {
+  return submit_call(call, call.remote, payload, output, request);
+}
+
+cutover_result cutover_submit_rebind(struct abi_message call, cutover_vm old_remote,
+                                     cutover_request* request) {
+  return submit_call(call, old_remote, NULL, NULL, request);
+}
+
+// Of the port's ABI_PENDING events, those before ABI_STARTED precede the close. Its completion
+// cannot tell them apart, because the number may be in use again by then.
+cutover_result cutover_submit_close(struct abi_message call, cutover_request* request) {
+  call.reports_start = 1;
+  closing_port = call.target;
+  is_close_queued = true;
+  const cutover_result result = cutover_submit_call(call, NULL, NULL, request);
+  if (result != CUTOVER_OK) is_close_queued = false;
+  while (is_close_queued) cutover_wait_for_event();
+  return result;
 }

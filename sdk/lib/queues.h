@@ -21,8 +21,15 @@ cutover_result cutover_run_call(struct abi_message call, const void* payload, vo
 cutover_result cutover_submit_call(struct abi_message call, const void* payload, void* output,
                                    cutover_request* request);
 
-// True while a queued grant access to `remote` may be unfinished. A direct one would overtake it.
-bool cutover_has_queued_access(cutover_vm remote);
+// As cutover_submit_call, for an ABI_REBIND that closes a binding to `old_remote`.
+cutover_result cutover_submit_rebind(struct abi_message call, cutover_vm old_remote,
+                                     cutover_request* request);
+
+// As cutover_submit_call, for an ABI_CLOSE. When it returns, the port's pending bit is discarded.
+cutover_result cutover_submit_close(struct abi_message call, cutover_request* request);
+
+// True while a queued call to `remote` may be unfinished. A direct access would overtake it.
+bool cutover_has_queued_call(cutover_vm remote);
 
 // True if a call to `remote` would end with CUTOVER_WOULD_BLOCK.
 bool cutover_is_blocked(cutover_vm remote);
@@ -30,7 +37,5 @@ bool cutover_is_blocked(cutover_vm remote);
 // It may return early. Unlike cutover_wait_until, it leaves the event for that function to report.
 void cutover_wait_for_event(void);
 
-static inline cutover_result finish_request(cutover_request* request, cutover_result result) {
-  if (request != NULL) *request = (cutover_request){.is_done = true, .result = result};
-  return result;
-}
+// Ends a call, so that the next cutover_wait_until does not sleep. Returns `result`.
+cutover_result cutover_finish_request(cutover_request* request, cutover_result result);

@@ -1,6 +1,10 @@
 # Guests for the tests, and for tools/native_benchmark.py.
 include_directories(../examples ../lib)
 add_compile_definitions(_GNU_SOURCE)
+cutover_add_guest(call-checker call_checker.c)
+cutover_add_guest(call-sequence call_sequence.c)
+cutover_add_guest(libc-checker libc_checker.c)
+cutover_add_guest(segment-checker segment_checker.c)
 cutover_add_guest(cpuid-reporter cpuid_reporter.c)
 cutover_add_guest(grant-race grant_race.c)
 cutover_add_guest(misbehaving misbehaving.c)

@@ -42,6 +42,10 @@ int main(int argument_count, char** arguments) {
     memset(&CONTROL->calls, 0xab, sizeof(CONTROL->calls));
     signal_doorbell();
   }
+  if (is_equal(mode, "corrupt-events")) {
+    STORE(CONTROL->events.head, 1);
+    signal_doorbell();
+  }
   while (is_equal(mode, "forge-dirty-log")) {
     memset(CONTROL->dirty_pages, 0xff, CONTROL->memory_bytes / ABI_PAGE_SIZE / 8);
     for (int index = 0; index < 64; ++index) STORE(CONTROL->dirty_summary[index], UINT64_MAX);

@@ -1,8 +1,11 @@
-// Guests on other cores store to memory while it migrates.
+// Guests on other cores store to memory, and their runners die, while they migrate.
 
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
+#include <filesystem>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "daemon/test_loopback_host.h"
@@ -18,6 +21,16 @@ constexpr VmId kGranter{1};
 constexpr VmId kWriter{2};
 // --gtest_repeat=50 makes it 10,000 migrations.
 constexpr int kRoundTripCount = 100;
+
+// Those of every host.
+std::set<pid_t> ListRunners() {
+  std::set<pid_t> pids;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::ifstream children(task.path() / "children");
+    for (pid_t pid = 0; children >> pid;) pids.insert(pid);
+  }
+  return pids;
+}
 
 class NativeRaceTest : public testing::Test {
  protected:
@@ -69,6 +82,30 @@ class NativeRaceTest : public testing::Test {
     });
     MigrateVm(kWriter, 0);
     EXPECT_GT(*cut_count, 0);
+  }
+
+  // The thread of `hosts_[host_index]` is held at `phase` until the runner has died.
+  void ExpectGuestToSurviveDestinationRunner(size_t host_index, MigrationPhase phase) {
+    StartHosts();
+    hosts_[0]->CreateNativeVm(kWriter, ReadImage("counter"), {"vm2", "1"});
+    WaitForOutput();
+    const auto kill_count = std::make_shared<std::atomic<int>>(0);
+    hosts_[host_index]->ObserveMigrations(
+        [phase, kill_count, source_runners = ListRunners()](const MigrationEvent& event) {
+          if (event.phase != phase) return;
+          for (const pid_t pid : ListRunners()) {
+            if (source_runners.contains(pid)) continue;
+            kill(pid, SIGKILL);
+            siginfo_t status{};
+            waitid(P_PID, pid, &status, WEXITED | WNOWAIT);
+            ++*kill_count;
+          }
+        });
+    MigrateVm(kWriter, 0);
+    EXPECT_GT(*kill_count, 0);
+    const auto memory = hosts_[1]->Call([](Host& host) { return host.InspectVm(kWriter)->memory; });
+    const uint64_t end_offset = ReadConsole(*memory, UINT64_MAX).offset;
+    EXPECT_TRUE(WaitUntil([&] { return !ReadConsole(*memory, end_offset).bytes.empty(); }));
   }
 
   // The writer prints a line when its stores have become direct, or one is lost.
@@ -137,6 +174,14 @@ TEST_F(NativeRaceTest, WriterThatIgnoresTheFenceIsEndedBeforeTheCut) {
   MigrateVm(kGranter, 0);
   const auto exit = hosts_[0]->Call([](Host& host) { return host.GetGuestExit(kWriter); });
   EXPECT_THAT(exit.value().crash_reason(), HasSubstr("kept a revoked mapping"));
+}
+
+TEST_F(NativeRaceTest, GuestSurvivesItsDestinationRunnerAfterReady) {
+  ExpectGuestToSurviveDestinationRunner(0, MigrationPhase::kReady);
+}
+
+TEST_F(NativeRaceTest, GuestSurvivesItsDestinationRunnerAtTheGate) {
+  ExpectGuestToSurviveDestinationRunner(1, MigrationPhase::kGateOpened);
 }
 
 TEST_F(NativeRaceTest, SealedGuestDoesNotExecute) { ExpectNoStoreWhileSealed("self-checker", "0"); }

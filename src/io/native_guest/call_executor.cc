@@ -68,10 +68,12 @@ bool CallExecutor::ExecuteCall(const QueuedCall& call) {
     if (context_.trace_observer) context_.trace_observer(domain_, call.GetPayload());
     return true;
   }
-  // A close discards the port's pending bit.
+  // A close discards the port's pending bit, and a benchmark counts every notification.
   if (call.message.kind == ABI_CLOSE || call.message.kind == ABI_REBIND) PushPendingPorts();
   const CallResult result = CallDomain(call);
   if (result.code == ResultCode::kWouldBlock) return false;
+  // An unmasked port is pending by the time the call has ended.
+  if (call.message.kind == ABI_MASK) PushPendingPorts();
   if (call.message.reports_start != 0) {
     queues_.PushEvent({.target = result.value,
                        .argument = static_cast<uint32_t>(result.code),

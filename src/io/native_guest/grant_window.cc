@@ -51,7 +51,7 @@ GrantWindow::GrantWindow(NativeContext& context, abi_control& control, NativeVcp
 }
 
 GrantWindow::~GrantWindow() {
-  OnGuestEnded();
+  OnProcessEnded();
   RevokeMappings();
   context_.windows.erase(&domain_);
   for (const auto& [domain, window] : context_.windows) {
@@ -61,9 +61,10 @@ GrantWindow::~GrantWindow() {
   }
 }
 
-void GrantWindow::OnGuestEnded() {
+void GrantWindow::OnProcessEnded() {
   watch_.reset();
   watchdog_.Stop();
+  watched_revocation_ = 0;
   while (!entries_.empty()) Release(entries_.begin()->first);
 }
 

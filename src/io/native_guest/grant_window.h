@@ -28,7 +28,7 @@ class GrantWindow {
   ~GrantWindow();
 
   void OnProcessStarted();
-  void OnGuestEnded();
+  void OnProcessEnded();
 
   // Does nothing unless the guest could map the page now.
   void Offer(MappingHandle handle);

@@ -9,6 +9,11 @@ namespace cutover {
 namespace {
 
 constexpr uint32_t kMaxMessageBytes = sizeof(abi_message) + ABI_PAGE_SIZE;
+// The SDK reads its events before it returns from a call that a full backlog could hold. That of
+// version 0.5 does not, and leaves up to 320 KiB unread for each peer that it writes to.
+constexpr size_t kFullBacklogBytes = 4 << 20;
+// Bounds the time for which one round of a migration holds the host's loop.
+constexpr size_t kMaxExportedBacklogBytes = 1 << 20;
 
 // The size of the longest prefix of `bytes` that consists of whole messages.
 size_t MeasureWholeMessages(ByteSpan bytes) {
@@ -44,9 +49,15 @@ bool ImportQueue(const wire::NativeState::Queue& input, abi_queue& queue) {
 bool GuestQueues::HasCalls() const { return LoadShared(calls_.tail) != call_head_; }
 
 absl::StatusOr<bool> GuestQueues::PeekCall(QueuedCall& call) {
-  if (call_head_ == call_tail_) call_tail_ = LoadShared(calls_.tail);
+  if (call_head_ == call_tail_) {
+    call_tail_ = LoadShared(calls_.tail);
+    if (const uint32_t size = event_tail_ - LoadShared(events_.head); size > ABI_QUEUE_BYTES) {
+      return absl::InvalidArgumentError(
+          fmt::format("its event queue of {} bytes is corrupt", size));
+    }
+  }
   const uint32_t size = call_tail_ - call_head_;
-  if (size == 0) return false;
+  if (size == 0 || call_allowance_ == 0) return false;
   abi_message& message = call.message;
   CopyFromRing(calls_.bytes, call_head_, &message, sizeof(message));
   if (size > ABI_QUEUE_BYTES || message.kind > ABI_TRACE || message.payload_bytes > ABI_PAGE_SIZE ||
@@ -61,7 +72,17 @@ absl::StatusOr<bool> GuestQueues::PeekCall(QueuedCall& call) {
 }
 
 void GuestQueues::PopCall(const QueuedCall& call) {
-  call_head_ += sizeof(call.message) + call.message.payload_bytes;
+  const uint32_t size = sizeof(call.message) + call.message.payload_bytes;
+  call_head_ += size;
+  if (call_allowance_) *call_allowance_ -= std::min(*call_allowance_, size);
+}
+
+void GuestQueues::LimitCalls() {
+  if (backlog_.GetSize() < kFullBacklogBytes) {
+    call_allowance_.reset();
+  } else if (!call_allowance_) {
+    call_allowance_ = std::min(LoadShared(calls_.tail) - call_head_, ABI_QUEUE_BYTES);
+  }
 }
 
 void GuestQueues::PushEvent(abi_message event, ByteSpan payload) {
@@ -82,14 +103,40 @@ bool GuestQueues::Publish() {
   WriteRing(events_.bytes, event_tail_, bytes);
   event_tail_ += bytes.size();
   StoreShared(events_.tail, event_tail_);
-  backlog_.Consume(bytes.size());
-  backlog_.Shrink(2 * ABI_QUEUE_BYTES);
+  ConsumeBacklog(bytes.size());
   return true;
 }
 
+void GuestQueues::ConsumeBacklog(size_t size_bytes) {
+  backlog_.Consume(size_bytes);
+  backlog_.Shrink(2 * ABI_QUEUE_BYTES);
+  exported_backlog_bytes_ -= std::min(exported_backlog_bytes_, size_bytes);
+}
+
 uint64_t GuestQueues::GetQueuedBytes() const {
-  return backlog_.GetSize() + std::min(LoadShared(calls_.tail) - call_head_, ABI_QUEUE_BYTES) +
+  return backlog_.GetSize() - exported_backlog_bytes_ +
+         std::min(LoadShared(calls_.tail) - call_head_, ABI_QUEUE_BYTES) +
          std::min(event_tail_ - LoadShared(events_.head), ABI_QUEUE_BYTES);
+}
+
+void GuestQueues::ExportBacklog(wire::NativeState& state) {
+  ByteSpan bytes = backlog_.GetBytes().subspan(exported_backlog_bytes_);
+  bytes = bytes.first(
+      MeasureWholeMessages(bytes.first(std::min(bytes.size(), kMaxExportedBacklogBytes))));
+  state.set_retained_backlog_bytes(exported_backlog_bytes_);
+  state.set_event_backlog(std::string(AsText(bytes)));
+  exported_backlog_bytes_ += bytes.size();
+}
+
+bool GuestQueues::ImportBacklog(const wire::NativeState& state) {
+  const ByteSpan bytes = AsBytes(state.event_backlog());
+  if (state.retained_backlog_bytes() > backlog_.GetSize() ||
+      MeasureWholeMessages(bytes) != bytes.size()) {
+    return false;
+  }
+  ConsumeBacklog(backlog_.GetSize() - state.retained_backlog_bytes());
+  backlog_.Append(bytes);
+  return true;
 }
 
 void GuestQueues::Export(wire::NativeState& state) const {
@@ -97,18 +144,18 @@ void GuestQueues::Export(wire::NativeState& state) const {
   ExportQueue(calls_, call_head_, LoadShared(calls_.tail), kMaxMessageBytes,
               *state.mutable_calls());
   ExportQueue(events_, LoadShared(events_.head), event_tail_, 0, *state.mutable_events());
-  state.set_event_backlog(std::string(AsText(backlog_.GetBytes())));
+  state.set_retained_backlog_bytes(exported_backlog_bytes_);
+  state.set_event_backlog(
+      std::string(AsText(backlog_.GetBytes().subspan(exported_backlog_bytes_))));
 }
 
 bool GuestQueues::Import(const wire::NativeState& state) {
-  const ByteSpan backlog = AsBytes(state.event_backlog());
   if (!ImportQueue(state.calls(), calls_) || !ImportQueue(state.events(), events_) ||
-      MeasureWholeMessages(backlog) != backlog.size()) {
+      !ImportBacklog(state)) {
     return false;
   }
   call_head_ = published_call_head_ = call_tail_ = state.calls().head();
   event_tail_ = state.events().tail();
-  backlog_.Append(backlog);
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <array>
+#include <optional>
 
 #include "abi.h"
 #include "base/bytes.h"
@@ -25,22 +26,36 @@ class GuestQueues {
   GuestQueues(abi_queue& calls, abi_queue& events) : calls_(calls), events_(events) {}
 
   bool HasCalls() const;
-  // Copies the oldest call. Returns false if there is none, and an error if the queue is corrupt.
+  // Copies the oldest call. Returns false if there is none or LimitCalls holds it, and an error if
+  // a queue is corrupt.
   absl::StatusOr<bool> PeekCall(QueuedCall& call);
   void PopCall(const QueuedCall& call);
+  // While the backlog is full, PeekCall returns only the calls that were queued when this function
+  // first found it so. The guest must have been told of the backlog by then.
+  void LimitCalls();
 
   void PushEvent(abi_message event, ByteSpan payload = {});
   // Shows the guest the freed space and the events that fit. Returns false if nothing changed.
   bool Publish();
   // True if Publish has left events for which the guest has yet to make room.
   bool HasEventBacklog() const { return !backlog_.IsEmpty(); }
+  // For a guest that has ended.
+  void DiscardBacklog() { ConsumeBacklog(backlog_.GetSize()); }
 
+  // Those of the backlog, and in both queues.
+  bool HasMessages() const { return HasEventBacklog() || GetQueuedBytes() > 0; }
   // The calls and events that Export would copy now.
   uint64_t GetQueuedBytes() const;
+  // See Hypervisor::ExportEvents.
+  void ExportBacklog(wire::NativeState& state);
+  void ForgetExports() { exported_backlog_bytes_ = 0; }
+  bool ImportBacklog(const wire::NativeState& state);
   void Export(wire::NativeState& state) const;
   bool Import(const wire::NativeState& state);
 
  private:
+  void ConsumeBacklog(size_t size_bytes);
+
   abi_queue& calls_;
   abi_queue& events_;
   uint32_t call_head_ = 0;
@@ -48,7 +63,11 @@ class GuestQueues {
   // The last value read. Reading it for each call would take its cache line from the guest.
   uint32_t call_tail_ = 0;
   uint32_t event_tail_ = 0;
+  // The bytes of calls that LimitCalls still allows.
+  std::optional<uint32_t> call_allowance_;
   ByteQueue backlog_;
+  // The size of the prefix of `backlog_` that the destination has.
+  size_t exported_backlog_bytes_ = 0;
 };
 
 }  // namespace cutover

@@ -1,5 +1,6 @@
 #include "native_guest/native_hypervisor.h"
 
+#include <sys/auxv.h>
 #include <sys/eventfd.h>
 
 #include "memory/thread_start.h"
@@ -15,6 +16,9 @@
 namespace cutover {
 namespace {
 
+// HWCAP2_FSGSBASE, which only the headers for x86 define.
+constexpr uint64_t kFsgsbaseCapability = 2;
+
 abi_control& InitializeControl(const SharedMemory& memory, const HypervisorContext& vm) {
   const v1::VmSpec& spec = vm.spec;
   auto& control = *reinterpret_cast<abi_control*>(memory.GetData());
@@ -24,6 +28,7 @@ abi_control& InitializeControl(const SharedMemory& memory, const HypervisorConte
   control.text_bytes = spec.native().text_bytes();
   control.system_call_entry = spec.native().system_call_entry();
   control.daemon_pid = getpid();
+  control.has_fsgsbase = (getauxval(AT_HWCAP2) & kFsgsbaseCapability) != 0 ? 1 : 0;
   HideOtherProcessorFeatures(spec.native().processor_features(), control);
   return control;
 }
@@ -44,7 +49,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
         executor_(context, queues_, window_, vm.domain, vm.owner),
         prefault_timer_(context.loop.GetTimers(),
                         [this, &context] { StartPrefault(context.prefault_thread); }) {
-    vcpu_.SetRegisters(CreateBootRegisters(vm.spec.native()));
+    vcpu_.SetRegisters({CreateBootRegisters(vm.spec.native()), {}});
     poller_.Add(this, [this] {
       UpdateDoorbell();
       if (queues_.HasCalls() || queues_.HasEventBacklog()) vm_.owner.Wake();
@@ -88,14 +93,12 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     if (!vm_.domain.GetEndpoint().IsOpen()) return kNever;
     UpdateDoorbell();
     const bool has_calls = queues_.HasCalls();
+    if (CanPushPendingPorts()) executor_.PushPendingPorts();
     bool has_published = PublishEvents();
-    TimePoint deadline = tracker_.UpdateThrottle(now);
-    // A guest that takes no events gets no more, so its backlog is bounded.
-    if (!queues_.HasEventBacklog()) {
-      if (!vcpu_.GetExit()) executor_.PushPendingPorts();
-      deadline = std::min(deadline, ExecuteCalls(now));
-      has_published |= PublishEvents();
-    }
+    queues_.LimitCalls();
+    TimePoint deadline = std::min(tracker_.UpdateThrottle(now), ExecuteCalls(now));
+    has_published |= PublishEvents();
+    if (CanPushPendingPorts()) deadline = now;
     if (has_calls || has_published) PollWithGuest(now);
     if (has_published && TakeShared(control_.is_guest_waiting) != 0) {
       WakeFutex(control_.is_guest_waiting);
@@ -109,24 +112,43 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   }
   void CollectDirtyPages() override { tracker_.CollectDirtyPages(); }
 
+  void ExportEvents(wire::VmState& state) override {
+    if (queues_.HasEventBacklog()) queues_.ExportBacklog(*state.mutable_native());
+  }
+  void ForgetExports() override { queues_.ForgetExports(); }
+  bool ImportEvents(const wire::VmState& state) override {
+    return !state.has_native() || queues_.ImportBacklog(state.native());
+  }
+
   uint64_t GetQueuedBytes() const override { return queues_.GetQueuedBytes(); }
 
   bool IsBusy() const override {
-    return GetQueuedBytes() > 0 || LoadShared(control_.is_guest_waiting) == 0;
+    return queues_.HasMessages() || LoadShared(control_.is_guest_waiting) == 0;
   }
 
   void Export(wire::VmState& state) const override {
-    AppendRecord(*state.mutable_vcpu(), vcpu_.GetRegisters());
+    const NativeRegisters& registers = vcpu_.GetRegisters();
+    if (std::ranges::all_of(std::as_bytes(std::span(&registers.extra, 1)),
+                            [](std::byte byte) { return byte == std::byte{}; })) {
+      AppendRecord(*state.mutable_vcpu(), registers.base);
+    } else {
+      AppendRecord(*state.mutable_native()->mutable_all_registers(), registers);
+    }
+    const Duration cpu_time =
+        vcpu_.GetProcess() ? vcpu_.GetProcess()->ReadCpuTime() : Duration::zero();
+    state.mutable_native()->set_cpu_time_ns(
+        static_cast<uint64_t>(LoadShared(control_.cpu_clock_offset_ns)) + cpu_time.count());
     queues_.Export(*state.mutable_native());
     if (vcpu_.GetExit()) *state.mutable_native()->mutable_exit() = *vcpu_.GetExit();
   }
 
   bool Import(const wire::VmState& state, TimePoint now) override {
-    abi_registers registers{};
-    if (vcpu_.GetExit() || !ByteReader(AsBytes(state.vcpu())).Read(registers) ||
-        !queues_.Import(state.native())) {
-      return false;
-    }
+    NativeRegisters registers{};
+    const bool has_registers =
+        ByteReader(AsBytes(state.native().all_registers())).Read(registers) ||
+        ByteReader(AsBytes(state.vcpu())).Read(registers.base);
+    if (vcpu_.GetExit() || !has_registers || !queues_.Import(state.native())) return false;
+    control_.cpu_clock_offset_ns = static_cast<int64_t>(state.native().cpu_time_ns());
     vcpu_.SetRegisters(registers);
     vm_.clock.Import(state, kNever, now);
     prefault_timer_.StartAfter(kPostHandoffDelay);
@@ -138,11 +160,13 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
 
  private:
   void OnProcessStarted() override { window_.OnProcessStarted(); }
+  void OnProcessLost() override { window_.OnProcessEnded(); }
+  bool IsMemoryProtected() const override { return vm_.domain.GetMemory().HasDirtyLog(); }
   void OnDoorbell() override { vm_.owner.Wake(); }
   void OnPaused() override { vm_.owner.OnVcpuStopped(); }
 
   void OnEnded() override {
-    window_.OnGuestEnded();
+    window_.OnProcessEnded();
     vm_.owner.Wake();
   }
 
@@ -169,7 +193,13 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
       StoreShared(control_.is_daemon_waiting, is_waiting);
   }
 
+  // While the guest reads no events, notifications coalesce in the port table.
+  bool CanPushPendingPorts() const {
+    return vm_.domain.GetPorts().HasInterrupt() && !is_event_queue_full_ && !vcpu_.GetExit();
+  }
+
   bool PublishEvents() {
+    if (vcpu_.GetExit()) queues_.DiscardBacklog();
     bool has_published = queues_.Publish();
     if (queues_.HasEventBacklog()) {
       StoreShared(control_.has_event_backlog, 1);
@@ -178,12 +208,12 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     } else {
       TakeShared(control_.has_event_backlog);
     }
+    is_event_queue_full_ = queues_.HasEventBacklog();
     return has_published;
   }
 
-  // The calls that a guest queued before a normal exit still take effect.
+  // The calls that a guest queued before it ended still take effect.
   TimePoint ExecuteCalls(TimePoint now) {
-    if (vcpu_.GetExit() && !vcpu_.GetExit()->crash_reason().empty()) return kNever;
     const absl::StatusOr<TimePoint> deadline = executor_.ExecuteCalls(now);
     if (!deadline.ok()) vcpu_.Crash(std::string(deadline.status().message()));
     return deadline.value_or(kNever);
@@ -200,6 +230,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   GrantWindow window_;
   CallExecutor executor_;
   Timer prefault_timer_;
+  bool is_event_queue_full_ = false;
 };
 
 // Holds the memory of a guest for which the daemon has no descriptors left.

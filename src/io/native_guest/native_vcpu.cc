@@ -8,6 +8,9 @@
 namespace cutover {
 namespace {
 
+constexpr Duration kRestartInterval = 10ms;
+constexpr Duration kRestartTimeout = 5s;
+
 std::string GetSignalName(uint32_t number) {
   const char* name = sigabbrev_np(static_cast<int>(number));
   return name == nullptr ? fmt::format("signal {}", number) : fmt::format("SIG{}", name);
@@ -29,19 +32,26 @@ std::string DescribeCrash(const abi_control& control) {
 NativeVcpu::NativeVcpu(NativeContext& context, std::shared_ptr<SharedMemory> memory,
                        std::shared_ptr<SharedMemory> control, FileDescriptor doorbell,
                        NativeVcpuListener& listener)
-    : control_memory_(std::move(control)),
+    : context_(context),
+      memory_(std::move(memory)),
+      control_memory_(std::move(control)),
       control_(*reinterpret_cast<abi_control*>(control_memory_->GetData())),
       loop_(context.loop),
       listener_(listener),
       doorbell_(std::make_shared<FileDescriptor>(std::move(doorbell))),
       doorbell_watch_(loop_, doorbell_->Get(), [this] { OnDoorbell(); }),
       pause_watchdog_(loop_.GetTimers(), [this] { Crash("it blocked the signal that pauses it"); }),
+      restart_timer_(loop_.GetTimers(), [this] { Spawn(); }),
       end_timer_(loop_.GetTimers(), [this] {
         listener_.OnEnded();
         ReportPause();
       }) {
-  context.runner_thread.Post([&context, memory = std::move(memory), control = control_memory_,
-                              doorbell = doorbell_, weak_self = std::weak_ptr(self_)] {
+  Spawn();
+}
+
+void NativeVcpu::Spawn() {
+  context_.runner_thread.Post([&context = context_, memory = memory_, control = control_memory_,
+                               doorbell = doorbell_, weak_self = std::weak_ptr(self_)] {
     auto process =
         RunnerProcess::Spawn({doorbell->Get(), memory->GetDescriptor(), control->GetDescriptor()},
                              context.reclaim_thread);
@@ -57,8 +67,9 @@ NativeVcpu::~NativeVcpu() {
 }
 
 void NativeVcpu::OnSpawned(const absl::StatusOr<std::shared_ptr<RunnerProcess>>& process) {
-  if (!process.ok()) Crash(std::string(process.status().message()));
   if (state_ == State::kEnded) return;
+  if (!process.ok()) return RestartOrCrash(std::string(process.status().message()));
+  if (listener_.IsMemoryProtected()) return Crash("its runner died as a migration began");
   process_ = *process;
   exit_watch_.emplace(loop_, process_->GetExitDescriptor(), [this] { OnProcessExit(); });
   state_ = State::kStarting;
@@ -91,7 +102,8 @@ void NativeVcpu::Halt() {
 
 void NativeVcpu::Resume() {
   state_ = State::kRunning;
-  control_.registers = registers_;
+  control_.registers = registers_.base;
+  control_.extra_registers = registers_.extra;
   StoreShared(control_.is_paused, 0);
   WakeFutex(control_.is_paused);
   process_->SendSignal(SIGCONT);
@@ -100,12 +112,13 @@ void NativeVcpu::Resume() {
 void NativeVcpu::OnDoorbell() {
   eventfd_t count = 0;
   eventfd_read(doorbell_->Get(), &count);
-  if (state_ == State::kEnded || state_ == State::kPaused) return;
+  if (state_ == State::kSpawning || state_ == State::kEnded || state_ == State::kPaused) return;
   if (LoadShared(control_.is_paused) == 1) {
     const bool has_run_guest = state_ != State::kStarting;
     state_ = State::kPaused;
     pause_watchdog_.Stop();
-    if (has_run_guest) registers_ = control_.registers;
+    restart_deadline_ = kNever;
+    if (has_run_guest) registers_ = {control_.registers, control_.extra_registers};
     if (should_run_) {
       Resume();
     } else if (has_run_guest) {
@@ -124,14 +137,29 @@ void NativeVcpu::ReportPause() {
 void NativeVcpu::OnProcessExit() {
   const siginfo_t status = process_->ReadExitStatus();
   if (status.si_code != CLD_EXITED) {
-    Crash("its runner was killed by " + GetSignalName(status.si_status));
+    RestartOrCrash("its runner was killed by " + GetSignalName(status.si_status));
   } else if (control_.crash_signal != 0) {
-    Crash(DescribeCrash(control_));
+    RestartOrCrash(DescribeCrash(control_));
   } else {
     v1::GuestExit exit;
     exit.set_status(status.si_status);
     End(exit);
   }
+}
+
+void NativeVcpu::RestartOrCrash(const std::string& reason) {
+  if (!restart_deadline_ || loop_.Now() >= *restart_deadline_ ||
+      LoadShared(control_.has_resumed) != 0 || listener_.IsMemoryProtected()) {
+    return Crash(reason);
+  }
+  restart_deadline_ = std::min(*restart_deadline_, loop_.Now() + kRestartTimeout);
+  state_ = State::kSpawning;
+  pause_watchdog_.Stop();
+  exit_watch_.reset();
+  listener_.OnProcessLost();
+  process_ = nullptr;
+  control_.is_paused = control_.crash_signal = 0;
+  restart_timer_.StartAfter(kRestartInterval);
 }
 
 void NativeVcpu::Crash(const std::string& reason) {
@@ -146,6 +174,7 @@ void NativeVcpu::End(const v1::GuestExit& exit) {
   exit_watch_.reset();
   if (process_ != nullptr) process_->SendSignal(SIGKILL);
   pause_watchdog_.Stop();
+  restart_timer_.Stop();
   end_timer_.StartAfter(Duration::zero());
 }
 

@@ -13,18 +13,28 @@
 
 namespace cutover {
 
+struct NativeRegisters {
+  abi_registers base;
+  abi_extra_registers extra;
+};
+
 // No method is called from within a call to the NativeVcpu.
 class NativeVcpuListener {
  public:
   virtual ~NativeVcpuListener() = default;
 
   virtual void OnProcessStarted() = 0;
+  // The process has died, and another will replace it.
+  virtual void OnProcessLost() = 0;
+  // True while a migration relies on the write protection of the current process.
+  virtual bool IsMemoryProtected() const = 0;
   virtual void OnDoorbell() = 0;
   virtual void OnPaused() = 0;
   virtual void OnEnded() = 0;
 };
 
-// Starts, pauses and resumes the runner of one guest, and notices its end.
+// Starts, pauses and resumes the runner of one guest, and notices its end. Until the guest has
+// executed on this host, its whole state is outside the runner, so one that dies is replaced.
 class NativeVcpu {
  public:
   // `control` holds an abi_control whose parameters are set.
@@ -36,7 +46,7 @@ class NativeVcpu {
   ~NativeVcpu();
 
   bool IsStarting() const { return state_ == State::kSpawning || state_ == State::kStarting; }
-  // Null until OnProcessStarted.
+  // Null until OnProcessStarted, and after OnProcessLost.
   const std::shared_ptr<RunnerProcess>& GetProcess() const { return process_; }
 
   void Run();
@@ -45,8 +55,8 @@ class NativeVcpu {
   void Halt();
 
   // Valid while the guest is stopped.
-  const abi_registers& GetRegisters() const { return registers_; }
-  void SetRegisters(const abi_registers& registers) { registers_ = registers; }
+  const NativeRegisters& GetRegisters() const { return registers_; }
+  void SetRegisters(const NativeRegisters& registers) { registers_ = registers; }
 
   // Each ends the guest for good, unless it has ended.
   void End(const v1::GuestExit& exit);
@@ -56,12 +66,16 @@ class NativeVcpu {
  private:
   enum class State : uint8_t { kSpawning, kStarting, kPaused, kRunning, kPausing, kEnded };
 
+  void Spawn();
   void OnSpawned(const absl::StatusOr<std::shared_ptr<RunnerProcess>>& process);
   void OnDoorbell();
   void OnProcessExit();
+  void RestartOrCrash(const std::string& reason);
   void Resume();
   void ReportPause();
 
+  NativeContext& context_;
+  std::shared_ptr<SharedMemory> memory_;
   std::shared_ptr<SharedMemory> control_memory_;
   abi_control& control_;
   EventLoop& loop_;
@@ -69,7 +83,9 @@ class NativeVcpu {
   State state_ = State::kSpawning;
   bool should_run_ = false;
   bool is_pause_awaited_ = false;
-  abi_registers registers_{};
+  // For a replacement to start. Nullopt until the first runner has, and kNever while one exists.
+  std::optional<TimePoint> restart_deadline_;
+  NativeRegisters registers_{};
   std::optional<v1::GuestExit> exit_;
 
   std::shared_ptr<FileDescriptor> doorbell_;
@@ -78,6 +94,7 @@ class NativeVcpu {
   std::optional<FdWatch> exit_watch_;
 
   SignalWatchdog pause_watchdog_;
+  Timer restart_timer_;
   Timer end_timer_;
   // Expires with this object, which cancels OnSpawned.
   std::shared_ptr<NativeVcpu*> self_ = std::make_shared<NativeVcpu*>(this);

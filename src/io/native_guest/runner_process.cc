@@ -146,10 +146,11 @@ Duration RunnerProcess::ReadCpuTime() const {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-bool RunnerProcess::IsSleeping() const {
+char RunnerProcess::ReadState() const {
   std::string line;
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid_)), line);
-  return line.find(") S ") != std::string::npos;
+  const size_t name_end = line.rfind(") ");
+  return name_end == std::string::npos ? '\0' : line[name_end + 2];
 }
 
 // Of the calls on another process that need no privilege, this is the cheapest that fails on a

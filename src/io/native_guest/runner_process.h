@@ -39,7 +39,8 @@ class RunnerProcess {
   int GetExitDescriptor() const { return exit_descriptor_.Get(); }
   siginfo_t ReadExitStatus() const;
   Duration ReadCpuTime() const;
-  bool IsSleeping() const;
+  // As in /proc/PID/stat, or 0 if that cannot be read.
+  char ReadState() const;
 
   // Its seccomp notifications.
   int GetListener() const { return listener_.Get(); }

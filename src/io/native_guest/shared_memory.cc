@@ -18,16 +18,21 @@ namespace cutover {
 namespace {
 
 // A running guest must see a ring index change in one step, and after the slots before it.
-void CopySharedBytes(uint8_t* destination, const uint8_t* source, size_t size) {
-  if (size == sizeof(uint32_t)) {
-    std::memcpy(destination, source, sizeof(uint32_t));
-  } else if (size % sizeof(uint64_t) == 0 && size <= ABI_MAX_ORDERED_BYTES) {
-    for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
-      std::memcpy(destination + offset, source + offset, sizeof(uint64_t));
-      std::atomic_signal_fence(std::memory_order_seq_cst);
-    }
-  } else {
+// `address` is the guest's address of the bytes.
+void CopySharedBytes(uint8_t* destination, const uint8_t* source, uint64_t address, size_t size) {
+  if (size > ABI_MAX_ORDERED_BYTES) {
     std::copy_n(source, size, destination);
+    return;
+  }
+  for (size_t offset = 0; offset < size;) {
+    const auto copy_unit = [&]<typename Unit>(Unit) {
+      if ((address + offset) % sizeof(Unit) != 0 || size - offset < sizeof(Unit)) return false;
+      std::memcpy(destination + offset, source + offset, sizeof(Unit));
+      offset += sizeof(Unit);
+      return true;
+    };
+    if (!copy_unit(uint64_t{}) && !copy_unit(uint32_t{})) copy_unit(uint8_t{});
+    std::atomic_signal_fence(std::memory_order_seq_cst);
   }
 }
 
@@ -131,11 +136,11 @@ uint64_t SharedMemory::MeasureHoleBytes() const {
 void SharedMemory::Read(uint64_t address, MutableByteSpan output) const {
   // A peer's read of a ring's producer index must not overtake its write of the event index.
   __sync_synchronize();
-  CopySharedBytes(output.data(), bytes_.data() + address, output.size());
+  CopySharedBytes(output.data(), bytes_.data() + address, address, output.size());
 }
 
 void SharedMemory::Write(uint64_t address, ByteSpan bytes) {
-  CopySharedBytes(bytes_.data() + address, bytes.data(), bytes.size());
+  CopySharedBytes(bytes_.data() + address, bytes.data(), address, bytes.size());
 }
 
 void SharedMemory::Fill(uint64_t address, uint32_t length, uint64_t seed) {

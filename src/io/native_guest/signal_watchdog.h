@@ -10,24 +10,29 @@
 namespace cutover {
 
 // Detects a runner that does not handle a signal. One that does needs microseconds of CPU time and
-// never sleeps first. No limit is on elapsed time, because a runner may wait for a core or for swap
-// through no fault of its guest.
+// never sleeps first. No limit is on elapsed time, because a runner may wait for a core or for
+// swap, or be frozen, through no fault of its guest.
 class SignalWatchdog {
  public:
   SignalWatchdog(TimerQueue& timers, std::function<void()> on_timeout)
-      : on_timeout_(std::move(on_timeout)), timer_(timers, [this] { CheckProcess(); }) {}
+      : on_timeout_(std::move(on_timeout)),
+        timer_(timers, [this] { CheckProcess(); }),
+        probe_timer_(timers, [this] { FinishProbe(); }) {}
 
   // `process` must exist until Stop.
   void Start(const RunnerProcess& process);
-  void Stop() { timer_.Stop(); }
+  void Stop();
 
  private:
   void CheckProcess();
+  void FinishProbe();
 
   std::function<void()> on_timeout_;
   Timer timer_;
+  Timer probe_timer_;
   const RunnerProcess* process_ = nullptr;
-  std::optional<Duration> first_check_cpu_time_;
+  std::optional<Duration> last_cpu_time_;
+  Duration used_cpu_time_{};
   uint32_t sleeping_check_count_ = 0;
 };
 

@@ -1,5 +1,5 @@
 cutover_use_guest_options()
-add_executable(cutover-runner cpuid.c filters.c signals.c start.c)
+add_executable(cutover-runner cpuid.c filters.c registers.c signals.c start.c)
 target_include_directories(cutover-runner PRIVATE ${PROJECT_SOURCE_DIR}/sdk/lib)
 target_compile_options(cutover-runner PRIVATE -ffreestanding -fno-stack-protector -fno-pie)
 # Below guest memory.

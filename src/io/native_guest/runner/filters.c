@@ -65,6 +65,8 @@ void install_confinement_filter(int fault_descriptor) {
       {3,
        {{NUMBER, SYS_ioctl}, {LOW_HALF(0), fault_descriptor}, {LOW_HALF(1), UFFDIO_WRITEPROTECT}}},
       {2, {{NUMBER, SYS_futex}, {LOW_HALF(1), FUTEX_WAIT}}},
+      // Linux continues a timed wait with it, after the process was stopped or frozen.
+      {1, {{NUMBER, SYS_restart_syscall}}},
       {2, {{NUMBER, SYS_write}, {LOW_HALF(0), ABI_DOORBELL_FD}}},
       {3,
        {{NUMBER, SYS_clock_gettime},
@@ -72,6 +74,8 @@ void install_confinement_filter(int fault_descriptor) {
         {HIGH_HALF(1), clock_buffer >> 32}}},
       {2, {{NUMBER, SYS_arch_prctl}, {LOW_HALF(0), ARCH_GET_FS}}},
       {2, {{NUMBER, SYS_arch_prctl}, {LOW_HALF(0), ARCH_SET_FS}}},
+      {2, {{NUMBER, SYS_arch_prctl}, {LOW_HALF(0), ARCH_GET_GS}}},
+      {2, {{NUMBER, SYS_arch_prctl}, {LOW_HALF(0), ARCH_SET_GS}}},
       {2, {{NUMBER, SYS_arch_prctl}, {LOW_HALF(0), ARCH_SET_CPUID}}},
       {2, {{NUMBER, SYS_close}, {LOW_HALF(0), ABI_SOCKET_FD}}},
       {1, {{NUMBER, SYS_exit_group}}},

@@ -12,6 +12,12 @@ long require_success(long result, const char* operation);
 // `fault_descriptor` is the userfaultfd with which guest memory is registered.
 void install_signal_handlers(int fault_descriptor);
 
+// The first precedes the other two, which copy between a signal frame and the control block.
+struct ucontext_t;
+void find_xsave_components(void);
+void save_registers(struct ucontext_t* context);
+void restore_registers(struct ucontext_t* context);
+
 // Returns the descriptor on which the daemon approves or refuses each change to the window.
 int install_window_filter(void);
 void install_confinement_filter(int fault_descriptor);

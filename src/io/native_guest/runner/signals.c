@@ -2,8 +2,6 @@
 // finds the guest's registers, and never a handler's.
 
 #define _GNU_SOURCE
-#include <asm/prctl.h>
-#include <cpuid.h>
 #include <linux/userfaultfd.h>
 #include <signal.h>
 #include <stdbool.h>
@@ -13,61 +11,16 @@
 #include "runner.h"
 
 #define SA_RESTORER 0x04000000
-#define XSAVE_HEADER_OFFSET 512
-#define LEGACY_COMPONENTS 3
-#define EXTENDED_COMPONENT_COUNT 4
 
-// The offsets of the extended components in a signal frame differ between processors.
-static struct {
-  uint32_t number;
-  uint32_t size;
-  uint32_t frame_offset;
-} components[EXTENDED_COMPONENT_COUNT] = {{2, 256, 0}, {5, 64, 0}, {6, 512, 0}, {7, 1024, 0}};
-static uint64_t supported_components = LEGACY_COMPONENTS;
 static int userfault_descriptor;
 
-static void find_components(void) {
-  uint32_t enabled, size, unused;
-  __asm__("xgetbv" : "=a"(enabled), "=d"(unused) : "c"(0));
-  for (int index = 0; index < EXTENDED_COMPONENT_COUNT; ++index) {
-    const uint32_t number = components[index].number;
-    __cpuid_count(0xd, number, size, components[index].frame_offset, unused, unused);
-    if (size == components[index].size) supported_components |= enabled & (1U << number);
-  }
-}
-
-static void transfer_bytes(void* frame, void* saved, size_t size, bool is_saving) {
-  copy_bytes(is_saving ? saved : frame, is_saving ? frame : saved, size);
-}
-
-static void transfer_registers(ucontext_t* context, bool is_saving) {
-  struct abi_registers* saved = &CONTROL->registers;
-  uint8_t* frame = (uint8_t*)context->uc_mcontext.fpregs;
-  uint64_t* frame_components = (uint64_t*)(frame + XSAVE_HEADER_OFFSET);
-  if (is_saving) {
-    saved->components = *frame_components & supported_components;
-    call_kernel(SYS_arch_prctl, ARCH_GET_FS, (long)&saved->fs_base, 0, 0);
-  } else {
-    saved->components &= supported_components;
-    *frame_components = (*frame_components & ~supported_components) | saved->components;
-    call_kernel(SYS_arch_prctl, ARCH_SET_FS, saved->fs_base, 0, 0);
-  }
-  transfer_bytes(context->uc_mcontext.gregs, saved->general, sizeof(saved->general), is_saving);
-  transfer_bytes(frame, saved->legacy, sizeof(saved->legacy), is_saving);
-  uint8_t* extended = saved->extended;
-  for (int index = 0; index < EXTENDED_COMPONENT_COUNT; extended += components[index++].size) {
-    if ((saved->components >> components[index].number & 1) == 0) continue;
-    transfer_bytes(frame + components[index].frame_offset, extended, components[index].size,
-                   is_saving);
-  }
-}
-
 static void pause_guest(ucontext_t* context) {
-  transfer_registers(context, /*is_saving=*/true);
+  save_registers(context);
   STORE(CONTROL->is_paused, 1);
   signal_doorbell();
   while (LOAD(CONTROL->is_paused) == 1) wait_on_futex(&CONTROL->is_paused, 1, INT64_MAX);
-  transfer_registers(context, /*is_saving=*/false);
+  STORE(CONTROL->has_resumed, 1);
+  restore_registers(context);
 }
 
 static void unmap_revoked_pages(void) {
@@ -97,17 +50,25 @@ static bool unprotect_pages(uint64_t page, uint64_t page_count) {
   return call_kernel(SYS_ioctl, userfault_descriptor, UFFDIO_WRITEPROTECT, (long)&request, 0) == 0;
 }
 
+// Returns false if none is left. The daemon may set the quota to 0 at any time.
+static bool take_fault_quota(void) {
+  uint32_t quota = LOAD(CONTROL->fault_quota);
+  while (quota != 0 && !__atomic_compare_exchange_n(&CONTROL->fault_quota, &quota, quota - 1, false,
+                                                    __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST)) {
+  }
+  return quota != 0;
+}
+
 // The page is unprotected before it is logged. In the other order, the daemon could take the bit
 // and protect the page in between, and later stores would go unseen.
 static bool log_write_fault(uint64_t page) {
   uint64_t page_count = count_fault_pages(page);
   if (LOAD(CONTROL->is_throttled) != 0) {
-    if (LOAD(CONTROL->fault_quota) == 0) {
+    if (!take_fault_quota()) {
       // The store faults again, after any pending pause.
       wait_on_futex(&CONTROL->fault_quota, 0, INT64_MAX);
       return true;
     }
-    __atomic_fetch_sub(&CONTROL->fault_quota, 1, __ATOMIC_SEQ_CST);
     page_count = 1;
   }
   // Before Linux 6.4, a run that leaves its mapping fails.
@@ -146,7 +107,7 @@ __attribute__((naked)) static void return_from_signal(void) { __asm__("mov $15, 
 
 void install_signal_handlers(int fault_descriptor) {
   userfault_descriptor = fault_descriptor;
-  find_components();
+  find_xsave_components();
   static uint8_t stack_bytes[64 << 10];
   const stack_t stack = {.ss_sp = stack_bytes, .ss_size = sizeof(stack_bytes)};
   require_success(call_kernel(SYS_sigaltstack, (long)&stack, 0, 0, 0), "set the signal stack");
