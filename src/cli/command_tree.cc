@@ -67,15 +67,27 @@ void CommandTree::AddSharedOptions(CLI::App& command, const CommandSpec& spec) {
 }
 
 int CommandTree::Run(int argument_count, const char* const* arguments) {
+  // If standard output is closed, a socket or a file would take its descriptor.
+  absl::Status output_status = FlushOutput();
+  const absl::StatusOr<int> exit_status =
+      output_status.ok() ? ParseAndRun(argument_count, arguments) : output_status;
+  if (!exit_status.ok()) {
+    PrintError(exit_status.status());
+    return GetExitStatus(exit_status.status());
+  }
+  output_status = FlushOutput();
+  if (output_status.ok()) return *exit_status;
+  PrintError(output_status);
+  return std::max(*exit_status, kExitFailure);
+}
+
+absl::StatusOr<int> CommandTree::ParseAndRun(int argument_count, const char* const* arguments) {
   try {
     root_.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return root_.exit(error) == 0 ? kExitSuccess : kExitBadInput;
   }
-  const absl::StatusOr<int> exit_status = RunSelectedCommand();
-  if (exit_status.ok()) return *exit_status;
-  PrintError(exit_status.status());
-  return GetExitStatus(exit_status.status());
+  return RunSelectedCommand();
 }
 
 absl::StatusOr<int> CommandTree::RunSelectedCommand() {

@@ -51,6 +51,7 @@ class CommandTree {
   };
 
   void AddSharedOptions(CLI::App& command, const CommandSpec& spec);
+  absl::StatusOr<int> ParseAndRun(int argument_count, const char* const* arguments);
   absl::StatusOr<int> RunSelectedCommand();
 
   CLI::App root_;

@@ -27,7 +27,9 @@ class GuestCommand {
     while (!input_.HasEnded() || session_.HasCalls()) {
       ReadRequests();
       if (session_.HasCalls()) WaitForReplies();
-      std::cout << std::exchange(output_, {}) << std::flush;
+      std::cout << std::exchange(output_, {});
+      CUTOVER_RETURN_IF_ERROR(FlushOutput());
+      session_.ConfirmReplies();
     }
     return vm_status_.ok() ? kExitSuccess : kExitFailure;
   }

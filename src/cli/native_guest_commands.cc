@@ -67,6 +67,7 @@ absl::StatusOr<int> RunConsole(ClusterClient& client, const std::string& name, b
     }
     if (!chunk.ok()) return chunk.status();
     PrintChunk(*chunk, is_json);
+    CUTOVER_RETURN_IF_ERROR(FlushOutput());
     if (!follows) return kExitSuccess;
     if (chunk->exit) return ReportExit(name, *chunk->exit);
     if (chunk->data.empty()) std::this_thread::sleep_for(kPollInterval);

@@ -1,10 +1,14 @@
 #include "cli/output.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <iostream>
 #include <nlohmann/json.hpp>
+
+#include "system/system_error.h"
 
 namespace cutover {
 
@@ -26,6 +30,14 @@ void PrintError(const absl::Status& status) { std::cerr << "error: " << status.m
 
 void PrintWaitNotice(const std::string& vm_name, const absl::Status& cause) {
   std::cerr << "still waiting for VM " + vm_name + ": " + std::string(cause.message()) + "\n";
+}
+
+absl::Status FlushOutput() {
+  std::cout.flush();
+  if (fcntl(STDOUT_FILENO, F_GETFD) >= 0 && std::cout.good() && std::ferror(stdout) == 0)
+    return absl::OkStatus();
+  // Whatever errno is, the input was not bad.
+  return absl::InternalError(MakeSystemError("write to standard output").message());
 }
 
 void PrintJson(const nlohmann::ordered_json& value) {

@@ -20,6 +20,9 @@ void PrintError(const absl::Status& status);
 // Tells standard error why a command that waits without limit has no answer for the VM yet.
 void PrintWaitNotice(const std::string& vm_name, const absl::Status& cause);
 
+// Fails if standard output is closed, or if this or any earlier write to it has failed.
+absl::Status FlushOutput();
+
 // Prints one line to standard output and flushes it. Invalid UTF-8 is replaced.
 void PrintJson(const nlohmann::ordered_json& value);
 

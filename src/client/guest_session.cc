@@ -12,14 +12,17 @@
 namespace cutover {
 namespace {
 
-// A call has no useful deadline. While it is unanswered the session checks that it is at the owner,
-// first after kPollInterval and then less and less often.
-constexpr Duration kCallTimeout = std::chrono::hours(24);
+// A call without a stream is repeated after this time, in case its connection has died.
+constexpr Duration kCallTimeout = 60s;
+// While a call is unanswered the session checks that it is at the owner, first after kPollInterval
+// and then less and less often.
 constexpr Duration kPollInterval = 40ms;
 constexpr Duration kMaxCheckInterval = 1s;
 // A source ends its calls when the handoff ends, unless it is cut off from the directory too.
 constexpr Duration kHandoffTimeout = 500ms;
 constexpr Duration kEndSessionTimeout = 200ms;
+// If the VM misses the end of a session, another client may get its last ports again.
+constexpr Duration kEndSessionWithPortsTimeout = 5s;
 constexpr Duration kWaitReportInterval = 5s;
 constexpr Duration kMaxRetryDelay = 100ms;
 
@@ -54,12 +57,15 @@ GuestSession::~GuestSession() {
   request.set_id(locator_.GetId());
   request.mutable_call()->set_operation(v1::GuestCall::END_SESSION);
   request.mutable_call()->set_client_id(client_id_);
-  request.mutable_call()->set_sequence(sent_sequence_ + 1);
+  request.mutable_call()->set_sequence(first_missed_sequence_ != 0 ? first_missed_sequence_
+                                                                   : delivered_sequence_ + 1);
+  const Duration timeout = has_requested_ports_ ? kEndSessionWithPortsTimeout : kEndSessionTimeout;
   const auto end_session = [&] {
-    return client_.GetRpc().Call<v1::GuestReply>(locator_.GetAddress(), request,
-                                                 kEndSessionTimeout);
+    return client_.GetRpc().Call<v1::GuestReply>(locator_.GetAddress(), request, timeout);
   };
-  if (!end_session().ok() && locator_.Search(kEndSessionTimeout).ok()) end_session().IgnoreError();
+  if (IsRetryable(end_session().status()) &&
+      locator_.WaitForOwner(timeout - kEndSessionTimeout).ok())
+    end_session().IgnoreError();
 }
 
 absl::Status GuestSession::Open() {
@@ -78,6 +84,7 @@ bool GuestSession::HasCapacity() const {
 void GuestSession::AddCall(v1::GuestCall call) {
   CUTOVER_CHECK(HasCapacity());
   if (calls_.empty()) oldest_call_start_ = GetSteadyTime();
+  has_requested_ports_ |= call.operation() == v1::GuestCall::TAKE_PENDING;
   data_bytes_ += GetDataBytes(call);
   calls_.push_back(std::move(call));
 }
@@ -93,11 +100,13 @@ absl::StatusOr<v1::GuestReply> GuestSession::Call(v1::GuestCall call) {
   AddCall(std::move(call));
   absl::StatusOr<v1::GuestReply> result;
   WaitForReplies([&](const v1::GuestCall& /*call*/, const auto& reply) { result = reply; });
+  ConfirmReplies();
   return result;
 }
 
 void GuestSession::WaitForReplies(const ReplyCallback& on_reply) {
   CUTOVER_CHECK(HasCalls());
+  delivered_sequence_ = confirmed_sequence_;
   absl::Status status = RepeatUntilAnswered();
   if (status.ok() && confirmed_sequence_ == 0) {
     confirmed_sequence_ = 1;
@@ -107,6 +116,8 @@ void GuestSession::WaitForReplies(const ReplyCallback& on_reply) {
   if (!status.ok()) {
     do {
       const bool may_have_run = confirmed_sequence_ > 0 && sent_sequence_ > confirmed_sequence_;
+      if (may_have_run && first_missed_sequence_ == 0)
+        first_missed_sequence_ = confirmed_sequence_ + 1;
       on_reply(calls_.front(), ConvertFailure(status, may_have_run));
       RemoveOldestCall();
     } while (HasCalls() && IsVmGone(status));
@@ -116,8 +127,15 @@ void GuestSession::WaitForReplies(const ReplyCallback& on_reply) {
     on_reply(calls_.front(), std::move(reply));
     RemoveOldestCall();
   }
-  // An idle session leaves only its last reply in the VM.
-  if (calls_.empty() && replies_.replies_size() > 1) WriteBatch();
+}
+
+void GuestSession::ConfirmReplies() {
+  if (std::exchange(delivered_sequence_, confirmed_sequence_) == confirmed_sequence_) return;
+  // The next call confirms them too. An idle session leaves at most one reply, without ports.
+  if (stream_ != nullptr && calls_.empty() &&
+      (replies_.replies_size() > 1 || !replies_.replies(0).ports().empty())) {
+    WriteBatch();
+  }
 }
 
 absl::Status GuestSession::WaitForOwner() {
@@ -171,6 +189,7 @@ void GuestSession::WriteBatch() {
     batch_.set_vm_id(locator_.GetId());
     batch_.set_client_id(client_id_);
     batch_.set_first_new_sequence(std::max(sent_sequence_, confirmed_sequence_) + 1);
+    batch_.set_first_missed_sequence(first_missed_sequence_);
     batch_.set_allow_reordering(options_.allows_reordering);
   }
   batch_.set_confirmed_sequence(confirmed_sequence_);
@@ -203,13 +222,15 @@ absl::Status GuestSession::ExchangeOnStream() {
   }
   if (status->ok()) {
     ++progress_.message_count;
+    first_missed_sequence_ = 0;
     const uint64_t count = replies_.replies_size();
     if (count > 0 && count <= progress_.written_sequence - confirmed_sequence_) return *status;
     return absl::InternalError(fmt::format("{} sent {} replies to {} calls", locator_.GetAddress(),
                                            count,
                                            progress_.written_sequence - confirmed_sequence_));
   }
-  if (progress_.message_count == 1 && !IsRetryable(*status) && !absl::IsAborted(*status)) {
+  if (progress_.message_count == 1 && !IsConnectionError(*status) && !IsRetryable(*status) &&
+      !absl::IsAborted(*status)) {
     sent_sequence_ = progress_.initial_sent_sequence;
   }
   return *status;
@@ -242,6 +263,8 @@ std::function<bool()> GuestSession::CreateDepartureCheck() {
   const TimePoint start = GetSteadyTime();
   return [this, address = locator_.GetAddress(), start, next_check = start]() mutable {
     if (GetSteadyTime() < next_check) return false;
+    // The probes would use another connection, and say nothing about the stream's.
+    if (stream_ != nullptr && !stream_->CheckConnection().ok()) return true;
     const Duration age = GetSteadyTime() - start;
     const Duration interval = std::clamp(age / 4, kPollInterval, kMaxCheckInterval);
     const bool has_left = HasVmLeft(address, age, interval);

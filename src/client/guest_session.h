@@ -34,7 +34,8 @@ class GuestSession {
   GuestSession(ClusterClient& client, std::string vm_name, GuestSessionOptions options = {});
   GuestSession(const GuestSession&) = delete;
   GuestSession& operator=(const GuestSession&) = delete;
-  // Frees the session's state in the VM, best effort.
+  // Frees the session's state in the VM, best effort. The ports of unconfirmed replies become
+  // pending again.
   ~GuestSession();
 
   // Fails if the cluster is down, or with VmLocator's errors. It succeeds for a VM that exists but
@@ -49,8 +50,10 @@ class GuestSession {
   // Reports the oldest calls, at least one, and removes them. It waits for as long as the VM is
   // paused or out of reach. `on_reply` must not use the session.
   void WaitForReplies(const ReplyCallback& on_reply);
+  // Call it once the reported replies have reached their consumer. WaitForReplies implies it.
+  void ConfirmReplies();
 
-  // AddCall and WaitForReplies, for a session that has no other call.
+  // AddCall, WaitForReplies and ConfirmReplies, for a session that has no other call.
   absl::StatusOr<v1::GuestReply> Call(v1::GuestCall call);
 
  private:
@@ -85,6 +88,11 @@ class GuestSession {
 
   // Call 1 is the session's own. From then on, `calls_` are those after `confirmed_sequence_`.
   uint64_t confirmed_sequence_ = 0;
+  // The value of `confirmed_sequence_` when the caller last confirmed the replies.
+  uint64_t delivered_sequence_ = 0;
+  // As in GuestCallBatch, until a host has answered a stream that had it.
+  uint64_t first_missed_sequence_ = 0;
+  bool has_requested_ports_ = false;
   // Calls up to this one may have run.
   uint64_t sent_sequence_ = 0;
   std::deque<v1::GuestCall> calls_;

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -69,6 +70,43 @@ def report_errors(context):
         context.abort(grpc.StatusCode[error.code], str(error))
 
 
+class TcpRelay:
+    """Forwards TCP connections to `address`."""
+
+    def __init__(self, address):
+        self.target_port = int(address.rpartition(":")[2])
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
+        self.sockets, self.dropped_sockets = [self.listener], set()
+        threading.Thread(target=self.accept_connections, daemon=True).start()
+
+    def drop_connections(self):
+        """Discard all further bytes of the open connections, and send no FIN or reset."""
+        self.dropped_sockets = set(self.sockets)
+
+    def close(self):
+        for connection in self.sockets:
+            with contextlib.suppress(OSError), connection:
+                connection.shutdown(socket.SHUT_RDWR)
+
+    def accept_connections(self):
+        with contextlib.suppress(OSError):
+            while True:
+                pair = (self.listener.accept()[0],
+                        socket.create_connection(("127.0.0.1", self.target_port)))
+                self.sockets.extend(pair)
+                for ends in (pair, pair[::-1]):
+                    threading.Thread(target=self.forward_bytes, args=ends, daemon=True).start()
+
+    def forward_bytes(self, source, destination):
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                if source not in self.dropped_sockets:
+                    destination.sendall(data)
+            if source not in self.dropped_sockets:
+                destination.shutdown(socket.SHUT_WR)
+
+
 class ProxiedFleet:
     """`directory` is a client directory through which every call passes a proxy.
 
@@ -79,7 +117,7 @@ class ProxiedFleet:
     def __init__(self, cluster, directory, messages, exit_stack):
         self.directory, self.messages, self.hooks = directory, messages, {}
         self.has_ended = threading.Event()
-        self.proxies = {}
+        self.proxies, self.exit_stack = {}, exit_stack
         for name, host in cluster.get_hosts().items():
             proxy = HostProxy(self, name, exit_stack.enter_context(open_channel(cluster, name)))
             exit_stack.callback(lambda proxy=proxy: proxy.server.stop(None).wait())
@@ -91,6 +129,13 @@ class ProxiedFleet:
     def run(self, *arguments, expected_status=0, input_text=""):
         return run_program([CUTOVER, *arguments, "--cluster", self.directory], expected_status,
                            input_text)
+
+    def insert_relay(self, host):
+        """Return a TcpRelay whose address clients get as the host's from now on."""
+        proxy, = (proxy for proxy in self.proxies.values() if proxy.host == host)
+        relay = self.exit_stack.enter_context(contextlib.closing(TcpRelay(proxy.address)))
+        proxy.address = relay.address
+        return relay
 
     def replace_addresses(self, method, data):
         if method not in ADDRESS_METHODS:

@@ -41,7 +41,7 @@ class Guest:
         """Pipelines GuestCall messages, and yields a GuestReply for each. Check its `error`.
 
         It takes up to 4,096 calls ahead, which must not be changed until their replies. Stopping
-        the iteration while calls are unanswered closes the guest.
+        the iteration before the last of their replies closes the guest.
         """
         return self._session.run_calls(calls)
 

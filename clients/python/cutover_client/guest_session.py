@@ -24,6 +24,8 @@ MAX_CALL_DATA_BYTES = 1 << 20
 POLL_INTERVAL_SECONDS = 0.04
 MAX_RETRY_DELAY_SECONDS = 0.1
 END_SESSION_TIMEOUT_SECONDS = 0.2
+# If the VM misses the end of a session, another client may get its last ports again.
+END_SESSION_WITH_PORTS_TIMEOUT_SECONDS = 5.0
 
 
 def count_data_bytes(call: Any) -> int:
@@ -102,39 +104,62 @@ class GuestSession:
         self._calls: collections.deque[Any] = collections.deque()
         self._confirmed_sequence = 0
         self._sent_sequence = 0
+        # The last call whose reply the caller has been given.
+        self._delivered_sequence = 0
+        self._end_timeout_seconds = END_SESSION_TIMEOUT_SECONDS
         self._data_bytes = 0
         self._oldest_call_start = 0.0
         # A VM cannot tell call 1 of a forgotten client from that of a new one, so it has no effect.
         list(self.run_calls([guest_pb2.GuestCall(operation="GET_PORT", port=1)]))
 
     def close(self) -> None:
-        """Frees the session's state in the VM, best effort."""
-        self._close_stream()
+        """Frees the session's state in the VM, best effort.
+
+        The ports of replies that the caller has not been given become pending again.
+        """
         was_closed, self._is_closed = self._is_closed, True
-        if was_closed or not self._is_owner_known:
-            return
-        call = guest_pb2.GuestCall(operation="END_SESSION")
-        with contextlib.suppress(CutoverError):
-            self._locator.wait_for_owner(deadline=0)
-            self._locator.connection.call_host(
-                self._locator.address,
-                "Cutover/CallGuest",
-                self._create_request(call, self._sent_sequence + 1),
-                guest_pb2.GuestReply,
-                END_SESSION_TIMEOUT_SECONDS,
-            )
+        try:
+            if not was_closed and self._is_owner_known:
+                with contextlib.suppress(CutoverError):
+                    self._end_session()
+        finally:
+            self._close_stream()
 
     def run_calls(self, calls: Iterable[Any]) -> Iterator[Any]:
-        if self._is_closed or self._calls:
+        if self._is_closed or self._has_undelivered_replies():
             raise ValueError("the session is closed, or another run_calls is in progress")
         remaining_calls = iter(calls)
+        replies: Sequence[Any] = ()
         try:
             while self._add_calls(remaining_calls):
-                yield from self._wait_for_replies()
+                replies = self._wait_for_replies()
+                for reply in replies:
+                    self._delivered_sequence += 1
+                    yield reply
         finally:
             # Calls without a reply may or may not run, so no later call may follow them.
-            if self._calls:
+            if self._has_undelivered_replies():
                 self.close()
+            # An idle session leaves at most one reply in the VM, without ports.
+            elif self._stream is not None and (len(replies) > 1 or any(r.ports for r in replies)):
+                self._write_batch(self._stream)
+
+    def _has_undelivered_replies(self) -> bool:
+        return bool(self._calls) or self._delivered_sequence < self._confirmed_sequence
+
+    def _end_session(self) -> None:
+        call = guest_pb2.GuestCall(operation="END_SESSION")
+        timeout_seconds = self._end_timeout_seconds
+        self._locator.wait_for_owner(
+            time.monotonic() + timeout_seconds - END_SESSION_TIMEOUT_SECONDS
+        )
+        self._locator.connection.call_host(
+            self._locator.address,
+            "Cutover/CallGuest",
+            self._create_request(call, self._delivered_sequence + 1),
+            guest_pb2.GuestReply,
+            timeout_seconds,
+        )
 
     def _add_calls(self, calls: Iterator[Any]) -> bool:
         """Fills the window, and returns False if it is empty."""
@@ -149,6 +174,8 @@ class GuestSession:
             size_bytes = count_data_bytes(call)
             if size_bytes > MAX_CALL_DATA_BYTES:
                 raise ValueError(f"a call has {size_bytes} bytes, and the limit is 1 MiB")
+            if call.operation == guest_pb2.GuestCall.TAKE_PENDING:
+                self._end_timeout_seconds = END_SESSION_WITH_PORTS_TIMEOUT_SECONDS
             self._data_bytes += size_bytes
             self._calls.append(call)
         return bool(self._calls)
@@ -171,9 +198,6 @@ class GuestSession:
             call = self._calls.popleft()
             if self._data_bytes > 0:
                 self._data_bytes -= count_data_bytes(call)
-        # An idle session leaves only its last reply in the VM.
-        if self._stream is not None and not self._calls and len(replies) > 1:
-            self._write_batch(self._stream)
         return replies
 
     def _raise_unless_retryable(self, error: CutoverError) -> None:
@@ -199,7 +223,8 @@ class GuestSession:
             return self._exchange_on_stream() if self._does_owner_stream else [self._call_unary()]
         except CutoverError as error:
             is_first_request = self._stream is None or self._stream.message_count == 1
-            if is_first_request and not error.is_retryable and error.code != "ABORTED":
+            is_refusal = error.is_answer and not error.is_retryable and error.code != "ABORTED"
+            if is_first_request and is_refusal:
                 self._sent_sequence = initial_sent_sequence
             if error.code != "UNIMPLEMENTED" or not self._does_owner_stream:
                 raise

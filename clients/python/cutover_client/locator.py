@@ -14,6 +14,8 @@ FIRST_SEARCH_TIMEOUT_SECONDS = 0.1
 MAX_SEARCH_TIMEOUT_SECONDS = 4.0
 MAX_RETRY_DELAY_SECONDS = 0.2
 MAX_CHECK_INTERVAL_SECONDS = 1.0
+# One probe's timeout replaces a channel, so a call on the old one gets this long for its reply.
+MIN_CALL_AGE_SECONDS = 5.0
 
 
 class VmLocator:
@@ -122,16 +124,32 @@ class VmLocator:
 
 
 class DepartureCheck:
-    """Polled while a call is unanswered. It asks where the VM is less and less often."""
+    """Polled while a call is unanswered. It asks where the VM is less and less often.
+
+    True means that the call should be repeated after a new search. It never raises, since the
+    error of a probe says nothing about the call.
+    """
 
     def __init__(self, locator: VmLocator) -> None:
         self._locator = locator
+        self._address = locator.address
+        self._channel = locator.connection.get_channel(self._address)
         self._start_time = self._next_check_time = time.monotonic()
 
     def __call__(self) -> bool:
         if time.monotonic() < self._next_check_time:
             return False
+        try:
+            return self._probe_owner()
+        except CutoverError:
+            return True
+
+    def _probe_owner(self) -> bool:
         age_seconds = time.monotonic() - self._start_time
+        # Probes on another connection would not show that the call's has died.
+        channel = self._locator.connection.get_channel(self._address)
+        if channel is not self._channel and age_seconds >= MIN_CALL_AGE_SECONDS:
+            return True
         interval_seconds = min(age_seconds / 4, MAX_CHECK_INTERVAL_SECONDS)
         has_left = self._locator.has_left(max(interval_seconds, FIRST_SEARCH_TIMEOUT_SECONDS))
         self._next_check_time = time.monotonic() + interval_seconds

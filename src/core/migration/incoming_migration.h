@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "migration/attempt.h"
-#include "migration/session_transfer.h"
+#include "migration/reply_transfer.h"
 #include "migration/state_transfer.h"
 
 namespace cutover {
@@ -90,7 +90,7 @@ class IncomingMigration {
   bool is_settled_ = false;
   std::unique_ptr<Vm> copy_;
   StateReceiver state_receiver_;
-  SessionReceiver sessions_;
+  ReplyReceiver sessions_;
   std::vector<LoggedFrame> frame_log_;
   uint64_t frame_log_bytes_ = 0;
   std::vector<HostRef> unconnected_hosts_;

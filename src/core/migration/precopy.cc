@@ -43,8 +43,9 @@ void Precopy::StartRound(RoundContent content) {
   if (content != RoundContent::kEveryPage) {
     wire::VmState state;
     vm_.GetDomain().ExportChanges(state);
-    if (sessions_) sessions_->ExportChanges(vm_.GetSessions(), state);
-    has_sent_tables_ = has_sent_tables_ || vm_.GetDomain().GetUnexportedBytes() == 0;
+    const bool has_sent_sessions = !sessions_ || sessions_->ExportChanges(vm_.GetSessions(), state);
+    has_sent_tables_ =
+        has_sent_tables_ || (has_sent_sessions && vm_.GetDomain().GetUnexportedBytes() == 0);
     if (content == RoundContent::kWritesAndTables && has_sent_tables_)
       ExportPeerWrites(kMaxForwardedBytes, state);
     if (content == RoundContent::kInlinePages) {

@@ -7,22 +7,18 @@ namespace {
 
 using Session = GuestSessionTable::Session;
 
-// About the size of an encoded session without its large replies.
-constexpr uint64_t kSessionBytes = 24;
+// Both hosts' loops handle a state at once, so a round takes no further session after this much.
+constexpr uint64_t kMaxRoundBytes = uint64_t{512} << 10;
 
 }  // namespace
-
-SessionSender::Version SessionSender::Version::FromSession(const Session& session) {
-  return {session.last_sequence, session.results.size(), session.unfinished_count,
-          session.last_use_time};
-}
 
 SessionSender::Changes SessionSender::FindChanges(const GuestSessionTable& table) const {
   Changes changes{.removed_count = exported_.size()};
   for (const Session& session : table.GetSessions()) {
     const auto found = exported_.find(session.client_id);
     if (found != exported_.end()) --changes.removed_count;
-    if (found == exported_.end() || found->second != Version::FromSession(session))
+    if (found == exported_.end() || found->second.version != table.GetVersion(session) ||
+        found->second.last_use_time < session.last_use_time)
       changes.sessions.push_back(&session);
   }
   return changes;
@@ -30,41 +26,36 @@ SessionSender::Changes SessionSender::FindChanges(const GuestSessionTable& table
 
 uint64_t SessionSender::GetUnexportedBytes(const GuestSessions& sessions) const {
   const Changes changes = FindChanges(sessions.GetTable());
-  return (changes.sessions.size() * kSessionBytes) + (changes.removed_count * sizeof(uint64_t)) +
-         replies_.GetUnexportedBytes(sessions);
+  uint64_t size_bytes = changes.removed_count * sizeof(uint64_t);
+  for (const Session* session : changes.sessions)
+    size_bytes += sessions.GetTable().GetEncodedBytes(*session);
+  return size_bytes;
 }
 
-void SessionSender::ExportChanges(const GuestSessions& sessions, wire::VmState& state) {
-  const Changes changes = FindChanges(sessions.GetTable());
+bool SessionSender::ExportChanges(GuestSessions& sessions, wire::VmState& state) {
+  sessions.PrepareExport();
+  const GuestSessionTable& table = sessions.GetTable();
+  const Changes changes = FindChanges(table);
+  if (changes.removed_count > 0) ExportRemovals(table, state);
+  uint64_t size_bytes = 0;
   for (const Session* session : changes.sessions) {
-    *state.add_changed_sessions() = session->Encode(sessions.GetTime());
-    exported_[session->client_id] = Version::FromSession(*session);
+    if (size_bytes >= kMaxRoundBytes && !state.is_final()) return false;
+    size_bytes += table.GetEncodedBytes(*session);
+    const wire::GuestSessions::Session& entry = *state.add_changed_sessions() =
+        table.ExportSession(*session, sessions.GetTime());
+    exported_[session->client_id] = {table.GetVersion(*session),
+                                     entry.idle_seconds() == 0 ? kNever : session->last_use_time};
   }
-  replies_.ExportChanges(sessions, state);
-  replies_.RemoveExported(state);
-  if (changes.removed_count == 0) return;
-  for (const auto& [client_id, version] : exported_) {
-    if (!sessions.GetTable().HasSession(client_id)) state.add_removed_client_ids(client_id);
+  return true;
+}
+
+void SessionSender::ExportRemovals(const GuestSessionTable& table, wire::VmState& state) {
+  for (const auto& [client_id, session] : exported_) {
+    if (!table.HasSession(client_id)) state.add_removed_client_ids(client_id);
   }
   // The map's order differs between runs.
   std::ranges::sort(*state.mutable_removed_client_ids());
   for (const uint64_t client_id : state.removed_client_ids()) exported_.erase(client_id);
-}
-
-bool SessionReceiver::Import(wire::VmState& state) {
-  for (const uint64_t client_id : state.removed_client_ids()) sessions_.erase(client_id);
-  for (auto& session : *state.mutable_changed_sessions()) {
-    sessions_[session.client_id()].Swap(&session);
-  }
-  if (!state.is_final() || sessions_.empty()) return replies_.Import(state);
-  auto& active = *state.mutable_sessions()->mutable_active();
-  for (auto& [client_id, session] : sessions_) active.Add()->Swap(&session);
-  sessions_.clear();
-  std::stable_sort(active.pointer_begin(), active.pointer_end(),
-                   [](const auto* first, const auto* second) {
-                     return first->idle_seconds() > second->idle_seconds();
-                   });
-  return replies_.Import(state);
 }
 
 }  // namespace cutover

@@ -3,10 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
-#include <map>
 #include <vector>
 
-#include "migration/reply_transfer.h"
 #include "vm/guest_sessions.h"
 
 // A VM keeps each API client's session, and together they can exceed FINAL's budget.
@@ -16,16 +14,13 @@ namespace cutover {
 class SessionSender {
  public:
   uint64_t GetUnexportedBytes(const GuestSessions& sessions) const;
-  void ExportChanges(const GuestSessions& sessions, wire::VmState& state);
+  // FINAL takes every change, and another state a bounded part. Returns false if some remain.
+  bool ExportChanges(GuestSessions& sessions, wire::VmState& state);
 
  private:
-  struct Version {
-    static Version FromSession(const GuestSessionTable::Session& session);
-    bool operator==(const Version&) const = default;
-
-    uint64_t sequence = 0;
-    size_t result_count = 0;
-    size_t unfinished_count = 0;
+  struct ExportedSession {
+    GuestSessionTable::Version version;
+    // kNever if it was exported with no idle time, which a later use does not change.
     TimePoint last_use_time;
   };
 
@@ -35,22 +30,10 @@ class SessionSender {
   };
 
   Changes FindChanges(const GuestSessionTable& table) const;
+  void ExportRemovals(const GuestSessionTable& table, wire::VmState& state);
 
-  ReplySender replies_;
   // By client id.
-  absl::flat_hash_map<uint64_t, Version> exported_;
-};
-
-class SessionReceiver {
- public:
-  // Takes the changes out of `state`, and gives FINAL the whole table. Returns false if `state` is
-  // malformed.
-  bool Import(wire::VmState& state);
-
- private:
-  ReplyReceiver replies_;
-  // By client id.
-  std::map<uint64_t, wire::GuestSessions::Session> sessions_;
+  absl::flat_hash_map<uint64_t, ExportedSession> exported_;
 };
 
 }  // namespace cutover

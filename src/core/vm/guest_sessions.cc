@@ -10,6 +10,8 @@ namespace cutover {
 namespace {
 
 constexpr size_t kMaxWaitingCalls = 4096;
+// While sessions are exported, the streams share this much for their unconfirmed results.
+constexpr size_t kMaxMigratingResultBytes = size_t{32} << 10;
 
 v1::GuestReply MakeForgottenReply() {
   v1::GuestReply reply = MakeUnknownOutcomeReply(
@@ -36,10 +38,25 @@ void GuestSessions::AddCall(const v1::GuestCall& call, VmId remote, TimePoint no
 }
 
 void GuestSessions::EndStream(uint64_t client_id, const char* reason) {
-  std::erase_if(streams_, [&](const auto& stream) {
+  for (const auto& stream : streams_) {
     if (stream->GetClientId() == client_id) stream->End(absl::AbortedError(reason));
-    return stream->HasEnded();
+  }
+  RemoveEndedStreams(GetTime());
+}
+
+void GuestSessions::RemoveEndedStreams(TimePoint now) {
+  std::erase_if(streams_, [&](const auto& stream) {
+    if (!stream->HasEnded()) return false;
+    table_.TouchSession(stream->GetClientId(), now);
+    if (stream->IsAbandoned()) table_.GetUnconfirmedPorts().Expire(stream->GetClientId(), now);
+    return true;
   });
+}
+
+void GuestSessions::TouchConnectedSessions(TimePoint now) {
+  next_touch_time_ = now + domain_.GetEndpoint().GetContext().options.guest_session_retention / 2;
+  for (const Call& call : calls_) table_.TouchSession(call.request.client_id(), now);
+  for (const auto& stream : streams_) table_.TouchSession(stream->GetClientId(), now);
 }
 
 void GuestSessions::AddStream(std::shared_ptr<GuestStream> stream) {
@@ -53,15 +70,18 @@ void GuestSessions::AddStream(std::shared_ptr<GuestStream> stream) {
 
 void GuestSessions::OnCompletion(const GuestEvent& event, ByteSpan data) {
   Session* const session = table_.FindSession(event.caller.cookie[0]);
-  if (session == nullptr) return;
-  if (GuestSessionTable::Result* const result = session->FindResult(event.caller.cookie[1])) {
-    table_.SetReply(*session, *result,
-                    MakeGuestReply(result->operation,
-                                   {static_cast<ResultCode>(event.code), event.value}, data));
-  }
+  const uint64_t sequence = event.caller.cookie[1];
+  if (session == nullptr || !session->results.IsWaiting(sequence)) return;
+  table_.SetReply(*session, sequence,
+                  MakeGuestReply(session->results.GetWaitingOperation(sequence),
+                                 {static_cast<ResultCode>(event.code), event.value}, data));
 }
 
 TimePoint GuestSessions::ServeCalls(TimePoint now) {
+  // Otherwise a waiting TAKE_PENDING would clear bits for a client that has gone.
+  for (const auto& stream : streams_) stream->EndIfCancelled();
+  RemoveEndedStreams(now);
+  if (now >= next_touch_time_) TouchConnectedSessions(now);
   // A callback may add a call, which waits for the next slice.
   auto call = calls_.begin();
   for (size_t remaining = calls_.size(); remaining > 0; --remaining) {
@@ -75,45 +95,65 @@ TimePoint GuestSessions::ServeCalls(TimePoint now) {
   TimePoint deadline = kNever;
   for (const Call& waiting : calls_) {
     if (waiting.deadline > now) deadline = std::min(deadline, waiting.deadline);
+    if (waiting.read_start_time > now) deadline = std::min(deadline, *waiting.read_start_time);
   }
-  const GuestStream::Context context = {domain_,   table_, names_,
-                                        counters_, now,    !pipeline_drain_deadline_.has_value()};
-  std::erase_if(streams_, [&](const auto& stream) {
-    deadline = std::min(deadline, stream->Serve(context));
-    return stream->HasEnded();
-  });
+  deadline = std::min(deadline, ServeStreams(now));
+  UnconfirmedPorts& ports = table_.GetUnconfirmedPorts();
+  return ports.TakeRestoredFlag() ? now : std::min(deadline, ports.GetNextDeadline(now));
+}
+
+TimePoint GuestSessions::ServeStreams(TimePoint now) {
+  if (streams_.empty()) return kNever;
+  GuestStream::Context context = {domain_,   table_, names_,
+                                  counters_, now,    !pipeline_drain_deadline_.has_value()};
+  if (read_throttle_.has_value()) {
+    context.max_result_bytes = kMaxMigratingResultBytes / streams_.size();
+    context.read_throttle = &*read_throttle_;
+  }
+  TimePoint deadline = kNever;
+  for (const auto& stream : streams_) deadline = std::min(deadline, stream->Serve(context));
+  RemoveEndedStreams(now);
   return deadline;
+}
+
+void GuestSessions::EndSession(const v1::GuestCall& request, TimePoint now) {
+  EndStream(request.client_id(), "the client has ended its session");
+  if (Session* const session = table_.FindSession(request.client_id()))
+    table_.ConfirmReplies(*session, std::max<uint64_t>(request.sequence(), 1) - 1, now);
+  table_.EndSession(request.client_id());
 }
 
 std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ServeCall(Call& call, TimePoint now) {
   const v1::GuestCall& request = call.request;
-  const Session* const known = table_.FindSession(request.client_id());
-  if (call.is_superseded || (known != nullptr && request.sequence() < known->last_sequence)) {
-    return absl::AbortedError("the client has repeated this call or made a later one");
-  }
-  // Otherwise a waiting TAKE_PENDING would clear bits that no client ever sees.
-  if (call.is_abandoned && call.is_abandoned()) return absl::AbortedError("the client has gone");
   if (request.operation() == v1::GuestCall::END_SESSION) {
-    EndStream(request.client_id(), "the client has ended its session");
-    table_.EndSession(request.client_id());
+    EndSession(request, now);
     return v1::GuestReply();
   }
+  const Session* const known = table_.FindSession(request.client_id());
+  if (call.is_superseded ||
+      (known != nullptr && request.sequence() < known->results.GetLastSequence())) {
+    return absl::AbortedError("the client has repeated this call or made a later one");
+  }
+  // Otherwise a waiting TAKE_PENDING would clear bits for a client that has gone.
+  if (call.is_abandoned && call.is_abandoned()) return absl::AbortedError("the client has gone");
   if (request.client_id() == 0 || request.sequence() == 0) {
     return absl::InvalidArgumentError("client_id and sequence must not be 0");
   }
   const absl::StatusOr<Session*> session =
       table_.UseSession(request.client_id(), request.sequence(), now);
   if (!session.ok()) return session.status();
-  if (request.sequence() <= (*session)->last_sequence) {
+  const GuestResultLog& results = (*session)->results;
+  if (request.sequence() <= results.GetLastSequence()) {
     if (request.sequence() <= (*session)->forgotten_sequence) return MakeForgottenReply();
-    const GuestSessionTable::Result* const result = (*session)->FindResult(request.sequence());
-    if (result == nullptr) {
+    if (!results.Contains(request.sequence())) {
       return MakeUnknownOutcomeReply(
           "the call ran, but its session has ended and its reply is gone");
     }
     if (!std::exchange(call.is_started, true)) counters_.Add(Counter::kRepeatedGuestCalls);
-    if (!result->reply.has_value()) return std::nullopt;
-    return *result->reply;
+    if (results.IsWaiting(request.sequence())) return std::nullopt;
+    v1::GuestReply reply;
+    results.CopyReply(request.sequence(), reply);
+    return reply;
   }
   if (HasRemoteField(request.operation()) && call.remote == VmId{}) {
     return absl::NotFoundError(fmt::format("no VM is named {}", request.remote()));
@@ -129,8 +169,12 @@ std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ExecuteCall(Call& c
                                                                          Session& session,
                                                                          TimePoint now) {
   const v1::GuestCall& request = call.request;
-  table_.ReleaseResults(session, session.last_sequence);
+  table_.ConfirmReplies(session, session.results.GetLastSequence(), now);
   CUTOVER_RETURN_IF_ERROR(table_.CheckReplyCapacity(request.operation()));
+  if (read_throttle_.has_value() && !read_throttle_->AdmitCall(request, call.read_start_time, now))
+    return std::nullopt;
+  if (request.operation() == v1::GuestCall::TAKE_PENDING)
+    table_.GetUnconfirmedPorts().RestoreExpired(request.client_id(), now);
   if (HasRemoteField(request.operation())) names_[call.remote] = request.remote();
   const Caller caller{{request.client_id(), request.sequence()}, Caller::Kind::kApi};
   GuestCallResult result =
@@ -140,11 +184,8 @@ std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ExecuteCall(Call& c
   if (request.operation() == v1::GuestCall::READ_MEMORY) return std::move(result.reply);
 
   call.is_started = true;
-  if (result.progress == GuestCallResult::Progress::kAwaitingCompletion) {
-    table_.AddResult(session, request.sequence(), {request.operation()});
-    return std::nullopt;
-  }
-  table_.AddResult(session, request.sequence(), {request.operation(), result.reply});
+  table_.AddResult(session, request.sequence(), request, result, now);
+  if (result.progress == GuestCallResult::Progress::kAwaitingCompletion) return std::nullopt;
   return std::move(result.reply);
 }
 
@@ -167,6 +208,11 @@ std::optional<VmId> GuestSessions::FindPeer(const std::string& name) const {
   return std::nullopt;
 }
 
+void GuestSessions::PrepareExport() {
+  if (!read_throttle_.has_value()) read_throttle_.emplace();
+  TouchConnectedSessions(GetTime());
+}
+
 void GuestSessions::Export(wire::GuestSessions& output) const {
   table_.ExportEnded(output);
   for (const auto& [vm, name] : names_) {
@@ -178,12 +224,12 @@ void GuestSessions::Export(wire::GuestSessions& output) const {
 
 void GuestSessions::ExportActive(wire::GuestSessions& output) const {
   for (const Session& session : table_.GetSessions())
-    *output.add_active() = session.Encode(GetTime());
+    *output.add_active() = table_.ExportSession(session, GetTime());
 }
 
-void GuestSessions::Import(const wire::GuestSessions& input) {
-  table_.Import(input, GetTime());
-  for (const auto& entry : input.names()) names_[VmId{entry.vm()}] = entry.name();
+void GuestSessions::Import(const wire::VmState& state) {
+  table_.Import(state, GetTime());
+  for (const auto& entry : state.sessions().names()) names_[VmId{entry.vm()}] = entry.name();
 }
 
 }  // namespace cutover

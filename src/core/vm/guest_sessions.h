@@ -21,7 +21,9 @@ class GuestSessions {
   using Callback = std::function<void(const absl::StatusOr<v1::GuestReply>&)>;
 
   GuestSessions(Domain& domain, Counters& counters)
-      : domain_(domain), counters_(counters), table_(domain.GetEndpoint().GetContext()) {}
+      : domain_(domain),
+        counters_(counters),
+        table_(domain.GetEndpoint().GetContext(), domain.GetPorts()) {}
   GuestSessions(const GuestSessions&) = delete;
   GuestSessions& operator=(const GuestSessions&) = delete;
   ~GuestSessions();
@@ -41,7 +43,11 @@ class GuestSessions {
   // A host of version 0.4.0 keeps only each client's last reply. So pipelining is disabled during a
   // migration to one, and the cut waits, for a bounded time, until the earlier ones are confirmed.
   void DisablePipelining() { pipeline_drain_deadline_ = GetTime() + kPipelineDrainTimeout; }
-  void EnablePipelining() { pipeline_drain_deadline_.reset(); }
+  // Also ends the limit that PrepareExport sets.
+  void EnablePipelining() {
+    pipeline_drain_deadline_.reset();
+    read_throttle_.reset();
+  }
   bool IsDrainingPipelines() const {
     return pipeline_drain_deadline_ > GetTime() && table_.HasEarlierResults();
   }
@@ -52,11 +58,6 @@ class GuestSessions {
   const GuestSessionTable& GetTable() const { return table_; }
   TimePoint GetTime() const { return domain_.GetEndpoint().GetContext().timers.Now(); }
 
-  // Visits each stored reply that has data or ports, as a session that ends with it.
-  void VisitSessions(const std::function<void(const wire::GuestSessions::Session&)>& visit) const {
-    table_.VisitSessionsWithData(visit);
-  }
-
   std::optional<VmId> FindPeer(const std::string& name) const;
   const std::string* FindPeerName(VmId vm) const {
     const auto found = names_.find(vm);
@@ -64,10 +65,13 @@ class GuestSessions {
   }
   void ForgetPeer(VmId vm) { names_.erase(vm); }
 
+  // Call it before each export of sessions. From then on it slows the clients, so that what they
+  // change until the next export fits FINAL.
+  void PrepareExport();
   // The first omits the active sessions, which rounds can carry instead.
   void Export(wire::GuestSessions& output) const;
   void ExportActive(wire::GuestSessions& output) const;
-  void Import(const wire::GuestSessions& input);
+  void Import(const wire::VmState& state);
 
  private:
   using Session = GuestSessionTable::Session;
@@ -85,13 +89,19 @@ class GuestSessions {
     bool is_over_limit = false;
     bool is_superseded = false;
     bool is_started = false;
+    std::optional<TimePoint> read_start_time;
   };
 
   std::optional<absl::StatusOr<v1::GuestReply>> ServeCall(Call& call, TimePoint now);
   std::optional<absl::StatusOr<v1::GuestReply>> ExecuteCall(Call& call, Session& session,
                                                             TimePoint now);
+  void EndSession(const v1::GuestCall& request, TimePoint now);
+  TimePoint ServeStreams(TimePoint now);
   // Also removes the streams that have ended.
   void EndStream(uint64_t client_id, const char* reason);
+  void RemoveEndedStreams(TimePoint now);
+  // A client that has a stream or a waiting call is not idle.
+  void TouchConnectedSessions(TimePoint now);
 
   Domain& domain_;
   Counters& counters_;
@@ -99,6 +109,9 @@ class GuestSessions {
   std::vector<std::shared_ptr<GuestStream>> streams_;
   // Set while pipelining is disabled.
   std::optional<TimePoint> pipeline_drain_deadline_;
+  // Set from a migration's first export of sessions until its end.
+  std::optional<ReadThrottle> read_throttle_;
+  TimePoint next_touch_time_;
   GuestSessionTable table_;
   PeerNames names_;
 };

@@ -26,6 +26,24 @@ size_t CountDataBytes(const v1::GuestCallBatch& batch) {
   return size_bytes;
 }
 
+size_t CountUnknownFieldBytes(const google::protobuf::Message& message) {
+  return message.GetReflection()->GetUnknownFields(message).SpaceUsedExcludingSelfLong();
+}
+
+// A string keeps the capacity of a longer value that the same field had earlier in the message.
+size_t CountExcessCapacity(const std::string& value) {
+  return value.capacity() - std::min(value.capacity(), (2 * value.size()) + sizeof(std::string));
+}
+
+size_t CountHiddenBytes(const v1::GuestCallBatch& batch) {
+  size_t size_bytes = CountUnknownFieldBytes(batch);
+  for (const Call& call : batch.calls()) {
+    size_bytes += CountUnknownFieldBytes(call) + CountExcessCapacity(call.data()) +
+                  CountExcessCapacity(call.remote());
+  }
+  return size_bytes;
+}
+
 // The VM that `call` goes to, if it is one that changes nothing in the calling VM.
 std::optional<VmId> FindOverlapPeer(const Domain& domain, const Call& call) {
   if (call.operation() == Call::NOTIFY) {
@@ -64,17 +82,19 @@ void GuestStream::AddBatch(std::shared_ptr<const v1::GuestCallBatch> batch) {
     allows_reordering_ = batch->allow_reordering();
     answered_sequence_ = started_sequence_ = received_sequence_ = batch->confirmed_sequence();
     repeated_sequence_ = batch->first_new_sequence() - 1;
+    first_missed_sequence_ = batch->first_missed_sequence();
   }
   confirmed_sequence_ = std::max(confirmed_sequence_, batch->confirmed_sequence());
   received_sequence_ += batch->calls_size();
-  queued_data_bytes_ += CountDataBytes(*batch);
+  const size_t hidden_bytes = batch->calls().empty() ? 0 : CountHiddenBytes(*batch);
+  queued_data_bytes_ += CountDataBytes(*batch) + hidden_bytes;
   const uint64_t call_count = received_sequence_ - confirmed_sequence_;
   if (call_count > kMaxStreamCalls || queued_data_bytes_ > kMaxStreamDataBytes) {
     return End(absl::ResourceExhaustedError(fmt::format(
         "the stream has {} unconfirmed calls and {} bytes of data, and the limits are {} and {}",
         call_count, queued_data_bytes_, kMaxStreamCalls, kMaxStreamDataBytes)));
   }
-  if (!batch->calls().empty()) batches_.push_back(std::move(batch));
+  if (!batch->calls().empty()) batches_.push_back({std::move(batch), hidden_bytes});
   has_new_input_ = true;
   Wake();
 }
@@ -86,11 +106,30 @@ void GuestStream::CloseInput() {
 
 void GuestStream::End(const absl::Status& status) {
   if (HasEnded()) return;
-  if (!output_.replies().empty()) client_->SendReplies(output_);
+  SendReplies();
+  is_abandoned_ = absl::IsCancelled(status);
   std::exchange(client_, nullptr)->Finish(status);
   batches_.clear();
   // The VM removes an ended stream in its next slice.
   if (wake_) std::exchange(wake_, nullptr)();
+}
+
+void GuestStream::EndIfCancelled() {
+  if (!HasEnded() && client_->IsCancelled()) End(absl::CancelledError("the client has gone"));
+}
+
+void GuestStream::SendReplies() {
+  if (output_.replies().empty()) return;
+  client_->SendReplies(output_);
+  // Clear would keep the capacity of each reply's data and ports.
+  const bool has_data = std::ranges::any_of(output_.replies(), [](const v1::GuestReply& reply) {
+    return !reply.data().empty() || !reply.ports().empty() || !reply.message().empty();
+  });
+  if (has_data || output_.replies().size() > int{kMaxCallsPerSlice}) {
+    v1::GuestReplyBatch().Swap(&output_);
+  } else {
+    output_.Clear();
+  }
 }
 
 void GuestStream::Wake() const {
@@ -98,8 +137,6 @@ void GuestStream::Wake() const {
 }
 
 TimePoint GuestStream::Serve(const Context& context) {
-  // Otherwise a waiting TAKE_PENDING would clear bits that no client ever sees.
-  if (!HasEnded() && client_->IsCancelled()) End(absl::CancelledError("the client has gone"));
   if (HasEnded()) return kNever;
   if (!std::exchange(has_new_input_, false) && answered_sequence_ == received_sequence_) {
     return kNever;
@@ -111,42 +148,53 @@ TimePoint GuestStream::Serve(const Context& context) {
     return kNever;
   }
   Session& session = **used;
-  context.table.ReleaseResults(session, confirmed_sequence_);
+  if (first_missed_sequence_ != 0)
+    context.table.GetUnconfirmedPorts().Restore(client_id_,
+                                                std::exchange(first_missed_sequence_, 0));
+  context.table.ConfirmReplies(session, confirmed_sequence_, context.now);
 
   size_t started_count = 0;
   while (started_count < kMaxCallsPerSlice && !batches_.empty() &&
-         StartCall(context, session, batches_.front()->calls(call_index_))) {
+         StartCall(context, session, batches_.front().message->calls(call_index_))) {
     RemoveNextCall();
     ++started_count;
   }
   if (HasEnded()) return kNever;
   CollectReplies(session);
-  if (!output_.replies().empty()) client_->SendReplies(output_);
-  output_.Clear();
+  SendReplies();
   if (is_input_closed_ && answered_sequence_ == received_sequence_) End(absl::OkStatus());
-  if (started_count == kMaxCallsPerSlice) return context.now;
-  return next_call_.deadline > context.now ? *next_call_.deadline : kNever;
+  return started_count == kMaxCallsPerSlice ? context.now : GetWakeTime(context.now);
+}
+
+TimePoint GuestStream::GetWakeTime(TimePoint now) const {
+  if (next_call_.read_start_time > now) return *next_call_.read_start_time;
+  return next_call_.deadline > now ? *next_call_.deadline : kNever;
 }
 
 void GuestStream::RemoveNextCall() {
-  const Call& call = batches_.front()->calls(call_index_);
+  const Call& call = batches_.front().message->calls(call_index_);
   queued_data_bytes_ -= call.data().size() + call.remote().size();
   ++started_sequence_;
   next_call_ = {};
-  if (++call_index_ < batches_.front()->calls_size()) return;
+  if (++call_index_ < batches_.front().message->calls_size()) return;
+  queued_data_bytes_ -= batches_.front().hidden_bytes;
   batches_.pop_front();
   call_index_ = 0;
 }
 
 bool GuestStream::StartCall(const Context& context, Session& session, const Call& call) {
   const uint64_t sequence = started_sequence_ + 1;
-  if (sequence <= session.last_sequence) {
+  if (sequence <= session.results.GetLastSequence()) {
     context.counters.Add(Counter::kRepeatedGuestCalls);
     overlap_peer_.reset();
     return true;
   }
   const std::optional<VmId> peer = FindOverlapPeer(context.domain, call);
   if (!CanOverlap(session, peer) || MustWaitForConfirmation(context, session, call)) return false;
+  if (context.read_throttle != nullptr &&
+      !context.read_throttle->AdmitCall(call, next_call_.read_start_time, context.now)) {
+    return false;
+  }
   if (HasRemoteField(call.operation())) {
     if (!std::exchange(next_call_.is_resolving, true)) ResolveRemote(call.remote());
     if (HasEnded() || !next_call_.remote.has_value()) return false;
@@ -157,32 +205,37 @@ bool GuestStream::StartCall(const Context& context, Session& session, const Call
     CollectReplies(session);
     *output_.add_replies() = std::move(result.reply);
     unstored_sequence_ = answered_sequence_ = sequence;
-  } else if (result.progress == Progress::kAwaitingCompletion) {
-    context.table.AddResult(session, sequence, {call.operation()});
-    overlap_peer_ = peer;
   } else {
-    context.table.AddResult(session, sequence, {call.operation(), std::move(result.reply)});
+    context.table.AddResult(session, sequence, call, result, context.now);
+    if (result.progress == Progress::kAwaitingCompletion) overlap_peer_ = peer;
   }
   return true;
 }
 
 bool GuestStream::CanOverlap(const Session& session, std::optional<VmId> peer) const {
-  if (session.unfinished_count == 0) return true;
+  if (session.results.GetWaitingCount() == 0) return true;
   return peer.has_value() && overlap_peer_.has_value() &&
          (allows_reordering_ || peer == overlap_peer_);
 }
 
 bool GuestStream::MustWaitForConfirmation(const Context& context, const Session& session,
                                           const Call& call) {
+  if (confirmed_sequence_ >= started_sequence_) return false;
+  const GuestResultLog& results = session.results;
+  // A client that has closed its side has a bounded number of calls left, and cannot confirm.
+  const bool is_window_full =
+      !is_input_closed_ &&
+      results.GetEncodedBytes() + results.GetDataBytes() >= context.max_result_bytes;
   const bool must_wait =
-      confirmed_sequence_ < unstored_sequence_ ||
-      (!context.is_pipelining_enabled && confirmed_sequence_ < started_sequence_) ||
-      (HasReplyData(call.operation()) && session.reply_bytes >= kMaxUnconfirmedReplyBytes);
+      confirmed_sequence_ < unstored_sequence_ || !context.is_pipelining_enabled ||
+      is_window_full ||
+      (HasReplyData(call.operation()) && results.GetDataBytes() >= kMaxUnconfirmedReplyBytes) ||
+      !context.table.HasRoomForPipelining();
   if (must_wait && is_input_closed_ && answered_sequence_ == started_sequence_) {
     End(absl::FailedPreconditionError(fmt::format(
         "call {} waits for earlier replies to be confirmed, but the client has closed its side",
         started_sequence_ + 1)));
-  } else if (must_wait && is_input_closed_ && session.unfinished_count == 0) {
+  } else if (must_wait && is_input_closed_ && session.results.GetWaitingCount() == 0) {
     Wake();
   }
   return must_wait;
@@ -219,21 +272,22 @@ GuestCallResult GuestStream::ExecuteCall(const Context& context, const Call& cal
   if (call.timeout_ms() > 0 && !next_call_.deadline.has_value()) {
     next_call_.deadline = context.now + std::chrono::milliseconds(call.timeout_ms());
   }
+  if (call.operation() == Call::TAKE_PENDING)
+    context.table.GetUnconfirmedPorts().RestoreExpired(client_id_, context.now);
   const Caller caller{{client_id_, started_sequence_ + 1}, Caller::Kind::kApi};
   return ExecuteGuestCall(context.domain, call, remote, caller, context.names,
                           next_call_.deadline > context.now);
 }
 
-void GuestStream::CollectReplies(Session& session) {
+void GuestStream::CollectReplies(const Session& session) {
   for (; answered_sequence_ < started_sequence_; ++answered_sequence_) {
-    const Result* const result = session.FindResult(answered_sequence_ + 1);
-    if (result == nullptr) {
+    const uint64_t sequence = answered_sequence_ + 1;
+    if (session.results.IsWaiting(sequence)) return;
+    if (session.results.Contains(sequence)) {
+      session.results.CopyReply(sequence, *output_.add_replies());
+    } else {
       *output_.add_replies() =
           MakeUnknownOutcomeReply("the call may have run, but the VM no longer has its reply");
-    } else if (result->reply.has_value()) {
-      *output_.add_replies() = *result->reply;
-    } else {
-      return;
     }
   }
 }

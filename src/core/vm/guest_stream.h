@@ -10,6 +10,7 @@
 #include "cutover/v1/api.pb.h"
 #include "vm/guest_call.h"
 #include "vm/guest_session_table.h"
+#include "vm/read_throttle.h"
 
 namespace cutover {
 
@@ -41,6 +42,10 @@ class GuestStream : public std::enable_shared_from_this<GuestStream> {
     TimePoint now;
     // If false, a call starts only once every earlier reply is confirmed.
     bool is_pipelining_enabled = true;
+    // The same, while the session's unconfirmed results take more than this when exported.
+    size_t max_result_bytes = SIZE_MAX;
+    // Null unless the VM's sessions are being exported.
+    ReadThrottle* read_throttle = nullptr;
   };
 
   explicit GuestStream(std::unique_ptr<GuestStreamClient> client) : client_(std::move(client)) {}
@@ -51,7 +56,10 @@ class GuestStream : public std::enable_shared_from_this<GuestStream> {
   void CloseInput();
   // Calls that have not started are dropped. Only the first End has an effect.
   void End(const absl::Status& status);
+  void EndIfCancelled();
   bool HasEnded() const { return client_ == nullptr; }
+  // True if it ended because its client cancelled it or lost the connection.
+  bool IsAbandoned() const { return is_abandoned_; }
   // Valid after the first batch.
   uint64_t GetClientId() const { return client_id_; }
 
@@ -62,11 +70,17 @@ class GuestStream : public std::enable_shared_from_this<GuestStream> {
 
  private:
   using Session = GuestSessionTable::Session;
-  using Result = GuestSessionTable::Result;
+
+  struct QueuedBatch {
+    std::shared_ptr<const v1::GuestCallBatch> message;
+    // What it holds besides the calls' `data` and `remote`.
+    size_t hidden_bytes = 0;
+  };
 
   // What is known about the oldest call that has not started.
   struct NextCall {
     std::optional<TimePoint> deadline;
+    std::optional<TimePoint> read_start_time;
     bool is_resolving = false;
     std::optional<absl::StatusOr<VmId>> remote;
   };
@@ -81,13 +95,16 @@ class GuestStream : public std::enable_shared_from_this<GuestStream> {
   bool CanOverlap(const Session& session, std::optional<VmId> peer) const;
   void ResolveRemote(const std::string& name);
   GuestCallResult ExecuteCall(const Context& context, const v1::GuestCall& call);
-  void CollectReplies(Session& session);
+  void CollectReplies(const Session& session);
+  void SendReplies();
+  TimePoint GetWakeTime(TimePoint now) const;
 
   std::unique_ptr<GuestStreamClient> client_;
   std::function<void()> wake_;
   uint64_t client_id_ = 0;
   bool allows_reordering_ = false;
   bool is_input_closed_ = false;
+  bool is_abandoned_ = false;
   // A batch, or the end of the input, has arrived since the last Serve.
   bool has_new_input_ = false;
 
@@ -99,13 +116,15 @@ class GuestStream : public std::enable_shared_from_this<GuestStream> {
   uint64_t received_sequence_ = 0;
   // Calls up to this one may have run before the stream was opened.
   uint64_t repeated_sequence_ = 0;
+  // As in GuestCallBatch, until the first Serve.
+  uint64_t first_missed_sequence_ = 0;
   // The latest READ_MEMORY. Its reply is not stored, so a repeat must find the same memory.
   uint64_t unstored_sequence_ = 0;
   // The VM that all unfinished calls go to, if others may overlap them.
   std::optional<VmId> overlap_peer_;
 
   // The calls that have not started begin at `call_index_` in the first batch.
-  std::deque<std::shared_ptr<const v1::GuestCallBatch>> batches_;
+  std::deque<QueuedBatch> batches_;
   int call_index_ = 0;
   size_t queued_data_bytes_ = 0;
   NextCall next_call_;

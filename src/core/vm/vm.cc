@@ -168,12 +168,12 @@ bool Vm::Import(const wire::VmState& state) {
       !ImportMemory(AsBytes(state.memory()), domain_.GetMemory())) {
     return false;
   }
+  sessions_.Import(state);
   if (!state.is_final()) return true;
   if (!hypervisor_->Import(state, GetHostTime()) || !AreEventsValid(AsBytes(state.events()))) {
     return false;
   }
   domain_.GetEvents().Append(AsBytes(state.events()));
-  sessions_.Import(state.sessions());
   // The source may have refused a call, and its streams' record of that does not migrate.
   domain_.SetWritable();
   return true;

@@ -26,6 +26,8 @@ constexpr Duration kHedgeDelay = 250ms;
 constexpr size_t kMaxCachedChannels = 64;
 // A server's limit varies by a tenth. Leaving earlier keeps a call from crossing its GOAWAY.
 constexpr Duration kMaxChannelAge = kMaxConnectionAge * 3 / 4;
+// A connection on which calls have only timed out for this long may have died without a reset.
+constexpr Duration kMaxChannelSilence = 5s;
 // Stays below the usual limit of 1,024 descriptors.
 constexpr size_t kMaxWindow = 768;
 
@@ -83,8 +85,9 @@ class RpcClient::Connections {
     if (const auto cached = channels_.find(address); cached != channels_.end()) {
       // A failed channel refuses calls until a backoff has passed, and no thread polls it between
       // calls.
-      const auto& [channel, expiry] = cached->second;
-      if (channel->GetState(false) != GRPC_CHANNEL_TRANSIENT_FAILURE && GetSteadyTime() < expiry)
+      const auto& [channel, expiry, silence_expiry] = cached->second;
+      if (channel->GetState(false) != GRPC_CHANNEL_TRANSIENT_FAILURE &&
+          GetSteadyTime() < std::min(expiry, silence_expiry))
         return channel;
       channels_.erase(cached);
     }
@@ -94,10 +97,20 @@ class RpcClient::Connections {
     return channel;
   }
 
+  void RecordResult(const std::string& address, const absl::Status& status) {
+    const auto cached = channels_.find(address);
+    if (cached == channels_.end()) return;
+    TimePoint& expiry = cached->second.silence_expiry;
+    expiry = absl::IsDeadlineExceeded(status) && IsConnectionError(status)
+                 ? std::min(expiry, GetSteadyTime() + kMaxChannelSilence)
+                 : kNever;
+  }
+
  private:
   struct CachedChannel {
     std::shared_ptr<grpc::Channel> channel;
     TimePoint expiry;
+    TimePoint silence_expiry = kNever;
   };
 
   std::optional<Credentials> loaded_;
@@ -278,6 +291,7 @@ void RpcClient::RunCalls(const std::vector<std::string>& addresses, const Messag
       window = std::min(window + schedule.window, kMaxWindow);
       continue;
     }
+    connections_->RecordResult(addresses[result->index], result->status);
     if (on_result(result->index, result->status)) return;
     if (schedule.repeats_failed_calls && IsRetryable(result->status))
       failed_indexes.push_back(result->index);

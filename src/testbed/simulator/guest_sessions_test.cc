@@ -141,12 +141,18 @@ TEST_F(GuestSessionsTest, RefusesAReadWhoseReplyCannotBeStored) {
   read.set_handle(
       Call(guest_, calls::Map(peer_, Call(peer_, calls::Grant(guest_, 0)).ref())).handle());
   read.set_length(kPageSize);
-  constexpr uint64_t kStoredCount = kMaxStoredReplyBytes / kPageSize;
-  for (uint64_t offset = 0; offset < kStoredCount; offset += 128) {
+  constexpr uint64_t kMaxCount = kMaxStoredReplyBytes / kPageSize;
+  size_t stored_count = 0;
+  for (uint64_t offset = 0; offset < 2 * kMaxCount; offset += 128) {
     for (const auto& reply : CallAs(kFirstClient + offset, 128, 1, read)) {
+      if (absl::IsResourceExhausted(reply.status())) continue;
       ASSERT_EQ(reply.value().data().size(), kPageSize);
+      ++stored_count;
     }
   }
+  // The limit also counts what a reply takes besides its data.
+  EXPECT_GE(stored_count, kMaxStoredReplyBytes / (kPageSize + 256));
+  EXPECT_LT(stored_count, kMaxCount);
   EXPECT_TRUE(absl::IsResourceExhausted(CallAs(1'000'000, 1, 1, read).front().status()));
   EXPECT_EQ(CallAs(kFirstClient, 1, 2, read).front().status(), absl::OkStatus());
 }

@@ -196,6 +196,151 @@ TEST_F(GuestStreamTest, ReadsWaitWhileTheClientConfirmsNothing) {
   EXPECT_TRUE(absl::IsUnavailable(output_->status.value()));
 }
 
+// Further clients of `peer_`, each with one stream.
+class ManyStreamsTest : public GuestStreamTest {
+ protected:
+  struct Client {
+    std::shared_ptr<GuestStream> stream;
+    std::shared_ptr<StreamOutput> output = std::make_shared<StreamOutput>();
+  };
+
+  void SendBatch(const Client& client, v1::GuestCallBatch batch, const GuestCall& call,
+                 size_t call_count) {
+    for (size_t index = 0; index < call_count; ++index) *batch.add_calls() = call;
+    const bool is_first = batch.client_id() != 0;
+    if (is_first) host_ = FindOwner(peer_);
+    host_->GetProcess().Post([host = host_, stream = client.stream, is_first, vm = peer_,
+                              message = std::make_shared<v1::GuestCallBatch>(std::move(batch))] {
+      stream->AddBatch(message);
+      if (is_first) host->GetCore().AddGuestStream(vm, stream);
+    });
+  }
+
+  Client StartClient(const GuestCall& call, size_t call_count = 1, v1::GuestCallBatch batch = {}) {
+    Client client;
+    client.stream =
+        std::make_shared<GuestStream>(std::make_unique<RecordingClient>(client.output, guest_));
+    if (batch.client_id() == 0) batch.set_client_id(++last_client_id_);
+    batch.set_first_new_sequence(batch.confirmed_sequence() + 1);
+    SendBatch(client, std::move(batch), call, call_count);
+    RunFor(10ms);
+    return client;
+  }
+
+  // Also adds `call_count` calls.
+  void Confirm(const Client& client, const GuestCall& call = {}, size_t call_count = 0) {
+    v1::GuestCallBatch batch;
+    batch.set_confirmed_sequence(client.output->replies.size());
+    SendBatch(client, std::move(batch), call, call_count);
+  }
+
+  Client TakeWithoutConfirmation() {
+    Call(guest_, calls::Notify(guest_port_));
+    Client client = StartClient(calls::TakePending().call);
+    EXPECT_THAT(client.output->replies.at(0).ports(), testing::ElementsAre(peer_port_));
+    return client;
+  }
+
+  // The size of FINAL while each of 64 clients repeats `call` as fast as the VM allows.
+  uint64_t MigrateWithBusyClients(const GuestCall& call) {
+    constexpr size_t kWindow = 1024;
+    std::vector<Client> clients(64);
+    for (Client& client : clients) client = StartClient(call, kWindow);
+    std::vector<size_t> confirmed_counts(clients.size());
+    const Future<v1::AttemptSummary> migration = StartMigration(peer_, kSpareHost);
+    for (int step = 0; step < 10'000 && !migration->has_value(); ++step) {
+      for (size_t index = 0; index < clients.size(); ++index) {
+        const size_t count = clients[index].output->replies.size();
+        Confirm(clients[index], call, count - std::exchange(confirmed_counts[index], count));
+      }
+      RunFor(200us);
+    }
+    const v1::AttemptSummary summary = migration->value();
+    EXPECT_THAT(summary, IsCompleted());
+    return summary.final_bytes();
+  }
+
+  uint64_t last_client_id_ = 1000;
+};
+
+TEST_F(ManyStreamsTest, UnconfirmedPortsGoToAnotherClientOnceAfterAMigration) {
+  TakeWithoutConfirmation();
+  ASSERT_THAT(Migrate(peer_, kSpareHost), IsCompleted());
+  ASSERT_EQ(WaitForOwner(peer_), kSpareHost);
+  EXPECT_THAT(TakePending(peer_), testing::IsEmpty());
+  RunFor(5s);
+  const Client successor = StartClient(calls::TakePending().call);
+  EXPECT_THAT(successor.output->replies.at(0).ports(), testing::ElementsAre(peer_port_));
+  Confirm(successor);
+  RunFor(10s);
+  EXPECT_THAT(TakePending(peer_), testing::IsEmpty());
+}
+
+TEST_F(ManyStreamsTest, LateConfirmationLeavesNoPortPending) {
+  const Client client = TakeWithoutConfirmation();
+  RunFor(60s);
+  Confirm(client);
+  RunFor(10ms);
+  EXPECT_THAT(TakePending(peer_), testing::IsEmpty());
+}
+
+TEST_F(ManyStreamsTest, CloseDiscardsAnUnconfirmedPort) {
+  TakeWithoutConfirmation();
+  Call(peer_, calls::Close(peer_port_));
+  ASSERT_EQ(Call(peer_, calls::AllocatePort(guest_)).port(), peer_port_);
+  RunFor(10s);
+  EXPECT_THAT(TakePending(peer_), testing::IsEmpty());
+}
+
+TEST_F(ManyStreamsTest, PortsOfAMissedReplyBecomePendingAgain) {
+  TakeWithoutConfirmation();
+  v1::GuestCallBatch batch;
+  batch.set_client_id(last_client_id_);
+  batch.set_confirmed_sequence(1);
+  batch.set_first_missed_sequence(1);
+  EXPECT_THAT(StartClient(calls::TakePending().call, 1, batch).output->replies.at(0).ports(),
+              testing::ElementsAre(peer_port_));
+}
+
+TEST_F(ManyStreamsTest, UnconfirmedErrorsStayWithinTheLimitAndBlockNoClient) {
+  Call(guest_, calls::Close(guest_port_));
+  size_t stored_bytes = 0;
+  for (int count = 0; count < 128; ++count) {
+    const Client client = StartClient(calls::Notify(peer_port_).call, kMaxStreamCalls);
+    ASSERT_FALSE(client.output->replies.empty());
+    for (const v1::GuestReply& reply : client.output->replies) stored_bytes += reply.ByteSizeLong();
+  }
+  EXPECT_LT(stored_bytes, kMaxStoredReplyBytes);
+  ASSERT_THAT(Migrate(peer_, kSpareHost), IsCompleted());
+  ASSERT_EQ(WaitForOwner(peer_), kSpareHost);
+  const Client client = StartClient(calls::TakePending().call, 2);
+  Confirm(client);
+  RunFor(10ms);
+  EXPECT_THAT(client.output->replies, testing::ElementsAre(Succeeded(), Succeeded()));
+}
+
+TEST_F(ManyStreamsTest, BusyClientsDoNotGrowFinal) {
+  EXPECT_LT(MigrateWithBusyClients(calls::GetPort(peer_port_).call),
+            MigrationOptions().final_budget_bytes);
+}
+
+TEST_F(ManyStreamsTest, BusyReadersDoNotGrowFinal) {
+  EXPECT_LT(MigrateWithBusyClients(CreateRead(kPageSize)), MigrationOptions().final_budget_bytes);
+}
+
+TEST_F(ManyStreamsTest, ClientsThatWaitForAPeerAreNotIdle) {
+  const uint64_t fault = PartitionOneWay(kSource, kPeerHost);
+  std::vector<Client> clients(6);
+  for (Client& client : clients) client = StartClient(CreateRead(kPageSize), 60);
+  RunFor(ChannelOptions().guest_session_retention + 10s);
+  GetFabric().RemoveFault(fault);
+  RunFor(10s);
+  for (const Client& client : clients) {
+    EXPECT_THAT(client.output->replies,
+                testing::AllOf(testing::SizeIs(60), testing::Each(Succeeded())));
+  }
+}
+
 TEST_F(GuestStreamTest, StreamEndsWhenItsClientExceedsTheWindow) {
   window_ = kMaxStreamCalls + 1;
   while (calls_.size() < window_) AddCall(calls::Notify(peer_port_).call);
