@@ -104,6 +104,12 @@ absl::StatusOr<bool> IsRetired(const std::optional<KeyValue>& shard, VmId vm) {
   return std::binary_search(ids->vm_ids().begin(), ids->vm_ids().end(), static_cast<uint64_t>(vm));
 }
 
+StoreOperation RewriteShard(const std::optional<KeyValue>& shard, VmId vm) {
+  records::RetiredIds empty;
+  empty.set_format_version(kRecordFormatVersion);
+  return StoreOperation::Put(GetRetiredKey(vm), shard ? shard->value : empty.SerializeAsString());
+}
+
 RequestHandle RetireDestroyedVms(StoreClient& client, size_t keep_count,
                                  DirectoryStatusCallback done) {
   return std::make_shared<RetirementPass>(client, keep_count, std::move(done));

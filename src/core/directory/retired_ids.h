@@ -19,6 +19,8 @@ std::string GetRetiredKey(VmId vm);
 
 // `shard` is the entry at that key.
 absl::StatusOr<bool> IsRetired(const std::optional<KeyValue>& shard, VmId vm);
+// A put that changes nothing but the shard's revision.
+StoreOperation RewriteShard(const std::optional<KeyValue>& shard, VmId vm);
 
 // Retires the oldest destroyed VMs but the latest `keep_count`. It parses every VM's record: keep
 // it off the host loop. Passes may overlap; the one that loses a race leaves that shard to the

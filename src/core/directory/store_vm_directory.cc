@@ -141,7 +141,8 @@ class StoreVmDirectory::TransitionCall {
   bool is_record_missing_ = false;
 };
 
-// The compare on the shard of retired ids also stops a late copy from reviving a retired VM.
+// Each copy of the write compares the revision of the VM's shard of retired ids, which only rises.
+// That stops a late copy from reviving a retired VM, and from applying after a refusal.
 class StoreVmDirectory::CreationCall {
  public:
   CreationCall(StoreVmDirectory& directory, const v1::VmSpec& spec,
@@ -180,13 +181,13 @@ class StoreVmDirectory::CreationCall {
     }
     const v1::VmSpec& spec = stored_.record.spec();
     const std::optional<KeyValue> entry = result.GetEntry(1);
-    const bool is_own_write = entry && entry->value == stored_.value;
-    if (is_own_write) return Finish(absl::OkStatus());
-    if (result.GetEntry(2)) {
-      return Finish(
-          absl::AlreadyExistsError(fmt::format("a VM named '{}' already exists", spec.name())));
-    }
+    if (IsOwnWrite(entry)) return Finish(absl::OkStatus());
     const std::optional<KeyValue> shard = result.GetEntry(3);
+    if (result.GetEntry(2)) {
+      return Refuse(
+          absl::AlreadyExistsError(fmt::format("a VM named '{}' already exists", spec.name())),
+          shard);
+    }
     const absl::StatusOr<bool> is_retired = IsRetired(shard, vm_);
     if (!is_retired.ok()) return Finish(is_retired.status());
     if (entry || *is_retired) {
@@ -195,8 +196,29 @@ class StoreVmDirectory::CreationCall {
     }
     const Revision revision = shard ? shard->revision : 0;
     if (std::exchange(shard_revision_, revision) != revision) return StartRound();
-    Finish(absl::FailedPreconditionError(
-        fmt::format("the directory has no usable record of this host, '{}'", self_.name)));
+    Refuse(absl::FailedPreconditionError(
+               fmt::format("the directory has no usable record of this host, '{}'", self_.name)),
+           shard);
+  }
+
+  // For a cause that can end while a copy of the write is still on its way. The refusal is final
+  // only once the shard's revision has changed, and that copy may apply first.
+  void Refuse(const absl::Status& refusal, const std::optional<KeyValue>& shard) {
+    if ((shard ? shard->revision : 0) != shard_revision_) return Finish(refusal);
+    const StoreOperation get = StoreOperation::Get(GetVmKey(vm_));
+    step_ = directory_.client_.Commit(
+        {.compares = {Compare::RevisionEquals(GetRetiredKey(vm_), shard_revision_)},
+         .on_success = {get, RewriteShard(shard, vm_)},
+         .on_failure = {get},
+         .priority = Priority::kBackground},
+        kNoTimeout, [this, refusal](const absl::StatusOr<TransactionResult>& result) {
+          if (!result.ok()) return Finish(result.status());
+          Finish(IsOwnWrite(result->GetEntry(0)) ? absl::OkStatus() : refusal);
+        });
+  }
+
+  bool IsOwnWrite(const std::optional<KeyValue>& entry) const {
+    return entry && entry->value == stored_.value;
   }
 
   void Finish(const absl::Status& status) {
