@@ -73,7 +73,9 @@ int PrintResults(const HostNames& names, const std::vector<absl::Status>& result
   int exit_status = kExitSuccess;
   for (size_t index = 0; index < names.size(); ++index) {
     const absl::Status& result = results[index];
-    list.push_back({{"name", names[index]}, {action, result.ok()}});
+    // Null stands for an unknown result.
+    list.push_back({{"name", names[index]},
+                    {action, IsRetryable(result) ? ordered_json() : ordered_json(result.ok())}});
     exit_status = std::max(exit_status, GetExitStatus(result));
     if (!result.ok()) PrintError(result);
     if (result.ok() && !is_json) fmt::print("{} {}\n", names[index], action);

@@ -20,6 +20,8 @@ constexpr Duration kStatusTimeout = 1s;
 // A connection costs the client about 5 ms of CPU time.
 constexpr size_t kHostsPerThread = 16;
 constexpr size_t kMaxThreadCount = 16;
+// The host that serves a fence first probes for up to 21 s.
+constexpr Duration kFenceTimeout = 30s;
 
 // Threads that share a library context spend most of a handshake on its locks
 // (journal/host-list.md). A context is never freed, since gRPC may hold its objects for any time.
@@ -98,7 +100,8 @@ absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const
   request.set_incarnation(info.incarnation());
   request.set_request_id(DrawRandomId());
   request.set_log_segment(log_segment);
-  return rpc.CallFirst<v1::FenceHostReply>(endpoints, request, kDefaultCallTimeout).status();
+  return DescribeCommandError(
+      rpc.CallFirst<v1::FenceHostReply>(endpoints, request, kFenceTimeout).status());
 }
 
 }  // namespace

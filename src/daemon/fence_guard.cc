@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <future>
+#include <iterator>
+#include <random>
 #include <thread>
 
 #include "base/check.h"
 #include "daemon/health.h"
-#include "directory/liveness_challenge.h"
 #include "directory/record_repair.h"
 #include "drain/drain_snapshot.h"
 #include "etcd/process_identity.h"
@@ -19,14 +22,17 @@
 namespace cutover {
 namespace {
 
-constexpr Duration kProbeTimeout = 2s;
+// The first probe allows for a slow host. The others end with those on the channel network.
+constexpr Duration kFirstPortTimeout = 2s;
 constexpr Duration kDirectoryTimeout = 3s;
-
-absl::Status CreateRefusal(const HostView& host, std::string_view evidence) {
-  return absl::FailedPreconditionError(
-      fmt::format("host {} still answers {}: drain it or power it off before fencing it",
-                  host.record.ref().name(), evidence));
-}
+// The longest that a host needs to leave a silent etcd member and answer: the interval of its
+// poll, that request's timeout of 5 s, and a retry.
+constexpr Duration kChallengeTimeout = 8s;
+static_assert(kChallengeTimeout >= kRecordRepairTime);
+// Version 0.5.0 does not poll, and its watch leaves a silent member after up to 15 s.
+constexpr Duration kWatchOnlyChallengeTimeout = 20s;
+// Each round of probes asks a new sample of the other hosts.
+constexpr size_t kWitnessesPerRound = 64;
 
 // Clones of a machine can share its identifiers, so the address must be this machine's too.
 bool HasExitedOnThisMachine(const HostView& host) {
@@ -45,45 +51,102 @@ bool IsAddressReassigned(const HostView& host, const CredentialStore* store) {
   request.set_service(GetHealthServiceName(host.GetRef()));
   const absl::Status status = RpcClient(credentials.get())
                                   .Call<grpc::health::v1::HealthCheckResponse>(
-                                      host.record.api_address(), request, kProbeTimeout)
+                                      host.record.api_address(), request, kFirstPortTimeout)
                                   .status();
   return !IsConnectionError(status) && (absl::IsNotFound(status) || absl::IsUnavailable(status));
 }
 
-Duration GetRemainingRepairTime(EtcdClient& etcd) {
-  const TimePoint now = GetSteadyTime();
-  return std::max(etcd.GetLastOutageEnd() + kRecordRepairTime, now) - now;
+// Starts probes of `host` from this host and from a sample of `witnesses`.
+std::vector<std::future<bool>> StartChannelProbes(const ProbeFunction& probe, const HostRef& host,
+                                                  const std::vector<HostView>& witnesses) {
+  std::vector<std::future<bool>> results;
+  const auto start = [&](std::optional<HostRef> source) {
+    const auto result = std::make_shared<std::promise<bool>>();
+    results.push_back(result->get_future());
+    probe({host, std::move(source)}, [result](bool is_heard) { result->set_value(is_heard); });
+  };
+  start(std::nullopt);
+  std::vector<HostView> sample;
+  std::ranges::sample(witnesses, std::back_inserter(sample), kWitnessesPerRound,
+                      std::minstd_rand(std::random_device()()));
+  for (const HostView& witness : sample) start(witness.GetRef());
+  return results;
+}
+
+absl::StatusOr<bool> AwaitAnyReply(std::vector<std::future<bool>>& probes) {
+  for (std::future<bool>& result : probes) {
+    if (result.wait_for(kProbeTimeout + kDirectoryTimeout) != std::future_status::ready) {
+      return absl::UnavailableError("the host that serves the fence is too busy to probe");
+    }
+    if (result.get()) return true;
+  }
+  return false;
 }
 
 }  // namespace
 
-absl::Status CheckHostIsSilent(const HostView& host, const BlockingDirectory& directory,
-                               const CredentialStore* credentials) {
-  if (HasExitedOnThisMachine(host)) return absl::OkStatus();
-  const std::vector<std::string> addresses = {host.record.api_address(),
-                                              host.record.ref().address()};
-  const absl::StatusOr<std::optional<size_t>> probe = FindRespondingPort(addresses, kProbeTimeout);
-  if (!probe.ok()) return probe.status();
-  if (const std::optional<size_t> index = *probe;
-      index && !IsAddressReassigned(host, credentials)) {
-    return CreateRefusal(host, "at " + addresses[*index]);
-  }
-  const auto has_written = directory.Await<absl::StatusOr<bool>>(
+absl::StatusOr<Challenge> FenceGuard::CheckHostIsSilent(const HostView& host) {
+  auto challenge = directory_.Await<absl::StatusOr<Challenge>>(
       [&](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
-        return ChallengeHost(client, host.GetRef(), GetUsageKey(host.record.ref().name()),
-                             kProbeTimeout, kDirectoryTimeout, done);
+        return StartChallenge(client, host.GetRef(), GetUsageKey(host.record.ref().name()),
+                              kDirectoryTimeout, done);
       });
-  if (!has_written.ok()) return has_written.status();
-  return *has_written ? CreateRefusal(host, "through etcd") : absl::OkStatus();
+  if (!challenge.ok()) return challenge;
+  outage_end_ = etcd_.GetLastOutageEnd();
+  if (!HasExitedOnThisMachine(host)) {
+    CUTOVER_RETURN_IF_ERROR(ProbeUntilTimeout(host, *challenge));
+    return challenge;
+  }
+  // After a restore, an earlier fence would show the VMs that have left the host as lost.
+  const TimePoint now = GetSteadyTime();
+  std::this_thread::sleep_for(std::max(outage_end_ + kRecordRepairTime, now) - now);
+  return challenge;
 }
 
-void WaitForRecordRepair(EtcdClient& etcd) {
-  std::this_thread::sleep_for(GetRemainingRepairTime(etcd));
-}
-
-absl::Status CheckNoRecentOutage(EtcdClient& etcd) {
-  if (GetRemainingRepairTime(etcd) == Duration::zero()) return absl::OkStatus();
+absl::Status FenceGuard::CheckNoOutage() const {
+  if (etcd_.GetLastOutageEnd() == outage_end_) return absl::OkStatus();
   return absl::UnavailableError("etcd was down just now, and may have been restored");
+}
+
+absl::Status FenceGuard::ProbeUntilTimeout(const HostView& host, const Challenge& challenge) const {
+  const std::string& name = challenge.host.name;
+  absl::StatusOr<std::vector<HostView>> witnesses = directory_.ListHosts();
+  if (!witnesses.ok()) return witnesses.status();
+  std::erase_if(*witnesses, [&name](const HostView& other) {
+    return other.is_fenced || other.record.ref().name() == name;
+  });
+  const std::vector<std::string> addresses = {host.record.api_address(), challenge.host.address};
+  const Duration timeout =
+      host.record.version().starts_with("0.5.") ? kWatchOnlyChallengeTimeout : kChallengeTimeout;
+  // A delay of this host or of etcd does not count as silence.
+  for (Duration silence{}; silence < timeout; silence += kProbeTimeout) {
+    std::vector<std::future<bool>> channel_probes =
+        StartChannelProbes(probe_, challenge.host, *witnesses);
+    const absl::StatusOr<std::optional<size_t>> port = FindRespondingPort(
+        addresses, silence == Duration::zero() ? kFirstPortTimeout : kProbeTimeout);
+    if (!port.ok()) return port.status();
+    const std::optional<size_t> index = *port;
+    const bool has_responded = index && !IsAddressReassigned(host, credentials_);
+    const absl::StatusOr<bool> is_heard = has_responded ? true : AwaitAnyReply(channel_probes);
+    if (!is_heard.ok()) return is_heard.status();
+    // This comes last, since a successor may have registered and answered the probes.
+    const absl::StatusOr<Verdict> verdict = ReadVerdict(challenge);
+    if (!verdict.ok() || *verdict == Verdict::kAlreadyFenced) return verdict.status();
+    if (index && has_responded) return CreateFenceRefusal(name, "at " + addresses[*index]);
+    CUTOVER_RETURN_IF_ERROR(CheckNoOutage());
+    if (*verdict == Verdict::kAnswered) return CreateFenceRefusal(name, "through etcd");
+    if (*is_heard) return CreateFenceRefusal(name, "on the channel network");
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<FenceGuard::Verdict> FenceGuard::ReadVerdict(const Challenge& challenge) const {
+  const auto state = directory_.Await<absl::StatusOr<ChallengeState>>(
+      [&](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
+        return ReadChallenge(client, challenge, kDirectoryTimeout, done);
+      });
+  if (!state.ok()) return state.status();
+  return state->verdict;
 }
 
 }  // namespace cutover

@@ -29,14 +29,34 @@ Result AwaitDrainClient(const BlockingDirectory& directory, const Start& start) 
   });
 }
 
+FenceCommand DecideFence(const HostView& host, uint64_t incarnation, FenceGuard& guard) {
+  const v1::HostRef& latest = host.record.ref();
+  if (incarnation > latest.incarnation()) {
+    return {.result = absl::NotFoundError(
+                fmt::format("host '{}' has no incarnation {}", latest.name(), incarnation))};
+  }
+  v1::FenceHostReply reply;
+  reply.set_incarnation(incarnation != 0 ? incarnation : latest.incarnation());
+  if (reply.incarnation() < latest.incarnation() || host.is_fenced) {
+    return {.result = reply.SerializeAsString()};
+  }
+  const absl::StatusOr<Challenge> challenge = guard.CheckHostIsSilent(host);
+  if (!challenge.ok()) return {.result = challenge.status()};
+  return {.result = reply.SerializeAsString(), .challenge = *challenge, .check_write = [&guard] {
+            return guard.CheckNoOutage();
+          }};
+}
+
 }  // namespace
 
 FleetService::FleetService(EtcdClient& etcd, const HostRef& self,
-                           const CredentialStore* credentials, ViewSink offer_view)
+                           const CredentialStore* credentials, ViewSink offer_view,
+                           ProbeFunction probe)
     : etcd_(etcd),
       directory_(etcd, self, kDirectoryTimeout),
       credentials_(credentials),
-      offer_view_(std::move(offer_view)) {}
+      offer_view_(std::move(offer_view)),
+      probe_(std::move(probe)) {}
 
 template <typename Request, typename Reply>
 void FleetService::AddMethod(RpcServer& server,
@@ -115,36 +135,19 @@ absl::StatusOr<v1::SetCordonReply> FleetService::SetCordon(
   return reply;
 }
 
-absl::StatusOr<v1::FenceHostReply> FleetService::DecideFence(const HostView& host,
-                                                             uint64_t incarnation) const {
-  const v1::HostRef& latest = host.record.ref();
-  if (incarnation > latest.incarnation()) {
-    return absl::NotFoundError(
-        fmt::format("host '{}' has no incarnation {}", latest.name(), incarnation));
-  }
-  v1::FenceHostReply reply;
-  reply.set_incarnation(incarnation != 0 ? incarnation : latest.incarnation());
-  if (reply.incarnation() == latest.incarnation() && !host.is_fenced) {
-    CUTOVER_RETURN_IF_ERROR(CheckHostIsSilent(host, directory_, credentials_));
-    WaitForRecordRepair(etcd_);
-  }
-  return reply;
-}
-
 // A refusal is recorded too, since a slower copy's probe may find the same host silent.
 absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(
     const v1::FenceHostRequest& request) const {
   const absl::StatusOr<HostView> host = directory_.GetHost(request.host());
   if (!host.ok() && !absl::IsNotFound(host.status())) return host.status();
-  const absl::StatusOr<v1::FenceHostReply> decision =
-      host.ok() ? DecideFence(*host, request.incarnation()) : host.status();
-  if (absl::IsUnavailable(decision.status())) return decision.status();
+  FenceGuard guard(etcd_, directory_, probe_, credentials_);
+  FenceCommand command = host.ok() ? DecideFence(*host, request.incarnation(), guard)
+                                   : FenceCommand{.result = host.status()};
+  if (absl::IsUnavailable(command.result.status())) return command.result.status();
+  command.id = CommandId::FromRequest(request);
   auto reply = DecodeCommandResult<v1::FenceHostReply>(directory_.Await<CommandResult>(
       [&](StoreClient& /*client*/, FleetDirectory& fleet, auto done) {
-        return fleet.RunFenceCommand(
-            CommandId::FromRequest(request), request.host(),
-            decision.ok() ? decision->incarnation() : 0, EncodeCommandResult(decision),
-            [this] { return CheckNoRecentOutage(etcd_); }, done);
+        return fleet.RunFenceCommand(command, done);
       }));
   if (reply.ok()) {
     spdlog::warn("fenced incarnation {} of host {}", reply->incarnation(), request.host());

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "cutover/v1/api.pb.h"
+#include "drain/host_probe.h"
 #include "etcd/blocking_directory.h"
 #include "rpc/rpc_server.h"
 
@@ -17,9 +18,10 @@ class FleetService {
   // Passes a view to Host::OfferView. Called from any thread.
   using ViewSink = std::function<void(const VmView&)>;
 
-  // `credentials` is null for plaintext. It and `etcd` must outlive the service.
+  // `credentials` is null for plaintext. It and `etcd` must outlive the service. `probe` is called
+  // from any thread.
   FleetService(EtcdClient& etcd, const HostRef& self, const CredentialStore* credentials,
-               ViewSink offer_view);
+               ViewSink offer_view, ProbeFunction probe);
 
   void AddMethods(RpcServer& server);
 
@@ -43,13 +45,13 @@ class FleetService {
 
   absl::StatusOr<VmId> ResolveVm(const v1::GetVmRequest& request) const;
   absl::StatusOr<VmView> ReadVm(VmId vm) const;
-  absl::StatusOr<v1::FenceHostReply> DecideFence(const HostView& host, uint64_t incarnation) const;
   void OfferIfOrphaned(const VmView& view) const;
 
   EtcdClient& etcd_;
   BlockingDirectory directory_;
   const CredentialStore* credentials_;
   ViewSink offer_view_;
+  ProbeFunction probe_;
 };
 
 }  // namespace cutover

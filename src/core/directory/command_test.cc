@@ -39,10 +39,25 @@ class CommandTest : public DirectoryTest {
     }
   }
 
-  CommandResult RunFence(const CommandId& id, const HostRef& host, const CommandResult& result) {
+  Challenge CreateChallenge(const HostRef& host) {
+    std::optional<Challenge> challenge;
+    const RequestHandle request =
+        StartChallenge(host_.client, host, "activity", 10s,
+                       [&](const auto& result) { challenge = result.value(); });
+    RunUntil([&] { return challenge.has_value(); });
+    return challenge.value_or(Challenge());
+  }
+
+  CommandResult RunFence(
+      const CommandId& id, const Challenge& challenge, const CommandResult& result,
+      const std::function<void()>& before_write = [] {}) {
+    const FenceCommand command{id, result, result.ok() ? std::optional(challenge) : std::nullopt,
+                               [&] {
+                                 before_write();
+                                 return absl::OkStatus();
+                               }};
     return Await<CommandResult>(RegisterHost(fmt::format("requester{}", hosts_.size())).GetFleet(),
-                                &FleetDirectory::RunFenceCommand, id, host.name, host.incarnation,
-                                result, [] { return absl::OkStatus(); });
+                                &FleetDirectory::RunFenceCommand, command);
   }
 
   bool IsFenced(const HostRef& host) const {
@@ -117,12 +132,43 @@ TEST_F(CommandTest, WritesAnyNumberOfKeysAtASegmentChange) {
 
 TEST_F(CommandTest, RefusedFenceStaysRefusedIfALateCopyFindsTheHostSilent) {
   const HostRef host = RegisterHost("a").session->GetSelf();
+  const Challenge challenge = CreateChallenge(host);
   const absl::Status refusal = absl::FailedPreconditionError("the host still answers");
-  ASSERT_EQ(RunFence({7, 1}, host, refusal).status(), refusal);
+  ASSERT_EQ(RunFence({7, 1}, challenge, refusal).status(), refusal);
 
-  EXPECT_EQ(RunFence({7, 1}, host, "fenced").status(), refusal);
+  EXPECT_EQ(RunFence({7, 1}, challenge, "fenced").status(), refusal);
   EXPECT_FALSE(IsFenced(host));
-  EXPECT_EQ(RunFence({8, 1}, host, "fenced").value(), "fenced");
+  EXPECT_EQ(RunFence({8, 1}, challenge, "fenced").value(), "fenced");
+  EXPECT_TRUE(IsFenced(host));
+}
+
+TEST_F(CommandTest, FenceFailsIfTheHostWritesAfterTheLastRead) {
+  const HostRef host = RegisterHost("a").session->GetSelf();
+  for (const StoreOperation& write :
+       {StoreOperation::Delete("/cutover/challenges/a"), StoreOperation::Put("activity", "1")}) {
+    const CommandResult result = RunFence({}, CreateChallenge(host), "fenced", [&] {
+      EXPECT_TRUE(database_.Execute({.on_success = {write}}).ok());
+    });
+    EXPECT_EQ(result.status(), CreateFenceRefusal("a", "through etcd"));
+    EXPECT_FALSE(IsFenced(host));
+  }
+}
+
+TEST_F(CommandTest, ConcurrentChallengeHidesNoAnswerAndIsNoAnswer) {
+  TestHost& target = RegisterHost("a");
+  const HostRef host = target.session->GetSelf();
+  const Challenge answered = CreateChallenge(host);
+  RequestHandle responder = AnswerChallenges(target.client, host);
+  RunFor(100ms);
+  responder = nullptr;
+  const Challenge unanswered = CreateChallenge(host);
+  EXPECT_EQ(RunFence({}, answered, "fenced").status(), CreateFenceRefusal("a", "through etcd"));
+
+  CreateChallenge(host);
+  // Version 0.5.0 writes this.
+  ASSERT_TRUE(
+      database_.Execute({.on_success = {StoreOperation::Put("/cutover/challenges/a", "")}}).ok());
+  EXPECT_EQ(RunFence({}, unanswered, "fenced").value(), "fenced");
   EXPECT_TRUE(IsFenced(host));
 }
 

@@ -48,13 +48,20 @@ absl::StatusOr<StoreClient::KeyUpdate> PlanFence(const std::string& name, uint64
   return StoreClient::KeyUpdate::Put(EncodeHost(*host));
 }
 
-CommandPlan PlanFenceCommand(const std::string& name, uint64_t incarnation,
-                             const CommandResult& result, const std::optional<KeyValue>& entry) {
-  if (!result.ok()) return {result};
-  const absl::StatusOr<StoreClient::KeyUpdate> update = PlanFence(name, incarnation, entry);
-  if (!update.ok()) return {update.status()};
-  if (!entry || update->action == StoreClient::KeyUpdate::Action::kKeep) return {result};
-  return {result, {{StoreOperation::Put(entry->key, update->value), entry->revision}}};
+absl::StatusOr<CommandPlan> PlanFenceCommand(const FenceCommand& command, const HostRef& host,
+                                             const ChallengeState& state) {
+  if (state.verdict == ChallengeState::Verdict::kAlreadyFenced) return CommandPlan{command.result};
+  CUTOVER_RETURN_IF_ERROR(command.check_write());
+  if (state.verdict == ChallengeState::Verdict::kAnswered) {
+    return CommandPlan{CreateFenceRefusal(host.name, "through etcd")};
+  }
+  const absl::StatusOr<StoreClient::KeyUpdate> update =
+      PlanFence(host.name, host.incarnation, state.host_entry);
+  if (!update.ok()) return CommandPlan{update.status()};
+  CommandPlan plan{command.result, state.conditions};
+  plan.writes.push_back({StoreOperation::Put(GetHostKey(host.name), update->value),
+                         state.host_entry.value_or(KeyValue()).revision});
+  return plan;
 }
 
 absl::StatusOr<std::vector<HostView>> DecodeHosts(const std::vector<KeyValue>& entries) {
@@ -165,25 +172,22 @@ RequestHandle FleetDirectory::FenceHost(const std::string& name, uint64_t incarn
                                }));
 }
 
-RequestHandle FleetDirectory::RunFenceCommand(const CommandId& id, const std::string& name,
-                                              uint64_t incarnation, const CommandResult& result,
-                                              const std::function<absl::Status()>& check_write,
+RequestHandle FleetDirectory::RunFenceCommand(const FenceCommand& command,
                                               ResultCallback<std::string> done) {
-  if (absl::Status status = ValidateName("host", name); !status.ok()) {
-    return FailLater(client_, std::move(done), status);
-  }
-  const auto create_plan = [=, this](ResultCallback<CommandPlan> on_plan) {
-    return client_.Commit(
-        {.on_success = {StoreOperation::Get(GetHostKey(name))}}, timeout_,
-        ConvertResult<TransactionResult>(
-            std::move(on_plan), [=](const TransactionResult& read) -> absl::StatusOr<CommandPlan> {
-              CommandPlan plan = PlanFenceCommand(name, incarnation, result, read.GetEntry(0));
-              if (!plan.writes.empty()) CUTOVER_RETURN_IF_ERROR(check_write());
-              return plan;
-            }));
+  const auto create_plan = [command, this](ResultCallback<CommandPlan> on_plan) {
+    if (!command.challenge) {
+      return client_.Schedule(Duration::zero(),
+                              [on_plan, plan = CommandPlan{command.result}] { on_plan(plan); });
+    }
+    return ReadChallenge(
+        client_, *command.challenge, timeout_,
+        ConvertResult<ChallengeState>(std::move(on_plan),
+                                      [command, host = command.challenge->host](const auto& state) {
+                                        return PlanFenceCommand(command, host, state);
+                                      }));
   };
   return RunCommand(
-      client_, {id, create_plan, GetGuards()}, timeout_,
+      client_, {command.id, create_plan, GetGuards()}, timeout_,
       ConvertResult<CommandOutcome>(std::move(done),
                                     [](const CommandOutcome& outcome) { return outcome.result; }));
 }

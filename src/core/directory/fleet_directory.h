@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "directory/command.h"
+#include "directory/liveness_challenge.h"
 #include "directory/schema.h"
 #include "directory/store_client.h"
 #include "directory/vm_directory.h"
@@ -15,6 +16,17 @@
 #include "directory/vm_snapshot.h"
 
 namespace cutover {
+
+struct FenceCommand {
+  CommandId id;
+  // The command records this, unless the host answers first.
+  CommandResult result;
+  // Without it, the command fences nothing. With it, the fence's write fails if the host has
+  // answered, and the command then records that refusal.
+  std::optional<Challenge> challenge;
+  // Runs between the last read and a write that depends on `challenge`. Its error is not recorded.
+  std::function<absl::Status()> check_write;
+};
 
 // The directory as operators and placement use it: hosts, and VMs by name. It keeps no state, and
 // has StoreClient's rules for threads, handles and callbacks. A bad name gives InvalidArgument, an
@@ -33,12 +45,9 @@ class FleetDirectory {
   // change if a successor has registered.
   [[nodiscard]] RequestHandle FenceHost(const std::string& name, uint64_t incarnation,
                                         ResultCallback<HostView> done);
-  // FenceHost as an operator's command. If `result` is an error, the command records that refusal
-  // and fences nothing. `done` receives the result of whichever copy finished first.
-  // `check_write` runs between the last read and the fence's write. Its error is not recorded.
-  [[nodiscard]] RequestHandle RunFenceCommand(const CommandId& id, const std::string& name,
-                                              uint64_t incarnation, const CommandResult& result,
-                                              const std::function<absl::Status()>& check_write,
+  // FenceHost as an operator's command. `done` receives the result of whichever copy finished
+  // first.
+  [[nodiscard]] RequestHandle RunFenceCommand(const FenceCommand& command,
                                               ResultCallback<std::string> done);
 
   [[nodiscard]] RequestHandle ResolveVmName(const std::string& name, ResultCallback<VmId> done);

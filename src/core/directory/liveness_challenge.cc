@@ -10,81 +10,115 @@
 namespace cutover {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
-
 std::string GetChallengeKey(const HostRef& host) {
   return fmt::format("{}challenges/{}", kKeyPrefix, host.name);
 }
 
-class Challenge {
+Revision GetRevision(const std::optional<KeyValue>& entry) { return entry ? entry->revision : 0; }
+
+class ChallengeResponder {
  public:
-  Challenge(StoreClient& client, HostRef host, std::string activity_key, Duration duration,
-            Duration timeout, ResultCallback<bool> done)
+  ChallengeResponder(StoreClient& client, const HostRef& self)
       : client_(client),
-        host_(std::move(host)),
-        activity_key_(std::move(activity_key)),
-        timeout_(timeout),
-        done_(std::move(done)) {
-    // A late copy of this write only causes another answer.
-    step_ =
-        client_.Commit({.on_success = {StoreOperation::Get(activity_key_),
-                                       StoreOperation::Put(GetChallengeKey(host_), "")}},
-                       timeout_, [this, duration](const absl::StatusOr<TransactionResult>& result) {
-                         if (!result.ok()) return Finish(result.status());
-                         initial_activity_ = result->GetEntry(0);
-                         deadline_ = client_.GetTimers().Now() + duration;
-                         ReadKeys();
-                       });
+        key_(GetChallengeKey(self)),
+        watch_(client.GetStore().Watch(
+            key_, [this](const std::optional<KeyValue>& entry) { AnswerChallenge(entry); })) {
+    SchedulePoll();
   }
 
  private:
-  void ReadKeys() {
-    const bool is_last_read = client_.GetTimers().Now() >= deadline_;
-    step_ = client_.Commit({.on_success = {StoreOperation::Get(GetHostKey(host_.name)),
-                                           StoreOperation::Get(GetChallengeKey(host_)),
-                                           StoreOperation::Get(activity_key_)}},
-                           timeout_,
-                           [this, is_last_read](const absl::StatusOr<TransactionResult>& result) {
-                             if (!result.ok()) return Finish(result.status());
-                             // A successor's writes say nothing about this incarnation.
-                             if (IsIncarnationFenced(result->GetEntry(0), host_.incarnation))
-                               return Finish(false);
-                             if (!result->GetEntry(1) || result->GetEntry(2) != initial_activity_)
-                               return Finish(true);
-                             if (is_last_read) return Finish(false);
-                             step_ = client_.Schedule(kPollInterval, [this] { ReadKeys(); });
+  void SchedulePoll() {
+    const Duration jitter(client_.GetRandom().DrawBelow(kChallengePollInterval.count() / 2));
+    poll_ = client_.Schedule(kChallengePollInterval * 3 / 4 + jitter, [this] { ReadKey(); });
+  }
+
+  void ReadKey() {
+    poll_ = client_.Commit({.on_success = {StoreOperation::Get(key_)}}, kNoTimeout,
+                           [this](const absl::StatusOr<TransactionResult>& result) {
+                             if (result.ok()) AnswerChallenge(result->GetEntry(0));
+                             SchedulePoll();
                            });
   }
 
-  void Finish(const absl::StatusOr<bool>& result) { std::exchange(done_, nullptr)(result); }
+  // A late copy of the deletion also shows that this host ran, so it needs no compare.
+  void AnswerChallenge(const std::optional<KeyValue>& entry) {
+    if (!entry || answer_ != nullptr) return;
+    answer_ = client_.Commit({.on_success = {StoreOperation::Delete(key_)}}, kNoTimeout,
+                             [this](const absl::StatusOr<TransactionResult>&) {
+                               const RequestHandle finished = std::exchange(answer_, nullptr);
+                             });
+  }
 
   StoreClient& client_;
-  HostRef host_;
-  std::string activity_key_;
-  Duration timeout_;
-  ResultCallback<bool> done_;
-  std::optional<KeyValue> initial_activity_;
-  TimePoint deadline_;
-  RequestHandle step_;
+  std::string key_;
+  RequestHandle watch_;
+  RequestHandle poll_;
+  RequestHandle answer_;
 };
+
+ChallengeState DecodeState(const Challenge& challenge, const TransactionResult& result) {
+  using Verdict = ChallengeState::Verdict;
+  // A successor's writes say nothing about this incarnation.
+  if (IsIncarnationFenced(result.GetEntry(0), challenge.host.incarnation)) {
+    return {Verdict::kAlreadyFenced};
+  }
+  // Another value was written after a deletion, unless it is the empty one of version 0.5.0.
+  const std::optional<KeyValue> entry = result.GetEntry(1);
+  if (!entry || (!entry->value.empty() && entry->value != challenge.value) ||
+      GetRevision(result.GetEntry(2)) != challenge.activity_revision) {
+    return {Verdict::kAnswered};
+  }
+  return {Verdict::kSilent,
+          result.GetEntry(0),
+          {{StoreOperation::Get(entry->key), entry->revision},
+           {StoreOperation::Get(challenge.activity_key), challenge.activity_revision}}};
+}
 
 }  // namespace
 
 RequestHandle AnswerChallenges(StoreClient& client, const HostRef& self) {
-  return client.GetStore().Watch(
-      GetChallengeKey(self),
-      [&client, answer = std::make_shared<RequestHandle>()](const std::optional<KeyValue>& entry) {
-        if (!entry) return;
-        *answer = client.Commit({.compares = {Compare::RevisionEquals(entry->key, entry->revision)},
-                                 .on_success = {StoreOperation::Delete(entry->key)}},
-                                kNoTimeout, [](const absl::StatusOr<TransactionResult>&) {});
-      });
+  return std::make_shared<ChallengeResponder>(client, self);
 }
 
-RequestHandle ChallengeHost(StoreClient& client, const HostRef& host, std::string activity_key,
-                            Duration duration, Duration timeout, ResultCallback<bool> done) {
-  return std::make_shared<Challenge>(client, host, std::move(activity_key), duration, timeout,
-                                     std::move(done));
+absl::Status CreateFenceRefusal(std::string_view host_name, std::string_view evidence) {
+  return absl::FailedPreconditionError(fmt::format(
+      "host {} still answers {}: drain it or power it off before fencing it", host_name, evidence));
+}
+
+// An unanswered challenge is written again, so that no earlier backup has its revision.
+RequestHandle StartChallenge(StoreClient& client, const HostRef& host,
+                             const std::string& activity_key, Duration timeout,
+                             ResultCallback<Challenge> done) {
+  const auto step = std::make_shared<RequestHandle>();
+  const auto update = [value = fmt::format("{:016x}", client.GetRandom().DrawBits())](
+                          const std::optional<KeyValue>& entry) {
+    return StoreClient::KeyUpdate::Put(entry && !entry->value.empty() ? entry->value : value);
+  };
+  const auto write_key = [=, &client, &next = *step,
+                          done = std::move(done)](const absl::StatusOr<TransactionResult>& read) {
+    if (!read.ok()) return done(read.status());
+    next = client.UpdateKey(
+        GetChallengeKey(host), {}, update, timeout,
+        [=, revision = GetRevision(read->GetEntry(0))](
+            const absl::StatusOr<std::optional<KeyValue>>& entry) {
+          if (!entry.ok()) return done(entry.status());
+          done(Challenge{host, entry->value_or(KeyValue()).value, activity_key, revision});
+        });
+  };
+  *step = client.Commit({.on_success = {StoreOperation::Get(activity_key)}}, timeout, write_key);
+  return step;
+}
+
+RequestHandle ReadChallenge(StoreClient& client, const Challenge& challenge, Duration timeout,
+                            ResultCallback<ChallengeState> done) {
+  return client.Commit(
+      {.on_success = {StoreOperation::Get(GetHostKey(challenge.host.name)),
+                      StoreOperation::Get(GetChallengeKey(challenge.host)),
+                      StoreOperation::Get(challenge.activity_key)}},
+      timeout,
+      [challenge, done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
+        result.ok() ? done(DecodeState(challenge, *result)) : done(result.status());
+      });
 }
 
 }  // namespace cutover

@@ -1,21 +1,52 @@
 #pragma once
 
+#include <optional>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "base/ids.h"
+#include "directory/command.h"
 #include "directory/store_client.h"
 
-// A host that only the directory can reach proves that it runs by deleting its challenge key. Both
+// A host that only the directory can reach proves that it runs by deleting its challenge key. The
 // functions have StoreClient's rules for threads, handles and callbacks.
 namespace cutover {
+
+// A watch on a silent member reports nothing, so a host also reads its key about this often. The
+// read's failure moves the host, and its watches, to another member.
+inline constexpr Duration kChallengePollInterval = 1s;
 
 // Answers each challenge to `self` until the handle is dropped.
 [[nodiscard]] RequestHandle AnswerChallenges(StoreClient& client, const HostRef& self);
 
-// `done` receives true if within `duration` the incarnation `host` answers, or writes
-// `activity_key`, which no other host may write. `timeout` is per transaction.
-[[nodiscard]] RequestHandle ChallengeHost(StoreClient& client, const HostRef& host,
-                                          std::string activity_key, Duration duration,
-                                          Duration timeout, ResultCallback<bool> done);
+// A challenge that has been written. Those of concurrent commands share one key and value.
+struct Challenge {
+  HostRef host;
+  std::string value;
+  // A key that no other host writes, and its revision before the challenge.
+  std::string activity_key;
+  Revision activity_revision = 0;
+};
+
+struct ChallengeState {
+  enum class Verdict : uint8_t { kSilent, kAnswered, kAlreadyFenced };
+
+  Verdict verdict{};
+  // The rest is for kSilent.
+  std::optional<KeyValue> host_entry;
+  // They are false once the host has answered or written since this state was read.
+  std::vector<ConditionalWrite> conditions;
+};
+
+// The error of a fence whose host has shown a sign of life, such as "through etcd".
+absl::Status CreateFenceRefusal(std::string_view host_name, std::string_view evidence);
+
+// `timeout` is per transaction.
+[[nodiscard]] RequestHandle StartChallenge(StoreClient& client, const HostRef& host,
+                                           const std::string& activity_key, Duration timeout,
+                                           ResultCallback<Challenge> done);
+[[nodiscard]] RequestHandle ReadChallenge(StoreClient& client, const Challenge& challenge,
+                                          Duration timeout, ResultCallback<ChallengeState> done);
 
 }  // namespace cutover
