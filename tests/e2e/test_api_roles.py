@@ -7,7 +7,7 @@ import stat
 import grpc
 import pytest
 
-from harness import TIMEOUT_SECONDS, Guest, open_channel, run_program, wait_until
+from harness import TIMEOUT_SECONDS, Cluster, Guest, open_channel, run_program, wait_until
 from test_api_security import call_host
 
 LOCATING_METHODS = {"GetVm", "FindLocalVm"}
@@ -146,6 +146,16 @@ def test_issue_renews_a_certificate_and_refuses_bad_input(shared_cluster, tmp_pa
                                     expected_status=2)
         assert expected_text in result.stderr
     assert certificate.read_text() == renewed_text
+
+
+@pytest.mark.parametrize("key_type", ["ed25519", "rsa:2048", "rsa-pss:2048"])
+def test_issue_signs_with_each_type_of_ca_key(tmp_path, key_type):
+    run_program(["openssl", "req", "-x509", "-newkey", key_type, "-noenc", "-subj", "/CN=ca",
+                 "-keyout", tmp_path / "ca.key", "-out", tmp_path / "ca.crt"])
+    (tmp_path / "client.toml").write_text('endpoints = ["127.0.0.1:1"]\n')
+    directory = issue_certificate(Cluster(tmp_path), tmp_path / "reader", "reader", "ada")
+    run_program(["openssl", "verify", "-auth_level", 2, "-CAfile", tmp_path / "ca.crt",
+                 directory / "client.crt"])
 
 
 def test_every_change_is_audited_with_its_operator(cluster, tmp_path):

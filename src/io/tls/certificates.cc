@@ -53,7 +53,8 @@ bool AddExtensions(X509* certificate, X509* issuer, const CertificateTemplate& f
   });
 }
 
-// With a null `issuer`, the certificate signs itself.
+// With a null `issuer`, the certificate signs itself. The digest is the default of the issuer's
+// key, since Ed25519 accepts no other.
 absl::StatusOr<KeyPair> CreateKeyPair(const CertificateTemplate& fields, X509* issuer,
                                       EVP_PKEY* issuer_key) {
   const OpenSslPtr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
@@ -66,7 +67,7 @@ absl::StatusOr<KeyPair> CreateKeyPair(const CertificateTemplate& fields, X509* i
       X509_set_pubkey(certificate.get(), key.get()) != 1 ||
       X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer)) != 1 ||
       !AddExtensions(certificate.get(), issuer, fields) ||
-      X509_sign(certificate.get(), issuer_key, EVP_sha256()) <= 0) {
+      X509_sign(certificate.get(), issuer_key, /*md=*/nullptr) <= 0) {
     return TakeOpenSslError(fmt::format("create the certificate of \"{}\"", fields.common_name));
   }
   return KeyPair{
