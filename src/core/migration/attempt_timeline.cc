@@ -16,7 +16,8 @@ void AttemptTimeline::SetGateDelay(Duration gate_delay, Duration round_trip, Tim
 }
 
 Duration AttemptTimeline::GetLongestPause(TimePoint now) const {
-  return std::max(longest_ended_pause, std::min(gate, now) - std::min(pause, now));
+  const TimePoint end = gate == kNever ? settlement : gate;
+  return std::max(longest_ended_pause, std::min(end, now) - std::min(pause, now));
 }
 
 void AttemptTimeline::Summarize(const Attempt& attempt, v1::AttemptSummary& summary) const {

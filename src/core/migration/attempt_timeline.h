@@ -17,6 +17,8 @@ struct AttemptTimeline {
   TimePoint final_end = kNever;
   // When the guest could do I/O again, on either side.
   TimePoint gate = kNever;
+  // When the source read `settled`. It stands in for a `gate` that the destination never reports.
+  TimePoint settlement = kNever;
   // Of the pauses that ended before the seal.
   Duration longest_ended_pause{};
 

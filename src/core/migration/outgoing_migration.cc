@@ -55,7 +55,7 @@ void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
   reservation_.OnDestinationHeard();
   if (message.kind() == Message::STATE_ACK) {
     if (!state_sender_.OnAcknowledgment(message)) return;
-    handoff_.OnProgress();
+    if (is_final_oversized_) handoff_.OnProgress();
     is_destination_connecting_ = message.is_connecting();
     if (precopy_) precopy_->OnStateAcknowledged();
   } else if (phase_ >= Phase::kSealed) {
@@ -307,13 +307,17 @@ bool OutgoingMigration::IsCutBlocked() const {
          !FitsHostBudget(context_.options.final_budget_bytes);
 }
 
+uint64_t OutgoingMigration::GetMaxAccessBytes() const {
+  // The other half of the handoff's timeout is a margin.
+  const Duration final_time =
+      (context_.options.handoff_timeout / 2) + attempt_.GetLink().GetRoundTrip();
+  return std::max(context_.options.final_budget_bytes, state_sender_.GetMaxBytesWithin(final_time));
+}
+
 RoundResult OutgoingMigration::MeasureRound() const {
   Domain& domain = vm_->GetDomain();
   const DirtyLog& log = domain.GetMemory().GetDirtyLog();
   const uint64_t event_bytes = domain.GetEvents().GetSize() + vm_->GetHypervisor().GetQueuedBytes();
-  // The other half of the handoff's timeout is a margin.
-  const Duration final_time =
-      (context_.options.handoff_timeout / 2) + attempt_.GetLink().GetRoundTrip();
   return {.guest_bytes = log.GetGuestBytes(),
           .peer_bytes = log.GetPeerBytes() + domain.GetUnexportedBytes() +
                         precopy_->GetUnexportedSessionBytes() + event_bytes,
@@ -322,8 +326,7 @@ RoundResult OutgoingMigration::MeasureRound() const {
           .is_guest_paused = phase_ == Phase::kPaused,
           .event_bytes = event_bytes,
           .access_bytes = log.GetPeerBytes() + domain.GetUnexportedReadBytes(),
-          .max_access_bytes = std::max(context_.options.final_budget_bytes,
-                                       state_sender_.GetMaxBytesWithin(final_time))};
+          .max_access_bytes = GetMaxAccessBytes()};
 }
 
 void OutgoingMigration::StartRound() {
@@ -447,10 +450,12 @@ void OutgoingMigration::Seal() {
   if (!IsMutated(context_.mutation, Mutation::kApplyAfterSeal)) cut_->Seal();
   attempt_.Report(MigrationPhase::kCut);
 
+  const uint64_t max_final_bytes = context_.options.final_budget_bytes + GetMaxAccessBytes();
   const wire::VmState final_state = precopy_->ExportFinal();
   final_budget_used_ = state_sender_.Start(final_state);
   context_.final_bytes_in_flight += final_budget_used_;
   summary_.set_final_bytes(final_budget_used_);
+  is_final_oversized_ = final_budget_used_ > max_final_bytes;
   handoff_.OnSealed(final_budget_used_, vm_->GetHandoffTimeoutCount());
   cut_->OnFinalSent();
 }

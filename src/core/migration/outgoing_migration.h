@@ -97,6 +97,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   bool IsSuspended() const;
   bool FitsHostBudget(uint64_t final_bytes) const;
   bool IsCutBlocked() const;
+  uint64_t GetMaxAccessBytes() const;
   RoundResult MeasureRound() const;
   void StartRound();
   // Returns false if this attempt is in a round, or the host is at its limit of inline ones.
@@ -121,6 +122,10 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   void Abort(v1::MigrationOutcome outcome, const std::string& reason);
   void ResumeOnSource(v1::MigrationOutcome outcome, const std::string& reason) override;
   void OnReleased() override { cut_->OnReleased(); }
+  void OnSettlementRead() override { timeline_.settlement = context_.timers.Now(); }
+  bool IsGateTimeKnown() const override {
+    return timeline_.gate != kNever || timeline_.settlement != kNever;
+  }
   void FreeSealedCopy() override;
   void OnRecorded() override { owner_.OnAttemptRecorded(); }
   void RecordCopyStatistics();
@@ -147,6 +152,8 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   std::optional<PeerPreparation> preparation_;
   std::optional<PeerConvergence> peer_convergence_;
   bool does_destination_report_gate_ = false;
+  // FINAL cannot arrive by the handoff's deadline, which then counts from its latest progress.
+  bool is_final_oversized_ = false;
   bool was_suspended_ = false;
   bool is_in_inline_round_ = false;
   bool is_destination_connecting_ = false;

@@ -116,7 +116,7 @@ void SourceHandoff::Enter(State state) {
   if (state == State::kAborting || state == State::kReleased) {
     timer_.StartAfter(attempt_.GetRepeatInterval());
   } else if (state == State::kAwaitingSettled) {
-    timer_.StartAfter(kMaxPollInterval);
+    timer_.StartAfter(2 * context_.options.repeat_interval);
   } else if (state == State::kFinished) {
     listener_.OnRecorded();
   }
@@ -138,6 +138,10 @@ void SourceHandoff::OnTimer() {
     return;
   }
   const Duration age = context_.timers.Now() - state_start_;
+  if (state_ == State::kAwaitingSettled && age < kMaxPollInterval && listener_.IsGateTimeKnown()) {
+    timer_.StartAt(state_start_ + kMaxPollInterval);
+    return;
+  }
   timer_.StartAfter(std::max(attempt_.GetRepeatInterval(), std::min(age / 2, kMaxPollInterval)));
   if (state_ == State::kAborting) {
     attempt_.Send(Message::ABORT);
@@ -155,8 +159,18 @@ void SourceHandoff::OnTimer() {
     attempt_.Send(Message::CONFIRM, Urgency::kBatched);
     if (request_ == nullptr && age >= context_.options.silence_timeout) {
       Request(Transition::kSettle);
+    } else if (request_ == nullptr && !listener_.IsGateTimeKnown()) {
+      ReadSettlement();
     }
   }
+}
+
+void SourceHandoff::ReadSettlement() {
+  request_ = context_.directory.ReadVm(attempt_.GetId().vm, [this](const auto& view) {
+    const RequestHandle finished = std::exchange(request_, nullptr);
+    const Verdict verdict = view.ok() ? attempt_.GetVerdict(*view) : Verdict::kUndecided;
+    if (verdict == Verdict::kSettled || verdict == Verdict::kLater) listener_.OnSettlementRead();
+  });
 }
 
 // Rule 3.
@@ -197,6 +211,7 @@ void SourceHandoff::OnView(const VmView& view) {
       view.is_destination_fenced && view.record.attempt_epoch() == attempt_.GetId().epoch;
   if (verdict == Verdict::kSettled || verdict == Verdict::kLater) {
     context_.counters.Add(Counter::kCopiesFreedByDirectory);
+    listener_.OnSettlementRead();
     FreeCopy();
   } else if (verdict == Verdict::kAborted) {
     const bool is_reclaim = state_ == State::kReclaiming;

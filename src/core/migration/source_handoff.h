@@ -18,6 +18,10 @@ class SourceHandoffListener {
   // It no longer waits because of a timeout.
   virtual void OnHandoffTimeout() = 0;
 
+  // The directory shows that the destination may open its gate.
+  virtual void OnSettlementRead() = 0;
+  // From that, or from the destination's own report.
+  virtual bool IsGateTimeKnown() const = 0;
   // Exactly one of these is called, once.
   virtual void ResumeOnSource(v1::MigrationOutcome outcome, const std::string& reason) = 0;
   virtual void FreeSealedCopy() = 0;
@@ -67,6 +71,7 @@ class SourceHandoff {
   void OnReady();
   void OnTimer();
   void StartAborting();
+  void ReadSettlement();
   void OnView(const VmView& view);
   void Request(Transition transition);
   void Resume(v1::MigrationOutcome outcome, const std::string& reason);

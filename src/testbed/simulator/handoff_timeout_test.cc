@@ -63,6 +63,53 @@ TEST_F(HandoffTimeoutTest, RetryWaitsLongerForADestinationThatIsAlwaysSlowAtTheC
   EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
 }
 
+TEST_F(HandoffTimeoutTest, ProgressOfFinalDoesNotExtendTheDeadline) {
+  GetFabric().SetOptions({.latency = 10ms});
+  const VmId writer = CreateVm(kSource, 30);
+  uint32_t chunk_count = 0;
+  OnNextPhase(MigrationPhase::kCut, [&](const MigrationEvent&) {
+    // Each burst of repeats gets one new chunk through, and a duplicate that is acknowledged.
+    FilterPackets(FilterAction::kDrop, [&, start = GetHost(kSource).GetProcess().Now()](
+                                           const auto&, const DecodedPacket& packet) {
+      const auto max_index = (GetHost(kSource).GetProcess().Now() - start) / 60ms;
+      return std::ranges::any_of(packet.controls, [&](const wire::Control& control) {
+        chunk_count = std::max(chunk_count, control.to_destination().chunk_index());
+        return control.to_destination().chunk_index() > max_index;
+      });
+    });
+  });
+  const auto migration = StartMigration(writer, kDestination);
+  while (chunk_count == 0 && !migration->has_value()) {
+    StartCall(writer, calls::WriteMemory(0, std::string(uint64_t{30} * kPageSize, 'x')));
+    RunFor(5ms);
+  }
+  const v1::AttemptSummary summary = Await(migration);
+  EXPECT_GT(summary.final_bytes(), 100'000);
+  EXPECT_LT(summary.handoff_us(), 150'000);
+}
+
+class BlackoutTest : public TranscriptTest,
+                     public testing::WithParamInterface<std::pair<MigrationPhase, Duration>> {};
+
+TEST_P(BlackoutTest, OmitsTheTimeInWhichTheSourceCannotHearOfTheGate) {
+  OnNextPhase(GetParam().first, [this](const MigrationEvent&) {
+    PartitionOneWay(kSource, kDestination);
+    PartitionOneWay(kDestination, kSource);
+  });
+  const auto migration = StartMigration(guest_, kDestination, {.waits_for_record = true});
+  RunFor(GetParam().second);
+  GetFabric().RemoveAllFaults();
+  EXPECT_THAT(Await(migration), IsCompleted());
+  // The source reads the directory at least this often.
+  EXPECT_LT(Await(migration).blackout_us(), 100'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Partitions, BlackoutTest,
+                         testing::Values(std::pair(MigrationPhase::kReleased, 1500ms),
+                                         std::pair(MigrationPhase::kReleased, 5s),
+                                         std::pair(MigrationPhase::kGateOpened, 1500ms),
+                                         std::pair(MigrationPhase::kGateOpened, 5s)));
+
 TEST_F(HandoffTimeoutTest, FirstHandoffOnALongPathWaitsForItsRoundTrip) {
   GetFabric().SetOptions({.latency = 100ms});
   EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
