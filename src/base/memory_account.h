@@ -34,6 +34,9 @@ class MemoryAccount {
   virtual absl::Status Charge(uint64_t /*size_bytes*/, MemoryUse /*use*/) {
     return absl::OkStatus();
   }
+
+  // About the largest size that Charge would accept.
+  virtual uint64_t GetAvailableBytes(MemoryUse /*use*/) { return UINT64_MAX; }
 };
 
 }  // namespace cutover

@@ -178,8 +178,10 @@ class Connection:
         if code == "UNAVAILABLE" and self._credentials and has_expired(self._directory):
             message = f"{self._directory / 'client.crt'}: a certificate of its chain has expired"
             return CutoverError("UNAUTHENTICATED", message, is_answer=False)
-        # gRPC reports a connection that broke in mid-call with one of several codes.
-        code = "UNAVAILABLE" if code in ("UNKNOWN", "INTERNAL") else code
+        # gRPC reports a connection that broke in mid-call with one of several codes. A call that
+        # a host reset to free its buffers may have run too.
+        is_reset = code == "RESOURCE_EXHAUSTED" and "message larger than max" not in error.details()
+        code = "UNAVAILABLE" if code in ("UNKNOWN", "INTERNAL") or is_reset else code
         return CutoverError(code, f"no answer from {address}: {error.details()}", is_answer=False)
 
     def get_channel(self, address: str) -> Any:

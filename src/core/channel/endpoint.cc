@@ -7,6 +7,13 @@
 #include "cutover/internal/wire.pb.h"
 
 namespace cutover {
+namespace {
+
+constexpr uint64_t kMaxUnchargedExportBytes = 128 << 10;
+// The message's string, which grows by doubling, and its encoding.
+constexpr uint64_t kBytesPerExportedByte = 4;
+
+}  // namespace
 
 Endpoint::Endpoint(Router& router, VmId vm, StreamHandler& handler)
     : router_(router), context_(router.GetContext()), handler_(handler), vm_(vm) {}
@@ -69,6 +76,12 @@ Stream& Endpoint::CreateStream(VmId remote) {
   return stream;
 }
 
+uint64_t Endpoint::GetMemoryBytes() const {
+  uint64_t size_bytes = 0;
+  for (const auto& stream : streams_) size_bytes += stream->GetMemoryBytes();
+  return size_bytes;
+}
+
 bool Endpoint::HasExcessGoneStreams() const {
   const auto is_gone = [](const auto& stream) { return stream->GetRoute().is_gone; };
   const uint32_t limit = context_.options.max_gone_streams;
@@ -112,6 +125,16 @@ bool Endpoint::HasUnexportedHosts() const {
       streams_, [&](const auto& stream) { return HasUnexportedHost(stream->GetRoute()); });
 }
 
+// A VM must be able to leave a full host, so each export's first large stream is essential.
+bool Endpoint::ChargeExport(const Stream& stream, const wire::VmState& state) const {
+  const uint64_t size_bytes = stream.GetUnexportedBytes();
+  const uint64_t exported_bytes = state.streams().size();
+  if (size_bytes == 0 || exported_bytes + size_bytes <= kMaxUnchargedExportBytes) return true;
+  const MemoryUse use =
+      exported_bytes <= kMaxUnchargedExportBytes ? MemoryUse::kEssential : MemoryUse::kBuffer;
+  return context_.memory.Charge(kBytesPerExportedByte * size_bytes, use).ok();
+}
+
 void Endpoint::ExportChanges(wire::VmState& state) {
   gone_peers_.Export(*state.mutable_streams());
   absl::flat_hash_map<const Link*, uint32_t> host_indexes;
@@ -128,6 +151,7 @@ void Endpoint::ExportChanges(wire::VmState& state) {
     const Route& route = stream->GetRoute();
     if (!stream->HasUnexportedChanges() && (state.is_final() || !HasUnexportedHost(route)))
       continue;
+    if (!state.is_final() && !ChargeExport(*stream, state)) continue;
     stream->Export({.host_index = get_host_index(route.link),
                     .alternate_index = get_host_index(route.alternate)},
                    *state.mutable_streams());

@@ -87,6 +87,8 @@ class Endpoint {
   void PrefetchStreamSlot(VmId remote) const { streams_by_remote_.prefetch(remote); }
   const std::vector<std::unique_ptr<Stream>>& GetStreams() const { return streams_; }
 
+  uint64_t GetMemoryBytes() const;
+
   bool HasExcessGoneStreams() const;
   // Replaces each stream toward a VM that is gone, and not `pinned`, with that VM's id, and returns
   // the ids. Only while the endpoint is open and not being exported.
@@ -97,6 +99,7 @@ class Endpoint {
   uint64_t GetUnexportedLogBytes() const;
   // True if a peer is on, or is moving to, a host that no export has named.
   bool HasUnexportedHosts() const;
+  // A host that is short of memory leaves some streams to a later export, unless this is FINAL.
   void ExportChanges(wire::VmState& state);
   // Returns false if the input is malformed.
   bool ImportChanges(const wire::VmState& state);
@@ -107,6 +110,7 @@ class Endpoint {
   [[gnu::noinline]] Stream& CreateStream(VmId remote);
   void WriteDueFrames();
   bool HasUnexportedHost(const Route& route) const;
+  bool ChargeExport(const Stream& stream, const wire::VmState& state) const;
 
   Router& router_;
   const ChannelContext& context_;

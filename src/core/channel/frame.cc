@@ -3,12 +3,6 @@
 #include "hypervisor/guest_memory.h"
 
 namespace cutover {
-namespace {
-
-// Leaves room for arithmetic on sequences and epochs.
-constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
-
-}  // namespace
 
 bool ReadFrame(ByteReader& reader, FrameView& view) {
   FramePrefix prefix;

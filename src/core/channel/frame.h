@@ -13,6 +13,9 @@ namespace cutover {
 // Numbers the operations of one stream, from 1.
 using Sequence = uint64_t;
 
+// Leaves room for arithmetic on the sequences and epochs that a peer sends.
+inline constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
+
 // Includes both ends.
 struct SequenceRange {
   Sequence first = 0;

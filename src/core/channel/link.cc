@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
 #include "base/prefetch.h"
 #include "channel/stream.h"
 #include "cutover/internal/wire.pb.h"
@@ -43,7 +42,10 @@ void Link::SendControl(const wire::Control& control, Urgency urgency) {
 
 void Link::AppendControl(const wire::Control& control) {
   const size_t body_bytes = control.ByteSizeLong();
-  CUTOVER_CHECK(sizeof(FramePrefix) + body_bytes <= kMaxPacketBytes);
+  // A reply may quote what a peer sent. Every control message may be lost, so this one is dropped.
+  if (sizeof(FramePrefix) + body_bytes > kMaxPacketBytes) {
+    return table_.context_.counters.Add(Counter::kMalformedPackets);
+  }
   ByteQueue& packet = ReservePacketSpace(sizeof(FramePrefix) + body_bytes);
   packet.Append(FramePrefix{FrameKind::kControl, static_cast<uint16_t>(body_bytes)});
   control.SerializeWithCachedSizesToArray(packet.Extend(body_bytes).data());
@@ -206,6 +208,7 @@ void Link::OnQueueProbe(const wire::Control& probe) {
 
 void Link::OnQueueProbeReply(const wire::Control& reply) {
   const TimePoint send_time{Duration(reply.urgent_pong())};
+  if (send_time > table_.context_.timers.Now()) return;
   const Duration host_delay = reply.reply_delay_us() * 1us + table_.network_.GetReceiveDelay();
   const Duration network_delay = table_.context_.timers.Now() - send_time - host_delay;
   // Receive timestamps are on the wall clock, which may have stepped.

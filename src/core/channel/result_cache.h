@@ -18,6 +18,11 @@ class ResultCache {
   ByteSpan GetRecords() const { return records_.GetBytes(); }
   bool HasUntransmitted() const { return transmitted_bytes_ < records_.GetSize(); }
 
+  uint64_t GetMemoryBytes() const { return records_.GetCapacity(); }
+  // What appending a result with `data_bytes` would allocate.
+  size_t GetGrowthBytes(size_t data_bytes) const {
+    return records_.GetGrowthBytes(sizeof(ResultHeader) + data_bytes);
+  }
   void Append(Sequence sequence, ResultCode code, ByteSpan data);
   void DropConfirmed(Sequence confirmed);
 

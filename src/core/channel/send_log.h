@@ -59,6 +59,12 @@ class SendLog {
     return transmitted_.count < GetCount() && window_used_bytes_ < window_bytes;
   }
 
+  uint64_t GetMemoryBytes() const { return records_.GetCapacity() + payloads_.GetCapacity(); }
+  // What appending an operation with `payload_bytes` would allocate.
+  size_t GetGrowthBytes(size_t payload_bytes) const {
+    return records_.GetGrowthBytes(sizeof(LoggedOperation)) +
+           payloads_.GetGrowthBytes(payload_bytes);
+  }
   void Append(const Caller& caller, const Operation& operation, ByteSpan payload);
 
   // Appends the next operations to `packet` while they fit the window and `max_packet_bytes`.

@@ -19,6 +19,13 @@ constexpr size_t kMinFrameBytes =
 // Waiting saves nothing once packets are full, and would hold a stream to one window per batch.
 constexpr size_t kBulkBytes = 4 * kMaxPacketBytes;
 
+// A queue of notifications seldom needs more, and a queue of a few pages is not yet a large buffer.
+constexpr size_t kMaxUnchargedGrowthBytes = 2 << 10;
+constexpr size_t kMaxSmallGrowthBytes = 32 << 10;
+
+// Far above any host's limit. One more state cannot then overflow a log's 32-bit sizes.
+constexpr uint32_t kMaxImportedLogBytes = 256 << 20;
+
 }  // namespace
 
 Stream::Stream(Endpoint& endpoint, Route& route) : endpoint_(endpoint), route_(route) {
@@ -38,10 +45,19 @@ void Stream::PrefetchRouteAndLog() const {
   log_.PrefetchOldest();
 }
 
-ResultCode Stream::CheckWritable() {
+bool Stream::ChargeGrowth(size_t size_bytes) const {
+  if (size_bytes <= kMaxUnchargedGrowthBytes) return true;
+  const MemoryUse use = size_bytes <= kMaxSmallGrowthBytes ? MemoryUse::kState : MemoryUse::kBuffer;
+  return endpoint_.GetContext().memory.Charge(size_bytes, use).ok();
+}
+
+ResultCode Stream::CheckWritable(size_t payload_bytes) {
   if (is_remote_gone_) return ResultCode::kRemoteGone;
   const ChannelContext& context = endpoint_.GetContext();
-  if (log_.GetSizeBytes() < context.options.send_log_bytes) return ResultCode::kOk;
+  if (log_.GetSizeBytes() < context.options.send_log_bytes &&
+      (log_.IsEmpty() || ChargeGrowth(log_.GetGrowthBytes(payload_bytes)))) {
+    return ResultCode::kOk;
+  }
   if (!std::exchange(is_blocked_, true)) context.counters.Add(Counter::kSendLogFull);
   return ResultCode::kWouldBlock;
 }
@@ -143,6 +159,13 @@ void Stream::ReceiveOperations(const StreamFrame& frame, TimePoint now) {
   if (held_frames_ != nullptr) ApplyHeldFrames();
 }
 
+bool Stream::HasRoomForResult(const Operation& operation) const {
+  if (results_.GetRecords().size() >= endpoint_.GetContext().options.send_log_bytes) return false;
+  // During a handoff both copies must apply the same operations, whatever their hosts' memory.
+  return operation.kind != OperationKind::kRead || results_.GetRecords().empty() ||
+         !endpoint_.IsOpen() || ChargeGrowth(results_.GetGrowthBytes(operation.length));
+}
+
 bool Stream::ApplyOperations(SequenceRange range, ByteSpan operations) {
   const ChannelContext& context = endpoint_.GetContext();
   ByteReader reader(operations);
@@ -155,7 +178,7 @@ bool Stream::ApplyOperations(SequenceRange range, ByteSpan operations) {
       context.counters.Add(Counter::kDuplicateOperations);
       continue;
     }
-    if (results_.GetRecords().size() >= context.options.send_log_bytes) return true;
+    if (!HasRoomForResult(view.operation)) return true;
     const OperationResult result = endpoint_.GetHandler().ApplyOperation(GetRemote(), view);
     if (result.code == ResultCode::kWouldBlock) [[unlikely]] {
       HoldOperations({sequence, range.last}, unapplied);
@@ -304,6 +327,10 @@ void Stream::Export(StreamRecord record, std::string& output) {
 }
 
 bool Stream::Import(const StreamRecord& record, ByteSpan log_records, ByteSpan results) {
+  if (std::max({record.acknowledged, record.applied, record.route_epoch}) > kMaxCounter ||
+      log_.GetSizeBytes() > kMaxImportedLogBytes) {
+    return false;
+  }
   applied_ = record.applied;
   is_remote_gone_ = record.is_remote_gone != 0;
   const bool keeps_operations = record.acknowledged < log_.GetLastAppended();

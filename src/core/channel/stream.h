@@ -51,8 +51,13 @@ class Stream {
 
   void PrefetchRouteAndLog() const;
 
-  // kOk if Send may be called, else kRemoteGone or kWouldBlock.
-  ResultCode CheckWritable();
+  uint64_t GetMemoryBytes() const {
+    return sizeof(Stream) + log_.GetMemoryBytes() + results_.GetMemoryBytes();
+  }
+
+  // kOk if Send may be called, else kRemoteGone or kWouldBlock. While the host is short of memory,
+  // a log that is not empty does not grow.
+  ResultCode CheckWritable(size_t payload_bytes = 0);
   void Send(const Caller& caller, const Operation& operation, ByteSpan payload = {});
 
   // `frame` has passed the epoch check.
@@ -121,6 +126,10 @@ class Stream {
                   absl::FunctionRef<void(ByteQueue&, StreamHeader&)> write_body);
   void WriteResults(ByteQueue& packet, StreamHeader& header);
   void FailLog();
+  // Charges the host's account for a queue's new storage. Returns false if that is refused.
+  bool ChargeGrowth(size_t size_bytes) const;
+  // Returns false if the operation must wait, unapplied, for its sender to repeat it.
+  bool HasRoomForResult(const Operation& operation) const;
   bool HasReplyDue() const { return is_acknowledgment_due_ || results_.HasUntransmitted(); }
   bool HasOperationsDue(uint32_t window_bytes) const {
     return !lost_ranges_.empty() || log_.CanTransmit(window_bytes);

@@ -24,7 +24,8 @@ std::unique_ptr<ReorderBuffer> Stream::CreateReorderBuffer() const {
 void Stream::HoldFrame(const StreamFrame& frame, TimePoint now) {
   const ChannelContext& context = endpoint_.GetContext();
   if (held_frames_ == nullptr) context.counters.Add(Counter::kSequenceGaps);
-  if (!endpoint_.IsOpen()) {
+  if (!endpoint_.IsOpen() ||
+      !context.memory.Charge(frame.operations.size(), MemoryUse::kBuffer).ok()) {
     has_gap_ = is_acknowledgment_due_ = true;
     return;
   }
@@ -61,6 +62,7 @@ void Stream::ApplyHeldFrames() {
 void Stream::HoldAcknowledgment(const StreamFrame& frame, TimePoint now) {
   const StreamHeader& header = frame.header;
   if (header.result_base > header.acknowledged) return;
+  if (!endpoint_.GetContext().memory.Charge(frame.results.size(), MemoryUse::kBuffer).ok()) return;
   if (held_acknowledgments_ == nullptr) held_acknowledgments_ = CreateReorderBuffer();
   held_acknowledgments_->Add({header.result_base + 1, header.acknowledged}, frame.results, now);
 }

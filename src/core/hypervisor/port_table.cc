@@ -30,8 +30,8 @@ PortStatus PortTable::GetStatus(PortNumber port) const {
           .notify_count = GetNotifyCount(*entry)};
 }
 
-PortNumber PortTable::Allocate(VmId remote) {
-  return ports_.Insert({.remote = remote, .state = Port::State::kUnbound});
+PortNumber PortTable::Allocate(VmId remote, MemoryAccount& account) {
+  return ports_.Insert({.remote = remote, .state = Port::State::kUnbound}, account);
 }
 
 Generation PortTable::StartBind(PortNumber port, VmId remote, PortNumber remote_port) {

@@ -55,7 +55,7 @@ class PortTable {
   uint32_t GetSize() const { return ports_.GetSize(); }
 
   // Calls by the owner. Allocate returns 0 if the table is full. The others need an allocated port.
-  PortNumber Allocate(VmId remote);
+  PortNumber Allocate(VmId remote, MemoryAccount& account = MemoryAccount::GetUnlimited());
   Generation StartBind(PortNumber port, VmId remote, PortNumber remote_port);
   void FinishBind(const Binding& binding, bool is_accepted);
   void Free(PortNumber port) { ports_.Erase(port); }
@@ -80,6 +80,10 @@ class PortTable {
   uint64_t GetChangedBytes() const { return ports_.GetChangedBytes(); }
   void ExportChanges(std::string& output);
   bool ImportChanges(ByteSpan input);
+  uint64_t GetImportGrowthBytes(ByteSpan input) const {
+    return ports_.GetImportGrowthBytes(input.subspan(std::min(input.size(), sizeof(bind_serial_))));
+  }
+  uint64_t GetMemoryBytes() const { return ports_.GetMemoryBytes(); }
 
  private:
   bool IsCurrent(const Binding& binding) const;

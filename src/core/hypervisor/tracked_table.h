@@ -1,11 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/memory_account.h"
 #include "base/prefetch.h"
 #include "hypervisor/vcpu.h"
 
@@ -36,10 +38,18 @@ class TrackedTable {
     return entries_[index];
   }
 
-  // Stores `entry` at the lowest free index, which it returns; 0 if the table is full.
-  uint32_t Insert(const Entry& entry) {
+  uint64_t GetMemoryBytes() const { return entries_.capacity() * sizeof(Entry); }
+
+  // Stores `entry` at the lowest free index, which it returns; 0 if the table is full, or if
+  // `account` does not let it grow.
+  uint32_t Insert(const Entry& entry, MemoryAccount& account = MemoryAccount::GetUnlimited()) {
     while (Find(lowest_free_) != nullptr) ++lowest_free_;
     if (lowest_free_ > MaxIndex) return 0;
+    const MemoryUse use =
+        lowest_free_ < kEssentialEntryCount ? MemoryUse::kEssential : MemoryUse::kState;
+    if (lowest_free_ >= GetSize() && !account.Charge(GetGrowthBytes(lowest_free_), use).ok()) {
+      return 0;
+    }
     Grow(lowest_free_);
     Modify(lowest_free_) = entry;
     return lowest_free_;
@@ -97,14 +107,36 @@ class TrackedTable {
     return true;
   }
 
+  // What ImportChanges(input) would allocate.
+  uint64_t GetImportGrowthBytes(ByteSpan input) const {
+    uint32_t max_index = 0;
+    uint32_t index = 0;
+    Entry entry{};
+    for (ByteReader reader(input); reader.Read(index) && reader.Read(entry);) {
+      max_index = std::max(max_index, index);
+    }
+    return max_index < GetSize() ? 0 : GetGrowthBytes(std::min(max_index, MaxIndex));
+  }
+
   // Free entries included.
   std::vector<Entry> CopyEntries() const { return {entries_.begin(), entries_.end()}; }
 
  private:
   static constexpr size_t kExportedEntryBytes = sizeof(uint32_t) + sizeof(Entry);
 
+  // A VM gets this many entries as long as its host has any memory to spare.
+  static constexpr uint32_t kEssentialEntryCount = 256;
+
+  // For an index that is not below GetSize(). A cgroup counts spare capacity once it is written.
+  uint64_t GetGrowthBytes(uint32_t index) const {
+    return sizeof(Entry) *
+           (index < entries_.capacity() ? index + 1 - GetSize() : std::bit_ceil(index + 1));
+  }
+
   void Grow(uint32_t index) {
-    if (index >= entries_.size()) entries_.resize(index + 1);
+    if (index < entries_.size()) return;
+    entries_.reserve(std::bit_ceil(index + 1));
+    entries_.resize(index + 1);
   }
 
   void MarkChanged(uint32_t index) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "migration/arrival_memory.h"
+
 namespace cutover {
 namespace {
 
@@ -15,10 +17,12 @@ constexpr Duration kMaxRepeatInterval = 100ms;
 
 IncomingMigration::IncomingMigration(MigrationContext& context, IncomingOwner& owner, AttemptId id,
                                      const v1::VmSpec& spec, const HostRef& source,
-                                     std::shared_ptr<GuestMemory> memory)
+                                     std::shared_ptr<GuestMemory> memory,
+                                     uint64_t state_memory_bytes)
     : context_(context),
       owner_(owner),
       attempt_(context, id, spec, source, context.self),
+      state_memory_bytes_(state_memory_bytes),
       state_start_(context.timers.Now()),
       start_deadline_(state_start_ + context.options.peer_timeout),
       copy_(std::make_unique<Vm>(context.vms, spec, memory)),
@@ -107,13 +111,32 @@ bool IncomingMigration::RejectIfGuestCannotRun() {
   return state_ == State::kRejected;
 }
 
+bool IncomingMigration::RejectOnError(const absl::Status& status) {
+  if (!status.ok()) Reject(std::string(status.message()));
+  return !status.ok();
+}
+
+void IncomingMigration::CheckMemory() {
+  if (state_ == State::kReceiving) RejectOnError(ChargeArrival(GetAccount(), 0));
+}
+
+uint64_t IncomingMigration::GetExpectedStateBytes() const {
+  if (state_ != State::kReceiving) return 0;
+  return state_memory_bytes_ - std::min(state_memory_bytes_, copy_->GetStateMemoryBytes());
+}
+
 void IncomingMigration::OnStateChunk(const Message& message) {
   if (RejectIfGuestCannotRun()) return;
   state_start_ = context_.timers.Now();
+  if (const uint64_t growth_bytes = state_receiver_.GetGrowthBytes();
+      growth_bytes > 0 && RejectOnError(ChargeArrival(GetAccount(), growth_bytes))) {
+    return;
+  }
   const std::optional<std::string> encoded = state_receiver_.OnChunk(message);
-  if (!encoded) return;
+  if (!encoded || RejectOnError(ChargeParsing(GetAccount(), encoded->size()))) return;
   wire::VmState state;
   const bool is_parsed = state.ParseFromString(*encoded);
+  if (RejectOnError(ChargeImport(GetAccount(), *copy_, state))) return;
   // The source seals only when every batch is acknowledged, so no page is still to come.
   if (state.is_final()) Enter(State::kReady);
   if (!is_parsed || !sessions_.Import(state) || !copy_->Import(state)) {
@@ -155,7 +178,8 @@ void IncomingMigration::LogFrame(const HostRef& from, ByteSpan body) {
     context_.router.ApplyForwardedFrame(copy_->GetEndpoint(), from, body, attempt_.GetId().epoch);
   }
   const uint64_t size_bytes = sizeof(LoggedFrame) + body.size();
-  if (frame_log_bytes_ + size_bytes > context_.options.frame_log_bytes) {
+  if (frame_log_bytes_ + size_bytes > context_.options.frame_log_bytes ||
+      !GetAccount().Charge(size_bytes, MemoryUse::kBuffer).ok()) {
     context_.counters.Add(Counter::kFrameLogFull);
     return;
   }

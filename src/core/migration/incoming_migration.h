@@ -28,7 +28,7 @@ class IncomingMigration {
   // Starts receiving into `memory`, and accepts the reservation.
   IncomingMigration(MigrationContext& context, IncomingOwner& owner, AttemptId id,
                     const v1::VmSpec& spec, const HostRef& source,
-                    std::shared_ptr<GuestMemory> memory);
+                    std::shared_ptr<GuestMemory> memory, uint64_t state_memory_bytes = 0);
   IncomingMigration(const IncomingMigration&) = delete;
   IncomingMigration& operator=(const IncomingMigration&) = delete;
   ~IncomingMigration();
@@ -38,6 +38,10 @@ class IncomingMigration {
 
   // Rule 2. Does nothing once the guest has run.
   void Reject(const std::string& reason);
+  // Rejects an attempt that is still copying, if the host can no longer hold the VM.
+  void CheckMemory();
+  // The source's estimate of the VM's state, less what the copy holds.
+  uint64_t GetExpectedStateBytes() const;
 
   const Attempt& GetAttempt() const { return attempt_; }
   // It holds a reservation or a copy that has not yet run.
@@ -59,8 +63,10 @@ class IncomingMigration {
     std::string body;
   };
 
-  // Returns true if it has rejected the attempt.
+  // Each returns true if it has rejected the attempt.
   bool RejectIfGuestCannotRun();
+  bool RejectOnError(const absl::Status& status);
+  MemoryAccount& GetAccount() const { return context_.router.GetContext().memory; }
   void OnStateChunk(const wire::AttemptMessage& message);
   void SendAccept();
   // Returns true while a connection is worth waiting for.
@@ -78,6 +84,7 @@ class IncomingMigration {
   MigrationContext& context_;
   IncomingOwner& owner_;
   Attempt attempt_;
+  uint64_t state_memory_bytes_;
   State state_ = State::kReceiving;
   // When the state was entered; while receiving, when the source was last heard.
   TimePoint state_start_;

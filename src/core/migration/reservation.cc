@@ -42,10 +42,14 @@ void Reservation::SendReserve() {
   message.set_page_bytes_per_second(attempt_.GetPageRate());
   message.set_state_version(GetStateVersion(attempt_.GetSpec()));
   message.set_record(intent_record_);
+  const bool is_accepted = intent_record_.empty();
+  if (!is_accepted) {
+    message.set_state_memory_bytes(
+        attempt_.GetContext().vms.Find(attempt_.GetId().vm)->GetStateMemoryBytes());
+  }
   attempt_.Send(std::move(message), Urgency::kBatched);
   const TimePoint now = attempt_.GetContext().timers.Now();
   const Duration keepalive = GetKeepaliveInterval();
-  const bool is_accepted = intent_record_.empty();
   next_reserve_ =
       now + (is_accepted ? keepalive / 2 : std::min((now - last_heard_) / 2, keepalive));
 }

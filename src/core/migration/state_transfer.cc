@@ -12,6 +12,8 @@ constexpr size_t kChunkBytes = kMaxAttemptMessageBytes - 64;
 constexpr uint32_t kWindowChunks = 24;
 constexpr uint32_t kChunksPerAcknowledgment = 12;
 constexpr uint32_t kMaxStateBytes = 1 << 30;
+// A buffer up to this size is kept for the next state.
+constexpr size_t kMaxRetainedBytes = 1 << 20;
 // A small state passes within the burst of a slow link, so it says little about a larger one.
 constexpr double kMaxExtrapolation = 2;
 
@@ -34,6 +36,7 @@ size_t StateSender::Start(const wire::VmState& state, bool is_guest_paused) {
   CUTOVER_CHECK(!IsBusy());
   start_time_ = attempt_.GetContext().timers.Now();
   state.SerializeToString(&encoded_);
+  encoded_bytes_ = encoded_.size();
   ++sequence_;
   is_guest_paused_ = is_guest_paused;
   chunk_count_ = GetChunkCount(encoded_.size());
@@ -57,13 +60,14 @@ bool StateSender::OnAcknowledgment(const wire::AttemptMessage& message) {
   } else {
     repeat_timer_.Stop();
     transfer_time_ = attempt_.GetContext().timers.Now() - start_time_;
+    if (encoded_.capacity() > kMaxRetainedBytes) std::string().swap(encoded_);
   }
   return true;
 }
 
 uint64_t StateSender::GetMaxBytesWithin(Duration duration) const {
   const double ratio = ToSeconds(duration) / ToSeconds(std::max<Duration>(transfer_time_, 1us));
-  return static_cast<uint64_t>(static_cast<double>(encoded_.size()) *
+  return static_cast<uint64_t>(static_cast<double>(encoded_bytes_) *
                                std::min(ratio, kMaxExtrapolation));
 }
 
@@ -126,6 +130,12 @@ std::optional<std::string> StateReceiver::OnChunk(const wire::AttemptMessage& me
     Acknowledge();
   }
   return std::nullopt;
+}
+
+uint64_t StateReceiver::GetGrowthBytes() const {
+  const size_t max_bytes =
+      std::min(state_bytes_, (contiguous_count_ + kWindowChunks) * kChunkBytes);
+  return encoded_.empty() || max_bytes <= encoded_.capacity() ? 0 : 2 * encoded_.capacity();
 }
 
 void StateReceiver::Acknowledge(bool is_connecting) const {

@@ -31,6 +31,7 @@ class StateSender {
 
   const Attempt& attempt_;
   std::string encoded_;
+  size_t encoded_bytes_ = 0;
   TimePoint start_time_;
   Duration transfer_time_{};
   uint64_t sequence_ = 0;
@@ -51,6 +52,8 @@ class StateReceiver {
   // Returns the encoded state when its last chunk arrives, once. The caller then answers with
   // Acknowledge or with READY. Other chunks are acknowledged here.
   std::optional<std::string> OnChunk(const wire::AttemptMessage& message);
+  // What the next call of OnChunk may allocate.
+  uint64_t GetGrowthBytes() const;
   void Acknowledge(bool is_connecting = false) const;
 
  private:

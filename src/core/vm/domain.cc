@@ -229,6 +229,18 @@ void Domain::ExportChanges(wire::VmState& state) {
   endpoint_.ExportChanges(state);
 }
 
+uint64_t Domain::GetMemoryBytes() const {
+  return ports_.GetMemoryBytes() + grants_.GetMemoryBytes() + mappings_.GetMemoryBytes() +
+         rebinds_.GetMemoryBytes() + endpoint_.GetMemoryBytes() + events_.GetCapacity();
+}
+
+uint64_t Domain::GetTableGrowthBytes(const wire::VmState& state) const {
+  return ports_.GetImportGrowthBytes(AsBytes(state.ports())) +
+         grants_.GetImportGrowthBytes(AsBytes(state.grants())) +
+         mappings_.GetImportGrowthBytes(AsBytes(state.mappings())) +
+         rebinds_.GetImportGrowthBytes(AsBytes(state.rebinds()));
+}
+
 bool Domain::ImportChanges(const wire::VmState& state) {
   const auto accept_grant = [&](GrantRef ref, GrantEntry& grant) {
     if (IsMutated(mutation_, Mutation::kWrongMapCount) && ref == 1) ++grant.map_count;

@@ -105,6 +105,10 @@ class Domain final : private StreamHandler {
   PeerThrottle& GetPeerThrottle() { return *peer_throttle_; }
   void ExportChanges(wire::VmState& state);
   bool ImportChanges(const wire::VmState& state);
+  // What ImportChanges(state) would allocate for the tables.
+  uint64_t GetTableGrowthBytes(const wire::VmState& state) const;
+  // What the tables, streams and events take in the heap.
+  uint64_t GetMemoryBytes() const;
 
  private:
   // Joins the close and the bind of a rebind, which may travel on different streams.
@@ -124,6 +128,7 @@ class Domain final : private StreamHandler {
   void OnWritable() override;
   void OnRemoteGone(VmId remote) override;
 
+  MemoryAccount& GetAccount() const { return endpoint_.GetContext().memory; }
   void SendBind(PortNumber port, Stream& stream, PortNumber remote_port, const Caller& caller);
   CallResult SendToOtherEnd(const Port& port, OperationKind kind, const Caller& caller);
   CallResult AccessGrant(MappingHandle handle, Operation operation, ByteSpan payload,

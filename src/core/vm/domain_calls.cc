@@ -14,7 +14,7 @@ CallResult ToAllocationResult(uint32_t index) {
 CallResult Domain::AllocatePort(VmId remote) {
   // The stream makes `remote` a peer, which is told of migrations and watched for loss.
   if (endpoint_.GetStream(remote).GetRoute().is_gone) return {ResultCode::kRemoteGone};
-  return ToAllocationResult(ports_.Allocate(remote));
+  return ToAllocationResult(ports_.Allocate(remote, GetAccount()));
 }
 
 CallResult Domain::SetMasked(PortNumber port, bool is_masked) {
@@ -31,13 +31,14 @@ CallResult Domain::Grant(VmId remote, PageIndex page, bool is_writable) {
   return ToAllocationResult(
       grants_.Insert({.remote = remote,
                       .page = page,
-                      .access = is_writable ? Access::kWritable : Access::kReadOnly}));
+                      .access = is_writable ? Access::kWritable : Access::kReadOnly},
+                     GetAccount()));
 }
 
 CallResult Domain::Bind(VmId remote, PortNumber remote_port, const Caller& caller) {
   Stream& stream = endpoint_.GetStream(remote);
   if (const ResultCode code = stream.CheckWritable(); code != ResultCode::kOk) return {code};
-  const CallResult port = ToAllocationResult(ports_.Allocate(remote));
+  const CallResult port = ToAllocationResult(ports_.Allocate(remote, GetAccount()));
   if (port.IsOk()) SendBind(port.value, stream, remote_port, caller);
   return port;
 }
@@ -53,8 +54,8 @@ CallResult Domain::Rebind(PortNumber port, VmId remote, PortNumber remote_port,
   }
   if (code != ResultCode::kOk) return {code};
 
-  const uint32_t index =
-      rebinds_.Insert({.caller = caller, .unfinished_count = entry->HasBinding() ? 2U : 1U});
+  const uint32_t index = rebinds_.Insert(
+      {.caller = caller, .unfinished_count = entry->HasBinding() ? 2U : 1U}, GetAccount());
   if (index == 0) return {ResultCode::kTableFull};
   const Caller half{.cookie = {index, 0}, .kind = Caller::Kind::kRebind};
   if (entry->HasBinding()) SendToOtherEnd(*entry, OperationKind::kClose, half);
@@ -86,8 +87,8 @@ CallResult Domain::Close(PortNumber port, const Caller& caller) {
 CallResult Domain::Map(VmId remote, GrantRef ref, const Caller& caller) {
   Stream& stream = endpoint_.GetStream(remote);
   if (const ResultCode code = stream.CheckWritable(); code != ResultCode::kOk) return {code};
-  const CallResult handle = ToAllocationResult(
-      mappings_.Insert({.remote = remote, .ref = ref, .state = Mapping::State::kMapping}));
+  const CallResult handle = ToAllocationResult(mappings_.Insert(
+      {.remote = remote, .ref = ref, .state = Mapping::State::kMapping}, GetAccount()));
   if (handle.IsOk()) {
     stream.Send(caller, {.kind = OperationKind::kMap, .target = ref, .argument = handle.value});
   }
@@ -159,7 +160,8 @@ CallResult Domain::AccessGrant(MappingHandle handle, Operation operation, ByteSp
     QueueEvent(caller, {result.code}, stream.GetRoute().epoch, result.data);
     return {};
   }
-  if (const ResultCode code = stream.CheckWritable(); code != ResultCode::kOk) return {code};
+  if (const ResultCode code = stream.CheckWritable(payload.size()); code != ResultCode::kOk)
+    return {code};
   stream.Send(caller, operation, payload);
   return {};
 }

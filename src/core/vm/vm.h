@@ -40,6 +40,11 @@ class Vm final : private HypervisorOwner {
   Hypervisor& GetHypervisor() { return *hypervisor_; }
   const Hypervisor& GetHypervisor() const { return *hypervisor_; }
 
+  // What the VM takes in the heap, in addition to its pages.
+  uint64_t GetStateMemoryBytes() const {
+    return domain_.GetMemoryBytes() + sessions_.GetTable().GetMemoryBytes();
+  }
+
   // Each makes the VM this host's at `epoch` and runs the vCPU.
   void Run(Epoch epoch);
   void RunGated(Epoch epoch);

@@ -68,11 +68,21 @@ absl::Status HostMemoryAccount::Charge(uint64_t size_bytes, MemoryUse use) {
 
 // The headroom is the daemon's own. So its heap may fill it even if another process has taken what
 // the guests have yet to write, and may reuse freed memory that the kernel still counts.
-bool HostMemoryAccount::Fits(uint64_t size_bytes, MemoryUse use) const {
+std::optional<uint64_t> HostMemoryAccount::GetAllowedBytes(MemoryUse use) const {
   const uint64_t margin_bytes = GetMarginBytes(use);
-  if (size_bytes + margin_bytes <= measurement_.uncommitted.uncommitted_bytes) return true;
-  return use != MemoryUse::kArrival && size_bytes + margin_bytes <= measurement_.entitled_bytes &&
-         size_bytes + (margin_bytes / 2) <= measurement_.current.free_bytes;
+  uint64_t free_bytes = measurement_.uncommitted.uncommitted_bytes;
+  if (use != MemoryUse::kArrival && measurement_.entitled_bytes > 0) {
+    free_bytes =
+        std::max(free_bytes, std::min(measurement_.entitled_bytes,
+                                      measurement_.current.free_bytes + (margin_bytes / 2)));
+  }
+  return free_bytes >= margin_bytes ? std::optional(free_bytes - margin_bytes) : std::nullopt;
+}
+
+uint64_t HostMemoryAccount::GetAvailableBytes(MemoryUse use) {
+  const std::lock_guard lock(mutex_);
+  if (SteadyClock().Now() >= expiry_time_) Measure(0);
+  return GetAllowedBytes(use).value_or(0);
 }
 
 absl::StatusOr<std::vector<MemoryLimit>> HostMemoryAccount::ListLimits(

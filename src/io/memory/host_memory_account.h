@@ -29,6 +29,7 @@ class HostMemoryAccount final : public MemoryAccount {
                              std::filesystem::path root = "/");
 
   absl::Status Charge(uint64_t size_bytes, MemoryUse use) override;
+  uint64_t GetAvailableBytes(MemoryUse use) override;
 
   // ResourceExhausted unless one more guest of `size_bytes` leaves the headroom, and leaves memory
   // maps for the heap.
@@ -52,7 +53,9 @@ class HostMemoryAccount final : public MemoryAccount {
   // These need `mutex_`.
   absl::StatusOr<std::vector<MemoryLimit>> ListLimits(uint64_t required_bytes) const;
   void Measure(uint64_t required_bytes);
-  bool Fits(uint64_t size_bytes, MemoryUse use) const;
+  // The most that the measurement allows, or nullopt if `use` has already lost its margin.
+  std::optional<uint64_t> GetAllowedBytes(MemoryUse use) const;
+  bool Fits(uint64_t size_bytes, MemoryUse use) const { return size_bytes <= GetAllowedBytes(use); }
 
   const MemoryPolicy policy_;
   const MemoryReserve* const reserve_;

@@ -13,6 +13,9 @@ using google::protobuf::Message;
 constexpr int kMaxQueuedRequests = 4;
 // A stream whose client leaves more unread is cancelled.
 constexpr size_t kMaxOutputBytes = size_t{8} << 20;
+// A call's own charge covers one reply of this size.
+constexpr size_t kMaxUnchargedOutputBytes = size_t{4} << 10;
+constexpr size_t kMaxRetainedOutputBytes = size_t{16} << 10;
 
 class CallHandle final : public ServerCall {
  public:
@@ -107,11 +110,26 @@ bool GrpcCall::EndOperation() {
   return true;
 }
 
+absl::Status GrpcCall::ChargeReply(const Message& reply) {
+  const size_t size_bytes = reply.ByteSizeLong();
+  if (output_.size() + size_bytes <= kMaxUnchargedOutputBytes) return absl::OkStatus();
+  // gRPC gets a copy of the encoded reply.
+  const absl::Status status = state_.buffers->Charge(2 * size_bytes);
+  if (!status.ok()) {
+    return absl::UnavailableError("the host cannot buffer the reply: " +
+                                  std::string(status.message()));
+  }
+  output_charge_bytes_ += 2 * size_bytes;
+  return absl::OkStatus();
+}
+
 // The server's thread encrypts and sends, so that the caller's thread does neither.
 void GrpcCall::Write(const Message& reply) {
   const std::lock_guard lock(mutex_);
   if (is_closed_ || final_status_) return;
   if (output_.size() > kMaxOutputBytes) return stream_->context.TryCancel();
+  if (const absl::Status status = ChargeReply(reply); !status.ok())
+    return FinishWithoutReply(status);
   reply.AppendToString(&output_);
   if (std::exchange(is_writing_, true)) return;
   ++pending_count_;
@@ -123,6 +141,8 @@ void GrpcCall::OnWritable(bool is_ok) {
   std::unique_lock lock(mutex_);
   if (is_closed_) return;
   if (!is_ok) return stream_->context.TryCancel();
+  state_.buffers->Release(
+      std::exchange(write_charge_bytes_, std::exchange(output_charge_bytes_, 0)));
   if (output_.empty()) {
     is_writing_ = false;
     if (final_status_) StartFinish();
@@ -130,6 +150,7 @@ void GrpcCall::OnWritable(bool is_ok) {
   }
   const grpc::Slice slice(output_);
   output_.clear();
+  if (output_.capacity() > kMaxRetainedOutputBytes) output_.shrink_to_fit();
   ++pending_count_;
   lock.unlock();
   stream_->stream.Write(grpc::ByteBuffer(&slice, 1), &writable_);
@@ -141,17 +162,19 @@ void GrpcCall::StartFinish() {
   stream_->stream.Finish(ConvertStatus(*final_status_), &finished_);
 }
 
+void GrpcCall::FinishWithoutReply(const absl::Status& status) {
+  final_status_ = status;
+  if (!is_writing_) StartFinish();
+}
+
 void GrpcCall::Finish(const absl::Status& status, const Message* reply) {
-  const grpc::ByteBuffer bytes = reply != nullptr ? SerializeMessage(*reply) : grpc::ByteBuffer();
   const std::lock_guard lock(mutex_);
   if (is_closed_ || final_status_) return;
+  if (reply == nullptr) return FinishWithoutReply(status);
+  if (const absl::Status error = ChargeReply(*reply); !error.ok()) return FinishWithoutReply(error);
   final_status_ = status;
-  if (reply != nullptr) {
-    ++pending_count_;
-    stream_->stream.WriteAndFinish(bytes, {}, grpc::Status::OK, &finished_);
-  } else if (!is_writing_) {
-    StartFinish();
-  }
+  ++pending_count_;
+  stream_->stream.WriteAndFinish(SerializeMessage(*reply), {}, grpc::Status::OK, &finished_);
 }
 
 void GrpcCall::Cancel() {

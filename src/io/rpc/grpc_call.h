@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "rpc/buffer_budget.h"
 #include "rpc/server_call.h"
 
 namespace cutover {
@@ -30,6 +31,8 @@ class GrpcCall {
   struct State {
     CallInfo info;
     bool is_streaming = false;
+    // Null until the call is admitted.
+    std::shared_ptr<BufferBudget::Share> buffers;
     // The rest belongs to the server's thread.
     bool is_admitted = false;
     std::chrono::steady_clock::time_point start_time;
@@ -77,6 +80,9 @@ class GrpcCall {
   // These need `mutex_`.
   void StartRead();
   void StartFinish();
+  void FinishWithoutReply(const absl::Status& status);
+  // Unavailable if the host cannot hold the reply, since the call may have taken effect.
+  absl::Status ChargeReply(const google::protobuf::Message& reply);
 
   grpc::ServerCompletionQueue& queue_;
   State state_;
@@ -93,6 +99,9 @@ class GrpcCall {
   // While true, OnWritable will be called, and sends `output_` and then `final_status_`.
   bool is_writing_ = false;
   std::string output_;
+  // What `state_.buffers` holds for `output_`, and for the write in progress.
+  uint64_t output_charge_bytes_ = 0;
+  uint64_t write_charge_bytes_ = 0;
   std::optional<absl::Status> final_status_;
   std::unique_ptr<Stream> stream_ = std::make_unique<Stream>();
   std::shared_ptr<GrpcCall> self_;

@@ -1,5 +1,6 @@
 #include "rpc/grpc_conversions.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -22,8 +23,11 @@ absl::Status ConvertCallResult(const std::string& address, const grpc::ClientCon
   }
   if (result.ok() || context.GetServerTrailingMetadata().contains(kAnswerMetadataKey))
     return result;
-  // gRPC reports a connection that broke in mid-call with one of several codes.
-  const bool is_broken = absl::IsUnknown(result) || absl::IsInternal(result);
+  // gRPC reports a connection that broke in mid-call with one of several codes. A call that a
+  // host reset to free its buffers may have run too.
+  const bool is_reset = absl::IsResourceExhausted(result) &&
+                        !absl::StrContains(result.message(), "message larger than max");
+  const bool is_broken = absl::IsUnknown(result) || absl::IsInternal(result) || is_reset;
   return {is_broken ? absl::StatusCode::kUnavailable : result.code(),
           fmt::format("{}{}: {}", kConnectionErrorPrefix, address, status.error_message())};
 }

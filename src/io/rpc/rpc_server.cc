@@ -4,9 +4,11 @@
 #include <google/protobuf/wire_format_lite.h>
 #include <grpc/grpc_security_constants.h>
 #include <grpcpp/generic/async_generic_service.h>
+#include <grpcpp/resource_quota.h>
 #include <grpcpp/server.h>
 #include <grpcpp/server_builder.h>
 
+#include <algorithm>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -20,6 +22,7 @@
 #include "rpc/grpc_conversions.h"
 #include "rpc/grpc_runtime.h"
 #include "rpc/method.h"
+#include "rpc/parsed_size.h"
 #include "rpc/server_credentials.h"
 #include "socket/endpoint.h"
 #include "socket/socket_address.h"
@@ -35,6 +38,11 @@ constexpr int kKeepaliveIntervalMs = 10'000;
 constexpr int kKeepaliveTimeoutMs = 20'000;
 // A parsed field can take 60 times its encoded size, so a stream's request may not have more.
 constexpr size_t kMaxStreamRequestFields = 8192;
+// A call's gRPC objects, and one small reply.
+constexpr uint64_t kCallBytes = uint64_t{8} << 10;
+// What gRPC may hold on any host, in connections and in requests that have partly arrived.
+constexpr uint64_t kMinQuotaBytes = uint64_t{16} << 20;
+constexpr Duration kQuotaInterval = 100ms;
 
 using Event = GrpcCall::Event;
 
@@ -49,12 +57,40 @@ bool HasTooManyFields(grpc::ByteBuffer& bytes) {
   return true;
 }
 
-// Null if `bytes` are malformed. An arena makes a request cheap to free on the handler's thread.
-std::shared_ptr<const Message> ParseRequest(const Message& prototype, grpc::ByteBuffer& bytes) {
-  auto arena = std::make_shared<google::protobuf::Arena>();
-  Message* const request = prototype.New(arena.get());
-  if (!ParseMessage(bytes, *request)) return nullptr;
-  return {std::move(arena), request};
+// An arena makes a request cheap to free on the handler's thread.
+struct RequestStorage {
+  RequestStorage() = default;
+  RequestStorage(const RequestStorage&) = delete;
+  RequestStorage& operator=(const RequestStorage&) = delete;
+  ~RequestStorage() {
+    if (buffers != nullptr) buffers->Release(charged_bytes);
+  }
+
+  google::protobuf::Arena arena;
+  std::shared_ptr<BufferBudget::Share> buffers;
+  uint64_t charged_bytes = 0;
+};
+
+absl::Status MakeInvalidRequestError(const Message& prototype) {
+  return absl::InvalidArgumentError("the request is not a valid " + prototype.GetTypeName());
+}
+
+// A stream's request is charged until it is freed. A unary handler may keep a copy of its request,
+// so that is charged twice, until the call ends.
+absl::StatusOr<std::shared_ptr<const Message>> ParseRequest(const Message& prototype,
+                                                            GrpcCall& call) {
+  const GrpcCall::State& state = call.GetState();
+  const uint64_t size_bytes =
+      EstimateParsedBytes(*prototype.GetDescriptor(), call.GetRequestBytes());
+  CUTOVER_RETURN_IF_ERROR(state.buffers->Charge(state.is_streaming ? size_bytes : 2 * size_bytes));
+  auto storage = std::make_shared<RequestStorage>();
+  if (state.is_streaming) {
+    storage->buffers = state.buffers;
+    storage->charged_bytes = size_bytes;
+  }
+  Message* const request = prototype.New(&storage->arena);
+  if (!ParseMessage(call.GetRequestBytes(), *request)) return MakeInvalidRequestError(prototype);
+  return std::shared_ptr<const Message>(std::move(storage), request);
 }
 
 std::string_view GetProperty(const grpc::AuthContext& peer, const std::string& name) {
@@ -64,7 +100,8 @@ std::string_view GetProperty(const grpc::AuthContext& peer, const std::string& n
 
 class GrpcServer final : public RpcServer {
  public:
-  explicit GrpcServer(Duration max_connection_age) : max_connection_age_(max_connection_age) {}
+  GrpcServer(Duration max_connection_age, MemoryAccount& memory)
+      : max_connection_age_(max_connection_age), memory_(memory) {}
   GrpcServer(const GrpcServer&) = delete;
   GrpcServer& operator=(const GrpcServer&) = delete;
   ~GrpcServer() override;
@@ -92,6 +129,9 @@ class GrpcServer final : public RpcServer {
   }
 
   void ServeQueue();
+  // Returns false once the queue is shut down.
+  bool WaitForEvent(void*& tag, bool& is_ok);
+  void UpdateQuota();
   void OnEvent(const Event& event, bool is_ok);
   void AcceptNextCall();
   absl::Status AdmitCall(GrpcCall& call);
@@ -102,6 +142,10 @@ class GrpcServer final : public RpcServer {
   void DispatchEndOfInput(const GrpcCall::State& state);
 
   const Duration max_connection_age_;
+  MemoryAccount& memory_;
+  std::shared_ptr<BufferBudget> budget_ = std::make_shared<BufferBudget>(memory_);
+  grpc::ResourceQuota quota_;
+  TimePoint next_quota_time_;
   Interceptor interceptor_;
   Executor executor_;
   // Constant once is_started_ is true.
@@ -139,6 +183,8 @@ absl::Status GrpcServer::Listen(const std::string& address, const CredentialStor
   connection_sink_ = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, credentials_);
   builder.RegisterAsyncGenericService(&service_);
+  UpdateQuota();
+  builder.SetResourceQuota(quota_);
   builder.SetMaxReceiveMessageSize(kMaxRequestBytes);
   builder.SetMaxSendMessageSize(kMaxReplyBytes);
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
@@ -177,10 +223,30 @@ GrpcServer::~GrpcServer() {
   thread_.join();
 }
 
+// gRPC 1.51 buffers a whole request before it shows any of it, and only its quota bounds that.
+// Above the quota it closes idle connections, and then resets calls. What it holds is no longer
+// available, so it gets about half of what the host can spare.
+void GrpcServer::UpdateQuota() {
+  const TimePoint now = SteadyClock().Now();
+  if (now < next_quota_time_) return;
+  next_quota_time_ = now + kQuotaInterval;
+  quota_.Resize(
+      std::clamp(memory_.GetAvailableBytes(MemoryUse::kBuffer), kMinQuotaBytes, kMaxBufferedBytes));
+}
+
+bool GrpcServer::WaitForEvent(void*& tag, bool& is_ok) {
+  while (call_count_ > 0) {
+    UpdateQuota();
+    const auto status = queue_->AsyncNext(&tag, &is_ok, ConvertToDeadline(kQuotaInterval));
+    if (status != grpc::CompletionQueue::TIMEOUT) return status == grpc::CompletionQueue::GOT_EVENT;
+  }
+  return queue_->Next(&tag, &is_ok);
+}
+
 void GrpcServer::ServeQueue() {
   void* tag = nullptr;
   bool is_ok = false;
-  while (queue_->Next(&tag, &is_ok)) {
+  while (WaitForEvent(tag, is_ok)) {
     const Event event = *static_cast<Event*>(tag);
     if (event.kind == Event::Kind::kAccepted && !is_ok) {
       // A call that never started gets no kClosed event.
@@ -233,6 +299,8 @@ absl::Status GrpcServer::AdmitCall(GrpcCall& call) {
     return absl::ResourceExhaustedError(
         fmt::format("the host has {} calls in progress, which is the limit", kMaxConcurrentCalls));
   }
+  state.buffers = std::make_shared<BufferBudget::Share>(budget_, info);
+  CUTOVER_RETURN_IF_ERROR(state.buffers->Charge(kCallBytes));
   if (info.IsFromGuest()) {
     const auto own = call_counts_by_guest_.find(info.client->name);
     const size_t own_count = own == call_counts_by_guest_.end() ? 0 : own->second;
@@ -299,13 +367,13 @@ void GrpcServer::DispatchRequest(GrpcCall& call, bool has_request) {
     if (!status.ok()) return handle->Finish(status, nullptr);
   }
   const std::shared_ptr<const Method>& method = methods_.at(state.info.method);
-  const std::shared_ptr<const Message> request =
-      has_request ? ParseRequest(*method->request_prototype, call.GetRequestBytes()) : nullptr;
-  if (request == nullptr) {
-    return handle->Finish(absl::InvalidArgumentError("the request is not a valid " +
-                                                     method->request_prototype->GetTypeName()),
-                          nullptr);
-  }
+  const Message& prototype = *method->request_prototype;
+  const absl::StatusOr<std::shared_ptr<const Message>> parsed =
+      has_request ? ParseRequest(prototype, call) : MakeInvalidRequestError(prototype);
+  // A client that does not read would otherwise keep a refused request buffered.
+  call.GetRequestBytes().Clear();
+  if (!parsed.ok()) return handle->Finish(parsed.status(), nullptr);
+  const std::shared_ptr<const Message>& request = *parsed;
   if (state.is_streaming) {
     state.handle = handle;
     call.OnRequestQueued();
@@ -331,9 +399,10 @@ void GrpcServer::DispatchEndOfInput(const GrpcCall::State& state) {
 
 absl::StatusOr<std::unique_ptr<RpcServer>> RpcServer::Create(const std::string& address,
                                                              const CredentialStore* credentials,
-                                                             Duration max_connection_age) {
+                                                             Duration max_connection_age,
+                                                             MemoryAccount& memory) {
   ConfigureGrpc();
-  auto server = std::make_unique<GrpcServer>(max_connection_age);
+  auto server = std::make_unique<GrpcServer>(max_connection_age, memory);
   CUTOVER_RETURN_IF_ERROR(server->Listen(address, credentials));
   return server;
 }

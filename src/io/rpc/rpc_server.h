@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "base/memory_account.h"
 #include "rpc/method.h"
 #include "rpc/server_call.h"
 #include "tls/credentials.h"
@@ -34,10 +35,11 @@ class RpcServer {
                                          std::function<void(const absl::Status&)> done)>;
 
   // Binds HOST:PORT. Null `credentials` means plaintext, with no authentication; otherwise each
-  // handshake uses the store's current credentials. The store must outlive the server.
+  // handshake uses the store's current credentials. The store and `memory` must outlive the server.
   static absl::StatusOr<std::unique_ptr<RpcServer>> Create(
       const std::string& address, const CredentialStore* credentials,
-      Duration max_connection_age = kMaxConnectionAge);
+      Duration max_connection_age = kMaxConnectionAge,
+      MemoryAccount& memory = MemoryAccount::GetUnlimited());
   virtual ~RpcServer() = default;
 
   // Selects the executor of the methods that are added from now on. It must outlive the server.

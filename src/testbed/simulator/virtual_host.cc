@@ -29,7 +29,8 @@ records::HostRecord CreateHostRecord(const VirtualHostOptions& options) {
 class VirtualHost::Adapters final : public MigrationObserver,
                                     public GuestProgram,
                                     public Admission,
-                                    public MemoryAllocator {
+                                    public MemoryAllocator,
+                                    public MemoryAccount {
  public:
   explicit Adapters(VirtualHost& host)
       : host_(host),
@@ -78,6 +79,11 @@ class VirtualHost::Adapters final : public MigrationObserver,
     if (host_.is_short_of_memory_)
       return absl::ResourceExhaustedError("the host is short of memory");
     return host_.allocator_.Allocate(size_bytes);
+  }
+
+  absl::Status Charge(uint64_t size_bytes, MemoryUse use) override {
+    if (!host_.refuses_charge_ || !host_.refuses_charge_(size_bytes, use)) return absl::OkStatus();
+    return absl::ResourceExhaustedError("the host is short of memory");
   }
 
  private:
@@ -145,9 +151,10 @@ void VirtualHost::StartCore() {
         CreateDrainEnvironment(process_, *store_client_, options_.core.mutation));
     admission = drain_agent_.get();
   }
-  core_ = Host::Create(self, options_.core,
-                       {process_.GetTimers(), network_, pages_, session_->GetVmDirectory(),
-                        *adapters_, *admission, *adapters_, adapters_->GetProgram()});
+  core_ = Host::Create(
+      self, options_.core,
+      {process_.GetTimers(), network_, pages_, session_->GetVmDirectory(), *adapters_, *admission,
+       *adapters_, adapters_->GetProgram(), /*native=*/nullptr, *adapters_});
   KeepRequest(session_->EnableRepair([this] { return core_->ListRunningVms(); }));
   if (options_.network_costs) network_.EnableCosts(*options_.network_costs, options_.core.mutation);
   network_.Listen(self, *core_);

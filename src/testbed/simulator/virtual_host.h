@@ -89,6 +89,10 @@ class VirtualHost {
 
   // While it is set, each allocation of guest memory fails.
   void SetShortOfMemory(bool is_short) { is_short_of_memory_ = is_short; }
+  // The host's account refuses each charge for which `refuses` returns true. Null refuses none.
+  void SetChargeFilter(std::function<bool(uint64_t size_bytes, MemoryUse use)> refuses) {
+    refuses_charge_ = std::move(refuses);
+  }
 
  private:
   class Adapters;
@@ -108,6 +112,7 @@ class VirtualHost {
   CompactAllocator allocator_;
   bool is_ready_ = false;
   bool is_short_of_memory_ = false;
+  std::function<bool(uint64_t, MemoryUse)> refuses_charge_;
   TimePoint next_flush_time_{};
   Counters final_counters_;
 

@@ -1,0 +1,70 @@
+#include "rpc/buffer_budget.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/units.h"
+
+namespace cutover {
+namespace {
+
+// Each of the two kinds of call may hold this much on any host, so that a host that is short of
+// memory can still be drained, and can serve one access of the largest size at a time.
+constexpr uint64_t kGuaranteedBytes = 3 * kMiB;
+constexpr uint64_t kMaxSmallCallBytes = 64 * kKiB;
+constexpr uint64_t kMaxSmallClientBytes = 256 * kKiB;
+
+absl::Status CheckLimit(std::string_view holder, uint64_t size_bytes, uint64_t max_bytes) {
+  if (size_bytes <= max_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("the calls of {} would hold {} of requests and replies, and the limit is {}",
+                  holder, FormatSize(size_bytes), FormatSize(max_bytes)));
+}
+
+}  // namespace
+
+BufferBudget::Share::Share(std::shared_ptr<BufferBudget> budget, const CallInfo& info)
+    : budget_(std::move(budget)),
+      guest_name_(info.IsFromGuest() ? info.client->name : ""),
+      is_guest_call_(info.IsFromGuest() || info.access == Access::kActAsGuest) {}
+
+// `client_bytes` includes the new charge.
+absl::Status BufferBudget::Share::CheckCharge(uint64_t size_bytes, uint64_t client_bytes) const {
+  const uint64_t kind_bytes =
+      size_bytes + (is_guest_call_ ? budget_->guest_call_bytes_ : budget_->other_call_bytes_);
+  if (kind_bytes <= kGuaranteedBytes) return absl::OkStatus();
+  CUTOVER_RETURN_IF_ERROR(CheckLimit("this host", kind_bytes, kMaxBufferedBytes));
+  if (!guest_name_.empty()) {
+    CUTOVER_RETURN_IF_ERROR(CheckLimit("this guest", client_bytes, kMaxBufferedBytesPerGuest));
+  }
+  MemoryUse use = MemoryUse::kBuffer;
+  if (size_bytes_ + size_bytes <= kMaxSmallCallBytes) {
+    use = client_bytes <= kMaxSmallClientBytes ? MemoryUse::kEssential : MemoryUse::kState;
+  }
+  return budget_->account_.Charge(size_bytes, use);
+}
+
+absl::Status BufferBudget::Share::Charge(uint64_t size_bytes) {
+  const std::lock_guard lock(budget_->mutex_);
+  const auto client = budget_->bytes_by_guest_.find(guest_name_);
+  const bool has_entry = is_guest_call_ && client != budget_->bytes_by_guest_.end();
+  CUTOVER_RETURN_IF_ERROR(CheckCharge(size_bytes, size_bytes + (has_entry ? client->second : 0)));
+  size_bytes_ += size_bytes;
+  (is_guest_call_ ? budget_->guest_call_bytes_ : budget_->other_call_bytes_) += size_bytes;
+  if (is_guest_call_) budget_->bytes_by_guest_[guest_name_] += size_bytes;
+  return absl::OkStatus();
+}
+
+void BufferBudget::Share::Release(uint64_t size_bytes) {
+  if (size_bytes == 0) return;
+  const std::lock_guard lock(budget_->mutex_);
+  size_bytes_ -= size_bytes;
+  (is_guest_call_ ? budget_->guest_call_bytes_ : budget_->other_call_bytes_) -= size_bytes;
+  if (is_guest_call_ && (budget_->bytes_by_guest_[guest_name_] -= size_bytes) == 0) {
+    budget_->bytes_by_guest_.erase(guest_name_);
+  }
+}
+
+}  // namespace cutover
