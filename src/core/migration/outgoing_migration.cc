@@ -157,6 +157,7 @@ void OutgoingMigration::StartCopying(const Message& accept) {
   } else {
     vm_->GetSessions().DisablePipelining();
   }
+  if (accept.accepts_event_backlog()) precopy_->EnableEventTransfer();
   preparation_.emplace(attempt_, vm_->GetEndpoint(), request_.require_peers,
                        [this] { tick_timer_.StartAfter(Duration::zero()); });
   precopy_->StartRound(RoundContent::kEveryPage);
@@ -538,15 +539,20 @@ std::string OutgoingMigration::GetWaitReason() const {
   if (phase_ >= Phase::kSealed) return handoff_.GetWaitReason();
   if (phase_ <= Phase::kRecordingIntent) return "waiting for the directory to record the attempt";
   if (phase_ == Phase::kReserving) return "waiting for the destination to admit it";
+  if (phase_ == Phase::kPausing) return "waiting for the guest's process to pause";
   if (phase_ != Phase::kCopying) return "paused for the cut";
   if (context_.is_suspended) return "the drain is paused";
   if (timeline_.precopy == kNever) return "waiting for the link";
   if (!preparation_->IsFirstRoundSent() ||
       (preparation_->IsComplete() && !IsCutBlocked() && intent_ == nullptr))
     return "copying memory";
-  return preparation_->IsComplete() && !is_destination_connecting_
-             ? "waiting for the directory before the cut"
-             : "waiting for its peers to connect to the destination";
+  if (!preparation_->IsComplete() || is_destination_connecting_) {
+    return "waiting for its peers to connect to the destination";
+  }
+  if (vm_->IsFencing()) return "waiting for a guest's process on this host to unmap a granted page";
+  if (vm_->GetSessions().IsDrainingPipelines()) return "waiting for its clients' pipelined calls";
+  if (!IsSuspended() && intent_ == nullptr) return "waiting for other handoffs of this host";
+  return "waiting for the directory before the cut";
 }
 
 }  // namespace cutover

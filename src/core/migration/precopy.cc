@@ -26,6 +26,7 @@ Precopy::Precopy(const Attempt& attempt, Vm& vm, StateSender& state_sender,
   const MigrationContext& context = attempt.GetContext();
   vm.GetDomain().StartTracking(/*logs_peer_writes=*/!IsOneSided(context.options.cut_mode) &&
                                !IsMutated(context.mutation, Mutation::kNoPeerDirtyLog));
+  vm.GetHypervisor().ForgetExports();
   context.scheduler.Add(*this, attempt.GetId(), attempt.GetDestination(), rank);
 }
 
@@ -43,6 +44,7 @@ void Precopy::StartRound(RoundContent content) {
   if (content != RoundContent::kEveryPage) {
     wire::VmState state;
     vm_.GetDomain().ExportChanges(state);
+    if (exports_events_) vm_.GetHypervisor().ExportEvents(state);
     const bool has_sent_sessions = !sessions_ || sessions_->ExportChanges(vm_.GetSessions(), state);
     has_sent_tables_ =
         has_sent_tables_ || (has_sent_sessions && vm_.GetDomain().GetUnexportedBytes() == 0);

@@ -169,7 +169,7 @@ bool Vm::Import(const wire::VmState& state) {
     return false;
   }
   sessions_.Import(state);
-  if (!state.is_final()) return true;
+  if (!state.is_final()) return hypervisor_->ImportEvents(state);
   if (!hypervisor_->Import(state, GetHostTime()) || !AreEventsValid(AsBytes(state.events()))) {
     return false;
   }
