@@ -154,6 +154,21 @@ absl::StatusOr<int> RunReport(ClusterClient& client, const DrainArguments& argum
   return kExitSuccess;
 }
 
+// A host of version 0.4.0 waits for the hosts of a cancelled drain only if the request has its id.
+absl::Status ConfirmCancellations(ClusterClient& client, v1::UpdateDrainsRequest request,
+                                  const v1::UpdateDrainsResponse& reply) {
+  if (reply.is_confirmed() || request.id() != 0 ||
+      request.action() != v1::UpdateDrainsRequest::ACTION_CANCEL) {
+    return absl::OkStatus();
+  }
+  for (const uint64_t id : reply.ids()) {
+    request.set_id(id);
+    CUTOVER_RETURN_IF_ERROR(
+        SendConfirmedCommand<v1::UpdateDrainsResponse>(client, request).status());
+  }
+  return absl::OkStatus();
+}
+
 using DrainHandler =
     std::function<absl::StatusOr<int>(ClusterClient&, const DrainArguments&, bool)>;
 
@@ -171,8 +186,16 @@ DrainHandler CreateUpdateHandler(v1::UpdateDrainsRequest::Action action, std::st
     *request.mutable_settings() = arguments.settings;
     const auto reply = SendConfirmedCommand<v1::UpdateDrainsResponse>(client, request);
     if (!reply.ok()) return reply.status();
+    CUTOVER_RETURN_IF_ERROR(ConfirmCancellations(client, request, *reply));
+    const std::vector stopping_hosts(reply->stopping_hosts().begin(),
+                                     reply->stopping_hosts().end());
+    for (const std::string& host : stopping_hosts)
+      std::cerr << fmt::format("host {} was asked to stop, and drains until it is empty\n", host);
     if (is_json) {
-      PrintJson({{"ids", std::vector<uint64_t>(reply->ids().begin(), reply->ids().end())}});
+      nlohmann::ordered_json output = {
+          {"ids", std::vector(reply->ids().begin(), reply->ids().end())}};
+      if (!stopping_hosts.empty()) output["stopping_hosts"] = stopping_hosts;
+      PrintJson(output);
       return kExitSuccess;
     }
     if (reply->ids().empty()) std::cout << "no active drain matches\n";

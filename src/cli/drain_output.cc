@@ -67,7 +67,7 @@ std::string DescribeBottlenecks(const v1::HostDrainStatus& host) {
   return descriptions.empty() ? "-" : absl::StrJoin(descriptions, ", ");
 }
 
-std::string FormatLimits(const v1::DrainSettings& settings) {
+std::string FormatLimits(const std::string& subject, const v1::DrainSettings& settings) {
   std::string deadline = "none";
   if (settings.deadline_unix_ms() != 0) {
     const int64_t left_ms = settings.deadline_unix_ms() - GetUnixMilliseconds();
@@ -75,15 +75,30 @@ std::string FormatLimits(const v1::DrainSettings& settings) {
                            left_ms > 0 ? "in " + FormatMilliseconds(left_ms) : "passed");
   }
   const uint64_t bandwidth = settings.bandwidth_bytes_per_second();
-  return fmt::format("limits for each host: {} in flight, bandwidth {}{}\ndeadline: {}",
+  return fmt::format("limits for {}: {} in flight, bandwidth {}{}\ndeadline: {}", subject,
                      settings.max_in_flight(),
                      bandwidth == 0 ? "as configured" : FormatRate(bandwidth),
                      settings.require_peers() ? ", peers required" : "", deadline);
 }
 
+// A host that is also in another drain may have other settings.
+void PrintLimits(const v1::DrainStatus& status) {
+  std::string subject = "each host";
+  for (const v1::HostDrainStatus& host : status.hosts()) {
+    if (!host.has_settings() || host.safe_to_reboot() ||
+        host.settings().SerializeAsString() == status.settings().SerializeAsString()) {
+      continue;
+    }
+    std::cout << FormatLimits(host.name(), host.settings()) << '\n';
+    subject = "each other host";
+  }
+  std::cout << FormatLimits(subject, status.settings()) << '\n';
+}
+
 std::string FormatDeadlineWarning(const v1::DrainStatus& status) {
   const auto slowest = std::ranges::max_element(status.hosts(), {}, [](const auto& host) {
-    return host.progress().estimated_remaining_ms();
+    return std::pair(WillMissDeadline(host, GetUnixMilliseconds()),
+                     host.progress().estimated_remaining_ms());
   });
   return fmt::format("warning: at its present rate, host {} will miss the deadline",
                      slowest->name());
@@ -255,8 +270,7 @@ void PrintStatus(const v1::DrainStatus& status) {
   Table lost_vms = {{"LOST_VM", "HOST"}};
   for (const v1::LostVm& vm : status.lost_vms()) lost_vms.push_back({vm.name(), vm.host()});
   std::cout << FormatSummary(status) << '\n';
-  if (status.has_settings() && !IsFinal(status.state()))
-    std::cout << FormatLimits(status.settings()) << '\n';
+  if (status.has_settings() && !IsFinal(status.state())) PrintLimits(status);
   if (status.will_miss_deadline()) std::cout << FormatDeadlineWarning(status) << '\n';
   if (!status.is_loss_checked())
     std::cout << "whether VMs were lost is unknown; see 'cutover vm list --state lost'\n";

@@ -7,8 +7,10 @@
 #include <iostream>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
+#include "base/check.h"
 #include "cli/drain_output.h"
 #include "cli/drain_progress.h"
 #include "cli/output.h"
@@ -60,6 +62,14 @@ absl::StatusOr<v1::DrainStatus> WaitForDrain(ClusterClient& client, uint64_t id,
   }
 }
 
+// A host before version 0.6.0 shows only the state, and derives an expired one from its clock.
+bool IsConfirmed(const v1::HostDrainStatus& host) {
+  if (host.has_is_confirmed()) return host.is_confirmed();
+  return host.state() != v1::HOST_DRAIN_STATE_PENDING &&
+         host.state() != v1::HOST_DRAIN_STATE_UNREACHABLE &&
+         host.state() != v1::HOST_DRAIN_STATE_DEADLINE_EXCEEDED;
+}
+
 absl::Status WaitForConfirmation(ClusterClient& client, uint64_t id) {
   const TimePoint deadline = GetSteadyTime() + kHostConfirmationTimeout;
   Duration interval = kFirstPollInterval;
@@ -68,10 +78,7 @@ absl::Status WaitForConfirmation(ClusterClient& client, uint64_t id) {
     if (!status.ok()) return status.status();
     std::vector<std::string> names;
     for (const v1::HostDrainStatus& host : status->hosts()) {
-      if (host.state() == v1::HOST_DRAIN_STATE_PENDING ||
-          host.state() == v1::HOST_DRAIN_STATE_UNREACHABLE) {
-        names.push_back(host.name());
-      }
+      if (!IsConfirmed(host)) names.push_back(host.name());
     }
     if (names.empty()) return absl::OkStatus();
     if (GetSteadyTime() >= deadline) {
@@ -80,6 +87,46 @@ absl::Status WaitForConfirmation(ClusterClient& client, uint64_t id) {
           fmt::join(names, ", ")));
     }
   }
+}
+
+// Fails for a host that has returned to service. The others are restarting.
+absl::StatusOr<std::vector<std::string>> ListRestartingHosts(ClusterClient& client,
+                                                             const v1::DrainStatus& status) {
+  std::vector<std::string> names;
+  std::set<std::string> unsafe_names;
+  for (const v1::HostDrainStatus& host : status.hosts()) {
+    if (!host.safe_to_reboot()) unsafe_names.insert(host.name());
+  }
+  if (unsafe_names.empty()) return names;
+  const auto list = client.CallAnyHost<v1::ListHostsReply>(v1::ListHostsRequest());
+  if (!list.ok()) return DescribeCommandError(list.status());
+  for (const v1::HostStatus& host : list->hosts()) {
+    if (!unsafe_names.contains(host.info().name()) || host.info().is_fenced()) continue;
+    if (!host.is_cordoned() || host.reserved_bytes() > 0) {
+      return absl::AbortedError(
+          fmt::format("drain {} emptied host {}, but it has been uncordoned since, and is not safe "
+                      "to reboot; drain it again",
+                      status.id(), host.info().name()));
+    }
+    names.push_back(host.info().name());
+  }
+  return names;
+}
+
+// A drain keeps a host as drained, whatever is done with the host afterwards.
+absl::Status WaitUntilHostsAreSafe(ClusterClient& client, absl::StatusOr<v1::DrainStatus> status) {
+  const TimePoint deadline = GetSteadyTime() + kHostConfirmationTimeout;
+  Duration interval = kFirstPollInterval;
+  for (; status.ok(); status = PollDrain(client, status->id(), interval)) {
+    const absl::StatusOr<std::vector<std::string>> names = ListRestartingHosts(client, *status);
+    if (!names.ok() || names->empty()) return names.status();
+    if (GetSteadyTime() >= deadline) {
+      return absl::UnavailableError(
+          fmt::format("drain {} has completed, but {} no longer shows as safe to reboot",
+                      status->id(), fmt::join(*names, ", ")));
+    }
+  }
+  return DescribeCommandError(status.status());
 }
 
 absl::Status CreateLossError(const v1::DrainStatus& status) {
@@ -94,14 +141,17 @@ absl::Status CreateLossError(const v1::DrainStatus& status) {
                   fmt::join(parts, ", ")));
 }
 
-absl::StatusOr<int> DecideExitStatus(const v1::DrainStatus& status,
+absl::StatusOr<int> DecideExitStatus(ClusterClient& client, const v1::DrainStatus& status,
                                      const absl::Status& loss_check) {
   if (!status.lost_vms().empty()) return CreateLossError(status);
   if (status.state() == v1::DRAIN_STATE_COMPLETED) {
-    if (loss_check.ok()) return kExitSuccess;
-    return absl::UnavailableError(
-        fmt::format("drain {} has completed, but whether it lost VMs is unknown: {}", status.id(),
-                    std::string(loss_check.message())));
+    if (!loss_check.ok()) {
+      return absl::UnavailableError(
+          fmt::format("drain {} has completed, but whether it lost VMs is unknown: {}", status.id(),
+                      std::string(loss_check.message())));
+    }
+    CUTOVER_RETURN_IF_ERROR(WaitUntilHostsAreSafe(client, status));
+    return kExitSuccess;
   }
   return absl::AbortedError(
       status.state() == v1::DRAIN_STATE_CANCELLED
@@ -132,7 +182,7 @@ absl::StatusOr<int> RunDrainToEnd(ClusterClient& client, const v1::StartDrainReq
   } else {
     PrintStatus(*status);
   }
-  return DecideExitStatus(*status, loss_check);
+  return DecideExitStatus(client, *status, loss_check);
 }
 
 absl::StatusOr<int> RunDetachedDrain(ClusterClient& client, const v1::StartDrainRequest& request,

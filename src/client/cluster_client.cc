@@ -11,6 +11,8 @@
 namespace cutover {
 namespace {
 
+// How long a command is issued again while others keep changing its hosts.
+constexpr Duration kSupersededCommandTimeout = 30s;
 constexpr Duration kRetryDelay = 50ms;
 // How long every endpoint may refuse connections before a call fails.
 constexpr Duration kConnectTimeout = 500ms;
@@ -51,6 +53,18 @@ absl::StatusOr<uint64_t> ClusterClient::GetLogSegment() {
   const auto reply = CallAnyHost<v1::GetLogSegmentReply>(v1::GetLogSegmentRequest());
   if (!reply.ok()) return reply.status();
   return reply->log_segment();
+}
+
+absl::Status ClusterClient::RepeatWhileSuperseded(
+    const std::function<absl::Status(const v1::GetLogSegmentReply&)>& send) {
+  const TimePoint deadline = GetSteadyTime() + kSupersededCommandTimeout;
+  while (true) {
+    const auto position = CallAnyHost<v1::GetLogSegmentReply>(v1::GetLogSegmentRequest());
+    if (!position.ok()) return position.status();
+    const absl::Status status = send(*position);
+    if (!absl::IsOutOfRange(status)) return DescribeCommandError(status);
+    if (GetSteadyTime() >= deadline) return absl::FailedPreconditionError(status.message());
+  }
 }
 
 void ClusterClient::RetryUntilAnswered(Duration timeout,

@@ -11,6 +11,7 @@
 
 #include "client/cluster_config.h"
 #include "client/random_id.h"
+#include "cutover/v1/api.pb.h"
 #include "rpc/rpc_client.h"
 
 namespace cutover {
@@ -52,29 +53,35 @@ class ClusterClient {
     return result;
   }
 
-  // CallAnyHost for a request that has `request_id` and `log_segment`. It takes effect at most
-  // once.
+  // CallAnyHost for a request that has `request_id`, `log_segment` and `issue_revision`. It takes
+  // effect at most once.
   template <typename Reply, typename Request>
   absl::StatusOr<Reply> SendCommand(Request request) {
-    if (absl::Status status = IdentifyCommand(request); !status.ok()) return status;
-    absl::StatusOr<Reply> reply = CallAnyHost<Reply>(request);
-    if (!reply.ok()) return DescribeCommandError(reply.status());
+    absl::StatusOr<Reply> reply;
+    const absl::Status status = IssueCommand(request, [&] {
+      reply = CallAnyHost<Reply>(request);
+      return reply.status();
+    });
+    if (!status.ok()) return status;
     return reply;
   }
 
-  // Sets `request_id` and `log_segment`.
+  // Sets those three fields and calls `send`, again whenever another command has superseded it.
   template <typename Request>
-  absl::Status IdentifyCommand(Request& request) {
-    const absl::StatusOr<uint64_t> log_segment = GetLogSegment();
-    if (!log_segment.ok()) return log_segment.status();
-    request.set_request_id(DrawRandomId());
-    request.set_log_segment(*log_segment);
-    return absl::OkStatus();
+  absl::Status IssueCommand(Request& request, const std::function<absl::Status()>& send) {
+    return RepeatWhileSuperseded([&](const v1::GetLogSegmentReply& position) {
+      request.set_request_id(DrawRandomId());
+      request.set_log_segment(position.log_segment());
+      request.set_issue_revision(position.revision());
+      return send();
+    });
   }
 
   absl::StatusOr<uint64_t> GetLogSegment();
 
  private:
+  absl::Status RepeatWhileSuperseded(
+      const std::function<absl::Status(const v1::GetLogSegmentReply&)>& send);
   void RetryUntilAnswered(Duration timeout, const std::function<absl::Status(Duration)>& call);
   absl::Status DescribeConnectionError(const absl::Status& error) const;
 

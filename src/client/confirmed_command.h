@@ -19,14 +19,15 @@ absl::Status RepeatUntilConfirmed(const std::function<absl::StatusOr<bool>(Durat
 // After Unavailable, the result is unknown.
 template <typename Reply, typename Request>
 absl::StatusOr<Reply> SendConfirmedCommand(ClusterClient& client, Request request) {
-  if (absl::Status status = client.IdentifyCommand(request); !status.ok()) return status;
   absl::StatusOr<Reply> reply;
-  const absl::Status status = RepeatUntilConfirmed([&](Duration timeout) -> absl::StatusOr<bool> {
+  const auto send_copy = [&](Duration timeout) -> absl::StatusOr<bool> {
     reply = client.CallAnyHost<Reply>(request, timeout);
     if (!reply.ok()) return reply.status();
     return reply->is_confirmed();
-  });
-  if (!status.ok()) return DescribeCommandError(status);
+  };
+  const absl::Status status =
+      client.IssueCommand(request, [&] { return RepeatUntilConfirmed(send_copy); });
+  if (!status.ok()) return status;
   return reply;
 }
 

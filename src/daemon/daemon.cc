@@ -266,7 +266,8 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
   drain_agent_ = DrainAgent::Create(
       session_->GetView().record,
       {.bandwidth_bytes_per_second = config_.migration.bytes_per_second,
-       .set_bandwidth_limit = [&pages](uint64_t limit) { pages.SetBandwidthLimit(limit); }},
+       .set_bandwidth_limit = [&pages](uint64_t limit) { pages.SetBandwidthLimit(limit); },
+       .on_drained = [this] { drain_client_->RecordResults(config_.name, [] {}); }},
       drain_environment);
 
   HostOptions options;

@@ -117,6 +117,7 @@ v1::HostStatus LocalService::GetHostStatus(const v1::GetHostStatusRequest& reque
   status.set_is_cordoned(context_.drain_agent.IsCordoned());
   status.set_is_draining(context_.drain_agent.IsDraining());
   status.set_directive_generation(context_.drain_agent.GetDirectiveGeneration());
+  status.set_machine_uptime_ms(GetMachineUptime() / 1ms);
   for (const LocalVm& vm : context_.host.ListVms()) {
     if (vm.residency != Residency::kIncoming) status.set_vm_count(status.vm_count() + 1);
     status.set_reserved_bytes(status.reserved_bytes() + vm.spec->memory_bytes());

@@ -1,20 +1,45 @@
 #include "daemon/run_daemon.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <csignal>
+
+#include "base/check.h"
 #include "daemon/logging.h"
 #include "daemon/service_manager.h"
 
 namespace cutover {
 namespace {
 
-int ReportResult(const absl::Status& status) {
-  if (status.ok() || absl::IsCancelled(status)) {
-    spdlog::info("stopped");
-    return 0;
-  }
-  spdlog::error("{}", std::string(status.message()));
+constexpr unsigned kExitTimeoutSeconds = 10;
+
+int GetExitStatus(const absl::Status& status) {
+  if (status.ok() || absl::IsCancelled(status)) return 0;
   return absl::IsInvalidArgument(status) ? 2 : 1;
+}
+
+// Ends the process if its last steps take too long, as they do while a write to standard error or
+// to the audit file is blocked. It needs no thread, of which the host may be short.
+class ExitTimeout {
+ public:
+  ExitTimeout() = default;
+  ExitTimeout(const ExitTimeout&) = delete;
+  ExitTimeout& operator=(const ExitTimeout&) = delete;
+  ~ExitTimeout() { alarm(0); }
+
+  void Start(const absl::Status& status) const {
+    static volatile std::sig_atomic_t exit_status = 0;
+    exit_status = GetExitStatus(status);
+    CUTOVER_CHECK(std::signal(SIGALRM, [](int /*number*/) { _exit(exit_status); }) != SIG_ERR);
+    alarm(kExitTimeoutSeconds);
+  }
+};
+
+int ReportResult(const absl::Status& status) {
+  const int exit_status = GetExitStatus(status);
+  exit_status == 0 ? spdlog::info("stopped") : spdlog::error("{}", std::string(status.message()));
+  return exit_status;
 }
 
 }  // namespace
@@ -27,13 +52,18 @@ int RunDaemon(EventLoop& loop, const DaemonConfig& config, const DaemonHooks& ho
     if (running_daemon == nullptr) return loop.Stop();
     running_daemon->StartShutdown();
   });
+  const ExitTimeout exit_timeout;
   const ScopedLogging logging(config.name, config.log_level);
   absl::StatusOr<std::unique_ptr<Daemon>> daemon = Daemon::Create(loop, config, hooks);
-  if (!daemon.ok()) return ReportResult(daemon.status());
+  if (!daemon.ok()) {
+    exit_timeout.Start(daemon.status());
+    return ReportResult(daemon.status());
+  }
   running_daemon = daemon->get();
   if (on_created) on_created(*running_daemon);
   loop.Post([] { NotifyServiceManager("READY=1"); });
   const absl::Status status = running_daemon->Run();
+  exit_timeout.Start(status);
   // Its threads log until they stop, and the cause of an exit must be the last line.
   running_daemon = nullptr;
   daemon->reset();

@@ -8,89 +8,88 @@ namespace {
 
 constexpr Duration kCheckInterval = 20ms;
 constexpr Duration kRetryInterval = 1s;
-constexpr Duration kFirstReportDelay = 1s;
-constexpr Duration kReportInterval = 5s;
+constexpr Duration kFirstLogDelay = 1s;
+constexpr Duration kLogInterval = 5s;
+// How long an empty host waits for the directory to take its cordon and its last report.
+constexpr Duration kLastReportTimeout = 15s;
 
-// Why the host cannot become empty at present, or nothing if it is making progress.
-std::optional<std::string> FindBlocker(const v1::DrainList& drains, const std::string& host_name) {
-  for (const v1::DrainStatus& drain : drains.drains()) {
-    if (drain.state() != v1::DRAIN_STATE_RUNNING) {
-      return fmt::format("drain {} is {}; resume it or send SIGTERM again", drain.id(),
-                         v1::DrainState_Name(drain.state()));
-    }
-    for (const v1::HostDrainStatus& host : drain.hosts()) {
-      if (host.name() != host_name) continue;
-      for (const v1::VmDrainStatus& vm : host.vms()) {
-        if (vm.wait_reason() == v1::WAIT_REASON_NO_DESTINATION || vm.failure_count() > 0) {
-          return fmt::format("VM {}: {}", vm.name(), vm.wait_detail());
-        }
-      }
-    }
+// Why the host cannot become empty at present; empty if it is making progress.
+std::string FindBlocker(const records::HostReport& report) {
+  for (const v1::VmDrainStatus& vm : report.vms()) {
+    if (vm.wait_reason() == v1::WAIT_REASON_NO_DESTINATION || vm.failure_count() > 0)
+      return fmt::format("VM {}: {}", vm.name(), vm.wait_detail());
   }
-  return std::nullopt;
-}
-
-void LogBlocker(size_t vm_count, const std::string& blocker) {
-  spdlog::error("not exiting, because that would lose {} VMs (SIGKILL forces it): {}", vm_count,
-                blocker);
+  return "";
 }
 
 }  // namespace
 
 ShutdownDrain::ShutdownDrain(const DaemonContext& context, DrainClient& drain_client,
-                             std::function<void()> on_empty)
+                             std::function<void()> on_finished)
     : context_(context),
       drain_client_(drain_client),
-      on_empty_(std::move(on_empty)),
-      request_timer_(context.loop.GetTimers(), [this] { RequestDrain(); }),
+      on_finished_(std::move(on_finished)),
       check_timer_(context.loop.GetTimers(), [this] { CheckProgress(); }),
-      report_timer_(context.loop.GetTimers(), [this] { ReportProgress(); }) {}
+      log_timer_(context.loop.GetTimers(), [this] { LogProgress(); }) {}
 
 void ShutdownDrain::Start() {
-  if (context_.host.IsEmpty()) return on_empty_();
-  spdlog::warn("asked to stop while holding {} VMs: draining this host first",
-               context_.host.ListVms().size());
-  RequestDrain();
-  check_timer_.StartAfter(kCheckInterval);
-}
-
-void ShutdownDrain::RequestDrain() {
-  v1::StartDrainRequest request;
-  request.add_hosts(context_.host.GetSelf().name);
-  request.mutable_settings()->set_max_aborts(0);
-  drain_client_.StartDrain(request, [this](const absl::StatusOr<v1::StartDrainResponse>& reply) {
-    if (reply.ok()) {
-      drain_id_ = reply->id();
-      report_timer_.StartAfter(kFirstReportDelay);
-    } else {
-      LogBlocker(context_.host.ListVms().size(), std::string(reply.status().message()));
-      request_timer_.StartAfter(kRetryInterval);
-    }
-  });
+  if (check_timer_.IsActive()) return;
+  if (!context_.host.IsEmpty()) {
+    spdlog::warn("asked to stop while holding {} VMs: draining this host first",
+                 context_.host.ListVms().size());
+  }
+  context_.drain_agent.BeginShutdown();
+  log_timer_.StartAfter(kFirstLogDelay);
+  CheckProgress();
 }
 
 void ShutdownDrain::CheckProgress() {
-  if (context_.host.IsEmpty()) return on_empty_();
   check_timer_.StartAfter(kCheckInterval);
+  const TimePoint now = context_.loop.GetTimers().Now();
+  if (!context_.drain_agent.IsShutdownRecorded() && now >= next_request_time_) RecordShutdown();
+
+  exit_deadline_ =
+      context_.host.IsEmpty() ? std::min(exit_deadline_, now + kLastReportTimeout) : kNever;
+  if (now >= exit_deadline_) {
+    spdlog::warn(
+        "exiting with no VM, but the directory has not confirmed the last report in {:g} s",
+        ToSeconds(kLastReportTimeout));
+    return on_finished_();
+  }
+  if (context_.drain_agent.HasPublishedShutdown() && !std::exchange(is_recording_results_, true)) {
+    drain_client_.RecordResults(context_.host.GetSelf().name, [this] {
+      is_recording_results_ = false;
+      if (context_.drain_agent.HasPublishedShutdown()) on_finished_();
+    });
+  }
 }
 
-void ShutdownDrain::ReportProgress() {
-  v1::GetDrainsRequest request;
-  request.set_id(drain_id_);
-  request.set_include_vms(true);
-  drain_client_.GetDrains(request, [this](const absl::StatusOr<v1::DrainList>& drains) {
-    LogRemainingVms(drains);
-    report_timer_.StartAfter(kReportInterval);
-  });
+// A cancel, an uncordon or a restore may remove the records again.
+void ShutdownDrain::RecordShutdown() {
+  next_request_time_ = kNever;
+  const auto finish_request = [this](const auto& reply) {
+    request_status_ = reply.status();
+    next_request_time_ = context_.loop.GetTimers().Now() + kRetryInterval;
+  };
+  const std::string& name = context_.host.GetSelf().name;
+  if (context_.host.IsEmpty())
+    return drain_client_.SetCordon(CreateCordonRequest({name}, true), finish_request);
+  v1::StartDrainRequest request;
+  request.add_hosts(name);
+  drain_client_.StartDrain(request, finish_request);
 }
 
-void ShutdownDrain::LogRemainingVms(const absl::StatusOr<v1::DrainList>& drains) const {
+void ShutdownDrain::LogProgress() {
+  log_timer_.StartAfter(kLogInterval);
+  if (context_.host.IsEmpty()) return;
   const size_t vm_count = context_.host.ListVms().size();
-  const std::optional<std::string> blocker =
-      drains.ok() ? FindBlocker(*drains, context_.host.GetSelf().name)
-                  : std::string(drains.status().message());
-  if (blocker.has_value()) return LogBlocker(vm_count, *blocker);
-  spdlog::info("exiting once {} more VMs have moved", vm_count);
+  std::string blocker = FindBlocker(context_.drain_agent.CreateReport());
+  if (!context_.store_client.IsAvailable()) blocker = "the directory does not answer";
+  if (!context_.drain_agent.IsShutdownRecorded() && !request_status_.ok())
+    blocker = std::string(request_status_.message());
+  if (blocker.empty()) return spdlog::info("exiting once {} more VMs have moved", vm_count);
+  spdlog::error("not exiting, because that would lose {} VMs (SIGKILL forces it): {}", vm_count,
+                blocker);
 }
 
 }  // namespace cutover

@@ -1,38 +1,41 @@
 #pragma once
 
 #include <functional>
-#include <string>
 
 #include "daemon/daemon_context.h"
 #include "drain/drain_client.h"
 
 namespace cutover {
 
-// Empties a host that was asked to stop. It has no timeout, since exiting would lose the VMs, and
-// logs an error every few seconds while they cannot move. It belongs to the host's thread.
+// Empties a host that was asked to stop, and keeps its cordon and drain in the directory meanwhile.
+// While the host has VMs it has no timeout, since exiting would lose them, and logs an error every
+// few seconds if they cannot move. It belongs to the host's thread.
 class ShutdownDrain {
  public:
-  // `on_empty` runs once the host holds nothing. `drain_client` runs no callback after this object
-  // is destroyed.
+  // `on_finished` runs once the host holds nothing, and has reported that or has timed out.
+  // `drain_client` runs no callback after this object is destroyed.
   ShutdownDrain(const DaemonContext& context, DrainClient& drain_client,
-                std::function<void()> on_empty);
+                std::function<void()> on_finished);
 
-  // A further call starts the drain again if it was cancelled or has stopped.
+  // A further call does nothing.
   void Start();
 
  private:
-  void RequestDrain();
   void CheckProgress();
-  void ReportProgress();
-  void LogRemainingVms(const absl::StatusOr<v1::DrainList>& drains) const;
+  void RecordShutdown();
+  void LogProgress();
 
   DaemonContext context_;
   DrainClient& drain_client_;
-  std::function<void()> on_empty_;
-  uint64_t drain_id_ = 0;
-  Timer request_timer_;
+  std::function<void()> on_finished_;
+  // kNever while a request is in progress.
+  TimePoint next_request_time_;
+  absl::Status request_status_;
+  // kNever while the host is not empty.
+  TimePoint exit_deadline_ = kNever;
+  bool is_recording_results_ = false;
   Timer check_timer_;
-  Timer report_timer_;
+  Timer log_timer_;
 };
 
 }  // namespace cutover

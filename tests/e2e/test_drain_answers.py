@@ -10,10 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from drain_harness import finish_drain, get_counts, get_drain
 from harness import TIMEOUT_SECONDS, fill_memory, wait_until
 from test_directory_recovery import run_etcdctl
-
-FAST = ("--bandwidth", "unlimited")
 
 
 class EtcdRelay:
@@ -68,19 +67,6 @@ def start_half_drain(cluster):
     wait_until(lambda: get_counts(get_drain(cluster)) == (1, 1, 0), "the first VM has moved")
     wait_until(lambda: cluster.get_vm("first")["state"] == "running", "the move is recorded")
     return drain
-
-
-def get_drain(cluster):
-    return cluster.run_json("drain", "status", 1)[0]
-
-
-def get_counts(drain):
-    return tuple(drain["progress"][f"{kind}_vm_count"] for kind in ("moved", "remaining", "lost"))
-
-
-def finish_drain(drain, expected_status):
-    assert drain.wait(TIMEOUT_SECONDS) == expected_status, drain.stderr.read()
-    return json.load(drain.stdout)
 
 
 @pytest.mark.parametrize("is_destroyed", [False, True])

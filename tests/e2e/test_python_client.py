@@ -1,10 +1,15 @@
 """The Python client and its example, built as a user would, against real hosts."""
 
+import argparse
+import dataclasses
+import datetime
 import importlib
 import os
+import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, nullcontext, suppress
 
 import pytest
 
@@ -101,10 +106,10 @@ def test_old_destroyed_vms_are_retired_and_their_ids_stay_used(api, start_cluste
         create_vm(connection, 1025)
 
 
-def start_patch(library_directory, cluster):
+def start_patch(library_directory, cluster, *reboot_command):
     return cluster.spawn(
-        CLIENT_DIRECTORY / "examples/patch_fleet.py", "--cluster", cluster.directory, "--", CUTOVER,
-        "cluster", "restart", program=sys.executable,
+        CLIENT_DIRECTORY / "examples/patch_fleet.py", "--cluster", cluster.directory, "--",
+        *(reboot_command or (CUTOVER, "cluster", "restart")), program=sys.executable,
         environment={"PYTHONPATH": os.fspath(library_directory)})
 
 
@@ -140,3 +145,37 @@ def test_example_patches_every_rack(library_directory, cluster):
     for name, host in cluster.get_hosts().items():
         assert host["state"] == "ready" and host["incarnation"] > old_hosts[name]["incarnation"]
     assert [read_memory(guest, len(contents[0])) for guest in guests] == contents
+
+
+def test_example_uncordons_no_host_whose_reboot_is_still_to_come(library_directory, cluster):
+    # It only orders the reboot. The daemons then restart for another reason.
+    patch = start_patch(library_directory, cluster, "sh", "-c", 'echo "ordered $0"')
+    assert "ordered" in "".join(patch.stdout.readline() for _ in range(5))
+    with suppress(subprocess.TimeoutExpired):
+        patch.wait(10)
+    for host in ("r0h0", "r0h1"):
+        cluster.run("cluster", "restart", host)
+
+    assert patch.wait(TIMEOUT_SECONDS) == 1
+    assert cluster.get_hosts()["r0h0"]["cordoned"] and "patched" not in patch.stdout.read()
+
+
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_example_takes_only_the_uptime_as_proof_of_a_remote_reboot(api, cluster, monkeypatch,
+                                                                   has_rebooted):
+    monkeypatch.syspath_prepend(CLIENT_DIRECTORY / "examples")
+    patch_fleet = importlib.import_module("patch_fleet")
+    monkeypatch.setattr(patch_fleet, "is_local", lambda status: False)
+    with api.Client(cluster.directory) as client:
+        status = client.get_host_status("r0h0")
+    assert 0 < status.machine_uptime.total_seconds() <= time.clock_gettime(time.CLOCK_BOOTTIME)
+    if has_rebooted:
+        monkeypatch.setattr(patch_fleet, "poll_host", lambda client, name: dataclasses.replace(
+            status, machine_uptime=datetime.timedelta(milliseconds=1)))
+    arguments = argparse.Namespace(
+        cluster=cluster.directory, restart_only=False,
+        reboot_timeout=TIMEOUT_SECONDS if has_rebooted else 3,
+        reboot_command=[CUTOVER, "cluster", "restart", "--cluster", cluster.directory])
+
+    with nullcontext() if has_rebooted else pytest.raises(patch_fleet.PatchError, match="reboot"):
+        patch_fleet.reboot_host("r0h0", arguments)

@@ -347,10 +347,23 @@ class Client:
 
     def _send_command(self, method: str, request: Any, reply_type: Any) -> Any:
         """Identifies `request`, so that it takes effect once however many hosts execute it."""
-        request.request_id = secrets.randbits(64)
-        request.log_segment = self._connection.call_method(
-            "Cutover/GetLogSegment", api_pb2.GetLogSegmentRequest(), api_pb2.GetLogSegmentReply
-        ).log_segment
+        deadline = time.monotonic() + self._connection.timeout_seconds
+        while True:
+            position = self._connection.call_method(
+                "Cutover/GetLogSegment", api_pb2.GetLogSegmentRequest(), api_pb2.GetLogSegmentReply
+            )
+            request.request_id = secrets.randbits(64)
+            request.log_segment = position.log_segment
+            if hasattr(request, "issue_revision"):
+                request.issue_revision = position.revision
+            try:
+                return self._repeat_until_confirmed(method, request, reply_type)
+            except CutoverError as error:
+                # Another command has changed its hosts meanwhile.
+                if error.code != "OUT_OF_RANGE" or time.monotonic() >= deadline:
+                    raise
+
+    def _repeat_until_confirmed(self, method: str, request: Any, reply_type: Any) -> Any:
         deadline = time.monotonic() + self._connection.timeout_seconds
         reply = self._connection.call_method(method, request, reply_type)
         while not getattr(reply, "is_confirmed", True):

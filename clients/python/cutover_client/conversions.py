@@ -47,6 +47,11 @@ def decode_host_status(status: Any) -> models.HostStatus:
         pool=status.info.pool,
         api_address=status.info.api_address,
         metrics_url=status.info.metrics_url,
+        machine_uptime=(
+            timedelta(milliseconds=status.machine_uptime_ms)
+            if status.HasField("machine_uptime_ms")
+            else None
+        ),
     )
 
 

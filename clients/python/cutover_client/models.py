@@ -50,6 +50,8 @@ class HostStatus:
     pool: str
     api_address: str
     metrics_url: str
+    # The time since its machine booted; None from a host before version 0.6.0.
+    machine_uptime: timedelta | None = None
 
 
 @dataclass(frozen=True)

@@ -5,47 +5,91 @@ Example: patch_fleet.py --cluster /tmp/demo -- cutover cluster restart --cluster
 """
 
 import argparse
+import ipaddress
 import subprocess
 import sys
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from cutover_client import Client, CutoverError, Drain, DrainState, Host, Vm
+from cutover_client import Client, CutoverError, Drain, DrainState, Host, HostStatus, Vm
 
-REGISTRATION_POLL_INTERVAL_SECONDS = 0.2
+REBOOT_POLL_INTERVAL_SECONDS = 0.2
+HOST_TIMEOUT_SECONDS = 30.0
 
 
 class PatchError(Exception):
     """The patch cannot continue without the operator."""
 
 
-def wait_for_registration(client: Client, old_hosts: list[Host], timeout_seconds: float) -> None:
-    """Waits until each host has a newer incarnation than in `old_hosts`."""
-    old_incarnations = {host.name: host.incarnation for host in old_hosts}
-    deadline = time.monotonic() + timeout_seconds
-    while pending_names := [
-        host.name
-        for host in client.list_hosts()
-        if host.incarnation == old_incarnations.get(host.name)
-    ]:
-        if time.monotonic() >= deadline:
-            raise PatchError(f"{', '.join(pending_names)} did not register in {timeout_seconds} s")
-        time.sleep(REGISTRATION_POLL_INTERVAL_SECONDS)
+def is_local(status: HostStatus) -> bool:
+    """True for a host of a local cluster, which cannot reboot the machine that it shares."""
+    address = status.api_address.rpartition(":")[0].strip("[]")
+    try:
+        return ipaddress.ip_address(address).is_loopback
+    except ValueError:
+        return address == "localhost"
 
 
-def drain_and_reboot(client: Client, hosts: list[Host], reboot_command: list[str]) -> Drain:
+def poll_host(client: Client, name: str) -> HostStatus | None:
+    try:
+        return client.get_host_status(name)
+    except CutoverError as error:
+        if not error.is_retryable:
+            raise
+    return None
+
+
+def reboot_host(name: str, arguments: argparse.Namespace) -> None:
+    """Returns once the host is back from the reboot that it orders.
+
+    A new incarnation is no proof of that, since the daemon may restart before the reboot begins.
+    """
+    with Client(arguments.cluster, HOST_TIMEOUT_SECONDS) as client:
+        (old_host,) = client.list_hosts([name])
+        order_time = time.monotonic()
+        subprocess.check_call([*arguments.reboot_command, name])
+        (host,) = client.list_hosts([name])
+        while time.monotonic() < order_time + arguments.reboot_timeout:
+            elapsed_seconds = time.monotonic() - order_time
+            if status := poll_host(client, name):
+                if arguments.restart_only or is_local(status):
+                    if host.incarnation != old_host.incarnation:
+                        return
+                    raise PatchError(f"the command returned before {name} had restarted")
+                if status.machine_uptime is None:
+                    if status.host.incarnation != old_host.incarnation:
+                        raise PatchError(f"{name} is too old to show that its machine has rebooted")
+                elif status.machine_uptime.total_seconds() < elapsed_seconds:
+                    return
+            time.sleep(REBOOT_POLL_INTERVAL_SECONDS)
+    raise PatchError(f"{name} did not return from a reboot in {arguments.reboot_timeout} s")
+
+
+def drain_and_reboot(
+    client: Client, hosts: list[Host], arguments: argparse.Namespace, earlier_losses: set[Vm]
+) -> None:
     drain_id = client.start_drain([host.name for host in hosts])
-    reboots: dict[str, Future[int]] = {}
+    reboots: dict[str, Future[None]] = {}
     with ThreadPoolExecutor(max_workers=len(hosts)) as executor:
-        for drain in client.watch_drain(drain_id):
+
+        def reboot_safe_hosts(drain: Drain) -> None:
             for host in drain.hosts:
                 if host.safe_to_reboot and host.name not in reboots:
                     print(f"rebooting {host.name}", flush=True)
-                    command = [*reboot_command, host.name]
-                    reboots[host.name] = executor.submit(subprocess.check_call, command)
+                    reboots[host.name] = executor.submit(reboot_host, host.name, arguments)
+
+        for drain in client.watch_drain(drain_id):
+            reboot_safe_hosts(drain)
+        check_drain(client, drain, earlier_losses)
+        # A host whose daemon has just restarted is safe again with its first report.
+        deadline = time.monotonic() + HOST_TIMEOUT_SECONDS
+        while pending_names := [host.name for host in hosts if host.name not in reboots]:
+            if time.monotonic() >= deadline:
+                raise PatchError(f"{', '.join(pending_names)} is no longer safe to reboot")
+            time.sleep(REBOOT_POLL_INTERVAL_SECONDS)
+            reboot_safe_hosts(client.get_drain(drain_id))
     for reboot in reboots.values():
         reboot.result()
-    return drain
 
 
 def list_lost_vms(client: Client) -> set[Vm]:
@@ -75,9 +119,7 @@ def patch_rack(client: Client, rack: int, arguments: argparse.Namespace) -> None
         blocker = plan.blockers[0]
         raise PatchError(f"rack {rack} does not fit: VM {blocker.vm}: {blocker.reason}")
     print(f"draining rack {rack}: {len(plan.moves)} VMs, about {plan.estimated_time}", flush=True)
-    earlier_losses = list_lost_vms(client)
-    check_drain(client, drain_and_reboot(client, hosts, arguments.reboot_command), earlier_losses)
-    wait_for_registration(client, hosts, arguments.reboot_timeout)
+    drain_and_reboot(client, hosts, arguments, list_lost_vms(client))
     client.uncordon_hosts([host.name for host in hosts])
     print(f"rack {rack} is patched", flush=True)
 
@@ -89,6 +131,12 @@ def parse_arguments() -> argparse.Namespace:
         "--rack", type=int, action="append", dest="racks", help="may be repeated (default: all)"
     )
     parser.add_argument("--reboot-timeout", type=float, default=1800, metavar="SECONDS")
+    parser.add_argument(
+        "--restart-only",
+        action="store_true",
+        help="the command restarts only cutoverd, and returns once that serves (implied for a host "
+        "with a loopback address); otherwise a host stays cordoned until its machine has rebooted",
+    )
     parser.add_argument(
         "reboot_command", nargs="+", help="patches and reboots a host, whose name is appended"
     )

@@ -27,19 +27,6 @@ uint64_t GetOldestSegment(uint64_t current_segment) {
   return current_segment - std::min(current_segment, kRetainedLogSegmentCount) + 1;
 }
 
-RequestHandle ReadHead(StoreClient& store, Duration timeout, ResultCallback<CommandLogView> done) {
-  return store.Commit(
-      {.on_success = {StoreOperation::Get(kHeadKey)}}, timeout,
-      [done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
-        if (!result.ok()) return done(result.status());
-        const std::optional<KeyValue> entry = result->GetEntry(0);
-        if (!entry) return done(CommandLogView());
-        const auto head = ParseRecord<records::CommandLogHead>(entry->key, entry->value);
-        if (!head.ok()) return done(head.status());
-        done(CommandLogView{.segment = head->segment(), .head_revision = entry->revision});
-      });
-}
-
 // The first get counts the current segment, and the others look for the command in each segment.
 Transaction BuildRecordRead(const CommandLogView& view) {
   const std::string prefix = GetSegmentPrefix(view.segment);
@@ -105,11 +92,27 @@ std::vector<StoreOperation> CommandLogView::BuildAppend(const CommandResult& res
   return writes;
 }
 
+RequestHandle ReadLogHead(StoreClient& store, Duration timeout,
+                          ResultCallback<CommandLogView> done) {
+  return store.Commit({.on_success = {StoreOperation::Get(kHeadKey)}}, timeout,
+                      [done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
+                        if (!result.ok()) return done(result.status());
+                        const std::optional<KeyValue> entry = result->GetEntry(0);
+                        if (!entry) return done(CommandLogView{.store_revision = result->revision});
+                        const auto head =
+                            ParseRecord<records::CommandLogHead>(entry->key, entry->value);
+                        if (!head.ok()) return done(head.status());
+                        done(CommandLogView{.segment = head->segment(),
+                                            .head_revision = entry->revision,
+                                            .store_revision = result->revision});
+                      });
+}
+
 RequestHandle ReadLogSegment(StoreClient& store, Duration timeout, ResultCallback<uint64_t> done) {
-  return ReadHead(store, timeout,
-                  [done = std::move(done)](const absl::StatusOr<CommandLogView>& view) {
-                    view.ok() ? done(view->segment) : done(view.status());
-                  });
+  return ReadLogHead(store, timeout,
+                     [done = std::move(done)](const absl::StatusOr<CommandLogView>& view) {
+                       view.ok() ? done(view->segment) : done(view.status());
+                     });
 }
 
 // The records are read after the head, so no copy can still add one to an earlier segment.
@@ -125,7 +128,7 @@ RequestHandle ReadCommandLog(StoreClient& store, const CommandId& id, Duration t
                           done(result.ok() ? DecodeRecordRead(view, *result) : result.status());
                         });
   };
-  *step = ReadHead(store, timeout, read_records);
+  *step = ReadLogHead(store, timeout, read_records);
   return step;
 }
 

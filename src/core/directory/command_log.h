@@ -49,6 +49,8 @@ struct CommandLogView {
   CommandId id;
   uint64_t segment = 1;
   Revision head_revision = 0;
+  // The store's revision when the head was read.
+  Revision store_revision = 0;
   bool is_segment_full = false;
   // Set if a copy has finished the command.
   std::optional<CommandResult> recorded_result;
@@ -56,6 +58,9 @@ struct CommandLogView {
 
 [[nodiscard]] RequestHandle ReadLogSegment(StoreClient& store, Duration timeout,
                                            ResultCallback<uint64_t> done);
+// Sets only `segment` and the revisions.
+[[nodiscard]] RequestHandle ReadLogHead(StoreClient& store, Duration timeout,
+                                        ResultCallback<CommandLogView> done);
 
 // Aborted if the command has no record and the log does not cover `id.first_segment`, since its
 // record may then have been deleted.

@@ -61,7 +61,8 @@ class DrainAgentImpl final : public DrainAgent {
   absl::Status Admit(const v1::VmSpec& spec) override {
     CUTOVER_RETURN_IF_ERROR(directive_status_);
     if (IsCordoned()) {
-      return absl::FailedPreconditionError(fmt::format("host {} is cordoned", GetName()));
+      return absl::FailedPreconditionError(fmt::format(
+          "host {} is cordoned{}", GetName(), is_stopping_ ? ", since it was asked to stop" : ""));
     }
     HostCapacity capacity{.pool = self_.pool(),
                           .capacity_bytes = self_.memory_bytes(),
@@ -109,10 +110,36 @@ class DrainAgentImpl final : public DrainAgent {
     update_timer_.StartNoLaterThan(std::max(environment_.timers.Now(), next_update_time_));
   }
 
-  bool IsCordoned() const override { return directive_.cordon_generation() != 0; }
-  bool IsDraining() const override { return !directive_.drain_ids().empty() && !IsSafeToReboot(); }
+  void BeginShutdown() override {
+    is_stopping_ = true;
+    evacuator_->BeginShutdown();
+    Update();
+    publisher_.RequestWrite(0s);
+  }
+
+  bool IsShutdownRecorded() const override {
+    return directive_.cordon_generation() != 0 &&
+           (!directive_.drain_ids().empty() || vms_->IsEmpty());
+  }
+
+  bool HasPublishedShutdown() const override {
+    return published_usage_.is_stopping() && IsSafeToReboot() && ledger_.IsRecorded() &&
+           published_usage_.safe_cordon_generation() == directive_.cordon_generation();
+  }
+
+  records::HostReport CreateReport() const override {
+    records::HostReport report;
+    evacuator_->FillReport(vms_->ListVms(), report);
+    ledger_.FillReport(report);
+    return report;
+  }
+
+  bool IsCordoned() const override { return directive_.cordon_generation() != 0 || is_stopping_; }
+  bool IsDraining() const override {
+    return (!directive_.drain_ids().empty() || is_stopping_) && !IsSafeToReboot();
+  }
   bool IsSafeToReboot() const override {
-    return IsCordoned() && vms_->IsEmpty() && !ledger_.HasRemainingVms();
+    return directive_.cordon_generation() != 0 && vms_->IsEmpty() && !ledger_.HasRemainingVms();
   }
   uint64_t GetDirectiveGeneration() const override { return directive_.generation(); }
 
@@ -166,6 +193,11 @@ class DrainAgentImpl final : public DrainAgent {
   void OnRecordsWritten() {
     if (!ledger_.IsRecorded()) NotifyVmsChanged();
     ledger_.MarkRecorded();
+    published_usage_ = collected_usage_;
+    if (published_usage_.safe_cordon_generation() != 0 && !directive_.drain_ids().empty() &&
+        options_.on_drained) {
+      options_.on_drained();
+    }
     if (on_ready_) std::exchange(on_ready_, nullptr)();
   }
 
@@ -220,8 +252,9 @@ class DrainAgentImpl final : public DrainAgent {
     usage.set_bandwidth_bytes_per_second(options_.bandwidth_bytes_per_second);
     usage.set_directive_generation(directive_.generation());
     if (IsSafeToReboot()) usage.set_safe_cordon_generation(directive_.cordon_generation());
-    evacuator_->FillReport(vms, current.report);
-    ledger_.FillReport(current.report);
+    usage.set_is_stopping(is_stopping_);
+    collected_usage_ = usage;
+    current.report = CreateReport();
     current.manifests = ledger_.CollectManifests(current.report);
     return current;
   }
@@ -234,6 +267,10 @@ class DrainAgentImpl final : public DrainAgent {
 
   records::HostDirective directive_;
   DrainLedger ledger_{HostRef::FromProto(self_.ref())};
+  // Of the write in progress, and of the last one that has applied.
+  records::HostUsage collected_usage_;
+  records::HostUsage published_usage_;
+  bool is_stopping_ = false;
   bool is_directive_known_ = false;
   absl::Status directive_status_ = absl::UnavailableError("the host is starting");
   uint64_t bandwidth_bytes_per_second_;

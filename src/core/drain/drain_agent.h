@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "cutover/internal/drain_records.pb.h"
 #include "cutover/internal/records.pb.h"
 #include "drain/drain_environment.h"
 #include "drain/local_vms.h"
@@ -18,6 +19,8 @@ struct DrainAgentOptions {
   uint64_t bandwidth_bytes_per_second = 0;
   // Sets the page transport's limit when a drain lowers or restores it.
   std::function<void(uint64_t bytes_per_second)> set_bandwidth_limit;
+  // Unless null, it runs when the host has published that it is drained, which may end a drain.
+  std::function<void()> on_drained = nullptr;
 };
 
 struct MigrateVmRequest {
@@ -57,6 +60,15 @@ class DrainAgent : public Admission {
 
   // Call it after a VM is destroyed, or moved other than through this agent.
   virtual void NotifyVmsChanged() = 0;
+
+  // From now on the host admits no VM and evacuates itself, whatever its directive says.
+  virtual void BeginShutdown() = 0;
+  // True if the directive has a cordon and, unless the host is empty, a drain.
+  virtual bool IsShutdownRecorded() const = 0;
+  // True if the directory shows that the host is stopping and safe to reboot.
+  virtual bool HasPublishedShutdown() const = 0;
+  // Its VMs, and why each is still here.
+  virtual records::HostReport CreateReport() const = 0;
 
   virtual bool IsCordoned() const = 0;
   // True while the host is in a drain and is not yet safe to reboot.

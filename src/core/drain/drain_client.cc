@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <utility>
@@ -73,6 +74,29 @@ std::set<std::string> ListHostsBehindUpdate(const DrainSnapshot& snapshot,
   return names;
 }
 
+// Refuses a pause or cancel that only stopping hosts would have to enforce.
+absl::Status ListStoppingHosts(const DrainSnapshot& snapshot,
+                               const v1::UpdateDrainsRequest& request,
+                               v1::UpdateDrainsResponse& response) {
+  std::set<std::string> names;
+  bool has_other_work = false;
+  for (const uint64_t id : response.ids()) {
+    for (const auto& member : snapshot.drains.at(id).record.members()) {
+      const HostEntry& host = snapshot.GetHost(member.host());
+      if (member.final_state() != v1::HOST_DRAIN_STATE_UNSPECIFIED || host.IsSafeToReboot())
+        continue;
+      if (host.IsStopping()) names.insert(member.host());
+      has_other_work |= !host.IsStopping();
+    }
+  }
+  response.mutable_stopping_hosts()->Add(names.begin(), names.end());
+  const bool is_interruption = request.action() == v1::UpdateDrainsRequest::ACTION_PAUSE ||
+                               request.action() == v1::UpdateDrainsRequest::ACTION_CANCEL;
+  if (names.empty() || has_other_work || !is_interruption) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "host {} was asked to stop, so its drain cannot be paused or cancelled", *names.begin()));
+}
+
 absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
                                                      const v1::UpdateDrainsRequest& request,
                                                      int64_t now_unix_ms) {
@@ -95,9 +119,19 @@ absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
       continue;
     }
     response.add_ids(id);
-    UpdateDrain(snapshot, id, request, now_unix_ms);
   }
+  CUTOVER_RETURN_IF_ERROR(ListStoppingHosts(snapshot, request, response));
+  for (const uint64_t id : response.ids()) UpdateDrain(snapshot, id, request, now_unix_ms);
   return response;
+}
+
+size_t CountOpenMembers(const DrainSnapshot& snapshot) {
+  size_t member_count = 0;
+  for (const auto& [id, drain] : snapshot.drains) {
+    member_count += std::ranges::count(drain.record.members(), v1::HOST_DRAIN_STATE_UNSPECIFIED,
+                                       &records::DrainRecord::Member::final_state);
+  }
+  return member_count;
 }
 
 std::vector<HostMaintenanceStatus> DescribeHosts(const DrainSnapshot& snapshot) {
@@ -139,6 +173,7 @@ class DrainClientImpl final : public DrainClient {
                   Callback<v1::StartDrainResponse> done) override {
     RunEdit<v1::StartDrainResponse>(
         {.id = CommandId::FromRequest(request),
+         .issue_revision = request.issue_revision(),
          .query = ReadFleet(request),
          .survey = CreateDestinationSurvey(environment_, request, /*is_dry_run=*/false)},
         [this, request](DrainSnapshot& snapshot) -> absl::StatusOr<v1::StartDrainResponse> {
@@ -167,6 +202,7 @@ class DrainClientImpl final : public DrainClient {
                     Callback<v1::UpdateDrainsResponse> done) override {
     RunEdit<v1::UpdateDrainsResponse>(
         {.id = CommandId::FromRequest(request),
+         .issue_revision = request.issue_revision(),
          .query = ReadDrains(request.id()),
          .depends_on_unchanged_hosts = true,
          .list_pending_hosts =
@@ -208,6 +244,16 @@ class DrainClientImpl final : public DrainClient {
       return RemoveHost(snapshot, name, environment_.get_unix_ms());
     };
     EditHosts<v1::RemoveHostsReply>(request, edit, std::move(done));
+  }
+
+  void RecordResults(const std::string& host_name, std::function<void()> done) override {
+    const uint64_t call_id = next_call_id_++;
+    calls_[call_id] = RecordDrainResults(environment_, host_name, timeout_,
+                                         [this, call_id, done = std::move(done)] {
+                                           const std::function<void()> callback = done;
+                                           calls_.erase(call_id);
+                                           callback();
+                                         });
   }
 
   void ListHosts(Callback<std::vector<HostMaintenanceStatus>> done) override {
@@ -256,13 +302,21 @@ class DrainClientImpl final : public DrainClient {
   void RunEdit(DrainCommand command, Function<Reply> edit, Callback<Reply> done) {
     if (IsMutated(environment_.mutation, Mutation::kAnswerBeforeHostsConfirm))
       command.list_pending_hosts = nullptr;
-    command.apply = [edit = std::move(edit)](DrainSnapshot& snapshot) {
-      return EncodeCommandResult(edit(snapshot));
+    const auto may_end_drain = std::make_shared<bool>(false);
+    command.apply = [edit = std::move(edit), may_end_drain](DrainSnapshot& snapshot) {
+      const size_t member_count = CountOpenMembers(snapshot);
+      CommandResult result = EncodeCommandResult(edit(snapshot));
+      *may_end_drain |= CountOpenMembers(snapshot) < member_count;
+      return result;
+    };
+    const Callback<Reply> finish = [this, may_end_drain,
+                                    done = std::move(done)](const auto& reply) {
+      *may_end_drain ? RecordResults("", std::bind_front(done, reply)) : done(reply);
     };
     const uint64_t call_id = next_call_id_++;
     calls_[call_id] = RunDrainCommand(
         environment_.store, std::move(command), timeout_,
-        [done = EndCallBefore<Reply>(call_id, std::move(done))](const CommandResult& result) {
+        [done = EndCallBefore<Reply>(call_id, finish)](const CommandResult& result) {
           absl::StatusOr<Reply> reply = DecodeCommandResult<Reply>(result);
           // It stays out of the command log, from which a host of version 0.4.0 may also reply.
           if constexpr (requires { reply->is_confirmed(); }) {
@@ -278,6 +332,7 @@ class DrainClientImpl final : public DrainClient {
     const absl::Status validity = ValidateHostNames({names.begin(), names.end()});
     RunEdit<Reply>(
         {.id = CommandId::FromRequest(request),
+         .issue_revision = request.issue_revision(),
          .query = validity.ok() ? ReadHosts(names) : DrainQuery(),
          .depends_on_unchanged_hosts = true,
          .list_pending_hosts = ListHostsBehind},

@@ -3,19 +3,22 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
+#include <functional>
 #include <utility>
 
 #include "base/check.h"
 #include "directory/names.h"
 #include "drain/drain_planner.h"
 #include "drain/drain_settings.h"
+#include "drain/drain_status.h"
 
 namespace cutover {
 namespace {
 
 constexpr size_t kMaxOpenDrains = 1024;
 constexpr size_t kRetainedClosedDrains = 16;
+// Keeps a drain's record small, since each poll reads it.
+constexpr int kMaxStartVmCount = 16'384;
 
 absl::Status CheckHostExists(const DrainSnapshot& snapshot, const std::string& name) {
   if (snapshot.hosts.contains(name) && !snapshot.hosts.at(name).IsRemoved())
@@ -65,8 +68,9 @@ void Restart(const DrainSnapshot& snapshot, HostEntry& host, int64_t now_unix_ms
   }
 }
 
-v1::HostDrainState GetFinalState(const HostEntry& host) {
-  if (host.HasReportedSafe()) return v1::HOST_DRAIN_STATE_DRAINED;
+v1::HostDrainState GetFinalState(const HostEntry& host,
+                                 const records::DrainRecord::Member& member) {
+  if (IsDrained(host, member)) return v1::HOST_DRAIN_STATE_DRAINED;
   return host.view.is_fenced ? v1::HOST_DRAIN_STATE_FENCED : v1::HOST_DRAIN_STATE_CANCELLED;
 }
 
@@ -74,7 +78,7 @@ void RemoveFromDirective(HostEntry& host, uint64_t id) {
   if (!host.IsInDrain(id)) return;
   records::HostDirective& directive = host.EditDirective();
   directive.mutable_drain_ids()->erase(std::ranges::find(directive.drain_ids(), id));
-  if (GetFinalState(host) == v1::HOST_DRAIN_STATE_DRAINED) {
+  if (host.HasReportedSafe()) {
     directive.set_last_drained_id(std::max(directive.last_drained_id(), id));
   }
   if (!directive.drain_ids().empty()) return;
@@ -88,9 +92,13 @@ void RemoveFromDirective(HostEntry& host, uint64_t id) {
 void CloseMember(DrainEntry& drain, records::DrainRecord::Member& member, HostEntry& host,
                  int64_t now_unix_ms) {
   if (member.final_state() != v1::HOST_DRAIN_STATE_UNSPECIFIED) return;
-  member.set_final_state(GetFinalState(host));
+  member.set_final_state(GetFinalState(host, member));
   *member.mutable_final_progress() = host.GetProgress(drain.record.id(), member);
   member.set_final_unix_ms(now_unix_ms);
+  // A host before version 0.6.0 has started the drain, and the plan is about to be cleared.
+  if (member.start_generation() == 0 && host.FindProgress(drain.record.id()) == nullptr) {
+    for (const uint64_t id : host.ListPlannedVms(drain.record.id())) member.add_start_vm_ids(id);
+  }
   drain.is_changed = true;
   // A start of many hosts may not have reached this directive yet, and must then conflict.
   if (host.IsRegistered()) member.set_final_generation(host.EditDirective().generation());
@@ -99,7 +107,8 @@ void CloseMember(DrainEntry& drain, records::DrainRecord::Member& member, HostEn
 // A drain that has reported its losses is over, and a command that joined it could never succeed.
 DrainEntry* FindJoinableDrain(DrainSnapshot& snapshot, const std::set<std::string>& names) {
   for (auto& [id, drain] : snapshot.drains) {
-    if (!drain.record.result().lost_vms().empty()) continue;
+    const records::DrainRecord::Result& result = drain.record.result();
+    if (!result.lost_vms().empty() && !result.is_unread()) continue;
     const auto is_present = [](const records::DrainRecord::Member& member, const auto& name) {
       return member.host() == name && member.final_state() == v1::HOST_DRAIN_STATE_UNSPECIFIED;
     };
@@ -111,14 +120,39 @@ DrainEntry* FindJoinableDrain(DrainSnapshot& snapshot, const std::set<std::strin
   return nullptr;
 }
 
-// The newest record is never deleted, so ids are never reused.
+int64_t GetEndUnixMs(const records::DrainRecord& drain) {
+  int64_t end_unix_ms = drain.start_unix_ms();
+  for (const auto& member : drain.members())
+    end_unix_ms = std::max(end_unix_ms, member.final_unix_ms());
+  return end_unix_ms;
+}
+
+// Returns the number of open drains.
+size_t DeleteOldDrains(DrainSnapshot& snapshot) {
+  std::set<std::pair<int64_t, uint64_t>, std::greater<>> ends;
+  for (const auto& [id, drain] : snapshot.drains) {
+    if (!drain.IsOpen()) ends.emplace(GetEndUnixMs(drain.record), id);
+  }
+  size_t closed_count = 0;
+  for (const auto& [end_unix_ms, id] : ends)
+    snapshot.drains.at(id).is_deleted = ++closed_count > kRetainedClosedDrains;
+  return snapshot.drains.size() - closed_count;
+}
+
+void AddStartVms(const HostEntry& host, records::DrainRecord::Member& member, int& vm_count) {
+  if (!host.HasReported()) return;
+  if (host.report.drains().empty())
+    member.set_start_moved_vm_count(host.report.progress().moved_vm_count());
+  for (const v1::VmDrainStatus& vm : host.report.vms()) {
+    if (vm.wait_reason() != v1::WAIT_REASON_INCOMING && ++vm_count <= kMaxStartVmCount)
+      member.add_start_vm_ids(vm.id());
+  }
+}
+
+// A record is deleted only after a newer one is written, so ids are never reused.
 absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::string>& names,
                                   int64_t now_unix_ms) {
-  size_t closed_count = 0;
-  for (auto& [id, drain] : std::views::reverse(snapshot.drains)) {
-    drain.is_deleted = !drain.IsOpen() && ++closed_count > kRetainedClosedDrains;
-  }
-  if (snapshot.drains.size() - closed_count >= kMaxOpenDrains) {
+  if (DeleteOldDrains(snapshot) >= kMaxOpenDrains) {
     return absl::ResourceExhaustedError(fmt::format(
         "{} drains still have cordoned hosts; uncordon the hosts that are done", kMaxOpenDrains));
   }
@@ -127,12 +161,22 @@ absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::s
   record.set_format_version(kRecordFormatVersion);
   record.set_id(id);
   record.set_start_unix_ms(now_unix_ms);
+  int vm_count = 0;
   for (const std::string& name : names) {
     records::DrainRecord::Member& member = *record.add_members();
     member.set_host(name);
     member.set_start_incarnation(snapshot.hosts.at(name).view.record.ref().incarnation());
+    AddStartVms(snapshot.hosts.at(name), member, vm_count);
   }
   return id;
+}
+
+// What a host has reported earlier may be from before a restore of the directory.
+void RequireNewReports(const DrainSnapshot& snapshot, DrainEntry& drain) {
+  if (IsResultOutdated(snapshot, drain)) drain.record.clear_result();
+  for (records::DrainRecord::Member& member : *drain.record.mutable_members())
+    member.set_start_generation(snapshot.hosts.at(member.host()).directive.generation());
+  drain.is_changed = true;
 }
 
 // Besides the drain being started, these may be drains whose own start was interrupted.
@@ -234,6 +278,7 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
     MergeSettings(host, request.settings(), now_unix_ms);
   }
   EnterOpenDrains(snapshot, *names);
+  RequireNewReports(snapshot, snapshot.drains.at(*id));
   v1::StartDrainResponse response;
   response.set_id(*id);
   response.set_was_joined(joined != nullptr);
@@ -264,9 +309,15 @@ absl::Status SetHostCordon(DrainSnapshot& snapshot, const std::string& host_name
                            int64_t now_unix_ms) {
   CUTOVER_RETURN_IF_ERROR(CheckHostExists(snapshot, host_name));
   HostEntry& host = snapshot.hosts.at(host_name);
+  host.is_directive_reasserted = true;
   if (is_cordoned) {
     Cordon(host);
     return absl::OkStatus();
+  }
+  if (host.IsStopping()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "host {} was asked to stop, and admits no VM; uncordon it once it has restarted",
+        host_name));
   }
   LeaveDrains(snapshot, host_name, now_unix_ms);
   if (host.IsCordoned()) host.EditDirective().clear_cordon_generation();

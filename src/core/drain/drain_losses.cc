@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -17,54 +19,27 @@ namespace {
 // Keeps a drain's record within a transaction.
 constexpr int kMaxListedLostVms = 4096;
 
-// What the directory holds of the incarnation of one host at the start of a drain.
-struct Source {
-  // 0 if it may be any before the present one.
-  uint64_t incarnation = 0;
-  bool is_fenced = false;
-  // Null if the incarnation is of version 0.4.0, or has not confirmed the drain.
-  const records::DrainManifest* manifest = nullptr;
-  std::set<VmId> vms;
+using Manifest = records::DrainManifest;
+
+// If several hosts of a drain have held a VM, it counts for the one with the highest value.
+enum class Outcome : uint8_t { kNone, kMoved, kLostAfterMove, kLost, kRemaining };
+
+struct CountedVm {
+  Outcome outcome = Outcome::kNone;
+  int member_index = 0;
+  // Absent if the record has been retired.
+  std::optional<VmView> view;
 };
 
-// Version 0.4.0 records no start_incarnation.
-uint64_t GetStartIncarnation(const DrainEntry& drain, const records::DrainRecord::Member& member,
-                             const HostEntry& host) {
-  if (member.start_incarnation() != 0) return member.start_incarnation();
-  const records::HostRecord& record = host.view.record;
-  if (record.registration_unix_ms() <= drain.record.start_unix_ms())
-    return record.ref().incarnation();
-  const auto manifests = drain.manifests.find(member.host());
-  if (manifests == drain.manifests.end()) return 0;
-  const uint64_t first =
-      std::ranges::min_element(manifests->second, {}, &records::DrainManifest::incarnation)
-          ->incarnation();
-  return first < record.ref().incarnation() ? first : 0;
-}
-
-Source DescribeSource(const DrainSnapshot& snapshot, uint64_t drain_id,
-                      const records::DrainRecord::Member& member) {
-  const DrainEntry& drain = snapshot.drains.at(drain_id);
-  const HostEntry& host = snapshot.GetHost(member.host());
-  Source source{.incarnation = GetStartIncarnation(drain, member, host)};
-  source.is_fenced = host.IsFenced(source.incarnation);
-  const auto add_vms = [&](const auto& ids) {
-    for (const uint64_t id : ids) source.vms.insert(VmId{id});
-  };
-  if (const auto manifests = drain.manifests.find(member.host());
-      manifests != drain.manifests.end()) {
-    for (const records::DrainManifest& manifest : manifests->second) {
-      add_vms(manifest.vm_ids());
-      if (manifest.incarnation() == source.incarnation) source.manifest = &manifest;
-    }
-  }
-  // The plan is from the host's oldest drain.
-  if (source.manifest == nullptr && host.IsInDrain(drain_id) &&
-      host.directive.drain_ids(0) == drain_id) {
-    for (const auto& target : host.directive.plan().targets()) add_vms(target.vm_ids());
-  }
-  return source;
-}
+struct VmCounts {
+  uint32_t moved_count = 0;
+  uint32_t remaining_count = 0;
+  uint32_t lost_count = 0;
+  // A part of lost_count.
+  uint32_t lost_after_move_count = 0;
+  uint64_t moved_bytes = 0;
+  uint64_t remaining_bytes = 0;
+};
 
 VmView CreateView(const DrainSnapshot& snapshot, const records::VmRecord& record) {
   const auto is_fenced = [&](const v1::HostRef& host) {
@@ -74,67 +49,98 @@ VmView CreateView(const DrainSnapshot& snapshot, const records::VmRecord& record
           IsInHandoff(record) && is_fenced(record.destination())};
 }
 
-// The VMs in `snapshot` that each member has held, by the member's index.
-std::vector<std::vector<VmView>> ListViewsByMember(const DrainSnapshot& snapshot,
-                                                   uint64_t drain_id) {
-  std::map<std::pair<std::string_view, uint64_t>, std::set<VmId>> owned_vms;
-  for (const auto& [id, record] : snapshot.vms) {
-    if (record.state() == records::VmRecord::DESTROYED) continue;
-    owned_vms[{record.owner().name(), record.owner().incarnation()}].insert(id);
-    if (snapshot.GetHost(record.owner().name()).IsFenced(record.owner().incarnation())) {
-      owned_vms[{record.owner().name(), 0}].insert(id);
-    }
-  }
-  std::vector<std::vector<VmView>> views;
-  for (const auto& member : snapshot.drains.at(drain_id).record.members()) {
-    Source source = DescribeSource(snapshot, drain_id, member);
-    source.vms.merge(owned_vms[{member.host(), source.incarnation}]);
-    views.emplace_back();
-    for (const VmId id : source.vms) {
-      const auto vm = snapshot.vms.find(id);
-      if (vm != snapshot.vms.end()) views.back().push_back(CreateView(snapshot, vm->second));
-    }
-  }
-  return views;
-}
-
 bool WasLost(const VmView& vm) { return vm.IsLost() || vm.record.was_lost(); }
 
 bool IsOrphaned(const VmView& vm) { return vm.IsInHandoff() && vm.is_owner_fenced && !vm.IsLost(); }
 
-// The host's own counts take a VM for moved even if it was lost later, and stop when the host dies.
-void CorrectProgress(const Source& source, const std::vector<VmView>& vms,
-                     v1::HostDrainStatus& host) {
-  v1::DrainProgress& progress = *host.mutable_progress();
-  const bool is_recounted = source.is_fenced && host.state() != v1::HOST_DRAIN_STATE_CANCELLED;
-  if (is_recounted && source.manifest != nullptr) progress = source.manifest->progress();
-  v1::DrainProgress found;
-  uint32_t moved_count = progress.moved_vm_count();
-  uint32_t remaining_count = progress.remaining_vm_count();
-  for (const VmView& vm : vms) {
-    const uint64_t size_bytes = vm.record.spec().memory_bytes();
-    if (WasLost(vm)) {
-      progress.set_lost_vm_count(progress.lost_vm_count() + 1);
-      const bool had_moved = vm.record.owner().name() != host.name() && moved_count > 0;
-      uint32_t& count = had_moved ? moved_count : remaining_count;
-      count -= std::min(count, 1U);
-    } else if (IsOrphaned(vm)) {
-      found.set_remaining_vm_count(found.remaining_vm_count() + 1);
-      found.set_remaining_bytes(found.remaining_bytes() + size_bytes);
-    } else if (!vm.IsGone()) {
-      found.set_moved_vm_count(found.moved_vm_count() + 1);
-      found.set_moved_bytes(found.moved_bytes() + size_bytes);
-    }
+// The VM's record is newer than `state`, which is from the host's last write.
+Outcome DecideOutcome(Manifest::VmState state, const std::optional<VmView>& vm,
+                      const DrainSource& source, const v1::HostDrainStatus& host) {
+  const bool is_emptied = host.state() == v1::HOST_DRAIN_STATE_DRAINED ||
+                          (source.is_fenced && host.state() != v1::HOST_DRAIN_STATE_CANCELLED);
+  if (!vm) {
+    if (state == Manifest::MOVED) return Outcome::kMoved;
+    return state == Manifest::REMAINING && !is_emptied ? Outcome::kRemaining : Outcome::kNone;
   }
-  progress.set_moved_vm_count(moved_count);
-  progress.set_remaining_vm_count(remaining_count);
-  if (!is_recounted) return;
-  progress.set_moved_vm_count(std::max(moved_count, found.moved_vm_count()));
-  progress.set_moved_bytes(found.moved_bytes());
-  progress.set_remaining_vm_count(found.remaining_vm_count());
-  progress.set_remaining_bytes(found.remaining_bytes());
+  const records::VmRecord& record = vm->record;
+  const bool is_owner = record.owner().name() == host.name();
+  if (state == Manifest::INCOMING && !is_owner) return Outcome::kNone;
+  const bool has_moved = state == Manifest::MOVED || !is_owner;
+  if (WasLost(*vm)) return has_moved ? Outcome::kLostAfterMove : Outcome::kLost;
+  if (IsOrphaned(*vm)) return Outcome::kRemaining;
+  // Version 0.5.0 lists a reservation like any other VM.
+  if (state == Manifest::VM_STATE_UNSPECIFIED && !is_owner &&
+      record.destination().name() == host.name()) {
+    return Outcome::kNone;
+  }
+  if (has_moved) return Outcome::kMoved;
+  if (vm->IsGone()) return Outcome::kNone;
+  return is_emptied ? Outcome::kMoved : Outcome::kRemaining;
+}
+
+void AddToCounts(const CountedVm& vm, VmCounts& counts) {
+  const uint64_t size_bytes = vm.view ? vm.view->record.spec().memory_bytes() : 0;
+  if (vm.outcome == Outcome::kMoved) {
+    ++counts.moved_count;
+    counts.moved_bytes += size_bytes;
+  } else if (vm.outcome == Outcome::kRemaining) {
+    ++counts.remaining_count;
+    counts.remaining_bytes += size_bytes;
+  } else if (vm.outcome != Outcome::kNone) {
+    ++counts.lost_count;
+    counts.lost_after_move_count += vm.outcome == Outcome::kLostAfterMove ? 1 : 0;
+  }
+}
+
+// Without a ledger, the host's own counts may show VMs whose ids are unknown.
+void AddUnlistedVms(const v1::DrainProgress& reported, bool is_dead, VmCounts& counts) {
+  if (is_dead) {
+    const uint32_t listed_count = counts.moved_count + counts.lost_after_move_count;
+    counts.moved_count += std::max(reported.moved_vm_count(), listed_count) - listed_count;
+    return;
+  }
+  const uint32_t live_count =
+      std::max(reported.moved_vm_count() + reported.remaining_vm_count(),
+               counts.moved_count + counts.remaining_count + counts.lost_count) -
+      counts.lost_count;
+  counts.remaining_count =
+      std::min(live_count - counts.moved_count,
+               std::max(reported.remaining_vm_count(), counts.remaining_count));
+  counts.moved_count = live_count - counts.remaining_count;
+}
+
+// The report of a dead host has stopped, and its next incarnation overwrites it.
+v1::DrainProgress GetLastProgress(const DrainSource& source,
+                                  const records::DrainRecord::Member& member) {
+  return source.HasLedger() ? source.manifest->progress()
+                            : SubtractEarlierMoves(source.manifest->progress(), member);
+}
+
+void SetCounts(VmCounts counts, const DrainSource& source,
+               const records::DrainRecord::Member& member, v1::HostDrainStatus& host) {
+  v1::DrainProgress& progress = *host.mutable_progress();
+  const bool is_dead = source.is_fenced && host.state() != v1::HOST_DRAIN_STATE_CANCELLED;
+  if (is_dead && source.manifest != nullptr) progress = GetLastProgress(source, member);
+  if (!source.HasLedger()) AddUnlistedVms(progress, is_dead, counts);
+  progress.set_moved_vm_count(counts.moved_count);
+  progress.set_remaining_vm_count(counts.remaining_count);
+  progress.set_lost_vm_count(counts.lost_count);
+  if (!is_dead) return;
+  progress.set_moved_bytes(counts.moved_bytes);
+  progress.set_remaining_bytes(counts.remaining_bytes);
   progress.clear_in_flight_count();
   progress.set_estimated_remaining_ms(0);
+}
+
+void CountSourceVms(const DrainSnapshot& snapshot, const DrainSource& source, int member_index,
+                    const v1::HostDrainStatus& host, std::map<VmId, CountedVm>& vms) {
+  for (const auto& [id, state] : source.vms) {
+    CountedVm vm{.member_index = member_index};
+    if (const auto record = snapshot.vms.find(id); record != snapshot.vms.end())
+      vm.view = CreateView(snapshot, record->second);
+    vm.outcome = DecideOutcome(state, vm.view, source, host);
+    if (vm.outcome > vms[id].outcome) vms[id] = std::move(vm);
+  }
 }
 
 void SetLostVms(std::vector<VmView> vms, v1::DrainStatus& status) {
@@ -148,14 +154,6 @@ void SetLostVms(std::vector<VmView> vms, v1::DrainStatus& status) {
 }
 
 }  // namespace
-
-std::set<VmId> ListDrainVms(const DrainSnapshot& snapshot, uint64_t drain_id) {
-  std::set<VmId> vms;
-  for (const auto& member : snapshot.drains.at(drain_id).record.members()) {
-    vms.merge(DescribeSource(snapshot, drain_id, member).vms);
-  }
-  return vms;
-}
 
 DrainLossCheck::DrainLossCheck(const v1::DrainStatus& status, bool is_deferred)
     : drain_id_(status.id()),
@@ -173,8 +171,9 @@ DrainQuery DrainLossCheck::BuildQuery() const {
       if (vm.IsInHandoff()) names.insert(vm.record.destination().name());
     }
     SnapshotQuery query{.is_logged = true};
+    const bool is_from_scan = NeedsScan(snapshot);
     for (const std::string& name : names) {
-      if (!snapshot.hosts.contains(name))
+      if (is_from_scan || !snapshot.hosts.contains(name))
         query.gets.push_back(StoreOperation::Get(GetHostKey(name)));
     }
     return query;
@@ -190,35 +189,50 @@ DrainQuery DrainLossCheck::BuildQuery() const {
     return query;
   };
   return {query_manifests, [*this](const DrainSnapshot& snapshot) { return QueryVms(snapshot); },
-          query_fences, query_fenced_vms};
+          [*this](const DrainSnapshot& snapshot) { return QueryHistories(snapshot); }, query_fences,
+          query_fenced_vms};
 }
 
-bool DrainLossCheck::Covers(const DrainSnapshot& snapshot, const Member& member) const {
+bool DrainLossCheck::Covers(const DrainSource& source) const {
   if (covers_all_hosts_) return true;
-  const Source source = DescribeSource(snapshot, drain_id_, member);
   return source.is_fenced &&
-         (source.manifest == nullptr || source.manifest->progress().remaining_vm_count() > 0);
+         (source.manifest == nullptr || source.manifest->progress().remaining_bytes() > 0 ||
+          source.manifest->progress().remaining_vm_count() > 0);
+}
+
+// Without a manifest, only the VMs' own records and histories show all that a host has held.
+bool DrainLossCheck::NeedsScan(const DrainSnapshot& snapshot) const {
+  return has_ended_ && std::ranges::count(DescribeSources(snapshot, drain_id_), nullptr,
+                                          &DrainSource::manifest) > 0;
 }
 
 SnapshotQuery DrainLossCheck::QueryVms(const DrainSnapshot& snapshot) const {
+  // The scan is not logged, since it would hold up every write.
+  if (NeedsScan(snapshot))
+    return {.prefixes = {std::string(kVmKeyPrefix), std::string(kHostKeyPrefix)}};
   SnapshotQuery query{.is_logged = true};
-  for (const Member& member : snapshot.drains.at(drain_id_).record.members()) {
-    if (!Covers(snapshot, member)) continue;
-    const Source source = DescribeSource(snapshot, drain_id_, member);
-    // Without a manifest, only the VMs' own records show all that a dead host held. The scan is
-    // not logged, since it would hold up every write.
-    if (has_ended_ && source.is_fenced && source.manifest == nullptr) {
-      return {.prefixes = {std::string(kVmKeyPrefix)}};
-    }
-    for (const VmId id : source.vms) query.gets.push_back(StoreOperation::Get(GetVmKey(id)));
+  for (const DrainSource& source : DescribeSources(snapshot, drain_id_)) {
+    if (!Covers(source)) continue;
+    for (const auto& [id, state] : source.vms)
+      query.gets.push_back(StoreOperation::Get(GetVmKey(id)));
+  }
+  return query;
+}
+
+SnapshotQuery DrainLossCheck::QueryHistories(const DrainSnapshot& snapshot) const {
+  SnapshotQuery query;
+  if (!NeedsScan(snapshot)) return query;
+  for (const auto& [id, record] : snapshot.vms) {
+    if (WasLost(CreateView(snapshot, record))) query.AddHistory(id);
   }
   return query;
 }
 
 std::vector<VmView> DrainLossCheck::ListViews(const DrainSnapshot& snapshot) const {
   std::vector<VmView> views;
-  for (const std::vector<VmView>& member_views : ListViewsByMember(snapshot, drain_id_)) {
-    views.insert(views.end(), member_views.begin(), member_views.end());
+  for (const VmId id : ListDrainVms(snapshot, drain_id_)) {
+    const auto record = snapshot.vms.find(id);
+    if (record != snapshot.vms.end()) views.push_back(CreateView(snapshot, record->second));
   }
   return views;
 }
@@ -226,28 +240,32 @@ std::vector<VmView> DrainLossCheck::ListViews(const DrainSnapshot& snapshot) con
 std::vector<VmView> DrainLossCheck::Apply(const DrainSnapshot& snapshot, int64_t now_unix_ms,
                                           v1::DrainStatus& status) const {
   const records::DrainRecord& drain = snapshot.drains.at(drain_id_).record;
-  std::vector<std::vector<VmView>> views = ListViewsByMember(snapshot, drain_id_);
-  std::set<uint64_t> lost_ids;
+  const std::vector<DrainSource> sources = DescribeSources(snapshot, drain_id_);
+  std::map<VmId, CountedVm> vms;
+  for (int index = 0; index < drain.members_size(); ++index) {
+    if (Covers(sources[index]))
+      CountSourceVms(snapshot, sources[index], index, status.hosts(index), vms);
+  }
+  std::vector<VmCounts> counts(sources.size());
   std::vector<VmView> lost_vms;
   std::vector<VmView> orphaned_vms;
+  for (const auto& [id, vm] : vms) {
+    AddToCounts(vm, counts[vm.member_index]);
+    if (!vm.view) continue;
+    if (WasLost(*vm.view)) lost_vms.push_back(*vm.view);
+    if (!IsOrphaned(*vm.view)) continue;
+    orphaned_vms.push_back(*vm.view);
+    status.mutable_hosts(vm.member_index)
+        ->set_detail(fmt::format("VM {} is suspended until host {} answers or is fenced",
+                                 vm.view->record.spec().name(),
+                                 vm.view->record.destination().name()));
+  }
   for (int index = 0; index < drain.members_size(); ++index) {
-    const Source source = DescribeSource(snapshot, drain_id_, drain.members(index));
     v1::HostDrainStatus& host = *status.mutable_hosts(index);
-    if (!Covers(snapshot, drain.members(index))) {
-      if (source.is_fenced) *host.mutable_progress() = source.manifest->progress();
-      continue;
-    }
-    std::vector<VmView>& vms = views[index];
-    // A VM that was moving between two hosts of the drain is in both manifests.
-    std::erase_if(vms, [&](const VmView& vm) {
-      return WasLost(vm) && !lost_ids.insert(vm.record.spec().id()).second;
-    });
-    CorrectProgress(source, vms, host);
-    std::ranges::copy_if(vms, std::back_inserter(lost_vms), WasLost);
-    std::ranges::copy_if(vms, std::back_inserter(orphaned_vms), IsOrphaned);
-    if (const auto vm = std::ranges::find_if(vms, IsOrphaned); vm != vms.end()) {
-      host.set_detail(fmt::format("VM {} is suspended until host {} answers or is fenced",
-                                  vm->record.spec().name(), vm->record.destination().name()));
+    if (Covers(sources[index])) {
+      SetCounts(counts[index], sources[index], drain.members(index), host);
+    } else if (sources[index].is_fenced) {
+      *host.mutable_progress() = GetLastProgress(sources[index], drain.members(index));
     }
   }
   SetLostVms(std::move(lost_vms), status);
@@ -276,9 +294,6 @@ void ApplyDrainResult(const records::DrainRecord::Result& result, v1::DrainStatu
   *status.mutable_progress() = SumProgress(status);
   *status.mutable_lost_vms() = result.lost_vms();
   status.set_is_loss_checked(true);
-  status.clear_will_miss_deadline();
-  // A host that restarts is pending until its first report, but is empty.
-  status.set_state(result.state());
 }
 
 }  // namespace cutover

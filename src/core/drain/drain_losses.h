@@ -1,17 +1,14 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <vector>
 
 #include "directory/vm_directory.h"
+#include "drain/drain_members.h"
 #include "drain/drain_operation.h"
 
 // Finds what became of the VMs of a drain (journal/drain-answers.md).
 namespace cutover {
-
-// The VMs that the drain's hosts have held, as far as the manifests in `snapshot` show.
-std::set<VmId> ListDrainVms(const DrainSnapshot& snapshot, uint64_t drain_id);
 
 class DrainLossCheck {
  public:
@@ -28,10 +25,10 @@ class DrainLossCheck {
                             v1::DrainStatus& status) const;
 
  private:
-  using Member = records::DrainRecord::Member;
-
-  bool Covers(const DrainSnapshot& snapshot, const Member& member) const;
+  bool Covers(const DrainSource& source) const;
+  bool NeedsScan(const DrainSnapshot& snapshot) const;
   SnapshotQuery QueryVms(const DrainSnapshot& snapshot) const;
+  SnapshotQuery QueryHistories(const DrainSnapshot& snapshot) const;
   std::vector<VmView> ListViews(const DrainSnapshot& snapshot) const;
 
   uint64_t drain_id_;

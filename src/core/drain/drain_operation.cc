@@ -51,6 +51,24 @@ void ReadRounds(StoreClient& store, DrainQuery rounds, DrainSnapshot snapshot, D
                       });
 }
 
+// A client that has given up on a command may have sent others since, which it must not undo.
+absl::Status ClaimDirectives(const DrainCommand& command, DrainSnapshot& snapshot) {
+  for (auto& [name, host] : snapshot.hosts) {
+    if (!host.IsDirectiveWritten()) continue;
+    const bool is_own_write =
+        command.id.request_id != 0 && host.directive.request_id() == command.id.request_id;
+    if (command.issue_revision != 0 && host.directive_revision > command.issue_revision &&
+        !is_own_write) {
+      return absl::OutOfRangeError(
+          fmt::format("another command changed host {} at revision {}, after issue_revision {}",
+                      name, host.directive_revision, command.issue_revision));
+    }
+    host.directive.set_format_version(kRecordFormatVersion);
+    host.directive.set_request_id(command.id.request_id);
+  }
+  return absl::OkStatus();
+}
+
 class DrainCommandRun {
  public:
   DrainCommandRun(StoreClient& store, DrainCommand command, Duration timeout,
@@ -74,6 +92,7 @@ class DrainCommandRun {
   CommandPlan Apply(DrainSnapshot& snapshot) {
     CommandPlan plan{.result = command_.apply(snapshot)};
     if (!plan.result.ok()) return plan;
+    if (absl::Status status = ClaimDirectives(command_, snapshot); !status.ok()) return {status};
     if (command_.list_pending_hosts) pending_hosts_ = command_.list_pending_hosts(snapshot);
     has_changed_directive_ = std::ranges::any_of(
         snapshot.hosts, [](const auto& entry) { return entry.second.is_directive_changed; });

@@ -18,6 +18,9 @@ using SnapshotSurvey = std::function<RequestHandle(DrainSnapshot, ResultCallback
 
 struct DrainCommand {
   CommandId id;
+  // Unless 0, the command is refused with OutOfRange if it would write a directive that another
+  // command has written since this revision.
+  Revision issue_revision = 0;
   DrainQuery query;
   // Edits the snapshot. It runs again on a new snapshot if the write conflicts.
   std::function<CommandResult(DrainSnapshot&)> apply;

@@ -12,12 +12,67 @@
 namespace cutover {
 namespace {
 
+// Each host of a drain checks whether it was the last, so most checks must end after few reads.
+constexpr int kSampledMemberCount = 16;
+
+bool IsUnrecorded(const DrainEntry& drain, const std::string& host_name) {
+  return !drain.record.has_result() && (host_name.empty() || drain.HasMember(host_name));
+}
+
+// The open members that follow `host_name`, in a ring.
+std::set<std::string> SampleMembers(const DrainEntry& drain, const std::string& host_name) {
+  const auto& members = drain.record.members();
+  const auto first_index =
+      std::ranges::upper_bound(members, host_name, {}, &records::DrainRecord::Member::host) -
+      members.begin();
+  std::set<std::string> names;
+  for (int offset = 0; offset < members.size() && names.size() < kSampledMemberCount; ++offset) {
+    const auto& member = members[static_cast<int>((first_index + offset) % members.size())];
+    if (member.final_state() == v1::HOST_DRAIN_STATE_UNSPECIFIED) names.insert(member.host());
+  }
+  return names;
+}
+
+// A drain with a host that is left unread shows as running.
+DrainQuery ReadUnrecordedDrains(const std::string& host_name) {
+  const auto query_samples = [=](const DrainSnapshot& snapshot) {
+    std::set<std::string> names;
+    for (const auto& [id, drain] : snapshot.drains) {
+      if (IsUnrecorded(drain, host_name)) names.merge(SampleMembers(drain, host_name));
+    }
+    return QueryHostsWithReports(names);
+  };
+  const auto query_other_members = [=](const DrainSnapshot& snapshot) {
+    const auto is_safe = [&](const auto& name) { return snapshot.GetHost(name).IsSafeToReboot(); };
+    std::set<std::string> names;
+    for (const auto& [id, drain] : snapshot.drains) {
+      if (!IsUnrecorded(drain, host_name) ||
+          !std::ranges::all_of(SampleMembers(drain, host_name), is_safe)) {
+        continue;
+      }
+      for (const auto& member : drain.record.members()) {
+        if (!snapshot.hosts.contains(member.host())) names.insert(member.host());
+      }
+    }
+    return QueryHostsWithReports(names);
+  };
+  return {QueryDrains, query_samples, query_other_members};
+}
+
 class DrainListRead {
  public:
-  DrainListRead(DrainEnvironment environment, DrainSelection selection, Duration timeout,
+  struct Source {
+    DrainQuery query;
+    std::function<absl::StatusOr<v1::DrainList>(const DrainSnapshot&, int64_t now_unix_ms)> derive;
+    bool defers_loss_check = false;
+    // False if no operator sees the list.
+    bool is_for_client = false;
+  };
+
+  DrainListRead(DrainEnvironment environment, Source source, Duration timeout,
                 ResultCallback<v1::DrainList> done)
       : environment_(std::move(environment)),
-        selection_(selection),
+        source_(std::move(source)),
         timeout_(timeout),
         done_(std::move(done)) {
     ReadStatuses();
@@ -25,30 +80,41 @@ class DrainListRead {
 
  private:
   void ReadStatuses() {
-    step_ = RunDrainQuery(
-        environment_.store, RequireLog(ReadDrains(selection_.id, selection_.includes_ended)),
-        timeout_, [this](absl::StatusOr<DrainSnapshot> snapshot) {
-          if (!snapshot.ok()) return Finish(snapshot.status());
-          auto list = DeriveDrainList(*snapshot, selection_, environment_.get_unix_ms());
-          if (!list.ok()) return Finish(list.status());
-          snapshot_ = *std::move(snapshot);
-          list_ = *std::move(list);
-          CheckDrainsFrom(0);
-        });
+    step_ = RunDrainQuery(environment_.store, RequireLog(source_.query), timeout_,
+                          [this](absl::StatusOr<DrainSnapshot> snapshot) {
+                            if (!snapshot.ok()) return Finish(snapshot.status());
+                            auto list = source_.derive(*snapshot, environment_.get_unix_ms());
+                            if (!list.ok()) return Finish(list.status());
+                            snapshot_ = *std::move(snapshot);
+                            list_ = *std::move(list);
+                            CheckDrainsFrom(0);
+                          });
   }
 
   void CheckDrainsFrom(int index) {
     for (; index < list_.drains_size(); ++index) {
       v1::DrainStatus& status = *list_.mutable_drains(index);
-      const records::DrainRecord& record = snapshot_.drains.at(status.id()).record;
-      if (!record.has_result()) return CheckDrain(index);
-      ApplyDrainResult(record.result(), status);
+      DrainEntry& drain = snapshot_.drains.at(status.id());
+      if (!drain.record.has_result()) return CheckDrain(index);
+      if (IsResultOutdated(snapshot_, drain)) {
+        drain.record.clear_result();
+        return WriteDrain(index);
+      }
+      ApplyDrainResult(drain.record.result(), status);
+      if (IsResultUnconfirmed(snapshot_, drain)) continue;
+      // A host that restarts is pending until its first report, but is empty.
+      status.set_state(drain.record.result().state());
+      status.clear_will_miss_deadline();
+      if (drain.record.result().is_unread()) {
+        drain.record.mutable_result()->clear_is_unread();
+        return WriteDrain(index);
+      }
     }
     Finish(std::move(list_));
   }
 
   void CheckDrain(int index) {
-    const DrainLossCheck check(list_.drains(index), selection_.defers_loss_check);
+    const DrainLossCheck check(list_.drains(index), source_.defers_loss_check);
     const auto apply_check = [this, check, index](absl::StatusOr<DrainSnapshot> snapshot) {
       if (!snapshot.ok()) return Finish(snapshot.status());
       snapshot_ = *std::move(snapshot);
@@ -63,6 +129,7 @@ class DrainListRead {
       const std::vector<VmView> orphaned_vms =
           check.Apply(snapshot_, environment_.get_unix_ms(), status);
       snapshot_.vms.clear();
+      snapshot_.attempts.clear();
       if (environment_.on_orphaned_vm)
         std::ranges::for_each(orphaned_vms, environment_.on_orphaned_vm);
       IsFinal(status.state()) && orphaned_vms.empty() ? RecordResult(index)
@@ -72,12 +139,19 @@ class DrainListRead {
                            apply_check);
   }
 
-  // A directory that refuses writes leaves the result unrecorded, and a later call checks again.
   void RecordResult(int index) {
     const v1::DrainStatus& status = list_.drains(index);
-    DrainEntry& drain = snapshot_.drains.at(status.id());
-    *drain.record.mutable_result() = CreateDrainResult(status);
-    const std::string key = GetDrainKey(status.id());
+    records::DrainRecord::Result& result =
+        *snapshot_.drains.at(status.id()).record.mutable_result();
+    result = CreateDrainResult(status);
+    result.set_is_unread(!source_.is_for_client && !result.lost_vms().empty());
+    WriteDrain(index);
+  }
+
+  // A directory that refuses writes keeps the old record, and a later call checks again.
+  void WriteDrain(int index) {
+    const DrainEntry& drain = snapshot_.drains.at(list_.drains(index).id());
+    const std::string key = GetDrainKey(drain.record.id());
     step_ = environment_.store.Commit(
         {.compares = {Compare::RevisionEquals(key, drain.revision)},
          .on_success = {StoreOperation::Put(key, drain.record.SerializeAsString())}},
@@ -92,7 +166,7 @@ class DrainListRead {
   }
 
   DrainEnvironment environment_;
-  DrainSelection selection_;
+  Source source_;
   Duration timeout_;
   ResultCallback<v1::DrainList> done_;
   DrainSnapshot snapshot_;
@@ -136,7 +210,29 @@ DrainQuery ReadDrains(uint64_t id, bool includes_ended) {
 
 RequestHandle ReadDrainList(const DrainEnvironment& environment, const DrainSelection& selection,
                             Duration timeout, ResultCallback<v1::DrainList> done) {
-  return std::make_shared<DrainListRead>(environment, selection, timeout, std::move(done));
+  DrainListRead::Source source{.query = ReadDrains(selection.id, selection.includes_ended),
+                               .defers_loss_check = selection.defers_loss_check,
+                               .is_for_client = true};
+  source.derive = [selection](const DrainSnapshot& snapshot, int64_t now_unix_ms) {
+    return DeriveDrainList(snapshot, selection, now_unix_ms);
+  };
+  return std::make_shared<DrainListRead>(environment, std::move(source), timeout, std::move(done));
+}
+
+RequestHandle RecordDrainResults(const DrainEnvironment& environment, const std::string& host_name,
+                                 Duration timeout, std::function<void()> done) {
+  const auto list_ended_drains = [host_name](const DrainSnapshot& snapshot, int64_t now_unix_ms) {
+    v1::DrainList list;
+    for (const auto& [id, drain] : snapshot.drains) {
+      if (!IsUnrecorded(drain, host_name)) continue;
+      v1::DrainStatus status = DeriveDrainStatus(snapshot, drain, now_unix_ms, false);
+      if (IsFinal(status.state())) *list.add_drains() = std::move(status);
+    }
+    return list;
+  };
+  return std::make_shared<DrainListRead>(
+      environment, DrainListRead::Source{ReadUnrecordedDrains(host_name), list_ended_drains},
+      timeout, [done = std::move(done)](const auto& /*list*/) { done(); });
 }
 
 absl::StatusOr<v1::DrainList> DeriveDrainList(const DrainSnapshot& snapshot,

@@ -27,11 +27,18 @@ SnapshotQuery QueryHostsWithReports(const std::set<std::string>& names);
 // the newest, and those that a cancellation took out of any drain.
 DrainQuery ReadDrains(uint64_t id, bool includes_ended = false);
 
-// GetDrains. It records the result of each drain that it is the first to find completed or
-// cancelled, so that every later call reports the same losses.
+// GetDrains. It records the result of each completed or cancelled drain that has none,
+// so that every later call reports the same losses.
 [[nodiscard]] RequestHandle ReadDrainList(const DrainEnvironment& environment,
                                           const DrainSelection& selection, Duration timeout,
                                           ResultCallback<v1::DrainList> done);
+
+// Records the result of each drain that has ended, so that no later loss counts for it. Unless it
+// is empty, `host_name` selects the drains of that host. After a failure, the next reader records
+// it.
+[[nodiscard]] RequestHandle RecordDrainResults(const DrainEnvironment& environment,
+                                               const std::string& host_name, Duration timeout,
+                                               std::function<void()> done);
 
 // The statuses in a result of ReadDrains, with no check for lost VMs.
 absl::StatusOr<v1::DrainList> DeriveDrainList(const DrainSnapshot& snapshot,

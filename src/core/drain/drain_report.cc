@@ -7,7 +7,7 @@
 #include <set>
 #include <utility>
 
-#include "drain/drain_losses.h"
+#include "drain/drain_members.h"
 #include "drain/drain_reader.h"
 
 namespace cutover {
@@ -21,21 +21,10 @@ DrainQuery ReadHistories(uint64_t id) {
   query.emplace_back([id](const DrainSnapshot& snapshot) {
     SnapshotQuery histories;
     if (!snapshot.drains.contains(id)) return histories;
-    for (const VmId vm : ListDrainVms(snapshot, id)) {
-      const std::string prefix = GetHistoryPrefix(vm);
-      histories.gets.push_back(StoreOperation::GetRange(prefix, GetPrefixEnd(prefix)));
-    }
+    for (const VmId vm : ListDrainVms(snapshot, id)) histories.AddHistory(vm);
     return histories;
   });
   return query;
-}
-
-// True if the attempt was in progress at some time while its source was in the drain.
-bool IsAttemptOf(const records::DrainRecord& drain, const v1::AttemptSummary& attempt) {
-  const auto member =
-      std::ranges::find(drain.members(), attempt.source(), &records::DrainRecord::Member::host);
-  return member != drain.members().end() && attempt.end_unix_ms() >= drain.start_unix_ms() &&
-         (member->final_unix_ms() == 0 || GetStartUnixMs(attempt) <= member->final_unix_ms());
 }
 
 absl::StatusOr<v1::DrainReport> CreateReport(const v1::DrainStatus& status,

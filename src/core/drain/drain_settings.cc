@@ -28,6 +28,13 @@ v1::DrainSettings FillDefaults(const v1::DrainSettings& settings) {
   return filled;
 }
 
+v1::DrainSettings AdaptToShutdown(v1::DrainSettings settings) {
+  settings.set_require_peers(false);
+  settings.set_deadline_unix_ms(0);
+  settings.set_max_aborts(0);
+  return settings;
+}
+
 absl::Status ValidateSettings(const v1::DrainSettings& settings) {
   if (settings.has_max_in_flight() &&
       (settings.max_in_flight() == 0 || settings.max_in_flight() > kMaxInFlightLimit)) {

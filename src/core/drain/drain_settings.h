@@ -13,6 +13,9 @@ inline constexpr uint32_t kMaxInFlightLimit = 1024;
 // `settings` with a default in each absent field.
 v1::DrainSettings FillDefaults(const v1::DrainSettings& settings);
 
+// `settings` without anything that could keep a stopping host from becoming empty.
+v1::DrainSettings AdaptToShutdown(v1::DrainSettings settings);
+
 // InvalidArgument if a field is out of range.
 absl::Status ValidateSettings(const v1::DrainSettings& settings);
 

@@ -72,6 +72,10 @@ bool HostEntry::HasReportedSafe() const {
          usage.safe_cordon_generation() == directive.cordon_generation();
 }
 
+bool HostEntry::IsStopping() const {
+  return HasReported() && usage.is_stopping() && usage.safe_cordon_generation() == 0;
+}
+
 PatchLevel HostEntry::GetPatchLevel() const {
   return {view.record.version(), directive.last_drained_id()};
 }
@@ -81,17 +85,29 @@ const v1::DrainProgress* HostEntry::FindProgress(uint64_t drain_id) const {
   return drain == report.drains().end() ? nullptr : &drain->progress();
 }
 
+std::vector<uint64_t> HostEntry::ListPlannedVms(uint64_t drain_id) const {
+  std::vector<uint64_t> ids;
+  if (directive.drain_ids().empty() || directive.drain_ids(0) != drain_id) return ids;
+  for (const records::EvacuationPlan::Target& target : directive.plan().targets())
+    ids.insert(ids.end(), target.vm_ids().begin(), target.vm_ids().end());
+  return ids;
+}
+
 v1::DrainProgress HostEntry::GetProgress(uint64_t drain_id,
                                          const records::DrainRecord::Member& member) const {
   if (const v1::DrainProgress* progress = FindProgress(drain_id)) return *progress;
-  v1::DrainProgress progress = report.progress();
+  return SubtractEarlierMoves(report.progress(), member);
+}
+
+v1::DrainProgress SubtractEarlierMoves(v1::DrainProgress progress,
+                                       const records::DrainRecord::Member& member) {
   const uint32_t moved_count = progress.moved_vm_count();
   progress.set_moved_vm_count(moved_count - std::min(moved_count, member.start_moved_vm_count()));
   return progress;
 }
 
 std::optional<Candidate> HostEntry::ToCandidate(const PatchLevel& source_level) const {
-  if (IsCordoned() || !HasReported()) return std::nullopt;
+  if (IsCordoned() || !HasReported() || usage.is_stopping()) return std::nullopt;
   return Candidate{.host = view.GetRef(),
                    .capacity = {.pool = view.record.pool(),
                                 .capacity_bytes = view.record.memory_bytes(),
@@ -119,6 +135,11 @@ bool DrainEntry::IsOpen() const {
   return std::ranges::any_of(record.members(), [](const records::DrainRecord::Member& member) {
     return member.final_state() == v1::HOST_DRAIN_STATE_UNSPECIFIED;
   });
+}
+
+bool DrainEntry::HasMember(const std::string& name) const {
+  return std::ranges::binary_search(record.members(), name, {},
+                                    &records::DrainRecord::Member::host);
 }
 
 const HostEntry& DrainSnapshot::GetHost(const std::string& name) const {

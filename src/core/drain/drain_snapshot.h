@@ -35,6 +35,8 @@ struct HostEntry {
   records::HostDirective directive;
   Revision directive_revision = 0;
   bool is_directive_changed = false;
+  // The directive is written even if it is unchanged, which supersedes earlier commands.
+  bool is_directive_reasserted = false;
   records::HostUsage usage;
   records::HostReport report;
   // Cleared by the destination survey for a host that has not answered.
@@ -56,10 +58,18 @@ struct HostEntry {
   // It stays true after a fence.
   bool HasReportedSafe() const;
   bool IsSafeToReboot() const { return (IsCordoned() && view.is_fenced) || HasReportedSafe(); }
+  // True if the host has emptied itself after a signal to stop, so that it may never report again.
+  bool HasShutDown() const { return usage.is_stopping() && HasReportedSafe(); }
+  // True if it is still emptying itself.
+  bool IsStopping() const;
+  // True if a report of any incarnation, a shutdown or a fence answers the command `generation`.
+  bool HasConfirmed(uint64_t generation) const { return !IsBehind(generation) || HasShutDown(); }
   bool IsDraining() const { return !directive.drain_ids().empty() && !IsSafeToReboot(); }
   PatchLevel GetPatchLevel() const;
   // Null if the host has not reported under that drain, or its version does not count by drain.
   const v1::DrainProgress* FindProgress(uint64_t drain_id) const;
+  // The VMs in its plan, if that is from the drain `drain_id`.
+  std::vector<uint64_t> ListPlannedVms(uint64_t drain_id) const;
   // As the host has last reported it.
   v1::DrainProgress GetProgress(uint64_t drain_id,
                                 const records::DrainRecord::Member& member) const;
@@ -69,7 +79,12 @@ struct HostEntry {
 
   // Marks the directive for writing, with the next generation.
   records::HostDirective& EditDirective();
+  bool IsDirectiveWritten() const { return is_directive_changed || is_directive_reasserted; }
 };
+
+// `progress` is from a host before version 0.6.0, which has one count for all its drains.
+v1::DrainProgress SubtractEarlierMoves(v1::DrainProgress progress,
+                                       const records::DrainRecord::Member& member);
 
 struct DrainEntry {
   records::DrainRecord record;
@@ -82,6 +97,8 @@ struct DrainEntry {
 
   // True while a host has not left the drain.
   bool IsOpen() const;
+  // True if the host `name` is a member, or has been one.
+  bool HasMember(const std::string& name) const;
 };
 
 // Records from one or more reads, which need not be from one revision, and a client's changes to

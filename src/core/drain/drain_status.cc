@@ -35,14 +35,18 @@ bool IsPauseApplied(const HostEntry& host) {
                              : directive.generation());
 }
 
-v1::HostDrainState DeriveHostState(const HostEntry& host, int64_t start_unix_ms,
-                                   int64_t now_unix_ms) {
-  if (host.HasReportedSafe()) return v1::HOST_DRAIN_STATE_DRAINED;
+v1::HostDrainState DeriveHostState(const HostEntry& host,
+                                   const records::DrainRecord::Member& member,
+                                   int64_t start_unix_ms, int64_t now_unix_ms) {
+  if (IsDrained(host, member)) return v1::HOST_DRAIN_STATE_DRAINED;
   if (host.view.is_fenced) return v1::HOST_DRAIN_STATE_FENCED;
-  if (HasDeadlinePassed(host.directive.settings(), now_unix_ms)) {
-    return v1::HOST_DRAIN_STATE_DEADLINE_EXCEEDED;
+  if (!host.IsStopping()) {
+    if (HasDeadlinePassed(host.directive.settings(), now_unix_ms))
+      return v1::HOST_DRAIN_STATE_DEADLINE_EXCEEDED;
+    if (IsPauseApplied(host)) return v1::HOST_DRAIN_STATE_PAUSED;
   }
-  if (IsPauseApplied(host)) return v1::HOST_DRAIN_STATE_PAUSED;
+  // A drained host is idle, so the age of its report means nothing.
+  if (host.HasReportedSafe()) return v1::HOST_DRAIN_STATE_PENDING;
   if (now_unix_ms - std::max(host.report.write_unix_ms(), start_unix_ms) > kMaxReportAgeMs) {
     return v1::HOST_DRAIN_STATE_UNREACHABLE;
   }
@@ -55,7 +59,10 @@ v1::HostDrainState DeriveHostState(const HostEntry& host, int64_t start_unix_ms,
 std::string DescribeHostState(const HostEntry& host, v1::HostDrainState state) {
   switch (state) {
     case v1::HOST_DRAIN_STATE_PENDING:
-      return "the host has not yet confirmed the latest command";
+      return host.HasReportedSafe()
+                 ? "the host was drained, but has not confirmed that to this command; if it is "
+                   "off, start or fence it"
+                 : "the host has not yet confirmed the latest command";
     case v1::HOST_DRAIN_STATE_UNREACHABLE:
       return "the host does not report; if it is dead, restart or fence it";
     case v1::HOST_DRAIN_STATE_STOPPED:
@@ -63,7 +70,8 @@ std::string DescribeHostState(const HostEntry& host, v1::HostDrainState state) {
     case v1::HOST_DRAIN_STATE_FENCED:
       return fmt::format("the host is fenced, and last reported {} VMs", host.usage.vm_count());
     case v1::HOST_DRAIN_STATE_DRAINING:
-      return host.report.vms().empty() ? "waiting for the directory and for peers to fence" : "";
+      if (host.report.vms().empty()) return "waiting for the directory and for peers to fence";
+      return host.IsStopping() ? "the host was asked to stop, and exits once it is empty" : "";
     default:
       return "";
   }
@@ -85,18 +93,25 @@ v1::HostDrainStatus DeriveHostStatus(const records::DrainRecord::Member& member,
                                      int64_t now_unix_ms, bool include_vms) {
   v1::HostDrainStatus status;
   status.set_name(member.host());
-  status.set_safe_to_reboot(host.IsSafeToReboot());
+  status.set_safe_to_reboot(host.IsSafeToReboot() && host.HasConfirmed(member.start_generation()));
   if (member.final_state() != v1::HOST_DRAIN_STATE_UNSPECIFIED) {
     status.set_state(member.final_state());
+    status.set_is_confirmed(true);
     *status.mutable_progress() = member.final_progress();
     ClearRemainingWork(status);
     return status;
   }
   // The directive lacks the id during a change that takes several transactions or reads.
   status.set_state(host.IsInDrain(drain.id())
-                       ? DeriveHostState(host, drain.start_unix_ms(), now_unix_ms)
+                       ? DeriveHostState(host, member, drain.start_unix_ms(), now_unix_ms)
                        : v1::HOST_DRAIN_STATE_PENDING);
   status.set_detail(DescribeHostState(host, status.state()));
+  status.set_is_confirmed(host.IsInDrain(drain.id()) &&
+                          (status.safe_to_reboot() || host.HasAppliedDirective()));
+  if (host.IsInDrain(drain.id())) {
+    const v1::DrainSettings settings = FillDefaults(host.directive.settings());
+    *status.mutable_settings() = host.IsStopping() ? AdaptToShutdown(settings) : settings;
+  }
   *status.mutable_progress() = host.GetProgress(drain.id(), member);
   if (status.state() == v1::HOST_DRAIN_STATE_DRAINING) {
     *status.mutable_transfers() = host.report.transfers();
@@ -124,20 +139,54 @@ void MarkUnconfirmedCancellations(const DrainSnapshot& snapshot, const records::
   for (int index = 0; index < drain.members_size(); ++index) {
     if (!IsCancellationPending(snapshot, drain.members(index))) continue;
     status.mutable_hosts(index)->set_state(v1::HOST_DRAIN_STATE_PENDING);
+    status.mutable_hosts(index)->set_is_confirmed(false);
     status.mutable_hosts(index)->set_detail("the host has not yet confirmed the cancellation");
   }
 }
 
-// Unlike the drain's estimate, it exists while some hosts have none.
-uint64_t GetLongestEstimateMs(const v1::DrainStatus& status) {
-  uint64_t longest_ms = 0;
-  for (const v1::HostDrainStatus& host : status.hosts()) {
-    longest_ms = std::max(longest_ms, host.progress().estimated_remaining_ms());
+// A host that has finished keeps the settings of whichever drain it was last in.
+void SetSettings(v1::DrainStatus& status) {
+  for (const bool includes_finished : {false, true}) {
+    for (const v1::HostDrainStatus& host : status.hosts()) {
+      if (!host.has_settings() || (host.safe_to_reboot() && !includes_finished)) continue;
+      *status.mutable_settings() = host.settings();
+      return;
+    }
   }
-  return longest_ms;
+}
+
+template <typename Predicate>
+bool HasCompletedWithHost(const DrainSnapshot& snapshot, const DrainEntry& drain,
+                          const Predicate& predicate) {
+  return drain.record.result().state() == v1::DRAIN_STATE_COMPLETED &&
+         std::ranges::any_of(drain.record.members(), [&](const auto& member) {
+           return member.final_state() == v1::HOST_DRAIN_STATE_UNSPECIFIED &&
+                  predicate(snapshot.GetHost(member.host()), member);
+         });
 }
 
 }  // namespace
+
+bool IsDrained(const HostEntry& host, const records::DrainRecord::Member& member) {
+  return host.HasReportedSafe() && host.HasConfirmed(member.start_generation());
+}
+
+bool IsResultUnconfirmed(const DrainSnapshot& snapshot, const DrainEntry& drain) {
+  return HasCompletedWithHost(snapshot, drain, [](const HostEntry& host, const auto& member) {
+    return !host.HasConfirmed(member.start_generation());
+  });
+}
+
+bool IsResultOutdated(const DrainSnapshot& snapshot, const DrainEntry& drain) {
+  return HasCompletedWithHost(snapshot, drain, [&](const HostEntry& host, const auto& /*member*/) {
+    return host.IsInDrain(drain.record.id()) && host.HasReported() && host.usage.used_bytes() > 0;
+  });
+}
+
+bool WillMissDeadline(const v1::HostDrainStatus& host, int64_t now_unix_ms) {
+  const auto remaining_ms = static_cast<int64_t>(host.progress().estimated_remaining_ms());
+  return !host.safe_to_reboot() && HasDeadlinePassed(host.settings(), now_unix_ms + remaining_ms);
+}
 
 v1::DrainProgress SumProgress(const v1::DrainStatus& status) {
   v1::DrainProgress sum;
@@ -175,16 +224,15 @@ v1::DrainStatus DeriveDrainStatus(const DrainSnapshot& snapshot, const DrainEntr
   for (const records::DrainRecord::Member& member : drain.record.members()) {
     const HostEntry& host = snapshot.GetHost(member.host());
     *status.add_hosts() = DeriveHostStatus(member, host, drain.record, now_unix_ms, include_vms);
-    if (!status.has_settings() && host.IsInDrain(status.id())) {
-      *status.mutable_settings() = FillDefaults(host.directive.settings());
-    }
   }
+  SetSettings(status);
   *status.mutable_progress() = SumProgress(status);
   status.set_state(DeriveDrainState(status));
   MarkUnconfirmedCancellations(snapshot, drain.record, status);
-  const auto remaining_ms = static_cast<int64_t>(GetLongestEstimateMs(status));
   status.set_will_miss_deadline(status.state() == v1::DRAIN_STATE_RUNNING &&
-                                HasDeadlinePassed(status.settings(), now_unix_ms + remaining_ms));
+                                std::ranges::any_of(status.hosts(), [&](const auto& host) {
+                                  return WillMissDeadline(host, now_unix_ms);
+                                }));
   return status;
 }
 

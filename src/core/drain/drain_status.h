@@ -14,6 +14,18 @@ namespace cutover {
 v1::DrainStatus DeriveDrainStatus(const DrainSnapshot& snapshot, const DrainEntry& drain,
                                   int64_t now_unix_ms, bool include_vms);
 
+// True if the host has reported that it is safe to reboot since the drain was last started or
+// joined.
+bool IsDrained(const HostEntry& host, const records::DrainRecord::Member& member);
+
+// True if a host of a completed drain has yet to answer the command that last joined it.
+bool IsResultUnconfirmed(const DrainSnapshot& snapshot, const DrainEntry& drain);
+// True if one holds a VM again, which only a restore of the directory can cause.
+bool IsResultOutdated(const DrainSnapshot& snapshot, const DrainEntry& drain);
+
+// True if the host's estimate ends after its deadline.
+bool WillMissDeadline(const v1::HostDrainStatus& host, int64_t now_unix_ms);
+
 v1::DrainProgress SumProgress(const v1::DrainStatus& status);
 
 // True if the host was taken out of the drain before it was drained, and has not confirmed that.

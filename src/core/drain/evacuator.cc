@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kMaxReportBytes = kMaxTransactionBytes / 2;
 constexpr int64_t kMaxDeadlineWaitMs = 60'000;
 constexpr Duration kStalledHandoffTime = 2s;
+// How long a stopping host waits for its drain's record, which brings a plan and counts the moves.
+constexpr Duration kShutdownDrainTimeout = 3s;
 // Ordering more would hold up the host loop for over a millisecond.
 constexpr size_t kMaxOrderedVms = 128;
 
@@ -57,6 +59,7 @@ void Evacuator::SetDirective(const records::HostDirective& directive, const Patc
     OrderPlannedVms(directive.plan());
     start_time_ =
         environment_.timers.Now() + std::chrono::milliseconds(directive.plan().start_delay_ms());
+    if (shutdown_start_time_ && directive.drain_ids().empty()) start_time_ = *shutdown_start_time_;
   }
   if (directive.resume_generation() != resume_generation_) {
     stop_reason_.clear();
@@ -69,6 +72,26 @@ void Evacuator::SetDirective(const records::HostDirective& directive, const Patc
   required_page_rate_ = 0;
   resume_generation_ = directive.resume_generation();
   is_paused_ = directive.is_paused();
+  if (shutdown_start_time_) BeginShutdown();
+  ApplyPeerRequirement();
+}
+
+void Evacuator::BeginShutdown() {
+  if (!shutdown_start_time_) {
+    shutdown_start_time_ = environment_.timers.Now() + kShutdownDrainTimeout;
+    if (drain_ids_.empty()) start_time_ = *shutdown_start_time_;
+  }
+  settings_ = AdaptToShutdown(settings_);
+  is_paused_ = false;
+  stop_reason_.clear();
+}
+
+// An attempt takes the setting at its start. One that is too strict fails, and is then repeated.
+void Evacuator::ApplyPeerRequirement() {
+  for (auto& [id, state] : vm_states_) {
+    if (state.destination.empty() || state.requires_peers || !settings_.require_peers()) continue;
+    if (!std::exchange(state.is_cancelled, true)) vms_.CancelMigration(id);
+  }
 }
 
 void Evacuator::ResetDrainState() {
@@ -212,6 +235,7 @@ bool Evacuator::StartAttempt(const v1::VmSpec& spec, VmState& state) {
       });
   if (status.ok()) {
     state.destination = choice.host->name;
+    state.requires_peers = settings_.require_peers();
   } else {
     state.failures.Record(*choice.host, std::string(status.message()), environment_.timers.Now(),
                           environment_.store.GetRandom());

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,7 +28,10 @@ class Evacuator {
   // Starts or cancels attempts. Returns when the start delay, a backoff or the deadline next ends.
   TimePoint Advance(bool may_start_attempts);
 
-  bool IsInDrain() const { return !drain_ids_.empty(); }
+  // From now on it evacuates the host, whatever the directive says.
+  void BeginShutdown();
+
+  bool IsInDrain() const { return !drain_ids_.empty() || shutdown_start_time_.has_value(); }
   bool IsSuspended() const { return is_suspended_; }
 
   // Counts a VM that has left the host, whichever command moved it.
@@ -42,6 +46,7 @@ class Evacuator {
     // The destination of the attempt that this evacuator has in flight; otherwise empty.
     std::string destination;
     bool is_cancelled = false;
+    bool requires_peers = false;
     // When the VM was first seen sealed in its present attempt.
     TimePoint sealed_time = kNever;
     FailureHistory failures;
@@ -59,6 +64,7 @@ class Evacuator {
   void OrderPlannedVms(const records::EvacuationPlan& plan);
   void SetSuspended(bool is_suspended);
   void CancelAttempts();
+  void ApplyPeerRequirement();
   void MonitorAttempts(const std::vector<LocalVm>& vms);
   size_t CountUsedSlots(const std::vector<LocalVm>& vms);
   void StartAttempts(const std::vector<LocalVm>& vms);
@@ -86,6 +92,8 @@ class Evacuator {
   std::vector<uint64_t> drain_ids_;
   v1::DrainSettings settings_;
   TimePoint start_time_;
+  // Set by BeginShutdown: when attempts start even if the host is in no drain.
+  std::optional<TimePoint> shutdown_start_time_;
   uint64_t bandwidth_bytes_per_second_ = 0;
   // It never falls under one directive, or the drain would spend its margin and end at the
   // deadline.

@@ -31,7 +31,9 @@ FakeFleet::Host::Host(FakeFleet& fleet, const records::HostRecord& host_record,
       client(store, fleet.timers_,
              CombineSeeds(fleet.seed_, static_cast<uint64_t>(GetHostId(record.ref().name())))),
       agent(DrainAgent::Create(
-          record, {bandwidth_limit, [this](uint64_t limit) { bandwidth_limit = limit; }},
+          record,
+          {bandwidth_limit, [this](uint64_t limit) { bandwidth_limit = limit; },
+           [this, &fleet] { fleet.GetClient().RecordResults(record.ref().name(), [] {}); }},
           {fleet.timers_, client, [&fleet] { return fleet.GetUnixMs(); }})),
       fleet_(fleet) {
   agent->Start(*this, [this] { is_ready = true; });

@@ -85,6 +85,11 @@ void SnapshotQuery::AddReport(std::string_view host_name) {
   gets.push_back(StoreOperation::Get(GetReportKey(host_name)));
 }
 
+void SnapshotQuery::AddHistory(VmId vm) {
+  const std::string prefix = GetHistoryPrefix(vm);
+  gets.push_back(StoreOperation::GetRange(prefix, GetPrefixEnd(prefix)));
+}
+
 void SnapshotQuery::AddHost(std::string_view host_name) {
   for (const std::string_view prefix : kHostRecordPrefixes) {
     gets.push_back(StoreOperation::Get(fmt::format("{}{}", prefix, host_name)));
@@ -117,7 +122,7 @@ std::vector<ConditionalWrite> ListChanges(const DrainSnapshot& snapshot) {
     if (drain.revision == 0) writes.push_back(BuildDrainWrite(drain));
   }
   for (const auto& [name, host] : snapshot.hosts) {
-    if (!host.is_directive_changed) continue;
+    if (!host.IsDirectiveWritten()) continue;
     writes.push_back(
         {StoreOperation::Put(GetDirectiveKey(name), host.directive.SerializeAsString()),
          host.directive_revision});
@@ -138,7 +143,7 @@ std::vector<ConditionalWrite> ListConditions(const DrainSnapshot& snapshot,
                                              bool includes_unchanged_hosts) {
   std::vector<ConditionalWrite> conditions;
   for (const auto& [name, host] : snapshot.hosts) {
-    if (!includes_unchanged_hosts || host.is_directive_changed || !host.IsRegistered()) continue;
+    if (!includes_unchanged_hosts || host.IsDirectiveWritten() || !host.IsRegistered()) continue;
     conditions.push_back({StoreOperation::Get(GetDirectiveKey(name)), host.directive_revision});
   }
   const auto is_included = [&](const records::DrainRecord::Member& member) {

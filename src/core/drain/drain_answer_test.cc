@@ -1,0 +1,152 @@
+// What drain commands answer after a late request, a restore or a signal to stop.
+#include "drain/drain_fixture.h"
+#include "drain/drain_snapshot.h"
+
+namespace cutover {
+namespace {
+
+class DrainAnswerTest : public DrainFixture {
+ protected:
+  DrainAnswerTest() { fleet_.AddRack(0, 2); }
+
+  // A request that a client sends now, and that arrives later.
+  template <typename Request>
+  Request Issue(Request request) {
+    request.set_request_id(++last_request_id_);
+    request.set_issue_revision(fleet_.GetDatabase().GetRevision());
+    return request;
+  }
+
+  // Returns a backup of the drained host r0h0, which has a VM again since.
+  MemoryDatabase::Backup PatchHostAfterBackup() {
+    GetStatus(WaitForDrain(StartDrain(SelectHosts({"r0h0"}))).id());
+    MemoryDatabase::Backup backup = fleet_.GetDatabase().CreateBackup();
+    EXPECT_TRUE(fleet_.SetCordon({"r0h0"}, false).ok());
+    fleet_.CreateVms("r0h0", 1, kGiB);
+    return backup;
+  }
+
+  DrainAgent& GetAgent() { return *fleet_.GetHost("r0h0").agent; }
+
+  uint64_t last_request_id_ = 0;
+};
+
+TEST_F(DrainAnswerTest, LateUncordonDoesNotUndoALaterDrain) {
+  const auto uncordon = Issue(CreateCordonRequest({"r0h0"}, false));
+  WaitForDrain(StartDrain(SelectHosts({"r0h0"})));
+
+  EXPECT_TRUE(absl::IsOutOfRange(fleet_.Call(&DrainClient::SetCordon, uncordon).status()));
+  EXPECT_TRUE(GetAgent().IsSafeToReboot());
+}
+
+TEST_F(DrainAnswerTest, LateUncordonDoesNotUndoALaterCordonThatChangedNothing) {
+  ASSERT_TRUE(fleet_.SetCordon({"r0h0"}, true).ok());
+  const auto uncordon = Issue(CreateCordonRequest({"r0h0"}, false));
+  ASSERT_TRUE(fleet_.SetCordon({"r0h0"}, true).ok());
+
+  EXPECT_TRUE(absl::IsOutOfRange(fleet_.Call(&DrainClient::SetCordon, uncordon).status()));
+  EXPECT_TRUE(GetAgent().IsCordoned());
+}
+
+TEST_F(DrainAnswerTest, LateCancelDoesNotEndALaterDrain) {
+  fleet_.CreateVms("r0h0", 1, kGiB);
+  Update cancel;
+  cancel.set_action(Update::ACTION_CANCEL);
+  cancel = Issue(cancel);
+  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
+
+  EXPECT_TRUE(absl::IsOutOfRange(fleet_.Call(&DrainClient::UpdateDrains, cancel).status()));
+  EXPECT_EQ(WaitForDrain(id).state(), v1::DRAIN_STATE_COMPLETED);
+}
+
+TEST_F(DrainAnswerTest, CommandsForOtherHostsDoNotSupersedeACommand) {
+  const auto cordon = Issue(CreateCordonRequest({"r0h0"}, true));
+  ASSERT_TRUE(fleet_.SetCordon({"r0h1"}, true).ok());
+
+  EXPECT_TRUE(fleet_.Call(&DrainClient::SetCordon, cordon).ok());
+}
+
+TEST_F(DrainAnswerTest, CompletedDrainOfABackupDoesNotCoverALaterVm) {
+  fleet_.GetDatabase().Restore(PatchHostAfterBackup());
+  fleet_.RunFor(3s);
+  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
+
+  EXPECT_EQ(GetStatus(id).state(), v1::DRAIN_STATE_RUNNING);
+  WaitForDrain(id);
+  EXPECT_EQ(GetStatus(id).progress().moved_vm_count(), 1);
+}
+
+TEST_F(DrainAnswerTest, ReportInABackupDoesNotAnswerForAHostThatIsCutOff) {
+  const MemoryDatabase::Backup backup = PatchHostAfterBackup();
+  fleet_.GetHost("r0h0").store.SetFault(MemoryStore::Fault::kLoseRequests);
+  fleet_.GetDatabase().Restore(backup);
+
+  const v1::DrainStatus status = GetStatus(StartDrain(SelectHosts({"r0h0"})));
+  EXPECT_EQ(status.state(), v1::DRAIN_STATE_RUNNING);
+  EXPECT_FALSE(status.hosts(0).safe_to_reboot());
+}
+
+TEST_F(DrainAnswerTest, StoppingHostEmptiesItselfAfterARestoreHasErasedItsDrain) {
+  fleet_.CreateVms("r0h0", 2, 64 * kMiB);
+  const MemoryDatabase::Backup backup = fleet_.GetDatabase().CreateBackup();
+  GetAgent().BeginShutdown();
+  StartDrain(SelectHosts({"r0h0"}));
+  fleet_.RunFor(500ms);
+  fleet_.GetDatabase().Restore(backup);
+  fleet_.RunFor(100ms);
+
+  EXPECT_FALSE(GetAgent().IsShutdownRecorded());
+  EXPECT_FALSE(fleet_.CreateVm("r0h0", kMiB).ok());
+  EXPECT_TRUE(fleet_.RunUntil([&] { return CountVms("r0h0") == 0; }));
+}
+
+TEST_F(DrainAnswerTest, LastHostRecordsTheResult) {
+  fleet_.AddRack(1, 40);
+  fleet_.CreateVms("r1h7", 1, 64 * kMiB);
+  const uint64_t id = StartDrain(SelectRack(1));
+  fleet_.RunFor(10s);
+
+  records::DrainRecord record;
+  ASSERT_TRUE(record.ParseFromString(fleet_.GetDatabase().Get(GetDrainKey(id)).value().value));
+  EXPECT_EQ(record.result().state(), v1::DRAIN_STATE_COMPLETED);
+}
+
+TEST_F(DrainAnswerTest, RequirePeersAppliesToAttemptsInFlight) {
+  fleet_.CreateVms("r0h0", 1, kGiB);
+  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
+  fleet_.RunFor(1s);
+  settings_.set_require_peers(true);
+  UpdateDrains(Update::ACTION_UNSPECIFIED, id, settings_);
+  fleet_.RunFor(1s);
+
+  ASSERT_EQ(fleet_.GetAttempts().size(), 1);
+  EXPECT_TRUE(fleet_.GetAttempts().front().request.require_peers);
+}
+
+TEST_F(DrainAnswerTest, StatusShowsTheSettingsOfAHostThatHasWork) {
+  fleet_.AddRack(1, 1);
+  fleet_.CreateVms("r0h1", 1, 8 * kGiB);
+  settings_.set_deadline_unix_ms(fleet_.GetUnixMs() + 30'000);
+  WaitForDrain(StartDrain(SelectHosts({"r0h0"})));
+  settings_.Clear();
+  const uint64_t id = StartDrain(SelectRack(0));
+  fleet_.RunFor(10s);
+
+  EXPECT_EQ(GetStatus(id).settings().deadline_unix_ms(), 0);
+  EXPECT_FALSE(GetStatus(id).will_miss_deadline());
+}
+
+TEST_F(DrainAnswerTest, DrainThatEndedLastIsRetained) {
+  const uint64_t long_id = StartDrain(SelectHosts({"r0h0"}));
+  for (int index = 0; index < 17; ++index) {
+    StartDrain(SelectHosts({"r0h1"}));
+    ASSERT_TRUE(fleet_.SetCordon({"r0h1"}, false).ok());
+  }
+  ASSERT_TRUE(fleet_.SetCordon({"r0h0"}, false).ok());
+  StartDrain(SelectHosts({"r0h1"}));
+
+  EXPECT_TRUE(fleet_.GetDatabase().Get(GetDrainKey(long_id)));
+}
+
+}  // namespace
+}  // namespace cutover

@@ -1,0 +1,90 @@
+"""Nothing undoes a SIGTERM: the host admits no VM, empties itself, reports that and exits."""
+
+import fcntl
+import os
+import signal
+import subprocess
+
+import pytest
+
+from drain_harness import FAST, SLOW, create_full_vm, get_counts, get_drain
+from harness import CUTOVERD, TIMEOUT_SECONDS, wait_until
+from test_drain_answers import EtcdRelay
+
+
+def stop_host(cluster, host):
+    cluster.send_signal(host, signal.SIGTERM)
+    cluster.wait_for_exit(host)
+
+
+def test_cancel_and_uncordon_do_not_return_a_stopping_host_to_service(cluster):
+    cluster.run("host", "cordon", "--rack", 1)
+    for host in ("r0h0", "r0h1"):
+        cluster.create_vm(f"vm-{host}", host)
+    cluster.run("drain", "--rack", 0, "--detach")
+    cluster.send_signal("r0h0", signal.SIGTERM)
+    wait_until(lambda: "asked to stop" in get_drain(cluster)["hosts"][0]["detail"],
+               "r0h0 has reported the signal")
+
+    assert cluster.run_json("drain", "cancel") == {"ids": [1], "stopping_hosts": ["r0h0"]}
+    wait_until(lambda: len(cluster.run_json("drain", "list")) == 2, "r0h0 has a new drain")
+    for command in (("drain", "cancel"), ("drain", "pause"), ("host", "uncordon", "--rack", 0),
+                    ("vm", "create", "late", "--host", "r0h0", "--memory", "1MiB")):
+        assert "asked to stop" in cluster.run(*command, expected_status=1).stderr
+
+    cluster.run("host", "uncordon", "r1h0")
+    cluster.wait_for_exit("r0h0")
+    assert cluster.get_vm("vm-r0h0")["host"] == "r1h0"
+
+
+@pytest.mark.parametrize("command", [("pause",), ("update", "--deadline", "1ms")])
+def test_stopping_host_ignores_an_earlier_pause_or_deadline(cluster, command):
+    create_full_vm(cluster, "web", "r0h0")
+    cluster.run("drain", "r0h0", "--detach", *SLOW)
+    cluster.run("drain", *command)
+    cluster.run("drain", "update", *FAST)
+    stop_host(cluster, "r0h0")
+
+    assert cluster.get_vm("web")["state"] == "running"
+    assert get_counts(get_drain(cluster)) == (1, 0, 0)
+
+
+def test_host_reports_that_it_is_drained_before_it_exits(cluster):
+    relay = EtcdRelay(cluster, "r0h0")
+    cluster.create_vm("web", "r0h0")
+    relay.reply_delay_seconds = 0.2
+    stop_host(cluster, "r0h0")
+
+    drain = get_drain(cluster)
+    assert (drain["state"], get_counts(drain)) == ("completed", (1, 0, 0))
+    cluster.run("drain", "--rack", 0)
+
+
+def test_empty_host_stays_cordoned_after_sigterm(cluster):
+    stop_host(cluster, "r0h0")
+    cluster.run("cluster", "restart", "r0h0")
+    assert cluster.get_hosts()["r0h0"]["state"] == "cordoned"
+
+
+def test_empty_host_exits_without_etcd(cluster):
+    cluster.kill("etcd0")
+    stop_host(cluster, "r0h0")
+    assert "has not confirmed the last report" in cluster.read_log("r0h0")
+
+
+def test_host_exits_although_its_standard_error_is_not_read(cluster):
+    read_descriptor, write_descriptor = os.pipe()
+    try:
+        os.write(write_descriptor, bytes(fcntl.fcntl(write_descriptor, fcntl.F_GETPIPE_SZ)))
+        cluster.kill("r0h0")
+        config = cluster.get_node_directory("r0h0") / "config.toml"
+        daemon = subprocess.Popen([CUTOVERD, "--config", config], stderr=write_descriptor)
+        cluster.processes.append(daemon)
+        wait_until(lambda: cluster.get_addresses("r0h0")["pid"] == daemon.pid, "r0h0 serves")
+        cluster.create_vm("web", "r0h0")
+        daemon.terminate()
+        assert daemon.wait(TIMEOUT_SECONDS) == 0
+    finally:
+        os.close(read_descriptor)
+        os.close(write_descriptor)
+    assert cluster.get_vm("web")["state"] == "running"
