@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "base/check.h"
+#include "cli/literal_arguments.h"
 
 namespace cutover {
 namespace {
@@ -83,7 +84,7 @@ int CommandTree::Run(int argument_count, const char* const* arguments) {
 
 absl::StatusOr<int> CommandTree::ParseAndRun(int argument_count, const char* const* arguments) {
   try {
-    root_.parse(argument_count, arguments);
+    ParseLiteralArguments(root_, {arguments, static_cast<size_t>(argument_count)});
   } catch (const CLI::ParseError& error) {
     return root_.exit(error) == 0 ? kExitSuccess : kExitBadInput;
   }

@@ -5,10 +5,12 @@ namespace {
 
 template <typename Request, typename Reply>
 void AddMethod(RpcServer& server, DrainClient& client,
-               void (DrainClient::*method)(const Request&, DrainClient::Callback<Reply>)) {
+               void (DrainClient::*method)(const Request&, DrainClient::Callback<Reply>),
+               bool may_end_drains = false) {
   server.AddMethod<Request, Reply>(
-      [&client, method](const Request& request, const Responder<Reply>& responder) {
-        (client.*method)(request, [responder](const auto& reply) { responder.Send(reply); });
+      [&client, method, may_end_drains](const Request& request, const Responder<Reply>& responder) {
+        const auto send = [responder](const auto& reply) { responder.Send(reply); };
+        (client.*method)(request, may_end_drains ? RecordResultsBefore<Reply>(client, send) : send);
       });
 }
 
@@ -19,9 +21,9 @@ void AddDrainMethods(RpcServer& server, DrainClient& client) {
   AddMethod(server, client, &DrainClient::StartDrain);
   AddMethod(server, client, &DrainClient::GetDrains);
   AddMethod(server, client, &DrainClient::ListDrains);
-  AddMethod(server, client, &DrainClient::UpdateDrains);
+  AddMethod(server, client, &DrainClient::UpdateDrains, /*may_end_drains=*/true);
   AddMethod(server, client, &DrainClient::GetDrainReport);
-  AddMethod(server, client, &DrainClient::RemoveHosts);
+  AddMethod(server, client, &DrainClient::RemoveHosts, /*may_end_drains=*/true);
 }
 
 }  // namespace cutover

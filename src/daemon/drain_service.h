@@ -1,9 +1,20 @@
 #pragma once
 
 #include "drain/drain_client.h"
+#include "drain/drain_operation.h"
 #include "rpc/rpc_server.h"
 
 namespace cutover {
+
+// The callback for a command that may end drains: it records their results before it calls `done`.
+template <typename Reply>
+DrainClient::Callback<Reply> RecordResultsBefore(DrainClient& client,
+                                                 DrainClient::Callback<Reply> done) {
+  return [&client, done = std::move(done)](const absl::StatusOr<Reply>& reply) {
+    if (!reply.ok() && !IsUnconfirmed(reply.status())) return done(reply);
+    client.RecordResults("", [done, reply] { done(reply); });
+  };
+}
 
 // Serves v1::DrainService. `client` belongs to the server's loop and must outlive its dispatches.
 void AddDrainMethods(RpcServer& server, DrainClient& client);

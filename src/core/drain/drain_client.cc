@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <map>
 #include <set>
 #include <utility>
@@ -123,15 +122,6 @@ absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
   CUTOVER_RETURN_IF_ERROR(ListStoppingHosts(snapshot, request, response));
   for (const uint64_t id : response.ids()) UpdateDrain(snapshot, id, request, now_unix_ms);
   return response;
-}
-
-size_t CountOpenMembers(const DrainSnapshot& snapshot) {
-  size_t member_count = 0;
-  for (const auto& [id, drain] : snapshot.drains) {
-    member_count += std::ranges::count(drain.record.members(), v1::HOST_DRAIN_STATE_UNSPECIFIED,
-                                       &records::DrainRecord::Member::final_state);
-  }
-  return member_count;
 }
 
 std::vector<HostMaintenanceStatus> DescribeHosts(const DrainSnapshot& snapshot) {
@@ -302,21 +292,13 @@ class DrainClientImpl final : public DrainClient {
   void RunEdit(DrainCommand command, Function<Reply> edit, Callback<Reply> done) {
     if (IsMutated(environment_.mutation, Mutation::kAnswerBeforeHostsConfirm))
       command.list_pending_hosts = nullptr;
-    const auto may_end_drain = std::make_shared<bool>(false);
-    command.apply = [edit = std::move(edit), may_end_drain](DrainSnapshot& snapshot) {
-      const size_t member_count = CountOpenMembers(snapshot);
-      CommandResult result = EncodeCommandResult(edit(snapshot));
-      *may_end_drain |= CountOpenMembers(snapshot) < member_count;
-      return result;
-    };
-    const Callback<Reply> finish = [this, may_end_drain,
-                                    done = std::move(done)](const auto& reply) {
-      *may_end_drain ? RecordResults("", std::bind_front(done, reply)) : done(reply);
+    command.apply = [edit = std::move(edit)](DrainSnapshot& snapshot) {
+      return EncodeCommandResult(edit(snapshot));
     };
     const uint64_t call_id = next_call_id_++;
     calls_[call_id] = RunDrainCommand(
         environment_.store, std::move(command), timeout_,
-        [done = EndCallBefore<Reply>(call_id, finish)](const CommandResult& result) {
+        [done = EndCallBefore<Reply>(call_id, std::move(done))](const CommandResult& result) {
           absl::StatusOr<Reply> reply = DecodeCommandResult<Reply>(result);
           // It stays out of the command log, from which a host of version 0.4.0 may also reply.
           if constexpr (requires { reply->is_confirmed(); }) {

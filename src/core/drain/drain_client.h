@@ -63,7 +63,7 @@ class DrainClient {
   virtual void RemoveHosts(const v1::RemoveHostsRequest& request,
                            Callback<v1::RemoveHostsReply> done) = 0;
 
-  // See RecordDrainResults. Call it after a host has become drained or fenced.
+  // See RecordDrainResults. Call it after a host has become drained or fenced, or has left a drain.
   virtual void RecordResults(const std::string& host_name, std::function<void()> done) = 0;
 
   // Every registered host, in ascending order of name.
