@@ -190,6 +190,7 @@ void GuestSession::WriteBatch() {
     batch_.set_client_id(client_id_);
     batch_.set_first_new_sequence(std::max(sent_sequence_, confirmed_sequence_) + 1);
     batch_.set_first_missed_sequence(first_missed_sequence_);
+    batch_.set_supports_challenge(true);
     batch_.set_allow_reordering(options_.allows_reordering);
   }
   batch_.set_confirmed_sequence(confirmed_sequence_);
@@ -215,25 +216,35 @@ absl::Status GuestSession::ExchangeOnStream() {
     progress_ = {sent_sequence_, confirmed_sequence_, confirmed_sequence_};
   }
   WriteBatch();
-  const std::function<bool()> has_vm_left = CreateDepartureCheck();
-  std::optional<absl::Status> status;
-  while (!(status = stream_->Read(replies_, kPollInterval)).has_value()) {
-    if (has_vm_left()) return absl::UnavailableError("the VM has left its host");
+  absl::Status status = ReadBatch();
+  if (status.ok() && replies_.is_challenge()) {
+    batch_.Clear();
+    batch_.set_answers_challenge(true);
+    stream_->Write(batch_);
+    status = ReadBatch();
   }
-  if (status->ok()) {
+  if (status.ok()) {
     ++progress_.message_count;
     first_missed_sequence_ = 0;
     const uint64_t count = replies_.replies_size();
-    if (count > 0 && count <= progress_.written_sequence - confirmed_sequence_) return *status;
+    if (count > 0 && count <= progress_.written_sequence - confirmed_sequence_) return status;
     return absl::InternalError(fmt::format("{} sent {} replies to {} calls", locator_.GetAddress(),
                                            count,
                                            progress_.written_sequence - confirmed_sequence_));
   }
-  if (progress_.message_count == 1 && !IsConnectionError(*status) && !IsRetryable(*status) &&
-      !absl::IsAborted(*status)) {
+  if (progress_.message_count == 1 && !IsConnectionError(status) && !IsRetryable(status) &&
+      !absl::IsAborted(status)) {
     sent_sequence_ = progress_.initial_sent_sequence;
   }
-  return *status;
+  return status;
+}
+
+absl::Status GuestSession::ReadBatch() {
+  const std::function<bool()> has_vm_left = CreateDepartureCheck();
+  while (true) {
+    if (std::optional<absl::Status> status = stream_->Read(replies_, kPollInterval)) return *status;
+    if (has_vm_left()) return absl::UnavailableError("the VM has left its host");
+  }
 }
 
 absl::Status GuestSession::CallWithoutStream() {

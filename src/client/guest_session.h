@@ -69,6 +69,7 @@ class GuestSession {
   absl::Status WaitForOwner();
   absl::Status RepeatUntilAnswered();
   absl::Status ExchangeOnStream();
+  absl::Status ReadBatch();
   absl::Status CallWithoutStream();
   void WriteBatch();
   // The number of calls that may be sent, and the one at `index` among them.

@@ -119,7 +119,7 @@ absl::StatusOr<v1::MigrateVmReply> MigrateOperation::CallSource() {
     if (!local.ok()) {
       const absl::StatusOr<v1::GetVmReply> record = locator_.ReadRecord(kProbeTimeout);
       if (record.ok() ? DecideFromRecord(record->vm(), "").has_value()
-                      : !IsRetryable(record.status())) {
+                      : !IsRetryable(record.status()) && !IsOverload(record.status())) {
         return true;
       }
     } else if (local->presence() == v1::VM_PRESENCE_OUTGOING ||
@@ -141,7 +141,7 @@ absl::StatusOr<MigrateResult> MigrateOperation::PollRecord(
     record = locator_.ReadRecord(kDefaultCallTimeout);
     if (record.ok()) {
       if (Decision decision = decide(*record)) return *std::move(decision);
-    } else if (!IsRetryable(record.status())) {
+    } else if (!IsRetryable(record.status()) && !IsOverload(record.status())) {
       break;
     }
     std::this_thread::sleep_for(delay);

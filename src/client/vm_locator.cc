@@ -103,7 +103,10 @@ absl::Status VmLocator::Search(Duration timeout) {
 }
 
 absl::Status VmLocator::SearchFleet(Duration timeout) {
-  const absl::StatusOr<v1::GetVmReply> record = ReadDirectory(timeout);
+  absl::StatusOr<v1::GetVmReply> record = ReadDirectory(timeout);
+  // A limit refuses new work, and a client that has found its VM waits.
+  if (IsOverload(record.status()) && id_ != 0)
+    record = absl::UnavailableError(record.status().message());
   if (!record.ok()) {
     const bool is_found = IsRetryable(record.status()) && AskHosts(client_.GetEndpoints(), timeout);
     return is_found ? absl::OkStatus() : record.status();
@@ -126,6 +129,7 @@ absl::Status VmLocator::RepeatOnOwner(const std::function<absl::Status(Duration)
   if (address_.empty()) CUTOVER_RETURN_IF_ERROR(WaitForOwner(kDefaultCallTimeout));
   for (Duration timeout = kDefaultCallTimeout / 4;;) {
     absl::Status status = call(timeout);
+    if (IsOverload(status)) status = absl::UnavailableError(status.message());
     if (!IsRetryable(status) || GetSteadyTime() >= deadline) return status;
     if (absl::IsDeadlineExceeded(status)) timeout = kDefaultCallTimeout;
     std::this_thread::sleep_for(kFirstRetryDelay);

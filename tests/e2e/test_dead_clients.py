@@ -1,6 +1,7 @@
 """A client that dies, stalls or loses its connection loses no notification, and harms no VM."""
 
 import importlib
+import itertools
 import json
 import os
 import signal
@@ -13,6 +14,7 @@ import pytest
 
 import test_late_commands
 from harness import CUTOVER, MEBIBYTE, TIMEOUT_SECONDS, Guest, open_channel, wait_until
+from proxy_harness import CallError
 from test_guest_stream import list_client_ports
 
 TIMEOUT_MS = TIMEOUT_SECONDS * 1000
@@ -157,3 +159,46 @@ def test_stream_limit_counts_every_byte_that_a_call_holds(api, open_stream, padd
     with pytest.raises(grpc.RpcError) as error:
         list(open_stream(1, wait, *[batch] * 4))
     assert error.value.code().name in ("RESOURCE_EXHAUSTED", "INVALID_ARGUMENT")
+
+
+@pytest.mark.parametrize("client_kind", ["cli", "python"])
+def test_delayed_stream_of_a_forgotten_client_runs_no_call(
+        api, shared_cluster, notify_web, proxied_fleet, client_kind):
+    held_batches = []
+
+    def hold_second_stream(host, requests, forward):
+        first_batch = next(requests)
+        if proxied_fleet.messages.GuestCallBatch.FromString(first_batch).confirmed_sequence == 0:
+            yield next(forward(iter([first_batch])))
+        elif not held_batches:
+            held_batches.append(first_batch)
+        else:
+            yield from forward(itertools.chain([first_batch], requests))
+        raise CallError("UNAVAILABLE", is_answer=False)
+
+    def write_twice():
+        if client_kind == "python":
+            with api.Client(proxied_fleet.directory) as client, client.open_guest("web") as guest:
+                guest.write_memory(0, b"\x11")
+                guest.write_memory(0, b"\x22")
+        else:
+            proxied_fleet.run("guest", "web", input_text="".join(
+                json.dumps({"op": "write_memory", "address": 0, "hex": value}) + "\n"
+                for value in ("11", "22")))
+
+    def end_many_sessions():
+        with api.Client(shared_cluster.directory) as client:
+            for _ in range(300):
+                client.open_guest("web").close()
+
+    proxied_fleet.hooks["StreamGuest"] = hold_second_stream
+    # From now on the VM challenges each stream that continues a session.
+    end_many_sessions()
+    write_twice()
+    reader = shared_cluster.open_guest("web")
+    assert reader.call("read_memory", address=0, length=1)["hex"] == "22"
+    reader.call("write_memory", address=0, hex="33")
+    end_many_sessions()
+    with test_late_commands.open_channel(shared_cluster, "r0h0") as channel:
+        next(channel.stream_stream("/cutover.v1.Cutover/StreamGuest")(iter(held_batches)))
+    assert reader.call("read_memory", address=0, length=1)["hex"] == "33"

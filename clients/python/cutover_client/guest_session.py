@@ -75,10 +75,13 @@ class GuestStream:
                 item = None
             if isinstance(item, grpc.RpcError):
                 raise self._locator.connection.convert_error(self._address, item)
-            if item is not None:
+            if item is not None and item.is_challenge:
+                answer = api_pb2.GuestCallBatch(answers_challenge=True)
+                self._requests.put(answer.SerializeToString())
+            elif item is not None:
                 self.message_count += 1
                 return list(item.replies)
-            if has_vm_left():
+            elif has_vm_left():
                 raise CutoverError("UNAVAILABLE", "the VM has left its host")
 
     def _receive_replies(self) -> None:
@@ -250,6 +253,7 @@ class GuestSession:
             batch.vm_id = self._locator.vm_id
             batch.client_id = self._client_id
             batch.first_new_sequence = self._sent_sequence + 1
+            batch.supports_challenge = True
             batch.allow_reordering = self._allow_reordering
             self._shorten_timeout(batch.calls[0])
         stream.write_batch(batch)

@@ -88,10 +88,14 @@ void GuestSessionTable::RemoveSession(uint64_t client_id) {
   sessions_.erase(entry.mapped());
 }
 
+bool GuestSessionTable::MayHaveForgottenClients() const {
+  return ended_sessions_.size() >= context_.options.max_ended_guest_sessions;
+}
+
 // Call 1 of a forgotten client looks like that of a new one, so only the filter tells them apart.
 bool GuestSessionTable::MayHaveForgotten(uint64_t client_id, uint64_t sequence) const {
   if (IsMutated(context_.mutation, Mutation::kRunForgottenCalls)) return false;
-  if (ended_sessions_.size() < context_.options.max_ended_guest_sessions) return false;
+  if (!MayHaveForgottenClients()) return false;
   return sequence > 1 || (sequence == 1 && expired_first_callers_.MayContain(client_id));
 }
 

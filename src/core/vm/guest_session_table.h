@@ -42,6 +42,8 @@ class GuestSessionTable {
 
   Session* FindSession(uint64_t client_id);
   bool HasSession(uint64_t client_id) const { return sessions_by_client_.contains(client_id); }
+  // False while the table knows of every client that it has had.
+  bool MayHaveForgottenClients() const;
   const std::list<Session>& GetSessions() const { return sessions_; }
   UnconfirmedPorts& GetUnconfirmedPorts() { return unconfirmed_ports_; }
   size_t GetMemoryBytes() const;

@@ -83,7 +83,11 @@ void GuestStream::AddBatch(std::shared_ptr<const v1::GuestCallBatch> batch) {
     answered_sequence_ = started_sequence_ = received_sequence_ = batch->confirmed_sequence();
     repeated_sequence_ = batch->first_new_sequence() - 1;
     first_missed_sequence_ = batch->first_missed_sequence();
+    if (batch->confirmed_sequence() > 0)
+      freshness_ = batch->supports_challenge() ? Freshness::kChallengeable : Freshness::kUnknown;
   }
+  if (freshness_ == Freshness::kChallenged && batch->answers_challenge())
+    freshness_ = Freshness::kFresh;
   confirmed_sequence_ = std::max(confirmed_sequence_, batch->confirmed_sequence());
   received_sequence_ += batch->calls_size();
   const size_t hidden_bytes = batch->calls().empty() ? 0 : CountHiddenBytes(*batch);
@@ -141,13 +145,9 @@ TimePoint GuestStream::Serve(const Context& context) {
   if (!std::exchange(has_new_input_, false) && answered_sequence_ == received_sequence_) {
     return kNever;
   }
-  const absl::StatusOr<Session*> used = context.table.UseSession(
-      client_id_, std::max(repeated_sequence_, started_sequence_), context.now);
-  if (!used.ok()) {
-    End(used.status());
-    return kNever;
-  }
-  Session& session = **used;
+  Session* const used = UseSession(context);
+  if (used == nullptr) return kNever;
+  Session& session = *used;
   if (first_missed_sequence_ != 0)
     context.table.GetUnconfirmedPorts().Restore(client_id_,
                                                 std::exchange(first_missed_sequence_, 0));
@@ -164,6 +164,27 @@ TimePoint GuestStream::Serve(const Context& context) {
   SendReplies();
   if (is_input_closed_ && answered_sequence_ == received_sequence_) End(absl::OkStatus());
   return started_count == kMaxCallsPerSlice ? context.now : GetWakeTime(context.now);
+}
+
+// Even a session that the table has may stem from another delayed stream, so each is challenged.
+GuestStream::Session* GuestStream::UseSession(const Context& context) {
+  if (freshness_ == Freshness::kChallengeable && context.table.MayHaveForgottenClients()) {
+    freshness_ = Freshness::kChallenged;
+    v1::GuestReplyBatch challenge;
+    challenge.set_is_challenge(true);
+    client_->SendReplies(challenge);
+  }
+  if (freshness_ == Freshness::kChallenged) {
+    if (is_input_closed_)
+      End(absl::AbortedError("the client has closed its side without answering the challenge"));
+    return nullptr;
+  }
+  const bool is_fresh = std::exchange(freshness_, Freshness::kFresh) != Freshness::kUnknown;
+  const absl::StatusOr<Session*> session = context.table.UseSession(
+      client_id_, std::max(repeated_sequence_, is_fresh ? started_sequence_ : received_sequence_),
+      context.now);
+  if (!session.ok()) End(session.status());
+  return session.value_or(nullptr);
 }
 
 TimePoint GuestStream::GetWakeTime(TimePoint now) const {

@@ -71,6 +71,9 @@ class GuestStream : public std::enable_shared_from_this<GuestStream> {
  private:
   using Session = GuestSessionTable::Session;
 
+  // Whether the stream could be a delayed copy of one that its client has replaced.
+  enum class Freshness : uint8_t { kFresh, kUnknown, kChallengeable, kChallenged };
+
   struct QueuedBatch {
     std::shared_ptr<const v1::GuestCallBatch> message;
     // What it holds besides the calls' `data` and `remote`.
@@ -87,6 +90,8 @@ class GuestStream : public std::enable_shared_from_this<GuestStream> {
 
   absl::Status CheckBatch(const v1::GuestCallBatch& batch) const;
   void Wake() const;
+  // Null if the stream must wait, or has ended.
+  Session* UseSession(const Context& context);
   void RemoveNextCall();
   // Returns false if the call must wait.
   bool StartCall(const Context& context, Session& session, const v1::GuestCall& call);
@@ -105,6 +110,7 @@ class GuestStream : public std::enable_shared_from_this<GuestStream> {
   bool allows_reordering_ = false;
   bool is_input_closed_ = false;
   bool is_abandoned_ = false;
+  Freshness freshness_ = Freshness::kFresh;
   // A batch, or the end of the input, has arrived since the last Serve.
   bool has_new_input_ = false;
 

@@ -46,6 +46,10 @@ bool IsRetryable(const absl::Status& status) {
          absl::IsCancelled(status);
 }
 
+bool IsOverload(const absl::Status& status) {
+  return absl::IsResourceExhausted(status) && !IsConnectionError(status);
+}
+
 bool IsConnectionError(const absl::Status& status) {
   return absl::StartsWith(status.message(), kConnectionErrorPrefix);
 }
@@ -227,49 +231,54 @@ absl::Status RpcClient::CallOne(const std::string& address, const Message& reque
 }
 
 absl::Status RpcClient::CallInOrder(std::vector<std::string>& addresses, const Message& request,
-                                    Message& reply, Duration timeout) {
+                                    Message& reply, Duration timeout, bool* may_have_run) {
   std::optional<absl::Status> result;
-  std::optional<absl::Status> unimplemented;
+  std::optional<absl::Status> refusal;
   size_t answered_index = 0;
-  RunCalls(addresses, request, reply,
-           {.call_timeout = timeout,
-            .deadline = GetSteadyTime() + timeout,
-            .window_interval = std::min(kHedgeDelay, timeout / 4),
-            .repeats_failed_calls = true},
-           [&](size_t index, const absl::Status& status) {
-             // In a mixed fleet, a newer host may have the method.
-             if (absl::IsUnimplemented(status)) {
-               unimplemented = status;
-               return false;
-             }
-             const bool is_final = !IsRetryable(status);
-             if (is_final || !result || !IsConnectionError(status) || IsConnectionError(*result))
-               result = status;
-             if (is_final) answered_index = index;
-             return is_final;
-           });
+  size_t refused_count = 0;
+  const auto on_result = [&](size_t index, const absl::Status& status) {
+    if (!status.ok() && !IsRetryable(status)) ++refused_count;
+    // Another host may have room, or in a mixed fleet the method.
+    if (IsOverload(status) || absl::IsUnimplemented(status)) {
+      if (!refusal || IsOverload(status)) refusal = status;
+      return false;
+    }
+    const bool is_final = !IsRetryable(status);
+    if (is_final || !result || !IsConnectionError(status) || IsConnectionError(*result))
+      result = status;
+    if (is_final) answered_index = index;
+    return is_final;
+  };
+  const size_t call_count = RunCalls(addresses, request, reply,
+                                     {.call_timeout = timeout,
+                                      .deadline = GetSteadyTime() + timeout,
+                                      .window_interval = std::min(kHedgeDelay, timeout / 4),
+                                      .repeats_failed_calls = true},
+                                     on_result);
+  if (may_have_run != nullptr && call_count > refused_count) *may_have_run = true;
   if (answered_index != 0) std::swap(addresses.front(), addresses[answered_index]);
   if (!result) {
-    return unimplemented.value_or(
+    return refusal.value_or(
         absl::UnavailableError(fmt::format("{}any host", kConnectionErrorPrefix)));
   }
-  // Unimplemented would be a definite answer, but the host that gave none may have the method.
-  if (unimplemented && IsRetryable(*result)) {
+  // The refusal would be a definite answer, but the host that gave none may serve the call.
+  if (refusal && IsRetryable(*result)) {
     return absl::UnavailableError(fmt::format("{}; another host answered: {}",
                                               std::string(result->message()),
-                                              std::string(unimplemented->message())));
+                                              std::string(refusal->message())));
   }
   return *result;
 }
 
-void RpcClient::RunCalls(const std::vector<std::string>& addresses, const Message& request,
-                         Message& reply, const Schedule& schedule,
-                         const ResultCallback& on_result) {
+size_t RpcClient::RunCalls(const std::vector<std::string>& addresses, const Message& request,
+                           Message& reply, const Schedule& schedule,
+                           const ResultCallback& on_result) {
   if (const absl::Status status = connections_->RefreshCredentials(); !status.ok()) {
     size_t index = 0;
     while (index < addresses.size() && !on_result(index, status)) ++index;
-    return;
+    return 0;
   }
+  size_t call_count = 0;
   CallSet calls(request, reply);
   size_t window = schedule.window;
   std::deque<size_t> queued_indexes(addresses.size());
@@ -281,19 +290,21 @@ void RpcClient::RunCalls(const std::vector<std::string>& addresses, const Messag
       if (timeout <= Duration::zero()) break;
       const std::string& address = addresses[queued_indexes.front()];
       calls.Start(queued_indexes.front(), address, connections_->GetChannel(address), timeout);
+      ++call_count;
     }
-    if (calls.GetSize() == 0) return;
+    if (calls.GetSize() == 0) return call_count;
     const auto result = calls.WaitForResult(schedule.window_interval);
     if (!result) {
-      if (schedule.should_cancel && schedule.should_cancel()) return;
+      if (schedule.should_cancel && schedule.should_cancel()) return call_count;
       queued_indexes.insert(queued_indexes.end(), failed_indexes.begin(), failed_indexes.end());
       failed_indexes.clear();
       window = std::min(window + schedule.window, kMaxWindow);
       continue;
     }
     connections_->RecordResult(addresses[result->index], result->status);
-    if (on_result(result->index, result->status)) return;
-    if (schedule.repeats_failed_calls && IsRetryable(result->status))
+    if (on_result(result->index, result->status)) return call_count;
+    if (schedule.repeats_failed_calls &&
+        (IsRetryable(result->status) || IsOverload(result->status)))
       failed_indexes.push_back(result->index);
   }
 }

@@ -19,6 +19,9 @@ inline TimePoint GetSteadyTime() { return SteadyClock().Now(); }
 // True for the errors after which a call can succeed if it is repeated, perhaps on another host.
 bool IsRetryable(const absl::Status& status);
 
+// True if a host refused the call at one of its limits, which says nothing about other hosts.
+bool IsOverload(const absl::Status& status);
+
 // True if the error came from the connection, and so no host gave it as an answer.
 bool IsConnectionError(const absl::Status& status);
 
@@ -61,14 +64,16 @@ class RpcClient {
   }
 
   // Calls the addresses in order, moving on when one fails or is slow, and returns the first result
-  // that is not retryable, or else the most informative error. While a call is unanswered, it
-  // repeats those that failed, so `request` must be idempotent. It moves the address that gave the
-  // result to the front.
+  // that is neither retryable nor an overload, or else the most informative error. While a call is
+  // unanswered, it repeats those that failed, so `request` must be idempotent. It moves the address
+  // that gave the result to the front. Unless `may_have_run` is null, it sets that to true if some
+  // call was neither refused nor the one that gave an error as the result.
   template <typename Reply>
   absl::StatusOr<Reply> CallFirst(std::vector<std::string>& addresses,
-                                  const google::protobuf::Message& request, Duration timeout) {
+                                  const google::protobuf::Message& request, Duration timeout,
+                                  bool* may_have_run = nullptr) {
     Reply reply;
-    absl::Status status = CallInOrder(addresses, request, reply, timeout);
+    absl::Status status = CallInOrder(addresses, request, reply, timeout, may_have_run);
     if (!status.ok()) return status;
     return reply;
   }
@@ -105,11 +110,12 @@ class RpcClient {
                        Duration timeout, const std::function<bool()>& should_cancel,
                        Duration poll_interval);
   absl::Status CallInOrder(std::vector<std::string>& addresses, const Message& request,
-                           Message& reply, Duration timeout);
+                           Message& reply, Duration timeout, bool* may_have_run);
 
-  // Parses each result into `reply` and calls `on_result`, until that returns true.
-  void RunCalls(const std::vector<std::string>& addresses, const Message& request, Message& reply,
-                const Schedule& schedule, const ResultCallback& on_result);
+  // Parses each result into `reply` and calls `on_result`, until that returns true. Returns how
+  // many calls it started.
+  size_t RunCalls(const std::vector<std::string>& addresses, const Message& request, Message& reply,
+                  const Schedule& schedule, const ResultCallback& on_result);
 
   std::unique_ptr<Connections> connections_;
 };

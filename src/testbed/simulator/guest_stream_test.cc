@@ -16,6 +16,7 @@ constexpr uint64_t kClientId = 77;
 struct StreamOutput {
   std::vector<v1::GuestReply> replies;
   std::optional<absl::Status> status;
+  bool has_challenge = false;
 };
 
 class RecordingClient final : public GuestStreamClient {
@@ -25,6 +26,7 @@ class RecordingClient final : public GuestStreamClient {
 
   void SendReplies(const v1::GuestReplyBatch& batch) override {
     output_->replies.insert(output_->replies.end(), batch.replies().begin(), batch.replies().end());
+    output_->has_challenge |= batch.is_challenge();
   }
   void Finish(const absl::Status& status) override { output_->status = status; }
   bool IsCancelled() const override { return false; }
@@ -234,6 +236,29 @@ class ManyStreamsTest : public GuestStreamTest {
     SendBatch(client, std::move(batch), call, call_count);
   }
 
+  // Ends so many sessions that the VM forgets the first.
+  void ForgetEndedClients() {
+    for (int count = 0; count < 300; ++count) {
+      StartClient(calls::GetPort(1).call);
+      GuestCall end_session;
+      end_session.set_operation(GuestCall::END_SESSION);
+      end_session.set_client_id(last_client_id_);
+      end_session.set_sequence(2);
+      host_->GetProcess().Post([this, end_session] {
+        host_->GetCore().CallGuest(peer_, end_session, guest_, [](const auto&) {}, nullptr);
+      });
+    }
+  }
+
+  // Opens a stream of kClientId, with one write as its call `sequence`.
+  Client StartWrite(uint64_t sequence, bool supports_challenge) {
+    v1::GuestCallBatch batch;
+    batch.set_client_id(kClientId);
+    batch.set_confirmed_sequence(sequence - 1);
+    batch.set_supports_challenge(supports_challenge);
+    return StartClient(calls::WriteGrant(handle_, 0, "old").call, 1, batch);
+  }
+
   Client TakeWithoutConfirmation() {
     Call(guest_, calls::Notify(guest_port_));
     Client client = StartClient(calls::TakePending().call);
@@ -300,6 +325,23 @@ TEST_F(ManyStreamsTest, PortsOfAMissedReplyBecomePendingAgain) {
   batch.set_first_missed_sequence(1);
   EXPECT_THAT(StartClient(calls::TakePending().call, 1, batch).output->replies.at(0).ports(),
               testing::ElementsAre(peer_port_));
+}
+
+TEST_F(ManyStreamsTest, DelayedStreamsOfAForgottenClientRunNoCall) {
+  WritePage(kSharedPage, "new");
+  ForgetEndedClients();
+  EXPECT_EQ(StartWrite(2, /*supports_challenge=*/false).output->replies.at(0).error(),
+            "outcome_unknown");
+  const Client client = StartWrite(3, /*supports_challenge=*/true);
+  EXPECT_TRUE(client.output->has_challenge);
+  EXPECT_EQ(ReadPage(kSharedPage), "new");
+
+  v1::GuestCallBatch answer;
+  answer.set_answers_challenge(true);
+  SendBatch(client, answer, {}, 0);
+  RunFor(10ms);
+  EXPECT_THAT(client.output->replies, testing::ElementsAre(Succeeded()));
+  EXPECT_EQ(ReadPage(kSharedPage), "old");
 }
 
 TEST_F(ManyStreamsTest, UnconfirmedErrorsStayWithinTheLimitAndBlockNoClient) {
