@@ -28,6 +28,11 @@ The first check was "at least as many as were acknowledged", so any surplus on a
 A lost peer leaves a legitimate one, since its last notifications arrive with no acknowledgment. So a scenario that kills or restarts a host also
 counts per channel in guest memory, and compares each pair of VMs. Other scenarios do not pay for the dirty pages.
 
+That first left out native targets and unplanned kills. Now every run in which a lost VM is not itself a failure counts per channel, and a native guest's
+event carries the count of its own port. Its close is asynchronous, so the count that a port has when a bind reuses it goes to the earlier channel.
+
+The count from a lost sender stays a lower bound. With N acknowledged and one more in flight, N taken is also the correct result if the last one never arrived.
+
 The mutation itself first fired on a multiple of the host's count of all operations, so `smoke` failed with 3 of 12 seeds. It now counts only
 notifications to migrating VMs, and drops the first of each 10,000.
 

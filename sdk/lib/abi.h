@@ -77,7 +77,7 @@ enum abi_kind {
   // From the daemon: `target` is the value, `argument` the result code, and `remote` the id that
   // ABI_FIND_VM found or else the remote VM's epoch.
   ABI_COMPLETION,
-  // From the daemon: `target` is the port. The sum of `argument` counts the notifications.
+  // From the daemon: `target` is the port, and `argument` counts its notifications.
   ABI_PENDING,
   // From the daemon: it has executed a call with `reports_start`. As ABI_COMPLETION, with the port
   // or handle that the call takes.

@@ -103,6 +103,9 @@ class Vcpu {
   // that is null.
   virtual uint64_t TakePending(std::vector<PortNumber>& ports,
                                std::vector<uint32_t>* notify_counts) = 0;
+  // For a vCPU that queues interrupts: the notifications that the port of the last Bind received
+  // before it was closed, and that TakePending has not appended.
+  virtual uint32_t TakeClosedNotifyCount() { return 0; }
   virtual CallResult Grant(VmId remote, PageIndex page, bool is_writable) = 0;
   virtual CallResult Revoke(GrantRef ref) = 0;
 

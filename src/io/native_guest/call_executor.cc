@@ -56,10 +56,11 @@ void CallExecutor::PushCompletion(const Completion& completion) {
 
 void CallExecutor::PushPendingPorts() {
   if (!domain_.GetPorts().HasInterrupt()) return;
-  auto notify_count = static_cast<uint32_t>(domain_.GetPorts().TakePending(pending_ports_));
-  for (const PortNumber port : pending_ports_) {
+  notify_counts_.clear();
+  domain_.GetPorts().TakePending(pending_ports_, &notify_counts_);
+  for (size_t index = 0; index < pending_ports_.size(); ++index) {
     queues_.PushEvent(
-        {.target = port, .argument = std::exchange(notify_count, 0), .kind = ABI_PENDING});
+        {.target = pending_ports_[index], .argument = notify_counts_[index], .kind = ABI_PENDING});
   }
 }
 

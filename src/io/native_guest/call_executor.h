@@ -33,6 +33,7 @@ class CallExecutor {
   Domain& domain_;
   DomainOwner& owner_;
   std::vector<PortNumber> pending_ports_;
+  std::vector<uint32_t> notify_counts_;
   RequestHandle lookup_;
   std::optional<absl::StatusOr<VmId>> lookup_result_;
   TimePoint next_lookup_time_;

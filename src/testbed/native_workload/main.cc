@@ -17,7 +17,9 @@ namespace {
   auto& state = *reinterpret_cast<NativeProgramState*>(state_address);
   static SdkVcpu vcpu(state);
   static TraceWriter traces;
-  const Scenario scenario{.seed = state.seed, .traffic = state.traffic};
+  const Scenario scenario{.seed = state.seed,
+                          .traffic = state.traffic,
+                          .has_unplanned_faults = state.may_lose_vms != 0};
   ProgramContext context{scenario, Duration::zero(), traces.GetTotals(), traces};
   Resident resident;
   vcpu.Load(0, ViewMutableBytes(resident.layout));

@@ -27,10 +27,15 @@ void SdkVcpu::OnEvent(const abi_message& event, cutover_request* request) {
   if (event.kind == ABI_PENDING) {
     has_interrupt_ = true;
     notify_count_ += event.argument;
+    if (state_.may_lose_vms != 0) {
+      if (event.target >= port_notify_counts_.size()) port_notify_counts_.resize(event.target + 1);
+      port_notify_counts_[event.target] += event.argument;
+    }
   } else if (event.kind == ABI_SIGNAL) {
     signals_.push_back({event.cookie[0], event.cookie[1]});
   } else if (event.kind == ABI_STARTED) {
     allocation_ = {static_cast<ResultCode>(event.argument), event.target};
+    if (is_binding_ && allocation_->IsOk()) closed_notify_count_ = TakeNotifyCount(event.target);
   } else if (request != nullptr) {
     auto& call = *static_cast<PendingCall*>(request);
     Peer& peer = GetPeer(call.cookie);
@@ -113,14 +118,20 @@ PortStatus SdkVcpu::GetPort(PortNumber port) const {
                        RunCall({.target = port, .argument = 1, .kind = ABI_MASK}).value != 0};
 }
 
-// The SDK's events carry only the sum of the counts.
+uint32_t SdkVcpu::TakeNotifyCount(PortNumber port) {
+  return port < port_notify_counts_.size() ? std::exchange(port_notify_counts_[port], 0) : 0;
+}
+
 uint64_t SdkVcpu::TakePending(std::vector<PortNumber>& ports,
-                              std::vector<uint32_t>* /*notify_counts*/) {
+                              std::vector<uint32_t>* notify_counts) {
   ports.clear();
   // The limit ends the loop if notifications arrive as fast as they are taken.
   constexpr size_t kMaxPortCount = 1024;
   for (PortNumber port = 0; ports.size() < kMaxPortCount && (port = cutover_take_pending()) != 0;)
     ports.push_back(port);
+  if (notify_counts != nullptr) {
+    for (const PortNumber port : ports) notify_counts->push_back(TakeNotifyCount(port));
+  }
   has_interrupt_ = ports.size() == kMaxPortCount;
   return std::exchange(notify_count_, 0);
 }
@@ -154,6 +165,7 @@ CallResult SdkVcpu::StartCall(Cookie cookie, const Function& start) {
 CallResult SdkVcpu::StartAllocation(abi_message message, Cookie cookie) {
   message.reports_start = 1;
   allocation_.reset();
+  is_binding_ = message.kind == ABI_BIND;
   const CallResult result = StartCall(cookie, [&](cutover_vm remote, PendingCall& call) {
     message.remote = remote;
     cutover_submit_call(message, nullptr, nullptr, &call);

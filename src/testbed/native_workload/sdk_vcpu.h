@@ -48,6 +48,7 @@ class SdkVcpu final : public Vcpu {
   PortStatus GetPort(PortNumber port) const override;
   uint64_t TakePending(std::vector<PortNumber>& ports,
                        std::vector<uint32_t>* notify_counts) override;
+  uint32_t TakeClosedNotifyCount() override { return std::exchange(closed_notify_count_, 0); }
   CallResult Grant(VmId remote, PageIndex page, bool is_writable) override;
   CallResult Revoke(GrantRef ref) override;
 
@@ -88,6 +89,7 @@ class SdkVcpu final : public Vcpu {
   CallResult StartCall(Cookie cookie, const Function& start);
   CallResult StartAllocation(abi_message message, Cookie cookie);
   void OnEvent(const abi_message& event, cutover_request* request);
+  uint32_t TakeNotifyCount(PortNumber port);
   void AppendEndedCall(PendingCall& call);
 
   NativeProgramState& state_;
@@ -97,6 +99,10 @@ class SdkVcpu final : public Vcpu {
   bool has_interrupt_ = false;
   bool is_writable_ = false;
   uint64_t notify_count_ = 0;
+  // The shares of notify_count_, if the program counts by channel.
+  std::vector<uint32_t> port_notify_counts_;
+  uint32_t closed_notify_count_ = 0;
+  bool is_binding_ = false;
   PortNumber masked_port_ = 0;
   std::optional<CallResult> allocation_;
   std::vector<Cookie> signals_;

@@ -187,8 +187,10 @@ struct Scenario {
   // Not a key of the file: hosts may also fail in ways that `faults` and `steps` do not list.
   bool has_unplanned_faults = false;
 
-  bool KillsHosts() const {
-    return std::ranges::count(faults, FaultAction::kKill, &ScenarioFault::action) > 0 ||
+  // In any other scenario, a lost VM fails the run.
+  bool MayLoseVms() const {
+    return has_unplanned_faults ||
+           std::ranges::count(faults, FaultAction::kKill, &ScenarioFault::action) > 0 ||
            std::ranges::count(steps, StepAction::kRestart, &ScenarioStep::action) > 0;
   }
 };

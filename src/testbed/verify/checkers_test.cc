@@ -72,9 +72,15 @@ TEST_F(CheckersTest, FindsARepeatedNotification) {
   EXPECT_EQ(fleet_.Finish().violations.lost_notifications, 1);
 }
 
-TEST(NotificationCountTest, UnacknowledgedNotificationsOfALostPeerDoNotHideALoss) {
+// The parameter says whether the scenario plans the kill.
+class NotificationCountTest : public ::testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(PlannedOrNot, NotificationCountTest, ::testing::Bool());
+
+TEST_P(NotificationCountTest, UnacknowledgedNotificationsOfALostPeerDoNotHideALoss) {
   Scenario scenario = MakeSmallScenario();
-  scenario.faults = {{.action = FaultAction::kKill}};
+  if (GetParam()) scenario.faults = {{.action = FaultAction::kKill}};
+  scenario.has_unplanned_faults = !GetParam();
   TestFleet fleet(scenario);
   const VmIndex lost_peer = fleet.topology.ListInboundChannels(kGuest).front().initiator;
   fleet.GetVm(kGuest).AddNotifications(1, 10);

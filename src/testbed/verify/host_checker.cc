@@ -13,7 +13,7 @@ namespace {
 
 void AppendTakenNotifications(const FinalState& state, Ledger& findings) {
   const VmLayout& layout = state.layout;
-  if (!state.topology.CountsByChannel(layout.vm)) {
+  if (!state.topology.GetScenario().MayLoseVms()) {
     findings.Append(NotifyCount{.target = layout.vm, .count = state.registers.taken_notify_count});
     return;
   }

@@ -73,9 +73,7 @@ absl::Status RunRecord::AddLedger(std::string_view exported) {
     if (claim.target_port != 0) records_.claims.at(claim.target).push_back(claim);
   });
   reader->VisitRecords<NotifyCount>([&](const NotifyCount& claim) {
-    const VmIndex sender =
-        topology_.CountsByChannel(claim.target) ? claim.sender : NotifyCount::kAnySender;
-    records_.acknowledged_notify_counts[{sender, claim.target}] += claim.count;
+    records_.acknowledged_notify_counts[{claim.sender, claim.target}] += claim.count;
   });
   reader->VisitRecords<SlowInterval>(
       [&](const SlowInterval& slow) { records_.slow_intervals.push_back(slow.interval); });

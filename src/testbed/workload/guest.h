@@ -16,16 +16,16 @@ namespace cutover {
 
 // What the programs of one host share. None of it is a VM's state.
 struct ProgramContext {
-  // A native guest's has only the seed and the traffic.
+  // A native guest's has only the seed, the traffic and the value of MayLoseVms.
   const Scenario& scenario;
   // How far the host's clock is ahead of the common one.
   const Duration clock_offset;
   HostTotals& totals;
   ProgramRecorder& recorder;
   std::vector<PortNumber> pending_ports;
-  // Whether Backlog::taken_notify_count is kept. It dirties pages, so only a scenario that loses
+  // Whether Backlog::taken_notify_count is kept. It dirties pages, so only a scenario that may lose
   // VMs pays for it (journal/notification-evidence.md).
-  const bool counts_by_channel = scenario.KillsHosts();
+  const bool counts_by_channel = scenario.MayLoseVms();
   std::vector<uint32_t> notify_counts;
 };
 

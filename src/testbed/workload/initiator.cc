@@ -82,6 +82,7 @@ void BreakChannel(Guest& guest, uint32_t index) {
 
 void AdoptPort(Guest& guest, uint32_t index, PortNumber port) {
   guest.ModifyTable<uint32_t>(guest.layout.GetPortMapAddress(port), [&](uint32_t& owner) {
+    guest.CountTakenNotifications(guest.GetOutboundEnd(owner), guest.vcpu.TakeClosedNotifyCount());
     // A refused bind frees its port before its completion is delivered.
     if (owner != index && guest.LoadOutbound(owner).port == port) BreakChannel(guest, owner);
     owner = index;

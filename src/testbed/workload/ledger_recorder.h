@@ -33,7 +33,7 @@ class LedgerRecorder final : public ProgramRecorder {
   ViolationLog& violations_;
   LatencyRecorder latency_;
   absl::flat_hash_map<std::pair<VmIndex, VmIndex>, Failure*> failures_;
-  const bool counts_by_sender_ = topology_.GetScenario().KillsHosts();
+  const bool counts_by_sender_ = topology_.GetScenario().MayLoseVms();
   absl::flat_hash_map<std::pair<VmIndex, VmIndex>, NotifyCount*> notify_counts_;
   // The completions of one acknowledgment have the same sender and target.
   NotifyCount* last_notify_count_ = nullptr;

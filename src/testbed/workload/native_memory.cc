@@ -48,12 +48,17 @@ NativeMemoryMap::NativeMemoryMap(const Topology& topology, VmIndex vm)
     : topology_(topology),
       vm_(vm),
       outbound_count_(topology.GetLayout(vm).outbound_count),
-      state_{.seed = topology.GetScenario().seed, .traffic = topology.GetScenario().traffic} {
+      state_{.seed = topology.GetScenario().seed,
+             .traffic = topology.GetScenario().traffic,
+             .may_lose_vms = topology.GetScenario().MayLoseVms() ? 1U : 0U} {
   const uint64_t peer_count = std::max<size_t>(topology.ListPeers(vm).size(), 1);
   state_.max_calls_per_peer = kMinCallsPerPeer + (outbound_count_ * kCallsPerChannel / peer_count);
+  // A vector that grows by doubling may take four times its size.
+  const uint64_t notify_count_bytes =
+      state_.may_lose_vms * topology.GetLayout(vm).GetEndCount() * 4 * sizeof(uint32_t);
   state_address_ =
       RoundUpToPage(kImageBytes + (peer_count * state_.max_calls_per_peer * kNativeCallBytes) +
-                    (outbound_count_ * kNativeReadBytes));
+                    (outbound_count_ * kNativeReadBytes) + notify_count_bytes);
   state_.first_page =
       RoundUpToPage(state_address_ + sizeof(state_) + (outbound_count_ * sizeof(ChannelClaim))) /
       kPageSize;

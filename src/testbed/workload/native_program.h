@@ -18,6 +18,8 @@ struct NativeProgramState {
   PageIndex first_page = 0;
   // It bounds the heap, which holds the outstanding calls.
   uint32_t max_calls_per_peer = 0;
+  // Scenario::MayLoseVms.
+  uint64_t may_lose_vms = 0;
   VcpuRegisters registers{};
 };
 

@@ -62,7 +62,6 @@ class Topology {
   HostIndex GetStartHost(VmIndex vm) const { return vms_[vm].start_host; }
   uint64_t GetMemoryBytes(VmIndex vm) const;
   uint64_t GetResidentBytes(VmIndex vm) const;
-  bool CountsByChannel(VmIndex vm) const { return GetScenario().KillsHosts() && !IsNative(vm); }
   bool IsNative(VmIndex vm) const;
   bool IsBackend(VmIndex vm) const { return vm < scenario_.backends.count; }
 
