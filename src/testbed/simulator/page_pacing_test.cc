@@ -84,8 +84,8 @@ TEST_P(SlowSourceTest, PagesYieldToChannels) {
   EXPECT_EQ(report.migrations.completed, 16);
   EXPECT_EQ(report.migrations.aborted, 0);
   EXPECT_LT(report.peer_latency_ms.p99, jitter_ms + 40);
-  // An operation can wait for a packet each way, a paused round and three handoff messages.
-  EXPECT_LT(report.peer_latency_ms.max, 6 * jitter_ms + 60);
+  // An operation can wait for one packet of the source, and then for the three of a handoff.
+  EXPECT_LT(report.peer_latency_ms.max, 4 * jitter_ms + 60);
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, SlowSourceTest,
