@@ -25,6 +25,7 @@
 #include "memory/memory_reserve.h"
 #include "native_guest/linux_platform.h"
 #include "rpc/enum_names.h"
+#include "rpc/grpc_runtime.h"
 
 namespace cutover {
 namespace {
@@ -185,7 +186,9 @@ absl::Status RealDaemon::Start() {
   CUTOVER_RETURN_IF_ERROR(Assign(endpoint, BindEndpoint(config_.listen.peer)));
   CUTOVER_RETURN_IF_ERROR(Assign(
       server_, RpcServer::Create(config_.listen.api, credentials_.get(),
-                                 config_.tls.max_api_connection_age.value_or(kMaxConnectionAge))));
+                                 config_.tls.max_api_connection_age.value_or(kMaxConnectionAge),
+                                 *memory_account_)));
+  StartGrpcExecutorThreads();
   server_->SetInterceptor(std::bind_front(&AuditLog::RecordCall, audit_log_.get()));
   if (!config_.listen.metrics.empty()) {
     CUTOVER_RETURN_IF_ERROR(Assign(metrics_, MetricsServer::Create(config_.listen.metrics)));

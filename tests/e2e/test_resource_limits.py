@@ -108,3 +108,21 @@ def test_audit_log_needs_no_new_thread(cluster):
         cluster.open_guest("web").call("read_memory", address=0, length=1)
         wait_until(lambda: re.search("audit request.*StreamGuest", cluster.read_log("r0h0")),
                    "r0h0 has logged the session")
+
+
+@needs_native_guests
+def test_native_guests_leave_descriptors_for_the_api(cluster):
+    with limit_resource(cluster.get_pid("r0h0"), resource.RLIMIT_NOFILE, 256):
+        for index in range(40):
+            result = cluster.run("vm", "create", f"vm{index}", "--host", "r0h0", "--memory", "4MiB",
+                                 "--image", COUNTER_IMAGE, "--", "1000000", expected_status=None)
+            if result.returncode != 0:
+                break
+        assert "native guests, which is the limit for an RLIMIT_NOFILE" in result.stderr
+        cluster.run("vm", "destroy", "vm0")
+
+
+def test_grpc_executor_has_both_threads_before_any_shortage(cluster):
+    """gRPC would count a thread that it failed to start, and calls would wait for it for good."""
+    wait_until(lambda: list_thread_names(cluster.get_pid("r0h0")).count("default-executo") == 2,
+               "r0h0 has two executor threads")

@@ -14,6 +14,7 @@ namespace cutover {
 namespace {
 
 constexpr size_t kMaxEventsPerDispatch = 64;
+constexpr Duration kWatchRetryDelay = 10ms;
 constexpr uint64_t kTimerSlackNanoseconds = 5000;
 
 timespec ToTimespec(Duration duration) {
@@ -120,12 +121,22 @@ void EventLoop::UpdateInterest(FdWatch& watch) {
   if (old_events == 0) operation = EPOLL_CTL_ADD;
   if (events == 0) operation = EPOLL_CTL_DEL;
   epoll_event event{.events = events, .data = {.ptr = &watch}};
-  CUTOVER_CHECK(epoll_ctl(epoll_.Get(), operation, watch.descriptor_, &event) == 0);
+  if (epoll_ctl(epoll_.Get(), operation, watch.descriptor_, &event) == 0) return;
+  // ENOSPC is the limit fs.epoll.max_user_watches. Any other error is a misuse of the descriptor.
+  CUTOVER_CHECK(errno == ENOMEM || errno == ENOSPC);
+  watch.registered_events_ = old_events;
+  if (std::ranges::count(refused_watches_, &watch) == 0) refused_watches_.push_back(&watch);
+  retry_timer_.StartNoLaterThan(Now() + kWatchRetryDelay);
+}
+
+void EventLoop::RetryRefusedWatches() {
+  for (FdWatch* watch : std::exchange(refused_watches_, {})) UpdateInterest(*watch);
 }
 
 void EventLoop::RemoveWatch(FdWatch& watch) {
   watch.SetEvents(0);
   std::erase(deferrable_watches_, &watch);
+  std::erase(refused_watches_, &watch);
   for (epoll_event& event : ready_events_) {
     if (event.data.ptr == &watch) event.data.ptr = nullptr;
   }

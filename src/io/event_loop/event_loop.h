@@ -72,6 +72,7 @@ class EventLoop {
 
   void SetWakeMode(WakeMode mode);
   void UpdateInterest(FdWatch& watch);
+  void RetryRefusedWatches();
   void RemoveWatch(FdWatch& watch);
   size_t PollForEvents(TimePoint deadline, std::span<epoll_event> events);
   size_t WaitForEvents(TimePoint deadline, std::span<epoll_event> events);
@@ -87,6 +88,9 @@ class EventLoop {
   TimePoint last_wake_time_;
   TimePoint last_sleep_end_;
   std::vector<FdWatch*> deferrable_watches_;
+  // Those that the kernel had no memory or quota to add.
+  std::vector<FdWatch*> refused_watches_;
+  Timer retry_timer_{timers_, [this] { RetryRefusedWatches(); }};
   // The events of the current dispatch.
   std::vector<epoll_event> ready_events_;
   std::atomic<bool> is_stopped_ = false;

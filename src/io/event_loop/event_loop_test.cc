@@ -3,11 +3,27 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
+#include <sys/syscall.h>
 
 #include <optional>
 #include <thread>
 
 #include "event_loop/mailbox.h"
+
+namespace {
+std::atomic<int> refused_addition_count = 0;
+}  // namespace
+
+// Replaces the C library's, to fail as the kernel does at fs.epoll.max_user_watches.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int epoll_ctl(int epoll, int operation, int descriptor, epoll_event* event) noexcept {
+  if (operation != EPOLL_CTL_ADD || refused_addition_count == 0) {
+    return static_cast<int>(syscall(SYS_epoll_ctl, epoll, operation, descriptor, event));
+  }
+  --refused_addition_count;
+  errno = ENOSPC;
+  return -1;
+}
 
 namespace cutover {
 namespace {
@@ -35,6 +51,13 @@ TEST_F(EventLoopTest, LosesNoWakeUpFromOtherThreads) {
   });
   loop_.Run();
   EXPECT_EQ(run_count, kTaskCount);
+}
+
+TEST_F(EventLoopTest, RetriesAWatchThatTheKernelRefused) {
+  refused_addition_count = 3;
+  const FdWatch watch(loop_, ready_.Get(), [this] { loop_.Stop(); });
+  loop_.Run();
+  EXPECT_EQ(refused_addition_count, 0);
 }
 
 TEST_F(EventLoopTest, FiresTimersInOrderAndNotEarly) {

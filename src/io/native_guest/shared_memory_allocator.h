@@ -20,13 +20,18 @@ class SharedMemoryAllocator {
   }
 
  private:
+  // Of the guests whose memory is still in use.
+  struct Totals {
+    std::atomic<uint64_t> guest_count = 0;
+    std::atomic<uint64_t> size_bytes = 0;
+  };
+
   bool HasSharedReserve() const { return reserve_ != nullptr && reserve_->IsShared(); }
 
   std::shared_ptr<HostMemoryAccount> account_;
   MemoryReserve* reserve_;
   std::shared_ptr<LoopThread> reclaim_thread_;
-  std::shared_ptr<std::atomic<uint64_t>> allocated_bytes_ =
-      std::make_shared<std::atomic<uint64_t>>();
+  std::shared_ptr<Totals> totals_ = std::make_shared<Totals>();
 };
 
 }  // namespace cutover

@@ -3,7 +3,11 @@
 #include <absl/synchronization/mutex.h>
 #include <grpc/support/cpu.h>
 #include <grpc/support/log.h>
+#include <grpcpp/alarm.h>
 #include <spdlog/spdlog.h>
+
+#include <array>
+#include <future>
 
 namespace cutover {
 
@@ -11,6 +15,17 @@ void ConfigureGrpc() {
   // Debian builds Abseil with its debugging default, which looks up every mutex that gRPC takes in
   // a global graph.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+}
+
+// The executor runs an alarm's callback, and adds a thread when more than two are queued on one.
+void StartGrpcExecutorThreads() {
+  std::array<grpc::Alarm, 4> alarms;
+  std::promise<void> all_queued;
+  const std::shared_future<void> is_queued = all_queued.get_future();
+  for (grpc::Alarm& alarm : alarms) {
+    alarm.Set(gpr_inf_past(GPR_CLOCK_MONOTONIC), [is_queued](bool /*is_ok*/) { is_queued.wait(); });
+  }
+  all_queued.set_value();
 }
 
 void ForwardGrpcLog(bool is_enabled) {
