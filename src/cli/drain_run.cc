@@ -35,7 +35,9 @@ absl::StatusOr<v1::DrainStatus> PollDrain(ClusterClient& client, uint64_t id, Du
   request.set_include_vms(true);
   request.set_defer_loss_check(true);
   const auto list = client.CallAnyHost<v1::DrainList>(request);
-  if (!list.ok()) return list.status();
+  if (IsOverload(list.status())) return absl::UnavailableError(list.status().message());
+  // The drain is recorded, and goes on.
+  if (!list.ok()) return ConvertRefusalToUnknown(list.status());
   return list->drains(0);
 }
 

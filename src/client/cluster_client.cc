@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 #include <thread>
 
@@ -27,6 +28,17 @@ ClusterConfig ShuffleEndpoints(ClusterConfig config) {
 absl::Status DescribeCommandError(const absl::Status& error) {
   if (!IsRetryable(error)) return error;
   return absl::UnavailableError("the result is unknown: " + std::string(error.message()));
+}
+
+absl::Status ConvertRefusalToUnknown(const absl::Status& error) {
+  using enum absl::StatusCode;
+  // Every host gives a client the same permissions. Aborted already says that the result is
+  // unknown.
+  constexpr std::array kUnchangedCodes = {
+      kOk,      kInvalidArgument,  kNotFound, kAlreadyExists, kOutOfRange, kFailedPrecondition,
+      kAborted, kPermissionDenied, kUnknown};
+  if (IsRetryable(error) || std::ranges::count(kUnchangedCodes, error.code()) > 0) return error;
+  return absl::UnknownError("the result is unknown: " + std::string(error.message()));
 }
 
 absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::Open(

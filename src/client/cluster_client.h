@@ -22,6 +22,10 @@ inline constexpr Duration kDefaultCallTimeout = 10s;
 // Says that the result is unknown if `error` is retryable, since the command may still take effect.
 absl::Status DescribeCommandError(const absl::Status& error);
 
+// For an error that follows a copy of a command that may have run. Unless it can be the command's
+// recorded result, or is retryable, it becomes Unknown.
+absl::Status ConvertRefusalToUnknown(const absl::Status& error);
+
 // An operator's connection to a cluster. Used by one thread, which blocks.
 class ClusterClient {
  public:
@@ -41,14 +45,20 @@ class ClusterClient {
   // Calls endpoints until one gives a reply or an error that is not retryable, or until `timeout`.
   // It fails sooner if every endpoint refuses the connection. Several hosts may execute the
   // request, even after this returns, so a change needs SendCommand.
-  template <typename Reply>
-  absl::StatusOr<Reply> CallAnyHost(const google::protobuf::Message& request,
+  template <typename Reply, typename Request>
+  absl::StatusOr<Reply> CallAnyHost(const Request& request,
                                     Duration timeout = kDefaultCallTimeout) {
     absl::StatusOr<Reply> result;
+    bool may_have_run = false;
     RetryUntilAnswered(timeout, [&](Duration remaining) {
-      result = rpc_.CallFirst<Reply>(config_.endpoints, request, remaining);
+      result = rpc_.CallFirst<Reply>(config_.endpoints, request, remaining, &may_have_run);
       return result.status();
     });
+    if constexpr (requires { request.request_id(); }) {
+      if (may_have_run) started_request_id_ = request.request_id();
+      if (!result.ok() && request.request_id() != 0 && request.request_id() == started_request_id_)
+        result = ConvertRefusalToUnknown(result.status());
+    }
     if (IsConnectionError(result.status())) return DescribeConnectionError(result.status());
     return result;
   }
@@ -90,6 +100,8 @@ class ClusterClient {
   ClusterConfig config_;
   std::optional<Credentials> credentials_;
   RpcClient rpc_;
+  // The latest command of which a copy may have run.
+  uint64_t started_request_id_ = 0;
 };
 
 }  // namespace cutover

@@ -81,12 +81,14 @@ absl::Status RequestDestruction(ClusterClient& client, VmLocator& locator) {
     if (absl::IsNotFound(status) && has_unanswered_copy) return absl::OkStatus();
     if (absl::IsDataLoss(status)) {
       status = client.CallAnyHost<v1::DestroyVmReply>(request).status();
-      has_unanswered_copy |= IsRetryable(status);
+      has_unanswered_copy |= IsRetryable(status) || ConvertRefusalToUnknown(status) != status;
     } else if (status.ok()) {
       status = client.GetRpc()
                    .Call<v1::DestroyVmReply>(locator.GetAddress(), request, kDefaultCallTimeout)
                    .status();
       has_unanswered_copy |= IsConnectionError(status);
+      // Before version 0.6.0, a host also says this of an arriving VM. The directory decides.
+      if (absl::IsNotFound(status)) status = absl::UnavailableError(status.message());
     }
     if (!IsRetryable(status) || GetSteadyTime() >= deadline) break;
     std::this_thread::sleep_for(kRetryDelay);
@@ -113,8 +115,8 @@ absl::StatusOr<v1::ListVmsReply> FetchVmList(ClusterClient& client,
     };
     auto reply = client.GetRpc().Call<v1::ListVmsReply>(address, request, kListTimeout, is_silent,
                                                         kProbeInterval);
-    if (!IsRetryable(reply.status())) return reply;
-    // This host is cut off from the directory, and would win the next probe too.
+    if (!IsRetryable(reply.status()) && !IsOverload(reply.status())) return reply;
+    // This host is overloaded or cut off from the directory, and would win the next probe too.
     if (!IsConnectionError(reply.status())) {
       return client.CallAnyHost<v1::ListVmsReply>(request);
     }
@@ -207,8 +209,10 @@ absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name)
   const auto reply = client.CallAnyHost<v1::GetVmReply>(request);
   if (!reply.ok()) return reply.status();
   std::vector<v1::VmInfo> vms = {reply->vm()};
-  CUTOVER_RETURN_IF_ERROR(MarkSuspendedVms(client, vms));
-  CUTOVER_RETURN_IF_ERROR(MarkEndedVms(client, vms));
+  absl::Status status = MarkSuspendedVms(client, vms);
+  if (status.ok()) status = MarkEndedVms(client, vms);
+  // A guest certificate may read its VM's record, and nothing about hosts.
+  if (!status.ok() && !absl::IsPermissionDenied(status)) return status;
   return vms.front();
 }
 

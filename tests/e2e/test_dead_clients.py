@@ -168,10 +168,13 @@ def test_delayed_stream_of_a_forgotten_client_runs_no_call(
 
     def hold_second_stream(host, requests, forward):
         first_batch = next(requests)
-        if proxied_fleet.messages.GuestCallBatch.FromString(first_batch).confirmed_sequence == 0:
+        batch = proxied_fleet.messages.GuestCallBatch.FromString(first_batch)
+        if batch.confirmed_sequence == 0:
             yield next(forward(iter([first_batch])))
         elif not held_batches:
-            held_batches.append(first_batch)
+            # As if the client had replaced the first stream before it made these calls.
+            batch.first_new_sequence = batch.confirmed_sequence + 1
+            held_batches.append(batch.SerializeToString())
         else:
             yield from forward(itertools.chain([first_batch], requests))
         raise CallError("UNAVAILABLE", is_answer=False)

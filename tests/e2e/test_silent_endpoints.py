@@ -1,6 +1,8 @@
 """Commands succeed through a healthy endpoint while others accept calls and never answer."""
 
+import contextlib
 import json
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -62,3 +64,14 @@ def test_python_client_repeats_a_call_while_other_endpoints_are_silent(
     with api.Client(client_directory) as client:
         client.cordon_hosts(["r1h0"])
     assert shared_cluster.get_hosts()["r1h0"]["cordoned"]
+
+
+def test_python_client_finds_a_vm_behind_many_silent_endpoints(api, shared_cluster, proxied_fleet):
+    shared_cluster.create_vm("web", "r0h0")
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(40)]
+        addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+        addresses.append(list(proxied_fleet.proxies.values())[-1].address)
+        (proxied_fleet.directory / "client.toml").write_text(
+            f"endpoints = {json.dumps(addresses)}\ntls = false\n")
+        stack.enter_context(api.Client(proxied_fleet.directory)).open_guest("web").close()

@@ -10,7 +10,7 @@ from typing import Any
 
 from cutover.v1 import api_pb2, drain_pb2, types_pb2
 
-from cutover_client import conversions, vm_operations
+from cutover_client import conversions, vm_operations, vm_states
 from cutover_client.connection import Connection, CutoverError
 from cutover_client.guest import Guest
 from cutover_client.guest_session import GuestSession
@@ -132,7 +132,7 @@ class Client:
 
         `memory_bytes` must be a multiple of 4,096. The default of `pool` is the host's.
         """
-        image_bytes = b"" if image is None else Path(image).read_bytes()
+        image_bytes = b"" if image is None else vm_operations.read_image(Path(image))
         if not image_bytes and (image is not None or arguments):
             raise ValueError(f"image is {image}; expected a file that is not empty")
         spec = types_pb2.VmSpec(
@@ -261,7 +261,8 @@ class Client:
             try:
                 drain = self.get_drain(drain_id, defer_loss_check=True)
             except CutoverError as error:
-                if error.is_retryable:
+                if error.is_retryable or error.is_overload:
+                    time.sleep(POLL_INTERVAL_SECONDS)
                     continue
                 raise
             if drain != previous:
@@ -309,17 +310,7 @@ class Client:
         return None
 
     def _decode_vms(self, vms: list[Any]) -> list[Vm]:
-        """Only its owner knows whether a native guest's program has ended."""
-        running = api_pb2.VmInfo.RUNNING
-        native_vms = [vm for vm in vms if vm.spec.HasField("native") and vm.state == running]
-        exits = {}
-        for host in {vm.host for vm in native_vms}:
-            if status := self._probe_host(self._get_host_info(host)):
-                exits.update(status.exits)
-        for vm in native_vms:
-            if vm.spec.id in exits:
-                vm.exit.CopyFrom(exits[vm.spec.id])
-                vm.state = api_pb2.VmInfo.CRASHED if vm.exit.crash_reason else api_pb2.VmInfo.EXITED
+        vm_states.derive_states(self._connection, vms)
         return sorted(map(conversions.decode_vm, vms), key=lambda vm: vm.name)
 
     def _find_vm_name(self, vm_id: int) -> str | None:
@@ -365,12 +356,12 @@ class Client:
 
     def _repeat_until_confirmed(self, method: str, request: Any, reply_type: Any) -> Any:
         deadline = time.monotonic() + self._connection.timeout_seconds
-        reply = self._connection.call_method(method, request, reply_type)
+        reply = self._connection.call_command(method, request, reply_type, is_repeat=False)
         while not getattr(reply, "is_confirmed", True):
             if (send_time := time.monotonic()) >= deadline:
                 message = "the command is recorded, but not yet confirmed by every host"
                 raise CutoverError("UNAVAILABLE", message)
-            reply = self._connection.call_method(method, request, reply_type)
+            reply = self._connection.call_command(method, request, reply_type, is_repeat=True)
             if time.monotonic() < send_time + UNCONFIRMED_REPLY_DELAY_SECONDS:
                 break
         return reply

@@ -1,10 +1,11 @@
 """gRPC calls to one host of a cluster, or to whichever answers."""
 
+import contextlib
 import ipaddress
 import queue
 import time
 import tomllib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,20 @@ from cutover_client.credentials import (
 )
 
 RETRYABLE_CODES = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED")
+# Another host may have room, or in a mixed fleet the method.
+HOST_REFUSAL_CODES = ("RESOURCE_EXHAUSTED", "UNIMPLEMENTED")
+# A command's recorded results. Every host gives a client the same permissions, and ABORTED already
+# says that the result is unknown.
+COMMAND_RESULT_CODES = (
+    "INVALID_ARGUMENT",
+    "NOT_FOUND",
+    "ALREADY_EXISTS",
+    "OUT_OF_RANGE",
+    "FAILED_PRECONDITION",
+    "PERMISSION_DENIED",
+    "ABORTED",
+    "UNKNOWN",
+)
 HEDGE_DELAY_SECONDS = 0.5
 RETRY_INTERVAL_SECONDS = 0.05
 # Less than the age at which a host closes a connection to replace its keys.
@@ -55,10 +70,17 @@ class CutoverError(Exception):
         self.code = code
         # False if the error came from the connection.
         self.is_answer = is_answer
+        # True if another copy of the request went unanswered.
+        self.has_unanswered_copy = False
 
     @property
     def is_retryable(self) -> bool:
         return self.code in RETRYABLE_CODES
+
+    @property
+    def is_overload(self) -> bool:
+        """True if a host refused the call at one of its limits."""
+        return self.is_answer and self.code == "RESOURCE_EXHAUSTED"
 
 
 class Connection:
@@ -66,7 +88,7 @@ class Connection:
 
     def __init__(self, cluster_directory: Path, timeout_seconds: float) -> None:
         self.timeout_seconds = timeout_seconds
-        self._directory = cluster_directory
+        self._directory = cluster_directory.absolute()
         self._endpoint_index = 0
         self._credentials: Credentials | None = None
         # With the time at which each is replaced. One that is dropped closes after its last call.
@@ -85,28 +107,32 @@ class Connection:
 
         An unanswered call stays open while the next endpoints are called, twice as many each time.
         """
-        deadline = time.monotonic() + (timeout_seconds or self.timeout_seconds)
+        timeout_seconds = timeout_seconds or self.timeout_seconds
+        deadline = time.monotonic() + timeout_seconds
         calls: dict[str, Any] = {}
         ended_addresses: queue.SimpleQueue[str] = queue.SimpleQueue()
-        # In a mixed fleet, a newer host may have a method that these lack.
-        older_addresses: set[str] = set()
+        refusing_addresses: set[str] = set()
+        # Those of them that are called again while another host gives no answer.
+        overloaded_addresses: set[str] = set()
         last_error = CutoverError("DEADLINE_EXCEEDED", "no host answered", is_answer=False)
+        has_failed_copy = False
         window = 1
         try:
             while calls or time.monotonic() < deadline:
                 while len(calls) < window and (seconds := deadline - time.monotonic()) > 0:
-                    if not (address := self._select_endpoint(calls.keys() | older_addresses)):
+                    if not (address := self._select_endpoint(calls.keys() | refusing_addresses)):
                         break
-                    invoke = self._prepare_call(address, method, type(request), reply_type)
-                    calls[address] = invoke.future(request, timeout=seconds)
-                    calls[address].add_done_callback(
-                        lambda _, address=address: ended_addresses.put(address)
+                    calls[address] = self._start_call(
+                        address, method, request, reply_type, seconds, ended_addresses
                     )
                 try:
-                    address = ended_addresses.get(timeout=HEDGE_DELAY_SECONDS)
+                    address = ended_addresses.get(
+                        timeout=min(HEDGE_DELAY_SECONDS, timeout_seconds / 4)
+                    )
                     reply = calls.pop(address).result()
                 except queue.Empty:
                     window = min(2 * window, MAX_CHANNEL_COUNT)
+                    refusing_addresses -= overloaded_addresses
                     continue
                 except grpc.RpcError as rpc_error:
                     error = self.convert_error(address, rpc_error)
@@ -114,18 +140,63 @@ class Connection:
                     if address in self.endpoints:
                         self._endpoint_index = self.endpoints.index(address)
                     return reply
-                if error.code == "UNIMPLEMENTED":
-                    older_addresses.add(address)
-                    if not older_addresses.issuperset(self.endpoints):
+                if error.is_answer and error.code in HOST_REFUSAL_CODES:
+                    refusing_addresses.add(address)
+                    if error.is_overload:
+                        overloaded_addresses.add(address)
+                    if not refusing_addresses.issuperset(self.endpoints):
                         continue
                 if not error.is_retryable:
+                    error.has_unanswered_copy = has_failed_copy or bool(calls)
                     raise error
+                has_failed_copy = True
+                refusing_addresses -= overloaded_addresses
                 if error.is_answer or not last_error.is_answer:
                     last_error = error
                 time.sleep(RETRY_INTERVAL_SECONDS / window)
-                # A restarted host may have a new port.
-                self._read_config()
+                # A restarted host may have a new port. The file may be in the middle of a rewrite.
+                with contextlib.suppress(OSError, ValueError, CutoverError):
+                    self._read_config()
             raise last_error
+        finally:
+            for call in calls.values():
+                call.cancel()
+
+    def call_command(self, method: str, request: Any, reply_type: Any, is_repeat: bool) -> Any:
+        """As call_method. Once a copy may have run, a refusal of another one raises UNKNOWN."""
+        try:
+            return self.call_method(method, request, reply_type)
+        except CutoverError as error:
+            is_refusal = not error.is_retryable and error.code not in COMMAND_RESULT_CODES
+            if is_refusal and (is_repeat or error.has_unanswered_copy or not error.is_answer):
+                raise CutoverError("UNKNOWN", f"the result is unknown: {error}") from None
+            raise
+
+    def call_each_host(
+        self,
+        addresses: Sequence[str],
+        method: str,
+        request: Any,
+        reply_type: Any,
+        timeout_seconds: float,
+    ) -> Iterator[tuple[str, Any]]:
+        """Calls many hosts at once, and yields each address with its reply or its CutoverError."""
+        queued_addresses = list(dict.fromkeys(addresses))
+        calls: dict[str, Any] = {}
+        ended_addresses: queue.SimpleQueue[str] = queue.SimpleQueue()
+        try:
+            while queued_addresses or calls:
+                while queued_addresses and len(calls) < MAX_CHANNEL_COUNT:
+                    address = queued_addresses.pop(0)
+                    calls[address] = self._start_call(
+                        address, method, request, reply_type, timeout_seconds, ended_addresses
+                    )
+                address = ended_addresses.get()
+                try:
+                    result = calls.pop(address).result()
+                except grpc.RpcError as error:
+                    result = self.convert_error(address, error)
+                yield address, result
         finally:
             for call in calls.values():
                 call.cancel()
@@ -204,6 +275,20 @@ class Connection:
                 return address
         return ""
 
+    def _start_call(
+        self,
+        address: str,
+        method: str,
+        request: Any,
+        reply_type: Any,
+        timeout_seconds: float,
+        ended_addresses: queue.SimpleQueue[str],
+    ) -> Any:
+        invoke = self._prepare_call(address, method, type(request), reply_type)
+        call = invoke.future(request, timeout=timeout_seconds)
+        call.add_done_callback(lambda _: ended_addresses.put(address))
+        return call
+
     def _prepare_call(self, address: str, method: str, request_type: Any, reply_type: Any) -> Any:
         return self.get_channel(address).unary_unary(
             f"/cutover.v1.{method}", request_type.SerializeToString, reply_type.FromString
@@ -212,11 +297,12 @@ class Connection:
     def _read_config(self) -> None:
         config_path = self._directory / "client.toml"
         config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
-        self.endpoints = [_normalize_address(text) for text in config.get("endpoints", [])]
-        if not self.endpoints:
+        endpoints = [_normalize_address(text) for text in config.get("endpoints", [])]
+        if not endpoints:
             raise CutoverError("INVALID_ARGUMENT", f"{config_path} has no endpoints")
         if config.get("tls", True):
             self._credentials = self._credentials or read_credentials(self._directory)
+        self.endpoints = endpoints
 
     def _open_channel(self, address: str) -> Any:
         if self._credentials is None:

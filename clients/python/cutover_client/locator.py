@@ -1,7 +1,7 @@
 """Follows one VM from host to host."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import Any
 
 from cutover.v1 import api_pb2
@@ -49,8 +49,7 @@ class VmLocator:
                 address, "Cutover/FindLocalVm", request, api_pb2.FindLocalVmReply, timeout_seconds
             )
         except CutoverError as error:
-            if not error.is_retryable:
-                raise
+            self._raise_unless_transient(error)
         return None
 
     def wait_for_owner(self, deadline: float) -> None:
@@ -77,8 +76,9 @@ class VmLocator:
                     self.address, method, request, reply_type, timeout_seconds / 4
                 )
             except CutoverError as error:
-                if not error.is_retryable or time.monotonic() >= deadline:
-                    raise
+                self._raise_unless_transient(error)
+                if time.monotonic() >= deadline:
+                    raise CutoverError("UNAVAILABLE", str(error), error.is_answer) from None
             self.wait_for_owner(deadline)
 
     def has_left(self, timeout_seconds: float) -> bool:
@@ -88,17 +88,28 @@ class VmLocator:
             return False
         return self._search_fleet(timeout_seconds) and self.address != address
 
+    def _raise_unless_transient(self, error: CutoverError) -> None:
+        """A limit refuses new work, and a client that has found its VM waits."""
+        if not error.is_retryable and not (error.is_overload and self.vm_id):
+            raise error
+
     def _accept_owner(self, address: str, reply: Any | None) -> bool:
         if reply is None or reply.presence not in OWNER_PRESENCES:
             return False
         self.vm_id, self.address, self.epoch = reply.id, address, reply.epoch
         return True
 
-    def _ask_hosts(self, addresses: Iterable[str], timeout_seconds: float) -> bool:
-        return any(
-            self._accept_owner(address, self.ask_host(address, timeout_seconds))
-            for address in addresses
-        )
+    def _ask_hosts(self, addresses: Sequence[str], timeout_seconds: float) -> bool:
+        request = api_pb2.FindLocalVmRequest(name=self.name, id=self.vm_id)
+        for address, result in self.connection.call_each_host(
+            addresses, "Cutover/FindLocalVm", request, api_pb2.FindLocalVmReply, timeout_seconds
+        ):
+            if not isinstance(result, CutoverError):
+                if self._accept_owner(address, result):
+                    return True
+            elif not result.is_overload:
+                self._raise_unless_transient(result)
+        return False
 
     def _follow_hints(self, timeout_seconds: float) -> bool:
         address = self.address
@@ -114,8 +125,7 @@ class VmLocator:
         try:
             record = self.read_record(timeout_seconds)
         except CutoverError as error:
-            if not error.is_retryable:
-                raise
+            self._raise_unless_transient(error)
             return self._ask_hosts(self.connection.endpoints, timeout_seconds)
         if record.vm.state == api_pb2.VmInfo.LOST:
             message = f"VM {self.name} is lost: its only copy was on fenced host {record.vm.host}"

@@ -1,8 +1,10 @@
 """Changes to one VM, which only the host concerned can make."""
 
+import contextlib
 import secrets
 import time
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 from cutover.v1 import api_pb2, types_pb2
@@ -11,12 +13,19 @@ from cutover_client.connection import RETRY_INTERVAL_SECONDS, Connection, Cutove
 from cutover_client.locator import VmLocator
 
 PROBE_INTERVAL_SECONDS = 0.5
+MAX_IMAGE_BYTES = 4000 << 10
 BUSY_PRESENCES = (api_pb2.VM_PRESENCE_OUTGOING, api_pb2.VM_PRESENCE_SEALED)
 
 
 def create_unknown_result_error(name: str, cause: object) -> CutoverError:
     message = f"the result is not yet known ({cause}); get_vm({name!r}) will give it"
     return CutoverError("UNKNOWN", message)
+
+
+def read_image(path: Path) -> bytes:
+    """Returns at most MAX_IMAGE_BYTES. Symbols follow the segments, and may be cut off."""
+    with path.open("rb") as file:
+        return file.read(MAX_IMAGE_BYTES)
 
 
 def create_vm(
@@ -43,6 +52,19 @@ def create_vm(
         raise error if error.is_answer else create_unknown_result_error(spec.name, error)
 
 
+def destroy_on_owner(locator: VmLocator, method: str, request: Any, reply_type: Any) -> None:
+    connection = locator.connection
+    try:
+        connection.call_host(
+            locator.address, method, request, reply_type, connection.timeout_seconds
+        )
+    except CutoverError as error:
+        # Before version 0.6.0, a host also says this of an arriving VM. The directory decides.
+        if error.code == "NOT_FOUND":
+            raise CutoverError("UNAVAILABLE", str(error)) from None
+        raise
+
+
 def destroy_vm(locator: VmLocator) -> None:
     recorded_name = locator.read_record(is_unique=True).vm.spec.name
     if recorded_name != locator.name:
@@ -58,7 +80,7 @@ def destroy_vm(locator: VmLocator) -> None:
                 connection.call_method(*call)
             else:
                 locator.wait_for_owner(deadline)
-                connection.call_host(locator.address, *call, connection.timeout_seconds)
+                destroy_on_owner(locator, *call)
             return
         except CutoverError as error:
             if error.code == "NOT_FOUND" and has_unanswered_copy:
@@ -66,7 +88,9 @@ def destroy_vm(locator: VmLocator) -> None:
             if error.code == "DATA_LOSS" and not is_lost:
                 is_lost = True
                 continue
-            has_unanswered_copy |= not error.is_answer or (is_lost and error.is_retryable)
+            has_unanswered_copy |= not error.is_answer or (
+                is_lost and (error.is_retryable or error.has_unanswered_copy)
+            )
             if not error.is_retryable or time.monotonic() >= deadline:
                 if has_unanswered_copy:
                     raise create_unknown_result_error(locator.name, error) from None
@@ -83,7 +107,10 @@ class SourceWatchdog:
 
     def __call__(self) -> bool:
         if time.monotonic() - self._probe_time >= PROBE_INTERVAL_SECONDS:
-            reply = self._locator.ask_host(self._locator.address, 2 * PROBE_INTERVAL_SECONDS)
+            reply = None
+            # The refusal of a probe is not the source's answer to MigrateVm.
+            with contextlib.suppress(CutoverError):
+                reply = self._locator.ask_host(self._locator.address, 2 * PROBE_INTERVAL_SECONDS)
             self._probe_time = time.monotonic()
             if reply is not None and reply.presence in BUSY_PRESENCES:
                 self._activity_time = self._probe_time
