@@ -15,6 +15,10 @@ constexpr size_t kMaxPrefetchBytes = 320;
 // A read is charged for its result, which bounds the receiver's cache too.
 uint32_t GetWindowCost(const Operation& operation) { return sizeof(Operation) + operation.length; }
 
+uint32_t GetResultBytes(const Operation& operation) {
+  return operation.kind == OperationKind::kRead ? operation.length : 0;
+}
+
 void PrefetchStart(ByteSpan bytes) {
   if (!bytes.empty()) Prefetch(bytes.data(), std::min(bytes.size(), kMaxPrefetchBytes));
 }
@@ -26,6 +30,7 @@ void SendLog::Append(const Caller& caller, const Operation& operation, ByteSpan 
                                          operation.kind, operation.length, operation.target,
                                          operation.argument, operation.generation);
   payloads_.Append(payload);
+  read_bytes_ += GetResultBytes(operation);
 }
 
 uint16_t SendLog::Transmit(ByteQueue& packet, size_t max_packet_bytes, uint32_t window_bytes) {
@@ -60,6 +65,7 @@ void SendLog::RemoveOldest(uint32_t count) {
   for (const LoggedOperation& logged : GetOperations().first(count)) {
     payload_bytes += logged.operation.GetPayloadBytes();
     window_cost += GetWindowCost(logged.operation);
+    read_bytes_ -= GetResultBytes(logged.operation);
   }
   records_.ConsumeAndShrink(count * sizeof(LoggedOperation));
   payloads_.ConsumeAndShrink(payload_bytes);

@@ -45,6 +45,8 @@ class SendLog {
   bool IsEmpty() const { return records_.IsEmpty(); }
   uint32_t GetSizeBytes() const { return records_.GetSize() + payloads_.GetSize(); }
   uint32_t GetUntransmittedBytes() const { return GetSizeBytes() - transmitted_.GetSizeBytes(); }
+  // The data that the results of its reads will have.
+  uint32_t GetReadBytes() const { return read_bytes_; }
   Sequence GetAcknowledged() const { return acknowledged_; }
   Sequence GetLastTransmitted() const { return acknowledged_ + transmitted_.count; }
   Sequence GetLastAppended() const { return acknowledged_ + GetCount(); }
@@ -117,6 +119,7 @@ class SendLog {
   Sequence acknowledged_ = 0;
   Cursor transmitted_;
   uint32_t window_used_bytes_ = 0;
+  uint32_t read_bytes_ = 0;
 };
 
 }  // namespace cutover

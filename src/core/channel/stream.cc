@@ -54,7 +54,9 @@ bool Stream::ChargeGrowth(size_t size_bytes) const {
 ResultCode Stream::CheckWritable(size_t payload_bytes) {
   if (is_remote_gone_) return ResultCode::kRemoteGone;
   const ChannelContext& context = endpoint_.GetContext();
+  // A read takes little of the log, but a guest that takes no events keeps each result.
   if (log_.GetSizeBytes() < context.options.send_log_bytes &&
+      log_.GetReadBytes() < context.options.GetMaxWindowBytes() &&
       (log_.IsEmpty() || ChargeGrowth(log_.GetGrowthBytes(payload_bytes)))) {
     return ResultCode::kOk;
   }
@@ -92,6 +94,11 @@ void Stream::SkipBatch() {
 void Stream::ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now) {
   const StreamHeader& header = frame.header;
   if (header.acknowledged > log_.GetLastAppended()) return;
+  // The results become events. Those that the host cannot hold are fetched again, like lost ones.
+  if (frame.results.size() > kMaxSmallResultBytes && endpoint_.IsOpen() &&
+      !endpoint_.GetContext().memory.Charge(2 * frame.results.size(), MemoryUse::kEssential).ok()) {
+    return;
+  }
   if (header.result_base > log_.GetAcknowledged()) {
     HoldAcknowledgment(frame, now);
   } else if (header.acknowledged > log_.GetAcknowledged()) {
