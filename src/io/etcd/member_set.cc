@@ -1,12 +1,10 @@
 #include "etcd/member_set.h"
 
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <grpcpp/create_channel.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <chrono>
 #include <fstream>
 #include <map>
@@ -14,6 +12,7 @@
 #include <sstream>
 
 #include "base/check.h"
+#include "etcd/etcd_error.h"
 #include "etcd/rpc.pb.h"
 
 namespace cutover {
@@ -49,30 +48,6 @@ absl::Status ReadFile(const std::string& path, std::string& text) {
 
 bool UsesTls(const EtcdOptions& options) {
   return !options.ca_file.empty() || !options.certificate_file.empty() || !options.key_file.empty();
-}
-
-absl::Status ConvertError(const std::string& endpoint, const grpc::Status& status) {
-  const std::string message = fmt::format("etcd member {}: {}", endpoint, status.error_message());
-  const auto contains = [&message](const char* text) { return absl::StrContains(message, text); };
-  if (status.error_code() == grpc::INVALID_ARGUMENT) return absl::InvalidArgumentError(message);
-  if (status.error_code() == grpc::PERMISSION_DENIED) {
-    return absl::FailedPreconditionError(
-        message + " (the certificate's etcd user needs readwrite on the prefix /cutover/)");
-  }
-  // Its code, RESOURCE_EXHAUSTED, also stands for a transient overload.
-  if (contains("database space exceeded")) {
-    return absl::FailedPreconditionError(
-        message + " (etcd is at its quota: compact and defragment it, and disarm the alarm)");
-  }
-  // A TLS 1.3 server rejects a certificate after the handshake, and gRPC drops the alert.
-  if (contains("failed to connect") &&
-      std::ranges::any_of(
-          std::array{"andshake", "Socket closed", "reset by peer", "Broken pipe", "read failed"},
-          contains)) {
-    return absl::UnavailableError(
-        message + " (check that both sides use TLS and trust each other's certificates)");
-  }
-  return absl::UnavailableError(message);
 }
 
 }  // namespace
@@ -171,7 +146,7 @@ void MemberSet::CheckEndpoints(Duration timeout, const std::function<void(absl::
         [=, this](const grpc::Status& status, const etcdserverpb::StatusResponse& response) {
           (*results)[index] = status.ok()
                                   ? identity_.RecordClusterId(index, response.header().cluster_id())
-                                  : ConvertError(options_.endpoints[index], status);
+                                  : ConvertEtcdError(options_.endpoints[index], status);
           if (results->size() == members_.size()) finish();
         });
   }
@@ -230,7 +205,7 @@ absl::Status MemberSet::EndCall(size_t index, TimePoint send_time, const grpc::S
     }
     return absl::OkStatus();
   }
-  absl::Status error = ConvertError(options_.endpoints[index], status);
+  absl::Status error = ConvertEtcdError(options_.endpoints[index], status);
   if (!absl::IsUnavailable(error)) return error;
   if (member.channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) pacer_.AllowNextRetry();
   ReportFailure(index);
@@ -246,6 +221,11 @@ absl::Status MemberSet::EndCall(size_t index, TimePoint send_time, const grpc::S
   } else if (has_timed_out && last_sign_of_life < send_time) {
     if (index == current_index_) SwitchMember();
     on_unresponsive_(index);
+  } else if (status.error_code() == grpc::UNAVAILABLE && index == current_index_ &&
+             now - send_time < kLeaderlessTimeout &&
+             member.silent_since <= now - kLeaderlessTimeout) {
+    // It refuses every call at once, as a learner does, so no probe or timeout would leave it.
+    SwitchMember();
   }
   return error;
 }

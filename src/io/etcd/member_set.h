@@ -52,8 +52,7 @@ class MemberSet {
 
   const std::shared_ptr<grpc::Channel>& GetChannel(size_t index);
 
-  // The error is InvalidArgument if etcd refused the request for good, FailedPrecondition if it
-  // refuses until an operator acts, and otherwise Unavailable.
+  // The error is from ConvertEtcdError.
   template <typename Response, typename Request>
   void Call(size_t index, const std::string& method, const Request& request, Duration timeout,
             std::function<void(absl::StatusOr<Response>)> done) {
