@@ -138,6 +138,11 @@ absl::StatusOr<v1::SetCordonReply> FleetService::SetCordon(
 // A refusal is recorded too, since a slower copy's probe may find the same host silent.
 absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(
     const v1::FenceHostRequest& request) const {
+  if (request.incarnation() == 0 && request.request_id() == 0) {
+    return absl::InvalidArgumentError(
+        "incarnation and request_id are both 0, so a late copy of this request could fence the "
+        "host's next incarnation: set incarnation to that of GetHost");
+  }
   const absl::StatusOr<HostView> host = directory_.GetHost(request.host());
   if (!host.ok() && !absl::IsNotFound(host.status())) return host.status();
   FenceGuard guard(etcd_, directory_, probe_, credentials_);
@@ -156,7 +161,7 @@ absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(
 }
 
 void FleetService::OfferIfOrphaned(const VmView& view) const {
-  if (view.IsInHandoff() && view.is_owner_fenced && !view.IsLost()) offer_view_(view);
+  if (view.IsOrphaned()) offer_view_(view);
 }
 
 absl::StatusOr<v1::ListVmsReply> FleetService::ListVms(const v1::ListVmsRequest& request) const {

@@ -18,8 +18,11 @@ constexpr Duration kIntervalPerRank = 2s;
 
 }  // namespace
 
-FleetVmCounter::FleetVmCounter(EtcdClient& etcd, std::string host_name)
-    : directory_(etcd, std::nullopt, kDirectoryTimeout), host_name_(std::move(host_name)) {}
+FleetVmCounter::FleetVmCounter(EtcdClient& etcd, std::string host_name,
+                               std::function<void(const VmView&)> on_orphan)
+    : directory_(etcd, std::nullopt, kDirectoryTimeout),
+      host_name_(std::move(host_name)),
+      on_orphan_(std::move(on_orphan)) {}
 
 const FleetVmCounter::Counts& FleetVmCounter::GetCounts() {
   if (!pending_.valid()) {
@@ -56,7 +59,10 @@ absl::StatusOr<FleetVmCounter::Reading> FleetVmCounter::ReadDirectory() const {
                    {v1::VmInfo::MIGRATING, 0},
                    {v1::VmInfo::SUSPENDED, 0},
                    {v1::VmInfo::LOST, 0}};
-  for (const VmView& vm : *vms) ++counts[ConvertVm(vm).state()];
+  for (const VmView& vm : *vms) {
+    ++counts[ConvertVm(vm).state()];
+    if (vm.IsOrphaned()) on_orphan_(vm);
+  }
   return Reading{std::move(counts), start + kIdleFactor * (clock.Now() - start)};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <future>
 #include <map>
 #include <string>
@@ -16,8 +17,9 @@ class FleetVmCounter {
  public:
   using Counts = std::map<v1::VmInfo::State, uint64_t>;
 
-  // `etcd` must outlive this object.
-  FleetVmCounter(EtcdClient& etcd, std::string host_name);
+  // `etcd` must outlive this object. `on_orphan` runs on any thread, for each VM that is orphaned.
+  FleetVmCounter(EtcdClient& etcd, std::string host_name,
+                 std::function<void(const VmView&)> on_orphan);
 
   // The latest counts; empty on any other host. It waits only briefly for the directory.
   const Counts& GetCounts();
@@ -32,6 +34,7 @@ class FleetVmCounter {
 
   BlockingDirectory directory_;
   std::string host_name_;
+  std::function<void(const VmView&)> on_orphan_;
   Reading latest_;
   // Its destructor waits for the read.
   std::future<absl::StatusOr<Reading>> pending_;

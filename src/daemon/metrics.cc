@@ -31,7 +31,9 @@ class HostCollector {
       : context_(context),
         etcd_(etcd),
         credentials_(credentials),
-        vm_counter_(etcd, context.host.GetSelf().name) {}
+        vm_counter_(etcd, context.host.GetSelf().name, [context](const VmView& view) {
+          context.loop.Post([&host = context.host, view] { host.OfferView(view); });
+        }) {}
 
   std::vector<prometheus::MetricFamily> Collect() {
     auto promise = std::make_shared<std::promise<MetricFamilies>>();

@@ -97,7 +97,10 @@ class StoreVmDirectory::TransitionCall {
     if (!snapshot.ok()) return WaitForOperator(snapshot.status());
     const auto& [stored, view] = *snapshot;
     if (!stored && !std::exchange(is_record_missing_, true)) return StartRound(nullptr);
-    if (!stored && request_.transition == Transition::kNone) return Finish({});
+    if (!stored &&
+        (request_.transition == Transition::kNone || request_.transition == Transition::kAbandon)) {
+      return Finish({});
+    }
     if (!stored) return WaitForOperator(CreateMissingVmError(request_.attempt.vm));
     if (!own_entry || !DecodeHost(*own_entry).ok()) {
       return WaitForOperator(absl::NotFoundError(
@@ -105,6 +108,10 @@ class StoreVmDirectory::TransitionCall {
     }
     directory_.cache_.Store(request_.attempt.vm, *stored);
     const Action action = CreatePlan(stored->record).action;
+    // After a restore, the attempt that it waits for may have ended long ago.
+    if (action == Action::kWait && poll_interval_ == kMaxPollInterval) {
+      directory_.options_.on_stale_record();
+    }
     if (action == Action::kWait) return Poll();
     if (action == Action::kWrite || !view) return StartRound(&*stored);
     if (IsRecordBehind(stored->record, request_.attempt.epoch) &&

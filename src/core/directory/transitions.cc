@@ -60,7 +60,9 @@ TransitionPlan PlanUnrecordedAttempt(VmRecord record, const TransitionRequest& r
 TransitionPlan PlanRecordedAttempt(const VmRecord& record, Transition transition) {
   if (!IsInHandoff(record)) return {};
   if (transition == Transition::kSettle) return PlanState(record, VmRecord::SETTLED);
-  if (transition == Transition::kReclaim) return PlanState(record, VmRecord::ABORTED);
+  if (transition == Transition::kReclaim || transition == Transition::kAbandon) {
+    return PlanState(record, VmRecord::ABORTED);
+  }
   if (record.state() == VmRecord::COMMITTED) return {};
   if (transition == Transition::kAbort) return PlanState(record, VmRecord::ABORTED);
   if (transition == Transition::kCommit) return PlanState(record, VmRecord::COMMITTED);

@@ -82,6 +82,15 @@ TEST_F(TransitionsTest, NextAttemptWaitsForTheLastAndEarlierOnesAreIgnored) {
   EXPECT_EQ(DescribePlans(record, 2, source_), "keep, keep, keep, keep, keep, wait");
 }
 
+TEST_F(TransitionsTest, AbandonEndsOnlyARecordedAttempt) {
+  EXPECT_EQ(DescribePlan(BuildRecord({Transition::kBegin, Transition::kCommit}),
+                         Transition::kAbandon, 2, destination_),
+            "ABORTED at a 3");
+  // A restored record can name the destination of a later attempt as the owner.
+  const VmRecord settled = BuildRecord({Transition::kBegin, Transition::kSettle});
+  EXPECT_EQ(DescribePlan(settled, Transition::kAbandon, 6, destination_), "keep");
+}
+
 TEST_F(TransitionsTest, RecordIsBehindOnlyAnEpochThatItHasNotPassed) {
   EXPECT_FALSE(IsRecordBehind(BuildRecord({}), 1));
   EXPECT_TRUE(IsRecordBehind(BuildRecord({}), 6));

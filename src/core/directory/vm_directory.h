@@ -32,6 +32,9 @@ struct VmView {
            (!IsInHandoff() || is_destination_fenced);
   }
 
+  // Only the destination can say whether a copy survives.
+  bool IsOrphaned() const { return IsInHandoff() && is_owner_fenced && !is_destination_fenced; }
+
   bool IsGone() const { return IsLost() || record.state() == records::VmRecord::DESTROYED; }
 };
 
@@ -44,6 +47,7 @@ enum class Transition : uint8_t {
   kCommit,   // MIGRATING -> COMMITTED
   kSettle,   // MIGRATING | COMMITTED -> SETTLED at the destination, at attempt_epoch
   kReclaim,  // MIGRATING | COMMITTED -> ABORTED
+  kAbandon,  // The same, by a destination that will never run the VM. It needs no record.
   kDestroy,  // SETTLED | ABORTED at the requester -> DESTROYED, which frees the name
   kNone,     // No change. Its view is never stale, and is empty if the VM has no record.
 };

@@ -263,19 +263,25 @@ void Migrator::RetireIncoming(VmId vm) {
     }
     tombstones_.Add(
         vm, {entry->first.epoch, entry->second->HasRun(), "the destination discarded its copy"});
+    if (!entry->second->HasRun()) RecordRejectedAttempt(entry->first);
     entry = incoming_.erase(entry);
   }
 }
 
-// The source is fenced and this host has rejected the attempt, so the VM is lost. Recording the
-// abort is what shows that to everyone else.
+// The source is fenced and this host has rejected the attempt, so the VM is lost.
 void Migrator::RecordOrphanedAttempt(AttemptId id) {
+  if (!orphan_requests_.contains(id)) context_.counters.Add(Counter::kOrphanedAttempts);
+  RecordRejectedAttempt(id);
+}
+
+// The source may have died. No later incarnation of this host could then say that it holds no copy,
+// so the VM would not show as lost.
+void Migrator::RecordRejectedAttempt(AttemptId id) {
   if (orphan_requests_.contains(id)) return;
-  context_.counters.Add(Counter::kOrphanedAttempts);
   orphan_requests_[id] =
-      context_.directory.Apply({Transition::kReclaim, id}, [this, id](const VmView& view) {
+      context_.directory.Apply({Transition::kAbandon, id}, [this, id](const VmView& view) {
         const auto finished = orphan_requests_.extract(id);
-        context_.router.GetRoutes().Update(view);
+        if (view.is_owner_fenced) context_.router.GetRoutes().Update(view);
       });
 }
 
@@ -373,8 +379,12 @@ bool Migrator::HasUnrecordedAttempt(AttemptId attempt) const {
 
 bool Migrator::IsIdle() const {
   const auto is_finished = [](const auto& entry) { return entry.second->IsFinished(); };
+  // A rejected attempt is recorded once it is retired.
+  const auto is_settled = [](const auto& entry) {
+    return entry.second->IsFinished() && entry.second->HasRun();
+  };
   return std::ranges::all_of(outgoing_, is_finished) &&
-         std::ranges::all_of(incoming_, is_finished) && orphan_requests_.empty();
+         std::ranges::all_of(incoming_, is_settled) && orphan_requests_.empty();
 }
 
 }  // namespace cutover

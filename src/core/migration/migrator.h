@@ -68,6 +68,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   void InquireOfDestination(const records::VmRecord& record);
   void RetireIncoming(VmId vm);
   void RecordOrphanedAttempt(AttemptId id);
+  void RecordRejectedAttempt(AttemptId id);
   void RecordOrphanedAttemptAfterRepair(AttemptId id);
   void RecordHistory(const OutgoingMigration& outgoing);
   void RemoveFinished();

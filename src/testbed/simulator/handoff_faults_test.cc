@@ -96,6 +96,20 @@ TEST_F(HandoffFaultsTest, BlackoutEndsWhenTheGateOpens) {
   EXPECT_NEAR(Await(migration).blackout_us(), blackout / 1us, 1000);
 }
 
+TEST_F(HandoffFaultsTest, DestinationOfADeadSourceIsEmptyOnlyOnceTheAbortIsRecorded) {
+  StartStalledMigration();
+  GetHost(kSource).Kill();
+  const uint64_t fault = GetFabric().AddFault({.to = &GetWorld().GetDirectory().GetMachine()});
+  const auto is_empty = [&] { return GetHost(kDestination).GetCore().IsEmpty(); };
+  EXPECT_FALSE(GetWorld().RunUntil(is_empty, 10s));
+  GetFabric().RemoveFault(fault);
+  ASSERT_TRUE(GetWorld().RunUntil(is_empty, 10s));
+  GetHost(kDestination).Kill();
+  GetWorld().FenceHost(kSource);
+  RunFor(1s);
+  EXPECT_TRUE(GetWorld().ReadVm(guest_).value().IsLost());
+}
+
 TEST_F(HandoffFaultsTest, LostReadyEndsOnExactlyOneSide) {
   DropMessages(wire::AttemptMessage::READY);
   const bool has_moved = Migrate(guest_, kDestination).outcome() == v1::MIGRATION_OUTCOME_COMPLETED;
@@ -121,6 +135,8 @@ TEST_F(HandoffFaultsTest, SourceResumesIfACommitWinsAfterALostReject) {
     ASSERT_TRUE(GetWorld().RunUntil(
         [&] { return GetHost(host).GetCounters().Get(Counter::kHandoffTimeouts) > 0; }, 1s));
   }
+  // The destination must not record the abort in its place.
+  GetFabric().AddFault({&GetWorld().GetMachine(kDestination), &directory});
   Deliver();
   DropMessages(wire::AttemptMessage::REJECT);
   RunFor(500ms);

@@ -26,7 +26,7 @@ class RestoredHandoffTest : public TranscriptTest {
     GetDirectory().SetAllMembersUp(false);
     Deliver();
     RunFor(1s);
-    EXPECT_TRUE(GetHost(kDestination).GetCore().IsEmpty());
+    EXPECT_FALSE(GetHost(kDestination).GetCore().FindVm(guest_));
     RestoreDirectory(backup_);
     GetFabric().RemoveAllFaults();
     GetDirectory().SetAllMembersUp(true);
