@@ -15,11 +15,28 @@ namespace {
 // for a whole interval (journal/stall-tail.md).
 constexpr Duration kRereadAfterGuests = 200us;
 constexpr Duration kRereadAfterFlush = 80us;
+// Above the longest sleep of an idle loop, and below the 4 s in which version 0.5.0 fences a host.
+constexpr Duration kMinStallForFence = 3s;
 
 class HostLoop {
  public:
-  HostLoop(EventLoop& loop, Host& host, LoopCore& core, bool polls_between_batches)
-      : loop_(loop), host_(host), core_(core), polls_between_batches_(polls_between_batches) {}
+  HostLoop(EventLoop& loop, Host& host, LoopCore& core, bool polls_between_batches,
+           const std::function<bool()>& is_fenced)
+      : loop_(loop),
+        host_(host),
+        core_(core),
+        polls_between_batches_(polls_between_batches),
+        is_fenced_(is_fenced) {}
+
+  // Returns true for good once it has found a fence. Call it after each dispatch.
+  bool CheckForFence() {
+    const TimePoint now = loop_.Now();
+    if (now - std::exchange(last_check_time_, now) >= kMinStallForFence && is_fenced_) {
+      has_found_fence_ = has_found_fence_ || is_fenced_();
+      last_check_time_ = loop_.Now();
+    }
+    return has_found_fence_;
+  }
 
   // Returns true if the guests have more work.
   bool RunGuests() {
@@ -33,7 +50,7 @@ class HostLoop {
     }
     host_.Flush(FlushScope::kUrgent);
     loop_.WaitAndDispatch(TimePoint(), WakeMode::kBatched);
-    return host_.Poll();
+    return !CheckForFence() && host_.Poll();
   }
 
   void Flush() {
@@ -89,6 +106,9 @@ class HostLoop {
   Host& host_;
   LoopCore& core_;
   bool polls_between_batches_;
+  const std::function<bool()>& is_fenced_;
+  TimePoint last_check_time_ = loop_.Now();
+  bool has_found_fence_ = false;
   BatchPolicy policy_;
   ContentionMonitor contention_;
   AcknowledgmentPoll acknowledgment_poll_;
@@ -98,12 +118,14 @@ class HostLoop {
 
 }  // namespace
 
-void RunHostLoop(EventLoop& loop, Host& host, LoopCore& core, bool polls_between_batches) {
+void RunHostLoop(EventLoop& loop, Host& host, LoopCore& core, bool polls_between_batches,
+                 const std::function<bool()>& is_fenced) {
   SetThreadPriority(ThreadPriority::kPrompt);
   core.Update(/*is_contended=*/false, WakeMode::kImmediate, loop.Now());
-  HostLoop host_loop(loop, host, core, polls_between_batches);
-  while (!loop.IsStopped()) {
+  HostLoop host_loop(loop, host, core, polls_between_batches, is_fenced);
+  while (!loop.IsStopped() && !host_loop.CheckForFence()) {
     const bool has_more_work = host_loop.RunGuests();
+    if (host_loop.CheckForFence()) return;
     host_loop.Flush();
     host_loop.WaitAndDispatch(has_more_work);
   }

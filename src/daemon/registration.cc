@@ -8,6 +8,7 @@
 #include "base/host_port.h"
 #include "daemon/wall_clock.h"
 #include "directory/registration_guard.h"
+#include "etcd/blocking_directory.h"
 #include "etcd/process_identity.h"
 #include "socket/socket_address.h"
 
@@ -162,6 +163,12 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, EtcdC
     wait_log.SetReason(std::string(result->message()));
     DispatchFor(loop, kRetryInterval);
   }
+}
+
+bool CheckOwnFence(EtcdClient& etcd, const HostRef& self) {
+  const absl::StatusOr<HostView> host =
+      BlockingDirectory(etcd, std::nullopt, kEndpointTimeout).GetHost(self.name);
+  return host.ok() && host->GetRef().incarnation + (host->is_fenced ? 1 : 0) > self.incarnation;
 }
 
 }  // namespace cutover

@@ -38,4 +38,8 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, EtcdC
                                                           LocalIncarnations& local_incarnations,
                                                           const std::function<void()>& on_fenced);
 
+// Returns true if etcd shows the incarnation `self` as fenced. It blocks for up to 2 s, and returns
+// false without an answer, since guests must continue while etcd is down.
+bool CheckOwnFence(EtcdClient& etcd, const HostRef& self);
+
 }  // namespace cutover

@@ -190,6 +190,16 @@ class Fleet(Cluster):
         ports = {int(line.split()[3].rsplit(":", 1)[1]) for line in sockets.splitlines()}
         return [member for member in MEMBERS if get_client_port(member) in ports]
 
+    def demote_member_of(self, host):
+        """Return the one member that `host` uses, as a follower."""
+        def get_only_member():
+            members = self.list_members_of(host)
+            return len(members) == 1 and members[0]
+
+        member = wait_until(get_only_member, f"{host} uses one member")
+        self.demote_member(member)
+        return member
+
     def hang_disk(self, member):
         """Block each fdatasync of `member` from now on."""
         pid = self.get_pid(member)
@@ -222,10 +232,13 @@ class Fleet(Cluster):
         self.run_etcdctl("snapshot", "save", self.data_directory / name)
         return self.data_directory / name
 
+    def erase_member_data(self, member):
+        shutil.rmtree(self.data_directory / member)
+
     def replace_etcd_data(self, backup):
         """Give the stopped members the data of `backup`, or none if that is None."""
         for member in MEMBERS:
-            shutil.rmtree(self.data_directory / member)
+            self.erase_member_data(member)
             if backup:
                 run_program(["etcdctl", "snapshot", "restore", backup,
                              *self.get_member_flags(member)])

@@ -59,9 +59,7 @@ def test_host_that_returns_while_a_fence_waits_is_not_fenced(fleet):
 @run_in_namespace
 def test_host_whose_etcd_member_is_silent_is_not_fenced(fleet, fault):
     start_fleet(fleet)
-    wait_until(lambda: len(fleet.list_members_of("target")) == 1, "target uses one member")
-    member = fleet.list_members_of("target")[0]
-    fleet.demote_member(member)
+    member = fleet.demote_member_of("target")
     fleet.cut_off_from_hosts("target")
     if fault == "pause":
         fleet.send_signal(member, signal.SIGSTOP)
