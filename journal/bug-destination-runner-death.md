@@ -8,7 +8,7 @@ exited with 0.
 **Cause.** The destination checked its runner only until FINAL, and treated a later death as the guest's.
 
 **Fix.** Until the guest has executed on a host, its memory, registers and queues are all outside the runner, so the daemon starts another,
-and retries for 5 s. Rejecting the attempt would not be enough: the source may be dead, or have freed its copy. The runner records that it
+and retries for 5 s. If none starts before RELEASE, it rejects the attempt. That alone would not be enough: the source may be dead, or have freed its copy. The runner records that it
 has resumed the guest, since a SIGKILL may be pending when the daemon lets it go. No runner is replaced during a pre-copy, because the write
 protection dies with it.
 

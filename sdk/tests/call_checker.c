@@ -4,10 +4,14 @@
 // by creating a VM.
 
 #include "machine.h"
+#include "queues.h"
 #include "test_guest.h"
 
 #define WRITE_COUNT 8192
 #define WORDS_PER_PAGE (CUTOVER_PAGE_SIZE / 4)
+#define PEER_COUNT 20
+#define READS_PER_PEER 120
+#define MAX_GRANT_COUNT 1048575
 #define ROUND_COUNT 1000
 #define ORDERED_BYTES 508
 #define ORDERED_WORD_COUNT (ORDERED_BYTES / 8)
@@ -157,6 +161,37 @@ static void free_pending_ports(cutover_vm peer) {
   REQUIRE(cutover_take_pending() == 0);
 }
 
+// The peers are PEER_COUNT VMs named `peerN`, whose host is paused from `start` until "started".
+static void read_and_sleep(cutover_vm unused) {
+  (void)unused;
+  static cutover_request requests[PEER_COUNT * READS_PER_PEER];
+  cutover_mapping mappings[PEER_COUNT];
+  for (int index = 0; index < PEER_COUNT; ++index) {
+    char name[16];
+    snprintf(name, sizeof(name), "peer%d", index);
+    mappings[index] = wait_for_mapping(wait_for_vm(name), 1);
+  }
+  grant_page(mappings[0].remote);
+  puts("mapped");
+  wait_for_vm("start");
+  static uint8_t bytes[CUTOVER_PAGE_SIZE];
+  for (int index = 0; index < PEER_COUNT * READS_PER_PEER; ++index) {
+    REQUIRE(cutover_read_grant(mappings[index % PEER_COUNT], 0, bytes, sizeof(bytes),
+                               &requests[index]) == CUTOVER_OK);
+  }
+  puts("started");
+  while (page[0] == 0) usleep(10000);
+  for (int index = 0; index < PEER_COUNT * READS_PER_PEER; ++index) {
+    REQUIRE(cutover_wait_for_request(&requests[index]) == CUTOVER_OK);
+  }
+}
+
+static void fill_grant_table(cutover_vm peer) {
+  const struct abi_message call = {.kind = ABI_GRANT, .remote = peer};
+  for (int count = 1; count < MAX_GRANT_COUNT; ++count) cutover_submit_call(call, NULL, NULL, NULL);
+  grant_page(peer);
+}
+
 static const struct {
   const char* name;
   void (*run)(cutover_vm peer);
@@ -171,6 +206,8 @@ static const struct {
     {"write-ordered-words", write_ordered_words},
     {"call-beside-stalled-peer", call_beside_stalled_peer},
     {"free-pending-ports", free_pending_ports},
+    {"read-and-sleep", read_and_sleep},
+    {"fill-grant-table", fill_grant_table},
 };
 
 int main(int argument_count, char** arguments) {

@@ -8,6 +8,7 @@
 #include "directory/names.h"
 #include "native_guest/console.h"
 #include "native_guest/linux_platform.h"
+#include "vm/domain.h"
 
 namespace cutover {
 namespace {
@@ -20,14 +21,14 @@ void NameVmOfCall(const Host& host, VmId id, ServerCall& call) {
 }
 
 absl::StatusOr<v1::ListChannelsReply> ListChannels(const Host& host, VmId vm) {
-  const std::optional<VmInspection> inspection = host.InspectVm(vm);
-  if (!inspection.has_value()) {
+  const Domain* domain = host.FindOpenDomain(vm);
+  if (domain == nullptr) {
     return absl::UnavailableError(fmt::format("host {} does not run the VM with id {:016x}",
                                               host.GetSelf().name, static_cast<uint64_t>(vm)));
   }
   v1::ListChannelsReply reply;
-  for (PortNumber port = 0; port < inspection->ports.size(); ++port) {
-    const PortStatus& status = inspection->ports[port];
+  for (PortNumber port = 0; port < domain->GetPorts().GetSize(); ++port) {
+    const PortStatus status = domain->GetPorts().GetStatus(port);
     if (status.state == PortState::kFree) continue;
     v1::Channel& channel = *reply.add_channels();
     channel.set_port(port);
@@ -155,6 +156,12 @@ absl::Status LocalService::ValidateCreation(const v1::CreateVmRequest& request) 
   if (request.host() != self) {
     return absl::UnavailableError(fmt::format("this address now belongs to host {}", self));
   }
+  // A spec is stored and sent whole, so each of its fields needs a bound.
+  if (const auto& fields = v1::VmSpec::GetReflection()->GetUnknownFields(request.spec());
+      !fields.empty()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "spec has field number {}, which this host does not know", fields.field(0).number()));
+  }
   if (request.spec().has_native()) {
     return absl::InvalidArgumentError("spec.native must be absent; send `image` instead");
   }
@@ -218,15 +225,15 @@ void LocalService::StartVm(const v1::VmSpec& spec, std::shared_ptr<GuestMemory> 
 absl::StatusOr<v1::ReadConsoleReply> LocalService::ReadGuestConsole(
     const v1::ReadConsoleRequest& request) const {
   const VmId id{request.id()};
-  const std::optional<VmInspection> vm = context_.host.InspectVm(id);
-  if (!vm.has_value()) return absl::UnavailableError("the VM does not run on this host");
+  const Domain* domain = context_.host.FindOpenDomain(id);
+  if (domain == nullptr) return absl::UnavailableError("the VM does not run on this host");
   if (const v1::VmSpec& spec = *context_.host.FindVm(id)->spec; !spec.has_native()) {
     return absl::FailedPreconditionError(
         fmt::format("VM {} has no console, because it was created without an image", spec.name()));
   }
   v1::ReadConsoleReply reply;
   if (const auto exit = context_.host.GetGuestExit(id)) *reply.mutable_exit() = *exit;
-  ConsoleOutput output = ReadConsole(*vm->memory, request.offset());
+  ConsoleOutput output = ReadConsole(*domain->GetMemory().GetMemory(), request.offset());
   reply.set_offset(output.offset);
   reply.set_data(std::move(output.bytes));
   return reply;

@@ -20,6 +20,11 @@ def test_fields_that_would_be_ignored_are_refused(api, shared_cluster):
     spec = {"id": 7, "name": "web", "memory_bytes": MEBIBYTE}
     with pytest.raises(api.CutoverError, match="arguments"):
         call_method("CreateVm", spec=spec, host="r0h0", arguments=[b"-v"])
+    # Field 100, with 8,192 bytes.
+    extended_spec = messages.CreateVmRequest(spec=spec).spec
+    extended_spec.MergeFromString(b"\xa2\x06\x80\x40" + bytes(8192))
+    with pytest.raises(api.CutoverError, match="field number 100"):
+        call_method("CreateVm", spec=extended_spec, host="r0h0")
     for _ in range(2):
         call_method("CreateVm", spec=spec, host="r0h0")
     with pytest.raises(api.CutoverError, match="another spec"):

@@ -1,13 +1,15 @@
-"""An expired client certificate loses its access at once, and a renewed one is picked up."""
+"""A client whose certificate expires or whose CA is removed loses its access until it renews."""
 
+import queue
 import shutil
 import time
+from pathlib import Path
 
 import grpc
 import pytest
 from grpc.experimental import session_cache
 
-from harness import TIMEOUT_SECONDS, Guest, run_program
+from harness import TIMEOUT_SECONDS, Guest, run_program, wait_until
 
 LIFETIME_SECONDS = 5
 CA_CONFIG = """
@@ -37,6 +39,14 @@ def issue_certificate(directory, name, issuer, extension, expiry):
     run_program([*openssl, "ca", "-batch", "-notext", "-config", "ca.cnf", "-in", "request.pem",
                  "-cert", f"{issuer}.crt", "-keyfile", f"{issuer}.key", "-out", f"{name}.crt",
                  "-enddate", time.strftime("%y%m%d%H%M%SZ", time.gmtime(expiry))])
+
+
+def issue_certificate_of_other_ca(directory):
+    """Write the CA `other`, and an operator's certificate `client` that it has signed."""
+    run_program(["env", "-C", directory, "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
+                 "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=other", "-keyout", "other.key",
+                 "-out", "other.crt"])
+    issue_certificate(directory, "client", "other", OPERATOR_EXTENSION, time.time() + 3600)
 
 
 class Operator:
@@ -97,6 +107,41 @@ def test_expired_chain_is_refused_on_open_and_resumed_connections(shared_cluster
         client.channel.close()
 
 
+def install_authorities(cluster, pem):
+    reload_count = cluster.read_log("r0h0").count("reloaded certificate")
+    path = cluster.get_node_directory("r0h0") / "ca.new"
+    path.write_text(pem)
+    path.rename(path.with_suffix(".crt"))
+    wait_until(lambda: cluster.read_log("r0h0").count("reloaded certificate") > reload_count,
+               "r0h0 has reloaded its CA file")
+
+
+def test_removed_ca_ends_calls_in_progress_and_refuses_new_ones(cluster, tmp_path):
+    issue_certificate_of_other_ca(tmp_path)
+    kept_pem = Path(shutil.copy(cluster.directory / "ca.crt", tmp_path)).read_text()
+    install_authorities(cluster, kept_pem + (tmp_path / "other.crt").read_text())
+    clients = [ResumingClient(cluster.get_addresses("r0h0")["api_address"], directory)
+               for directory in (tmp_path, cluster.directory)]
+    # Each call is admitted before the removal, and its request is held back.
+    queues = [queue.Queue() for _ in clients]
+    removed_call, kept_call = (
+        client.channel.stream_unary("/cutover.v1.Cutover/ListHosts").future(
+            iter(requests.get, None), timeout=TIMEOUT_SECONDS)
+        for client, requests in zip(clients, queues))
+    for client in clients:
+        assert client.get_status_codes() == [grpc.StatusCode.OK] * 2
+
+    install_authorities(cluster, kept_pem)
+    assert clients[0].get_status_codes()[0] == grpc.StatusCode.UNAUTHENTICATED
+    assert removed_call.code() == grpc.StatusCode.UNAVAILABLE
+    for requests in queues:
+        requests.put(b"")
+        requests.put(None)
+    assert kept_call.code() == grpc.StatusCode.OK
+    for client in clients:
+        client.channel.close()
+
+
 def test_running_clients_report_expiry_and_reload_a_renewal(api, shared_cluster, tmp_path):
     shared_cluster.create_vm("web", "r0h0")
     operator = Operator(shared_cluster, tmp_path)
@@ -131,10 +176,7 @@ def test_waiting_guest_names_a_ca_that_does_not_match_and_reloads_the_right_one(
     guest.call("write_memory", address=0, hex="01")
 
     # The client's certificate stays valid under the new CA, and the hosts' do not.
-    run_program(["env", "-C", tmp_path, "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
-                 "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=other", "-keyout", "other.key",
-                 "-out", "other.crt"])
-    issue_certificate(tmp_path, "client", "other", OPERATOR_EXTENSION, time.time() + 3600)
+    issue_certificate_of_other_ca(tmp_path)
     shutil.copy(tmp_path / "other.crt", tmp_path / "ca.crt")
     guest.send("read_memory", address=0, length=1)
     report = guest.process.stderr.readline()

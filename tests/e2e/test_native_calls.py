@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import is_running, read_memory, wait_until
+from harness import MEBIBYTE, is_running, read_memory, wait_until
 from native_harness import (HOSTS, create_native_vm, list_runners, move_vms, needs_x86_64,
                             wait_for_output, wait_for_progress, wait_for_success)
 
@@ -82,6 +82,26 @@ def test_freed_port_is_not_pending(shared_cluster):
         peer.call("notify", port=port)
     shared_cluster.create_vm("start", "r0h0")
     wait_for_success(shared_cluster, "checker")
+
+
+def test_unread_completions_move_before_the_cut(cluster):
+    start_check(cluster, "read-and-sleep", "peer0")
+    peers = [cluster.create_guest(f"peer{index}", "r1h0") for index in range(20)]
+    for peer in peers:
+        peer.call("grant", remote="checker", page=0, writable=False)
+    wait_for_output(cluster, "checker", "mapped")
+    cluster.send_signal("r1h0", signal.SIGSTOP)
+    cluster.create_vm("start", "r0h0")
+    wait_for_output(cluster, "checker", "started")
+    cluster.send_signal("r1h0", signal.SIGCONT)
+    wait_until(lambda: cluster.read_metrics("r0h0")["cutover_oldest_unacknowledged_seconds"] == 0,
+               "the 10 MB of reads are answered")
+    move_vms(cluster, ["checker"], 2)
+    attempts = cluster.run_json("vm", "history", "checker")
+    assert max(attempt["final_bytes"] for attempt in attempts) < 2 * MEBIBYTE
+    handle = peers[0].call("map", remote="checker", ref=1)["handle"]
+    peers[0].call("write_grant", handle=handle, offset=0, hex="01")
+    wait_for_success(cluster, "checker")
 
 
 def test_results_are_the_same_on_one_host_on_two_and_while_moving(shared_cluster):

@@ -1,6 +1,8 @@
-"""Native guests whose runners are stopped or frozen."""
+"""Native guests whose runners are stopped, frozen, killed or cannot start."""
 
 import os
+import re
+import resource
 import signal
 import tempfile
 import time
@@ -9,13 +11,19 @@ from pathlib import Path
 import pytest
 
 from harness import TIMEOUT_SECONDS, wait_until
+from known_issues import assert_promise, expect_violation
+from limits_harness import limit_resource
 from native_harness import (create_native_vm, list_runners, needs_x86_64, read_console,
                             wait_for_output)
+from packet_relay import HandoffRelay
+from partition_harness import run_in_namespace
 
 pytestmark = needs_x86_64
 
 # Four times as long as the daemon watches a runner that sleeps with its signal blocked.
 FREEZE_SECONDS = 2.5
+# The start of an AttemptMessage of that kind, as in packet_relay.py.
+RESUMED_PATTERN = re.compile(rb"\x08\x0a\x11.{8}\x18", re.DOTALL)
 
 
 def is_in_state(pid, state):
@@ -90,3 +98,65 @@ def test_frozen_guest_survives_a_move(cluster, freezer, moved_name):
     freezer.thaw()
     migration.wait(TIMEOUT_SECONDS)
     assert cluster.get_vm("mapper")["state"] == "running", cluster.get_vm("mapper")
+
+
+def test_drain_status_names_a_frozen_mapper(cluster, freezer):
+    freezer.freeze(start_mapper_and_granter(cluster))
+    cluster.run("drain", "r0h0", "--detach")
+
+    def read_wait_details():
+        drain, = cluster.run_json("drain", "status", 1)
+        return [vm["wait_detail"] for host in drain["hosts"] for vm in host["vms"]]
+
+    wait_until(lambda: str(read_wait_details()).count("to unmap a granted page") == 2,
+               "both VMs wait for the mapper")
+    freezer.thaw()
+    cluster.run("drain", "r0h0")
+
+
+def test_guest_is_created_only_if_its_runner_starts(cluster):
+    create_native_vm(cluster, "first", "counter", 1000)
+    pid = cluster.get_pid("r0h0")
+    errors = []
+    for spare_count in range(4, 14):
+        name = f"counter{spare_count}"
+        with limit_resource(pid, resource.RLIMIT_NOFILE,
+                            len(os.listdir(f"/proc/{pid}/fd")) + spare_count):
+            result = create_native_vm(cluster, name, "counter", 1000, expected_status=None)
+        if result.returncode == 0:
+            wait_for_output(cluster, name, "line 0")
+        errors.append(result.stderr)
+    assert "the host cannot run the guest" in str(errors)
+    assert len(cluster.run_json("vm", "list")) == 1 + errors.count("")
+
+
+class KillingRelay(HandoffRelay):
+    """Kills the destination while its RESUMED is in flight, and drops its writes to etcd."""
+
+    def __init__(self, fleet):
+        self.fleet = fleet
+        super().__init__(fleet.get_address("source"), fleet.get_address("destination"),
+                         fleet.get_etcd_address("destination"))
+        self.is_link_healed = self.is_etcd_healed = True
+
+    def should_relay(self, packet):
+        if RESUMED_PATTERN.search(packet):
+            self.fleet.kill("destination")
+            self.has_seen_final, self.is_etcd_healed = True, False
+        return super().should_relay(packet)
+
+
+@expect_violation("A native guest is lost if its destination dies in the last round trip of the "
+                  "handoff, although it has not yet executed there and its source is alive.")
+@run_in_namespace
+def test_source_resumes_a_guest_that_never_ran_on_its_dead_destination(fleet):
+    fleet.start_etcd()
+    fleet.start_hosts("source", "destination")
+    create_native_vm(fleet, "counter", "counter", 100, host="source")
+    KillingRelay(fleet)
+    fleet.run("drain", "source", "--detach")
+    wait_until(lambda: fleet.get_exit_status("destination"), "the destination has sent RESUMED")
+    fleet.run("host", "fence", "destination")
+    outcomes = ("running on source", "lost on destination")
+    wait_until(lambda: fleet.describe_vm("counter") in outcomes, "the handoff has ended")
+    assert_promise(fleet.describe_vm("counter") == outcomes[0], "the guest is lost")

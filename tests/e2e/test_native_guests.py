@@ -1,5 +1,6 @@
 """Real programs under the shipped daemon: the SDK's examples, and the guests in sdk/tests."""
 
+import os
 import re
 import signal
 from pathlib import Path
@@ -8,7 +9,7 @@ import pytest
 
 from harness import CUTOVER, is_running, wait_until
 from native_harness import (GUEST_DIRECTORY, create_native_vm, list_runners, move_vms, needs_x86_64,
-                            read_console, wait_for_end, wait_for_progress)
+                            read_console, wait_for_end, wait_for_progress, wait_for_success)
 
 pytestmark = needs_x86_64
 
@@ -40,6 +41,28 @@ def test_console_reports_overwritten_output(shared_cluster):
     result = shared_cluster.run("vm", "console", "counter")
     skipped_bytes = int(re.search(r"(\d+) bytes of output were overwritten", result.stderr)[1])
     assert result.stdout == "".join(f"line {index}\n" for index in range(40000))[skipped_bytes:]
+
+
+def measure_console_cpu_seconds(cluster, name):
+    def read_cpu_seconds():
+        statistics = Path(f"/proc/{cluster.get_pid('r0h0')}/stat").read_text()
+        fields = statistics.rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+    start_seconds = read_cpu_seconds()
+    for _ in range(30):
+        read_console(cluster, name)
+        cluster.run("vm", "channels", name)
+    return read_cpu_seconds() - start_seconds
+
+
+def test_console_and_channels_cost_the_same_with_a_full_grant_table(cluster):
+    create_native_vm(cluster, "small", "counter", 0, 1)
+    create_native_vm(cluster, "large", "call-checker", "fill-grant-table", "small")
+    wait_for_success(cluster, "large")
+    ratios = (measure_console_cpu_seconds(cluster, "large")
+              / measure_console_cpu_seconds(cluster, "small") for _ in range(3))
+    assert any(ratio < 1.5 for ratio in ratios)
 
 
 @pytest.mark.parametrize("size_mib", [0, 1])

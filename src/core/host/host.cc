@@ -11,6 +11,7 @@
 #include "directory/names.h"
 #include "host/host_prober.h"
 #include "migration/migrator.h"
+#include "vm/start_waiter.h"
 
 namespace cutover {
 namespace {
@@ -129,15 +130,11 @@ class ComposedHost final : public Host, private RouterDelegate {
     }
     // It takes its memory from now on, and runs once it is recorded.
     Vm& vm = vms_.Add(std::make_unique<Vm>(vms_, spec, *std::move(memory)));
-    changes_[id] = environment_.directory.CreateVm(
-        spec, [this, &vm, done = std::move(done)](const absl::Status& status) {
-          const auto finished = changes_.extract(vm.GetId());
-          if (status.ok()) {
-            vm.Run(1);
-          } else {
-            vms_.Remove(vm.GetId());
-          }
-          done(status);
+    if (!spec.has_native()) return RecordVm(vm, std::move(done));
+    changes_[id] = std::make_shared<StartWaiter>(
+        environment_.timers, vm.GetHypervisor(),
+        [this, &vm, done = std::move(done)](const absl::Status& status) {
+          status.ok() ? RecordVm(vm, done) : FinishCreation(vm, status, done);
         });
   }
 
@@ -240,9 +237,14 @@ class ComposedHost final : public Host, private RouterDelegate {
     route->link->SendControl(control, Urgency::kUrgent);
   }
 
-  std::optional<VmInspection> InspectVm(VmId id) const override {
+  const Domain* FindOpenDomain(VmId id) const override {
     const Vm* vm = vms_.Find(id);
-    if (vm == nullptr || !vm->GetEndpoint().IsOpen()) return std::nullopt;
+    return vm != nullptr && vm->GetEndpoint().IsOpen() ? &vm->GetDomain() : nullptr;
+  }
+
+  std::optional<VmInspection> InspectVm(VmId id) const override {
+    if (FindOpenDomain(id) == nullptr) return std::nullopt;
+    const Vm* vm = vms_.Find(id);
     const Domain& domain = vm->GetDomain();
     VmInspection inspection{.memory = domain.GetMemory().GetMemory(),
                             .registers = vm->GetHypervisor().GetProgramRegisters(),
@@ -350,6 +352,23 @@ class ComposedHost final : public Host, private RouterDelegate {
   }
 
  private:
+  void RecordVm(Vm& vm, StatusCallback done) {
+    changes_[vm.GetId()] = environment_.directory.CreateVm(
+        vm.GetSpec(), [this, &vm, done = std::move(done)](const absl::Status& status) {
+          FinishCreation(vm, status, done);
+        });
+  }
+
+  void FinishCreation(Vm& vm, const absl::Status& status, const StatusCallback& done) {
+    const auto finished = changes_.extract(vm.GetId());
+    if (status.ok()) {
+      vm.Run(1);
+    } else {
+      vms_.Remove(vm.GetId());
+    }
+    done(status);
+  }
+
   bool LogFrame(const Link& from, VmId receiver, ByteSpan body) override {
     IncomingMigration* incoming = migrator_.FindReceiving(receiver);
     if (incoming != nullptr) incoming->LogFrame(from.GetHost(), body);

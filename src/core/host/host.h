@@ -28,6 +28,7 @@
 
 namespace cutover {
 
+class Domain;
 class GuestStream;
 
 class NativePlatform;
@@ -145,7 +146,9 @@ class Host : public PacketReceiver, public LocalVms {
   // It is not part of any stream; workloads use it to start programs and to time probes.
   virtual void SignalVm(VmId vm, Cookie value) = 0;
 
-  // Nullopt unless the VM is owned here and past the gate.
+  // Null unless the VM is owned here and past the gate. Valid until the next call or timer.
+  virtual const Domain* FindOpenDomain(VmId vm) const = 0;
+  // Likewise nullopt. It copies every table, so it is for checkers.
   virtual std::optional<VmInspection> InspectVm(VmId vm) const = 0;
 
   // Nullopt unless the VM is owned here and past the gate, and its native program has ended.

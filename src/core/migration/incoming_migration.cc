@@ -52,7 +52,7 @@ void IncomingMigration::OnMessage(const Message& message) {
       OnForward(message);
       break;
     case Message::RELEASE:
-      if (state_ == State::kReady) {
+      if (state_ == State::kReady && CheckGuestCanStart()) {
         attempt_.Report(MigrationPhase::kReleased);
         RunGuest(/*is_committed=*/false);
       } else if (has_run_) {
@@ -82,6 +82,7 @@ void IncomingMigration::SendAccept() {
   message.set_kind(Message::ACCEPT);
   message.set_reports_gate(true);
   message.set_accepts_replies(true);
+  message.set_accepts_event_backlog(true);
   message.set_is_connecting(ConnectToPeerHosts());
   attempt_.Send(std::move(message), Urgency::kBatched);
 }
@@ -109,6 +110,12 @@ bool IncomingMigration::RejectIfGuestCannotRun() {
     Reject("the destination timed out while it started the guest's runner");
   }
   return state_ == State::kRejected;
+}
+
+// Rule 2. The source's copy is the only one that can run if no replacement of a dead runner starts.
+bool IncomingMigration::CheckGuestCanStart() {
+  if (has_guest_ended_on_source_) return true;
+  return !copy_->GetHypervisor().IsStarting() && !RejectIfGuestCannotRun();
 }
 
 bool IncomingMigration::RejectOnError(const absl::Status& status) {
@@ -143,6 +150,7 @@ void IncomingMigration::OnStateChunk(const Message& message) {
     Reject("the VM's state is malformed");
   } else if (state.is_final()) {
     final_time_ = state_start_;
+    has_guest_ended_on_source_ = state.native().has_exit();
     source_epoch_ = std::min(state.source_epoch(), attempt_.GetId().epoch - 1);
     attempt_.Send(Message::READY);
   } else {
@@ -255,6 +263,7 @@ void IncomingMigration::OnView(const VmView& view) {
   const Verdict verdict = attempt_.GetVerdict(view);
   if (state_ == State::kReady) {
     if (verdict == Verdict::kCommitted) {
+      if (!CheckGuestCanStart()) return;
       context_.counters.Add(Counter::kCommitsByDirectory);
       attempt_.Report(MigrationPhase::kCommitted);
       RunGuest(/*is_committed=*/true);

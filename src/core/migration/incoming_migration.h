@@ -65,6 +65,8 @@ class IncomingMigration {
 
   // Each returns true if it has rejected the attempt.
   bool RejectIfGuestCannotRun();
+  // Returns false while a runner starts, or if it has rejected the attempt.
+  bool CheckGuestCanStart();
   bool RejectOnError(const absl::Status& status);
   MemoryAccount& GetAccount() const { return context_.router.GetContext().memory; }
   void OnStateChunk(const wire::AttemptMessage& message);
@@ -93,6 +95,7 @@ class IncomingMigration {
   TimePoint final_time_;
   // From final_time_ until the gate opened.
   Duration gate_delay_{};
+  bool has_guest_ended_on_source_ = false;
   bool has_run_ = false;
   bool is_settled_ = false;
   std::unique_ptr<Vm> copy_;

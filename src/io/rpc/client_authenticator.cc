@@ -1,6 +1,7 @@
 #include "rpc/client_authenticator.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "tls/openssl_support.h"
 
@@ -11,6 +12,13 @@ constexpr size_t kMaxCachedClients = 4096;
 constexpr size_t kMaxCachedIntermediates = 16;
 
 }  // namespace
+
+bool ClientAuthenticator::UpdateAuthorities() {
+  const std::shared_ptr<const Credentials> previous = std::exchange(credentials_, store_.Get());
+  if (previous == credentials_ || previous->ca_pem == credentials_->ca_pem) return false;
+  verified_clients_.clear();
+  return true;
+}
 
 absl::StatusOr<AuthenticatedClient> ClientAuthenticator::Authenticate(
     std::string_view certificate_pem, std::string_view chain_pem) {
@@ -31,7 +39,7 @@ absl::StatusOr<AuthenticatedClient> ClientAuthenticator::VerifyCertificates(std:
   for (const std::string& intermediate : intermediate_pems_) pem += intermediate;
   const auto certificates = ParseCertificates(pem);
   if (!certificates.ok()) return certificates.status();
-  const auto trust_store = CreateTrustStore(store_.Get()->ca_pem);
+  const auto trust_store = CreateTrustStore(credentials_->ca_pem);
   if (!trust_store.ok()) return trust_store.status();
   const absl::StatusOr<VerifiedChain> chain = VerifyChain(*certificates, **trust_store);
   if (!chain.ok()) return chain.status();

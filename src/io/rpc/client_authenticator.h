@@ -23,11 +23,16 @@ struct AuthenticatedClient {
 };
 
 // Checks the certificate of each call. The handshake is not enough, since a connection can outlive
-// the certificate, and a resumed TLS session verifies none. Used by one thread.
+// the certificate and its CA, and a resumed TLS session verifies none. Used by one thread.
 class ClientAuthenticator {
  public:
   // `store` must outlive the authenticator.
-  explicit ClientAuthenticator(const CredentialStore& store) : store_(store) {}
+  explicit ClientAuthenticator(const CredentialStore& store)
+      : store_(store), credentials_(store.Get()) {}
+
+  // Takes the store's CA certificates, and returns true if they have changed. Every client that
+  // was authenticated before must then be authenticated again.
+  bool UpdateAuthorities();
 
   // TLS must have proved that the client has the key of `certificate_pem`. `chain_pem` holds the
   // intermediate certificates that it sent. The error is Unauthenticated.
@@ -38,6 +43,7 @@ class ClientAuthenticator {
   absl::StatusOr<AuthenticatedClient> VerifyCertificates(std::string pem);
 
   const CredentialStore& store_;
+  std::shared_ptr<const Credentials> credentials_;
   // By certificate.
   absl::flat_hash_map<std::string, AuthenticatedClient> verified_clients_;
   // Those of verified chains, oldest first. A resumed session has only its first certificate.

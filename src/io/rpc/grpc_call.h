@@ -34,7 +34,8 @@ class GrpcCall {
     // Null until the call is admitted.
     std::shared_ptr<BufferBudget::Share> buffers;
     // The rest belongs to the server's thread.
-    bool is_admitted = false;
+    // Set once the CA of its client has been removed.
+    bool is_untrusted = false;
     std::chrono::steady_clock::time_point start_time;
     std::chrono::system_clock::time_point certificate_expiry =
         std::chrono::system_clock::time_point::max();

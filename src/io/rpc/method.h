@@ -13,7 +13,7 @@ inline constexpr int kMaxReplyBytes = 256 << 20;
 
 // gRPC neither counts records nor updates keys, so a connection is replaced before the server's one
 // thread can reach AES-GCM's record limit (journal/key-and-certificate-lifetimes.md). Calls in
-// progress continue. This also bounds how long a connection outlives the CA that authenticated it.
+// progress continue.
 inline constexpr Duration kMaxConnectionAge = 100s;
 
 // Trailing metadata of each error that a host answers with, which gRPC's own errors lack.

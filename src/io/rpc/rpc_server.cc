@@ -1,5 +1,6 @@
 #include "rpc/rpc_server.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 #include <google/protobuf/wire_format_lite.h>
 #include <grpc/grpc_security_constants.h>
@@ -136,7 +137,9 @@ class GrpcServer final : public RpcServer {
   void AcceptNextCall();
   absl::Status AdmitCall(GrpcCall& call);
   absl::Status CheckAccess(GrpcCall& call);
-  void ReleaseCall(const GrpcCall::State& state);
+  absl::StatusOr<AuthenticatedClient> AuthenticateClient(const GrpcCall& call);
+  void EndUntrustedCalls();
+  void ReleaseCall(GrpcCall& call);
   absl::Status CheckStreamRequest(GrpcCall& call) const;
   void DispatchRequest(GrpcCall& call, bool has_request);
   void DispatchEndOfInput(const GrpcCall::State& state);
@@ -154,8 +157,8 @@ class GrpcServer final : public RpcServer {
   // Empty for plaintext.
   std::optional<ClientAuthenticator> authenticator_;
   uint16_t port_ = 0;
-  // Of admitted calls: all, those of guests, and those of each guest.
-  size_t call_count_ = 0;
+  absl::flat_hash_set<GrpcCall*> admitted_calls_;
+  // Of those: the calls of guests, and those of each guest.
   size_t guest_call_count_ = 0;
   std::map<std::string, size_t> call_counts_by_guest_;
 
@@ -187,6 +190,10 @@ absl::Status GrpcServer::Listen(const std::string& address, const CredentialStor
   builder.SetResourceQuota(quota_);
   builder.SetMaxReceiveMessageSize(kMaxRequestBytes);
   builder.SetMaxSendMessageSize(kMaxReplyBytes);
+  // gRPC 1.51 would inflate a whole request, outside its quota, before it checks the size.
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
+  builder.AddChannelArgument(GRPC_ARG_ENABLE_PER_MESSAGE_DECOMPRESSION, 0);
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
   builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_AGE_MS,
@@ -235,8 +242,9 @@ void GrpcServer::UpdateQuota() {
 }
 
 bool GrpcServer::WaitForEvent(void*& tag, bool& is_ok) {
-  while (call_count_ > 0) {
+  while (!admitted_calls_.empty()) {
     UpdateQuota();
+    EndUntrustedCalls();
     const auto status = queue_->AsyncNext(&tag, &is_ok, ConvertToDeadline(kQuotaInterval));
     if (status != grpc::CompletionQueue::TIMEOUT) return status == grpc::CompletionQueue::GOT_EVENT;
   }
@@ -256,7 +264,7 @@ void GrpcServer::ServeQueue() {
     }
     const std::shared_ptr<GrpcCall> call = event.call->Share();
     OnEvent(event, is_ok);
-    if (call->EndOperation()) ReleaseCall(call->GetState());
+    if (call->EndOperation()) ReleaseCall(*call);
   }
 }
 
@@ -267,7 +275,7 @@ void GrpcServer::OnEvent(const Event& event, bool is_ok) {
     DispatchEndOfInput(call.GetState());
     call.GetState().handle.reset();
   } else if (event.kind == Event::Kind::kRead) {
-    if (!call.IsClosed()) DispatchRequest(call, is_ok);
+    if (!call.IsClosed() && !call.GetState().is_untrusted) DispatchRequest(call, is_ok);
   } else if (event.kind == Event::Kind::kWritable) {
     call.OnWritable(is_ok);
   } else if (event.kind == Event::Kind::kAccepted) {
@@ -295,7 +303,7 @@ absl::Status GrpcServer::AdmitCall(GrpcCall& call) {
   if (method == methods_.end()) return absl::UnimplementedError("unknown method " + info.method);
   info.access = GetMethodAccess(info.method);
   if (authenticator_.has_value()) CUTOVER_RETURN_IF_ERROR(CheckAccess(call));
-  if (call_count_ == kMaxConcurrentCalls) {
+  if (admitted_calls_.size() == kMaxConcurrentCalls) {
     return absl::ResourceExhaustedError(
         fmt::format("the host has {} calls in progress, which is the limit", kMaxConcurrentCalls));
   }
@@ -312,27 +320,40 @@ absl::Status GrpcServer::AdmitCall(GrpcCall& call) {
     ++call_counts_by_guest_[info.client->name];
     ++guest_call_count_;
   }
-  ++call_count_;
-  state.is_admitted = true;
+  admitted_calls_.insert(&call);
   state.is_streaming = method->second->is_streaming;
   state.start_time = std::chrono::steady_clock::now();
   return absl::OkStatus();
 }
 
-void GrpcServer::ReleaseCall(const GrpcCall::State& state) {
-  if (!state.is_admitted) return;
-  --call_count_;
-  if (!state.info.IsFromGuest()) return;
+void GrpcServer::ReleaseCall(GrpcCall& call) {
+  const GrpcCall::State& state = call.GetState();
+  if (admitted_calls_.erase(&call) == 0 || !state.info.IsFromGuest()) return;
   --guest_call_count_;
   const std::string& name = state.info.client->name;
   if (--call_counts_by_guest_[name] == 0) call_counts_by_guest_.erase(name);
 }
 
-absl::Status GrpcServer::CheckAccess(GrpcCall& call) {
+absl::StatusOr<AuthenticatedClient> GrpcServer::AuthenticateClient(const GrpcCall& call) {
   const std::shared_ptr<const grpc::AuthContext> peer = call.GetContext().auth_context();
-  const absl::StatusOr<AuthenticatedClient> client =
-      authenticator_->Authenticate(GetProperty(*peer, GRPC_X509_PEM_CERT_PROPERTY_NAME),
-                                   GetProperty(*peer, GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME));
+  return authenticator_->Authenticate(GetProperty(*peer, GRPC_X509_PEM_CERT_PROPERTY_NAME),
+                                      GetProperty(*peer, GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME));
+}
+
+// The error is Unavailable, because a call in progress may have taken effect.
+void GrpcServer::EndUntrustedCalls() {
+  if (!authenticator_.has_value() || !authenticator_->UpdateAuthorities()) return;
+  for (GrpcCall* const call : admitted_calls_) {
+    const absl::Status status = AuthenticateClient(*call).status();
+    if (status.ok()) continue;
+    call->GetState().is_untrusted = true;
+    call->Finish(absl::UnavailableError(status.message()), nullptr);
+  }
+}
+
+absl::Status GrpcServer::CheckAccess(GrpcCall& call) {
+  EndUntrustedCalls();
+  const absl::StatusOr<AuthenticatedClient> client = AuthenticateClient(call);
   if (!client.ok()) return client.status();
   GrpcCall::State& state = call.GetState();
   state.info.client = client->identity;
