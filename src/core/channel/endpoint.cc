@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kMaxUnchargedExportBytes = 128 << 10;
 // The message's string, which grows by doubling, and its encoding.
 constexpr uint64_t kBytesPerExportedByte = 4;
+// Both hosts' loops handle an export in one step. Its last stream may exceed this by one send log.
+constexpr uint64_t kMaxExportBytes = 1 << 20;
 
 }  // namespace
 
@@ -104,6 +106,8 @@ std::vector<VmId> Endpoint::ForgetGoneStreams(const absl::flat_hash_set<VmId>& p
 
 void Endpoint::ForgetExports() {
   exported_hosts_.clear();
+  export_position_ = 0;
+  has_stalled_backlog_ = false;
   gone_peers_.StartExport();
   for (const auto& stream : streams_) stream->ForgetExports();
 }
@@ -130,6 +134,7 @@ bool Endpoint::ChargeExport(const Stream& stream, const wire::VmState& state) co
   const uint64_t size_bytes = stream.GetUnexportedBytes();
   const uint64_t exported_bytes = state.streams().size();
   if (size_bytes == 0 || exported_bytes + size_bytes <= kMaxUnchargedExportBytes) return true;
+  if (exported_bytes >= kMaxExportBytes) return false;
   const MemoryUse use =
       exported_bytes <= kMaxUnchargedExportBytes ? MemoryUse::kEssential : MemoryUse::kBuffer;
   return context_.memory.Charge(kBytesPerExportedByte * size_bytes, use).ok();
@@ -147,14 +152,21 @@ void Endpoint::ExportChanges(wire::VmState& state) {
     }
     return entry->second;
   };
-  for (const auto& stream : streams_) {
-    const Route& route = stream->GetRoute();
-    if (!stream->HasUnexportedChanges() && (state.is_final() || !HasUnexportedHost(route)))
-      continue;
-    if (!state.is_final() && !ChargeExport(*stream, state)) continue;
-    stream->Export({.host_index = get_host_index(route.link),
-                    .alternate_index = get_host_index(route.alternate)},
-                   *state.mutable_streams());
+  const uint64_t start = export_position_;
+  has_stalled_backlog_ = false;
+  for (uint64_t position = start; position < start + streams_.size(); ++position) {
+    Stream& stream = *streams_[position % streams_.size()];
+    const Route& route = stream.GetRoute();
+    if (stream.HasUnexportedChanges() || (!state.is_final() && HasUnexportedHost(route))) {
+      if (!state.is_final() && !ChargeExport(stream, state)) {
+        has_stalled_backlog_ |= stream.HasTimedOut() || stream.IsSuspended();
+        continue;
+      }
+      stream.Export({.host_index = get_host_index(route.link),
+                     .alternate_index = get_host_index(route.alternate)},
+                    *state.mutable_streams());
+    }
+    if (position == export_position_) ++export_position_;
   }
 }
 

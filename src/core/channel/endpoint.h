@@ -99,8 +99,14 @@ class Endpoint {
   uint64_t GetUnexportedLogBytes() const;
   // True if a peer is on, or is moving to, a host that no export has named.
   bool HasUnexportedHosts() const;
-  // A host that is short of memory leaves some streams to a later export, unless this is FINAL.
+  // Unless this is FINAL, it leaves the streams beyond a bounded size, or beyond the host's free
+  // memory, to the next export, which starts with them.
   void ExportChanges(wire::VmState& state);
+  // True until each stream has been exported once, and while the last export has left a stream
+  // whose receiver does not answer. Such a log only fills, so further exports complete it.
+  bool HasExportBacklog() const {
+    return export_position_ < streams_.size() || has_stalled_backlog_;
+  }
   // Returns false if the input is malformed.
   bool ImportChanges(const wire::VmState& state);
 
@@ -121,6 +127,9 @@ class Endpoint {
   Mode mode_ = Mode::kClosed;
   FrameTap tap_;
   absl::flat_hash_set<HostId> exported_hosts_;
+  // Modulo the number of streams, the index at which the next export starts.
+  uint64_t export_position_ = 0;
+  bool has_stalled_backlog_ = false;
   absl::flat_hash_map<VmId, Stream*> streams_by_remote_;
   std::vector<std::unique_ptr<Stream>> streams_;
   GonePeers gone_peers_;

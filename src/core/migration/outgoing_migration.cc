@@ -222,11 +222,12 @@ void OutgoingMigration::Advance() {
 
   vm_->GetHypervisor().CollectDirtyPages();
   const RoundResult round = MeasureRound();
-  if (phase_ == Phase::kCopying && (!precopy_->HasSentTables() || IsCutBlocked())) {
+  const bool has_backlog = !precopy_->HasSentTables() || vm_->GetEndpoint().HasExportBacklog();
+  if (phase_ == Phase::kCopying && (has_backlog || IsCutBlocked())) {
     // While the cut must wait, rounds only keep the remainder from growing large.
     const bool is_large =
         round.guest_bytes + round.peer_bytes > context_.options.final_budget_bytes;
-    if (!precopy_->HasSentTables() || (is_large && !IsSuspended())) StartRound();
+    if (has_backlog || (is_large && !IsSuspended())) StartRound();
     return;
   }
   // Bounded, because the peers of a backend never stop moving during a drain.

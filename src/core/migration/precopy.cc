@@ -46,8 +46,11 @@ void Precopy::StartRound(RoundContent content) {
     vm_.GetDomain().ExportChanges(state);
     if (exports_events_) vm_.GetHypervisor().ExportEvents(state);
     const bool has_sent_sessions = !sessions_ || sessions_->ExportChanges(vm_.GetSessions(), state);
-    has_sent_tables_ =
-        has_sent_tables_ || (has_sent_sessions && vm_.GetDomain().GetUnexportedBytes() == 0);
+    // Busy send logs may never fit one export.
+    const bool are_only_logs_left =
+        vm_.GetDomain().GetUnexportedBytes() == vm_.GetEndpoint().GetUnexportedLogBytes();
+    has_sent_tables_ = has_sent_tables_ || (has_sent_sessions && are_only_logs_left &&
+                                            !vm_.GetEndpoint().HasExportBacklog());
     if (content == RoundContent::kWritesAndTables && has_sent_tables_)
       ExportPeerWrites(kMaxForwardedBytes, state);
     if (content == RoundContent::kInlinePages) {
