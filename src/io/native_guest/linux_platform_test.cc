@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <pthread.h>
 
+#include <thread>
+
 #include "native_guest/image_loader.h"
 #include "native_guest/processor_features.h"
 #include "native_guest/test_image.h"
@@ -53,6 +55,31 @@ TEST(LinuxPlatformTest, RefusesGuestsWhileItCannotCreateThreads) {
   EXPECT_THAT(platform.AllocateMemory(spec).status().ToString(), testing::HasSubstr("threads"));
   ExchangeDefaultStackSize(stack_bytes);
   EXPECT_EQ(platform.AllocateMemory(spec).status(), absl::OkStatus());
+}
+
+// After Arm, its next reading is preceded and followed by a loss of the core.
+class PreemptedClock final : public Clock {
+ public:
+  void Arm() { delay_ = 20ms; }
+
+  TimePoint Now() const override {
+    std::this_thread::sleep_for(delay_);
+    const TimePoint now = std::chrono::steady_clock::now();
+    std::this_thread::sleep_for(std::exchange(delay_, {}));
+    return now;
+  }
+
+ private:
+  mutable Duration delay_{};
+};
+
+TEST(LinuxPlatformTest, PreemptionDoesNotShiftTheClocksOfGuests) {
+  PreemptedClock clock;
+  EventLoop loop(clock);
+  clock.Arm();
+  const NativeContext context{loop};
+  EXPECT_LE(context.clock_offset, Duration::zero());
+  EXPECT_GT(context.clock_offset, -1ms);
 }
 
 #ifdef __x86_64__

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -18,14 +19,25 @@ class GrantWindow;
 using NameResolver = std::function<RequestHandle(
     const std::string& name, std::function<void(const absl::StatusOr<VmId>&)> done)>;
 
+// How far the loop's clock is ahead of CLOCK_MONOTONIC. A delay between the two readings lowers a
+// sample, so the highest is the best.
+inline Duration MeasureClockOffset(const EventLoop& loop) {
+  constexpr int kSampleCount = 32;
+  Duration offset = Duration::min();
+  for (int count = 0; count < kSampleCount; ++count) {
+    const TimePoint loop_time = loop.Now();
+    offset = std::max(offset, loop_time - std::chrono::steady_clock::now());
+  }
+  return offset;
+}
+
 // What the native guests of one host share. It outlives them.
 struct NativeContext {
   EventLoop& loop;
   NameResolver resolve_name;
   // Receives each ABI_TRACE once, on the host that owns the VM. Only benchmarks set it.
   TraceObserver trace_observer;
-  // How far the loop's clock is ahead of CLOCK_MONOTONIC.
-  Duration clock_offset = loop.Now() - std::chrono::steady_clock::now();
+  Duration clock_offset = MeasureClockOffset(loop);
   QueuePoller poller{loop};
   std::map<const Domain*, GrantWindow*> windows;
   std::shared_ptr<LoopThread> reclaim_thread =
