@@ -12,6 +12,8 @@ reset.
 `take_pending` gets the ports once the stream is cancelled or 5 s have passed. They also become pending if the session ends or expires without that
 confirmation. The guest's own close discards them.
 
+A stream's next `take_pending` waits for that confirmation, so each silent client delays a notification only once.
+
 Two other designs were dropped. Keepalive alone loses whatever is taken before it fires. Restoring the ports whenever a stream ends repeats a
 notification at each migration, since the client then gets its stored reply too. Restoring only for another client means that a VM's only client never
 sees a repeat.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -68,15 +69,15 @@ void CommandTree::AddSharedOptions(CLI::App& command, const CommandSpec& spec) {
 }
 
 int CommandTree::Run(int argument_count, const char* const* arguments) {
-  // If standard output is closed, a socket or a file would take its descriptor.
-  absl::Status output_status = FlushOutput();
   const absl::StatusOr<int> exit_status =
-      output_status.ok() ? ParseAndRun(argument_count, arguments) : output_status;
+      IsInheritedDescriptor(STDOUT_FILENO)
+          ? ParseAndRun(argument_count, arguments)
+          : absl::InternalError("cannot write to standard output: it is closed");
   if (!exit_status.ok()) {
     PrintError(exit_status.status());
     return GetExitStatus(exit_status.status());
   }
-  output_status = FlushOutput();
+  const absl::Status output_status = FlushOutput();
   if (output_status.ok()) return *exit_status;
   PrintError(output_status);
   return std::max(*exit_status, kExitFailure);

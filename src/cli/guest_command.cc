@@ -21,6 +21,8 @@ class GuestCommand {
       : session_(client, name, std::move(options)) {}
 
   absl::StatusOr<int> Run() {
+    if (!IsInheritedDescriptor(STDIN_FILENO))
+      return absl::InternalError("cannot read the input: it is closed");
     const absl::Status status = session_.Open();
     if (!absl::IsDataLoss(status)) CUTOVER_RETURN_IF_ERROR(status);
     CheckVmStatus(status);
@@ -31,6 +33,7 @@ class GuestCommand {
       CUTOVER_RETURN_IF_ERROR(FlushOutput());
       session_.ConfirmReplies();
     }
+    CUTOVER_RETURN_IF_ERROR(input_.GetStatus());
     return vm_status_.ok() ? kExitSuccess : kExitFailure;
   }
 

@@ -7,6 +7,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "system/system_error.h"
+
 namespace cutover {
 namespace {
 
@@ -35,7 +37,11 @@ bool LineReader::FillBuffer(bool may_block) {
   if (poll(&request, 1, may_block ? -1 : 0) <= 0) return may_block;
   buffer_.resize(search_start_ + kReadBytes);
   const ssize_t count = read(descriptor_, &buffer_[search_start_], kReadBytes);
-  is_input_closed_ = count == 0 || (count < 0 && errno != EINTR && errno != EAGAIN);
+  if (count < 0 && errno != EINTR && errno != EAGAIN) {
+    status_ = absl::InternalError(MakeSystemError("read the input").message());
+    search_start_ = 0;
+  }
+  is_input_closed_ = count == 0 || !status_.ok();
   buffer_.resize(search_start_ + std::max<ssize_t>(count, 0));
   return true;
 }

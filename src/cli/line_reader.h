@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/status.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,6 +19,8 @@ class LineReader {
   // if `may_block` is false and no whole line is ready.
   std::optional<std::string_view> ReadLine(bool may_block);
   bool HasEnded() const { return is_input_closed_ && line_start_ == buffer_.size(); }
+  // The error that ended the input, if any. A line that it cut short is dropped.
+  const absl::Status& GetStatus() const { return status_; }
 
  private:
   // Returns false if it would block.
@@ -29,6 +33,7 @@ class LineReader {
   // No '\n' lies between `line_start_` and this.
   size_t search_start_ = 0;
   bool is_input_closed_ = false;
+  absl::Status status_;
 };
 
 }  // namespace cutover

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <iostream>
@@ -32,10 +31,12 @@ void PrintWaitNotice(const std::string& vm_name, const absl::Status& cause) {
   std::cerr << "still waiting for VM " + vm_name + ": " + std::string(cause.message()) + "\n";
 }
 
+// One with FD_CLOEXEC cannot have survived the exec.
+bool IsInheritedDescriptor(int descriptor) { return fcntl(descriptor, F_GETFD) == 0; }
+
 absl::Status FlushOutput() {
   std::cout.flush();
-  if (fcntl(STDOUT_FILENO, F_GETFD) >= 0 && std::cout.good() && std::ferror(stdout) == 0)
-    return absl::OkStatus();
+  if (std::cout.good() && std::ferror(stdout) == 0) return absl::OkStatus();
   // Whatever errno is, the input was not bad.
   return absl::InternalError(MakeSystemError("write to standard output").message());
 }

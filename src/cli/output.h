@@ -20,7 +20,10 @@ void PrintError(const absl::Status& status);
 // Tells standard error why a command that waits without limit has no answer for the VM yet.
 void PrintWaitNotice(const std::string& vm_name, const absl::Status& cause);
 
-// Fails if standard output is closed, or if this or any earlier write to it has failed.
+// False if the process started with `descriptor` closed, even if a library has since opened it.
+bool IsInheritedDescriptor(int descriptor);
+
+// Fails if this or any earlier write to standard output has failed.
 absl::Status FlushOutput();
 
 // Prints one line to standard output and flushes it. Invalid UTF-8 is replaced.

@@ -98,7 +98,13 @@ absl::Status MigrateOperation::FindSource() {
                                                      initial_.source(), initial_.destination()));
   }
   source_address_ = record->api_addresses().empty() ? "" : record->api_addresses(0);
-  const auto local = locator_.AskHost(source_address_, kDefaultCallTimeout);
+  const TimePoint retry_deadline = GetSteadyTime() + kIdleTimeout;
+  auto local = locator_.AskHost(source_address_, kDefaultCallTimeout);
+  while ((IsRetryable(local.status()) || IsOverload(local.status())) &&
+         GetSteadyTime() < retry_deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+    local = locator_.AskHost(source_address_, kDefaultCallTimeout);
+  }
   if (!local.ok()) {
     return absl::UnavailableError(fmt::format("its host {} is unreachable: {}", initial_.host(),
                                               std::string(local.status().message())));

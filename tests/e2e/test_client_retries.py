@@ -216,3 +216,24 @@ def test_python_reports_a_suspended_vm(api, cluster):
 def test_python_creates_a_vm_from_a_file_with_large_symbols(shared_cluster, client, tmp_path):
     (tmp_path / "image").write_bytes((GUEST_DIRECTORY / "counter").read_bytes() + bytes(5 << 20))
     assert client.create_vm("counter", "r0h0", 4 << 20, image=tmp_path / "image").name == "counter"
+
+
+def test_migrate_repeats_a_lookup_whose_connection_broke(shared_cluster, proxied_fleet):
+    shared_cluster.create_vm("web", "r0h0")
+
+    def break_once(*_):
+        proxied_fleet.hooks.clear()
+        raise CallError("UNAVAILABLE", is_answer=False)
+
+    proxied_fleet.hooks["FindLocalVm"] = break_once
+    proxied_fleet.run("migrate", "web")
+
+
+def test_python_refuses_a_string_as_a_sequence_and_an_empty_selection(client):
+    for function in (client.cordon_hosts, client.remove_hosts, client.start_drain, client.list_vms):
+        with pytest.raises(TypeError, match="hosts is 'r0h0'"):
+            function("r0h0")
+    with pytest.raises(TypeError, match="arguments is '20'"):
+        client.create_vm("counter", "r0h0", 4 << 20, image=__file__, arguments="20")
+    with pytest.raises(ValueError, match="at least one host"):
+        client.cordon_hosts()

@@ -5,7 +5,6 @@ import itertools
 import json
 import os
 import signal
-import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +12,7 @@ import grpc
 import pytest
 
 import test_late_commands
-from harness import CUTOVER, MEBIBYTE, TIMEOUT_SECONDS, Guest, open_channel, wait_until
+from harness import CUTOVER, MEBIBYTE, TIMEOUT_SECONDS, Guest, open_channel, run_program, wait_until
 from proxy_harness import CallError
 from test_guest_stream import list_client_ports
 
@@ -70,12 +69,17 @@ def test_host_closes_the_connection_of_a_silent_client(cluster):
 @pytest.mark.parametrize("arguments", ["guest web", "vm list --json", "vm show web", "--version"])
 def test_command_fails_if_it_cannot_write(shared_cluster, notify_web, arguments, redirection):
     notify_web()
-    result = subprocess.run(
-        ["sh", "-c", f'exec "$0" {arguments} {redirection}', CUTOVER], text=True, check=False,
-        input='{"op": "take_pending"}\n', capture_output=True, env=shared_cluster.environment,
-        timeout=TIMEOUT_SECONDS)
-    assert (result.returncode, "write to standard output" in result.stderr) == (1, True)
+    result = run_program(["sh", "-c", f'exec "$0" {arguments} {redirection}', CUTOVER], 1,
+                         '{"op": "take_pending"}\n', shared_cluster.environment)
+    assert "write to standard output" in result.stderr
     assert take_as_new_client(shared_cluster) == [1]
+
+
+@pytest.mark.parametrize("redirection", ["<&-", "</"])
+def test_guest_fails_if_it_cannot_read(shared_cluster, notify_web, redirection):
+    result = run_program(["sh", "-c", f'exec "$0" guest web {redirection}', CUTOVER], 1,
+                         environment=shared_cluster.environment)
+    assert "read the input" in result.stderr
 
 
 def test_client_that_dies_of_sigpipe_keeps_no_notification(shared_cluster, notify_web):

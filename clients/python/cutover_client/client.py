@@ -58,6 +58,7 @@ class Client:
 
     def list_hosts(self, hosts: Sequence[str] = (), racks: Sequence[int] = ()) -> list[Host]:
         """Returns the directory's view of `hosts` and the hosts of `racks`, or else of all."""
+        check_sequence("hosts", hosts)
         statuses = self._list_host_records()
         known_hosts = [conversions.decode_host(status) for status in statuses]
         if unknown_names := set(hosts) - {host.name for host in known_hosts}:
@@ -98,7 +99,7 @@ class Client:
 
     def remove_hosts(self, hosts: Sequence[str]) -> None:
         """Takes fenced hosts out of the fleet, until they register again."""
-        request = api_pb2.RemoveHostsRequest(hosts=hosts)
+        request = api_pb2.RemoveHostsRequest(hosts=check_sequence("hosts", hosts))
         self._send_command("Cutover/RemoveHosts", request, api_pb2.RemoveHostsReply)
 
     def list_vms(
@@ -143,7 +144,7 @@ class Client:
             spec,
             self._get_host_info(host),
             image_bytes,
-            [os.fsencode(argument) for argument in arguments],
+            [os.fsencode(argument) for argument in check_sequence("arguments", arguments)],
         )
         return conversions.decode_vm(info)
 
@@ -322,6 +323,8 @@ class Client:
         return None
 
     def _set_cordon(self, hosts: Sequence[str], racks: Sequence[int], is_cordoned: bool) -> None:
+        if not check_sequence("hosts", hosts) and not racks:
+            raise ValueError("hosts and racks are empty; expected at least one host or rack")
         if racks:
             hosts = [host.name for host in self.list_hosts(hosts, racks)]
         request = api_pb2.SetCordonRequest(hosts=hosts, is_cordoned=is_cordoned)
@@ -367,6 +370,13 @@ class Client:
         return reply
 
 
+def check_sequence(name: str, value: Sequence[Any]) -> Sequence[Any]:
+    """Returns `value`. A string would count as a sequence of its letters."""
+    if isinstance(value, (str, bytes)):
+        raise TypeError(f"{name} is {value!r}; expected a sequence, such as [{value!r}]")
+    return value
+
+
 def check_drain_id(drain_id: int) -> int:
     """Returns `drain_id`. The API would take 0 to mean every drain."""
     if drain_id <= 0:
@@ -378,7 +388,7 @@ def create_start_request(
     hosts: Sequence[str], racks: Sequence[int], settings: DrainSettings, minimize_moves: bool
 ) -> Any:
     return drain_pb2.StartDrainRequest(
-        hosts=hosts,
+        hosts=check_sequence("hosts", hosts),
         racks=racks,
         settings=conversions.encode_settings(settings),
         minimize_moves=minimize_moves,

@@ -228,6 +228,7 @@ bool GuestStream::StartCall(const Context& context, Session& session, const Call
     unstored_sequence_ = answered_sequence_ = sequence;
   } else {
     context.table.AddResult(session, sequence, call, result, context.now);
+    if (!result.reply.ports().empty()) ports_sequence_ = sequence;
     if (result.progress == Progress::kAwaitingCompletion) overlap_peer_ = peer;
   }
   return true;
@@ -246,7 +247,8 @@ bool GuestStream::MustWaitForConfirmation(const Context& context, const Session&
   // A client that has closed its side has a bounded number of calls left, and cannot confirm.
   const bool is_window_full =
       !is_input_closed_ &&
-      results.GetEncodedBytes() + results.GetDataBytes() >= context.max_result_bytes;
+      (results.GetEncodedBytes() + results.GetDataBytes() >= context.max_result_bytes ||
+       (call.operation() == Call::TAKE_PENDING && confirmed_sequence_ < ports_sequence_));
   const bool must_wait =
       confirmed_sequence_ < unstored_sequence_ || !context.is_pipelining_enabled ||
       is_window_full ||

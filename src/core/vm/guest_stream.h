@@ -126,6 +126,9 @@ class GuestStream : public std::enable_shared_from_this<GuestStream> {
   uint64_t first_missed_sequence_ = 0;
   // The latest READ_MEMORY. Its reply is not stored, so a repeat must find the same memory.
   uint64_t unstored_sequence_ = 0;
+  // The latest TAKE_PENDING with ports. The next waits for its confirmation, or silent clients
+  // would pass the same ports among themselves.
+  uint64_t ports_sequence_ = 0;
   // The VM that all unfinished calls go to, if others may overlap them.
   std::optional<VmId> overlap_peer_;
 

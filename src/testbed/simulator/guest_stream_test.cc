@@ -301,6 +301,16 @@ TEST_F(ManyStreamsTest, UnconfirmedPortsGoToAnotherClientOnceAfterAMigration) {
   EXPECT_THAT(TakePending(peer_), testing::IsEmpty());
 }
 
+TEST_F(ManyStreamsTest, SilentClientsDelayANotificationOnceEach) {
+  GuestCall take = calls::TakePending().call;
+  take.set_timeout_ms(600'000);
+  for (int count = 0; count < 2; ++count) StartClient(take, 100);
+  const Client client = StartClient(take);
+  Call(guest_, calls::Notify(guest_port_));
+  RunFor(11s);
+  EXPECT_THAT(client.output->replies, testing::SizeIs(1));
+}
+
 TEST_F(ManyStreamsTest, LateConfirmationLeavesNoPortPending) {
   const Client client = TakeWithoutConfirmation();
   RunFor(60s);
