@@ -1,17 +1,14 @@
 #include "daemon/audit_log.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <google/protobuf/util/json_util.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "cutover/v1/api.pb.h"
+#include "daemon/audit_file.h"
 #include "daemon/logging.h"
-#include "system/file_descriptor.h"
-#include "system/system_error.h"
 
 namespace cutover {
 namespace {
@@ -22,6 +19,9 @@ using google::protobuf::Message;
 using nlohmann::ordered_json;
 
 constexpr size_t kMaxQueuedLines = 8192;
+// A log that is stalled must not stop guests, so their sessions have room of their own.
+constexpr size_t kMaxQueuedLinesForSession = 2 * kMaxQueuedLines;
+constexpr Duration kRetryInterval = 1s;
 constexpr size_t kMaxRecordedSessions = 16384;
 
 std::shared_ptr<Message> CloneMessage(const Message& message) {
@@ -67,25 +67,36 @@ AuditLog::AuditLog(std::string host_name, std::string path)
   thread_.Start();
 }
 
-// A guest's calls are too many to record. An operator who acts as one is recorded once per session.
-bool AuditLog::IsNewGuestSession(const CallInfo& info, const Message& request) {
-  if (info.access != Access::kActAsGuest || info.IsFromGuest()) return false;
-  if (recorded_sessions_.size() == kMaxRecordedSessions) recorded_sessions_.clear();
-  const auto [vm_id, client_id] = GetSessionIds(request);
-  return recorded_sessions_.emplace(info.client.value_or(Identity()).name, vm_id, client_id).second;
+absl::Status AuditLog::CheckWritable() const { return AppendAuditLines(path_, ""); }
+
+void AuditLog::Stop() {
+  thread_.Post([this] {
+    if (unwritten_line_count_ > 0) WriteLines("").IgnoreError();
+  });
+  thread_.Stop();
 }
 
 void AuditLog::RecordCall(ServerCall& call, const Message& request,
                           std::function<void(const absl::Status&)> done) {
   const CallInfo& info = call.GetInfo();
   const bool is_change = info.access == Access::kChange;
-  if (is_change && queued_line_count_ >= kMaxQueuedLines) {
-    return done(absl::UnavailableError(
-        fmt::format("the audit log of host {} is {} lines behind", host_name_, kMaxQueuedLines)));
+  // A guest's calls are too many to record. An operator who acts as one is recorded once per
+  // session.
+  decltype(recorded_sessions_)::value_type session;
+  if (!is_change) {
+    if (info.access != Access::kActAsGuest || info.IsFromGuest()) return done(absl::OkStatus());
+    const auto [vm_id, client_id] = GetSessionIds(request);
+    session = {info.client.value_or(Identity()).name, vm_id, client_id};
+    if (recorded_sessions_.contains(session)) return done(absl::OkStatus());
   }
-  // A log that is stalled must not stop guests. Their sessions are recorded once it has caught up.
-  if (!is_change && (queued_line_count_ >= kMaxQueuedLines || !IsNewGuestSession(info, request))) {
-    return done(absl::OkStatus());
+  const size_t max_line_count = is_change ? kMaxQueuedLines : kMaxQueuedLinesForSession;
+  if (queued_line_count_ >= max_line_count) {
+    return done(absl::UnavailableError(
+        fmt::format("the audit log of host {} is {} lines behind", host_name_, max_line_count)));
+  }
+  if (!is_change) {
+    if (recorded_sessions_.size() == kMaxRecordedSessions) recorded_sessions_.clear();
+    recorded_sessions_.insert(std::move(session));
   }
   const ordered_json fields = {
       {"message", "audit request"},
@@ -94,9 +105,12 @@ void AuditLog::RecordCall(ServerCall& call, const Message& request,
       {"address", call.GetClientAddress()},
       {"method", info.method.substr(info.method.rfind('/') + 1)},
       {"request", is_change ? ConvertMessage(request) : DescribeSession(request)}};
+  // The retries of a change that is refused for want of its first line must not fill the queue.
+  const auto is_refused = std::make_shared<std::atomic<bool>>(false);
   call.SetFinishCallback(
-      [weak_log = weak_from_this(), fields, is_change](
+      [weak_log = weak_from_this(), fields, is_change, is_refused](
           const absl::Status& status, const Message* reply, const std::string& vm_name) {
+        if (*is_refused) return;
         ordered_json result = fields;
         result["message"] = "audit result";
         if (!vm_name.empty()) result["vm"] = vm_name;
@@ -107,7 +121,13 @@ void AuditLog::RecordCall(ServerCall& call, const Message& request,
         }
       });
   // Standard error may be closed or slow on a host whose operator has not asked for an audit log.
-  if (is_change && !path_.empty()) return QueueLine(fields, nullptr, std::move(done));
+  if (is_change && !path_.empty()) {
+    return QueueLine(fields, nullptr,
+                     [is_refused, done = std::move(done)](const absl::Status& status) {
+                       *is_refused = !status.ok();
+                       done(status);
+                     });
+  }
   QueueLine(fields, nullptr, nullptr);
   done(absl::OkStatus());
 }
@@ -119,31 +139,30 @@ void AuditLog::QueueLine(ordered_json fields, const Message* reply,
                 reply = reply != nullptr ? CloneMessage(*reply) : nullptr,
                 done = std::move(done)]() mutable {
     if (reply != nullptr) fields["reply"] = ConvertMessage(*reply);
-    const absl::Status status = AppendText(FormatLogLine(time, "info", host_name_, fields));
-    --queued_line_count_;
+    const std::string line = FormatLogLine(time, "info", host_name_, fields);
+    const absl::Status status = WriteLines(line);
     if (!status.ok()) spdlog::error("{}", std::string(status.message()));
+    if (!status.ok() && !done && !path_.empty()) {
+      unwritten_text_ += line;
+      ++unwritten_line_count_;
+      if (!retry_timer_.IsActive()) retry_timer_.StartAfter(kRetryInterval);
+      return;
+    }
+    --queued_line_count_;
     // Unavailable makes a client try another host.
     if (done) done(status.ok() ? status : absl::UnavailableError(status.message()));
   });
 }
 
-absl::Status AuditLog::AppendText(const std::string& text) const {
-  const bool is_file = !path_.empty();
-  const FileDescriptor file(
-      is_file ? open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0640) : -1);
-  const auto make_error = [&] {
-    return MakeSystemError("write the audit log to " + (is_file ? path_ : "standard error"));
-  };
-  if (is_file && file.Get() < 0) return make_error();
-  for (size_t offset = 0; offset < text.size();) {
-    const ssize_t count =
-        write(is_file ? file.Get() : STDERR_FILENO, &text[offset], text.size() - offset);
-    if (count < 0 && errno != EINTR) return make_error();
-    offset += std::max<ssize_t>(count, 0);
+absl::Status AuditLog::WriteLines(const std::string& text) {
+  absl::Status status = AppendAuditLines(path_, unwritten_text_ + text);
+  if (status.ok()) {
+    std::string().swap(unwritten_text_);
+    queued_line_count_ -= std::exchange(unwritten_line_count_, 0);
+  } else if (unwritten_line_count_ > 0 && !retry_timer_.IsActive()) {
+    retry_timer_.StartAfter(kRetryInterval);
   }
-  // EINVAL means a pipe or a device.
-  if (is_file && fdatasync(file.Get()) != 0 && errno != EINVAL) return make_error();
-  return absl::OkStatus();
+  return status;
 }
 
 }  // namespace cutover

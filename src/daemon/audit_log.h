@@ -17,34 +17,43 @@ namespace cutover {
 
 // Writes one JSON line for each change that a client requests, and one for its result. Unlike the
 // host's log, it has no level and its queue drops no line: when it is full, changes are refused.
-// With a file, a change also waits until its line is synced (journal/api-roles.md).
+// With a file, a change also waits until its line is synced (journal/api-roles.md). Any other line
+// that cannot be written is kept until it can.
 class AuditLog : public std::enable_shared_from_this<AuditLog> {
  public:
   // An empty `path` selects standard error. The file is opened for each line, so it can be rotated.
   AuditLog(std::string host_name, std::string path);
+  AuditLog(const AuditLog&) = delete;
+  AuditLog& operator=(const AuditLog&) = delete;
+  ~AuditLog() { Stop(); }
 
-  absl::Status CheckWritable() const { return AppendText(""); }
+  absl::Status CheckWritable() const;
   // Writes the queued lines, and no later ones.
-  void Stop() { thread_.Stop(); }
+  void Stop();
 
   // An RpcServer::Interceptor.
   void RecordCall(ServerCall& call, const google::protobuf::Message& request,
                   std::function<void(const absl::Status&)> done);
 
  private:
-  bool IsNewGuestSession(const CallInfo& info, const google::protobuf::Message& request);
-  // `reply` and `done` may be null.
+  // `reply` and `done` may be null. A line with `done` is dropped if it cannot be written.
   void QueueLine(nlohmann::ordered_json fields, const google::protobuf::Message* reply,
                  std::function<void(const absl::Status&)> done);
-  absl::Status AppendText(const std::string& text) const;
+  // Writes the lines that were kept, and then `text`.
+  absl::Status WriteLines(const std::string& text);
 
   const std::string host_name_;
   const std::string path_;
   // These two belong to the server's thread. A session is an operator, a VM id and a client id.
   uint64_t call_count_ = 0;
   absl::flat_hash_set<std::tuple<std::string, uint64_t, uint64_t>> recorded_sessions_;
+  // Includes the lines that were kept.
   std::atomic<size_t> queued_line_count_ = 0;
   LoopThread thread_{"audit", ThreadPriority::kNormal};
+  // These belong to `thread_`.
+  std::string unwritten_text_;
+  size_t unwritten_line_count_ = 0;
+  Timer retry_timer_{thread_.GetLoop().GetTimers(), [this] { WriteLines("").IgnoreError(); }};
 };
 
 }  // namespace cutover

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 namespace cutover {
 namespace {
 
@@ -9,22 +11,24 @@ constexpr Duration kCheckInterval = 1s;
 
 }  // namespace
 
-CredentialReloader::CredentialReloader(CredentialStore& store, CredentialFiles files,
-                                       LoopThread& thread)
+CredentialReloader::CredentialReloader(CredentialStore& store, LoopThread& thread)
     : store_(store),
-      files_(std::move(files)),
+      logged_credentials_(store.Get()),
       timer_(thread.GetLoop().GetTimers(), [this] { CheckFiles(); }) {
   thread.Post([this] { timer_.StartAfter(kCheckInterval); });
 }
 
 void CredentialReloader::CheckFiles() {
   timer_.StartAfter(kCheckInterval);
-  const CredentialFileVersions versions = ReadFileVersions(files_);
+  const CredentialFileVersions versions = ReadFileVersions(store_.GetFiles());
   if (versions == loaded_versions_) return;
   const absl::StatusOr<bool> has_changed = store_.Reload();
   if (has_changed.ok()) {
     loaded_versions_ = versions;
-    if (*has_changed) spdlog::info("reloaded certificate {}", files_.certificate_file.string());
+    const std::shared_ptr<const Credentials> credentials = store_.Get();
+    if (std::exchange(logged_credentials_, credentials) != credentials) {
+      spdlog::info("reloaded certificate {}", store_.GetFiles().certificate_file.string());
+    }
   } else if (has_changed.status() != last_status_) {
     spdlog::error("keeping the earlier certificate: {}",
                   std::string(has_changed.status().message()));

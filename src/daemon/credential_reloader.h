@@ -9,13 +9,14 @@ namespace cutover {
 class CredentialReloader {
  public:
   // `thread` does the file I/O, and must have stopped before the reloader is destroyed.
-  CredentialReloader(CredentialStore& store, CredentialFiles files, LoopThread& thread);
+  CredentialReloader(CredentialStore& store, LoopThread& thread);
 
  private:
   void CheckFiles();
 
   CredentialStore& store_;
-  CredentialFiles files_;
+  // Another user of the store may have reloaded it since.
+  std::shared_ptr<const Credentials> logged_credentials_;
   CredentialFileVersions loaded_versions_{};
   absl::Status last_status_;
   Timer timer_;

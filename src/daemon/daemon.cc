@@ -10,7 +10,7 @@
 #include "base/check.h"
 #include "daemon/api.h"
 #include "daemon/audit_log.h"
-#include "daemon/credential_reloader.h"
+#include "daemon/host_credentials.h"
 #include "daemon/host_loop.h"
 #include "daemon/logging.h"
 #include "daemon/metrics.h"
@@ -31,17 +31,6 @@ namespace cutover {
 namespace {
 
 constexpr Duration kDrainCallTimeout = 5s;
-
-EtcdOptions GetEtcdOptions(const DaemonConfig& config) {
-  const auto select = [&config](const std::string& own, const std::string& shared) {
-    return own.empty() && config.tls.enabled ? shared : own;
-  };
-  return {
-      .endpoints = config.directory.endpoints,
-      .ca_file = select(config.directory.ca_file, config.tls.ca_file),
-      .certificate_file = select(config.directory.certificate_file, config.tls.certificate_file),
-      .key_file = select(config.directory.key_file, config.tls.key_file)};
-}
 
 // Guests that are overcommitted rely on their unwritten pages taking no memory.
 std::optional<uint64_t> GetReserveSize(const DaemonConfig& config) {
@@ -107,7 +96,6 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   RpcServer& GetRpcServer() override { return *server_; }
 
  private:
-  absl::Status OpenCredentials();
   absl::Status ConnectToDirectory();
   absl::Status Register(uint16_t peer_port);
   absl::Status StartHost(BoundEndpoint endpoint);
@@ -138,8 +126,7 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   LoopThread control_thread_{"control", ThreadPriority::kNormal};
   std::shared_ptr<AuditLog> audit_log_ =
       std::make_shared<AuditLog>(config_.name, config_.audit_file);
-  std::unique_ptr<CredentialStore> credentials_;
-  std::unique_ptr<CredentialReloader> credential_reloader_;
+  HostCredentials credentials_;
   std::unique_ptr<EtcdClient> etcd_;
   std::unique_ptr<KeyValueStore> etcd_store_;
   std::unique_ptr<StoreClient> store_client_;
@@ -178,14 +165,14 @@ RealDaemon::~RealDaemon() {
 }
 
 absl::Status RealDaemon::Start() {
-  CUTOVER_RETURN_IF_ERROR(OpenCredentials());
+  CUTOVER_RETURN_IF_ERROR(credentials_.Open(config_, control_thread_));
   if (const absl::Status status = audit_log_->CheckWritable(); !status.ok()) {
     return absl::InvalidArgumentError("audit_file: " + std::string(status.message()));
   }
   BoundEndpoint endpoint;
   CUTOVER_RETURN_IF_ERROR(Assign(endpoint, BindEndpoint(config_.listen.peer)));
   CUTOVER_RETURN_IF_ERROR(Assign(
-      server_, RpcServer::Create(config_.listen.api, credentials_.get(),
+      server_, RpcServer::Create(config_.listen.api, credentials_.GetHostStore(),
                                  config_.tls.max_api_connection_age.value_or(kMaxConnectionAge),
                                  *memory_account_)));
   StartGrpcExecutorThreads();
@@ -203,30 +190,10 @@ absl::Status RealDaemon::Start() {
   return absl::OkStatus();
 }
 
-absl::Status RealDaemon::OpenCredentials() {
-  if (!config_.tls.enabled) {
-    spdlog::warn("tls.enabled is false: peers and API clients are not authenticated");
-    return absl::OkStatus();
-  }
-  const CredentialFiles files = {config_.tls.ca_file, config_.tls.certificate_file,
-                                 config_.tls.key_file};
-  if (const absl::Status status = Assign(credentials_, CredentialStore::Open(files));
-      !status.ok()) {
-    return absl::InvalidArgumentError(status.message());
-  }
-  const Identity expected = {Role::kHost, config_.name};
-  if (credentials_->Get()->identity != expected) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} has the identity {}, but this host needs {}", config_.tls.certificate_file,
-                    FormatIdentityUri(credentials_->Get()->identity), FormatIdentityUri(expected)));
-  }
-  credential_reloader_ =
-      std::make_unique<CredentialReloader>(*credentials_, files, control_thread_);
-  return absl::OkStatus();
-}
-
 absl::Status RealDaemon::ConnectToDirectory() {
-  CUTOVER_RETURN_IF_ERROR(Assign(etcd_, EtcdClient::Create(GetEtcdOptions(config_))));
+  CUTOVER_RETURN_IF_ERROR(
+      Assign(etcd_, EtcdClient::Create({.endpoints = config_.directory.endpoints,
+                                        .credentials = credentials_.GetEtcdStore()})));
   etcd_store_ =
       etcd_->CreateStore([this](std::function<void()> task) { loop_.Post(std::move(task)); });
   store_client_ =
@@ -240,7 +207,8 @@ absl::Status RealDaemon::Register(uint16_t peer_port) {
                                  .api = server_->GetPort(),
                                  .metrics = metrics_ ? metrics_->GetPort() : uint16_t{0}});
   if (!record.ok()) return record.status();
-  CUTOVER_RETURN_IF_ERROR(CheckLocalConfiguration(config_, *record, credentials_.get()));
+  CUTOVER_RETURN_IF_ERROR(CheckLocalConfiguration(config_, *record));
+  CUTOVER_RETURN_IF_ERROR(credentials_.SetApiAddress(config_, record->api_address()));
   const absl::StatusOr<Duration> outage_duration = WaitForDirectory(loop_, *etcd_);
   if (!outage_duration.ok()) return outage_duration.status();
   CUTOVER_RETURN_IF_ERROR(CheckFleetCompatibility(loop_, *store_client_, config_, *record));
@@ -254,7 +222,7 @@ absl::Status RealDaemon::Register(uint16_t peer_port) {
 absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
   CUTOVER_RETURN_IF_ERROR(
       Assign(transport_, Transport::Create(loop_, std::move(endpoint), session_->GetSelf(),
-                                           {.credentials = credentials_.get(),
+                                           {.credentials = credentials_.GetHostStore(),
                                             .faults = hooks_.link_faults,
                                             .channel_protocol = config_.channel_protocol,
                                             .page_dscp = config_.page_dscp})));
@@ -303,8 +271,9 @@ void RealDaemon::StartServices() {
   challenge_watch_ = AnswerChallenges(*store_client_, session_->GetSelf());
   shutdown_drain_ =
       std::make_unique<ShutdownDrain>(context, *drain_client_, [this] { loop_.Stop(); });
-  api_ = std::make_unique<Api>(*server_, context, *etcd_, control_thread_, credentials_.get());
-  if (metrics_ != nullptr) metrics_->Start(context, *etcd_, credentials_.get());
+  api_ = std::make_unique<Api>(*server_, context, *etcd_, control_thread_,
+                               credentials_.GetHostStore());
+  if (metrics_ != nullptr) metrics_->Start(context, *etcd_, credentials_.GetHostStore());
   stall_logger_.emplace(loop_.GetTimers(), *host_);
   control_thread_.Start();
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "daemon/api_conversions.h"
 #include "daemon/logging.h"
 #include "daemon/wall_clock.h"
@@ -13,6 +14,7 @@
 namespace cutover {
 namespace {
 
+constexpr size_t kMaxDepartedVms = 4096;
 constexpr size_t kMaxKnownHosts = 1024;
 
 // The request has only the VM's id, and the audit log needs its name.
@@ -54,13 +56,7 @@ void LocalService::AddMethods(RpcServer& server) {
       [this](const auto& request, const auto& responder) { SendHostStatus(request, responder); });
   server.AddMethod<v1::FindLocalVmRequest, v1::FindLocalVmReply>(
       [this](const auto& request, const auto& responder) {
-        const v1::FindLocalVmReply reply = FindLocalVm(request);
-        const std::optional<LocalVm> vm = context_.host.FindVm(VmId{reply.id()});
-        absl::Status status = responder.GetCall().GetInfo().CheckVmAccess(
-            vm.has_value() ? vm->spec->name() : request.name());
-        if (vm.has_value()) status.Update(CheckVmName(*vm->spec, request.name()));
-        if (!status.ok()) return responder.Send(status);
-        responder.Send(reply);
+        responder.Send(FindPermittedVm(request, responder.GetCall().GetInfo()));
       });
   server.AddMethod<v1::ListChannelsRequest, v1::ListChannelsReply>(
       [this](const auto& request, const auto& responder) {
@@ -86,6 +82,8 @@ void LocalService::AddMethods(RpcServer& server) {
 
 void LocalService::OnMigrationStarted(const MigrationEvent& event) {
   if (event.spec.has_program()) return;
+  if (departed_vm_names_.size() == kMaxDepartedVms) departed_vm_names_.clear();
+  departed_vm_names_[event.spec.id()] = event.spec.name();
   const HostRef& destination = event.destination;
   const auto known = known_hosts_.find(destination.name);
   if (known != known_hosts_.end() && known->second.incarnation == destination.incarnation) return;
@@ -148,6 +146,26 @@ v1::FindLocalVmReply LocalService::FindLocalVm(const v1::FindLocalVmRequest& req
   if (const auto known = known_hosts_.find(next_host); known != known_hosts_.end()) {
     reply.set_next_api_address(known->second.api_address);
   }
+  return reply;
+}
+
+absl::StatusOr<v1::FindLocalVmReply> LocalService::FindPermittedVm(
+    const v1::FindLocalVmRequest& request, const CallInfo& call) const {
+  v1::FindLocalVmReply reply = FindLocalVm(request);
+  v1::VmSpec spec;
+  spec.set_id(reply.id());
+  if (const std::optional<LocalVm> vm = context_.host.FindVm(VmId{reply.id()})) {
+    spec.set_name(vm->spec->name());
+  } else if (const auto name = departed_vm_names_.find(reply.id());
+             name != departed_vm_names_.end()) {
+    spec.set_name(name->second);
+  } else {
+    spec.set_name(request.name());
+    // Nothing shows that the VM with this id has that name.
+    if (request.id() != 0 && call.IsFromGuest()) reply.clear_next_api_address();
+  }
+  CUTOVER_RETURN_IF_ERROR(call.CheckVmAccess(spec.name()));
+  CUTOVER_RETURN_IF_ERROR(CheckVmName(spec, request.name()));
   return reply;
 }
 

@@ -38,6 +38,9 @@ class LocalService {
                       const Responder<v1::HostStatus>& responder);
   v1::HostStatus GetHostStatus(const v1::GetHostStatusRequest& request) const;
   v1::FindLocalVmReply FindLocalVm(const v1::FindLocalVmRequest& request) const;
+  // Fails unless the VM has the name in `request`, if any, and the caller may locate it.
+  absl::StatusOr<v1::FindLocalVmReply> FindPermittedVm(const v1::FindLocalVmRequest& request,
+                                                       const CallInfo& call) const;
   absl::Status ValidateCreation(const v1::CreateVmRequest& request) const;
   void CreateVm(const v1::CreateVmRequest& request, const Responder<v1::CreateVmReply>& responder);
   void StartVm(const v1::VmSpec& spec, std::shared_ptr<GuestMemory> memory,
@@ -53,6 +56,8 @@ class LocalService {
   std::function<void(VmId)> on_destroyed_;
   // The destinations of earlier attempts, by name.
   std::map<std::string, KnownHost> known_hosts_;
+  // The VMs of earlier attempts, by id.
+  std::map<uint64_t, std::string> departed_vm_names_;
   PendingRequests requests_;
   RefusalReporter refusal_reporter_{context_.store_client};
 };

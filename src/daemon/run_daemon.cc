@@ -1,5 +1,6 @@
 #include "daemon/run_daemon.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -8,6 +9,8 @@
 #include "base/check.h"
 #include "daemon/logging.h"
 #include "daemon/service_manager.h"
+#include "system/file_descriptor.h"
+#include "system/system_error.h"
 
 namespace cutover {
 namespace {
@@ -36,6 +39,17 @@ class ExitTimeout {
   }
 };
 
+// Requests, send logs and TLS buffers hold copies of guest memory anywhere in the heap. The kernel
+// ignores RLIMIT_CORE if it pipes a dump to a program, so this empties the dump instead. The
+// runners of native guests inherit the filter.
+void ExcludeMemoryFromCoreDumps() {
+  constexpr const char* kPath = "/proc/self/coredump_filter";
+  const FileDescriptor file(open(kPath, O_WRONLY | O_CLOEXEC));
+  if (file.IsValid() && write(file.Get(), "0", 1) == 1) return;
+  spdlog::warn("a core dump may hold guest memory: {}",
+               std::string(MakeSystemError(std::string("write ") + kPath).message()));
+}
+
 int ReportResult(const absl::Status& status) {
   const int exit_status = GetExitStatus(status);
   exit_status == 0 ? spdlog::info("stopped") : spdlog::error("{}", std::string(status.message()));
@@ -54,6 +68,7 @@ int RunDaemon(EventLoop& loop, const DaemonConfig& config, const DaemonHooks& ho
   });
   const ExitTimeout exit_timeout;
   const ScopedLogging logging(config.name, config.log_level);
+  ExcludeMemoryFromCoreDumps();
   absl::StatusOr<std::unique_ptr<Daemon>> daemon = Daemon::Create(loop, config, hooks);
   if (!daemon.ok()) {
     exit_timeout.Start(daemon.status());

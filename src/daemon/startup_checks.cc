@@ -4,12 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
-#include "base/host_port.h"
 #include "base/units.h"
 #include "directory/schema.h"
 #include "socket/port_probe.h"
 #include "socket/socket_address.h"
-#include "tls/openssl_support.h"
 
 namespace cutover {
 namespace {
@@ -67,22 +65,6 @@ absl::Status CheckListener(std::string_view key, const std::string& bound_text,
                   key, bound_text, advertised_text));
 }
 
-absl::Status CheckCertificateAddress(const DaemonConfig& config, const Credentials& credentials,
-                                     const std::string& api_address) {
-  const auto certificates = ParseCertificates(credentials.certificate_pem);
-  if (!certificates.ok()) return certificates.status();
-  X509* const certificate = certificates->front().get();
-  const std::string host = ParseHostPort(api_address)->GetBareHost();
-  if (X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
-      X509_check_host(certificate, host.data(), host.size(), 0, nullptr) == 1) {
-    return absl::OkStatus();
-  }
-  return absl::InvalidArgumentError(
-      fmt::format("{} has no subject alternative name for {}, this host's API address, so clients "
-                  "would reject it",
-                  config.tls.certificate_file, host));
-}
-
 // `other` names the process at `other_address`.
 absl::Status CheckLoopbackUse(const records::HostRecord& record, std::string_view other,
                               const std::string& other_address) {
@@ -137,16 +119,12 @@ absl::StatusOr<TransactionResult> ReadHostSample(EventLoop& loop, StoreClient& c
 
 }  // namespace
 
-absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::HostRecord& record,
-                                     const CredentialStore* credentials) {
+absl::Status CheckLocalConfiguration(const DaemonConfig& config,
+                                     const records::HostRecord& record) {
   CUTOVER_RETURN_IF_ERROR(CheckListener("listen.peer", config.listen.peer, record.ref().address()));
   CUTOVER_RETURN_IF_ERROR(CheckListener("listen.api", config.listen.api, record.api_address()));
   for (const std::string& endpoint : config.directory.endpoints) {
     CUTOVER_RETURN_IF_ERROR(CheckLoopbackUse(record, "etcd", endpoint));
-  }
-  if (credentials != nullptr) {
-    CUTOVER_RETURN_IF_ERROR(
-        CheckCertificateAddress(config, *credentials->Get(), record.api_address()));
   }
   return CheckCapacity(config);
 }

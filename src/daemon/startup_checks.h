@@ -10,9 +10,8 @@
 // is InvalidArgument, and names the key and the cause.
 namespace cutover {
 
-// Compares the configuration with the machine and the certificate. Null `credentials` is plaintext.
-absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::HostRecord& record,
-                                     const CredentialStore* credentials);
+// Compares the configuration with the machine.
+absl::Status CheckLocalConfiguration(const DaemonConfig& config, const records::HostRecord& record);
 
 // Compares the record with a sample of the running hosts that registered before it. Dispatches
 // `loop` until the directory answers, and is Cancelled if the loop is stopped first.

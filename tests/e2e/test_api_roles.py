@@ -94,6 +94,21 @@ def test_guest_certificate_follows_its_vm_and_acts_for_no_other(api, shared_clus
                 assert disk.call("take_pending")["ports"] == [disk_port]
 
 
+def test_guest_certificate_learns_only_where_its_own_vm_went(api, shared_cluster, tmp_path):
+    messages = importlib.import_module("cutover.v1.api_pb2")
+    issue_certificate(shared_cluster, tmp_path, "guest", "web")
+    replies = {}
+    for name in ("web", "disk"):
+        shared_cluster.run("migrate", shared_cluster.create_vm(name, "r0h0"), "--to", "r0h1")
+        with api.Client(shared_cluster.directory) as client:
+            request = messages.FindLocalVmRequest(name="web", id=client.get_vm(name).id)
+        replies[name] = call_host(shared_cluster, *get_files(tmp_path),
+                                  "/cutover.v1.Cutover/FindLocalVm", request.SerializeToString())
+    assert replies["disk"] == grpc.StatusCode.PERMISSION_DENIED
+    assert messages.FindLocalVmReply.FromString(replies["web"]).next_api_address == (
+        shared_cluster.get_addresses("r0h1")["api_address"])
+
+
 def test_one_guest_cannot_take_all_of_a_hosts_calls(api, shared_cluster, tmp_path):
     messages = importlib.import_module("cutover.v1.api_pb2")
     shared_cluster.create_vm("web", "r0h0")

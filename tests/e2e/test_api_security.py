@@ -1,6 +1,7 @@
 """Who may call the API, and the reload of certificates."""
 
 import shutil
+from pathlib import Path
 
 import grpc
 import pytest
@@ -102,6 +103,11 @@ def test_host_refuses_to_start_with_the_certificate_of_another(shared_cluster, t
     (tmp_path / "host.toml").write_text(text.replace('name = "r0h0"', 'name = "r9h9"'))
     result = run_program([CUTOVERD, "--config", tmp_path / "host.toml"], 2)
     assert "cutover://host/r9h9" in result.stderr
+
+
+def test_core_dump_of_a_host_holds_no_memory(shared_cluster):
+    mapping_types = Path(f"/proc/{shared_cluster.get_pid('r0h0')}/coredump_filter").read_text()
+    assert int(mapping_types, 16) == 0
 
 
 @pytest.fixture

@@ -165,7 +165,10 @@ def test_vm_list_filters_by_host_rack_and_state(shared_cluster):
 
 def test_small_memory_size_needs_a_unit(shared_cluster):
     command = ("vm", "create", "web", "--host", "r0h0", "--memory")
-    assert "2048MiB" in shared_cluster.run(*command, 2048, expected_status=2).stderr
+    for space in ("", " ", "\u00a0", "\u202f"):
+        assert "2048MiB" in shared_cluster.run(*command, f"2048{space}", expected_status=2).stderr
+    assert shared_cluster.run_json("vm", "create", "disk", "--host", "r0h0", "--memory",
+                                   "2\u00a0MiB")["memory_bytes"] == 2 << 20
     assert shared_cluster.run_json(*command, "2048B")["memory_bytes"] == 4096
 
 

@@ -8,6 +8,7 @@
 #include "etcd/etcd_store.h"
 #include "etcd/rpc.pb.h"
 #include "rpc/grpc_runtime.h"
+#include "tls/credentials.h"
 
 namespace cutover {
 namespace {
@@ -22,7 +23,9 @@ constexpr std::chrono::seconds kUptimeLeaseDuration = 240s;
 class GrpcEtcdClient final : public EtcdClient {
  public:
   GrpcEtcdClient(const EtcdOptions& options, grpc::SslCredentialsOptions tls)
-      : request_timeout_(options.request_timeout), backend_(*loop_, options, std::move(tls)) {}
+      : request_timeout_(options.request_timeout),
+        credentials_(options.credentials),
+        backend_(*loop_, options, std::move(tls)) {}
   GrpcEtcdClient(const GrpcEtcdClient&) = delete;
   GrpcEtcdClient& operator=(const GrpcEtcdClient&) = delete;
   ~GrpcEtcdClient() override { loop_->Stop(); }
@@ -90,7 +93,11 @@ class GrpcEtcdClient final : public EtcdClient {
 
   TimePoint GetLastOutageEnd() override { return backend_.GetMembers().GetLastOutageEnd(); }
 
-  EtcdStatistics GetStatistics() const override { return backend_.GetStatistics(); }
+  EtcdStatistics GetStatistics() const override {
+    EtcdStatistics statistics = backend_.GetStatistics();
+    if (credentials_ != nullptr) statistics.certificate_expiry = credentials_->Get()->expiry;
+    return statistics;
+  }
 
  private:
   struct LeaderSearch {
@@ -131,6 +138,7 @@ class GrpcEtcdClient final : public EtcdClient {
   }
 
   Duration request_timeout_;
+  std::shared_ptr<const CredentialStore> credentials_;
   // Shared with the handles of watches, which may outlive the client.
   std::shared_ptr<CompletionLoop> loop_ = std::make_shared<CompletionLoop>();
   StoreBackend backend_;
@@ -142,9 +150,14 @@ absl::StatusOr<std::unique_ptr<EtcdClient>> EtcdClient::Create(const EtcdOptions
   if (options.endpoints.empty()) return absl::InvalidArgumentError("no etcd endpoint is given");
   if (options.max_batch_size == 0) return absl::InvalidArgumentError("max_batch_size is 0");
   ConfigureGrpc();
-  absl::StatusOr<grpc::SslCredentialsOptions> tls = ReadTlsFiles(options);
-  if (!tls.ok()) return tls.status();
-  return std::make_unique<GrpcEtcdClient>(options, *std::move(tls));
+  EtcdOptions resolved = options;
+  const CredentialFiles files = {options.ca_file, options.certificate_file, options.key_file};
+  if (options.credentials == nullptr && files != CredentialFiles()) {
+    auto store = CredentialStore::Open(files, ValidateEtcdCredentials);
+    if (!store.ok()) return absl::InvalidArgumentError(store.status().message());
+    resolved.credentials = *std::move(store);
+  }
+  return std::make_unique<GrpcEtcdClient>(resolved, GetTlsOptions(resolved));
 }
 
 }  // namespace cutover

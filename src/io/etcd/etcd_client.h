@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -14,10 +15,13 @@
 
 namespace cutover {
 
+class CredentialStore;
+
 struct EtcdOptions {
   // HOST:PORT of each member.
   std::vector<std::string> endpoints;
-  // PEM files for mutual TLS, read again when a connection is lost. All empty means plaintext.
+  // PEM files for mutual TLS, read again when a connection is lost. Invalid ones do not replace
+  // valid ones. All empty means plaintext.
   std::string ca_file;
   std::string certificate_file;
   std::string key_file;
@@ -28,6 +32,8 @@ struct EtcdOptions {
   // The most transactions in one request. 1 turns batching off, which makes bursts about four times
   // slower and serves only to measure that (journal/etcd-batching.md).
   size_t max_batch_size = kMaxTransactionOperations;
+  // If not null, it takes the place of the three files.
+  std::shared_ptr<CredentialStore> credentials;
 };
 
 struct EtcdStatistics {
@@ -36,6 +42,9 @@ struct EtcdStatistics {
   uint64_t request_count = 0;
   uint64_t failed_request_count = 0;
   uint64_t member_switch_count = 0;
+  // The earliest in the chain of the client's certificate.
+  std::chrono::system_clock::time_point certificate_expiry =
+      std::chrono::system_clock::time_point::max();
 };
 
 // A process's connection to an etcd cluster. One thread of its own does all gRPC work. It connects
@@ -45,7 +54,7 @@ class EtcdClient {
   // Queues a callback to run on the thread that owns a store. Called from the client's thread.
   using Executor = std::function<void(std::function<void()>)>;
 
-  // Fails if there is no endpoint or a file cannot be read. It does not wait for a connection.
+  // Fails if there is no endpoint or a file is invalid. It does not wait for a connection.
   static absl::StatusOr<std::unique_ptr<EtcdClient>> Create(const EtcdOptions& options);
 
   virtual ~EtcdClient() = default;

@@ -6,14 +6,13 @@
 
 #include <algorithm>
 #include <chrono>
-#include <fstream>
 #include <map>
 #include <random>
-#include <sstream>
 
 #include "base/check.h"
 #include "etcd/etcd_error.h"
 #include "etcd/rpc.pb.h"
+#include "tls/credentials.h"
 
 namespace cutover {
 namespace {
@@ -36,29 +35,14 @@ constexpr Duration kMismatchLogInterval = 5s;
 constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
 constexpr int kMaxResponseBytes = 256 << 20;
 
-absl::Status ReadFile(const std::string& path, std::string& text) {
-  const std::ifstream file(path);
-  std::ostringstream contents;
-  if (!(contents << file.rdbuf())) {
-    return absl::InvalidArgumentError(fmt::format("cannot read the TLS file '{}' for etcd", path));
-  }
-  text = contents.str();
-  return absl::OkStatus();
-}
-
-bool UsesTls(const EtcdOptions& options) {
-  return !options.ca_file.empty() || !options.certificate_file.empty() || !options.key_file.empty();
-}
-
 }  // namespace
 
-absl::StatusOr<grpc::SslCredentialsOptions> ReadTlsFiles(const EtcdOptions& options) {
-  grpc::SslCredentialsOptions tls;
-  if (!UsesTls(options)) return tls;
-  CUTOVER_RETURN_IF_ERROR(ReadFile(options.ca_file, tls.pem_root_certs));
-  CUTOVER_RETURN_IF_ERROR(ReadFile(options.certificate_file, tls.pem_cert_chain));
-  CUTOVER_RETURN_IF_ERROR(ReadFile(options.key_file, tls.pem_private_key));
-  return tls;
+grpc::SslCredentialsOptions GetTlsOptions(const EtcdOptions& options) {
+  if (options.credentials == nullptr) return {};
+  const std::shared_ptr<const Credentials> credentials = options.credentials->Get();
+  return {.pem_root_certs = credentials->ca_pem,
+          .pem_private_key = credentials->key_pem,
+          .pem_cert_chain = credentials->certificate_pem};
 }
 
 MemberSet::MemberSet(CompletionLoop& loop, EtcdOptions options, grpc::SslCredentialsOptions tls,
@@ -302,18 +286,18 @@ void MemberSet::SwitchMember() {
   RecordChange();
 }
 
-// The earlier credentials stay in use while a file cannot be read.
+// The earlier credentials stay in use while the files are invalid.
 void MemberSet::ReloadTlsFiles() {
   const TimePoint now = loop_.GetTimers().Now();
-  if (now < next_reload_time_) return;
+  if (options_.credentials == nullptr || now < next_reload_time_) return;
   next_reload_time_ = now + kTlsReloadInterval;
-  absl::StatusOr<grpc::SslCredentialsOptions> tls = ReadTlsFiles(options_);
-  if (!tls.ok() ||
-      (tls->pem_root_certs == tls_.pem_root_certs && tls->pem_cert_chain == tls_.pem_cert_chain &&
-       tls->pem_private_key == tls_.pem_private_key)) {
+  options_.credentials->Reload().IgnoreError();
+  grpc::SslCredentialsOptions tls = GetTlsOptions(options_);
+  if (tls.pem_root_certs == tls_.pem_root_certs && tls.pem_cert_chain == tls_.pem_cert_chain &&
+      tls.pem_private_key == tls_.pem_private_key) {
     return;
   }
-  tls_ = *std::move(tls);
+  tls_ = std::move(tls);
   ++tls_version_;
 }
 
@@ -332,10 +316,11 @@ std::shared_ptr<grpc::Channel> MemberSet::CreateChannel(const std::string& endpo
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
-  return grpc::CreateCustomChannel(
-      "dns:///" + endpoint,
-      UsesTls(options_) ? grpc::SslCredentials(tls_) : grpc::InsecureChannelCredentials(),
-      arguments);
+  return grpc::CreateCustomChannel("dns:///" + endpoint,
+                                   options_.credentials != nullptr
+                                       ? grpc::SslCredentials(tls_)
+                                       : grpc::InsecureChannelCredentials(),
+                                   arguments);
 }
 
 }  // namespace cutover

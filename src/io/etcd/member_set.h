@@ -22,7 +22,8 @@
 
 namespace cutover {
 
-absl::StatusOr<grpc::SslCredentialsOptions> ReadTlsFiles(const EtcdOptions& options);
+// The present contents of `options.credentials`.
+grpc::SslCredentialsOptions GetTlsOptions(const EtcdOptions& options);
 
 // The channels to etcd's members, and the choice among them. A slow member must not be mistaken for
 // a dead one, since a fleet's handshakes with the other members would add to the overload. So while

@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "rpc/channel_credentials.h"
 #include "rpc/grpc_conversions.h"
 #include "rpc/grpc_runtime.h"
 #include "rpc/grpc_stream.h"
@@ -34,9 +35,7 @@ constexpr size_t kMaxWindow = 768;
 std::shared_ptr<grpc::ChannelCredentials> CreateCredentials(const Credentials* credentials) {
   ConfigureGrpc();
   if (credentials == nullptr) return grpc::InsecureChannelCredentials();
-  return grpc::SslCredentials({.pem_root_certs = credentials->ca_pem,
-                               .pem_private_key = credentials->key_pem,
-                               .pem_cert_chain = credentials->certificate_pem});
+  return CreateChannelCredentials(*credentials);
 }
 
 }  // namespace

@@ -22,11 +22,18 @@ absl::Status AddPath(const std::filesystem::path& path, const absl::Status& stat
   return {status.code(), fmt::format("{}: {}", path.string(), std::string(status.message()))};
 }
 
-// Sets the identity and the expiry of `credentials`.
-absl::Status Validate(Credentials& credentials, const CredentialFiles& files) {
+struct ParsedChain {
+  std::vector<OpenSslPtr<X509>> certificates;
+  // Under the CA file.
+  absl::StatusOr<VerifiedChain> verified;
+};
+
+// Fails if a file is malformed, or the key is not the certificate's.
+absl::StatusOr<ParsedChain> ParseChain(const Credentials& credentials) {
+  const CredentialFiles files = credentials.files.value_or(CredentialFiles());
   const auto store = CreateTrustStore(credentials.ca_pem);
   CUTOVER_RETURN_IF_ERROR(AddPath(files.ca_file, store.status()));
-  const auto chain = ParseCertificates(credentials.certificate_pem);
+  auto chain = ParseCertificates(credentials.certificate_pem);
   CUTOVER_RETURN_IF_ERROR(AddPath(files.certificate_file, chain.status()));
   const auto key = ParsePrivateKey(credentials.key_pem);
   CUTOVER_RETURN_IF_ERROR(AddPath(files.key_file, key.status()));
@@ -34,17 +41,46 @@ absl::Status Validate(Credentials& credentials, const CredentialFiles& files) {
     return AddPath(files.key_file,
                    TakeOpenSslError("use the key with " + files.certificate_file.string()));
   }
-  const absl::StatusOr<VerifiedChain> verified = VerifyChain(*chain, **store);
+  absl::StatusOr<VerifiedChain> verified = VerifyChain(*chain, **store);
   if (!verified.ok()) {
-    return absl::InvalidArgumentError(fmt::format(
+    verified = absl::InvalidArgumentError(fmt::format(
         "{}: the certificate is not valid under {}: {}", files.certificate_file.string(),
         files.ca_file.string(), std::string(verified.status().message())));
   }
-  const absl::StatusOr<Identity> identity = GetCertificateIdentity(*chain->front());
-  CUTOVER_RETURN_IF_ERROR(AddPath(files.certificate_file, identity.status()));
-  credentials.identity = *identity;
-  credentials.expiry = verified->expiry;
+  return ParsedChain{*std::move(chain), std::move(verified)};
+}
+
+// Whether the chain verifies now, or fails only by the time.
+bool IsIssuedUnderCaFile(const Credentials& credentials) {
+  const auto store = CreateTrustStore(credentials.ca_pem);
+  const auto chain = ParseCertificates(credentials.certificate_pem);
+  if (!store.ok() || !chain.ok()) return false;
+  X509_STORE_set_flags(store->get(), X509_V_FLAG_NO_CHECK_TIME);
+  return VerifyChain(*chain, **store).ok();
+}
+
+// etcd refuses a critical nsCertType, which marks the certificates of readers and guests.
+absl::Status CheckEtcdClientCertificate(X509& certificate) {
+  if (X509_cmp_current_time(X509_get0_notBefore(&certificate)) > 0 ||
+      X509_cmp_current_time(X509_get0_notAfter(&certificate)) < 0) {
+    return absl::InvalidArgumentError("the certificate has expired or is not yet valid");
+  }
+  const int type_index = X509_get_ext_by_NID(&certificate, NID_netscape_cert_type, -1);
+  if ((X509_get_extended_key_usage(&certificate) & (XKU_SSL_CLIENT | XKU_ANYEKU)) == 0 ||
+      (type_index >= 0 &&
+       X509_EXTENSION_get_critical(X509_get_ext(&certificate, type_index)) == 1)) {
+    return absl::InvalidArgumentError(
+        "etcd would refuse the certificate: it lacks clientAuth, or has a critical nsCertType");
+  }
   return absl::OkStatus();
+}
+
+absl::StatusOr<Credentials> ReadCredentials(const CredentialFiles& files) {
+  Credentials credentials{.files = files, .file_versions = ReadFileVersions(files)};
+  CUTOVER_RETURN_IF_ERROR(ReadPemFile(files.ca_file, credentials.ca_pem));
+  CUTOVER_RETURN_IF_ERROR(ReadPemFile(files.certificate_file, credentials.certificate_pem));
+  CUTOVER_RETURN_IF_ERROR(ReadPemFile(files.key_file, credentials.key_pem));
+  return credentials;
 }
 
 std::array<int64_t, 3> ReadFileVersion(const std::filesystem::path& path) {
@@ -74,12 +110,44 @@ CredentialFileVersions ReadFileVersions(const CredentialFiles& files) {
           ReadFileVersion(files.key_file)};
 }
 
-absl::StatusOr<Credentials> LoadCredentials(const CredentialFiles& files) {
-  Credentials credentials{.files = files, .file_versions = ReadFileVersions(files)};
-  CUTOVER_RETURN_IF_ERROR(ReadPemFile(files.ca_file, credentials.ca_pem));
-  CUTOVER_RETURN_IF_ERROR(ReadPemFile(files.certificate_file, credentials.certificate_pem));
-  CUTOVER_RETURN_IF_ERROR(ReadPemFile(files.key_file, credentials.key_pem));
-  CUTOVER_RETURN_IF_ERROR(Validate(credentials, files));
+absl::Status ValidateCredentials(Credentials& candidate, const Credentials* current) {
+  const absl::StatusOr<ParsedChain> chain = ParseChain(candidate);
+  CUTOVER_RETURN_IF_ERROR(chain.status());
+  CUTOVER_RETURN_IF_ERROR(chain->verified.status());
+  const std::filesystem::path path = candidate.files.value_or(CredentialFiles()).certificate_file;
+  const absl::StatusOr<Identity> identity = GetCertificateIdentity(*chain->certificates.front());
+  CUTOVER_RETURN_IF_ERROR(AddPath(path, identity.status()));
+  if (current != nullptr && *identity != current->identity) {
+    return absl::InvalidArgumentError(fmt::format("{} has the identity {}, but this process is {}",
+                                                  path.string(), FormatIdentityUri(*identity),
+                                                  FormatIdentityUri(current->identity)));
+  }
+  candidate.identity = *identity;
+  candidate.expiry = chain->verified->expiry;
+  return absl::OkStatus();
+}
+
+absl::Status ValidateEtcdCredentials(Credentials& candidate, const Credentials* current) {
+  const absl::StatusOr<ParsedChain> chain = ParseChain(candidate);
+  CUTOVER_RETURN_IF_ERROR(chain.status());
+  X509& certificate = *chain->certificates.front();
+  CUTOVER_RETURN_IF_ERROR(AddPath(candidate.files.value_or(CredentialFiles()).certificate_file,
+                                  CheckEtcdClientCertificate(certificate)));
+  if (chain->verified.ok()) {
+    candidate.expiry = chain->verified->expiry;
+    return absl::OkStatus();
+  }
+  if (current != nullptr && IsIssuedUnderCaFile(*current)) return chain->verified.status();
+  const OpenSslPtr<STACK_OF(X509)> presented(sk_X509_new_null());
+  for (const OpenSslPtr<X509>& entry : chain->certificates) sk_X509_push(&*presented, &*entry);
+  candidate.expiry = GetChainExpiry(*presented);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Credentials> LoadCredentials(const CredentialFiles& files,
+                                            const CredentialValidator& validator) {
+  absl::StatusOr<Credentials> credentials = ReadCredentials(files);
+  if (credentials.ok()) CUTOVER_RETURN_IF_ERROR(validator(*credentials, nullptr));
   return credentials;
 }
 
@@ -90,14 +158,17 @@ absl::Status WriteCredentials(const Credentials& credentials, const CredentialFi
 }
 
 absl::StatusOr<std::unique_ptr<CredentialStore>> CredentialStore::Open(
-    const CredentialFiles& files) {
-  absl::StatusOr<Credentials> credentials = LoadCredentials(files);
+    const CredentialFiles& files, CredentialValidator validator) {
+  absl::StatusOr<Credentials> credentials = LoadCredentials(files, validator);
   if (!credentials.ok()) return credentials.status();
-  return std::make_unique<CredentialStore>(files, *std::move(credentials));
+  return std::make_unique<CredentialStore>(files, *std::move(credentials), std::move(validator));
 }
 
-CredentialStore::CredentialStore(CredentialFiles files, Credentials credentials)
-    : files_(std::move(files)), current_(std::make_shared<Credentials>(std::move(credentials))) {}
+CredentialStore::CredentialStore(CredentialFiles files, Credentials credentials,
+                                 CredentialValidator validator)
+    : files_(std::move(files)),
+      validator_(std::move(validator)),
+      current_(std::make_shared<Credentials>(std::move(credentials))) {}
 
 std::shared_ptr<const Credentials> CredentialStore::Get() const {
   const std::lock_guard lock(mutex_);
@@ -105,17 +176,23 @@ std::shared_ptr<const Credentials> CredentialStore::Get() const {
 }
 
 absl::StatusOr<bool> CredentialStore::Reload() {
-  absl::StatusOr<Credentials> credentials = LoadCredentials(files_);
+  const std::lock_guard validator_lock(validator_mutex_);
+  absl::StatusOr<Credentials> credentials = ReadCredentials(files_);
   if (!credentials.ok()) return credentials.status();
+  const std::shared_ptr<const Credentials> current = Get();
+  if (*credentials == *current) return false;
+  CUTOVER_RETURN_IF_ERROR(validator_(*credentials, current.get()));
   const std::lock_guard lock(mutex_);
-  if (*credentials == *current_) return false;
-  if (credentials->identity != current_->identity) {
-    return absl::InvalidArgumentError(fmt::format(
-        "{} has the identity {}, but this process is {}", files_.certificate_file.string(),
-        FormatIdentityUri(credentials->identity), FormatIdentityUri(current_->identity)));
-  }
   current_ = std::make_shared<Credentials>(*std::move(credentials));
   return true;
+}
+
+absl::Status CredentialStore::SetValidator(CredentialValidator validator) {
+  const std::lock_guard lock(validator_mutex_);
+  Credentials credentials = *Get();
+  CUTOVER_RETURN_IF_ERROR(validator(credentials, nullptr));
+  validator_ = std::move(validator);
+  return absl::OkStatus();
 }
 
 }  // namespace cutover

@@ -5,6 +5,7 @@
 #include <array>
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -20,6 +21,8 @@ struct CredentialFiles {
   // The own certificate, followed by any intermediate ones.
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
+
+  bool operator==(const CredentialFiles&) const = default;
 };
 
 // The inode number and the change time of each file.
@@ -45,9 +48,21 @@ struct Credentials {
   }
 };
 
-// Fails unless the key matches the certificate, and the certificate has an identity, is within its
-// validity period and chains to the CA file.
-absl::StatusOr<Credentials> LoadCredentials(const CredentialFiles& files);
+// Decides whether `candidate`, which was read from its `files`, may be used, and sets its identity
+// and expiry. `current` is what it would replace, or null.
+using CredentialValidator =
+    std::function<absl::Status(Credentials& candidate, const Credentials* current)>;
+
+// Fails unless the key matches the certificate, and the certificate has the identity of `current`
+// or else any, is within its validity period and chains to the CA file.
+absl::Status ValidateCredentials(Credentials& candidate, const Credentials* current);
+
+// For a client of etcd, whose certificate needs no identity. It need not chain to the CA file
+// either, which verifies etcd, unless that of `current` does.
+absl::Status ValidateEtcdCredentials(Credentials& candidate, const Credentials* current);
+
+absl::StatusOr<Credentials> LoadCredentials(
+    const CredentialFiles& files, const CredentialValidator& validator = ValidateCredentials);
 
 // Creates or replaces the files, each atomically. Only its owner can read the key file.
 absl::Status WriteCredentials(const Credentials& credentials, const CredentialFiles& files);
@@ -55,19 +70,29 @@ absl::Status WriteCredentials(const Credentials& credentials, const CredentialFi
 // A process's current credentials. Thread-safe.
 class CredentialStore {
  public:
-  static absl::StatusOr<std::unique_ptr<CredentialStore>> Open(const CredentialFiles& files);
+  static absl::StatusOr<std::unique_ptr<CredentialStore>> Open(
+      const CredentialFiles& files, CredentialValidator validator = ValidateCredentials);
 
-  CredentialStore(CredentialFiles files, Credentials credentials);
+  CredentialStore(CredentialFiles files, Credentials credentials,
+                  CredentialValidator validator = ValidateCredentials);
+
+  const CredentialFiles& GetFiles() const { return files_; }
 
   // The pointer changes exactly when the credentials do.
   std::shared_ptr<const Credentials> Get() const;
 
   // Reads the files again, so call it off the host loop. Returns true if they changed. After an
-  // error, which includes a changed identity, the earlier credentials stay in use.
+  // error, the earlier credentials stay in use.
   absl::StatusOr<bool> Reload();
+
+  // Fails, and changes nothing, unless the current credentials pass `validator`.
+  absl::Status SetValidator(CredentialValidator validator);
 
  private:
   const CredentialFiles files_;
+  // Held during a validation, which Get must not wait for.
+  std::mutex validator_mutex_;
+  CredentialValidator validator_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Credentials> current_;
 };
