@@ -32,13 +32,16 @@ groups:
         annotations:
           summary: "{{ $value }} VMs are lost. See cutover vm list --state lost."
       - alert: CutoverVmSuspended
+        # The second term is for hosts before version 0.6.0, and the third for a fenced source.
         expr: >-
-          cutover_vms{residency="sealed"} > 0
-          unless ignoring (residency) increase(cutover_migration_handoff_seconds_count[1m]) > 0
+          cutover_sealed_vm > 0
+          or on (job, instance) (cutover_vms{residency="sealed"} > 0
+            unless ignoring (residency) increase(cutover_migration_handoff_seconds_count[1m]) > 0)
+          or max by (job) (cutover_fleet_vms{state="suspended"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "A handoff from {{ $labels.instance }} waits for its destination or for etcd."
+          summary: "A handoff waits for one of its hosts or for etcd. See cutover vm list --state suspended."
       - alert: CutoverPeerVmGone
         expr: increase(cutover_peers_lost_total[5m]) > 0
         labels: {severity: info}

@@ -4,6 +4,9 @@
 #include <system_error>
 
 #include "daemon/api_conversions.h"
+#include "daemon/health.h"
+#include "grpc/health/v1/health.pb.h"
+#include "rpc/rpc_client.h"
 
 namespace cutover {
 namespace {
@@ -15,12 +18,47 @@ constexpr Duration kMaxScrapeDelay = 200ms;
 constexpr int kIdleFactor = 50;
 // A host that is far from its turn checks rarely, so the fleet's load grows with log(hosts).
 constexpr Duration kIntervalPerRank = 2s;
+constexpr Duration kProbeTimeout = 1s;
+
+// The hosts that would count before `host_name`. `hosts` is in ascending order of name.
+std::vector<const HostView*> ListPredecessors(const std::vector<HostView>& hosts,
+                                              const std::string& host_name) {
+  std::map<uint32_t, size_t> counts_by_rack;
+  std::multimap<size_t, const HostView*> hosts_by_turn;
+  for (const HostView& host : hosts) {
+    if (!host.is_fenced && host.record.version() == CUTOVER_VERSION &&
+        !host.record.metrics_url().empty()) {
+      hosts_by_turn.emplace(counts_by_rack[host.record.rack()]++, &host);
+    }
+  }
+  std::vector<const HostView*> predecessors;
+  for (const auto& [turn, host] : hosts_by_turn) {
+    if (host->record.ref().name() == host_name) break;
+    predecessors.push_back(host);
+  }
+  return predecessors;
+}
+
+bool HasEnoughLiveHosts(const std::vector<const HostView*>& hosts, const CredentialStore* store) {
+  if (std::ssize(hosts) < kCountingHostCount) return false;
+  const std::shared_ptr<const Credentials> credentials = store != nullptr ? store->Get() : nullptr;
+  RpcClient rpc(credentials.get());
+  int64_t live_count = 0;
+  return std::ranges::any_of(hosts, [&](const HostView* host) {
+    grpc::health::v1::HealthCheckRequest request;
+    request.set_service(GetHealthServiceName(host->GetRef()));
+    const auto reply = rpc.Call<grpc::health::v1::HealthCheckResponse>(host->record.api_address(),
+                                                                       request, kProbeTimeout);
+    return reply.ok() && ++live_count == kCountingHostCount;
+  });
+}
 
 }  // namespace
 
-FleetVmCounter::FleetVmCounter(EtcdClient& etcd, std::string host_name,
-                               std::function<void(const VmView&)> on_orphan)
+FleetVmCounter::FleetVmCounter(EtcdClient& etcd, const CredentialStore* credentials,
+                               std::string host_name, std::function<void(const VmView&)> on_orphan)
     : directory_(etcd, std::nullopt, kDirectoryTimeout),
+      credentials_(credentials),
       host_name_(std::move(host_name)),
       on_orphan_(std::move(on_orphan)) {}
 
@@ -47,12 +85,11 @@ absl::StatusOr<FleetVmCounter::Reading> FleetVmCounter::ReadDirectory() const {
   const TimePoint start = clock.Now();
   const absl::StatusOr<std::vector<HostView>> hosts = directory_.ListHosts();
   if (!hosts.ok()) return hosts.status();
-  const int64_t rank = std::ranges::count_if(*hosts, [this](const HostView& host) {
-    return host.record.ref().name() < host_name_ && !host.is_fenced &&
-           host.record.version() == CUTOVER_VERSION;
-  });
-  if (rank >= kCountingHostCount) return Reading{.expiry = start + rank * kIntervalPerRank};
+  const std::vector<const HostView*> predecessors = ListPredecessors(*hosts, host_name_);
+  const TimePoint next_check_time = start + std::ssize(predecessors) * kIntervalPerRank;
+  if (HasEnoughLiveHosts(predecessors, credentials_)) return Reading{.expiry = next_check_time};
 
+  const TimePoint read_start = clock.Now();
   const absl::StatusOr<std::vector<VmView>> vms = directory_.ListVms();
   if (!vms.ok()) return vms.status();
   Counts counts = {{v1::VmInfo::RUNNING, 0},
@@ -63,7 +100,7 @@ absl::StatusOr<FleetVmCounter::Reading> FleetVmCounter::ReadDirectory() const {
     ++counts[ConvertVm(vm).state()];
     if (vm.IsOrphaned()) on_orphan_(vm);
   }
-  return Reading{std::move(counts), start + kIdleFactor * (clock.Now() - start)};
+  return Reading{std::move(counts), read_start + kIdleFactor * (clock.Now() - read_start)};
 }
 
 }  // namespace cutover

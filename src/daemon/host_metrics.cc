@@ -9,6 +9,9 @@ namespace {
 
 // Indexed by Residency.
 constexpr std::array kResidencyNames = {"resident", "settling", "outgoing", "sealed", "incoming"};
+constexpr uint64_t kMaxSealedSeriesCount = 1024;
+constexpr const char* kSealedVmHelp =
+    "1 for each VM whose handoff from this host has not ended; 0 if there is none.";
 
 void CollectState(const DaemonContext& context, bool is_safe_to_reboot, MetricFamilies& families) {
   const records::HostRecord& record = context.session.GetView().record;
@@ -33,11 +36,17 @@ void CollectState(const DaemonContext& context, bool is_safe_to_reboot, MetricFa
 void CollectVms(const DaemonContext& context, MetricFamilies& families) {
   std::array<uint64_t, kResidencyNames.size()> vm_counts{};
   uint64_t reserved_bytes = 0;
+  uint64_t sealed_count = 0;
   for (const LocalVm& vm : context.host.ListVms()) {
     // Either side of an undecided handoff can still ask the directory for the VM.
     ++vm_counts.at(static_cast<size_t>(vm.is_ready ? Residency::kSealed : vm.residency));
     reserved_bytes += vm.spec->memory_bytes();
+    if (vm.residency == Residency::kSealed && ++sealed_count <= kMaxSealedSeriesCount) {
+      families.AddGauge("sealed_vm", kSealedVmHelp, 1,
+                        {{"epoch", std::to_string(vm.epoch)}, {"vm", vm.spec->name()}});
+    }
   }
+  if (sealed_count == 0) families.AddGauge("sealed_vm", kSealedVmHelp, 0);
   for (size_t index = 0; index < vm_counts.size(); ++index) {
     families.AddGauge("vms", "VMs that take memory on this host.", vm_counts.at(index),
                       {{"residency", kResidencyNames.at(index)}});

@@ -31,7 +31,7 @@ class HostCollector {
       : context_(context),
         etcd_(etcd),
         credentials_(credentials),
-        vm_counter_(etcd, context.host.GetSelf().name, [context](const VmView& view) {
+        vm_counter_(etcd, credentials, context.host.GetSelf().name, [context](const VmView& view) {
           context.loop.Post([&host = context.host, view] { host.OfferView(view); });
         }) {}
 

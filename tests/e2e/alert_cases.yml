@@ -38,6 +38,13 @@ tests:
       - {series: 'cutover_migration_handoff_seconds_count{instance="slow"}', values: 0+2x90}
       - {series: 'cutover_migration_handoff_seconds_bucket{le="0.2",instance="slow"}', values: 0+1x90}
       - {series: 'cutover_host_draining{instance="bad"}', values: 1x90}
+      # Each host goes on with other handoffs.
+      - {series: 'cutover_sealed_vm{vm="web",epoch="1",instance="ok"}', values: _x78 1 stale}
+      - {series: 'cutover_sealed_vm{vm="web",epoch="5",instance="ok"}', values: _x79 1 stale}
+      - {series: 'cutover_sealed_vm{vm="web",epoch="9",instance="ok"}', values: _x80 1 stale}
+      - {series: 'cutover_sealed_vm{vm="web",epoch="1",instance="slow"}', values: 1x90}
+      - {series: 'cutover_vms{residency="sealed",instance="slow"}', values: 1x90}
+      - {series: 'cutover_fleet_vms{state="suspended",job="bad"}', values: 1x90}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 40m
@@ -50,6 +57,8 @@ tests:
           - {labels: '{alertname="CutoverDirectoryRefusesWrites",instance="full"}', value: 1}
           - {labels: '{alertname="CutoverCertificateExpiring",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverVmSuspended",instance="bad"}', value: 1}
+          - {labels: '{alertname="CutoverVmSuspended",instance="slow"}', value: 1}
+          - {labels: '{alertname="CutoverVmSuspended"}', value: 1}
           - {labels: '{alertname="CutoverPeerVmGone",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverDirectoryUnavailable",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverMigrationsFailing",instance="bad"}', value: 1}

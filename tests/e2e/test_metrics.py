@@ -89,12 +89,23 @@ def test_lost_vm_fires_an_alert_until_it_is_destroyed(cluster, tmp_path):
     lost_counts = 'cutover_fleet_vms{state="lost"}'
     wait_until(lambda: prometheus.query_values(lost_counts) == [0, 0], "two hosts count the VMs")
     # These two count the VMs, so others must take over.
-    for host in ("r0h0", "r0h1"):
+    for host in ("r0h0", "r1h0"):
         cluster.kill(host)
         cluster.run("host", "fence", host)
     prometheus.wait_for_alert("CutoverVmLost")
     cluster.run("vm", "destroy", "web")
     wait_until(lambda: prometheus.query_values(lost_counts) == [0, 0], "no VM is lost")
+
+
+def test_lost_vm_is_counted_while_other_hosts_are_off_and_not_fenced(cluster):
+    cluster.create_vm("web", "r1h1")
+    cluster.kill("r0h0")
+    cluster.kill("r0h1")
+    cluster.send_signal("r1h0", signal.SIGSTOP)
+    cluster.run("cluster", "restart", "r1h1")
+
+    wait_until(lambda: cluster.read_metrics("r1h1").get('cutover_fleet_vms{state="lost"}') == 1,
+               "r1h1 counts the lost VM")
 
 
 def test_metrics_port_outlasts_other_requests_and_a_silent_client(shared_cluster):
