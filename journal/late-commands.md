@@ -83,7 +83,6 @@ One more call, three reads, and a write for a command that changes nothing. On a
 | `host cordon` or `uncordon`, median of 40 | 62, 65, 64 ms | 73, 77, 81 ms |
 | 320 of them, 32 at a time | 0.92, 1.02, 1.06 s | 1.19, 1.16, 1.15 s |
 
-## Not solved
+## Commands with an unknown result
 
-A command whose result is unknown can take effect after a later one. To prevent that, the client would have to record a refusal in the
-log, which needs the etcd that has just failed to answer.
+Such a command could take effect after a later one, until [each carried its revision](bug-late-uncordon.md).

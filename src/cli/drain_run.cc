@@ -178,7 +178,9 @@ absl::StatusOr<int> RunDrainToEnd(ClusterClient& client, const v1::StartDrainReq
   absl::StatusOr<v1::DrainStatus> status = WaitForDrain(client, started->id(), request.settings());
   if (!status.ok()) return status.status();
   const absl::Status loss_check =
-      status->is_loss_checked() ? absl::OkStatus() : AddLostVms(client, *initial_hosts, *status);
+      status->is_loss_checked()
+          ? absl::OkStatus()
+          : AddLostVms(client, *initial_hosts, started->was_joined(), *status);
   if (is_json) {
     PrintJson(ConvertToJson(*status));
   } else {

@@ -50,13 +50,16 @@ absl::StatusOr<std::vector<v1::VmInfo>> WaitForLostVms(ClusterClient& client,
 }  // namespace
 
 absl::Status AddLostVms(ClusterClient& client, const v1::ListHostsReply& initial_hosts,
-                        v1::DrainStatus& drain) {
+                        bool was_joined, v1::DrainStatus& drain) {
   const auto final_hosts = client.CallAnyHost<v1::ListHostsReply>(v1::ListHostsRequest());
   if (!final_hosts.ok()) return final_hosts.status();
   std::map<std::string, uint64_t> final_incarnations = GetLiveIncarnations(*final_hosts);
   std::set<std::string> ended_hosts;
   for (const auto& [name, incarnation] : GetLiveIncarnations(initial_hosts)) {
     if (final_incarnations[name] != incarnation) ended_hosts.insert(name);
+  }
+  for (const v1::HostStatus& host : final_hosts->hosts()) {
+    if (was_joined) ended_hosts.insert(host.info().name());
   }
   for (const v1::HostDrainStatus& host : drain.hosts()) {
     if (host.state() == v1::HOST_DRAIN_STATE_FENCED) ended_hosts.insert(host.name());

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "daemon/api_conversions.h"
+#include "daemon/drain_service.h"
 #include "daemon/fence_guard.h"
 #include "daemon/wall_clock.h"
 #include "directory/vm_snapshot.h"
@@ -114,20 +115,26 @@ absl::StatusOr<v1::HostInfo> FleetService::GetHost(const v1::GetHostRequest& req
 
 absl::StatusOr<v1::GetLogSegmentReply> FleetService::GetLogSegment(
     const v1::GetLogSegmentRequest& /*request*/) const {
-  const auto segment = directory_.Await<absl::StatusOr<uint64_t>>(
+  const auto head = directory_.Await<absl::StatusOr<CommandLogView>>(
       [](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
-        return ReadLogSegment(client, kDirectoryTimeout, done);
+        return ReadLogHead(client, kDirectoryTimeout, done);
       });
-  if (!segment.ok()) return segment.status();
+  if (!head.ok()) return head.status();
   v1::GetLogSegmentReply reply;
-  reply.set_log_segment(*segment);
+  reply.set_log_segment(head->segment);
+  reply.set_revision(head->store_revision);
   return reply;
 }
 
 absl::StatusOr<v1::SetCordonReply> FleetService::SetCordon(
     const v1::SetCordonRequest& request) const {
   auto reply = AwaitDrainClient<absl::StatusOr<v1::SetCordonReply>>(
-      directory_, [&](DrainClient& client, auto done) { client.SetCordon(request, done); });
+      directory_, [&](DrainClient& client, auto done) {
+        // An uncordon takes its hosts out of their drains.
+        client.SetCordon(request, request.is_cordoned()
+                                      ? done
+                                      : RecordResultsBefore<v1::SetCordonReply>(client, done));
+      });
   if (reply.ok()) {
     spdlog::info("{} {}", request.is_cordoned() ? "cordoned" : "uncordoned",
                  fmt::join(request.hosts(), ", "));
@@ -156,6 +163,9 @@ absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(
       }));
   if (reply.ok()) {
     spdlog::warn("fenced incarnation {} of host {}", reply->incarnation(), request.host());
+    AwaitDrainClient<absl::Status>(directory_, [&](DrainClient& client, auto done) {
+      client.RecordResults(request.host(), [done] { done(absl::OkStatus()); });
+    }).IgnoreError();
   }
   return reply;
 }

@@ -88,3 +88,14 @@ def test_host_exits_although_its_standard_error_is_not_read(cluster):
         os.close(read_descriptor)
         os.close(write_descriptor)
     assert cluster.get_vm("web")["state"] == "running"
+
+
+def test_paused_drain_of_another_host_does_not_hold_up_its_stopping_destination(cluster):
+    create_full_vm(cluster, "web", "r0h0")
+    cluster.run("host", "cordon", "--rack", 1)
+    cluster.run("drain", "r0h0", "--detach", *SLOW)
+    wait_until(lambda: cluster.get_hosts()["r0h1"]["reserved_bytes"], "web is admitted")
+    cluster.run("drain", "pause")
+    stop_host(cluster, "r0h1")
+
+    wait_until(lambda: cluster.get_vm("web")["state"] == "running", "the attempt has ended")

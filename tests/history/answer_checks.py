@@ -1,8 +1,24 @@
 """Hosts and VMs behave as the definite answers about cordons, reboots and drains have said."""
 
 import math
+from dataclasses import replace
+from itertools import takewhile
 
 from history import Command, Fault, Migration, Observation, group_by
+
+
+def list_host_commands(history):
+    """Return the commands, with a drain of several hosts as one drain of each."""
+    commands = []
+    for command in history.select(Command):
+        verb, *rest = command.arguments
+        hosts = list(takewhile(lambda argument: not argument.startswith("--"), rest))
+        if verb == "drain" and get_cordon_change(command):
+            commands += [replace(command, arguments=[verb, host, *rest[len(hosts):]])
+                         for host in hosts]
+        else:
+            commands.append(command)
+    return commands
 
 
 def get_cordon_change(command):
@@ -27,7 +43,7 @@ def is_emptiness_answer(command):
 def get_expiry_time(history, answer, host, is_cordoned):
     """Return the first time at which something may have reversed the cordon that `answer` gave."""
     return min([
-        *(command.start for command in history.select(Command)
+        *(command.start for command in list_host_commands(history)
           if get_cordon_change(command) == (host, not is_cordoned)
           and (command.end > answer.start or command.exit_status == 1 and not command.result)),
         *(fault.start for fault in history.select(Fault) if fault.end > answer.start
@@ -43,7 +59,7 @@ def find_cordon_violations(history):
     migrations = history.select(Migration)
     residents = group_by((item for item in history.select(Observation) if item.state == "running"),
                          lambda item: item.host)
-    for answer in history.select(Command):
+    for answer in list_host_commands(history):
         if is_emptiness_answer(answer):
             host = answer.arguments[2 if answer.arguments[0] == "host" else 1]
             expiry_time = get_expiry_time(history, answer, host, True)
@@ -66,7 +82,7 @@ def find_drain_result_violations(history):
     observations = history.select(Observation)
     reports = {item.vm: item for item in sorted(observations, key=lambda item: -item.end)
                if item.state == "lost"}
-    drains = [command for command in history.select(Command)
+    drains = [command for command in list_host_commands(history)
               if command.arguments[0] == "drain" and get_cordon_change(command) and command.result]
     for drain in drains:
         # A restored directory gives out an id again, so the latest command with it counts.

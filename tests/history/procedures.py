@@ -105,6 +105,27 @@ def kill_a_side_of_a_drain(run, rng):
             run.record_command("vm", "destroy", name)
 
 
+def overlap_drains_and_stop_a_host(run, rng):
+    """Two drains share a host, and the other host gets SIGTERM before a cancel and an uncordon."""
+    shared_host, stopping_host = rng.sample(run.hosts, 2)
+    faults.retry_command(run, "drain", shared_host, "--detach")
+    faults.retry_command(run, "drain", shared_host, stopping_host, "--detach")
+    with ThreadPoolExecutor() as executor:
+        drain = executor.submit(run.record_command, "drain", shared_host, stopping_host)
+        shutdown = executor.submit(faults.terminate_and_restart, run, stopping_host)
+        migrate_vms_to(run, rng, stopping_host, rng.uniform(0, 0.3))
+        run.record_command("drain", "cancel")
+        run.record_command("host", "uncordon", stopping_host)
+        drain.result()
+        shutdown.result()
+    faults.retry_command(run, "drain", shared_host, stopping_host)
+    for host in (shared_host, stopping_host):
+        migrate_vms_to(run, rng, host, 0.3)
+        faults.kill_and_restart(run, host, "safe_reboot", 0)
+    for host in (shared_host, stopping_host):
+        faults.retry_command(run, "host", "uncordon", host)
+
+
 def migrate_vms_to(run, rng, host, duration_seconds):
     deadline = time.monotonic() + duration_seconds
     while time.monotonic() < deadline:
@@ -233,4 +254,5 @@ def restore_an_old_backup(run, rng):
 PROCEDURES = {procedure.__name__: procedure for procedure in (
     kill_both_sides_before_the_record, kill_both_sides_before_the_reply, kill_a_side_of_a_drain,
     cordon_a_host_that_reads_late, reboot_a_host_that_reads_late, fence_a_host_without_descriptors,
+    overlap_drains_and_stop_a_host,
     drain_into_hosts_without_memory, restore_an_old_backup)}

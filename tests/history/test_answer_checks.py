@@ -60,6 +60,8 @@ BAD_HISTORIES = {
     "refused_while_uncordoned": [[UNCORDON, REFUSAL]],
     "vm_on_safe_host": [[SAFE, make_observation(2, "v", "h")],
                         [make_observation(10, "w", "h"),
+                         make_command(9, "drain g h", {"id": 1, "lost_vms": [], "progress": {}})],
+                        [make_observation(10, "w", "h"),
                          make_command(9, "drain h", {"id": 1, "lost_vms": [], "progress": {}})]],
     "drain_hides_loss": [
         make_drain(0, [], 2), [*make_drain(0, [], 2)[:3], Fault("kill", ["h"], 4, 5, 4.1),

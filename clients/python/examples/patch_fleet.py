@@ -119,7 +119,9 @@ def patch_rack(client: Client, rack: int, arguments: argparse.Namespace) -> None
         blocker = plan.blockers[0]
         raise PatchError(f"rack {rack} does not fit: VM {blocker.vm}: {blocker.reason}")
     print(f"draining rack {rack}: {len(plan.moves)} VMs, about {plan.estimated_time}", flush=True)
-    drain_and_reboot(client, hosts, arguments, list_lost_vms(client))
+    # The drain may have begun in an earlier run, and lost VMs since.
+    is_new_drain = not any(host.is_cordoned for host in hosts)
+    drain_and_reboot(client, hosts, arguments, list_lost_vms(client) if is_new_drain else set())
     client.uncordon_hosts([host.name for host in hosts])
     print(f"rack {rack} is patched", flush=True)
 

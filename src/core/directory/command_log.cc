@@ -108,13 +108,6 @@ RequestHandle ReadLogHead(StoreClient& store, Duration timeout,
                       });
 }
 
-RequestHandle ReadLogSegment(StoreClient& store, Duration timeout, ResultCallback<uint64_t> done) {
-  return ReadLogHead(store, timeout,
-                     [done = std::move(done)](const absl::StatusOr<CommandLogView>& view) {
-                       view.ok() ? done(view->segment) : done(view.status());
-                     });
-}
-
 // The records are read after the head, so no copy can still add one to an earlier segment.
 RequestHandle ReadCommandLog(StoreClient& store, const CommandId& id, Duration timeout,
                              ResultCallback<CommandLogView> done) {

@@ -56,8 +56,6 @@ struct CommandLogView {
   std::optional<CommandResult> recorded_result;
 };
 
-[[nodiscard]] RequestHandle ReadLogSegment(StoreClient& store, Duration timeout,
-                                           ResultCallback<uint64_t> done);
 // Sets only `segment` and the revisions.
 [[nodiscard]] RequestHandle ReadLogHead(StoreClient& store, Duration timeout,
                                         ResultCallback<CommandLogView> done);

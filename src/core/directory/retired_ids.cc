@@ -14,6 +14,9 @@ namespace {
 
 // Part of the format.
 constexpr uint64_t kShardCount = 1024;
+// Until a drain ends, such a record is its only evidence of the loss. This is more than a fleet
+// has.
+constexpr size_t kKeptLostCount = 131'072;
 constexpr size_t kMaxIdsPerTransaction = kMaxTransactionOperations - 1;
 constexpr Duration kTimeout = 30s;
 
@@ -37,12 +40,19 @@ class RetirementPass {
  private:
   void SelectVms(const std::vector<KeyValue>& entries, size_t keep_count) {
     std::vector<std::pair<Revision, VmId>> destroyed;
+    std::vector<std::pair<Revision, VmId>> lost;
     for (const KeyValue& entry : entries) {
       const auto record = ParseRecord<records::VmRecord>(entry.key, entry.value);
       if (record.ok() && record->state() == records::VmRecord::DESTROYED) {
-        destroyed.emplace_back(entry.revision, VmId{record->spec().id()});
+        (record->was_lost() ? lost : destroyed)
+            .emplace_back(entry.revision, VmId{record->spec().id()});
       }
     }
+    SelectOldest(std::move(destroyed), keep_count);
+    SelectOldest(std::move(lost), kKeptLostCount);
+  }
+
+  void SelectOldest(std::vector<std::pair<Revision, VmId>> destroyed, size_t keep_count) {
     std::ranges::sort(destroyed);
     destroyed.resize(destroyed.size() - std::min(destroyed.size(), keep_count));
     for (const auto& [revision, vm] : destroyed) {

@@ -22,7 +22,8 @@ absl::StatusOr<bool> IsRetired(const std::optional<KeyValue>& shard, VmId vm);
 // A put that changes nothing but the shard's revision.
 StoreOperation RewriteShard(const std::optional<KeyValue>& shard, VmId vm);
 
-// Retires the oldest destroyed VMs but the latest `keep_count`. It parses every VM's record: keep
+// Retires the oldest destroyed VMs but the latest `keep_count`. Those that were lost first have a
+// much higher limit. It parses every VM's record: keep
 // it off the host loop. Passes may overlap; the one that loses a race leaves that shard to the
 // next.
 [[nodiscard]] RequestHandle RetireDestroyedVms(StoreClient& client, size_t keep_count,

@@ -45,6 +45,17 @@ TEST_F(RetiredIdsTest, DeletesOnlyTheOldestDestroyedRecords) {
   EXPECT_TRUE(HasRecord(kRunning));
 }
 
+TEST_F(RetiredIdsTest, KeepsTheRecordOfAVmThatWasLost) {
+  records::VmRecord record;
+  ASSERT_TRUE(record.ParseFromString(database_.Get(GetVmKey(kOldest)).value().value));
+  record.set_was_lost(true);
+  const auto put = StoreOperation::Put(GetVmKey(kOldest), record.SerializeAsString());
+  ASSERT_TRUE(database_.Execute({.on_success = {put}}).ok());
+  Retire(0);
+  EXPECT_TRUE(HasRecord(kOldest));
+  EXPECT_FALSE(HasRecord(kNewest));
+}
+
 TEST_F(RetiredIdsTest, RetiredVmStillReadsAsDestroyedAndItsIdIsNotReused) {
   Retire(1);
   Retire(0);

@@ -156,6 +156,10 @@ std::string DescribeWhyNoneFits(std::span<const Candidate> candidates, const v1:
   if (const size_t count = host_counts[Fit::kWrongPool]; count > 0) {
     causes.push_back(fmt::format("{} in another pool", count));
   }
+  if (const size_t count = host_counts[Fit::kUnsupportedGuest]; count > 0) {
+    causes.push_back(
+        fmt::format("{} whose version or processor cannot run this native guest", count));
+  }
   if (const size_t count = host_counts[Fit::kUnreachable]; count > 0) {
     causes.push_back(fmt::format("{} unreachable", count));
   }

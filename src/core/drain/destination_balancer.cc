@@ -29,6 +29,9 @@ constexpr Duration kStragglerMargin = 2s;
 // find that out, one attempt is cancelled as a trial, for a gain of at least this much.
 constexpr Duration kTrialMargin = 30s;
 
+// True if no other destination would make the source's transfers faster.
+bool IsLimitedBySource(const LocalVm& vm) { return vm.bottleneck == v1::BOTTLENECK_LINK; }
+
 }  // namespace
 
 DestinationBalancer::DestinationBalancer(StoreClient& store, ReachabilityTracker& reachability,
@@ -179,7 +182,7 @@ std::optional<VmId> DestinationBalancer::FindStraggler(const std::vector<LocalVm
 
 bool DestinationBalancer::IsStraggler(const LocalVm& vm, const std::vector<LocalVm>& vms,
                                       const CandidateFilter& filter, bool allows_trial) {
-  if (vm.page_bytes_per_second == 0) return false;
+  if (vm.page_bytes_per_second == 0 || std::ranges::any_of(vms, IsLimitedBySource)) return false;
   const DestinationRates::Path path = rates_.GetPath(vm.destination);
   // Other sources of the destination also finish or leave, so the time lies between that at this
   // source's share and that at the destination's whole rate.

@@ -137,6 +137,17 @@ TEST_P(DestinationBalancerTest, AttemptsLeaveADestinationThatCollapses) {
   EXPECT_EQ(GetStatus(1).progress().failed_attempt_count(), 0);
 }
 
+TEST_P(DestinationBalancerTest, SmallerShareOfAnUplinkCostsNoAbort) {
+  CreateFleet(1, 4, 5 * kGigabit / 2);
+  SetLinkRate("r0h0", 10 * kGigabit);
+  StartDrain(SelectRack(0));
+  fleet_.RunFor(5s);
+  SetLinkRate("r0h0", kGigabit / 5);
+  fleet_.GetHost("r0h0").bottleneck = v1::BOTTLENECK_LINK;
+  RunDrain();
+  EXPECT_EQ(CountAborts(), 0);
+}
+
 TEST_P(DestinationBalancerTest, FasterHostKeepsTheMemoryAndGroupsOfItsPlannedVms) {
   CreateFleet(2, 2, 10 * kGigabit, 6 * kGiB);
   for (const std::string& source : sources_) ASSERT_TRUE(fleet_.CreateVm(source, kMiB, "db").ok());

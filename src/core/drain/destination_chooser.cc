@@ -14,6 +14,10 @@ constexpr Duration kMaxBackoff = 5s;
 // In a tight plan, any other destination may be the only one that another VM fits on.
 constexpr uint32_t kTightPlanTryCount = 3;
 
+// How long a VM waits for its silent planned host before it takes room that the plan has given to
+// another source, which may have no use for it any more. A fence ends the wait at once.
+constexpr Duration kPlannedHostTimeout = 120s;
+
 constexpr Duration kMaxCacheAge = 2s;
 constexpr Duration kFirstSearchInterval = 20ms;
 // Bounds what a blocked host costs the directory, whatever the size of the fleet.
@@ -57,6 +61,9 @@ void DestinationChooser::SetPlan(const records::EvacuationPlan& plan, PatchLevel
     named_hosts_.insert(host.name);
     for (const uint64_t id : target.vm_ids()) planned_hosts_[VmId{id}] = host;
   }
+  limit_bytes_.clear();
+  deviation_times_.clear();
+  for (const auto& limit : plan.limits()) limit_bytes_[limit.host()] = limit.size_bytes();
   is_plan_tight_ = plan.is_tight();
   // Later than the start of any earlier read, which lacks this plan's hosts.
   plan_time_ = store_.GetTimers().Now() + Duration(1);
@@ -97,6 +104,12 @@ DestinationChooser::Choice DestinationChooser::Choose(const v1::VmSpec& vm,
   if (Candidate* candidate = cache_.FindCandidate(host->name)) candidate->Reserve(vm);
   if (named_hosts_.size() < kMaxNamedHosts) named_hosts_.insert(host->name);
   used_hosts_[host->name] = *host;
+  const auto planned = planned_hosts_.find(VmId{vm.id()});
+  if (const auto limit = limit_bytes_.find(host->name);
+      limit != limit_bytes_.end() &&
+      (planned == planned_hosts_.end() || planned->second.name != host->name)) {
+    limit->second -= std::min(limit->second, vm.memory_bytes());
+  }
   return {host};
 }
 
@@ -151,9 +164,36 @@ Candidate* DestinationChooser::FindPlannedHost(const std::string& name,
   return has_failed ? nullptr : candidate;
 }
 
+// True while the VM's planned host may still take it.
+bool DestinationChooser::MustKeepToLimits(const v1::VmSpec& vm) {
+  const auto planned = planned_hosts_.find(VmId{vm.id()});
+  if (limit_bytes_.empty() || planned == planned_hosts_.end()) return false;
+  const Candidate* candidate = cache_.FindCandidate(planned->second.name);
+  const TimePoint now = store_.GetTimers().Now();
+  return candidate != nullptr && candidate->capacity.CanHold(vm) &&
+         now <
+             deviation_times_.try_emplace(planned->first, now).first->second + kPlannedHostTimeout;
+}
+
 ReachabilityTracker::Selection DestinationChooser::SelectCandidate(const v1::VmSpec& vm,
                                                                    const FailureHistory& failures) {
-  const std::vector<Candidate>& candidates = cache_.GetCandidates();
+  std::vector<Candidate> limited_candidates;
+  bool is_limited = false;
+  if (MustKeepToLimits(vm)) {
+    limited_candidates = cache_.GetCandidates();
+    for (Candidate& candidate : limited_candidates) {
+      const auto limit = limit_bytes_.find(candidate.host.name);
+      if (limit == limit_bytes_.end() || limit->second >= vm.memory_bytes() ||
+          !candidate.capacity.CanHold(vm) ||
+          candidate.host.name == planned_hosts_.at(VmId{vm.id()}).name) {
+        continue;
+      }
+      candidate.capacity.used_bytes = candidate.capacity.capacity_bytes - limit->second;
+      is_limited = true;
+    }
+  }
+  const std::vector<Candidate>& candidates =
+      is_limited ? limited_candidates : cache_.GetCandidates();
   ReachabilityTracker::Selection selection =
       reachability_.SelectCandidate(candidates, vm, [&](const CandidateFilter& filter) {
         std::optional<size_t> index;
@@ -171,6 +211,8 @@ ReachabilityTracker::Selection DestinationChooser::SelectCandidate(const v1::VmS
                       : !selection.no_fit_reason.empty()) {
     ScheduleSearch();
   }
+  if (is_limited && !selection.no_fit_reason.empty())
+    selection.no_fit_reason += "; memory that is planned for other hosts' VMs counts as used";
   return selection;
 }
 

@@ -66,6 +66,7 @@ class DestinationChooser {
   Candidate* FindPlannedHost(const std::string& name, const FailureHistory& failures);
   ReachabilityTracker::Selection SelectCandidate(const v1::VmSpec& vm,
                                                  const FailureHistory& failures);
+  bool MustKeepToLimits(const v1::VmSpec& vm);
   void ScheduleSearch();
   void Refresh();
   void FinishRefresh(const absl::Status& status);
@@ -81,6 +82,10 @@ class DestinationChooser {
   std::optional<DestinationBalancer> balancer_;
 
   std::map<VmId, HostRef> planned_hosts_;
+  // What is left of the plan's limits, by host name.
+  std::map<std::string, uint64_t> limit_bytes_;
+  // When each VM first had to leave the plan.
+  std::map<VmId, TimePoint> deviation_times_;
   bool is_plan_tight_ = false;
   TimePoint plan_time_;
   std::optional<TimePoint> failure_time_;

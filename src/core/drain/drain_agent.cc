@@ -29,6 +29,9 @@ constexpr Duration kWriteIntervalWhileMigrating = 500ms;
 constexpr Duration kUpdateIntervalPerVm = 10us;
 constexpr Duration kWriteIntervalPerVm = 200us;
 
+// Keeps a write within a transaction. Admission still refuses a VM of a group that is left out.
+constexpr size_t kMaxPublishedGroupBytes = kMaxTransactionBytes / 8;
+
 // Half of the time that a client waits for a host's status.
 constexpr Duration kConfirmationTimeout = 500ms;
 
@@ -112,6 +115,8 @@ class DrainAgentImpl final : public DrainAgent {
 
   void BeginShutdown() override {
     is_stopping_ = true;
+    // The source of such a copy may be paused for any time.
+    vms_->RejectIncomingCopies(fmt::format("host {} was asked to stop", GetName()));
     evacuator_->BeginShutdown();
     Update();
     publisher_.RequestWrite(0s);
@@ -246,12 +251,15 @@ class DrainAgentImpl final : public DrainAgent {
     }
     AddInflows(vms, usage);
     usage.set_used_bytes(capacity.used_bytes);
+    size_t group_bytes = 0;
     for (const std::string& group : capacity.anti_affinity_groups) {
+      if ((group_bytes += group.size()) > kMaxPublishedGroupBytes) break;
       usage.add_anti_affinity_groups(group);
     }
     usage.set_bandwidth_bytes_per_second(options_.bandwidth_bytes_per_second);
     usage.set_directive_generation(directive_.generation());
     if (IsSafeToReboot()) usage.set_safe_cordon_generation(directive_.cordon_generation());
+    usage.set_processor_features(options_.processor_features);
     usage.set_is_stopping(is_stopping_);
     collected_usage_ = usage;
     current.report = CreateReport();

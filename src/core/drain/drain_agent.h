@@ -21,6 +21,8 @@ struct DrainAgentOptions {
   std::function<void(uint64_t bytes_per_second)> set_bandwidth_limit;
   // Unless null, it runs when the host has published that it is drained, which may end a drain.
   std::function<void()> on_drained = nullptr;
+  // Those that the host offers to native guests.
+  uint64_t processor_features = UINT64_MAX;
 };
 
 struct MigrateVmRequest {

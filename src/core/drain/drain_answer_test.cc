@@ -136,6 +136,15 @@ TEST_F(DrainAnswerTest, StatusShowsTheSettingsOfAHostThatHasWork) {
   EXPECT_FALSE(GetStatus(id).will_miss_deadline());
 }
 
+TEST_F(DrainAnswerTest, RemovalCompletesOneThatWasInterrupted) {
+  v1::RemoveHostsRequest request;
+  for (const char* host : {"r0h0", "r0h1"}) {
+    fleet_.FenceHost(host);
+    request.add_hosts(host);
+    EXPECT_EQ(fleet_.Call(&DrainClient::RemoveHosts, request).status(), absl::OkStatus());
+  }
+}
+
 TEST_F(DrainAnswerTest, DrainThatEndedLastIsRetained) {
   const uint64_t long_id = StartDrain(SelectHosts({"r0h0"}));
   for (int index = 0; index < 17; ++index) {

@@ -327,6 +327,11 @@ absl::Status SetHostCordon(DrainSnapshot& snapshot, const std::string& host_name
 // The host's record stays, since it holds the fence that keeps its VMs lost.
 absl::Status RemoveHost(DrainSnapshot& snapshot, const std::string& host_name,
                         int64_t now_unix_ms) {
+  // A removal of many hosts may have been interrupted after this one's directive.
+  if (snapshot.GetHost(host_name).IsRemoved()) {
+    LeaveDrains(snapshot, host_name, now_unix_ms);
+    return absl::OkStatus();
+  }
   CUTOVER_RETURN_IF_ERROR(CheckHostExists(snapshot, host_name));
   HostEntry& host = snapshot.hosts.at(host_name);
   if (!host.view.is_fenced) {

@@ -9,7 +9,7 @@
 namespace cutover {
 namespace {
 
-// Keep a write within a transaction's limits, beside a report of half of its bytes.
+// Keep a write within a transaction's limits, beside the report and the usage.
 constexpr size_t kMaxManifestsPerWrite = 4;
 constexpr size_t kMaxManifestBytesPerWrite = kMaxTransactionBytes / 4;
 

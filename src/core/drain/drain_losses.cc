@@ -45,8 +45,15 @@ VmView CreateView(const DrainSnapshot& snapshot, const records::VmRecord& record
   const auto is_fenced = [&](const v1::HostRef& host) {
     return snapshot.GetHost(host.name()).IsFenced(host.incarnation());
   };
-  return {record, is_fenced(record.owner()),
-          IsInHandoff(record) && is_fenced(record.destination())};
+  VmView view{record, is_fenced(record.owner()),
+              IsInHandoff(record) && is_fenced(record.destination())};
+  // Version 0.4.0 does not mark a VM that it destroys after its owner's fence.
+  if (record.state() == records::VmRecord::DESTROYED && view.is_owner_fenced &&
+      snapshot.vm_revisions.at(VmId{record.spec().id()}) >
+          snapshot.GetHost(record.owner().name()).view_revision) {
+    view.record.set_was_lost(true);
+  }
+  return view;
 }
 
 bool WasLost(const VmView& vm) { return vm.IsLost() || vm.record.was_lost(); }

@@ -1,5 +1,7 @@
 #include "drain/drain_planner.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <tuple>
@@ -17,36 +19,74 @@ constexpr double kMaxDelayPerVmTime = 0.9;
 constexpr double kMaxDelayPerSourceTime = 0.03;
 constexpr double kMaxDelaySecondsPerSource = 0.05;
 
+// The name of a VM that its host's report has no room to list.
+constexpr const char* kUnlistedName = "(unlisted)";
+
+v1::VmSpec CreateSpec(const v1::VmDrainStatus& vm) {
+  v1::VmSpec spec;
+  spec.set_id(vm.id());
+  spec.set_name(vm.name().empty() ? kUnlistedName : vm.name());
+  spec.set_memory_bytes(vm.memory_bytes());
+  spec.set_anti_affinity_group(vm.anti_affinity_group());
+  spec.set_pool(vm.pool());
+  if (vm.has_processor_features())
+    spec.mutable_native()->set_processor_features(vm.processor_features());
+  return spec;
+}
+
 // A VM that is migrating already has a reservation.
 std::vector<v1::VmSpec> ListWaitingVms(const HostEntry& host) {
   std::vector<v1::VmSpec> vms;
   if (!host.HasReported()) return vms;
   for (const v1::VmDrainStatus& vm : host.report.vms()) {
-    if (vm.wait_reason() == v1::WAIT_REASON_MIGRATING) continue;
-    v1::VmSpec& spec = vms.emplace_back();
-    spec.set_id(vm.id());
-    spec.set_name(vm.name());
-    spec.set_memory_bytes(vm.memory_bytes());
-    spec.set_anti_affinity_group(vm.anti_affinity_group());
-    spec.set_pool(vm.pool());
+    if (vm.wait_reason() != v1::WAIT_REASON_MIGRATING) vms.push_back(CreateSpec(vm));
   }
+  for (const records::HostReport::VmClass& vm_class : host.report.unlisted_vms())
+    vms.insert(vms.end(), vm_class.vm_count(), CreateSpec(vm_class.vm()));
   return vms;
 }
 
-// `candidates` is in ascending order of name.
-void ReservePlannedMoves(const HostEntry& source, std::vector<Candidate>& candidates) {
-  const std::vector<v1::VmSpec> vms = ListWaitingVms(source);
+uint32_t CountOmittedVms(const HostEntry& host) {
+  if (!host.HasReported()) return 0;
+  if (host.report.has_omitted_vm_count()) return host.report.omitted_vm_count();
+  const uint32_t listed_count = host.report.vms_size();
+  return std::max(host.report.progress().remaining_vm_count(), listed_count) - listed_count;
+}
+
+// Returns the VMs that have no planned host with room. `candidates` is in ascending order of name.
+std::vector<v1::VmSpec> ReservePlannedMoves(const HostEntry& source,
+                                            std::vector<Candidate>& candidates) {
+  std::map<uint64_t, Candidate*> planned_hosts;
   for (const records::EvacuationPlan::Target& target : source.directive.plan().targets()) {
     const auto candidate =
         std::ranges::lower_bound(candidates, target.host().name(), {},
                                  [](const Candidate& entry) -> auto& { return entry.host.name; });
     if (candidate == candidates.end() || candidate->host.name != target.host().name()) continue;
-    for (const v1::VmSpec& vm : vms) {
-      if (std::ranges::count(target.vm_ids(), vm.id()) > 0 && candidate->capacity.CanHold(vm)) {
-        candidate->Reserve(vm);
-      }
+    for (const uint64_t id : target.vm_ids()) planned_hosts[id] = &*candidate;
+  }
+  std::vector<v1::VmSpec> unplanned_vms;
+  for (v1::VmSpec& vm : ListWaitingVms(source)) {
+    Candidate* candidate = planned_hosts[vm.id()];
+    if (candidate != nullptr && candidate->capacity.CanHold(vm)) {
+      candidate->Reserve(vm);
+    } else {
+      unplanned_vms.push_back(std::move(vm));
     }
   }
+  return unplanned_vms;
+}
+
+// The running drains take their room first, also where they must leave their plans.
+std::vector<Candidate> ReserveRunningDrains(const DrainSnapshot& snapshot,
+                                            const std::set<std::string>& source_names,
+                                            std::vector<Candidate> candidates) {
+  std::vector<PlacementSource> sources;
+  for (const auto& [name, host] : snapshot.hosts) {
+    if (!host.IsDraining() || source_names.contains(name)) continue;
+    std::vector<v1::VmSpec> vms = ReservePlannedMoves(host, candidates);
+    if (!vms.empty()) sources.push_back({std::move(vms), host.usage.bandwidth_bytes_per_second()});
+  }
+  return PlaceVms(sources, std::move(candidates), PlacementStrategy::kPair).candidates;
 }
 
 }  // namespace
@@ -61,6 +101,14 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
     sources_.push_back(
         {ListWaitingVms(host), GetLowerLimit(host.usage.bandwidth_bytes_per_second(),
                                              request.settings().bandwidth_bytes_per_second())});
+    if (const uint32_t omitted_count = CountOmittedVms(host); omitted_count > 0) {
+      v1::PlannedMove& omission = omissions_.emplace_back();
+      omission.set_vm(kUnlistedName);
+      omission.set_source(name);
+      omission.set_reason(
+          fmt::format("the host's report is full and omits {} VMs, so the plan cannot place them",
+                      omitted_count));
+    }
     if (host.GetPatchLevel().IsNewerThan(newest_level)) newest_level = host.GetPatchLevel();
   }
   std::vector<Candidate> candidates;
@@ -73,11 +121,8 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
     }
     candidates.push_back(*std::move(candidate));
   }
-  for (const auto& [name, host] : snapshot.hosts) {
-    if (host.IsDraining() && !source_names.contains(name)) ReservePlannedMoves(host, candidates);
-  }
   placement_ = PlaceVms(
-      sources_, std::move(candidates),
+      sources_, ReserveRunningDrains(snapshot, source_names, std::move(candidates)),
       request.minimize_moves() ? PlacementGoal::kFewestMoves : PlacementGoal::kShortestDrain);
 }
 
@@ -100,6 +145,7 @@ v1::DrainPlan DrainPlanner::DescribePlan() const {
     }
     plan.set_total_bytes(plan.total_bytes() + move.vm->memory_bytes());
   }
+  plan.mutable_blockers()->Add(omissions_.begin(), omissions_.end());
   plan.set_fits(plan.blockers().empty());
   EstimateTime(plan);
   return plan;
@@ -135,9 +181,10 @@ std::map<std::string, records::EvacuationPlan> DrainPlanner::BuildEvacuationPlan
       target = plan.add_targets();
       *target->mutable_host() = placement_.candidates[*move.destination_index].host.ToProto();
     }
-    target->add_vm_ids(move.vm->id());
+    if (move.vm->id() != 0) target->add_vm_ids(move.vm->id());
   }
   AddSpareHosts(sources_, placement_, plans);
+  AddHostLimits(sources_, placement_, plans);
   SetStartDelays(plans);
   std::map<std::string, records::EvacuationPlan> plans_by_name;
   for (size_t index = 0; index < plans.size(); ++index) {

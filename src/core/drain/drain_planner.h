@@ -37,6 +37,8 @@ class DrainPlanner {
   std::vector<std::string> source_names_;
   std::vector<PlacementSource> sources_;
   Placement placement_;
+  // One for each source that has VMs of which its report says nothing.
+  std::vector<v1::PlannedMove> omissions_;
 };
 
 }  // namespace cutover

@@ -17,6 +17,13 @@ absl::Status ParseInto(const KeyValue& entry, Record& record) {
   return absl::OkStatus();
 }
 
+// Version 0.4 runs no native guest, and 0.5 does not report its processor.
+std::optional<uint64_t> GetProcessorFeatures(const HostEntry& host) {
+  if (host.usage.has_processor_features()) return host.usage.processor_features();
+  if (host.view.record.version().starts_with("0.4.")) return std::nullopt;
+  return UINT64_MAX;
+}
+
 }  // namespace
 
 std::string GetDrainKey(uint64_t id) { return fmt::format("{}{:010}", kDrainKeyPrefix, id); }
@@ -114,7 +121,8 @@ std::optional<Candidate> HostEntry::ToCandidate(const PatchLevel& source_level) 
                                 .used_bytes = usage.used_bytes(),
                                 .anti_affinity_groups = {usage.anti_affinity_groups().begin(),
                                                          usage.anti_affinity_groups().end()},
-                                .is_reachable = is_reachable},
+                                .is_reachable = is_reachable,
+                                .processor_features = GetProcessorFeatures(*this)},
                    .is_patched = GetPatchLevel().IsNewerThan(source_level),
                    .last_drained_id = directive.last_drained_id(),
                    .bandwidth_bytes_per_second = usage.bandwidth_bytes_per_second(),
@@ -167,6 +175,7 @@ absl::Status DrainSnapshot::AddEntry(const KeyValue& entry) {
   if (key.starts_with(kVmKeyPrefix)) {
     records::VmRecord record;
     CUTOVER_RETURN_IF_ERROR(ParseInto(entry, record));
+    vm_revisions[VmId{record.spec().id()}] = entry.revision;
     vms[VmId{record.spec().id()}].Swap(&record);
     return absl::OkStatus();
   }
@@ -186,6 +195,7 @@ absl::Status DrainSnapshot::AddEntry(const KeyValue& entry) {
   absl::StatusOr<HostView> view = DecodeHost(entry);
   if (!view.ok()) return view.status();
   host.view = *std::move(view);
+  host.view_revision = entry.revision;
   return absl::OkStatus();
 }
 

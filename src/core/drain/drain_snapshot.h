@@ -32,6 +32,7 @@ std::string GetManifestKey(const records::DrainManifest& manifest);
 // The records of one host. A record that is missing, or was not read, is empty.
 struct HostEntry {
   HostView view;
+  Revision view_revision = 0;
   records::HostDirective directive;
   Revision directive_revision = 0;
   bool is_directive_changed = false;
@@ -107,6 +108,7 @@ struct DrainSnapshot {
   std::map<std::string, HostEntry> hosts;
   std::map<uint64_t, DrainEntry> drains;
   std::map<VmId, records::VmRecord> vms;
+  std::map<VmId, Revision> vm_revisions;
   std::vector<v1::AttemptSummary> attempts;
 
   // An empty entry if the host was not read.

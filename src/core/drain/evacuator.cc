@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 #include <utility>
 
@@ -12,8 +13,9 @@
 namespace cutover {
 namespace {
 
-// Half of what a transaction may hold.
-constexpr size_t kMaxReportBytes = kMaxTransactionBytes / 2;
+// With the usage's groups and the manifest of 40,000 VMs, these two fill a transaction.
+constexpr size_t kMaxReportBytes = kMaxTransactionBytes * 5 / 16;
+constexpr size_t kMaxUnlistedBytes = kMaxTransactionBytes / 8;
 constexpr int64_t kMaxDeadlineWaitMs = 60'000;
 constexpr Duration kStalledHandoffTime = 2s;
 // How long a stopping host waits for its drain's record, which brings a plan and counts the moves.
@@ -36,6 +38,38 @@ void AddTransfers(const std::vector<LocalVm>& vms, records::HostReport& report) 
     transfer.set_bytes_per_second(vm->page_bytes_per_second);
     transfer.set_bottleneck(vm->bottleneck);
   }
+}
+
+v1::VmDrainStatus DescribeRequirements(const v1::VmSpec& spec) {
+  v1::VmDrainStatus status;
+  status.set_memory_bytes(spec.memory_bytes());
+  status.set_anti_affinity_group(spec.anti_affinity_group());
+  status.set_pool(spec.pool());
+  if (spec.has_native()) status.set_processor_features(spec.native().processor_features());
+  return status;
+}
+
+// A plan needs no more of a VM than its requirements.
+void AddUnlistedVms(std::span<const LocalVm> vms, records::HostReport& report) {
+  std::map<std::string, records::HostReport::VmClass*> classes;
+  size_t size_bytes = 0;
+  uint32_t omitted_count = 0;
+  for (const LocalVm& vm : vms) {
+    if (IsLeaving(vm)) continue;
+    const v1::VmDrainStatus requirements = DescribeRequirements(*vm.spec);
+    records::HostReport::VmClass*& vm_class = classes[requirements.SerializeAsString()];
+    if (vm_class == nullptr && size_bytes > kMaxUnlistedBytes) {
+      ++omitted_count;
+      continue;
+    }
+    if (vm_class == nullptr) {
+      vm_class = report.add_unlisted_vms();
+      *vm_class->mutable_vm() = requirements;
+      size_bytes += vm_class->ByteSizeLong();
+    }
+    vm_class->set_vm_count(vm_class->vm_count() + 1);
+  }
+  report.set_omitted_vm_count(omitted_count);
 }
 
 }  // namespace
@@ -367,16 +401,14 @@ void Evacuator::FillReport(const std::vector<LocalVm>& vms, records::HostReport&
   bool is_blocked = !IsInDrain() || !GetHoldReason().empty();
   for (const LocalVm& vm : vms) {
     if (report_bytes > kMaxReportBytes) break;
-    v1::VmDrainStatus& status = *report.add_vms();
+    v1::VmDrainStatus& status = *report.add_vms() = DescribeRequirements(*vm.spec);
     status.set_id(vm.spec->id());
     status.set_name(vm.spec->name());
-    status.set_memory_bytes(vm.spec->memory_bytes());
-    status.set_anti_affinity_group(vm.spec->anti_affinity_group());
-    status.set_pool(vm.spec->pool());
     DescribeWait(vm, status);
     is_blocked |= status.wait_reason() == v1::WAIT_REASON_NO_DESTINATION;
     report_bytes += status.ByteSizeLong();
   }
+  AddUnlistedVms(std::span(vms).subspan(report.vms_size()), report);
   v1::DrainProgress& progress = *report.mutable_progress();
   progress = MeasureProgress(vms);
   const std::optional<Duration> estimate =

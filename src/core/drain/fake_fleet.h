@@ -27,6 +27,7 @@ struct FakeHostOptions {
   // The rate of a host with no bandwidth limit, which its agent can only measure. Sources share it
   // equally.
   uint64_t link_bytes_per_second = 0;
+  uint64_t processor_features = UINT64_MAX;
 };
 
 // For tests: real agents and a real client on virtual time, over hosts that model a migration as
@@ -62,6 +63,7 @@ class FakeFleet {
     absl::Status StartMigration(VmId vm, const HostRef& destination,
                                 const MigrationRequest& request, MigrationCallback done) override;
     void CancelMigration(VmId vm) override;
+    void RejectIncomingCopies(const std::string& reason) override;
     void SetMigrationsSuspended(bool value) override { is_suspended = value; }
     void SetRequiredPageRate(double rate) override { required_page_rate = rate; }
 
@@ -76,6 +78,7 @@ class FakeFleet {
     std::map<VmId, std::pair<v1::VmSpec, Residency>> vms;
     std::map<VmId, PeerTraffic> peer_traffic;
     PageRateMeter page_rates;
+    v1::Bottleneck bottleneck = v1::BOTTLENECK_UNSPECIFIED;
     // When each source last sent pages here.
     std::map<std::string, TimePoint> receive_times;
     bool is_ready = false;

@@ -33,7 +33,8 @@ FakeFleet::Host::Host(FakeFleet& fleet, const records::HostRecord& host_record,
       agent(DrainAgent::Create(
           record,
           {bandwidth_limit, [this](uint64_t limit) { bandwidth_limit = limit; },
-           [this, &fleet] { fleet.GetClient().RecordResults(record.ref().name(), [] {}); }},
+           [this, &fleet] { fleet.GetClient().RecordResults(record.ref().name(), [] {}); },
+           options.processor_features},
           {fleet.timers_, client, [&fleet] { return fleet.GetUnixMs(); }})),
       fleet_(fleet) {
   agent->Start(*this, [this] { is_ready = true; });
@@ -61,6 +62,7 @@ std::vector<LocalVm> FakeFleet::Host::ListVms() const {
     if (is_source) {
       vm->destination = attempt.destination.name;
       vm->remaining_bytes = attempt.remaining_bytes;
+      vm->bottleneck = bottleneck;
     } else {
       vm->source = attempt.source;
     }
@@ -85,6 +87,11 @@ void FakeFleet::Host::CancelMigration(VmId vm) {
   for (Attempt& attempt : fleet_.attempts_) {
     if (VmId{attempt.vm.id()} == vm) attempt.is_cancelled = true;
   }
+}
+
+void FakeFleet::Host::RejectIncomingCopies(const std::string& /*reason*/) {
+  for (Attempt& attempt : fleet_.attempts_)
+    attempt.is_cancelled |= attempt.destination.name == record.ref().name();
 }
 
 FakeFleet::FakeFleet(uint64_t seed)

@@ -8,6 +8,10 @@ namespace cutover {
 
 Fit HostCapacity::CheckFit(const v1::VmSpec& vm) const {
   if (!pool.empty() && pool != vm.pool()) return Fit::kWrongPool;
+  if (vm.has_native() &&
+      (!processor_features || (vm.native().processor_features() & ~*processor_features) != 0)) {
+    return Fit::kUnsupportedGuest;
+  }
   if (vm.memory_bytes() > GetFreeBytes()) return Fit::kInsufficientMemory;
   if (anti_affinity_groups.contains(vm.anti_affinity_group())) return Fit::kAntiAffinityConflict;
   return is_reachable && !unreachable_vm_ids.contains(vm.id()) ? Fit::kFits : Fit::kUnreachable;
@@ -19,6 +23,9 @@ absl::Status HostCapacity::Admit(const v1::VmSpec& vm, const std::string& host_n
       return absl::FailedPreconditionError(
           fmt::format("host {} takes only VMs of pool '{}', and VM {} has pool '{}'", host_name,
                       pool, vm.name(), vm.pool()));
+    case Fit::kUnsupportedGuest:
+      return absl::FailedPreconditionError(
+          fmt::format("host {} cannot run the native guest {}", host_name, vm.name()));
     case Fit::kAntiAffinityConflict:
       return absl::FailedPreconditionError(
           fmt::format("host {} already holds a VM of anti-affinity group '{}', the group of VM {}",

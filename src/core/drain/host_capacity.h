@@ -3,6 +3,7 @@
 #include <absl/status/status.h>
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -13,6 +14,7 @@ namespace cutover {
 enum class Fit : uint8_t {
   kFits,
   kWrongPool,
+  kUnsupportedGuest,
   kAntiAffinityConflict,
   kInsufficientMemory,
   kUnreachable,
@@ -28,6 +30,8 @@ struct HostCapacity {
   bool is_reachable = true;
   // The VMs whose own hosts cannot reach it.
   std::set<uint64_t> unreachable_vm_ids;
+  // Those that it offers to native guests; nullopt if it runs none.
+  std::optional<uint64_t> processor_features = UINT64_MAX;
 
   uint64_t GetFreeBytes() const {
     return used_bytes < capacity_bytes ? capacity_bytes - used_bytes : 0;
@@ -38,6 +42,8 @@ struct HostCapacity {
 
   // CheckFit as a status whose message names the host and the values.
   absl::Status Admit(const v1::VmSpec& vm, const std::string& host_name) const;
+
+  bool operator==(const HostCapacity&) const = default;
 
   void Add(const v1::VmSpec& vm);
   // `vm` was added, and is the only member of its group here.

@@ -74,6 +74,8 @@ class LocalVms {
 
   // Aborts the VM's attempt unless it has sealed, in which case the handoff runs to its end.
   virtual void CancelMigration(VmId vm) = 0;
+  // Rejects each attempt toward this host that is still copying.
+  virtual void RejectIncomingCopies(const std::string& reason) = 0;
 
   // While true, attempts that have not paused their guest send no pages and do not cut.
   virtual void SetMigrationsSuspended(bool is_suspended) = 0;

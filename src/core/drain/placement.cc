@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "drain/placement_search.h"
 #include "drain/placement_swaps.h"
 
 namespace cutover {
@@ -148,6 +149,7 @@ Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Cand
     return WrapAround(std::move(spread));
   }
   Placement packed = PlaceVms(sources, std::move(candidates), PlacementStrategy::kBestFitWithSwaps);
+  if (packed.CountUnplaced() > 0 && PlaceAllBySearch(packed)) return packed;
   return packed.CountUnplaced() < spread.CountUnplaced() ? std::move(packed) : std::move(spread);
 }
 

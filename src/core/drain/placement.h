@@ -60,7 +60,7 @@ Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Cand
                    PlacementStrategy strategy, PlacementGoal goal = PlacementGoal::kShortestDrain);
 
 // kPair, rearranged if sources must share destination links, unless kBestFitWithSwaps places
-// more VMs.
+// more VMs, or a search places them all.
 Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Candidate> candidates,
                    PlacementGoal goal = PlacementGoal::kShortestDrain);
 

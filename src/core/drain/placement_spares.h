@@ -12,4 +12,8 @@ namespace cutover {
 void AddSpareHosts(const std::vector<PlacementSource>& sources, const Placement& placement,
                    std::vector<records::EvacuationPlan>& plans);
 
+// Gives each plan its `limits`.
+void AddHostLimits(const std::vector<PlacementSource>& sources, const Placement& placement,
+                   std::vector<records::EvacuationPlan>& plans);
+
 }  // namespace cutover

@@ -344,6 +344,12 @@ class ComposedHost final : public Host, private RouterDelegate {
     if (OutgoingMigration* outgoing = migrator_.FindOutgoing(vm)) outgoing->Cancel();
   }
 
+  void RejectIncomingCopies(const std::string& reason) override {
+    for (const auto& [id, incoming] : migrator_.GetIncoming()) {
+      if (!incoming->IsReady()) incoming->Reject(reason);
+    }
+  }
+
   void SetRequiredPageRate(double rate) override { scheduler_.SetRequiredRate(rate); }
 
   void SetMigrationsSuspended(bool is_suspended) override {
