@@ -54,10 +54,12 @@ class HostCollector {
     families.AddCounter("directory_requests", "Requests to etcd.", etcd.request_count);
     families.AddCounter("directory_request_failures", "Requests to etcd that failed.",
                         etcd.failed_request_count);
-    if (credentials_ != nullptr) {
+    auto expiry = etcd.certificate_expiry;
+    if (credentials_ != nullptr) expiry = std::min(expiry, credentials_->Get()->expiry);
+    if (expiry != std::chrono::system_clock::time_point::max()) {
       families.AddGauge("certificate_expiry_timestamp_seconds",
-                        "Earliest expiry in the chain of this host's certificate, in Unix time.",
-                        std::chrono::system_clock::to_time_t(credentials_->Get()->expiry));
+                        "Earliest expiry in the chains of this host's certificates, in Unix time.",
+                        std::chrono::system_clock::to_time_t(expiry));
     }
     for (const auto& [state, count] : vm_counter_.GetCounts()) {
       families.AddGauge("fleet_vms", "VMs of the whole fleet. Only two hosts report them.", count,

@@ -1,0 +1,193 @@
+"""Which certificates a host adopts, and which ones clients and etcd accept."""
+
+import contextlib
+import importlib
+import re
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+
+from harness import CUTOVERD, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
+from known_issues import assert_promise, expect_violation
+from test_startup_checks import edit_config, get_endpoint
+
+TWO_HOSTS = ("--racks", 1, "--hosts-per-rack", 2, "--directory-members", 1)
+EXPIRY_METRIC = "cutover_certificate_expiry_timestamp_seconds"
+DAY_SECONDS = 86400
+HOST_NAMES = "URI:cutover://host/r0h0,IP:127.0.0.1"
+# Arguments of issue_certificate, and a part of the host's error.
+UNUSABLE_CERTIFICATES = {
+    "no_address": ({"names": "URI:cutover://host/r0h0"}, "no subject alternative name"),
+    "address_in_common_name": ({"names": "URI:cutover://host/r0h0", "common_name": "127.0.0.1"},
+                               "no subject alternative name"),
+    "client_only": ({"usage": "clientAuth"}, "fails a test handshake"),
+    "server_only": ({"usage": "serverAuth"}, "fails a test handshake"),
+    "ed25519": ({"key_type": "ed25519"}, "fails a test handshake"),
+    "p521": ({"key_type": "ec -pkeyopt ec_paramgen_curve:P-521"}, "fails a test handshake"),
+    "refused_by_etcd": ({"extension": "nsCertType=critical,client,server"}, "etcd would refuse"),
+}
+
+
+def issue_certificate(cluster, stem, names=HOST_NAMES, common_name="r0h0", day_count=90,
+                      usage="serverAuth,clientAuth", key_type="ec -pkeyopt ec_paramgen_curve:P-256",
+                      extension="keyUsage=digitalSignature"):
+    """Write STEM.key and STEM.crt, signed by the cluster's CA."""
+    run_program(["openssl", "req", "-x509", "-newkey", *key_type.split(), "-noenc",
+                 "-days", day_count, "-subj", f"/CN={common_name}",
+                 "-CA", cluster.directory / "ca.crt", "-CAkey", cluster.directory / "ca.key",
+                 "-addext", "basicConstraints=CA:FALSE", "-addext", f"extendedKeyUsage={usage}",
+                 "-addext", f"subjectAltName={names}", "-addext", extension,
+                 "-keyout", f"{stem}.key", "-out", f"{stem}.crt"])
+
+
+def set_directory_keys(cluster, **paths):
+    path = edit_config(cluster, "r0h0")
+    lines = "".join(f'{key} = "{value}"\n' for key, value in paths.items())
+    head, tail = path.read_text().split("[directory]\n")
+    for key in paths:
+        tail = re.sub(rf'(?m)^{key} = ""\n', "", tail)
+    path.write_text(f"{head}[directory]\n{lines}{tail}")
+    return path
+
+
+def wait_for_rejection(cluster, expected_text, log_offset=0):
+    wait_until(lambda: re.search(f"keeping the earlier certificate.*{expected_text}",
+                                 cluster.read_log("r0h0")[log_offset:]),
+               f"the host logs '{expected_text}'")
+
+
+def get_remaining_days(cluster):
+    return round((cluster.read_metrics("r0h0")[EXPIRY_METRIC] - time.time()) / DAY_SECONDS)
+
+
+@pytest.fixture
+def host_stem(shared_cluster):
+    """The path of the certificate files of r0h0, which are restored afterwards."""
+    node = shared_cluster.get_node_directory("r0h0")
+    contents = {path: path.read_bytes() for path in (node / "node.key", node / "node.crt")}
+    yield node / "node"
+    for path, data in contents.items():
+        path.write_bytes(data)
+
+
+@pytest.mark.parametrize("case", UNUSABLE_CERTIFICATES)
+def test_unusable_certificate_is_refused_on_reload_and_at_start(shared_cluster, host_stem, case):
+    arguments, expected_text = UNUSABLE_CERTIFICATES[case]
+    expiry = shared_cluster.read_metrics("r0h0")[EXPIRY_METRIC]
+    # A host logs an error once, so another one separates this case's from the previous case's.
+    log_offset = len(shared_cluster.read_log("r0h0"))
+    host_stem.with_suffix(".crt").write_text("invalid")
+    wait_for_rejection(shared_cluster, "parse a PEM certificate", log_offset)
+    log_offset = len(shared_cluster.read_log("r0h0"))
+    issue_certificate(shared_cluster, host_stem, **arguments)
+    wait_for_rejection(shared_cluster, expected_text, log_offset)
+    assert shared_cluster.read_metrics("r0h0")[EXPIRY_METRIC] == expiry
+    shared_cluster.run("migrate", shared_cluster.create_vm("web", "r0h0"), "--to", "r0h1")
+
+    config = host_stem.with_name("copy.toml")
+    config.write_text(re.sub(r'(?m)^((?:peer|api|metrics) = ".*):\d+"', r'\1:0"',
+                             edit_config(shared_cluster, "r0h0").read_text()))
+    assert expected_text in run_program([CUTOVERD, "--config", config], 2).stderr
+
+
+@pytest.mark.parametrize("has_own_ca_file", [False, True])
+def test_etcd_client_keeps_the_credentials_that_the_host_keeps(start_cluster, has_own_ca_file):
+    cluster = start_cluster(*TWO_HOSTS)
+    if has_own_ca_file:
+        set_directory_keys(cluster, ca_file=cluster.directory / "ca.crt")
+        cluster.run("cluster", "restart", "r0h0")
+    cluster.create_vm("web", "r0h0")
+    shutil.copy(cluster.get_node_directory("r0h1") / "node.key", cluster.get_node_directory("r0h0"))
+    wait_for_rejection(cluster, "use the key")
+    cluster.run("cluster", "restart", "etcd0")
+    assert cluster.run_json("drain", "r0h0", "--deadline", "60s")["state"] == "completed"
+
+
+def test_own_certificate_for_etcd_is_validated_and_has_its_expiry_reported(start_cluster, tmp_path):
+    cluster = start_cluster(*TWO_HOSTS)
+    stem, arguments = tmp_path / "etcd", {"names": "DNS:client", "usage": "clientAuth"}
+    config = set_directory_keys(cluster, certificate_file=f"{stem}.crt", key_file=f"{stem}.key")
+    issue_certificate(cluster, stem, day_count=3, **arguments)
+    cluster.run("cluster", "restart", "r0h0")
+    assert get_remaining_days(cluster) == 3
+    issue_certificate(cluster, stem, day_count=30, **arguments)
+    wait_until(lambda: get_remaining_days(cluster) == 30, "the metric has the renewal's expiry")
+
+    stem.with_suffix(".key").write_text("invalid")
+    wait_for_rejection(cluster, "etcd.key: cannot parse")
+    cluster.run("cluster", "restart", "etcd0")
+    cluster.run("drain", "r0h0", "--deadline", "60s")
+    cluster.kill("r0h0")
+    assert "etcd.key: cannot parse" in run_program([CUTOVERD, "--config", config], 2).stderr
+
+
+def test_etcd_refuses_the_reader_and_guest_certificates_of_the_guide(shared_cluster, tmp_path):
+    guide = (SOURCE_DIRECTORY / "docs/deployment.md").read_text()
+    functions = "\n".join(re.findall(r"(?ms)^\w+\(\) \{.*?^\}", guide))
+    codes = {}
+    for role in ("host", "reader", "guest"):
+        directory = tmp_path / role
+        run_program(["bash", "-ec", f"{functions}\nca={shared_cluster.directory}/ca\n"
+                     f"issue_certificate {directory}/client {role} web"])
+        for name in ("ca.crt", "client.toml"):
+            shutil.copy(shared_cluster.directory / name, directory)
+        credentials = grpc.ssl_channel_credentials(
+            *((directory / name).read_bytes() for name in ("ca.crt", "client.key", "client.crt")))
+        with grpc.secure_channel(get_endpoint(shared_cluster), credentials,
+                                 [("grpc.enable_http_proxy", 0)]) as channel:
+            codes[role] = channel.unary_unary("/etcdserverpb.KV/Put").future(
+                b"\x0a\x01x", timeout=TIMEOUT_SECONDS).code().name
+    assert codes == {"host": "OK", "reader": "UNAVAILABLE", "guest": "UNAVAILABLE"}
+    shared_cluster.create_vm("web", "r0h0")
+    shared_cluster.run("vm", "show", "web", "--cluster", tmp_path / "reader")
+    shared_cluster.run("guest", "web", "--cluster", tmp_path / "guest")
+
+
+@contextlib.contextmanager
+def serve_mock_api(cluster, directory, names):
+    """Make `directory` a client directory of a server that answers GetVm. Yield its requests."""
+    messages = importlib.import_module("cutover.v1.api_pb2")
+    issue_certificate(cluster, directory / "mock", names)
+    requests = []
+
+    def get_vm(request, _context):
+        requests.append(request)
+        return messages.GetVmReply(
+            vm={"spec": {"id": 1, "name": "web"}, "state": "RUNNING"}).SerializeToString()
+
+    server = grpc.server(ThreadPoolExecutor(2), [grpc.method_handlers_generic_handler(
+        "cutover.v1.Cutover", {"GetVm": grpc.unary_unary_rpc_method_handler(get_vm)})])
+    port = server.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials(
+        [tuple((directory / name).read_bytes() for name in ("mock.key", "mock.crt"))]))
+    server.start()
+    for name in ("ca.crt", "client.crt", "client.key"):
+        shutil.copy(cluster.directory / name, directory)
+    (directory / "client.toml").write_text(f'endpoints = ["127.0.0.1:{port}"]\n')
+    try:
+        yield requests
+    finally:
+        server.stop(None).wait()
+
+
+@pytest.mark.parametrize("names, is_accepted", [
+    (HOST_NAMES, True),
+    ("URI:cutover://guest/web,IP:127.0.0.1", False),
+    ("URI:cutover://host/r0h0,IP:127.0.0.2", False),
+], ids=["host", "guest", "other_address"])
+def test_cli_sends_requests_only_to_a_host(api, shared_cluster, tmp_path, names, is_accepted):
+    with serve_mock_api(shared_cluster, tmp_path, names) as requests:
+        shared_cluster.run("vm", "show", "web", "--cluster", tmp_path,
+                           expected_status=0 if is_accepted else 1)
+    assert bool(requests) == is_accepted
+
+
+@expect_violation("The Python client takes a server for a host if its certificate is of the CA, "
+                  "allows serverAuth and has the address, whatever its role.")
+def test_python_sends_requests_only_to_a_host(api, shared_cluster, tmp_path):
+    with (serve_mock_api(shared_cluster, tmp_path, "URI:cutover://guest/web,IP:127.0.0.1") as requests,
+          api.Client(tmp_path, timeout_seconds=5) as client, contextlib.suppress(api.CutoverError)):
+        client.get_vm("web")
+    assert_promise(not requests, "the client sent its request to a server with a guest's identity")
