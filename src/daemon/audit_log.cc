@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/check.h"
 #include "cutover/v1/api.pb.h"
 #include "daemon/audit_file.h"
 #include "daemon/logging.h"
@@ -76,28 +77,34 @@ void AuditLog::Stop() {
   thread_.Stop();
 }
 
+absl::StatusOr<bool> AuditLog::AdmitCall(const CallInfo& info, const Message& request) {
+  const auto check_queue = [this](size_t max_line_count) {
+    if (queued_line_count_ < max_line_count) return absl::OkStatus();
+    return absl::UnavailableError(
+        fmt::format("the audit log of host {} is {} lines behind", host_name_, max_line_count));
+  };
+  if (info.access == Access::kChange) {
+    CUTOVER_RETURN_IF_ERROR(check_queue(kMaxQueuedLines));
+    return true;
+  }
+  // A guest's calls are too many to record. An operator who acts as one is recorded once per
+  // session.
+  if (info.access != Access::kActAsGuest || info.IsFromGuest()) return false;
+  const auto [vm_id, client_id] = GetSessionIds(request);
+  std::tuple session(info.client.value_or(Identity()).name, vm_id, client_id);
+  if (recorded_sessions_.contains(session)) return false;
+  CUTOVER_RETURN_IF_ERROR(check_queue(kMaxQueuedLinesForSession));
+  if (recorded_sessions_.size() == kMaxRecordedSessions) recorded_sessions_.clear();
+  recorded_sessions_.insert(std::move(session));
+  return true;
+}
+
 void AuditLog::RecordCall(ServerCall& call, const Message& request,
                           std::function<void(const absl::Status&)> done) {
   const CallInfo& info = call.GetInfo();
+  const absl::StatusOr<bool> needs_line = AdmitCall(info, request);
+  if (!needs_line.value_or(false)) return done(needs_line.status());
   const bool is_change = info.access == Access::kChange;
-  // A guest's calls are too many to record. An operator who acts as one is recorded once per
-  // session.
-  decltype(recorded_sessions_)::value_type session;
-  if (!is_change) {
-    if (info.access != Access::kActAsGuest || info.IsFromGuest()) return done(absl::OkStatus());
-    const auto [vm_id, client_id] = GetSessionIds(request);
-    session = {info.client.value_or(Identity()).name, vm_id, client_id};
-    if (recorded_sessions_.contains(session)) return done(absl::OkStatus());
-  }
-  const size_t max_line_count = is_change ? kMaxQueuedLines : kMaxQueuedLinesForSession;
-  if (queued_line_count_ >= max_line_count) {
-    return done(absl::UnavailableError(
-        fmt::format("the audit log of host {} is {} lines behind", host_name_, max_line_count)));
-  }
-  if (!is_change) {
-    if (recorded_sessions_.size() == kMaxRecordedSessions) recorded_sessions_.clear();
-    recorded_sessions_.insert(std::move(session));
-  }
   const ordered_json fields = {
       {"message", "audit request"},
       {"call", ++call_count_},

@@ -36,6 +36,8 @@ class AuditLog : public std::enable_shared_from_this<AuditLog> {
                   std::function<void(const absl::Status&)> done);
 
  private:
+  // Returns whether the call needs a line. Fails if it does and the queue is full.
+  absl::StatusOr<bool> AdmitCall(const CallInfo& info, const google::protobuf::Message& request);
   // `reply` and `done` may be null. A line with `done` is dropped if it cannot be written.
   void QueueLine(nlohmann::ordered_json fields, const google::protobuf::Message* reply,
                  std::function<void(const absl::Status&)> done);

@@ -187,7 +187,8 @@ def test_cli_sends_requests_only_to_a_host(api, shared_cluster, tmp_path, names,
 @expect_violation("The Python client takes a server for a host if its certificate is of the CA, "
                   "allows serverAuth and has the address, whatever its role.")
 def test_python_sends_requests_only_to_a_host(api, shared_cluster, tmp_path):
-    with (serve_mock_api(shared_cluster, tmp_path, "URI:cutover://guest/web,IP:127.0.0.1") as requests,
+    names = "URI:cutover://guest/web,IP:127.0.0.1"
+    with (serve_mock_api(shared_cluster, tmp_path, names) as requests,
           api.Client(tmp_path, timeout_seconds=5) as client, contextlib.suppress(api.CutoverError)):
         client.get_vm("web")
     assert_promise(not requests, "the client sent its request to a server with a guest's identity")
