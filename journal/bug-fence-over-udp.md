@@ -1,0 +1,3 @@
+# `host fence` accepted a host that answered over UDP
+
+See [bug-fence-guard.md](bug-fence-guard.md).

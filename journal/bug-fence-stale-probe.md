@@ -1,0 +1,3 @@
+# `host fence` acted on a stale probe
+
+See [bug-fence-guard.md](bug-fence-guard.md).
