@@ -20,11 +20,23 @@ constexpr Duration kEndpointTimeout = 2s;
 constexpr Duration kEndpointRetryInterval = 20ms;
 constexpr Duration kLogInterval = 5s;
 
+// True if `bound` is one address of this machine and `advertised` is another of the same kind, as
+// with a separate migration network. An address of no interface may be translated to `bound`.
+bool IsOtherLocalAddress(const std::string& bound_text, const std::string& advertised_text) {
+  constexpr auto kLookup = SocketAddress::Lookup::kAllowNames;
+  const auto bound = SocketAddress::Resolve(bound_text, AF_UNSPEC, kLookup);
+  if (!bound.ok() || bound->IsWildcard()) return false;
+  const auto advertised = SocketAddress::Resolve(advertised_text, bound->GetFamily(), kLookup);
+  return advertised.ok() && *advertised != *bound && advertised->IsLocal() &&
+         advertised->IsLoopback() == bound->IsLoopback();
+}
+
 std::string GetAdvertisedAddress(const DaemonConfig::Listen& listen, const std::string& address,
                                  uint16_t port) {
-  const bool has_override = !listen.advertise_host.empty();
-  return HostPort{has_override ? listen.advertise_host : ParseHostPort(address)->host, port}
-      .Format();
+  std::string bound = HostPort{ParseHostPort(address)->host, port}.Format();
+  if (listen.advertise_host.empty()) return bound;
+  std::string advertised = HostPort{listen.advertise_host, port}.Format();
+  return IsOtherLocalAddress(bound, advertised) ? bound : advertised;
 }
 
 // Logs why the host has not started: at once, and then every kLogInterval.

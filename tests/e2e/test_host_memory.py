@@ -1,9 +1,18 @@
 """No VM, arrival or client takes the memory that a host needs to keep its VMs."""
 
+import itertools
+import json
+import signal
+import subprocess
+
 import pytest
 
-from harness import MEBIBYTE
-from limits_harness import COUNTER_IMAGE, disable_overcommit, enter_cgroup, needs_native_guests
+from harness import (CUTOVER, MEBIBYTE, TIMEOUT_SECONDS, fill_memory, is_running, read_memory,
+                     wait_until)
+from limits_harness import (COUNTER_IMAGE, disable_overcommit, enter_cgroup, limit_memory,
+                            needs_native_guests)
+
+GRANT_COUNT = 600_000
 
 
 @pytest.fixture
@@ -26,3 +35,99 @@ def test_admission_counts_the_unwritten_pages_of_both_kinds_of_guest(strict_clus
         strict_cluster.run(*creation, "first", *first)
         assert "memory.limit_in_bytes" in strict_cluster.run(
             *creation, "second", *second, expected_status=1).stderr
+
+
+def test_destination_rejects_an_arrival_for_which_its_cgroup_no_longer_has_room(strict_cluster):
+    cluster = strict_cluster
+    cluster.limit_bandwidth("r0h1", "1MiB/s")
+    web = cluster.create_guest("web", "r0h1", "256MiB")
+    contents = fill_memory(web, 96)
+    with enter_cgroup(cluster.get_pid("r0h0"), "memory") as cgroup:
+        (cgroup / "memory.limit_in_bytes").write_text(str(400 * MEBIBYTE))
+        migration = cluster.spawn("migrate", "web", "--to", "r0h0", "--json")
+        wait_until(lambda: cluster.read_metrics("r0h0")['cutover_vms{residency="incoming"}'],
+                   "r0h0 has admitted the VM")
+        (cgroup / "memory.limit_in_bytes").write_text(str(240 * MEBIBYTE))
+        assert "memory.limit_in_bytes" in migration.communicate(timeout=TIMEOUT_SECONDS)[0]
+    assert read_memory(web, MEBIBYTE) == contents[:MEBIBYTE]
+    assert cluster.get_vm("web")["host"] == "r0h1"
+
+
+def test_pages_that_have_arrived_count_once(strict_cluster):
+    cluster = strict_cluster
+    cluster.limit_bandwidth("r0h1", "64MiB/s")
+    web = cluster.create_guest("web", "r0h1", "128MiB")
+    contents = fill_memory(web, 128)
+    with enter_cgroup(cluster.get_pid("r0h0"), "memory") as cgroup:
+        (cgroup / "memory.limit_in_bytes").write_text(str((128 + 64 + 24) * MEBIBYTE))
+        cluster.run("migrate", "web", "--to", "r0h0")
+        assert read_memory(web, MEBIBYTE) == contents[:MEBIBYTE]
+
+
+def fill_host(cluster, host):
+    """Create VMs until the host refuses one of 4 MiB, and return the name of the first."""
+    indexes = itertools.count()
+    for size in ("32MiB", "4MiB"):
+        while (result := cluster.run("vm", "create", f"{host}-{next(indexes)}", "--host", host,
+                                     "--memory", size, expected_status=None)).returncode == 0:
+            pass
+        assert "RLIMIT_DATA" in result.stderr
+    return f"{host}-0"
+
+
+def start_calls(cluster, vm, requests_path):
+    """Start a client that pipelines the file's requests, and whose replies nobody reads."""
+    with requests_path.open() as requests:
+        cluster.processes.append(subprocess.Popen(
+            [CUTOVER, "guest", vm], stdin=requests, stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL, env=cluster.environment))
+    return cluster.processes[-1]
+
+
+def format_requests(*requests):
+    return "".join(json.dumps(request) + "\n" for request in requests)
+
+
+def make_grants(cluster, vm, remote):
+    """Return the count of `GRANT_COUNT` grants that succeeded. Any other must be `table_full`."""
+    request = format_requests({"op": "grant", "remote": remote, "page": 0, "writable": True})
+    cluster.run("guest", vm, input_text=request)
+    guest = cluster.open_guest(vm)
+    guest.call("read_memory", address=0, length=1)
+    # While etcd answers, each grant waits for it to resolve `remote`.
+    cluster.send_signal("etcd0", signal.SIGSTOP)
+    try:
+        output, _ = guest.process.communicate(request * GRANT_COUNT, TIMEOUT_SECONDS)
+    finally:
+        cluster.send_signal("etcd0", signal.SIGCONT)
+    assert output.count('"ref"') + output.count('"table_full"') == GRANT_COUNT
+    return output.count('"ref"')
+
+
+def test_full_host_keeps_its_vms_at_every_limit_and_recovers(strict_cluster, tmp_path):
+    cluster = strict_cluster
+    cluster.create_vm("peer", "r0h1")
+    for name in ("granter0", "granter1", "granter2"):
+        assert make_grants(cluster, cluster.create_vm(name, "r0h1"), "peer") == GRANT_COUNT
+    resident = cluster.create_guest("resident", "r0h0")
+    contents = fill_memory(resident, 1)
+    requests_path = tmp_path / "requests"
+    requests_path.write_text(format_requests(
+        {"op": "take_pending", "timeout_ms": 3000},
+        {"op": "write_memory", "address": 0, "hex": "ab" * MEBIBYTE},
+        {"op": "read_memory", "address": 0, "length": MEBIBYTE}))
+
+    with limit_memory(cluster.get_pid("r0h0"), "RLIMIT_DATA", 256):
+        cluster.create_vm("placeholder", "r0h0", "8MiB")
+        tenant = fill_host(cluster, "r0h0")
+        cluster.run("vm", "destroy", "placeholder")
+        cluster.run("drain", "r0h1", "--detach")
+        clients = [start_calls(cluster, tenant, requests_path) for _ in range(100)]
+        wait_until(lambda: any(client.poll() == 0 for client in clients), "a client has finished")
+        assert is_running(cluster.get_pid("r0h0"))
+        cluster.stop_processes()
+        wait_until(lambda: "RLIMIT_DATA" in cluster.read_log("r0h1"), "r0h0 has refused a VM")
+        assert 0 < make_grants(cluster, tenant, "resident") < GRANT_COUNT
+        assert read_memory(cluster.open_guest("resident"), MEBIBYTE) == contents
+    cluster.run("drain", "r0h1")
+    assert {vm["state"] for vm in cluster.run_json("vm", "list")} == {"running"}

@@ -67,6 +67,14 @@ def test_unusable_configuration_is_refused(module_cluster, stopped_host, values,
     assert module_cluster.get_hosts()[stopped_host]["state"] == "unreachable"
 
 
+def test_listener_on_another_local_address_advertises_that_address(cluster):
+    edit_config(cluster, "r0h1", peer="127.0.0.2:0", api="0.0.0.0:0", advertise_host="127.0.0.1",
+                memory="1GiB")
+    cluster.run("cluster", "restart", "r0h1")
+    assert cluster.get_addresses("r0h1")["peer_address"].startswith("127.0.0.2:")
+    cluster.run("migrate", cluster.create_vm("web", "r0h0"), "--to", "r0h1")
+
+
 def test_loopback_address_is_refused_in_a_remote_fleet(module_cluster, stopped_host):
     isolate = ["unshare", "--map-root-user", "--net"]
     if run_program([*isolate, "true"], None).returncode != 0:

@@ -28,7 +28,7 @@ class IncomingMigration {
   // Starts receiving into `memory`, and accepts the reservation.
   IncomingMigration(MigrationContext& context, IncomingOwner& owner, AttemptId id,
                     const v1::VmSpec& spec, const HostRef& source,
-                    std::shared_ptr<GuestMemory> memory, uint64_t state_memory_bytes = 0);
+                    std::shared_ptr<GuestMemory> memory, uint64_t state_memory_bytes);
   IncomingMigration(const IncomingMigration&) = delete;
   IncomingMigration& operator=(const IncomingMigration&) = delete;
   ~IncomingMigration();

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/check.h"
 #include "directory/record_repair.h"
+#include "migration/arrival_memory.h"
 
 namespace cutover {
 namespace {
@@ -245,10 +247,14 @@ absl::Status Migrator::Reserve(const Link& from, AttemptId id, const Message& me
   }
   absl::StatusOr<std::shared_ptr<GuestMemory>> memory = reserve_(message.spec());
   if (!memory.ok()) return memory.status();
+  const uint64_t state_bytes = std::min(message.state_memory_bytes(), kMaxVmMemoryBytes);
+  uint64_t expected_bytes = state_bytes;
+  for (const auto& [other_id, other] : incoming_) expected_bytes += other->GetExpectedStateBytes();
+  CUTOVER_RETURN_IF_ERROR(ChargeArrival(context_.router.GetContext().memory, expected_bytes));
   context_.directory.OfferRecord(id.vm, message.record());
-  incoming_[id] =
-      std::make_unique<IncomingMigration>(context_, static_cast<IncomingOwner&>(*this), id,
-                                          message.spec(), from.GetHost(), *std::move(memory));
+  incoming_[id] = std::make_unique<IncomingMigration>(context_, static_cast<IncomingOwner&>(*this),
+                                                      id, message.spec(), from.GetHost(),
+                                                      *std::move(memory), state_bytes);
   cleanup_timer_.StartNoLaterThan(context_.timers.Now() + kCleanupInterval);
   return absl::OkStatus();
 }
@@ -327,6 +333,7 @@ void Migrator::RecordHistory(const OutgoingMigration& outgoing) {
 void Migrator::RemoveFinished() {
   std::vector<VmId> finished;
   for (const auto& [id, incoming] : incoming_) {
+    incoming->CheckMemory();
     if (incoming->IsFinished()) finished.push_back(id.vm);
   }
   for (const VmId vm : finished) RetireIncoming(vm);

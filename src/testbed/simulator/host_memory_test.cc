@@ -1,0 +1,140 @@
+// What hosts do when their memory account refuses a charge.
+#include "simulator/transcript_test.h"
+
+namespace cutover::simulator {
+namespace {
+
+using testing::HasSubstr;
+
+class HostMemoryTest : public TranscriptTest {
+ protected:
+  static constexpr uint32_t kWriteCount = 200;
+
+  // Refuses each charge of at least `min_bytes` that is for `use`, or for a use that yields to it.
+  void RefuseCharges(uint32_t host, MemoryUse use, uint64_t min_bytes = 0) {
+    GetHost(host).SetChargeFilter([use, min_bytes](uint64_t size_bytes, MemoryUse charged_use) {
+      return charged_use <= use && size_bytes >= min_bytes;
+    });
+  }
+
+  uint32_t MapPageOf(VmId granter) {
+    const uint32_t ref = Call(granter, calls::Grant(guest_, kSharedPage)).ref();
+    return Call(guest_, calls::Map(granter, ref)).handle();
+  }
+
+  // Starts `kWriteCount` writes of a page that `guest_` has mapped, which stay unacknowledged.
+  void FillSendLog(uint32_t handle) {
+    FilterStreamFramesFrom(kPeerHost, FilterAction::kDrop);
+    for (uint32_t index = 0; index < kWriteCount; ++index) {
+      calls_.push_back(
+          StartCall(guest_, calls::WriteGrant(handle, 0, std::string(kPageSize, 'x'))));
+    }
+    RunFor(50ms);
+  }
+
+  void ExpectCallsToSucceed() {
+    Deliver();
+    for (const auto& call : calls_) EXPECT_THAT(Await(call), Succeeded());
+  }
+
+  std::vector<Future<v1::GuestReply>> calls_;
+};
+
+TEST_F(HostMemoryTest, DestinationRejectsTheAttemptWhenMemoryRunsShortDuringTheCopy) {
+  const Future<v1::AttemptSummary> migration = StartStalledMigration();
+  RefuseCharges(kDestination, MemoryUse::kArrival);
+  EXPECT_THAT(Await(migration, 1s).reason(), HasSubstr("the destination has no memory"));
+  Deliver();
+  EXPECT_EQ(WaitForOwner(guest_), kSource);
+  GetHost(kDestination).SetChargeFilter(nullptr);
+  EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
+}
+
+TEST_F(HostMemoryTest, AdmissionCountsTheSendLogs) {
+  FillSendLog(MapPageOf(peer_));
+  RefuseCharges(kDestination, MemoryUse::kArrival, uint64_t{kWriteCount} * kPageSize);
+  EXPECT_THAT(Migrate(guest_, kDestination), HasOutcome(v1::MIGRATION_OUTCOME_REFUSED));
+  ExpectCallsToSucceed();
+}
+
+TEST_F(HostMemoryTest, DestinationRejectsStateThatGrewAfterAdmission) {
+  const uint32_t handle = MapPageOf(peer_);
+  const Future<v1::AttemptSummary> migration = StartStalledMigration();
+  RefuseCharges(kDestination, MemoryUse::kArrival, uint64_t{kWriteCount} * kPageSize);
+  FillSendLog(handle);
+  GetFabric().ReleaseHeld();
+  EXPECT_THAT(Await(migration).reason(), HasSubstr("the destination has no memory"));
+  ExpectCallsToSucceed();
+  EXPECT_EQ(WaitForOwner(guest_), kSource);
+}
+
+TEST_F(HostMemoryTest, WritesWaitInsteadOfGrowingTheSendLog) {
+  const uint32_t handle = MapPageOf(peer_);
+  RefuseCharges(kSource, MemoryUse::kBuffer);
+  FillSendLog(handle);
+  EXPECT_LE(GetHost(kSource).GetCore().InspectVm(guest_)->unfinished_call_count, 8);
+  ExpectCallsToSucceed();
+}
+
+TEST_F(HostMemoryTest, ReadsWaitInsteadOfGrowingTheResultCache) {
+  RefuseCharges(kSource, MemoryUse::kBuffer);
+  FilterStreamFramesFrom(kSource, FilterAction::kDrop);
+  const auto count_applied = [&] {
+    return GetHost(kSource).GetCounters().Get(Counter::kOperationsApplied);
+  };
+  const uint64_t first_count = count_applied();
+  for (int index = 0; index < 40; ++index) {
+    calls_.push_back(StartCall(peer_, calls::ReadGrant(handle_, 0, kPageSize)));
+  }
+  RunFor(50ms);
+  EXPECT_LE(count_applied() - first_count, 8);
+  ExpectCallsToSucceed();
+}
+
+TEST_F(HostMemoryTest, ResultsThatTheHostCannotHoldAreFetchedAgain) {
+  WritePage(kSharedPage, "abc");
+  RefuseCharges(kPeerHost, MemoryUse::kEssential, 2 * kPageSize);
+  const Future<v1::GuestReply> read = StartCall(peer_, calls::ReadGrant(handle_, 0, kPageSize));
+  RunFor(200ms);
+  EXPECT_FALSE(read->has_value());
+  GetHost(kPeerHost).SetChargeFilter(nullptr);
+  EXPECT_THAT(Await(read).data(), testing::StartsWith("abc"));
+}
+
+TEST_F(HostMemoryTest, ReadsInFlightAreBoundedByTheirResults) {
+  FilterStreamFramesFrom(kSource, FilterAction::kDrop);
+  for (int index = 0; index < 400; ++index) {
+    calls_.push_back(StartCall(peer_, calls::ReadGrant(handle_, 0, kPageSize)));
+  }
+  RunFor(50ms);
+  EXPECT_EQ(GetHost(kPeerHost).GetCore().InspectVm(peer_)->unfinished_call_count,
+            ChannelOptions().send_log_bytes / kPageSize);
+  ExpectCallsToSucceed();
+}
+
+TEST_F(HostMemoryTest, TablesGrowOnlyWithinTheAccount) {
+  RefuseCharges(kSource, MemoryUse::kState);
+  v1::GuestReply reply;
+  for (int count = 0; count < 300 && reply.error().empty(); ++count) {
+    reply = Call(guest_, calls::Grant(peer_, kSharedPage));
+  }
+  EXPECT_EQ(reply.error(), "table_full");
+  GetHost(kSource).SetChargeFilter(nullptr);
+  EXPECT_THAT(Call(guest_, calls::Grant(peer_, kSharedPage)), Succeeded());
+}
+
+TEST_F(HostMemoryTest, SourceThatIsShortOfMemoryExportsOneSendLogInEachRound) {
+  std::vector<uint32_t> handles;
+  for (int count = 0; count < 4; ++count) handles.push_back(MapPageOf(CreateVm(kPeerHost)));
+  for (const uint32_t handle : handles) FillSendLog(handle);
+  RefuseCharges(kSource, MemoryUse::kState);
+  // The destination charges three times a state's size, and one log has about 0.8 MiB.
+  OnNextPhase(MigrationPhase::kPrecopy, [this](const MigrationEvent&) {
+    RefuseCharges(kDestination, MemoryUse::kArrival, 6 << 20);
+  });
+  EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
+  ExpectCallsToSucceed();
+}
+
+}  // namespace
+}  // namespace cutover::simulator
