@@ -32,7 +32,8 @@ constexpr int kOutlierRoundDivisor = 4;
 constexpr uint64_t kMaxEagerlyForwardedBytes = uint64_t{256} << 10;
 constexpr uint64_t kMinAllowanceBytes = uint64_t{32} << 10;
 constexpr uint64_t kMaxAllowanceBytes = uint64_t{256} << 20;
-constexpr double kMinPagesPerSecond = 250;
+// A quarter of the least rate that pages get on any link, so that each round shrinks.
+constexpr double kMinPagesPerSecond = 64;
 
 void GrowAllowance(uint64_t& size_bytes) {
   size_bytes = std::clamp(2 * size_bytes, kMinAllowanceBytes, kMaxAllowanceBytes);

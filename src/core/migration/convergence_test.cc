@@ -109,6 +109,22 @@ TEST_F(ConvergenceTest, PlateauOfLongRoundsHalvesTheDirtyRateUntilAPause) {
   EXPECT_EQ(step, Step::kPause);
 }
 
+TEST_F(ConvergenceTest, ThrottleConvergesOnTheSlowestLinkWithoutAPause) {
+  constexpr double kLinkPagesPerSecond = 256;
+  double page_count = 1024;
+  Step step = Step::kContinue;
+  for (int count = 0; count < 100 && (step == Step::kContinue || step == Step::kThrottle);
+       ++count) {
+    const double seconds = page_count / kLinkPagesPerSecond;
+    const auto sent_bytes = static_cast<uint64_t>(page_count) * kPageSize;
+    if (const double limit = convergence_.GetDirtyRateLimit(); limit > 0)
+      page_count = limit * seconds;
+    step = convergence_.ChooseStep(
+        {static_cast<uint64_t>(page_count) * kPageSize, 0, sent_bytes, FromSeconds(seconds)});
+  }
+  EXPECT_EQ(step, Step::kCut);
+}
+
 TEST_F(ConvergenceTest, AccessesThatFinalCannotCarryInTimeAreNeverCut) {
   RoundResult round{0, 4 * kMiB, 4 * kMiB, 100ms};
   round.access_bytes = round.peer_bytes;
