@@ -18,6 +18,8 @@ RUNS = {
     "restore": (f"{PROCEDURE_OPTIONS} restore_an_old_backup", "procedures"),
     "losses": (f"{PROCEDURE_OPTIONS} kill_both_sides_before_the_record "
                "kill_both_sides_before_the_reply kill_a_side_of_a_drain", "procedures"),
+    "drains": (f"--procedure-rounds 3 {PROCEDURE_OPTIONS} overlap_drains_and_stop_a_host",
+               "procedures"),
     "guards": (f"{PROCEDURE_OPTIONS} cordon_a_host_that_reads_late reboot_a_host_that_reads_late "
                "fence_a_host_without_descriptors drain_into_hosts_without_memory", "procedures"),
 }
