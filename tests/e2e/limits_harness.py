@@ -13,6 +13,8 @@ import pytest
 from harness import BIN_DIRECTORY, MEBIBYTE, wait_until
 
 COUNTER_IMAGE = BIN_DIRECTORY.parent / "guests/counter"
+# A host notices a new limit within this time.
+MEASUREMENT_LIFETIME_SECONDS = 1.5
 needs_native_guests = pytest.mark.skipif(platform.machine() != "x86_64",
                                          reason="native guests need x86-64")
 

@@ -121,15 +121,19 @@ def test_certificates_reload_without_a_restart(cluster, rotation):
     web = cluster.create_guest("web", "r0h0")
     web.call("write_memory", address=0, hex="01")
     new_operator = authority.issue("operator", "admin")
-    for source, name in zip((*authority.issue("host", "r0h0"), authority.certificate),
-                            ("node.crt", "node.key", "ca.crt")):
+    with (node / "ca.crt").open("ab") as ca_file:
+        ca_file.write(authority.certificate.read_bytes())
+    for source, name in zip(authority.issue("host", "r0h0"), ("node.crt", "node.key")):
         shutil.copy(source, node / name)
-
     wait_until(lambda: call_host(cluster, authority.certificate, new_operator) == SERVING_REPLY,
                "the host serves with the new CA")
-    old_operator = get_operator_files(cluster)[1]
-    assert call_host(cluster, authority.certificate, old_operator) == grpc.StatusCode.UNAVAILABLE
     assert web.call("read_memory", address=0, length=1)["hex"] == "01"
+
+    shutil.copy(authority.certificate, node / "ca.crt")
+    old_operator = get_operator_files(cluster)[1]
+    wait_until(lambda: call_host(cluster, authority.certificate, old_operator)
+               == grpc.StatusCode.UNAVAILABLE, "the host refuses the old CA")
+    assert call_host(cluster, authority.certificate, new_operator) == SERVING_REPLY
 
 
 def test_bad_new_certificate_leaves_the_old_one_in_use(cluster, rotation):

@@ -1,11 +1,13 @@
 """The promises of cutover.h, and the C library, in native guests."""
 
 import signal
+import time
 from pathlib import Path
 
 import pytest
 
 from harness import MEBIBYTE, is_running, read_memory, wait_until
+from limits_harness import MEASUREMENT_LIFETIME_SECONDS, limit_memory
 from native_harness import (HOSTS, create_native_vm, list_runners, move_vms, needs_x86_64,
                             wait_for_output, wait_for_progress, wait_for_success)
 
@@ -84,7 +86,8 @@ def test_freed_port_is_not_pending(shared_cluster):
     wait_for_success(shared_cluster, "checker")
 
 
-def test_unread_completions_move_before_the_cut(cluster):
+def start_reads(cluster):
+    """Leave r1h0 paused, with 10 MB of the checker's reads in flight. Return one of its VMs."""
     start_check(cluster, "read-and-sleep", "peer0")
     peers = [cluster.create_guest(f"peer{index}", "r1h0") for index in range(20)]
     for peer in peers:
@@ -93,15 +96,41 @@ def test_unread_completions_move_before_the_cut(cluster):
     cluster.send_signal("r1h0", signal.SIGSTOP)
     cluster.create_vm("start", "r0h0")
     wait_for_output(cluster, "checker", "started")
+    return peers[0]
+
+
+def finish_reads(cluster, peer):
+    handle = peer.call("map", remote="checker", ref=1)["handle"]
+    peer.call("write_grant", handle=handle, offset=0, hex="01")
+    wait_for_success(cluster, "checker")
+
+
+def test_unread_completions_move_before_the_cut(cluster):
+    peer = start_reads(cluster)
     cluster.send_signal("r1h0", signal.SIGCONT)
     wait_until(lambda: cluster.read_metrics("r0h0")["cutover_oldest_unacknowledged_seconds"] == 0,
-               "the 10 MB of reads are answered")
+               "the reads are answered")
     move_vms(cluster, ["checker"], 2)
     attempts = cluster.run_json("vm", "history", "checker")
     assert max(attempt["final_bytes"] for attempt in attempts) < 2 * MEBIBYTE
-    handle = peers[0].call("map", remote="checker", ref=1)["handle"]
-    peers[0].call("write_grant", handle=handle, offset=0, hex="01")
-    wait_for_success(cluster, "checker")
+    finish_reads(cluster, peer)
+
+
+def test_unread_completions_leave_the_host_its_memory(cluster):
+    peer = start_reads(cluster)
+    pid = cluster.get_pid("r0h0")
+
+    def has_stopped_reading():
+        count = cluster.read_metrics("r1h0")["cutover_operations_applied_total"]
+        time.sleep(1)
+        return count == cluster.read_metrics("r1h0")["cutover_operations_applied_total"]
+
+    with limit_memory(pid, "RLIMIT_DATA", 12):
+        time.sleep(MEASUREMENT_LIFETIME_SECONDS)
+        cluster.send_signal("r1h0", signal.SIGCONT)
+        wait_until(has_stopped_reading, "r0h0 accepts no more results")
+        assert is_running(pid)
+    finish_reads(cluster, peer)
 
 
 def test_results_are_the_same_on_one_host_on_two_and_while_moving(shared_cluster):

@@ -37,6 +37,8 @@ class StreamHandler {
   // Each of `operations` has ended with `code` and `data`.
   virtual void OnOperationsEnded(const Route& receiver, std::span<const LoggedOperation> operations,
                                  ResultCode code, ByteSpan data) = 0;
+  // The memory that further results of `size_bytes` would take, if the guest leaves many unread.
+  virtual uint64_t GetResultGrowthBytes(uint64_t /*size_bytes*/) const { return 0; }
   // A stream that returned kWouldBlock has room again.
   virtual void OnWritable() = 0;
   // Follows the failure of every unacknowledged operation toward `remote`.

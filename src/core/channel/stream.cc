@@ -94,6 +94,11 @@ void Stream::SkipBatch() {
 void Stream::ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now) {
   const StreamHeader& header = frame.header;
   if (header.acknowledged > log_.GetLastAppended()) return;
+  // The receiver repeats results that are not confirmed.
+  if (!frame.results.empty() && endpoint_.IsOpen() &&
+      !ChargeGrowth(endpoint_.GetHandler().GetResultGrowthBytes(frame.results.size()))) {
+    return;
+  }
   // The results become events. Those that the host cannot hold are fetched again, like lost ones.
   if (frame.results.size() > kMaxSmallResultBytes && endpoint_.IsOpen() &&
       !endpoint_.GetContext().memory.Charge(2 * frame.results.size(), MemoryUse::kEssential).ok()) {

@@ -33,7 +33,9 @@ absl::Status ChargeParsing(MemoryAccount& account, uint64_t encoded_bytes) {
 }
 
 absl::Status ChargeImport(MemoryAccount& account, const Vm& copy, const wire::VmState& state) {
-  uint64_t size_bytes = copy.GetDomain().GetTableGrowthBytes(state);
+  uint64_t size_bytes =
+      copy.GetDomain().GetTableGrowthBytes(state) +
+      copy.GetHypervisor().GetEventGrowthBytes(state.native().event_backlog().size());
   for (const auto* sessions : {&state.changed_sessions(), &state.sessions().active()}) {
     for (const auto& session : *sessions) {
       size_bytes += kSessionBytes + (session.earlier_size() * kResultBytes);

@@ -21,6 +21,8 @@ class DomainOwner {
 
   // The vCPU has something to do.
   virtual void Wake() = 0;
+  // See Hypervisor::GetEventGrowthBytes.
+  virtual uint64_t GetEventGrowthBytes(uint64_t size_bytes) const = 0;
   // Another VM that this host owns, or null.
   virtual Domain* FindLocalDomain(VmId vm) = 0;
 };
@@ -125,6 +127,9 @@ class Domain final : private StreamHandler {
   OperationResult ApplyOperation(VmId sender, const OperationView& view) override;
   void OnOperationsEnded(const Route& receiver, std::span<const LoggedOperation> operations,
                          ResultCode code, ByteSpan data) override;
+  uint64_t GetResultGrowthBytes(uint64_t size_bytes) const override {
+    return owner_.GetEventGrowthBytes(events_.GetSize() + size_bytes);
+  }
   void OnWritable() override;
   void OnRemoteGone(VmId remote) override;
 

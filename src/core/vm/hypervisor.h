@@ -73,6 +73,11 @@ class Hypervisor {
   // Returns false if the events in `state`, which is not FINAL, are malformed.
   virtual bool ImportEvents(const wire::VmState& /*state*/) { return true; }
 
+  // The host's memory for the events that the guest has not read, and what further ones of
+  // `size_bytes` would add. The latter is 0 while they are few, so that the guest makes progress.
+  virtual uint64_t GetEventMemoryBytes() const { return 0; }
+  virtual uint64_t GetEventGrowthBytes(uint64_t /*size_bytes*/) const { return 0; }
+
   // The calls and events that Export would add to FINAL now.
   virtual uint64_t GetQueuedBytes() const { return 0; }
   // True while the guest executes outside RunSlice, or has yet to see an event.

@@ -42,7 +42,8 @@ class Vm final : private HypervisorOwner {
 
   // What the VM takes in the heap, in addition to its pages.
   uint64_t GetStateMemoryBytes() const {
-    return domain_.GetMemoryBytes() + sessions_.GetTable().GetMemoryBytes();
+    return domain_.GetMemoryBytes() + sessions_.GetTable().GetMemoryBytes() +
+           hypervisor_->GetEventMemoryBytes();
   }
 
   // Each makes the VM this host's at `epoch` and runs the vCPU.
@@ -89,6 +90,9 @@ class Vm final : private HypervisorOwner {
 
   TimePoint GetHostTime() const { return GetEndpoint().GetContext().timers.Now(); }
   void Wake() override;
+  uint64_t GetEventGrowthBytes(uint64_t size_bytes) const override {
+    return hypervisor_->GetEventGrowthBytes(size_bytes);
+  }
   void OnVcpuStopped() override;
   void OnMappingsFenced() override;
   Domain* FindLocalDomain(VmId vm) override;

@@ -113,6 +113,12 @@ void GuestQueues::ConsumeBacklog(size_t size_bytes) {
   exported_backlog_bytes_ -= std::min(exported_backlog_bytes_, size_bytes);
 }
 
+uint64_t GuestQueues::GetBacklogGrowthBytes(uint64_t size_bytes) const {
+  const uint64_t total_bytes = backlog_.GetSize() + size_bytes;
+  if (total_bytes <= ABI_QUEUE_BYTES) return 0;
+  return std::max<uint64_t>(size_bytes, backlog_.GetGrowthBytes(size_bytes));
+}
+
 uint64_t GuestQueues::GetQueuedBytes() const {
   return backlog_.GetSize() - exported_backlog_bytes_ +
          std::min(LoadShared(calls_.tail) - call_head_, ABI_QUEUE_BYTES) +

@@ -39,6 +39,9 @@ class GuestQueues {
   bool Publish();
   // True if Publish has left events for which the guest has yet to make room.
   bool HasEventBacklog() const { return !backlog_.IsEmpty(); }
+  // See Hypervisor::GetEventMemoryBytes.
+  uint64_t GetBacklogMemoryBytes() const { return backlog_.GetCapacity(); }
+  uint64_t GetBacklogGrowthBytes(uint64_t size_bytes) const;
   // For a guest that has ended.
   void DiscardBacklog() { ConsumeBacklog(backlog_.GetSize()); }
 

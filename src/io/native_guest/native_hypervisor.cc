@@ -120,6 +120,11 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     return !state.has_native() || queues_.ImportBacklog(state.native());
   }
 
+  uint64_t GetEventMemoryBytes() const override { return queues_.GetBacklogMemoryBytes(); }
+  uint64_t GetEventGrowthBytes(uint64_t size_bytes) const override {
+    return queues_.GetBacklogGrowthBytes(size_bytes);
+  }
+
   uint64_t GetQueuedBytes() const override { return queues_.GetQueuedBytes(); }
 
   bool IsBusy() const override {
