@@ -290,7 +290,10 @@ class ComposedHost final : public Host, private RouterDelegate {
   std::vector<OwnedVm> ListRunningVms() const override {
     std::vector<OwnedVm> vms;
     for (const LocalVm& vm : ListVms()) {
-      if (vm.residency != Residency::kIncoming && vm.residency != Residency::kSealed) {
+      // A destruction may be waiting for the very repair that this list is for.
+      const bool is_being_destroyed = vm.epoch > 0 && changes_.contains(VmId{vm.spec->id()});
+      if (is_being_destroyed ||
+          (vm.residency != Residency::kIncoming && vm.residency != Residency::kSealed)) {
         vms.push_back({*vm.spec, vm.epoch});
       }
     }

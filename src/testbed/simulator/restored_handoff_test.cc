@@ -74,6 +74,24 @@ TEST_F(RestoredHandoffTest, SourceMayDieAtReadyAfterARestoreHasErasedItsIntent) 
   EXPECT_EQ(ReadPage(kLastPage), "end");
 }
 
+TEST_F(RestoredHandoffTest, DestructionDoesNotWaitForAnAttemptThatARestoreHasReopened) {
+  const Future<v1::AttemptSummary> migration = StartStalledMigration();
+  const MemoryDatabase::Backup backup = GetDirectory().GetDatabase().CreateBackup();
+  Deliver();
+  ASSERT_THAT(Await(migration), IsCompleted());
+  RunFor(5s);
+  GetDirectory().SetAllMembersUp(false);
+  const auto result = std::make_shared<std::optional<absl::Status>>();
+  GetHost(kDestination).GetProcess().Post([this, result] {
+    GetHost(kDestination).GetCore().DestroyVm(guest_, [result](const absl::Status& status) {
+      *result = status;
+    });
+  });
+  RestoreDirectory(backup);
+  GetDirectory().SetAllMembersUp(true);
+  EXPECT_EQ(Await(result), absl::OkStatus());
+}
+
 TEST_F(RestoredHandoffTest, NoCutStartsWhileTheDirectoryIsDown) {
   const Future<v1::AttemptSummary> migration = StartStalledMigration();
   GetDirectory().SetAllMembersUp(false);
