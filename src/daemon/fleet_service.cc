@@ -145,17 +145,17 @@ absl::StatusOr<v1::SetCordonReply> FleetService::SetCordon(
 // A refusal is recorded too, since a slower copy's probe may find the same host silent.
 absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(
     const v1::FenceHostRequest& request) const {
-  if (request.incarnation() == 0 && request.request_id() == 0) {
-    return absl::InvalidArgumentError(
-        "incarnation and request_id are both 0, so a late copy of this request could fence the "
-        "host's next incarnation: set incarnation to that of GetHost");
-  }
   const absl::StatusOr<HostView> host = directory_.GetHost(request.host());
   if (!host.ok() && !absl::IsNotFound(host.status())) return host.status();
   FenceGuard guard(etcd_, directory_, probe_, credentials_);
   FenceCommand command = host.ok() ? DecideFence(*host, request.incarnation(), guard)
                                    : FenceCommand{.result = host.status()};
   if (absl::IsUnavailable(command.result.status())) return command.result.status();
+  if (command.challenge && request.incarnation() == 0 && request.request_id() == 0) {
+    return absl::InvalidArgumentError(
+        "incarnation and request_id are both 0, so a late copy of this request could fence the "
+        "host's next incarnation: set incarnation to that of GetHost");
+  }
   command.id = CommandId::FromRequest(request);
   auto reply = DecodeCommandResult<v1::FenceHostReply>(directory_.Await<CommandResult>(
       [&](StoreClient& /*client*/, FleetDirectory& fleet, auto done) {
