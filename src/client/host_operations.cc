@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <mutex>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "base/allowed_cores.h"
@@ -22,6 +24,7 @@ constexpr size_t kHostsPerThread = 16;
 constexpr size_t kMaxThreadCount = 16;
 // The host that serves a fence first probes for up to 21 s.
 constexpr Duration kFenceTimeout = 30s;
+constexpr Duration kFenceEndpointTimeout = 5s;
 
 // Threads that share a library context spend most of a handshake on its locks
 // (journal/host-list.md). A context is never freed, since gRPC may hold its objects for any time.
@@ -77,6 +80,31 @@ std::vector<HostReport*> QueryOnce(RpcClient& rpc, const v1::GetHostStatusReques
     if (host.is_reachable) host.status = *std::move(replies[index]);
   }
   return failed_hosts;
+}
+
+// Each version checks more signs of life than the last, and the first copy of a request to finish
+// decides. So in a mixed fleet, the fence goes to one host of the newest version that answers.
+absl::StatusOr<std::vector<std::string>> SelectFenceEndpoints(ClusterClient& client) {
+  const absl::StatusOr<std::vector<HostReport>> hosts = SelectHosts(client, {});
+  if (!hosts.ok()) return hosts.status();
+  std::map<std::array<int, 3>, std::vector<std::string>, std::greater<>> addresses_by_version;
+  for (const HostReport& host : *hosts) {
+    const v1::HostInfo& info = host.status.info();
+    std::array<int, 3> version{};
+    char dot = 0;
+    std::istringstream(info.version()) >> version[0] >> dot >> version[1] >> dot >> version[2];
+    if (!info.is_fenced()) addresses_by_version[version].push_back(info.api_address());
+  }
+  if (addresses_by_version.size() <= 1) return client.GetEndpoints();
+  absl::Status error;
+  for (auto& [version, addresses] : addresses_by_version) {
+    error = client.GetRpc()
+                .CallFirst<v1::GetLogSegmentReply>(addresses, v1::GetLogSegmentRequest(),
+                                                   kFenceEndpointTimeout)
+                .status();
+    if (error.ok()) return std::vector{addresses.front()};
+  }
+  return error;
 }
 
 absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const HostReport& host,
@@ -173,10 +201,12 @@ std::vector<absl::Status> FenceHosts(ClusterClient& client, const std::vector<Ho
   const absl::StatusOr<uint64_t> log_segment = client.GetLogSegment();
   std::vector<absl::Status> results(hosts.size(), log_segment.status());
   if (!log_segment.ok()) return results;
+  const absl::StatusOr<std::vector<std::string>> endpoints = SelectFenceEndpoints(client);
+  if (!endpoints.ok()) return {hosts.size(), endpoints.status()};
   const size_t thread_count = std::min(hosts.size(), kMaxThreadCount);
   RunOnThreads(client, thread_count, [&](RpcClient& rpc, size_t thread_index) {
     for (size_t index = thread_index; index < hosts.size(); index += thread_count) {
-      results[index] = FenceHost(rpc, client.GetEndpoints(), hosts[index], *log_segment);
+      results[index] = FenceHost(rpc, *endpoints, hosts[index], *log_segment);
     }
   });
   return results;

@@ -12,6 +12,7 @@ from cutover.v1 import api_pb2, drain_pb2, types_pb2
 
 from cutover_client import conversions, vm_operations, vm_states
 from cutover_client.connection import Connection, CutoverError
+from cutover_client.fence_endpoint import select_fence_endpoint
 from cutover_client.guest import Guest
 from cutover_client.guest_session import GuestSession
 from cutover_client.locator import VmLocator
@@ -95,7 +96,14 @@ class Client:
             message = f"host {name} still answers: drain it or power it off before fencing it"
             raise CutoverError("FAILED_PRECONDITION", message)
         request = api_pb2.FenceHostRequest(host=name, incarnation=info.incarnation)
-        self._send_command("Cutover/FenceHost", request, api_pb2.FenceHostReply)
+        if address := select_fence_endpoint(self._connection, self._list_host_records()):
+            # Only this one copy is sent, and `incarnation` makes a late one harmless.
+            timeout_seconds = self._connection.timeout_seconds
+            self._connection.call_host(
+                address, "Cutover/FenceHost", request, api_pb2.FenceHostReply, timeout_seconds
+            )
+        else:
+            self._send_command("Cutover/FenceHost", request, api_pb2.FenceHostReply)
 
     def remove_hosts(self, hosts: Sequence[str]) -> None:
         """Takes fenced hosts out of the fleet, until they register again."""
