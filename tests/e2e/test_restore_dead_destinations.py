@@ -1,0 +1,45 @@
+"""A destination commits, acknowledges a write and dies with etcd, unknown to its sealed source."""
+
+from known_issues import assert_promise, expect_violation
+from partition_harness import Fleet, run_in_namespace
+from restore_harness import (ACKNOWLEDGED_HEX, REPAIR_SECONDS, assert_success,
+                             commit_without_source, poll_until, try_command)
+
+
+def assert_source_ends_without_stale_state(fleet, save_backup):
+    def is_resumed():
+        return fleet.list_running_hosts("source")
+
+    handoff, backup = commit_without_source(fleet, save_backup)
+    fleet.kill("destination")
+    fleet.stop_etcd()
+    handoff.heal_etcd_link()
+    handoff.heal_host_links()
+    fleet.replace_etcd_data(backup)
+    fleet.start_etcd()
+    poll_until(is_resumed, REPAIR_SECONDS)
+    poll_until(lambda: try_command(fleet, "host", "fence", "destination"), 10)
+
+    if poll_until(is_resumed, 5):
+        web = fleet.open_guest("web")
+        web.send("read_memory", address=0, length=len(ACKNOWLEDGED_HEX) // 2)
+        assert_promise(assert_success(web)["hex"] == ACKNOWLEDGED_HEX,
+                       "web runs on source without the acknowledged write")
+    else:
+        assert_promise(
+            try_command(fleet, "vm", "show", "web") or not fleet.count_vms("source", "sealed"),
+            "source holds a sealed copy of a VM that has no record")
+
+
+@expect_violation("If a handoff's destination dies with etcd before the source knows of its "
+                  "commit, the VM resumes after the restore without acknowledged writes.")
+@run_in_namespace
+def test_source_does_not_resume_stale_state_after_a_restore(fleet):
+    assert_source_ends_without_stale_state(fleet, Fleet.save_backup)
+
+
+@expect_violation("If a handoff's destination dies and etcd starts empty, the VM has no record and "
+                  "stays sealed on its source, and the destination cannot be fenced.")
+@run_in_namespace
+def test_source_does_not_stay_sealed_after_etcd_starts_empty(fleet):
+    assert_source_ends_without_stale_state(fleet, lambda _: None)
