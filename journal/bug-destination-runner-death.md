@@ -14,4 +14,5 @@ protection dies with it.
 
 **Cost.** The handoff takes about 10 ms longer after such a death.
 
-**Test.** `NativeRaceTest.GuestSurvivesItsDestinationRunnerAfterReady` and `GuestSurvivesItsDestinationRunnerAtTheGate`.
+**Test.** `NativeRaceTest.GuestSurvivesItsDestinationRunnerAfterReady` and `GuestSurvivesItsDestinationRunnerAtTheGate`, and
+`test_guest_stays_on_its_source_if_no_runner_replaces_a_dead_one` in `tests/e2e/test_native_faults.py`.

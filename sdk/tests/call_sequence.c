@@ -1,8 +1,8 @@
 // Usage: call-sequence PEER_VM [SEED]
 //
 // Without a seed, it grants two pages and offers ports. With one, it makes a random sequence of
-// calls to such a peer, several at a time, and prints hashes of their results. The output must not
-// depend on where the two VMs run, except for its last line.
+// calls to such a peer, several at a time, and prints checksums of their results and of the pending
+// ports. The output must not depend on where the two VMs run, except for its last line.
 
 #include "test_guest.h"
 
@@ -21,6 +21,7 @@ static cutover_vm peer;
 static cutover_port ports[PORT_COUNT];
 static cutover_mapping mappings[MAPPING_COUNT];
 static uint64_t hash;
+static uint64_t pending_port_sum;
 static uint32_t direct_count;
 
 static void offer_pages_and_ports(void) {
@@ -95,9 +96,7 @@ static void run_batch(void) {
         add_to_hash(call->bytes[offset]);
     }
   }
-  uint64_t pending_ports = 0;
-  for (uint32_t port; (port = cutover_take_pending()) != 0;) pending_ports |= 1UL << port;
-  add_to_hash(pending_ports);
+  for (uint32_t port; (port = cutover_take_pending()) != 0;) pending_port_sum += 1UL << port * 12;
 }
 
 int main(int argument_count, char** arguments) {
@@ -119,7 +118,7 @@ int main(int argument_count, char** arguments) {
   for (int count = 1; count <= BATCH_COUNT; ++count) {
     run_batch();
     if (count % 4 == 0) usleep(1000);
-    if (count % 100 == 0) printf("%d %016lx\n", count, hash);
+    if (count % 100 == 0) printf("%016lx %lx\n", hash, pending_port_sum);
   }
   printf("%u\n", direct_count);
 }

@@ -1,6 +1,7 @@
 """Native guests whose runners are stopped, frozen, killed or cannot start."""
 
 import os
+import random
 import re
 import resource
 import signal
@@ -13,8 +14,8 @@ import pytest
 from harness import TIMEOUT_SECONDS, wait_until
 from known_issues import assert_promise, expect_violation
 from limits_harness import limit_resource
-from native_harness import (create_native_vm, list_runners, needs_x86_64, read_console,
-                            wait_for_output)
+from native_harness import (HOSTS, create_native_vm, list_runners, needs_x86_64, read_console,
+                            wait_for_output, wait_for_progress)
 from packet_relay import HandoffRelay
 from partition_harness import run_in_namespace
 
@@ -22,7 +23,8 @@ pytestmark = needs_x86_64
 
 # Four times as long as the daemon watches a runner that sleeps with its signal blocked.
 FREEZE_SECONDS = 2.5
-# The start of an AttemptMessage of that kind, as in packet_relay.py.
+# The starts of AttemptMessages, as in packet_relay.py.
+RELEASE_PATTERN = re.compile(rb"\x08\x03\x11.{8}\x18", re.DOTALL)
 RESUMED_PATTERN = re.compile(rb"\x08\x0a\x11.{8}\x18", re.DOTALL)
 
 
@@ -90,6 +92,26 @@ def test_sleeping_guest_survives_a_stop_of_its_runner(cluster):
         wait_for_more_output(cluster, "counter")
 
 
+def test_block_device_survives_pauses_of_whole_hosts_while_it_moves(cluster):
+    create_native_vm(cluster, "disk", "block-backend", "client", 8, memory="12MiB")
+    create_native_vm(cluster, "client", "block-verifier", "disk", 8, memory="12MiB")
+    create_native_vm(cluster, "counter", "counter", 10)
+    wait_for_progress(cluster, "client")
+    rng = random.Random(1)
+    for _ in range(12):
+        migrations = [cluster.spawn("migrate", name, "--to", rng.choice(HOSTS[:2]))
+                      for name in ("disk", "client", "counter")]
+        while any(migration.poll() is None for migration in migrations):
+            # A daemon leads the process group of its runners.
+            group_id = cluster.get_pid(rng.choice(HOSTS[:2]))
+            os.killpg(group_id, signal.SIGSTOP)
+            time.sleep(rng.uniform(0, 0.05))
+            os.killpg(group_id, signal.SIGCONT)
+            time.sleep(rng.uniform(0, 0.05))
+    wait_for_progress(cluster, "client")
+    wait_for_more_output(cluster, "counter")
+
+
 @pytest.mark.parametrize("moved_name", ["mapper", "granter"])
 def test_frozen_guest_survives_a_move(cluster, freezer, moved_name):
     freezer.freeze(start_mapper_and_granter(cluster))
@@ -130,30 +152,61 @@ def test_guest_is_created_only_if_its_runner_starts(cluster):
     assert len(cluster.run_json("vm", "list")) == 1 + errors.count("")
 
 
-class KillingRelay(HandoffRelay):
-    """Kills the destination while its RESUMED is in flight, and drops its writes to etcd."""
+class TriggerRelay(HandoffRelay):
+    """Calls `on_match` before it relays the first packet that matches `pattern`."""
 
-    def __init__(self, fleet):
-        self.fleet = fleet
+    def __init__(self, fleet, pattern, on_match):
+        self.pattern, self.on_match, self.has_matched = pattern, on_match, False
         super().__init__(fleet.get_address("source"), fleet.get_address("destination"),
                          fleet.get_etcd_address("destination"))
         self.is_link_healed = self.is_etcd_healed = True
 
     def should_relay(self, packet):
-        if RESUMED_PATTERN.search(packet):
-            self.fleet.kill("destination")
-            self.has_seen_final, self.is_etcd_healed = True, False
+        if not self.has_matched and self.pattern.search(packet):
+            self.has_matched = True
+            self.on_match()
         return super().should_relay(packet)
+
+
+def start_counter_on_source(fleet):
+    fleet.start_etcd()
+    fleet.start_hosts("source", "destination")
+    create_native_vm(fleet, "counter", "counter", 100, host="source")
+
+
+@run_in_namespace
+def test_guest_stays_on_its_source_if_no_runner_replaces_a_dead_one(fleet):
+    start_counter_on_source(fleet)
+
+    def kill_runner():
+        resource.prlimit(fleet.get_pid("destination"), resource.RLIMIT_NOFILE, (3, 3))
+        for runner in list_runners(fleet, "destination"):
+            os.kill(runner, signal.SIGKILL)
+        wait_until(lambda: not list_runners(fleet, "destination"), "the daemon has reaped it")
+        relay.is_etcd_healed = True
+
+    # The destination must not commit on a timeout before the runner has died.
+    relay = TriggerRelay(fleet, RELEASE_PATTERN, kill_runner)
+    relay.is_etcd_healed = False
+    while not relay.has_matched:
+        relay.has_seen_final = False
+        result = fleet.run("migrate", "counter", "--to", "destination", expected_status=1)
+    assert "the destination cannot run the guest" in result.stdout + result.stderr
+    fleet.wait_for_vm("counter", "running on source")
+    wait_for_more_output(fleet, "counter")
 
 
 @expect_violation("A native guest is lost if its destination dies in the last round trip of the "
                   "handoff, although it has not yet executed there and its source is alive.")
 @run_in_namespace
 def test_source_resumes_a_guest_that_never_ran_on_its_dead_destination(fleet):
-    fleet.start_etcd()
-    fleet.start_hosts("source", "destination")
-    create_native_vm(fleet, "counter", "counter", 100, host="source")
-    KillingRelay(fleet)
+    start_counter_on_source(fleet)
+
+    def kill_destination():
+        fleet.kill("destination")
+        relay.has_seen_final, relay.is_etcd_healed = True, False
+
+    relay = TriggerRelay(fleet, RESUMED_PATTERN, kill_destination)
     fleet.run("drain", "source", "--detach")
     wait_until(lambda: fleet.get_exit_status("destination"), "the destination has sent RESUMED")
     fleet.run("host", "fence", "destination")
