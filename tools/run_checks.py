@@ -264,6 +264,7 @@ class Checks:
     def check_model(self) -> None:
         self.run_commands("handoff-model",
                           [sys.executable, "tools/check_handoff_model.py", "--operations=1"])
+        self.run_commands("restore-model", [sys.executable, "tools/check_restore_model.py"])
 
 
 def parse_object_path(compile_command: str) -> str:

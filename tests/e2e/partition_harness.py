@@ -41,7 +41,7 @@ HOST_CONFIG = """\
 name = "{name}"
 rack = 0
 memory = "1GiB"
-memory_reserve = 0
+{reserve_setting}
 loop_cores = []
 ready_file = "{ready_file}"
 [listen]
@@ -281,6 +281,8 @@ class Fleet(Cluster):
         (directory / "config.toml").write_text(HOST_CONFIG.format(
             name=name or host, ready_file=directory / "ready.json", address=self.get_address(host),
             peer_port=PEER_PORT, api_port=API_PORT, metrics_port=METRICS_PORT,
+            # Version 0.4.0 lacks this key.
+            reserve_setting="memory_reserve = 0" if program == CUTOVERD else "",
             endpoints=json.dumps(endpoints), settings=self.host_settings.get(host, "")))
         self.start_node(host, [program, "--config", directory / "config.toml"])
 

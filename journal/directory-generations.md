@@ -1,0 +1,154 @@
+# Generations of the directory
+
+**This design is not built yet.** [directory-restore.md](directory-restore.md) describes what runs today. `tools/check_restore_model.py` checks rules 1 to 9 below; rules 10 to 13 are argued only.
+Nothing here has been measured.
+
+## The problem
+
+Independent, model-run tests restored etcd during other faults. Two hosts ran one VM, a VM ran without an acknowledged write, live VMs were declared lost, and dead ones never were.
+The bugs share a cause: a host cannot tell that the directory has gone back in time. Timers of 8 and 15 s and a checklist stand in for that knowledge, and each earlier patch added a wait.
+
+Operators restore with plain `etcdctl`, so the design may add no step. And a host cannot detect every restore by what it has seen. A source that was cut off has lost none of its own writes and seen none of
+the lost ones; to it, a restore and a restart of all members with their data are the same. So the design does not ask "was there a restore?" but "can anyone prove that there was none?".
+
+| proof of continuity | verdict |
+| --- | --- |
+| A key, a lease or the cluster id | A backup holds any key and lease, and a restore can keep the id |
+| The revision has not fallen | Other hosts' writes raise it again. Kept only as extra evidence (rule 3) |
+| Each host's own last write is present | Misses the cut-off source, which is the case that runs a VM twice |
+| The raft term is unchanged | Every election would leave interrupted handoffs to an operator. A restore can also repeat a term |
+| A connection to each member | Triples etcd's connections, and a host that was cut off still needs another's word |
+| One member process has run throughout, by this host's stream or another's | Chosen. Every restore first stops all members |
+
+## Rules
+
+### Attachment
+
+1. **A generation** is a random 64-bit id in the key `generation`, with the state `recovering` or `open`. Every write compares that id with the one under which it was planned.
+2. **A host is attached** while one watch stream, its *continuity stream*, has stayed open since it was vouched for. A host acts on a result only if that stream has answered a request that was sent *after* the
+   result arrived, and the result shows its generation. Otherwise the result counts as unknown. A host that is not attached sends nothing but the requests of rule 3, and its API answers UNAVAILABLE.
+3. **To attach**, a host opens a new stream, and then writes a nonce to `attachments/HOST` and touches `attachment-request`. An attached host, after a random delay, lists the nonces under rule 2 and writes each back with its
+   generation. Both streams were then open at one moment, so no restore lies between them. With no answer in 2 s, the host **starts a new generation**, by a compare-and-swap on the key, and is attached to it.
+   It does so at once if the key is missing, or if a linearizable read shows a revision below one that it had seen before sending that read. An attached host that reads another id attaches again.
+
+The 2 s affect only availability: a needless generation is safe. A write can still cross a restore, since gRPC reconnects by itself and the backup has the same id. That is harmless, because no host is then attached to that id.
+So a stored decision of an older generation proves nothing, and rule 5 treats it that way.
+
+### Claims
+
+A VM's record gains `owner_generation` and `destination_generation`. One that equals the directory's is a **claim**: that side has said, in this generation, that it holds its copy.
+
+4. **Each host claims its copies** in each generation. A host that runs the VM past the gate writes its idle record. That replaces any record without a claim, *whatever its epoch*, and a claimed one only at a lower epoch.
+   A gated destination writes `settled`. An unsealed source writes its intent again, with both claims, since the attempt cannot have been decided.
+5. **A sealed source or a READY destination** writes `migrating` with only its own claim. That replaces a missing or earlier record, `aborted` without the owner's claim, and `committed` without the destination's.
+   `settled`, a later attempt and `destroyed` are believed in any generation: they are written only after the fact.
+6. **The directory decides only an attempt with both claims.** That holds for abort, commit and reclaim. A host believes `aborted` only with the owner's claim, and `committed` only with the destination's. The two hosts'
+   own messages decide as they do today. A destination that abandons an attempt keeps the owner's claim as it is, and a source that records `settled` copies the destination's.
+7. **FINAL carries the generation** in which the source last confirmed its intent. A destination that last attached to another one rejects it. Without this rule, a VM could pass from a host that has not reported to one that has.
+
+If one side is dead before it has claimed, the other keeps its copy, and the VM is `suspended`. It never resumes or is discarded by itself. A new command, `vm resume NAME --accept-data-loss`, sets the missing claim once the dead side is
+fenced, and `vm destroy` ends it. That adds no step to a restore, and replaces "destroy such a VM", for which the manual gives no way to find one.
+
+### Recovery
+
+8. **A host reports** by writing `reported_generation` into its own record, after its claims and rules 10 and 11. The directory **opens** when each unfenced host that has a record has reported. A fence counts as a report, so
+   `host fence` works during recovery. A host that attaches to an open generation without having reported in it, or registered in it, sets it back to `recovering`.
+9. **A VM is lost** if the directory is open, and each side of its record is fenced or has no claim. To a peer, a missing record in an open directory is a loss too.
+   While it recovers, such a VM is `unknown`, and "not found", `vm create` and the destruction of a lost VM are UNAVAILABLE, with the names of the awaited hosts.
+10. **Hosts name each other.** Each knows its 3 successors in the order of the hashes of the names, read again every 10 s. Before it reports, it restores the record, or the higher incarnation, of each of them and of each host in its routes
+    and attempts. It restores only fences that it has read while attached. Such a write also rewrites the key `generation`, whose revision the opening compares. No generation opens within 8 s, for a host that nobody names.
+11. **A host restores its own directive** if the stored one is older than the one that it enforces, and applies none until it has reported. A command for a host that has neither reported nor been fenced is UNAVAILABLE.
+    Usage records and drain reports carry the generation, and `safe_to_reboot` and `drained` need the present one.
+12. **A starting host** attaches like any other. It registers if the directory is open. During recovery it registers only over a predecessor that it proves dead, and only after the 8 s, so a fleet can start with some machines off.
+    The first hosts of an empty directory on loopback skip the 8 s if `LocalIncarnations` shows no running daemon of that cluster.
+13. **Two copies that meet end in one.** A host that runs a VM, and reads a claimed record with a higher epoch, or the same epoch and another owner, seals its copy, keeps it until `vm destroy --copy`, and raises `CutoverVmDuplicate`.
+    A frame or marker from a higher epoch makes it read the record.
+
+Migrations, drains, cordons and `safe_to_reboot` need only the reports of their own hosts, so they continue while a dead host holds up the opening. With rule 9, a host may replace its stale record at once.
+That removes `kStaleHostRecordDelay`, the leader's lease, `RecordOwnProcess`, `RecordOrphanedAttemptAfterRepair`, `HasMovedSince` and the fence's wait after an outage.
+
+## Which bug each rule closes
+
+| what a user sees today | rules | mutant of the model |
+| --- | --- | --- |
+| Two hosts run a VM: a sealed source was cut off during the restore, or a member returned with an old disk while the others were down | 3, 6 | `abort_with_one_claim`, `trust_old_abort` |
+| The same, by a READY destination | 5, 6 | `commit_with_one_claim`, `keep_old_commit` |
+| A source resumes without the writes of a destination that won and died | 6 | `abort_with_one_claim`, `reclaim_with_one_claim` |
+| A READY copy is discarded because the record lacks its attempt | 5 | `discard_without_claim` |
+| A live VM reads `lost`: its host repairs late, or a fence, a host's own record or a registration crosses the restore, or a loopback host restarts | 2, 3, 8, 9 | `attach_without_voucher`, `act_without_stream_check`, `lost_while_recovering` |
+| A second daemon fences a live host that repairs late | 10, 12 | |
+| A live VM's client gets `vm_destroyed`, or a new VM takes a live one's name | 9 | `lost_while_recovering` |
+| A fence covers only the backup's incarnation | 8, 10 | |
+| A VM that moved or was created after the backup, and died, is never `lost` | 9 | `lost_only_if_fenced` |
+| A host that was `safe_to_reboot` admits a VM, or an old usage record passes for its word | 11 | |
+
+`accept_old_final` and `report_before_claim` remove rule 7 and the order in rule 8, and each then reports a live VM as lost.
+
+## The model
+
+It has one attempt, three hosts, and any number of restores and generations at any moment, with writes that cross them. In 365,787 states, no two copies run, none runs without the other's acknowledged changes,
+none that was reported lost runs, and no only copy is discarded. From each state, two live hosts can finish without an operator, and otherwise the VM can become lost, running, or suspended with one side fenced.
+Each of the 12 mutants has a counterexample. A run takes a minute on 4 cores.
+
+It treats the voucher's exchange, and a read with its check of the stream, as one step each. It has no second attempt, so the order of epochs in rule 4 needs the swarm.
+
+## What no host can detect
+
+| case | why | what happens |
+| --- | --- | --- |
+| A member returns with an old disk and forms a majority with a lagging member that has kept running (`rollback_with_live_stream`) | A host on the lagging member keeps its stream, and sees only an election | A host that has seen a lost revision starts a generation. If the other side's decision comes first, two copies run until rule 13. The model shows that the lower epoch can always read the other's claim |
+| A VM lives on a silent host that no record and no report names (`unnamed_destination`) | The others see what they would see had that host never started, and the VM died with its recorded one | After 8 s the VM reads `lost`, and peers act on that. The host's report later lists it as running. It takes a host that joined after the backup, and that no reporting host has a route to or follows in the ring |
+| A daemon proves the backup's incarnation dead, while a later one of that name runs elsewhere, silent and unnamed | The same | The live one is fenced |
+| Old members keep running beside restored ones, or a gRPC proxy keeps streams open across a restore | Each stream stays open | Unsupported. The manual must say so |
+
+A third host as a witness of each commit would let a sealed source resume by itself after its destination's death. It would add a round trip to the interrupted handoff, and a third party to each attempt, for a double fault. Not chosen.
+
+## Cost in availability
+
+| event | today | with generations |
+| --- | --- | --- |
+| A result that a host acts on | | One more round trip to its member, without a disk write |
+| One member is lost | Its hosts fail over | They also wait for a voucher, up to about 1 s. A handoff that is interrupted just then waits too |
+| All members restart with their data, or every host loses its stream | Nothing | A recovery: one write for each VM and host, and no `vm create` for at least 10 s |
+| The same, with one host dead or paused | Nothing | No `vm create`, loss, "not found" or start of a new host, until it returns or is fenced |
+| The same, while a handoff is open and one side is dead | The fence resumes the VM | It stays `suspended` until `vm resume` |
+
+An earlier implementation verified reads by an audit of all hosts, and left writes alone, so it could not close the first three bugs of the table. Its lessons hold here:
+
+- A rolling restart of etcd gathered every host on the last member, so that none stayed verified. Half of the hosts must fail over in the other direction, and a host must attach again at once, not on demand.
+- If each waiting host lists the reports, 2,000 hosts read 59 million entries. One host must claim the task of opening, by a key that others take over when it stops changing.
+- A paused drain's erased attempt must not hold up a report. Here the source rewrites its intent (rule 4), whether or not the drain is paused.
+
+## Records and upgrade
+
+| change | old builds |
+| --- | --- |
+| Keys `generation`, `attachments/HOST`, `attachment-request` | Ignore them |
+| `VmRecord.owner_generation`, `destination_generation`; `HostRecord.reported_generation`, which is present in every record of a new build; a generation in usage records and reports | Keep them as unknown fields, or drop them when they write a new record. `format_version` stays 1 |
+| `VmState.generation` in FINAL | 0 from an old source, which a destination accepts |
+| `VmInfo.UNKNOWN` | An old client must not get it: send `SUSPENDED` unless the request asks for the new state |
+
+A directory or backup of 0.4.0 or 0.5.0 has no `generation`, so the first new host starts one. The upgrade needs no step. Old hosts neither claim nor report, so:
+
+- An old host counts as reported 15 s after the generation began, and its side of a record counts as claimed. An attempt with an old side is therefore decided as it is today.
+- The generation notes whether an unfenced old host existed when it opened. If so, only fences make a VM lost, since an old host may hold a VM whose record has no claim.
+
+So a mixed fleet has today's guarantees, and the manual's checklist stays until the last host is upgraded.
+
+## Order of work
+
+Each step can land by itself. The tests of open restore bugs in `tests/e2e` lose their marks as the steps close them.
+
+| step | files | work |
+| --- | --- | --- |
+| 1 | `records.proto`, `wire.proto`, `drain_records.proto`, `api.proto` | The fields above |
+| 2 | `key_value_store.h`, `io/etcd/{continuity_stream,member_set,etcd_store}`, `memory_store`, `simulator/virtual_{store,directory}` | A stream with an id, and `ConfirmStream`. It must not set `hasleader`, and a change of member or key needs no voucher if the last stream answers after the next has opened. Confirm by creating and cancelling a watch, since etcd may ignore a progress request ([etcd #17557](https://github.com/etcd-io/etcd/pull/17557)); check that a member without a leader answers. In the simulator, a member that goes down ends its streams |
+| 3 | `core/directory/{generation,attachment}` (new), `store_client` | Rules 1 to 3, in one object per process, since the API's threads have clients of their own. `Commit` adds the compare and confirms the result, once per batch. A request that outlives its generation fails to its caller, which plans it again. The limit of 127 operations loses one |
+| 4 | `transitions`, `store_vm_directory`, `migration/{attempt,source_handoff,incoming_migration,outgoing_migration}` | Rules 5 to 7: a transition `kClaim`, and `GetVerdict` by claims. A record can now return to an earlier state, but never to earlier bytes, since a claim changes with it. Delete the discard in `IncomingMigration::OnView`. This closes both ways to run a VM twice |
+| 5 | `record_repair` (to become the report), `host_session`, `host.cc`, `core/directory/recovery` (new) | Rules 4, 8 and 10. A pass starts with a new generation, not with each reconnection |
+| 6 | `vm_directory.h` (`IsLost`), `vm_snapshot`, `fleet_directory`, `route_table`, `fleet_service`, `guest_service`, `drain_losses`, both clients | Rule 9. Every view reads `generation` in the same transaction |
+| 7 | `registration`, `registration_guard`, `etcd_client`, `fence_guard` | Rule 12, and the removal of the timers |
+| 8 | `drain_agent`, `drain_snapshot`, `drain_edits` | Rule 11 |
+| 9 | `host.cc`, `local_service`, `cli`, `alerts.yml` | `vm resume`, rule 13, and an alert for a recovery that lasts |
+| 10 | `swarm/directory_restore`, `tests/history`, `check_handoff_model.py` | Restore at any moment: remove `CancelFences`, `HasSealedCopy`, the second backup and the exemptions near a restore. Add a `Mutation` for each mutant above |
+| 11 | `docs/{directory,protocol,promises,runbook}.md` | The procedure shrinks to: stop all members, restore, start, and fence the hosts that stay off |
