@@ -15,3 +15,8 @@ Found by independent, model-run tests of the operator's tools and of the guards.
 Cost: a VM whose only other room is planned for another source waits for its silent host until that is fenced, or for 2 minutes. Waiting without limit
 was rejected, since the other source may have been cancelled, and a stopping host must become empty. So a longer silence can still block a tight drain.
 Bin packing is NP-hard, so the search can miss a placement of a large, tight drain.
+
+A retry could follow after 6.25 s, since the jitter was added to the limit of 5 s (`RetryFollowsWithinFiveSeconds`).
+
+Still open: a plan does not know a destination's cgroup limit or rlimit. Publishing the free memory was considered. The cheap measurement is too low when
+guests have written their pages, which would refuse drains that fit, and the exact one walks every guest's pages on the host loop.

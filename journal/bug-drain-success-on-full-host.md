@@ -16,3 +16,6 @@ Cost: a new `drain` of a host that is drained and powered off waits until it sta
 it will hold no VM again, and could never confirm.
 
 Tests: `test_drain_fails_if_a_drained_host_has_returned_to_service`, and the two tests of backups in `drain_answer_test.cc`.
+
+The stored word of a host that has exited could still come from a backup. So the CLI finally asks each host itself, and fails if one answers that it has a VM
+or no cordon (`test_host_that_answers_with_a_vm_overrides_the_directory`). A host that is off costs a second.

@@ -15,6 +15,7 @@
 #include "cli/drain_progress.h"
 #include "cli/output.h"
 #include "client/confirmed_command.h"
+#include "client/host_operations.h"
 #include "client/lost_vms.h"
 #include "daemon/wall_clock.h"
 #include "drain/drain_client.h"
@@ -131,19 +132,47 @@ absl::Status WaitUntilHostsAreSafe(ClusterClient& client, absl::StatusOr<v1::Dra
   return DescribeCommandError(status.status());
 }
 
+// The status is from the directory, which a restore may have made wrong. A host that does not
+// answer may be rebooting.
+absl::Status CheckAnsweringHostsAreEmpty(ClusterClient& client, const v1::ListHostsReply& fleet,
+                                         const v1::DrainStatus& status) {
+  std::vector<HostReport> hosts;
+  for (const v1::HostStatus& host : fleet.hosts()) {
+    if (std::ranges::binary_search(status.hosts(), host.info().name(), {},
+                                   &v1::HostDrainStatus::name))
+      hosts.push_back({.status = host});
+  }
+  QueryHosts(client, {}, hosts);
+  for (const HostReport& host : hosts) {
+    if (!host.is_reachable || (host.status.is_cordoned() && host.status.reserved_bytes() == 0))
+      continue;
+    return absl::AbortedError(fmt::format(
+        "drain {} has completed, but host {} answers that it is {} and has {} VMs; drain it again",
+        status.id(), host.status.info().name(),
+        host.status.is_cordoned() ? "cordoned" : "uncordoned", host.status.vm_count()));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CreateLossError(const v1::DrainStatus& status) {
   std::map<std::string, int> counts;
   for (const v1::LostVm& vm : status.lost_vms()) ++counts[vm.host()];
   std::vector<std::string> parts;
   parts.reserve(counts.size());
   for (const auto& [host, count] : counts) parts.push_back(fmt::format("{} on {}", count, host));
+  if (const int64_t unlisted_count =
+          int64_t{status.progress().lost_vm_count()} - status.lost_vms_size();
+      unlisted_count > 0) {
+    parts.push_back(fmt::format("and {} more", unlisted_count));
+  }
   return absl::DataLossError(
       fmt::format("VMs were lost with a host that was fenced or restarted: {}; 'cutover vm list "
                   "--state lost' shows them",
                   fmt::join(parts, ", ")));
 }
 
-absl::StatusOr<int> DecideExitStatus(ClusterClient& client, const v1::DrainStatus& status,
+absl::StatusOr<int> DecideExitStatus(ClusterClient& client, const v1::ListHostsReply& fleet,
+                                     const v1::DrainStatus& status,
                                      const absl::Status& loss_check) {
   if (!status.lost_vms().empty()) return CreateLossError(status);
   if (status.state() == v1::DRAIN_STATE_COMPLETED) {
@@ -153,6 +182,7 @@ absl::StatusOr<int> DecideExitStatus(ClusterClient& client, const v1::DrainStatu
                       std::string(loss_check.message())));
     }
     CUTOVER_RETURN_IF_ERROR(WaitUntilHostsAreSafe(client, status));
+    CUTOVER_RETURN_IF_ERROR(CheckAnsweringHostsAreEmpty(client, fleet, status));
     return kExitSuccess;
   }
   return absl::AbortedError(
@@ -186,7 +216,7 @@ absl::StatusOr<int> RunDrainToEnd(ClusterClient& client, const v1::StartDrainReq
   } else {
     PrintStatus(*status);
   }
-  return DecideExitStatus(client, *status, loss_check);
+  return DecideExitStatus(client, *initial_hosts, *status, loss_check);
 }
 
 absl::StatusOr<int> RunDetachedDrain(ClusterClient& client, const v1::StartDrainRequest& request,

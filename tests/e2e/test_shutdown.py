@@ -9,7 +9,6 @@ import pytest
 
 from drain_harness import FAST, SLOW, create_full_vm, get_counts, get_drain
 from harness import CUTOVERD, TIMEOUT_SECONDS, wait_until
-from test_drain_answers import EtcdRelay
 
 
 def stop_host(cluster, host):
@@ -49,15 +48,24 @@ def test_stopping_host_ignores_an_earlier_pause_or_deadline(cluster, command):
     assert get_counts(get_drain(cluster)) == (1, 0, 0)
 
 
-def test_host_reports_that_it_is_drained_before_it_exits(cluster):
-    relay = EtcdRelay(cluster, "r0h0")
-    cluster.create_vm("web", "r0h0")
-    relay.reply_delay_seconds = 0.2
-    stop_host(cluster, "r0h0")
+def test_each_host_reports_that_it_is_drained_before_it_exits(start_cluster):
+    cluster = start_cluster("--racks", 2, "--hosts-per-rack", 8, "--directory-members", 1)
+    hosts = [f"r0h{index}" for index in range(8)]
+    # The last report and the exit are a race, so it is run many times.
+    for round_index in range(3):
+        for host in hosts:
+            cluster.create_vm(f"vm{round_index}-{host}", host)
+        cluster.run("host", "cordon", "--rack", 0)
+        for host in hosts:
+            cluster.send_signal(host, signal.SIGTERM)
+        for host in hosts:
+            cluster.wait_for_exit(host)
 
-    drain = get_drain(cluster)
-    assert (drain["state"], get_counts(drain)) == ("completed", (1, 0, 0))
-    cluster.run("drain", "--rack", 0)
+        assert {drain["state"] for drain in cluster.run_json("drain", "list")} == {"completed"}
+        cluster.run("drain", "--rack", 0)
+        for host in hosts:
+            cluster.run("cluster", "restart", host)
+        cluster.run("host", "uncordon", "--rack", 0)
 
 
 def test_empty_host_stays_cordoned_after_sigterm(cluster):

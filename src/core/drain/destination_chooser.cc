@@ -9,7 +9,8 @@ namespace {
 using Reachability = ReachabilityTracker::State;
 
 constexpr Duration kFirstBackoff = 20ms;
-constexpr Duration kMaxBackoff = 5s;
+// With the jitter, at most 5 s.
+constexpr Duration kMaxBackoff = 4s;
 
 // In a tight plan, any other destination may be the only one that another VM fits on.
 constexpr uint32_t kTightPlanTryCount = 3;

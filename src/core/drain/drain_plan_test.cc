@@ -1,6 +1,7 @@
 // A dry run says "fits" exactly if the drain can end.
 #include <fmt/format.h>
 
+#include "drain/destination_chooser.h"
 #include "drain/drain_fixture.h"
 
 namespace cutover {
@@ -92,6 +93,26 @@ TEST_F(DrainPlanTest, HostWhoseReportOmitsVmsHasNoProofButDrains) {
   EXPECT_THAT(plan.blockers(0).reason(), testing::HasSubstr("report is full"));
   StartDrain(SelectHosts({"r0h0"}));
   EXPECT_TRUE(fleet_.RunUntil([&] { return !fleet_.GetHistory().empty(); }, 60s));
+}
+
+TEST_F(DrainPlanTest, PlansTheVmsOfAFullDeadHost) {
+  fleet_.AddRack(0, 1);
+  fleet_.AddRack(1, 8);
+  for (int index = 0; index < 32'000; ++index) AddVm("r0h0");
+  fleet_.RunFor(10s);
+  fleet_.KillHost("r0h0");
+
+  EXPECT_EQ(PlanDrain(SelectRack(0)).moves_size() + PlanDrain(SelectRack(0)).blockers_size(),
+            32'000);
+}
+
+TEST(FailureHistoryTest, RetryFollowsWithinFiveSeconds) {
+  FailureHistory failures;
+  Random random(1);
+  for (int index = 0; index < 100; ++index) {
+    failures.Record({}, "", TimePoint(), random);
+    EXPECT_LE(failures.retry_time, TimePoint() + 5s);
+  }
 }
 
 TEST_F(DrainPlanTest, VmWaitsForItsSilentHostRatherThanTakeAnothersOnlyRoom) {

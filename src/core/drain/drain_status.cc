@@ -64,7 +64,8 @@ std::string DescribeHostState(const HostEntry& host, v1::HostDrainState state) {
                    "off, start or fence it"
                  : "the host has not yet confirmed the latest command";
     case v1::HOST_DRAIN_STATE_UNREACHABLE:
-      return "the host does not report; if it is dead, restart or fence it";
+      return "the host does not report; if 'cutover host list' shows that it answers, check etcd, "
+             "and if it is dead, restart or fence it";
     case v1::HOST_DRAIN_STATE_STOPPED:
       return host.report.stop_reason();
     case v1::HOST_DRAIN_STATE_FENCED:
