@@ -24,6 +24,7 @@
 #include "memory/mapped_memory.h"
 #include "memory/memory_reserve.h"
 #include "native_guest/linux_platform.h"
+#include "native_guest/processor_features.h"
 #include "rpc/enum_names.h"
 #include "rpc/grpc_runtime.h"
 
@@ -238,7 +239,8 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
       session_->GetView().record,
       {.bandwidth_bytes_per_second = config_.migration.bytes_per_second,
        .set_bandwidth_limit = [&pages](uint64_t limit) { pages.SetBandwidthLimit(limit); },
-       .on_drained = [this] { drain_client_->RecordResults(config_.name, [] {}); }},
+       .on_drained = [this] { drain_client_->RecordResults(config_.name, [] {}); },
+       .processor_features = ReadProcessorFeatures()},
       drain_environment);
 
   HostOptions options;

@@ -183,8 +183,8 @@ def test_host_that_answers_with_a_vm_overrides_the_directory(shared_cluster, pro
     assert "has 1 VMs" in proxied_fleet.run("drain", "r0h0", expected_status=1).stderr
 
 
-@expect_violation("A dry run counts a destination's configured memory, so it says that a drain fits "
-                  "although a lower cgroup limit or rlimit makes that host refuse the VMs.")
+@expect_violation("A dry run counts a destination's configured memory, so it says that a drain "
+                  "fits although a lower cgroup limit or rlimit makes that host refuse the VMs.")
 def test_dry_run_counts_the_memory_limit_of_a_destination(start_cluster):
     cluster = start_cluster("--racks", 1, "--hosts-per-rack", 2, "--directory-members", 1,
                             "--host-memory", "1GiB")

@@ -253,7 +253,8 @@ class DrainAgentImpl final : public DrainAgent {
     usage.set_used_bytes(capacity.used_bytes);
     size_t group_bytes = 0;
     for (const std::string& group : capacity.anti_affinity_groups) {
-      if ((group_bytes += group.size()) > kMaxPublishedGroupBytes) break;
+      group_bytes += group.size();
+      if (group_bytes > kMaxPublishedGroupBytes) break;
       usage.add_anti_affinity_groups(group);
     }
     usage.set_bandwidth_bytes_per_second(options_.bandwidth_bytes_per_second);
