@@ -3,54 +3,70 @@
 #include <algorithm>
 #include <utility>
 
-#include "hypervisor/vcpu.h"
+#include "vm/guest_call.h"
 
 namespace cutover {
 namespace {
 
 // A reply's share of a B-tree node, and the allocator's header.
 constexpr size_t kReplyMemoryOverheadBytes = 80;
-// A waiting call may yet end with an error and its message.
-constexpr size_t kWaitingCallBytes = kReplyMemoryOverheadBytes + 112;
 // The tags, lengths and sequence of an exported result.
-constexpr size_t kEncodingOverheadBytes = 24;
+constexpr size_t kEncodingOverheadBytes = 28;
+constexpr uint8_t kErrorFlag = 0x80;
+static_assert(static_cast<int>(ResultCode::kCount) <= kErrorFlag &&
+              v1::GuestCall::Operation_MAX < static_cast<int>(kErrorFlag));
+
+bool IsErrorState(uint8_t state) { return (state & kErrorFlag) != 0; }
+
+ResultCode GetErrorCode(uint8_t state) { return static_cast<ResultCode>(state - kErrorFlag); }
+
+// 0 unless `reply` is what MakeGuestReply gives for an error.
+uint8_t FindErrorState(const v1::GuestReply& reply) {
+  if (reply.error().empty()) return 0;
+  for (uint8_t index = 1; index < static_cast<uint8_t>(ResultCode::kCount); ++index) {
+    const auto code = static_cast<ResultCode>(index);
+    if (reply.error() == GetResultName(code) && reply.message() == GetResultDescription(code))
+      return kErrorFlag + index;
+  }
+  return 0;
+}
 
 }  // namespace
 
 GuestResultLog::Operation GuestResultLog::GetWaitingOperation(uint64_t sequence) const {
-  return Contains(sequence) ? static_cast<Operation>(waiting_operations_[GetIndex(sequence)])
-                            : Operation();
+  const uint8_t state = Contains(sequence) ? states_[GetIndex(sequence)] : 0;
+  return static_cast<Operation>(IsErrorState(state) ? 0 : state);
 }
 
 void GuestResultLog::CopyReply(uint64_t sequence, v1::GuestReply& reply) const {
-  const auto found = replies_.find(sequence);
-  if (found != replies_.end()) reply.ParseFromString(found->second.encoded);
+  if (const uint8_t state = states_[GetIndex(sequence)]; IsErrorState(state)) {
+    reply = MakeGuestReply({}, {GetErrorCode(state)});
+  } else if (const auto found = replies_.find(sequence); found != replies_.end()) {
+    reply.ParseFromString(found->second.encoded);
+  }
 }
 
 void GuestResultLog::AppendCall(uint64_t sequence, Operation operation) {
   if (sequence != last_sequence_ + 1) Release(last_sequence_);
   last_sequence_ = sequence;
   last_operation_ = operation;
-  waiting_operations_.push_back(0);
+  states_.push_back(0);
 }
 
 void GuestResultLog::AddWaitingCall(uint64_t sequence, Operation operation) {
   AppendCall(sequence, operation);
-  waiting_operations_.back() = static_cast<char>(operation);
-  CountWaitingCall(waiting_operations_.back(), 1);
+  SetState(GetIndex(sequence), operation);
 }
 
 void GuestResultLog::AddReply(uint64_t sequence, Operation operation, const v1::GuestReply& reply) {
   AppendCall(sequence, operation);
-  StoreReply(sequence, reply);
+  SetReply(sequence, reply);
 }
 
 void GuestResultLog::SetReply(uint64_t sequence, const v1::GuestReply& reply) {
-  CountWaitingCall(std::exchange(waiting_operations_[GetIndex(sequence)], 0), -1);
-  StoreReply(sequence, reply);
-}
-
-void GuestResultLog::StoreReply(uint64_t sequence, const v1::GuestReply& reply) {
+  const uint8_t state = FindErrorState(reply);
+  SetState(GetIndex(sequence), state);
+  if (state != 0) return;
   Reply stored = {reply.SerializeAsString(),
                   reply.data().size() + (reply.ports_size() * sizeof(PortNumber))};
   if (stored.encoded.empty() || replies_.contains(sequence)) return;
@@ -59,10 +75,20 @@ void GuestResultLog::StoreReply(uint64_t sequence, const v1::GuestReply& reply) 
   replies_.emplace_hint(replies_.end(), sequence, std::move(stored));
 }
 
-void GuestResultLog::CountWaitingCall(char operation, int sign) {
-  if (operation == 0) return;
-  waiting_count_ += sign;
-  if (operation != v1::GuestCall::READ_GRANT) return;
+void GuestResultLog::SetState(size_t index, uint8_t state) {
+  CountState(std::exchange(states_[index], state), -1);
+  CountState(state, 1);
+}
+
+void GuestResultLog::CountState(uint8_t state, int sign) {
+  if (IsErrorState(state)) {
+    const ResultCode code = GetErrorCode(state);
+    encoded_error_bytes_ += sign * (GetResultName(code).size() + GetResultDescription(code).size() +
+                                    kEncodingOverheadBytes);
+  } else if (state != 0) {
+    waiting_count_ += sign;
+  }
+  if (state != v1::GuestCall::READ_GRANT) return;
   waiting_read_count_ += sign;
   data_bytes_ += sign * size_t{kPageSize};
 }
@@ -70,11 +96,10 @@ void GuestResultLog::CountWaitingCall(char operation, int sign) {
 void GuestResultLog::Release(uint64_t sequence) {
   sequence = std::min(sequence, last_sequence_);
   if (!Contains(sequence)) return;
-  const size_t count = GetIndex(sequence) + 1;
-  for (size_t index = 0; waiting_count_ > 0 && index < count; ++index)
-    CountWaitingCall(waiting_operations_[index], -1);
-  waiting_operations_.erase(0, count);
-  if (GetCount() < waiting_operations_.capacity() / 4) waiting_operations_.shrink_to_fit();
+  const auto states_end = states_.begin() + static_cast<ptrdiff_t>(GetIndex(sequence) + 1);
+  for (auto state = states_.begin(); state != states_end; ++state) CountState(*state, -1);
+  states_.erase(states_.begin(), states_end);
+  if (GetCount() + sizeof(states_) < states_.capacity() / 4) states_.shrink_to_fit();
   const auto end = replies_.upper_bound(sequence);
   for (auto reply = replies_.begin(); reply != end; ++reply) {
     encoded_reply_bytes_ -= reply->second.encoded.size();
@@ -90,13 +115,14 @@ void GuestResultLog::SkipTo(uint64_t sequence) {
 
 size_t GuestResultLog::GetMemoryBytes() const {
   if (GetCount() == 0) return 0;
-  return waiting_operations_.capacity() + encoded_reply_bytes_ +
-         (replies_.size() * kReplyMemoryOverheadBytes) + (waiting_count_ * kWaitingCallBytes) +
+  return states_.capacity() + encoded_reply_bytes_ +
+         ((replies_.size() + waiting_read_count_) * kReplyMemoryOverheadBytes) +
          (waiting_read_count_ * kPageSize);
 }
 
 size_t GuestResultLog::GetEncodedBytes() const {
-  return GetCount() + encoded_reply_bytes_ + (replies_.size() * kEncodingOverheadBytes);
+  return GetCount() + encoded_reply_bytes_ + encoded_error_bytes_ +
+         (replies_.size() * kEncodingOverheadBytes);
 }
 
 void GuestResultLog::Export(wire::GuestSessions::Session& entry) const {
@@ -105,12 +131,20 @@ void GuestResultLog::Export(wire::GuestSessions::Session& entry) const {
   entry.set_operation(last_operation_);
   if (!IsWaiting(last_sequence_)) CopyReply(last_sequence_, *entry.mutable_reply());
   entry.set_earlier_count(GetCount() - 1);
-  entry.set_earlier_waiting_operations(waiting_operations_.substr(0, GetCount() - 1));
-  for (const auto& [sequence, reply] : replies_) {
-    if (sequence == last_sequence_) break;
+  std::string& operations = *entry.mutable_earlier_waiting_operations();
+  operations.assign(states_.begin(), states_.end() - 1);
+  const auto add_earlier = [&](uint64_t sequence) {
     wire::GuestSessions::Session& earlier = *entry.add_earlier();
     earlier.set_sequence(sequence);
-    earlier.mutable_reply()->ParseFromString(reply.encoded);
+    CopyReply(sequence, *earlier.mutable_reply());
+  };
+  for (size_t index = 0; index < operations.size(); ++index) {
+    if (!IsErrorState(states_[index])) continue;
+    operations[index] = 0;
+    add_earlier(last_sequence_ - operations.size() + index);
+  }
+  for (const auto& [sequence, reply] : replies_) {
+    if (sequence != last_sequence_) add_earlier(sequence);
   }
 }
 
@@ -119,11 +153,14 @@ void GuestResultLog::Import(const wire::GuestSessions::Session& entry) {
                           v1::GuestCall::Operation_IsValid(entry.operation());
   if (entry.sequence() == 0 || (!entry.has_reply() && !is_waiting)) return SkipTo(entry.sequence());
   last_sequence_ = entry.sequence() - 1;
-  if (entry.earlier_waiting_operations().size() <= last_sequence_)
-    waiting_operations_ = entry.earlier_waiting_operations();
-  for (char& operation : waiting_operations_) {
-    if (operation != 0 && !v1::GuestCall::Operation_IsValid(operation)) operation = 0;
-    CountWaitingCall(operation, 1);
+  if (const std::string& operations = entry.earlier_waiting_operations();
+      operations.size() <= last_sequence_) {
+    states_.reserve(operations.size() + 1);
+    states_.assign(operations.begin(), operations.end());
+  }
+  for (uint8_t& state : states_) {
+    if (state != 0 && !v1::GuestCall::Operation_IsValid(state)) state = 0;
+    CountState(state, 1);
   }
   for (const wire::GuestSessions::Session& earlier : entry.earlier()) {
     if (Contains(earlier.sequence())) SetReply(earlier.sequence(), earlier.reply());

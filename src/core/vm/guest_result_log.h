@@ -4,13 +4,14 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "cutover/internal/wire.pb.h"
 
 namespace cutover {
 
 // The results of one client's latest consecutive calls. A call takes one byte, and its encoded
-// reply unless that is empty, as in the exported form.
+// reply unless that is empty or the error of a ResultCode.
 class GuestResultLog {
  public:
   using Operation = v1::GuestCall::Operation;
@@ -22,7 +23,7 @@ class GuestResultLog {
   uint64_t GetLastSequence() const { return last_sequence_; }
   // Unspecified if the log is empty.
   Operation GetLastOperation() const { return GetCount() == 0 ? Operation() : last_operation_; }
-  size_t GetCount() const { return waiting_operations_.size(); }
+  size_t GetCount() const { return states_.size(); }
   size_t GetWaitingCount() const { return waiting_count_; }
 
   // False if the call has not started, or its result was released.
@@ -45,7 +46,7 @@ class GuestResultLog {
   // Releases every result, and makes `sequence` the last.
   void SkipTo(uint64_t sequence);
 
-  // These two include what the replies of waiting calls can take.
+  // These two include what the replies of waiting reads can take.
   size_t GetMemoryBytes() const;
   size_t GetDataBytes() const { return data_bytes_; }
   // An upper bound of what Export adds.
@@ -63,19 +64,21 @@ class GuestResultLog {
 
   size_t GetIndex(uint64_t sequence) const { return GetCount() - 1 - (last_sequence_ - sequence); }
   void AppendCall(uint64_t sequence, Operation operation);
-  void StoreReply(uint64_t sequence, const v1::GuestReply& reply);
+  void SetState(size_t index, uint8_t state);
   // With a `sign` of -1, removes the call from the sums.
-  void CountWaitingCall(char operation, int sign);
+  void CountState(uint8_t state, int sign);
 
   uint64_t last_sequence_ = 0;
   Operation last_operation_{};
-  // One byte for each call, oldest first: its operation while it waits, and 0 afterwards.
-  std::string waiting_operations_;
+  // One byte for each call, oldest first: its operation while it waits, kErrorFlag and its
+  // ResultCode if it has failed with one, and otherwise 0.
+  std::vector<uint8_t> states_;
   // By sequence.
   absl::btree_map<uint64_t, Reply> replies_;
   size_t waiting_count_ = 0;
   size_t waiting_read_count_ = 0;
   size_t encoded_reply_bytes_ = 0;
+  size_t encoded_error_bytes_ = 0;
   size_t data_bytes_ = 0;
 };
 

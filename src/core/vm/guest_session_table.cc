@@ -22,7 +22,9 @@ constexpr size_t kEncodedSessionBytes = 32;
 template <typename Change>
 void GuestSessionTable::ChangeResults(Session& session, const Change& change) {
   result_bytes_ -= session.results.GetMemoryBytes();
+  encoded_bytes_ -= session.results.GetEncodedBytes();
   change(session.results);
+  encoded_bytes_ += session.results.GetEncodedBytes();
   result_bytes_ += session.results.GetMemoryBytes();
   session.results_version = ++last_version_;
 }
@@ -49,7 +51,7 @@ absl::StatusOr<GuestSessionTable::Session*> GuestSessionTable::UseSession(uint64
                                                                           TimePoint now) {
   if (HasSession(client_id)) {
     TouchSession(client_id, now);
-    if (result_bytes_ > kTargetReplyBytes) EndExpiredSessions(now);
+    if (AreResultsAbove(kTargetReplyBytes)) EndExpiredSessions(now);
     return &sessions_.back();
   }
   EndExpiredSessions(now);
@@ -83,7 +85,7 @@ GuestSessionTable::Session& GuestSessionTable::AddSession(uint64_t client_id,
 void GuestSessionTable::RemoveSession(uint64_t client_id) {
   const auto entry = sessions_by_client_.extract(client_id);
   if (entry.empty()) return;
-  result_bytes_ -= entry.mapped()->results.GetMemoryBytes();
+  ChangeResults(*entry.mapped(), [](GuestResultLog& results) { results = {}; });
   unconfirmed_ports_.RemoveClient(client_id);
   sessions_.erase(entry.mapped());
 }
@@ -101,7 +103,7 @@ bool GuestSessionTable::MayHaveForgotten(uint64_t client_id, uint64_t sequence) 
 
 void GuestSessionTable::EndExpiredSessions(TimePoint now) {
   const ChannelOptions& options = context_.options;
-  while ((sessions_.size() >= options.max_guest_sessions || result_bytes_ > kTargetReplyBytes) &&
+  while ((sessions_.size() >= options.max_guest_sessions || AreResultsAbove(kTargetReplyBytes)) &&
          now - sessions_.front().last_use_time >= options.guest_session_retention) {
     const Session& session = sessions_.front();
     const bool is_repeatable = session.results.GetLastOperation() == v1::GuestCall::GET_PORT;
@@ -132,7 +134,7 @@ absl::Status GuestSessionTable::CheckReplyCapacity(v1::GuestCall::Operation oper
 }
 
 bool GuestSessionTable::HasRoomForPipelining() const {
-  return result_bytes_ < kMaxPipelinedReplyBytes &&
+  return !AreResultsAbove(kMaxPipelinedReplyBytes) &&
          context_.memory.Charge(GuestResultLog::kMaxPlainResultBytes, MemoryUse::kState).ok();
 }
 

@@ -18,7 +18,8 @@ namespace cutover {
 
 // Above this much memory in a VM's results, calls whose reply has data are refused.
 inline constexpr size_t kMaxStoredReplyBytes = size_t{16} << 20;
-// Above this much, a call starts only once its client has confirmed every earlier reply.
+// Above this much, in memory or when exported, a call starts only once its client has confirmed
+// every earlier reply.
 inline constexpr size_t kMaxPipelinedReplyBytes = kMaxStoredReplyBytes / 2;
 
 // What a VM remembers of its API clients' calls. It migrates with the VM. When it is full it
@@ -87,9 +88,12 @@ class GuestSessionTable {
 
   Session& AddSession(uint64_t client_id, TimePoint last_use_time);
   void RemoveSession(uint64_t client_id);
+  bool AreResultsAbove(size_t size_bytes) const {
+    return result_bytes_ > size_bytes || encoded_bytes_ > size_bytes;
+  }
   void EndExpiredSessions(TimePoint now);
   bool MayHaveForgotten(uint64_t client_id, uint64_t sequence) const;
-  // Calls `change(session.results)`, and keeps `result_bytes_` and the session's version current.
+  // Calls `change(session.results)`, and keeps the sums and the session's version current.
   template <typename Change>
   void ChangeResults(Session& session, const Change& change);
   void ImportSession(const wire::GuestSessions::Session& entry, TimePoint now);
@@ -101,7 +105,9 @@ class GuestSessionTable {
   absl::flat_hash_map<uint64_t, std::list<Session>::iterator> sessions_by_client_;
   ClientFilter expired_first_callers_;
   UnconfirmedPorts unconfirmed_ports_;
+  // Sums over the sessions' results: in memory, and when exported.
   size_t result_bytes_ = 0;
+  size_t encoded_bytes_ = 0;
   uint64_t last_version_ = 0;
 };
 

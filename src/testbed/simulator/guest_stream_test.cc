@@ -371,6 +371,18 @@ TEST_F(ManyStreamsTest, UnconfirmedErrorsStayWithinTheLimitAndBlockNoClient) {
   EXPECT_THAT(client.output->replies, testing::ElementsAre(Succeeded(), Succeeded()));
 }
 
+TEST_F(ManyStreamsTest, CallsThatWaitForSilentPeersDoNotEndPipelining) {
+  std::vector<uint32_t> ports;
+  for (int count = 0; count < 16; ++count) {
+    const VmId vm = CreateVm(kSource, kPageCount);
+    ports.push_back(
+        Call(peer_, calls::Bind(vm, Call(vm, calls::AllocatePort(peer_)).port())).port());
+  }
+  FilterStreamFramesFrom(kSource, FilterAction::kDrop);
+  for (const uint32_t port : ports) StartClient(calls::Notify(port).call, kMaxStreamCalls);
+  EXPECT_THAT(StartClient(calls::GetPort(1).call, 100).output->replies, testing::SizeIs(100));
+}
+
 TEST_F(ManyStreamsTest, BusyClientsDoNotGrowFinal) {
   EXPECT_LT(MigrateWithBusyClients(calls::GetPort(peer_port_).call),
             MigrationOptions().final_budget_bytes);
