@@ -11,4 +11,5 @@ unanswered copy Python's `destroy_vm` returned success for a VM that ran on.
 
 **Cost.** None.
 
-**Test.** `test_destroy_believes_only_the_directory_that_a_vm_is_gone` in `tests/e2e/test_client_retries.py`.
+**Test.** `test_destroy_believes_only_the_directory_that_a_vm_is_gone` and `test_destination_does_not_call_an_arriving_vm_destroyed`
+in `tests/e2e/test_client_retries.py`.

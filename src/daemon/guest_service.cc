@@ -5,8 +5,8 @@
 namespace cutover {
 namespace {
 
-// A name that the host knows may since have passed to a new VM, so the directory is asked first,
-// but a call does not wait longer than this for it.
+// A name that the host knows may since have passed to a new VM. If the directory has not answered
+// after this time, the host of the known VM is asked whether it still runs.
 constexpr Duration kKnownNameTimeout = 50ms;
 
 }  // namespace
@@ -29,8 +29,10 @@ class GuestService::StreamClient final : public GuestStreamClient {
 };
 
 struct GuestService::PendingName {
+  std::string name;
   // Null once it has been called.
   GuestStreamClient::NameCallback done;
+  bool has_asked_directory = false;
   RequestHandle timeout;
 
   void Finish(const absl::StatusOr<VmId>& vm) {
@@ -101,21 +103,34 @@ void GuestService::OnInputEnded(ServerCall& call) {
 
 void GuestService::ResolveVmName(const std::string& name, GuestStreamClient::NameCallback done) {
   if (const absl::Status status = ValidateName("VM", name); !status.ok()) return done(status);
+  auto pending = std::make_shared<PendingName>(PendingName{name, std::move(done)});
   const std::optional<VmId> known_vm = context_.host.FindVmByName(name);
-  if (known_vm.has_value() && !context_.store_client.IsAvailable()) return done(*known_vm);
-  auto pending = std::make_shared<PendingName>(PendingName{std::move(done)});
+  if (!known_vm.has_value()) return AskDirectory(pending);
+  if (!context_.store_client.IsAvailable()) return ProbeKnownVm(pending, *known_vm);
+  AskDirectory(pending);
+  pending->timeout = context_.store_client.Schedule(
+      kKnownNameTimeout, [this, weak_pending = std::weak_ptr(pending), vm = *known_vm] {
+        ProbeKnownVm(weak_pending.lock(), vm);
+      });
+}
+
+void GuestService::AskDirectory(const std::shared_ptr<PendingName>& pending) {
+  if (std::exchange(pending->has_asked_directory, true)) return;
   requests_.Run(
       [&](const auto& on_result) {
-        return context_.session.GetFleetDirectory().ResolveVmName(name, on_result);
+        return context_.session.GetFleetDirectory().ResolveVmName(pending->name, on_result);
       },
-      [pending, known_vm](const absl::StatusOr<VmId>& vm) {
-        const bool is_answer = vm.ok() || absl::IsNotFound(vm.status());
-        pending->Finish(is_answer || !known_vm.has_value() ? vm : *known_vm);
-      });
-  if (known_vm.has_value()) {
-    pending->timeout = context_.store_client.Schedule(
-        kKnownNameTimeout, [pending = pending.get(), known_vm] { pending->Finish(*known_vm); });
-  }
+      [pending](const absl::StatusOr<VmId>& vm) { pending->Finish(vm); });
+}
+
+// A name passes to another VM only after the first is destroyed.
+void GuestService::ProbeKnownVm(const std::shared_ptr<PendingName>& pending, VmId vm) {
+  context_.host.ProbeVm(vm, [this, pending, vm](bool is_running) {
+    if (is_running) return pending->Finish(vm);
+    AskDirectory(pending);
+    // The VM's host may answer before the directory does.
+    if (pending->done) ProbeKnownVm(pending, vm);
+  });
 }
 
 }  // namespace cutover

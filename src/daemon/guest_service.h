@@ -30,6 +30,8 @@ class GuestService {
                const std::shared_ptr<ServerCall>& call);
   void OnInputEnded(ServerCall& call);
   void ResolveVmName(const std::string& name, GuestStreamClient::NameCallback done);
+  void AskDirectory(const std::shared_ptr<PendingName>& pending);
+  void ProbeKnownVm(const std::shared_ptr<PendingName>& pending, VmId vm);
 
   DaemonContext context_;
   PendingRequests requests_;

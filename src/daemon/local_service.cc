@@ -267,6 +267,9 @@ void LocalService::DestroyVm(VmId vm, const Responder<v1::DestroyVmReply>& respo
   refusal_reporter_.AddCall(responder);
   context_.host.DestroyVm(
       vm, [this, vm, name = local->spec->name(), responder](const absl::Status& status) {
+        // The VM is still being copied to this host, and NotFound would mean that it is destroyed.
+        if (absl::IsNotFound(status))
+          return responder.Send(absl::UnavailableError(status.message()));
         if (!status.ok()) return responder.Send(status);
         context_.drain_agent.NotifyVmsChanged();
         LogEvent(spdlog::level::info, "VM destroyed", {{"vm", name}});

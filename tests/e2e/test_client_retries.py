@@ -1,15 +1,18 @@
 """What both clients report when a host refuses a call, or its connection breaks."""
 
+import importlib
 import itertools
 import json
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import pytest
 
 from harness import TIMEOUT_SECONDS, Guest, fill_memory, wait_until
 from proxy_harness import CallError
+from test_late_commands import open_channel
 from test_native_guests import GUEST_DIRECTORY
 
 REFUSAL_CODES = ["UNAUTHENTICATED", "RESOURCE_EXHAUSTED"]
@@ -237,3 +240,17 @@ def test_python_refuses_a_string_as_a_sequence_and_an_empty_selection(client):
         client.create_vm("counter", "r0h0", 4 << 20, image=__file__, arguments="20")
     with pytest.raises(ValueError, match="at least one host"):
         client.cordon_hosts()
+
+
+def test_destination_does_not_call_an_arriving_vm_destroyed(api, cluster):
+    messages = importlib.import_module("cutover.v1.api_pb2")
+    fill_memory(cluster.create_guest("web", "r0h0", "4MiB"), 4)
+    cluster.run("drain", "r0h0", "--detach", "--bandwidth", "64KiB/s")
+    with api.Client(cluster.directory) as client:
+        vm = wait_until(lambda: (entry := client.get_vm("web")).destination and entry,
+                        "web is migrating")
+        wait_until(lambda: client.get_host_status(vm.destination).reserved_bytes, "web is arriving")
+    with open_channel(cluster, vm.destination) as channel, pytest.raises(grpc.RpcError) as error:
+        channel.unary_unary("/cutover.v1.Cutover/DestroyVm")(
+            messages.DestroyVmRequest(id=vm.id).SerializeToString(), timeout=TIMEOUT_SECONDS)
+    assert error.value.code() == grpc.StatusCode.UNAVAILABLE

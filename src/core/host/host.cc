@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "directory/names.h"
 #include "host/host_prober.h"
+#include "host/vm_prober.h"
 #include "migration/migrator.h"
 #include "vm/start_waiter.h"
 
@@ -200,6 +201,10 @@ class ComposedHost final : public Host, private RouterDelegate {
     return std::nullopt;
   }
 
+  void ProbeVm(VmId vm, std::function<void(bool)> done) override {
+    vm_prober_.StartProbe(vm, std::move(done));
+  }
+
   std::string GetVmName(VmId id) const override {
     if (const Vm* vm = vms_.Find(id)) return vm->GetSpec().name();
     for (const auto& [other_id, vm] : vms_.GetAll()) {
@@ -385,7 +390,7 @@ class ComposedHost final : public Host, private RouterDelegate {
   }
 
   void OnControl(Link& from, const wire::Control& control) override {
-    if (prober_.OnControl(control)) return;
+    if (prober_.OnControl(control) || vm_prober_.OnControl(from, control)) return;
     if (!control.has_signal()) {
       migrator_.OnControl(from, control);
     } else if (Vm* vm = vms_.Find(VmId{control.signal().vm()})) {
@@ -414,6 +419,12 @@ class ComposedHost final : public Host, private RouterDelegate {
     if (image == nullptr) return environment_.allocator.Allocate(spec.memory_bytes());
     CUTOVER_CHECK(image->GetSizeBytes() == spec.memory_bytes());
     return image;
+  }
+
+  // False while the directory may already have recorded the VM's destruction.
+  bool IsRunning(VmId id) const {
+    const Vm* vm = vms_.Find(id);
+    return vm != nullptr && vm->GetEndpoint().IsOpen() && !changes_.contains(id);
   }
 
   absl::Status CheckResident(VmId id) const {
@@ -469,6 +480,7 @@ class ComposedHost final : public Host, private RouterDelegate {
   MigrationContext migration_context_;
   Migrator migrator_;
   HostProber prober_{environment_.timers, router_.GetLinks()};
+  VmProber vm_prober_{router_, [this](VmId id) { return IsRunning(id); }};
   // The VMs whose creation or destruction is being recorded.
   std::map<VmId, RequestHandle> changes_;
   std::vector<std::function<void()>> deferred_;

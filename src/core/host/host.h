@@ -128,6 +128,8 @@ class Host : public PacketReceiver, public LocalVms {
 
   // The id of a VM that is here, or that one of them has named in a call. It needs no directory.
   virtual std::optional<VmId> FindVmByName(const std::string& name) const = 0;
+  // Nor does this. `done` gets true once a host has said, after this call, that it runs `vm`.
+  virtual void ProbeVm(VmId vm, std::function<void(bool)> done) = 0;
 
   // The name of a VM that is here, or that one of them has named in a call; else its id.
   virtual std::string GetVmName(VmId vm) const = 0;
