@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from drain_harness import (FAST, SLOW, create_full_vm, finish_drain, get_counts, get_drain,
-                           select_endpoint, start_drain, wait_for_report)
+from drain_harness import (FAST, SLOW, create_full_vm, finish_drain, get_counts, select_endpoint,
+                           start_drain, wait_for_report)
 from harness import BIN_DIRECTORY, Cluster, run_program, wait_until
 from test_upgrade import RELEASED_BIN_VARIABLES, install_daemon, pytestmark
 
@@ -58,17 +58,20 @@ def test_loss_of_a_vm_from_an_old_host_outlasts_its_uncordon(old_cluster, tmp_pa
     assert get_counts(result) == (1, 0, 1)
 
 
-def test_second_drain_of_an_old_host_counts_only_its_own_vms(old_cluster, tmp_path):
+def test_second_drain_of_an_old_host_counts_only_its_own_vms(old_cluster, tmp_path_factory):
     cluster = old_cluster
     upgrade_host(cluster, "r1h1")
-    client = select_host(cluster, "r1h1", tmp_path)
+    client = select_host(cluster, "r1h1", tmp_path_factory.mktemp("client"))
     cluster.run("host", "cordon", "r0h1", "r1h1")
     cluster.create_vm("first", "r0h0")
     for name, host in (("second", "r0h0"), ("unrelated", "r1h0")):
         cluster.run("vm", "create", name, "--host", host, "--memory", "1MiB",
                     "--anti-affinity-group", "pair")
     cluster.run("drain", "r0h0", "--detach", *client)
-    wait_until(lambda: get_counts(get_drain(cluster)) == (1, 1, 0), "the first VM has moved")
+    # An old host answers from the source's report alone.
+    status = ("drain", "status", *select_host(cluster, "r1h0", tmp_path_factory.mktemp("client")))
+    wait_until(lambda: cluster.run_json(*status)[0]["progress"]["moved_vm_count"] == 1,
+               "r0h0 has reported the first move")
     drain = start_drain(cluster, "--rack", 0, *client)
     cluster.run("host", "uncordon", "r1h1")
 

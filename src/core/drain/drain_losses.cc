@@ -99,7 +99,7 @@ void AddToCounts(const CountedVm& vm, VmCounts& counts) {
   }
 }
 
-// Without a ledger, the host's own counts may show VMs whose ids are unknown.
+// Without a manifest, the host's own counts may show VMs whose ids are unknown.
 void AddUnlistedVms(const v1::DrainProgress& reported, bool is_dead, VmCounts& counts) {
   if (is_dead) {
     const uint32_t listed_count = counts.moved_count + counts.lost_after_move_count;
@@ -128,7 +128,7 @@ void SetCounts(VmCounts counts, const DrainSource& source,
   v1::DrainProgress& progress = *host.mutable_progress();
   const bool is_dead = source.is_fenced && host.state() != v1::HOST_DRAIN_STATE_CANCELLED;
   if (is_dead && source.manifest != nullptr) progress = GetLastProgress(source, member);
-  if (!source.HasLedger()) AddUnlistedVms(progress, is_dead, counts);
+  if (source.manifest == nullptr) AddUnlistedVms(progress, is_dead, counts);
   progress.set_moved_vm_count(counts.moved_count);
   progress.set_remaining_vm_count(counts.remaining_count);
   progress.set_lost_vm_count(counts.lost_count);
