@@ -258,6 +258,8 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
                         .native = &native_platform_,
                         .memory = *memory_account_});
 
+  // The agent's first write needs the host's record, which a restore may already have erased.
+  record_repair_ = session_->EnableRepair([this] { return host_->ListRunningVms(); });
   bool is_ready = false;
   drain_agent_->Start(*host_, [&is_ready] { is_ready = true; });
   while (!is_ready && !loop_.IsStopped()) loop_.WaitAndDispatch(kNever);
@@ -269,7 +271,6 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
 void RealDaemon::StartServices() {
   const DaemonContext context = {loop_,     *host_,         *drain_agent_,
                                  *session_, *store_client_, native_platform_};
-  record_repair_ = session_->EnableRepair([this] { return host_->ListRunningVms(); });
   challenge_watch_ = AnswerChallenges(*store_client_, session_->GetSelf());
   shutdown_drain_ =
       std::make_unique<ShutdownDrain>(context, *drain_client_, [this] { loop_.Stop(); });

@@ -46,6 +46,7 @@ RequestHandle HostSession::EnableRepair(RecordRepair::VmLister list_running_vms)
   auto repair = std::make_shared<RecordRepair>(client_, view_, std::move(list_running_vms),
                                                options_.mutation);
   repair_ = repair;
+  if (was_repair_requested_) repair->RequestPass();
   return repair;
 }
 
@@ -100,10 +101,13 @@ void HostSession::FinishRegistration(const absl::Status& status) {
 void HostSession::OnOwnEntry(const std::optional<KeyValue>& entry) {
   if (IsIncarnationFenced(entry, view_.record.ref().incarnation())) return ReportFence();
   // A second report means a reconnection, which is the only sign that every restore gives.
-  if (std::exchange(has_seen_own_entry_, true)) RequestRepair();
+  if (std::exchange(has_seen_own_entry_, true) || !entry || entry->value != EncodeHost(view_)) {
+    RequestRepair();
+  }
 }
 
 void HostSession::RequestRepair() {
+  was_repair_requested_ = true;
   if (const std::shared_ptr<RecordRepair> repair = repair_.lock()) repair->RequestPass();
 }
 

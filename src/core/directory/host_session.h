@@ -71,6 +71,7 @@ class HostSession {
   HostView view_;
   bool has_sent_registration_ = false;
   bool has_seen_own_entry_ = false;
+  bool was_repair_requested_ = false;
   std::weak_ptr<RecordRepair> repair_;
   std::unique_ptr<StoreVmDirectory> vm_directory_;
   std::unique_ptr<FleetDirectory> fleet_directory_;

@@ -94,6 +94,14 @@ TEST_F(RecordRepairTest, PassWithAnOldListWritesNothingToACurrentDirectory) {
   EXPECT_EQ(database_.GetRevision(), revision);
 }
 
+TEST_F(RecordRepairTest, HostRepairsARecordThatWasErasedBeforeItsFirstWatchReport) {
+  TestHost& host = RegisterHost("c");
+  Restore({});
+  EnableRepair(host, {});
+  RunFor(10s);
+  EXPECT_TRUE(database_.Get(GetHostKey("c")));
+}
+
 TEST_F(RecordRepairTest, SettleRecordsAnErasedAttempt) {
   ASSERT_EQ(CreateVm(first_, kMoved, "moved"), absl::OkStatus());
   const VmView view = Apply(first_, {Transition::kSettle, {kMoved, 2}, second_.session->GetSelf()});
