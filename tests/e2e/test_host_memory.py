@@ -1,10 +1,12 @@
 """No VM, arrival or client takes the memory that a host needs to keep its VMs."""
 
+import contextlib
 import itertools
 import json
 import signal
 import subprocess
 
+import grpc
 import pytest
 
 from harness import (CUTOVER, MEBIBYTE, TIMEOUT_SECONDS, fill_memory, is_running, read_memory,
@@ -131,3 +133,28 @@ def test_full_host_keeps_its_vms_at_every_limit_and_recovers(strict_cluster, tmp
         assert read_memory(cluster.open_guest("resident"), MEBIBYTE) == contents
     cluster.run("drain", "r0h1")
     assert {vm["state"] for vm in cluster.run_json("vm", "list")} == {"running"}
+
+
+@pytest.mark.parametrize("connection_count, call_count, request_bytes", [
+    (30, 30, b"\x0a\x80\x80\x40" + b"x" * MEBIBYTE),
+    (1, 4, b"\x7a\x00" * 1_500_000),
+    (400, 1, b""),
+], ids=["large_requests", "short_fields", "connections"])
+def test_full_host_survives_a_flood(strict_cluster, connection_count, call_count, request_bytes):
+    cluster = strict_cluster
+    resident = cluster.create_guest("resident", "r0h0")
+    contents = fill_memory(resident, 1)
+    credentials = grpc.ssl_channel_credentials(
+        *((cluster.directory / name).read_bytes()
+          for name in ("ca.crt", "client.key", "client.crt")))
+    options = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_pool", 1)]
+    address = cluster.get_addresses("r0h0")["api_address"]
+    with limit_memory(cluster.get_pid("r0h0"), "RLIMIT_DATA", 64):
+        with contextlib.ExitStack() as stack:
+            channels = [stack.enter_context(grpc.secure_channel(address, credentials, options))
+                        for _ in range(connection_count)]
+            calls = [channel.unary_unary("/cutover.v1.Cutover/FindLocalVm").future(
+                request_bytes, timeout=TIMEOUT_SECONDS) for channel in channels * call_count]
+            assert grpc.StatusCode.DEADLINE_EXCEEDED not in {call.code() for call in calls}
+        assert is_running(cluster.get_pid("r0h0"))
+    assert read_memory(resident, MEBIBYTE) == contents

@@ -20,6 +20,10 @@ constexpr Duration kTrimInterval = 1s;
 // Measurements take at most this part of the time: for a refused charge, and otherwise.
 constexpr int kRecheckIdleFactor = 5;
 constexpr int kLifetimeIdleFactor = 50;
+// What the kernel must still show as free, however much of the heap has been freed. A host
+// whose shortage began with very little keeps this part of it.
+constexpr uint64_t kMinFreeBytes = 6 * kMiB;
+constexpr uint64_t kMinFreeDivisor = 4;
 // A guest takes up to three memory maps, and the rest are for the heap and for stacks.
 constexpr uint64_t kMapsPerGuest = 4;
 
@@ -72,9 +76,10 @@ std::optional<uint64_t> HostMemoryAccount::GetAllowedBytes(MemoryUse use) const 
   const uint64_t margin_bytes = GetMarginBytes(use);
   uint64_t free_bytes = measurement_.uncommitted.uncommitted_bytes;
   if (use != MemoryUse::kArrival && measurement_.entitled_bytes > 0) {
-    free_bytes =
-        std::max(free_bytes, std::min(measurement_.entitled_bytes,
-                                      measurement_.current.free_bytes + (margin_bytes / 2)));
+    const uint64_t reusable_bytes =
+        margin_bytes - (use == MemoryUse::kEssential ? min_free_bytes_ : margin_bytes / 2);
+    free_bytes = std::max(free_bytes, std::min(measurement_.entitled_bytes,
+                                               measurement_.current.free_bytes + reusable_bytes));
   }
   return free_bytes >= margin_bytes ? std::optional(free_bytes - margin_bytes) : std::nullopt;
 }
@@ -104,6 +109,7 @@ absl::StatusOr<std::vector<MemoryLimit>> HostMemoryAccount::ListLimits(
 }
 
 void HostMemoryAccount::Measure(uint64_t required_bytes) {
+  if (measurement_.current.free_bytes < GetMarginBytes(MemoryUse::kBuffer)) TrimHeap();
   const TimePoint start = SteadyClock().Now();
   const uint64_t expected_bytes = SubtractSaturating(measurement_.uncommitted.uncommitted_bytes,
                                                      std::exchange(charged_bytes_, 0));
@@ -115,6 +121,10 @@ void HostMemoryAccount::Measure(uint64_t required_bytes) {
     if (uncommitted_bytes >= kMemoryHeadroomBytes) {
       heap_ceiling_bytes_.reset();
     } else {
+      if (!heap_ceiling_bytes_) {
+        min_free_bytes_ =
+            std::min(kMinFreeBytes, measurement_.current.free_bytes / kMinFreeDivisor);
+      }
       const uint64_t heap_bytes = MeasureAllocatedHeapBytes();
       heap_ceiling_bytes_ =
           std::max(heap_bytes + uncommitted_bytes,
@@ -124,7 +134,8 @@ void HostMemoryAccount::Measure(uint64_t required_bytes) {
     }
   }
   const TimePoint end = SteadyClock().Now();
-  recheck_time_ = end + std::max(kMinRecheckInterval, kRecheckIdleFactor * (end - start));
+  recheck_time_ =
+      end + std::clamp(kRecheckIdleFactor * (end - start), kMinRecheckInterval, kMinLifetime);
   expiry_time_ = end + std::clamp(kLifetimeIdleFactor * (end - start), kMinLifetime, kMaxLifetime);
 }
 
@@ -142,11 +153,15 @@ absl::Status HostMemoryAccount::CheckNewGuest(uint64_t size_bytes) {
     return limits.ok() ? CheckGuestFits(size_bytes, *limits) : limits.status();
   };
   absl::Status status = check_limits();
+  return !status.ok() && TrimHeap() ? check_limits() : status;
+}
+
+// Each thread's heap keeps the pages of its last burst, which no other thread can use.
+bool HostMemoryAccount::TrimHeap() {
   const TimePoint now = SteadyClock().Now();
-  if (status.ok() || now < next_trim_time_) return status;
-  // The heap may still hold the pages of a burst that has ended.
+  if (now < next_trim_time_) return false;
   next_trim_time_ = now + kTrimInterval;
-  return malloc_trim(0) != 0 ? check_limits() : status;
+  return malloc_trim(0) != 0;
 }
 
 void HostMemoryAccount::AddPrivateGuest(ByteSpan range) {

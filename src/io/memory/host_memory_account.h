@@ -52,6 +52,8 @@ class HostMemoryAccount final : public MemoryAccount {
 
   // These need `mutex_`.
   absl::StatusOr<std::vector<MemoryLimit>> ListLimits(uint64_t required_bytes) const;
+  // Returns true if it has released memory.
+  bool TrimHeap();
   void Measure(uint64_t required_bytes);
   // The most that the measurement allows, or nullopt if `use` has already lost its margin.
   std::optional<uint64_t> GetAllowedBytes(MemoryUse use) const;
@@ -75,6 +77,7 @@ class HostMemoryAccount final : public MemoryAccount {
   TimePoint next_trim_time_;
   // The allocated heap at which the headroom would be used up. Set while the host is short.
   std::optional<uint64_t> heap_ceiling_bytes_;
+  uint64_t min_free_bytes_ = 0;
 };
 
 }  // namespace cutover

@@ -17,13 +17,23 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kLogInterval = 5s;
 // gRPC closes a connection only after its write in progress, which a dead client never accepts.
 constexpr int kUnacknowledgedDataTimeoutMs = 30'000;
+// gRPC reads and decrypts all that a socket holds before it looks at its quota.
+constexpr int kReceiveBufferBytes = 256 << 10;
+
+std::string DescribeAcceptError(int error_number) {
+  return fmt::format(
+      "{} (RLIMIT_NOFILE is {})",
+      std::string(MakeSystemError("accept an API connection", error_number).message()),
+      getdtablesize());
+}
 
 }  // namespace
 
-ConnectionAcceptor::ConnectionAcceptor(FileDescriptor listener,
+ConnectionAcceptor::ConnectionAcceptor(FileDescriptor listener, MemoryAccount& memory,
                                        std::function<void(int)> on_accepted)
     : listener_(std::move(listener)),
       on_accepted_(std::move(on_accepted)),
+      budget_(memory),
       watch_(thread_.GetLoop(), listener_.Get(), [this] { AcceptConnection(); }),
       resume_timer_(thread_.GetLoop().GetTimers(), [this] { watch_.SetEvents(EPOLLIN); }) {
   thread_.Start();
@@ -33,13 +43,17 @@ void ConnectionAcceptor::AcceptConnection() {
   const int socket = accept4(listener_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
   if (socket < 0) {
     if (errno == EAGAIN || errno == ECONNABORTED) return;
-    LogRefusal(errno);
+    LogRefusal(DescribeAcceptError(errno));
     watch_.SetEvents(0);
     resume_timer_.StartAfter(kRetryDelay);
   } else if (IsReservedDescriptor(socket)) {
     close(socket);
-    LogRefusal(EMFILE);
+    LogRefusal(DescribeAcceptError(EMFILE));
+  } else if (const absl::Status status = budget_.AdmitConnection(socket); !status.ok()) {
+    close(socket);
+    LogRefusal("cannot accept an API connection: " + std::string(status.message()));
   } else {
+    SetSocketOption(socket, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
     SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
     SetSocketOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedDataTimeoutMs);
     on_accepted_(socket);
@@ -53,13 +67,11 @@ bool ConnectionAcceptor::IsReservedDescriptor(int descriptor) {
   return descriptor >= limit - ((limit - lowest_descriptor_) / 4);
 }
 
-void ConnectionAcceptor::LogRefusal(int error_number) {
+void ConnectionAcceptor::LogRefusal(const std::string& reason) {
   const TimePoint now = thread_.GetLoop().Now();
   if (now < next_log_time_) return;
   next_log_time_ = now + kLogInterval;
-  spdlog::warn("{} (RLIMIT_NOFILE is {})",
-               std::string(MakeSystemError("accept an API connection", error_number).message()),
-               getdtablesize());
+  spdlog::warn("{}", reason);
 }
 
 }  // namespace cutover

@@ -42,7 +42,7 @@ constexpr size_t kMaxStreamRequestFields = 8192;
 // A call's gRPC objects, and one small reply.
 constexpr uint64_t kCallBytes = uint64_t{8} << 10;
 // What gRPC may hold on any host, in connections and in requests that have partly arrived.
-constexpr uint64_t kMinQuotaBytes = uint64_t{16} << 20;
+constexpr uint64_t kMinQuotaBytes = uint64_t{6} << 20;
 constexpr Duration kQuotaInterval = 100ms;
 
 using Event = GrpcCall::Event;
@@ -209,11 +209,12 @@ absl::Status GrpcServer::Listen(const std::string& address, const CredentialStor
   AcceptNextCall();
   thread_ = std::thread([this] { ServeQueue(); });
   pthread_setname_np(thread_.native_handle(), "api");
-  acceptor_ = std::make_unique<ConnectionAcceptor>(*std::move(listener), [this](int socket) {
-    grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
-    parameters.fd = socket;
-    connection_sink_->HandleNewConnection(&parameters);
-  });
+  acceptor_ =
+      std::make_unique<ConnectionAcceptor>(*std::move(listener), memory_, [this](int socket) {
+        grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
+        parameters.fd = socket;
+        connection_sink_->HandleNewConnection(&parameters);
+      });
   return absl::OkStatus();
 }
 
@@ -230,9 +231,9 @@ GrpcServer::~GrpcServer() {
   thread_.join();
 }
 
-// gRPC 1.51 buffers a whole request before it shows any of it, and only its quota bounds that.
-// Above the quota it closes idle connections, and then resets calls. What it holds is no longer
-// available, so it gets about half of what the host can spare.
+// The quota frees the memory of requests that never end: above it, gRPC closes idle connections and
+// then resets calls. What gRPC holds is no longer available, so it gets about half of what the host
+// can spare.
 void GrpcServer::UpdateQuota() {
   const TimePoint now = SteadyClock().Now();
   if (now < next_quota_time_) return;
