@@ -49,10 +49,14 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
       control_store_(etcd.CreateStore(CreateExecutor(control_thread))),
       control_store_client_(*control_store_, control_thread.GetLoop().GetTimers(),
                             std::random_device()()),
-      control_drain_client_(DrainClient::Create(
-          {control_thread.GetLoop().GetTimers(), control_store_client_, GetUnixMilliseconds,
-           CreateProbeFunction(context, control_thread), CreateViewSink(context)},
-          kDrainCallTimeout)),
+      control_drain_client_(
+          DrainClient::Create({.timers = control_thread.GetLoop().GetTimers(),
+                               .store = control_store_client_,
+                               .get_unix_ms = GetUnixMilliseconds,
+                               .probe_host = CreateProbeFunction(context, control_thread),
+                               .on_orphaned_vm = CreateViewSink(context),
+                               .requester = context.host.GetSelf()},
+                              kDrainCallTimeout)),
       fleet_service_(etcd, context.host.GetSelf(), credentials, CreateViewSink(context),
                      CreateProbeFunction(context, control_thread)),
       local_service_(

@@ -24,7 +24,11 @@ template <typename Result, typename Start>
 Result AwaitDrainClient(const BlockingDirectory& directory, const Start& start) {
   return directory.Await<Result>([&](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
     std::shared_ptr<DrainClient> drain_client =
-        DrainClient::Create({client.GetTimers(), client, GetUnixMilliseconds}, kDirectoryTimeout);
+        DrainClient::Create({.timers = client.GetTimers(),
+                             .store = client,
+                             .get_unix_ms = GetUnixMilliseconds,
+                             .requester = directory.GetRequester()},
+                            kDirectoryTimeout);
     start(*drain_client, done);
     return drain_client;
   });

@@ -59,6 +59,23 @@ TEST_F(DrainAnswerTest, LateCancelDoesNotEndALaterDrain) {
   EXPECT_EQ(WaitForDrain(id).state(), v1::DRAIN_STATE_COMPLETED);
 }
 
+TEST_F(DrainAnswerTest, FencedHostRecordsNoCommand) {
+  FakeFleet::Host& host = fleet_.GetHost("r0h1");
+  const auto client = DrainClient::Create({.timers = host.client.GetTimers(),
+                                           .store = host.client,
+                                           .get_unix_ms = [this] { return fleet_.GetUnixMs(); },
+                                           .requester = HostRef::FromProto(host.record.ref())},
+                                          3s);
+  fleet_.FenceHost("r0h1");
+  absl::Status status;
+  client->SetCordon(CreateCordonRequest({"r0h0"}, true),
+                    [&](const auto& reply) { status = reply.status(); });
+  fleet_.RunFor(10s);
+
+  EXPECT_TRUE(absl::IsUnavailable(status));
+  EXPECT_FALSE(GetAgent().IsCordoned());
+}
+
 TEST_F(DrainAnswerTest, CommandsForOtherHostsDoNotSupersedeACommand) {
   const auto cordon = Issue(CreateCordonRequest({"r0h0"}, true));
   ASSERT_TRUE(fleet_.SetCordon({"r0h1"}, true).ok());

@@ -292,6 +292,7 @@ class DrainClientImpl final : public DrainClient {
   void RunEdit(DrainCommand command, Function<Reply> edit, Callback<Reply> done) {
     if (IsMutated(environment_.mutation, Mutation::kAnswerBeforeHostsConfirm))
       command.list_pending_hosts = nullptr;
+    if (environment_.requester) command.guards = {RequireUnfenced(*environment_.requester)};
     command.apply = [edit = std::move(edit)](DrainSnapshot& snapshot) {
       return EncodeCommandResult(edit(snapshot));
     };

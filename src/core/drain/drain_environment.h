@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "base/mutation.h"
 #include "base/timer.h"
@@ -24,6 +25,8 @@ struct DrainEnvironment {
   // destination may not know of that attempt.
   std::function<void(const VmView&)> on_orphaned_vm = nullptr;
   Mutation mutation = Mutation::kNone;
+  // For DrainClient: the host that it runs on, whose commands fail once that is fenced.
+  std::optional<HostRef> requester = std::nullopt;
 };
 
 }  // namespace cutover

@@ -75,7 +75,9 @@ class DrainCommandRun {
                   ResultCallback<std::string> done)
       : store_(store), command_(std::move(command)), timeout_(timeout), done_(std::move(done)) {
     step_ = RunCommand(
-        store_, {command_.id, [this](auto on_plan) { return CreatePlan(std::move(on_plan)); }},
+        store_,
+        {command_.id, [this](auto on_plan) { return CreatePlan(std::move(on_plan)); },
+         command_.guards},
         timeout_, [this](const absl::StatusOr<CommandOutcome>& outcome) { WaitForHosts(outcome); });
   }
 

@@ -30,6 +30,8 @@ struct DrainCommand {
   // The command succeeds once there is none, and is unconfirmed if that takes over a second.
   std::function<std::set<std::string>(const DrainSnapshot&)> list_pending_hosts;
   SnapshotSurvey survey = nullptr;
+  // As in Command.
+  std::vector<Compare> guards = {};
 };
 
 // `query` with SnapshotQuery::is_logged in each round.

@@ -23,6 +23,8 @@ class BlockingDirectory {
                              Duration timeout = 10s)
       : etcd_(etcd), requester_(std::move(requester)), timeout_(timeout) {}
 
+  const std::optional<HostRef>& GetRequester() const { return requester_; }
+
   absl::StatusOr<HostView> GetHost(const std::string& name) const;
   absl::StatusOr<std::vector<HostView>> ListHosts() const;
 
