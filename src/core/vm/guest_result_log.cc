@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kReplyMemoryOverheadBytes = 80;
 // The tags, lengths and sequence of an exported result.
 constexpr size_t kEncodingOverheadBytes = 28;
+constexpr size_t kRetainedCapacity = 64;
 constexpr uint8_t kErrorFlag = 0x80;
 static_assert(static_cast<int>(ResultCode::kCount) <= kErrorFlag &&
               v1::GuestCall::Operation_MAX < static_cast<int>(kErrorFlag));
@@ -99,7 +100,7 @@ void GuestResultLog::Release(uint64_t sequence) {
   const auto states_end = states_.begin() + static_cast<ptrdiff_t>(GetIndex(sequence) + 1);
   for (auto state = states_.begin(); state != states_end; ++state) CountState(*state, -1);
   states_.erase(states_.begin(), states_end);
-  if (GetCount() + sizeof(states_) < states_.capacity() / 4) states_.shrink_to_fit();
+  if (states_.capacity() > std::max(4 * GetCount(), kRetainedCapacity)) states_.shrink_to_fit();
   const auto end = replies_.upper_bound(sequence);
   for (auto reply = replies_.begin(); reply != end; ++reply) {
     encoded_reply_bytes_ -= reply->second.encoded.size();
