@@ -15,9 +15,12 @@ A longer challenge alone would not have been enough: a watch on a member with a 
 Copies of one command share a challenge. A second copy must neither hide an answer by writing the key again, nor count as one. So each keeps the value that it finds,
 and only a missing key or a new value is an answer. Time in which etcd or the serving host is slow does not count as silence.
 
-**Cost.** The fence of a silent host takes 9 s instead of 4, and 21 s for a host of 0.5.0, which does not poll. The CLI of 0.5.0 gives up on the latter after 10 s, and the fence then still applies.
+A second model-run test found two regressions of the first fix in mixed fleets. A host of 0.5.0 overwrites the challenge with an empty value; a later copy replaced that, which earlier copies took for an answer, so a dead host
+was refused. An empty value is now kept too. And the CLI of 0.5.0 gave up after 10 s of the 20, and reported a failure before the fence applied. A client with so short a timeout now gets the check of 8 s.
+
+**Cost.** The fence of a silent host takes 8 s instead of 4, and 20 s for a host of 0.5.0, which does not poll.
 Each host makes one read per second. A fence that sees a connection to etcd break reports an unknown result.
 
-**Limits.** A sign of life on the network in the last second before the write can be missed. A fence that an old client sends, or that only an old host can serve, has the old checks.
+**Limits.** A sign of life on the network in the last second before the write can be missed. A fence that an old host serves has the old checks, and the CLI of 0.5.0 can still fence a host of 0.5.0 whose etcd member is silent.
 
 **Tests.** `test_fence_partitions.py`, `test_upgrade_fence.py`, `CommandTest.FenceFailsIfTheHostWritesAfterTheLastRead` and `ConcurrentChallengeHidesNoAnswerAndIsNoAnswer`.

@@ -31,6 +31,9 @@ constexpr Duration kChallengeTimeout = 8s;
 static_assert(kChallengeTimeout >= kRecordRepairTime);
 // Version 0.5.0 does not poll, and its watch leaves a silent member after up to 15 s.
 constexpr Duration kWatchOnlyChallengeTimeout = 20s;
+// That version's CLI waits 10 s, and would report a failure before the fence applies. A client that
+// waits less than this gets kChallengeTimeout, which is still longer than its own version's check.
+constexpr Duration kMinClientTimeoutForWatch = 15s;
 // Each round of probes asks a new sample of the other hosts.
 constexpr size_t kWitnessesPerRound = 64;
 
@@ -116,19 +119,22 @@ absl::Status FenceGuard::ProbeUntilTimeout(const HostView& host, const Challenge
     return other.is_fenced || other.record.ref().name() == name;
   });
   const std::vector<std::string> addresses = {host.record.api_address(), challenge.host.address};
-  const Duration timeout =
-      host.record.version().starts_with("0.5.") ? kWatchOnlyChallengeTimeout : kChallengeTimeout;
+  const bool waits_for_watch =
+      host.record.version().starts_with("0.5.") && client_timeout_ >= kMinClientTimeoutForWatch;
+  const Duration timeout = waits_for_watch ? kWatchOnlyChallengeTimeout : kChallengeTimeout;
   // A delay of this host or of etcd does not count as silence.
-  for (Duration silence{}; silence < timeout; silence += kProbeTimeout) {
+  for (Duration silence{}; silence < timeout;) {
+    const TimePoint start_time = GetSteadyTime();
+    const Duration port_timeout = silence == Duration::zero() ? kFirstPortTimeout : kProbeTimeout;
     std::vector<std::future<bool>> channel_probes =
         StartChannelProbes(probe_, challenge.host, *witnesses);
-    const absl::StatusOr<std::optional<size_t>> port = FindRespondingPort(
-        addresses, silence == Duration::zero() ? kFirstPortTimeout : kProbeTimeout);
+    const absl::StatusOr<std::optional<size_t>> port = FindRespondingPort(addresses, port_timeout);
     if (!port.ok()) return port.status();
     const std::optional<size_t> index = *port;
     const bool has_responded = index && !IsAddressReassigned(host, credentials_);
     const absl::StatusOr<bool> is_heard = has_responded ? true : AwaitAnyReply(channel_probes);
     if (!is_heard.ok()) return is_heard.status();
+    silence += std::min(GetSteadyTime() - start_time, port_timeout);
     // This comes last, since a successor may have registered and answered the probes.
     const absl::StatusOr<Verdict> verdict = ReadVerdict(challenge);
     if (!verdict.ok() || *verdict == Verdict::kAlreadyFenced) return verdict.status();

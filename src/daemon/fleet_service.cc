@@ -76,7 +76,10 @@ void FleetService::AddMethods(RpcServer& server) {
   AddMethod(server, &FleetService::GetHost);
   AddMethod(server, &FleetService::GetLogSegment);
   AddMethod(server, &FleetService::SetCordon);
-  AddMethod(server, &FleetService::FenceHost);
+  server.AddMethod<v1::FenceHostRequest, v1::FenceHostReply>(
+      [this](const auto& request, const auto& responder) {
+        responder.Send(FenceHost(request, responder.GetCall()));
+      });
   AddMethod(server, &FleetService::ListVms);
   server.AddMethod<v1::GetVmRequest, v1::GetVmReply>(
       [this](const auto& request, const auto& responder) {
@@ -147,11 +150,12 @@ absl::StatusOr<v1::SetCordonReply> FleetService::SetCordon(
 }
 
 // A refusal is recorded too, since a slower copy's probe may find the same host silent.
-absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(
-    const v1::FenceHostRequest& request) const {
+absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(const v1::FenceHostRequest& request,
+                                                           const ServerCall& call) const {
   const absl::StatusOr<HostView> host = directory_.GetHost(request.host());
   if (!host.ok() && !absl::IsNotFound(host.status())) return host.status();
-  FenceGuard guard(etcd_, directory_, probe_, credentials_);
+  FenceGuard guard(etcd_, directory_, probe_, credentials_,
+                   call.GetDeadline() - std::chrono::system_clock::now());
   FenceCommand command = host.ok() ? DecideFence(*host, request.incarnation(), guard)
                                    : FenceCommand{.result = host.status()};
   if (absl::IsUnavailable(command.result.status())) return command.result.status();

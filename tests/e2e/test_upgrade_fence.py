@@ -1,8 +1,10 @@
 """`host fence` in a fleet of two versions. test_upgrade.py describes the variables."""
 
+import json
 import os
 import signal
 import sys
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -12,6 +14,7 @@ from known_issues import assert_promise
 from partition_harness import run_in_namespace
 from test_upgrade import RELEASED_BIN_VARIABLES, pytestmark  # noqa: F401
 
+WATCH_ONLY_CHALLENGE_SECONDS = 20
 CLIENT_SCRIPT = """
 import sys, cutover_client
 cutover_client.Client(sys.argv[1]).fence_host("target")
@@ -56,3 +59,23 @@ def test_host_that_does_not_poll_has_time_to_leave_a_paused_member(fleet):
     fleet.send_signal(member, signal.SIGSTOP)
     wait_until(lambda: "still answers" in fleet.run("host", "fence", "target",
                                                     expected_status=1).stderr, "target answers")
+
+
+@run_in_namespace
+def test_released_cli_fences_a_dead_host_of_its_version(fleet):
+    start_mixed_fleet(fleet, "0.5.0", "target")
+    fleet.set_endpoints("new")
+    fleet.send_signal("target", signal.SIGSTOP)
+    program = Path(os.environ[RELEASED_BIN_VARIABLES["0.5.0"]], "cutover")
+    fleet.spawn("host", "fence", "target", program=program).wait(TIMEOUT_SECONDS)
+
+    # A busy machine can miss the CLI's 10 s, so the bound is that of the longer check.
+    def list_fence_times():
+        lines = map(json.loads, fleet.read_log("new").splitlines())
+        return [datetime.fromisoformat(line["time"]) for line in lines
+                if line.get("method") == "FenceHost"]
+
+    wait_until(lambda: len(list_fence_times()) >= 2, "the audit log has the fence's result")
+    request_time, result_time = list_fence_times()[:2]
+    assert (result_time - request_time).total_seconds() < WATCH_ONLY_CHALLENGE_SECONDS
+    assert fleet.get_hosts()["target"]["state"] == "fenced"

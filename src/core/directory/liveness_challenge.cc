@@ -92,7 +92,7 @@ RequestHandle StartChallenge(StoreClient& client, const HostRef& host,
   const auto step = std::make_shared<RequestHandle>();
   const auto update = [value = fmt::format("{:016x}", client.GetRandom().DrawBits())](
                           const std::optional<KeyValue>& entry) {
-    return StoreClient::KeyUpdate::Put(entry && !entry->value.empty() ? entry->value : value);
+    return StoreClient::KeyUpdate::Put(entry ? entry->value : value);
   };
   const auto write_key = [=, &client, &next = *step,
                           done = std::move(done)](const absl::StatusOr<TransactionResult>& read) {

@@ -31,6 +31,9 @@ class CallHandle final : public ServerCall {
 
   const CallInfo& GetInfo() const override { return call_->GetState().info; }
   std::string GetClientAddress() const override { return call_->GetClientAddress(); }
+  std::chrono::system_clock::time_point GetDeadline() const override {
+    return call_->GetDeadline();
+  }
 
   void SetVmName(const std::string& vm_name) override {
     const std::lock_guard lock(mutex_);
@@ -79,6 +82,12 @@ std::shared_ptr<ServerCall> GrpcCall::CreateHandle(std::shared_ptr<GrpcCall> cal
 std::string GrpcCall::GetClientAddress() {
   const std::lock_guard lock(mutex_);
   return stream_ != nullptr ? stream_->context.peer() : "";
+}
+
+std::chrono::system_clock::time_point GrpcCall::GetDeadline() {
+  const std::lock_guard lock(mutex_);
+  return stream_ != nullptr ? stream_->context.deadline()
+                            : std::chrono::system_clock::time_point::max();
 }
 
 void GrpcCall::StartRead() {

@@ -64,6 +64,7 @@ class GrpcCall {
   // These are thread-safe.
   State& GetState() { return state_; }
   std::string GetClientAddress();
+  std::chrono::system_clock::time_point GetDeadline();
   void OnRequestHandled();
   void Write(const google::protobuf::Message& reply);
   void Finish(const absl::Status& status, const google::protobuf::Message* reply);

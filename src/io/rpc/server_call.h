@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 #include <google/protobuf/message.h>
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -23,6 +24,8 @@ class ServerCall {
 
   virtual const CallInfo& GetInfo() const = 0;
   virtual std::string GetClientAddress() const = 0;
+  // The maximum if the client has set none.
+  virtual std::chrono::system_clock::time_point GetDeadline() const = 0;
   // Names the VM that the call concerns.
   virtual void SetVmName(const std::string& vm_name) = 0;
   // Called once: by Finish, or with Cancelled if the call is dropped.
