@@ -18,4 +18,9 @@ it will hold no VM again, and could never confirm.
 Tests: `test_drain_fails_if_a_drained_host_has_returned_to_service`, and the two tests of backups in `drain_answer_test.cc`.
 
 The stored word of a host that has exited could still come from a backup. So the CLI finally asks each host itself, and fails if one answers that it has a VM
-or no cordon (`test_host_that_answers_with_a_vm_overrides_the_directory`). A host that is off costs a second.
+or no cordon (`test_host_that_answers_with_a_vm_overrides_the_directory`). A host that is off costs a second. `patch_fleet.py` asks
+before each reboot. A model-run test of these fixes showed that case on real processes (`test_restore_drained_hosts.py`).
+
+Still open: until a host has reached a restored etcd, `drain status` shows what the backup says of it. If it had exited on SIGTERM then, and is now cut off
+from the operator too, `drain` believes that as well. Requiring a new report of such a host would make every `drain` of a stopped host wait for a fence. The fix
+needs [generations](directory-generations.md).

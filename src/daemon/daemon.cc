@@ -229,11 +229,11 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
                                             .page_dscp = config_.page_dscp})));
   PageTransport& pages = transport_->GetPageTransport();
   pages.SetBandwidthLimit(config_.migration.bytes_per_second);
-  const DrainEnvironment drain_environment = {loop_.GetTimers(), *store_client_,
-                                              GetUnixMilliseconds,
-                                              [this](const HostProbe& probe, ProbeCallback done) {
-                                                host_->ProbeHost(probe, std::move(done));
-                                              }};
+  DrainEnvironment drain_environment = {loop_.GetTimers(), *store_client_, GetUnixMilliseconds,
+                                        [this](const HostProbe& probe, ProbeCallback done) {
+                                          host_->ProbeHost(probe, std::move(done));
+                                        }};
+  drain_environment.requester = session_->GetSelf();
   drain_client_ = DrainClient::Create(drain_environment, kDrainCallTimeout);
   drain_agent_ = DrainAgent::Create(
       session_->GetView().record,

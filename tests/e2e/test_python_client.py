@@ -160,6 +160,19 @@ def test_example_uncordons_no_host_whose_reboot_is_still_to_come(library_directo
     assert cluster.get_hosts()["r0h0"]["cordoned"] and "patched" not in patch.stdout.read()
 
 
+def test_example_reboots_no_host_that_answers_with_a_vm(api, cluster, monkeypatch, tmp_path):
+    monkeypatch.syspath_prepend(CLIENT_DIRECTORY / "examples")
+    patch_fleet = importlib.import_module("patch_fleet")
+    cluster.create_vm("web", "r0h0")
+    cluster.run("host", "cordon", "r0h0")
+    arguments = argparse.Namespace(cluster=cluster.directory, restart_only=True, reboot_timeout=3,
+                                   reboot_command=["sh", "-c", f"touch {tmp_path}/$0"])
+
+    with pytest.raises(patch_fleet.PatchError, match="not safe to reboot"):
+        patch_fleet.reboot_host("r0h0", arguments)
+    assert not (tmp_path / "r0h0").exists()
+
+
 @pytest.mark.parametrize("has_rebooted", [False, True])
 def test_example_takes_only_the_uptime_as_proof_of_a_remote_reboot(api, cluster, monkeypatch,
                                                                    has_rebooted):
@@ -167,6 +180,7 @@ def test_example_takes_only_the_uptime_as_proof_of_a_remote_reboot(api, cluster,
     patch_fleet = importlib.import_module("patch_fleet")
     monkeypatch.setattr(patch_fleet, "is_local", lambda status: False)
     with api.Client(cluster.directory) as client:
+        client.cordon_hosts(["r0h0"])
         status = client.get_host_status("r0h0")
     assert 0 < status.machine_uptime.total_seconds() <= time.clock_gettime(time.CLOCK_BOOTTIME)
     if has_rebooted:

@@ -45,6 +45,10 @@ def reboot_host(name: str, arguments: argparse.Namespace) -> None:
     A new incarnation is no proof of that, since the daemon may restart before the reboot begins.
     """
     with Client(arguments.cluster, HOST_TIMEOUT_SECONDS) as client:
+        # The drain's status is from the directory, which a restore may have made wrong.
+        status = poll_host(client, name)
+        if status and (status.reserved_bytes or not status.host.is_cordoned):
+            raise PatchError(f"{name} answers that it is not safe to reboot")
         (old_host,) = client.list_hosts([name])
         order_time = time.monotonic()
         subprocess.check_call([*arguments.reboot_command, name])

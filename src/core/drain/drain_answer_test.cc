@@ -103,6 +103,20 @@ TEST_F(DrainAnswerTest, ReportInABackupDoesNotAnswerForAHostThatIsCutOff) {
   EXPECT_FALSE(status.hosts(0).safe_to_reboot());
 }
 
+TEST_F(DrainAnswerTest, RepeatedDrainNamesADrainedHostThatIsOffUntilItReturns) {
+  const uint64_t id = WaitForDrain(StartDrain(SelectRack(0))).id();
+  fleet_.RunFor(60s);
+  fleet_.KillHost("r0h0");
+  ASSERT_EQ(StartDrain(SelectRack(0)), id);
+  EXPECT_EQ(GetStatus(id).hosts(0).state(), v1::HOST_DRAIN_STATE_PENDING);
+  fleet_.RunFor(11s);
+  EXPECT_EQ(GetStatus(id).hosts(0).state(), v1::HOST_DRAIN_STATE_UNREACHABLE);
+  EXPECT_THAT(GetStatus(id).hosts(0).detail(), testing::HasSubstr("was drained"));
+
+  fleet_.StartHost("r0h0");
+  EXPECT_EQ(GetStatus(id).state(), v1::DRAIN_STATE_COMPLETED);
+}
+
 TEST_F(DrainAnswerTest, StoppingHostEmptiesItselfAfterARestoreHasErasedItsDrain) {
   fleet_.CreateVms("r0h0", 2, 64 * kMiB);
   const MemoryDatabase::Backup backup = fleet_.GetDatabase().CreateBackup();

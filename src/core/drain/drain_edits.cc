@@ -172,10 +172,12 @@ absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::s
 }
 
 // What a host has reported earlier may be from before a restore of the directory.
-void RequireNewReports(const DrainSnapshot& snapshot, DrainEntry& drain) {
+void RequireNewReports(const DrainSnapshot& snapshot, DrainEntry& drain, int64_t now_unix_ms) {
   if (IsResultOutdated(snapshot, drain)) drain.record.clear_result();
-  for (records::DrainRecord::Member& member : *drain.record.mutable_members())
+  for (records::DrainRecord::Member& member : *drain.record.mutable_members()) {
     member.set_start_generation(snapshot.hosts.at(member.host()).directive.generation());
+    member.set_start_unix_ms(now_unix_ms);
+  }
   drain.is_changed = true;
 }
 
@@ -278,7 +280,7 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
     MergeSettings(host, request.settings(), now_unix_ms);
   }
   EnterOpenDrains(snapshot, *names);
-  RequireNewReports(snapshot, snapshot.drains.at(*id));
+  RequireNewReports(snapshot, snapshot.drains.at(*id), now_unix_ms);
   v1::StartDrainResponse response;
   response.set_id(*id);
   response.set_was_joined(joined != nullptr);

@@ -45,8 +45,8 @@ v1::HostDrainState DeriveHostState(const HostEntry& host,
       return v1::HOST_DRAIN_STATE_DEADLINE_EXCEEDED;
     if (IsPauseApplied(host)) return v1::HOST_DRAIN_STATE_PAUSED;
   }
-  // A drained host is idle, so the age of its report means nothing.
-  if (host.HasReportedSafe()) return v1::HOST_DRAIN_STATE_PENDING;
+  // A drained host is idle until the next command.
+  if (host.HasReportedSafe()) start_unix_ms = member.start_unix_ms();
   if (now_unix_ms - std::max(host.report.write_unix_ms(), start_unix_ms) > kMaxReportAgeMs) {
     return v1::HOST_DRAIN_STATE_UNREACHABLE;
   }
@@ -59,11 +59,12 @@ v1::HostDrainState DeriveHostState(const HostEntry& host,
 std::string DescribeHostState(const HostEntry& host, v1::HostDrainState state) {
   switch (state) {
     case v1::HOST_DRAIN_STATE_PENDING:
-      return host.HasReportedSafe()
-                 ? "the host was drained, but has not confirmed that to this command; if it is "
-                   "off, start or fence it"
-                 : "the host has not yet confirmed the latest command";
+      return "the host has not yet confirmed the latest command";
     case v1::HOST_DRAIN_STATE_UNREACHABLE:
+      if (host.HasReportedSafe()) {
+        return "the host was drained, but has not confirmed that to this command; if it is off, "
+               "start or fence it";
+      }
       return "the host does not report; if 'cutover host list' shows that it answers, check etcd, "
              "and if it is dead, restart or fence it";
     case v1::HOST_DRAIN_STATE_STOPPED:

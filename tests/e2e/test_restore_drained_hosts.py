@@ -1,0 +1,39 @@
+"""The backup shows a host as drained and stopped. It runs a VM again, and cannot reach etcd."""
+
+import signal
+
+from harness import wait_until
+from known_issues import assert_promise, expect_violation
+from partition_harness import run_in_namespace
+from restore_harness import repeat_until_success
+
+
+def restore_backup_of_stopped_host(fleet):
+    fleet.start_etcd()
+    fleet.start_hosts("other", "patched")
+    fleet.run("drain", "patched")
+    fleet.send_signal("patched", signal.SIGTERM)
+    wait_until(lambda: fleet.get_exit_status("patched") == 0, "the host has exited")
+    backup = fleet.save_backup()
+    fleet.start_hosts("patched")
+    fleet.set_endpoints("other")
+    fleet.run("host", "uncordon", "patched")
+    fleet.create_vm("web", "patched")
+    fleet.cut_off_from_etcd("patched")
+    fleet.restore_etcd(backup)
+    repeat_until_success(fleet, "drain", "status")
+
+
+@run_in_namespace
+def test_drain_fails_for_the_host(fleet):
+    restore_backup_of_stopped_host(fleet)
+    fleet.run("drain", "patched", "--deadline", "20s", expected_status=1)
+
+
+@expect_violation("After a restore, `drain status` can show the backup's `safe_to_reboot` for a "
+                  "host that runs VMs and has not yet reached etcd; `host list` asks the host.")
+@run_in_namespace
+def test_status_does_not_show_the_host_as_safe(fleet):
+    restore_backup_of_stopped_host(fleet)
+    (drain,) = fleet.run_json("drain", "status")
+    assert_promise(not drain["hosts"][0]["safe_to_reboot"], f"the status is {drain}")
