@@ -24,6 +24,11 @@ constexpr Duration kEndSessionTimeout = 200ms;
 // If the VM misses the end of a session, another client may get its last ports again.
 constexpr Duration kEndSessionWithPortsTimeout = 5s;
 constexpr Duration kWaitReportInterval = 5s;
+// Probes queue behind a call's data, so their silence does not prove that its connection has died.
+// A call gets time to transfer its data at 16 KB/s, and more after each attempt without a reply.
+constexpr Duration kMinConnectionWait = 5s;
+constexpr Duration kConnectionWaitPerByte = 64us;
+constexpr int kMaxConnectionWaitFactor = 16;
 constexpr Duration kMaxRetryDelay = 100ms;
 
 uint32_t GetRemainingMilliseconds(TimePoint deadline) {
@@ -113,6 +118,7 @@ void GuestSession::WaitForReplies(const ReplyCallback& on_reply) {
     status = RepeatUntilAnswered();
   }
   oldest_call_start_ = GetSteadyTime();
+  connection_wait_factor_ = 1;
   if (!status.ok()) {
     do {
       const bool may_have_run = confirmed_sequence_ > 0 && sent_sequence_ > confirmed_sequence_;
@@ -256,7 +262,7 @@ absl::Status GuestSession::CallWithoutStream() {
   request.mutable_call()->set_sequence(sequence);
   const std::string address = locator_.GetAddress();
   absl::StatusOr<v1::GuestReply> reply = client_.GetRpc().Call<v1::GuestReply>(
-      address, request, kCallTimeout, CreateDepartureCheck(), kPollInterval);
+      address, request, kCallTimeout + GetConnectionWait(), CreateDepartureCheck(), kPollInterval);
   if (absl::IsAborted(reply.status()) && sequence < sent_sequence_) {
     reply = ConvertFailure(absl::AbortedError("the VM's host keeps only the last call's reply"),
                            /*may_have_run=*/true);
@@ -270,13 +276,24 @@ absl::Status GuestSession::CallWithoutStream() {
   return absl::OkStatus();
 }
 
+Duration GuestSession::GetConnectionWait() const {
+  size_t size_bytes = data_bytes_;
+  for (const v1::GuestCall& call : calls_) size_bytes += call.length();
+  return connection_wait_factor_ *
+         (kMinConnectionWait + std::min(size_bytes, kMaxStreamDataBytes) * kConnectionWaitPerByte);
+}
+
 std::function<bool()> GuestSession::CreateDepartureCheck() {
   const TimePoint start = GetSteadyTime();
   return [this, address = locator_.GetAddress(), start, next_check = start]() mutable {
     if (GetSteadyTime() < next_check) return false;
-    // The probes would use another connection, and say nothing about the stream's.
-    if (stream_ != nullptr && !stream_->CheckConnection().ok()) return true;
     const Duration age = GetSteadyTime() - start;
+    // The probes would use another connection, and say nothing about the stream's.
+    if (age >= kMinConnectionWait && stream_ != nullptr && age >= GetConnectionWait() &&
+        !stream_->CheckConnection().ok()) {
+      connection_wait_factor_ = std::min(2 * connection_wait_factor_, kMaxConnectionWaitFactor);
+      return true;
+    }
     const Duration interval = std::clamp(age / 4, kPollInterval, kMaxCheckInterval);
     const bool has_left = HasVmLeft(address, age, interval);
     next_check = GetSteadyTime() + interval;

@@ -76,6 +76,8 @@ class GuestSession {
   size_t CountSendableCalls() const { return confirmed_sequence_ == 0 ? 1 : calls_.size(); }
   void CopyCall(size_t index, v1::GuestCall& copy) const;
   void RemoveOldestCall();
+  // How long the calls wait on a connection that may have died.
+  Duration GetConnectionWait() const;
   // Returns a function that is polled while a call is unanswered.
   std::function<bool()> CreateDepartureCheck();
   bool HasVmLeft(const std::string& address, Duration call_age, Duration timeout);
@@ -102,6 +104,7 @@ class GuestSession {
 
   std::unique_ptr<RpcStream> stream_;
   StreamProgress progress_;
+  int connection_wait_factor_ = 1;
   // Members, so that their elements are allocated once.
   v1::GuestCallBatch batch_;
   v1::GuestReplyBatch replies_;

@@ -2,8 +2,10 @@
 
 import contextlib
 import json
+import math
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -78,6 +80,7 @@ class TcpRelay:
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.sockets, self.dropped_sockets = [self.listener], set()
+        self.bytes_per_second = math.inf
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def drop_connections(self):
@@ -101,6 +104,7 @@ class TcpRelay:
     def forward_bytes(self, source, destination):
         with contextlib.suppress(OSError):
             while data := source.recv(65536):
+                time.sleep(len(data) / self.bytes_per_second)
                 if source not in self.dropped_sockets:
                     destination.sendall(data)
             if source not in self.dropped_sockets:

@@ -124,6 +124,20 @@ def test_python_leaves_a_connection_that_died_silently(api, notify_web, proxied_
         assert wait_until(lambda: results, "take_pending has returned") == [[1]]
 
 
+def test_slow_connection_is_not_taken_for_a_dead_one(api, shared_cluster, proxied_fleet):
+    guest_arguments = ("guest", shared_cluster.create_vm("web", "r0h0"), "--cluster")
+    proxied_fleet.insert_relay("r0h0").bytes_per_second = MEBIBYTE / 12
+    cli_guest = Guest(shared_cluster.spawn(*guest_arguments, proxied_fleet.directory))
+    cli_guest.send("read_memory", address=0, length=MEBIBYTE)
+    results = []
+    with api.Client(proxied_fleet.directory) as client:
+        guest = client.open_guest("web")
+        threading.Thread(target=lambda: results.append(guest.read_memory(0, MEBIBYTE)),
+                         daemon=True).start()
+        assert cli_guest.receive()["ok"]
+        assert wait_until(lambda: results, "read_memory has returned") == [bytes(MEBIBYTE)]
+
+
 @pytest.fixture
 def open_stream(api, shared_cluster, notify_web):
     """A function that starts a StreamGuest call for `web`. Its replies are not parsed."""

@@ -15,7 +15,7 @@ import grpc
 from cutover.v1 import api_pb2, guest_pb2
 
 from cutover_client.connection import CutoverError
-from cutover_client.locator import DepartureCheck, VmLocator
+from cutover_client.locator import ConnectionWait, DepartureCheck, VmLocator
 
 # The limits of GuestCallBatch.
 MAX_CALL_COUNT = 4096
@@ -66,8 +66,7 @@ class GuestStream:
         self.written_confirmation = batch.confirmed_sequence
         self.message_count += 1
 
-    def read_replies(self) -> Sequence[Any]:
-        has_vm_left = DepartureCheck(self._locator)
+    def read_replies(self, has_vm_left: DepartureCheck) -> Sequence[Any]:
         while True:
             try:
                 item = self._replies.get(timeout=POLL_INTERVAL_SECONDS)
@@ -112,6 +111,7 @@ class GuestSession:
         self._end_timeout_seconds = END_SESSION_TIMEOUT_SECONDS
         self._data_bytes = 0
         self._oldest_call_start = 0.0
+        self._connection_wait = ConnectionWait(self._count_transfer_bytes)
         # A VM cannot tell call 1 of a forgotten client from that of a new one, so it has no effect.
         list(self.run_calls([guest_pb2.GuestCall(operation="GET_PORT", port=1)]))
 
@@ -146,6 +146,9 @@ class GuestSession:
             # An idle session leaves at most one reply in the VM, without ports.
             elif self._stream is not None and (len(replies) > 1 or any(r.ports for r in replies)):
                 self._write_batch(self._stream)
+
+    def _count_transfer_bytes(self) -> int:
+        return min(self._data_bytes + sum(int(call.length) for call in self._calls), MAX_DATA_BYTES)
 
     def _has_undelivered_replies(self) -> bool:
         return bool(self._calls) or self._delivered_sequence < self._confirmed_sequence
@@ -196,6 +199,7 @@ class GuestSession:
             time.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds + 0.0001, MAX_RETRY_DELAY_SECONDS)
         self._oldest_call_start = time.monotonic()
+        self._connection_wait = ConnectionWait(self._count_transfer_bytes)
         self._confirmed_sequence += len(replies)
         for _ in replies:
             call = self._calls.popleft()
@@ -239,7 +243,7 @@ class GuestSession:
     def _exchange_on_stream(self) -> Sequence[Any]:
         self._stream = self._stream or GuestStream(self._locator, self._confirmed_sequence)
         self._write_batch(self._stream)
-        return self._stream.read_replies()
+        return self._stream.read_replies(DepartureCheck(self._locator, self._connection_wait))
 
     def _write_batch(self, stream: GuestStream) -> None:
         first_index = stream.written_sequence - self._confirmed_sequence
@@ -268,7 +272,7 @@ class GuestSession:
                 "Cutover/CallGuest",
                 self._create_request(self._calls[0], sequence),
                 guest_pb2.GuestReply,
-                DepartureCheck(self._locator),
+                DepartureCheck(self._locator, self._connection_wait),
             )
         except CutoverError as error:
             if error.code != "ABORTED" or sequence == self._sent_sequence:

@@ -1,7 +1,7 @@
 """Follows one VM from host to host."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from cutover.v1 import api_pb2
@@ -14,8 +14,11 @@ FIRST_SEARCH_TIMEOUT_SECONDS = 0.1
 MAX_SEARCH_TIMEOUT_SECONDS = 4.0
 MAX_RETRY_DELAY_SECONDS = 0.2
 MAX_CHECK_INTERVAL_SECONDS = 1.0
-# One probe's timeout replaces a channel, so a call on the old one gets this long for its reply.
-MIN_CALL_AGE_SECONDS = 5.0
+# Probes queue behind a call's data, so their silence does not prove that its connection has died.
+# A call gets time to transfer its data at 16 KB/s, and more after each attempt without a reply.
+MIN_CONNECTION_WAIT_SECONDS = 5.0
+CONNECTION_WAIT_SECONDS_PER_BYTE = 64e-6
+MAX_CONNECTION_WAIT_FACTOR = 16
 
 
 class VmLocator:
@@ -133,6 +136,22 @@ class VmLocator:
         return self._ask_hosts(record.api_addresses, timeout_seconds)
 
 
+class ConnectionWait:
+    """How long calls wait on a connection that may have died, until they get a reply."""
+
+    def __init__(self, count_bytes: Callable[[], int]) -> None:
+        self._count_bytes = count_bytes
+        self._factor = 1
+
+    def has_ended(self, age_seconds: float) -> bool:
+        """After True, the next wait is longer."""
+        transfer_seconds = self._count_bytes() * CONNECTION_WAIT_SECONDS_PER_BYTE
+        if age_seconds < self._factor * (MIN_CONNECTION_WAIT_SECONDS + transfer_seconds):
+            return False
+        self._factor = min(2 * self._factor, MAX_CONNECTION_WAIT_FACTOR)
+        return True
+
+
 class DepartureCheck:
     """Polled while a call is unanswered. It asks where the VM is less and less often.
 
@@ -140,8 +159,9 @@ class DepartureCheck:
     error of a probe says nothing about the call.
     """
 
-    def __init__(self, locator: VmLocator) -> None:
+    def __init__(self, locator: VmLocator, connection_wait: ConnectionWait) -> None:
         self._locator = locator
+        self._connection_wait = connection_wait
         self._address = locator.address
         self._channel = locator.connection.get_channel(self._address)
         self._start_time = self._next_check_time = time.monotonic()
@@ -158,7 +178,7 @@ class DepartureCheck:
         age_seconds = time.monotonic() - self._start_time
         # Probes on another connection would not show that the call's has died.
         channel = self._locator.connection.get_channel(self._address)
-        if channel is not self._channel and age_seconds >= MIN_CALL_AGE_SECONDS:
+        if channel is not self._channel and self._connection_wait.has_ended(age_seconds):
             return True
         interval_seconds = min(age_seconds / 4, MAX_CHECK_INTERVAL_SECONDS)
         has_left = self._locator.has_left(max(interval_seconds, FIRST_SEARCH_TIMEOUT_SECONDS))
