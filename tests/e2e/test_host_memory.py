@@ -136,9 +136,9 @@ def test_full_host_keeps_its_vms_at_every_limit_and_recovers(strict_cluster, tmp
 
 
 @pytest.mark.parametrize("connection_count, call_count, request_bytes", [
-    (30, 30, b"\x0a\x80\x80\x40" + b"x" * MEBIBYTE),
+    (60, 2, b"\x0a\x80\x80\xc0\x01" + b"x" * 3 * MEBIBYTE),
     (1, 4, b"\x7a\x00" * 1_500_000),
-    (400, 1, b""),
+    (650, 1, b""),
 ], ids=["large_requests", "short_fields", "connections"])
 def test_full_host_survives_a_flood(strict_cluster, connection_count, call_count, request_bytes):
     cluster = strict_cluster

@@ -47,6 +47,7 @@ absl::Status BufferBudget::Share::CheckCharge(uint64_t size_bytes, uint64_t clie
 }
 
 absl::Status BufferBudget::Share::Charge(uint64_t size_bytes) {
+  if (size_bytes == 0) return absl::OkStatus();
   const std::lock_guard lock(budget_->mutex_);
   const auto client = budget_->bytes_by_guest_.find(guest_name_);
   const bool has_entry = is_guest_call_ && client != budget_->bytes_by_guest_.end();
@@ -62,9 +63,10 @@ void BufferBudget::Share::Release(uint64_t size_bytes) {
   const std::lock_guard lock(budget_->mutex_);
   size_bytes_ -= size_bytes;
   (is_guest_call_ ? budget_->guest_call_bytes_ : budget_->other_call_bytes_) -= size_bytes;
-  if (is_guest_call_ && (budget_->bytes_by_guest_[guest_name_] -= size_bytes) == 0) {
-    budget_->bytes_by_guest_.erase(guest_name_);
-  }
+  if (!is_guest_call_) return;
+  const auto client = budget_->bytes_by_guest_.find(guest_name_);
+  client->second -= size_bytes;
+  if (client->second == 0) budget_->bytes_by_guest_.erase(client);
 }
 
 }  // namespace cutover

@@ -40,7 +40,7 @@ struct ConnectionTable {
 
 // Never destroyed, since gRPC's threads may read until the process has exited.
 ConnectionTable& GetTable() {
-  static auto* const table = new ConnectionTable;
+  static auto* table = new ConnectionTable;
   return *table;
 }
 
@@ -111,7 +111,7 @@ bool ConnectionBudget::ChargeInput(uint64_t size_bytes) {
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" ssize_t recvmsg(int socket, msghdr* message, int flags) {
-  static auto* const receive = reinterpret_cast<decltype(&recvmsg)>(dlsym(RTLD_NEXT, "recvmsg"));
+  static auto* receive = reinterpret_cast<decltype(&recvmsg)>(dlsym(RTLD_NEXT, "recvmsg"));
   const ssize_t size = receive(socket, message, flags);
   if (size > 0 && !cutover::ConnectionBudget::ChargeReceivedBytes(socket, size)) {
     // This sends a reset, and gRPC then frees the connection's calls. After a shutdown, a client
