@@ -60,6 +60,8 @@ fenced, and `vm destroy` ends it. That adds no step to a restore, and replaces "
 11. **A host restores its own directive** if the stored one is older than the one that it enforces, and applies none until it has reported. A command for a host that has neither reported nor been fenced is UNAVAILABLE.
     Usage records and drain reports carry the generation, and `safe_to_reboot` and `drained` need the present one.
 12. **A starting host** attaches like any other. It registers if the directory is open. During recovery it registers only over a predecessor that it proves dead, and only after the 8 s, so a fleet can start with some machines off.
+    Two daemons of one name that start in the same second draw the same incarnation, and today both can serve after a restore. So a host compares `registration_id` too: one that finds
+    another's under its own incarnation exits if it holds no VM, and otherwise takes the record back, which makes the other exit. If both hold VMs, both raise an alert and admit none.
     The first hosts of an empty directory on loopback skip the 8 s if `LocalIncarnations` shows no running daemon of that cluster.
 13. **Two copies that meet end in one.** A host that runs a VM, and reads a claimed record with a higher epoch, or the same epoch and another owner, seals its copy, keeps it until `vm destroy --copy`, and raises `CutoverVmDuplicate`.
     A frame or marker from a higher epoch makes it read the record.
@@ -76,7 +78,7 @@ That removes `kStaleHostRecordDelay`, the leader's lease, `RecordOwnProcess`, `R
 | A source resumes without the writes of a destination that won and died | 6 | `abort_with_one_claim`, `reclaim_with_one_claim` |
 | A READY copy is discarded because the record lacks its attempt | 5 | `discard_without_claim` |
 | A live VM reads `lost`: its host repairs late, or a fence, a host's own record or a registration crosses the restore, or a loopback host restarts | 2, 3, 8, 9 | `attach_without_voucher`, `act_without_stream_check`, `lost_while_recovering` |
-| A second daemon fences a live host that repairs late | 10, 12 | |
+| A second daemon fences a live host that repairs late, or takes its incarnation | 10, 12 | |
 | A live VM's client gets `vm_destroyed`, or a new VM takes a live one's name | 9 | `lost_while_recovering` |
 | A fence covers only the backup's incarnation | 8, 10 | |
 | A VM that moved or was created after the backup, and died, is never `lost` | 9 | `lost_only_if_fenced` |

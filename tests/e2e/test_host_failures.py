@@ -105,12 +105,25 @@ def test_migrate_reports_a_source_that_dies(cluster):
     _, _, migrate = start_slow_migration(cluster)
     cluster.kill("r0h0")
     assert migrate.wait(TIMEOUT_SECONDS) == 1
-    # Until a fence, a source that refuses connections may still complete the attempt.
-    assert migrate.stdout.read() == "" and "not yet known" in migrate.stderr.read()
+    # The result is definite only once the destination has recorded the abort, at epoch 3.
+    if output := migrate.stdout.read():
+        assert (json.loads(output)["moved"], cluster.get_vm("web")["epoch"]) == (False, 3)
+    else:
+        assert "not yet known" in migrate.stderr.read()
     assert cluster.get_vm("web")["state"] in ("suspended", "running")
     cluster.run("host", "fence", "r0h0")
     wait_until(lambda: cluster.get_vm("web")["state"] == "lost", "web is lost")
     assert cluster.get_hosts()["r0h1"]["reserved_bytes"] == 0
+
+
+def test_migrate_has_no_result_while_nobody_can_record_one(cluster):
+    _, _, migrate = start_slow_migration(cluster)
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for host in ("r0h0", "r0h1"):
+            cluster.send_signal(host, signal_number)
+    assert migrate.wait(TIMEOUT_SECONDS) == 1
+    # Until a fence, hosts that refuse connections may still complete the attempt.
+    assert migrate.stdout.read() == "" and "not yet known" in migrate.stderr.read()
 
 
 def test_migration_outlives_its_command(cluster):
