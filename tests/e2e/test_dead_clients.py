@@ -182,7 +182,7 @@ def test_stream_limit_counts_every_byte_that_a_call_holds(api, open_stream, padd
 @pytest.mark.parametrize("client_kind", ["cli", "python"])
 def test_delayed_stream_of_a_forgotten_client_runs_no_call(
         api, shared_cluster, notify_web, proxied_fleet, client_kind):
-    held_batches = []
+    held_batches, client_ids = [], itertools.count(1)
 
     def hold_second_stream(host, requests, forward):
         first_batch = next(requests)
@@ -209,8 +209,14 @@ def test_delayed_stream_of_a_forgotten_client_runs_no_call(
 
     def end_many_sessions():
         with api.Client(shared_cluster.directory) as client:
-            for _ in range(300):
-                client.open_guest("web").close()
+            request = proxied_fleet.messages.CallGuestRequest(id=client.get_vm("web").id)
+        with test_late_commands.open_channel(shared_cluster, "r0h0") as channel:
+            for client_id in itertools.islice(client_ids, 300):
+                for sequence, operation in enumerate(("GET_PORT", "END_SESSION"), 1):
+                    request.call.CopyFrom(type(request.call)(
+                        client_id=client_id, sequence=sequence, operation=operation))
+                    channel.unary_unary("/cutover.v1.Cutover/CallGuest")(
+                        request.SerializeToString(), timeout=TIMEOUT_SECONDS)
 
     proxied_fleet.hooks["StreamGuest"] = hold_second_stream
     # From now on the VM challenges each stream that continues a session.
