@@ -21,6 +21,9 @@ The stored word of a host that has exited could still come from a backup. So the
 or no cordon (`test_host_that_answers_with_a_vm_overrides_the_directory`). A host that is off costs a second. `patch_fleet.py` asks
 before each reboot. A model-run test of these fixes showed that case on real processes (`test_restore_drained_hosts.py`).
 
+That test also found that a usage record can reach a restored etcd before its host's own record. It then confirmed the command, but its VMs were ignored, since
+it was from another incarnation. Such a record now overrides the backup's result and its fence (`ReportOfAnIncarnationThatTheBackupLacksOverridesTheBackup`).
+
 Still open: until a host has reached a restored etcd, `drain status` shows what the backup says of it. If it had exited on SIGTERM then, and is now cut off
 from the operator too, `drain` believes that as well. Requiring a new report of such a host would make every `drain` of a stopped host wait for a fence. The fix
 needs [generations](directory-generations.md).

@@ -13,7 +13,7 @@ Found by independent, model-run tests of the operator's tools, of restores and u
 | A full pipe on standard error kept it from exiting | The exit joined the log and audit threads with no timeout |
 
 Stopping is now a state of `DrainAgent`, which admission and the evacuator read before the directive. Pause, deadline, abort limit and `require_peers`
-do not apply; the bandwidth cap and `max_in_flight` do. The host rejects the copies that it is still receiving. `ShutdownDrain` records the cordon
+do not apply; `max_in_flight` does. The bandwidth cap is raised to what copies the VMs in 10 minutes, since a model-run test of this fix noted that a low one outlasts the forced reboot. The host rejects the copies that it is still receiving. `ShutdownDrain` records the cordon
 and the drain again whenever they are missing. The usage record has `is_stopping`, so that an uncordon, and a pause or cancel that could do nothing, are
 refused with the reason. An empty host exits once that record shows it safe, or after 15 s without etcd. `alarm` ends the process 10 s after the
 loop, since a host may be unable to start a thread.

@@ -142,6 +142,8 @@ absl::Status CheckAnsweringHostsAreEmpty(ClusterClient& client, const v1::ListHo
                                    &v1::HostDrainStatus::name))
       hosts.push_back({.status = host});
   }
+  // The fence may be from a backup too.
+  for (HostReport& host : hosts) host.status.mutable_info()->clear_is_fenced();
   QueryHosts(client, {}, hosts);
   for (const HostReport& host : hosts) {
     if (!host.is_reachable || (host.status.is_cordoned() && host.status.reserved_bytes() == 0))

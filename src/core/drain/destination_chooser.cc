@@ -171,7 +171,9 @@ bool DestinationChooser::MustKeepToLimits(const v1::VmSpec& vm) {
   if (limit_bytes_.empty() || planned == planned_hosts_.end()) return false;
   const Candidate* candidate = cache_.FindCandidate(planned->second.name);
   const TimePoint now = store_.GetTimers().Now();
-  return candidate != nullptr && candidate->capacity.CanHold(vm) &&
+  // The last usage of a silent host may still count the reservation for this VM.
+  return candidate != nullptr &&
+         (candidate->capacity.CanHold(vm) || candidate->inbound_bytes >= vm.memory_bytes()) &&
          now <
              deviation_times_.try_emplace(planned->first, now).first->second + kPlannedHostTimeout;
 }

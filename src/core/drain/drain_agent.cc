@@ -32,6 +32,10 @@ constexpr Duration kWriteIntervalPerVm = 200us;
 // Keeps a write within a transaction. Admission still refuses a VM of a group that is left out.
 constexpr size_t kMaxPublishedGroupBytes = kMaxTransactionBytes / 8;
 
+// A drain's cap lets a stopping host copy its VMs in this time. systemd forces a reboot after three
+// times as long.
+constexpr Duration kShutdownCopyTime = 600s;
+
 // Half of the time that a client waits for a host's status.
 constexpr Duration kConfirmationTimeout = 500ms;
 
@@ -118,8 +122,8 @@ class DrainAgentImpl final : public DrainAgent {
     // The source of such a copy may be paused for any time.
     vms_->RejectIncomingCopies(fmt::format("host {} was asked to stop", GetName()));
     evacuator_->BeginShutdown();
-    Update();
-    publisher_.RequestWrite(0s);
+    min_cap_bytes_per_second_ = vms_->GetUsedBytes() / (kShutdownCopyTime / 1s);
+    EnforceDirective();
   }
 
   bool IsShutdownRecorded() const override {
@@ -176,9 +180,13 @@ class DrainAgentImpl final : public DrainAgent {
     if (std::exchange(is_directive_known_, true)) publisher_.RequestCheck();
     if (directive.ok()) directive_ = *std::move(directive);
     ledger_.SetDrains(directive_);
+    EnforceDirective();
+  }
 
+  void EnforceDirective() {
+    const uint64_t cap = directive_.settings().bandwidth_bytes_per_second();
     const uint64_t limit = GetLowerLimit(options_.bandwidth_bytes_per_second,
-                                         directive_.settings().bandwidth_bytes_per_second());
+                                         cap == 0 ? 0 : std::max(cap, min_cap_bytes_per_second_));
     if (std::exchange(bandwidth_bytes_per_second_, limit) != limit) {
       options_.set_bandwidth_limit(limit);
     }
@@ -280,6 +288,7 @@ class DrainAgentImpl final : public DrainAgent {
   records::HostUsage collected_usage_;
   records::HostUsage published_usage_;
   bool is_stopping_ = false;
+  uint64_t min_cap_bytes_per_second_ = 0;
   bool is_directive_known_ = false;
   absl::Status directive_status_ = absl::UnavailableError("the host is starting");
   uint64_t bandwidth_bytes_per_second_;

@@ -103,6 +103,46 @@ TEST_F(DrainAnswerTest, ReportInABackupDoesNotAnswerForAHostThatIsCutOff) {
   EXPECT_FALSE(status.hosts(0).safe_to_reboot());
 }
 
+TEST_F(DrainAnswerTest, ReportOfAnIncarnationThatTheBackupLacksOverridesTheBackup) {
+  const uint64_t id = WaitForDrain(StartDrain(SelectHosts({"r0h0"}))).id();
+  GetStatus(id);
+  fleet_.FenceHost("r0h0");
+  const MemoryDatabase::Backup backup = fleet_.GetDatabase().CreateBackup();
+  fleet_.StartHost("r0h0");
+  ASSERT_TRUE(fleet_.SetCordon({"r0h0"}, false).ok());
+  fleet_.CreateVms("r0h0", 1, kGiB);
+  const KeyValue usage = fleet_.GetDatabase().Get(GetUsageKey("r0h0")).value();
+  fleet_.GetDatabase().Restore(backup);
+  const auto put = StoreOperation::Put(usage.key, usage.value);
+  ASSERT_TRUE(fleet_.GetDatabase().Execute({.on_success = {put}}).ok());
+
+  const v1::DrainStatus status = GetStatus(StartDrain(SelectHosts({"r0h0"})));
+  EXPECT_EQ(status.state(), v1::DRAIN_STATE_RUNNING);
+  EXPECT_FALSE(status.hosts(0).safe_to_reboot());
+}
+
+TEST_F(DrainAnswerTest, StoppingHostExceedsACapThatWouldOutlastItsShutdown) {
+  fleet_.CreateVms("r0h0", 1, kGiB);
+  settings_.set_bandwidth_bytes_per_second(64 * kKiB);
+  StartDrain(SelectHosts({"r0h0"}));
+  fleet_.RunFor(1s);
+  GetAgent().BeginShutdown();
+
+  EXPECT_TRUE(fleet_.RunUntil([&] { return CountVms("r0h0") == 0; }, 1200s));
+}
+
+TEST_F(DrainAnswerTest, HostThatStopsDuringAnOutageWaitsForItsDrainAfterIt) {
+  fleet_.CreateVms("r0h0", 2, kMiB);
+  fleet_.SetDirectoryFault(MemoryStore::Fault::kLoseRequests);
+  GetAgent().BeginShutdown();
+  fleet_.RunFor(30s);
+  fleet_.SetDirectoryFault(MemoryStore::Fault::kNone);
+  fleet_.RunUntil([&] { return fleet_.GetHost("r0h0").client.IsAvailable(); });
+  fleet_.RunFor(2s);
+
+  EXPECT_EQ(WaitForDrain(StartDrain(SelectHosts({"r0h0"}))).progress().moved_vm_count(), 2);
+}
+
 TEST_F(DrainAnswerTest, RepeatedDrainNamesADrainedHostThatIsOffUntilItReturns) {
   const uint64_t id = WaitForDrain(StartDrain(SelectRack(0))).id();
   fleet_.RunFor(60s);

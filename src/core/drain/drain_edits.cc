@@ -71,7 +71,7 @@ void Restart(const DrainSnapshot& snapshot, HostEntry& host, int64_t now_unix_ms
 v1::HostDrainState GetFinalState(const HostEntry& host,
                                  const records::DrainRecord::Member& member) {
   if (IsDrained(host, member)) return v1::HOST_DRAIN_STATE_DRAINED;
-  return host.view.is_fenced ? v1::HOST_DRAIN_STATE_FENCED : v1::HOST_DRAIN_STATE_CANCELLED;
+  return host.IsDead() ? v1::HOST_DRAIN_STATE_FENCED : v1::HOST_DRAIN_STATE_CANCELLED;
 }
 
 void RemoveFromDirective(HostEntry& host, uint64_t id) {

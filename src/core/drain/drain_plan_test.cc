@@ -117,7 +117,10 @@ TEST(FailureHistoryTest, RetryFollowsWithinFiveSeconds) {
 
 TEST_F(DrainPlanTest, VmWaitsForItsSilentHostRatherThanTakeAnothersOnlyRoom) {
   const uint64_t id = StartDrainAndCutOffSmallHost();
+  // Its usage keeps the reservation for that VM.
+  fleet_.GetHost("r1h1").store.SetFault(MemoryStore::Fault::kLoseRequests);
   fleet_.RunFor(30s);
+  fleet_.GetHost("r1h1").store.SetFault(MemoryStore::Fault::kNone);
   fleet_.GetHost("r1h1").is_partitioned = false;
   fleet_.RunFor(600s);
 

@@ -58,13 +58,18 @@ struct HostEntry {
   bool IsInDrain(uint64_t id) const;
   // It stays true after a fence.
   bool HasReportedSafe() const;
-  bool IsSafeToReboot() const { return (IsCordoned() && view.is_fenced) || HasReportedSafe(); }
+  // True if `usage` is from a later incarnation than the record, as just after a restore.
+  bool IsRecordOutdated() const { return usage.incarnation() > view.record.ref().incarnation(); }
+  bool IsDead() const { return view.is_fenced && !IsRecordOutdated(); }
+  bool IsSafeToReboot() const { return (IsCordoned() && IsDead()) || HasReportedSafe(); }
   // True if the host has emptied itself after a signal to stop, so that it may never report again.
   bool HasShutDown() const { return usage.is_stopping() && HasReportedSafe(); }
   // True if it is still emptying itself.
   bool IsStopping() const;
   // True if a report of any incarnation, a shutdown or a fence answers the command `generation`.
-  bool HasConfirmed(uint64_t generation) const { return !IsBehind(generation) || HasShutDown(); }
+  bool HasConfirmed(uint64_t generation) const {
+    return !IsRecordOutdated() && (!IsBehind(generation) || HasShutDown());
+  }
   bool IsDraining() const { return !directive.drain_ids().empty() && !IsSafeToReboot(); }
   PatchLevel GetPatchLevel() const;
   // Null if the host has not reported under that drain, or its version does not count by drain.

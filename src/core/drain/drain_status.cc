@@ -39,7 +39,7 @@ v1::HostDrainState DeriveHostState(const HostEntry& host,
                                    const records::DrainRecord::Member& member,
                                    int64_t start_unix_ms, int64_t now_unix_ms) {
   if (IsDrained(host, member)) return v1::HOST_DRAIN_STATE_DRAINED;
-  if (host.view.is_fenced) return v1::HOST_DRAIN_STATE_FENCED;
+  if (host.IsDead()) return v1::HOST_DRAIN_STATE_FENCED;
   if (!host.IsStopping()) {
     if (HasDeadlinePassed(host.directive.settings(), now_unix_ms))
       return v1::HOST_DRAIN_STATE_DEADLINE_EXCEEDED;
@@ -181,7 +181,8 @@ bool IsResultUnconfirmed(const DrainSnapshot& snapshot, const DrainEntry& drain)
 
 bool IsResultOutdated(const DrainSnapshot& snapshot, const DrainEntry& drain) {
   return HasCompletedWithHost(snapshot, drain, [&](const HostEntry& host, const auto& /*member*/) {
-    return host.IsInDrain(drain.record.id()) && host.HasReported() && host.usage.used_bytes() > 0;
+    return host.IsInDrain(drain.record.id()) && (host.HasReported() || host.IsRecordOutdated()) &&
+           host.usage.used_bytes() > 0;
   });
 }
 

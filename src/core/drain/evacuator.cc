@@ -169,6 +169,8 @@ TimePoint Evacuator::Advance(bool may_start_attempts) {
   SetSuspended(is_active && is_paused_);
   vms_.SetRequiredPageRate(0);
   if (!IsInDrain()) return kNever;
+  if (drain_ids_.empty() && !environment_.store.IsAvailable())
+    shutdown_start_time_ = start_time_ = environment_.timers.Now() + kShutdownDrainTimeout;
 
   MonitorAttempts(vms_.ListVms());
   if (may_start_attempts && GetHoldReason().empty() && !IsStartDelayed())
