@@ -6,6 +6,6 @@
 
 **Cause.** The wildcard requires `listen.advertise_host`, which then replaced the address of every listener.
 
-**Fix.** A listener that is bound to one address advertises it, if `listen.advertise_host` is another address of the same machine. An address of no interface still replaces it, since it may be translated.
+**Fix.** If a wildcard has forced `listen.advertise_host`, and that is another address of the machine, `listen.peer` advertises its own. An address of no interface still replaces it, since it may be translated. The first fix did this for every listener, which broke a proxy in front of the API.
 
 **Test.** `test_listener_on_another_local_address_advertises_that_address` in `tests/e2e/test_startup_checks.py`.

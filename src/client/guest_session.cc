@@ -165,14 +165,17 @@ absl::Status GuestSession::RepeatUntilAnswered() {
       status = CallWithoutStream();
     }
     is_owner_known_ = status.ok();
-    if (status.ok()) return status;
+    if (status.ok()) {
+      resend_backoff_.OnSuccess();
+      return status;
+    }
     stream_.reset();
     const bool may_have_run = sent_sequence_ > confirmed_sequence_;
     if (!IsRetryable(status) && !absl::IsAborted(status) &&
         !(may_have_run && absl::IsResourceExhausted(status))) {
       return status;
     }
-    std::this_thread::sleep_for(retry_delay);
+    std::this_thread::sleep_for(retry_delay + resend_backoff_.DrawDelay(status, data_bytes_));
   }
 }
 

@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "client/resend_backoff.h"
 #include "client/vm_locator.h"
 #include "cutover/v1/api.pb.h"
 
@@ -104,6 +105,7 @@ class GuestSession {
 
   std::unique_ptr<RpcStream> stream_;
   StreamProgress progress_;
+  ResendBackoff resend_backoff_;
   int connection_wait_factor_ = 1;
   // Members, so that their elements are allocated once.
   v1::GuestCallBatch batch_;

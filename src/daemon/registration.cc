@@ -33,10 +33,22 @@ bool IsOtherLocalAddress(const std::string& bound_text, const std::string& adver
 
 std::string GetAdvertisedAddress(const DaemonConfig::Listen& listen, const std::string& address,
                                  uint16_t port) {
-  std::string bound = HostPort{ParseHostPort(address)->host, port}.Format();
-  if (listen.advertise_host.empty()) return bound;
-  std::string advertised = HostPort{listen.advertise_host, port}.Format();
-  return IsOtherLocalAddress(bound, advertised) ? bound : advertised;
+  const bool has_override = !listen.advertise_host.empty();
+  return HostPort{has_override ? listen.advertise_host : ParseHostPort(address)->host, port}
+      .Format();
+}
+
+// Another listener's wildcard forces listen.advertise_host, which then need not suit the peers.
+std::string GetAdvertisedPeerAddress(const DaemonConfig::Listen& listen, uint16_t port) {
+  const auto is_wildcard = [](const std::string& text) {
+    const auto address =
+        SocketAddress::Resolve(text, AF_UNSPEC, SocketAddress::Lookup::kNumericOnly);
+    return address.ok() && address->IsWildcard();
+  };
+  const std::string bound = HostPort{ParseHostPort(listen.peer)->host, port}.Format();
+  const std::string advertised = GetAdvertisedAddress(listen, listen.peer, port);
+  const bool is_forced = is_wildcard(listen.api) || is_wildcard(listen.metrics);
+  return is_forced && IsOtherLocalAddress(bound, advertised) ? bound : advertised;
 }
 
 // Logs why the host has not started: at once, and then every kLogInterval.
@@ -94,9 +106,8 @@ absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
   if (!process.ok()) return process.status();
   const DaemonConfig::Listen& listen = config.listen;
   // Peers connect from their host loops, which cannot wait for DNS.
-  const absl::StatusOr<SocketAddress> peer_address =
-      SocketAddress::Resolve(GetAdvertisedAddress(listen, listen.peer, ports.peer), AF_UNSPEC,
-                             SocketAddress::Lookup::kAllowNames);
+  const absl::StatusOr<SocketAddress> peer_address = SocketAddress::Resolve(
+      GetAdvertisedPeerAddress(listen, ports.peer), AF_UNSPEC, SocketAddress::Lookup::kAllowNames);
   if (!peer_address.ok()) return peer_address.status();
 
   records::HostRecord record;

@@ -75,6 +75,16 @@ def test_listener_on_another_local_address_advertises_that_address(cluster):
     cluster.run("migrate", cluster.create_vm("web", "r0h0"), "--to", "r0h1")
 
 
+def test_advertise_host_may_name_a_proxy_on_the_same_machine(cluster):
+    config = edit_config(cluster, "r0h1", peer="127.0.0.2:0", api="127.0.0.2:0",
+                         advertise_host="127.0.0.1", memory="1GiB")
+    cluster.kill("r0h1")
+    daemon = cluster.spawn("--config", config, program=CUTOVERD)
+    addresses = json.loads(next(line for line in daemon.stderr if '"serving"' in line))
+    for key in ("peer_address", "api_address"):
+        assert addresses[key].startswith("127.0.0.1:")
+
+
 def test_loopback_address_is_refused_in_a_remote_fleet(module_cluster, stopped_host):
     isolate = ["unshare", "--map-root-user", "--net"]
     if run_program([*isolate, "true"], None).returncode != 0:

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import math
 import queue
+import random
 import secrets
 import threading
 import time
@@ -23,6 +24,10 @@ MAX_DATA_BYTES = 2 << 20
 MAX_CALL_DATA_BYTES = 1 << 20
 POLL_INTERVAL_SECONDS = 0.04
 MAX_RETRY_DELAY_SECONDS = 0.1
+# A host that is short of memory refuses large calls only after it has received them. If all of its
+# clients resent theirs at once, hardly any would complete.
+MIN_BACKOFF_DATA_BYTES = 64 << 10
+MAX_RESEND_DELAY_SECONDS = 4.0
 END_SESSION_TIMEOUT_SECONDS = 0.2
 # If the VM misses the end of a session, another client may get its last ports again.
 END_SESSION_WITH_PORTS_TIMEOUT_SECONDS = 5.0
@@ -188,6 +193,7 @@ class GuestSession:
 
     def _wait_for_replies(self) -> Sequence[Any]:
         delay_seconds = 0.0
+        resend_seconds = MAX_RETRY_DELAY_SECONDS
         while True:
             try:
                 replies = self._exchange_with_owner()
@@ -196,6 +202,10 @@ class GuestSession:
                 self._close_stream()
                 self._is_owner_known = False
                 self._raise_unless_retryable(error)
+                may_be_overload = error.code == "RESOURCE_EXHAUSTED" or not error.is_answer
+                if may_be_overload and self._data_bytes >= MIN_BACKOFF_DATA_BYTES:
+                    time.sleep(random.uniform(0, resend_seconds))
+                    resend_seconds = min(2 * resend_seconds, MAX_RESEND_DELAY_SECONDS)
             time.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds + 0.0001, MAX_RETRY_DELAY_SECONDS)
         self._oldest_call_start = time.monotonic()
