@@ -106,6 +106,8 @@ class Deployment(Cluster):
         self.daemons[name].terminate()
         wait_until(lambda: self.daemons[name].poll() == 0, f"{name} has stopped")
         self.start_host(name)
+        # SIGTERM leaves a host cordoned.
+        self.run("host", "uncordon", name)
 
     def read_log(self, node):
         return (self.directory / f"{node}.log").read_text()
