@@ -79,6 +79,17 @@ TEST_F(DrainAgentTest, DirectiveWithNewerFormatBlocksAdmission) {
   EXPECT_TRUE(absl::IsFailedPrecondition(fleet_.CreateVm("a", kMiB).status()));
 }
 
+TEST_F(DrainAgentTest, NeverOverwritesAUsageRecordOfANewerFormat) {
+  fleet_.AddRack(0, 1);
+  records::HostUsage usage;
+  usage.set_format_version(kRecordFormatVersion + 1);
+  const auto put = StoreOperation::Put(GetUsageKey("r0h0"), usage.SerializeAsString());
+  ASSERT_TRUE(fleet_.GetDatabase().Execute({.on_success = {put}}).ok());
+  fleet_.CreateVms("r0h0", 1, kMiB);
+  fleet_.RunFor(10s);
+  EXPECT_EQ(fleet_.GetDatabase().Get(put.key).value_or(KeyValue()).value, put.value);
+}
+
 TEST_F(DrainAgentTest, IsNotSafeUntilPeersHaveFenced) {
   fleet_.AddRack(0, 2);
   fleet_.CreateVms("r0h0", 1, kMiB);

@@ -105,7 +105,11 @@ void UsagePublisher::FinishWrite(const absl::StatusOr<TransactionResult>& result
   if (is_written) {
     revision_ = result->revision;
   } else if (result.ok()) {
-    const Revision found = result->GetEntry(0).value_or(KeyValue()).revision;
+    const KeyValue entry = result->GetEntry(0).value_or(KeyValue());
+    // The compare keeps failing while a newer build's record is there. It wrote the report too.
+    const bool is_newer = absl::IsFailedPrecondition(
+        ParseRecord<records::HostUsage>(entry.key, entry.value).status());
+    const Revision found = is_newer ? revision_ : entry.revision;
     // With the expected revision, the guard failed: the host is fenced and about to exit, or a
     // restored directory does not yet have its record.
     RequestWrite(std::exchange(revision_, found) == found ? kGuardRetryInterval : 0s);
