@@ -78,7 +78,7 @@ def fill_host(cluster, host):
 
 
 def start_calls(cluster, vm, requests_path):
-    """Start a client that pipelines the file's requests, and whose replies nobody reads."""
+    """Start a client that pipelines the file's requests, and whose replies are discarded."""
     with requests_path.open() as requests:
         cluster.processes.append(subprocess.Popen(
             [CUTOVER, "guest", vm], stdin=requests, stdout=subprocess.DEVNULL,
@@ -90,13 +90,14 @@ def format_requests(*requests):
     return "".join(json.dumps(request) + "\n" for request in requests)
 
 
-def make_grants(cluster, vm, remote):
+def make_grants(cluster, vm):
     """Return the count of `GRANT_COUNT` grants that succeeded. Any other must be `table_full`."""
-    request = format_requests({"op": "grant", "remote": remote, "page": 0, "writable": True})
+    request = format_requests({"op": "grant", "remote": vm, "page": 0, "writable": True})
     cluster.run("guest", vm, input_text=request)
     guest = cluster.open_guest(vm)
     guest.call("read_memory", address=0, length=1)
-    # While etcd answers, each grant waits for it to resolve `remote`.
+    # While etcd answers, each grant waits for it to resolve `remote`. Otherwise it waits for the
+    # remote VM's host, so the VM names itself.
     cluster.send_signal("etcd0", signal.SIGSTOP)
     try:
         output, _ = guest.process.communicate(request * GRANT_COUNT, TIMEOUT_SECONDS)
@@ -108,9 +109,8 @@ def make_grants(cluster, vm, remote):
 
 def test_full_host_keeps_its_vms_at_every_limit_and_recovers(strict_cluster, tmp_path):
     cluster = strict_cluster
-    cluster.create_vm("peer", "r0h1")
     for name in ("granter0", "granter1", "granter2"):
-        assert make_grants(cluster, cluster.create_vm(name, "r0h1"), "peer") == GRANT_COUNT
+        assert make_grants(cluster, cluster.create_vm(name, "r0h1")) == GRANT_COUNT
     resident = cluster.create_guest("resident", "r0h0")
     contents = fill_memory(resident, 1)
     requests_path = tmp_path / "requests"
@@ -129,7 +129,7 @@ def test_full_host_keeps_its_vms_at_every_limit_and_recovers(strict_cluster, tmp
         assert is_running(cluster.get_pid("r0h0"))
         cluster.stop_processes()
         wait_until(lambda: "RLIMIT_DATA" in cluster.read_log("r0h1"), "r0h0 has refused a VM")
-        assert 0 < make_grants(cluster, tenant, "resident") < GRANT_COUNT
+        assert 0 < make_grants(cluster, tenant) < GRANT_COUNT
         assert read_memory(cluster.open_guest("resident"), MEBIBYTE) == contents
     cluster.run("drain", "r0h1")
     assert {vm["state"] for vm in cluster.run_json("vm", "list")} == {"running"}
