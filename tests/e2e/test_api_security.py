@@ -136,6 +136,19 @@ def test_certificates_reload_without_a_restart(cluster, rotation):
     assert call_host(cluster, authority.certificate, new_operator) == SERVING_REPLY
 
 
+def test_certificate_and_ca_that_change_together_take_effect_together(cluster, rotation):
+    authority, node = rotation
+    new_operator = authority.issue("operator", "admin")
+    for source, name in zip((*authority.issue("host", "r0h0"), authority.certificate),
+                            ("node.crt", "node.key", "ca.crt")):
+        shutil.copy(source, node / name)
+
+    wait_until(lambda: call_host(cluster, authority.certificate, new_operator) == SERVING_REPLY,
+               "the host serves with the new CA")
+    old_operator = get_operator_files(cluster)[1]
+    assert call_host(cluster, authority.certificate, old_operator) == grpc.StatusCode.UNAVAILABLE
+
+
 def test_bad_new_certificate_leaves_the_old_one_in_use(cluster, rotation):
     authority, node = rotation
     shutil.copy(authority.issue("host", "r0h0")[0], node / "node.crt")

@@ -4,6 +4,7 @@ import json
 import signal
 
 from harness import TIMEOUT_SECONDS, fill_memory, open_channel, read_memory, wait_until
+from test_drain_answers import EtcdRelay
 
 
 def create_pair(cluster):
@@ -114,6 +115,18 @@ def test_migrate_reports_a_source_that_dies(cluster):
     cluster.run("host", "fence", "r0h0")
     wait_until(lambda: cluster.get_vm("web")["state"] == "lost", "web is lost")
     assert cluster.get_hosts()["r0h1"]["reserved_bytes"] == 0
+
+
+def test_migrate_has_no_result_while_a_live_destination_cannot_record_one(cluster):
+    relay = EtcdRelay(cluster, "r0h1")
+    _, _, migrate = start_slow_migration(cluster)
+    relay.is_open.clear()
+    try:
+        cluster.kill("r0h0")
+        assert migrate.wait(TIMEOUT_SECONDS) == 1
+    finally:
+        relay.is_open.set()
+    assert migrate.stdout.read() == "" and "not yet known" in migrate.stderr.read()
 
 
 def test_migrate_has_no_result_while_nobody_can_record_one(cluster):

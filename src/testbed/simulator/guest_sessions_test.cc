@@ -143,9 +143,14 @@ TEST_F(GuestSessionsTest, RefusesAReadWhoseReplyCannotBeStored) {
   read.set_length(kPageSize);
   constexpr uint64_t kMaxCount = kMaxStoredReplyBytes / kPageSize;
   size_t stored_count = 0;
+  bool has_refused = false;
   for (uint64_t offset = 0; offset < 2 * kMaxCount; offset += 128) {
     for (const auto& reply : CallAs(kFirstClient + offset, 128, 1, read)) {
-      if (absl::IsResourceExhausted(reply.status())) continue;
+      has_refused |= absl::IsResourceExhausted(reply.status());
+      if (has_refused) {
+        ASSERT_TRUE(absl::IsResourceExhausted(reply.status())) << "refused below the limit";
+        continue;
+      }
       ASSERT_EQ(reply.value().data().size(), kPageSize);
       ++stored_count;
     }

@@ -116,7 +116,12 @@ TEST_F(HandoffFaultsTest, LostReadyEndsOnExactlyOneSide) {
   EXPECT_EQ(WaitForOwner(guest_), has_moved ? kDestination : kSource);
 }
 
-TEST_F(HandoffFaultsTest, SourceResumesIfACommitWinsAfterALostReject) {
+// The parameter says whether the destination can record the abort in the commit's place.
+class LostRejectTest : public HandoffFaultsTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(RecordedOrNot, LostRejectTest, testing::Bool());
+
+TEST_P(LostRejectTest, SourceResumesIfACommitWinsAfterALostReject) {
   // The commit reaches the directory first, and its result reaches the destination after ABORT.
   Machine& directory = GetWorld().GetDirectory().GetMachine();
   OnNextPhase(Phase::kCut, [&](const MigrationEvent&) {
@@ -135,12 +140,12 @@ TEST_F(HandoffFaultsTest, SourceResumesIfACommitWinsAfterALostReject) {
     ASSERT_TRUE(GetWorld().RunUntil(
         [&] { return GetHost(host).GetCounters().Get(Counter::kHandoffTimeouts) > 0; }, 1s));
   }
-  // The destination must not record the abort in its place.
-  GetFabric().AddFault({&GetWorld().GetMachine(kDestination), &directory});
+  if (!GetParam()) GetFabric().AddFault({&GetWorld().GetMachine(kDestination), &directory});
   Deliver();
   DropMessages(wire::AttemptMessage::REJECT);
   RunFor(500ms);
-  ASSERT_EQ(GetWorld().ReadVm(guest_).value().record.state(), records::VmRecord::COMMITTED);
+  ASSERT_EQ(GetWorld().ReadVm(guest_).value().record.state(),
+            GetParam() ? records::VmRecord::ABORTED : records::VmRecord::COMMITTED);
   Deliver();
   EXPECT_THAT(Await(migration, 1s), IsAborted());
   EXPECT_EQ(WaitForOwner(guest_), kSource);
