@@ -7,7 +7,7 @@
   time that it would take.
 - **Fix.** FINAL carries only as much of the peers' writes and read results as the last state's transfer shows to fit half of the handoff's timeout,
   and at most twice that state's size, since a small state passes within a link's burst. Above that, `PeerConvergence` halves the fastest peer's rate
-  after every two passes without progress. One rate holds for all peers, so a quiet one never waits. At 64 KiB/s each, the attempt ends with that
+  after every two passes without progress. One rate holds for all peers, so a quiet one never waits. At 24 KiB/s each, the attempt ends with that
   cause. The source enforces the rate by leaving operations unacknowledged in their stream, which works for senders of every version. Refusing calls
   at the sender was rejected: a native guest has one call queue, so it would wait for its other peers too. Late frames queue ahead of RELEASE, so at
   most 256 KiB of them are forwarded.

@@ -107,7 +107,7 @@ std::vector<VmId> Endpoint::ForgetGoneStreams(const absl::flat_hash_set<VmId>& p
 void Endpoint::ForgetExports() {
   exported_hosts_.clear();
   export_position_ = 0;
-  has_stalled_backlog_ = false;
+  has_stalled_backlog_ = may_omit_unchanged_results_ = false;
   gone_peers_.StartExport();
   for (const auto& stream : streams_) stream->ForgetExports();
 }
@@ -159,7 +159,11 @@ void Endpoint::ExportChanges(wire::VmState& state) {
     const Route& route = stream.GetRoute();
     if (stream.HasUnexportedChanges() || (!state.is_final() && HasUnexportedHost(route))) {
       if (!state.is_final() && !ChargeExport(stream, state)) {
-        has_stalled_backlog_ |= stream.HasTimedOut() || stream.IsSuspended();
+        // Results that each export repeats would be a backlog for good.
+        const bool is_finite =
+            may_omit_unchanged_results_ ||
+            2 * stream.GetUnexportedOperationBytes() > stream.GetUnexportedBytes();
+        has_stalled_backlog_ |= is_finite && (stream.HasTimedOut() || stream.IsSuspended());
         continue;
       }
       stream.Export({.host_index = get_host_index(route.link),
@@ -168,6 +172,27 @@ void Endpoint::ExportChanges(wire::VmState& state) {
     }
     if (position == export_position_) ++export_position_;
   }
+  if (unexported_log_limit_ != UINT64_MAX && !state.is_final()) handler_.OnWritable();
+}
+
+bool Endpoint::LimitUnexportedLogs(uint64_t max_bytes) {
+  uint64_t total_bytes = 0;
+  uint64_t largest_bytes = 0;
+  uint64_t stream_count = 0;
+  for (const auto& stream : streams_) {
+    const uint64_t size_bytes = stream->GetUnexportedOperationBytes();
+    total_bytes += size_bytes;
+    largest_bytes = std::max(largest_bytes, size_bytes);
+    stream_count += size_bytes > 0 ? 1 : 0;
+  }
+  if (total_bytes <= max_bytes) return true;
+  unexported_log_limit_ = std::min(unexported_log_limit_, (max_bytes / stream_count) + 1);
+  // A stream below its limit accepts a call of any size.
+  return largest_bytes <= unexported_log_limit_ + sizeof(LoggedOperation) + kPageSize;
+}
+
+void Endpoint::LiftLogLimit() {
+  if (std::exchange(unexported_log_limit_, UINT64_MAX) != UINT64_MAX) handler_.OnWritable();
 }
 
 bool Endpoint::ImportChanges(const wire::VmState& state) {
@@ -180,7 +205,8 @@ bool Endpoint::ImportChanges(const wire::VmState& state) {
     ByteSpan log_records;
     ByteSpan results;
     if (!reader.Read(record) || !reader.ReadBytes(record.log_bytes, log_records) ||
-        !reader.ReadBytes(record.result_bytes, results)) {
+        (record.result_bytes != StreamRecord::kUnchangedResults &&
+         !reader.ReadBytes(record.result_bytes, results))) {
       return false;
     }
     if (GonePeers::IsOwnRecord(record)) {

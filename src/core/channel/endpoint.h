@@ -109,6 +109,16 @@ class Endpoint {
   bool HasExportBacklog() const {
     return export_position_ < streams_.size() || has_stalled_backlog_;
   }
+  // For a destination that accepts it. It holds until ForgetExports.
+  void EnableOmissionOfUnchangedResults() { may_omit_unchanged_results_ = true; }
+  bool MayOmitUnchangedResults() const { return may_omit_unchanged_results_; }
+
+  // Returns true if the unexported operations are at most `max_bytes`, or each stream's are within
+  // its share of that. Until LiftLogLimit, a stream then blocks while it is at its share.
+  bool LimitUnexportedLogs(uint64_t max_bytes);
+  void LiftLogLimit();
+  uint64_t GetUnexportedLogLimit() const { return unexported_log_limit_; }
+
   // Returns false if the input is malformed.
   bool ImportChanges(const wire::VmState& state);
 
@@ -132,6 +142,8 @@ class Endpoint {
   // Modulo the number of streams, the index at which the next export starts.
   uint64_t export_position_ = 0;
   bool has_stalled_backlog_ = false;
+  bool may_omit_unchanged_results_ = false;
+  uint64_t unexported_log_limit_ = UINT64_MAX;
   absl::flat_hash_map<VmId, Stream*> streams_by_remote_;
   std::vector<std::unique_ptr<Stream>> streams_;
   GonePeers gone_peers_;

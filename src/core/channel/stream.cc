@@ -56,6 +56,7 @@ ResultCode Stream::CheckWritable(size_t payload_bytes) {
   const ChannelContext& context = endpoint_.GetContext();
   // A read takes little of the log, but a guest that takes no events keeps each result.
   if (log_.GetSizeBytes() < context.options.send_log_bytes &&
+      GetUnexportedOperationBytes() < endpoint_.GetUnexportedLogLimit() &&
       log_.GetReadBytes() < context.options.GetMaxWindowBytes() &&
       (log_.IsEmpty() || ChargeGrowth(log_.GetGrowthBytes(payload_bytes)))) {
     return ResultCode::kOk;
@@ -66,6 +67,7 @@ ResultCode Stream::CheckWritable(size_t payload_bytes) {
 
 void Stream::Send(const Caller& caller, const Operation& operation, ByteSpan payload) {
   log_.Append(caller, operation, payload);
+  sent_bytes_since_export_ += sizeof(LoggedOperation) + payload.size();
   send_times_.OnIssued(log_.GetLastAppended(), endpoint_.GetSliceTime());
   if (IsMutated(endpoint_.GetContext().mutation, Mutation::kAcknowledgeFromSendLog)) {
     endpoint_.GetHandler().OnOperationsEnded(route_, log_.GetOperations().last(1), ResultCode::kOk,
@@ -312,30 +314,46 @@ void Stream::FailLog() {
   if (std::exchange(is_blocked_, false)) handler.OnWritable();
 }
 
-void Stream::ForgetExports() { exported_sequence_ = exported_version_ = 0; }
+void Stream::ForgetExports() {
+  exported_sequence_ = exported_version_ = exported_applied_ = 0;
+  sent_bytes_since_export_ = log_.GetSizeBytes();
+}
+
+uint64_t Stream::GetUnexportedOperationBytes() const {
+  return std::min<uint64_t>(sent_bytes_since_export_, log_.GetSizeBytes());
+}
+
+// Only an applied operation adds a result. The sender's next frame drops those that it has seen.
+bool Stream::AreResultsExported() const {
+  return endpoint_.MayOmitUnchangedResults() && applied_ == exported_applied_ &&
+         !results_.GetRecords().empty();
+}
 
 uint64_t Stream::GetUnexportedBytes() const {
   if (!HasUnexportedChanges()) return 0;
-  return log_.GetExportBytes(exported_sequence_) + results_.GetRecords().size();
+  return GetUnexportedOperationBytes() + (AreResultsExported() ? 0 : results_.GetRecords().size());
 }
 
 void Stream::Export(StreamRecord record, std::string& output) {
   const Mutation mutation = endpoint_.GetContext().mutation;
   const bool omits_log = IsMutated(mutation, Mutation::kOmitSendLog);
-  const ByteSpan results =
-      IsMutated(mutation, Mutation::kForgetResults) ? ByteSpan{} : results_.GetRecords();
+  const bool omits_results = AreResultsExported() || IsMutated(mutation, Mutation::kForgetResults);
+  const ByteSpan results = omits_results ? ByteSpan{} : results_.GetRecords();
   record.remote = GetRemote();
   record.route_epoch = route_.epoch;
   record.acknowledged = omits_log ? log_.GetLastAppended() : log_.GetAcknowledged();
   record.applied = applied_;
   record.log_bytes = omits_log ? 0 : log_.GetExportBytes(exported_sequence_);
-  record.result_bytes = static_cast<uint32_t>(results.size());
+  record.result_bytes = AreResultsExported() ? StreamRecord::kUnchangedResults
+                                             : static_cast<uint32_t>(results.size());
   record.is_remote_gone = is_remote_gone_ ? 1 : 0;
   AppendRecord(output, record);
   if (!omits_log) log_.Export(exported_sequence_, output);
   output += AsText(results);
   exported_sequence_ = log_.GetLastAppended();
   exported_version_ = GetVersion();
+  exported_applied_ = applied_;
+  sent_bytes_since_export_ = 0;
 }
 
 bool Stream::Import(const StreamRecord& record, ByteSpan log_records, ByteSpan results) {
@@ -343,6 +361,8 @@ bool Stream::Import(const StreamRecord& record, ByteSpan log_records, ByteSpan r
       log_.GetSizeBytes() > kMaxImportedLogBytes) {
     return false;
   }
+  const bool keeps_results = record.result_bytes == StreamRecord::kUnchangedResults;
+  if (keeps_results && record.applied != applied_) return false;
   applied_ = record.applied;
   is_remote_gone_ = record.is_remote_gone != 0;
   const bool keeps_operations = record.acknowledged < log_.GetLastAppended();
@@ -353,7 +373,8 @@ bool Stream::Import(const StreamRecord& record, ByteSpan log_records, ByteSpan r
     if (!log_.IsEmpty())
       send_times_.OnIssued(record.acknowledged + 1, endpoint_.GetContext().timers.Now());
   }
-  return results_.Import(results, applied_) && (!is_remote_gone_ || log_.IsEmpty());
+  return (keeps_results || results_.Import(results, applied_)) &&
+         (!is_remote_gone_ || log_.IsEmpty());
 }
 
 void Stream::QueueOnLink() {

@@ -20,6 +20,8 @@ class Endpoint;
 // What migrates of a Stream, followed by its new log records and its cached results.
 struct StreamRecord {
   static constexpr uint32_t kNoHost = UINT32_MAX;
+  // As `result_bytes`: no results follow, and those of the last record still hold.
+  static constexpr uint32_t kUnchangedResults = UINT32_MAX;
 
   VmId remote{};
   Epoch route_epoch = 0;
@@ -94,6 +96,8 @@ class Stream {
   void ForgetExports();
   bool HasUnexportedChanges() const { return GetVersion() != exported_version_; }
   uint64_t GetUnexportedBytes() const;
+  // The send log's part of that.
+  uint64_t GetUnexportedOperationBytes() const;
   void Export(StreamRecord record, std::string& output);
   bool Import(const StreamRecord& record, ByteSpan log_records, ByteSpan results);
 
@@ -139,6 +143,7 @@ class Stream {
   [[gnu::noinline]] void SkipBatch();
   void LeaveLinkQueue();
   uint64_t GetVersion() const;
+  bool AreResultsExported() const;
 
   Endpoint& endpoint_;
   Route& route_;
@@ -175,6 +180,9 @@ class Stream {
   ResultCache results_;
   Sequence exported_sequence_ = 0;
   uint64_t exported_version_ = 0;
+  Sequence exported_applied_ = 0;
+  // Of the operations that were sent since the last export, including those that have ended.
+  uint64_t sent_bytes_since_export_ = 0;
 };
 
 }  // namespace cutover

@@ -55,9 +55,10 @@ Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
   return step == Step::kCut && round.access_bytes > round.max_access_bytes ? Step::kContinue : step;
 }
 
-bool Convergence::CanGuestShortenRounds(const RoundResult& round) const {
-  return round.guest_bytes > guest_allowance_ + (options_.final_budget_bytes / 2) &&
-         pages_per_second_ != kMinPagesPerSecond;
+bool Convergence::CanOnlyPeersShortenRounds(const RoundResult& round) const {
+  return is_forwarding_ &&
+         (round.guest_bytes <= guest_allowance_ + (options_.final_budget_bytes / 2) ||
+          pages_per_second_ == kMinPagesPerSecond);
 }
 
 Convergence::Step Convergence::ChooseStepForSizes(const RoundResult& round) {
@@ -158,10 +159,12 @@ void Convergence::TrackPeers(const RoundResult& round, bool is_guest_small) {
   last_peer_bytes_ = round.peer_bytes;
   if (!is_guest_small && round.guest_bytes >= round.peer_bytes) {
     peer_plateau_count_ = 0;
+    is_forwarding_ = false;
     least_peer_bytes_ = UINT64_MAX;
     return;
   }
   peer_plateau_count_ = CountPlateau(peer_plateau_count_, round.peer_bytes, least_peer_bytes_);
+  is_forwarding_ = is_forwarding_ || peer_plateau_count_ >= kPlateauRounds;
   // If even forwarding does not keep up, FINAL grows by what it may have to carry.
   const uint64_t final_bytes =
       round.peer_bytes - round.access_bytes + std::min(round.access_bytes, round.max_access_bytes);
@@ -173,7 +176,7 @@ void Convergence::TrackPeers(const RoundResult& round, bool is_guest_small) {
 
 bool Convergence::ShouldForwardWrites(uint64_t peer_bytes) const {
   return options_.sends_peer_writes_as_ranges &&
-         (peer_bytes <= kMaxEagerlyForwardedBytes || peer_plateau_count_ >= kPlateauRounds);
+         (peer_bytes <= kMaxEagerlyForwardedBytes || is_forwarding_);
 }
 
 void Convergence::OnPauseTimeout(const RoundResult& round) {

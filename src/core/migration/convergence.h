@@ -65,8 +65,8 @@ class Convergence {
   // True if peer writes should go as byte ranges with the tables, and not as whole pages.
   bool ShouldForwardWrites(uint64_t peer_bytes) const;
 
-  // True while the guest's own pages lengthen the rounds, and a lower limit can still reduce them.
-  bool CanGuestShortenRounds(const RoundResult& round) const;
+  // True once forwarding and a lower limit on the guest, which delay no peer, have done their part.
+  bool CanOnlyPeersShortenRounds(const RoundResult& round) const;
 
   // Lowers the limit, because a pause did not end in time.
   void OnPauseTimeout(const RoundResult& round);
@@ -93,6 +93,8 @@ class Convergence {
   uint64_t last_peer_bytes_ = UINT64_MAX;
   uint32_t guest_plateau_count_ = 0;
   uint32_t peer_plateau_count_ = 0;
+  // Rounds of whole pages have not kept up with the peers, and would undo what forwarding gains.
+  bool is_forwarding_ = false;
   // The inline rounds that did not shrink a remainder that FINAL could hold.
   uint32_t inline_plateau_count_ = 0;
   // Those that did not shrink a larger one, and the outliers.

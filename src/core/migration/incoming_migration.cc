@@ -83,6 +83,7 @@ void IncomingMigration::SendAccept() {
   message.set_reports_gate(true);
   message.set_accepts_replies(true);
   message.set_accepts_event_backlog(true);
+  message.set_accepts_unchanged_results(true);
   message.set_is_connecting(ConnectToPeerHosts());
   attempt_.Send(std::move(message), Urgency::kBatched);
 }

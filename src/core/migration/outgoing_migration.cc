@@ -157,6 +157,7 @@ void OutgoingMigration::StartCopying(const Message& accept) {
   } else {
     vm_->GetSessions().DisablePipelining();
   }
+  if (accept.accepts_unchanged_results()) vm_->GetEndpoint().EnableOmissionOfUnchangedResults();
   if (accept.accepts_event_backlog()) precopy_->EnableEventTransfer();
   preparation_.emplace(attempt_, vm_->GetEndpoint(), request_.require_peers,
                        [this] { tick_timer_.StartAfter(Duration::zero()); });
@@ -239,8 +240,7 @@ void OutgoingMigration::Advance() {
   }
   if (precopy_->StartMappingRound(/*is_pause_due=*/false)) return;
   if (phase_ == Phase::kCopying && !PrepareForPause(round)) return;
-  // The guest is slowed first, since that delays no peer.
-  if (!convergence_.CanGuestShortenRounds(round)) {
+  if (convergence_.CanOnlyPeersShortenRounds(round)) {
     const absl::Status status = peer_convergence_->OnRoundEnded(round, precopy_->GetWireBytes());
     if (!status.ok()) {
       Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(status.message()));
@@ -249,7 +249,8 @@ void OutgoingMigration::Advance() {
   }
   const Step step = convergence_.ChooseStep(round);
   const bool must_wait =
-      step == Step::kCut && !FitsHostBudget(round.guest_bytes + round.peer_bytes);
+      step == Step::kCut && (!FitsHostBudget(round.guest_bytes + round.peer_bytes) ||
+                             !vm_->GetEndpoint().LimitUnexportedLogs(round.max_access_bytes));
   TakeStep(must_wait ? Step::kContinue : step);
 }
 
@@ -408,6 +409,7 @@ void OutgoingMigration::CheckSuspension() {
   }
   if (was_suspended_ == IsSuspended()) return;
   was_suspended_ = !was_suspended_;
+  vm_->GetEndpoint().LiftLogLimit();
   if (!was_suspended_) convergence_.OnRoundsResumed();
   if (peer_convergence_) peer_convergence_->SetSuspended(was_suspended_);
   if (convergence_.GetDirtyRateLimit() > 0) ApplyDirtyRateLimit();
@@ -483,6 +485,7 @@ void OutgoingMigration::ResumeOnSource(v1::MigrationOutcome outcome, const std::
   const bool have_peers_fenced = phase_ >= Phase::kCutting;
   RecordCopyStatistics();
   vm.GetDomain().StopTracking();
+  vm.GetEndpoint().LiftLogLimit();
   vm.GetSessions().EnablePipelining();
   vm.Run(attempt_.GetId().epoch + 1);
   if (have_peers_fenced) owner_.AnnounceRoute(vm);

@@ -9,8 +9,8 @@
 namespace cutover {
 namespace {
 
-// A write of a whole page then waits at most 63 ms for the one before it.
-constexpr double kMinBytesPerSecond = 16 * kPageSize;
+// A write of a whole page then waits at most 167 ms for the one before it.
+constexpr double kMinBytesPerSecond = 6 * kPageSize;
 
 }  // namespace
 

@@ -60,6 +60,7 @@ bool StateSender::OnAcknowledgment(const wire::AttemptMessage& message) {
   } else {
     repeat_timer_.Stop();
     transfer_time_ = attempt_.GetContext().timers.Now() - start_time_;
+    if (chunk_count_ > kWindowChunks) chunk_time_ = transfer_time_ / chunk_count_;
     if (encoded_.capacity() > kMaxRetainedBytes) std::string().swap(encoded_);
   }
   return true;
@@ -93,7 +94,12 @@ void StateSender::SendChunks() {
     scheduler.OnStateSent(destination, message.data().size());
     attempt_.Send(std::move(message), Urgency::kUrgent);
   }
-  repeat_timer_.StartAfter(attempt_.GetRepeatInterval() * (1 + repeat_count_));
+  // On a slow link, an earlier repeat would only queue behind the chunks that it repeats.
+  const uint32_t pending_count =
+      std::min(sent_count_ - acknowledged_count_, kChunksPerAcknowledgment);
+  const Duration queue_time =
+      std::min(chunk_time_ * pending_count, attempt_.GetContext().options.handoff_timeout / 4);
+  repeat_timer_.StartAfter((attempt_.GetRepeatInterval() * (1 + repeat_count_)) + queue_time);
 }
 
 std::optional<std::string> StateReceiver::OnChunk(const wire::AttemptMessage& message) {

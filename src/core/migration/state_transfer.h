@@ -34,6 +34,8 @@ class StateSender {
   size_t encoded_bytes_ = 0;
   TimePoint start_time_;
   Duration transfer_time_{};
+  // For each chunk of the last state that was larger than the window.
+  Duration chunk_time_{};
   uint64_t sequence_ = 0;
   uint32_t chunk_count_ = 0;
   uint32_t acknowledged_count_ = 0;

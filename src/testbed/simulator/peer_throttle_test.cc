@@ -1,5 +1,6 @@
 // Peers access a VM's granted pages faster than its host can copy them to the destination.
 #include "simulator/transcript_test.h"
+#include "simulator/virtual_page_transport.h"
 
 namespace cutover::simulator {
 namespace {
@@ -27,21 +28,25 @@ class FloodProgram final : public GuestProgram {
   void OnCompletions(Vcpu& vcpu, std::span<const Completion> completions) override {
     for (const Completion& completion : completions) {
       EXPECT_TRUE(completion.result.IsOk());
-      EXPECT_EQ(completion.cookie[0], progress_[vcpu.GetVmId()].completed_count++);
+      const uint64_t expected_cookie = progress_[vcpu.GetVmId()].completed_count++;
+      EXPECT_TRUE(!checks_order_ || completion.cookie[0] == expected_cookie);
+      EXPECT_EQ(completion.data.size(), is_reading_ ? kPageSize : 0);
     }
     IssueCalls(vcpu);
   }
 
   void UseReads() { is_reading_ = true; }
+  void SetMaxUnfinishedCount(uint64_t count) { max_unfinished_count_ = count; }
+  // For a VM whose mappings are of several VMs.
+  void IgnoreCompletionOrder() { checks_order_ = false; }
   void Stop() { is_stopped_ = true; }
   const Progress& GetProgress(VmId vm) { return progress_[vm]; }
 
  private:
-  static constexpr uint64_t kMaxUnfinishedCount = 64;
-
   void IssueCalls(Vcpu& vcpu) {
     Progress& progress = progress_[vcpu.GetVmId()];
-    while (!is_stopped_ && progress.issued_count < progress.completed_count + kMaxUnfinishedCount) {
+    while (!is_stopped_ &&
+           progress.issued_count < progress.completed_count + max_unfinished_count_) {
       const auto handle = static_cast<MappingHandle>(1 + (progress.issued_count % handle_count_));
       const Cookie cookie{progress.issued_count, 0};
       std::string page = std::to_string(progress.issued_count);
@@ -55,6 +60,8 @@ class FloodProgram final : public GuestProgram {
 
   std::map<VmId, Progress> progress_;
   uint64_t handle_count_ = 0;
+  uint64_t max_unfinished_count_ = 64;
+  bool checks_order_ = true;
   bool is_reading_ = false;
   bool is_stopped_ = false;
 };
@@ -103,7 +110,7 @@ class PeerThrottleTest : public testing::Test {
   // Expects the quiet peer's sends to meet the bound throughout.
   v1::AttemptSummary AwaitAttempt(const Future<v1::AttemptSummary>& migration) {
     const auto get_time = [&] { return testbed_.GetWorld().GetOperator().Now(); };
-    const TimePoint deadline = get_time() + 60s;
+    const TimePoint deadline = get_time() + 120s;
     Duration max_latency{};
     while (!migration->has_value() && get_time() < deadline) {
       for (const ApiCall& call : {calls::WriteGrant(1, 0, "quiet"), calls::Notify(1)}) {
@@ -166,6 +173,68 @@ TEST_F(PeerThrottleTest, ReadersAreSlowedUntilTheirResultsFitTheHandoff) {
   ExpectBoundedMove();
 }
 
+TEST_F(PeerThrottleTest, BandwidthLimitBelowThePeersRateStopsNoMove) {
+  program_.SetMaxUnfinishedCount(1);
+  StartFlood(128, 15ms);
+  testbed_.GetWorld().GetMachine(kSource).pages->SetBandwidthLimit(1 << 20);
+  ExpectBoundedMove();
+  ExpectEveryLastWrite();
+}
+
+TEST_F(PeerThrottleTest, GuestsOwnWritesAreSlowedUntilItsLogsFitTheHandoff) {
+  constexpr uint64_t kReceiverCount = 32;
+  v1::VmSpec spec;
+  spec.set_memory_bytes(kPageSize);
+  spec.set_has_program(true);
+  const VmId writer = testbed_.CreateVm(kSource, spec);
+  for (uint64_t index = 0; index < kReceiverCount; ++index) {
+    const VmId receiver = testbed_.CreateVm(kPeerHost, 1);
+    testbed_.Call(writer,
+                  calls::Map(receiver, testbed_.Call(receiver, calls::Grant(writer, 0)).ref()));
+  }
+  testbed_.GetFabric().SetOptions({.latency = 2ms});
+  GetLink(kPeerHost).ingress.bytes_per_second = 4 * kLinkBytesPerSecond;
+  GetLink(kDestination).ingress.bytes_per_second = kLinkBytesPerSecond;
+  program_.SetMaxUnfinishedCount(kReceiverCount * 64);
+  program_.IgnoreCompletionOrder();
+  VirtualHost& host = testbed_.GetHost(kSource);
+  host.GetProcess().Post([&] { host.GetCore().SignalVm(writer, {kReceiverCount, 0}); });
+  testbed_.GetWorld().RunFor(500ms);
+  const v1::AttemptSummary summary = testbed_.Migrate(writer, kDestination);
+  EXPECT_THAT(summary, IsCompleted());
+  EXPECT_LT(summary.final_bytes(), kLinkBytesPerSecond / 10);
+  program_.Stop();
+  testbed_.GetWorld().RunFor(2s);
+  EXPECT_EQ(program_.GetProgress(writer).completed_count,
+            program_.GetProgress(writer).issued_count);
+}
+
+TEST_F(PeerThrottleTest, ResultsOfPausedReadersLeaveOnlyOnce) {
+  program_.UseReads();
+  StartFlood(32);
+  for (const VmId peer : peers_) {
+    const uint32_t port = testbed_.Call(guest_, calls::AllocatePort(peer)).port();
+    testbed_.Call(peer, calls::Bind(guest_, port));
+  }
+  testbed_.GetHost(kPeerHost).GetProcess().Pause();
+  const auto migration = testbed_.StartMigration(guest_, kDestination);
+  for (int count = 0; count < 40 && !migration->has_value(); ++count) {
+    for (uint32_t index = 0; index < peers_.size(); ++index) {
+      testbed_.StartCall(guest_, calls::Notify(2 + index));
+    }
+    testbed_.GetWorld().RunFor(50ms);
+  }
+  ASSERT_TRUE(migration->has_value());
+  EXPECT_THAT(**migration, IsCompleted());
+  EXPECT_LT((*migration)->wire_bytes(), 16 << 20);
+  program_.Stop();
+  testbed_.GetHost(kPeerHost).GetProcess().Resume();
+  testbed_.GetWorld().RunFor(2s);
+  for (const VmId peer : peers_) {
+    EXPECT_EQ(program_.GetProgress(peer).completed_count, program_.GetProgress(peer).issued_count);
+  }
+}
+
 TEST_F(PeerThrottleTest, AbortedAttemptLosesNoPostponedWrite) {
   StartFlood(4);
   GetLink(kSource).egress.bytes_per_second = kLinkBytesPerSecond;
@@ -176,7 +245,8 @@ TEST_F(PeerThrottleTest, AbortedAttemptLosesNoPostponedWrite) {
 }
 
 TEST_F(PeerThrottleTest, AttemptThatTheLowestLimitCannotSaveEndsWithItsCause) {
-  StartFlood(32, 15ms);
+  program_.SetMaxUnfinishedCount(2);
+  StartFlood(128, 15ms);
   GetLink(kDestination).ingress.bytes_per_second = 3 << 19;
   const v1::AttemptSummary summary = AwaitAttempt(testbed_.StartMigration(guest_, kDestination));
   EXPECT_THAT(summary, IsAborted());
