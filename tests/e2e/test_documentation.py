@@ -1,5 +1,6 @@
-"""Each relative link of the Markdown files names a file, and a heading, that exists."""
+"""The Markdown files agree with the files, headings and tests that they name."""
 
+import ast
 import re
 
 from harness import SOURCE_DIRECTORY
@@ -19,3 +20,13 @@ def test_links_resolve():
                 if not target.exists() or (anchor and anchor not in list_anchors(target)):
                     broken_links.append(f"{page.relative_to(SOURCE_DIRECTORY)}: {name}#{anchor}")
     assert broken_links == []
+
+
+def test_known_issues_are_the_tests_that_are_expected_to_fail():
+    marked_tests = {
+        (str(path.relative_to(SOURCE_DIRECTORY)), node.name)
+        for path in SOURCE_DIRECTORY.glob("tests/e2e/test_*.py")
+        for node in ast.parse(path.read_text()).body if isinstance(node, ast.FunctionDef)
+        if any("expect_violation" in ast.unparse(item) for item in node.decorator_list)}
+    readme = (SOURCE_DIRECTORY / "README.md").read_text()
+    assert set(re.findall(r'\[test\]\((tests/\S+) "(\w+)"\)', readme)) == marked_tests

@@ -1,5 +1,6 @@
 #include "congestion/rate_controller.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -50,6 +51,7 @@ class RateControllerTest : public testing::Test {
     sender.sent_bytes += size_bytes;
     sender.controller.AddDeliveredBytes(size_bytes);
     if (delivered_fraction < 0.5) sender.controller.OnWindowFull();
+    if (now_.time_since_epoch() % probe_interval_ != Duration::zero()) return;
     sender.estimator.OnProbeSent(now_);
     if (random_.DrawBool(loss_probability_)) return;
     const Duration jitter(random_.DrawBelow(jitter_.count()));
@@ -63,6 +65,7 @@ class RateControllerTest : public testing::Test {
   double loss_probability_ = 0;
   Duration foreign_delay_{};
   Duration jitter_ = 20us;
+  Duration probe_interval_ = kStep;
   TimePoint now_ = TimePoint() + 1000s;
   Random random_{1};
 };
@@ -125,6 +128,19 @@ TEST_F(RateControllerTest, KeepsTheRequiredRateBesideAQueueThatOftenEmpties) {
     RunFor(5ms);
   }
   EXPECT_GT(utilization, 0.5);
+}
+
+// An open bug: each sender takes the others' pages for a foreign queue.
+TEST_F(RateControllerTest, SendersKeepTheQueueFullAfterForeignTraffic) {
+  senders_.resize(40);
+  probe_interval_ = 4ms;
+  RunFor(1s);
+  foreign_delay_ = 3ms;
+  RunFor(2500ms);
+  foreign_delay_ = {};
+  RunFor(3s);
+  const Duration mean_queue_delay = RunFor(2s).mean_queue_delay;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(mean_queue_delay, 300us), "mean_queue_delay");
 }
 
 TEST_F(RateControllerTest, RequiredRateDoesNotExcuseItsOwnQueue) {
