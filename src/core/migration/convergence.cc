@@ -32,8 +32,17 @@ constexpr int kOutlierRoundDivisor = 4;
 constexpr uint64_t kMaxEagerlyForwardedBytes = uint64_t{256} << 10;
 constexpr uint64_t kMinAllowanceBytes = uint64_t{32} << 10;
 constexpr uint64_t kMaxAllowanceBytes = uint64_t{256} << 20;
-// A quarter of the least rate that pages get on any link, so that each round shrinks.
-constexpr double kMinPagesPerSecond = 64;
+// A native guest also waits for each page that it dirties in answer to a peer, so only a link that
+// needs it gets a lower limit: a quarter of its rate.
+constexpr double kMinPagesPerSecond = 250;
+constexpr double kMinPagesPerSecondOnSlowLink = 64;
+// A smaller round shows the latency, and not the link's rate.
+constexpr uint64_t kMinRateSampleBytes = uint64_t{512} << 10;
+
+double GetPageRate(const RoundResult& round) {
+  return static_cast<double>(round.sent_page_bytes) / kPageSize /
+         ToSeconds(std::max<Duration>(round.duration, 1us));
+}
 
 void GrowAllowance(uint64_t& size_bytes) {
   size_bytes = std::clamp(2 * size_bytes, kMinAllowanceBytes, kMaxAllowanceBytes);
@@ -50,6 +59,10 @@ uint32_t CountPlateau(uint32_t count, uint64_t bytes, uint64_t& least_bytes) {
 }
 
 Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
+  if (round.sent_page_bytes >= kMinRateSampleBytes) {
+    max_page_rate_ = std::max(max_page_rate_, GetPageRate(round));
+    ++rate_sample_count_;
+  }
   const Step step = ChooseStepForSizes(round);
   // No allowance covers accesses, since a PeerConvergence can reduce them.
   return step == Step::kCut && round.access_bytes > round.max_access_bytes ? Step::kContinue : step;
@@ -58,7 +71,7 @@ Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
 bool Convergence::CanOnlyPeersShortenRounds(const RoundResult& round) const {
   return is_forwarding_ &&
          (round.guest_bytes <= guest_allowance_ + (options_.final_budget_bytes / 2) ||
-          pages_per_second_ == kMinPagesPerSecond);
+          IsFullyThrottled());
 }
 
 Convergence::Step Convergence::ChooseStepForSizes(const RoundResult& round) {
@@ -95,9 +108,8 @@ Convergence::Step Convergence::ChooseStepForSizes(const RoundResult& round) {
   if (guest_bytes <= budget_bytes / 2 || guest_plateau_count_ < kPlateauRounds) {
     return Step::kContinue;
   }
-  if (pages_per_second_ == kMinPagesPerSecond ||
-      (round.duration <= options_.pause_timeout / kShortRoundDivisor &&
-       round.peer_bytes <= kMaxForwardedBytes)) {
+  if (IsFullyThrottled() || (round.duration <= options_.pause_timeout / kShortRoundDivisor &&
+                             round.peer_bytes <= kMaxForwardedBytes)) {
     return Step::kPause;
   }
   TightenLimit(round);
@@ -181,7 +193,7 @@ bool Convergence::ShouldForwardWrites(uint64_t peer_bytes) const {
 
 void Convergence::OnPauseTimeout(const RoundResult& round) {
   // What a fully throttled guest still dirties, it dirties in answer to its peers.
-  if (pages_per_second_ == kMinPagesPerSecond) GrowAllowance(guest_allowance_);
+  if (IsFullyThrottled()) GrowAllowance(guest_allowance_);
   TightenLimit(round);
 }
 
@@ -190,12 +202,17 @@ void Convergence::OnRoundsResumed() {
   bytes_before_inline_.reset();
 }
 
+// One slow round may be due to a fault.
+double Convergence::GetMinDirtyRate() const {
+  if (rate_sample_count_ < kPlateauRounds) return kMinPagesPerSecond;
+  return std::clamp(max_page_rate_ / 4, kMinPagesPerSecondOnSlowLink, kMinPagesPerSecond);
+}
+
 // At half the rate of the link, each round halves the remainder.
 void Convergence::TightenLimit(const RoundResult& round) {
-  const double link_rate = static_cast<double>(round.sent_page_bytes) / kPageSize /
-                           ToSeconds(std::max<Duration>(round.duration, 1us));
+  const double link_rate = GetPageRate(round);
   const double rate = pages_per_second_ == 0 ? link_rate : std::min(link_rate, pages_per_second_);
-  pages_per_second_ = std::max(kMinPagesPerSecond, rate / 2);
+  pages_per_second_ = std::max(GetMinDirtyRate(), rate / 2);
   guest_plateau_count_ = 0;
 }
 

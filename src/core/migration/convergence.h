@@ -80,6 +80,10 @@ class Convergence {
   // Nullopt if neither the last round nor the next is inline.
   std::optional<Step> ChooseInlineStep(const RoundResult& round);
   bool IsInlineRoundUseful(const RoundResult& round, bool was_inline) const;
+  double GetMinDirtyRate() const;
+  bool IsFullyThrottled() const {
+    return pages_per_second_ > 0 && pages_per_second_ <= GetMinDirtyRate();
+  }
   void TightenLimit(const RoundResult& round);
   void TrackPeers(const RoundResult& round, bool is_guest_small);
 
@@ -102,6 +106,9 @@ class Convergence {
   // The remainder before the last round, if that was inline.
   std::optional<uint64_t> bytes_before_inline_;
   double pages_per_second_ = 0;
+  // Of the rounds that were large enough to show the link's rate.
+  double max_page_rate_ = 0;
+  uint32_t rate_sample_count_ = 0;
 };
 
 }  // namespace cutover

@@ -125,6 +125,12 @@ TEST_F(ConvergenceTest, ThrottleConvergesOnTheSlowestLinkWithoutAPause) {
   EXPECT_EQ(step, Step::kCut);
 }
 
+TEST_F(ConvergenceTest, RoundsThatAFaultDelaysDoNotPassForASlowLink) {
+  convergence_.ChooseStep({64 * kPageSize, 0, 4 * kMiB, 2s});
+  for (int count = 0; count < 10; ++count) convergence_.OnPauseTimeout({0, 0, kPageSize, 1s});
+  EXPECT_DOUBLE_EQ(convergence_.GetDirtyRateLimit(), 250);
+}
+
 TEST_F(ConvergenceTest, AccessesThatFinalCannotCarryInTimeAreNeverCut) {
   RoundResult round{0, 4 * kMiB, 4 * kMiB, 100ms};
   round.access_bytes = round.peer_bytes;
