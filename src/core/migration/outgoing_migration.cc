@@ -240,6 +240,10 @@ void OutgoingMigration::Advance() {
   }
   if (precopy_->StartMappingRound(/*is_pause_due=*/false)) return;
   if (phase_ == Phase::kCopying && !PrepareForPause(round)) return;
+  Converge(round);
+}
+
+void OutgoingMigration::Converge(const RoundResult& round) {
   if (convergence_.CanOnlyPeersShortenRounds(round)) {
     const absl::Status status = peer_convergence_->OnRoundEnded(round, precopy_->GetWireBytes());
     if (!status.ok()) {

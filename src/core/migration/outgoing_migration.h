@@ -92,6 +92,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Returns false if the next step may pause the guest, and must wait for the directory or the
   // link.
   bool PrepareForPause(const RoundResult& round);
+  void Converge(const RoundResult& round);
   void TakeStep(Convergence::Step step);
   // The drain is paused or the directory is down, so nothing is copied, for an unknown time.
   bool IsSuspended() const;
