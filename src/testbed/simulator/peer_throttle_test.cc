@@ -110,7 +110,7 @@ class PeerThrottleTest : public testing::Test {
   // Expects the quiet peer's sends to meet the bound throughout.
   v1::AttemptSummary AwaitAttempt(const Future<v1::AttemptSummary>& migration) {
     const auto get_time = [&] { return testbed_.GetWorld().GetOperator().Now(); };
-    const TimePoint deadline = get_time() + 120s;
+    const TimePoint deadline = get_time() + 60s;
     Duration max_latency{};
     while (!migration->has_value() && get_time() < deadline) {
       for (const ApiCall& call : {calls::WriteGrant(1, 0, "quiet"), calls::Notify(1)}) {
@@ -241,6 +241,15 @@ TEST_F(PeerThrottleTest, AbortedAttemptLosesNoPostponedWrite) {
   testbed_.OnNextPhase(MigrationPhase::kCut,
                        [&](const MigrationEvent&) { testbed_.GetHost(kDestination).Kill(); });
   EXPECT_THAT(AwaitAttempt(testbed_.StartMigration(guest_, kDestination)), IsAborted());
+  ExpectEveryLastWrite();
+}
+
+TEST_F(PeerThrottleTest, AttemptWithFewPeersAndFullLogsEndsWithItsCause) {
+  StartFlood(32, 15ms);
+  GetLink(kDestination).ingress.bytes_per_second = 3 << 19;
+  const v1::AttemptSummary summary = AwaitAttempt(testbed_.StartMigration(guest_, kDestination));
+  EXPECT_THAT(summary, IsAborted());
+  EXPECT_THAT(summary.reason(), testing::HasSubstr("peers access its memory faster"));
   ExpectEveryLastWrite();
 }
 
