@@ -1,4 +1,6 @@
 // Peers access a VM's granted pages faster than its host can copy them to the destination.
+#include <gtest/gtest-spi.h>
+
 #include "simulator/transcript_test.h"
 #include "simulator/virtual_page_transport.h"
 
@@ -31,6 +33,8 @@ class FloodProgram final : public GuestProgram {
       const uint64_t expected_cookie = progress_[vcpu.GetVmId()].completed_count++;
       EXPECT_TRUE(!checks_order_ || completion.cookie[0] == expected_cookie);
       EXPECT_EQ(completion.data.size(), is_reading_ ? kPageSize : 0);
+      max_latency_us_ = std::max(
+          max_latency_us_, ToMicroseconds(vcpu.GetTime() - TimePoint()) - completion.cookie[1]);
     }
     IssueCalls(vcpu);
   }
@@ -39,6 +43,7 @@ class FloodProgram final : public GuestProgram {
   void SetMaxUnfinishedCount(uint64_t count) { max_unfinished_count_ = count; }
   // For a VM whose mappings are of several VMs.
   void IgnoreCompletionOrder() { checks_order_ = false; }
+  uint64_t GetMaxLatencyMicroseconds() const { return max_latency_us_; }
   void Stop() { is_stopped_ = true; }
   const Progress& GetProgress(VmId vm) { return progress_[vm]; }
 
@@ -48,7 +53,7 @@ class FloodProgram final : public GuestProgram {
     while (!is_stopped_ &&
            progress.issued_count < progress.completed_count + max_unfinished_count_) {
       const auto handle = static_cast<MappingHandle>(1 + (progress.issued_count % handle_count_));
-      const Cookie cookie{progress.issued_count, 0};
+      const Cookie cookie{progress.issued_count, ToMicroseconds(vcpu.GetTime() - TimePoint())};
       std::string page = std::to_string(progress.issued_count);
       page.resize(kPageSize, ' ');
       const CallResult result = is_reading_ ? vcpu.ReadGrant(handle, 0, kPageSize, cookie)
@@ -60,6 +65,7 @@ class FloodProgram final : public GuestProgram {
 
   std::map<VmId, Progress> progress_;
   uint64_t handle_count_ = 0;
+  uint64_t max_latency_us_ = 0;
   uint64_t max_unfinished_count_ = 64;
   bool checks_order_ = true;
   bool is_reading_ = false;
@@ -164,6 +170,15 @@ TEST_F(PeerThrottleTest, ManyWritersAreSlowedUntilFinalFitsTheHandoff) {
   GetLink(kSource).egress.bytes_per_second = kLinkBytesPerSecond;
   ExpectBoundedMove();
   ExpectEveryLastWrite();
+}
+
+// An open bug: the throttle delays the calls that a peer has already queued.
+TEST_F(PeerThrottleTest, SlowedPeersWaitLongerThanTheBound) {
+  StartFlood(16);
+  GetLink(kSource).egress.bytes_per_second = kLinkBytesPerSecond;
+  ExpectBoundedMove();
+  const uint64_t max_latency_us = program_.GetMaxLatencyMicroseconds();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_us, 200'000), "max_latency_us");
 }
 
 TEST_F(PeerThrottleTest, ReadersAreSlowedUntilTheirResultsFitTheHandoff) {
