@@ -9,7 +9,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   cutover::ByteQueue output;
   if (!handshake.Continue(input, output).ok()) return 0;
   if (!handshake.IsComplete()) {
-    CUTOVER_CHECK(input.empty() && output.IsEmpty());
+    // The server answers an accepted hello, and nothing before it.
+    CUTOVER_CHECK(input.empty() && output.IsEmpty() != handshake.IsWaitingForPadding());
     return 0;
   }
   const cutover::Session session = handshake.TakeSession();
