@@ -6,3 +6,4 @@
   for the padding.
 - **Fix.** An incomplete handshake must have sent something exactly if it waits for the padding.
 - **Test.** `src/io/session/handshake_fuzzer.cc`, with the input `LAAaABguKBoKIAoaZWN1dG92ZXJISEhISEhISEhISEhISEhISEgwSEhASCAgAQ==` in base64.
+- **Open.** An input of at most 4,096 bytes cannot hold the padding, so the checks of a complete handshake run only for version 2.
