@@ -81,6 +81,13 @@ bool Transaction::ReadsRange() const {
   });
 }
 
+bool Transaction::HasWrite() const {
+  const auto is_write = [](const StoreOperation& operation) {
+    return operation.kind != StoreOperation::Kind::kGet;
+  };
+  return std::ranges::any_of(on_success, is_write) || std::ranges::any_of(on_failure, is_write);
+}
+
 size_t Transaction::GetLongestListSize() const {
   return std::max({compares.size(), on_success.size(), on_failure.size()});
 }
@@ -103,14 +110,14 @@ std::optional<KeyValue> TransactionResult::GetEntry(size_t index) const {
 }
 
 absl::Status ValidateTransaction(const Transaction& transaction) {
-  if (transaction.GetLongestListSize() > kMaxTransactionOperations) {
+  if (transaction.GetLongestListSize() > kMaxStoreOperations) {
     return absl::InvalidArgumentError(
         fmt::format("a transaction has {} operations; the limit is {}",
-                    transaction.GetLongestListSize(), kMaxTransactionOperations));
+                    transaction.GetLongestListSize(), kMaxStoreOperations));
   }
-  if (transaction.CountBytes() > kMaxTransactionBytes) {
+  if (transaction.CountBytes() > kMaxStoreBytes) {
     return absl::InvalidArgumentError(fmt::format("a transaction has {} bytes; the limit is {}",
-                                                  transaction.CountBytes(), kMaxTransactionBytes));
+                                                  transaction.CountBytes(), kMaxStoreBytes));
   }
   for (const Compare& compare : transaction.compares) {
     if (compare.key.empty()) return absl::InvalidArgumentError("a compare has an empty key");

@@ -17,9 +17,29 @@ namespace cutover {
 // Counts the store's changes. It goes back only when the store is restored from a backup.
 using Revision = int64_t;
 
-// Limits of one transaction: entries in each of its three lists, and bytes of keys and values.
-inline constexpr size_t kMaxTransactionOperations = 127;
-inline constexpr size_t kMaxTransactionBytes = size_t{1} << 20;
+// Identifies a period in which the store has lost no write; see directory/generation.h.
+using GenerationId = uint64_t;
+
+// A decoded records::GenerationRecord. The defaults are what a store that does not attach reports,
+// as those of tools and most unit tests.
+struct Generation {
+  GenerationId id = 0;
+  bool is_open = true;
+  bool has_legacy_hosts = false;
+  bool is_cold_start = false;
+  // Of kGenerationKey.
+  Revision revision = 0;
+
+  bool operator==(const Generation&) const = default;
+};
+
+// A store's limits for one transaction: entries in each of its three lists, and bytes of keys and
+// values.
+inline constexpr size_t kMaxStoreOperations = 127;
+inline constexpr size_t kMaxStoreBytes = size_t{1} << 20;
+// What those leave to a caller, beside the check of the generation.
+inline constexpr size_t kMaxTransactionOperations = kMaxStoreOperations - 1;
+inline constexpr size_t kMaxTransactionBytes = kMaxStoreBytes - 256;
 
 struct KeyValue {
   std::string key;
@@ -79,6 +99,7 @@ struct Transaction {
   // Adds a compare that is always true, so that the result is more than a hint.
   void RequireLog();
   bool ReadsRange() const;
+  bool HasWrite() const;
   bool IsUrgent() const { return priority == Priority::kUrgent; }
   size_t GetLongestListSize() const;
   size_t CountBytes() const;
@@ -89,6 +110,9 @@ struct Transaction {
   Priority priority = Priority::kNormal;
   // For kBackground: how long it may wait to share a request with another transaction.
   Duration max_hold{};
+  // The generation under which it was planned; in any other it fails with IsGenerationChange.
+  // StoreClient::Commit says what 0 means.
+  GenerationId generation = 0;
 
   // StoreClient sets the rest, as hints to the store.
   bool is_retry = false;
@@ -114,6 +138,21 @@ struct TransactionResult {
   Revision revision = 0;
   // One for each operation of the list that ran.
   std::vector<StoreOperationResult> results;
+  // As the transaction itself read it, after its own writes.
+  Generation generation;
+};
+
+// What a store's thread knows of the generation.
+struct Attachment {
+  // The one to which the process is, or last was, attached; id 0 before the first. Its state is a
+  // hint, which may lag: a decision needs TransactionResult::generation.
+  Generation generation;
+  // While false, transactions and watches wait.
+  bool is_attached = true;
+  // When the process first attached to `generation`, which is at least that old.
+  TimePoint start_time;
+
+  bool operator==(const Attachment&) const = default;
 };
 
 // Returns InvalidArgument if the transaction exceeds a limit, has an empty key or range, or writes
@@ -142,6 +181,13 @@ class KeyValueStore {
   // skip an entry that a newer one replaced, and reports the current one again after each
   // reconnection. The entries are hints, and may arrive late.
   [[nodiscard]] virtual RequestHandle Watch(std::string key, WatchCallback on_change) = 0;
+
+  virtual Attachment GetAttachment() const { return {}; }
+  // Runs `on_change` after each change of GetAttachment, and before any result or watched entry of
+  // a new generation is delivered.
+  [[nodiscard]] virtual RequestHandle WatchAttachment(const std::function<void()>& /*on_change*/) {
+    return nullptr;
+  }
 };
 
 }  // namespace cutover

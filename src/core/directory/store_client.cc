@@ -8,6 +8,7 @@
 #include <memory>
 #include <utility>
 
+#include "directory/generation.h"
 #include "directory/schema.h"
 
 namespace cutover {
@@ -103,7 +104,10 @@ class StoreClient::Call {
     if (result.ok() && !transaction_.ReadsRange() && this != client_.probe_.get()) {
       ticket_.RecordAnswer();
     }
-    if (result.ok() || absl::IsInvalidArgument(result.status())) return Finish(std::move(result));
+    if (result.ok() || absl::IsInvalidArgument(result.status()) ||
+        IsGenerationChange(result.status())) {
+      return Finish(std::move(result));
+    }
     if (absl::IsFailedPrecondition(result.status())) client_.RecordRefusal(result.status());
     last_error_ = std::string(result.status().message());
     if (copy_count_ <= kFastRetryCount && client_.IsAvailable()) {
@@ -153,12 +157,14 @@ class PrefixRead {
  private:
   void ReadPage(std::string first_key) {
     Transaction transaction{
-        .on_success = {StoreOperation::GetRange(std::move(first_key), range_end_, kPageKeyCount)}};
+        .on_success = {StoreOperation::GetRange(std::move(first_key), range_end_, kPageKeyCount)},
+        .generation = generation_};
     if (is_logged_) transaction.RequireLog();
     step_ = client_.Commit(std::move(transaction), timeout_,
                            [this](absl::StatusOr<TransactionResult> result) {
                              if (!result.ok())
                                return std::exchange(done_, nullptr)(result.status());
+                             generation_ = result->generation.id;
                              StoreOperationResult& page = result->results.front();
                              std::ranges::move(page.entries, std::back_inserter(entries_));
                              if (page.has_more && !entries_.empty())
@@ -171,6 +177,7 @@ class PrefixRead {
   std::string range_end_;
   Duration timeout_;
   bool is_logged_;
+  GenerationId generation_ = 0;
   ResultCallback<std::vector<KeyValue>> done_;
   std::vector<KeyValue> entries_;
   RequestHandle step_;
@@ -241,6 +248,11 @@ StoreClient::StoreClient(KeyValueStore& store, TimerQueue& timers, uint64_t seed
 
 RequestHandle StoreClient::Commit(Transaction transaction, Duration timeout,
                                   ResultCallback<TransactionResult> done) {
+  const Attachment attachment = store_.GetAttachment();
+  if (transaction.generation == 0 &&
+      (transaction.HasWrite() || (timeout != kNoTimeout && attachment.is_attached))) {
+    transaction.generation = attachment.generation.id;
+  }
   const auto call = std::make_shared<Call>(*this, std::move(transaction), timeout, std::move(done));
   call->Enqueue();
   return call;

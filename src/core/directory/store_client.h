@@ -51,6 +51,10 @@ class StoreClient {
 
   // Any number of copies may reach the store, even after `done`, so a write needs a compare that it
   // makes false for good. A failed compare may therefore mean that another copy applied.
+  //
+  // A transaction without a generation is bound to the present one, so that a chain of steps cannot
+  // cross a restore, and fails with IsGenerationChange if it outlives it. The exceptions are reads
+  // under kNoTimeout and reads while the store is detached, which run in any generation.
   [[nodiscard]] RequestHandle Commit(Transaction transaction, Duration timeout,
                                      ResultCallback<TransactionResult> done);
 
@@ -76,6 +80,8 @@ class StoreClient {
   bool IsAvailable() const { return is_available_ && refusal_.ok(); }
   // Unavailable, with the cause, while the store refuses writes.
   const absl::Status& GetRefusal() const { return refusal_; }
+
+  GenerationId GetGenerationId() const { return store_.GetAttachment().generation.id; }
 
   KeyValueStore& GetStore() { return store_; }
   TimerQueue& GetTimers() { return timers_; }

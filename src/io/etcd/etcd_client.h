@@ -31,7 +31,7 @@ struct EtcdOptions {
   uint64_t rekey_record_count = uint64_t{1} << 23;
   // The most transactions in one request. 1 turns batching off, which makes bursts about four times
   // slower and serves only to measure that (journal/etcd-batching.md).
-  size_t max_batch_size = kMaxTransactionOperations;
+  size_t max_batch_size = kMaxStoreOperations;
   // If not null, it takes the place of the three files.
   std::shared_ptr<CredentialStore> credentials;
 };

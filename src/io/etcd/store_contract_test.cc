@@ -145,17 +145,17 @@ TYPED_TEST(StoreContractTest, ReadsAndDeletesRanges) {
 
 TYPED_TEST(StoreContractTest, AcceptsTransactionsAtTheLimitsAndRefusesOthers) {
   Transaction longest;
-  for (size_t index = 0; index < kMaxTransactionOperations; ++index) {
+  for (size_t index = 0; index < kMaxStoreOperations; ++index) {
     longest.on_success.push_back(Operation::Put(std::to_string(index), ""));
   }
   const Transaction largest{
-      .on_success = {Operation::Put("k", std::string(kMaxTransactionBytes - 1, 'x'))}};
+      .on_success = {Operation::Put("k", std::string(kMaxStoreBytes - 1, 'x'))}};
   this->CommitAll({longest, largest, longest, largest});
 
   longest.on_success.push_back(Operation::Get("k"));
   for (const Transaction& invalid : std::vector<Transaction>{
            longest,
-           {.on_success = {Operation::Put("k", std::string(kMaxTransactionBytes, 'x'))}},
+           {.on_success = {Operation::Put("k", std::string(kMaxStoreBytes, 'x'))}},
            {.on_success = {Operation::Get("")}},
            {.on_success = {Operation::GetRange("b", "a")}},
            {.on_success = {Operation::Put("k", ""), Operation::Put("k", "")}},

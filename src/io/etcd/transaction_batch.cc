@@ -105,7 +105,7 @@ TransactionBatch::AddResult TransactionBatch::Add(const Transaction& transaction
       request_.success_size() +
       (is_plain_read_ ? transaction.on_success.size() : 1 + longest_list_size);
   const size_t size_bytes = size_bytes_ + transaction.CountBytes();
-  if (operation_count > kEtcdMaxOperations || size_bytes > kMaxTransactionBytes) {
+  if (operation_count > kEtcdMaxOperations || size_bytes > kMaxStoreBytes) {
     return AddResult::kFull;
   }
   if (is_plain_read_) {

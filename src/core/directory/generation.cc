@@ -1,0 +1,42 @@
+#include "directory/generation.h"
+
+#include <fmt/format.h>
+
+#include "directory/schema.h"
+
+namespace cutover {
+
+absl::StatusOr<Generation> DecodeGeneration(const std::optional<KeyValue>& entry) {
+  if (!entry) return Generation();
+  const auto record = ParseRecord<records::GenerationRecord>(entry->key, entry->value);
+  if (!record.ok()) return record.status();
+  return Generation{.id = record->id(),
+                    .is_open = record->state() == records::GenerationRecord::OPEN,
+                    .has_legacy_hosts = record->has_legacy_hosts(),
+                    .is_cold_start = record->is_cold_start(),
+                    .revision = entry->revision};
+}
+
+std::string EncodeGeneration(const Generation& generation) {
+  records::GenerationRecord record;
+  record.set_format_version(kRecordFormatVersion);
+  record.set_id(generation.id);
+  record.set_state(generation.is_open ? records::GenerationRecord::OPEN
+                                      : records::GenerationRecord::RECOVERING);
+  record.set_has_legacy_hosts(generation.has_legacy_hosts);
+  record.set_is_cold_start(generation.is_cold_start);
+  return record.SerializeAsString();
+}
+
+std::string EncodeGenerationId(GenerationId id) { return fmt::format("{:016x}", id); }
+
+absl::Status CreateGenerationChangeError() {
+  return absl::UnavailableError(
+      "the directory (etcd) began a new generation during the request, as it does after a restore");
+}
+
+bool IsGenerationChange(const absl::Status& status) {
+  return !status.ok() && status == CreateGenerationChangeError();
+}
+
+}  // namespace cutover
