@@ -215,12 +215,13 @@ class Checks:
                              if not path.match(UPGRADE_TEST_PATTERN)])
 
     def check_upgrade(self) -> None:
-        self.run_test_files(find_files(UPGRADE_TEST_PATTERN, "tests/e2e"), *(
+        self.run_test_files(find_files(UPGRADE_TEST_PATTERN, "tests/e2e", "tests/history"), *(
             f"{variable}={get_released_source(commit)}/build/release/bin"
             for variable, commit in RELEASED_COMMITS.items() if variable not in os.environ))
 
     def check_history(self) -> None:
-        self.run_commands("history", [*PYTEST, "tests/history"])
+        self.run_commands("history", [*PYTEST, "tests/history",
+                                      f"--ignore-glob=*/{UPGRADE_TEST_PATTERN}"])
 
     def check_tidy(self) -> None:
         entries = json.loads((BUILD / "release/compile_commands.json").read_text())

@@ -76,10 +76,10 @@ def create_native_vms(run_released, released):
     return ["web"]
 
 
-def install_daemon(cluster, host):
+def install_daemon(cluster, host, program=CUTOVERD):
     path = cluster.directory / "cluster.json"
     manifest = json.loads(path.read_text())
-    next(node for node in manifest["nodes"] if node["name"] == host)["arguments"][0] = CUTOVERD
+    next(node for node in manifest["nodes"] if node["name"] == host)["arguments"][0] = str(program)
     path.write_text(json.dumps(manifest))
 
 

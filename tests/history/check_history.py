@@ -38,6 +38,10 @@ def parse_arguments(arguments):
                         default=4 if core_count < 4 else 8, help="VMs that run at once")
     parser.add_argument("--concurrent-faults", type=int, default=2,
                         help="independent fault injectors, besides the drains and safe reboots")
+    parser.add_argument("--client-faults", type=int, default=1,
+                        help="injectors that kill, pause and cut off clients")
+    parser.add_argument("--old-bin-directory", type=os.path.abspath,
+                        help="the programs of a release, on which the hosts start")
     parser.add_argument("--native-pairs", type=int, help="pairs of native guests that run at once",
                         default=(platform.machine() == "x86_64") * (1 if core_count < 4 else 2))
     parser.add_argument("--procedure-rounds", type=int, default=1,
@@ -85,6 +89,7 @@ def count_events(history):
         "commands": len(history.select(Command)),
         "unknown_results": sum(not command.is_definite for command in history.select(Command)),
         "late_copies": dict(collections.Counter(copy.method for copy in history.select(LateCopy))),
+        "client_faults": sum(fault.is_client_fault for fault in history.select(Fault)),
         "faults": dict(collections.Counter(fault.kind for fault in history.select(Fault))),
     }
 

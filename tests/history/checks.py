@@ -8,7 +8,8 @@ from answer_checks import find_answer_violations
 from command_checks import find_command_violations
 from console_checks import find_console_violations
 from history import (Call, Command, Failure, Fault, FinalState, History, Migration, Observation,
-                     group_by)
+                     format_client_node, group_by)
+from listing_checks import find_listing_violations
 from notification_checks import find_notification_violations
 
 PEER_LOSS_ERRORS = ("outcome_unknown", "remote_gone")
@@ -36,7 +37,7 @@ def find_violations(history):
             for find in (find_reply_violations, find_notification_violations,
                          find_memory_violations, find_ownership_violations,
                          find_migration_violations, find_loss_violations, find_command_violations,
-                         find_answer_violations, find_console_violations,
+                         find_answer_violations, find_console_violations, find_listing_violations,
                          find_final_state_violations)
             for check, *evidence in find(history)]
 
@@ -73,7 +74,11 @@ def find_reply_violations(history):
     last_successes = get_last_successes(history)
     loss_times = {vm: last_successes[vm].start if vm in last_successes else 0
                   for vm in get_loss_reports(history)}
+    killed_nodes = {fault.nodes[0] for fault in history.select(Fault)
+                    if fault.kind == "client_kill"}
     for call in history.select(Call):
+        if call.error == "client_killed" and format_client_node(call.client) in killed_nodes:
+            continue
         if call.reply is None:
             yield "unanswered_call", call
         elif call.error == "vm_lost":

@@ -54,8 +54,12 @@ def wait_until_serving(run, host):
 
 
 def list_sockets(run, node):
-    """Return the local ports of the sockets of `node`, and those of them that listen."""
-    owner = f"pid={run.cluster.get_pid(node)},"
+    return list_process_sockets(run.cluster.get_pid(node))
+
+
+def list_process_sockets(pid):
+    """Return the local ports of the sockets of process `pid`, and those of them that listen."""
+    owner = f"pid={pid},"
     rows = [line.split() for line in run_program(["ss", "-Htuanp"]).stdout.splitlines()
             if owner in line]
     return ({int(row[4].rsplit(":", 1)[1]) for row in rows},
@@ -137,11 +141,21 @@ def delay_fence(run, rng, host):
 
 @contextlib.contextmanager
 def stop_process(run, node):
+    """Stop `node` with the runners of its native guests, as a pause of its machine does."""
     run.cluster.send_signal(node, signal.SIGSTOP)
+    runners = list_runners(run.cluster.get_pid(node))
+    signal_runners(runners, signal.SIGSTOP)
     try:
         yield
     finally:
+        signal_runners(runners, signal.SIGCONT)
         run.cluster.send_signal(node, signal.SIGCONT)
+
+
+def signal_runners(pids, signal_number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
 
 
 def pause_nodes(run, rng, *nodes):

@@ -65,6 +65,17 @@ class Observation:
 
 
 @dataclass
+class Listing:
+    """One `vm list`. `exit_status` is None if it hung."""
+
+    names: list
+    exit_status: int | None
+    start: float
+    end: float
+    message: str = ""
+
+
+@dataclass
 class Migration:
     """One `cutover migrate`. `result` is its JSON output, or empty."""
 
@@ -158,6 +169,11 @@ class Fault:
     exit_time: float = math.inf
     detail: str = ""
 
+    @property
+    def is_client_fault(self):
+        """Its one node is then from format_client_node, and `detail` is the client's VM."""
+        return self.kind.startswith("client_")
+
 
 @dataclass
 class Procedure:
@@ -185,8 +201,8 @@ class FinalState:
 
 
 EVENT_TYPES = {event_type.__name__: event_type
-               for event_type in (Call, Observation, Migration, Command, Reading, LateCopy, Setup,
-                                  Console, Fault, Procedure, Failure, FinalState)}
+               for event_type in (Call, Observation, Listing, Migration, Command, Reading, LateCopy,
+                                  Setup, Console, Fault, Procedure, Failure, FinalState)}
 
 
 class History:
@@ -227,6 +243,10 @@ def record_fault(run, kind, nodes, detail=""):
         yield fault
     finally:
         fault.end = run.history.get_time()
+
+
+def format_client_node(client):
+    return f"client{client}"
 
 
 def group_by(items, get_key):

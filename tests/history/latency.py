@@ -2,7 +2,7 @@
 
 import bisect
 
-from history import Call, Fault, Observation, Setup, group_by
+from history import Call, Fault, Observation, Setup, format_client_node, group_by
 
 LIMIT_SECONDS = 0.2
 # Retransmission and reconnection timers may still be backed off this long after a repair.
@@ -36,6 +36,9 @@ def is_excused(call, previous_start, faults, observations):
     """`previous_start` is when the client last called, and so last knew its VM's host."""
     active = [fault for fault in faults
               if fault.start < call.end and call.start < fault.end + RECOVERY_SECONDS]
+    if any(fault.nodes == [format_client_node(call.client)] for fault in active):
+        return True
+    active = [fault for fault in active if not fault.is_client_fault]
     if len(active) != 1:
         return bool(active)
     fault = active[0]

@@ -8,7 +8,7 @@ from harness import BIN_DIRECTORY, CUTOVER, is_running, wait_until
 from history import Console
 from sessions import Vm
 
-IMAGE = BIN_DIRECTORY.parent / "guests" / "ping-pong"
+IMAGE_PATH = "../guests/ping-pong"
 
 
 class ConsoleFollower:
@@ -38,9 +38,10 @@ def create_pair(run, rng):
     """Return the followers of a new pair, or none if a creation fails."""
     vms = [Vm(f"native{next(run.id_counter)}", "", is_native=True) for _ in range(2)]
     pairs = (vms, vms[::-1])
+    image = Path(run.old_bin_directory or BIN_DIRECTORY, IMAGE_PATH)
     for role, (vm, peer) in zip(("offerer", "binder"), pairs):
         if run.cluster.run("vm", "create", vm.name, "--host", rng.choice(run.hosts), "--memory",
-                           "4MiB", "--image", IMAGE, "--", role, peer.name,
+                           "4MiB", "--image", image, "--", role, peer.name,
                            expected_status=None).returncode:
             return []
     run.vms.update({vm.name: vm for vm in vms})

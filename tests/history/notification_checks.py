@@ -1,19 +1,38 @@
-"""P1 and its converse. One client per VM calls take_pending, so those calls are sequential."""
+"""P1 and its converse. One client at a time calls take_pending for a VM."""
 
 import bisect
 import collections
 import heapq
 import math
 
-from history import Call, group_by
+from history import Call, Fault, group_by
 
 CLOSE_OPS = ("close", "rebind")
+# The ports of an unconfirmed reply are pending again after 5 s.
+REDELIVERY_SECONDS = 6
+
+
+def list_redeliveries(history):
+    """Return, by VM, the interval in which the ports that each killed client took may return.
+
+    Its last take may run as late as the end of another fault, which may also delay the return.
+    """
+    faults = history.select(Fault)
+    redeliveries = collections.defaultdict(list)
+    for kill in (fault for fault in faults if fault.kind == "client_kill"):
+        end = max(fault.end for fault in faults if (fault is kill or not fault.is_client_fault)
+                  and fault.start < kill.start + REDELIVERY_SECONDS) + REDELIVERY_SECONDS
+        redeliveries[kill.detail].append(
+            Call(0, kill.detail, {"op": "redelivery"}, {"ok": True}, kill.start, end))
+    return redeliveries
 
 
 def find_notification_violations(history):
     calls = sorted(history.select(Call), key=lambda call: call.start)
-    takes = group_by((call for call in calls if call.op == "take_pending" and call.is_ok),
-                     lambda call: call.vm)
+    redeliveries = list_redeliveries(history)
+    takes = group_by((call for call in calls if call.op == "take_pending" and call.is_ok
+                      and not any(item.start < call.end and call.start < item.end
+                                  for item in redeliveries[call.vm])), lambda call: call.vm)
     causes, controls, reports = (collections.defaultdict(list) for _ in range(3))
     for call in calls:
         if call.op == "take_pending" and call.is_ok:
@@ -29,7 +48,8 @@ def find_notification_violations(history):
             controls[call.vm, call.request["port"]].append(call)
     for key in sorted({*causes, *reports}):
         yield from find_lost_notifications(causes[key], controls[key], reports[key], takes[key[0]])
-        yield from find_spurious_notifications(causes[key], reports[key])
+        yield from find_spurious_notifications(
+            sorted(causes[key] + redeliveries[key[0]], key=lambda call: call.start), reports[key])
         yield from find_masked_deliveries(controls[key], reports[key])
 
 

@@ -17,6 +17,7 @@ from harness import CUTOVERD, fill_memory, wait_until
 from history import Command, Observation, record_fault
 from sessions import Session, UnexpectedReply, Vm
 from test_directory_recovery import erase_disk, restore_backup, run_etcdctl
+from test_upgrade import install_daemon
 
 # A mebibyte takes 2 s to leave or enter a probe host.
 PROBE_BANDWIDTH = "512KiB/s"
@@ -124,6 +125,24 @@ def overlap_drains_and_stop_a_host(run, rng):
         faults.kill_and_restart(run, host, "safe_reboot", 0)
     for host in (shared_host, stopping_host):
         faults.retry_command(run, "host", "uncordon", host)
+
+
+def upgrade_hosts_by_drains(run, rng):
+    """Two at a time, under overlapping drains. One is killed, and the other gets SIGTERM."""
+    for killed_host, stopped_host in zip(run.hosts[::2], run.hosts[1::2] + run.hosts[:1]):
+        hosts = (killed_host, stopped_host)
+        faults.retry_command(run, "drain", killed_host, "--detach")
+        faults.retry_command(run, "drain", *hosts, "--detach")
+        faults.retry_command(run, "drain", *hosts)
+        for host in hosts:
+            migrate_vms_to(run, rng, host, 0.3)
+            install_daemon(run.cluster, host)
+        faults.kill_and_restart(run, killed_host, "safe_reboot", 0)
+        faults.terminate_and_restart(run, stopped_host)
+        for host in hosts:
+            faults.retry_command(run, "host", "uncordon", host)
+        for host in run.hosts:
+            migrate_vms_to(run, rng, host, 0.5)
 
 
 def migrate_vms_to(run, rng, host, duration_seconds):
@@ -254,5 +273,5 @@ def restore_an_old_backup(run, rng):
 PROCEDURES = {procedure.__name__: procedure for procedure in (
     kill_both_sides_before_the_record, kill_both_sides_before_the_reply, kill_a_side_of_a_drain,
     cordon_a_host_that_reads_late, reboot_a_host_that_reads_late, fence_a_host_without_descriptors,
-    overlap_drains_and_stop_a_host,
+    overlap_drains_and_stop_a_host, upgrade_hosts_by_drains,
     drain_into_hosts_without_memory, restore_an_old_backup)}

@@ -10,22 +10,23 @@ import time
 import traceback
 from pathlib import Path
 
+import client_faults
 import faults
 import native_guests
 import operators
 import procedures
 import scripts
 from checks import is_settled
-from harness import CUTOVER, Cluster, run_program, wait_until
-from history import FinalState, History, Observation, Procedure, Setup
+from harness import Cluster, run_program, wait_until
+from history import FinalState, History, Procedure, Setup
+from listings import observe_vms, watch_vms
 from sessions import Run, Session, UnexpectedReply, Vm
+from test_upgrade import install_daemon
 
 # On the limited hosts, a pre-copy overlaps the guests' writes.
 BANDWIDTHS = ("16MiB/s", "unlimited")
 # The VM of the drained host has no destination, and probe VMs stay on the two probe hosts.
 SPARE_POOLS = ("drained", "probe", "probe")
-# `vm list` waits 60 s on a half-open connection, during which no lost VM would be replaced.
-LIST_TIMEOUT_SECONDS = 5
 
 
 class Workers:
@@ -55,29 +56,6 @@ def record_exceptions(history):
         yield
     except Exception:
         history.add_failure(traceback.format_exc(limit=-2)[-600:])
-
-
-def observe_vms(run):
-    start, was_restoring = run.history.get_time(), run.is_restoring
-    output = run_program(["timeout", LIST_TIMEOUT_SECONDS, CUTOVER, "vm", "list", "--json"], None,
-                         environment=run.cluster.environment)
-    vms = json.loads(output.stdout) if output.returncode == 0 else []
-    end = run.history.get_time()
-    for vm in vms:
-        # Observations go by name, which a restore can give to two VMs.
-        if vm["name"].startswith("namesake"):
-            continue
-        run.history.add(Observation(vm["name"], vm["host"], vm["epoch"], vm["state"], start, end,
-                                    vm.get("destination")))
-        if vm["name"] in run.vms and not (was_restoring or run.is_restoring):
-            run.vms[vm["name"]].host = vm["host"]
-            run.vms[vm["name"]].is_lost |= vm["state"] == "lost"
-    return vms
-
-
-def watch_vms(run, _):
-    while not run.stop_observers.wait(0.05):
-        observe_vms(run)
 
 
 def create_vm(run, rng, observers):
@@ -120,7 +98,7 @@ def record_final_state(run):
     state = FinalState([], [])
 
     def is_idle():
-        state.hosts, state.vms = run.run_command("host", "list")[1], observe_vms(run)
+        state.hosts, state.vms = run.run_command("host", "list")[1], observe_vms(run) or []
         return state.hosts and state.vms and is_settled(state)
 
     with record_exceptions(run.history):
@@ -172,6 +150,8 @@ def run_workload(run, options):
     injectors.start(faults.inject_spare_host_faults)
     for _ in range(options["concurrent_faults"]):
         injectors.start(faults.inject_faults)
+    for _ in range(options["client_faults"]):
+        injectors.start(client_faults.inject_client_faults)
     time.sleep(options["duration"])
     for stop, workers in ((run.stop_faults, injectors), (run.stop_operators, commands)):
         stop.set()
@@ -212,12 +192,13 @@ def main():
             config.write_text(config.read_text().replace('pool = ""', f'pool = "{pool}"')
                               .replace('"udp"', f'"{options["transport"]}"')
                               .replace('"unaligned"', f'"{options["cut"]}"'))
+            if pool == "load" and options["old_bin_directory"]:
+                install_daemon(cluster, host, Path(options["old_bin_directory"], "cutoverd"))
             cluster.limit_bandwidth(host, procedures.PROBE_BANDWIDTH if pool == "probe"
                                     else BANDWIDTHS[index % len(BANDWIDTHS)])
         members = [f"etcd{index}" for index in range(3)]
         spare_hosts, hosts = hosts[:len(SPARE_POOLS)], hosts[len(SPARE_POOLS):]
-        run_workload(Run(cluster, history, hosts, spare_hosts, members, options["transport"]),
-                     options)
+        run_workload(Run(cluster, history, hosts, spare_hosts, members, options), options)
     history.write(directory / "history.jsonl")
 
 

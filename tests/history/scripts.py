@@ -4,7 +4,9 @@ import contextlib
 import threading
 import time
 
+from client_faults import kill_collector, take_kill_request
 from harness import wait_until
+from notification_checks import REDELIVERY_SECONDS
 from sessions import OK, Session, UnexpectedReply, expect_error, require_expected
 
 PAGE_BYTES = 4096
@@ -22,12 +24,20 @@ def sleep_randomly(rng):
 
 
 def collect_notifications(run, rng, vm):
-    with contextlib.suppress(UnexpectedReply), Session(run, vm) as session:
-        while not run.stop_observers.is_set():
-            session.call("take_pending", timeout_ms=rng.choice((0, 20, 50)))
-            vm.take_count += 1
-            # While this sleeps, pending bits have to migrate with the VM.
-            sleep_randomly(rng)
+    """Take the ports of `vm` with one client at a time, and replace each that is killed."""
+    redelivery_time = 0
+    while not run.stop_observers.is_set():
+        session = Session(run, vm, is_collector=True)
+        with contextlib.suppress(UnexpectedReply), session:
+            while not run.stop_observers.is_set():
+                session.call("take_pending", timeout_ms=rng.choice((0, 20, 50)))
+                # The scripts keep their ports open until a killed client's ports are due.
+                vm.take_count += session.pending_call.start > redelivery_time
+                # While this sleeps, pending bits have to migrate with the VM.
+                sleep_randomly(rng)
+        if not session.is_killed:
+            return
+        redelivery_time = run.history.get_time() + 2 * REDELIVERY_SECONDS
 
 
 def wait_for_take(vm):
@@ -49,6 +59,10 @@ def exchange_notifications(rng, ends):
     for _ in range(rng.choice((1, 1, 3, 20, 60))):
         sender.call("notify", port=port, target_port=target_port)
         sleep_randomly(rng)
+    if not is_masked and take_kill_request(sender.run):
+        wait_for_take(receiver.vm)
+        with kill_collector(sender.run, rng, receiver.vm):
+            sender.call("notify", port=port, target_port=target_port)
     if is_masked:
         wait_for_take(receiver.vm)
         receiver.call("unmask", port=target_port)

@@ -33,9 +33,12 @@ class Vm:
 
 
 class Run:
-    def __init__(self, cluster, history, hosts, spare_hosts, members, transport):
+    def __init__(self, cluster, history, hosts, spare_hosts, members, options):
         self.cluster, self.history, self.hosts, self.members = cluster, history, hosts, members
-        self.transport, self.vms, self.api = transport, {}, Api(cluster)
+        self.transport, self.vms, self.api = options["transport"], {}, Api(cluster)
+        self.sessions, self.collector_kills = set(), threading.Semaphore(0)
+        # The programs of the release on which `hosts` start, or None.
+        self.old_bin_directory = options["old_bin_directory"]
         # Spare hosts take none of `vms`, and only procedures kill them.
         self.spare_hosts, self.all_hosts = spare_hosts, hosts + spare_hosts
         self.drained_host, *self.probe_hosts = spare_hosts
@@ -95,8 +98,9 @@ class Run:
 class Session(contextlib.AbstractContextManager):
     """One client of `vm`, for one thread. The loss of `peer` may change its replies."""
 
-    def __init__(self, run, vm, peer=None):
-        self.history, self.vm, self.peer = run.history, vm, peer
+    def __init__(self, run, vm, peer=None, is_collector=False):
+        self.run, self.history, self.vm, self.peer = run, run.history, vm, peer
+        self.is_collector, self.is_killed = is_collector, False
         self.client = next(run.id_counter)
         self.guest = Guest(subprocess.Popen(
             [CUTOVER, "guest", vm.name], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
@@ -104,8 +108,14 @@ class Session(contextlib.AbstractContextManager):
         self.pending_call = None
         # What the script has allocated and not yet freed.
         self.ports, self.refs, self.handles = set(), set(), set()
+        run.sessions.add(self)
+
+    def kill(self):
+        self.is_killed = True
+        self.guest.process.kill()
 
     def __exit__(self, *exception):
+        self.run.sessions.remove(self)
         try:
             self.guest.process.communicate(timeout=TIMEOUT_SECONDS)
         finally:
@@ -134,6 +144,8 @@ class Session(contextlib.AbstractContextManager):
         line = self.guest.process.stdout.readline()
         if line:
             return json.loads(line)
+        if self.is_killed:
+            return {"ok": False, "error": "client_killed"}
         # A client that starts after its VM is lost reports that on standard error.
         message = self.guest.process.stderr.read()
         return {"ok": False, "error": "vm_lost" if "lost" in message else "client_exited",

@@ -3,7 +3,8 @@
 import pytest
 
 from checks import find_violations
-from history import Call, Failure, Fault, FinalState, History, Migration, Observation
+from history import (Call, Command, Failure, Fault, FinalState, History, Listing, Migration,
+                     Observation)
 from latency import select_covered_sends, select_late_sends
 
 OK = {"ok": True}
@@ -56,6 +57,10 @@ def make_peer_call(start, reply, op="notify"):
     return make_call(op, start, reply=reply, request={"port": 1}, peer="b")
 
 
+def make_listing(start, *names, exit_status=0):
+    return Listing(list(names), exit_status, start, start + 0.1)
+
+
 def find_checks(events):
     return [violation.check for violation in find_violations(History(events))]
 
@@ -66,8 +71,15 @@ LOSS = [ALIVE, make_fault("kill", 5, "h2"), LOST]
 LOST_MID_ATTEMPT = make_observation(8, "h2", 2, "lost", destination="h1")
 ABORTED = {"outcome": "aborted", "destination_epoch": 2}
 WRITES = [make_write(1, "01"), make_write(2, "02", end=5)]
+KILLED_TAKE = make_call("take_pending", 1, 2, make_error("client_killed"))
+CLIENT_KILL = [Fault("client_kill", ["client1"], 1, 2, detail="a"), KILLED_TAKE]
 
 GOOD_HISTORIES = {
+    "redelivered": [*CLIENT_KILL, make_notify(1.5), make_take(3), make_take(7, 1), make_take(9)],
+    "repeated_after_kill": [make_notify(0.1), make_take(0.5, 1), *CLIENT_KILL, make_take(3, 1)],
+    "listing_during_fault": [make_fault("pause", 1, "etcd0"), make_listing(1, exit_status=1)],
+    "listing_after_destroy": [make_listing(1, "c"), Command(["vm", "destroy", "c"], 0, None, 2, 3),
+                              make_listing(2.5)],
     "coalesced": [make_notify(1), make_notify(2), make_take(3, 1), make_take(4)],
     "taken_before_ack": [make_notify(1, 3), make_take(2, 1), make_take(4)],
     "taken_after_overlap": [make_notify(1, 3), make_take(2), make_take(4, 1)],
@@ -84,6 +96,14 @@ GOOD_HISTORIES = {
 }
 
 BAD_HISTORIES = [
+    ("lost_notification", [*CLIENT_KILL, make_notify(1.5), make_take(3), make_take(9)]),
+    ("lost_notification", [Fault("client_pause", ["client1"], 1, 2, detail="a"), make_notify(1.5),
+                           make_take(3), make_take(4, 1)]),
+    ("spurious_notification", [*CLIENT_KILL, make_take(3, 1), make_take(4, 1)]),
+    ("unexpected_reply", [KILLED_TAKE]),
+    ("listing_hung", [make_fault("pause", 1, "etcd0"), make_listing(1, exit_status=None)]),
+    ("listing_failed", [make_listing(1, exit_status=1)]),
+    ("vm_not_listed", [make_listing(1, "a", "b"), make_listing(2, "a"), make_listing(3, "a", "b")]),
     ("lost_notification", [make_notify(1), make_take(2)]),
     ("lost_notification", [make_notify(1), make_take(2, 1), make_notify(3), make_take(4)]),
     ("lost_notification", [make_notify(1), make_take(2), make_notify(3), make_take(4, 1)]),
@@ -162,6 +182,8 @@ def test_history_survives_its_file(tmp_path):
     ([make_fault("link_partition", 5, "h1", "h3")], True),
     ([make_fault("link_partition", 5, "h1", "h2")], False),
     ([make_fault("pause", 5, "h2")], False),
+    ([make_fault("client_pause", 5, "client1")], False),
+    ([make_fault("client_pause", 5, "client2"), make_fault("kill", 5, "h3")], True),
     ([make_fault("kill", 5, "h3"), make_fault("kill", 5, "etcd0")], False),
 ])
 def test_only_documented_faults_excuse_a_late_send(faults, is_late):

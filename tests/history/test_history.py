@@ -14,7 +14,8 @@ CORES_PER_RUN = 4
 PROCEDURE_OPTIONS = "--duration 0 --hosts 4 --vms 4 --procedures"
 # The options of each run, and the events that it must have.
 RUNS = {
-    "faults": ("--duration 28 --procedure-rounds 0", "late_copies"),
+    "faults": ("--duration 28 --procedure-rounds 0 --client-faults 0", "late_copies"),
+    "clients": ("--duration 28 --procedure-rounds 0 --concurrent-faults 1", "client_faults"),
     "restore": (f"{PROCEDURE_OPTIONS} restore_an_old_backup", "procedures"),
     "losses": (f"{PROCEDURE_OPTIONS} kill_both_sides_before_the_record "
                "kill_both_sides_before_the_reply kill_a_side_of_a_drain", "procedures"),
@@ -25,24 +26,38 @@ RUNS = {
 }
 
 
-@pytest.fixture(scope="module")
-def recordings(tmp_path_factory):
+def require_namespaces():
     probe = subprocess.run([*check_history.NAMESPACE_COMMAND, "true"], capture_output=True,
                            text=True, check=False)
     if probe.returncode:
         pytest.skip(f"this machine refuses user namespaces: {probe.stderr}")
+
+
+def record_run(options, directory):
+    return check_history.record_history(check_history.parse_arguments(
+        [*options.split(), "--output-directory", str(directory)]))
+
+
+def check_run(path, *event_kinds):
+    """Require that no promise is violated in a history that has each of `event_kinds`."""
+    history = History.read(path)
+    check_history.print_latency(history, should_list_sends=False)
+    assert check_history.format_violations(find_violations(history)) == ""
+    counts = check_history.count_events(history)
+    assert all(counts[key] for key in ("notifications", "migrations", "faults", *event_kinds)), (
+        counts)
+    return counts
+
+
+@pytest.fixture(scope="module")
+def recordings(tmp_path_factory):
+    require_namespaces()
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_RUN)) as executor:
-        yield {name: executor.submit(check_history.record_history, check_history.parse_arguments(
-            [*options.split(), "--output-directory", str(tmp_path_factory.mktemp(name))]))
-            for name, (options, _) in RUNS.items()}
+        yield {name: executor.submit(record_run, options, tmp_path_factory.mktemp(name))
+               for name, (options, _) in RUNS.items()}
 
 
 @pytest.mark.parametrize("name", RUNS)
 def test_promises_hold(recordings, name):
-    history = History.read(recordings[name].result())
-    check_history.print_latency(history, should_list_sends=False)
-    assert check_history.format_violations(find_violations(history)) == ""
-    counts = check_history.count_events(history)
-    assert all(counts[key] for key in ("notifications", "migrations", "faults", RUNS[name][1])), (
-        counts)
+    counts = check_run(recordings[name].result(), RUNS[name][1])
     assert counts["console_lines"] or not check_history.parse_arguments([]).native_pairs

@@ -1,0 +1,45 @@
+"""Records each `vm list`, also one that fails or hangs."""
+
+import json
+import subprocess
+import threading
+
+from history import Listing, Observation
+
+# `vm list` waits 60 s on a half-open connection, during which no lost VM would be replaced.
+OVERLAP_SECONDS = 5
+
+
+def observe_vms(run):
+    """Return the listed VMs, or None."""
+    start, was_restoring = run.history.get_time(), run.is_restoring
+    try:
+        output = run.cluster.run("vm", "list", "--json", expected_status=None)
+    except subprocess.TimeoutExpired:
+        run.history.add(Listing([], None, start, run.history.get_time()))
+        return None
+    end = run.history.get_time()
+    vms = json.loads(output.stdout) if output.returncode == 0 else None
+    run.history.add(Listing([vm["name"] for vm in vms or ()], output.returncode, start, end,
+                            output.stderr))
+    for vm in vms or ():
+        # Observations go by name, which a restore can give to two VMs.
+        if vm["name"].startswith("namesake"):
+            continue
+        run.history.add(Observation(vm["name"], vm["host"], vm["epoch"], vm["state"], start, end,
+                                    vm.get("destination")))
+        if vm["name"] in run.vms and not (was_restoring or run.is_restoring):
+            run.vms[vm["name"]].host = vm["host"]
+            run.vms[vm["name"]].is_lost |= vm["state"] == "lost"
+    return vms
+
+
+def watch_vms(run, _):
+    threads = []
+    while not run.stop_observers.wait(0.05):
+        threads = [*filter(threading.Thread.is_alive, threads),
+                   threading.Thread(target=observe_vms, args=(run,), daemon=True)]
+        threads[-1].start()
+        threads[-1].join(OVERLAP_SECONDS)
+    for thread in threads:
+        thread.join()
