@@ -34,7 +34,7 @@ PortNumber PortTable::Allocate(VmId remote, MemoryAccount& account) {
   return ports_.Insert({.remote = remote, .state = Port::State::kUnbound}, account);
 }
 
-Generation PortTable::StartBind(PortNumber port, VmId remote, PortNumber remote_port) {
+PortGeneration PortTable::StartBind(PortNumber port, VmId remote, PortNumber remote_port) {
   Port& entry = ports_.Modify(port);
   entry.state = Port::State::kBinding;
   entry.remote = remote;

@@ -12,7 +12,7 @@
 namespace cutover {
 
 // Tells one binding of a port from the earlier ones, whose operations may still be in flight.
-using Generation = uint32_t;
+using PortGeneration = uint32_t;
 
 struct Port {
   enum class State : uint8_t {
@@ -24,7 +24,7 @@ struct Port {
 
   VmId remote{};
   PortNumber remote_port = 0;
-  Generation generation = 0;
+  PortGeneration generation = 0;
   uint32_t bind_count = 0;
   State state = State::kFree;
   // 0 if the port is not pending, and otherwise 1 plus the low digit, in base 255, of the count of
@@ -41,7 +41,7 @@ struct Port {
 struct Binding {
   PortNumber port = 0;
   VmId remote{};
-  Generation generation = 0;
+  PortGeneration generation = 0;
 };
 
 // A VM's ends of its event channels.
@@ -56,7 +56,7 @@ class PortTable {
 
   // Calls by the owner. Allocate returns 0 if the table is full. The others need an allocated port.
   PortNumber Allocate(VmId remote, MemoryAccount& account = MemoryAccount::GetUnlimited());
-  Generation StartBind(PortNumber port, VmId remote, PortNumber remote_port);
+  PortGeneration StartBind(PortNumber port, VmId remote, PortNumber remote_port);
   void FinishBind(const Binding& binding, bool is_accepted);
   void Free(PortNumber port) { ports_.Erase(port); }
   void SetMasked(PortNumber port, bool is_masked);

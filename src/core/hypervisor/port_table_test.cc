@@ -25,7 +25,7 @@ std::vector<PortNumber> TakePending(PortTable& table) {
 class PortTableTest : public testing::Test {
  protected:
   // Offers a port, which kRemote binds.
-  Binding AcceptBinding(Generation generation = 10) {
+  Binding AcceptBinding(PortGeneration generation = 10) {
     const Binding binding{table_.Allocate(kRemote), kRemote, generation};
     EXPECT_EQ(table_.AcceptBind(binding, kRemotePort), ResultCode::kOk);
     return binding;

@@ -131,7 +131,7 @@ CallResult Domain::ReadGrant(MappingHandle handle, uint32_t offset, uint32_t len
 
 void Domain::SendBind(PortNumber port, Stream& stream, PortNumber remote_port,
                       const Caller& caller) {
-  const Generation generation = ports_.StartBind(port, stream.GetRemote(), remote_port);
+  const PortGeneration generation = ports_.StartBind(port, stream.GetRemote(), remote_port);
   stream.Send(caller, {.kind = OperationKind::kBind,
                        .target = remote_port,
                        .argument = port,
