@@ -52,7 +52,7 @@ enum class Mutation : uint8_t {
   kTrustAppliedCordon,
   kIgnoreLossesAfterMove,
   // A directory that was restored from a backup.
-  kNoSettleOfErasedAttempt,
+  kDecideWithOneClaim,
   kNoRepeatedIntent,
   kNoRecordRepair,
   kForgetNamesakes,

@@ -118,7 +118,8 @@ void RecordRepair::RepairVm(size_t index, const VmEntries& entries) {
   if (!IsBehind(entries.record, vm) || IsRetired(entries.retired_ids, id).value_or(true)) return;
   const std::string key = GetVmKey(id);
   const std::string name_key = GetNameKey(vm.spec.name());
-  const records::VmRecord record = CreateIdleRecord(vm.spec, self_.GetRef(), vm.epoch);
+  const records::VmRecord record =
+      CreateIdleRecord(vm.spec, self_.GetRef(), vm.epoch, client_.GetGenerationId());
   Transaction transaction{
       .compares = {RequireUnfenced(self_.GetRef()), RequireUnchanged(key, entries.record),
                    Compare::RevisionEquals(GetRetiredKey(id),

@@ -109,11 +109,9 @@ TEST_F(RecordRepairTest, SettleRecordsAnErasedAttempt) {
   EXPECT_EQ(view.record.epoch(), 2);
 }
 
-TEST_F(RecordRepairTest, AbortOnAStaleRecordStartsARepair) {
+TEST_F(RecordRepairTest, AbortReplacesAStaleRecord) {
   ASSERT_EQ(CreateVm(first_, kMoved, "moved"), absl::OkStatus());
-  EnableRepair(second_, {{CreateSpec(kMoved, "moved"), 5}});
-  EXPECT_EQ(Apply(second_, {Transition::kAbort, {kMoved, 4}}).record.owner().name(), "a");
-  RunFor(5s);
+  EXPECT_EQ(Apply(second_, {Transition::kRecordAbort, {kMoved, 4}}).record.epoch(), 5);
   EXPECT_EQ(FindVm(first_, "moved")->record.owner().name(), "b");
 }
 

@@ -7,6 +7,8 @@
 #include <optional>
 #include <utility>
 
+#include "directory/generation.h"
+#include "directory/missing_record.h"
 #include "directory/names.h"
 #include "directory/retired_ids.h"
 #include "directory/schema.h"
@@ -47,12 +49,7 @@ class StoreVmDirectory::TransitionCall {
   using Action = TransitionPlan::Action;
 
   TransitionPlan CreatePlan(const records::VmRecord& record) const {
-    if (IsMutated(directory_.options_.mutation, Mutation::kNoSettleOfErasedAttempt) &&
-        request_.transition == Transition::kSettle &&
-        record.attempt_epoch() < request_.attempt.epoch) {
-      return {};
-    }
-    return PlanTransition(record, request_, self_);
+    return PlanTransition(record, request_, self_, directory_.client_.GetGenerationId());
   }
 
   void StartRound(const StoredVm* expected) {
@@ -89,6 +86,10 @@ class StoreVmDirectory::TransitionCall {
   }
 
   void OnResult(const absl::StatusOr<TransactionResult>& result) {
+    if (IsGenerationChange(result.status())) {
+      writer_ = {};
+      return StartRound(nullptr);
+    }
     if (!result.ok()) return WaitForOperator(result.status());
     writer_.OnResult(*result);
     const std::optional<KeyValue> own_entry = query_.GetHostEntry(*result, self_.name);
@@ -101,11 +102,11 @@ class StoreVmDirectory::TransitionCall {
         (request_.transition == Transition::kNone || request_.transition == Transition::kAbandon)) {
       return Finish({});
     }
-    if (!stored) return WaitForOperator(CreateMissingVmError(request_.attempt.vm));
     if (!own_entry || !DecodeHost(*own_entry).ok()) {
       return WaitForOperator(absl::NotFoundError(
           fmt::format("the directory has no usable record of this host, '{}'", self_.name)));
     }
+    if (!stored) return OnMissingRecord(result->generation);
     directory_.cache_.Store(request_.attempt.vm, *stored);
     const Action action = CreatePlan(stored->record).action;
     // After a restore, the attempt that it waits for may have ended long ago.
@@ -119,6 +120,19 @@ class StoreVmDirectory::TransitionCall {
       directory_.options_.on_stale_record();
     }
     Finish(*view);
+  }
+
+  void OnMissingRecord(const Generation& generation) {
+    directory_.cache_.Erase(request_.attempt.vm);
+    const TransitionPlan plan = CreatePlan({});
+    if (plan.action != Action::kWrite && request_.transition == Transition::kClaimHandoff) {
+      return Finish({.generation = generation});
+    }
+    if (plan.action != Action::kWrite || request_.spec.id() == 0) {
+      return WaitForOperator(CreateMissingVmError(request_.attempt.vm));
+    }
+    step_ = WriteMissingRecord(directory_.client_, self_, plan.record, directory_.options_.mutation,
+                               [this] { StartRound(nullptr); });
   }
 
   void WaitForOperator(const absl::Status& error) {
@@ -157,14 +171,15 @@ class StoreVmDirectory::CreationCall {
       : directory_(directory),
         self_(directory.options_.self),
         vm_{spec.id()},
-        stored_{CreateIdleRecord(spec, self_, 1)},
+        stored_{CreateIdleRecord(spec, self_, 1, 0)},
         done_(std::move(done)) {
-    stored_.value = stored_.record.SerializeAsString();
     StartRound();
   }
 
  private:
   void StartRound() {
+    stored_.record.set_owner_generation(directory_.client_.GetGenerationId());
+    stored_.value = stored_.record.SerializeAsString();
     const std::string vm_key = GetVmKey(vm_);
     const std::string name_key = GetNameKey(stored_.record.spec().name());
     step_ = directory_.client_.Commit(
@@ -177,6 +192,7 @@ class StoreVmDirectory::CreationCall {
                         StoreOperation::Get(name_key), StoreOperation::Get(GetRetiredKey(vm_))},
          .priority = Priority::kBackground},
         kNoTimeout, [this](const absl::StatusOr<TransactionResult>& result) {
+          if (IsGenerationChange(result.status())) return StartRound();
           if (result.ok() && !result->succeeded) return OnFailedCompare(*result);
           Finish(result.status());
         });
@@ -219,13 +235,18 @@ class StoreVmDirectory::CreationCall {
          .on_failure = {get},
          .priority = Priority::kBackground},
         kNoTimeout, [this, refusal](const absl::StatusOr<TransactionResult>& result) {
+          if (IsGenerationChange(result.status())) return StartRound();
           if (!result.ok()) return Finish(result.status());
           Finish(IsOwnWrite(result->GetEntry(0)) ? absl::OkStatus() : refusal);
         });
   }
 
+  // The write may be of an earlier generation. The host's report then claims the VM.
   bool IsOwnWrite(const std::optional<KeyValue>& entry) const {
-    return entry && entry->value == stored_.value;
+    records::VmRecord record;
+    if (!entry || !record.ParseFromString(entry->value)) return false;
+    record.set_owner_generation(stored_.record.owner_generation());
+    return record.SerializeAsString() == stored_.value;
   }
 
   void Finish(const absl::Status& status) {

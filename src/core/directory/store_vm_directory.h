@@ -41,6 +41,7 @@ class StoreVmDirectory final : public VmDirectory {
   void RecordAttempt(const v1::AttemptSummary& summary, bool is_followed,
                      std::function<void()> done) override;
   void OfferRecord(VmId vm, const std::string& value) override;
+  GenerationId GetGenerationId() const override { return client_.GetGenerationId(); }
   bool IsAvailable() const override { return client_.IsAvailable(); }
 
  private:

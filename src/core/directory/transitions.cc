@@ -1,5 +1,6 @@
 #include "directory/transitions.h"
 
+#include <optional>
 #include <utility>
 
 #include "directory/schema.h"
@@ -14,64 +15,211 @@ bool IsSameIncarnation(const v1::HostRef& recorded, const HostRef& host) {
   return recorded.incarnation() == host.incarnation && recorded.name() == host.name;
 }
 
-TransitionPlan PlanState(VmRecord record, VmRecord::State state) {
+// Ends the record's attempt as SETTLED or ABORTED.
+TransitionPlan PlanEnd(VmRecord record, VmRecord::State state, GenerationId owner_generation) {
   record.set_state(state);
-  if (state == VmRecord::ABORTED) record.set_epoch(record.attempt_epoch() + 1);
-  if (state == VmRecord::SETTLED) {
-    record.set_epoch(record.attempt_epoch());
-    *record.mutable_owner() = record.destination();
-  }
+  record.set_epoch(record.attempt_epoch() + (state == VmRecord::ABORTED ? 1 : 0));
+  if (state == VmRecord::SETTLED) *record.mutable_owner() = record.destination();
+  record.set_owner_generation(owner_generation);
+  record.clear_destination_generation();
   return {Action::kWrite, std::move(record)};
 }
 
-// kWrite if the VM is at the requester with no attempt in progress.
-Action CheckOwnership(const VmRecord& record, const HostRef& requester) {
-  const bool is_owner = IsSameIncarnation(record.owner(), requester);
-  if (IsInHandoff(record)) {
-    return is_owner || IsSameIncarnation(record.destination(), requester) ? Action::kWait
-                                                                          : Action::kKeep;
-  }
-  const bool is_idle = record.state() == VmRecord::SETTLED || record.state() == VmRecord::ABORTED;
-  return is_owner && is_idle ? Action::kWrite : Action::kKeep;
-}
+class Planner {
+ public:
+  Planner(const VmRecord& record, const TransitionRequest& request, const HostRef& requester,
+          GenerationId generation)
+      : record_(record),
+        request_(request),
+        requester_(requester),
+        generation_(generation),
+        epoch_(request.attempt.epoch),
+        has_legacy_peer_(request.has_legacy_peer || generation == 0),
+        has_owner_claim_(HasOwnerClaim(record, generation)),
+        has_destination_claim_(HasDestinationClaim(record, generation)) {}
 
-// An abort is recorded even though its kBegin is not, because a copy of that may still be on its
-// way to the store and must then fail.
-TransitionPlan PlanUnrecordedAttempt(VmRecord record, const TransitionRequest& request,
-                                     const HostRef& requester) {
-  // Only a restore erases an attempt whose destination has become the owner.
-  if (request.transition == Transition::kSettle && IsRecordBehind(record, request.attempt.epoch)) {
-    return {Action::kWrite,
-            CreateIdleRecord(record.spec(), request.destination, request.attempt.epoch)};
-  }
-  const bool is_begin = request.transition == Transition::kBegin;
-  if (!is_begin && request.transition != Transition::kAbort &&
-      request.transition != Transition::kReclaim) {
+  TransitionPlan CreatePlan() const {
+    if (record_.state() == VmRecord::DESTROYED) return {};
+    switch (request_.transition) {
+      case Transition::kBegin:
+        return PlanIntent();
+      case Transition::kClaimHandoff:
+      case Transition::kAbort:
+      case Transition::kCommit:
+      case Transition::kReclaim:
+        return PlanHandoff();
+      case Transition::kSettle:
+        return PlanSettlement();
+      case Transition::kRecordAbort:
+        return HasLaterAttempt() ? TransitionPlan() : PlanOwnership(epoch_ + 1);
+      case Transition::kClaimOwnership:
+        return PlanOwnership(epoch_);
+      case Transition::kAbandon:
+        if (!HasOpenAttempt()) return {};
+        return PlanEnd(record_, VmRecord::ABORTED, record_.owner_generation());
+      case Transition::kDestroy:
+        return PlanDestruction();
+      case Transition::kNone:
+        break;
+    }
     return {};
   }
-  const Action action = CheckOwnership(record, requester);
-  if (action != Action::kWrite) return {action};
-  record.set_attempt_epoch(request.attempt.epoch);
-  record.clear_destination();
-  if (is_begin) *record.mutable_destination() = request.destination.ToProto();
-  return PlanState(std::move(record), is_begin ? VmRecord::MIGRATING : VmRecord::ABORTED);
-}
 
-TransitionPlan PlanRecordedAttempt(const VmRecord& record, Transition transition) {
-  if (!IsInHandoff(record)) return {};
-  if (transition == Transition::kSettle) return PlanState(record, VmRecord::SETTLED);
-  if (transition == Transition::kReclaim || transition == Transition::kAbandon) {
-    return PlanState(record, VmRecord::ABORTED);
+ private:
+  bool HasAttempt() const { return record_.attempt_epoch() == epoch_; }
+  bool HasLaterAttempt() const { return record_.attempt_epoch() > epoch_; }
+  bool HasOpenAttempt() const { return HasAttempt() && IsInHandoff(record_); }
+  bool HasClaim() const { return has_owner_claim_ || has_destination_claim_; }
+
+  bool IsIdleAtRequester() const {
+    return !IsInHandoff(record_) && IsSameIncarnation(record_.owner(), requester_);
   }
-  if (record.state() == VmRecord::COMMITTED) return {};
-  if (transition == Transition::kAbort) return PlanState(record, VmRecord::ABORTED);
-  if (transition == Transition::kCommit) return PlanState(record, VmRecord::COMMITTED);
-  return {};
-}
+
+  // The requester takes part in the record's attempt, so it is about to record that attempt's end.
+  bool IsInRequestersAttempt() const {
+    return has_owner_claim_ && has_destination_claim_ &&
+           (IsSameIncarnation(record_.owner(), requester_) ||
+            IsSameIncarnation(record_.destination(), requester_));
+  }
+
+  // Whether the requester, which runs the VM at `epoch`, knows better than the record.
+  bool CanReplace(Epoch epoch) const { return !HasClaim() || IsRecordBehind(record_, epoch); }
+
+  const v1::VmSpec& GetSpec() const { return record_.has_spec() ? record_.spec() : request_.spec; }
+
+  VmRecord CreateAttemptRecord(const HostRef& source) const {
+    const bool is_at_source = !IsInHandoff(record_) && record_.attempt_epoch() < epoch_ &&
+                              IsSameIncarnation(record_.owner(), source);
+    const Epoch source_epoch = request_.source_epoch > 0 ? request_.source_epoch : epoch_ - 1;
+    VmRecord record = CreateIdleRecord(
+        GetSpec(), source,
+        is_at_source && request_.source_epoch == 0 ? record_.epoch() : source_epoch, 0);
+    record.set_state(VmRecord::MIGRATING);
+    record.set_attempt_epoch(epoch_);
+    *record.mutable_destination() = request_.destination.ToProto();
+    record.set_destination_generation(0);
+    return record;
+  }
+
+  // An attempt whose source is not sealed cannot have been decided, so the source writes both
+  // claims.
+  TransitionPlan PlanIntent() const {
+    if (record_.attempt_epoch() < epoch_) {
+      if (IsInRequestersAttempt()) return {Action::kWait};
+      if (!IsIdleAtRequester() && !CanReplace(request_.source_epoch)) return {};
+    } else if (HasClaim()) {
+      return {};
+    }
+    VmRecord record = CreateAttemptRecord(requester_);
+    record.set_owner_generation(generation_);
+    record.set_destination_generation(generation_);
+    return {Action::kWrite, std::move(record)};
+  }
+
+  TransitionPlan PlanOwnership(Epoch epoch) const {
+    if (record_.attempt_epoch() + 1 < epoch && IsInRequestersAttempt()) return {Action::kWait};
+    if (!CanReplace(epoch)) return {};
+    VmRecord record = CreateIdleRecord(GetSpec(), requester_, epoch, generation_);
+    if (record.attempt_epoch() == record_.attempt_epoch() && record_.has_destination()) {
+      *record.mutable_destination() = record_.destination();
+    }
+    return {Action::kWrite, std::move(record)};
+  }
+
+  TransitionPlan PlanSettlement() const {
+    if (HasLaterAttempt()) return {};
+    if (HasOpenAttempt()) {
+      const bool is_claimed =
+          has_legacy_peer_ || IsSameIncarnation(record_.destination(), requester_);
+      return PlanEnd(record_, VmRecord::SETTLED,
+                     is_claimed ? generation_ : record_.destination_generation());
+    }
+    const bool is_destination = requester_.IsSameIncarnation(request_.destination);
+    if (HasAttempt() &&
+        (has_owner_claim_ || (record_.state() == VmRecord::SETTLED && !is_destination))) {
+      return {};
+    }
+    VmRecord record = CreateIdleRecord(GetSpec(), request_.destination, epoch_,
+                                       is_destination || has_legacy_peer_ ? generation_ : 0);
+    *record.mutable_destination() = request_.destination.ToProto();
+    return {Action::kWrite, std::move(record)};
+  }
+
+  // The record with the requester's claim, or nullopt if the attempt has ended or the record cannot
+  // be rewritten. A decision of an earlier generation proves nothing, so the claim undoes it.
+  std::optional<VmRecord> AddHandoffClaim() const {
+    if (has_legacy_peer_) return AddLegacyClaims();
+    const bool is_open = HasOpenAttempt();
+    if (HasAttempt() && !is_open && (record_.state() == VmRecord::SETTLED || has_owner_claim_)) {
+      return std::nullopt;
+    }
+    VmRecord record = is_open ? record_ : CreateAttemptRecord(request_.source);
+    if (!is_open || !has_destination_claim_) record.set_state(VmRecord::MIGRATING);
+    if (IsSameIncarnation(record.destination(), requester_)) {
+      record.set_destination_generation(generation_);
+    } else {
+      record.set_owner_generation(generation_);
+    }
+    return record;
+  }
+
+  // The other side believes each record, and decides without claims.
+  std::optional<VmRecord> AddLegacyClaims() const {
+    const bool is_erased =
+        !HasAttempt() && IsIdleAtRequester() && !requester_.IsSameIncarnation(request_.destination);
+    if (!HasOpenAttempt() && !is_erased) return std::nullopt;
+    VmRecord record = is_erased ? CreateAttemptRecord(requester_) : record_;
+    record.set_owner_generation(generation_);
+    record.set_destination_generation(generation_);
+    return record;
+  }
+
+  TransitionPlan PlanHandoff() const {
+    if (HasLaterAttempt()) return {};
+    const Transition transition = request_.transition;
+    const bool is_decision = transition != Transition::kClaimHandoff;
+    std::optional<VmRecord> record = AddHandoffClaim();
+    if (!record) return {};
+    const bool is_decidable =
+        HasOwnerClaim(*record, generation_) && HasDestinationClaim(*record, generation_);
+    const bool is_committed = record->state() == VmRecord::COMMITTED;
+    if (is_decidable && (transition == Transition::kReclaim ||
+                         (transition == Transition::kAbort && !is_committed))) {
+      return PlanEnd(*std::move(record), VmRecord::ABORTED, generation_);
+    }
+    if (is_decidable && transition == Transition::kCommit) record->set_state(VmRecord::COMMITTED);
+    if (!HasAttempt() || record->state() != record_.state() ||
+        record->owner_generation() != record_.owner_generation() ||
+        record->destination_generation() != record_.destination_generation()) {
+      return {Action::kWrite, *std::move(record)};
+    }
+    return {is_decision && !is_decidable ? Action::kWait : Action::kKeep};
+  }
+
+  TransitionPlan PlanDestruction() const {
+    if (IsInRequestersAttempt()) return {Action::kWait};
+    if (!IsIdleAtRequester() && !CanReplace(epoch_)) return {};
+    VmRecord record = IsIdleAtRequester()
+                          ? record_
+                          : CreateIdleRecord(GetSpec(), requester_, epoch_, generation_);
+    record.set_state(VmRecord::DESTROYED);
+    return {Action::kWrite, std::move(record)};
+  }
+
+  const VmRecord& record_;
+  const TransitionRequest& request_;
+  const HostRef& requester_;
+  GenerationId generation_;
+  Epoch epoch_;
+  bool has_legacy_peer_;
+  bool has_owner_claim_;
+  bool has_destination_claim_;
+};
 
 }  // namespace
 
-VmRecord CreateIdleRecord(const v1::VmSpec& spec, const HostRef& owner, Epoch epoch) {
+VmRecord CreateIdleRecord(const v1::VmSpec& spec, const HostRef& owner, Epoch epoch,
+                          GenerationId generation) {
   VmRecord record;
   record.set_format_version(kRecordFormatVersion);
   *record.mutable_spec() = spec;
@@ -80,6 +228,7 @@ VmRecord CreateIdleRecord(const v1::VmSpec& spec, const HostRef& owner, Epoch ep
   // Attempts have even epochs, and the odd one after each means "back at the source".
   record.set_attempt_epoch(epoch - epoch % 2);
   record.set_state(epoch > 1 && epoch % 2 == 1 ? VmRecord::ABORTED : VmRecord::SETTLED);
+  record.set_owner_generation(generation);
   return record;
 }
 
@@ -89,18 +238,8 @@ bool IsRecordBehind(const VmRecord& record, Epoch epoch) {
 }
 
 TransitionPlan PlanTransition(const VmRecord& record, const TransitionRequest& request,
-                              const HostRef& requester) {
-  if (request.transition == Transition::kNone) return {};
-  if (request.transition == Transition::kDestroy) {
-    const Action action = CheckOwnership(record, requester);
-    return action == Action::kWrite ? PlanState(record, VmRecord::DESTROYED)
-                                    : TransitionPlan{action};
-  }
-  if (record.attempt_epoch() < request.attempt.epoch) {
-    return PlanUnrecordedAttempt(record, request, requester);
-  }
-  if (record.attempt_epoch() > request.attempt.epoch) return {};
-  return PlanRecordedAttempt(record, request.transition);
+                              const HostRef& requester, GenerationId generation) {
+  return Planner(record, request, requester, generation).CreatePlan();
 }
 
 }  // namespace cutover

@@ -5,8 +5,8 @@
 #include "base/ids.h"
 #include "directory/vm_directory.h"
 
-// The state machine of a VM's record, as pure functions. A record never returns to an earlier
-// value, so a compare-and-swap on its bytes applies at most once however often it is repeated.
+// The state machine of a VM's record, as pure functions. Each plan is safe at any later time in
+// its generation, so a compare-and-swap on the record's bytes may be repeated.
 namespace cutover {
 
 struct TransitionPlan {
@@ -14,7 +14,8 @@ struct TransitionPlan {
     kWrite,
     // The transition has applied already, or never will.
     kKeep,
-    // The condition is false, and will hold once the requester's last attempt is recorded.
+    // The condition is false until the requester's last attempt is recorded, or until the other
+    // side of the handoff has claimed its copy.
     kWait,
   };
 
@@ -23,13 +24,16 @@ struct TransitionPlan {
   records::VmRecord record;
 };
 
-// The record of a VM that is at `owner` at `epoch`, with no attempt in progress.
-records::VmRecord CreateIdleRecord(const v1::VmSpec& spec, const HostRef& owner, Epoch epoch);
+// The record of a VM that is at `owner` at `epoch`, with no attempt in progress. It has the
+// owner's claim in `generation`.
+records::VmRecord CreateIdleRecord(const v1::VmSpec& spec, const HostRef& owner, Epoch epoch,
+                                   GenerationId generation);
 
 // True if the record does not yet say that the VM has reached `epoch`, and says nothing later.
 bool IsRecordBehind(const records::VmRecord& record, Epoch epoch);
 
+// `record` is empty if the directory has none.
 TransitionPlan PlanTransition(const records::VmRecord& record, const TransitionRequest& request,
-                              const HostRef& requester);
+                              const HostRef& requester, GenerationId generation);
 
 }  // namespace cutover

@@ -10,94 +10,183 @@ namespace cutover {
 namespace {
 
 using records::VmRecord;
+using enum Transition;
 
 class TransitionsTest : public testing::Test {
  protected:
-  // The record after `transitions` of the attempt at epoch 2.
+  TransitionPlan CreatePlan(const VmRecord& record, Transition transition, Epoch epoch,
+                            const HostRef& requester) const {
+    const TransitionRequest request{.transition = transition,
+                                    .attempt = {VmId{1}, epoch},
+                                    .destination = destination_,
+                                    .source = source_,
+                                    .source_epoch = epoch - 1,
+                                    .has_legacy_peer = has_legacy_peer_};
+    return PlanTransition(record, request, requester, generation_);
+  }
+
+  // The record after a transition of the attempt at epoch 2, which must write.
+  VmRecord Apply(const VmRecord& record, Transition transition, const HostRef& requester) const {
+    const TransitionPlan plan = CreatePlan(record, transition, 2, requester);
+    EXPECT_EQ(plan.action, TransitionPlan::Action::kWrite);
+    return plan.record;
+  }
+
   VmRecord BuildRecord(const std::vector<Transition>& transitions) const {
-    VmRecord record = CreateIdleRecord({}, source_, 1);
-    for (const Transition transition : transitions) {
-      record = PlanTransition(record, {transition, {VmId{1}, 2}, destination_}, source_).record;
-    }
+    VmRecord record = CreateIdleRecord({}, source_, 1, generation_);
+    for (const Transition transition : transitions) record = Apply(record, transition, source_);
     return record;
   }
 
+  // Each side with a claim follows in brackets.
   std::string DescribePlan(const VmRecord& record, Transition transition, Epoch epoch,
                            const HostRef& requester) const {
-    const TransitionPlan plan =
-        PlanTransition(record, {transition, {VmId{1}, epoch}, destination_}, requester);
-    if (plan.action == TransitionPlan::Action::kKeep) return "keep";
-    if (plan.action == TransitionPlan::Action::kWait) return "wait";
-    return fmt::format("{} at {} {}", VmRecord::State_Name(plan.record.state()),
-                       plan.record.owner().name(), plan.record.epoch());
+    const auto [action, result] = CreatePlan(record, transition, epoch, requester);
+    if (action == TransitionPlan::Action::kKeep) return "keep";
+    if (action == TransitionPlan::Action::kWait) return "wait";
+    return fmt::format("{} at {} {} [{}{}]", VmRecord::State_Name(result.state()),
+                       result.owner().name(), result.epoch(),
+                       HasOwnerClaim(result, generation_) ? result.owner().name() : "",
+                       HasDestinationClaim(result, generation_) ? result.destination().name() : "");
   }
 
-  // In the order begin, abort, commit, settle, reclaim, destroy.
+  // In the order begin, abort, commit, settle, reclaim.
   std::string DescribePlans(const VmRecord& record, Epoch epoch, const HostRef& requester) const {
     std::vector<std::string> plans;
-    for (const Transition transition :
-         {Transition::kBegin, Transition::kAbort, Transition::kCommit, Transition::kSettle,
-          Transition::kReclaim, Transition::kDestroy}) {
+    for (const Transition transition : {kBegin, kAbort, kCommit, kSettle, kReclaim}) {
       plans.push_back(DescribePlan(record, transition, epoch, requester));
     }
     return fmt::format("{}", fmt::join(plans, ", "));
   }
 
+  // Every record that a backup from before the end of the attempt, or a write that has crossed the
+  // restore, can leave. Starts a new generation.
+  std::vector<VmRecord> ListRestoredRecords() {
+    std::vector<VmRecord> records = {{},
+                                     CreateIdleRecord({}, other_, 1, generation_),
+                                     BuildRecord({}),
+                                     BuildRecord({kBegin}),
+                                     BuildRecord({kBegin, kCommit}),
+                                     BuildRecord({kBegin, kAbort})};
+    ++generation_;
+    return records;
+  }
+
   HostRef source_ = HostRef::Create("a", 1, "");
   HostRef destination_ = HostRef::Create("b", 1, "");
+  HostRef other_ = HostRef::Create("c", 1, "");
+  GenerationId generation_ = 1;
+  bool has_legacy_peer_ = false;
 };
 
-TEST_F(TransitionsTest, OnlyTheOwnerOrTheSettleOfAnErasedAttemptChangesAnIdleRecord) {
-  EXPECT_EQ(
-      DescribePlans(BuildRecord({}), 2, source_),
-      "MIGRATING at a 1, ABORTED at a 3, keep, SETTLED at b 2, ABORTED at a 3, DESTROYED at a 1");
-  EXPECT_EQ(DescribePlans(BuildRecord({}), 2, destination_),
-            "keep, keep, keep, SETTLED at b 2, keep, keep");
-  EXPECT_EQ(DescribePlans(BuildRecord({}), 2, HostRef::Create("a", 2, "")),
-            "keep, keep, keep, SETTLED at b 2, keep, keep");
+TEST_F(TransitionsTest, OnlyTheOwnerChangesAClaimedIdleRecordAtItsEpoch) {
+  const VmRecord record = BuildRecord({});
+  EXPECT_EQ(DescribePlan(record, kBegin, 2, source_), "MIGRATING at a 1 [ab]");
+  EXPECT_EQ(DescribePlan(record, kRecordAbort, 2, source_), "ABORTED at a 3 [a]");
+  EXPECT_EQ(DescribePlan(record, kDestroy, 1, source_), "DESTROYED at a 1 [a]");
+  for (const HostRef& host : {destination_, HostRef::Create("a", 2, "")}) {
+    EXPECT_EQ(DescribePlan(record, kBegin, 2, host), "keep");
+    EXPECT_EQ(DescribePlan(record, kDestroy, 1, host), "keep");
+    EXPECT_EQ(DescribePlan(record, kClaimOwnership, 1, host), "keep");
+  }
 }
 
 TEST_F(TransitionsTest, CommitExcludesAbortButNotReclaim) {
-  EXPECT_EQ(DescribePlans(BuildRecord({Transition::kBegin}), 2, source_),
-            "keep, ABORTED at a 3, COMMITTED at a 1, SETTLED at b 2, ABORTED at a 3, wait");
-  EXPECT_EQ(DescribePlans(BuildRecord({Transition::kBegin, Transition::kCommit}), 2, source_),
-            "keep, keep, keep, SETTLED at b 2, ABORTED at a 3, wait");
+  EXPECT_EQ(
+      DescribePlans(BuildRecord({kBegin}), 2, source_),
+      "keep, ABORTED at a 3 [a], COMMITTED at a 1 [ab], SETTLED at b 2 [b], ABORTED at a 3 [a]");
+  EXPECT_EQ(DescribePlans(BuildRecord({kBegin, kCommit}), 2, source_),
+            "keep, keep, keep, SETTLED at b 2 [b], ABORTED at a 3 [a]");
+  EXPECT_EQ(DescribePlan(BuildRecord({kBegin}), kDestroy, 1, source_), "wait");
 }
 
 TEST_F(TransitionsTest, EndedAttemptNeverChanges) {
-  EXPECT_EQ(DescribePlans(BuildRecord({Transition::kBegin, Transition::kAbort}), 2, destination_),
-            "keep, keep, keep, keep, keep, keep");
-  EXPECT_EQ(DescribePlans(BuildRecord({Transition::kBegin, Transition::kSettle}), 2, source_),
-            "keep, keep, keep, keep, keep, keep");
-  EXPECT_EQ(DescribePlans(BuildRecord({Transition::kDestroy}), 2, source_),
-            "keep, keep, keep, keep, keep, keep");
-  EXPECT_EQ(DescribePlan(BuildRecord({Transition::kAbort}), Transition::kBegin, 2, source_),
-            "keep");
+  const std::string expected = "keep, keep, keep, keep, keep";
+  EXPECT_EQ(DescribePlans(BuildRecord({kBegin, kAbort}), 2, destination_), expected);
+  EXPECT_EQ(DescribePlans(BuildRecord({kBegin, kSettle}), 2, source_), expected);
+  EXPECT_EQ(DescribePlans(BuildRecord({kDestroy}), 2, source_), expected);
+  EXPECT_EQ(DescribePlan(BuildRecord({kRecordAbort}), kBegin, 2, source_), "keep");
 }
 
 TEST_F(TransitionsTest, NextAttemptWaitsForTheLastAndEarlierOnesAreIgnored) {
-  VmRecord record = BuildRecord({Transition::kBegin});
-  EXPECT_EQ(DescribePlans(record, 4, destination_), "wait, wait, keep, SETTLED at b 4, wait, wait");
+  VmRecord record = BuildRecord({kBegin});
+  for (const Transition transition : {kBegin, kRecordAbort, kDestroy}) {
+    EXPECT_EQ(DescribePlan(record, transition, 4, destination_), "wait");
+  }
   record.set_attempt_epoch(4);
-  EXPECT_EQ(DescribePlans(record, 2, source_), "keep, keep, keep, keep, keep, wait");
+  EXPECT_EQ(DescribePlans(record, 2, source_), "keep, keep, keep, keep, keep");
 }
 
-TEST_F(TransitionsTest, AbandonEndsOnlyARecordedAttempt) {
-  EXPECT_EQ(DescribePlan(BuildRecord({Transition::kBegin, Transition::kCommit}),
-                         Transition::kAbandon, 2, destination_),
-            "ABORTED at a 3");
+TEST_F(TransitionsTest, AbandonEndsOnlyARecordedAttemptAndKeepsTheOwnersClaim) {
+  const VmRecord committed = BuildRecord({kBegin, kCommit});
+  EXPECT_EQ(DescribePlan(committed, kAbandon, 2, destination_), "ABORTED at a 3 [a]");
   // A restored record can name the destination of a later attempt as the owner.
-  const VmRecord settled = BuildRecord({Transition::kBegin, Transition::kSettle});
-  EXPECT_EQ(DescribePlan(settled, Transition::kAbandon, 6, destination_), "keep");
+  EXPECT_EQ(DescribePlan(BuildRecord({kBegin, kSettle}), kAbandon, 6, destination_), "keep");
+  ++generation_;
+  EXPECT_EQ(DescribePlan(committed, kAbandon, 2, destination_), "ABORTED at a 3 []");
+}
+
+TEST_F(TransitionsTest, SourceDecidesARestoredAttemptOnlyAfterTheDestinationsClaim) {
+  for (const VmRecord& restored : ListRestoredRecords()) {
+    for (const Transition transition : {kAbort, kReclaim}) {
+      EXPECT_EQ(DescribePlan(restored, transition, 2, source_), "MIGRATING at a 1 [a]");
+      const VmRecord claimed = Apply(restored, transition, source_);
+      EXPECT_EQ(DescribePlan(claimed, transition, 2, source_), "wait");
+      EXPECT_EQ(DescribePlan(Apply(claimed, kClaimHandoff, destination_), transition, 2, source_),
+                "ABORTED at a 3 [a]");
+    }
+  }
+}
+
+TEST_F(TransitionsTest, DestinationCommitsARestoredAttemptOnlyAfterTheSourcesClaim) {
+  for (const VmRecord& restored : ListRestoredRecords()) {
+    EXPECT_EQ(DescribePlan(restored, kCommit, 2, destination_), "MIGRATING at a 1 [b]");
+    const VmRecord claimed = Apply(restored, kCommit, destination_);
+    EXPECT_EQ(DescribePlan(claimed, kCommit, 2, destination_), "wait");
+    EXPECT_EQ(DescribePlan(Apply(claimed, kClaimHandoff, source_), kCommit, 2, destination_),
+              "COMMITTED at a 1 [ab]");
+  }
+}
+
+TEST_F(TransitionsTest, HostThatKnowsTheOutcomeReplacesEachRestoredRecord) {
+  for (const VmRecord& restored : ListRestoredRecords()) {
+    EXPECT_EQ(DescribePlan(restored, kBegin, 2, source_), "MIGRATING at a 1 [ab]");
+    EXPECT_EQ(DescribePlan(restored, kRecordAbort, 2, source_), "ABORTED at a 3 [a]");
+    EXPECT_EQ(DescribePlan(restored, kSettle, 2, destination_), "SETTLED at b 2 [b]");
+    EXPECT_EQ(DescribePlan(restored, kSettle, 2, source_), "SETTLED at b 2 []");
+    EXPECT_EQ(DescribePlan(restored, kClaimOwnership, 2, destination_), "SETTLED at b 2 [b]");
+  }
+}
+
+TEST_F(TransitionsTest, SettlementIsBelievedInEachGeneration) {
+  const VmRecord settled = BuildRecord({kBegin, kSettle});
+  ++generation_;
+  for (const Transition transition : {kClaimHandoff, kAbort, kReclaim, kSettle}) {
+    EXPECT_EQ(DescribePlan(settled, transition, 2, source_), "keep");
+  }
+}
+
+TEST_F(TransitionsTest, LegacyPeerCountsAsClaimedOnlyInARecordThatWasNotRebuilt) {
+  const VmRecord idle = BuildRecord({});
+  const VmRecord migrating = BuildRecord({kBegin});
+  const VmRecord committed = BuildRecord({kBegin, kCommit});
+  ++generation_;
+  has_legacy_peer_ = true;
+  EXPECT_EQ(DescribePlan(migrating, kCommit, 2, destination_), "COMMITTED at a 1 [ab]");
+  EXPECT_EQ(DescribePlan(migrating, kAbort, 2, source_), "ABORTED at a 3 [a]");
+  EXPECT_EQ(DescribePlan(committed, kAbort, 2, source_), "COMMITTED at a 1 [ab]");
+  EXPECT_EQ(DescribePlan(idle, kAbort, 2, source_), "ABORTED at a 3 [a]");
+  EXPECT_EQ(DescribePlan(idle, kCommit, 2, destination_), "keep");
+  EXPECT_EQ(DescribePlan({}, kAbort, 2, source_), "keep");
 }
 
 TEST_F(TransitionsTest, RecordIsBehindOnlyAnEpochThatItHasNotPassed) {
   EXPECT_FALSE(IsRecordBehind(BuildRecord({}), 1));
   EXPECT_TRUE(IsRecordBehind(BuildRecord({}), 6));
-  EXPECT_FALSE(IsRecordBehind(BuildRecord({Transition::kBegin}), 1));
-  EXPECT_TRUE(IsRecordBehind(BuildRecord({Transition::kBegin}), 2));
-  EXPECT_FALSE(IsRecordBehind(BuildRecord({Transition::kBegin, Transition::kAbort}), 2));
-  EXPECT_FALSE(IsRecordBehind(BuildRecord({Transition::kDestroy}), 6));
+  EXPECT_FALSE(IsRecordBehind(BuildRecord({kBegin}), 1));
+  EXPECT_TRUE(IsRecordBehind(BuildRecord({kBegin}), 2));
+  EXPECT_FALSE(IsRecordBehind(BuildRecord({kBegin, kAbort}), 2));
+  EXPECT_FALSE(IsRecordBehind(BuildRecord({kDestroy}), 6));
 }
 
 }  // namespace

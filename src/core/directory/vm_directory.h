@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "cutover/internal/records.pb.h"
+#include "directory/key_value_store.h"
 #include "directory/request_handle.h"
 
 namespace cutover {
@@ -17,14 +18,27 @@ inline bool IsInHandoff(const records::VmRecord& record) {
          record.state() == records::VmRecord::COMMITTED;
 }
 
+// A claim: that side has said in `generation` that it holds its copy. A store without generations
+// has the id 0, in which each side has a claim.
+inline bool HasOwnerClaim(const records::VmRecord& record, GenerationId generation) {
+  return record.has_owner() && (generation == 0 || record.owner_generation() == generation);
+}
+
+inline bool HasDestinationClaim(const records::VmRecord& record, GenerationId generation) {
+  return IsInHandoff(record) && (generation == 0 || record.destination_generation() == generation);
+}
+
 // A VM's record and the fencing of the hosts that it names, from one revision of the store.
 struct VmView {
   records::VmRecord record;
   bool is_owner_fenced = false;
   // Meaningful only in the states MIGRATING and COMMITTED.
   bool is_destination_fenced = false;
+  Generation generation;
 
   bool IsInHandoff() const { return cutover::IsInHandoff(record); }
+  bool HasOwnerClaim() const { return cutover::HasOwnerClaim(record, generation.id); }
+  bool HasDestinationClaim() const { return cutover::HasDestinationClaim(record, generation.id); }
 
   // Permanent once true, since a fence is permanent and a fenced host can change no record.
   bool IsLost() const {
@@ -38,27 +52,39 @@ struct VmView {
   bool IsGone() const { return IsLost() || record.state() == records::VmRecord::DESTROYED; }
 };
 
-// A change to a VM's record. It does nothing unless its condition holds. Except for kBegin and
-// kDestroy, the condition includes that the record's attempt_epoch is the transition's. kSettle
-// also applies to a record with a lower one, from which a restore has erased the attempt.
+// A change to a VM's record. It does nothing unless its condition holds. Each but the last two
+// writes the requester's claim, and so also replaces a record that a restore has made stale or
+// erased; journal/directory-generations.md has the rules.
 enum class Transition : uint8_t {
-  kBegin,    // SETTLED | ABORTED at the requester, with a lower attempt_epoch -> MIGRATING
-  kAbort,    // MIGRATING -> ABORTED
-  kCommit,   // MIGRATING -> COMMITTED
-  kSettle,   // MIGRATING | COMMITTED -> SETTLED at the destination, at attempt_epoch
-  kReclaim,  // MIGRATING | COMMITTED -> ABORTED
-  kAbandon,  // The same, by a destination that will never run the VM. It needs no record.
-  kDestroy,  // SETTLED | ABORTED at the requester -> DESTROYED, which frees the name
+  // By a host that knows where the VM runs.
+  kBegin,           // -> MIGRATING with both claims, by a source that is not sealed
+  kSettle,          // -> SETTLED at the destination, at attempt_epoch
+  kRecordAbort,     // -> ABORTED, by a source that runs the VM
+  kClaimOwnership,  // -> SETTLED | ABORTED at the requester, at the request's epoch
+  kDestroy,         // -> DESTROYED, which frees the name
+  // By a sealed source or a READY destination. The decisions wait until both have a claim.
+  kClaimHandoff,  // -> MIGRATING, unless the attempt was decided in this generation
+  kAbort,         // MIGRATING -> ABORTED
+  kCommit,        // MIGRATING -> COMMITTED
+  kReclaim,       // MIGRATING | COMMITTED -> ABORTED
+  kAbandon,  // The same at once, by a destination that will never run the VM. It needs no record.
   kNone,     // No change. Its view is never stale, and is empty if the VM has no record.
 };
 
 struct TransitionRequest {
   Transition transition{};
+  // For kClaimOwnership and kDestroy, the epoch is the one at which the requester runs the VM.
   AttemptId attempt;
-  // For kBegin and kSettle.
   HostRef destination;
   // Peers are waiting for the result, so copies go to other members without delay.
   bool is_urgent = false;
+  // These rebuild a record. Without `spec`, the request waits for a missing one.
+  v1::VmSpec spec;
+  HostRef source;
+  // The source's epoch before the attempt; 0 if unknown.
+  Epoch source_epoch = 0;
+  // The other side is of version 0.5.0 or earlier, which writes no claim and so counts as claimed.
+  bool has_legacy_peer = false;
 };
 
 // The VM records, as one incarnation of a host uses them. Every write is conditional on that
@@ -96,6 +122,9 @@ class VmDirectory {
   // Says what the serialized record probably is, which saves the next transition a round trip. A
   // wrong `value` changes no outcome.
   virtual void OfferRecord(VmId vm, const std::string& value) = 0;
+
+  // The generation to which this host last attached.
+  virtual GenerationId GetGenerationId() const = 0;
 
   // False while the directory is known to be down. It becomes true again without further calls.
   virtual bool IsAvailable() const = 0;

@@ -89,7 +89,7 @@ absl::StatusOr<VmSnapshotQuery::Result> VmSnapshotQuery::Decode(
   auto record = ParseRecord<records::VmRecord>(entry->key, entry->value);
   if (!record.ok()) return record.status();
   Result decoded{.stored = StoredVm{*record, std::move(entry->value)}};
-  VmView view{.record = *std::move(record)};
+  VmView view{.record = *std::move(record), .generation = result.generation};
   const auto read_fence = [&](const v1::HostRef& host, bool& is_fenced) {
     if (host.name().empty()) return true;
     if (std::ranges::count(host_names_, host.name()) == 0) return false;

@@ -144,7 +144,9 @@ class ComposedHost final : public Host, private RouterDelegate {
       Defer([done = std::move(done), status] { done(status); });
       return;
     }
-    const TransitionRequest request{Transition::kDestroy, {id, vms_.Find(id)->GetEpoch()}};
+    const TransitionRequest request{.transition = Transition::kDestroy,
+                                    .attempt = {id, vms_.Find(id)->GetEpoch()},
+                                    .spec = vms_.Find(id)->GetSpec()};
     changes_[id] = environment_.directory.Apply(
         request, [this, id, done = std::move(done)](const VmView& view) {
           const auto finished = changes_.extract(id);

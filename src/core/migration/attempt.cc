@@ -66,10 +66,21 @@ TimePoint Attempt::GetHandoffDeadline(TimePoint start, Duration allowance) const
       limit, std::clamp(link.GetLastHeard(), start, start + kMaxExtensions * timeout) + timeout);
 }
 
+TransitionRequest Attempt::CreateRequest(Transition transition, Urgency urgency) const {
+  return {.transition = transition,
+          .attempt = id_,
+          .destination = destination_,
+          .is_urgent = urgency == Urgency::kUrgent,
+          .spec = spec_,
+          .source = source_,
+          .source_epoch = source_epoch_,
+          .has_legacy_peer =
+              has_legacy_peer_ || IsMutated(context_.mutation, Mutation::kDecideWithOneClaim)};
+}
+
 RequestHandle Attempt::Request(Transition transition, Urgency urgency,
                                VmDirectory::ViewCallback done) const {
-  return context_.directory.Apply({transition, id_, destination_, urgency == Urgency::kUrgent},
-                                  std::move(done));
+  return context_.directory.Apply(CreateRequest(transition, urgency), std::move(done));
 }
 
 void Attempt::Report(MigrationPhase phase) const {
@@ -82,13 +93,16 @@ Attempt::Verdict Attempt::GetVerdict(const VmView& view) const {
     return Verdict::kLater;
   }
   if (record.attempt_epoch() < id_.epoch) return Verdict::kUndecided;
+  // A decision without its winner's claim may have crossed a restore, which erased the opposite
+  // one.
   switch (record.state()) {
     case records::VmRecord::COMMITTED:
-      return Verdict::kCommitted;
+      return has_legacy_peer_ || view.HasDestinationClaim() ? Verdict::kCommitted
+                                                            : Verdict::kUndecided;
     case records::VmRecord::SETTLED:
       return Verdict::kSettled;
     case records::VmRecord::ABORTED:
-      return Verdict::kAborted;
+      return has_legacy_peer_ || view.HasOwnerClaim() ? Verdict::kAborted : Verdict::kUndecided;
     default:
       return Verdict::kUndecided;
   }

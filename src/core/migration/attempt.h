@@ -72,6 +72,13 @@ class Attempt {
   // before then. `allowance` is added to the link's failure timeout (journal/handoff-timeout.md).
   TimePoint GetHandoffDeadline(TimePoint start, Duration allowance = {}) const;
 
+  // The VM's epoch on the source, before the attempt.
+  void SetSourceEpoch(Epoch epoch) { source_epoch_ = epoch; }
+  // See TransitionRequest::has_legacy_peer.
+  void SetLegacyPeer(bool is_legacy) { has_legacy_peer_ = is_legacy; }
+  bool HasLegacyPeer() const { return has_legacy_peer_; }
+
+  TransitionRequest CreateRequest(Transition transition, Urgency urgency) const;
   [[nodiscard]] RequestHandle Request(Transition transition, Urgency urgency,
                                       VmDirectory::ViewCallback done) const;
   void Report(MigrationPhase phase) const;
@@ -87,6 +94,8 @@ class Attempt {
   HostRef source_;
   HostRef destination_;
   bool is_source_;
+  bool has_legacy_peer_ = false;
+  Epoch source_epoch_ = 0;
 };
 
 wire::Route MakeRoute(VmId vm, Epoch epoch, const HostRef& host);

@@ -81,6 +81,7 @@ void IncomingMigration::SendAccept() {
   Message message;
   message.set_kind(Message::ACCEPT);
   message.set_reports_gate(true);
+  message.set_writes_claims(true);
   message.set_accepts_replies(true);
   message.set_accepts_event_backlog(true);
   message.set_accepts_unchanged_results(true);
@@ -144,6 +145,10 @@ void IncomingMigration::OnStateChunk(const Message& message) {
   if (!encoded || RejectOnError(ChargeParsing(GetAccount(), encoded->size()))) return;
   wire::VmState state;
   const bool is_parsed = state.ParseFromString(*encoded);
+  // Otherwise a VM could pass from a host that has not reported to one that has.
+  if (state.generation() != 0 && state.generation() != context_.directory.GetGenerationId()) {
+    return Reject("the directory's generation changed during the handoff");
+  }
   if (RejectOnError(ChargeImport(GetAccount(), *copy_, state))) return;
   // The source seals only when every batch is acknowledged, so no page is still to come.
   if (state.is_final()) Enter(State::kReady);
@@ -153,6 +158,8 @@ void IncomingMigration::OnStateChunk(const Message& message) {
     final_time_ = state_start_;
     has_guest_ended_on_source_ = state.native().has_exit();
     source_epoch_ = std::min(state.source_epoch(), attempt_.GetId().epoch - 1);
+    attempt_.SetSourceEpoch(source_epoch_);
+    attempt_.SetLegacyPeer(state.generation() == 0);
     attempt_.Send(Message::READY);
   } else {
     for (const v1::HostRef& host : state.hosts())
@@ -270,7 +277,7 @@ void IncomingMigration::OnView(const VmView& view) {
       RunGuest(/*is_committed=*/true);
     } else if (verdict != Verdict::kUndecided) {
       Reject("the directory says that the attempt was aborted");
-    } else if (view.IsLost() &&
+    } else if (attempt_.HasLegacyPeer() && view.IsLost() &&
                HostRef::FromProto(view.record.owner()).IsSameIncarnation(attempt_.GetSource())) {
       Reject("a restore erased the attempt, and its source is fenced");
     }

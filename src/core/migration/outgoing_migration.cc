@@ -40,6 +40,7 @@ OutgoingMigration::OutgoingMigration(MigrationContext& context, OutgoingOwner& o
       tick_timer_(context.timers, [this] { OnTick(); }),
       pause_timer_(context.timers, [this] { OnPauseTimeout(); }),
       timeline_{.start = context.timers.Now()} {
+  attempt_.SetSourceEpoch(vm.GetEpoch());
   attempt_.Report(MigrationPhase::kStarted);
   // Both handshakes overlap the directory's write.
   attempt_.GetLink().Probe(timeline_.start);
@@ -130,6 +131,7 @@ void OutgoingMigration::OnIntentView(const VmView& view) {
     return Abort(outcome, fmt::format("{} is fenced", attempt_.GetDestination().name));
   }
   intent_confirmation_time_ = context_.timers.Now();
+  intent_generation_ = view.generation.id;
   if (is_first) {
     phase_ = Phase::kReserving;
     reservation_.Start(view.record);
@@ -140,7 +142,10 @@ void OutgoingMigration::OnIntentView(const VmView& view) {
 // Only the record can decide a handoff whose source dies. Since the attempt began, the directory
 // may have stopped, or a restore may have erased the intent.
 bool OutgoingMigration::ConfirmIntent() {
-  if (context_.timers.Now() - intent_confirmation_time_ <= kMaxIntentAge) return true;
+  if (context_.timers.Now() - intent_confirmation_time_ <= kMaxIntentAge &&
+      intent_generation_ == context_.directory.GetGenerationId()) {
+    return true;
+  }
   if (intent_ == nullptr) RecordIntent();
   return false;
 }
@@ -148,6 +153,7 @@ bool OutgoingMigration::ConfirmIntent() {
 void OutgoingMigration::StartCopying(const Message& accept) {
   phase_ = Phase::kCopying;
   reservation_.OnAccepted();
+  attempt_.SetLegacyPeer(!accept.writes_claims());
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),
                    timeline_.start);
   peer_convergence_.emplace(vm_->GetDomain().GetPeerThrottle());
@@ -455,11 +461,13 @@ void OutgoingMigration::Seal() {
   timeline_.seal = context_.timers.Now();
   tick_timer_.Stop();
   preparation_.reset();
+  intent_ = nullptr;
   if (!IsMutated(context_.mutation, Mutation::kApplyAfterSeal)) cut_->Seal();
   attempt_.Report(MigrationPhase::kCut);
 
   const uint64_t max_final_bytes = context_.options.final_budget_bytes + GetMaxAccessBytes();
-  const wire::VmState final_state = precopy_->ExportFinal();
+  wire::VmState final_state = precopy_->ExportFinal();
+  final_state.set_generation(intent_generation_);
   final_budget_used_ = state_sender_.Start(final_state);
   context_.final_bytes_in_flight += final_budget_used_;
   summary_.set_final_bytes(final_budget_used_);

@@ -142,6 +142,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Null unless the request is in progress.
   RequestHandle intent_;
   TimePoint intent_confirmation_time_;
+  GenerationId intent_generation_ = 0;
   RequestHandle directory_check_;
   TimePoint next_directory_check_;
   Reservation reservation_;

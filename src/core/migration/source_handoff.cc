@@ -42,7 +42,7 @@ void SourceHandoff::ScheduleLivenessCheck() {
 void SourceHandoff::AbortBeforeSeal() {
   Enter(State::kRecordingAbort);
   attempt_.Send(Message::ABORT);
-  Request(Transition::kAbort);
+  Request(Transition::kRecordAbort);
 }
 
 void SourceHandoff::OnProgress() {
@@ -133,10 +133,6 @@ void SourceHandoff::OnTimer() {
     }
     return;
   }
-  if (state_ == State::kRecordingAbort) {
-    Request(Transition::kReclaim);
-    return;
-  }
   const Duration age = context_.timers.Now() - state_start_;
   if (state_ == State::kAwaitingSettled && age < kMaxPollInterval && listener_.IsGateTimeKnown()) {
     timer_.StartAt(state_start_ + kMaxPollInterval);
@@ -145,6 +141,9 @@ void SourceHandoff::OnTimer() {
   timer_.StartAfter(std::max(attempt_.GetRepeatInterval(), std::min(age / 2, kMaxPollInterval)));
   if (state_ == State::kAborting) {
     attempt_.Send(Message::ABORT);
+    if (request_ == nullptr) Request(Transition::kAbort);
+  } else if (state_ == State::kReclaiming) {
+    if (request_ == nullptr) Request(Transition::kReclaim);
   } else if (state_ == State::kReleased) {
     // A commit can win after the destination has rejected, and only a repeated ABORT finds that
     // out.
@@ -195,17 +194,8 @@ void SourceHandoff::Request(Transition transition) {
 }
 
 void SourceHandoff::OnView(const VmView& view) {
+  if (!HoldsSealedCopy()) return Enter(State::kFinished);
   const Verdict verdict = attempt_.GetVerdict(view);
-  if (!HoldsSealedCopy()) {
-    if (verdict == Verdict::kUndecided &&
-        !IsMutated(context_.mutation, Mutation::kNoSettleOfErasedAttempt)) {
-      // A restored record names an earlier owner until this host has repaired it.
-      timer_.StartAfter(kMaxPollInterval);
-    } else {
-      Enter(State::kFinished);
-    }
-    return;
-  }
   // A stale read can show an earlier attempt, whose destination is another incarnation.
   const bool is_destination_fenced =
       view.is_destination_fenced && view.record.attempt_epoch() == attempt_.GetId().epoch;
@@ -219,6 +209,9 @@ void SourceHandoff::OnView(const VmView& view) {
     Resume(is_reclaim ? v1::MIGRATION_OUTCOME_RECLAIMED : v1::MIGRATION_OUTCOME_ABORTED,
            is_reclaim ? "the destination died before its gate opened"
                       : "the destination did not answer FINAL in time");
+  } else if (state_ != State::kReleased && verdict == Verdict::kUndecided) {
+    // A restore has erased the attempt, and only the legacy destination can rewrite the record.
+    timer_.StartAfter(kMaxPollInterval);
   } else if (state_ == State::kAborting) {
     context_.counters.Add(Counter::kAbortsLostToCommit);
     Enter(State::kReleased);
@@ -230,18 +223,17 @@ void SourceHandoff::OnView(const VmView& view) {
   } else if (view.record.attempt_epoch() < attempt_.GetId().epoch &&
              !IsMutated(context_.mutation, Mutation::kNoRepeatedIntent)) {
     // A restore may have erased the attempt, and only its record shows the destination's fence.
-    request_ =
-        attempt_.Request(Transition::kBegin, Urgency::kBatched, [this](const VmView& /*view*/) {
-          const RequestHandle finished = std::exchange(request_, nullptr);
-        });
+    request_ = attempt_.Request(Transition::kClaimHandoff, Urgency::kBatched,
+                                [this](const VmView& /*view*/) {
+                                  const RequestHandle finished = std::exchange(request_, nullptr);
+                                });
   }
 }
 
 void SourceHandoff::Resume(v1::MigrationOutcome outcome, const std::string& reason) {
   Enter(State::kRecordingAbort);
   attempt_.Send(Message::ABORT, Urgency::kBatched);
-  // Not kAbort: a destination that has rejected may still have a commit in flight.
-  Request(Transition::kReclaim);
+  Request(Transition::kRecordAbort);
   listener_.ResumeOnSource(outcome, reason);
 }
 

@@ -49,9 +49,11 @@ void TombstoneTable::CheckAttempt(AttemptId attempt, std::function<void()> on_op
   check.request = context_.directory.Apply(
       {Transition::kNone, {attempt.vm, 0}}, [this, attempt](const VmView& view) {
         const auto finished = checks_.extract(attempt);
-        // A restore may have removed the record of an attempt that ran here. The VM's owner then
-        // rewrites it, and the sender repeats its message.
-        if (view.record.has_spec() && !HasAttemptEnded(view, attempt.epoch)) {
+        // A restore may have removed or reopened the record of an attempt that ran here. The VM's
+        // owner then rewrites it, and the sender repeats its message.
+        const bool is_current =
+            view.HasDestinationClaim() || !view.record.has_destination_generation();
+        if (view.record.has_spec() && is_current && !HasAttemptEnded(view, attempt.epoch)) {
           finished.mapped().on_open();
         }
       });

@@ -54,6 +54,7 @@ std::vector<int> ListSwarmMutations() {
   std::erase(numbers, static_cast<int>(Mutation::kNoDestinationMarker));
   std::erase(numbers, static_cast<int>(Mutation::kConfirmWhileReclaiming));
   std::erase(numbers, static_cast<int>(Mutation::kNoRepeatedIntent));
+  std::erase(numbers, static_cast<int>(Mutation::kDecideWithOneClaim));
   // simulator/forgotten_state_test.cc catches this.
   std::erase(numbers, static_cast<int>(Mutation::kTrustForgottenPeers));
   // simulator/simulation_test.cc catches these.
