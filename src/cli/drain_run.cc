@@ -7,6 +7,7 @@
 #include <iostream>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <set>
 #include <thread>
 
@@ -47,8 +48,14 @@ absl::StatusOr<v1::DrainStatus> WaitForDrain(ClusterClient& client, uint64_t id,
                                              v1::DrainSettings settings) {
   DrainProgressDisplay display;
   Duration interval = kFirstPollInterval;
+  std::optional<int64_t> start_unix_ms;
   while (true) {
     absl::StatusOr<v1::DrainStatus> status = PollDrain(client, id, interval);
+    if (start_unix_ms && (status.ok() ? status->start_unix_ms() != *start_unix_ms
+                                      : absl::IsNotFound(status.status()))) {
+      return absl::AbortedError(fmt::format(
+          "the directory no longer has drain {}, as after a restore; drain the hosts again", id));
+    }
     if (!status.ok()) {
       if (!IsRetryable(status.status()) || HasDeadlinePassed(settings, GetUnixMilliseconds())) {
         return DescribeCommandError(status.status());
@@ -57,6 +64,7 @@ absl::StatusOr<v1::DrainStatus> WaitForDrain(ClusterClient& client, uint64_t id,
           fmt::format("still waiting; no status: {}", std::string(status.status().message())));
       continue;
     }
+    start_unix_ms = status->start_unix_ms();
     settings = status->settings();
     display.Show(*status);
     if (!HasEnded(*status)) continue;

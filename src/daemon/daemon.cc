@@ -240,7 +240,9 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
       {.bandwidth_bytes_per_second = config_.migration.bytes_per_second,
        .set_bandwidth_limit = [&pages](uint64_t limit) { pages.SetBandwidthLimit(limit); },
        .on_drained = [this] { drain_client_->RecordResults(config_.name, [] {}); },
-       .processor_features = ReadProcessorFeatures()},
+       .processor_features = ReadProcessorFeatures(),
+       .measure_admissible_bytes =
+           std::bind_front(&HostMemoryAccount::MeasureAdmissibleBytes, memory_account_)},
       drain_environment);
 
   HostOptions options;

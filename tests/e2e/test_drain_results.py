@@ -11,7 +11,6 @@ import pytest
 from drain_harness import (FAST, SLOW, create_full_vm, finish_drain, get_counts, get_drain,
                            start_drain, wait_for_migration, wait_for_report)
 from harness import wait_until
-from known_issues import assert_promise, expect_violation
 from limits_harness import disable_overcommit, limit_memory
 
 
@@ -183,9 +182,10 @@ def test_host_that_answers_with_a_vm_overrides_the_directory(shared_cluster, pro
     assert "has 1 VMs" in proxied_fleet.run("drain", "r0h0", expected_status=1).stderr
 
 
-@expect_violation("A dry run counts a destination's configured memory, so it says that a drain "
-                  "fits although a lower cgroup limit or rlimit makes that host refuse the VMs.")
 def test_dry_run_counts_the_memory_limit_of_a_destination(start_cluster):
+    def does_drain_fit():
+        return cluster.run_json("drain", "r0h0", "--dry-run", expected_status=None)["fits"]
+
     cluster = start_cluster("--racks", 1, "--hosts-per-rack", 2, "--directory-members", 1,
                             "--host-memory", "1GiB")
     disable_overcommit(cluster, "r0h1")
@@ -193,5 +193,5 @@ def test_dry_run_counts_the_memory_limit_of_a_destination(start_cluster):
     wait_for_report(cluster, "r0h0", 1)
     with limit_memory(cluster.get_pid("r0h1"), "RLIMIT_DATA", 400):
         cluster.run("migrate", "web", "--to", "r0h1", expected_status=1)
-        plan = cluster.run_json("drain", "r0h0", "--dry-run", expected_status=None)
-    assert_promise(not plan["fits"], "the dry run fits")
+        wait_until(lambda: not does_drain_fit(), "the dry run does not fit")
+    wait_until(does_drain_fit, "the dry run fits without the limit")

@@ -9,8 +9,6 @@ from restore_harness import (REPAIR_SECONDS, LateRepair, list_vms, poll_until, r
                              try_command)
 
 
-@expect_violation("A restore can revive an old drain that moves VMs onto a host that reported "
-                  "`safe_to_reboot`, whose reboot then loses them.")
 @run_in_namespace
 def test_host_stays_safe_to_reboot_after_a_restore(fleet):
     fleet.start_etcd()

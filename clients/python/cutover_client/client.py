@@ -265,7 +265,7 @@ class Client:
 
     def watch_drain(self, drain_id: int) -> Iterator[Drain]:
         """Yields each new status, through any outage. The last one has `has_ended`."""
-        previous = None
+        previous: Drain | None = None
         while True:
             try:
                 drain = self.get_drain(drain_id, defer_loss_check=True)
@@ -274,6 +274,9 @@ class Client:
                     time.sleep(POLL_INTERVAL_SECONDS)
                     continue
                 raise
+            if previous and [h.name for h in drain.hosts] != [h.name for h in previous.hosts]:
+                message = f"the directory was restored, and id {drain_id} now names another drain"
+                raise CutoverError("NOT_FOUND", message)
             if drain != previous:
                 yield drain
             if drain.has_ended:

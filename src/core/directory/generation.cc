@@ -1,10 +1,16 @@
 #include "directory/generation.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "directory/schema.h"
 
 namespace cutover {
+namespace {
+
+constexpr const char* kRecoveryErrorPrefix = "the directory (etcd) is recovering, so ";
+
+}  // namespace
 
 absl::StatusOr<Generation> DecodeGeneration(const std::optional<KeyValue>& entry) {
   if (!entry) return Generation();
@@ -37,6 +43,19 @@ absl::Status CreateGenerationChangeError() {
 
 bool IsGenerationChange(const absl::Status& status) {
   return !status.ok() && status == CreateGenerationChangeError();
+}
+
+Generation CombineGenerations(const Generation& before, Generation after) {
+  after.is_open = after.is_open && before.is_open && before.id == after.id;
+  return after;
+}
+
+absl::Status CreateRecoveryError(std::string_view consequence) {
+  return absl::UnavailableError(fmt::format("{}{}", kRecoveryErrorPrefix, consequence));
+}
+
+bool IsRecoveryError(const absl::Status& status) {
+  return absl::StartsWith(status.message(), kRecoveryErrorPrefix);
 }
 
 }  // namespace cutover

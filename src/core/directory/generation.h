@@ -32,4 +32,12 @@ std::string EncodeGenerationId(GenerationId id);
 absl::Status CreateGenerationChangeError();
 bool IsGenerationChange(const absl::Status& status);
 
+// The generation of reads that began in `before` and ended in `after`. It is open only if it was
+// open throughout, since a read from before the opening may lack a claim.
+Generation CombineGenerations(const Generation& before, Generation after);
+
+// The Unavailable of an answer that only an open directory can give. `consequence` is a clause.
+absl::Status CreateRecoveryError(std::string_view consequence);
+bool IsRecoveryError(const absl::Status& status);
+
 }  // namespace cutover

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "base/check.h"
+#include "drain/directive_tracker.h"
 #include "drain/evacuator.h"
 #include "drain/single_migration.h"
 #include "drain/snapshot_io.h"
@@ -61,12 +63,16 @@ class DrainAgentImpl final : public DrainAgent {
     on_ready_ = std::move(on_ready);
     evacuator_ = std::make_unique<Evacuator>(environment_, vms, ledger_, GetName(),
                                              [this] { NotifyVmsChanged(); });
-    watch_ = environment_.store.GetStore().Watch(
-        GetDirectiveKey(GetName()), [this](const auto& entry) { ApplyDirective(entry); });
+    capacity_monitor_.emplace(environment_.timers, vms, self_.memory_bytes(),
+                              options_.measure_admissible_bytes, [this] { NotifyVmsChanged(); });
+    tracker_ = std::make_unique<DirectiveTracker>(environment_, HostRef::FromProto(self_.ref()),
+                                                  [this] { ApplyDirective(); });
   }
 
   absl::Status Admit(const v1::VmSpec& spec) override {
-    CUTOVER_RETURN_IF_ERROR(directive_status_);
+    if (!is_directive_known_) return absl::UnavailableError("the host is starting");
+    // A directive that this build cannot read may be a cordon.
+    CUTOVER_RETURN_IF_ERROR(tracker_->GetStatus());
     if (IsCordoned()) {
       return absl::FailedPreconditionError(fmt::format(
           "host {} is cordoned{}", GetName(), is_stopping_ ? ", since it was asked to stop" : ""));
@@ -170,15 +176,10 @@ class DrainAgentImpl final : public DrainAgent {
   const std::string& GetName() const { return self_.ref().name(); }
   PatchLevel GetPatchLevel() const { return {self_.version(), directive_.last_drained_id()}; }
 
-  // A directive that this build cannot read may be a cordon, so the host then admits nothing.
-  void ApplyDirective(const std::optional<KeyValue>& entry) {
-    absl::StatusOr<records::HostDirective> directive =
-        entry ? ParseRecord<records::HostDirective>(entry->key, entry->value)
-              : records::HostDirective();
-    directive_status_ = directive.status();
+  void ApplyDirective() {
     // A watch also reports after each reconnection, which is the only sign of a restore.
     if (std::exchange(is_directive_known_, true)) publisher_.RequestCheck();
-    if (directive.ok()) directive_ = *std::move(directive);
+    directive_ = tracker_->GetDirective();
     ledger_.SetDrains(directive_);
     EnforceDirective();
   }
@@ -267,9 +268,12 @@ class DrainAgentImpl final : public DrainAgent {
     }
     usage.set_bandwidth_bytes_per_second(options_.bandwidth_bytes_per_second);
     usage.set_directive_generation(directive_.generation());
+    usage.set_directory_generation(tracker_->GetCheckedGeneration());
     if (IsSafeToReboot()) usage.set_safe_cordon_generation(directive_.cordon_generation());
     usage.set_processor_features(options_.processor_features);
     usage.set_is_stopping(is_stopping_);
+    if (const uint64_t bytes = capacity_monitor_->GetCapacityBytes(); bytes < self_.memory_bytes())
+      usage.set_limited_capacity_bytes(bytes);
     collected_usage_ = usage;
     current.report = CreateReport();
     current.manifests = ledger_.CollectManifests(current.report);
@@ -282,6 +286,8 @@ class DrainAgentImpl final : public DrainAgent {
   LocalVms* vms_ = nullptr;
   std::function<void()> on_ready_;
 
+  // Null before Start.
+  std::unique_ptr<DirectiveTracker> tracker_;
   records::HostDirective directive_;
   DrainLedger ledger_{HostRef::FromProto(self_.ref())};
   // Of the write in progress, and of the last one that has applied.
@@ -290,10 +296,10 @@ class DrainAgentImpl final : public DrainAgent {
   bool is_stopping_ = false;
   uint64_t min_cap_bytes_per_second_ = 0;
   bool is_directive_known_ = false;
-  absl::Status directive_status_ = absl::UnavailableError("the host is starting");
   uint64_t bandwidth_bytes_per_second_;
 
   std::unique_ptr<Evacuator> evacuator_;
+  std::optional<CapacityMonitor> capacity_monitor_;
   UsagePublisher publisher_;
   // By VM and call.
   std::map<std::pair<VmId, uint64_t>, RequestHandle> migrations_;
@@ -301,7 +307,6 @@ class DrainAgentImpl final : public DrainAgent {
   Timer update_timer_;
   TimePoint next_update_time_;
   Duration empty_poll_interval_ = kFirstEmptyPollInterval;
-  RequestHandle watch_;
 };
 
 }  // namespace

@@ -9,6 +9,7 @@
 
 #include "cutover/internal/drain_records.pb.h"
 #include "cutover/internal/records.pb.h"
+#include "drain/capacity_monitor.h"
 #include "drain/drain_environment.h"
 #include "drain/local_vms.h"
 
@@ -23,6 +24,7 @@ struct DrainAgentOptions {
   std::function<void()> on_drained = nullptr;
   // Those that the host offers to native guests.
   uint64_t processor_features = UINT64_MAX;
+  CapacityMonitor::MeasureFunction measure_admissible_bytes = nullptr;
 };
 
 struct MigrateVmRequest {

@@ -93,6 +93,46 @@ TEST_F(DrainAnswerTest, CompletedDrainOfABackupDoesNotCoverALaterVm) {
   EXPECT_EQ(GetStatus(id).progress().moved_vm_count(), 1);
 }
 
+TEST_F(DrainAnswerTest, HostsRestoreTheirDirectives) {
+  const MemoryDatabase::Backup backup = PatchHostAfterBackup();
+  WaitForDrain(StartDrain(SelectHosts({"r0h1"})));
+  fleet_.GetDatabase().Restore(backup);
+  fleet_.RunFor(60s);
+
+  EXPECT_EQ(CountVms("r0h0"), 1);
+  EXPECT_FALSE(GetAgent().IsCordoned());
+  EXPECT_TRUE(fleet_.GetHost("r0h1").agent->IsSafeToReboot());
+  EXPECT_TRUE(fleet_.StartHost("r0h1").agent->IsCordoned());
+  EXPECT_EQ(GetStatus(1).hosts(0).state(), v1::HOST_DRAIN_STATE_DRAINED);
+  EXPECT_FALSE(GetStatus(1).hosts(0).safe_to_reboot());
+}
+
+TEST_F(DrainAnswerTest, HostLeavesADrainThatARestoreHasErased) {
+  fleet_.CreateVms("r0h0", 1, 8 * kGiB);
+  const MemoryDatabase::Backup backup = fleet_.GetDatabase().CreateBackup();
+  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
+  fleet_.RunFor(1s);
+  fleet_.GetDatabase().Restore(backup);
+  fleet_.RunFor(5s);
+
+  EXPECT_TRUE(GetAgent().IsCordoned());
+  EXPECT_FALSE(GetAgent().IsDraining());
+  ASSERT_EQ(StartDrain(SelectHosts({"r0h0"})), id);
+  EXPECT_EQ(WaitForDrain(id).progress().moved_vm_count(), 1);
+}
+
+TEST_F(DrainAnswerTest, PauseSurvivesARestore) {
+  fleet_.CreateVms("r0h0", 1, kGiB);
+  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
+  const MemoryDatabase::Backup backup = fleet_.GetDatabase().CreateBackup();
+  UpdateDrains(Update::ACTION_PAUSE, id);
+  fleet_.GetDatabase().Restore(backup);
+  fleet_.RunFor(60s);
+
+  EXPECT_EQ(GetStatus(id).state(), v1::DRAIN_STATE_PAUSED);
+  EXPECT_EQ(CountVms("r0h0"), 1);
+}
+
 TEST_F(DrainAnswerTest, ReportInABackupDoesNotAnswerForAHostThatIsCutOff) {
   const MemoryDatabase::Backup backup = PatchHostAfterBackup();
   fleet_.GetHost("r0h0").store.SetFault(MemoryStore::Fault::kLoseRequests);

@@ -40,12 +40,6 @@ DrainQuery ReadFleet(const v1::StartDrainRequest& request) {
   return {QueryDrains, QueryAllHosts, query_reports};
 }
 
-// Reads the hosts, then the drains. Those therefore include each drain that a directive names.
-DrainQuery ReadHosts(const std::set<std::string>& names) {
-  return {[names](const DrainSnapshot& /*snapshot*/) { return QueryHostsWithReports(names); },
-          QueryDrains};
-}
-
 std::set<std::string> ListHostsBehind(const DrainSnapshot& snapshot) {
   std::set<std::string> names;
   for (const auto& [name, host] : snapshot.hosts) {
@@ -117,6 +111,7 @@ absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
     if (IsFinal(DeriveDrainStatus(snapshot, snapshot.drains.at(id), now_unix_ms, false).state())) {
       continue;
     }
+    CUTOVER_RETURN_IF_ERROR(CheckMembersHaveReported(snapshot, snapshot.drains.at(id)));
     response.add_ids(id);
   }
   CUTOVER_RETURN_IF_ERROR(ListStoppingHosts(snapshot, request, response));

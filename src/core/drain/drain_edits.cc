@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "directory/generation.h"
 #include "directory/names.h"
 #include "drain/drain_planner.h"
 #include "drain/drain_settings.h"
@@ -20,7 +21,20 @@ constexpr size_t kRetainedClosedDrains = 16;
 // Keeps a drain's record small, since each poll reads it.
 constexpr int kMaxStartVmCount = 16'384;
 
+absl::Status CheckHostHasReported(const DrainSnapshot& snapshot, const std::string& name) {
+  const HostEntry& host = snapshot.GetHost(name);
+  if (host.IsRegistered() ? !host.IsAwaited() : snapshot.GetGeneration().is_open)
+    return absl::OkStatus();
+  if (!host.IsRegistered() || host.view.is_fenced)
+    return CreateRecoveryError(fmt::format("the state of host {} is unknown", name));
+  return absl::UnavailableError(
+      fmt::format("host {} has not reported since the directory (etcd) was restarted or restored; "
+                  "if it is dead, restart or fence it",
+                  name));
+}
+
 absl::Status CheckHostExists(const DrainSnapshot& snapshot, const std::string& name) {
+  CUTOVER_RETURN_IF_ERROR(CheckHostHasReported(snapshot, name));
   if (snapshot.hosts.contains(name) && !snapshot.hosts.at(name).IsRemoved())
     return absl::OkStatus();
   return absl::NotFoundError(fmt::format("no host is named {}", name));
@@ -241,8 +255,18 @@ absl::Status ValidateHostNames(const std::vector<std::string>& names) {
   return absl::OkStatus();
 }
 
+absl::Status CheckMembersHaveReported(const DrainSnapshot& snapshot, const DrainEntry& drain) {
+  for (const records::DrainRecord::Member& member : drain.record.members()) {
+    if (member.final_state() == v1::HOST_DRAIN_STATE_UNSPECIFIED)
+      CUTOVER_RETURN_IF_ERROR(CheckHostHasReported(snapshot, member.host()));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::set<std::string>> ResolveHosts(const DrainSnapshot& snapshot,
                                                    const v1::StartDrainRequest& request) {
+  if (!request.racks().empty() && !snapshot.GetGeneration().is_open)
+    return CreateRecoveryError(fmt::format("the hosts of rack {} are unknown", request.racks(0)));
   std::set<std::string> names(request.hosts().begin(), request.hosts().end());
   const std::set<uint32_t> racks(request.racks().begin(), request.racks().end());
   std::set<uint32_t> empty_racks = racks;
@@ -329,6 +353,7 @@ absl::Status SetHostCordon(DrainSnapshot& snapshot, const std::string& host_name
 // The host's record stays, since it holds the fence that keeps its VMs lost.
 absl::Status RemoveHost(DrainSnapshot& snapshot, const std::string& host_name,
                         int64_t now_unix_ms) {
+  CUTOVER_RETURN_IF_ERROR(CheckHostHasReported(snapshot, host_name));
   // A removal of many hosts may have been interrupted after this one's directive.
   if (snapshot.GetHost(host_name).IsRemoved()) {
     LeaveDrains(snapshot, host_name, now_unix_ms);
@@ -345,6 +370,33 @@ absl::Status RemoveHost(DrainSnapshot& snapshot, const std::string& host_name,
   records::HostDirective& directive = host.EditDirective();
   directive.clear_cordon_generation();
   directive.set_removed_incarnation(host.view.record.ref().incarnation());
+  return absl::OkStatus();
+}
+
+// A drain whose record is lost is not rebuilt: with only some of its members, it would complete.
+absl::Status RestoreDirective(DrainSnapshot& snapshot, const std::string& host_name,
+                              const records::HostDirective& enforced, int64_t now_unix_ms) {
+  if (!snapshot.hosts.contains(host_name))
+    return absl::UnavailableError(fmt::format("host {} has no record yet", host_name));
+  HostEntry& host = snapshot.hosts.at(host_name);
+  if (!IsDirectiveOlder(host.directive, enforced)) return absl::OkStatus();
+  host.directive = enforced;
+  host.EditDirective();
+  std::set<uint64_t> unrecorded_ids(enforced.drain_ids().begin(), enforced.drain_ids().end());
+  for (auto& [id, drain] : snapshot.drains) {
+    for (records::DrainRecord::Member& member : *drain.record.mutable_members()) {
+      if (member.host() != host_name || member.final_state() != v1::HOST_DRAIN_STATE_UNSPECIFIED ||
+          unrecorded_ids.erase(id) > 0) {
+        continue;
+      }
+      CloseMember(drain, member, host, now_unix_ms);
+      const bool was_drained = enforced.last_drained_id() == id ||
+                               drain.record.result().state() == v1::DRAIN_STATE_COMPLETED;
+      member.set_final_state(was_drained ? v1::HOST_DRAIN_STATE_DRAINED
+                                         : v1::HOST_DRAIN_STATE_CANCELLED);
+    }
+  }
+  for (const uint64_t id : unrecorded_ids) RemoveFromDirective(host, id);
   return absl::OkStatus();
 }
 

@@ -17,8 +17,13 @@ inline constexpr size_t kMaxHostsPerDrain = 4096;
 
 absl::Status ValidateHostNames(const std::vector<std::string>& names);
 
+// Unavailable while the directory awaits the report of an open member, which could undo an edit.
+// The edits that name hosts check the same.
+absl::Status CheckMembersHaveReported(const DrainSnapshot& snapshot, const DrainEntry& drain);
+
 // The hosts that `request` names, in a snapshot of every host. NotFound for an unknown host or an
-// empty rack.
+// empty rack. While the directory recovers, it may lack hosts, so those and any rack are
+// Unavailable.
 absl::StatusOr<std::set<std::string>> ResolveHosts(const DrainSnapshot& snapshot,
                                                    const v1::StartDrainRequest& request);
 
@@ -36,5 +41,11 @@ absl::Status SetHostCordon(DrainSnapshot& snapshot, const std::string& host_name
                            int64_t now_unix_ms);
 // Likewise. FailedPrecondition unless the host is fenced.
 absl::Status RemoveHost(DrainSnapshot& snapshot, const std::string& host_name, int64_t now_unix_ms);
+
+// Likewise. If the host's stored directive is older than `enforced`, this replaces it, and the host
+// leaves each drain that only one of the directive and the drain's record shows it in. Unavailable
+// if the host has no record.
+absl::Status RestoreDirective(DrainSnapshot& snapshot, const std::string& host_name,
+                              const records::HostDirective& enforced, int64_t now_unix_ms);
 
 }  // namespace cutover

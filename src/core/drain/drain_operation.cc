@@ -91,10 +91,12 @@ class DrainCommandRun {
         command_.survey);
   }
 
-  CommandPlan Apply(DrainSnapshot& snapshot) {
+  absl::StatusOr<CommandPlan> Apply(DrainSnapshot& snapshot) {
     CommandPlan plan{.result = command_.apply(snapshot)};
+    if (absl::IsUnavailable(plan.result.status())) return plan.result.status();
     if (!plan.result.ok()) return plan;
-    if (absl::Status status = ClaimDirectives(command_, snapshot); !status.ok()) return {status};
+    if (absl::Status status = ClaimDirectives(command_, snapshot); !status.ok())
+      return CommandPlan{status};
     if (command_.list_pending_hosts) pending_hosts_ = command_.list_pending_hosts(snapshot);
     has_changed_directive_ = std::ranges::any_of(
         snapshot.hosts, [](const auto& entry) { return entry.second.is_directive_changed; });

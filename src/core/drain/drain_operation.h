@@ -22,7 +22,8 @@ struct DrainCommand {
   // command has written since this revision.
   Revision issue_revision = 0;
   DrainQuery query;
-  // Edits the snapshot. It runs again on a new snapshot if the write conflicts.
+  // Edits the snapshot. It runs again on a new snapshot if the write conflicts. Unavailable is
+  // the one result that is not recorded, so a later copy of the request may succeed.
   std::function<CommandResult(DrainSnapshot&)> apply;
   // It also conflicts with a change of a host that it has read and leaves unchanged.
   bool depends_on_unchanged_hosts = false;

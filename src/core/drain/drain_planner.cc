@@ -115,6 +115,9 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
   for (const auto& [name, host] : snapshot.hosts) {
     std::optional<Candidate> candidate = host.ToCandidate(newest_level);
     if (!candidate || drained_names.contains(name)) continue;
+    // A source may still try such a host, whose admission measures again.
+    if (host.usage.has_limited_capacity_bytes())
+      candidate->capacity.capacity_bytes = host.usage.limited_capacity_bytes();
     for (const std::string& source : host.unreachable_sources) {
       for (const v1::VmDrainStatus& vm : snapshot.hosts.at(source).report.vms())
         candidate->capacity.unreachable_vm_ids.insert(vm.id());

@@ -191,6 +191,11 @@ SnapshotQuery QueryHostsWithReports(const std::set<std::string>& names) {
   return query;
 }
 
+DrainQuery ReadHosts(const std::set<std::string>& names) {
+  return {[names](const DrainSnapshot& /*snapshot*/) { return QueryHostsWithReports(names); },
+          QueryDrains};
+}
+
 DrainQuery ReadDrains(uint64_t id, bool includes_ended) {
   const auto query_members = [=](const DrainSnapshot& snapshot) {
     std::set<std::string> names;

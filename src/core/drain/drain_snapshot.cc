@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -53,17 +54,25 @@ bool HostEntry::IsRemoved() const {
   return view.is_fenced && directive.removed_incarnation() == view.record.ref().incarnation();
 }
 
+bool HostEntry::IsAwaited() const {
+  if (view.is_fenced) return !generation.is_open;
+  if (usage.format_version() == 0 && !generation.is_open) return true;
+  return (view.record.has_reported_generation() || usage.has_directory_generation()) &&
+         usage.directory_generation() != generation.id;
+}
+
 bool HostEntry::HasReported() const {
   return !view.is_fenced && usage.format_version() != 0 &&
          usage.incarnation() == view.record.ref().incarnation();
 }
 
-bool HostEntry::HasApplied(uint64_t generation) const {
-  return HasReported() && usage.directive_generation() >= generation;
+bool HostEntry::HasApplied(uint64_t directive_generation) const {
+  return HasReported() && !IsAwaited() && usage.directive_generation() >= directive_generation;
 }
 
-bool HostEntry::IsBehind(uint64_t generation) const {
-  return IsRegistered() && !view.is_fenced && usage.directive_generation() < generation;
+bool HostEntry::IsBehind(uint64_t directive_generation) const {
+  return IsAwaited() ||
+         (IsRegistered() && !view.is_fenced && usage.directive_generation() < directive_generation);
 }
 
 bool HostEntry::IsFenced(uint64_t incarnation) const {
@@ -75,7 +84,7 @@ bool HostEntry::IsInDrain(uint64_t id) const {
 }
 
 bool HostEntry::HasReportedSafe() const {
-  return IsCordoned() && usage.incarnation() == view.record.ref().incarnation() &&
+  return IsCordoned() && !IsAwaited() && usage.incarnation() == view.record.ref().incarnation() &&
          usage.safe_cordon_generation() == directive.cordon_generation();
 }
 
@@ -104,6 +113,11 @@ v1::DrainProgress HostEntry::GetProgress(uint64_t drain_id,
                                          const records::DrainRecord::Member& member) const {
   if (const v1::DrainProgress* progress = FindProgress(drain_id)) return *progress;
   return SubtractEarlierMoves(report.progress(), member);
+}
+
+bool IsDirectiveOlder(const records::HostDirective& left, const records::HostDirective& right) {
+  return std::pair(left.generation(), left.cordon_generation() != 0) <
+         std::pair(right.generation(), right.cordon_generation() != 0);
 }
 
 v1::DrainProgress SubtractEarlierMoves(v1::DrainProgress progress,

@@ -44,15 +44,20 @@ struct HostEntry {
   bool is_reachable = true;
   // The sources whose probes it has not answered.
   std::set<std::string> unreachable_sources;
+  // That of the snapshot.
+  Generation generation;
 
   bool IsRegistered() const { return view.record.has_ref(); }
   bool IsRemoved() const;
+  // True if these records may be a backup's, which the host has yet to correct. A backup's fence
+  // may be of an earlier incarnation, until the directory opens.
+  bool IsAwaited() const;
   // True if `usage` and `report` are from the incarnation that is running.
   bool HasReported() const;
-  bool HasApplied(uint64_t generation) const;
+  bool HasApplied(uint64_t directive_generation) const;
   bool HasAppliedDirective() const { return HasApplied(directive.generation()); }
-  // True if the host may still follow a directive from before `generation`.
-  bool IsBehind(uint64_t generation) const;
+  // True if the host may still follow a directive from before `directive_generation`.
+  bool IsBehind(uint64_t directive_generation) const;
   bool IsFenced(uint64_t incarnation) const;
   bool IsCordoned() const { return directive.cordon_generation() != 0; }
   bool IsInDrain(uint64_t id) const;
@@ -60,15 +65,15 @@ struct HostEntry {
   bool HasReportedSafe() const;
   // True if `usage` is from a later incarnation than the record, as just after a restore.
   bool IsRecordOutdated() const { return usage.incarnation() > view.record.ref().incarnation(); }
-  bool IsDead() const { return view.is_fenced && !IsRecordOutdated(); }
+  bool IsDead() const { return view.is_fenced && !IsRecordOutdated() && !IsAwaited(); }
   bool IsSafeToReboot() const { return (IsCordoned() && IsDead()) || HasReportedSafe(); }
   // True if the host has emptied itself after a signal to stop, so that it may never report again.
   bool HasShutDown() const { return usage.is_stopping() && HasReportedSafe(); }
   // True if it is still emptying itself.
   bool IsStopping() const;
-  // True if a report of any incarnation, a shutdown or a fence answers the command `generation`.
-  bool HasConfirmed(uint64_t generation) const {
-    return !IsRecordOutdated() && (!IsBehind(generation) || HasShutDown());
+  // True if a report of any incarnation, a shutdown or a fence answers that directive.
+  bool HasConfirmed(uint64_t directive_generation) const {
+    return !IsRecordOutdated() && (!IsBehind(directive_generation) || HasShutDown());
   }
   bool IsDraining() const { return !directive.drain_ids().empty() && !IsSafeToReboot(); }
   PatchLevel GetPatchLevel() const;
@@ -87,6 +92,10 @@ struct HostEntry {
   records::HostDirective& EditDirective();
   bool IsDirectiveWritten() const { return is_directive_changed || is_directive_reasserted; }
 };
+
+// Two directives have one generation only if a host before version 0.6.0 wrote one after a restore.
+// The one with a cordon then counts as newer.
+bool IsDirectiveOlder(const records::HostDirective& left, const records::HostDirective& right);
 
 // `progress` is from a host before version 0.6.0, which has one count for all its drains.
 v1::DrainProgress SubtractEarlierMoves(v1::DrainProgress progress,
@@ -115,6 +124,10 @@ struct DrainSnapshot {
   std::map<VmId, records::VmRecord> vms;
   std::map<VmId, Revision> vm_revisions;
   std::vector<v1::AttemptSummary> attempts;
+  // That of all the reads, by CombineGenerations; nullopt before the first.
+  std::optional<Generation> generation;
+
+  Generation GetGeneration() const { return generation.value_or(Generation()); }
 
   // An empty entry if the host was not read.
   const HostEntry& GetHost(const std::string& name) const;

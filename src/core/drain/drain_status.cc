@@ -57,6 +57,11 @@ v1::HostDrainState DeriveHostState(const HostEntry& host,
 }
 
 std::string DescribeHostState(const HostEntry& host, v1::HostDrainState state) {
+  if (host.IsAwaited()) {
+    return host.view.is_fenced ? "the host's fence counts once the directory has recovered"
+                               : "the host has not reported since etcd was restarted or restored; "
+                                 "if it is dead, restart or fence it";
+  }
   switch (state) {
     case v1::HOST_DRAIN_STATE_PENDING:
       return "the host has not yet confirmed the latest command";

@@ -7,6 +7,8 @@
 #include <memory>
 #include <utility>
 
+#include "directory/generation.h"
+
 namespace cutover {
 namespace {
 
@@ -17,8 +19,11 @@ constexpr size_t kMaxGetsPerTransaction = 64;
 
 class SnapshotRead {
  public:
-  SnapshotRead(DrainSnapshot snapshot, ResultCallback<DrainSnapshot> done)
-      : snapshot_(std::move(snapshot)), done_(std::move(done)) {}
+  SnapshotRead(const KeyValueStore& store, DrainSnapshot snapshot,
+               ResultCallback<DrainSnapshot> done)
+      : store_(store), snapshot_(std::move(snapshot)), done_(std::move(done)) {
+    if (!snapshot_.generation) snapshot_.generation = store_.GetAttachment().generation;
+  }
 
   void Start(StoreClient& store, const SnapshotQuery& query, Duration timeout) {
     for (const std::string& prefix : query.prefixes) {
@@ -61,10 +66,15 @@ class SnapshotRead {
     status_.Update(status);
     if (++finished_count_ < requests_.size()) return;
     std::erase_if(snapshot_.hosts, [](const auto& entry) { return !entry.second.IsRegistered(); });
+    const Generation generation =
+        CombineGenerations(snapshot_.GetGeneration(), store_.GetAttachment().generation);
+    snapshot_.generation = generation;
+    for (auto& [name, host] : snapshot_.hosts) host.generation = generation;
     const ResultCallback<DrainSnapshot> done = std::move(done_);
     done(status_.ok() ? absl::StatusOr<DrainSnapshot>(std::move(snapshot_)) : status_);
   }
 
+  const KeyValueStore& store_;
   DrainSnapshot snapshot_;
   ResultCallback<DrainSnapshot> done_;
   std::vector<RequestHandle> requests_;
@@ -111,7 +121,8 @@ void SnapshotQuery::AddHostPage(std::string_view first_name, size_t host_count) 
 
 RequestHandle ReadSnapshot(StoreClient& store, const SnapshotQuery& query, DrainSnapshot snapshot,
                            Duration timeout, ResultCallback<DrainSnapshot> done) {
-  auto read = std::make_shared<SnapshotRead>(std::move(snapshot), std::move(done));
+  auto read =
+      std::make_shared<SnapshotRead>(store.GetStore(), std::move(snapshot), std::move(done));
   read->Start(store, query, timeout);
   return read;
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "directory/generation.h"
 #include "drain/drain_snapshot.h"
 
 namespace cutover {
@@ -114,6 +115,9 @@ void UsagePublisher::FinishWrite(const absl::StatusOr<TransactionResult>& result
     // restored directory does not yet have its record.
     RequestWrite(std::exchange(revision_, found) == found ? kGuardRetryInterval : 0s);
     written_content_.clear();
+  } else if (IsGenerationChange(result.status())) {
+    written_content_.clear();
+    RequestWrite(0s);
   }
   if (is_write_due_) timer_.StartNoLaterThan(environment_.timers.Now());
   request_ = nullptr;

@@ -156,6 +156,13 @@ absl::Status HostMemoryAccount::CheckNewGuest(uint64_t size_bytes) {
   return !status.ok() && TrimHeap() ? check_limits() : status;
 }
 
+absl::StatusOr<uint64_t> HostMemoryAccount::MeasureAdmissibleBytes(uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  const auto limits = ListLimits(GetRequiredBytes(size_bytes));
+  if (!limits.ok()) return limits.status();
+  return std::min(size_bytes, GetMaxGuestBytes(*limits));
+}
+
 // Each thread's heap keeps the pages of its last burst, which no other thread can use.
 bool HostMemoryAccount::TrimHeap() {
   const TimePoint now = SteadyClock().Now();

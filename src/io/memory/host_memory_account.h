@@ -34,6 +34,8 @@ class HostMemoryAccount final : public MemoryAccount {
   // ResourceExhausted unless one more guest of `size_bytes` leaves the headroom, and leaves memory
   // maps for the heap.
   absl::Status CheckNewGuest(uint64_t size_bytes);
+  // How much of `size_bytes` further guests can have under the limits.
+  absl::StatusOr<uint64_t> MeasureAdmissibleBytes(uint64_t size_bytes);
 
   // Both count a guest until RemoveGuest, which must precede the unmapping of its range.
   void AddPrivateGuest(ByteSpan range);

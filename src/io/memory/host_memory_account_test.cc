@@ -50,6 +50,14 @@ TEST_F(HostMemoryAccountTest, ResidentVmsKeepTheHeadroomWhenAnotherProcessTakesM
   EXPECT_EQ(GetRefusal(20, MemoryUse::kState), "");
 }
 
+TEST_F(HostMemoryAccountTest, MeasuresTheLargestGuestThatItAdmits) {
+  WriteAvailableMemory(500);
+  EXPECT_EQ(account_->MeasureAdmissibleBytes(100 * kMiB).value(), 100 * kMiB);
+  const uint64_t size_bytes = account_->MeasureAdmissibleBytes(kGiB).value();
+  EXPECT_EQ(account_->CheckNewGuest(size_bytes), absl::OkStatus());
+  EXPECT_THAT(account_->CheckNewGuest(size_bytes + kMiB).ToString(), HasSubstr("the machine"));
+}
+
 TEST_F(HostMemoryAccountTest, RecoversWhenMemoryIsFreed) {
   WriteAvailableMemory(1);
   EXPECT_THAT(GetRefusal(1, MemoryUse::kEssential), HasSubstr("the machine"));

@@ -188,6 +188,17 @@ absl::Status CheckGuestFits(uint64_t size_bytes, const std::vector<MemoryLimit>&
   return absl::OkStatus();
 }
 
+uint64_t GetMaxGuestBytes(const std::vector<MemoryLimit>& limits) {
+  uint64_t max_bytes = UINT64_MAX;
+  for (const MemoryLimit& limit : limits) {
+    if (limit.uncommitted_bytes < kMemoryHeadroomBytes) return 0;
+    if (limit.is_overcommitted) continue;
+    const uint64_t spare_bytes = limit.uncommitted_bytes - kMemoryHeadroomBytes;
+    max_bytes = std::min(max_bytes, spare_bytes - (spare_bytes / kGuestBytesPerOverheadByte));
+  }
+  return max_bytes;
+}
+
 absl::Status MakeShortageError(std::string_view limit_name, uint64_t free_bytes,
                                uint64_t required_bytes) {
   return absl::ResourceExhaustedError(

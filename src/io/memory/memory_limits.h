@@ -54,6 +54,8 @@ absl::StatusOr<std::vector<MemoryLimit>> ListMemoryLimits(const MemoryRequest& r
 // What must be free for a guest of `size_bytes`, with its overhead and the headroom.
 uint64_t GetRequiredBytes(uint64_t size_bytes);
 absl::Status CheckGuestFits(uint64_t size_bytes, const std::vector<MemoryLimit>& limits);
+// The inverse: the largest size that CheckGuestFits accepts, but for rounding.
+uint64_t GetMaxGuestBytes(const std::vector<MemoryLimit>& limits);
 absl::Status MakeShortageError(std::string_view limit_name, uint64_t free_bytes,
                                uint64_t required_bytes);
 
