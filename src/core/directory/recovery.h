@@ -1,0 +1,17 @@
+#pragma once
+
+#include "directory/key_value_store.h"
+#include "directory/schema.h"
+
+// Which hosts a recovering directory waits for.
+namespace cutover {
+
+// Of version 0.5.0 or earlier, which neither claims nor reports.
+inline bool IsLegacyHost(const HostView& host) { return !host.record.has_reported_generation(); }
+
+inline bool IsAwaited(const HostView& host, const Generation& generation) {
+  return !host.is_fenced && !IsLegacyHost(host) &&
+         host.record.reported_generation() != generation.id;
+}
+
+}  // namespace cutover
