@@ -1,8 +1,9 @@
 #include "datagram/datagram_handshaker.h"
 
 #include <fmt/format.h>
+#include <openssl/err.h>
 #include <openssl/hmac.h>
-#include <openssl/rand.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <string>
@@ -20,9 +21,10 @@ constexpr Duration kMinServerLifetime = 1s;
 constexpr size_t kMaxServerHandshakes = 512;
 constexpr uint32_t kMaxFlight = 3;
 
+// Unlike RAND_bytes, getentropy allocates nothing, and fails only if the kernel lacks it.
 uint64_t DrawSecret() {
   uint64_t value = 0;
-  CUTOVER_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&value), sizeof(value)) == 1);
+  CUTOVER_CHECK(getentropy(&value, sizeof(value)) == 0);
   return value;
 }
 
@@ -137,7 +139,9 @@ void DatagramHandshaker::HandleRequest(const DatagramPeer& from, const DatagramH
                                        ByteSpan payload) {
   uint64_t received_cookie = 0;
   if (!ConsumeRecord(payload, received_cookie) || header.sequence > kMaxFlight) return;
-  const uint64_t cookie = ComputeCookie(from.address, header.session_id);
+  const std::optional<uint64_t> computed_cookie = ComputeCookie(from.address, header.session_id);
+  if (!computed_cookie.has_value()) return;
+  const uint64_t cookie = *computed_cookie;
   if (header.sequence == 0) {
     socket_.GetWriter().Queue(from,
                               {.socket = SocketIndex::kHandshake,
@@ -230,15 +234,17 @@ void DatagramHandshaker::ResolveClientAddress(const HostRef& client, uint64_t se
   });
 }
 
-uint64_t DatagramHandshaker::ComputeCookie(const SocketAddress& address,
-                                           uint64_t session_id) const {
+std::optional<uint64_t> DatagramHandshaker::ComputeCookie(const SocketAddress& address,
+                                                          uint64_t session_id) const {
   ByteQueue message;
   message.Append(GetRecordBytes(session_id));
   message.Append(address.GetBytes());
   std::array<uint64_t, 4> digest{};
-  CUTOVER_CHECK(HMAC(EVP_sha256(), cookie_key_.data(), sizeof(cookie_key_),
-                     message.GetBytes().data(), message.GetSize(),
-                     reinterpret_cast<uint8_t*>(digest.data()), nullptr) != nullptr);
+  if (HMAC(EVP_sha256(), cookie_key_.data(), sizeof(cookie_key_), message.GetBytes().data(),
+           message.GetSize(), reinterpret_cast<uint8_t*>(digest.data()), nullptr) == nullptr) {
+    ERR_clear_error();
+    return std::nullopt;
+  }
   return digest.front();
 }
 

@@ -80,7 +80,8 @@ class DatagramHandshaker {
   bool MakeRoomForServer();
   void ContinueServer(Server& server, const DatagramPeer& from, uint64_t session_id,
                       ByteSpan request);
-  uint64_t ComputeCookie(const SocketAddress& address, uint64_t session_id) const;
+  // Nullopt if OpenSSL has no memory.
+  std::optional<uint64_t> ComputeCookie(const SocketAddress& address, uint64_t session_id) const;
 
   void Send(const DatagramPeer& to, DatagramType type, const DatagramHeader& flight,
             ByteSpan cookie, ByteSpan data = {});

@@ -7,6 +7,7 @@
 #include <openssl/crypto.h>
 
 #include <array>
+#include <new>
 
 #include "base/check.h"
 
@@ -65,14 +66,16 @@ class IpsecMbGcm final : public AesGcm {
 
 class GcryptGcm final : public AesGcm {
  public:
-  explicit GcryptGcm(Key key) {
-    CUTOVER_CHECK(IsGcryptUsable() &&
-                  gcry_cipher_open(&handle_, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_GCM, 0) == 0 &&
-                  gcry_cipher_setkey(handle_, key.data(), key.size()) == 0);
-  }
+  GcryptGcm() = default;
   GcryptGcm(const GcryptGcm&) = delete;
   GcryptGcm& operator=(const GcryptGcm&) = delete;
   ~GcryptGcm() override { gcry_cipher_close(handle_); }
+
+  bool Open(Key key) {
+    return IsGcryptUsable() &&
+           gcry_cipher_open(&handle_, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_GCM, 0) == 0 &&
+           gcry_cipher_setkey(handle_, key.data(), key.size()) == 0;
+  }
 
   void Encrypt(const GcmMessage& message) override {
     Transform(gcry_cipher_encrypt, message);
@@ -109,8 +112,10 @@ AesGcm::Library AesGcm::SelectLibrary(size_t size_bytes) {
 }
 
 std::unique_ptr<AesGcm> AesGcm::Create(Library library, Key key) {
-  if (library == Library::kGcrypt) return std::make_unique<GcryptGcm>(key);
-  return std::make_unique<IpsecMbGcm>(key);
+  if (library == Library::kIpsecMb)
+    return std::unique_ptr<AesGcm>(new (std::nothrow) IpsecMbGcm(key));
+  std::unique_ptr<GcryptGcm> cipher(new (std::nothrow) GcryptGcm);
+  return cipher != nullptr && cipher->Open(key) ? std::move(cipher) : nullptr;
 }
 
 }  // namespace cutover

@@ -32,6 +32,7 @@ class AesGcm {
   static bool IsSupported();
   // The faster library on this CPU for a text of `size_bytes` (journal/cipher.md).
   static Library SelectLibrary(size_t size_bytes);
+  // Null if there is no memory for it.
   static std::unique_ptr<AesGcm> Create(Library library, Key key);
 
   // Erases the key.

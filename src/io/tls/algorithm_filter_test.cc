@@ -44,7 +44,7 @@ std::string ReplaceKey(const std::string& certificate_pem, EVP_PKEY* key, EVP_PK
   const OpenSslPtr<X509> certificate = std::move(ParseCertificates(certificate_pem)->front());
   EXPECT_EQ(X509_set_pubkey(certificate.get(), key), 1);
   EXPECT_GT(X509_sign(certificate.get(), issuer_key, EVP_get_digestbyname(digest)), 0);
-  return WritePem([&](BIO* bio) { return PEM_write_bio_X509(bio, certificate.get()); });
+  return WritePem([&](BIO* bio) { return PEM_write_bio_X509(bio, certificate.get()); }).value();
 }
 
 Credentials CreateCredentials(const KeyType& type, bool is_signed_by_authority) {
@@ -57,9 +57,10 @@ Credentials CreateCredentials(const KeyType& type, bool is_signed_by_authority) 
   credentials.certificate_pem = ReplaceKey(
       credentials.certificate_pem, key.get(),
       is_signed_by_authority ? authority_key.get() : GenerateKey(type).get(), type.digest);
-  credentials.key_pem = WritePem([&](BIO* bio) {
-    return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
+  credentials.key_pem =
+      WritePem([&](BIO* bio) {
+        return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+      }).value();
   return credentials;
 }
 

@@ -70,12 +70,14 @@ absl::StatusOr<KeyPair> CreateKeyPair(const CertificateTemplate& fields, X509* i
       X509_sign(certificate.get(), issuer_key, /*md=*/nullptr) <= 0) {
     return TakeOpenSslError(fmt::format("create the certificate of \"{}\"", fields.common_name));
   }
-  return KeyPair{
-      .certificate_pem = WritePem([&](BIO* bio) { return PEM_write_bio_X509(bio, &*certificate); }),
-      .key_pem = WritePem([&](BIO* bio) {
-        return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-      }),
-  };
+  const absl::StatusOr<std::string> certificate_pem =
+      WritePem([&](BIO* bio) { return PEM_write_bio_X509(bio, &*certificate); });
+  if (!certificate_pem.ok()) return certificate_pem.status();
+  const absl::StatusOr<std::string> key_pem = WritePem([&](BIO* bio) {
+    return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+  if (!key_pem.ok()) return key_pem.status();
+  return KeyPair{.certificate_pem = *certificate_pem, .key_pem = *key_pem};
 }
 
 bool IsIpAddress(const std::string& address) {

@@ -121,6 +121,7 @@ class GcmCipher {
     const AesGcm::Library library = AesGcm::SelectLibrary(input.size());
     std::unique_ptr<AesGcm>& cipher = ciphers_.at(static_cast<size_t>(library));
     if (cipher == nullptr) cipher = AesGcm::Create(library, key_);
+    if (cipher == nullptr) return false;
     const GcmMessage message{nonce_, std::span(associated_data_).first(associated_size_), input,
                              output, tag};
     if (is_encrypting_) {
@@ -149,7 +150,7 @@ class GcmCipher {
 
 // The functions of provider-cipher(7).
 
-void* CreateCipher(void* /*provider*/) { return new GcmCipher(); }
+void* CreateCipher(void* /*provider*/) { return new (std::nothrow) GcmCipher(); }
 void DestroyCipher(void* cipher) { delete static_cast<GcmCipher*>(cipher); }
 
 int SetCipherParameters(void* cipher, const OSSL_PARAM* parameter) {

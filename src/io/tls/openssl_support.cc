@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <ctime>
 
-#include "base/check.h"
 #include "base/ids.h"
 
 namespace cutover {
@@ -42,12 +41,12 @@ absl::Status TakeOpenSslError(std::string_view operation) {
       fmt::format("cannot {}: {}", operation, reason != nullptr ? reason : "invalid data"));
 }
 
-std::string WritePem(const std::function<int(BIO*)>& write) {
+absl::StatusOr<std::string> WritePem(const std::function<int(BIO*)>& write) {
   const OpenSslPtr<BIO> output(BIO_new(BIO_s_mem()));
-  CUTOVER_CHECK(write(output.get()) == 1);
+  if (output == nullptr || write(output.get()) != 1) return TakeOpenSslError("write PEM text");
   char* data = nullptr;
   const size_t size = BIO_get_mem_data(output.get(), &data);
-  return {data, size};
+  return std::string(data, size);
 }
 
 absl::StatusOr<std::vector<OpenSslPtr<X509>>> ParseCertificates(std::string_view pem) {
@@ -74,7 +73,7 @@ absl::StatusOr<OpenSslPtr<X509_STORE>> CreateTrustStore(std::string_view ca_pem)
   if (!authorities.ok()) return authorities.status();
   OpenSslPtr<X509_STORE> store(X509_STORE_new());
   for (const OpenSslPtr<X509>& authority : *authorities) {
-    if (X509_STORE_add_cert(store.get(), authority.get()) != 1) {
+    if (store == nullptr || X509_STORE_add_cert(store.get(), authority.get()) != 1) {
       return TakeOpenSslError("trust a CA certificate");
     }
   }
@@ -96,8 +95,9 @@ std::chrono::system_clock::time_point GetChainExpiry(const STACK_OF(X509) & chai
 absl::StatusOr<VerifiedChain> VerifyChain(const std::vector<OpenSslPtr<X509>>& certificates,
                                           X509_STORE& trust_store) {
   const OpenSslPtr<STACK_OF(X509)> untrusted(sk_X509_new_null());
-  for (const OpenSslPtr<X509>& certificate : certificates) sk_X509_push(&*untrusted, &*certificate);
   const OpenSslPtr<X509_STORE_CTX> context(X509_STORE_CTX_new());
+  if (untrusted == nullptr || context == nullptr) return TakeOpenSslError("verify a certificate");
+  for (const OpenSslPtr<X509>& certificate : certificates) sk_X509_push(&*untrusted, &*certificate);
   if (X509_STORE_CTX_init(&*context, &trust_store, &*certificates.front(), &*untrusted) != 1 ||
       X509_verify_cert(context.get()) != 1) {
     ERR_clear_error();
@@ -107,8 +107,10 @@ absl::StatusOr<VerifiedChain> VerifyChain(const std::vector<OpenSslPtr<X509>>& c
   const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context.get());
   VerifiedChain result{.expiry = GetChainExpiry(*chain)};
   for (int index = 1; index + 1 < sk_X509_num(chain); ++index) {
-    result.intermediate_pems.push_back(
-        WritePem([&](BIO* bio) { return PEM_write_bio_X509(bio, sk_X509_value(chain, index)); }));
+    absl::StatusOr<std::string> pem =
+        WritePem([&](BIO* bio) { return PEM_write_bio_X509(bio, sk_X509_value(chain, index)); });
+    if (!pem.ok()) return pem.status();
+    result.intermediate_pems.push_back(*std::move(pem));
   }
   return result;
 }

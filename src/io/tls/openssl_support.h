@@ -42,7 +42,7 @@ OSSL_DISPATCH MakeDispatch(int id, Function* function) {
 absl::Status TakeOpenSslError(std::string_view operation);
 
 // Returns the output of `write`, which calls one of OpenSSL's PEM_write_bio functions.
-std::string WritePem(const std::function<int(BIO*)>& write);
+absl::StatusOr<std::string> WritePem(const std::function<int(BIO*)>& write);
 
 // Returns at least one certificate.
 absl::StatusOr<std::vector<OpenSslPtr<X509>>> ParseCertificates(std::string_view pem);

@@ -67,9 +67,11 @@ OpenSslPtr<SSL_CTX> CreateContext(const SSL_METHOD* method, int version,
 
 }  // namespace
 
-AuthorityId GetAuthorityId(const X509& certificate) {
+absl::StatusOr<AuthorityId> GetAuthorityId(const X509& certificate) {
   AuthorityId id{};
-  CUTOVER_CHECK(X509_pubkey_digest(&certificate, EVP_sha256(), id.data(), nullptr) == 1);
+  if (X509_pubkey_digest(&certificate, EVP_sha256(), id.data(), nullptr) != 1) {
+    return TakeOpenSslError("hash a CA's public key");
+  }
   return id;
 }
 
@@ -84,7 +86,9 @@ absl::StatusOr<std::shared_ptr<const TlsContext>> TlsContext::Create(
     return TakeOpenSslError("configure TLS with the host's certificate");
   }
   for (const OpenSslPtr<X509>& authority : parsed->authorities) {
-    context->authorities_.push_back(GetAuthorityId(*authority));
+    const absl::StatusOr<AuthorityId> id = GetAuthorityId(*authority);
+    if (!id.ok()) return id.status();
+    context->authorities_.push_back(*id);
   }
   return context;
 }

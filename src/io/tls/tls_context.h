@@ -18,7 +18,7 @@ enum class TlsProtocol : uint8_t { kTls, kDtls };
 // The SHA-256 hash of a CA's public key, which a renewal of its certificate keeps.
 using AuthorityId = std::array<uint8_t, 32>;
 
-AuthorityId GetAuthorityId(const X509& certificate);
+absl::StatusOr<AuthorityId> GetAuthorityId(const X509& certificate);
 
 // OpenSSL's configuration for one version of a host's credentials: TLS 1.3 or DTLS 1.2,
 // AES-128-GCM, and a certificate from both sides. Immutable.

@@ -22,11 +22,15 @@ void IncrementCounter(std::atomic<uint64_t>& counter) {
 
 TlsSession::TlsSession(const TlsContext* context, TlsProtocol protocol, Side side,
                        const KeyLimits& key_limits)
-    : protocol_(protocol), key_limits_(key_limits) {
-  if (context == nullptr) return;
+    : is_plaintext_(context == nullptr), protocol_(protocol), key_limits_(key_limits) {
+  if (is_plaintext_) return;
   session_.reset(SSL_new(context->Get(protocol)));
-  BIO* const bio = BIO_new(GetBioMethod());
-  CUTOVER_CHECK(session_ != nullptr && bio != nullptr);
+  BIO* const bio = session_ != nullptr ? BIO_new(GetBioMethod()) : nullptr;
+  if (bio == nullptr) {
+    session_.reset();
+    ERR_clear_error();
+    return;
+  }
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);
@@ -43,6 +47,7 @@ TlsSession::TlsSession(const TlsContext* context, TlsProtocol protocol, Side sid
 
 absl::StatusOr<bool> TlsSession::ContinueHandshake(ByteSpan& input, ByteQueue& output) {
   if (IsPlaintext() || peer_.has_value()) return true;
+  if (session_ == nullptr) return absl::ResourceExhaustedError("cannot allocate a TLS session");
   input_ = &input;
   output_ = &output;
   const HandshakeBuffer::TrackingScope tracking_scope(handshake_buffer_);
@@ -65,13 +70,14 @@ absl::StatusOr<bool> TlsSession::ContinueHandshake(ByteSpan& input, ByteQueue& o
 absl::Status TlsSession::ReadPeerCertificate() {
   const STACK_OF(X509)* chain = SSL_get0_verified_chain(session_.get());
   const int length = sk_X509_num(chain);
-  CUTOVER_CHECK(length > 0);
+  if (length <= 0) return TakeOpenSslError("read the peer's certificate chain");
   const X509& certificate = *sk_X509_value(chain, 0);
   absl::StatusOr<Identity> identity = GetCertificateIdentity(certificate);
   if (!identity.ok()) return identity.status();
-  peer_ = {.identity = *std::move(identity),
-           .authority = GetAuthorityId(*sk_X509_value(chain, length - 1)),
-           .expiry = GetChainExpiry(*chain)};
+  const absl::StatusOr<AuthorityId> authority = GetAuthorityId(*sk_X509_value(chain, length - 1));
+  if (!authority.ok()) return authority.status();
+  peer_ = {
+      .identity = *std::move(identity), .authority = *authority, .expiry = GetChainExpiry(*chain)};
   return absl::OkStatus();
 }
 
@@ -80,7 +86,7 @@ bool TlsSession::Encrypt(ByteSpan plaintext, ByteQueue& output) {
     output.Append(plaintext);
     return true;
   }
-  AllocateBuffers();
+  if (!AllocateBuffers()) return false;
   if (protocol_ == TlsProtocol::kTls && IsRekeyDue()) RequestKeyUpdate();
   IncrementCounter(encrypt_count_);
   output_ = &output;
@@ -97,7 +103,7 @@ std::optional<size_t> TlsSession::Decrypt(ByteSpan& input, MutableByteSpan plain
     input = input.subspan(size);
     return size;
   }
-  AllocateBuffers();
+  if (!AllocateBuffers()) return std::nullopt;
   IncrementCounter(decrypt_count_);
   size_t size = 0;
   input_ = &input;
@@ -131,9 +137,11 @@ void TlsSession::ReleaseBuffers() {
 }
 
 // Unlike TLS, a DTLS write does not allocate a missing buffer.
-void TlsSession::AllocateBuffers() {
-  if (!std::exchange(has_released_buffers_, false)) return;
-  CUTOVER_CHECK(SSL_alloc_buffers(session_.get()) == 1);
+bool TlsSession::AllocateBuffers() {
+  if (!has_released_buffers_) return true;
+  has_released_buffers_ = SSL_alloc_buffers(session_.get()) != 1;
+  if (has_released_buffers_) ERR_clear_error();
+  return !has_released_buffers_;
 }
 
 const BIO_METHOD* TlsSession::GetBioMethod() {

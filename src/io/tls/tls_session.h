@@ -37,7 +37,7 @@ class TlsSession {
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
-  bool IsPlaintext() const { return session_ == nullptr; }
+  bool IsPlaintext() const { return is_plaintext_; }
 
   // Returns true once the handshake is complete. It never retransmits: the caller repeats `output`.
   absl::StatusOr<bool> ContinueHandshake(ByteSpan& input, ByteQueue& output);
@@ -69,10 +69,12 @@ class TlsSession {
   static int WriteToOutput(BIO* bio, const char* data, int size);
 
   absl::Status ReadPeerCertificate();
-  void AllocateBuffers();
+  bool AllocateBuffers();
   uint64_t GetRecordCount() const;
   void RequestKeyUpdate();
 
+  bool is_plaintext_;
+  // Also null if OpenSSL had no memory for it, which fails the handshake.
   OpenSslPtr<SSL> session_;
   TlsProtocol protocol_;
   bool has_released_buffers_ = false;
