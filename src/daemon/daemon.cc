@@ -225,6 +225,7 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
       Assign(transport_, Transport::Create(loop_, std::move(endpoint), session_->GetSelf(),
                                            {.credentials = credentials_.GetHostStore(),
                                             .faults = hooks_.link_faults,
+                                            .memory = memory_account_.get(),
                                             .channel_protocol = config_.channel_protocol,
                                             .page_dscp = config_.page_dscp})));
   PageTransport& pages = transport_->GetPageTransport();

@@ -1,5 +1,6 @@
 #include <liburing.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -29,7 +30,9 @@ class UringIo final : public DatagramIo {
   ~UringIo() override {
     if (!is_open_) return;
     // Closing the ring is asynchronous, and a pending receive would keep the port bound.
-    io_uring_prep_cancel64(io_uring_get_sqe(&ring_), kReceiveTag, 0);
+    if (io_uring_sqe* const request = io_uring_get_sqe(&ring_); request != nullptr) {
+      io_uring_prep_cancel64(request, kReceiveTag, 0);
+    }
     io_uring_submit_and_get_events(&ring_);
     io_uring_queue_exit(&ring_);
   }
@@ -51,14 +54,23 @@ class UringIo final : public DatagramIo {
 
   // With MSG_DONTWAIT each send ends within the submission, so `messages` need not outlive it.
   void Send(std::span<mmsghdr> messages) override {
+    std::array<io_uring_sqe*, kDatagramBatchSize> requests{};
+    size_t count = 0;
     for (const mmsghdr& message : messages) {
       io_uring_sqe* const request = io_uring_get_sqe(&ring_);
-      CUTOVER_CHECK(request != nullptr);
+      if (request == nullptr) break;
+      requests.at(count++) = request;
       io_uring_prep_sendmsg(request, socket_, &message.msg_hdr, MSG_DONTWAIT);
       io_uring_sqe_set_flags(request, IOSQE_CQE_SKIP_SUCCESS);
       io_uring_sqe_set_data64(request, kSendTag);
     }
     io_uring_submit(&ring_);
+    // What a failed submission leaves in the queue would later be sent from freed memory.
+    const size_t unsent_count = std::min<size_t>(count, io_uring_sq_ready(&ring_));
+    for (io_uring_sqe* const request : std::span(requests).first(count).last(unsent_count)) {
+      io_uring_prep_nop(request);
+      io_uring_sqe_set_flags(request, IOSQE_CQE_SKIP_SUCCESS);
+    }
   }
 
   bool Receive(Receiver receiver) override {
@@ -89,6 +101,7 @@ class UringIo final : public DatagramIo {
 
   void StartReceiving() {
     io_uring_sqe* const request = io_uring_get_sqe(&ring_);
+    if (request == nullptr) return;
     io_uring_prep_recvmsg_multishot(request, socket_, &layout_, 0);
     io_uring_sqe_set_flags(request, IOSQE_BUFFER_SELECT);
     io_uring_sqe_set_data64(request, kReceiveTag);

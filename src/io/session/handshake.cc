@@ -24,16 +24,19 @@ constexpr std::array<uint8_t, 9500> kPadding{};
 Handshake::Handshake(LocalHost& local, TlsProtocol protocol)
     : local_(local),
       protocol_(protocol),
+      admission_(local.AdmitSession(TlsSession::Side::kServer)),
       session_{.tls = local.CreateSession(protocol, TlsSession::Side::kServer)} {}
 
 Handshake::Handshake(LocalHost& local, TlsProtocol protocol, const HostRef& target, Purpose purpose)
     : local_(local),
       protocol_(protocol),
       target_(target),
+      admission_(local.AdmitSession(TlsSession::Side::kClient)),
       session_{.purpose = purpose,
                .tls = local.CreateSession(protocol, TlsSession::Side::kClient)} {}
 
 absl::Status Handshake::Continue(ByteSpan& input, ByteQueue& output) {
+  CUTOVER_RETURN_IF_ERROR(admission_);
   const absl::StatusOr<bool> is_secured = session_.tls->ContinueHandshake(input, output);
   if (!is_secured.ok() || !*is_secured) return is_secured.status();
   if (target_.has_value() && !has_sent_hello_) {

@@ -51,6 +51,7 @@ class Handshake {
   LocalHost& local_;
   TlsProtocol protocol_;
   std::optional<HostRef> target_;
+  absl::Status admission_;
   Session session_;
   ByteQueue received_hello_;
   bool has_sent_hello_ = false;

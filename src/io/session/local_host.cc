@@ -12,6 +12,9 @@ namespace cutover {
 namespace {
 
 constexpr int kMaxLoggedFailuresPerSecond = 5;
+// Its TLS state and buffers, and its link.
+constexpr uint64_t kSessionBytes = uint64_t{96} << 10;
+constexpr size_t kMaxUnchargedSessionCount = 24;
 
 }  // namespace
 
@@ -45,6 +48,13 @@ absl::Status LocalHost::RefreshCredentials() {
 std::unique_ptr<TlsSession> LocalHost::CreateSession(TlsProtocol protocol, TlsSession::Side side) {
   LogFailure("reloaded credentials", RefreshCredentials());
   return std::make_unique<TlsSession>(GetContext().get(), protocol, side, options_.key_limits);
+}
+
+absl::Status LocalHost::AdmitSession(TlsSession::Side side) {
+  absl::Status status = options_.memory->Charge(kSessionBytes, MemoryUse::kEssential);
+  std::atomic<size_t>& uncharged_count = uncharged_session_counts_.at(static_cast<size_t>(side));
+  uncharged_count = status.ok() ? 0 : uncharged_count + 1;
+  return uncharged_count <= kMaxUnchargedSessionCount ? absl::OkStatus() : status;
 }
 
 absl::Status LocalHost::CheckTrust(const TlsSession& session) const {

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -30,6 +31,10 @@ class LocalHost {
 
   std::unique_ptr<TlsSession> CreateSession(TlsProtocol protocol, TlsSession::Side side);
 
+  // Charges the host's account for a new session. A few of each side are admitted in any shortage,
+  // so that the host can be drained.
+  absl::Status AdmitSession(TlsSession::Side side);
+
   // Fails once the peer's certificate has expired, a reload has removed its CA, or the key is
   // exhausted. It takes no lock, since both the host loop and background threads call it.
   absl::Status CheckTrust(const TlsSession& session) const;
@@ -49,6 +54,8 @@ class LocalHost {
   // Each distinct list that has been loaded. None is freed, because a reader may still be using it.
   std::set<std::vector<AuthorityId>> authority_lists_;
   std::atomic<const std::vector<AuthorityId>*> authorities_ = nullptr;
+  // By side, since the account last accepted a charge.
+  std::array<std::atomic<size_t>, 2> uncharged_session_counts_{};
   TimePoint log_window_end_;
   int logged_failure_count_ = 0;
 };

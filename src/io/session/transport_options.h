@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
+#include "base/memory_account.h"
 #include "session/link_faults.h"
 #include "tls/credentials.h"
 #include "tls/key_limits.h"
@@ -37,6 +38,8 @@ struct TransportOptions {
   const CredentialStore* credentials = nullptr;
   // Null in production. Must outlive the transport.
   const LinkFaults* faults = nullptr;
+  // Charged for each session. Must outlive the transport.
+  MemoryAccount* memory = &MemoryAccount::GetUnlimited();
   ChannelProtocol channel_protocol = ChannelProtocol::kUdp;
   // The host protocol versions that this build speaks. Hosts with disjoint ranges get no session.
   VersionRange versions;

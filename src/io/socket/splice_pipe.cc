@@ -7,8 +7,6 @@
 #include <cerrno>
 #include <utility>
 
-#include "base/check.h"
-
 namespace cutover {
 namespace {
 
@@ -27,8 +25,12 @@ ssize_t SplicePipe::Send(int socket, const SegmentList& segments) {
   const ssize_t unsent_size = size - std::max<ssize_t>(sent_size, 0);
   if (unsent_size > 0) {
     const int error = errno;
-    CUTOVER_CHECK(splice(read_end_.Get(), nullptr, null_device_.Get(), nullptr, unsent_size, 0) ==
-                  unsent_size);
+    // The next call opens another pipe, since what remains in this one is not its to send.
+    if (splice(read_end_.Get(), nullptr, null_device_.Get(), nullptr, unsent_size, 0) !=
+        unsent_size) {
+      write_end_ = FileDescriptor();
+      read_end_ = FileDescriptor();
+    }
     errno = error;
   }
   return sent_size;
