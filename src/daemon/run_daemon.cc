@@ -9,6 +9,8 @@
 #include "base/check.h"
 #include "daemon/logging.h"
 #include "daemon/service_manager.h"
+#include "memory/heap_usage.h"
+#include "memory/memory_limits.h"
 #include "system/file_descriptor.h"
 #include "system/system_error.h"
 
@@ -60,6 +62,7 @@ int ReportResult(const absl::Status& status) {
 
 int RunDaemon(EventLoop& loop, const DaemonConfig& config, const DaemonHooks& hooks,
               const std::function<void(Daemon&)>& on_created) {
+  LimitThreadMemory(/*should_share_heap=*/HasAddressSpaceLimit());
   Daemon* running_daemon = nullptr;
   const StopSignalWatch signals(loop, [&] {
     NotifyServiceManager("STOPPING=1");

@@ -1,6 +1,7 @@
 """Puts a running host under resource limits."""
 
 import contextlib
+import itertools
 import os
 import platform
 import re
@@ -8,9 +9,10 @@ import resource
 import tempfile
 from pathlib import Path
 
+import grpc
 import pytest
 
-from harness import BIN_DIRECTORY, MEBIBYTE, wait_until
+from harness import BIN_DIRECTORY, CUTOVER, MEBIBYTE, run_program, wait_until
 
 COUNTER_IMAGE = BIN_DIRECTORY.parent / "guests/counter"
 # A host notices a new limit within this time.
@@ -65,3 +67,33 @@ def disable_overcommit(cluster, host):
     config = cluster.get_node_directory(host) / "config.toml"
     config.write_text("overcommit_memory = false\nmemory_reserve = 0\n" + config.read_text())
     cluster.run("cluster", "restart", host)
+
+
+def restart_with_limit(cluster, host, prlimit_option):
+    """Restart an empty host, which inherits the limit from the command."""
+    run_program(["prlimit", prlimit_option, CUTOVER, "cluster", "restart", host], 0, "",
+                cluster.environment)
+
+
+def fill_host(cluster, host, limit_name):
+    """Create VMs until the host refuses one of 4 MiB, and return the name of the first."""
+    indexes = itertools.count()
+    for size in ("32MiB", "4MiB"):
+        while (result := cluster.run("vm", "create", f"{host}-{next(indexes)}", "--host", host,
+                                     "--memory", size, expected_status=None)).returncode == 0:
+            pass
+        assert limit_name in result.stderr
+    return f"{host}-0"
+
+
+@contextlib.contextmanager
+def open_channels(cluster, host, count):
+    """Yield `count` gRPC channels with the operator's certificate, which share no connection."""
+    credentials = grpc.ssl_channel_credentials(
+        *((cluster.directory / name).read_bytes()
+          for name in ("ca.crt", "client.key", "client.crt")))
+    options = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_pool", 1)]
+    address = cluster.get_addresses(host)["api_address"]
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(grpc.secure_channel(address, credentials, options))
+               for _ in range(count)]

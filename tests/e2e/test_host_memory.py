@@ -1,7 +1,5 @@
 """No VM, arrival or client takes the memory that a host needs to keep its VMs."""
 
-import contextlib
-import itertools
 import json
 import signal
 import subprocess
@@ -11,8 +9,8 @@ import pytest
 
 from harness import (CUTOVER, MEBIBYTE, TIMEOUT_SECONDS, fill_memory, is_running, read_memory,
                      wait_until)
-from limits_harness import (COUNTER_IMAGE, disable_overcommit, enter_cgroup, limit_memory,
-                            needs_native_guests)
+from limits_harness import (COUNTER_IMAGE, disable_overcommit, enter_cgroup, fill_host,
+                            limit_memory, needs_native_guests, open_channels)
 
 GRANT_COUNT = 600_000
 
@@ -66,17 +64,6 @@ def test_pages_that_have_arrived_count_once(strict_cluster):
         assert read_memory(web, MEBIBYTE) == contents[:MEBIBYTE]
 
 
-def fill_host(cluster, host):
-    """Create VMs until the host refuses one of 4 MiB, and return the name of the first."""
-    indexes = itertools.count()
-    for size in ("32MiB", "4MiB"):
-        while (result := cluster.run("vm", "create", f"{host}-{next(indexes)}", "--host", host,
-                                     "--memory", size, expected_status=None)).returncode == 0:
-            pass
-        assert "RLIMIT_DATA" in result.stderr
-    return f"{host}-0"
-
-
 def start_calls(cluster, vm, requests_path):
     """Start a client that pipelines the file's requests, and whose replies are discarded."""
     with requests_path.open() as requests:
@@ -121,7 +108,7 @@ def test_full_host_keeps_its_vms_at_every_limit_and_recovers(strict_cluster, tmp
 
     with limit_memory(cluster.get_pid("r0h0"), "RLIMIT_DATA", 256):
         cluster.create_vm("placeholder", "r0h0", "8MiB")
-        tenant = fill_host(cluster, "r0h0")
+        tenant = fill_host(cluster, "r0h0", "RLIMIT_DATA")
         cluster.run("vm", "destroy", "placeholder")
         cluster.run("drain", "r0h1", "--detach")
         clients = [start_calls(cluster, tenant, requests_path) for _ in range(100)]
@@ -144,15 +131,8 @@ def test_full_host_survives_a_flood(strict_cluster, connection_count, call_count
     cluster = strict_cluster
     resident = cluster.create_guest("resident", "r0h0")
     contents = fill_memory(resident, 1)
-    credentials = grpc.ssl_channel_credentials(
-        *((cluster.directory / name).read_bytes()
-          for name in ("ca.crt", "client.key", "client.crt")))
-    options = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_pool", 1)]
-    address = cluster.get_addresses("r0h0")["api_address"]
     with limit_memory(cluster.get_pid("r0h0"), "RLIMIT_DATA", 64):
-        with contextlib.ExitStack() as stack:
-            channels = [stack.enter_context(grpc.secure_channel(address, credentials, options))
-                        for _ in range(connection_count)]
+        with open_channels(cluster, "r0h0", connection_count) as channels:
             calls = [channel.unary_unary("/cutover.v1.Cutover/FindLocalVm").future(
                 request_bytes, timeout=TIMEOUT_SECONDS) for channel in channels * call_count]
             assert grpc.StatusCode.DEADLINE_EXCEEDED not in {call.code() for call in calls}

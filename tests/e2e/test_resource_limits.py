@@ -59,7 +59,7 @@ def test_host_refuses_a_vm_that_would_leave_it_no_memory(cluster, limit_name):
 def test_host_that_cannot_create_a_thread_still_sends_its_vms(cluster):
     web = cluster.create_guest("web", "r0h0", "64MiB")
     contents = fill_memory(web, 1)
-    # A thread's stack takes 8 MiB.
+    # The host starts no thread that would take its headroom.
     with limit_memory(cluster.get_pid("r0h0"), "RLIMIT_DATA", 7):
         cluster.run("drain", "r0h0")
     assert read_memory(web, len(contents)) == contents

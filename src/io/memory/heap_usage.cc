@@ -1,11 +1,13 @@
 #include "memory/heap_usage.h"
 
 #include <malloc.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <fstream>
 #include <limits>
 #include <span>
@@ -16,6 +18,9 @@ namespace {
 
 // A larger range is no heap or stack, but for example a sanitizer's shadow memory.
 constexpr uint64_t kMaxHeapRangeBytes = uint64_t{256} << 30;
+constexpr size_t kThreadStackBytes = size_t{512} << 10;
+
+std::atomic<bool> is_heap_shared = false;
 
 uint64_t CountResidentBytes(uintptr_t start, uintptr_t end) {
   const uint64_t page_bytes = getpagesize();
@@ -67,5 +72,16 @@ uint64_t MeasureAllocatedHeapBytes() {
   const struct mallinfo2 usage = mallinfo2();
   return usage.uordblks + usage.hblkhd;
 }
+
+void LimitThreadMemory(bool should_share_heap) {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kThreadStackBytes);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+  is_heap_shared = should_share_heap && mallopt(M_ARENA_MAX, 1) == 1;
+}
+
+uint64_t MeasureReusableHeapBytes() { return is_heap_shared ? mallinfo2().fordblks : 0; }
 
 }  // namespace cutover

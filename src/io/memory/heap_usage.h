@@ -16,4 +16,12 @@ std::optional<uint64_t> MeasureResidentHeapBytes(const AddressRanges& guest_rang
 // The bytes that are allocated and not yet freed.
 uint64_t MeasureAllocatedHeapBytes();
 
+// Makes each later thread's stack small, since gRPC starts threads without asking the account. If
+// `should_share_heap`, those threads also use one heap: an rlimit counts each heap's freed memory,
+// which only its own threads can reuse. Call it before the process starts a thread.
+void LimitThreadMemory(bool should_share_heap);
+
+// The freed bytes that the kernel still counts and that any thread can reuse. That takes one heap.
+uint64_t MeasureReusableHeapBytes();
+
 }  // namespace cutover

@@ -20,10 +20,6 @@ constexpr Duration kTrimInterval = 1s;
 // Measurements take at most this part of the time: for a refused charge, and otherwise.
 constexpr int kRecheckIdleFactor = 5;
 constexpr int kLifetimeIdleFactor = 50;
-// What the kernel must still show as free, however much of the heap has been freed. A host
-// whose shortage began with very little keeps this part of it.
-constexpr uint64_t kMinFreeBytes = 6 * kMiB;
-constexpr uint64_t kMinFreeDivisor = 4;
 // A guest takes up to three memory maps, and the rest are for the heap and for stacks.
 constexpr uint64_t kMapsPerGuest = 4;
 
@@ -74,7 +70,10 @@ absl::Status HostMemoryAccount::Charge(uint64_t size_bytes, MemoryUse use) {
 // the guests have yet to write, and may reuse freed memory that the kernel still counts.
 std::optional<uint64_t> HostMemoryAccount::GetAllowedBytes(MemoryUse use) const {
   const uint64_t margin_bytes = GetMarginBytes(use);
-  uint64_t free_bytes = measurement_.uncommitted.uncommitted_bytes;
+  uint64_t free_bytes = UINT64_MAX;
+  for (const MemoryLimit& limit : measurement_.limits) {
+    free_bytes = std::min(free_bytes, limit.GetUsableBytes(margin_bytes));
+  }
   if (use != MemoryUse::kArrival && measurement_.entitled_bytes > 0) {
     const uint64_t reusable_bytes =
         margin_bytes - (use == MemoryUse::kEssential ? min_free_bytes_ : margin_bytes / 2);
@@ -95,7 +94,8 @@ absl::StatusOr<std::vector<MemoryLimit>> HostMemoryAccount::ListLimits(
   MemoryRequest request{
       .mapped_bytes = private_guest_bytes_,
       .policy = policy_,
-      .reclaimable_bytes = reserve_ != nullptr ? reserve_->GetPopulatedBytes() : 0};
+      .reclaimable_bytes = reserve_ != nullptr ? reserve_->GetPopulatedBytes() : 0,
+      .reusable_heap_bytes = MeasureReusableHeapBytes()};
   for (const auto& [start, measure_hole_bytes] : shared_guests_) {
     request.hole_bytes += measure_hole_bytes();
   }
@@ -116,12 +116,13 @@ void HostMemoryAccount::Measure(uint64_t required_bytes) {
   // A host that has no descriptor left goes on with its last measurement.
   if (const auto limits = ListLimits(required_bytes + kMemoryHeadroomBytes); limits.ok()) {
     measurement_ = {FindLeastUncommitted(*limits),
-                    *std::ranges::min_element(*limits, {}, &MemoryLimit::free_bytes)};
+                    *std::ranges::min_element(*limits, {}, &MemoryLimit::free_bytes), *limits};
     const uint64_t uncommitted_bytes = measurement_.uncommitted.uncommitted_bytes;
     if (uncommitted_bytes >= kMemoryHeadroomBytes) {
       heap_ceiling_bytes_.reset();
     } else {
       if (!heap_ceiling_bytes_) {
+        // A host whose shortage began with very little keeps a part of that.
         min_free_bytes_ =
             std::min(kMinFreeBytes, measurement_.current.free_bytes / kMinFreeDivisor);
       }

@@ -48,6 +48,7 @@ class HostMemoryAccount final : public MemoryAccount {
     // Each under its tightest limit: what guests' unwritten pages leave, and what is free now.
     MemoryLimit uncommitted;
     MemoryLimit current;
+    std::vector<MemoryLimit> limits;
     // While less than the headroom is uncommitted: how far the heap is below `heap_ceiling_bytes_`.
     uint64_t entitled_bytes = 0;
   };

@@ -162,12 +162,21 @@ class ResidentLimitReader {
 
 }  // namespace
 
+// Freed heap may be too fragmented for a given allocation, so it never stands for the allocation
+// itself, nor for the whole margin.
+uint64_t MemoryLimit::GetUsableBytes(uint64_t margin_bytes) const {
+  const uint64_t unmapped_bytes = std::max(kMinFreeBytes, margin_bytes / kMinFreeDivisor);
+  return uncommitted_bytes + std::min({reusable_bytes, UINT64_MAX - uncommitted_bytes,
+                                       SubtractSaturating(margin_bytes, unmapped_bytes)});
+}
+
 absl::StatusOr<std::vector<MemoryLimit>> ListMemoryLimits(const MemoryRequest& request,
                                                           const path& root) {
   const absl::StatusOr<ProcessMemory> process = ReadProcessMemory(root);
   if (!process.ok()) return process.status();
   std::vector limits = {ReadResourceLimit(RLIMIT_DATA, *process),
                         ReadResourceLimit(RLIMIT_AS, *process)};
+  for (MemoryLimit& limit : limits) limit.reusable_bytes = request.reusable_heap_bytes;
   ResidentLimitReader reader(request, *process, limits);
   reader.ReadCgroups(root);
   reader.ReadMachine(root);
@@ -181,8 +190,9 @@ uint64_t GetRequiredBytes(uint64_t size_bytes) {
 absl::Status CheckGuestFits(uint64_t size_bytes, const std::vector<MemoryLimit>& limits) {
   for (const MemoryLimit& limit : limits) {
     const uint64_t required_bytes = GetRequiredBytes(limit.is_overcommitted ? 0 : size_bytes);
-    if (required_bytes > limit.uncommitted_bytes) {
-      return MakeShortageError(limit.name, limit.uncommitted_bytes, required_bytes);
+    const uint64_t usable_bytes = limit.GetUsableBytes(kMemoryHeadroomBytes);
+    if (required_bytes > usable_bytes) {
+      return MakeShortageError(limit.name, usable_bytes, required_bytes);
     }
   }
   return absl::OkStatus();
@@ -191,9 +201,10 @@ absl::Status CheckGuestFits(uint64_t size_bytes, const std::vector<MemoryLimit>&
 uint64_t GetMaxGuestBytes(const std::vector<MemoryLimit>& limits) {
   uint64_t max_bytes = UINT64_MAX;
   for (const MemoryLimit& limit : limits) {
-    if (limit.uncommitted_bytes < kMemoryHeadroomBytes) return 0;
+    const uint64_t usable_bytes = limit.GetUsableBytes(kMemoryHeadroomBytes);
+    if (usable_bytes < kMemoryHeadroomBytes) return 0;
     if (limit.is_overcommitted) continue;
-    const uint64_t spare_bytes = limit.uncommitted_bytes - kMemoryHeadroomBytes;
+    const uint64_t spare_bytes = usable_bytes - kMemoryHeadroomBytes;
     max_bytes = std::min(max_bytes, spare_bytes - (spare_bytes / kGuestBytesPerOverheadByte));
   }
   return max_bytes;

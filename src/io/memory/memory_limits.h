@@ -13,6 +13,10 @@ namespace cutover {
 
 // What guest memory must leave free under every limit, for the heap and for socket buffers.
 inline constexpr uint64_t kMemoryHeadroomBytes = uint64_t{64} << 20;
+// What the kernel must still show as free, however much of the heap has been freed: this much, and
+// this part of a larger margin.
+inline constexpr uint64_t kMinFreeBytes = uint64_t{6} << 20;
+inline constexpr uint64_t kMinFreeDivisor = 4;
 
 enum class MemoryPolicy : uint8_t {
   // Every page of every guest must fit, written or not.
@@ -32,6 +36,8 @@ struct MemoryRequest {
   uint64_t hole_bytes = 0;
   // The resident anonymous memory that is no guest's. Without it, all that is mapped is assumed.
   std::optional<uint64_t> resident_heap_bytes;
+  // See MeasureReusableHeapBytes.
+  uint64_t reusable_heap_bytes = 0;
 };
 
 // What one limit leaves the process.
@@ -42,6 +48,11 @@ struct MemoryLimit {
   uint64_t uncommitted_bytes = UINT64_MAX;
   // A guest's pages count only once they are written.
   bool is_overcommitted = false;
+  // Freed heap that the limit counts as used.
+  uint64_t reusable_bytes = 0;
+
+  // `uncommitted_bytes`, and as much of `reusable_bytes` as may stand for part of `margin_bytes`.
+  uint64_t GetUsableBytes(uint64_t margin_bytes) const;
 };
 
 inline uint64_t SubtractSaturating(uint64_t left, uint64_t right) {

@@ -1,5 +1,6 @@
 #include "rpc/connection_acceptor.h"
 
+#include <fcntl.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
@@ -14,6 +15,7 @@ namespace cutover {
 namespace {
 
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kEvictionPollInterval = 2ms;
 constexpr Duration kLogInterval = 5s;
 // gRPC closes a connection only after its write in progress, which a dead client never accepts.
 constexpr int kUnacknowledgedDataTimeoutMs = 30'000;
@@ -33,31 +35,65 @@ ConnectionAcceptor::ConnectionAcceptor(FileDescriptor listener, MemoryAccount& m
                                        std::function<void(int)> on_accepted)
     : listener_(std::move(listener)),
       on_accepted_(std::move(on_accepted)),
-      budget_(memory),
+      budget_(std::make_shared<ConnectionBudget>(
+          memory, [this](ConnectionBudget::Task task) { thread_.Post(std::move(task)); })),
       watch_(thread_.GetLoop(), listener_.Get(), [this] { AcceptConnection(); }),
-      resume_timer_(thread_.GetLoop().GetTimers(), [this] { watch_.SetEvents(EPOLLIN); }) {
+      resume_timer_(thread_.GetLoop().GetTimers(), [this] {
+        watch_.SetEvents(EPOLLIN);
+        AcceptConnection();
+      }) {
   thread_.Start();
 }
 
+ConnectionAcceptor::~ConnectionAcceptor() {
+  budget_->Stop();
+  thread_.Stop();
+  if (waiting_socket_ >= 0) close(waiting_socket_);
+}
+
 void ConnectionAcceptor::AcceptConnection() {
-  const int socket = accept4(listener_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-  if (socket < 0) {
-    if (errno == EAGAIN || errno == ECONNABORTED) return;
-    LogRefusal(DescribeAcceptError(errno));
-    watch_.SetEvents(0);
-    resume_timer_.StartAfter(kRetryDelay);
-  } else if (IsReservedDescriptor(socket)) {
-    close(socket);
-    LogRefusal(DescribeAcceptError(EMFILE));
-  } else if (const absl::Status status = budget_.AdmitConnection(socket); !status.ok()) {
-    close(socket);
-    LogRefusal("cannot accept an API connection: " + std::string(status.message()));
-  } else {
-    SetSocketOption(socket, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
-    SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-    SetSocketOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedDataTimeoutMs);
-    on_accepted_(socket);
+  if (waiting_socket_ < 0) {
+    socklen_t size = SocketAddress::kCapacity;
+    waiting_peer_ = {};
+    const int socket =
+        accept4(listener_.Get(), waiting_peer_.Get(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (socket < 0) {
+      if (errno == EAGAIN || errno == ECONNABORTED) return;
+      LogRefusal(DescribeAcceptError(errno));
+      return PauseAccepting(kRetryDelay);
+    }
+    waiting_socket_ = socket;
   }
+  if (const absl::Status status = AdmitWaitingSocket(); !status.ok()) {
+    LogRefusal(std::string(status.message()));
+    if (budget_->EvictConnection()) return PauseAccepting(kEvictionPollInterval);
+    close(std::exchange(waiting_socket_, -1));
+    return;
+  }
+  const int socket = std::exchange(waiting_socket_, -1);
+  SetSocketOption(socket, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedDataTimeoutMs);
+  on_accepted_(socket);
+}
+
+absl::Status ConnectionAcceptor::AdmitWaitingSocket() {
+  if (IsReservedDescriptor(waiting_socket_)) {
+    const int lowest = fcntl(waiting_socket_, F_DUPFD_CLOEXEC, 0);
+    if (lowest >= 0) close(std::exchange(waiting_socket_, lowest));
+    if (IsReservedDescriptor(waiting_socket_)) {
+      return absl::ResourceExhaustedError(DescribeAcceptError(EMFILE));
+    }
+  }
+  const absl::Status status = budget_->AdmitConnection(waiting_socket_, waiting_peer_);
+  if (status.ok()) return status;
+  return absl::ResourceExhaustedError("cannot accept an API connection: " +
+                                      std::string(status.message()));
+}
+
+void ConnectionAcceptor::PauseAccepting(Duration delay) {
+  watch_.SetEvents(0);
+  resume_timer_.StartAfter(delay);
 }
 
 // Linux allocates the lowest free number, so every number below `descriptor` is in use.

@@ -9,8 +9,9 @@
 namespace cutover {
 
 // Accepts API connections on a thread of its own, because gRPC 1.51 never accepts again after one
-// error such as EMFILE. It closes a new connection if that would leave peers, etcd and files less
-// than a quarter of the spare descriptors, or if the host has no memory for it.
+// error such as EMFILE. If a new connection would leave peers, etcd and files less than a quarter
+// of the spare descriptors, or if the host has no memory for it, it waits until another is evicted.
+// Later ones wait in the listener's backlog, in order.
 class ConnectionAcceptor {
  public:
   // `on_accepted` runs on the acceptor's thread, and owns the non-blocking socket that it is given.
@@ -18,16 +19,23 @@ class ConnectionAcceptor {
                      std::function<void(int socket)> on_accepted);
   ConnectionAcceptor(const ConnectionAcceptor&) = delete;
   ConnectionAcceptor& operator=(const ConnectionAcceptor&) = delete;
-  ~ConnectionAcceptor() { thread_.Stop(); }
+  ~ConnectionAcceptor();
+
+  const std::shared_ptr<ConnectionBudget>& GetBudget() const { return budget_; }
 
  private:
   void AcceptConnection();
+  absl::Status AdmitWaitingSocket();
+  void PauseAccepting(Duration delay);
   bool IsReservedDescriptor(int descriptor);
   void LogRefusal(const std::string& reason);
 
   FileDescriptor listener_;
   std::function<void(int)> on_accepted_;
-  ConnectionBudget budget_;
+  std::shared_ptr<ConnectionBudget> budget_;
+  // Accepted, and not yet admitted. Negative if there is none.
+  int waiting_socket_ = -1;
+  SocketAddress waiting_peer_;
   int lowest_descriptor_ = INT_MAX;
   TimePoint next_log_time_;
   LoopThread thread_{"api-accept", ThreadPriority::kNormal};

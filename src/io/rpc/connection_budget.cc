@@ -1,103 +1,209 @@
 #include "rpc/connection_budget.h"
 
-#include <dlfcn.h>
-#include <sys/socket.h>
-#include <sys/stat.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
-#include <cerrno>
-#include <map>
-#include <mutex>
-#include <tuple>
 #include <utility>
+#include <vector>
 
 #include "base/check.h"
 #include "base/units.h"
+#include "rpc/borrowed_socket.h"
+#include "rpc/method.h"
 
 namespace cutover {
 namespace {
 
 // Its TLS and HTTP/2 state, its buffers, and the input that it has not yet been charged for.
 constexpr uint64_t kConnectionBytes = 256 * kKiB;
-constexpr uint64_t kMaxUnchargedInputBytes = 64 * kKiB;
 constexpr size_t kGuaranteedConnectionCount = 32;
 constexpr size_t kMaxEssentialConnectionCount = 128;
+// Enough for a handshake and a call. It also bounds the handshakes that evictions cause.
+constexpr Duration kMinConnectionLifetime = 1s;
 // A stream's unconfirmed calls fit, and the quota keeps up with this rate.
 constexpr uint64_t kEssentialInputBytes = 3 * kMiB;
 constexpr Duration kEssentialInputInterval = 100ms;
+// One request of the largest size, with its HTTP/2 and TLS framing.
+constexpr uint64_t kMaxFramedRequestBytes = kMaxRequestBytes + (256 * kKiB);
+// What may be in flight for calls that have ended, or that the server's thread has yet to accept.
+constexpr uint64_t kMaxUnattributedBytes = 8 * kMiB;
 
-struct Connection {
-  ConnectionBudget* budget = nullptr;
-  // gRPC does not report that it has closed a socket, but the descriptor then has another inode.
-  ino_t inode = 0;
-  uint64_t uncharged_bytes = 0;
-};
-
-struct ConnectionTable {
-  std::mutex mutex;
-  std::map<int, Connection> connections_by_socket;
-};
-
-// Never destroyed, since gRPC's threads may read until the process has exited.
-ConnectionTable& GetTable() {
-  static auto* table = new ConnectionTable;
-  return *table;
+// Gives gRPC's URI and SocketAddress::ToString the same form: no brackets, zone or IPv4 mapping.
+std::string NormalizeAddress(const std::string& text) {
+  std::string address = absl::StrReplaceAll(
+      text, {{"ipv4:", ""}, {"ipv6:", ""}, {"%5B", ""}, {"%5D", ""}, {"[", ""}, {"]", ""}});
+  if (const size_t zone = address.find('%'); zone != std::string::npos) {
+    address.erase(zone, address.rfind(':') - zone);
+  }
+  constexpr std::string_view kMappedPrefix = "::ffff:";
+  return address.starts_with(kMappedPrefix) ? address.substr(kMappedPrefix.size()) : address;
 }
 
-ino_t GetInode(int descriptor) {
-  struct stat status{};
-  return fstat(descriptor, &status) == 0 ? status.st_ino : 0;
-}
-
-bool IsClosed(const std::pair<const int, Connection>& entry) {
-  return GetInode(entry.first) != entry.second.inode;
+// An operator's commands do not share a name with the guest clients that use its certificate.
+std::string GetClientName(const CallInfo& info) {
+  const bool is_guest_call = info.access == Access::kActAsGuest || info.access == Access::kLocateVm;
+  return (is_guest_call ? "guest calls of " : "commands of ") +
+         (info.client.has_value() ? FormatIdentityUri(*info.client) : "");
 }
 
 }  // namespace
 
-ConnectionBudget::~ConnectionBudget() {
-  const std::lock_guard lock(GetTable().mutex);
-  std::erase_if(GetTable().connections_by_socket,
-                [this](const auto& entry) { return entry.second.budget == this; });
+struct ConnectionBudget::Connection {
+  explicit Connection(int descriptor) : socket(descriptor) {}
+
+  uint64_t GetMaxRequestBytes() const { return refusals.size() * kMaxFramedRequestBytes; }
+  bool HasOversizedRequest() const {
+    return incomplete_bytes > GetMaxRequestBytes() + kMaxUnattributedBytes;
+  }
+  void ClampIncompleteBytes() {
+    incomplete_bytes = std::min(incomplete_bytes, GetMaxRequestBytes());
+  }
+
+  BorrowedSocket socket;
+  TimePoint accept_time = SteadyClock().Now();
+  TimePoint last_use_time = accept_time;
+  // That of its last call, and empty before the first.
+  std::string client_name;
+  // One for each call in progress.
+  std::list<Task> refusals;
+  // What it has received since its last complete request.
+  uint64_t incomplete_bytes = 0;
+  bool is_refusal_queued = false;
+};
+
+ConnectionBudget::CallRecord::CallRecord(std::shared_ptr<ConnectionBudget> budget,
+                                         const std::string& peer_uri, const CallInfo& info,
+                                         Task refuse_request)
+    : budget_(std::move(budget)) {
+  const std::string address = NormalizeAddress(peer_uri);
+  const std::lock_guard lock(budget_->mutex_);
+  const auto found = budget_->connections_.find(address);
+  if (found == budget_->connections_.end()) return;
+  connection_ = found->second;
+  if (connection_->client_name.empty()) --budget_->unused_connection_count_;
+  connection_->client_name = GetClientName(info);
+  refusal_ = connection_->refusals.insert(connection_->refusals.end(), std::move(refuse_request));
+  connection_->ClampIncompleteBytes();
 }
 
-absl::Status ConnectionBudget::AdmitConnection(int socket) {
-  const std::lock_guard lock(GetTable().mutex);
-  if (absl::Status status = account_.Charge(kConnectionBytes, MemoryUse::kState); !status.ok()) {
-    const size_t count = CountOpenConnections();
-    if (count >= kMaxEssentialConnectionCount) return status;
-    if (count >= kGuaranteedConnectionCount) {
-      CUTOVER_RETURN_IF_ERROR(account_.Charge(kConnectionBytes, MemoryUse::kEssential));
+ConnectionBudget::CallRecord::~CallRecord() {
+  if (connection_ == nullptr) return;
+  const std::lock_guard lock(budget_->mutex_);
+  connection_->refusals.erase(refusal_);
+  connection_->ClampIncompleteBytes();
+}
+
+void ConnectionBudget::CallRecord::OnRequestReceived() {
+  if (connection_ == nullptr) return;
+  const std::lock_guard lock(budget_->mutex_);
+  connection_->incomplete_bytes = 0;
+  connection_->last_use_time = SteadyClock().Now();
+}
+
+void ConnectionBudget::Stop() {
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+}
+
+absl::Status ConnectionBudget::AdmitConnection(int socket, const SocketAddress& peer) {
+  const std::string address = NormalizeAddress(peer.ToString());
+  const std::lock_guard lock(mutex_);
+  if (connections_.size() >= next_removal_count_) RemoveClosedConnections();
+  if (absl::Status status = ChargeConnection(MemoryUse::kState); !status.ok()) {
+    RemoveClosedConnections();
+    const bool is_replacement =
+        evicted_connection_ != nullptr && !evicted_connection_->socket.IsOpen();
+    if (connections_.size() >= kMaxEssentialConnectionCount && !is_replacement) return status;
+    if (connections_.size() >= kGuaranteedConnectionCount) {
+      CUTOVER_RETURN_IF_ERROR(ChargeConnection(MemoryUse::kEssential));
     }
   }
-  GetTable().connections_by_socket[socket] = {this, GetInode(socket)};
+  evicted_connection_.reset();
+  const auto connection = std::make_shared<Connection>(socket);
+  const std::shared_ptr<Connection> previous = std::exchange(connections_[address], connection);
+  if (previous == nullptr || !previous->client_name.empty()) ++unused_connection_count_;
+  connection->socket.WatchInput([budget = shared_from_this(), connection](uint64_t size_bytes) {
+    return budget->OnInput(connection, size_bytes);
+  });
   return absl::OkStatus();
 }
 
-size_t ConnectionBudget::CountOpenConnections() const {
-  auto& connections = GetTable().connections_by_socket;
-  std::erase_if(connections, IsClosed);
-  return std::ranges::count_if(connections,
-                               [this](const auto& entry) { return entry.second.budget == this; });
+// The account forgets a charge at its next measurement, which a handshake may outlast.
+absl::Status ConnectionBudget::ChargeConnection(MemoryUse use) {
+  const uint64_t required_bytes = (unused_connection_count_ + 1) * kConnectionBytes;
+  const bool has_room = account_.GetAvailableBytes(use) >= required_bytes;
+  return account_.Charge(has_room ? kConnectionBytes : required_bytes, use);
 }
 
-bool ConnectionBudget::ChargeReceivedBytes(int socket, uint64_t size_bytes) {
-  const std::lock_guard lock(GetTable().mutex);
-  auto& connections = GetTable().connections_by_socket;
-  const auto found = connections.find(socket);
-  if (found == connections.end()) return true;
-  Connection& connection = found->second;
-  connection.uncharged_bytes += size_bytes;
-  if (connection.uncharged_bytes <= kMaxUnchargedInputBytes) return true;
-  if (!IsClosed(*found)) {
-    return connection.budget->ChargeInput(std::exchange(connection.uncharged_bytes, 0));
+void ConnectionBudget::RemoveClosedConnections() {
+  absl::erase_if(connections_, [this](const auto& entry) {
+    if (entry.second->socket.IsOpen()) return false;
+    if (entry.second->client_name.empty()) --unused_connection_count_;
+    return true;
+  });
+  next_removal_count_ = (2 * connections_.size()) + kGuaranteedConnectionCount;
+}
+
+bool ConnectionBudget::EvictConnection() {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = SteadyClock().Now();
+  if (evicted_connection_ != nullptr && evicted_connection_->socket.IsOpen() &&
+      now < next_eviction_time_) {
+    return true;
   }
-  connections.erase(found);
+  RemoveClosedConnections();
+  if (connections_.empty()) return false;
+  absl::flat_hash_map<std::string_view, size_t> counts_by_client;
+  size_t max_count = 0;
+  for (const auto& [address, connection] : connections_) {
+    max_count = std::max(max_count, ++counts_by_client[connection->client_name]);
+  }
+  std::shared_ptr<Connection> oldest;
+  for (const auto& [address, connection] : connections_) {
+    if (counts_by_client[connection->client_name] == max_count &&
+        now >= connection->accept_time + kMinConnectionLifetime &&
+        (oldest == nullptr || connection->last_use_time < oldest->last_use_time)) {
+      oldest = connection;
+    }
+  }
+  if (oldest == nullptr) return true;
+  oldest->socket.Reset();
+  // Should gRPC be slow to close it, the next eviction takes another.
+  oldest->last_use_time = now;
+  evicted_connection_ = std::move(oldest);
+  next_eviction_time_ = now + kMinConnectionLifetime;
   return true;
 }
 
-bool ConnectionBudget::ChargeInput(uint64_t size_bytes) {
+bool ConnectionBudget::OnInput(const std::shared_ptr<Connection>& connection, uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  if (is_stopped_) return true;
+  connection->incomplete_bytes += size_bytes;
+  if (connection->HasOversizedRequest() && !std::exchange(connection->is_refusal_queued, true)) {
+    executor_([budget = shared_from_this(), connection] {
+      budget->RefuseOversizedRequests(*connection);
+    });
+  }
+  if (ChargeInput(*connection, size_bytes)) return true;
+  connection->incomplete_bytes = 0;
+  return false;
+}
+
+void ConnectionBudget::RefuseOversizedRequests(Connection& connection) {
+  std::vector<Task> refusals;
+  {
+    const std::lock_guard lock(mutex_);
+    connection.is_refusal_queued = false;
+    if (!connection.HasOversizedRequest()) return;
+    connection.incomplete_bytes = 0;
+    refusals.assign(connection.refusals.begin(), connection.refusals.end());
+  }
+  for (const Task& refuse_request : refusals) refuse_request();
+}
+
+bool ConnectionBudget::ChargeInput(const Connection& connection, uint64_t size_bytes) {
   if (account_.Charge(size_bytes, MemoryUse::kState).ok()) return true;
+  if (!MayReceiveInShortage(connection)) return false;
   if (const TimePoint now = SteadyClock().Now(); now >= interval_end_) {
     interval_end_ = now + kEssentialInputInterval;
     essential_bytes_ = 0;
@@ -107,17 +213,18 @@ bool ConnectionBudget::ChargeInput(uint64_t size_bytes) {
          account_.Charge(size_bytes, MemoryUse::kEssential).ok();
 }
 
-}  // namespace cutover
-
-// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
-extern "C" ssize_t recvmsg(int socket, msghdr* message, int flags) {
-  static auto* receive = reinterpret_cast<decltype(&recvmsg)>(dlsym(RTLD_NEXT, "recvmsg"));
-  const ssize_t size = receive(socket, message, flags);
-  if (size > 0 && !cutover::ConnectionBudget::ChargeReceivedBytes(socket, size)) {
-    // This sends a reset, and gRPC then frees the connection's calls. After a shutdown, a client
-    // that is blocked in a write would wait for a minute.
-    const sockaddr no_address = {.sa_family = AF_UNSPEC};
-    std::ignore = connect(socket, &no_address, sizeof(no_address));
+// Small requests go on, and large ones within the size of one. Beyond that, only the connection
+// that has received most does, so that one of them completes.
+bool ConnectionBudget::MayReceiveInShortage(const Connection& connection) const {
+  if (connection.incomplete_bytes <= 2 * kMaxUnreportedBytes) return true;
+  uint64_t total_bytes = 0;
+  uint64_t max_bytes = 0;
+  for (const auto& [address, other] : connections_) {
+    total_bytes += other->incomplete_bytes;
+    max_bytes = std::max(max_bytes, other->incomplete_bytes);
   }
-  return size;
+  return (connection.incomplete_bytes == max_bytes ? max_bytes : total_bytes) <=
+         kMaxFramedRequestBytes;
 }
+
+}  // namespace cutover

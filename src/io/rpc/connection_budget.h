@@ -1,41 +1,88 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/status/status.h>
 
 #include <cstdint>
+#include <functional>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
 
 #include "base/clock.h"
 #include "base/memory_account.h"
+#include "rpc/access.h"
+#include "socket/socket_address.h"
 
 namespace cutover {
 
 // Charges the host's account for API connections, and for the bytes that gRPC reads from them. A
-// few connections and a low rate are always admitted, so that a host that is short of memory can be
-// drained. Thread-safe.
-//
-// gRPC 1.51 buffers a whole request before it shows any of it, and its quota frees memory more
-// slowly than clients can fill it. It offers no hook on its reads, so this file defines recvmsg,
-// which takes precedence over the C library's (journal/memory-account.md).
-class ConnectionBudget {
+// few connections and a low rate are always admitted, and a new connection can take the place of an
+// old one, so that a host that is short of memory or descriptors can be drained. Thread-safe.
+class ConnectionBudget : public std::enable_shared_from_this<ConnectionBudget> {
+  struct Connection;
+
  public:
-  explicit ConnectionBudget(MemoryAccount& account) : account_(account) {}
-  ConnectionBudget(const ConnectionBudget&) = delete;
-  ConnectionBudget& operator=(const ConnectionBudget&) = delete;
-  ~ConnectionBudget();
+  using Task = std::function<void()>;
 
-  // After ResourceExhausted, the caller closes `socket`.
-  absl::Status AdmitConnection(int socket);
+  // Counts a call toward its connection until it is destroyed.
+  class CallRecord {
+   public:
+    // `peer_uri` is gRPC's name for the client's address. `refuse_request` runs on the executor if
+    // the connection has sent more than its calls' requests may hold.
+    CallRecord(std::shared_ptr<ConnectionBudget> budget, const std::string& peer_uri,
+               const CallInfo& info, Task refuse_request);
+    CallRecord(const CallRecord&) = delete;
+    CallRecord& operator=(const CallRecord&) = delete;
+    ~CallRecord();
 
-  // Returns false if `socket` is an admitted connection that must be reset, because its host cannot
-  // hold what it has received.
-  static bool ChargeReceivedBytes(int socket, uint64_t size_bytes);
+    void OnRequestReceived();
+
+   private:
+    const std::shared_ptr<ConnectionBudget> budget_;
+    // Null if the connection is already closed.
+    std::shared_ptr<Connection> connection_;
+    std::list<Task>::iterator refusal_;
+  };
+
+  // Both arguments are used until Stop. `executor` runs a task on another thread.
+  ConnectionBudget(MemoryAccount& account, std::function<void(Task)> executor)
+      : account_(account), executor_(std::move(executor)) {}
+
+  void Stop();
+
+  // After ResourceExhausted, the caller keeps `socket`, and may call EvictConnection and try again.
+  absl::Status AdmitConnection(int socket, const SocketAddress& peer);
+
+  // Resets the least recently used connection of the client that has most, unless all of those are
+  // new or gRPC has yet to close the last one. Returns false if there is no connection.
+  bool EvictConnection();
 
  private:
-  // These need the table's mutex.
-  size_t CountOpenConnections() const;
-  bool ChargeInput(uint64_t size_bytes);
+  // These take `mutex_`. The first returns false if `connection` must be reset.
+  bool OnInput(const std::shared_ptr<Connection>& connection, uint64_t size_bytes);
+  void RefuseOversizedRequests(Connection& connection);
+
+  // These need it.
+  void RemoveClosedConnections();
+  absl::Status ChargeConnection(MemoryUse use);
+  bool ChargeInput(const Connection& connection, uint64_t size_bytes);
+  bool MayReceiveInShortage(const Connection& connection) const;
 
   MemoryAccount& account_;
+  const std::function<void(Task)> executor_;
+
+  std::mutex mutex_;
+  bool is_stopped_ = false;
+  // By the client's address. Closed ones stay until RemoveClosedConnections.
+  absl::flat_hash_map<std::string, std::shared_ptr<Connection>> connections_;
+  size_t next_removal_count_ = 0;
+  // Those that have made no call, and may therefore have yet to allocate what they were charged.
+  size_t unused_connection_count_ = 0;
+  // The last one, until a new connection has taken its place.
+  std::shared_ptr<Connection> evicted_connection_;
+  TimePoint next_eviction_time_;
   // What has been admitted as essential in the interval that ends at `interval_end_`.
   uint64_t essential_bytes_ = 0;
   TimePoint interval_end_;

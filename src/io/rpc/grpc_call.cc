@@ -1,7 +1,10 @@
 #include "rpc/grpc_call.h"
 
+#include <fmt/format.h>
+
 #include <utility>
 
+#include "base/units.h"
 #include "rpc/grpc_conversions.h"
 #include "rpc/method.h"
 
@@ -92,7 +95,24 @@ std::chrono::system_clock::time_point GrpcCall::GetDeadline() {
 
 void GrpcCall::StartRead() {
   ++pending_count_;
+  is_reading_ = true;
   stream_->stream.Read(&stream_->request, &read_);
+}
+
+bool GrpcCall::EndRead() {
+  const std::lock_guard lock(mutex_);
+  has_read_request_ = true;
+  return std::exchange(is_reading_, false);
+}
+
+// After a stream's first request, ResourceExhausted would wrongly say that nothing has run.
+void GrpcCall::RefuseOversizedRequest() {
+  const std::lock_guard lock(mutex_);
+  if (is_closed_ || final_status_ || !std::exchange(is_reading_, false)) return;
+  FinishWithoutReply(
+      {has_read_request_ ? absl::StatusCode::kUnavailable : absl::StatusCode::kResourceExhausted,
+       fmt::format("a request on this connection is larger than the limit of {}",
+                   FormatSize(kMaxRequestBytes))});
 }
 
 void GrpcCall::ReadRequest() {

@@ -11,6 +11,7 @@
 #include <string>
 
 #include "rpc/buffer_budget.h"
+#include "rpc/connection_budget.h"
 #include "rpc/server_call.h"
 
 namespace cutover {
@@ -34,6 +35,7 @@ class GrpcCall {
     // Null until the call is admitted.
     std::shared_ptr<BufferBudget::Share> buffers;
     // The rest belongs to the server's thread.
+    std::optional<ConnectionBudget::CallRecord> connection_record;
     // Set once the CA of its client has been removed.
     bool is_untrusted = false;
     std::chrono::steady_clock::time_point start_time;
@@ -55,6 +57,8 @@ class GrpcCall {
   grpc::ByteBuffer& GetRequestBytes() { return stream_->request; }
   void MarkClosed() { is_closed_ = true; }
   void ReadRequest();
+  // Returns false if RefuseOversizedRequest has ended the call during the read.
+  bool EndRead();
   // Reads on, unless too many of a stream's requests wait for OnRequestHandled.
   void OnRequestQueued();
   void OnWritable(bool is_ok);
@@ -69,6 +73,8 @@ class GrpcCall {
   void Write(const google::protobuf::Message& reply);
   void Finish(const absl::Status& status, const google::protobuf::Message* reply);
   void Cancel();
+  // Ends the call if it is reading a request.
+  void RefuseOversizedRequest();
   bool IsClosed() const { return is_closed_; }
 
  private:
@@ -98,6 +104,8 @@ class GrpcCall {
   std::mutex mutex_;
   int pending_count_ = 0;
   int queued_request_count_ = 0;
+  bool is_reading_ = false;
+  bool has_read_request_ = false;
   // While true, OnWritable will be called, and sends `output_` and then `final_status_`.
   bool is_writing_ = false;
   std::string output_;

@@ -172,6 +172,7 @@ class GrpcServer final : public RpcServer {
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> connection_sink_;
   std::unique_ptr<ConnectionAcceptor> acceptor_;
+  std::shared_ptr<ConnectionBudget> connection_budget_;
   std::thread thread_;
 };
 
@@ -207,14 +208,15 @@ absl::Status GrpcServer::Listen(const std::string& address, const CredentialStor
   server_ = builder.BuildAndStart();
   if (server_ == nullptr) return absl::InternalError("cannot start the gRPC server at " + address);
   AcceptNextCall();
-  thread_ = std::thread([this] { ServeQueue(); });
-  pthread_setname_np(thread_.native_handle(), "api");
   acceptor_ =
       std::make_unique<ConnectionAcceptor>(*std::move(listener), memory_, [this](int socket) {
         grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
         parameters.fd = socket;
         connection_sink_->HandleNewConnection(&parameters);
       });
+  connection_budget_ = acceptor_->GetBudget();
+  thread_ = std::thread([this] { ServeQueue(); });
+  pthread_setname_np(thread_.native_handle(), "api");
   return absl::OkStatus();
 }
 
@@ -276,12 +278,17 @@ void GrpcServer::OnEvent(const Event& event, bool is_ok) {
     DispatchEndOfInput(call.GetState());
     call.GetState().handle.reset();
   } else if (event.kind == Event::Kind::kRead) {
-    if (!call.IsClosed() && !call.GetState().is_untrusted) DispatchRequest(call, is_ok);
+    GrpcCall::State& state = call.GetState();
+    if (is_ok && state.connection_record) state.connection_record->OnRequestReceived();
+    if (call.EndRead() && !call.IsClosed() && !state.is_untrusted) DispatchRequest(call, is_ok);
   } else if (event.kind == Event::Kind::kWritable) {
     call.OnWritable(is_ok);
   } else if (event.kind == Event::Kind::kAccepted) {
     AcceptNextCall();
     const absl::Status status = AdmitCall(call);
+    call.GetState().connection_record.emplace(
+        connection_budget_, call.GetContext().peer(), call.GetState().info,
+        [call = call.Share()] { call->RefuseOversizedRequest(); });
     if (status.ok()) {
       call.ReadRequest();
     } else {
@@ -328,7 +335,8 @@ absl::Status GrpcServer::AdmitCall(GrpcCall& call) {
 }
 
 void GrpcServer::ReleaseCall(GrpcCall& call) {
-  const GrpcCall::State& state = call.GetState();
+  GrpcCall::State& state = call.GetState();
+  state.connection_record.reset();
   if (admitted_calls_.erase(&call) == 0 || !state.info.IsFromGuest()) return;
   --guest_call_count_;
   const std::string& name = state.info.client->name;

@@ -1,0 +1,91 @@
+#include "rpc/borrowed_socket.h"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <map>
+#include <mutex>
+#include <tuple>
+#include <utility>
+
+#include "system/file_descriptor.h"
+
+namespace cutover {
+namespace {
+
+struct InputWatch {
+  BorrowedSocket socket;
+  std::function<bool(uint64_t)> on_received;
+  uint64_t unreported_bytes = 0;
+};
+
+// The host loop's reads take the mutex too, so no callback runs under it.
+struct WatchTable {
+  std::mutex mutex;
+  std::map<int, InputWatch> watches_by_descriptor;
+};
+
+// Never destroyed, since gRPC's threads may read until the process has exited.
+WatchTable& GetTable() {
+  static auto* table = new WatchTable;
+  return *table;
+}
+
+ino_t GetInode(int descriptor) {
+  struct stat status{};
+  return fstat(descriptor, &status) == 0 ? status.st_ino : 0;
+}
+
+void ResetConnection(int descriptor) {
+  const sockaddr no_address = {.sa_family = AF_UNSPEC};
+  std::ignore = connect(descriptor, &no_address, sizeof(no_address));
+}
+
+void ReportInput(int descriptor, uint64_t size_bytes) {
+  std::unique_lock lock(GetTable().mutex);
+  auto& watches = GetTable().watches_by_descriptor;
+  const auto found = watches.find(descriptor);
+  if (found == watches.end()) return;
+  InputWatch& watch = found->second;
+  watch.unreported_bytes += size_bytes;
+  if (watch.unreported_bytes <= kMaxUnreportedBytes) return;
+  if (!watch.socket.IsOpen()) {
+    watches.erase(found);
+    return;
+  }
+  const uint64_t total_bytes = std::exchange(watch.unreported_bytes, 0);
+  const std::function<bool(uint64_t)> on_received = watch.on_received;
+  lock.unlock();
+  if (!on_received(total_bytes)) ResetConnection(descriptor);
+}
+
+}  // namespace
+
+BorrowedSocket::BorrowedSocket(int descriptor)
+    : descriptor_(descriptor), inode_(GetInode(descriptor)) {}
+
+bool BorrowedSocket::IsOpen() const { return GetInode(descriptor_) == inode_; }
+
+// Unlike the original descriptor, the duplicate cannot become another socket's after the check.
+void BorrowedSocket::Reset() const {
+  const FileDescriptor duplicate(fcntl(descriptor_, F_DUPFD_CLOEXEC, 0));
+  if (GetInode(duplicate.Get()) == inode_) ResetConnection(duplicate.Get());
+}
+
+void BorrowedSocket::WatchInput(std::function<bool(uint64_t)> on_received) const {
+  const std::lock_guard lock(GetTable().mutex);
+  GetTable().watches_by_descriptor.insert_or_assign(descriptor_,
+                                                    InputWatch{*this, std::move(on_received)});
+}
+
+}  // namespace cutover
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t recvmsg(int socket, msghdr* message, int flags) {
+  static auto* receive = reinterpret_cast<decltype(&recvmsg)>(dlsym(RTLD_NEXT, "recvmsg"));
+  const ssize_t size = receive(socket, message, flags);
+  if (size > 0) cutover::ReportInput(socket, size);
+  return size;
+}

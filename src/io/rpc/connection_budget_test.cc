@@ -1,0 +1,105 @@
+#include "rpc/connection_budget.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include <list>
+#include <thread>
+
+#include "base/units.h"
+#include "socket/endpoint.h"
+
+namespace cutover {
+namespace {
+
+// Like the host's account, it forgets each charge.
+class FixedAccount final : public MemoryAccount {
+ public:
+  absl::Status Charge(uint64_t size_bytes, MemoryUse use) override {
+    return size_bytes <= GetAvailableBytes(use) ? absl::OkStatus()
+                                                : absl::ResourceExhaustedError("short");
+  }
+  uint64_t GetAvailableBytes(MemoryUse use) override {
+    return use == MemoryUse::kEssential ? kGiB : state_bytes;
+  }
+
+  uint64_t state_bytes = 0;
+};
+
+class ConnectionBudgetTest : public testing::Test {
+ protected:
+  struct Connection {
+    FileDescriptor client;
+    FileDescriptor server;
+    SocketAddress peer;
+
+    bool IsReset() const {
+      pollfd entry = {.fd = server.Get()};
+      return poll(&entry, 1, 0) == 1;
+    }
+  };
+
+  ~ConnectionBudgetTest() override { budget_->Stop(); }
+
+  Connection& Connect() {
+    const SocketAddress address = SocketAddress::GetLocalAddress(listener_.Get());
+    FileDescriptor client(socket(AF_INET, SOCK_STREAM, 0));
+    EXPECT_EQ(connect(client.Get(), address.Get(), address.GetSize()), 0);
+    pollfd entry = {.fd = listener_.Get(), .events = POLLIN};
+    poll(&entry, 1, -1);
+    const SocketAddress peer = SocketAddress::GetLocalAddress(client.Get());
+    connections_.push_back(
+        {std::move(client), FileDescriptor(accept(listener_.Get(), nullptr, nullptr)), peer});
+    return connections_.back();
+  }
+
+  bool Admit(const Connection& connection) {
+    return budget_->AdmitConnection(connection.server.Get(), connection.peer).ok();
+  }
+
+  // The address is as a dual-stack listener may give it.
+  void MakeCall(const Connection& connection, Access access) {
+    ConnectionBudget::CallRecord(
+        budget_, fmt::format("ipv6:%5B::ffff:127.0.0.1%5D:{}", connection.peer.GetPort()),
+        {.access = access}, [] {})
+        .OnRequestReceived();
+  }
+
+  FixedAccount account_;
+  std::shared_ptr<ConnectionBudget> budget_ =
+      std::make_shared<ConnectionBudget>(account_, [](const ConnectionBudget::Task&) {});
+  FileDescriptor listener_ = BindTcpListener("127.0.0.1:0").value();
+  std::list<Connection> connections_;
+};
+
+TEST_F(ConnectionBudgetTest, ConnectionStaysChargedUntilItsFirstCall) {
+  account_.state_bytes = 40 * kMiB;
+  for (int count = 0; count < 160; ++count) ASSERT_TRUE(Admit(Connect()));
+  const Connection& last = Connect();
+  EXPECT_FALSE(Admit(last));
+  MakeCall(connections_.front(), Access::kRead);
+  EXPECT_TRUE(Admit(last));
+}
+
+TEST_F(ConnectionBudgetTest, NewConnectionReplacesTheIdlestOfTheClientThatHasMost) {
+  for (int index = 0; index < 128; ++index) {
+    ASSERT_TRUE(Admit(Connect()));
+    MakeCall(connections_.back(), index == 0 ? Access::kChange : Access::kActAsGuest);
+  }
+  MakeCall(*std::next(connections_.begin()), Access::kActAsGuest);
+  const Connection& newcomer = Connect();
+  ASSERT_FALSE(Admit(newcomer));
+  const auto idlest = std::next(connections_.begin(), 2);
+  // Each is then old enough.
+  std::this_thread::sleep_for(1s);
+  ASSERT_TRUE(budget_->EvictConnection());
+  EXPECT_TRUE(idlest->IsReset());
+  EXPECT_EQ(std::ranges::count_if(connections_, &Connection::IsReset), 1);
+  EXPECT_FALSE(Admit(newcomer));
+  connections_.erase(idlest);
+  EXPECT_TRUE(Admit(newcomer));
+}
+
+}  // namespace
+}  // namespace cutover

@@ -1,0 +1,116 @@
+"""No number of API clients ends a full host, or locks its operator out."""
+
+import contextlib
+import json
+import os
+import re
+import resource
+from pathlib import Path
+
+import grpc
+import pytest
+
+from harness import CUTOVER, MEBIBYTE, TIMEOUT_SECONDS, Guest, fill_memory, read_memory, wait_until
+from limits_harness import (disable_overcommit, enter_cgroup,
+                            fill_host, limit_resource, open_channels, restart_with_limit)
+
+CLIENT_COUNT = 300
+LIMIT_BYTES = 512 * MEBIBYTE
+FIND_METHOD = "/cutover.v1.Cutover/FindLocalVm"
+
+
+@pytest.fixture
+def pair(start_cluster):
+    cluster = start_cluster("--racks", 1, "--hosts-per-rack", 2, "--directory-members", 1,
+                            "--host-memory", "4GiB")
+    disable_overcommit(cluster, "r0h0")
+    return cluster
+
+
+@contextlib.contextmanager
+def limit_host(cluster, limit_name):
+    """Put the empty host r0h0 under RLIMIT_DATA or a cgroup's limit."""
+    if limit_name == "RLIMIT_DATA":
+        restart_with_limit(cluster, "r0h0", f"--data={LIMIT_BYTES}")
+        yield
+        return
+    with enter_cgroup(cluster.get_pid("r0h0"), "memory") as cgroup:
+        (cgroup / limit_name).write_text(str(LIMIT_BYTES))
+        yield
+
+
+def start_readers(cluster):
+    """Their low priority spares the other tests."""
+    guests = [Guest(cluster.spawn("-n", 5, CUTOVER, "guest", "web", program="nice"))
+              for _ in range(CLIENT_COUNT)]
+    for guest in guests:
+        guest.send("read_memory", address=0, length=1)
+    return guests
+
+
+def read_status_bytes(pid, field):
+    return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * 1024
+
+
+@pytest.mark.parametrize("limit_name", ["RLIMIT_DATA", "memory.limit_in_bytes"])
+def test_full_host_serves_many_small_clients_and_can_be_drained(pair, limit_name):
+    with limit_host(pair, limit_name):
+        web = pair.create_guest("web", "r0h0", "2MiB")
+        contents = fill_memory(web, 1)
+        fill_host(pair, "r0h0", limit_name)
+        for call in ({"op": "write_memory", "hex": contents.hex()},
+                     {"op": "read_memory", "length": len(contents)}):
+            pair.run("guest", "web", input_text=(json.dumps({"address": 0, **call}) + "\n") * 20)
+        for guest in start_readers(pair):
+            assert guest.receive()["hex"] == contents[:1].hex()
+        pair.run("drain", "r0h0")
+    assert read_memory(web, MEBIBYTE) == contents
+
+
+def test_thread_takes_little_of_a_host_under_an_rlimit(pair):
+    """gRPC starts threads on demand, so each must be cheap. They took 9.5 MiB."""
+    restart_with_limit(pair, "r0h0", f"--data={LIMIT_BYTES}")
+    pid = pair.get_pid("r0h0")
+    assert read_status_bytes(pid, "VmData") / len(os.listdir(f"/proc/{pid}/task")) < 2 * MEBIBYTE
+
+
+def test_connections_that_take_every_descriptor_do_not_lock_out_the_operator(pair):
+    pair.create_vm("web", "r0h0")
+    pid = pair.get_pid("r0h0")
+    with limit_resource(pid, resource.RLIMIT_NOFILE, len(os.listdir(f"/proc/{pid}/fd")) + 80):
+        with open_channels(pair, "r0h0", 100) as channels:
+            for call in [channel.unary_unary(FIND_METHOD).future(b"", TIMEOUT_SECONDS)
+                         for channel in channels]:
+                call.code()
+            assert "RLIMIT_NOFILE" in pair.read_log("r0h0")
+            pair.run("vm", "destroy", "web")
+
+
+def test_full_host_admits_a_vm_again_after_a_flood(pair):
+    restart_with_limit(pair, "r0h0", f"--data={LIMIT_BYTES}")
+    resident = pair.create_guest("resident", "r0h0")
+    pair.create_vm("placeholder", "r0h0", "12MiB")
+    fill_host(pair, "r0h0", "RLIMIT_DATA")
+    pair.run("vm", "destroy", "placeholder")
+    for connection_count, request in ((60, b"\x0a\x80\x80\xc0\x01" + b"x" * 3 * MEBIBYTE),
+                                      (400, b"")):
+        with open_channels(pair, "r0h0", connection_count) as channels:
+            for call in [channel.unary_unary(FIND_METHOD).future(request, TIMEOUT_SECONDS)
+                         for channel in channels * 2]:
+                call.code()
+    wait_until(lambda: pair.run("vm", "create", "late", "--host", "r0h0", "--memory", "4MiB",
+                                expected_status=None).returncode == 0, "r0h0 admits a VM")
+    contents = fill_memory(resident, 1)
+    assert read_memory(resident, MEBIBYTE) == contents
+
+
+def test_oversized_request_is_refused_before_it_is_buffered(pair):
+    pid = pair.get_pid("r0h0")
+    with open_channels(pair, "r0h0", 1) as [channel]:
+        method = channel.unary_unary(FIND_METHOD)
+        method.future(b"", TIMEOUT_SECONDS).code()
+        peak_bytes = read_status_bytes(pid, "VmHWM")
+        call = method.future(bytes(256 * MEBIBYTE), TIMEOUT_SECONDS)
+        assert call.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
+        assert read_status_bytes(pid, "VmHWM") - peak_bytes < 128 * MEBIBYTE
+        assert "larger than the limit of 4 MiB" in call.details()
