@@ -97,12 +97,19 @@ absl::StatusOr<std::vector<std::string>> SelectFenceEndpoints(ClusterClient& cli
   }
   if (addresses_by_version.size() <= 1) return client.GetEndpoints();
   absl::Status error;
-  for (auto& [version, addresses] : addresses_by_version) {
-    error = client.GetRpc()
-                .CallFirst<v1::GetLogSegmentReply>(addresses, v1::GetLogSegmentRequest(),
-                                                   kFenceEndpointTimeout)
-                .status();
-    if (error.ok()) return std::vector{addresses.front()};
+  for (const auto& [version, addresses] : addresses_by_version) {
+    const auto replies = client.GetRpc().CallEach<v1::GetLogSegmentReply>(
+        addresses, v1::GetLogSegmentRequest(), kFenceEndpointTimeout,
+        [](const auto& reply) { return reply.ok(); });
+    bool has_answer = false;
+    for (size_t index = 0; index < replies.size(); ++index) {
+      if (replies[index].ok()) return std::vector{addresses[index]};
+      if (has_answer) continue;
+      error = replies[index].status();
+      has_answer = !IsConnectionError(error);
+    }
+    // A host that refuses for now is no reason for a weaker check.
+    if (has_answer) break;
   }
   return error;
 }

@@ -35,9 +35,15 @@ def client_library(library_directory, monkeypatch):
 
 
 @pytest.mark.usefixtures("client_library")
+@pytest.mark.parametrize("silent_host_count", [0, 24])
 @run_in_namespace
-def test_fence_is_served_by_the_newest_version(fleet):
+def test_fence_is_served_by_the_newest_version(fleet, silent_host_count):
     start_mixed_fleet(fleet, "0.4.0", "old")
+    # These have the newest version, and their names come first.
+    silent_hosts = [f"a{index}" for index in range(silent_host_count)]
+    fleet.start_hosts(*silent_hosts)
+    for host in silent_hosts:
+        fleet.send_signal(host, signal.SIGSTOP)
     fleet.set_endpoints("old")
     fleet.cut_off_from_hosts("target")
     for program, *arguments in ((CUTOVER, "host", "fence", "target"),

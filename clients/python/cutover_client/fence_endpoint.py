@@ -26,6 +26,7 @@ def select_fence_endpoint(connection: Connection, host_records: Iterable[Any]) -
     if len(addresses_by_version) <= 1:
         return None
     for version in sorted(addresses_by_version, reverse=True):
+        refusal = None
         for address, reply in connection.call_each_host(
             addresses_by_version[version],
             "Cutover/GetLogSegment",
@@ -35,4 +36,9 @@ def select_fence_endpoint(connection: Connection, host_records: Iterable[Any]) -
         ):
             if not isinstance(reply, CutoverError):
                 return address
+            if reply.is_answer:
+                refusal = reply
+        # A host that refuses for now is no reason for a weaker check.
+        if refusal is not None:
+            raise refusal
     raise CutoverError("UNAVAILABLE", "no host can serve the fence")
