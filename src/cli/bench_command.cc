@@ -124,7 +124,8 @@ void AddBenchCommand(CommandTree& tree) {
   CLI::App& command = tree.AddCommand(
       tree.GetRoot(),
       {.name = "bench",
-       .description = "Runs a scenario on real host processes and etcd, and checks every promise.",
+       .description =
+           "Runs a scenario on real host processes and etcd, and checks promises P1 to P5.",
        .example = "cutover bench scenarios/smoke.toml\n"
                   "cutover bench scenarios/rack-drain.toml --json --seed 7 --html report.html\n"
                   "cutover bench scenarios/rack-drain.toml --machines m0,m1,m2 --machine-index 1 "

@@ -181,7 +181,7 @@ void AddVerifyCommand(CommandTree& tree, CLI::App& cluster_command) {
   CLI::App& command = tree.AddCommand(
       cluster_command,
       {.name = "verify",
-       .description = "Stops the traffic of `cluster up --scenario` and checks every promise",
+       .description = "Stops the traffic of `cluster up --scenario` and checks promises P1 to P5",
        .example = "cutover cluster verify --cluster /tmp/demo --json"},
       [html_file](const CommandContext& context) -> absl::StatusOr<int> {
         CUTOVER_RETURN_IF_ERROR(CheckHtmlFile(*html_file));

@@ -54,13 +54,13 @@ absl::StatusOr<int> RunMigrate(ClusterClient& client, const Arguments& arguments
 
 void AddMigrateCommand(CommandTree& tree) {
   auto arguments = std::make_shared<Arguments>();
-  CLI::App& command =
-      tree.AddCommand(tree.GetRoot(),
-                      {"migrate", "Move a VM and wait: exit status 0 if it moved, 1 if not",
-                       "cutover migrate web --to r1h0"},
-                      WithCluster([arguments](ClusterClient& client, bool is_json) {
-                        return RunMigrate(client, *arguments, is_json);
-                      }));
+  CLI::App& command = tree.AddCommand(
+      tree.GetRoot(),
+      {"migrate", "Move a VM and wait: exit status 0 if it moved, 1 if not or if unknown",
+       "cutover migrate web --to r1h0"},
+      WithCluster([arguments](ClusterClient& client, bool is_json) {
+        return RunMigrate(client, *arguments, is_json);
+      }));
   command.add_option("VM", arguments->vm, "Name of the VM")->required();
   command
       .add_option("--to", arguments->options.destination,

@@ -28,7 +28,7 @@ TEST(RenderHtmlTest, EscapesEveryTextOfTheReport) {
 
 TEST(RenderHtmlTest, OmitsChartsThatHaveNoData) {
   const std::string page = RenderHtml({});
-  EXPECT_THAT(page, HasSubstr("Passed: every promise was kept."));
+  EXPECT_THAT(page, HasSubstr("Passed: P1 to P5 were kept."));
   EXPECT_THAT(page, Not(HasSubstr("<svg")));
 }
 

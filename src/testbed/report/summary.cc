@@ -146,8 +146,8 @@ std::string DescribeOutcome(const Report& report) {
   }
   if (!broken_ids.empty()) return fmt::format("Failed: {} broken.", broken_ids);
   if (GetExitStatus(report) != 0) return "Failed: the run did not end as planned.";
-  if (report.vms.lost + report.operations.failed == 0) return "Passed: every promise was kept.";
-  return fmt::format("Passed: every promise was kept. Killed hosts cost {} VMs and {} operations.",
+  if (report.vms.lost + report.operations.failed == 0) return "Passed: P1 to P5 were kept.";
+  return fmt::format("Passed: P1 to P5 were kept. Killed hosts cost {} VMs and {} operations.",
                      FormatCount(report.vms.lost), FormatCount(report.operations.failed));
 }
 
