@@ -39,7 +39,8 @@ absl::StatusOr<int> PrintVmChannels(ClusterClient& client, const std::string& na
   const auto reply =
       VmLocator(client, name).CallOwner<v1::ListChannelsReply>(v1::ListChannelsRequest());
   if (!reply.ok()) return reply.status();
-  const absl::StatusOr<std::vector<v1::VmInfo>> vms = ListVms(client);
+  const absl::StatusOr<std::vector<v1::VmInfo>> vms =
+      ListVms(client, {}, /*accepts_unknown_state=*/true);
   if (!vms.ok()) return vms.status();
   std::map<uint64_t, const v1::VmInfo*> vms_by_id;
   for (const v1::VmInfo& vm : *vms) vms_by_id[vm.spec().id()] = &vm;

@@ -16,6 +16,7 @@
 #include "cli/vm_channels.h"
 #include "client/host_operations.h"
 #include "client/vm_operations.h"
+#include "directory/generation.h"
 #include "directory/names.h"
 #include "hypervisor/guest_memory.h"
 #include "rpc/enum_names.h"
@@ -105,14 +106,15 @@ absl::StatusOr<int> RunCreate(ClusterClient& client, const CreateArguments& argu
                  is_json);
 }
 
-absl::StatusOr<std::vector<v1::VmInfo>> SelectVms(ClusterClient& client, const VmFilter& filter) {
+absl::StatusOr<std::vector<v1::VmInfo>> SelectVms(ClusterClient& client, const VmFilter& filter,
+                                                  bool accepts_unknown_state) {
   std::set<std::string> host_names;
   if (!filter.hosts.names.empty() || !filter.hosts.racks.empty()) {
     const absl::StatusOr<std::vector<HostReport>> hosts = SelectHosts(client, filter.hosts);
     if (!hosts.ok()) return hosts.status();
     for (const HostReport& host : *hosts) host_names.insert(host.status.info().name());
   }
-  absl::StatusOr<std::vector<v1::VmInfo>> vms = ListVms(client, host_names);
+  absl::StatusOr<std::vector<v1::VmInfo>> vms = ListVms(client, host_names, accepts_unknown_state);
   if (!vms.ok()) return vms;
   std::erase_if(*vms, [&](const v1::VmInfo& vm) {
     return !filter.states.empty() &&
@@ -122,7 +124,11 @@ absl::StatusOr<std::vector<v1::VmInfo>> SelectVms(ClusterClient& client, const V
 }
 
 absl::StatusOr<int> RunList(ClusterClient& client, const VmFilter& filter, bool is_json) {
-  const absl::StatusOr<std::vector<v1::VmInfo>> vms = SelectVms(client, filter);
+  absl::StatusOr<std::vector<v1::VmInfo>> vms =
+      SelectVms(client, filter, std::ranges::count(filter.states, "unknown") > 0);
+  // An incomplete list is printed, and the command fails.
+  const absl::Status status = vms.status();
+  if (IsRecoveryError(status)) vms = SelectVms(client, filter, /*accepts_unknown_state=*/true);
   if (!vms.ok()) return vms.status();
   if (is_json) {
     ordered_json list = ordered_json::array();
@@ -131,6 +137,7 @@ absl::StatusOr<int> RunList(ClusterClient& client, const VmFilter& filter, bool 
   } else {
     PrintVmTable(*vms);
   }
+  CUTOVER_RETURN_IF_ERROR(status);
   return kExitSuccess;
 }
 
@@ -227,8 +234,9 @@ void AddListCommand(CommandTree& tree, CLI::App& group) {
       ->type_name("HOST");
   command.add_option("--rack", filter->hosts.racks, "Only the VMs of these racks")->type_name("N");
   command.add_option("--state", filter->states, "Only the VMs in these states")
-      ->transform(CLI::IsMember({"running", "migrating", "suspended", "lost", "exited", "crashed"},
-                                CLI::ignore_case));
+      ->transform(CLI::IsMember(
+          {"running", "migrating", "suspended", "lost", "unknown", "exited", "crashed"},
+          CLI::ignore_case));
 }
 
 void AddDestroyCommand(CommandTree& tree, CLI::App& group) {

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "client/vm_locator.h"
+#include "directory/generation.h"
 #include "directory/names.h"
 
 namespace cutover {
@@ -73,6 +74,10 @@ absl::StatusOr<MigrateResult> MigrateOperation::Run() {
   while (true) {
     const absl::Status found = FindSource();
     if (absl::IsNotFound(found) || absl::IsInvalidArgument(found)) return found;
+    if (IsRecoveryError(found) && GetSteadyTime() < deadline) {
+      std::this_thread::sleep_for(kPollInterval);
+      continue;
+    }
     if (!found.ok()) return CreateFailure(initial_, std::string(found.message()));
     const absl::StatusOr<v1::MigrateVmReply> reply = CallSource();
     if (reply.ok() && reply->is_recorded()) return ConvertRecordedAttempt(reply->attempt());

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
+
+#include "directory/generation.h"
 
 namespace cutover {
 namespace {
@@ -24,8 +27,9 @@ bool IsOwned(v1::VmPresence presence) {
 }
 
 std::string DescribeLoss(const v1::VmInfo& vm) {
-  return fmt::format("VM {} is lost: its only copy was on host {}, which is fenced",
-                     vm.spec().name(), vm.host());
+  return fmt::format(
+      "VM {} is lost: its only copy was on host {}, which is fenced or no longer has it",
+      vm.spec().name(), vm.host());
 }
 
 absl::Status CreateUnknownResultError(const std::string& vm_name, const std::string& cause) {
@@ -52,9 +56,16 @@ absl::StatusOr<v1::GetVmReply> VmLocator::ReadRecord(Duration timeout) {
   v1::GetVmRequest request;
   request.set_name(name_);
   request.set_id(id_);
+  request.set_accepts_unknown_state(true);
   absl::StatusOr<v1::GetVmReply> reply = client_.CallAnyHost<v1::GetVmReply>(request, timeout);
   if (!IsConnectionError(reply.status())) has_reached_host_ = true;
-  if (reply.ok()) id_ = reply->vm().spec().id();
+  if (!reply.ok()) return reply;
+  // Such a record may be a backup's, of another VM that had the name.
+  if (reply->vm().state() == v1::VmInfo::UNKNOWN) {
+    unconfirmed_addresses_.assign(reply->api_addresses().begin(), reply->api_addresses().end());
+    return CreateRecoveryError(fmt::format("the state of VM {} is unknown", name_));
+  }
+  id_ = reply->vm().spec().id();
   return reply;
 }
 
@@ -108,7 +119,10 @@ absl::Status VmLocator::SearchFleet(Duration timeout) {
   if (IsOverload(record.status()) && id_ != 0)
     record = absl::UnavailableError(record.status().message());
   if (!record.ok()) {
-    const bool is_found = IsRetryable(record.status()) && AskHosts(client_.GetEndpoints(), timeout);
+    std::set addresses(client_.GetEndpoints().begin(), client_.GetEndpoints().end());
+    addresses.insert(unconfirmed_addresses_.begin(), unconfirmed_addresses_.end());
+    const bool is_found =
+        IsRetryable(record.status()) && AskHosts({addresses.begin(), addresses.end()}, timeout);
     return is_found ? absl::OkStatus() : record.status();
   }
   if (AskHosts({record->api_addresses().begin(), record->api_addresses().end()}, timeout)) {

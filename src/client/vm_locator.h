@@ -71,6 +71,8 @@ class VmLocator {
   std::string name_;
   uint64_t id_ = 0;
   std::string address_;
+  // The hosts of the last record whose state was UNKNOWN.
+  std::vector<std::string> unconfirmed_addresses_;
   bool has_reached_host_ = false;
 };
 

@@ -11,12 +11,16 @@
 #include "client/host_operations.h"
 #include "client/random_id.h"
 #include "client/vm_locator.h"
+#include "directory/generation.h"
 #include "directory/names.h"
 
 namespace cutover {
 namespace {
 
 constexpr Duration kRetryDelay = 20ms;
+// Outlasts a recovery of the directory in which every host reports.
+constexpr Duration kRecoveryTimeout = 20s;
+constexpr Duration kRecoveryPollInterval = 250ms;
 constexpr Duration kListTimeout = 60s;
 constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kFirstProbeTimeout = 1s;
@@ -68,6 +72,16 @@ absl::Status MarkSuspendedVms(ClusterClient& client, std::vector<v1::VmInfo>& vm
   std::erase_if(candidates, is_running);
   for (v1::VmInfo* vm : candidates) vm->set_state(v1::VmInfo::SUSPENDED);
   return absl::OkStatus();
+}
+
+absl::StatusOr<v1::CreateVmReply> RequestCreation(ClusterClient& client, const std::string& address,
+                                                  const v1::CreateVmRequest& request) {
+  const TimePoint deadline = GetSteadyTime() + kRecoveryTimeout;
+  while (true) {
+    auto reply = client.GetRpc().Call<v1::CreateVmReply>(address, request, kDefaultCallTimeout);
+    if (!IsRecoveryError(reply.status()) || GetSteadyTime() >= deadline) return reply;
+    std::this_thread::sleep_for(kRecoveryPollInterval);
+  }
 }
 
 absl::Status RequestDestruction(ClusterClient& client, VmLocator& locator) {
@@ -176,8 +190,7 @@ absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
   request.set_host(host_name);
   request.set_image(image.file);
   request.mutable_arguments()->Assign(image.arguments.begin(), image.arguments.end());
-  const auto reply =
-      client.GetRpc().Call<v1::CreateVmReply>(host.api_address(), request, kDefaultCallTimeout);
+  const auto reply = RequestCreation(client, host.api_address(), request);
   if (reply.ok()) return reply->vm();
   if (!IsConnectionError(reply.status())) return reply.status();
   return CreateUnknownResultError(
@@ -206,6 +219,7 @@ absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name)
   CUTOVER_RETURN_IF_ERROR(ValidateName("VM", name));
   v1::GetVmRequest request;
   request.set_name(name);
+  request.set_accepts_unknown_state(true);
   const auto reply = client.CallAnyHost<v1::GetVmReply>(request);
   if (!reply.ok()) return reply.status();
   std::vector<v1::VmInfo> vms = {reply->vm()};
@@ -217,8 +231,10 @@ absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name)
 }
 
 absl::StatusOr<std::vector<v1::VmInfo>> ListVms(ClusterClient& client,
-                                                const std::set<std::string>& host_names) {
+                                                const std::set<std::string>& host_names,
+                                                bool accepts_unknown_state) {
   v1::ListVmsRequest request;
+  request.set_accepts_unknown_state(accepts_unknown_state);
   request.mutable_hosts()->Assign(host_names.begin(), host_names.end());
   absl::StatusOr<v1::ListVmsReply> reply = FetchVmList(client, request);
   if (!reply.ok()) return reply.status();

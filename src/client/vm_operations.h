@@ -30,8 +30,10 @@ absl::Status DestroyVm(ClusterClient& client, const std::string& name, uint64_t 
 // These two ask the hosts of each migrating VM too, since the directory cannot tell an interrupted
 // handoff from a pre-copy. The list is in ascending order of name.
 absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name);
-// Unless `host_names` is empty, only the VMs of those hosts.
+// Unless `host_names` is empty, only the VMs of those hosts. While the directory recovers, the list
+// may lack VMs or have unknown ones, which is IsRecoveryError unless `accepts_unknown_state`.
 absl::StatusOr<std::vector<v1::VmInfo>> ListVms(ClusterClient& client,
-                                                const std::set<std::string>& host_names = {});
+                                                const std::set<std::string>& host_names = {},
+                                                bool accepts_unknown_state = false);
 
 }  // namespace cutover

@@ -7,9 +7,10 @@ namespace {
 
 v1::VmInfo::State GetVmState(const VmView& view) {
   if (view.IsLost()) return v1::VmInfo::LOST;
+  if (view.IsUnknown()) return v1::VmInfo::UNKNOWN;
   if (!view.IsInHandoff()) return v1::VmInfo::RUNNING;
-  return view.is_owner_fenced || view.is_destination_fenced ? v1::VmInfo::SUSPENDED
-                                                            : v1::VmInfo::MIGRATING;
+  return view.MayOwnerHoldCopy() && view.MayDestinationHoldCopy() ? v1::VmInfo::MIGRATING
+                                                                  : v1::VmInfo::SUSPENDED;
 }
 
 }  // namespace

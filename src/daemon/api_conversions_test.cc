@@ -37,5 +37,32 @@ TEST(ApiConversionsTest, VmInAHandoffIsLostOnlyWithBothSides) {
   EXPECT_EQ(DescribeVm(VmRecord::MIGRATING, true, true), "lost a 3");
 }
 
+TEST(ApiConversionsTest, VmWithoutAClaimIsUnknownUntilTheDirectoryOpens) {
+  VmView view{.generation = {.id = 2, .is_open = false}};
+  view.record.set_state(VmRecord::SETTLED);
+  view.record.mutable_owner()->set_name("a");
+  view.record.set_owner_generation(1);
+  EXPECT_EQ(ConvertVm(view).state(), v1::VmInfo::UNKNOWN);
+  view.generation.is_open = true;
+  EXPECT_EQ(ConvertVm(view).state(), v1::VmInfo::LOST);
+  view.record.set_owner_generation(2);
+  EXPECT_EQ(ConvertVm(view).state(), v1::VmInfo::RUNNING);
+}
+
+TEST(ApiConversionsTest, OnlyFencesLoseAVmThatALegacyHostMayHold) {
+  VmView view{.generation = {.id = 2}};
+  view.record.set_state(VmRecord::SETTLED);
+  view.record.mutable_owner()->set_name("a");
+  EXPECT_EQ(ConvertVm(view).state(), v1::VmInfo::RUNNING);
+  view.record.set_owner_generation(1);
+  view.has_legacy_host = true;
+  EXPECT_EQ(ConvertVm(view).state(), v1::VmInfo::RUNNING);
+  view.has_legacy_host = false;
+  view.generation.has_legacy_hosts = true;
+  EXPECT_EQ(ConvertVm(view).state(), v1::VmInfo::RUNNING);
+  view.is_owner_fenced = true;
+  EXPECT_EQ(ConvertVm(view).state(), v1::VmInfo::LOST);
+}
+
 }  // namespace
 }  // namespace cutover

@@ -11,6 +11,8 @@
 #include "daemon/drain_service.h"
 #include "daemon/fence_guard.h"
 #include "daemon/wall_clock.h"
+#include "directory/generation.h"
+#include "directory/recovery.h"
 #include "directory/vm_snapshot.h"
 #include "drain/drain_client.h"
 
@@ -50,6 +52,11 @@ FenceCommand DecideFence(const HostView& host, uint64_t incarnation, FenceGuard&
   return {.result = reply.SerializeAsString(), .challenge = *challenge, .check_write = [&guard] {
             return guard.CheckNoOutage();
           }};
+}
+
+absl::StatusOr<VmView> RefuseDestroyedVm(absl::StatusOr<VmView> view) {
+  if (!view.ok() || view->record.state() != records::VmRecord::DESTROYED) return view;
+  return absl::NotFoundError(fmt::format("VM {} was destroyed", view->record.spec().name()));
 }
 
 }  // namespace
@@ -182,39 +189,69 @@ void FleetService::OfferIfOrphaned(const VmView& view) const {
   if (view.IsOrphaned()) offer_view_(view);
 }
 
+absl::Status FleetService::CheckHostsHaveReported(const std::set<std::string>& names) const {
+  const auto read = directory_.Await<absl::StatusOr<TransactionResult>>(
+      [](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
+        return client.Commit({.on_success = {StoreOperation::Get(std::string(kGenerationKey))}},
+                             kDirectoryTimeout, done);
+      });
+  if (!read.ok() || read->generation.is_open) return read.status();
+  const absl::StatusOr<std::vector<HostView>> hosts = directory_.ListHosts();
+  if (!hosts.ok()) return hosts.status();
+  std::set<std::string> awaited_names;
+  for (const HostView& host : *hosts) {
+    const std::string& name = host.record.ref().name();
+    if (IsAwaited(host, read->generation) && (names.empty() || names.contains(name)))
+      awaited_names.insert(name);
+  }
+  return awaited_names.empty() ? absl::OkStatus() : CreateMissingReportsError(awaited_names);
+}
+
 absl::StatusOr<v1::ListVmsReply> FleetService::ListVms(const v1::ListVmsRequest& request) const {
+  const std::set<std::string> hosts(request.hosts().begin(), request.hosts().end());
+  if (!request.accepts_unknown_state()) CUTOVER_RETURN_IF_ERROR(CheckHostsHaveReported(hosts));
   const absl::StatusOr<std::vector<VmView>> views = directory_.ListVms();
   if (!views.ok()) return views.status();
-  const std::set<std::string> hosts(request.hosts().begin(), request.hosts().end());
   v1::ListVmsReply reply;
   for (const VmView& view : *views) {
     OfferIfOrphaned(view);
     v1::VmInfo vm = ConvertVm(view);
-    if (hosts.empty() || hosts.contains(vm.host())) *reply.add_vms() = std::move(vm);
+    if (!hosts.empty() && !hosts.contains(vm.host())) continue;
+    if (view.IsUnknown() && !request.accepts_unknown_state()) return CreateUnknownVmError(view);
+    *reply.add_vms() = std::move(vm);
   }
   return reply;
 }
 
-absl::StatusOr<VmId> FleetService::ResolveVm(const v1::GetVmRequest& request) const {
-  if (request.id() != 0) return VmId{request.id()};
-  if (!request.require_unique_name()) return directory_.ResolveVmName(request.name());
+absl::StatusOr<VmView> FleetService::FindVm(const v1::GetVmRequest& request) const {
+  if (request.id() != 0) return RefuseDestroyedVm(ReadVm(VmId{request.id()}));
+  if (!request.require_unique_name()) return RefuseDestroyedVm(directory_.FindVm(request.name()));
+  const absl::StatusOr<VmId> vm = ResolveUniqueName(request.name());
+  if (!vm.ok()) return vm.status();
+  absl::StatusOr<VmView> view = RefuseDestroyedVm(ReadVm(*vm));
+  // The name may be a backup's, and belong to a VM that its host has yet to report.
+  if (view.ok() && view->IsUnknown()) return CreateUnknownVmError(*view);
+  return view;
+}
+
+absl::StatusOr<VmId> FleetService::ResolveUniqueName(const std::string& name) const {
   const auto ids = directory_.Await<absl::StatusOr<std::set<VmId>>>(
       [&](StoreClient& /*client*/, FleetDirectory& fleet, auto done) {
-        return fleet.ListVmIdsByName(request.name(), done);
+        return fleet.ListVmIdsByName(name, done);
       });
   if (!ids.ok()) return ids.status();
-  if (ids->empty()) return absl::NotFoundError(fmt::format("no VM is named '{}'", request.name()));
+  if (ids->empty()) return absl::NotFoundError(fmt::format("no VM is named '{}'", name));
   if (ids->size() == 1) return *ids->begin();
   std::vector<std::string> descriptions;
   for (const VmId id : *ids) {
-    const absl::StatusOr<VmView> view = ReadVm(id);
+    const absl::StatusOr<VmView> view = RefuseDestroyedVm(ReadVm(id));
     if (!view.ok()) return absl::UnavailableError(view.status().message());
     descriptions.push_back(fmt::format("id {:016x} {}on host {}", static_cast<uint64_t>(id),
                                        view->IsLost() ? "lost " : "", ConvertVm(*view).host()));
   }
   return absl::FailedPreconditionError(fmt::format(
       "{} VMs are named '{}' since a restore of the directory ({}): select one by its id",
-      ids->size(), request.name(), fmt::join(descriptions, "; ")));
+      ids->size(), name, fmt::join(descriptions, "; ")));
 }
 
 absl::StatusOr<VmView> FleetService::ReadVm(VmId vm) const {
@@ -223,25 +260,21 @@ absl::StatusOr<VmView> FleetService::ReadVm(VmId vm) const {
         return ReadVmSnapshot(client, vm, nullptr, kDirectoryTimeout, done);
       });
   if (!snapshot.ok()) return snapshot.status();
-  const records::VmRecord& record = snapshot->view.record;
-  if (record.state() == records::VmRecord::DESTROYED) {
-    return absl::NotFoundError(fmt::format("VM {} was destroyed", record.spec().name()));
-  }
   return snapshot->view;
 }
 
 absl::StatusOr<v1::GetVmReply> FleetService::GetVm(const v1::GetVmRequest& request,
                                                    const CallInfo& call) const {
   if (request.id() == 0) CUTOVER_RETURN_IF_ERROR(call.CheckVmAccess(request.name()));
-  const absl::StatusOr<VmId> vm = ResolveVm(request);
-  if (!vm.ok()) return vm.status();
-  const absl::StatusOr<VmView> view = ReadVm(*vm);
+  const absl::StatusOr<VmView> view = FindVm(request);
   if (!view.ok()) return view.status();
   CUTOVER_RETURN_IF_ERROR(call.CheckVmAccess(view->record.spec().name()));
   CUTOVER_RETURN_IF_ERROR(CheckVmName(view->record.spec(), request.name()));
   OfferIfOrphaned(*view);
   v1::GetVmReply reply;
   *reply.mutable_vm() = ConvertVm(*view);
+  if (view->IsUnknown() && !request.accepts_unknown_state())
+    reply.mutable_vm()->set_state(v1::VmInfo::SUSPENDED);
   std::vector<std::string> names;
   if (!view->is_owner_fenced) names.push_back(view->record.owner().name());
   if (view->IsInHandoff() && !view->is_destination_fenced) {
@@ -249,8 +282,10 @@ absl::StatusOr<v1::GetVmReply> FleetService::GetVm(const v1::GetVmRequest& reque
   }
   for (const std::string& name : names) {
     const absl::StatusOr<HostView> host = directory_.GetHost(name);
+    // A restore may have erased the host's record, and NotFound would mean that the VM is gone.
+    if (absl::IsNotFound(host.status()) || IsRecoveryError(host.status())) continue;
     if (!host.ok()) return host.status();
-    reply.add_api_addresses(host->record.api_address());
+    if (!host->record.api_address().empty()) reply.add_api_addresses(host->record.api_address());
   }
   return reply;
 }

@@ -53,6 +53,14 @@ bool HasEnoughLiveHosts(const std::vector<const HostView*>& hosts, const Credent
   });
 }
 
+// A lost VM reads as unknown while the directory recovers, which must end no alert.
+void CarryOverLostCount(const FleetVmCounter::Counts& earlier, FleetVmCounter::Counts& counts) {
+  if (!earlier.contains(v1::VmInfo::LOST) || counts.empty()) return;
+  const uint64_t count = std::min(earlier.at(v1::VmInfo::LOST), counts[v1::VmInfo::UNKNOWN]);
+  counts[v1::VmInfo::UNKNOWN] -= count;
+  counts[v1::VmInfo::LOST] += count;
+}
+
 }  // namespace
 
 FleetVmCounter::FleetVmCounter(EtcdClient& etcd, const CredentialStore* credentials,
@@ -74,8 +82,10 @@ const FleetVmCounter::Counts& FleetVmCounter::GetCounts() {
   }
   if (pending_.wait_for(kMaxScrapeDelay) == std::future_status::ready) {
     // After an error the earlier counts stay, so that an outage of etcd ends no alert.
-    if (absl::StatusOr<Reading> reading = pending_.get(); reading.ok())
+    if (absl::StatusOr<Reading> reading = pending_.get(); reading.ok()) {
+      CarryOverLostCount(latest_.counts, reading->counts);
       latest_ = *std::move(reading);
+    }
   }
   return latest_.counts;
 }
@@ -95,7 +105,8 @@ absl::StatusOr<FleetVmCounter::Reading> FleetVmCounter::ReadDirectory() const {
   Counts counts = {{v1::VmInfo::RUNNING, 0},
                    {v1::VmInfo::MIGRATING, 0},
                    {v1::VmInfo::SUSPENDED, 0},
-                   {v1::VmInfo::LOST, 0}};
+                   {v1::VmInfo::LOST, 0},
+                   {v1::VmInfo::UNKNOWN, 0}};
   for (const VmView& vm : *vms) {
     ++counts[ConvertVm(vm).state()];
     if (vm.IsOrphaned()) on_orphan_(vm);

@@ -106,7 +106,10 @@ void GuestService::ResolveVmName(const std::string& name, GuestStreamClient::Nam
   auto pending = std::make_shared<PendingName>(PendingName{name, std::move(done)});
   const std::optional<VmId> known_vm = context_.host.FindVmByName(name);
   if (!known_vm.has_value()) return AskDirectory(pending);
-  if (!context_.store_client.IsAvailable()) return ProbeKnownVm(pending, *known_vm);
+  if (!context_.store_client.IsAvailable() ||
+      !context_.store_client.GetStore().GetAttachment().generation.is_open) {
+    return ProbeKnownVm(pending, *known_vm);
+  }
   AskDirectory(pending);
   pending->timeout = context_.store_client.Schedule(
       kKnownNameTimeout, [this, weak_pending = std::weak_ptr(pending), vm = *known_vm] {

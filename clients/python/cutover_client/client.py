@@ -35,7 +35,7 @@ PROBE_TIMEOUT_SECONDS = 1.0
 # A host of version 0.4.0 never sets is_confirmed. It answers a repeated request as soon as the
 # hosts have confirmed, and otherwise after this time.
 UNCONFIRMED_REPLY_DELAY_SECONDS = 1.0
-VM_STATES = ("running", "migrating", "suspended", "lost", "exited", "crashed")
+VM_STATES = ("running", "migrating", "suspended", "lost", "unknown", "exited", "crashed")
 
 
 class Client:
@@ -113,18 +113,22 @@ class Client:
     def list_vms(
         self, hosts: Sequence[str] = (), racks: Sequence[int] = (), states: Sequence[str] = ()
     ) -> list[Vm]:
-        """Returns the VMs of `hosts` and `racks` that are in `states`. Empty means any."""
+        """Returns the VMs of `hosts` and `racks` that are in `states`. Empty means any.
+
+        While the directory recovers, a list that may lack VMs or has some in the state "unknown"
+        raises UNAVAILABLE, unless `states` names that state.
+        """
         if unknown_states := set(states).difference(VM_STATES):
             raise ValueError(f"states has {min(unknown_states)!r}; expected some of {VM_STATES}")
         names = {host.name for host in self.list_hosts(hosts, racks)} if hosts or racks else set()
-        request = api_pb2.ListVmsRequest(hosts=names)
+        request = api_pb2.ListVmsRequest(hosts=names, accepts_unknown_state="unknown" in states)
         reply = self._connection.call_method("Cutover/ListVms", request, api_pb2.ListVmsReply)
         # A host of version 0.4.0 ignores the filter.
         vms = self._decode_vms([vm for vm in reply.vms if not names or vm.host in names])
         return [vm for vm in vms if not states or vm.state in states]
 
     def get_vm(self, name: str) -> Vm:
-        return self._decode_vms([VmLocator(self._connection, name).read_record().vm])[0]
+        return self._decode_vms([VmLocator(self._connection, name).fetch_record().vm])[0]
 
     def create_vm(
         self,

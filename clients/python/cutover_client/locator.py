@@ -9,6 +9,7 @@ from cutover.v1 import api_pb2
 from cutover_client.connection import Connection, CutoverError
 
 OWNER_PRESENCES = (api_pb2.VM_PRESENCE_OWNED, api_pb2.VM_PRESENCE_OUTGOING)
+RECOVERY_ERROR_PREFIX = "the directory (etcd) is recovering, so "
 MAX_HINT_COUNT = 8
 FIRST_SEARCH_TIMEOUT_SECONDS = 0.1
 MAX_SEARCH_TIMEOUT_SECONDS = 4.0
@@ -35,12 +36,25 @@ class VmLocator:
         # Of the last owner that was found.
         self.address = ""
         self.epoch = 0
+        # The hosts of the last record whose state was UNKNOWN.
+        self._unconfirmed_addresses: Sequence[str] = ()
 
-    def read_record(self, timeout_seconds: float | None = None, is_unique: bool = False) -> Any:
-        request = api_pb2.GetVmRequest(name=self.name, id=self.vm_id, require_unique_name=is_unique)
-        record = self.connection.call_method(
+    def fetch_record(self, timeout_seconds: float | None = None, is_unique: bool = False) -> Any:
+        request = api_pb2.GetVmRequest(
+            name=self.name, id=self.vm_id, require_unique_name=is_unique, accepts_unknown_state=True
+        )
+        return self.connection.call_method(
             "Cutover/GetVm", request, api_pb2.GetVmReply, timeout_seconds
         )
+
+    def read_record(self, timeout_seconds: float | None = None, is_unique: bool = False) -> Any:
+        """Like fetch_record, and keeps to that VM from now on."""
+        record = self.fetch_record(timeout_seconds, is_unique)
+        # Such a record may be a backup's, of another VM that had the name.
+        if record.vm.state == api_pb2.VmInfo.UNKNOWN:
+            self._unconfirmed_addresses = record.api_addresses
+            message = f"{RECOVERY_ERROR_PREFIX}the state of VM {self.name} is unknown"
+            raise CutoverError("UNAVAILABLE", message)
         self.vm_id = record.vm.spec.id
         return record
 
@@ -129,9 +143,10 @@ class VmLocator:
             record = self.read_record(timeout_seconds)
         except CutoverError as error:
             self._raise_unless_transient(error)
-            return self._ask_hosts(self.connection.endpoints, timeout_seconds)
+            addresses = dict.fromkeys([*self._unconfirmed_addresses, *self.connection.endpoints])
+            return self._ask_hosts(list(addresses), timeout_seconds)
         if record.vm.state == api_pb2.VmInfo.LOST:
-            message = f"VM {self.name} is lost: its only copy was on fenced host {record.vm.host}"
+            message = f"VM {self.name} is lost: its only copy was on host {record.vm.host}"
             raise CutoverError("DATA_LOSS", message)
         return self._ask_hosts(record.api_addresses, timeout_seconds)
 

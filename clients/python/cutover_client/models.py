@@ -66,7 +66,7 @@ class Vm:
     name: str
     host: str
     epoch: int
-    # "running", "migrating", "suspended", "lost", "exited" or "crashed".
+    # "running", "migrating", "suspended", "lost", "unknown", "exited" or "crashed".
     state: str
     memory_bytes: int
     id: int = 0

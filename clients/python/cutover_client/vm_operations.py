@@ -10,9 +10,10 @@ from typing import Any
 from cutover.v1 import api_pb2, types_pb2
 
 from cutover_client.connection import RETRY_INTERVAL_SECONDS, Connection, CutoverError
-from cutover_client.locator import VmLocator
+from cutover_client.locator import RECOVERY_ERROR_PREFIX, VmLocator
 
 PROBE_INTERVAL_SECONDS = 0.5
+RECOVERY_POLL_INTERVAL_SECONDS = 0.25
 MAX_IMAGE_BYTES = 4000 << 10
 BUSY_PRESENCES = (api_pb2.VM_PRESENCE_OUTGOING, api_pb2.VM_PRESENCE_SEALED)
 
@@ -40,16 +41,20 @@ def create_vm(
     request = api_pb2.CreateVmRequest(spec=spec, host=host.name, image=image, arguments=arguments)
     request.spec.id = secrets.randbits(64) or 1
     request.spec.pool = spec.pool or host.pool
-    try:
-        return connection.call_host(
-            host.api_address,
-            "Cutover/CreateVm",
-            request,
-            api_pb2.CreateVmReply,
-            connection.timeout_seconds,
-        ).vm
-    except CutoverError as error:
-        raise error if error.is_answer else create_unknown_result_error(spec.name, error)
+    deadline = time.monotonic() + connection.timeout_seconds
+    while True:
+        try:
+            return connection.call_host(
+                host.api_address,
+                "Cutover/CreateVm",
+                request,
+                api_pb2.CreateVmReply,
+                connection.timeout_seconds,
+            ).vm
+        except CutoverError as error:
+            if RECOVERY_ERROR_PREFIX not in str(error) or time.monotonic() >= deadline:
+                raise error if error.is_answer else create_unknown_result_error(spec.name, error)
+        time.sleep(RECOVERY_POLL_INTERVAL_SECONDS)
 
 
 def destroy_on_owner(locator: VmLocator, method: str, request: Any, reply_type: Any) -> None:

@@ -109,8 +109,9 @@ void RouteTable::Update(const wire::Route& route) {
 void RouteTable::Update(const VmView& view) {
   const records::VmRecord& record = view.record;
   const VmId vm{record.spec().id()};
-  // A directory that was restored from a backup can call a VM lost that has moved on since.
-  if (view.IsLost() && HasMovedSince(Find(vm), record)) return;
+  // Without claims, a restored directory can call a VM lost that has moved on since.
+  if (view.IsLost() && !view.RequiresClaims() && HasMovedSince(Find(vm), record)) return;
+  if (view.IsUnknown()) return;
   if (view.IsGone()) {
     MarkGone(vm);
     return;
@@ -123,7 +124,7 @@ void RouteTable::Update(const VmView& view) {
 
   Link& destination = links_.GetLink(HostRef::FromProto(record.destination()));
   if (route.link != &destination) route.alternate = &destination;
-  if (view.is_owner_fenced) {
+  if (view.IsOrphaned()) {
     if (on_orphan_) on_orphan_(record);
     route.lookup_backoff = {};
     route.next_lookup = context_.timers.Now() + context_.options.first_lookup_delay;

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include "directory/names.h"
 #include "directory/schema.h"
 
 namespace cutover {
@@ -51,7 +52,15 @@ Generation CombineGenerations(const Generation& before, Generation after) {
 }
 
 absl::Status CreateRecoveryError(std::string_view consequence) {
-  return absl::UnavailableError(fmt::format("{}{}", kRecoveryErrorPrefix, consequence));
+  return absl::UnavailableError(
+      fmt::format("{}{}; if this lasts, 'cutover vm list' names the hosts that it waits for",
+                  kRecoveryErrorPrefix, consequence));
+}
+
+absl::Status CreateMissingReportsError(const std::set<std::string>& host_names) {
+  return absl::UnavailableError(
+      fmt::format("{}it may lack VMs: it waits for {}; restart or fence a host that is dead",
+                  kRecoveryErrorPrefix, JoinNames(host_names)));
 }
 
 bool IsRecoveryError(const absl::Status& status) {

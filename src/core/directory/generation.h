@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -38,6 +39,7 @@ Generation CombineGenerations(const Generation& before, Generation after);
 
 // The Unavailable of an answer that only an open directory can give. `consequence` is a clause.
 absl::Status CreateRecoveryError(std::string_view consequence);
+absl::Status CreateMissingReportsError(const std::set<std::string>& host_names);
 bool IsRecoveryError(const absl::Status& status);
 
 }  // namespace cutover

@@ -3,9 +3,11 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <string>
+#include <vector>
 
 namespace cutover {
 
@@ -23,6 +25,16 @@ absl::Status ValidateName(std::string_view kind, std::string_view name) {
       "with a letter or a digit",
       kind, absl::CHexEscape(std::string(name.substr(0, kMaxNameBytes))),
       name.size() > kMaxNameBytes ? "..." : "", kMaxNameBytes));
+}
+
+std::string JoinNames(const std::set<std::string>& names) {
+  constexpr size_t kMaxListedCount = 8;
+  std::vector<std::string> listed(names.begin(), names.end());
+  if (listed.size() > kMaxListedCount) {
+    listed.resize(kMaxListedCount);
+    listed.push_back(fmt::format("and {} more", names.size() - kMaxListedCount));
+  }
+  return fmt::format("{}", fmt::join(listed, ", "));
 }
 
 }  // namespace cutover

@@ -3,6 +3,8 @@
 #include <absl/status/status.h>
 
 #include <cstddef>
+#include <set>
+#include <string>
 #include <string_view>
 
 namespace cutover {
@@ -13,5 +15,8 @@ inline constexpr size_t kMaxNameBytes = 63;
 // or a digit, so it is safe in keys, paths, labels and certificates. `kind` ("VM", "host") is for
 // the InvalidArgument message.
 absl::Status ValidateName(std::string_view kind, std::string_view name);
+
+// For a message: the first few of `names`, and how many more there are.
+std::string JoinNames(const std::set<std::string>& names);
 
 }  // namespace cutover

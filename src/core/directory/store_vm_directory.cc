@@ -180,6 +180,8 @@ class StoreVmDirectory::CreationCall {
   void StartRound() {
     stored_.record.set_owner_generation(directory_.client_.GetGenerationId());
     stored_.value = stored_.record.SerializeAsString();
+    if (!directory_.client_.GetStore().GetAttachment().generation.is_open)
+      return RefuseDuringRecovery();
     const std::string vm_key = GetVmKey(vm_);
     const std::string name_key = GetNameKey(stored_.record.spec().name());
     step_ = directory_.client_.Commit(
@@ -195,6 +197,22 @@ class StoreVmDirectory::CreationCall {
           if (IsGenerationChange(result.status())) return StartRound();
           if (result.ok() && !result->succeeded) return OnFailedCompare(*result);
           Finish(result.status());
+        });
+  }
+
+  // No earlier copy of the write can still apply: it is of another generation, or has failed.
+  void RefuseDuringRecovery() {
+    Transaction transaction{.on_success = {StoreOperation::Get(GetVmKey(vm_))}};
+    transaction.RequireLog();
+    step_ = directory_.client_.Commit(
+        std::move(transaction), kNoTimeout,
+        [this](const absl::StatusOr<TransactionResult>& result) {
+          if (!result.ok()) return StartRound();
+          Finish(
+              IsOwnWrite(result->GetEntry(0))
+                  ? absl::OkStatus()
+                  : CreateRecoveryError(fmt::format("VM {} is not created: its name may be in use",
+                                                    stored_.record.spec().name())));
         });
   }
 
@@ -279,7 +297,14 @@ RequestHandle StoreVmDirectory::ReadVm(VmId vm, ReadCallback done) {
 }
 
 RequestHandle StoreVmDirectory::LookUpVm(VmId vm, ReadCallback done) {
-  return ReadAndCacheVm(vm, kNoTimeout, std::move(done));
+  return ReadAndCacheVm(
+      vm, kNoTimeout, [this, vm, done = std::move(done)](const absl::StatusOr<VmView>& view) {
+        const Generation generation = client_.GetStore().GetAttachment().generation;
+        const bool has_every_host_reported =
+            generation.id != 0 && generation.is_open && !generation.has_legacy_hosts;
+        done(absl::IsNotFound(view.status()) && has_every_host_reported ? CreateRetiredView(vm)
+                                                                        : view);
+      });
 }
 
 RequestHandle StoreVmDirectory::ReadAndCacheVm(VmId vm, Duration timeout, ReadCallback done) {

@@ -35,19 +35,36 @@ struct VmView {
   // Meaningful only in the states MIGRATING and COMMITTED.
   bool is_destination_fenced = false;
   Generation generation;
+  // One of the two hosts has a record of version 0.5.0 or earlier.
+  bool has_legacy_host = false;
 
   bool IsInHandoff() const { return cutover::IsInHandoff(record); }
   bool HasOwnerClaim() const { return cutover::HasOwnerClaim(record, generation.id); }
   bool HasDestinationClaim() const { return cutover::HasDestinationClaim(record, generation.id); }
 
-  // Permanent once true, since a fence is permanent and a fenced host can change no record.
-  bool IsLost() const {
-    return record.state() != records::VmRecord::DESTROYED && is_owner_fenced &&
-           (!IsInHandoff() || is_destination_fenced);
+  // A host of version 0.5.0 or earlier writes no claim, and may hold a VM whose record names
+  // another host.
+  bool RequiresClaims() const {
+    return record.has_owner_generation() && !has_legacy_host && !generation.has_legacy_hosts;
+  }
+  bool MayOwnerHoldCopy() const {
+    return !is_owner_fenced && (HasOwnerClaim() || !RequiresClaims());
+  }
+  bool MayDestinationHoldCopy() const {
+    return IsInHandoff() && !is_destination_fenced && (HasDestinationClaim() || !RequiresClaims());
+  }
+  bool HasNoKnownCopy() const {
+    return record.state() != records::VmRecord::DESTROYED && !MayOwnerHoldCopy() &&
+           !MayDestinationHoldCopy();
   }
 
+  // Permanent once true: a fenced host can change no record, and each other host has reported.
+  bool IsLost() const { return generation.is_open && HasNoKnownCopy(); }
+  // A host that has yet to report may hold it.
+  bool IsUnknown() const { return !generation.is_open && HasNoKnownCopy(); }
+
   // Only the destination can say whether a copy survives.
-  bool IsOrphaned() const { return IsInHandoff() && is_owner_fenced && !is_destination_fenced; }
+  bool IsOrphaned() const { return is_owner_fenced && MayDestinationHoldCopy(); }
 
   bool IsGone() const { return IsLost() || record.state() == records::VmRecord::DESTROYED; }
 };
@@ -98,14 +115,15 @@ class VmDirectory {
   virtual ~VmDirectory() = default;
 
   // Records a VM as SETTLED here at epoch 1. Retried until the result is known: AlreadyExists if
-  // another VM has the name or the id.
+  // another VM has the name or the id, and IsRecoveryError while a missing record may have them.
   [[nodiscard]] virtual RequestHandle CreateVm(const v1::VmSpec& spec,
                                                std::function<void(absl::Status)> done) = 0;
 
   // One try, which may return a stale view: Unavailable or NotFound on failure.
   [[nodiscard]] virtual RequestHandle ReadVm(VmId vm, ReadCallback done) = 0;
   // The same with no timeout, for a caller that would only repeat the read. An overloaded directory
-  // would serve the abandoned reads too (journal/retry-collapse.md).
+  // would serve the abandoned reads too (journal/retry-collapse.md). A VM that has no record once
+  // every host has reported died before a restore, and shows as destroyed.
   [[nodiscard]] virtual RequestHandle LookUpVm(VmId vm, ReadCallback done) = 0;
 
   // Retried until the transition has applied or its condition is known to be false for good.

@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "base/check.h"
+#include "directory/generation.h"
+#include "directory/recovery.h"
 #include "directory/retired_ids.h"
 #include "directory/schema.h"
 
@@ -27,16 +29,23 @@ class SnapshotRead {
     if (expected != nullptr) query_.AddHostsOf(*expected);
     Transaction transaction;
     query_.AppendGets(transaction.on_success);
-    step_ = client_.Commit(
-        std::move(transaction), timeout_, [this](const absl::StatusOr<TransactionResult>& result) {
-          result.ok() ? OnResult(query_.Decode(*result)) : Finish(result.status());
-        });
+    // A stale member must not deny a new VM.
+    if (is_record_missing_) transaction.RequireLog();
+    step_ = client_.Commit(std::move(transaction), timeout_,
+                           [this](const absl::StatusOr<TransactionResult>& result) {
+                             result.ok() ? OnResult(query_.Decode(*result), result->generation)
+                                         : Finish(result.status());
+                           });
   }
 
-  void OnResult(absl::StatusOr<VmSnapshotQuery::Result> result) {
+  void OnResult(absl::StatusOr<VmSnapshotQuery::Result> result, const Generation& generation) {
     if (!result.ok()) return Finish(result.status());
     auto& [stored, view] = *result;
     if (!stored && !std::exchange(is_record_missing_, true)) return Read(nullptr);
+    if (!stored && !generation.is_open) {
+      return Finish(CreateRecoveryError(fmt::format(
+          "whether the VM with id {:016x} exists is unknown", static_cast<uint64_t>(vm_))));
+    }
     if (!stored) return Finish(CreateMissingVmError(vm_));
     if (!view) return Read(&stored->record);
     Finish(VmSnapshot{*std::move(stored), *std::move(view)});
@@ -93,7 +102,10 @@ absl::StatusOr<VmSnapshotQuery::Result> VmSnapshotQuery::Decode(
   const auto read_fence = [&](const v1::HostRef& host, bool& is_fenced) {
     if (host.name().empty()) return true;
     if (std::ranges::count(host_names_, host.name()) == 0) return false;
-    is_fenced = IsIncarnationFenced(GetHostEntry(result, host.name()), host.incarnation());
+    const std::optional<KeyValue> host_entry = GetHostEntry(result, host.name());
+    is_fenced = IsIncarnationFenced(host_entry, host.incarnation());
+    view.has_legacy_host |=
+        host_entry && IsLegacyHost(DecodeHost(*host_entry).value_or(HostView()));
     return true;
   };
   if (read_fence(view.record.owner(), view.is_owner_fenced) &&
@@ -121,6 +133,11 @@ VmView CreateRetiredView(VmId vm) {
   view.record.mutable_spec()->set_id(static_cast<uint64_t>(vm));
   view.record.mutable_spec()->set_name(fmt::format("{:016x}", static_cast<uint64_t>(vm)));
   return view;
+}
+
+absl::Status CreateUnknownVmError(const VmView& view) {
+  return CreateRecoveryError(
+      fmt::format("the state of VM {} is unknown", view.record.spec().name()));
 }
 
 absl::Status CreateMissingVmError(VmId vm) {

@@ -55,7 +55,8 @@ struct VmSnapshot {
 };
 
 // A plain read. It takes one round trip if `expected`, which may be null, names the record's hosts,
-// and two otherwise. NotFound if the VM has no record.
+// and two otherwise. NotFound if the VM has no record, or IsRecoveryError if a host may yet
+// restore it.
 [[nodiscard]] RequestHandle ReadVmSnapshot(StoreClient& client, VmId vm,
                                            const records::VmRecord* expected, Duration timeout,
                                            ResultCallback<VmSnapshot> done);
@@ -64,5 +65,7 @@ struct VmSnapshot {
 VmView CreateRetiredView(VmId vm);
 
 absl::Status CreateMissingVmError(VmId vm);
+// For a view that IsUnknown.
+absl::Status CreateUnknownVmError(const VmView& view);
 
 }  // namespace cutover

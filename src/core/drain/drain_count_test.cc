@@ -54,5 +54,17 @@ TEST_F(DrainCountTest, EachDrainOfAHostCountsItsOwnVms) {
   EXPECT_EQ(GetCounts(second_id), Counts(2, 0, 0));
 }
 
+TEST_F(DrainCountTest, NewDrainOfAHostThatHasExitedOmitsItsEarlierMoves) {
+  fleet_.AddRack(0, 2);
+  fleet_.AddRack(1, 1);
+  fleet_.CreateVms("r0h0", 3, kMiB);
+  ASSERT_TRUE(fleet_.SetCordon({"r0h1"}, true).ok());
+  fleet_.GetHost("r0h0").agent->BeginShutdown();
+  WaitForDrain(StartDrain(SelectHosts({"r0h0"})));
+  fleet_.KillHost("r0h0");
+
+  EXPECT_EQ(GetCounts(WaitForDrain(StartDrain(SelectRack(0))).id()), Counts(0, 0, 0));
+}
+
 }  // namespace
 }  // namespace cutover

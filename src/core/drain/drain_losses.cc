@@ -9,6 +9,7 @@
 #include <string>
 #include <utility>
 
+#include "directory/recovery.h"
 #include "drain/drain_client.h"
 #include "drain/drain_settings.h"
 #include "drain/drain_status.h"
@@ -45,8 +46,13 @@ VmView CreateView(const DrainSnapshot& snapshot, const records::VmRecord& record
   const auto is_fenced = [&](const v1::HostRef& host) {
     return snapshot.GetHost(host.name()).IsFenced(host.incarnation());
   };
-  VmView view{record, is_fenced(record.owner()),
-              IsInHandoff(record) && is_fenced(record.destination())};
+  const auto is_legacy = [&](const v1::HostRef& host) {
+    return IsLegacyHost(snapshot.GetHost(host.name()).view);
+  };
+  VmView view{
+      record, is_fenced(record.owner()), IsInHandoff(record) && is_fenced(record.destination()),
+      snapshot.GetGeneration(),
+      is_legacy(record.owner()) || (IsInHandoff(record) && is_legacy(record.destination()))};
   // Version 0.4.0 does not mark a VM that it destroys after its owner's fence.
   if (record.state() == records::VmRecord::DESTROYED && view.is_owner_fenced &&
       snapshot.vm_revisions.at(VmId{record.spec().id()}) >
@@ -58,7 +64,15 @@ VmView CreateView(const DrainSnapshot& snapshot, const records::VmRecord& record
 
 bool WasLost(const VmView& vm) { return vm.IsLost() || vm.record.was_lost(); }
 
-bool IsOrphaned(const VmView& vm) { return vm.IsInHandoff() && vm.is_owner_fenced && !vm.IsLost(); }
+bool IsUndecided(const VmView& vm) { return vm.IsOrphaned() || vm.IsUnknown(); }
+
+std::string DescribeUndecidedVm(const VmView& vm) {
+  const std::string& name = vm.record.spec().name();
+  if (vm.IsUnknown())
+    return fmt::format("VM {} is unknown until the directory has recovered", name);
+  return fmt::format("VM {} is suspended until host {} answers or is fenced", name,
+                     vm.record.destination().name());
+}
 
 // The VM's record is newer than `state`, which is from the host's last write.
 Outcome DecideOutcome(Manifest::VmState state, const std::optional<VmView>& vm,
@@ -74,7 +88,7 @@ Outcome DecideOutcome(Manifest::VmState state, const std::optional<VmView>& vm,
   if (state == Manifest::INCOMING && !is_owner) return Outcome::kNone;
   const bool has_moved = state == Manifest::MOVED || !is_owner;
   if (WasLost(*vm)) return has_moved ? Outcome::kLostAfterMove : Outcome::kLost;
-  if (IsOrphaned(*vm)) return Outcome::kRemaining;
+  if (IsUndecided(*vm)) return Outcome::kRemaining;
   // Version 0.5.0 lists a reservation like any other VM.
   if (state == Manifest::VM_STATE_UNSPECIFIED && !is_owner &&
       record.destination().name() == host.name()) {
@@ -190,7 +204,7 @@ DrainQuery DrainLossCheck::BuildQuery() const {
   const auto query_fenced_vms = [*this](const DrainSnapshot& snapshot) {
     SnapshotQuery query{.is_logged = true};
     for (const VmView& vm : ListViews(snapshot)) {
-      if (vm.is_owner_fenced)
+      if (vm.is_owner_fenced || vm.is_destination_fenced)
         query.gets.push_back(StoreOperation::Get(GetVmKey(VmId{vm.record.spec().id()})));
     }
     return query;
@@ -255,17 +269,14 @@ std::vector<VmView> DrainLossCheck::Apply(const DrainSnapshot& snapshot, int64_t
   }
   std::vector<VmCounts> counts(sources.size());
   std::vector<VmView> lost_vms;
-  std::vector<VmView> orphaned_vms;
+  std::vector<VmView> undecided_vms;
   for (const auto& [id, vm] : vms) {
     AddToCounts(vm, counts[vm.member_index]);
     if (!vm.view) continue;
     if (WasLost(*vm.view)) lost_vms.push_back(*vm.view);
-    if (!IsOrphaned(*vm.view)) continue;
-    orphaned_vms.push_back(*vm.view);
-    status.mutable_hosts(vm.member_index)
-        ->set_detail(fmt::format("VM {} is suspended until host {} answers or is fenced",
-                                 vm.view->record.spec().name(),
-                                 vm.view->record.destination().name()));
+    if (!IsUndecided(*vm.view)) continue;
+    undecided_vms.push_back(*vm.view);
+    status.mutable_hosts(vm.member_index)->set_detail(DescribeUndecidedVm(*vm.view));
   }
   for (int index = 0; index < drain.members_size(); ++index) {
     v1::HostDrainStatus& host = *status.mutable_hosts(index);
@@ -278,12 +289,12 @@ std::vector<VmView> DrainLossCheck::Apply(const DrainSnapshot& snapshot, int64_t
   SetLostVms(std::move(lost_vms), status);
   *status.mutable_progress() = SumProgress(status);
   status.set_is_loss_checked(covers_all_hosts_);
-  if (!orphaned_vms.empty() && status.state() == v1::DRAIN_STATE_COMPLETED) {
+  if (!undecided_vms.empty() && status.state() == v1::DRAIN_STATE_COMPLETED) {
     status.set_state(HasDeadlinePassed(status.settings(), now_unix_ms)
                          ? v1::DRAIN_STATE_DEADLINE_EXCEEDED
                          : v1::DRAIN_STATE_RUNNING);
   }
-  return orphaned_vms;
+  return undecided_vms;
 }
 
 records::DrainRecord::Result CreateDrainResult(const v1::DrainStatus& status) {

@@ -19,8 +19,8 @@ class DrainLossCheck {
   // The reads to add to the snapshot that `status` was derived from.
   DrainQuery BuildQuery() const;
 
-  // Sets the lost VMs of `status` and corrects its counts. Returns the VMs whose source died during
-  // an attempt. Their destinations have yet to decide, so the drain is not completed.
+  // Sets the lost VMs of `status` and corrects its counts. Returns the VMs that are orphaned or
+  // unknown. They may yet be lost, so the drain is not completed.
   std::vector<VmView> Apply(const DrainSnapshot& snapshot, int64_t now_unix_ms,
                             v1::DrainStatus& status) const;
 

@@ -2,7 +2,6 @@
 
 #include <absl/strings/match.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <iterator>
@@ -11,12 +10,13 @@
 #include <string>
 #include <utility>
 
+#include "directory/names.h"
+
 namespace cutover {
 namespace {
 
 constexpr Duration kHostTimeout = 1s;
 constexpr Duration kFirstHostPollInterval = 2ms;
-constexpr size_t kMaxNamedHosts = 8;
 constexpr const char* kUnconfirmedPrefix = "the command is recorded, but ";
 
 absl::Status CreateUnconfirmedError(const std::set<std::string>& hosts) {
@@ -24,15 +24,10 @@ absl::Status CreateUnconfirmedError(const std::set<std::string>& hosts) {
     return absl::UnavailableError(
         fmt::format("{}its hosts' confirmations cannot be read", kUnconfirmedPrefix));
   }
-  std::vector<std::string> names(hosts.begin(), hosts.end());
-  if (names.size() > kMaxNamedHosts) {
-    names.resize(kMaxNamedHosts);
-    names.push_back(fmt::format("and {} more", hosts.size() - kMaxNamedHosts));
-  }
   return absl::UnavailableError(
       fmt::format("{}not yet confirmed by {}; a host enforces it once it reads it from etcd, so "
                   "repeat the command, or fence a host that is dead",
-                  kUnconfirmedPrefix, fmt::join(names, ", ")));
+                  kUnconfirmedPrefix, JoinNames(hosts)));
 }
 
 // `step` holds the current round's request.

@@ -126,14 +126,15 @@ class DrainListRead {
         });
       }
       v1::DrainStatus& status = *list_.mutable_drains(index);
-      const std::vector<VmView> orphaned_vms =
+      const std::vector<VmView> undecided_vms =
           check.Apply(snapshot_, environment_.get_unix_ms(), status);
       snapshot_.vms.clear();
       snapshot_.attempts.clear();
-      if (environment_.on_orphaned_vm)
-        std::ranges::for_each(orphaned_vms, environment_.on_orphaned_vm);
-      IsFinal(status.state()) && orphaned_vms.empty() ? RecordResult(index)
-                                                      : CheckDrainsFrom(index + 1);
+      for (const VmView& vm : undecided_vms) {
+        if (vm.IsOrphaned() && environment_.on_orphaned_vm) environment_.on_orphaned_vm(vm);
+      }
+      IsFinal(status.state()) && undecided_vms.empty() ? RecordResult(index)
+                                                       : CheckDrainsFrom(index + 1);
     };
     step_ = ExtendSnapshot(environment_.store, std::move(snapshot_), check.BuildQuery(), timeout_,
                            apply_check);

@@ -112,7 +112,13 @@ std::vector<uint64_t> HostEntry::ListPlannedVms(uint64_t drain_id) const {
 v1::DrainProgress HostEntry::GetProgress(uint64_t drain_id,
                                          const records::DrainRecord::Member& member) const {
   if (const v1::DrainProgress* progress = FindProgress(drain_id)) return *progress;
-  return SubtractEarlierMoves(report.progress(), member);
+  if (report.drains().empty()) return SubtractEarlierMoves(report.progress(), member);
+  // The finished work in the report is that of other drains.
+  v1::DrainProgress progress = report.progress();
+  progress.clear_moved_vm_count();
+  progress.clear_moved_bytes();
+  progress.clear_failed_attempt_count();
+  return progress;
 }
 
 bool IsDirectiveOlder(const records::HostDirective& left, const records::HostDirective& right) {

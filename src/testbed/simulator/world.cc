@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "directory/generation.h"
 #include "directory/retired_ids.h"
 #include "directory/vm_snapshot.h"
 
@@ -73,7 +74,7 @@ std::optional<VmView> World::ReadVm(VmId vm) const {
     if (IsRetired(database.Get(GetRetiredKey(vm)), vm).value()) return CreateRetiredView(vm);
     return std::nullopt;
   }
-  VmView view;
+  VmView view{.generation = DecodeGeneration(database.Get(std::string(kGenerationKey))).value()};
   CUTOVER_CHECK(view.record.ParseFromString(entry->value));
   const auto is_fenced = [&](const v1::HostRef& host) {
     return IsIncarnationFenced(database.Get(GetHostKey(host.name())), host.incarnation());
