@@ -55,6 +55,7 @@ bool HostEntry::IsRemoved() const {
 }
 
 bool HostEntry::IsAwaited() const {
+  if (generation.id == 0) return false;
   if (view.is_fenced) return !generation.is_open;
   if (usage.format_version() == 0 && !generation.is_open) return true;
   return (view.record.has_reported_generation() || usage.has_directory_generation()) &&
