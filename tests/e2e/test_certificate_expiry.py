@@ -1,15 +1,17 @@
 """A client whose certificate expires or whose CA is removed loses its access until it renews."""
 
+import json
 import queue
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import grpc
 import pytest
 from grpc.experimental import session_cache
 
-from harness import TIMEOUT_SECONDS, Guest, run_program, wait_until
+from harness import TIMEOUT_SECONDS, Guest, fill_memory, run_program, wait_until
 
 LIFETIME_SECONDS = 5
 CA_CONFIG = """
@@ -140,6 +142,39 @@ def test_removed_ca_ends_calls_in_progress_and_refuses_new_ones(cluster, tmp_pat
     assert kept_call.code() == grpc.StatusCode.OK
     for client in clients:
         client.channel.close()
+
+
+@pytest.mark.parametrize("client_kind", ["cli", "python"])
+def test_migrate_that_a_removed_ca_interrupts_is_not_reported_as_refused(
+        api, cluster, tmp_path, client_kind):
+    cluster.limit_bandwidth("r0h0", "1MiB/s")
+    fill_memory(cluster.create_guest("web", "r0h0", "6MiB"), 6)
+    issue_certificate_of_other_ca(tmp_path)
+    kept_pem = (cluster.directory / "ca.crt").read_text()
+    (tmp_path / "ca.crt").write_text(kept_pem + (tmp_path / "other.crt").read_text())
+    install_authorities(cluster, (tmp_path / "ca.crt").read_text())
+    (tmp_path / "client.toml").write_text(
+        f'endpoints = ["{cluster.get_addresses("r0h0")["api_address"]}"]\n')
+
+    def is_refused():
+        if client_kind == "cli":
+            output = cluster.run("migrate", "web", "--to", "r0h1", "--json", "--cluster", tmp_path,
+                                 expected_status=None).stdout
+            return bool(output) and not json.loads(output)["moved"]
+        try:
+            with api.Client(tmp_path) as client:
+                return not client.migrate_vm("web", "r0h1").has_moved
+        except api.CutoverError as error:
+            return error.code != "UNKNOWN"
+
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(is_refused)
+        wait_until(lambda: cluster.get_vm("web")["state"] == "migrating", "web is migrating")
+        for name in ("client.key", "client.crt"):
+            shutil.copy(cluster.directory / name, tmp_path)
+        install_authorities(cluster, kept_pem)
+        assert not result.result()
+    wait_until(lambda: cluster.get_vm("web")["host"] == "r0h1", "web has moved")
 
 
 def test_running_clients_report_expiry_and_reload_a_renewal(api, shared_cluster, tmp_path):

@@ -139,17 +139,17 @@ bool GrpcCall::EndOperation() {
   return true;
 }
 
-absl::Status GrpcCall::ChargeReply(const Message& reply) {
+bool GrpcCall::ChargeReply(const Message& reply) {
   const size_t size_bytes = reply.ByteSizeLong();
-  if (output_.size() + size_bytes <= kMaxUnchargedOutputBytes) return absl::OkStatus();
+  if (output_.size() + size_bytes <= kMaxUnchargedOutputBytes) return true;
   // gRPC gets a copy of the encoded reply.
   const absl::Status status = state_.buffers->Charge(2 * size_bytes);
   if (!status.ok()) {
-    return absl::UnavailableError("the host cannot buffer the reply: " +
-                                  std::string(status.message()));
+    FinishWithoutAnswer("the host cannot buffer the reply: " + std::string(status.message()));
+    return false;
   }
   output_charge_bytes_ += 2 * size_bytes;
-  return absl::OkStatus();
+  return true;
 }
 
 // The server's thread encrypts and sends, so that the caller's thread does neither.
@@ -157,8 +157,7 @@ void GrpcCall::Write(const Message& reply) {
   const std::lock_guard lock(mutex_);
   if (is_closed_ || final_status_) return;
   if (output_.size() > kMaxOutputBytes) return stream_->context.TryCancel();
-  if (const absl::Status status = ChargeReply(reply); !status.ok())
-    return FinishWithoutReply(status);
+  if (!ChargeReply(reply)) return;
   reply.AppendToString(&output_);
   if (std::exchange(is_writing_, true)) return;
   ++pending_count_;
@@ -187,7 +186,8 @@ void GrpcCall::OnWritable(bool is_ok) {
 
 void GrpcCall::StartFinish() {
   ++pending_count_;
-  if (!final_status_->ok()) stream_->context.AddTrailingMetadata(kAnswerMetadataKey, "1");
+  if (!final_status_->ok() && !is_interrupted_)
+    stream_->context.AddTrailingMetadata(kAnswerMetadataKey, "1");
   stream_->stream.Finish(ConvertStatus(*final_status_), &finished_);
 }
 
@@ -196,11 +196,21 @@ void GrpcCall::FinishWithoutReply(const absl::Status& status) {
   if (!is_writing_) StartFinish();
 }
 
+void GrpcCall::FinishWithoutAnswer(std::string_view cause) {
+  is_interrupted_ = true;
+  FinishWithoutReply(absl::UnavailableError(std::string(cause)));
+}
+
+void GrpcCall::Interrupt(std::string_view cause) {
+  const std::lock_guard lock(mutex_);
+  if (!is_closed_ && !final_status_) FinishWithoutAnswer(cause);
+}
+
 void GrpcCall::Finish(const absl::Status& status, const Message* reply) {
   const std::lock_guard lock(mutex_);
   if (is_closed_ || final_status_) return;
   if (reply == nullptr) return FinishWithoutReply(status);
-  if (const absl::Status error = ChargeReply(*reply); !error.ok()) return FinishWithoutReply(error);
+  if (!ChargeReply(*reply)) return;
   final_status_ = status;
   ++pending_count_;
   stream_->stream.WriteAndFinish(SerializeMessage(*reply), {}, grpc::Status::OK, &finished_);

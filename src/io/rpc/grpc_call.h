@@ -72,6 +72,8 @@ class GrpcCall {
   void OnRequestHandled();
   void Write(const google::protobuf::Message& reply);
   void Finish(const absl::Status& status, const google::protobuf::Message* reply);
+  // Ends a call whose handler may have run, with Unavailable. Clients do not take it for an answer.
+  void Interrupt(std::string_view cause);
   void Cancel();
   // Ends the call if it is reading a request.
   void RefuseOversizedRequest();
@@ -89,8 +91,9 @@ class GrpcCall {
   void StartRead();
   void StartFinish();
   void FinishWithoutReply(const absl::Status& status);
-  // Unavailable if the host cannot hold the reply, since the call may have taken effect.
-  absl::Status ChargeReply(const google::protobuf::Message& reply);
+  void FinishWithoutAnswer(std::string_view cause);
+  // Returns false, and interrupts the call, if the host cannot hold the reply.
+  bool ChargeReply(const google::protobuf::Message& reply);
 
   grpc::ServerCompletionQueue& queue_;
   State state_;
@@ -113,6 +116,7 @@ class GrpcCall {
   uint64_t output_charge_bytes_ = 0;
   uint64_t write_charge_bytes_ = 0;
   std::optional<absl::Status> final_status_;
+  bool is_interrupted_ = false;
   std::unique_ptr<Stream> stream_ = std::make_unique<Stream>();
   std::shared_ptr<GrpcCall> self_;
 };

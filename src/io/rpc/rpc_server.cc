@@ -349,14 +349,13 @@ absl::StatusOr<AuthenticatedClient> GrpcServer::AuthenticateClient(const GrpcCal
                                       GetProperty(*peer, GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME));
 }
 
-// The error is Unavailable, because a call in progress may have taken effect.
 void GrpcServer::EndUntrustedCalls() {
   if (!authenticator_.has_value() || !authenticator_->UpdateAuthorities()) return;
   for (GrpcCall* const call : admitted_calls_) {
     const absl::Status status = AuthenticateClient(*call).status();
     if (status.ok()) continue;
     call->GetState().is_untrusted = true;
-    call->Finish(absl::UnavailableError(status.message()), nullptr);
+    call->Interrupt(std::string(status.message()));
   }
 }
 
