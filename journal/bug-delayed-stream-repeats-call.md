@@ -16,6 +16,4 @@ calls that open its stream get `outcome_unknown`.
 **Test.** `test_delayed_stream_of_a_forgotten_client_runs_no_call` in `tests/e2e/test_dead_clients.py`, and
 `DelayedStreamsOfAForgottenClientRunNoCall` in `src/testbed/simulator/guest_stream_test.cc`.
 
-**Still open.** `CallGuest` has no round trip in which to ask. A late call 1 of an ended and forgotten session looks like a new client's, and a second late call looks like the repeat
-with the next sequence that the API prescribes after `is_session_forgotten`. Refusing either breaks clients that follow the documentation. Adding ended sessions to the filter of call 1
-would saturate it within about 10,000 one-shot clients. `tests/e2e/test_unary_guest_calls.py` shows both cases.
+`CallGuest` has no round trip in which to ask, and has [its own fix](bug-delayed-unary-call-repeats.md).

@@ -5,36 +5,50 @@ import importlib
 import pytest
 
 from harness import TIMEOUT_SECONDS
-from known_issues import assert_promise, expect_violation
 from test_late_commands import open_channel
 
 
-@expect_violation(
-    "A `CallGuest` request that the network delays until its session and 256 others have ended can "
-    "run again, if it is call 1 or follows another delayed call; `StreamGuest` is not affected.")
-@pytest.mark.parametrize("late_sequences", [[1], [2, 3]])
-def test_late_copy_of_an_ended_session_does_not_run(api, shared_cluster, late_sequences):
+@pytest.fixture
+def guest(shared_cluster):
+    return shared_cluster.create_guest("web", "r0h0")
+
+
+@pytest.fixture
+def call_guest(api, shared_cluster, guest):
+    """Return a function that sends one CallGuest for the VM of `guest`."""
     messages = importlib.import_module("cutover.v1.api_pb2")
-    reader = shared_cluster.create_guest("web", "r0h0")
+    reply_type = importlib.import_module("cutover.v1.guest_pb2").GuestReply
     with api.Client(shared_cluster.directory) as client:
         vm_id = client.get_vm("web").id
 
     with open_channel(shared_cluster, "r0h0") as channel:
-        def call_guest(client_id, sequence, **fields):
+        def send_call(client_id, sequence, **fields):
             call = {"client_id": client_id, "sequence": sequence, **fields}
-            channel.unary_unary("/cutover.v1.Cutover/CallGuest")(
+            return reply_type.FromString(channel.unary_unary("/cutover.v1.Cutover/CallGuest")(
                 messages.CallGuestRequest(id=vm_id, call=call).SerializeToString(),
-                timeout=TIMEOUT_SECONDS)
+                timeout=TIMEOUT_SECONDS))
 
-        def write_old_value(client_id, sequences):
-            for sequence in sequences:
-                call_guest(client_id, sequence, operation="WRITE_MEMORY", data=b"\x11")
+        yield send_call
 
-        for client_id in range(1, 300):
-            last_sequence = late_sequences[-1]
-            write_old_value(client_id, range(1, last_sequence + 1))
-            call_guest(client_id, last_sequence + 1, operation="END_SESSION")
-        reader.call("write_memory", address=0, hex="22")
-        write_old_value(1, late_sequences)
-    assert_promise(reader.call("read_memory", address=0, length=1)["hex"] == "22",
-                   "a late copy has overwritten a later write")
+
+@pytest.mark.parametrize("late_sequences", [[1], [2, 3]])
+def test_late_copy_of_an_ended_session_does_not_run(guest, call_guest, late_sequences):
+    def write_old_value(client_id, sequences):
+        for sequence in sequences:
+            call_guest(client_id, sequence, operation="WRITE_MEMORY", data=b"\x11")
+
+    for client_id in range(1, 300):
+        last_sequence = late_sequences[-1]
+        write_old_value(client_id, range(1, last_sequence + 1))
+        call_guest(client_id, last_sequence + 1, operation="END_SESSION")
+    guest.call("write_memory", address=0, hex="22")
+    write_old_value(1, late_sequences)
+    assert guest.call("read_memory", address=0, length=1)["hex"] == "22"
+
+
+def test_late_copy_of_a_call_that_named_an_unknown_vm_does_not_run(shared_cluster, call_guest):
+    call = {"operation": "ALLOCATE_PORT", "remote": "disk"}
+    assert call_guest(1, 1, **call).error == "unknown_vm"
+    shared_cluster.create_guest("disk", "r0h0")
+    assert call_guest(1, 1, **call).error == "unknown_vm"
+    assert call_guest(1, 2, **call).port == 1

@@ -9,6 +9,8 @@ using Session = GuestSessionTable::Session;
 
 // Both hosts' loops handle a state at once, so a round takes no further session after this much.
 constexpr uint64_t kMaxRoundBytes = uint64_t{512} << 10;
+// Each of these costs the destination an insertion into a large index.
+constexpr size_t kMaxRoundEndedBytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -26,7 +28,9 @@ SessionSender::Changes SessionSender::FindChanges(const GuestSessionTable& table
 
 uint64_t SessionSender::GetUnexportedBytes(const GuestSessions& sessions) const {
   const Changes changes = FindChanges(sessions.GetTable());
-  uint64_t size_bytes = changes.removed_count * sizeof(uint64_t);
+  uint64_t size_bytes =
+      (changes.removed_count * sizeof(uint64_t)) +
+      sessions.GetTable().GetEndedUnarySessions().GetEncodedBytes(exported_ended_count_);
   for (const Session* session : changes.sessions)
     size_bytes += sessions.GetTable().GetEncodedBytes(*session);
   return size_bytes;
@@ -37,6 +41,10 @@ bool SessionSender::ExportChanges(GuestSessions& sessions, wire::VmState& state)
   const GuestSessionTable& table = sessions.GetTable();
   const Changes changes = FindChanges(table);
   if (changes.removed_count > 0) ExportRemovals(table, state);
+  const EndedUnarySessions& ended = table.GetEndedUnarySessions();
+  exported_ended_count_ =
+      ended.Export(exported_ended_count_, state.is_final() ? SIZE_MAX : kMaxRoundEndedBytes,
+                   *state.mutable_ended_unary_sessions());
   uint64_t size_bytes = 0;
   for (const Session* session : changes.sessions) {
     if (size_bytes >= kMaxRoundBytes && !state.is_final()) return false;
@@ -46,7 +54,7 @@ bool SessionSender::ExportChanges(GuestSessions& sessions, wire::VmState& state)
     exported_[session->client_id] = {table.GetVersion(*session),
                                      entry.idle_seconds() == 0 ? kNever : session->last_use_time};
   }
-  return true;
+  return ended.GetEncodedBytes(exported_ended_count_) == 0;
 }
 
 void SessionSender::ExportRemovals(const GuestSessionTable& table, wire::VmState& state) {

@@ -34,6 +34,7 @@ class SessionSender {
 
   // By client id.
   absl::flat_hash_map<uint64_t, ExportedSession> exported_;
+  size_t exported_ended_count_ = 0;
 };
 
 }  // namespace cutover

@@ -15,7 +15,7 @@ constexpr size_t kTargetReplyBytes = size_t{1} << 20;
 // With its list node and its slot in the index.
 constexpr size_t kSessionMemoryBytes = sizeof(GuestSessionTable::Session) + 64;
 // The ids, counts and tags of an exported session.
-constexpr size_t kEncodedSessionBytes = 32;
+constexpr size_t kEncodedSessionBytes = 35;
 
 }  // namespace
 
@@ -36,7 +36,7 @@ GuestSessionTable::Session* GuestSessionTable::FindSession(uint64_t client_id) {
 
 size_t GuestSessionTable::GetMemoryBytes() const {
   return (sessions_.size() * kSessionMemoryBytes) + result_bytes_ +
-         unconfirmed_ports_.GetMemoryBytes();
+         unconfirmed_ports_.GetMemoryBytes() + ended_unary_sessions_.GetMemoryBytes();
 }
 
 void GuestSessionTable::TouchSession(uint64_t client_id, TimePoint now) {
@@ -66,12 +66,24 @@ absl::StatusOr<GuestSessionTable::Session*> GuestSessionTable::UseSession(uint64
   const auto ended =
       std::find_if(ended_sessions_.rbegin(), ended_sessions_.rend(),
                    [&](const EndedSession& candidate) { return candidate.client_id == client_id; });
+  const uint64_t last_unary_sequence = ended_unary_sessions_.GetLastSequence(client_id);
+  session.has_unary_calls = last_unary_sequence > 0;
   if (ended != ended_sessions_.rend()) {
     session.results.SkipTo(ended->last_sequence);
-  } else if (MayHaveForgotten(client_id, sequence)) {
-    session.results.SkipTo(session.forgotten_sequence = sequence);
+  } else if (!IsMutated(context_.mutation, Mutation::kRunForgottenCalls)) {
+    session.forgotten_sequence =
+        std::max(last_unary_sequence, MayHaveForgotten(client_id, sequence) ? sequence : 0);
+    session.results.SkipTo(session.forgotten_sequence);
   }
   return &session;
+}
+
+absl::Status GuestSessionTable::PrepareUnaryCall(Session& session) {
+  if (session.has_unary_calls) return absl::OkStatus();
+  CUTOVER_RETURN_IF_ERROR(
+      context_.memory.Charge(EndedUnarySessions::kSessionMemoryBytes, MemoryUse::kEssential));
+  session.has_unary_calls = true;
+  return absl::OkStatus();
 }
 
 GuestSessionTable::Session& GuestSessionTable::AddSession(uint64_t client_id,
@@ -96,7 +108,6 @@ bool GuestSessionTable::MayHaveForgottenClients() const {
 
 // Call 1 of a forgotten client looks like that of a new one, so only the filter tells them apart.
 bool GuestSessionTable::MayHaveForgotten(uint64_t client_id, uint64_t sequence) const {
-  if (IsMutated(context_.mutation, Mutation::kRunForgottenCalls)) return false;
   if (!MayHaveForgottenClients()) return false;
   return sequence > 1 || (sequence == 1 && expired_first_callers_.MayContain(client_id));
 }
@@ -116,7 +127,9 @@ void GuestSessionTable::EndExpiredSessions(TimePoint now) {
 void GuestSessionTable::EndSession(uint64_t client_id) {
   const Session* const session = FindSession(client_id);
   if (session == nullptr) return;
-  ended_sessions_.push_back({client_id, session->results.GetLastSequence()});
+  const uint64_t last_sequence = session->results.GetLastSequence();
+  if (session->has_unary_calls) ended_unary_sessions_.Add(client_id, last_sequence);
+  ended_sessions_.push_back({client_id, last_sequence});
   if (ended_sessions_.size() > context_.options.max_ended_guest_sessions)
     ended_sessions_.pop_front();
   unconfirmed_ports_.Restore(client_id);
@@ -180,6 +193,7 @@ wire::GuestSessions::Session GuestSessionTable::ExportSession(const Session& ses
   wire::GuestSessions::Session entry;
   entry.set_client_id(session.client_id);
   entry.set_idle_seconds((now - session.last_use_time) / 1s);
+  entry.set_has_no_unary_calls(!session.has_unary_calls);
   session.results.Export(entry);
   unconfirmed_ports_.Export(entry, now);
   return entry;
@@ -200,14 +214,16 @@ void GuestSessionTable::ImportSession(const wire::GuestSessions::Session& entry,
   RemoveSession(entry.client_id());
   const Duration idle_time =
       std::min<Duration>(entry.idle_seconds() * 1s, context_.options.guest_session_retention);
-  ChangeResults(AddSession(entry.client_id(), TimePoint() - idle_time),
-                [&](GuestResultLog& results) { results.Import(entry); });
+  Session& session = AddSession(entry.client_id(), TimePoint() - idle_time);
+  session.has_unary_calls = !entry.has_no_unary_calls();
+  ChangeResults(session, [&](GuestResultLog& results) { results.Import(entry); });
   unconfirmed_ports_.Import(entry, now);
 }
 
 void GuestSessionTable::Import(const wire::VmState& state, TimePoint now) {
   for (const uint64_t client_id : state.removed_client_ids()) RemoveSession(client_id);
   for (const auto& entry : state.changed_sessions()) ImportSession(entry, now);
+  ended_unary_sessions_.Import(AsBytes(state.ended_unary_sessions()));
   if (!state.is_final()) return;
   for (const auto& entry : state.sessions().active()) ImportSession(entry, now);
   for (Session& session : sessions_) session.last_use_time += now.time_since_epoch();

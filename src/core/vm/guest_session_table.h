@@ -10,6 +10,7 @@
 #include "channel/channel_context.h"
 #include "cutover/internal/wire.pb.h"
 #include "vm/client_filter.h"
+#include "vm/ended_unary_sessions.h"
 #include "vm/guest_call.h"
 #include "vm/guest_result_log.h"
 #include "vm/unconfirmed_ports.h"
@@ -33,6 +34,8 @@ class GuestSessionTable {
     // Calls up to this one may have run in a session that the VM has forgotten.
     uint64_t forgotten_sequence = 0;
     uint64_t results_version = 0;
+    // It has run a CallGuest that may have had an effect.
+    bool has_unary_calls = false;
   };
 
   // Differs after each change to a session, other than to its idle time.
@@ -47,12 +50,16 @@ class GuestSessionTable {
   bool MayHaveForgottenClients() const;
   const std::list<Session>& GetSessions() const { return sessions_; }
   UnconfirmedPorts& GetUnconfirmedPorts() { return unconfirmed_ports_; }
+  const EndedUnarySessions& GetEndedUnarySessions() const { return ended_unary_sessions_; }
   size_t GetMemoryBytes() const;
 
   // Finds or creates the session of a client whose calls up to `sequence` may have been sent
   // before. If they may have run in a forgotten session, they never run. ResourceExhausted if the
   // table is full.
   absl::StatusOr<Session*> UseSession(uint64_t client_id, uint64_t sequence, TimePoint now);
+  // Precedes each CallGuest that may have an effect. ResourceExhausted if the host has no memory to
+  // remember the session after its end.
+  absl::Status PrepareUnaryCall(Session& session);
   // Restarts the idle time of the client's session, if it has one.
   void TouchSession(uint64_t client_id, TimePoint now);
   // The ports that the client has not confirmed become pending again.
@@ -75,7 +82,7 @@ class GuestSessionTable {
   // An upper bound of the size of ExportSession's result.
   size_t GetEncodedBytes(const Session& session) const;
   wire::GuestSessions::Session ExportSession(const Session& session, TimePoint now) const;
-  // Exports all but GetSessions().
+  // Exports all but GetSessions() and GetEndedUnarySessions().
   void ExportEnded(wire::GuestSessions& output) const;
   // Applies each state of a migration in turn. The table is usable after FINAL.
   void Import(const wire::VmState& state, TimePoint now);
@@ -103,6 +110,7 @@ class GuestSessionTable {
   std::list<Session> sessions_;
   std::list<EndedSession> ended_sessions_;
   absl::flat_hash_map<uint64_t, std::list<Session>::iterator> sessions_by_client_;
+  EndedUnarySessions ended_unary_sessions_;
   ClientFilter expired_first_callers_;
   UnconfirmedPorts unconfirmed_ports_;
   // Sums over the sessions' results: in memory, and when exported.

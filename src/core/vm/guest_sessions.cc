@@ -155,9 +155,6 @@ std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ServeCall(Call& cal
     results.CopyReply(request.sequence(), reply);
     return reply;
   }
-  if (HasRemoteField(request.operation()) && call.remote == VmId{}) {
-    return absl::NotFoundError(fmt::format("no VM is named {}", request.remote()));
-  }
   if (call.is_over_limit) {
     return absl::ResourceExhaustedError(
         fmt::format("the VM has {} calls waiting, which is the limit", kMaxWaitingCalls));
@@ -171,6 +168,18 @@ std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ExecuteCall(Call& c
   const v1::GuestCall& request = call.request;
   table_.ConfirmReplies(session, session.results.GetLastSequence(), now);
   CUTOVER_RETURN_IF_ERROR(table_.CheckReplyCapacity(request.operation()));
+  if (request.operation() != v1::GuestCall::GET_PORT &&
+      request.operation() != v1::GuestCall::READ_MEMORY) {
+    CUTOVER_RETURN_IF_ERROR(table_.PrepareUnaryCall(session));
+  }
+  if (HasRemoteField(request.operation()) && call.remote == VmId{}) {
+    const absl::Status status =
+        absl::NotFoundError(fmt::format("no VM is named {}", request.remote()));
+    // Otherwise a delayed copy would run once a VM has the name.
+    table_.AddResult(session, request.sequence(), request,
+                     {GuestCallResult::Progress::kDone, MakeRefusalReply(status)}, now);
+    return status;
+  }
   if (read_throttle_.has_value() && !read_throttle_->AdmitCall(request, call.read_start_time, now))
     return std::nullopt;
   if (request.operation() == v1::GuestCall::TAKE_PENDING)

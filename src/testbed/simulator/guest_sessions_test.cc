@@ -98,6 +98,35 @@ TEST_F(GuestSessionsTest, RepeatOfCallOneByAForgottenClientDoesNotRun) {
   EXPECT_EQ(AllocatePortAs(2'000'000, 1)->port(), port + 1);
 }
 
+TEST_F(GuestSessionsTest, LateCallsOfEndedSessionsDoNotRunAfterMoves) {
+  // More than one round carries.
+  constexpr uint64_t kClientCount = 10 * kBatchSize;
+  v1::GuestCall end_session;
+  end_session.set_operation(v1::GuestCall::END_SESSION);
+  const v1::GuestCall write = calls::WriteMemory(0, "old").call;
+  for (const uint64_t sequence : {1, 2, 3}) {
+    for (uint64_t offset = 0; offset < kClientCount; offset += kBatchSize) {
+      CallAs(kFirstClient + offset, kBatchSize, sequence, write);
+    }
+  }
+  // The sessions end on a host that has run none of their calls.
+  MoveGuest(kDestination);
+  for (uint64_t offset = 0; offset < kClientCount; offset += kBatchSize) {
+    CallAs(kFirstClient + offset, kBatchSize, 4, end_session);
+  }
+  Call(guest_, calls::WriteMemory(0, "new"));
+  EXPECT_LT(Migrate(guest_, kSource).final_bytes(), 2 * kPageSize);
+  ASSERT_EQ(WaitForOwner(guest_), kSource);
+
+  for (const uint64_t sequence : {1, 2, 3}) {
+    for (uint64_t offset = 0; offset < kClientCount; offset += kBatchSize) {
+      CallAs(kFirstClient + offset, kBatchSize, sequence, write);
+    }
+  }
+  EXPECT_EQ(Call(guest_, calls::ReadMemory(0, 3)).data(), "new");
+  EXPECT_THAT(AllocatePortAs(1'000'000, 1).value(), Succeeded());
+}
+
 TEST_F(GuestSessionsTest, FinalCarriesOnlyTheSessionsThatChangedSinceTheLastRound) {
   FillTable(kFirstClient);
   const v1::AttemptSummary summary = Migrate(guest_, kDestination);

@@ -423,6 +423,8 @@ TEST_F(GuestStreamTest, RepeatsByAForgottenClientDoNotRun) {
   // Enough sessions end to push the client's out of the VM's memory.
   for (uint64_t client_id = kClientId; client_id < kClientId + 300; ++client_id) {
     for (GuestCall call : {calls::TakePending().call, end_session}) {
+      // The stream's call 4 must be new.
+      if (client_id == kClientId && call.operation() != GuestCall::END_SESSION) continue;
       call.set_client_id(client_id);
       call.set_sequence(call.operation() == GuestCall::END_SESSION ? 9 : 4);
       host_->GetProcess().Post([this, call] {
