@@ -12,5 +12,4 @@
 
 **Test.** `test_drain_status_names_a_frozen_mapper` in `tests/e2e/test_native_faults.py`.
 
-The granter still waits for the thaw. Only the mapper's process can unmap the page, and ending it would [lose an innocent
-guest](bug-frozen-runner-crashed.md).
+The granter [no longer waits](bug-frozen-mapper-blocks-granter.md).

@@ -122,6 +122,19 @@ def test_frozen_guest_survives_a_move(cluster, freezer, moved_name):
     assert cluster.get_vm("mapper")["state"] == "running", cluster.get_vm("mapper")
 
 
+def test_granter_moves_without_its_frozen_mapper_and_loses_no_store(cluster, freezer):
+    runner = start_mapper_and_granter(cluster)
+    for _ in range(3):
+        output = read_console(cluster, "mapper")
+        freezer.freeze(runner)
+        cluster.run("migrate", "granter", "--to", "r0h1")
+        freezer.thaw()
+        cluster.run("migrate", "granter", "--to", "r0h0")
+        # The mapper checks every page before it prints, and crashes if a store is lost.
+        wait_until(lambda: read_console(cluster, "mapper") != output, "the mapper has printed more")
+        assert set(read_console(cluster, "mapper").split()) == {"direct"}
+
+
 def test_drain_status_names_a_frozen_mapper(cluster, freezer):
     freezer.freeze(start_mapper_and_granter(cluster))
     cluster.run("drain", "r0h0", "--detach")
@@ -130,8 +143,8 @@ def test_drain_status_names_a_frozen_mapper(cluster, freezer):
         drain, = cluster.run_json("drain", "status", 1)
         return [vm["wait_detail"] for host in drain["hosts"] for vm in host["vms"]]
 
-    wait_until(lambda: str(read_wait_details()).count("to unmap a granted page") == 2,
-               "both VMs wait for the mapper")
+    wait_until(lambda: str(read_wait_details()).count("to unmap a granted page") == 1
+               and cluster.get_vm("granter")["host"] != "r0h0", "only the mapper waits")
     freezer.thaw()
     cluster.run("drain", "r0h0")
 

@@ -44,8 +44,10 @@ GrantWindow::GrantWindow(NativeContext& context, abi_control& control, NativeVcp
       vcpu_(vcpu),
       domain_(domain),
       owner_(owner),
-      watchdog_(context.loop.GetTimers(),
-                [this] { vcpu_.Crash("it kept a revoked mapping of a granted page"); }),
+      watchdog_(
+          context.loop.GetTimers(),
+          [this] { vcpu_.Crash("it kept a revoked mapping of a granted page"); },
+          [this] { DetachRevokedPages(); }),
       fence_timer_(context.loop.GetTimers(), [this] { CheckFence(); }) {
   context_.windows[&domain_] = this;
 }
@@ -153,13 +155,25 @@ void GrantWindow::ReleaseUnmappedPages(MappingHandle handle) {
 }
 
 void GrantWindow::Release(MappingHandle handle) {
-  const DirectPage page = entries_.extract(handle).mapped().page;
+  DirectPage page = entries_.extract(handle).mapped().page;
   StoreShared(control_.window[handle].state, ABI_WINDOW_CLOSED);
   if (is_fencing_) fence_timer_.StartAfter(Duration::zero());
+  DetachFromGranter(page);
+}
+
+void GrantWindow::DetachFromGranter(DirectPage& page) {
   if (page.granter == nullptr) return;
   if (page.is_writable) page.granter->GetMemory().MapDirectly(page.page);
-  GrantWindow& granter = *context_.windows.at(page.granter);
+  GrantWindow& granter = *context_.windows.at(std::exchange(page.granter, nullptr));
   if (granter.is_fencing_) granter.fence_timer_.StartAfter(Duration::zero());
+}
+
+// A suspended runner unmaps them before its guest continues, so their granters need not wait for
+// that. The watchdog still verifies it.
+void GrantWindow::DetachRevokedPages() {
+  for (auto& [handle, entry] : entries_) {
+    if (entry.revocation != 0) DetachFromGranter(entry.page);
+  }
 }
 
 void GrantWindow::WatchOldestRevocation() {

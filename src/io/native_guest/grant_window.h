@@ -40,7 +40,7 @@ class GrantWindow {
 
  private:
   struct Entry {
-    // Its `granter` is null once that VM is destroyed.
+    // Its `granter` is null once that VM is destroyed, or no longer waits for the revocation.
     DirectPage page;
     // The number of the signal that revoked it, or 0.
     uint64_t revocation = 0;
@@ -53,6 +53,9 @@ class GrantWindow {
   std::shared_ptr<SharedMemory> ApproveMapping(MappingHandle handle, const seccomp_notif& request);
   void ReleaseUnmappedPages(MappingHandle handle);
   void Release(MappingHandle handle);
+  // Tells the granter that no further store can reach `page`.
+  void DetachFromGranter(DirectPage& page);
+  void DetachRevokedPages();
   void WatchOldestRevocation();
 
   // Those of and by this VM.

@@ -28,7 +28,9 @@ void SignalWatchdog::Stop() {
 }
 
 void SignalWatchdog::CheckProcess() {
-  const bool is_sleeping = process_->ReadState() == 'S';
+  const char state = process_->ReadState();
+  // The freezer of cgroup v1 shows state D, and a debugger's stop state t.
+  if (state == 'D' || state == 't') on_suspended_();
   // Another program may have stopped the runner.
   process_->SendSignal(SIGCONT);
   const Duration cpu_time = process_->ReadCpuTime();
@@ -37,7 +39,7 @@ void SignalWatchdog::CheckProcess() {
   if (increase >= kMinCountedCpuTime) used_cpu_time_ += increase;
   if (used_cpu_time_ > kMaxCpuTime || sleeping_check_count_ > kMaxSleepingCheckCount) {
     on_timeout_();
-  } else if (is_sleeping) {
+  } else if (state == 'S') {
     // A task that cgroup v2 has frozen shows state S too, but only one that sleeps obeys SIGSTOP.
     process_->SendSignal(SIGSTOP);
     probe_timer_.StartAfter(kProbeInterval);
@@ -55,6 +57,8 @@ void SignalWatchdog::FinishProbe() {
     }
   } else if (state == 'T') {
     ++sleeping_check_count_;
+  } else if (state == 'S') {
+    on_suspended_();
   }
   process_->SendSignal(SIGCONT);
   timer_.StartAfter(kCheckInterval);

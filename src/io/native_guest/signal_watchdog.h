@@ -14,8 +14,14 @@ namespace cutover {
 // swap, or be frozen, through no fault of its guest.
 class SignalWatchdog {
  public:
-  SignalWatchdog(TimerQueue& timers, std::function<void()> on_timeout)
+  // `on_suspended` is called at each check that finds the runner held in the kernel. It then
+  // handles every signal that was sent before that call, before its guest executes another
+  // instruction.
+  SignalWatchdog(
+      TimerQueue& timers, std::function<void()> on_timeout,
+      std::function<void()> on_suspended = [] {})
       : on_timeout_(std::move(on_timeout)),
+        on_suspended_(std::move(on_suspended)),
         timer_(timers, [this] { CheckProcess(); }),
         probe_timer_(timers, [this] { FinishProbe(); }) {}
 
@@ -28,6 +34,7 @@ class SignalWatchdog {
   void FinishProbe();
 
   std::function<void()> on_timeout_;
+  std::function<void()> on_suspended_;
   Timer timer_;
   Timer probe_timer_;
   const RunnerProcess* process_ = nullptr;
