@@ -175,6 +175,13 @@ absl::Status SignalProcess(const ProcessId& process, int signal_number) {
   return absl::OkStatus();
 }
 
+absl::Status SignalProcessGroup(const ProcessId& process, int signal_number) {
+  if (IsProcessRunning(process) && killpg(process.pid, signal_number) != 0 && errno != ESRCH) {
+    return MakeSystemError(fmt::format("signal process group {}", process.pid));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status WaitForProcessExit(const ProcessId& process, Duration timeout) {
   const absl::StatusOr<FileDescriptor> descriptor = OpenProcess(process);
   if (!descriptor.ok() || !descriptor->IsValid()) return descriptor.status();

@@ -50,6 +50,8 @@ bool IsProcessRunning(const ProcessId& process);
 
 // Does nothing if the process has ended.
 absl::Status SignalProcess(const ProcessId& process, int signal_number);
+// Also signals its descendants, such as a host's runners. `process` is from StartProcess.
+absl::Status SignalProcessGroup(const ProcessId& process, int signal_number);
 
 // Waits until no thread of the process is left, and reaps it if it is the caller's child.
 absl::Status WaitForProcessExit(const ProcessId& process, Duration timeout);

@@ -83,7 +83,7 @@ void HostProcess::Control(NodeAction action, const Fleet::StatusCallback& done) 
     done(Kill());
   } else if (action != NodeAction::kStart) {
     is_paused_ = action == NodeAction::kPause;
-    done(process_.has_value() ? SignalProcess(*process_, is_paused_ ? SIGSTOP : SIGCONT)
+    done(process_.has_value() ? SignalProcessGroup(*process_, is_paused_ ? SIGSTOP : SIGCONT)
                               : absl::OkStatus());
   } else if (process_.has_value()) {
     done(absl::OkStatus());
