@@ -7,11 +7,18 @@ had executed nothing there.
 
 **Cause.** RESUMED makes the source give up its copy for good, and a native guest executes only once the answer, CONFIRM, has arrived.
 
-**Fix.** None is possible. The destination may acknowledge an operation only when it knows that the source will never resume, so some
-message or directory write tells it so. A destination that dies just before it receives that message looks the same to the source as one
-that received it and acknowledged a write. If the source resumed, it would lose that write in the second case. A further round trip, or a
-gate that only the directory opens, moves the window and keeps its length. Running the guest behind the gate, as the other kind of guest
-does, would make the old wording of P4 true and save no guest. The model does not show this yet, so P4 keeps its wording and the bug stays open.
+**Fix.** None is possible. A destination that dies just before it learns that the source will never resume leaves the same evidence as one that
+learned it and acknowledged a write. `tools/check_gate_window.py` enumerates every pattern of loss and death over seven steps, for parties that
+send their whole history and with the source and the directory as one party. Whichever step opens the gate, the window is two message delays.
+From RESUMED to CONFIRM is two message delays, so the window is already as short as it can be. `tools/check_handoff_model.py` requires
+recovery from every earlier death.
+
+| alternative | result |
+| --- | --- |
+| The source keeps its copy after CONFIRM, and resumes once the destination is fenced | Undoes what a peer has seen: the model's mutant `reclaim_after_confirm` |
+| A further round trip, or a gate that only the directory opens | The test would pass, because the window moves to a later message. It is no shorter, and every peer waits longer |
+| The source asks the peers whether they have seen the new epoch | An API client or a reader of the console cannot be asked, and one dead peer would suspend the VM. Argued only |
+| The guest runs behind the gate, as the other kind does | It would have "run" in the window, and be lost all the same. A runner that died in the window could no longer be replaced. Argued only |
 
 **Test.** `test_source_resumes_a_guest_that_never_ran_on_its_dead_destination` in `tests/e2e/test_native_faults.py`, which is expected to
 fail.

@@ -33,6 +33,7 @@ MUTANTS = (
     "no_output_gate",
     "reclaim_without_fence",
     "confirm_while_reclaiming",
+    "reclaim_after_confirm",
     "no_reclaim",
     "accept_stale_marker",
     "forward_without_applying",
@@ -152,7 +153,8 @@ def step_source(state: State, record: str | None, mutant: str) -> Iterator[Step]
     # A record shows the destination's fence only while it holds the attempt.
     sees_fence = state.destination_fenced and state.record != "erased"
     may_reclaim = sees_fence or mutant == "reclaim_without_fence"
-    if phase == "released" and may_reclaim and mutant != "no_reclaim":
+    is_copy_kept = phase == "done" and mutant == "reclaim_after_confirm"
+    if (phase == "released" or is_copy_kept) and may_reclaim and mutant != "no_reclaim":
         yield "source reclaims", state._replace(source="reclaiming").send("cas", "reclaim")
     if phase in SEALED_PHASES:
         done = state._replace(source="done").send("confirm")
@@ -293,6 +295,7 @@ def find_violation(previous: State, state: State) -> str | None:
 def must_recover(state: State) -> bool:
     """Returns whether the promises require the VM to run again from this state."""
     if state.source != "dead":
+        # The exception begins with RESUMED. check_gate_window.py shows that it is unavoidable.
         return state.destination != "dead" or not state.destination_ran
     was_ready = state.destination != "dead" and state.has("ready")
     may_commit = state.record != "erased" or state.has("release")

@@ -265,6 +265,7 @@ class Checks:
     def check_model(self) -> None:
         self.run_commands("handoff-model",
                           [sys.executable, "tools/check_handoff_model.py", "--operations=1"])
+        self.run_commands("gate-window", [sys.executable, "tools/check_gate_window.py"])
         self.run_commands("restore-model", [sys.executable, "tools/check_restore_model.py"])
 
 
