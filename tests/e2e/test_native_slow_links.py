@@ -1,16 +1,20 @@
-"""A native guest streams writes while it moves over a slow link, in a network namespace."""
+"""A native guest streams grant accesses while it moves over a slow link, in a network namespace."""
 
+import json
 import os
 import sys
 import time
 
+import pytest
+
 from harness import Cluster, run_program
-from known_issues import assert_promise, expect_violation
-from native_harness import create_native_vm, needs_x86_64, read_console, wait_for_output
+from native_harness import create_native_vm, needs_x86_64, wait_for_output
 from test_path_faults import NAMESPACE_COMMAND
 
 SINK_COUNT = 32
-OBSERVATION_SECONDS = 55
+MAX_ATTEMPT_COUNT = 4
+# What the link to the destination carries in 120 ms.
+MAX_FINAL_BYTES = 1_500_000
 
 
 def limit_rates(cluster, rates_by_host):
@@ -24,35 +28,38 @@ def limit_rates(cluster, rates_by_host):
     run_program(["tc", "-batch", "-"], input_text="\n".join(commands) + "\n")
 
 
-def print_waits_during_move(directory):
+def print_move_result(directory, mode):
     os.environ["PATH"] += ":/usr/sbin:/sbin"
     run_program(["ip", "link", "set", "lo", "up", "mtu", 9000])
     with Cluster(directory) as cluster:
         cluster.start("--racks", 2, "--hosts-per-rack", 2, "--directory-members", 1)
         for index in range(SINK_COUNT):
             create_native_vm(cluster, f"sink{index}", "write-streamer", "sink", host="r1h0")
-        create_native_vm(cluster, "listener", "write-streamer", "listener", host="r1h1")
-        create_native_vm(cluster, "writer", "write-streamer", "writer", SINK_COUNT, memory="8MiB")
-        wait_for_output(cluster, "listener", "listening")
+        create_native_vm(cluster, "streamer", "write-streamer", mode, SINK_COUNT, memory="8MiB")
+        wait_for_output(cluster, "streamer", "streaming")
         limit_rates(cluster, {"r0h1": "100mbit", "r1h0": "200mbit"})
-        # The writer outruns the link to its sinks, so its send logs fill.
+        # A writer outruns the link to its sinks, so its send logs fill.
         time.sleep(2)
-        earlier_output = read_console(cluster, "listener")
-        migration = cluster.spawn("migrate", "writer", "--to", "r0h1")
-        deadline = time.monotonic() + OBSERVATION_SECONDS
-        while (migration.poll() is None and time.monotonic() < deadline
-               and read_console(cluster, "listener") == earlier_output):
-            time.sleep(0.2)
-        print(read_console(cluster, "listener").removeprefix(earlier_output), end="")
+        # A handoff may time out on a busy machine.
+        for _ in range(MAX_ATTEMPT_COUNT):
+            attempt = json.loads(cluster.run("migrate", "streamer", "--to", "r0h1", "--json",
+                                             expected_status=None).stdout.splitlines()[-1])
+            if attempt["moved"]:
+                break
+        held_count = cluster.read_metrics("r0h0")["cutover_send_log_full_total"]
+        print(json.dumps({**attempt, "held_count": held_count}))
 
 
 @needs_x86_64
-@expect_violation("A native guest that streams writes to many peers while it moves over a slow "
-                  "link can hold its calls to a quiet peer for almost a second.")
-def test_streaming_guest_delays_no_notification_of_a_quiet_peer(tmp_path):
-    waits = run_program([*NAMESPACE_COMMAND, sys.executable, __file__, tmp_path]).stdout
-    assert_promise(waits == "", f"the listener {waits}")
+@pytest.mark.parametrize("mode", ["writer", "reader"])
+def test_streaming_guest_moves_with_a_small_final_and_no_held_call(tmp_path, mode):
+    result = json.loads(
+        run_program([*NAMESPACE_COMMAND, sys.executable, __file__, tmp_path, mode]).stdout)
+    # A call that its stream refuses holds the guest's calls to every other VM.
+    assert result["held_count"] == 0
+    assert result["moved"], result
+    assert result["attempt"]["final_bytes"] < MAX_FINAL_BYTES
 
 
 if __name__ == "__main__" and os.getpid() == 1:
-    print_waits_during_move(*sys.argv[1:])
+    print_move_result(*sys.argv[1:])

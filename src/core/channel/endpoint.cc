@@ -172,7 +172,13 @@ void Endpoint::ExportChanges(wire::VmState& state) {
     }
     if (position == export_position_) ++export_position_;
   }
-  if (unexported_log_limit_ != UINT64_MAX && !state.is_final()) handler_.OnWritable();
+  if (!state.is_final() && (is_log_limit_by_pacing_ || unexported_log_limit_ != UINT64_MAX))
+    ResumeLimitedStreams();
+}
+
+void Endpoint::ResumeLimitedStreams() {
+  if (!is_log_limit_by_pacing_) return handler_.OnWritable();
+  for (const auto& stream : streams_) stream->ResumeTransmission();
 }
 
 bool Endpoint::LimitUnexportedLogs(uint64_t max_bytes) {
@@ -186,13 +192,32 @@ bool Endpoint::LimitUnexportedLogs(uint64_t max_bytes) {
     stream_count += size_bytes > 0 ? 1 : 0;
   }
   if (total_bytes <= max_bytes) return true;
-  unexported_log_limit_ = std::min(unexported_log_limit_, (max_bytes / stream_count) + 1);
+  LowerLogLimit(max_bytes, stream_count);
   // A stream below its limit accepts a call of any size.
-  return largest_bytes <= unexported_log_limit_ + sizeof(LoggedOperation) + kPageSize;
+  return largest_bytes <=
+         GetOvershootFactor() * (unexported_log_limit_ + sizeof(LoggedOperation) + kPageSize);
+}
+
+void Endpoint::LimitResults(uint64_t max_bytes) {
+  const auto stream_count = std::ranges::count_if(
+      streams_, [](const auto& stream) { return stream->GetRecentResultBytes() > 0; });
+  if (is_log_limit_by_pacing_ && stream_count > 0) LowerLogLimit(max_bytes, stream_count);
+}
+
+void Endpoint::LowerLogLimit(uint64_t max_bytes, uint64_t stream_count) {
+  unexported_log_limit_ =
+      std::min(unexported_log_limit_, (max_bytes / stream_count / GetOvershootFactor()) + 1);
+}
+
+bool Endpoint::HasStreamAtLogLimit() const {
+  return unexported_log_limit_ != UINT64_MAX &&
+         std::ranges::any_of(streams_, [this](const auto& stream) {
+           return stream->GetPacedBytes() >= unexported_log_limit_;
+         });
 }
 
 void Endpoint::LiftLogLimit() {
-  if (std::exchange(unexported_log_limit_, UINT64_MAX) != UINT64_MAX) handler_.OnWritable();
+  if (std::exchange(unexported_log_limit_, UINT64_MAX) != UINT64_MAX) ResumeLimitedStreams();
 }
 
 bool Endpoint::ImportChanges(const wire::VmState& state) {

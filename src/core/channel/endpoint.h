@@ -114,10 +114,25 @@ class Endpoint {
   bool MayOmitUnchangedResults() const { return may_omit_unchanged_results_; }
 
   // Returns true if the unexported operations are at most `max_bytes`, or each stream's are within
-  // its share of that. Until LiftLogLimit, a stream then blocks while it is at its share.
+  // its share of that. Until LiftLogLimit, a stream is then slowed while it is at its share.
   bool LimitUnexportedLogs(uint64_t max_bytes);
+  // With pacing, it likewise gives each stream that reads a share of `max_bytes` for the results
+  // that it receives between two exports.
+  void LimitResults(uint64_t max_bytes);
+  // True if a stream may be waiting for the next export.
+  bool HasStreamAtLogLimit() const;
   void LiftLogLimit();
-  uint64_t GetUnexportedLogLimit() const { return unexported_log_limit_; }
+  // A stream at its share refuses calls. After this call it accepts them and transmits none, so its
+  // guest stops for lack of completions. That suits a guest whose calls to all VMs share one queue.
+  void EnableLogLimitByPacing() { is_log_limit_by_pacing_ = true; }
+  bool IsLogLimitByPacing() const { return is_log_limit_by_pacing_; }
+  // The unexported bytes at which a stream does the one or the other.
+  uint64_t GetRefusalLimit() const {
+    return is_log_limit_by_pacing_ ? UINT64_MAX : unexported_log_limit_;
+  }
+  uint64_t GetPacingLimit() const {
+    return is_log_limit_by_pacing_ ? unexported_log_limit_ : UINT64_MAX;
+  }
 
   // Returns false if the input is malformed.
   bool ImportChanges(const wire::VmState& state);
@@ -127,6 +142,10 @@ class Endpoint {
 
   [[gnu::noinline]] Stream& CreateStream(VmId remote);
   void WriteDueFrames();
+  void ResumeLimitedStreams();
+  // A guest replaces the calls that are in flight when pacing stops its stream.
+  uint64_t GetOvershootFactor() const { return is_log_limit_by_pacing_ ? 2 : 1; }
+  void LowerLogLimit(uint64_t max_bytes, uint64_t stream_count);
   bool HasUnexportedHost(const Route& route) const;
   bool ChargeExport(const Stream& stream, const wire::VmState& state) const;
 
@@ -143,6 +162,7 @@ class Endpoint {
   uint64_t export_position_ = 0;
   bool has_stalled_backlog_ = false;
   bool may_omit_unchanged_results_ = false;
+  bool is_log_limit_by_pacing_ = false;
   uint64_t unexported_log_limit_ = UINT64_MAX;
   absl::flat_hash_map<VmId, Stream*> streams_by_remote_;
   std::vector<std::unique_ptr<Stream>> streams_;

@@ -56,7 +56,7 @@ ResultCode Stream::CheckWritable(size_t payload_bytes) {
   const ChannelContext& context = endpoint_.GetContext();
   // A read takes little of the log, but a guest that takes no events keeps each result.
   if (log_.GetSizeBytes() < context.options.send_log_bytes &&
-      GetUnexportedOperationBytes() < endpoint_.GetUnexportedLogLimit() &&
+      GetUnexportedOperationBytes() < endpoint_.GetRefusalLimit() &&
       log_.GetReadBytes() < context.options.GetMaxWindowBytes() &&
       (log_.IsEmpty() || ChargeGrowth(log_.GetGrowthBytes(payload_bytes)))) {
     return ResultCode::kOk;
@@ -124,6 +124,7 @@ void Stream::EndAcknowledgedOperations(Sequence acknowledged, ByteSpan results, 
   route_.longest_latency = std::max(route_.longest_latency, now - send_times_.GetOldest());
   send_times_.OnAcknowledged(log_.GetAcknowledged() + 1, acknowledged, now,
                              endpoint_.GetContext().send_latency);
+  if (endpoint_.IsLogLimitByPacing()) recent_result_bytes_ += results.size();
   ResultView result;
   for (ByteReader reader(results); ReadResult(reader, result);) {
     if (result.header.sequence <= log_.GetAcknowledged()) continue;
@@ -209,6 +210,21 @@ bool Stream::ApplyOperations(SequenceRange range, ByteSpan operations) {
   return true;
 }
 
+uint32_t Stream::GetWindowBytes() const {
+  const uint64_t limit_bytes = endpoint_.GetPacingLimit();
+  if (limit_bytes != UINT64_MAX && GetPacedBytes() >= limit_bytes) return 0;
+  return std::min<uint64_t>(route_.link->GetStreamWindowBytes(), limit_bytes);
+}
+
+uint64_t Stream::GetPacedBytes() const {
+  return GetUnexportedOperationBytes() + (log_.GetReadBytes() > 0 ? recent_result_bytes_ : 0);
+}
+
+void Stream::ResumeTransmission() {
+  recent_result_bytes_ = 0;
+  QueueOnLink();
+}
+
 bool Stream::WriteQueuedFrames(TimePoint now) {
   if (!WriteFrames(now)) return false;
   queued_link_ = nullptr;
@@ -218,7 +234,7 @@ bool Stream::WriteQueuedFrames(TimePoint now) {
 bool Stream::WriteFrames(TimePoint now) {
   if (!endpoint_.IsOpen() || route_.link == nullptr) return true;
   const Link& link = *route_.link;
-  const uint32_t window_bytes = link.GetStreamWindowBytes();
+  const uint32_t window_bytes = GetWindowBytes();
   const bool has_gap_report = held_frames_ != nullptr && is_acknowledgment_due_;
   if (!lost_ranges_.empty()) WriteRetransmissions(now);
   while (link.HasRoom() && log_.CanTransmit(window_bytes)) {
@@ -385,7 +401,7 @@ void Stream::QueueOnLink() {
   } else if (route_.link == nullptr) {
     if (HasReplyDue() || HasOperationsDue(UINT32_MAX))
       WatchForTimeout(endpoint_.GetContext().timers.Now());
-  } else if (HasReplyDue() || HasOperationsDue(route_.link->GetStreamWindowBytes())) {
+  } else if (HasReplyDue() || HasOperationsDue(GetWindowBytes())) {
     queued_link_ = route_.link;
     queued_link_->QueueStream(*this);
   }

@@ -66,6 +66,12 @@ class Stream {
   void Receive(const StreamFrame& frame, TimePoint now);
   // Applies the operations that are held behind one for which the handler returned kWouldBlock.
   void ResumeOperations();
+  // Sends the operations that Endpoint::GetPacingLimit no longer holds.
+  void ResumeTransmission();
+  // The results that have arrived since then.
+  uint64_t GetRecentResultBytes() const { return recent_result_bytes_; }
+  // What counts toward that limit.
+  uint64_t GetPacedBytes() const;
 
   // Each writes what is due into the packet of the route's link, and returns false if operations
   // or results still wait for room in its window.
@@ -134,6 +140,8 @@ class Stream {
   bool ChargeGrowth(size_t size_bytes) const;
   // Returns false if the operation must wait, unapplied, for its sender to repeat it.
   bool HasRoomForResult(const Operation& operation) const;
+  // The route must have a link.
+  uint32_t GetWindowBytes() const;
   bool HasReplyDue() const { return is_acknowledgment_due_ || results_.HasUntransmitted(); }
   bool HasOperationsDue(uint32_t window_bytes) const {
     return !lost_ranges_.empty() || log_.CanTransmit(window_bytes);
@@ -183,6 +191,7 @@ class Stream {
   Sequence exported_applied_ = 0;
   // Of the operations that were sent since the last export, including those that have ended.
   uint64_t sent_bytes_since_export_ = 0;
+  uint64_t recent_result_bytes_ = 0;
 };
 
 }  // namespace cutover

@@ -18,6 +18,8 @@ constexpr uint32_t kMaxInlineRoundsPerHost = 2;
 constexpr Duration kDirectoryCheckInterval = 2s;
 // A cut needs an intent that the directory has shown this recently.
 constexpr Duration kMaxIntentAge = 1s;
+// Twice what a native guest's own queues hold, so a guest with more is far behind its reads.
+constexpr uint64_t kMaxUnlimitedEventBytes = uint64_t{1} << 20;
 
 bool PausesGuest(Step step) {
   return step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
@@ -56,7 +58,7 @@ void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
   reservation_.OnDestinationHeard();
   if (message.kind() == Message::STATE_ACK) {
     if (!state_sender_.OnAcknowledgment(message)) return;
-    if (is_final_oversized_) handoff_.OnProgress();
+    handoff_.OnProgress();
     is_destination_connecting_ = message.is_connecting();
     if (precopy_) precopy_->OnStateAcknowledged();
   } else if (phase_ >= Phase::kSealed) {
@@ -231,10 +233,11 @@ void OutgoingMigration::Advance() {
   const RoundResult round = MeasureRound();
   const bool has_backlog = !precopy_->HasSentTables() || vm_->GetEndpoint().HasExportBacklog();
   if (phase_ == Phase::kCopying && (has_backlog || IsCutBlocked())) {
-    // While the cut must wait, rounds only keep the remainder from growing large.
+    // While the cut must wait, rounds only keep the remainder small and slowed streams going.
     const bool is_large =
         round.guest_bytes + round.peer_bytes > context_.options.final_budget_bytes;
-    if (has_backlog || (is_large && !IsSuspended())) StartRound();
+    const bool is_round_due = is_large || vm_->GetEndpoint().HasStreamAtLogLimit();
+    if (has_backlog || (is_round_due && !IsSuspended())) StartRound();
     return;
   }
   // Bounded, because the peers of a backend never stop moving during a drain.
@@ -257,6 +260,9 @@ void OutgoingMigration::Converge(const RoundResult& round) {
       return;
     }
   }
+  if (round.event_bytes > std::max(kMaxUnlimitedEventBytes, round.max_access_bytes)) {
+    vm_->GetEndpoint().LimitResults(round.max_access_bytes);
+  }
   const Step step = convergence_.ChooseStep(round);
   const bool must_wait =
       step == Step::kCut && (!FitsHostBudget(round.guest_bytes + round.peer_bytes) ||
@@ -269,7 +275,10 @@ bool OutgoingMigration::PrepareForPause(const RoundResult& round) {
       round.guest_bytes + round.peer_bytes <= context_.options.final_budget_bytes;
   // The copy of `convergence_` keeps a round that is measured again from counting twice.
   if (!fits_final && !PausesGuest(Convergence(convergence_).ChooseStep(round))) return true;
-  if (!ConfirmIntent()) return false;
+  if (!ConfirmIntent()) {
+    if (vm_->GetEndpoint().HasStreamAtLogLimit()) StartRound();
+    return false;
+  }
   // A guest with a larger remainder would dirty more during the wait than its handoff can gain.
   if (!fits_final || precopy_->ClearLinkForHandoff()) return true;
   tick_timer_.StartAfter(context_.options.reply_poll_time / 2);
@@ -471,8 +480,8 @@ void OutgoingMigration::Seal() {
   final_budget_used_ = state_sender_.Start(final_state);
   context_.final_bytes_in_flight += final_budget_used_;
   summary_.set_final_bytes(final_budget_used_);
-  is_final_oversized_ = final_budget_used_ > max_final_bytes;
-  handoff_.OnSealed(final_budget_used_, vm_->GetHandoffTimeoutCount());
+  handoff_.OnSealed(final_budget_used_, /*is_oversized=*/final_budget_used_ > max_final_bytes,
+                    vm_->GetHandoffTimeoutCount());
   cut_->OnFinalSent();
 }
 

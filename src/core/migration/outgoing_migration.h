@@ -154,8 +154,6 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   std::optional<PeerPreparation> preparation_;
   std::optional<PeerConvergence> peer_convergence_;
   bool does_destination_report_gate_ = false;
-  // FINAL cannot arrive by the handoff's deadline, which then counts from its latest progress.
-  bool is_final_oversized_ = false;
   bool was_suspended_ = false;
   bool is_in_inline_round_ = false;
   bool is_destination_connecting_ = false;

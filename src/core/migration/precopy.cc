@@ -42,6 +42,9 @@ void Precopy::StartRound(RoundContent content) {
   round_start_ = attempt_.GetContext().timers.Now();
   if (pages_in_state_.GetCount() > 0) pages_in_state_ = Bitmap();
   if (content != RoundContent::kEveryPage) {
+    // While the attempt is suspended, no later round would let a slowed stream continue.
+    if (!attempt_.GetContext().is_suspended && attempt_.GetContext().directory.IsAvailable())
+      log_convergence_.OnRoundStarted(wire_bytes_);
     wire::VmState state;
     vm_.GetDomain().ExportChanges(state);
     if (exports_events_) vm_.GetHypervisor().ExportEvents(state);

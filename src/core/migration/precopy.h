@@ -8,6 +8,7 @@
 #include "migration/attempt.h"
 #include "migration/bottleneck_tracker.h"
 #include "migration/egress_scheduler.h"
+#include "migration/log_convergence.h"
 #include "migration/mapping_fence.h"
 #include "migration/session_transfer.h"
 #include "migration/state_transfer.h"
@@ -109,6 +110,7 @@ class Precopy final : private PageSource {
   PrecopyListener& listener_;
   PageIndex page_count_;
   std::unique_ptr<MappingFence> mapping_fence_ = CreateMappingFence(attempt_, vm_);
+  LogConvergence log_convergence_{vm_.GetEndpoint()};
 
   uint32_t round_count_ = 0;
   RoundContent content_ = RoundContent::kEveryPage;

@@ -13,6 +13,7 @@ constexpr Duration kMaxPollInterval = 100ms;
 constexpr int kPingsPerTimeout = 4;
 // For a path whose pages were copied too briefly to measure their rate.
 constexpr double kAssumedBytesPerSecond = 16 << 20;
+constexpr uint32_t kMaxDeadlineDoublings = 6;
 
 }  // namespace
 
@@ -22,7 +23,7 @@ SourceHandoff::SourceHandoff(const Attempt& attempt, SourceHandoffListener& list
       listener_(listener),
       timer_(context_.timers, [this] { OnTimer(); }) {}
 
-void SourceHandoff::OnSealed(uint64_t final_bytes, uint32_t timeout_count) {
+void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count) {
   Enter(State::kSealed);
   // A destination is silent until FINAL has arrived, and may always need longer to import it.
   const auto rate = static_cast<double>(attempt_.GetPageRate());
@@ -30,13 +31,32 @@ void SourceHandoff::OnSealed(uint64_t final_bytes, uint32_t timeout_count) {
                                                     (rate > 0 ? rate : kAssumedBytesPerSecond));
   allowance_ = std::chrono::duration_cast<Duration>(transfer_time) +
                timeout_count * context_.options.handoff_timeout / 2;
+  if (is_oversized) {
+    // State is slower than pages. A path that is slower still gets more time in the next attempt.
+    const Duration expected_time =
+        std::max(std::chrono::duration_cast<Duration>(transfer_time),
+                 FromSeconds(static_cast<double>(final_bytes) / kAssumedBytesPerSecond));
+    oversized_deadline_ = state_start_ + context_.options.handoff_timeout +
+                          (2 * attempt_.GetLink().GetRoundTrip()) +
+                          (expected_time * (2 << std::min(timeout_count, kMaxDeadlineDoublings)));
+  }
   ScheduleLivenessCheck();
+}
+
+TimePoint SourceHandoff::GetSealedDeadline() const {
+  return std::min(oversized_deadline_, attempt_.GetHandoffDeadline(state_start_, allowance_));
 }
 
 void SourceHandoff::ScheduleLivenessCheck() {
   const Duration ping_interval = attempt_.GetLink().GetFailureTimeout() / kPingsPerTimeout;
-  timer_.StartAt(std::min(attempt_.GetHandoffDeadline(state_start_, allowance_),
-                          context_.timers.Now() + ping_interval));
+  timer_.StartAt(std::min(GetSealedDeadline(), context_.timers.Now() + ping_interval));
+}
+
+void SourceHandoff::CheckLiveness() {
+  const TimePoint now = context_.timers.Now();
+  if (now >= GetSealedDeadline()) return StartAborting();
+  attempt_.GetLink().SendPing(now);
+  ScheduleLivenessCheck();
 }
 
 void SourceHandoff::AbortBeforeSeal() {
@@ -46,7 +66,8 @@ void SourceHandoff::AbortBeforeSeal() {
 }
 
 void SourceHandoff::OnProgress() {
-  if (state_ == State::kSealed) state_start_ = context_.timers.Now();
+  if (state_ == State::kSealed && oversized_deadline_ != kNever)
+    state_start_ = context_.timers.Now();
 }
 
 void SourceHandoff::OnLaterAttempt() {
@@ -123,16 +144,7 @@ void SourceHandoff::Enter(State state) {
 }
 
 void SourceHandoff::OnTimer() {
-  if (state_ == State::kSealed) {
-    const TimePoint now = context_.timers.Now();
-    if (now < attempt_.GetHandoffDeadline(state_start_, allowance_)) {
-      attempt_.GetLink().SendPing(now);
-      ScheduleLivenessCheck();
-    } else {
-      StartAborting();
-    }
-    return;
-  }
+  if (state_ == State::kSealed) return CheckLiveness();
   const Duration age = context_.timers.Now() - state_start_;
   if (state_ == State::kAwaitingSettled && age < kMaxPollInterval && listener_.IsGateTimeKnown()) {
     timer_.StartAt(state_start_ + kMaxPollInterval);

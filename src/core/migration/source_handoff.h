@@ -38,7 +38,8 @@ class SourceHandoff {
 
   // Exactly one of these starts it. Rule 1: before the seal, the source aborts by itself.
   // `timeout_count` is how many of the VM's earlier handoffs from this host timed out.
-  void OnSealed(uint64_t final_bytes, uint32_t timeout_count);
+  // `is_oversized` says that FINAL cannot arrive within the usual timeout.
+  void OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count);
   void AbortBeforeSeal();
 
   // `message` is from the destination's incarnation.
@@ -67,7 +68,9 @@ class SourceHandoff {
 
   bool HoldsSealedCopy() const { return state_ >= State::kSealed && state_ <= State::kReclaiming; }
   void Enter(State state);
+  TimePoint GetSealedDeadline() const;
   void ScheduleLivenessCheck();
+  void CheckLiveness();
   void OnReady();
   void OnTimer();
   void StartAborting();
@@ -81,8 +84,10 @@ class SourceHandoff {
   MigrationContext& context_;
   SourceHandoffListener& listener_;
   State state_ = State::kNotStarted;
-  // While sealed, progress of FINAL resets it.
+  // While sealed, progress of an oversized FINAL resets it.
   TimePoint state_start_;
+  // For an oversized FINAL, and otherwise kNever. No progress extends it.
+  TimePoint oversized_deadline_ = kNever;
   Duration allowance_{};
   bool has_sent_release_ = false;
   RequestHandle request_;

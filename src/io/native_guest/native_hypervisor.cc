@@ -50,6 +50,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
         prefault_timer_(context.loop.GetTimers(),
                         [this, &context] { StartPrefault(context.prefault_thread); }) {
     vcpu_.SetRegisters({CreateBootRegisters(vm.spec.native()), {}});
+    vm.domain.GetEndpoint().EnableLogLimitByPacing();
     poller_.Add(this, [this] {
       UpdateDoorbell();
       if (queues_.HasCalls() || queues_.HasEventBacklog()) vm_.owner.Wake();

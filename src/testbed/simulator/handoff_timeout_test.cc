@@ -1,5 +1,6 @@
 // How long each side of a handoff waits for the other. All times are virtual.
 #include "simulator/transcript_test.h"
+#include "vm/domain.h"
 
 namespace cutover::simulator {
 namespace {
@@ -17,6 +18,28 @@ class HandoffTimeoutTest : public TranscriptTest {
 
   uint64_t GetTimeoutCount(uint32_t host) {
     return GetHost(host).GetCounters().Get(Counter::kHandoffTimeouts);
+  }
+
+  // Each burst of repeats gets one new chunk through, and a duplicate that is acknowledged.
+  // `chunk_count` follows the highest index that is sent.
+  void DeliverChunksSlowly(uint32_t& chunk_count) {
+    FilterPackets(FilterAction::kDrop, [&, start = GetHost(kSource).GetProcess().Now()](
+                                           const auto&, const DecodedPacket& packet) {
+      const auto max_index = (GetHost(kSource).GetProcess().Now() - start) / 60ms;
+      return std::ranges::any_of(packet.controls, [&](const wire::Control& control) {
+        chunk_count = std::max(chunk_count, control.to_destination().chunk_index());
+        return control.to_destination().chunk_index() > max_index;
+      });
+    });
+  }
+
+  // Events that arrive at the pause add `size_bytes` to the next FINAL.
+  void OversizeNextFinal(uint64_t size_bytes) {
+    OnNextPhase(MigrationPhase::kPaused, [=, this](const MigrationEvent&) {
+      for (uint64_t index = 0; index < size_bytes / sizeof(GuestEvent); ++index) {
+        GetHost(kSource).GetCore().SignalVm(guest_, {});
+      }
+    });
   }
 
   // Returns the id of the fault, once it is in force.
@@ -67,17 +90,8 @@ TEST_F(HandoffTimeoutTest, ProgressOfFinalDoesNotExtendTheDeadline) {
   GetFabric().SetOptions({.latency = 10ms});
   const VmId writer = CreateVm(kSource, 30);
   uint32_t chunk_count = 0;
-  OnNextPhase(MigrationPhase::kCut, [&](const MigrationEvent&) {
-    // Each burst of repeats gets one new chunk through, and a duplicate that is acknowledged.
-    FilterPackets(FilterAction::kDrop, [&, start = GetHost(kSource).GetProcess().Now()](
-                                           const auto&, const DecodedPacket& packet) {
-      const auto max_index = (GetHost(kSource).GetProcess().Now() - start) / 60ms;
-      return std::ranges::any_of(packet.controls, [&](const wire::Control& control) {
-        chunk_count = std::max(chunk_count, control.to_destination().chunk_index());
-        return control.to_destination().chunk_index() > max_index;
-      });
-    });
-  });
+  OnNextPhase(MigrationPhase::kCut,
+              [&](const MigrationEvent&) { DeliverChunksSlowly(chunk_count); });
   const auto migration = StartMigration(writer, kDestination);
   while (chunk_count == 0 && !migration->has_value()) {
     StartCall(writer, calls::WriteMemory(0, std::string(uint64_t{30} * kPageSize, 'x')));
@@ -86,6 +100,26 @@ TEST_F(HandoffTimeoutTest, ProgressOfFinalDoesNotExtendTheDeadline) {
   const v1::AttemptSummary summary = Await(migration);
   EXPECT_GT(summary.final_bytes(), 100'000);
   EXPECT_LT(summary.handoff_us(), 150'000);
+}
+
+TEST_F(HandoffTimeoutTest, ProgressOfAnOversizedFinalDoesNotExtendItsDeadline) {
+  GetFabric().SetOptions({.latency = 10ms});
+  OversizeNextFinal(1 << 19);
+  uint32_t chunk_count = 0;
+  OnNextPhase(MigrationPhase::kCut,
+              [&](const MigrationEvent&) { DeliverChunksSlowly(chunk_count); });
+  const v1::AttemptSummary summary = Migrate(guest_, kDestination);
+  EXPECT_THAT(summary, IsAborted());
+  EXPECT_GT(summary.final_bytes(), 500'000);
+  EXPECT_LT(summary.handoff_us(), 250'000);
+}
+
+TEST_F(HandoffTimeoutTest, OversizedFinalHasTheTimeThatItsSizeNeeds) {
+  GetFabric().SetOptions({.latency = 10ms});
+  OversizeNextFinal(8 << 20);
+  const v1::AttemptSummary summary = Migrate(guest_, kDestination);
+  EXPECT_THAT(summary, IsCompleted());
+  EXPECT_GT(summary.handoff_us(), 250'000);
 }
 
 class BlackoutTest : public TranscriptTest,
