@@ -64,17 +64,6 @@ absl::StatusOr<CommandPlan> PlanFenceCommand(const FenceCommand& command, const 
   return plan;
 }
 
-absl::StatusOr<std::vector<HostView>> DecodeHosts(const std::vector<KeyValue>& entries) {
-  std::vector<HostView> hosts;
-  hosts.reserve(entries.size());
-  for (const KeyValue& entry : entries) {
-    absl::StatusOr<HostView> host = DecodeHost(entry);
-    if (!host.ok()) return host.status();
-    hosts.push_back(*std::move(host));
-  }
-  return hosts;
-}
-
 absl::StatusOr<std::vector<VmView>> DecodeVms(const std::vector<HostView>& hosts,
                                               const std::vector<KeyValue>& entries) {
   std::unordered_map<std::string_view, uint64_t> highest_fenced;

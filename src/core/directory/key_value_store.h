@@ -113,6 +113,8 @@ struct Transaction {
   // The generation under which it was planned; in any other it fails with IsGenerationChange.
   // StoreClient::Commit says what 0 means.
   GenerationId generation = 0;
+  // For a read of a fact that holds in every generation, such as a fence: it needs no attachment.
+  bool bypasses_attachment = false;
 
   // StoreClient sets the rest, as hints to the store.
   bool is_retry = false;

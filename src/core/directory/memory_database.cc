@@ -33,6 +33,7 @@ std::optional<KeyValue> MemoryDatabase::Get(const std::string& key) const {
 }
 
 void MemoryDatabase::Restore(const Backup& backup) {
+  ++restore_count_;
   entries_ = backup.entries;
   revision_ = backup.revision;
   std::set<std::string> keys;

@@ -39,6 +39,7 @@ class MemoryDatabase {
   Backup CreateBackup() const { return {entries_, revision_}; }
   // Also reports to every subscriber, as a watch does when it reconnects.
   void Restore(const Backup& backup);
+  uint64_t GetRestoreCount() const { return restore_count_; }
 
   // Runs `on_change` at the end of each Execute that changes `key`, until the handle is dropped.
   // The callback must not call Execute, and the handle must not outlive the database.
@@ -53,6 +54,7 @@ class MemoryDatabase {
   std::map<std::string, Entry> entries_;
   std::multimap<std::string, std::weak_ptr<KeyValueStore::WatchCallback>> subscribers_;
   Revision revision_ = 1;
+  uint64_t restore_count_ = 0;
 };
 
 }  // namespace cutover

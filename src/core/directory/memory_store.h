@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "base/timer.h"
+#include "directory/continuity_stream.h"
 #include "directory/key_value_store.h"
 #include "directory/memory_database.h"
 
@@ -24,6 +26,8 @@ class MemoryStore final : public KeyValueStore {
 
   RequestHandle Commit(Transaction transaction, CommitCallback done) override;
   RequestHandle Watch(std::string key, WatchCallback on_change) override;
+  // A stream that each MemoryDatabase::Restore ends. It ignores the fault.
+  std::unique_ptr<ContinuityStream> CreateContinuityStream();
 
   // Both affect later calls only. Watches ignore the fault.
   void SetFault(Fault fault) { fault_ = fault; }

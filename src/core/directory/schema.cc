@@ -80,6 +80,17 @@ absl::StatusOr<HostView> DecodeHost(const KeyValue& entry) {
   return HostView{*std::move(record), IsIncarnationFenced(entry, incarnation)};
 }
 
+absl::StatusOr<std::vector<HostView>> DecodeHosts(const std::vector<KeyValue>& entries) {
+  std::vector<HostView> hosts;
+  hosts.reserve(entries.size());
+  for (const KeyValue& entry : entries) {
+    absl::StatusOr<HostView> host = DecodeHost(entry);
+    if (!host.ok()) return host.status();
+    hosts.push_back(*std::move(host));
+  }
+  return hosts;
+}
+
 bool IsIncarnationFenced(const std::optional<KeyValue>& host_entry, uint64_t incarnation) {
   if (!host_entry || host_entry->value < EncodeFence(incarnation)) return false;
   // A fence stops a host and loses its VMs, so a damaged value must not pass for one.

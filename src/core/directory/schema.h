@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "cutover/internal/records.pb.h"
@@ -58,6 +59,7 @@ std::string EncodeNameRecord(VmId vm);
 // holds the record and the fence, and the store can test the fence with a bytewise compare.
 std::string EncodeHost(const HostView& host);
 absl::StatusOr<HostView> DecodeHost(const KeyValue& entry);
+absl::StatusOr<std::vector<HostView>> DecodeHosts(const std::vector<KeyValue>& entries);
 
 // `host_entry` is the entry at the host's key. A host without one is not fenced.
 bool IsIncarnationFenced(const std::optional<KeyValue>& host_entry, uint64_t incarnation);

@@ -318,14 +318,16 @@ void StoreClient::RecordAnswer(TimePoint send_time) {
 
 void StoreClient::RecordRefusal(const absl::Status& error) {
   if (!refusal_.ok()) return;
+  refusal_cause_ = error;
   refusal_ =
       absl::UnavailableError("the directory refuses writes: " + std::string(error.message()));
   // The key never exists. etcd checks quota and permissions for the branch that does not run too.
   const std::string key(kKeyPrefix);
   write_probe_ = Commit(
-      {.compares = {Compare::RevisionEquals(key, 0)}, .on_failure = {StoreOperation::Put(key, "")}},
-      kNoTimeout,
-      [this](const absl::StatusOr<TransactionResult>&) { refusal_ = absl::OkStatus(); });
+      {.compares = {Compare::ValueEquals(key, "")}, .on_success = {StoreOperation::Put(key, "")}},
+      kNoTimeout, [this](const absl::StatusOr<TransactionResult>&) {
+        refusal_ = refusal_cause_ = absl::OkStatus();
+      });
 }
 
 void StoreClient::RecordSilence(TimePoint since) {

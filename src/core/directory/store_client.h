@@ -80,6 +80,8 @@ class StoreClient {
   bool IsAvailable() const { return is_available_ && refusal_.ok(); }
   // Unavailable, with the cause, while the store refuses writes.
   const absl::Status& GetRefusal() const { return refusal_; }
+  // The store's own error for that.
+  const absl::Status& GetRefusalCause() const { return refusal_cause_; }
 
   GenerationId GetGenerationId() const { return store_.GetAttachment().generation.id; }
 
@@ -109,6 +111,7 @@ class StoreClient {
   bool is_available_ = true;
   RequestHandle probe_;
   absl::Status refusal_;
+  absl::Status refusal_cause_;
   RequestHandle write_probe_;
 };
 

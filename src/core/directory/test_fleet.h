@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "directory/attached_store.h"
 #include "directory/host_session.h"
 #include "directory/memory_store.h"
 
@@ -19,13 +20,22 @@ namespace cutover {
 class DirectoryTest : public testing::Test {
  protected:
   struct TestHost {
-    TestHost(MemoryDatabase& database, TimerQueue& timers, uint64_t seed)
-        : store(database, timers), client(store, timers, seed) {}
+    TestHost(MemoryDatabase& database, TimerQueue& timers, uint64_t seed,
+             std::optional<AttachmentOptions> attachment = std::nullopt)
+        : store(database, timers),
+          attached_store(
+              attachment ? std::make_unique<AttachedStore>(store, store.CreateContinuityStream(),
+                                                           timers, MixBits(seed + 1), *attachment)
+                         : nullptr),
+          client(attached_store ? static_cast<KeyValueStore&>(*attached_store) : store, timers,
+                 seed) {}
 
     VmDirectory& GetVms() const { return session->GetVmDirectory(); }
     FleetDirectory& GetFleet() const { return session->GetFleetDirectory(); }
 
     MemoryStore store;
+    // Null unless the host attaches.
+    std::unique_ptr<AttachedStore> attached_store;
     StoreClient client;
     std::unique_ptr<HostSession> session;
     std::optional<absl::Status> registration;
@@ -42,6 +52,25 @@ class DirectoryTest : public testing::Test {
 
   TestHost& CreateHost() {
     return *hosts_.emplace_back(std::make_unique<TestHost>(database_, timers_, hosts_.size()));
+  }
+
+  // Returns once the host is attached. The first generation of a directory starts open.
+  TestHost& CreateAttachedHost(const std::string& name) {
+    const AttachmentOptions options = {.host_name = name,
+                                       .is_cold_start = [this](const std::vector<HostView>& hosts) {
+                                         return hosts.empty() && database_.GetRestoreCount() == 0;
+                                       }};
+    TestHost& host = *hosts_.emplace_back(
+        std::make_unique<TestHost>(database_, timers_, hosts_.size(), options));
+    RunUntil([&] { return host.attached_store->GetAttachment().is_attached; });
+    return host;
+  }
+
+  TestHost& RegisterAttachedHost(const std::string& name, HostSessionOptions options = {}) {
+    TestHost& host = CreateAttachedHost(name);
+    StartSession(host, name, std::move(options));
+    RunUntil([&] { return host.registration.has_value(); });
+    return host;
   }
 
   static void StartSession(TestHost& host, const std::string& name,

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "etcd/etcd_store.h"
 #include "etcd/rpc.pb.h"
+#include "etcd/shared_attachment.h"
 #include "rpc/grpc_runtime.h"
 #include "tls/credentials.h"
 
@@ -25,12 +26,15 @@ class GrpcEtcdClient final : public EtcdClient {
   GrpcEtcdClient(const EtcdOptions& options, grpc::SslCredentialsOptions tls)
       : request_timeout_(options.request_timeout),
         credentials_(options.credentials),
-        backend_(*loop_, options, std::move(tls)) {}
+        backend_(*loop_, options, std::move(tls)) {
+    if (options.attachment) attachment_.emplace(loop_, backend_, *options.attachment);
+  }
   GrpcEtcdClient(const GrpcEtcdClient&) = delete;
   GrpcEtcdClient& operator=(const GrpcEtcdClient&) = delete;
   ~GrpcEtcdClient() override { loop_->Stop(); }
 
   std::unique_ptr<KeyValueStore> CreateStore(Executor executor) override {
+    if (attachment_) return attachment_->CreateStore(std::move(executor));
     return std::make_unique<EtcdStore>(loop_, backend_, std::move(executor));
   }
 
@@ -38,8 +42,10 @@ class GrpcEtcdClient final : public EtcdClient {
     const auto result = std::make_shared<std::promise<absl::Status>>();
     auto future = result->get_future();
     loop_->Post([this, result, timeout] {
-      backend_.GetMembers().CheckEndpoints(
-          timeout, [result](const absl::Status& status) { result->set_value(status); });
+      backend_.GetMembers().CheckEndpoints(timeout, [this, result](const absl::Status& status) {
+        if (status.ok() && attachment_) attachment_->Start();
+        result->set_value(status);
+      });
     });
     return future.get();
   }
@@ -142,6 +148,7 @@ class GrpcEtcdClient final : public EtcdClient {
   // Shared with the handles of watches, which may outlive the client.
   std::shared_ptr<CompletionLoop> loop_ = std::make_shared<CompletionLoop>();
   StoreBackend backend_;
+  std::optional<SharedAttachment> attachment_;
 };
 
 }  // namespace

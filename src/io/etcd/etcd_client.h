@@ -7,10 +7,12 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/clock.h"
+#include "directory/attachment_request.h"
 #include "directory/key_value_store.h"
 
 namespace cutover {
@@ -34,6 +36,9 @@ struct EtcdOptions {
   size_t max_batch_size = kMaxStoreOperations;
   // If not null, it takes the place of the three files.
   std::shared_ptr<CredentialStore> credentials;
+  // For a host: every store of the client then passes through one AttachedStore, which starts once
+  // CheckEndpoints has succeeded. The callbacks run on the client's thread.
+  std::optional<AttachmentOptions> attachment;
 };
 
 struct EtcdStatistics {
@@ -47,8 +52,8 @@ struct EtcdStatistics {
       std::chrono::system_clock::time_point::max();
 };
 
-// A process's connection to an etcd cluster. One thread of its own does all gRPC work. It connects
-// to one member on first use, and to another only when that one fails. Thread-safe.
+// A process's connection to an etcd cluster. One thread of its own does all gRPC work. It sends
+// requests to one member, and to another only when that one fails. Thread-safe.
 class EtcdClient {
  public:
   // Queues a callback to run on the thread that owns a store. Called from the client's thread.

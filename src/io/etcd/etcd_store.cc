@@ -45,32 +45,13 @@ EtcdStatistics StoreBackend::GetStatistics() const {
 
 EtcdStore::EtcdStore(std::shared_ptr<CompletionLoop> loop, StoreBackend& backend,
                      EtcdClient::Executor executor)
-    : loop_(std::move(loop)), backend_(backend), executor_(std::make_shared<SharedExecutor>()) {
-  executor_->executor = std::move(executor);
-}
-
-EtcdStore::~EtcdStore() {
-  const std::lock_guard lock(executor_->mutex);
-  executor_->executor = nullptr;
-}
-
-// The loop never locks `callback`, so the caller's captures are destroyed on the caller's thread.
-template <typename Argument, typename Callback>
-std::function<void(Argument)> EtcdStore::BindToExecutor(std::weak_ptr<Callback> callback) const {
-  return [shared = executor_, callback = std::move(callback)](Argument argument) {
-    const std::lock_guard lock(shared->mutex);
-    if (!shared->executor || callback.expired()) return;
-    shared->executor([callback, argument = std::move(argument)]() mutable {
-      if (const auto locked = callback.lock()) (*locked)(std::move(argument));
-    });
-  };
-}
+    : loop_(std::move(loop)), backend_(backend), executor_(std::move(executor)) {}
 
 RequestHandle EtcdStore::Commit(Transaction transaction, CommitCallback done) {
   const auto handle = std::make_shared<CommitCallback>(std::move(done));
   PendingTransaction pending{
       std::move(transaction), handle,
-      BindToExecutor<absl::StatusOr<TransactionResult>, CommitCallback>(handle)};
+      executor_.Bind<absl::StatusOr<TransactionResult>, CommitCallback>(handle)};
   loop_->Post([&backend = backend_, pending = std::move(pending)]() mutable {
     backend.Commit(std::move(pending));
   });
@@ -86,7 +67,7 @@ RequestHandle EtcdStore::Watch(std::string key, WatchCallback on_change) {
   const std::shared_ptr<WatchCallback> handle(
       std::make_unique<WatchCallback>(std::move(on_change)).release(), stop);
   loop_->Post([&backend = backend_, owner = handle.get(), key = std::move(key),
-               report = BindToExecutor<std::optional<KeyValue>, WatchCallback>(handle)] {
+               report = executor_.Bind<std::optional<KeyValue>, WatchCallback>(handle)] {
     backend.StartWatch(owner, key, report);
   });
   return handle;

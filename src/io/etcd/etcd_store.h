@@ -3,13 +3,13 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
 #include "etcd/completion_loop.h"
 #include "etcd/etcd_client.h"
 #include "etcd/key_watch.h"
 #include "etcd/member_set.h"
+#include "etcd/store_executor.h"
 #include "etcd/transaction_queue.h"
 
 namespace cutover {
@@ -46,27 +46,14 @@ class EtcdStore final : public KeyValueStore {
  public:
   EtcdStore(std::shared_ptr<CompletionLoop> loop, StoreBackend& backend,
             EtcdClient::Executor executor);
-  EtcdStore(const EtcdStore&) = delete;
-  EtcdStore& operator=(const EtcdStore&) = delete;
-  ~EtcdStore() override;
 
   RequestHandle Commit(Transaction transaction, CommitCallback done) override;
   RequestHandle Watch(std::string key, WatchCallback on_change) override;
 
  private:
-  // Outlives the store in the requests that are still on the loop.
-  struct SharedExecutor {
-    std::mutex mutex;
-    EtcdClient::Executor executor;
-  };
-
-  // A callback for the loop's thread that runs `callback` through the executor, if it still exists.
-  template <typename Argument, typename Callback>
-  std::function<void(Argument)> BindToExecutor(std::weak_ptr<Callback> callback) const;
-
   std::shared_ptr<CompletionLoop> loop_;
   StoreBackend& backend_;
-  std::shared_ptr<SharedExecutor> executor_;
+  StoreExecutor executor_;
 };
 
 }  // namespace cutover

@@ -118,8 +118,9 @@ void MemberSet::CheckEndpoints(Duration timeout, const std::function<void(absl::
       outcome = result;
       if (!results->at(current_index_).ok()) current_index_ = index;
     }
-    // Each connection costs etcd memory, so a host keeps only one.
-    for (size_t index = 0; outcome.ok() && index < members_.size(); ++index) {
+    // Each connection costs etcd memory, so only a client that attaches keeps them all.
+    for (size_t index = 0; outcome.ok() && !options_.attachment && index < members_.size();
+         ++index) {
       if (index != current_index_) members_[index].channel.reset();
     }
     done(outcome);

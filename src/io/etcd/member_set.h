@@ -52,6 +52,10 @@ class MemberSet {
   void ReportFailure(size_t index);
 
   const std::shared_ptr<grpc::Channel>& GetChannel(size_t index);
+  // Counts a message on the member's channel toward the limit of its TLS keys.
+  void CountRecords(size_t index, size_t message_bytes);
+  // Fails, and leaves the member, if it belongs to another cluster.
+  grpc::Status RecordHeader(size_t index, uint64_t cluster_id, uint64_t term);
 
   // The error is from ConvertEtcdError.
   template <typename Response, typename Request>
@@ -130,8 +134,6 @@ class MemberSet {
   }
 
   void VerifyMember(size_t index, Duration timeout, std::function<void(absl::Status)> done);
-  // Fails, and leaves the member, if it belongs to another cluster.
-  grpc::Status RecordHeader(size_t index, uint64_t cluster_id, uint64_t term);
   TimePoint BeginCall(size_t index);
   absl::Status EndCall(size_t index, TimePoint send_time, const grpc::Status& status);
   void ProbeIfLate();
@@ -139,7 +141,6 @@ class MemberSet {
   void RecordTerm(uint64_t term);
   void RecordChange();
   bool IsConnected(size_t index) const;
-  void CountRecords(size_t index, size_t message_bytes);
   void RekeyIfDue(size_t index);
   void SwitchMember();
   void ReloadTlsFiles();

@@ -113,8 +113,20 @@ void VirtualDirectory::Watch(const std::string& key, Watcher watcher) {
       });
 }
 
+void VirtualDirectory::OpenStream(const std::function<void()>& on_open,
+                                  std::function<void()> on_end) {
+  if (!IsAnyMemberUp()) {
+    machine_.scheduler.ScheduleAfter(
+        kLeaderPollInterval,
+        [this, on_open, on_end = std::move(on_end)] { OpenStream(on_open, on_end); });
+    return;
+  }
+  stream_ends_.push_back(std::move(on_end));
+  on_open();
+}
+
 void VirtualDirectory::Restore(const MemoryDatabase::Backup& backup) {
-  CUTOVER_CHECK(!leader_ && unreplicated_writes_.empty());
+  CUTOVER_CHECK(!IsAnyMemberUp() && unreplicated_writes_.empty());
   ++restore_count_;
   lagging_database_.Restore(backup);
   database_.Restore(backup);
@@ -124,9 +136,15 @@ bool VirtualDirectory::HasQuorum() const {
   return 2 * static_cast<size_t>(std::ranges::count(is_member_up_, true)) > is_member_up_.size();
 }
 
+bool VirtualDirectory::IsAnyMemberUp() const { return std::ranges::count(is_member_up_, true) > 0; }
+
 void VirtualDirectory::SetMemberUp(uint32_t member_index, bool is_up) {
   if (is_member_up_.at(member_index) == is_up) return;
   is_member_up_[member_index] = is_up;
+  if (!IsAnyMemberUp()) {
+    ++outage_count_;
+    for (const std::function<void()>& on_end : std::exchange(stream_ends_, {})) on_end();
+  }
   if (leader_ && is_member_up_[*leader_] && HasQuorum()) return;
   leader_.reset();
   ++term_;

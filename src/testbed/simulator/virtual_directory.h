@@ -47,6 +47,11 @@ class VirtualDirectory {
   void Execute(Transaction transaction, ReplyCallback reply);
   void Watch(const std::string& key, Watcher watcher);
 
+  // Runs `on_open` once some member is up, and then `on_end` when all are down at once.
+  void OpenStream(const std::function<void()>& on_open, std::function<void()> on_end);
+  // Counts the times that all members were down.
+  uint64_t GetOutageCount() const { return outage_count_; }
+
   // A member that is killed, paused or cut off from the others is down.
   void SetMemberUp(uint32_t member_index, bool is_up);
   void SetAllMembersUp(bool is_up);
@@ -63,6 +68,7 @@ class VirtualDirectory {
   absl::StatusOr<TransactionResult> ApplyWrite(Transaction transaction);
   void ScheduleLateWrite(Transaction transaction);
   bool HasQuorum() const;
+  bool IsAnyMemberUp() const;
 
   Machine& machine_;
   DirectoryOptions options_;
@@ -76,6 +82,8 @@ class VirtualDirectory {
   std::optional<uint32_t> leader_ = 0;
   uint64_t term_ = 0;
   uint64_t restore_count_ = 0;
+  uint64_t outage_count_ = 0;
+  std::vector<std::function<void()>> stream_ends_;
   bool is_quota_exceeded_ = false;
 
   std::map<uint64_t, RequestHandle> subscriptions_;

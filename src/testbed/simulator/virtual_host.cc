@@ -22,6 +22,15 @@ records::HostRecord CreateHostRecord(const VirtualHostOptions& options) {
   return record;
 }
 
+// A world's first generation starts open, as that of a cluster on loopback.
+AttachmentOptions CreateAttachmentOptions(const VirtualHostOptions& options,
+                                          const VirtualDirectory& directory) {
+  AttachmentOptions attachment{.host_name = options.name};
+  if (directory.GetRestoreCount() > 0) return attachment;
+  attachment.is_cold_start = [](const std::vector<HostView>& hosts) { return hosts.empty(); };
+  return attachment;
+}
+
 }  // namespace
 
 // A host that is killed within an event runs on to the end of it. These keep the extension from
@@ -113,8 +122,11 @@ VirtualHost::VirtualHost(uint32_t index, const VirtualHostOptions& options, Fabr
       store_(fabric, process_, directory),
       extension_(create_extension(*this)),
       adapters_(std::make_unique<Adapters>(*this)),
-      store_client_(
-          std::make_unique<StoreClient>(store_, process_.GetTimers(), machine.random.DrawBits())) {
+      attached_store_(std::make_unique<AttachedStore>(
+          store_, store_.CreateContinuityStream(), process_.GetTimers(), machine.random.DrawBits(),
+          CreateAttachmentOptions(options, directory))),
+      store_client_(std::make_unique<StoreClient>(*attached_store_, process_.GetTimers(),
+                                                  machine.random.DrawBits())) {
   pages_.SetBandwidthLimit(options.bandwidth_bytes_per_second);
   process_.Post([this] {
     records::HostRecord record = CreateHostRecord(options_);
@@ -209,6 +221,7 @@ void VirtualHost::FreeProduct() {
   drain_agent_.reset();
   session_.reset();
   store_client_.reset();
+  attached_store_.reset();
 }
 
 }  // namespace cutover::simulator

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "directory/attached_store.h"
 #include "directory/host_session.h"
 #include "drain/drain_agent.h"
 #include "host/host.h"
@@ -118,6 +119,7 @@ class VirtualHost {
 
   std::unique_ptr<HostExtension> extension_;
   std::unique_ptr<Adapters> adapters_;
+  std::unique_ptr<AttachedStore> attached_store_;
   std::unique_ptr<StoreClient> store_client_;
   std::unique_ptr<HostSession> session_;
   std::unique_ptr<DrainAgent> drain_agent_;

@@ -10,7 +10,92 @@ std::string_view GetFirstKey(const Transaction& transaction) {
   return transaction.on_success.front().key;
 }
 
+// Events hold the connection, and outlive the product's objects. Only the client's scheduler uses
+// the fields that change.
+class VirtualContinuityStream final : public ContinuityStream {
+ public:
+  VirtualContinuityStream(Fabric& fabric, Process& process, VirtualDirectory& directory)
+      : connection_(std::make_shared<Connection>(fabric, process, directory)) {}
+
+  void Start(std::function<void(bool)> on_change) override {
+    connection_->on_change = std::move(on_change);
+    Open(connection_);
+  }
+
+  void Confirm(std::function<void()> done) override {
+    const uint64_t sequence = connection_->next_sequence++;
+    connection_->waiters.emplace(sequence, std::move(done));
+    connection_->Send(
+        [connection = connection_, sequence, outage_count = connection_->outage_count] {
+          if (outage_count != connection->directory.GetOutageCount()) return;
+          connection->Reply([connection, sequence] {
+            auto& waiters = connection->waiters;
+            while (!waiters.empty() && waiters.begin()->first <= sequence) {
+              waiters.extract(waiters.begin()).mapped()();
+            }
+          });
+        });
+  }
+
+ private:
+  struct Connection {
+    Connection(Fabric& fabric, Process& process, VirtualDirectory& directory)
+        : fabric(fabric), process(process), directory(directory) {}
+
+    void Send(Action arrival) const {
+      process.Emit([&fabric = fabric, &from = process.GetMachine(), &to = directory.GetMachine(),
+                    arrival = std::move(arrival)]() mutable {
+        fabric.SendReliably(from, to, {}, std::move(arrival));
+      });
+    }
+
+    void Reply(Action arrival) const {
+      fabric.SendReliably(directory.GetMachine(), process.GetMachine(), {},
+                          [&process = process, arrival = std::move(arrival)]() mutable {
+                            process.Dispatch(std::move(arrival));
+                          });
+    }
+
+    Fabric& fabric;
+    Process& process;
+    VirtualDirectory& directory;
+    std::function<void(bool)> on_change;
+    // The directory's when the stream was opened. Empty while it is not open.
+    std::optional<uint64_t> outage_count;
+    uint64_t end_count = 0;
+    std::map<uint64_t, std::function<void()>> waiters;
+    uint64_t next_sequence = 0;
+  };
+
+  // The fabric may deliver the end of a stream before its opening.
+  static void Open(const std::shared_ptr<Connection>& connection) {
+    const auto on_open = [connection, end_count = connection->end_count] {
+      connection->Reply([connection, end_count, count = connection->directory.GetOutageCount()] {
+        if (end_count != connection->end_count) return;
+        connection->outage_count = count;
+        connection->on_change(true);
+      });
+    };
+    const auto on_end = [connection] {
+      connection->Reply([connection] {
+        ++connection->end_count;
+        connection->waiters.clear();
+        if (std::exchange(connection->outage_count, std::nullopt)) connection->on_change(false);
+        Open(connection);
+      });
+    };
+    connection->Send(
+        [connection, on_open, on_end] { connection->directory.OpenStream(on_open, on_end); });
+  }
+
+  std::shared_ptr<Connection> connection_;
+};
+
 }  // namespace
+
+std::unique_ptr<ContinuityStream> VirtualStore::CreateContinuityStream() {
+  return std::make_unique<VirtualContinuityStream>(fabric_, process_, directory_);
+}
 
 struct VirtualStore::Request {
   Request(TimerQueue& timers, CommitCallback callback)

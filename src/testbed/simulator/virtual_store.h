@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+
+#include "directory/continuity_stream.h"
 #include "directory/key_value_store.h"
 #include "simulator/process.h"
 #include "simulator/virtual_directory.h"
@@ -15,6 +18,8 @@ class VirtualStore final : public KeyValueStore {
 
   RequestHandle Commit(Transaction transaction, CommitCallback done) override;
   RequestHandle Watch(std::string key, WatchCallback on_change) override;
+  // A stream that ends when all members are down at once.
+  std::unique_ptr<ContinuityStream> CreateContinuityStream();
 
   uint64_t GetRequestCount() const { return request_count_; }
   // The keys that transactions have returned.
