@@ -194,7 +194,8 @@ absl::Status RealDaemon::Start() {
 absl::Status RealDaemon::ConnectToDirectory() {
   CUTOVER_RETURN_IF_ERROR(
       Assign(etcd_, EtcdClient::Create({.endpoints = config_.directory.endpoints,
-                                        .credentials = credentials_.GetEtcdStore()})));
+                                        .credentials = credentials_.GetEtcdStore(),
+                                        .attachment = CreateAttachmentOptions(config_)})));
   etcd_store_ =
       etcd_->CreateStore([this](std::function<void()> task) { loop_.Post(std::move(task)); });
   store_client_ =
@@ -210,14 +211,12 @@ absl::Status RealDaemon::Register(uint16_t peer_port) {
   if (!record.ok()) return record.status();
   CUTOVER_RETURN_IF_ERROR(CheckLocalConfiguration(config_, *record));
   CUTOVER_RETURN_IF_ERROR(credentials_.SetApiAddress(config_, record->api_address()));
-  const absl::StatusOr<Duration> outage_duration = WaitForDirectory(loop_, *etcd_);
-  if (!outage_duration.ok()) return outage_duration.status();
+  CUTOVER_RETURN_IF_ERROR(WaitForDirectory(loop_, *etcd_));
   CUTOVER_RETURN_IF_ERROR(CheckFleetCompatibility(loop_, *store_client_, config_, *record));
-  return Assign(session_, RegisterHost(loop_, *etcd_, *store_client_, *outage_duration, *record,
-                                       local_incarnations_, [this] {
-                                         is_fenced_ = true;
-                                         loop_.Stop();
-                                       }));
+  return Assign(session_, RegisterHost(loop_, *store_client_, *record, local_incarnations_, [this] {
+                  is_fenced_ = true;
+                  loop_.Stop();
+                }));
 }
 
 absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {

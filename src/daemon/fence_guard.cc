@@ -7,11 +7,9 @@
 #include <future>
 #include <iterator>
 #include <random>
-#include <thread>
 
 #include "base/check.h"
 #include "daemon/health.h"
-#include "directory/record_repair.h"
 #include "drain/drain_snapshot.h"
 #include "etcd/process_identity.h"
 #include "grpc/health/v1/health.pb.h"
@@ -28,7 +26,6 @@ constexpr Duration kDirectoryTimeout = 3s;
 // The longest that a host needs to leave a silent etcd member and answer: the interval of its
 // poll, that request's timeout of 5 s, and a retry.
 constexpr Duration kChallengeTimeout = 8s;
-static_assert(kChallengeTimeout >= kRecordRepairTime);
 // Version 0.5.0 does not poll, and its watch leaves a silent member after up to 15 s.
 constexpr Duration kWatchOnlyChallengeTimeout = 20s;
 // That version's CLI waits 10 s, and would report a failure before the fence applies. A client that
@@ -96,19 +93,14 @@ absl::StatusOr<Challenge> FenceGuard::CheckHostIsSilent(const HostView& host) {
       });
   if (!challenge.ok()) return challenge;
   outage_end_ = etcd_.GetLastOutageEnd();
-  if (!HasExitedOnThisMachine(host)) {
-    CUTOVER_RETURN_IF_ERROR(ProbeUntilTimeout(host, *challenge));
-    return challenge;
-  }
-  // After a restore, an earlier fence would show the VMs that have left the host as lost.
-  const TimePoint now = GetSteadyTime();
-  std::this_thread::sleep_for(std::max(outage_end_ + kRecordRepairTime, now) - now);
+  if (!HasExitedOnThisMachine(host)) CUTOVER_RETURN_IF_ERROR(ProbeUntilTimeout(host, *challenge));
   return challenge;
 }
 
 absl::Status FenceGuard::CheckNoOutage() const {
   if (etcd_.GetLastOutageEnd() == outage_end_) return absl::OkStatus();
-  return absl::UnavailableError("etcd was down just now, and may have been restored");
+  return absl::UnavailableError(
+      "etcd was down just now, so the host may have been unable to answer");
 }
 
 absl::Status FenceGuard::ProbeUntilTimeout(const HostView& host, const Challenge& challenge) const {

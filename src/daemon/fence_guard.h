@@ -30,8 +30,8 @@ class FenceGuard {
   // a sign of life, and any other error means that the check could not be made.
   absl::StatusOr<Challenge> CheckHostIsSilent(const HostView& host);
 
-  // Unavailable if etcd has been down since the challenge, so that the host could not answer it,
-  // and may have been restored. Call it after the fence's last read, since only an answer from etcd
+  // Unavailable if etcd has been down since the challenge, so that the host could not answer it.
+  // Call it after the fence's last read, since only an answer from etcd
   // reveals an outage.
   absl::Status CheckNoOutage() const;
 

@@ -21,11 +21,18 @@ class LocalIncarnations {
   // 0 if none runs.
   uint64_t FindHighest() const;
 
+  // Whether any host with one of the endpoints runs. Versions before 0.6.0 do not show that.
+  bool HasRunningHost() const;
+
   // Shows `incarnation` to other processes until this object is destroyed.
   absl::Status PublishIncarnation(uint64_t incarnation);
 
  private:
+  absl::Status BindName(const std::string& name);
+
+  // One of each for every endpoint.
   std::vector<std::string> name_prefixes_;
+  std::vector<std::string> cluster_prefixes_;
   std::vector<FileDescriptor> sockets_;
 };
 

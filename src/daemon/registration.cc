@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/host_port.h"
 #include "daemon/wall_clock.h"
@@ -85,17 +87,27 @@ void DispatchFor(EventLoop& loop, Duration duration) {
   while (loop.Now() < deadline && !loop.IsStopped()) loop.WaitAndDispatch(deadline);
 }
 
-// Null for a fleet on one machine, where LocalIncarnations shows every running incarnation.
-RegistrationGuard::StartTimeReader CreateStartTimeReader(EventLoop& loop, EtcdClient& etcd,
-                                                         const records::HostRecord& record) {
+bool IsColdStart(const DaemonConfig& config, const std::vector<HostView>& hosts) {
+  const absl::StatusOr<records::HostRecord> self = CreateHostRecord(config, {});
+  if (!self.ok()) return false;
   const absl::StatusOr<SocketAddress> address =
-      SocketAddress::Resolve(record.ref().address(), AF_UNSPEC, SocketAddress::Lookup::kAllowNames);
-  if (address.ok() && address->IsLoopback()) return nullptr;
-  return [&loop, &etcd]() -> absl::StatusOr<TimePoint> {
-    const absl::StatusOr<Duration> uptime = etcd.ReadLeaderUptime();
-    if (!uptime.ok()) return uptime.status();
-    return loop.Now() - *uptime;
-  };
+      SocketAddress::Resolve(self->ref().address(), AF_UNSPEC, SocketAddress::Lookup::kNumericOnly);
+  return address.ok() && address->IsLoopback() &&
+         !LocalIncarnations(config.name, config.directory.endpoints).HasRunningHost() &&
+         std::ranges::all_of(hosts, [&self](const HostView& host) {
+           return host.is_fenced || IsProvedDead(host.record.process(), self->process());
+         });
+}
+
+void LogAttachment(const Attachment& attachment) {
+  const Generation& generation = attachment.generation;
+  if (attachment.is_attached) {
+    spdlog::info("attached to generation {:016x} of the directory, which is {}", generation.id,
+                 generation.is_open ? "open" : "recovering");
+  } else {
+    spdlog::warn("detached from generation {:016x} of the directory, which may have been restored",
+                 generation.id);
+  }
 }
 
 }  // namespace
@@ -130,23 +142,24 @@ absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
   return record;
 }
 
-absl::StatusOr<Duration> WaitForDirectory(EventLoop& loop, EtcdClient& etcd) {
+AttachmentOptions CreateAttachmentOptions(const DaemonConfig& config) {
+  return {.host_name = config.name,
+          .is_cold_start = std::bind_front(IsColdStart, config),
+          .on_change = LogAttachment};
+}
+
+absl::Status WaitForDirectory(EventLoop& loop, EtcdClient& etcd) {
   WaitLog wait_log(loop.GetTimers());
-  const TimePoint start_time = loop.Now();
   while (!loop.IsStopped()) {
-    const Duration outage_duration = loop.Now() - start_time;
     absl::Status status = etcd.CheckEndpoints(kEndpointTimeout);
-    if (status.ok()) return outage_duration;
-    if (absl::IsInvalidArgument(status)) return status;
+    if (status.ok() || absl::IsInvalidArgument(status)) return status;
     wait_log.SetNextReason(std::string(status.message()));
     DispatchFor(loop, kEndpointRetryInterval);
   }
   return absl::CancelledError("stopped before the directory answered");
 }
 
-absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, EtcdClient& etcd,
-                                                          StoreClient& client,
-                                                          Duration outage_duration,
+absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, StoreClient& client,
                                                           const records::HostRecord& record,
                                                           LocalIncarnations& local_incarnations,
                                                           const std::function<void()>& on_fenced) {
@@ -155,15 +168,14 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, EtcdC
   const auto is_proved_dead = [self = record.process()](const records::HostRecord& predecessor) {
     return IsProvedDead(predecessor.process(), self);
   };
-  const TimePoint outage_start = loop.GetTimers().Now() - outage_duration;
-  RegistrationGuard guard(is_proved_dead, outage_start, CreateStartTimeReader(loop, etcd, record));
+  RegistrationGuard guard(is_proved_dead);
   const HostSessionOptions options = {
       .record = record,
       .is_proved_dead = is_proved_dead,
       .check_entry =
           [&](const std::optional<KeyValue>& entry) {
             return guard.CheckEntry(entry, local_incarnations.FindHighest(),
-                                    loop.GetTimers().Now());
+                                    client.GetStore().GetAttachment(), loop.GetTimers().Now());
           },
       .get_unix_ms = GetUnixMilliseconds,
       .on_registered = [&result](const absl::Status& status) { result = status; },
@@ -172,9 +184,8 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, EtcdC
           [](const absl::Status& status) {
             spdlog::error("directory: {}", std::string(status.message()));
           }};
+  auto session = std::make_unique<HostSession>(client, options);
   while (true) {
-    result.reset();
-    auto session = std::make_unique<HostSession>(client, options);
     while (!result.has_value() && !loop.IsStopped()) loop.WaitAndDispatch(kNever);
     if (loop.IsStopped()) return absl::CancelledError("stopped before the host was registered");
     if (result->ok()) {
@@ -185,13 +196,19 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, EtcdC
     if (!absl::IsFailedPrecondition(*result)) return *result;
     wait_log.SetReason(std::string(result->message()));
     DispatchFor(loop, kRetryInterval);
+    result.reset();
+    session->RetryRegistration();
   }
 }
 
 bool CheckOwnFence(EtcdClient& etcd, const HostRef& self) {
-  const absl::StatusOr<HostView> host =
-      BlockingDirectory(etcd, std::nullopt, kEndpointTimeout).GetHost(self.name);
-  return host.ok() && host->GetRef().incarnation + (host->is_fenced ? 1 : 0) > self.incarnation;
+  const auto result = BlockingDirectory(etcd).Await<absl::StatusOr<TransactionResult>>(
+      [&](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
+        return client.Commit({.on_success = {StoreOperation::Get(GetHostKey(self.name))},
+                              .bypasses_attachment = true},
+                             kEndpointTimeout, done);
+      });
+  return result.ok() && IsIncarnationFenced(result->GetEntry(0), self.incarnation);
 }
 
 }  // namespace cutover

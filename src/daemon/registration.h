@@ -24,16 +24,16 @@ struct BoundPorts {
 absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
                                                      const BoundPorts& ports);
 
+// Logs each change, and finds a cold start for a fleet on loopback, whose hosts are all local.
+AttachmentOptions CreateAttachmentOptions(const DaemonConfig& config);
+
 // Dispatches `loop` until an etcd member answers, and logs why none does. InvalidArgument if the
 // endpoints belong to different clusters, and Cancelled if the loop is stopped first.
-// Returns how long no member answered.
-absl::StatusOr<Duration> WaitForDirectory(EventLoop& loop, EtcdClient& etcd);
+absl::Status WaitForDirectory(EventLoop& loop, EtcdClient& etcd);
 
 // Dispatches `loop` until `record` is registered, and logs what that waits for. Cancelled if the
 // loop is stopped first.
-absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, EtcdClient& etcd,
-                                                          StoreClient& client,
-                                                          Duration outage_duration,
+absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, StoreClient& client,
                                                           const records::HostRecord& record,
                                                           LocalIncarnations& local_incarnations,
                                                           const std::function<void()>& on_fenced);

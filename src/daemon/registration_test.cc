@@ -2,8 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "directory/attached_store.h"
+#include "directory/generation.h"
 #include "directory/memory_store.h"
-#include "directory/record_repair.h"
 
 namespace cutover {
 namespace {
@@ -16,29 +17,6 @@ class ShiftedClock final : public Clock {
   Duration offset{};
 };
 
-// Each query of the uptime advances `clock` by a quarter of kRecordRepairTime.
-class FakeEtcdClient final : public EtcdClient {
- public:
-  explicit FakeEtcdClient(ShiftedClock& clock) : clock_(clock) {}
-
-  absl::StatusOr<Duration> ReadLeaderUptime() override {
-    clock_.offset += kRecordRepairTime / 4;
-    return GetUptime();
-  }
-  Duration GetUptime() const { return clock_.Now() - election_time_; }
-
-  std::unique_ptr<KeyValueStore> CreateStore(Executor /*executor*/) override { return nullptr; }
-  absl::Status CheckEndpoints(Duration /*timeout*/) override { return {}; }
-  absl::StatusOr<size_t> FindLeader(Duration /*timeout*/) override { return 0; }
-  absl::Status ReplaceMember(const std::string& /*peer_url*/) override { return {}; }
-  TimePoint GetLastOutageEnd() override { return TimePoint::min(); }
-  EtcdStatistics GetStatistics() const override { return {}; }
-
- private:
-  ShiftedClock& clock_;
-  TimePoint election_time_ = clock_.Now();
-};
-
 TEST(RegistrationTest, WaitForTheRepairDoesNotDependOnTheClockOffset) {
   for (const Duration offset : {-100s, 100s}) {
     ShiftedClock clock;
@@ -46,18 +24,28 @@ TEST(RegistrationTest, WaitForTheRepairDoesNotDependOnTheClockOffset) {
     EventLoop loop(clock);
     MemoryDatabase database;
     MemoryStore store(database, loop.GetTimers());
-    StoreClient client(store, loop.GetTimers(), /*seed=*/1);
-    FakeEtcdClient etcd(clock);
+    AttachedStore attached_store(store, store.CreateContinuityStream(), loop.GetTimers(),
+                                 /*seed=*/2, {.host_name = "alder"});
+    StoreClient client(attached_store, loop.GetTimers(), /*seed=*/1);
+    const TimePoint start_time = clock.Now();
+    std::optional<Timer> accelerator;
+    accelerator
+        .emplace(loop.GetTimers(),
+                 [&] {
+                   clock.offset += kMinRecoveryDuration / 8;
+                   accelerator->StartAfter(10ms);
+                 })
+        .StartAfter(10ms);
     LocalIncarnations local_incarnations("alder", {});
     records::HostRecord record;
-    // Nothing connects to this address. Only a host with a network address reads the uptime.
+    // Nothing connects to this address.
     *record.mutable_ref() = HostRef::Create("alder", 1, "192.0.2.1:7400").ToProto();
     Timer timeout(loop.GetTimers(), [&] { loop.Stop(); });
-    timeout.StartAfter(6 * kRecordRepairTime);
+    timeout.StartAfter(6 * kMinRecoveryDuration);
 
-    EXPECT_EQ(RegisterHost(loop, etcd, client, 0s, record, local_incarnations, [] {}).status(),
+    EXPECT_EQ(RegisterHost(loop, client, record, local_incarnations, [] {}).status(),
               absl::OkStatus());
-    EXPECT_GE(etcd.GetUptime(), kRecordRepairTime);
+    EXPECT_GE(clock.Now() - start_time, kMinRecoveryDuration);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "directory/generation.h"
 #include "directory/names.h"
 #include "directory/store_vm_directory.h"
 
@@ -16,6 +17,10 @@ HostSession::HostSession(StoreClient& client, HostSessionOptions options)
   if (!options_.on_error) options_.on_error = [](const absl::Status&) {};
   view_.record.set_format_version(kRecordFormatVersion);
   view_.record.set_registration_id(client_.GetRandom().DrawBits());
+  RetryRegistration();
+}
+
+void HostSession::RetryRegistration() {
   const std::string& name = options_.record.ref().name();
   if (absl::Status status = ValidateName("host", name); !status.ok()) {
     registration_ =
@@ -26,7 +31,8 @@ HostSession::HostSession(StoreClient& client, HostSessionOptions options)
       GetHostKey(name), {},
       [this](const std::optional<KeyValue>& entry) { return PlanRegistration(entry); }, kNoTimeout,
       [this](const absl::StatusOr<std::optional<KeyValue>>& entry) {
-        FinishRegistration(entry.status());
+        IsGenerationChange(entry.status()) ? RetryRegistration()
+                                           : FinishRegistration(entry.status());
       });
 }
 
@@ -76,6 +82,8 @@ absl::StatusOr<StoreClient::KeyUpdate> HostSession::PlanRegistration(
   }
   CUTOVER_RETURN_IF_ERROR(entry_status);
   view_.record.mutable_ref()->set_incarnation(incarnation);
+  // A new incarnation holds no VM, so it has nothing to report.
+  view_.record.set_reported_generation(client_.GetGenerationId());
   has_sent_registration_ = true;
   return StoreClient::KeyUpdate::Put(EncodeHost(view_));
 }
@@ -94,7 +102,8 @@ void HostSession::FinishRegistration(const absl::Status& status) {
     watch_ = client_.GetStore().Watch(
         GetHostKey(self.name), [this](const std::optional<KeyValue>& entry) { OnOwnEntry(entry); });
   }
-  std::exchange(options_.on_registered, nullptr)(status);
+  // A copy, because the callback may destroy the session.
+  std::function(options_.on_registered)(status);
 }
 
 // A watch is a hint, but a fence is permanent, so even a stale entry that shows one is right.

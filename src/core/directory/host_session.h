@@ -29,8 +29,8 @@ struct HostSessionOptions {
   // Optional. The wall clock, which dates each attempt in the history.
   std::function<int64_t()> get_unix_ms;
 
-  // Runs once; registration is retried for as long as the directory is down. FailedPrecondition if
-  // the predecessor is neither fenced nor proved dead.
+  // Runs once for each try, which is repeated for as long as the directory is down.
+  // FailedPrecondition if the predecessor is neither fenced nor proved dead.
   std::function<void(const absl::Status&)> on_registered;
   // Runs at most once, from a timer. The host must stop; the callback may destroy the session.
   std::function<void()> on_fenced;
@@ -48,6 +48,9 @@ class HostSession {
   HostSession(const HostSession&) = delete;
   HostSession& operator=(const HostSession&) = delete;
   ~HostSession();
+
+  // Tries again after on_registered has reported an error.
+  void RetryRegistration();
 
   // These are valid once on_registered has been called with OK.
   HostRef GetSelf() const { return view_.GetRef(); }

@@ -99,10 +99,11 @@ RequestHandle StartChallenge(StoreClient& client, const HostRef& host,
     if (!read.ok()) return done(read.status());
     next = client.UpdateKey(
         GetChallengeKey(host), {}, update, timeout,
-        [=, revision = GetRevision(read->GetEntry(0))](
-            const absl::StatusOr<std::optional<KeyValue>>& entry) {
+        [=, revision = GetRevision(read->GetEntry(0)),
+         generation = read->generation.id](const absl::StatusOr<std::optional<KeyValue>>& entry) {
           if (!entry.ok()) return done(entry.status());
-          done(Challenge{host, entry->value_or(KeyValue()).value, activity_key, revision});
+          done(Challenge{host, entry->value_or(KeyValue()).value, activity_key, revision,
+                         generation});
         });
   };
   *step = client.Commit({.on_success = {StoreOperation::Get(activity_key)}}, timeout, write_key);
@@ -114,7 +115,8 @@ RequestHandle ReadChallenge(StoreClient& client, const Challenge& challenge, Dur
   return client.Commit(
       {.on_success = {StoreOperation::Get(GetHostKey(challenge.host.name)),
                       StoreOperation::Get(GetChallengeKey(challenge.host)),
-                      StoreOperation::Get(challenge.activity_key)}},
+                      StoreOperation::Get(challenge.activity_key)},
+       .generation = challenge.generation},
       timeout,
       [challenge, done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
         result.ok() ? done(DecodeState(challenge, *result)) : done(result.status());

@@ -27,6 +27,8 @@ struct Challenge {
   // A key that no other host writes, and its revision before the challenge.
   std::string activity_key;
   Revision activity_revision = 0;
+  // A restore can repeat those revisions, so the challenge holds in this generation only.
+  GenerationId generation = 0;
 };
 
 struct ChallengeState {

@@ -5,37 +5,33 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <utility>
 
 #include "base/clock.h"
 #include "directory/schema.h"
 
 namespace cutover {
 
-// Keeps a starting daemon from trusting a directory that was restored and is not yet repaired. Its
-// registration would fence an incarnation that still runs, or show the VMs that left an earlier one
-// as lost. One guard serves all of a daemon's tries. journal/directory-restore.md has the argument.
+// Keeps a starting daemon from fencing, by its registration, a live incarnation that a restored
+// directory does not show yet. One guard serves all of a daemon's tries.
+// journal/directory-generations.md has the argument.
 class RegistrationGuard {
  public:
   using DeathProof = std::function<bool(const records::HostRecord&)>;
-  // Returns a time since which the directory has run without a restore.
-  using StartTimeReader = std::function<absl::StatusOr<TimePoint>()>;
 
-  // `read_directory_start_time` may be null if no other machine can run an incarnation.
-  RegistrationGuard(DeathProof is_proved_dead, TimePoint now,
-                    StartTimeReader read_directory_start_time = nullptr);
+  explicit RegistrationGuard(DeathProof is_proved_dead)
+      : is_proved_dead_(std::move(is_proved_dead)) {}
 
-  // `entry` was just read at the host's key. `local_incarnation` is the highest incarnation of the
-  // host that runs on this machine, or 0. FailedPrecondition means that the daemon must try again.
+  // `entry` was just read at the host's key, under `attachment`. `local_incarnation` is the highest
+  // incarnation of the host that runs on this machine, or 0. FailedPrecondition means that the
+  // daemon must try again.
   absl::Status CheckEntry(const std::optional<KeyValue>& entry, uint64_t local_incarnation,
-                          TimePoint now);
+                          const Attachment& attachment, TimePoint now);
 
  private:
   DeathProof is_proved_dead_;
-  StartTimeReader read_directory_start_time_;
   // The highest incarnation that any entry has shown.
   HostView latest_predecessor_;
-  TimePoint last_answer_time_;
-  TimePoint repair_end_time_;
 };
 
 }  // namespace cutover

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "directory/record_repair.h"
+#include "directory/generation.h"
 
 namespace cutover {
 namespace {
@@ -24,61 +24,53 @@ bool IsDead(const records::HostRecord& host) {
 
 class RegistrationGuardTest : public testing::Test {
  protected:
-  RegistrationGuard guard_{IsDead, kStart};
+  bool Accepts(const std::optional<KeyValue>& entry, uint64_t local_incarnation = 0,
+               TimePoint now = kStart) {
+    return guard_.CheckEntry(entry, local_incarnation, attachment_, now).ok();
+  }
+
+  RegistrationGuard guard_{IsDead};
+  Attachment attachment_{.generation = {.id = 1}, .start_time = kStart};
 };
 
 TEST_F(RegistrationGuardTest, AcceptsANewHostAndARestartWithoutDelay) {
-  EXPECT_TRUE(guard_.CheckEntry(std::nullopt, 0, kStart).ok());
-  EXPECT_TRUE(guard_.CheckEntry(CreateEntry(kDeadIncarnation), 0, kStart).ok());
+  EXPECT_TRUE(Accepts(std::nullopt));
+  EXPECT_TRUE(Accepts(CreateEntry(kDeadIncarnation)));
 }
 
-TEST_F(RegistrationGuardTest, HostOfARemoteFleetWaitsForRepairsOfAMissingFencedOrDeadRecord) {
-  for (const auto& entry :
-       {std::optional<KeyValue>(), std::optional(CreateEntry(kLiveIncarnation, true)),
-        std::optional(CreateEntry(kDeadIncarnation))}) {
-    RegistrationGuard guard(IsDead, kStart, [] { return kStart; });
-    for (Duration time = 0s; time <= kRecordRepairTime; time += 1s) {
-      EXPECT_FALSE(guard.CheckEntry(entry, 0, kStart + time).ok());
-    }
-    EXPECT_TRUE(guard.CheckEntry(entry, 0, kStart + kRecordRepairTime + 1ms).ok());
+TEST_F(RegistrationGuardTest, WaitsInARecoveryForRepairsOfAMissingFencedOrDeadRecord) {
+  attachment_.generation.is_open = false;
+  for (const auto& entry : {std::optional<KeyValue>(), std::optional(CreateEntry(kDeadIncarnation)),
+                            std::optional(CreateEntry(kLiveIncarnation, true))}) {
+    EXPECT_FALSE(Accepts(entry, 0, kStart + kMinRecoveryDuration - 1ms));
+    EXPECT_TRUE(Accepts(entry, 0, kStart + kMinRecoveryDuration));
   }
 }
 
-TEST_F(RegistrationGuardTest, HostOfARemoteFleetStartsAtOnceIfTheDirectoryHasRunLongEnough) {
-  RegistrationGuard guard(IsDead, kStart + kRecordRepairTime, [] { return kStart; });
-  EXPECT_TRUE(guard.CheckEntry(std::nullopt, 0, kStart + kRecordRepairTime).ok());
+TEST_F(RegistrationGuardTest, ColdStartDoesNotWait) {
+  attachment_.generation = {.id = 1, .is_open = false, .is_cold_start = true};
+  EXPECT_TRUE(Accepts(CreateEntry(kDeadIncarnation)));
 }
 
 TEST_F(RegistrationGuardTest, RestoreDuringTheWaitRestartsIt) {
-  absl::StatusOr<TimePoint> directory_start_time = kStart;
-  RegistrationGuard guard(IsDead, kStart, [&] { return directory_start_time; });
-  for (Duration time = 0s; time <= 7s + kRecordRepairTime; time += 1s) {
-    if (time == 7s) directory_start_time = kStart + time;
-    EXPECT_FALSE(guard.CheckEntry(std::nullopt, 0, kStart + time).ok());
-  }
-  directory_start_time = absl::UnavailableError("no leader");
-  EXPECT_TRUE(absl::IsFailedPrecondition(guard.CheckEntry(std::nullopt, 0, kStart + 16s)));
+  attachment_.generation.is_open = false;
+  EXPECT_FALSE(Accepts(std::nullopt, 0, kStart + 6s));
+  attachment_ = {.generation = {.id = 2, .is_open = false}, .start_time = kStart + 7s};
+  EXPECT_FALSE(Accepts(std::nullopt, 0, kStart + 6s + kMinRecoveryDuration));
+  EXPECT_TRUE(Accepts(std::nullopt, 0, kStart + 7s + kMinRecoveryDuration));
 }
 
 TEST_F(RegistrationGuardTest, RefusesUntilAnErasedPredecessorIsFenced) {
-  EXPECT_FALSE(guard_.CheckEntry(CreateEntry(kLiveIncarnation), 0, kStart).ok());
-  EXPECT_FALSE(guard_.CheckEntry(CreateEntry(kDeadIncarnation), 0, kStart).ok());
-  EXPECT_FALSE(guard_.CheckEntry(CreateEntry(kDeadIncarnation, true), 0, kStart).ok());
-  EXPECT_FALSE(guard_.CheckEntry(std::nullopt, 0, kStart).ok());
-  EXPECT_TRUE(guard_.CheckEntry(CreateEntry(kLiveIncarnation, true), 0, kStart).ok());
+  EXPECT_FALSE(Accepts(CreateEntry(kLiveIncarnation)));
+  EXPECT_FALSE(Accepts(CreateEntry(kDeadIncarnation)));
+  EXPECT_FALSE(Accepts(CreateEntry(kDeadIncarnation, true)));
+  EXPECT_FALSE(Accepts(std::nullopt));
+  EXPECT_TRUE(Accepts(CreateEntry(kLiveIncarnation, true)));
 }
 
 TEST_F(RegistrationGuardTest, RefusesUntilALocalIncarnationIsFenced) {
-  EXPECT_FALSE(guard_.CheckEntry(CreateEntry(kDeadIncarnation), kLiveIncarnation, kStart).ok());
-  EXPECT_TRUE(
-      guard_.CheckEntry(CreateEntry(kLiveIncarnation, true), kLiveIncarnation, kStart).ok());
-}
-
-TEST_F(RegistrationGuardTest, WaitsForRepairsAfterAnOutageEvenIfEveryAnswerIsSlow) {
-  for (const Duration time : {5s, 8s, 11s}) {
-    EXPECT_FALSE(guard_.CheckEntry(CreateEntry(kDeadIncarnation), 0, kStart + time).ok());
-  }
-  EXPECT_TRUE(guard_.CheckEntry(CreateEntry(kDeadIncarnation), 0, kStart + 14s).ok());
+  EXPECT_FALSE(Accepts(CreateEntry(kDeadIncarnation), kLiveIncarnation));
+  EXPECT_TRUE(Accepts(CreateEntry(kLiveIncarnation, true), kLiveIncarnation));
 }
 
 }  // namespace

@@ -76,8 +76,10 @@ class StoreClient {
   [[nodiscard]] RequestHandle Schedule(Duration delay, std::function<void()> callback);
 
   // False while a request has gone unanswered for a while, or the store refuses writes. A probe
-  // then runs until that ends.
-  bool IsAvailable() const { return is_available_ && refusal_.ok(); }
+  // then runs until that ends. Also false while the store is detached.
+  bool IsAvailable() const {
+    return is_available_ && refusal_.ok() && store_.GetAttachment().is_attached;
+  }
   // Unavailable, with the cause, while the store refuses writes.
   const absl::Status& GetRefusal() const { return refusal_; }
   // The store's own error for that.

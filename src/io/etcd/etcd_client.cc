@@ -16,11 +16,6 @@ namespace {
 
 namespace pb = etcdserverpb;
 
-// A lease with no keys, which serves as a clock: a new leader restarts the countdown of each lease.
-constexpr int64_t kUptimeLeaseId = 0x6375'746f'7665'72;
-// Below etcd's checkpoint interval of 5 minutes, so that no backup holds the remaining time.
-constexpr std::chrono::seconds kUptimeLeaseDuration = 240s;
-
 class GrpcEtcdClient final : public EtcdClient {
  public:
   GrpcEtcdClient(const EtcdOptions& options, grpc::SslCredentialsOptions tls)
@@ -60,24 +55,6 @@ class GrpcEtcdClient final : public EtcdClient {
       }
     });
     return result.get();
-  }
-
-  absl::StatusOr<Duration> ReadLeaderUptime() override {
-    pb::LeaseTimeToLiveRequest query;
-    query.set_id(kUptimeLeaseId);
-    const auto lease = Call<pb::LeaseTimeToLiveResponse>("Lease/LeaseTimeToLive", query);
-    if (!lease.ok()) return lease.status();
-    if (lease->granted_seconds() != 0) {
-      return std::chrono::seconds(
-          std::max<int64_t>(lease->granted_seconds() - lease->remaining_seconds() - 1, 0));
-    }
-    pb::LeaseGrantRequest grant;
-    grant.set_id(kUptimeLeaseId);
-    grant.set_ttl_seconds(kUptimeLeaseDuration.count());
-    const absl::Status status = Call<pb::LeaseGrantResponse>("Lease/LeaseGrant", grant).status();
-    // Unavailable includes a grant that another client's has preceded.
-    if (!status.ok() && !absl::IsUnavailable(status)) return status;
-    return Duration::zero();
   }
 
   absl::Status ReplaceMember(const std::string& peer_url) override {

@@ -75,10 +75,6 @@ class EtcdClient {
   // or Unavailable if none does within `timeout`.
   virtual absl::StatusOr<size_t> FindLeader(Duration timeout) = 0;
 
-  // Blocks. Returns a lower bound on the time since the last election, and so since any restore.
-  // The bound returns to 0 a few minutes after the call, of any client, that started it.
-  virtual absl::StatusOr<Duration> ReadLeaderUptime() = 0;
-
   // Blocks. Gives the member at `peer_url` a new identity, so that it may start with an empty disk
   // and has no vote from its earlier life to forget. After an error, call it again to continue.
   virtual absl::Status ReplaceMember(const std::string& peer_url) = 0;

@@ -107,7 +107,7 @@ class BacklogTest : public testing::Test {
   }
 
   BackendProgram program_;
-  Testbed testbed_{CreateWorldOptions(2), &program_};
+  Testbed testbed_{CreateUnattachedWorldOptions(2), &program_};
 };
 
 TEST_F(BacklogTest, StreamKeepsItsRateAfterARiseOfTheRoundTrip) {

@@ -152,7 +152,7 @@ class PeerThrottleTest : public testing::Test {
   }
 
   FloodProgram program_;
-  Testbed testbed_{CreateWorldOptions(4), &program_};
+  Testbed testbed_{CreateUnattachedWorldOptions(4), &program_};
   const VmId guest_ = testbed_.CreateVm(kSource, kGrantedPageCount + 1);
   const VmId quiet_peer_ = testbed_.CreateVm(kSpareHost);
   std::vector<VmId> peers_;

@@ -125,8 +125,14 @@ void VirtualDirectory::OpenStream(const std::function<void()>& on_open,
   on_open();
 }
 
+void VirtualDirectory::EndStreams() {
+  ++outage_count_;
+  for (const std::function<void()>& on_end : std::exchange(stream_ends_, {})) on_end();
+}
+
 void VirtualDirectory::Restore(const MemoryDatabase::Backup& backup) {
   CUTOVER_CHECK(!IsAnyMemberUp() && unreplicated_writes_.empty());
+  EndStreams();
   ++restore_count_;
   lagging_database_.Restore(backup);
   database_.Restore(backup);
@@ -141,10 +147,6 @@ bool VirtualDirectory::IsAnyMemberUp() const { return std::ranges::count(is_memb
 void VirtualDirectory::SetMemberUp(uint32_t member_index, bool is_up) {
   if (is_member_up_.at(member_index) == is_up) return;
   is_member_up_[member_index] = is_up;
-  if (!IsAnyMemberUp()) {
-    ++outage_count_;
-    for (const std::function<void()>& on_end : std::exchange(stream_ends_, {})) on_end();
-  }
   if (leader_ && is_member_up_[*leader_] && HasQuorum()) return;
   leader_.reset();
   ++term_;

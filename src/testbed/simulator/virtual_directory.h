@@ -47,9 +47,12 @@ class VirtualDirectory {
   void Execute(Transaction transaction, ReplyCallback reply);
   void Watch(const std::string& key, Watcher watcher);
 
-  // Runs `on_open` once some member is up, and then `on_end` when all are down at once.
+  // Runs `on_open` once some member is up, and then `on_end` at the next EndStreams.
   void OpenStream(const std::function<void()>& on_open, std::function<void()> on_end);
-  // Counts the times that all members were down.
+  // Every member's process has exited, as before a restore. Members that are merely down may be
+  // paused or cut off, and keep their streams.
+  void EndStreams();
+  // Counts the calls of EndStreams.
   uint64_t GetOutageCount() const { return outage_count_; }
 
   // A member that is killed, paused or cut off from the others is down.

@@ -23,12 +23,16 @@ records::HostRecord CreateHostRecord(const VirtualHostOptions& options) {
 }
 
 // A world's first generation starts open, as that of a cluster on loopback.
-AttachmentOptions CreateAttachmentOptions(const VirtualHostOptions& options,
-                                          const VirtualDirectory& directory) {
+std::unique_ptr<AttachedStore> CreateAttachedStore(const VirtualHostOptions& options,
+                                                   VirtualStore& store, Process& process,
+                                                   const VirtualDirectory& directory) {
   AttachmentOptions attachment{.host_name = options.name};
-  if (directory.GetRestoreCount() > 0) return attachment;
-  attachment.is_cold_start = [](const std::vector<HostView>& hosts) { return hosts.empty(); };
-  return attachment;
+  if (directory.GetRestoreCount() == 0) {
+    attachment.is_cold_start = [](const std::vector<HostView>& hosts) { return hosts.empty(); };
+  }
+  return std::make_unique<AttachedStore>(store, store.CreateContinuityStream(), process.GetTimers(),
+                                         process.GetMachine().random.DrawBits(),
+                                         std::move(attachment));
 }
 
 }  // namespace
@@ -122,11 +126,12 @@ VirtualHost::VirtualHost(uint32_t index, const VirtualHostOptions& options, Fabr
       store_(fabric, process_, directory),
       extension_(create_extension(*this)),
       adapters_(std::make_unique<Adapters>(*this)),
-      attached_store_(std::make_unique<AttachedStore>(
-          store_, store_.CreateContinuityStream(), process_.GetTimers(), machine.random.DrawBits(),
-          CreateAttachmentOptions(options, directory))),
-      store_client_(std::make_unique<StoreClient>(*attached_store_, process_.GetTimers(),
-                                                  machine.random.DrawBits())) {
+      attached_store_(options.has_attachment
+                          ? CreateAttachedStore(options, store_, process_, directory)
+                          : nullptr),
+      store_client_(std::make_unique<StoreClient>(
+          attached_store_ ? static_cast<KeyValueStore&>(*attached_store_) : store_,
+          process_.GetTimers(), machine.random.DrawBits())) {
   pages_.SetBandwidthLimit(options.bandwidth_bytes_per_second);
   process_.Post([this] {
     records::HostRecord record = CreateHostRecord(options_);

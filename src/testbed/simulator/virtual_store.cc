@@ -16,6 +16,12 @@ class VirtualContinuityStream final : public ContinuityStream {
  public:
   VirtualContinuityStream(Fabric& fabric, Process& process, VirtualDirectory& directory)
       : connection_(std::make_shared<Connection>(fabric, process, directory)) {}
+  VirtualContinuityStream(const VirtualContinuityStream&) = delete;
+  VirtualContinuityStream& operator=(const VirtualContinuityStream&) = delete;
+  ~VirtualContinuityStream() override {
+    connection_->on_change = [](bool /*is_open*/) {};
+    connection_->waiters.clear();
+  }
 
   void Start(std::function<void(bool)> on_change) override {
     connection_->on_change = std::move(on_change);

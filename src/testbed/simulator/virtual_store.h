@@ -18,7 +18,7 @@ class VirtualStore final : public KeyValueStore {
 
   RequestHandle Commit(Transaction transaction, CommitCallback done) override;
   RequestHandle Watch(std::string key, WatchCallback on_change) override;
-  // A stream that ends when all members are down at once.
+  // A stream that each VirtualDirectory::EndStreams ends.
   std::unique_ptr<ContinuityStream> CreateContinuityStream();
 
   uint64_t GetRequestCount() const { return request_count_; }

@@ -37,8 +37,8 @@ class World {
   VirtualDirectory& GetDirectory() { return directory_; }
 
   // A process that no fault targets, and its connection to the directory.
+  VirtualStore& GetOperatorStore() { return operator_store_; }
   Process& GetOperator() { return operator_process_; }
-  KeyValueStore& GetOperatorStore() { return operator_store_; }
   DrainEnvironment GetOperatorEnvironment() {
     return CreateDrainEnvironment(operator_process_, operator_client_);
   }

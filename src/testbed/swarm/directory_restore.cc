@@ -53,9 +53,7 @@ void DirectoryRestore::ReuseName(uint32_t host_index) {
 
 void DirectoryRestore::StartDuplicate() {
   if (!duplicated_host_) return;
-  duplicate_.emplace(
-      testbed_, *duplicated_host_, [this] { return restore_time_; },
-      plan_.world.hosts.front().core.mutation);
+  duplicate_.emplace(testbed_, *duplicated_host_, plan_.world.hosts.front().core.mutation);
   duplicated_host_.reset();
 }
 

@@ -14,15 +14,15 @@ namespace cutover::swarm {
 class DuplicateDaemon {
  public:
   DuplicateDaemon(simulator::Testbed& testbed, const records::HostRecord& live_host,
-                  RegistrationGuard::StartTimeReader read_directory_start_time, Mutation mutation);
+                  Mutation mutation);
 
   void Stop();
 
  private:
-  void Register();
-
   simulator::Process& process_;
-  StoreClient& store_;
+  // Null once stopped.
+  std::unique_ptr<AttachedStore> attached_store_;
+  std::unique_ptr<StoreClient> client_;
   HostSessionOptions options_;
   RegistrationGuard guard_;
   std::unique_ptr<HostSession> session_;
