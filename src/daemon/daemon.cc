@@ -194,8 +194,7 @@ absl::Status RealDaemon::Start() {
 absl::Status RealDaemon::ConnectToDirectory() {
   CUTOVER_RETURN_IF_ERROR(
       Assign(etcd_, EtcdClient::Create({.endpoints = config_.directory.endpoints,
-                                        .credentials = credentials_.GetEtcdStore(),
-                                        .attachment = CreateAttachmentOptions(config_)})));
+                                        .credentials = credentials_.GetEtcdStore()})));
   etcd_store_ =
       etcd_->CreateStore([this](std::function<void()> task) { loop_.Post(std::move(task)); });
   store_client_ =
