@@ -167,12 +167,17 @@ absl::Status GuestSession::RepeatUntilAnswered() {
     is_owner_known_ = status.ok();
     if (status.ok()) {
       resend_backoff_.OnSuccess();
+      max_sent_call_count_ =
+          std::min<size_t>(max_sent_call_count_ + (max_sent_call_count_ / 16) + 1, kMaxStreamCalls);
       return status;
     }
     stream_.reset();
     const bool may_have_run = sent_sequence_ > confirmed_sequence_;
-    if (!IsRetryable(status) && !absl::IsAborted(status) &&
-        !(may_have_run && absl::IsResourceExhausted(status))) {
+    const size_t call_count = does_owner_stream_ ? CountSendableCalls() : 1;
+    if (absl::IsResourceExhausted(status)) {
+      if (!may_have_run && call_count == 1) return status;
+      max_sent_call_count_ = (call_count + 3) / 4;
+    } else if (!IsRetryable(status) && !absl::IsAborted(status)) {
       return status;
     }
     std::this_thread::sleep_for(retry_delay + resend_backoff_.DrawDelay(status, data_bytes_));

@@ -2,12 +2,14 @@
 
 #include <absl/status/statusor.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <functional>
 #include <memory>
 #include <string>
 
+#include "base/guest_api_limits.h"
 #include "client/resend_backoff.h"
 #include "client/vm_locator.h"
 #include "cutover/v1/api.pb.h"
@@ -74,7 +76,9 @@ class GuestSession {
   absl::Status CallWithoutStream();
   void WriteBatch();
   // The number of calls that may be sent, and the one at `index` among them.
-  size_t CountSendableCalls() const { return confirmed_sequence_ == 0 ? 1 : calls_.size(); }
+  size_t CountSendableCalls() const {
+    return confirmed_sequence_ == 0 ? 1 : std::min(calls_.size(), max_sent_call_count_);
+  }
   void CopyCall(size_t index, v1::GuestCall& copy) const;
   void RemoveOldestCall();
   // How long the calls wait on a connection that may have died.
@@ -106,6 +110,8 @@ class GuestSession {
   std::unique_ptr<RpcStream> stream_;
   StreamProgress progress_;
   ResendBackoff resend_backoff_;
+  // A host that is short of memory may refuse many calls at once for good, and yet take a few.
+  size_t max_sent_call_count_ = kMaxStreamCalls;
   int connection_wait_factor_ = 1;
   // Members, so that their elements are allocated once.
   v1::GuestCallBatch batch_;

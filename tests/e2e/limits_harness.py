@@ -6,6 +6,7 @@ import os
 import platform
 import re
 import resource
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -15,6 +16,7 @@ import pytest
 from harness import BIN_DIRECTORY, CUTOVER, MEBIBYTE, run_program, wait_until
 
 COUNTER_IMAGE = BIN_DIRECTORY.parent / "guests/counter"
+LIMIT_BYTES = 512 * MEBIBYTE
 # A host notices a new limit within this time.
 MEASUREMENT_LIFETIME_SECONDS = 1.5
 needs_native_guests = pytest.mark.skipif(platform.machine() != "x86_64",
@@ -75,6 +77,18 @@ def restart_with_limit(cluster, host, prlimit_option):
                 cluster.environment)
 
 
+@contextlib.contextmanager
+def limit_host(cluster, limit_name):
+    """Put the empty host r0h0 under RLIMIT_DATA or a cgroup's limit."""
+    if limit_name == "RLIMIT_DATA":
+        restart_with_limit(cluster, "r0h0", f"--data={LIMIT_BYTES}")
+        yield
+        return
+    with enter_cgroup(cluster.get_pid("r0h0"), "memory") as cgroup:
+        (cgroup / limit_name).write_text(str(LIMIT_BYTES))
+        yield
+
+
 def fill_host(cluster, host, limit_name):
     """Create VMs until the host refuses one of 4 MiB, and return the name of the first."""
     indexes = itertools.count()
@@ -97,3 +111,12 @@ def open_channels(cluster, host, count):
     with contextlib.ExitStack() as stack:
         yield [stack.enter_context(grpc.secure_channel(address, credentials, options))
                for _ in range(count)]
+
+
+def start_calls(cluster, vm, requests_path, replies_path=os.devnull):
+    """Start a client that pipelines the file's requests."""
+    with requests_path.open() as requests, open(replies_path, "w") as replies:
+        cluster.processes.append(subprocess.Popen(
+            [CUTOVER, "guest", vm], stdin=requests, stdout=replies,
+            stderr=subprocess.DEVNULL, env=cluster.environment))
+    return cluster.processes[-1]

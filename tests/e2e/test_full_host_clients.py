@@ -1,21 +1,22 @@
 """No number of API clients ends a full host, or locks its operator out."""
 
-import contextlib
+import importlib
 import json
 import os
 import re
 import resource
+import time
 from pathlib import Path
 
 import grpc
 import pytest
 
 from harness import CUTOVER, MEBIBYTE, TIMEOUT_SECONDS, Guest, fill_memory, read_memory, wait_until
-from limits_harness import (disable_overcommit, enter_cgroup,
-                            fill_host, limit_resource, open_channels, restart_with_limit)
+from limits_harness import (LIMIT_BYTES, MEASUREMENT_LIFETIME_SECONDS, disable_overcommit,
+                            fill_host, limit_host, limit_memory, limit_resource, open_channels,
+                            restart_with_limit)
 
 CLIENT_COUNT = 300
-LIMIT_BYTES = 512 * MEBIBYTE
 FIND_METHOD = "/cutover.v1.Cutover/FindLocalVm"
 
 
@@ -25,18 +26,6 @@ def pair(start_cluster):
                             "--host-memory", "4GiB")
     disable_overcommit(cluster, "r0h0")
     return cluster
-
-
-@contextlib.contextmanager
-def limit_host(cluster, limit_name):
-    """Put the empty host r0h0 under RLIMIT_DATA or a cgroup's limit."""
-    if limit_name == "RLIMIT_DATA":
-        restart_with_limit(cluster, "r0h0", f"--data={LIMIT_BYTES}")
-        yield
-        return
-    with enter_cgroup(cluster.get_pid("r0h0"), "memory") as cgroup:
-        (cgroup / limit_name).write_text(str(LIMIT_BYTES))
-        yield
 
 
 def start_readers(cluster):
@@ -114,3 +103,30 @@ def test_oversized_request_is_refused_before_it_is_buffered(pair):
         assert call.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
         assert read_status_bytes(pid, "VmHWM") - peak_bytes < 128 * MEBIBYTE
         assert "larger than the limit of 4 MiB" in call.details()
+
+
+@pytest.mark.parametrize("client_kind", ["cli", "python"])
+def test_pipelined_calls_finish_while_the_host_refuses_large_batches(api, pair, client_kind):
+    pair.create_vm("web", "r0h0")
+    pair.create_vm("blocked", "r0h0")
+    messages = importlib.import_module("cutover.v1.api_pb2")
+    with api.Client(pair.directory) as client, open_channels(pair, "r0h0", 1) as [channel]:
+        # These hold more than any host guarantees to guest calls.
+        calls = [{"operation": "TAKE_PENDING", "timeout_ms": 600_000},
+                 {"operation": "WRITE_MEMORY", "data": bytes(MEBIBYTE)}]
+        streams = [channel.unary_stream("/cutover.v1.Cutover/StreamGuest")(messages.GuestCallBatch(
+            vm_id=client.get_vm("blocked").id, client_id=client_id, first_new_sequence=1,
+            calls=[{"operation": "GET_PORT", "port": 1}, *calls]).SerializeToString())
+            for client_id in range(1, 5)]
+        for stream in streams:
+            next(stream)
+        with limit_memory(pair.get_pid("r0h0"), "RLIMIT_DATA", 22):
+            time.sleep(MEASUREMENT_LIFETIME_SECONDS)
+            if client_kind == "cli":
+                line = json.dumps({"op": "get_port", "port": 1}) + "\n"
+                output = pair.run("guest", "web", input_text=line * 5000).stdout
+                assert output.count('"free"') == 5000
+            else:
+                with client.open_guest("web") as guest:
+                    replies = guest.run_calls([api.GuestCall(operation="GET_PORT", port=1)] * 5000)
+                    assert [reply.state for reply in replies] == ["free"] * 5000

@@ -2,15 +2,13 @@
 
 import json
 import signal
-import subprocess
 
 import grpc
 import pytest
 
-from harness import (CUTOVER, MEBIBYTE, TIMEOUT_SECONDS, fill_memory, is_running, read_memory,
-                     wait_until)
+from harness import MEBIBYTE, TIMEOUT_SECONDS, fill_memory, is_running, read_memory, wait_until
 from limits_harness import (COUNTER_IMAGE, disable_overcommit, enter_cgroup, fill_host,
-                            limit_memory, needs_native_guests, open_channels)
+                            limit_memory, needs_native_guests, open_channels, start_calls)
 
 GRANT_COUNT = 600_000
 
@@ -62,15 +60,6 @@ def test_pages_that_have_arrived_count_once(strict_cluster):
         (cgroup / "memory.limit_in_bytes").write_text(str((128 + 64 + 24) * MEBIBYTE))
         cluster.run("migrate", "web", "--to", "r0h0")
         assert read_memory(web, MEBIBYTE) == contents[:MEBIBYTE]
-
-
-def start_calls(cluster, vm, requests_path):
-    """Start a client that pipelines the file's requests, and whose replies are discarded."""
-    with requests_path.open() as requests:
-        cluster.processes.append(subprocess.Popen(
-            [CUTOVER, "guest", vm], stdin=requests, stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL, env=cluster.environment))
-    return cluster.processes[-1]
 
 
 def format_requests(*requests):

@@ -115,6 +115,8 @@ class GuestSession:
         self._delivered_sequence = 0
         self._end_timeout_seconds = END_SESSION_TIMEOUT_SECONDS
         self._data_bytes = 0
+        # A host that is short of memory may refuse many calls at once for good, and yet take a few.
+        self._max_sent_call_count = MAX_CALL_COUNT
         self._oldest_call_start = 0.0
         self._connection_wait = ConnectionWait(self._count_transfer_bytes)
         # A VM cannot tell call 1 of a forgotten client from that of a new one, so it has no effect.
@@ -201,7 +203,11 @@ class GuestSession:
             except CutoverError as error:
                 self._close_stream()
                 self._is_owner_known = False
-                self._raise_unless_retryable(error)
+                call_count = min(len(self._calls), self._max_sent_call_count)
+                if error.code == "RESOURCE_EXHAUSTED" and call_count > 1:
+                    self._max_sent_call_count = (call_count + 3) // 4
+                else:
+                    self._raise_unless_retryable(error)
                 may_be_overload = error.code == "RESOURCE_EXHAUSTED" or not error.is_answer
                 if may_be_overload and self._data_bytes >= MIN_BACKOFF_DATA_BYTES:
                     time.sleep(random.uniform(0, resend_seconds))
@@ -210,6 +216,7 @@ class GuestSession:
             delay_seconds = min(2 * delay_seconds + 0.0001, MAX_RETRY_DELAY_SECONDS)
         self._oldest_call_start = time.monotonic()
         self._connection_wait = ConnectionWait(self._count_transfer_bytes)
+        self._max_sent_call_count = min(self._max_sent_call_count * 17 // 16 + 1, MAX_CALL_COUNT)
         self._confirmed_sequence += len(replies)
         for _ in replies:
             call = self._calls.popleft()
@@ -259,7 +266,7 @@ class GuestSession:
         first_index = stream.written_sequence - self._confirmed_sequence
         batch = api_pb2.GuestCallBatch(
             confirmed_sequence=self._confirmed_sequence,
-            calls=itertools.islice(self._calls, first_index, None),
+            calls=itertools.islice(self._calls, first_index, self._max_sent_call_count),
         )
         if not batch.calls and stream.written_confirmation == self._confirmed_sequence:
             return
