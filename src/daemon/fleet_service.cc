@@ -240,7 +240,6 @@ absl::StatusOr<VmId> FleetService::ResolveUniqueName(const std::string& name) co
         return fleet.ListVmIdsByName(name, done);
       });
   if (!ids.ok()) return ids.status();
-  if (ids->empty()) return absl::NotFoundError(fmt::format("no VM is named '{}'", name));
   if (ids->size() == 1) return *ids->begin();
   std::vector<std::string> descriptions;
   for (const VmId id : *ids) {

@@ -57,6 +57,12 @@ def library_directory(tmp_path_factory):
 
 
 @pytest.fixture
+def client_library(library_directory, monkeypatch):
+    """Lets child processes import the client."""
+    monkeypatch.setenv("PYTHONPATH", str(library_directory))
+
+
+@pytest.fixture
 def api(library_directory, monkeypatch):
     monkeypatch.syspath_prepend(library_directory)
     return importlib.import_module("cutover_client")

@@ -29,11 +29,6 @@ def start_mixed_fleet(fleet, version, old_host):
     wait_until(lambda: fleet.is_host_ready(old_host), f"{old_host} serves")
 
 
-@pytest.fixture
-def client_library(library_directory, monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(library_directory))
-
-
 @pytest.mark.usefixtures("client_library")
 @pytest.mark.parametrize("silent_host_count", [0, 24])
 @run_in_namespace

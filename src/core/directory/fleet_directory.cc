@@ -8,7 +8,9 @@
 #include <utility>
 
 #include "base/check.h"
+#include "directory/generation.h"
 #include "directory/names.h"
+#include "directory/recovery.h"
 #include "directory/vm_snapshot.h"
 
 namespace cutover {
@@ -30,9 +32,17 @@ RequestHandle FailLater(StoreClient& client, Callback done, const absl::Status& 
   return client.Schedule(Duration::zero(), [done = std::move(done), error] { done(error); });
 }
 
+absl::Status CreateMissingNameError(std::string_view kind, const std::string& name,
+                                    const Generation& generation = {}) {
+  if (generation.is_open)
+    return absl::NotFoundError(fmt::format("no {} is named '{}'", kind, name));
+  return CreateRecoveryError(fmt::format("whether a {} is named '{}' is unknown", kind, name));
+}
+
 absl::StatusOr<HostView> DecodeNamedHost(const std::string& name,
-                                         const std::optional<KeyValue>& entry) {
-  if (!entry) return absl::NotFoundError(fmt::format("no host is named '{}'", name));
+                                         const std::optional<KeyValue>& entry,
+                                         const Generation& generation = {}) {
+  if (!entry) return CreateMissingNameError("host", name, generation);
   return DecodeHost(*entry);
 }
 
@@ -65,11 +75,14 @@ absl::StatusOr<CommandPlan> PlanFenceCommand(const FenceCommand& command, const 
 }
 
 absl::StatusOr<std::vector<VmView>> DecodeVms(const std::vector<HostView>& hosts,
-                                              const std::vector<KeyValue>& entries) {
+                                              const std::vector<KeyValue>& entries,
+                                              const Generation& generation) {
   std::unordered_map<std::string_view, uint64_t> highest_fenced;
+  std::set<std::string_view> legacy_names;
   for (const HostView& host : hosts) {
     const v1::HostRef& ref = host.record.ref();
     highest_fenced[ref.name()] = ref.incarnation() - (host.is_fenced ? 0 : 1);
+    if (IsLegacyHost(host)) legacy_names.insert(ref.name());
   }
   const auto is_fenced = [&](const v1::HostRef& ref) {
     const auto host = highest_fenced.find(ref.name());
@@ -81,9 +94,13 @@ absl::StatusOr<std::vector<VmView>> DecodeVms(const std::vector<HostView>& hosts
     auto record = ParseRecord<records::VmRecord>(entry.key, entry.value);
     if (!record.ok()) return record.status();
     if (record->state() == records::VmRecord::DESTROYED) continue;
-    VmView& view = views.emplace_back(VmView{.record = *std::move(record)});
+    VmView& view =
+        views.emplace_back(VmView{.record = *std::move(record), .generation = generation});
     view.is_owner_fenced = is_fenced(view.record.owner());
     view.is_destination_fenced = view.IsInHandoff() && is_fenced(view.record.destination());
+    view.has_legacy_host =
+        legacy_names.contains(view.record.owner().name()) ||
+        (view.IsInHandoff() && legacy_names.contains(view.record.destination().name()));
   }
   return views;
 }
@@ -99,7 +116,8 @@ absl::StatusOr<std::vector<v1::AttemptSummary>> DecodeHistory(
   return summaries;
 }
 
-absl::StatusOr<std::set<VmId>> DecodeVmIds(const TransactionResult& result) {
+absl::StatusOr<std::set<VmId>> DecodeVmIds(const std::string& name,
+                                           const TransactionResult& result) {
   std::set<VmId> ids;
   for (const StoreOperationResult& read : result.results) {
     for (const KeyValue& entry : read.entries) {
@@ -108,6 +126,7 @@ absl::StatusOr<std::set<VmId>> DecodeVmIds(const TransactionResult& result) {
       ids.insert(VmId{record->vm_id()});
     }
   }
+  if (ids.empty()) return CreateMissingNameError("VM", name, result.generation);
   return ids;
 }
 
@@ -137,7 +156,7 @@ RequestHandle FleetDirectory::GetHost(const std::string& name, ResultCallback<Ho
   return client_.Commit(
       {.on_success = {StoreOperation::Get(GetHostKey(name))}}, timeout_,
       ConvertResult<TransactionResult>(std::move(done), [name](const TransactionResult& result) {
-        return DecodeNamedHost(name, result.GetEntry(0));
+        return DecodeNamedHost(name, result.GetEntry(0), result.generation);
       }));
 }
 
@@ -182,15 +201,30 @@ RequestHandle FleetDirectory::RunFenceCommand(const FenceCommand& command,
 }
 
 RequestHandle FleetDirectory::ResolveVmName(const std::string& name, ResultCallback<VmId> done) {
+  const StepHandle step = std::make_shared<RequestHandle>();
+  *step = ReadName(name, [this, &next = *step, done = std::move(done)](const auto& vm) {
+    if (!vm.ok()) return done(vm.status());
+    if (vm->is_directory_open) return done(vm->id);
+    const auto check_view = [id = vm->id](const VmSnapshot& snapshot) -> absl::StatusOr<VmId> {
+      if (snapshot.view.IsUnknown()) return CreateUnknownVmError(snapshot.view);
+      return id;
+    };
+    next = ReadVmSnapshot(client_, vm->id, nullptr, timeout_,
+                          ConvertResult<VmSnapshot>(done, check_view));
+  });
+  return step;
+}
+
+RequestHandle FleetDirectory::ReadName(const std::string& name, ResultCallback<NamedVm> done) {
   if (absl::Status status = ValidateName("VM", name); !status.ok()) {
     return FailLater(client_, std::move(done), status);
   }
-  const auto decode = [name](const TransactionResult& result) -> absl::StatusOr<VmId> {
+  const auto decode = [name](const TransactionResult& result) -> absl::StatusOr<NamedVm> {
     const std::optional<KeyValue> entry = result.GetEntry(0);
-    if (!entry) return absl::NotFoundError(fmt::format("no VM is named '{}'", name));
+    if (!entry) return CreateMissingNameError("VM", name, result.generation);
     const auto record = ParseRecord<records::NameRecord>(entry->key, entry->value);
     if (!record.ok()) return record.status();
-    return VmId{record->vm_id()};
+    return NamedVm{VmId{record->vm_id()}, result.generation.is_open};
   };
   return client_.Commit({.on_success = {StoreOperation::Get(GetNameKey(name))}}, timeout_,
                         ConvertResult<TransactionResult>(std::move(done), decode));
@@ -202,17 +236,19 @@ RequestHandle FleetDirectory::ListVmIdsByName(const std::string& name,
     return FailLater(client_, std::move(done), status);
   }
   const std::string prefix = GetNamesakePrefix(name);
-  return client_.Commit({.on_success = {StoreOperation::Get(GetNameKey(name)),
-                                        StoreOperation::GetRange(prefix, GetPrefixEnd(prefix))}},
-                        timeout_, ConvertResult<TransactionResult>(std::move(done), DecodeVmIds));
+  return client_.Commit(
+      {.on_success = {StoreOperation::Get(GetNameKey(name)),
+                      StoreOperation::GetRange(prefix, GetPrefixEnd(prefix))}},
+      timeout_,
+      ConvertResult<TransactionResult>(std::move(done), std::bind_front(DecodeVmIds, name)));
 }
 
 RequestHandle FleetDirectory::FindVm(const std::string& name, ResultCallback<VmView> done) {
   const StepHandle step = std::make_shared<RequestHandle>();
-  *step = ResolveVmName(
-      name, [this, &next = *step, done = std::move(done)](const absl::StatusOr<VmId>& vm) {
+  *step = ReadName(
+      name, [this, &next = *step, done = std::move(done)](const absl::StatusOr<NamedVm>& vm) {
         if (!vm.ok()) return done(vm.status());
-        next = ReadVmSnapshot(client_, *vm, nullptr, timeout_,
+        next = ReadVmSnapshot(client_, vm->id, nullptr, timeout_,
                               ConvertResult<VmSnapshot>(
                                   done, [](const VmSnapshot& snapshot) { return snapshot.view; }));
       });
@@ -221,16 +257,18 @@ RequestHandle FleetDirectory::FindVm(const std::string& name, ResultCallback<VmV
 
 RequestHandle FleetDirectory::ListVms(ResultCallback<std::vector<VmView>> done) {
   const StepHandle step = std::make_shared<RequestHandle>();
-  *step = ListHosts(
-      [this, &next = *step, done = std::move(done)](absl::StatusOr<std::vector<HostView>> hosts) {
-        if (!hosts.ok()) return done(hosts.status());
-        next = client_.ReadPrefix(
-            std::string(kVmKeyPrefix), timeout_,
-            ConvertResult<std::vector<KeyValue>>(
-                done, [hosts = *std::move(hosts)](const std::vector<KeyValue>& entries) {
-                  return DecodeVms(hosts, entries);
-                }));
-      });
+  const Generation before = client_.GetStore().GetAttachment().generation;
+  *step = ListHosts([this, before, &next = *step,
+                     done = std::move(done)](absl::StatusOr<std::vector<HostView>> hosts) {
+    if (!hosts.ok()) return done(hosts.status());
+    next = client_.ReadPrefix(
+        std::string(kVmKeyPrefix), timeout_,
+        ConvertResult<std::vector<KeyValue>>(
+            done, [this, before, hosts = *std::move(hosts)](const std::vector<KeyValue>& entries) {
+              const Generation after = client_.GetStore().GetAttachment().generation;
+              return DecodeVms(hosts, entries, CombineGenerations(before, after));
+            }));
+  });
   return step;
 }
 
@@ -247,6 +285,7 @@ RequestHandle FleetDirectory::DestroyLostVm(VmId vm, DirectoryStatusCallback don
     if (!snapshot.ok()) return done(snapshot.status());
     const records::VmRecord& record = snapshot->stored.record;
     if (record.state() == records::VmRecord::DESTROYED) return done(absl::OkStatus());
+    if (snapshot->view.IsUnknown()) return done(CreateUnknownVmError(snapshot->view));
     if (!snapshot->view.IsLost()) {
       return done(absl::FailedPreconditionError(fmt::format(
           "VM '{}' is not lost: a host that may hold it is not fenced", record.spec().name())));

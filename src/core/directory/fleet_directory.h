@@ -30,7 +30,8 @@ struct FenceCommand {
 
 // The directory as operators and placement use it: hosts, and VMs by name. It keeps no state, and
 // has StoreClient's rules for threads, handles and callbacks. A bad name gives InvalidArgument, an
-// unknown one NotFound, and a store that does not answer within `timeout` Unavailable.
+// unknown one NotFound, and a store that does not answer within `timeout` Unavailable. While
+// the directory recovers, an unknown name gives IsRecoveryError.
 class FleetDirectory {
  public:
   // With a `requester`, each write is conditional on that incarnation not being fenced.
@@ -50,6 +51,7 @@ class FleetDirectory {
   [[nodiscard]] RequestHandle RunFenceCommand(const FenceCommand& command,
                                               ResultCallback<std::string> done);
 
+  // IsRecoveryError also if that VM is unknown, since the name may be a backup's.
   [[nodiscard]] RequestHandle ResolveVmName(const std::string& name, ResultCallback<VmId> done);
   // Every VM that has a record with `name` and is not destroyed. Only a restore leaves several.
   [[nodiscard]] RequestHandle ListVmIdsByName(const std::string& name,
@@ -65,6 +67,12 @@ class FleetDirectory {
   [[nodiscard]] RequestHandle DestroyLostVm(VmId vm, DirectoryStatusCallback done);
 
  private:
+  struct NamedVm {
+    VmId id{};
+    bool is_directory_open = true;
+  };
+
+  RequestHandle ReadName(const std::string& name, ResultCallback<NamedVm> done);
   void WriteDestruction(const StoredVm& lost, VmRecordWriter writer, RequestHandle& step,
                         const DirectoryStatusCallback& done);
   std::vector<Compare> GetGuards() const;
