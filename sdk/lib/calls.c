@@ -53,10 +53,8 @@ cutover_result cutover_bind_port(cutover_vm remote, uint32_t remote_port, cutove
 
 cutover_result cutover_rebind_port(cutover_port* port, cutover_vm remote, uint32_t remote_port,
                                    cutover_request* request) {
-  const cutover_result result = cutover_submit_rebind(
-      make_call(ABI_REBIND, remote, port->number, remote_port), port->remote, request);
-  if (result == CUTOVER_OK) port->remote = remote;
-  return result;
+  return cutover_submit_rebind(make_call(ABI_REBIND, remote, port->number, remote_port),
+                               &port->remote, request);
 }
 
 cutover_result cutover_close_port(cutover_port port, cutover_request* request) {

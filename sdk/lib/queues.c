@@ -28,8 +28,10 @@ static uint64_t pending_ports[PORT_WORD_COUNT];
 static uint32_t pending_count;
 static uint32_t pending_word_count;
 static uint32_t last_taken_port;
-// The close of `closing_port` is queued, and the daemon has yet to report its start.
-static bool is_close_queued;
+// A close or rebind is queued, and the daemon has yet to report its start.
+static bool is_start_awaited;
+static cutover_result start_result;
+// The port of that close, or 0.
 static uint32_t closing_port;
 static bool has_new_event;
 static int64_t poll_ns;
@@ -119,8 +121,9 @@ static void process_events(void) {
       set_pending(event.target);
     } else if (event.kind == ABI_COMPLETION) {
       request = complete_call(&event, head);
-    } else if (event.kind == ABI_STARTED && is_close_queued) {
-      is_close_queued = false;
+    } else if (event.kind == ABI_STARTED && is_start_awaited) {
+      is_start_awaited = false;
+      start_result = event.argument;
       if (event.argument == CUTOVER_OK) clear_pending(closing_port);
     }
     if (cutover_event_observer != NULL) cutover_event_observer(&event, request);
@@ -267,19 +270,31 @@ cutover_result cutover_submit_call(struct abi_message call, const void* payload,
   return submit_call(call, call.remote, payload, output, request);
 }
 
-cutover_result cutover_submit_rebind(struct abi_message call, cutover_vm old_remote,
+// Sets `start_result` to CUTOVER_OK only if the call has taken effect on the guest's own port.
+static cutover_result submit_and_wait_for_start(struct abi_message call, cutover_vm old_remote,
+                                                cutover_request* request) {
+  call.reports_start = 1;
+  is_start_awaited = true;
+  const cutover_result result = submit_call(call, old_remote, NULL, NULL, request);
+  if (result != CUTOVER_OK) {
+    is_start_awaited = false;
+    start_result = result;
+  }
+  while (is_start_awaited) cutover_wait_for_event();
+  return result;
+}
+
+cutover_result cutover_submit_rebind(struct abi_message call, cutover_vm* port_remote,
                                      cutover_request* request) {
-  return submit_call(call, old_remote, NULL, NULL, request);
+  closing_port = 0;
+  const cutover_result result = submit_and_wait_for_start(call, *port_remote, request);
+  if (start_result == CUTOVER_OK) *port_remote = call.remote;
+  return result;
 }
 
 // Of the port's ABI_PENDING events, those before ABI_STARTED precede the close. Its completion
 // cannot tell them apart, because the number may be in use again by then.
 cutover_result cutover_submit_close(struct abi_message call, cutover_request* request) {
-  call.reports_start = 1;
   closing_port = call.target;
-  is_close_queued = true;
-  const cutover_result result = cutover_submit_call(call, NULL, NULL, request);
-  if (result != CUTOVER_OK) is_close_queued = false;
-  while (is_close_queued) cutover_wait_for_event();
-  return result;
+  return submit_and_wait_for_start(call, call.remote, request);
 }

@@ -21,8 +21,9 @@ cutover_result cutover_run_call(struct abi_message call, const void* payload, vo
 cutover_result cutover_submit_call(struct abi_message call, const void* payload, void* output,
                                    cutover_request* request);
 
-// As cutover_submit_call, for an ABI_REBIND that closes a binding to `old_remote`.
-cutover_result cutover_submit_rebind(struct abi_message call, cutover_vm old_remote,
+// As cutover_submit_call, for an ABI_REBIND that closes a binding to `*port_remote`. It sets
+// that to the new VM if the call has started.
+cutover_result cutover_submit_rebind(struct abi_message call, cutover_vm* port_remote,
                                      cutover_request* request);
 
 // As cutover_submit_call, for an ABI_CLOSE. When it returns, the port's pending bit is discarded.

@@ -161,6 +161,16 @@ static void free_pending_ports(cutover_vm peer) {
   REQUIRE(cutover_take_pending() == 0);
 }
 
+// No VM has the id 0.
+static void rebind_to_missing_vm(cutover_vm peer) {
+  cutover_port port;
+  cutover_request request;
+  REQUIRE(cutover_allocate_port(peer, &port) == CUTOVER_OK);
+  cutover_rebind_port(&port, 0, 1, &request);
+  REQUIRE(cutover_wait_for_request(&request) == CUTOVER_REMOTE_GONE);
+  REQUIRE(port.remote == peer);
+}
+
 // The peers are PEER_COUNT VMs named `peerN`, whose host is paused from `start` until "started".
 static void read_and_sleep(cutover_vm unused) {
   (void)unused;
@@ -206,6 +216,7 @@ static const struct {
     {"write-ordered-words", write_ordered_words},
     {"call-beside-stalled-peer", call_beside_stalled_peer},
     {"free-pending-ports", free_pending_ports},
+    {"rebind-to-missing-vm", rebind_to_missing_vm},
     {"read-and-sleep", read_and_sleep},
     {"fill-grant-table", fill_grant_table},
 };

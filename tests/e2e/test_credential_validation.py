@@ -28,15 +28,24 @@ UNUSABLE_CERTIFICATES = {
     "ed25519": ({"key_type": "ed25519"}, "fails a test handshake"),
     "p521": ({"key_type": "ec -pkeyopt ec_paramgen_curve:P-521"}, "fails a test handshake"),
     "refused_by_etcd": ({"extension": "nsCertType=critical,client,server"}, "etcd would refuse"),
+    "sha224": ({"digest": "sha224"}, "etcd would refuse"),
+    "compressed_point": ({"is_point_compressed": True}, "etcd would refuse"),
 }
 
 
 def issue_certificate(cluster, stem, names=HOST_NAMES, common_name="r0h0", day_count=90,
                       usage="serverAuth,clientAuth", key_type="ec -pkeyopt ec_paramgen_curve:P-256",
-                      extension="keyUsage=digitalSignature"):
+                      extension="keyUsage=digitalSignature", digest="sha256",
+                      is_point_compressed=False):
     """Write STEM.key and STEM.crt, signed by the cluster's CA."""
-    run_program(["openssl", "req", "-x509", "-newkey", *key_type.split(), "-noenc",
-                 "-days", day_count, "-subj", f"/CN={common_name}",
+    key_options = ["-newkey", *key_type.split()]
+    if is_point_compressed:
+        key_pem = run_program(["openssl", "ecparam", "-genkey", "-name", "prime256v1"]).stdout
+        run_program(["openssl", "ec", "-conv_form", "compressed", "-out", f"{stem}.pem"],
+                    input_text=key_pem)
+        key_options = ["-key", f"{stem}.pem"]
+    run_program(["openssl", "req", "-x509", *key_options, "-noenc",
+                 f"-{digest}", "-days", day_count, "-subj", f"/CN={common_name}",
                  "-CA", cluster.directory / "ca.crt", "-CAkey", cluster.directory / "ca.key",
                  "-addext", "basicConstraints=CA:FALSE", "-addext", f"extendedKeyUsage={usage}",
                  "-addext", f"subjectAltName={names}", "-addext", extension,

@@ -75,6 +75,11 @@ def test_stalled_peer_blocks_no_call_to_another_vm(cluster):
     assert (output.stdout, output.returncode) == ("mapped\n", 0)
 
 
+def test_rebind_without_effect_keeps_the_remote_vm(shared_cluster):
+    start_check_with_granter(shared_cluster, "rebind-to-missing-vm")
+    wait_for_success(shared_cluster, "checker")
+
+
 def test_freed_port_is_not_pending(shared_cluster):
     peer = shared_cluster.create_guest("peer", "r0h1")
     start_check(shared_cluster, "free-pending-ports")

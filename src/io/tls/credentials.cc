@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <openssl/ec.h>
 #include <sys/stat.h>
 
 #include <utility>
@@ -75,6 +76,33 @@ absl::Status CheckEtcdClientCertificate(X509& certificate) {
   return absl::OkStatus();
 }
 
+// Go, in which etcd is written, knows fewer digests and forms of a key than OpenSSL does.
+absl::Status CheckEtcdAlgorithms(X509& certificate) {
+  int digest = NID_undef;
+  int algorithm = NID_undef;
+  X509_get_signature_info(&certificate, &digest, &algorithm, nullptr, nullptr);
+  if (digest != NID_sha256 && digest != NID_sha384 && digest != NID_sha512 &&
+      algorithm != NID_ED25519 && X509_self_signed(&certificate, 0) != 1) {
+    return absl::InvalidArgumentError(
+        "etcd would refuse the chain: a signature is not SHA-256, SHA-384, SHA-512 or Ed25519");
+  }
+  const unsigned char* point = nullptr;
+  int point_size = 0;
+  X509_ALGOR* key_algorithm = nullptr;
+  X509_PUBKEY_get0_param(nullptr, &point, &point_size, &key_algorithm,
+                         X509_get_X509_PUBKEY(&certificate));
+  const ASN1_OBJECT* key_type = nullptr;
+  int parameter_type = V_ASN1_UNDEF;
+  X509_ALGOR_get0(&key_type, &parameter_type, nullptr, key_algorithm);
+  if (OBJ_obj2nid(key_type) == NID_X9_62_id_ecPublicKey &&
+      (parameter_type != V_ASN1_OBJECT || point_size == 0 ||
+       *point != POINT_CONVERSION_UNCOMPRESSED)) {
+    return absl::InvalidArgumentError(
+        "etcd would refuse the chain: an EC key has a compressed point or no named curve");
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<Credentials> ReadCredentials(const CredentialFiles& files) {
   Credentials credentials{.files = files, .file_versions = ReadFileVersions(files)};
   CUTOVER_RETURN_IF_ERROR(ReadPemFile(files.ca_file, credentials.ca_pem));
@@ -130,9 +158,11 @@ absl::Status ValidateCredentials(Credentials& candidate, const Credentials* curr
 absl::Status ValidateEtcdCredentials(Credentials& candidate, const Credentials* current) {
   const absl::StatusOr<ParsedChain> chain = ParseChain(candidate);
   CUTOVER_RETURN_IF_ERROR(chain.status());
-  X509& certificate = *chain->certificates.front();
-  CUTOVER_RETURN_IF_ERROR(AddPath(candidate.files.value_or(CredentialFiles()).certificate_file,
-                                  CheckEtcdClientCertificate(certificate)));
+  const std::filesystem::path path = candidate.files.value_or(CredentialFiles()).certificate_file;
+  CUTOVER_RETURN_IF_ERROR(AddPath(path, CheckEtcdClientCertificate(*chain->certificates.front())));
+  for (const OpenSslPtr<X509>& certificate : chain->certificates) {
+    CUTOVER_RETURN_IF_ERROR(AddPath(path, CheckEtcdAlgorithms(*certificate)));
+  }
   if (chain->verified.ok()) {
     candidate.expiry = chain->verified->expiry;
     return absl::OkStatus();
