@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <fstream>
 #include <limits>
 #include <span>
@@ -28,9 +29,13 @@ uint64_t CountResidentBytes(uintptr_t start, uintptr_t end) {
   uint64_t page_count = 0;
   for (; start < end && end - start <= kMaxHeapRangeBytes; start += flags.size() * page_bytes) {
     const uint64_t size_bytes = std::min(end - start, flags.size() * page_bytes);
-    // Another thread may have unmapped the range.
     // NOLINTNEXTLINE(performance-no-int-to-ptr): the kernel has listed the address.
-    if (mincore(reinterpret_cast<void*>(start), size_bytes, flags.data()) != 0) continue;
+    if (mincore(reinterpret_cast<void*>(start), size_bytes, flags.data()) != 0) {
+      // ENOMEM means that another thread has unmapped the range. Too high a count is the safe
+      // error.
+      if (errno != ENOMEM) page_count += size_bytes / page_bytes;
+      continue;
+    }
     page_count += std::ranges::count_if(std::span(flags).first(size_bytes / page_bytes),
                                         [](uint8_t flag) { return (flag & 1) != 0; });
   }

@@ -10,7 +10,8 @@ namespace cutover {
 using AddressRanges = std::map<uintptr_t, uintptr_t>;
 
 // The resident bytes of the process's anonymous mappings outside `guest_ranges`: its heap and its
-// stacks. It walks no guest's page tables. Nullopt if /proc cannot be read.
+// stacks. It walks no guest's page tables. Nullopt if /proc cannot be read. A range for which
+// mincore fails counts as resident.
 std::optional<uint64_t> MeasureResidentHeapBytes(const AddressRanges& guest_ranges);
 
 // The bytes that are allocated and not yet freed.

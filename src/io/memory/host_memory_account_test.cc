@@ -1,11 +1,13 @@
 #include "memory/host_memory_account.h"
 
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 
 #include <thread>
 
 #include "memory/mapped_memory.h"
 #include "memory/test_system_files.h"
+#include "system/test_system_calls.h"
 
 namespace cutover {
 namespace {
@@ -73,6 +75,14 @@ TEST_F(HostMemoryAccountTest, LeavesMemoryMapsForTheHeap) {
   const std::array guests = {allocator_->Allocate(kPageSize).value(),
                              allocator_->Allocate(kPageSize).value()};
   EXPECT_THAT(allocator_->Allocate(kPageSize).status().ToString(), HasSubstr("vm.max_map_count"));
+}
+
+TEST(HeapUsageTest, HeapCountsAsResidentIfMincoreIsRefused) {
+  const auto memory = CreateMappedMemoryAllocator()->Allocate(64 * kMiB).value();
+  std::thread([] {
+    if (!FailSystemCall(SYS_mincore, EPERM)) GTEST_SKIP() << "this kernel has no seccomp filters";
+    EXPECT_GE(MeasureResidentHeapBytes({}).value(), 64 * kMiB);
+  }).join();
 }
 
 TEST(HeapUsageTest, ResidentHeapExcludesGuests) {
