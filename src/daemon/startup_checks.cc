@@ -101,20 +101,46 @@ absl::Status CompareHosts(const records::HostRecord& record, const records::Host
   return CheckLoopbackUse(record, "host " + name, other.ref().address());
 }
 
-absl::StatusOr<TransactionResult> ReadHostSample(EventLoop& loop, StoreClient& client,
-                                                 const std::string& own_name) {
+absl::StatusOr<TransactionResult> ReadHostPage(EventLoop& loop, StoreClient& client,
+                                               const std::string& own_name,
+                                               const std::string& first_key) {
   const std::string prefix(kHostKeyPrefix);
   while (true) {
     std::optional<absl::StatusOr<TransactionResult>> result;
-    const RequestHandle request = client.Commit(
-        {.on_success = {StoreOperation::Get(GetHostKey(own_name)),
-                        StoreOperation::GetRange(prefix, GetPrefixEnd(prefix), kSampledHostCount)}},
-        kDirectoryTimeout, [&result](auto value) { result = std::move(value); });
+    const RequestHandle request =
+        client.Commit({.on_success = {StoreOperation::Get(GetHostKey(own_name)),
+                                      StoreOperation::GetRange(first_key, GetPrefixEnd(prefix),
+                                                               kSampledHostCount)}},
+                      kDirectoryTimeout, [&result](auto value) { result = std::move(value); });
     while (!result.has_value() && !loop.IsStopped()) loop.WaitAndDispatch(kNever);
     if (!result.has_value()) return absl::CancelledError("stopped before the host was ready");
     if (!absl::IsUnavailable(result->status())) return *std::move(result);
     spdlog::warn("waiting to start: {}", std::string(result->status().message()));
   }
+}
+
+// At least kSampledHostCount other hosts that are not fenced, or all. Removed hosts keep their
+// records.
+absl::StatusOr<std::vector<records::HostRecord>> SampleHosts(EventLoop& loop, StoreClient& client,
+                                                             const records::HostRecord& record) {
+  const bool is_registered = record.registration_id() != 0;
+  std::vector<records::HostRecord> hosts;
+  for (std::string first_key(kHostKeyPrefix); std::ssize(hosts) < kSampledHostCount;) {
+    const absl::StatusOr<TransactionResult> result =
+        ReadHostPage(loop, client, record.ref().name(), first_key);
+    if (!result.ok()) return result.status();
+    const KeyValue own_entry = result->GetEntry(0).value_or(KeyValue());
+    const StoreOperationResult& page = result->results[1];
+    for (const KeyValue& entry : page.entries) {
+      if (entry.key == own_entry.key || (is_registered && entry.revision > own_entry.revision))
+        continue;
+      const absl::StatusOr<HostView> other = DecodeHost(entry);
+      if (other.ok() && !other->is_fenced) hosts.push_back(other->record);
+    }
+    if (!page.has_more || page.entries.empty()) break;
+    first_key = page.entries.back().key + '\0';
+  }
+  return hosts;
 }
 
 }  // namespace
@@ -133,21 +159,14 @@ absl::Status CheckFleetCompatibility(EventLoop& loop, StoreClient& client,
                                      const DaemonConfig& config,
                                      const records::HostRecord& record) {
   CUTOVER_RETURN_IF_ERROR(ResolveAddress(config.listen.peer).status());
-  const absl::StatusOr<TransactionResult> sample =
-      ReadHostSample(loop, client, record.ref().name());
+  const absl::StatusOr<std::vector<records::HostRecord>> sample = SampleHosts(loop, client, record);
   if (!sample.ok()) return sample.status();
-  const KeyValue own_entry = sample->GetEntry(0).value_or(KeyValue());
-  const bool is_registered = record.registration_id() != 0;
   std::vector<std::string> addresses;
   std::vector<absl::Status> conflicts;
-  for (const KeyValue& entry : sample->results[1].entries) {
-    if (entry.key == own_entry.key || (is_registered && entry.revision > own_entry.revision))
-      continue;
-    const absl::StatusOr<HostView> other = DecodeHost(entry);
-    if (!other.ok() || other->is_fenced) continue;
-    absl::Status conflict = CompareHosts(record, other->record);
+  for (const records::HostRecord& other : *sample) {
+    absl::Status conflict = CompareHosts(record, other);
     if (conflict.ok()) continue;
-    addresses.push_back(other->record.ref().address());
+    addresses.push_back(other.ref().address());
     conflicts.push_back(std::move(conflict));
   }
   // A stopped host's record must not keep a fleet from restarting with another configuration.

@@ -67,6 +67,24 @@ def test_unusable_configuration_is_refused(module_cluster, stopped_host, values,
     assert module_cluster.get_hosts()[stopped_host]["state"] == "unreachable"
 
 
+def test_transport_is_compared_behind_many_fenced_hosts(cluster):
+    for index in range(64):
+        # The fence, and a HostRecord of format 1 with a name and incarnation 1.
+        name = f"a{index:02}"
+        run_etcdctl(cluster, "etcd0", "put", f"/cutover/hosts/{name}",
+                    f"{1:020}\x08\x01\x12\x07\x0a\x03{name}\x10\x01")
+    cluster.kill("r0h0")
+    daemon = cluster.spawn("--config", edit_config(cluster, "r0h0", transport="tcp"),
+                           program=CUTOVERD)
+    assert "channel.transport is tcp" in next(
+        line for line in daemon.stderr if "serving" in line or "channel.transport" in line)
+
+
+def test_listen_address_that_is_not_up_lets_systemd_try_again(module_cluster, stopped_host):
+    config = edit_config(module_cluster, stopped_host, peer="192.0.2.1:0")
+    assert "listen on TCP 192.0.2.1" in run_program([CUTOVERD, "--config", config], 1).stderr
+
+
 def test_listener_on_another_local_address_advertises_that_address(cluster):
     edit_config(cluster, "r0h1", peer="127.0.0.2:0", api="0.0.0.0:0", advertise_host="127.0.0.1",
                 memory="1GiB")
