@@ -12,8 +12,8 @@ made room.
 before it returns from a call if the daemon reports a backlog. Each side stores before it loads, so either the daemon sees the call or the
 guest sees the report. The events of a guest that has ended are discarded, and its calls are executed however it ended.
 
-**Cost.** Up to 4 MiB of events for a guest that reads none, plus the results of the calls in flight. An image of version 0.5 with more than
-that unread has its later calls delayed until it waits or ends.
+**Cost.** Up to 4 MiB of events for a guest that reads none, plus the results of the calls in flight. An image of version 0.5
+[can leave more](bug-old-image-calls-held.md).
 
 **Test.** `test_calls_take_effect_while_the_guest_reads_no_event` and `test_calls_take_effect_after_a_crash` in
 `tests/e2e/test_native_calls.py`.

@@ -9,8 +9,7 @@ namespace cutover {
 namespace {
 
 constexpr uint32_t kMaxMessageBytes = sizeof(abi_message) + ABI_PAGE_SIZE;
-// The SDK reads its events before it returns from a call that a full backlog could hold. That of
-// version 0.5 does not, and leaves up to 320 KiB unread for each peer that it writes to.
+// The SDK reads its events before it returns from a call that a full backlog could hold.
 constexpr size_t kFullBacklogBytes = 4 << 20;
 // Bounds the time for which one round of a migration holds the host's loop.
 constexpr size_t kMaxExportedBacklogBytes = 1 << 20;
@@ -77,8 +76,8 @@ void GuestQueues::PopCall(const QueuedCall& call) {
   if (call_allowance_) *call_allowance_ -= std::min(*call_allowance_, size);
 }
 
-void GuestQueues::LimitCalls() {
-  if (backlog_.GetSize() < kFullBacklogBytes) {
+void GuestQueues::LimitCalls(uint64_t extra_bytes) {
+  if (backlog_.GetSize() < kFullBacklogBytes + extra_bytes) {
     call_allowance_.reset();
   } else if (!call_allowance_) {
     call_allowance_ = std::min(LoadShared(calls_.tail) - call_head_, ABI_QUEUE_BYTES);

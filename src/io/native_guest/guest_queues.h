@@ -31,8 +31,9 @@ class GuestQueues {
   absl::StatusOr<bool> PeekCall(QueuedCall& call);
   void PopCall(const QueuedCall& call);
   // While the backlog is full, PeekCall returns only the calls that were queued when this function
-  // first found it so. The guest must have been told of the backlog by then.
-  void LimitCalls();
+  // first found it so. The guest must have been told of the backlog by then. It is full at
+  // `extra_bytes` above a fixed size.
+  void LimitCalls(uint64_t extra_bytes = 0);
 
   void PushEvent(abi_message event, ByteSpan payload = {});
   // Shows the guest the freed space and the events that fit. Returns false if nothing changed.

@@ -18,6 +18,8 @@ namespace {
 
 // HWCAP2_FSGSBASE, which only the headers for x86 define.
 constexpr uint64_t kFsgsbaseCapability = 2;
+// The most that the SDK's unfinished calls to one VM can leave unread.
+constexpr uint64_t kMaxUnreadBytesPerPeer = (512 << 10) + (2 * ABI_PAGE_SIZE);
 
 abi_control& InitializeControl(const SharedMemory& memory, const HypervisorContext& vm) {
   const v1::VmSpec& spec = vm.spec;
@@ -96,7 +98,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     const bool has_calls = queues_.HasCalls();
     if (CanPushPendingPorts()) executor_.PushPendingPorts();
     bool has_published = PublishEvents();
-    queues_.LimitCalls();
+    queues_.LimitCalls(has_calls ? GetExtraBacklogBytes() : 0);
     TimePoint deadline = std::min(tracker_.UpdateThrottle(now), ExecuteCalls(now));
     has_published |= PublishEvents();
     if (CanPushPendingPorts()) deadline = now;
@@ -197,6 +199,16 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     const uint32_t is_waiting = poller_.IsPolling() ? 0 : 1;
     if (LoadShared(control_.is_daemon_waiting) != is_waiting)
       StoreShared(control_.is_daemon_waiting, is_waiting);
+  }
+
+  // The SDK of version 0.5 returns from a call without reading its events, so none of its calls is
+  // held while the host has the memory for them.
+  uint64_t GetExtraBacklogBytes() const {
+    if (!queues_.HasEventBacklog()) return 0;
+    const Endpoint& endpoint = vm_.domain.GetEndpoint();
+    const bool has_memory = endpoint.GetContext().memory.GetAvailableBytes(MemoryUse::kBuffer) >=
+                            queues_.GetBacklogGrowthBytes(kMaxUnreadBytesPerPeer);
+    return has_memory ? endpoint.GetStreams().size() * kMaxUnreadBytesPerPeer : 0;
   }
 
   // While the guest reads no events, notifications coalesce in the port table.
