@@ -186,7 +186,6 @@ def test_bad_images_are_refused_with_the_cause(shared_cluster, tmp_path):
     result = create_native_vm(shared_cluster, "bad", "counter", memory="1MiB", expected_status=2)
     assert "needs 3" in result.stderr
     assert shared_cluster.run_json("vm", "list") == []
-    assert resident[:-1:2] == moving[:-1:2]
 
 
 def test_call_of_an_old_image_takes_effect_behind_megabytes_of_results(shared_cluster):

@@ -36,8 +36,10 @@ constexpr uint64_t kMaxAllowanceBytes = uint64_t{256} << 20;
 // needs it gets a lower limit: a quarter of its rate.
 constexpr double kMinPagesPerSecond = 250;
 constexpr double kMinPagesPerSecondOnSlowLink = 64;
-// A smaller round shows the latency, and not the link's rate.
+// A smaller round shows the latency, and not the link's rate, unless it takes several round trips.
 constexpr uint64_t kMinRateSampleBytes = uint64_t{512} << 10;
+constexpr uint64_t kMinLongRateSampleBytes = uint64_t{64} << 10;
+constexpr Duration kLongRoundDuration = 100ms;
 
 double GetPageRate(const RoundResult& round) {
   return static_cast<double>(round.sent_page_bytes) / kPageSize /
@@ -59,13 +61,35 @@ uint32_t CountPlateau(uint32_t count, uint64_t bytes, uint64_t& least_bytes) {
 }
 
 Convergence::Step Convergence::ChooseStep(const RoundResult& round) {
-  if (round.sent_page_bytes >= kMinRateSampleBytes) {
+  if (round.sent_page_bytes >=
+      (round.duration >= kLongRoundDuration ? kMinLongRateSampleBytes : kMinRateSampleBytes)) {
     max_page_rate_ = std::max(max_page_rate_, GetPageRate(round));
     ++rate_sample_count_;
   }
   const Step step = ChooseStepForSizes(round);
+  if (step == Step::kCut && IsFinalTooSlow(round)) return ChooseStepForSlowFinal(round);
   // No allowance covers accesses, since a PeerConvergence can reduce them.
   return step == Step::kCut && round.access_bytes > round.max_access_bytes ? Step::kContinue : step;
+}
+
+// On a slow link, even the budget takes too long. Rounds are also slow when they share a fast link,
+// which FINAL does not, so this needs further evidence.
+bool Convergence::IsFinalTooSlow(const RoundResult& round) const {
+  if (!round.has_handoff_timed_out && pages_per_second_ == 0) return false;
+  if (round.is_guest_paused || round.sent_page_bytes == 0 ||
+      round.guest_bytes <= options_.final_budget_bytes / kSmallBudgetDivisor ||
+      (IsFullyThrottled() && guest_plateau_count_ >= kPlateauRounds)) {
+    return false;
+  }
+  const double seconds = static_cast<double>(std::min(round.guest_bytes, round.sent_page_bytes)) /
+                         kPageSize / GetPageRate(round);
+  return seconds > ToSeconds(round.max_final_time);
+}
+
+Convergence::Step Convergence::ChooseStepForSlowFinal(const RoundResult& round) {
+  if (guest_plateau_count_ < kPlateauRounds) return Step::kContinue;
+  TightenLimit(round);
+  return Step::kThrottle;
 }
 
 bool Convergence::CanOnlyPeersShortenRounds(const RoundResult& round) const {

@@ -27,10 +27,13 @@ struct RoundResult {
   bool is_guest_paused = false;
   // The queued events among peer_bytes. No round carries them: a running guest consumes them.
   uint64_t event_bytes = 0;
-  // The part of peer_bytes that peers' writes and reads have added, and the most of it that FINAL
+  // The part of peer_bytes that a PeerThrottle can reduce, and the most of it that FINAL
   // can carry in time.
   uint64_t access_bytes = 0;
   uint64_t max_access_bytes = 0;
+  // How long FINAL may take, and whether an earlier handoff of the VM has timed out.
+  Duration max_final_time = Duration::max();
+  bool has_handoff_timed_out = false;
 };
 
 // One round without progress may be noise.
@@ -76,6 +79,8 @@ class Convergence {
 
  private:
   Step ChooseStepForSizes(const RoundResult& round);
+  bool IsFinalTooSlow(const RoundResult& round) const;
+  Step ChooseStepForSlowFinal(const RoundResult& round);
   bool IsOutlier(const RoundResult& round) const;
   // Nullopt if neither the last round nor the next is inline.
   std::optional<Step> ChooseInlineStep(const RoundResult& round);

@@ -25,8 +25,32 @@ class ConvergenceTest : public testing::Test {
     return step;
   }
 
+  // Returns the first step that does more than continue or throttle, for a guest that rewrites
+  // `max_page_count` pages as fast as it may.
+  Step CopyWorkingSet(double max_page_count, double link_pages_per_second) {
+    double page_count = max_page_count;
+    Step step = Step::kContinue;
+    for (int count = 0; count < 100 && (step == Step::kContinue || step == Step::kThrottle);
+         ++count) {
+      const double seconds = page_count / link_pages_per_second;
+      const auto sent_bytes = static_cast<uint64_t>(page_count) * kPageSize;
+      if (const double limit = convergence_.GetDirtyRateLimit(); limit > 0)
+        page_count = std::min(max_page_count, limit * seconds);
+      step = convergence_.ChooseStep({.guest_bytes = static_cast<uint64_t>(page_count) * kPageSize,
+                                      .sent_page_bytes = sent_bytes,
+                                      .duration = FromSeconds(seconds),
+                                      .max_final_time = 50ms,
+                                      .has_handoff_timed_out = has_handoff_timed_out_});
+    }
+    final_time_ = FromSeconds(page_count / link_pages_per_second);
+    return step;
+  }
+
   const MigrationOptions options_;
   Convergence convergence_{options_};
+  bool has_handoff_timed_out_ = false;
+  // What the remainder of CopyWorkingSet would take.
+  Duration final_time_{};
 };
 
 TEST_F(ConvergenceTest, ShrinkingRemainderReachesTheCutWithoutThrottleOrPause) {
@@ -110,19 +134,18 @@ TEST_F(ConvergenceTest, PlateauOfLongRoundsHalvesTheDirtyRateUntilAPause) {
 }
 
 TEST_F(ConvergenceTest, ThrottleConvergesOnTheSlowestLinkWithoutAPause) {
-  constexpr double kLinkPagesPerSecond = 256;
-  double page_count = 1024;
-  Step step = Step::kContinue;
-  for (int count = 0; count < 100 && (step == Step::kContinue || step == Step::kThrottle);
-       ++count) {
-    const double seconds = page_count / kLinkPagesPerSecond;
-    const auto sent_bytes = static_cast<uint64_t>(page_count) * kPageSize;
-    if (const double limit = convergence_.GetDirtyRateLimit(); limit > 0)
-      page_count = limit * seconds;
-    step = convergence_.ChooseStep(
-        {static_cast<uint64_t>(page_count) * kPageSize, 0, sent_bytes, FromSeconds(seconds)});
-  }
-  EXPECT_EQ(step, Step::kCut);
+  EXPECT_EQ(CopyWorkingSet(1024, /*link_pages_per_second=*/256), Step::kCut);
+}
+
+TEST_F(ConvergenceTest, ThrottleConvergesOnASlowLinkForASmallWorkingSet) {
+  EXPECT_EQ(CopyWorkingSet(120, /*link_pages_per_second=*/180), Step::kCut);
+  EXPECT_LT(final_time_, 60ms);
+}
+
+TEST_F(ConvergenceTest, WorkingSetWithinTheBudgetIsThrottledOnceItsHandoffHasTimedOut) {
+  has_handoff_timed_out_ = true;
+  EXPECT_EQ(CopyWorkingSet(30, /*link_pages_per_second=*/180), Step::kCut);
+  EXPECT_LT(final_time_, 60ms);
 }
 
 TEST_F(ConvergenceTest, RoundsThatAFaultDelaysDoNotPassForASlowLink) {

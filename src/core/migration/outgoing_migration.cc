@@ -25,6 +25,11 @@ bool PausesGuest(Step step) {
   return step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
 }
 
+// The other half of the handoff's timeout is a margin.
+Duration GetMaxFinalTime(const Attempt& attempt) {
+  return (attempt.GetContext().options.handoff_timeout / 2) + attempt.GetLink().GetRoundTrip();
+}
+
 }  // namespace
 
 OutgoingMigration::OutgoingMigration(MigrationContext& context, OutgoingOwner& owner, Vm& vm,
@@ -330,10 +335,8 @@ bool OutgoingMigration::IsCutBlocked() const {
 }
 
 uint64_t OutgoingMigration::GetMaxAccessBytes() const {
-  // The other half of the handoff's timeout is a margin.
-  const Duration final_time =
-      (context_.options.handoff_timeout / 2) + attempt_.GetLink().GetRoundTrip();
-  return std::max(context_.options.final_budget_bytes, state_sender_.GetMaxBytesWithin(final_time));
+  return std::max(context_.options.final_budget_bytes,
+                  state_sender_.GetMaxBytesWithin(GetMaxFinalTime(attempt_)));
 }
 
 RoundResult OutgoingMigration::MeasureRound() const {
@@ -347,8 +350,10 @@ RoundResult OutgoingMigration::MeasureRound() const {
           .duration = precopy_->GetRoundDuration(),
           .is_guest_paused = phase_ == Phase::kPaused,
           .event_bytes = event_bytes,
-          .access_bytes = log.GetPeerBytes() + domain.GetUnexportedReadBytes(),
-          .max_access_bytes = GetMaxAccessBytes()};
+          .access_bytes = log.GetPeerBytes() + domain.GetUnexportedAccessBytes(),
+          .max_access_bytes = GetMaxAccessBytes(),
+          .max_final_time = GetMaxFinalTime(attempt_),
+          .has_handoff_timed_out = vm_->GetHandoffTimeoutCount() > 0};
 }
 
 void OutgoingMigration::StartRound() {

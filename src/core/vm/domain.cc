@@ -47,33 +47,52 @@ void Domain::PrefetchTarget(const Operation& operation) const {
 
 OperationResult Domain::ApplyOperation(VmId sender, const OperationView& view) {
   const Operation& operation = view.operation;
+  if (operation.kind == OperationKind::kWrite || operation.kind == OperationKind::kRead) {
+    return peer_throttle_ == nullptr ? ApplyAccess(sender, view, /*is_direct=*/false)
+                                     : ApplyThrottledAccess(sender, view);
+  }
+  return {peer_throttle_ == nullptr ? ApplyTableChange(sender, operation)
+                                    : ApplyThrottledTableChange(sender, operation)};
+}
+
+ResultCode Domain::ApplyTableChange(VmId sender, const Operation& operation) {
   const Binding binding{operation.target, sender, operation.generation};
-  OperationResult result;
+  ResultCode code = ResultCode::kOk;
   switch (operation.kind) {
     case OperationKind::kNotify:
       if (IsMutated(mutation_, Mutation::kDropNotifications) && memory_.HasDirtyLog() &&
           endpoint_.GetContext().mutated_notify_count++ % kNotificationsPerDrop == 0) {
         break;
       }
-      result.code = ports_.AcceptNotify(binding);
+      code = ports_.AcceptNotify(binding);
       break;
     case OperationKind::kBind:
-      result.code = ports_.AcceptBind(binding, operation.argument);
+      code = ports_.AcceptBind(binding, operation.argument);
       break;
     case OperationKind::kClose:
       ports_.AcceptClose(binding);
       break;
     case OperationKind::kMap:
-      return {grants_.AcceptMap(operation.target, sender)};
+      return grants_.AcceptMap(operation.target, sender);
     case OperationKind::kUnmap:
-      return {grants_.AcceptUnmap(operation.target, sender)};
+      return grants_.AcceptUnmap(operation.target, sender);
     case OperationKind::kWrite:
     case OperationKind::kRead:
-      return peer_throttle_ == nullptr ? ApplyAccess(sender, view, /*is_direct=*/false)
-                                       : ApplyThrottledAccess(sender, view);
+      break;
   }
   if (ports_.HasInterrupt()) owner_.Wake();
-  return result;
+  return code;
+}
+
+ResultCode Domain::ApplyThrottledTableChange(VmId sender, const Operation& operation) {
+  if (!peer_throttle_->TryStartTableChange(sender)) return ResultCode::kWouldBlock;
+  const auto get_changed_bytes = [this] {
+    return ports_.GetChangedBytes() + grants_.GetChangedBytes();
+  };
+  const uint64_t previous_bytes = get_changed_bytes();
+  const ResultCode code = ApplyTableChange(sender, operation);
+  peer_throttle_->AddTableBytes(sender, get_changed_bytes() - previous_bytes);
+  return code;
 }
 
 OperationResult Domain::ApplyAccess(VmId sender, const OperationView& view, bool is_direct) {
@@ -215,13 +234,15 @@ uint64_t Domain::GetUnexportedBytes() const {
          rebinds_.GetChangedBytes() + endpoint_.GetUnexportedLogBytes();
 }
 
-uint64_t Domain::GetUnexportedReadBytes() const {
-  if (read_bytes_since_export_ == 0) return 0;
-  return std::min(read_bytes_since_export_, endpoint_.GetUnexportedLogBytes());
+uint64_t Domain::GetUnexportedAccessBytes() const {
+  const uint64_t table_bytes = peer_throttle_->GetUnexportedTableBytes();
+  if (read_bytes_since_export_ == 0) return table_bytes;
+  return table_bytes + std::min(read_bytes_since_export_, endpoint_.GetUnexportedLogBytes());
 }
 
 void Domain::ExportChanges(wire::VmState& state) {
   read_bytes_since_export_ = 0;
+  if (peer_throttle_ != nullptr) peer_throttle_->OnTablesExported();
   ports_.ExportChanges(*state.mutable_ports());
   grants_.ExportChanges(*state.mutable_grants());
   mappings_.ExportChanges(*state.mutable_mappings());

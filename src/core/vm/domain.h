@@ -102,8 +102,9 @@ class Domain final : private StreamHandler {
   void StartTracking(bool logs_peer_writes);
   void StopTracking();
   uint64_t GetUnexportedBytes() const;
-  // The part of that which peers' reads have added since the last export, as cached results.
-  uint64_t GetUnexportedReadBytes() const;
+  // The part of that which peers have added since the last export, and that the PeerThrottle can
+  // reduce: the cached results of their reads, and their changes to tables.
+  uint64_t GetUnexportedAccessBytes() const;
   PeerThrottle& GetPeerThrottle() { return *peer_throttle_; }
   void ExportChanges(wire::VmState& state);
   bool ImportChanges(const wire::VmState& state);
@@ -140,6 +141,9 @@ class Domain final : private StreamHandler {
                          const Caller& caller);
   Domain* FindDirectTarget(const Stream& stream);
   OperationResult ApplyAccess(VmId sender, const OperationView& view, bool is_direct);
+  // For the operations that are no accesses.
+  ResultCode ApplyTableChange(VmId sender, const Operation& operation);
+  ResultCode ApplyThrottledTableChange(VmId sender, const Operation& operation);
   OperationResult ApplyThrottledAccess(VmId sender, const OperationView& view);
   void AppendEvent(const Caller& caller, CallResult result, Epoch remote_epoch, ByteSpan data);
   CallResult FinishBindOrMap(VmId remote, const Operation& operation, ResultCode code);

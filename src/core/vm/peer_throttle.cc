@@ -7,6 +7,8 @@ namespace {
 
 // The most unused time that a peer can save up. It also makes up for a late timer.
 constexpr Duration kMaxBurstTime = 10ms;
+// No rate would make the changes of many peers with a few channels each any fewer.
+constexpr uint32_t kMaxFreeTableChanges = 32;
 
 }  // namespace
 
@@ -44,6 +46,22 @@ void PeerThrottle::AddBytes(VmId peer, uint64_t size_bytes) {
   if (bytes_per_second_ == 0) return;
   usage.next_access_time = std::max(usage.next_access_time, GetTime() - kMaxBurstTime) +
                            FromSeconds(static_cast<double>(size_bytes) / bytes_per_second_);
+}
+
+bool PeerThrottle::TryStartTableChange(VmId peer) {
+  return bytes_per_second_ == 0 || table_change_counts_[peer] <= kMaxFreeTableChanges ||
+         TryStartAccess(peer);
+}
+
+void PeerThrottle::AddTableBytes(VmId peer, uint64_t size_bytes) {
+  if (size_bytes == 0 || ++table_change_counts_[peer] <= kMaxFreeTableChanges) return;
+  unexported_table_bytes_ += size_bytes;
+  AddBytes(peer, size_bytes);
+}
+
+void PeerThrottle::OnTablesExported() {
+  table_change_counts_.clear();
+  unexported_table_bytes_ = 0;
 }
 
 void PeerThrottle::ResumeDueStreams() {

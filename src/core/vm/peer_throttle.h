@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <map>
 #include <set>
@@ -9,7 +11,7 @@
 
 namespace cutover {
 
-// Measures what each peer's grant accesses add to the remainder of a pre-copy, and limits that to
+// Measures what each peer's operations add to the remainder of a pre-copy, and limits that to
 // one rate for every peer. So a peer below the limit never waits for one above it. An access that
 // must wait stays in its stream, neither applied nor acknowledged.
 class PeerThrottle {
@@ -25,6 +27,14 @@ class PeerThrottle {
   bool TryStartAccess(VmId peer);
   void AddBytes(VmId peer, uint64_t size_bytes);
 
+  // The same for the operations that change ports and grants. A peer's first few changes after each
+  // export neither count nor wait.
+  bool TryStartTableChange(VmId peer);
+  void AddTableBytes(VmId peer, uint64_t size_bytes);
+  // Those that have counted since the last export.
+  uint64_t GetUnexportedTableBytes() const { return unexported_table_bytes_; }
+  void OnTablesExported();
+
  private:
   struct PeerUsage {
     uint64_t size_bytes = 0;
@@ -39,6 +49,9 @@ class PeerThrottle {
   TimePoint interval_start_;
   std::map<VmId, PeerUsage> usage_by_peer_;
   std::set<std::pair<TimePoint, VmId>> waiting_peers_;
+  // Since the last export.
+  absl::flat_hash_map<VmId, uint32_t> table_change_counts_;
+  uint64_t unexported_table_bytes_ = 0;
   Timer timer_;
 };
 
