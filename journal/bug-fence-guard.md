@@ -10,7 +10,7 @@
 | Held a VM that had left the fenced host before a restore | The fence's retried write compared only revisions that the backup had too | It compares the revision of a challenge that this command wrote |
 | Answered through etcd, in a fleet with 0.4.0 | The client sent copies to every endpoint, and the old host's shorter check finished first | In a mixed fleet, the clients send one copy, to a host of the newest version that answers |
 
-A longer challenge alone would not have been enough: a watch on a member with a hung disk stays silent for good. Watching every member would have tripled etcd's connections.
+A longer challenge alone would not have been enough: a watch on a member with a hung disk stays silent for good.
 
 Copies of one command share a challenge. A second copy must neither hide an answer by writing the key again, nor count as one. So each keeps the value that it finds,
 and only a missing key or a new value is an answer. Time in which etcd or the serving host is slow does not count as silence.

@@ -17,19 +17,23 @@ the lost ones; to it, a restore and a restart of all members with their data are
 | The revision has not fallen | Other hosts' writes raise it again. Kept only as extra evidence (rule 3) |
 | Each host's own last write is present | Misses the cut-off source, which is the case that runs a VM twice |
 | The raft term is unchanged | Every election would leave interrupted handoffs to an operator. A restore can also repeat a term |
-| A connection to each member | Triples etcd's connections, and a host that was cut off still needs another's word |
-| One member process has run throughout, by this host's stream or another's | Chosen. Every restore first stops all members |
+| A connection to one member only | The loss of that member would start a recovery whenever all hosts of a small fleet had chosen it |
+| One member process has run throughout, by this host's streams or another's | Chosen. Every restore first stops all members. It triples etcd's connections |
 
 ## Rules
 
 ### Attachment
 
-1. **A generation** is a random 64-bit id in the key `generation`, with the state `recovering` or `open`. Every write compares that id with the one under which it was planned.
-2. **A host is attached** while one watch stream, its *continuity stream*, has stayed open since it was vouched for. A host acts on a result only if that stream has answered a request that was sent *after* the
-   result arrived, and the result shows its generation. Otherwise the result counts as unknown. A host that is not attached sends nothing but the requests of rule 3, and its API answers UNAVAILABLE.
-3. **To attach**, a host opens a new stream, and then writes a nonce to `attachments/HOST` and touches `attachment-request`. An attached host, after a random delay, lists the nonces under rule 2 and writes each back with its
+1. **A generation** is a random 64-bit id in the key `generation`, with the state `recovering` or `open`. Every write compares the id under which it was planned with the key `generation-id`, which holds it alone.
+2. **A host is attached** while its *continuity stream* has stayed open since it was vouched for. That is one watch stream to each member, and it lasts while any trusted one does. A new one is trusted once a trusted one
+   has answered a later request, so a rolling restart needs no voucher. A host acts on a result, or a watched entry, only if the stream has answered a request that was sent *after* the
+   result arrived, and the result shows its generation. Otherwise the result counts as unknown. A host that is not attached sends nothing but the requests of rule 3 and a read of its own fence, and starts no cut.
+3. **To attach**, a host opens a new stream, and then writes a nonce to `attachments/requests/HOST`. An attached host lists the nonces under rule 2 and writes each back with its
    generation. Both streams were then open at one moment, so no restore lies between them. With no answer in 2 s, the host **starts a new generation**, by a compare-and-swap on the key, and is attached to it.
    It does so at once if the key is missing, or if a linearizable read shows a revision below one that it had seen before sending that read. An attached host that reads another id attaches again.
+
+The host that started the generation watches `attachments/signal` and answers at once. After 250 ms a request also creates `attachments/broadcast`, which all hosts watch, and whoever answers then watches the signal too.
+So a start ordinarily wakes one host, not the fleet. The stream's request repeats the id of its watch, which etcd refuses without a leader or a disk write. It may ignore a progress request ([etcd #17557](https://github.com/etcd-io/etcd/pull/17557)).
 
 The 2 s affect only availability: a needless generation is safe. A write can still cross a restore, since gRPC reconnects by itself and the backup has the same id. That is harmless, because no host is then attached to that id.
 So a stored decision of an older generation proves nothing, and rule 5 treats it that way.
@@ -59,10 +63,11 @@ fenced, and `vm destroy` ends it. That adds no step to a restore, and replaces "
     and attempts. It restores only fences that it has read while attached. Such a write also rewrites the key `generation`, whose revision the opening compares. No generation opens within 8 s, for a host that nobody names.
 11. **A host restores its own directive** if the stored one is older than the one that it enforces, and applies none until it has reported. A command for a host that has neither reported nor been fenced is UNAVAILABLE.
     Usage records and drain reports carry the generation, and `safe_to_reboot` and `drained` need the present one.
-12. **A starting host** attaches like any other. It registers if the directory is open. During recovery it registers only over a predecessor that it proves dead, and only after the 8 s, so a fleet can start with some machines off.
+12. **A starting host** attaches like any other. It registers if the directory is open, or once it has been attached to the generation for 8 s, over a predecessor that is missing, fenced or proved dead.
+    So a fleet can start with some machines off, and a new host can serve the fences of a fleet that is gone.
     Two daemons of one name that start in the same second draw the same incarnation, and today both can serve after a restore. So a host compares `registration_id` too: one that finds
     another's under its own incarnation exits if it holds no VM, and otherwise takes the record back, which makes the other exit. If both hold VMs, both raise an alert and admit none.
-    The first hosts of an empty directory on loopback skip the 8 s if `LocalIncarnations` shows no running daemon of that cluster.
+    A host on loopback makes a *cold start* if `LocalIncarnations` shows no running daemon of that cluster, and each recorded host is fenced or proved dead. It waits 0.5 s for a voucher, and nobody waits the 8 s.
 13. **Two copies that meet end in one.** A host that runs a VM, and reads a claimed record with a higher epoch, or the same epoch and another owner, seals its copy, keeps it until `vm destroy --copy`, and raises `CutoverVmDuplicate`.
     A frame or marker from a higher epoch makes it read the record.
 
@@ -100,7 +105,7 @@ It treats the voucher's exchange, and a read with its check of the stream, as on
 | --- | --- | --- |
 | A member returns with an old disk and forms a majority with a lagging member that has kept running (`rollback_with_live_stream`) | A host on the lagging member keeps its stream, and sees only an election | A host that has seen a lost revision starts a generation. If the other side's decision comes first, two copies run until rule 13. The model shows that the lower epoch can always read the other's claim |
 | A VM lives on a silent host that no record and no report names (`unnamed_destination`) | The others see what they would see had that host never started, and the VM died with its recorded one | After 8 s the VM reads `lost`, and peers act on that. The host's report later lists it as running. It takes a host that joined after the backup, and that no reporting host has a route to or follows in the ring |
-| A daemon proves the backup's incarnation dead, while a later one of that name runs elsewhere, silent and unnamed | The same | The live one is fenced |
+| A daemon finds the backup's incarnation missing, fenced or dead, while a later one of that name runs elsewhere, silent, and no host has named it within the 8 s | The same | The live one is fenced |
 | Old members keep running beside restored ones, or a gRPC proxy keeps streams open across a restore | Each stream stays open | Unsupported. The manual must say so |
 
 A third host as a witness of each commit would let a sealed source resume by itself after its destination's death. It would add a round trip to the interrupted handoff, and a third party to each attempt, for a double fault. Not chosen.
@@ -110,14 +115,15 @@ A third host as a witness of each commit would let a sealed source resume by its
 | event | today | with generations |
 | --- | --- | --- |
 | A result that a host acts on | | One more round trip to its member, without a disk write |
-| One member is lost | Its hosts fail over | They also wait for a voucher, up to about 1 s. A handoff that is interrupted just then waits too |
+| One member is lost | Its hosts fail over | The same, since the streams to the other members remain. Each host has a connection to every member |
 | All members restart with their data, or every host loses its stream | Nothing | A recovery: one write for each VM and host, and no `vm create` for at least 10 s |
-| The same, with one host dead or paused | Nothing | No `vm create`, loss, "not found" or start of a new host, until it returns or is fenced |
+| The same, with one host dead or paused | Nothing | No `vm create`, loss or "not found" until it returns or is fenced, and a host's start takes 8 s longer |
+| The same, while etcd is at its quota | Reads work | Attaching is a write, so reads fail too until the alarm is cleared |
 | The same, while a handoff is open and one side is dead | The fence resumes the VM | It stays `suspended` until `vm resume` |
 
 An earlier implementation verified reads by an audit of all hosts, and left writes alone, so it could not close the first three bugs of the table. Its lessons hold here:
 
-- A rolling restart of etcd gathered every host on the last member, so that none stayed verified. Half of the hosts must fail over in the other direction, and a host must attach again at once, not on demand.
+- A rolling restart of etcd gathered every host on the last member, so that none stayed verified. So a host keeps a stream to every member, and attaches again at once, not on demand.
 - If each waiting host lists the reports, 2,000 hosts read 59 million entries. One host must claim the task of opening, by a key that others take over when it stops changing.
 - A paused drain's erased attempt must not hold up a report. Here the source rewrites its intent (rule 4), whether or not the drain is paused.
 
@@ -125,7 +131,7 @@ An earlier implementation verified reads by an audit of all hosts, and left writ
 
 | change | old builds |
 | --- | --- |
-| Keys `generation`, `attachments/HOST`, `attachment-request` | Ignore them |
+| Keys `generation`, `generation-id` and `attachments/` | Ignore them |
 | `VmRecord.owner_generation`, `destination_generation`; `HostRecord.reported_generation`, which is present in every record of a new build; a generation in usage records and reports | Keep them as unknown fields, or drop them when they write a new record. `format_version` stays 1 |
 | `VmState.generation` in FINAL | 0 from an old source, which a destination accepts |
 | `VmInfo.UNKNOWN` | An old client must not get it: send `SUSPENDED` unless the request asks for the new state |

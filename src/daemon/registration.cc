@@ -145,7 +145,10 @@ absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
 AttachmentOptions CreateAttachmentOptions(const DaemonConfig& config) {
   return {.host_name = config.name,
           .is_cold_start = std::bind_front(IsColdStart, config),
-          .on_change = LogAttachment};
+          .on_change = [is_first = true](const Attachment& attachment) mutable {
+            if (!std::exchange(is_first, false) || !attachment.generation.is_open)
+              LogAttachment(attachment);
+          }};
 }
 
 absl::Status WaitForDirectory(EventLoop& loop, EtcdClient& etcd) {

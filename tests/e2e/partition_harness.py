@@ -16,9 +16,11 @@ import inspect
 import json
 import os
 import shutil
+import re
 import signal
 import subprocess
 import sys
+import time
 import traceback
 from pathlib import Path
 
@@ -34,6 +36,8 @@ VIOLATION_STATUS = 10
 
 MEMBERS = ("etcd0", "etcd1", "etcd2")
 PEER_PORT, API_PORT, METRICS_PORT = 7400, 7401, 7402
+# A keepalive ping and an acknowledgement of one.
+MAX_IDLE_BYTES = 80
 # Small enough for `fill_etcd`.
 SMALL_QUOTA_FLAG = "--quota-backend-bytes=4000000"
 
@@ -183,12 +187,30 @@ class Fleet(Cluster):
 
         wait_until(move_leader, f"{member} is a follower")
 
-    def list_members_of(self, host):
-        """Return the members that `host` has a connection to."""
-        sockets = run_program(["ss", "-Htn", "state", "established", "dst",
+    def read_sent_bytes(self, host):
+        """Return the bytes that `host` has sent, for each member that it has a connection to."""
+        sockets = run_program(["ss", "-HtniO", "state", "established", "dst",
                                self.get_etcd_address(host)]).stdout
-        ports = {int(line.split()[3].rsplit(":", 1)[1]) for line in sockets.splitlines()}
-        return [member for member in MEMBERS if get_client_port(member) in ports]
+        members = {get_client_port(member): member for member in MEMBERS}
+        sizes = {}
+        for line in sockets.splitlines():
+            port = int(line.split()[3].rsplit(":", 1)[1])
+            if port in members and (match := re.search(r"bytes_sent:(\d+)", line)):
+                sizes[members[port]] = sizes.get(members[port], 0) + int(match[1])
+        return sizes
+
+    def list_members_of(self, host):
+        """Return the members that `host` sends requests to.
+
+        Versions before 0.6.0 keep only that connection. Later ones keep one to each member, and
+        read a key about once a second.
+        """
+        before = self.read_sent_bytes(host)
+        if len(before) <= 1:
+            return list(before)
+        time.sleep(1.5)
+        return [member for member, size in self.read_sent_bytes(host).items()
+                if size - before.get(member, 0) > MAX_IDLE_BYTES]
 
     def demote_member_of(self, host):
         """Return the one member that `host` uses, as a follower."""

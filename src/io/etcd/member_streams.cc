@@ -10,7 +10,7 @@ namespace {
 
 namespace pb = etcdserverpb;
 
-constexpr Duration kHedgeDelay = 5ms;
+constexpr Duration kHedgeDelay = 10ms;
 constexpr Duration kMaintenanceInterval = 1s;
 // After a stream that a member refused.
 constexpr Duration kRetryInterval = 250ms;
@@ -113,9 +113,15 @@ void MemberStreams::WriteRequest(const StreamPointer& stream) {
 
 void MemberStreams::SendDueRequests() {
   if (waiters_.empty()) return;
+  const size_t current_index = members_.GetCurrentMember();
+  const bool asks_all =
+      is_hedging_ || std::ranges::none_of(streams_, [&](const StreamPointer& stream) {
+        return stream->state == Stream::State::kTrusted && stream->member_index == current_index;
+      });
   for (const StreamPointer& stream : streams_) {
-    if (stream->state == Stream::State::kTrusted && (is_hedging_ || stream == preferred_stream_) &&
-        !stream->is_writing && !stream->is_awaiting_response) {
+    if (stream->state == Stream::State::kTrusted &&
+        (asks_all || stream->member_index == current_index) && !stream->is_writing &&
+        !stream->is_awaiting_response) {
       WriteRequest(stream);
     }
   }
@@ -136,7 +142,6 @@ void MemberStreams::OnResponse(const StreamPointer& stream) {
     callbacks.push_back(std::move(waiters_.front().second));
   }
   if (!callbacks.empty()) {
-    preferred_stream_ = stream;
     is_hedging_ = false;
     waiters_.empty() ? hedge_timer_.Stop() : hedge_timer_.StartAfter(kHedgeDelay);
   }
@@ -151,7 +156,7 @@ void MemberStreams::OnOpened(const StreamPointer& stream) {
   }
   stream->state = Stream::State::kUntrusted;
   stream->open_time = loop_.GetTimers().Now();
-  if (preferred_stream_ != nullptr) return Confirm([this, stream] { TrustStream(stream); });
+  if (HasTrustedStream()) return Confirm([this, stream] { TrustStream(stream); });
   TrustStream(stream);
   on_change_(true);
 }
@@ -172,7 +177,7 @@ void MemberStreams::OnFailure(const StreamPointer& stream) {
   maintenance_timer_.StartNoLaterThan(has_lasted ? now : now + kRetryInterval);
   CloseStreams([&stream](const Stream& other) { return &other == stream.get(); });
   members_.ReportFailure(stream->member_index);
-  if (was_trusted && preferred_stream_ == nullptr) return EndContinuity();
+  if (was_trusted && !HasTrustedStream()) return EndContinuity();
   SendDueRequests();
 }
 
@@ -184,9 +189,10 @@ void MemberStreams::CloseStreams(const std::function<bool(const Stream&)>& shoul
   }
   std::erase_if(streams_,
                 [](const auto& stream) { return stream->state == Stream::State::kClosed; });
-  if (preferred_stream_ != nullptr && preferred_stream_->state == Stream::State::kTrusted) return;
-  const auto trusted = std::ranges::find(streams_, Stream::State::kTrusted, &Stream::state);
-  preferred_stream_ = trusted == streams_.end() ? nullptr : *trusted;
+}
+
+bool MemberStreams::HasTrustedStream() const {
+  return std::ranges::count(streams_, Stream::State::kTrusted, &Stream::state) > 0;
 }
 
 void MemberStreams::EndContinuity() {

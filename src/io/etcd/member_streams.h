@@ -41,6 +41,7 @@ class MemberStreams final : public ContinuityStream {
   void TrustStream(const StreamPointer& stream);
   void OnFailure(const StreamPointer& stream);
   void CloseStreams(const std::function<bool(const Stream&)>& should_close);
+  bool HasTrustedStream() const;
   void EndContinuity();
   // A tag that runs `next` if the operation succeeds while `stream` is in use.
   void* CreateTag(const StreamPointer& stream, std::function<void()> next);
@@ -49,12 +50,10 @@ class MemberStreams final : public ContinuityStream {
   MemberSet& members_;
   std::function<void(bool)> on_change_;
   std::vector<StreamPointer> streams_;
-  // The trusted stream that answered first last time. Null if none is trusted.
-  StreamPointer preferred_stream_;
   // The calls of Confirm that are unanswered, with their sequence numbers.
   std::deque<std::pair<uint64_t, std::function<void()>>> waiters_;
   uint64_t last_sequence_ = 0;
-  // Every trusted stream is asked, since the preferred one is late.
+  // Every trusted stream is asked, since that of the current member is late.
   bool is_hedging_ = false;
   Timer hedge_timer_;
   Timer maintenance_timer_;

@@ -1,0 +1,3 @@
+# A refused registration crossed a restore
+
+See [bug-write-crosses-restore.md](bug-write-crosses-restore.md).

@@ -1,0 +1,102 @@
+#include "etcd/shared_attachment.h"
+
+#include <gtest/gtest.h>
+
+#include <csignal>
+
+#include "directory/generation.h"
+#include "etcd/test_cluster.h"
+
+namespace cutover {
+namespace {
+
+// The only attached process of its cluster, so that the loss of its stream starts a generation.
+class AttachedConnection {
+ public:
+  explicit AttachedConnection(EtcdOptions options, const std::string& name = "alder")
+      : etcd_(Connect(std::move(options), name)) {}
+
+  // Repeats a write that outlives its generation.
+  GenerationId WriteKey() {
+    while (true) {
+      const auto result = AwaitResult<absl::StatusOr<TransactionResult>>(loop_, [&](auto done) {
+        return client_.Commit({.on_success = {StoreOperation::Put("key", "")}}, 60s, done);
+      });
+      if (!IsGenerationChange(result.status())) return GetValueOrAbort(result).generation.id;
+    }
+  }
+
+  // Keeps writing, since no interface shows when a restarted member's stream is trusted.
+  void ExpectGenerationFor(GenerationId id, Duration duration) {
+    const TimePoint end_time = SteadyClock().Now() + duration;
+    while (SteadyClock().Now() < end_time) ASSERT_EQ(WriteKey(), id);
+  }
+
+ private:
+  static std::unique_ptr<EtcdClient> Connect(EtcdOptions options, const std::string& name) {
+    options.attachment = AttachmentOptions{.host_name = name};
+    std::unique_ptr<EtcdClient> etcd = GetValueOrAbort(EtcdClient::Create(options));
+    CUTOVER_CHECK(etcd->CheckEndpoints(60s).ok());
+    return etcd;
+  }
+
+  std::unique_ptr<EtcdClient> etcd_;
+  StoreLoop loop_{*etcd_};
+  StoreClient client_{loop_.GetStore(), loop_.GetTimers(), 1};
+};
+
+// gRPC reconnects within 1.2 s, and a stream that a member refuses is opened again in 250 ms.
+constexpr Duration kReconnectDuration = 2s;
+
+TEST(SharedAttachmentTest, RollingRestartAndAPausedMemberKeepTheGeneration) {
+  TestEtcdCluster cluster(3);
+  AttachedConnection connection(cluster->GetEtcdOptions());
+  const GenerationId id = connection.WriteKey();
+  for (size_t index = 0; index < 3; ++index) {
+    const std::string name = GetMemberName(index);
+    connection.ExpectGenerationFor(id, kReconnectDuration);
+    ASSERT_EQ(cluster->SignalNode(name, SIGSTOP), absl::OkStatus());
+    EXPECT_EQ(connection.WriteKey(), id);
+    ASSERT_EQ(cluster->KillNode(name), absl::OkStatus());
+    EXPECT_EQ(connection.WriteKey(), id);
+    ASSERT_EQ(cluster->RestartNode(name), absl::OkStatus());
+  }
+}
+
+// The last member has no leader, and must still answer its stream.
+TEST(SharedAttachmentTest, LossOfTheQuorumKeepsTheGeneration) {
+  TestEtcdCluster cluster(3);
+  AttachedConnection connection(cluster->GetEtcdOptions());
+  const GenerationId id = connection.WriteKey();
+  connection.ExpectGenerationFor(id, kReconnectDuration);
+  for (const size_t index : {0, 1})
+    ASSERT_EQ(cluster->KillNode(GetMemberName(index)), absl::OkStatus());
+  while (cluster.Connect()->FindLeader(1s).ok()) {
+  }
+  ASSERT_EQ(cluster->RestartNode(GetMemberName(0)), absl::OkStatus());
+  EXPECT_EQ(connection.WriteKey(), id);
+}
+
+TEST(SharedAttachmentTest, RestartOfEveryMemberStartsOneGenerationForAllProcesses) {
+  TestEtcdCluster cluster(1);
+  AttachedConnection first(cluster->GetEtcdOptions());
+  const GenerationId id = first.WriteKey();
+  AttachedConnection second(cluster->GetEtcdOptions(), "birch");
+  EXPECT_EQ(second.WriteKey(), id);
+  ASSERT_EQ(cluster->KillNode("etcd0"), absl::OkStatus());
+  ASSERT_EQ(cluster->RestartNode("etcd0"), absl::OkStatus());
+  const GenerationId next_id = first.WriteKey();
+  EXPECT_NE(next_id, id);
+  EXPECT_EQ(second.WriteKey(), next_id);
+}
+
+TEST(SharedAttachmentTest, ReplacementOfTheOnlyConnectionKeepsTheGeneration) {
+  TestEtcdCluster cluster(1);
+  EtcdOptions options = cluster->GetEtcdOptions();
+  options.rekey_record_count = 400;
+  AttachedConnection connection(options);
+  connection.ExpectGenerationFor(connection.WriteKey(), 3s);
+}
+
+}  // namespace
+}  // namespace cutover
