@@ -56,6 +56,7 @@
     "Reservations freed because their source was silent.")                                         \
   X(kTombstonesForgotten, "tombstones_forgotten",                                                  \
     "Results of incoming attempts dropped to bound memory.")                                       \
+  X(kDuplicatesStopped, "duplicate_vms_stopped", "Copies stopped as another host ran their VM.")   \
   X(kStreamsForgotten, "streams_forgotten", "Streams to lost or destroyed VMs freed.")             \
   X(kOrphanedAttempts, "orphaned_attempts", "Attempts ended here because their source was fenced.")
 

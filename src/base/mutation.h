@@ -53,7 +53,6 @@ enum class Mutation : uint8_t {
   kIgnoreLossesAfterMove,
   // A directory that was restored from a backup.
   kDecideWithOneClaim,
-  kNoRepeatedIntent,
   kNoRecordRepair,
   kForgetNamesakes,
   kTrustRestoredHostRecord,

@@ -148,7 +148,7 @@ class RealDaemon final : public Daemon, private MigrationObserver {
                                  memory_account_, &memory_reserve_,
                                  config_.hidden_processor_features};
   std::unique_ptr<Host> host_;
-  RequestHandle record_repair_;
+  RequestHandle host_report_;
   RequestHandle challenge_watch_;
   std::unique_ptr<DrainClient> drain_client_;
   std::unique_ptr<ShutdownDrain> shutdown_drain_;
@@ -194,7 +194,8 @@ absl::Status RealDaemon::Start() {
 absl::Status RealDaemon::ConnectToDirectory() {
   CUTOVER_RETURN_IF_ERROR(
       Assign(etcd_, EtcdClient::Create({.endpoints = config_.directory.endpoints,
-                                        .credentials = credentials_.GetEtcdStore()})));
+                                        .credentials = credentials_.GetEtcdStore(),
+                                        .attachment = CreateAttachmentOptions(config_)})));
   etcd_store_ =
       etcd_->CreateStore([this](std::function<void()> task) { loop_.Post(std::move(task)); });
   store_client_ =
@@ -260,7 +261,7 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
                         .memory = *memory_account_});
 
   // The agent's first write needs the host's record, which a restore may already have erased.
-  record_repair_ = session_->EnableRepair([this] { return host_->ListRunningVms(); });
+  host_report_ = session_->EnableReports(*host_);
   bool is_ready = false;
   drain_agent_->Start(*host_, [&is_ready] { is_ready = true; });
   while (!is_ready && !loop_.IsStopped()) loop_.WaitAndDispatch(kNever);

@@ -326,6 +326,14 @@ Link& LinkTable::GetLink(const HostRef& host) {
   return link;
 }
 
+std::vector<HostRef> LinkTable::ListRemoteHosts() const {
+  std::vector<HostRef> hosts;
+  for (const auto& link : links_) {
+    if (!link->IsLocal()) hosts.push_back(link->GetHost());
+  }
+  return hosts;
+}
+
 Link* LinkTable::FindLink(HostId host) const {
   const auto found = links_by_host_.find(host);
   return found == links_by_host_.end() ? nullptr : found->second;

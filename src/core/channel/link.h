@@ -159,6 +159,7 @@ class LinkTable {
 
   Link& GetLocalLink() { return *local_link_; }
   size_t GetRemoteCount() const { return links_.size() - 1; }
+  std::vector<HostRef> ListRemoteHosts() const;
 
   // How many links were heard from within a few milliseconds.
   uint32_t GetActiveCount() const { return active_links_.GetCount(context_.timers.Now()); }

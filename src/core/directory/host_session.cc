@@ -6,7 +6,10 @@
 #include <utility>
 
 #include "base/check.h"
+#include "directory/claim_audit.h"
+#include "directory/directory_opener.h"
 #include "directory/generation.h"
+#include "directory/host_report.h"
 #include "directory/names.h"
 #include "directory/store_vm_directory.h"
 
@@ -48,12 +51,15 @@ FleetDirectory& HostSession::GetFleetDirectory() {
   return *fleet_directory_;
 }
 
-RequestHandle HostSession::EnableRepair(RecordRepair::VmLister list_running_vms) {
-  auto repair = std::make_shared<RecordRepair>(client_, view_, std::move(list_running_vms),
-                                               options_.mutation);
-  repair_ = repair;
-  if (was_repair_requested_) repair->RequestPass();
-  return repair;
+RequestHandle HostSession::EnableReports(ReportSource& source) {
+  if (client_.GetGenerationId() == 0 || IsMutated(options_.mutation, Mutation::kNoRecordRepair))
+    return nullptr;
+  const auto report = std::make_shared<HostReport>(
+      client_, *vm_directory_, source,
+      HostReport::Options{view_, [this](bool must_stop) { OnDuplicateDaemon(must_stop); }});
+  report_ = report;
+  return std::make_shared<std::pair<RequestHandle, RequestHandle>>(
+      report, std::make_shared<ClaimAudit>(client_, *vm_directory_, source, GetSelf()));
 }
 
 absl::StatusOr<StoreClient::KeyUpdate> HostSession::PlanRegistration(
@@ -96,9 +102,9 @@ void HostSession::FinishRegistration(const absl::Status& status) {
                                            .mutation = options_.mutation,
                                            .on_fenced = [this] { ReportFence(); },
                                            .on_error = options_.on_error,
-                                           .on_stale_record = [this] { RequestRepair(); },
                                            .get_unix_ms = options_.get_unix_ms});
     fleet_directory_ = std::make_unique<FleetDirectory>(client_, self);
+    opener_ = std::make_unique<DirectoryOpener>(client_);
     watch_ = client_.GetStore().Watch(
         GetHostKey(self.name), [this](const std::optional<KeyValue>& entry) { OnOwnEntry(entry); });
   }
@@ -109,15 +115,14 @@ void HostSession::FinishRegistration(const absl::Status& status) {
 // A watch is a hint, but a fence is permanent, so even a stale entry that shows one is right.
 void HostSession::OnOwnEntry(const std::optional<KeyValue>& entry) {
   if (IsIncarnationFenced(entry, view_.record.ref().incarnation())) return ReportFence();
-  // A second report means a reconnection, which is the only sign that every restore gives.
-  if (std::exchange(has_seen_own_entry_, true) || !entry || entry->value != EncodeHost(view_)) {
-    RequestRepair();
-  }
+  if (const std::shared_ptr<HostReport> report = report_.lock()) report->OnOwnEntry(entry);
 }
 
-void HostSession::RequestRepair() {
-  was_repair_requested_ = true;
-  if (const std::shared_ptr<RecordRepair> repair = repair_.lock()) repair->RequestPass();
+void HostSession::OnDuplicateDaemon(bool must_stop) {
+  options_.on_error(absl::AlreadyExistsError(
+      fmt::format("another daemon is registered as host '{}' with incarnation {}: stop one of them",
+                  GetSelf().name, GetSelf().incarnation)));
+  if (must_stop) ReportFence();
 }
 
 void HostSession::ReportFence() {

@@ -8,13 +8,15 @@
 
 #include "base/mutation.h"
 #include "directory/fleet_directory.h"
-#include "directory/record_repair.h"
+#include "directory/report_source.h"
 #include "directory/schema.h"
 #include "directory/store_client.h"
 #include "directory/vm_directory.h"
 
 namespace cutover {
 
+class DirectoryOpener;
+class HostReport;
 class StoreVmDirectory;
 
 struct HostSessionOptions {
@@ -58,26 +60,26 @@ class HostSession {
   VmDirectory& GetVmDirectory();
   FleetDirectory& GetFleetDirectory();
 
-  // Once registered. Until the handle is dropped, the session rewrites whatever the directory has
-  // forgotten about this host and the VMs that it runs.
-  [[nodiscard]] RequestHandle EnableRepair(RecordRepair::VmLister list_running_vms);
+  // Once registered. Until the handle is dropped, the session reports `source` in each generation,
+  // and checks the records of the VMs that it runs. A store that does not attach has no
+  // generations.
+  [[nodiscard]] RequestHandle EnableReports(ReportSource& source);
 
  private:
   absl::StatusOr<StoreClient::KeyUpdate> PlanRegistration(const std::optional<KeyValue>& entry);
   void FinishRegistration(const absl::Status& status);
   void OnOwnEntry(const std::optional<KeyValue>& entry);
   void ReportFence();
-  void RequestRepair();
+  void OnDuplicateDaemon(bool must_stop);
 
   StoreClient& client_;
   HostSessionOptions options_;
   HostView view_;
   bool has_sent_registration_ = false;
-  bool has_seen_own_entry_ = false;
-  bool was_repair_requested_ = false;
-  std::weak_ptr<RecordRepair> repair_;
+  std::weak_ptr<HostReport> report_;
   std::unique_ptr<StoreVmDirectory> vm_directory_;
   std::unique_ptr<FleetDirectory> fleet_directory_;
+  std::unique_ptr<DirectoryOpener> opener_;
   RequestHandle registration_;
   RequestHandle watch_;
   RequestHandle fence_report_;

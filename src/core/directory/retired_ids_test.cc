@@ -73,12 +73,11 @@ TEST_F(RetiredIdsTest, RetiredVmStillReadsAsDestroyedAndItsIdIsNotReused) {
 TEST_F(RetiredIdsTest, RepairRestoresAMissingRecordButNotARetiredOne) {
   Retire(0);
   ASSERT_TRUE(database_.Execute({.on_success = {StoreOperation::Delete(GetVmKey(kRunning))}}).ok());
-  RecordRepair repair(host_.client, host_.session->GetView(), [] {
-    return std::vector<OwnedVm>{{CreateSpec(kOldest, "old"), 1},
-                                {CreateSpec(kRunning, "running"), 1}};
-  });
-  repair.RequestPass();
-  RunFor(10s);
+  for (const VmId vm : {kOldest, kRunning}) {
+    Apply(host_, {.transition = Transition::kClaimOwnership,
+                  .attempt = {vm, 1},
+                  .spec = CreateSpec(vm, "claimed")});
+  }
   EXPECT_TRUE(HasRecord(kRunning));
   EXPECT_FALSE(HasRecord(kOldest));
 }

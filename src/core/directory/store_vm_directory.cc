@@ -36,10 +36,12 @@ constexpr Duration kMaxPollInterval = 1s;
 // consensus log ends the call, and the cache can cost a round but never change the outcome.
 class StoreVmDirectory::TransitionCall {
  public:
-  TransitionCall(StoreVmDirectory& directory, TransitionRequest request, ViewCallback done)
+  TransitionCall(StoreVmDirectory& directory, TransitionRequest request,
+                 std::function<TransitionRequest()> get_request, ViewCallback done)
       : directory_(directory),
         self_(directory.options_.self),
         request_(std::move(request)),
+        get_request_(std::move(get_request)),
         query_(request_.attempt.vm, false),
         done_(std::move(done)) {
     StartRound(directory_.cache_.Find(request_.attempt.vm));
@@ -53,6 +55,7 @@ class StoreVmDirectory::TransitionCall {
   }
 
   void StartRound(const StoredVm* expected) {
+    if (get_request_) request_ = get_request_();
     Transaction transaction{.compares = {RequireUnfenced(self_)}};
     transaction.priority = request_.is_urgent ? Priority::kUrgent : Priority::kNormal;
     query_ = VmSnapshotQuery(request_.attempt.vm, is_record_missing_);
@@ -91,6 +94,7 @@ class StoreVmDirectory::TransitionCall {
       return StartRound(nullptr);
     }
     if (!result.ok()) return WaitForOperator(result.status());
+    if (get_request_) request_ = get_request_();
     writer_.OnResult(*result);
     const std::optional<KeyValue> own_entry = query_.GetHostEntry(*result, self_.name);
     if (IsIncarnationFenced(own_entry, self_.incarnation)) return directory_.options_.on_fenced();
@@ -109,16 +113,8 @@ class StoreVmDirectory::TransitionCall {
     if (!stored) return OnMissingRecord(result->generation);
     directory_.cache_.Store(request_.attempt.vm, *stored);
     const Action action = CreatePlan(stored->record).action;
-    // After a restore, the attempt that it waits for may have ended long ago.
-    if (action == Action::kWait && poll_interval_ == kMaxPollInterval) {
-      directory_.options_.on_stale_record();
-    }
     if (action == Action::kWait) return Poll();
     if (action == Action::kWrite || !view) return StartRound(&*stored);
-    if (IsRecordBehind(stored->record, request_.attempt.epoch) &&
-        stored->record.attempt_epoch() < request_.attempt.epoch) {
-      directory_.options_.on_stale_record();
-    }
     Finish(*view);
   }
 
@@ -137,7 +133,6 @@ class StoreVmDirectory::TransitionCall {
 
   void WaitForOperator(const absl::Status& error) {
     if (!std::exchange(has_reported_error_, true)) directory_.options_.on_error(error);
-    directory_.options_.on_stale_record();
     directory_.cache_.Erase(request_.attempt.vm);
     Poll();
   }
@@ -153,6 +148,8 @@ class StoreVmDirectory::TransitionCall {
   StoreVmDirectory& directory_;
   const HostRef& self_;
   TransitionRequest request_;
+  // Null unless the request can change.
+  std::function<TransitionRequest()> get_request_;
   VmSnapshotQuery query_;
   VmRecordWriter writer_;
   ViewCallback done_;
@@ -323,7 +320,14 @@ void StoreVmDirectory::OfferRecord(VmId vm, const std::string& value) {
 }
 
 RequestHandle StoreVmDirectory::Apply(const TransitionRequest& request, ViewCallback done) {
-  return std::make_shared<TransitionCall>(*this, request, std::move(done));
+  return std::make_shared<TransitionCall>(*this, request, nullptr, std::move(done));
+}
+
+RequestHandle StoreVmDirectory::ApplyLatest(std::function<TransitionRequest()> get_request,
+                                            ViewCallback done) {
+  TransitionRequest request = get_request();
+  return std::make_shared<TransitionCall>(*this, std::move(request), std::move(get_request),
+                                          std::move(done));
 }
 
 void StoreVmDirectory::RecordAttempt(const v1::AttemptSummary& summary, bool is_followed,

@@ -26,8 +26,6 @@ class StoreVmDirectory final : public VmDirectory {
     std::function<void()> on_fenced;
     // Runs once for each request that has to wait for an operator. The same rule applies.
     std::function<void(const absl::Status&)> on_error;
-    // Runs when a record is missing, or older than the request implies. The same rule applies.
-    std::function<void()> on_stale_record;
     // Optional. The wall clock, for the history.
     std::function<int64_t()> get_unix_ms;
   };
@@ -38,6 +36,9 @@ class StoreVmDirectory final : public VmDirectory {
   RequestHandle ReadVm(VmId vm, ReadCallback done) override;
   RequestHandle LookUpVm(VmId vm, ReadCallback done) override;
   RequestHandle Apply(const TransitionRequest& request, ViewCallback done) override;
+  // Applies whatever `get_request` returns as each round begins and ends. Its VM must not change.
+  [[nodiscard]] RequestHandle ApplyLatest(std::function<TransitionRequest()> get_request,
+                                          ViewCallback done);
   void RecordAttempt(const v1::AttemptSummary& summary, bool is_followed,
                      std::function<void()> done) override;
   void OfferRecord(VmId vm, const std::string& value) override;

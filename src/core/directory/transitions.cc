@@ -55,8 +55,7 @@ class Planner {
       case Transition::kClaimOwnership:
         return PlanOwnership(epoch_);
       case Transition::kAbandon:
-        if (!HasOpenAttempt()) return {};
-        return PlanEnd(record_, VmRecord::ABORTED, record_.owner_generation());
+        return PlanAbandonment();
       case Transition::kDestroy:
         return PlanDestruction();
       case Transition::kNone:
@@ -194,6 +193,13 @@ class Planner {
       return {Action::kWrite, *std::move(record)};
     }
     return {is_decision && !is_decidable ? Action::kWait : Action::kKeep};
+  }
+
+  TransitionPlan PlanAbandonment() const {
+    if (!HasOpenAttempt()) return {};
+    TransitionPlan plan = PlanEnd(record_, VmRecord::ABORTED, record_.owner_generation());
+    if (!record_.has_owner_generation()) plan.record.clear_owner_generation();
+    return plan;
   }
 
   TransitionPlan PlanDestruction() const {

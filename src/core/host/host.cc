@@ -294,17 +294,35 @@ class ComposedHost final : public Host, private RouterDelegate {
     return list;
   }
 
-  std::vector<OwnedVm> ListRunningVms() const override {
-    std::vector<OwnedVm> vms;
-    for (const LocalVm& vm : ListVms()) {
-      // A destruction may be waiting for the very repair that this list is for.
-      const bool is_being_destroyed = vm.epoch > 0 && changes_.contains(VmId{vm.spec->id()});
-      if (is_being_destroyed ||
-          (vm.residency != Residency::kIncoming && vm.residency != Residency::kSealed)) {
-        vms.push_back({*vm.spec, vm.epoch});
-      }
+  std::vector<VmId> ListCopies() const override {
+    std::vector<VmId> vms;
+    for (const auto& [id, vm] : vms_.GetAll()) vms.push_back(id);
+    for (const auto& [id, incoming] : migrator_.GetIncoming()) {
+      if (incoming->IsReady()) vms.push_back(id.vm);
     }
     return vms;
+  }
+
+  std::optional<TransitionRequest> GetClaim(VmId id) const override {
+    if (std::optional<TransitionRequest> claim = migrator_.GetClaim(id)) return claim;
+    const Vm* vm = vms_.Find(id);
+    if (vm == nullptr) return std::nullopt;
+    return TransitionRequest{
+        .transition = vm->GetEpoch() == 0 ? Transition::kNone : Transition::kClaimOwnership,
+        .attempt = {id, vm->GetEpoch()},
+        .spec = vm->GetSpec()};
+  }
+
+  std::vector<HostRef> ListPeerHosts() const override {
+    return router_.GetLinks().ListRemoteHosts();
+  }
+
+  void StopDuplicate(VmId id, const VmView& view) override {
+    // An attempt or a destruction has a pointer to the VM. The next check finds it again.
+    if (!CheckResident(id).ok()) return;
+    counters_.Add(Counter::kDuplicatesStopped);
+    vms_.Remove(id);
+    router_.GetRoutes().Update(view);
   }
 
   std::optional<LocalVm> FindVm(VmId id) const override {

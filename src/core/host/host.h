@@ -17,7 +17,7 @@
 #include "channel/network.h"
 #include "channel/unacknowledged_send.h"
 #include "cutover/v1/guest.pb.h"
-#include "directory/record_repair.h"
+#include "directory/report_source.h"
 #include "directory/vm_directory.h"
 #include "drain/local_vms.h"
 #include "hypervisor/grant_table.h"
@@ -79,7 +79,7 @@ enum class FlushScope : uint8_t {
 // One incarnation of a host: its VMs, streams and migrations. It does no I/O and belongs to one
 // thread, whose loop delivers packets and callbacks, fires the timers, and then calls Poll and
 // Flush. No callback runs from within the call that registered it.
-class Host : public PacketReceiver, public LocalVms {
+class Host : public PacketReceiver, public LocalVms, public ReportSource {
  public:
   using StatusCallback = std::function<void(const absl::Status&)>;
   using GuestCallback = std::function<void(const absl::StatusOr<v1::GuestReply>&)>;
@@ -122,9 +122,6 @@ class Host : public PacketReceiver, public LocalVms {
 
   // The first entry of ListVms with that id.
   virtual std::optional<LocalVm> FindVm(VmId vm) const = 0;
-
-  // The VMs that are owned here and past the gate.
-  virtual std::vector<OwnedVm> ListRunningVms() const = 0;
 
   // The id of a VM that is here, or that one of them has named in a call. It needs no directory.
   virtual std::optional<VmId> FindVmByName(const std::string& name) const = 0;

@@ -47,6 +47,7 @@ class IncomingMigration {
   // It holds a reservation or a copy that has not yet run.
   bool IsReceiving() const { return state_ <= State::kReady; }
   bool IsReady() const { return state_ == State::kReady; }
+  bool IsGated() const { return state_ == State::kGated; }
   // As the source last reported it.
   uint64_t GetPageRate() const { return page_bytes_per_second_; }
   bool HasRun() const { return has_run_; }

@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "base/check.h"
-#include "directory/record_repair.h"
 #include "migration/arrival_memory.h"
 
 namespace cutover {
@@ -189,7 +188,7 @@ void Migrator::OnInactiveAttemptMessage(Link& from, AttemptId id, const Message&
   if (id.epoch < tombstone.epoch) {
     // Either it is settled, or this host will never run it. Its record may still be open, because a
     // later attempt that was cancelled before its intent leaves a tombstone too.
-    if (is_inquiry) RecordOrphanedAttemptAfterRepair(id);
+    if (is_inquiry) RecordOrphanedAttempt(id);
     return;
   }
   if (id.epoch > tombstone.epoch) {
@@ -203,7 +202,6 @@ void Migrator::OnInactiveAttemptMessage(Link& from, AttemptId id, const Message&
     if (status.ok()) return;
     tombstone = {id.epoch, false, std::string(status.message())};
     tombstones_.Add(id.vm, tombstone);
-    if (is_inquiry && is_checked) RecordOrphanedAttemptAfterRepair(id);
   }
   if (is_inquiry) {
     if (!tombstone.has_run) RecordOrphanedAttempt(id);
@@ -291,18 +289,6 @@ void Migrator::RecordRejectedAttempt(AttemptId id) {
       });
 }
 
-// This host may have run the attempt. If a restore has reopened its record, the abort would show a
-// live VM as lost, so the VM's owner gets the time to repair the record first.
-void Migrator::RecordOrphanedAttemptAfterRepair(AttemptId id) {
-  if (orphan_requests_.contains(id)) return;
-  const auto timer = std::make_shared<Timer>(context_.timers, [this, id] {
-    const auto finished = orphan_requests_.extract(id);
-    RecordOrphanedAttempt(id);
-  });
-  timer->StartAfter(kRecordRepairTime);
-  orphan_requests_[id] = timer;
-}
-
 std::vector<v1::AttemptSummary> Migrator::TakeMeasuredAttempts() {
   std::vector<v1::AttemptSummary> measured;
   for (v1::AttemptSummary& summary : std::exchange(ended_, {})) {
@@ -370,6 +356,20 @@ IncomingMigration* Migrator::FindReceiving(VmId vm) const {
     if (incoming->IsReceiving()) return incoming.get();
   }
   return nullptr;
+}
+
+std::optional<TransitionRequest> Migrator::GetClaim(VmId vm) const {
+  if (const OutgoingMigration* outgoing = FindOutgoing(vm)) {
+    if (!outgoing->HasBegun()) return std::nullopt;
+    return outgoing->GetAttempt().CreateRequest(
+        outgoing->IsSealed() ? Transition::kClaimHandoff : Transition::kBegin, Urgency::kBatched);
+  }
+  for (const auto& [id, incoming] : GetAttemptsOf(incoming_, vm)) {
+    if (!incoming->IsReady() && !incoming->IsGated()) continue;
+    return incoming->GetAttempt().CreateRequest(
+        incoming->IsReady() ? Transition::kClaimHandoff : Transition::kSettle, Urgency::kBatched);
+  }
+  return std::nullopt;
 }
 
 bool Migrator::HasUnrecordedAttempt(AttemptId attempt) const {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "migration/incoming_migration.h"
 #include "migration/outgoing_migration.h"
@@ -38,6 +39,9 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   OutgoingMigration* FindOutgoing(VmId vm) const;
   IncomingMigration* FindReceiving(VmId vm) const;
 
+  // As ReportSource::GetClaim, for a VM whose record must show an attempt of this host.
+  std::optional<TransitionRequest> GetClaim(VmId vm) const;
+
   const std::map<AttemptId, std::unique_ptr<IncomingMigration>>& GetIncoming() const {
     return incoming_;
   }
@@ -69,7 +73,6 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   void RetireIncoming(VmId vm);
   void RecordOrphanedAttempt(AttemptId id);
   void RecordRejectedAttempt(AttemptId id);
-  void RecordOrphanedAttemptAfterRepair(AttemptId id);
   void RecordHistory(const OutgoingMigration& outgoing);
   void RemoveFinished();
   // Removes from ended_ the attempts whose blackout is known.

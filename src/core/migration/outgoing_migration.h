@@ -47,6 +47,8 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   const Attempt& GetAttempt() const { return attempt_; }
   // The VM is still in this attempt.
   bool IsActive() const { return phase_ != Phase::kEnded; }
+  // Its intent is recorded, or is being recorded.
+  bool HasBegun() const { return phase_ != Phase::kWaiting; }
   bool IsSealed() const { return phase_ == Phase::kSealed; }
   bool IsFinished() const { return handoff_.IsFinished(); }
   bool HasMovedVm() const { return summary_.outcome() == v1::MIGRATION_OUTCOME_COMPLETED; }

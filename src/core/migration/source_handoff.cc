@@ -232,13 +232,6 @@ void SourceHandoff::OnView(const VmView& view) {
     // Rule 7.
     Enter(State::kReclaiming);
     Request(Transition::kReclaim);
-  } else if (view.record.attempt_epoch() < attempt_.GetId().epoch &&
-             !IsMutated(context_.mutation, Mutation::kNoRepeatedIntent)) {
-    // A restore may have erased the attempt, and only its record shows the destination's fence.
-    request_ = attempt_.Request(Transition::kClaimHandoff, Urgency::kBatched,
-                                [this](const VmView& /*view*/) {
-                                  const RequestHandle finished = std::exchange(request_, nullptr);
-                                });
   }
 }
 

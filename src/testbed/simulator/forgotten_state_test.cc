@@ -8,11 +8,13 @@ namespace {
 
 class ForgottenStateTest : public TranscriptTest, public testing::WithParamInterface<Mutation> {
  protected:
-  ForgottenStateTest() : TranscriptTest(kPeerHost, CreateForgetfulOptions()) {}
+  explicit ForgottenStateTest(bool has_attachment = true)
+      : TranscriptTest(kPeerHost, CreateForgetfulOptions(has_attachment)) {}
 
-  static WorldOptions CreateForgetfulOptions() {
+  static WorldOptions CreateForgetfulOptions(bool has_attachment) {
     WorldOptions options = CreateOptions(GetParam());
     for (VirtualHostOptions& host : options.hosts) {
+      host.has_attachment = has_attachment;
       host.core.migration.max_tombstones = 0;
       host.core.channel.max_gone_streams = 0;
     }
@@ -159,7 +161,14 @@ TEST_P(ForgetfulHostTest, MoreIdsThanOneExportHoldsAllMigrateAndNoneAtTheCut) {
   }
 }
 
-TEST_P(ForgetfulHostTest, VmWithNoRecordIsNotPolled) {
+// An attached host has periodic reads of its own.
+class UnattachedHostTest : public ForgottenStateTest {
+ protected:
+  UnattachedHostTest() : ForgottenStateTest(/*has_attachment=*/false) {}
+};
+INSTANTIATE_TEST_SUITE_P(Kept, UnattachedHostTest, testing::Values(Mutation::kNone));
+
+TEST_P(UnattachedHostTest, VmWithNoRecordIsNotPolled) {
   ASSERT_THAT(Migrate(guest_, kDestination), IsCompleted());
   RunFor(1s);
   ASSERT_EQ(GetCount(kDestination, Counter::kTombstonesForgotten), 1);

@@ -1,5 +1,5 @@
 // The mutations that the swarm does not catch: one only costs time, one needs a message to arrive
-// within one round trip to the directory, and one a death before a restored directory is repaired.
+// within one round trip to the directory, and one a restore during a handoff.
 // Each transcript runs with and without its mutation.
 #include "simulator/transcript_test.h"
 
@@ -53,23 +53,20 @@ TEST_P(ReclaimTest, KeepsTheOnlyCopyWhenALateResumedArrives) {
   EXPECT_EQ(WaitForOwner(guest_) == kSource, IsRuleKept());
 }
 
-using ErasedIntentTest = MutationTest;
-INSTANTIATE_TEST_SUITE_P(KeptAndBroken, ErasedIntentTest,
-                         testing::Values(Mutation::kNone, Mutation::kNoRepeatedIntent));
+using ErasedCommitTest = MutationTest;
+INSTANTIATE_TEST_SUITE_P(KeptAndBroken, ErasedCommitTest,
+                         testing::Values(Mutation::kNone, Mutation::kDecideWithOneClaim));
 
-TEST_P(ErasedIntentTest, SourceReclaimsFromADestinationThatDiesAfterTheRestore) {
-  VirtualDirectory& directory = GetWorld().GetDirectory();
-  const MemoryDatabase::Backup backup = directory.GetDatabase().CreateBackup();
-  StartStalledMigration();
-  directory.SetAllMembersUp(false);
-  RestoreDirectory(backup);
-  directory.SetAllMembersUp(true);
-  KillAtPhase(MigrationPhase::kReleaseSent, kDestination);
-  Deliver();
-  RunUntilPhase(MigrationPhase::kReleaseSent);
+TEST_P(ErasedCommitTest, SourceDoesNotResumeAVmThatItsDeadDestinationHasChanged) {
+  const MemoryDatabase::Backup backup = CommitWithoutSource();
+  WritePage(kPrivatePage, "new");
+  GetHost(kDestination).Kill();
+  RestartDirectoryFrom(backup);
+  GetFabric().RemoveAllFaults();
   GetWorld().FenceHost(kDestination);
-  RunFor(10s);
-  EXPECT_EQ(WaitForOwner(guest_) == kSource, IsRuleKept());
+  RunFor(30s);
+  EXPECT_EQ(FindOwner(guest_) == nullptr, IsRuleKept());
+  if (!IsRuleKept()) GetViolations() = {};
 }
 
 }  // namespace

@@ -79,7 +79,7 @@ TEST_P(SlowSourceTest, PagesYieldToChannels) {
                              .slow_host_rates = {{"r0h0", rate}},
                              .queue_bytes = rate * queue_ms / 1000,
                              .slow_host_jitter = jitter_ms * 1ms};
-  const Report report = Simulate(scenario, {.fabric = fabric}).value();
+  const Report report = Simulate(scenario, {.fabric = fabric, .has_attachment = false}).value();
   SCOPED_TRACE(RenderText(report, false));
   EXPECT_EQ(report.migrations.completed, 16);
   EXPECT_EQ(report.migrations.aborted, 0);

@@ -74,6 +74,52 @@ TEST_F(RestoredHandoffTest, SourceMayDieAtReadyAfterARestoreHasErasedItsIntent) 
   EXPECT_EQ(ReadPage(kLastPage), "end");
 }
 
+TEST_F(RestoredHandoffTest, SourceReclaimsFromADestinationThatDiesAfterTheRestore) {
+  const MemoryDatabase::Backup backup = GetDirectory().GetDatabase().CreateBackup();
+  StartStalledMigration();
+  RestartDirectoryFrom(backup);
+  KillAtPhase(MigrationPhase::kReleaseSent, kDestination);
+  Deliver();
+  RunUntilPhase(MigrationPhase::kReleaseSent);
+  GetWorld().FenceHost(kDestination);
+  RunFor(10s);
+  EXPECT_EQ(WaitForOwner(guest_), kSource);
+}
+
+TEST_F(RestoredHandoffTest, SourceThatReachesTheRestoredDirectoryFirstDoesNotAbort) {
+  const MemoryDatabase::Backup backup = CommitWithoutSource();
+  RestartDirectoryFrom(backup);
+  GetFabric().RemoveAllFaults();
+  PartitionOneWay(kDestination, kSource);
+  GetFabric().AddFault({&GetWorld().GetMachine(kDestination), &GetDirectory().GetMachine()});
+  RunFor(30s);
+  EXPECT_EQ(GetHost(kSource).GetCore().FindVm(guest_)->residency, Residency::kSealed);
+  GetFabric().RemoveAllFaults();
+  RunFor(10s);
+  EXPECT_TRUE(GetHost(kSource).GetCore().IsEmpty());
+  EXPECT_EQ(WaitForOwner(guest_), kDestination);
+}
+
+TEST_F(RestoredHandoffTest, HandoffThatIsSealedThroughoutTheReportEndsInAnEmptyDirectory) {
+  OnNextPhase(MigrationPhase::kCut, [this](const MigrationEvent&) {
+    GetDirectory().SetAllMembersUp(false);
+    FilterPackets(FilterAction::kDrop, [](const auto&, const DecodedPacket& packet) {
+      return packet.Contains(wire::AttemptMessage::READY) ||
+             packet.Contains(wire::AttemptMessage::ABORT);
+    });
+  });
+  const Future<v1::AttemptSummary> migration = StartMigration(guest_, kDestination);
+  RunUntilPhase(MigrationPhase::kCut);
+  RunFor(1s);
+  RestoreDirectory({});
+  GetDirectory().SetAllMembersUp(true);
+  RunFor(20s);
+  ASSERT_TRUE(migration->has_value());
+  const int owner = WaitForOwner(guest_);
+  ASSERT_NE(owner, -1);
+  EXPECT_EQ(GetWorld().ReadVm(guest_)->record.owner().name(), GetHost(owner).GetName());
+}
+
 TEST_F(RestoredHandoffTest, DestructionDoesNotWaitForAnAttemptThatARestoreHasReopened) {
   const Future<v1::AttemptSummary> migration = StartStalledMigration();
   const MemoryDatabase::Backup backup = GetDirectory().GetDatabase().CreateBackup();

@@ -147,6 +147,29 @@ class TranscriptTest : public testing::Test, protected Testbed {
     RunFor(10ms);
   }
 
+  // The source is cut off once FINAL has arrived, and the destination commits and runs the guest.
+  // Returns a backup from before the commit.
+  MemoryDatabase::Backup CommitWithoutSource() {
+    MemoryDatabase::Backup backup;
+    OnNextPhase(MigrationPhase::kCut, [&](const MigrationEvent&) {
+      backup = GetWorld().GetDirectory().GetDatabase().CreateBackup();
+      GetFabric().AddFault(
+          {&GetWorld().GetMachine(kSource), &GetWorld().GetDirectory().GetMachine()});
+      PartitionOneWay(kDestination, kSource);
+      DropMessages(wire::AttemptMessage::ABORT);
+    });
+    StartMigration(guest_, kDestination);
+    RunUntilPhase(MigrationPhase::kGateOpened);
+    return backup;
+  }
+
+  void RestartDirectoryFrom(const MemoryDatabase::Backup& backup) {
+    GetWorld().GetDirectory().SetAllMembersUp(false);
+    RunFor(100ms);
+    RestoreDirectory(backup);
+    GetWorld().GetDirectory().SetAllMembersUp(true);
+  }
+
   void KillAtPhase(MigrationPhase phase, uint32_t host) {
     OnNextPhase(phase, [this, host](const MigrationEvent&) { GetHost(host).Kill(); });
   }

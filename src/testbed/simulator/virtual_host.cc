@@ -172,7 +172,7 @@ void VirtualHost::StartCore() {
       self, options_.core,
       {process_.GetTimers(), network_, pages_, session_->GetVmDirectory(), *adapters_, *admission,
        *adapters_, adapters_->GetProgram(), /*native=*/nullptr, *adapters_});
-  KeepRequest(session_->EnableRepair([this] { return core_->ListRunningVms(); }));
+  KeepRequest(session_->EnableReports(*core_));
   if (options_.network_costs) network_.EnableCosts(*options_.network_costs, options_.core.mutation);
   network_.Listen(self, *core_);
   process_.SetTurnHandler([this] { return RunTurn(); });

@@ -31,7 +31,7 @@ struct VirtualHostOptions {
   // Without a drain agent, the host admits whatever fits its capacity.
   bool has_drain_agent = false;
   // Without an attachment, the host has no generation and must not meet a restore.
-  bool has_attachment = false;
+  bool has_attachment = true;
   ClockSkew skew;
   // For all hosts or none. Without it, sessions open at once and packets cost no time.
   std::optional<NetworkCosts> network_costs;

@@ -29,9 +29,15 @@ Blocker FindUnsettledHost(const VirtualHost& host, std::map<VmId, const VirtualH
 
 }  // namespace
 
-bool IsLostOrDestroyed(const simulator::World& world, VmId vm) {
+bool IsLostOrDestroyed(simulator::World& world, VmId vm) {
   const std::optional<VmView> view = world.ReadVm(vm);
-  return view && view->IsGone();
+  if (!view || !view->IsUnknown()) return view && view->IsGone();
+  // A VM that was lost is unknown while the directory recovers.
+  for (uint32_t index = 0; index < world.GetHostCount(); ++index) {
+    const VirtualHost& host = world.GetHost(index);
+    if (host.IsReady() && host.GetCore().FindVm(vm)) return false;
+  }
+  return true;
 }
 
 Blocker FindUnsettledVm(Testbed& testbed, std::span<const VmId> vms) {

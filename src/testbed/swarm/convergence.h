@@ -20,6 +20,6 @@ Blocker FindUnsettledVm(simulator::Testbed& testbed, std::span<const VmId> vms);
 // bound to a VM that is gone.
 Blocker FindUnfinishedWork(simulator::Testbed& testbed, VmId vm, const GuestModel& model);
 
-bool IsLostOrDestroyed(const simulator::World& world, VmId vm);
+bool IsLostOrDestroyed(simulator::World& world, VmId vm);
 
 }  // namespace cutover::swarm

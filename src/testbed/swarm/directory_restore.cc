@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "directory/record_repair.h"
+#include "directory/generation.h"
 #include "swarm/convergence.h"
 #include "swarm/draw.h"
 #include "swarm/random_operator.h"
@@ -149,7 +149,7 @@ void DirectoryRestore::CheckNamesakes() {
 void DirectoryRestore::FinishRepair() {
   const Duration duplicate_delay = DrawLogDuration(random_, 100ms, 20s);
   // The earliest time at which a daemon writes a fence.
-  TimePoint fence_time = restore_time_ + kRecordRepairTime;
+  TimePoint fence_time = restore_time_ + kMinRecoveryDuration;
   for (Duration age{}; age < kRepairDuration && testbed_.GetViolations().IsEmpty();
        age += kCheckInterval) {
     CheckNoVmIsLost();

@@ -30,7 +30,9 @@ TEST(SwarmTest, SeedsPassAndReachEveryRareBranch) {
   EXPECT_GT(result.statistics.restore_count, 0);
   EXPECT_THAT(result.statistics.fault_counts, testing::Each(testing::Gt(0)));
   for (size_t index = 0; index < kCounterNames.size(); ++index) {
-    const bool is_expected = static_cast<Counter>(index) != Counter::kMalformedPackets;
+    const auto counter = static_cast<Counter>(index);
+    const bool is_expected =
+        counter != Counter::kMalformedPackets && counter != Counter::kDuplicatesStopped;
     EXPECT_EQ(result.statistics.counters.values[index] > 0, is_expected) << kCounterNames[index];
   }
 }
@@ -53,7 +55,6 @@ std::vector<int> ListSwarmMutations() {
   // simulator/mutation_test.cc catches these.
   std::erase(numbers, static_cast<int>(Mutation::kNoDestinationMarker));
   std::erase(numbers, static_cast<int>(Mutation::kConfirmWhileReclaiming));
-  std::erase(numbers, static_cast<int>(Mutation::kNoRepeatedIntent));
   std::erase(numbers, static_cast<int>(Mutation::kDecideWithOneClaim));
   // simulator/forgotten_state_test.cc catches this.
   std::erase(numbers, static_cast<int>(Mutation::kTrustForgottenPeers));

@@ -1,0 +1,73 @@
+#include "directory/claim_audit.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace cutover {
+namespace {
+
+constexpr Duration kCheckInterval = 10s;
+
+}  // namespace
+
+ClaimAudit::ClaimAudit(StoreClient& client, StoreVmDirectory& vms, ReportSource& source,
+                       HostRef self)
+    : client_(client),
+      vms_(vms),
+      source_(source),
+      self_(std::move(self)),
+      timer_(client.GetTimers(), [this] { CheckNextVm(); }),
+      attachment_watch_(client.GetStore().WatchAttachment([this] { OnAttachmentChange(); })) {
+  timer_.StartAfter(kCheckInterval);
+}
+
+void ClaimAudit::OnAttachmentChange() {
+  const Generation generation = client_.GetStore().GetAttachment().generation;
+  if (!generation.is_open || std::exchange(checked_generation_, generation) == generation) return;
+  for (const VmId vm : source_.ListCopies()) CheckVm(vm);
+}
+
+void ClaimAudit::CheckNextVm() {
+  timer_.StartAfter(kCheckInterval);
+  std::vector<VmId> vms = source_.ListCopies();
+  if (vms.empty() || !client_.GetStore().GetAttachment().generation.is_open) return;
+  std::ranges::sort(vms);
+  const auto next = std::ranges::upper_bound(vms, last_checked_vm_);
+  last_checked_vm_ = next == vms.end() ? vms.front() : *next;
+  if (!checks_.contains(last_checked_vm_)) CheckVm(last_checked_vm_);
+}
+
+// The plain read keeps the usual case out of the consensus log.
+void ClaimAudit::CheckVm(VmId vm) {
+  if (!IsRunning(vm)) return;
+  checks_[vm] = vms_.LookUpVm(vm, [this, vm](const absl::StatusOr<VmView>& view) {
+    const auto finished = checks_.extract(vm);
+    if (!IsRunning(vm) || (view.ok() && IsOwner(*view))) return;
+    checks_[vm] = vms_.ApplyLatest(
+        [this, vm] {
+          return IsRunning(vm) ? *source_.GetClaim(vm)
+                               : TransitionRequest{Transition::kNone, {vm, 0}};
+        },
+        [this, vm](const VmView& result) { OnClaimResult(vm, result); });
+  });
+}
+
+// The claim has replaced any record that is unclaimed or behind.
+void ClaimAudit::OnClaimResult(VmId vm, const VmView& view) {
+  const auto finished = checks_.extract(vm);
+  if (IsRunning(vm) && view.record.state() != records::VmRecord::DESTROYED && !IsOwner(view)) {
+    source_.StopDuplicate(vm, view);
+  }
+}
+
+bool ClaimAudit::IsRunning(VmId vm) const {
+  const std::optional<TransitionRequest> claim = source_.GetClaim(vm);
+  return claim && claim->transition == Transition::kClaimOwnership;
+}
+
+bool ClaimAudit::IsOwner(const VmView& view) const {
+  return view.HasOwnerClaim() && HostRef::FromProto(view.record.owner()).IsSameIncarnation(self_);
+}
+
+}  // namespace cutover

@@ -1,0 +1,182 @@
+#include "directory/host_report.h"
+
+#include <memory>
+#include <utility>
+
+#include "directory/generation.h"
+#include "directory/host_restoration.h"
+#include "directory/names.h"
+#include "directory/recovery.h"
+
+namespace cutover {
+namespace {
+
+constexpr Duration kCreationPollInterval = 50ms;
+constexpr Duration kPeerPollInterval = 1s;
+// A legacy host never replaces a stub, so it gets this long to write its own record.
+constexpr Duration kStubDelay = 5s;
+
+uint64_t GetIncarnation(const HostView& host) { return host.record.ref().incarnation(); }
+
+std::optional<HostView> PlanSuccessor(const HostView& known,
+                                      const std::optional<HostView>& stored) {
+  if (!stored || GetIncarnation(*stored) < GetIncarnation(known)) return known;
+  if (GetIncarnation(*stored) > GetIncarnation(known) || stored->is_fenced) return std::nullopt;
+  const bool knows_more = known.is_fenced || (IsStub(stored->record) && !IsStub(known.record));
+  return knows_more ? std::optional(known) : std::nullopt;
+}
+
+// The predecessor's addresses probably still hold, but nothing else of its process does.
+HostView CreateStub(const HostRef& host, const std::optional<HostView>& predecessor) {
+  HostView stub{.record = predecessor ? predecessor->record : records::HostRecord()};
+  stub.record.set_format_version(kRecordFormatVersion);
+  *stub.record.mutable_ref() = host.ToProto();
+  stub.record.clear_process();
+  stub.record.clear_registration_id();
+  stub.record.set_reported_generation(0);
+  return stub;
+}
+
+}  // namespace
+
+HostReport::HostReport(StoreClient& client, StoreVmDirectory& vms, const ReportSource& source,
+                       Options options)
+    : client_(client),
+      vms_(vms),
+      source_(source),
+      options_(std::move(options)),
+      ring_(client, options_.self.GetRef()),
+      attachment_watch_(client.GetStore().WatchAttachment([this] { OnAttachmentChange(); })) {
+  options_.self.record.set_reported_generation(0);
+  OnAttachmentChange();
+}
+
+void HostReport::OnAttachmentChange() {
+  if (std::exchange(generation_, client_.GetGenerationId()) == generation_) return;
+  has_taken_record_back_ = false;
+  StartPass();
+}
+
+void HostReport::OnOwnEntry(const std::optional<KeyValue>& entry) {
+  if (step_ != nullptr || !tasks_.empty()) return;
+  if (!entry) return StartPass();
+  if (const auto host = DecodeHost(*entry); host.ok() && !IsOwnRecord(*host)) StartPass();
+}
+
+// Without the host's own record, the guard of every other write is false.
+void HostReport::StartPass() {
+  tasks_.clear();
+  reported_generation_.reset();
+  step_ = RestoreHostRecord(
+      client_, options_.self.record.ref().name(),
+      [this](const std::optional<HostView>& stored) { return PlanOwnRecord(stored); },
+      [this] { OnOwnRecordRestored(); });
+}
+
+bool HostReport::IsOwnRecord(const HostView& host) const {
+  return GetIncarnation(host) == GetIncarnation(options_.self) &&
+         host.record.registration_id() == options_.self.record.registration_id();
+}
+
+std::optional<HostView> HostReport::PlanOwnRecord(const std::optional<HostView>& stored) {
+  if (!stored || GetIncarnation(*stored) < GetIncarnation(options_.self)) return options_.self;
+  if (stored->is_fenced || GetIncarnation(*stored) > GetIncarnation(options_.self)) {
+    return std::nullopt;
+  }
+  if (IsOwnRecord(*stored)) {
+    reported_generation_ = stored->record.reported_generation();
+    return std::nullopt;
+  }
+  if (IsStub(stored->record)) return options_.self;
+  // Two daemons of one name that started in the same second.
+  const bool has_copies = !source_.ListCopies().empty();
+  options_.on_duplicate_daemon(!has_copies);
+  if (!has_copies || has_taken_record_back_) return std::nullopt;
+  is_taking_record_back_ = true;
+  return options_.self;
+}
+
+void HostReport::OnOwnRecordRestored() {
+  const RequestHandle finished = std::exchange(step_, nullptr);
+  has_taken_record_back_ |= std::exchange(is_taking_record_back_, false);
+  if (!reported_generation_) return;
+  if (reported_generation_ == generation_) return ring_.Join();
+  for (const HostView& successor : ring_.GetSuccessors()) RestoreSuccessor(successor);
+  for (const HostRef& host : source_.ListPeerHosts()) {
+    if (host.incarnation > 0 && ValidateName("host", host.name).ok()) {
+      RestorePeerHost(host, next_task_id_++);
+    }
+  }
+  for (const VmId vm : source_.ListCopies()) ClaimCopy(vm, next_task_id_++);
+  if (tasks_.empty()) WriteReport();
+}
+
+void HostReport::RestoreSuccessor(const HostView& known) {
+  const size_t task_id = next_task_id_++;
+  tasks_[task_id] = RestoreHostRecord(
+      client_, known.record.ref().name(),
+      [known](const std::optional<HostView>& stored) { return PlanSuccessor(known, stored); },
+      [this, task_id] { FinishTask(task_id); });
+}
+
+void HostReport::RestorePeerHost(const HostRef& host, size_t task_id) {
+  const auto must_wait = std::make_shared<bool>();
+  const auto plan = [this, host,
+                     must_wait](const std::optional<HostView>& stored) -> std::optional<HostView> {
+    *must_wait = false;
+    const bool may_be_legacy = !stored || IsLegacyHost(*stored);
+    // The unfenced record of a legacy host leaves every loss to fences.
+    if (stored &&
+        (GetIncarnation(*stored) >= host.incarnation || (may_be_legacy && !stored->is_fenced))) {
+      return std::nullopt;
+    }
+    const TimePoint start_time = client_.GetStore().GetAttachment().start_time;
+    *must_wait = may_be_legacy && client_.GetTimers().Now() < start_time + kStubDelay;
+    return *must_wait ? std::nullopt : std::optional(CreateStub(host, stored));
+  };
+  tasks_[task_id] = RestoreHostRecord(client_, host.name, plan, [this, host, task_id, must_wait] {
+    if (!*must_wait) return FinishTask(task_id);
+    tasks_[task_id] = client_.Schedule(kPeerPollInterval,
+                                       [this, host, task_id] { RestorePeerHost(host, task_id); });
+  });
+}
+
+void HostReport::ClaimCopy(VmId vm, size_t task_id) {
+  // The creation may find the record that it wrote in an earlier generation.
+  if (const std::optional<TransitionRequest> claim = source_.GetClaim(vm);
+      claim && claim->transition == Transition::kNone) {
+    tasks_[task_id] =
+        client_.Schedule(kCreationPollInterval, [this, vm, task_id] { ClaimCopy(vm, task_id); });
+    return;
+  }
+  tasks_[task_id] = vms_.ApplyLatest(
+      [this, vm] {
+        return source_.GetClaim(vm).value_or(TransitionRequest{Transition::kNone, {vm, 0}});
+      },
+      [this, task_id](const VmView& /*view*/) { FinishTask(task_id); });
+}
+
+void HostReport::FinishTask(size_t task_id) {
+  const auto finished = tasks_.extract(task_id);
+  if (tasks_.empty()) WriteReport();
+}
+
+void HostReport::WriteReport() {
+  ring_.Join();
+  const auto update = [this](const std::optional<KeyValue>& entry) {
+    absl::StatusOr<HostView> host = entry ? DecodeHost(*entry) : absl::NotFoundError("");
+    if (!host.ok() || !IsOwnRecord(*host) || host->is_fenced ||
+        host->record.reported_generation() == generation_) {
+      return StoreClient::KeyUpdate::Keep();
+    }
+    host->record.set_reported_generation(generation_);
+    return StoreClient::KeyUpdate::Put(EncodeHost(*host));
+  };
+  step_ = client_.UpdateKey(GetHostKey(options_.self.record.ref().name()), {}, update, kNoTimeout,
+                            [this](const absl::StatusOr<std::optional<KeyValue>>& entry) {
+                              const RequestHandle finished = std::exchange(step_, nullptr);
+                              if (entry.ok()) OnOwnEntry(*entry);
+                            });
+}
+
+}  // namespace cutover

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "directory/host_ring.h"
+#include "directory/report_source.h"
+#include "directory/store_vm_directory.h"
+
+namespace cutover {
+
+// Tells each generation of the directory what one host knows: its own record, those of the hosts
+// that it can name, and a claim for each copy of a VM. It then marks its record as reported.
+// journal/directory-generations.md has the argument. It has StoreClient's thread.
+class HostReport {
+ public:
+  struct Options {
+    HostView self;
+    // Another daemon is recorded under this host's name and incarnation. With `must_stop`, this one
+    // holds no VM and gives way. It must not destroy this object.
+    std::function<void(bool must_stop)> on_duplicate_daemon;
+  };
+
+  HostReport(StoreClient& client, StoreVmDirectory& vms, const ReportSource& source,
+             Options options);
+
+  // Takes each entry that a watch shows at the host's key.
+  void OnOwnEntry(const std::optional<KeyValue>& entry);
+
+ private:
+  void OnAttachmentChange();
+  void StartPass();
+  std::optional<HostView> PlanOwnRecord(const std::optional<HostView>& stored);
+  bool IsOwnRecord(const HostView& host) const;
+  void OnOwnRecordRestored();
+  void RestoreSuccessor(const HostView& known);
+  void RestorePeerHost(const HostRef& host, size_t task_id);
+  void ClaimCopy(VmId vm, size_t task_id);
+  void FinishTask(size_t task_id);
+  void WriteReport();
+
+  StoreClient& client_;
+  StoreVmDirectory& vms_;
+  const ReportSource& source_;
+  Options options_;
+  HostRing ring_;
+  GenerationId generation_ = 0;
+  // Once per generation, since the other daemon may hold VMs too.
+  bool has_taken_record_back_ = false;
+  bool is_taking_record_back_ = false;
+  // What the pass found at the host's key; nullopt unless that is this daemon's record.
+  std::optional<GenerationId> reported_generation_;
+  // What must finish before the report is written.
+  std::map<size_t, RequestHandle> tasks_;
+  size_t next_task_id_ = 0;
+  // Null unless a pass is in progress.
+  RequestHandle step_;
+  RequestHandle attachment_watch_;
+};
+
+}  // namespace cutover

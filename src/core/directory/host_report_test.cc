@@ -1,0 +1,338 @@
+#include "directory/host_report.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "directory/directory_opener.h"
+#include "directory/generation.h"
+#include "directory/host_restoration.h"
+#include "directory/test_fleet.h"
+
+namespace cutover {
+namespace {
+
+constexpr VmId kMoved{1};
+constexpr VmId kCreated{2};
+constexpr VmId kNamesake{3};
+
+class HostReportTest : public DirectoryTest {
+ protected:
+  struct ReportingHost final : ReportSource {
+    explicit ReportingHost(TestHost& test_host) : host(test_host) {}
+
+    std::vector<VmId> ListCopies() const override {
+      std::vector<VmId> vms;
+      for (const auto& [vm, claim] : claims) vms.push_back(vm);
+      return vms;
+    }
+
+    std::optional<TransitionRequest> GetClaim(VmId vm) const override {
+      const auto found = claims.find(vm);
+      return found == claims.end() ? std::nullopt : std::optional(found->second);
+    }
+
+    std::vector<HostRef> ListPeerHosts() const override { return peers; }
+
+    void StopDuplicate(VmId vm, const VmView& /*view*/) override { claims.erase(vm); }
+
+    void RunVm(VmId vm, const std::string& name, Epoch epoch) {
+      claims[vm] = {.transition = Transition::kClaimOwnership,
+                    .attempt = {vm, epoch},
+                    .spec = CreateSpec(vm, name)};
+    }
+
+    HostRef GetRef() const { return host.session->GetSelf(); }
+    void SetCutOff(bool is_cut_off) const {
+      host.store.SetFault(is_cut_off ? MemoryStore::Fault::kLoseRequests
+                                     : MemoryStore::Fault::kNone);
+    }
+
+    TestHost& host;
+    std::map<VmId, TransitionRequest> claims;
+    std::vector<HostRef> peers;
+    RequestHandle report;
+  };
+
+  ReportingHost& StartHost(const std::string& name) {
+    ReportingHost& host = reporting_hosts_.emplace_back(
+        RegisterAttachedHost(name, {.is_proved_dead = [](const auto&) { return true; }}));
+    host.report = host.host.session->EnableReports(host);
+    RunFor(50ms);
+    return host;
+  }
+
+  static void KillHost(ReportingHost& host) {
+    host.report = nullptr;
+    host.host.session.reset();
+    host.SetCutOff(true);
+  }
+
+  bool IsOpen() const {
+    const Generation generation = *DecodeGeneration(database_.Get(std::string(kGenerationKey)));
+    return generation.is_open && generation.id != 0 && generation.id != restored_generation_;
+  }
+
+  void Restore(const MemoryDatabase::Backup& backup) {
+    restored_generation_ = first_.host.client.GetGenerationId();
+    database_.Restore(backup);
+  }
+
+  void WaitUntilOpen() {
+    RunUntil([&] { return IsOpen(); });
+    RunFor(1s);
+  }
+
+  HostView GetHost(const std::string& name) const {
+    return DecodeHost(database_.Get(GetHostKey(name)).value_or(KeyValue())).value();
+  }
+
+  void FenceHost(const HostRef& host) {
+    EXPECT_TRUE(Await<absl::StatusOr<HostView>>(first_.host.GetFleet(), &FleetDirectory::FenceHost,
+                                                host.name, host.incarnation)
+                    .ok());
+  }
+
+  void WriteRecord(const std::string& key, const std::string& value) {
+    EXPECT_TRUE(database_.Execute({.on_success = {StoreOperation::Put(key, value)}}).ok());
+  }
+
+  // After the backup, "moved" leaves b for a, b restarts, and "created" takes a destroyed VM's
+  // name.
+  MemoryDatabase::Backup DivergeFromBackup() {
+    EXPECT_EQ(CreateVm(second_->host, kMoved, "moved"), absl::OkStatus());
+    EXPECT_EQ(CreateVm(first_.host, kNamesake, "created"), absl::OkStatus());
+    MemoryDatabase::Backup backup = database_.CreateBackup();
+    Migrate({kMoved, 2}, second_->host, first_.host);
+    Apply(first_.host, {Transition::kDestroy, {kNamesake, 1}});
+    KillHost(*second_);
+    second_ = &StartHost("b");
+    EXPECT_EQ(CreateVm(second_->host, kCreated, "created"), absl::OkStatus());
+    first_.RunVm(kMoved, "moved", 2);
+    second_->RunVm(kCreated, "created", 1);
+    return backup;
+  }
+
+  void ExpectRecovery() {
+    while (!IsOpen()) {
+      const absl::StatusOr<VmView> view = ReadVm(first_.host, kMoved);
+      EXPECT_FALSE(view.ok() && view->IsLost());
+      RunFor(100ms);
+    }
+    EXPECT_EQ(first_.host.fence_report_count + second_->host.fence_report_count, 0);
+    EXPECT_EQ(GetHost("b").record.ref().incarnation(), 2);
+    const VmView moved = FindVm(first_.host, "moved").value();
+    EXPECT_EQ(moved.record.owner().name(), "a");
+    EXPECT_TRUE(moved.HasOwnerClaim());
+    EXPECT_EQ(FindVm(first_.host, "created")->record.spec().id(), 2);
+  }
+
+  std::set<VmId> ListVmIds(const std::string& name) {
+    return Await<absl::StatusOr<std::set<VmId>>>(first_.host.GetFleet(),
+                                                 &FleetDirectory::ListVmIdsByName, name)
+        .value();
+  }
+
+  std::deque<ReportingHost> reporting_hosts_;
+  GenerationId restored_generation_ = 0;
+  ReportingHost& first_ = StartHost("a");
+  ReportingHost* second_ = &StartHost("b");
+};
+
+TEST_F(HostReportTest, HostsUpdateAStaleDirectory) {
+  Restore(DivergeFromBackup());
+  ExpectRecovery();
+}
+
+TEST_F(HostReportTest, HostsRebuildAnEmptyDirectory) {
+  DivergeFromBackup();
+  Restore({});
+  ExpectRecovery();
+}
+
+TEST_F(HostReportTest, HostRewritesItsRecordBeforeItsFirstReport) {
+  ReportingHost& host = reporting_hosts_.emplace_back(RegisterAttachedHost("c"));
+  Restore({});
+  host.report = host.host.session->EnableReports(host);
+  WaitUntilOpen();
+  EXPECT_EQ(GetHost("c").record.reported_generation(), host.host.client.GetGenerationId());
+}
+
+TEST_F(HostReportTest, DirectoryOpensOnlyOnceEachHostHasReportedOrIsFenced) {
+  ReportingHost& third = StartHost("c");
+  const HostRef dead = third.GetRef();
+  KillHost(third);
+  second_->SetCutOff(true);
+  Restore(database_.CreateBackup());
+  RunFor(60s);
+  FenceHost(dead);
+  RunFor(60s);
+  EXPECT_FALSE(IsOpen());
+  second_->SetCutOff(false);
+  WaitUntilOpen();
+}
+
+TEST_F(HostReportTest, AnotherHostOpensWhenTheOpenerDies) {
+  ReportingHost& third = StartHost("c");
+  const HostRef dead = third.GetRef();
+  first_.SetCutOff(true);
+  second_->SetCutOff(true);
+  Restore(database_.CreateBackup());
+  RunFor(10s);
+  first_.SetCutOff(false);
+  second_->SetCutOff(false);
+  RunUntil([&] { return first_.host.client.GetGenerationId() != restored_generation_; });
+  KillHost(third);
+  FenceHost(dead);
+  WaitUntilOpen();
+}
+
+TEST_F(HostReportTest, SilentHostThatTheBackupLacksIsAwaited) {
+  const MemoryDatabase::Backup backup = database_.CreateBackup();
+  ReportingHost& third = StartHost("c");
+  third.SetCutOff(true);
+  Restore(backup);
+  RunFor(60s);
+  EXPECT_FALSE(IsOpen());
+  EXPECT_FALSE(IsStub(GetHost("c").record));
+  third.SetCutOff(false);
+  WaitUntilOpen();
+}
+
+TEST_F(HostReportTest, FenceCoversAnIncarnationThatTheBackupLacks) {
+  const MemoryDatabase::Backup backup = DivergeFromBackup();
+  const HostRef dead = second_->GetRef();
+  KillHost(*second_);
+  Restore(backup);
+  RunFor(30s);
+  EXPECT_EQ(GetHost("b").record.ref().incarnation(), dead.incarnation);
+  FenceHost(dead);
+  WaitUntilOpen();
+}
+
+TEST_F(HostReportTest, HostRestoresAFenceThatItHasRead) {
+  const MemoryDatabase::Backup backup = database_.CreateBackup();
+  const HostRef dead = second_->GetRef();
+  KillHost(*second_);
+  FenceHost(dead);
+  RunFor(11s);
+  Restore(backup);
+  WaitUntilOpen();
+  EXPECT_TRUE(GetHost("b").is_fenced);
+}
+
+TEST_F(HostReportTest, HostOfALinkIsAwaitedAsAStub) {
+  first_.peers = {HostRef::Create("linked", 7, "")};
+  Restore({});
+  RunFor(60s);
+  EXPECT_FALSE(IsOpen());
+  EXPECT_TRUE(IsStub(GetHost("linked").record));
+  FenceHost(first_.peers.front());
+  WaitUntilOpen();
+}
+
+TEST_F(HostReportTest, UnnamedHostReopensTheDirectoryAndItsLowerEpochStops) {
+  ReportingHost& third = reporting_hosts_.emplace_back(RegisterAttachedHost("c"));
+  third.RunVm(kMoved, "moved", 3);
+  first_.RunVm(kMoved, "moved", 2);
+  Restore({});
+  WaitUntilOpen();
+  EXPECT_EQ(FindVm(first_.host, "moved")->record.owner().name(), "a");
+  third.report = third.host.session->EnableReports(third);
+  RunUntil([&] { return !IsOpen(); });
+  WaitUntilOpen();
+  EXPECT_TRUE(first_.claims.empty());
+  EXPECT_EQ(third.claims.size(), 1);
+  EXPECT_EQ(FindVm(first_.host, "moved")->record.owner().name(), "c");
+}
+
+TEST_F(HostReportTest, TwoCopiesEndInOneWithoutANewGeneration) {
+  ASSERT_EQ(CreateVm(first_.host, kMoved, "moved"), absl::OkStatus());
+  first_.RunVm(kMoved, "moved", 1);
+  second_->RunVm(kMoved, "moved", 2);
+  RunFor(30s);
+  EXPECT_TRUE(first_.claims.empty());
+  EXPECT_EQ(second_->claims.size(), 1);
+}
+
+TEST_F(HostReportTest, ReportWaitsForACreation) {
+  first_.claims[kCreated] = {Transition::kNone};
+  Restore({});
+  RunFor(30s);
+  EXPECT_FALSE(IsOpen());
+  first_.RunVm(kCreated, "created", 1);
+  WaitUntilOpen();
+  EXPECT_TRUE(FindVm(first_.host, "created")->HasOwnerClaim());
+}
+
+TEST_F(HostReportTest, LegacyHostCountsAsReportedAfterADelay) {
+  HostView legacy = GetHost("b");
+  *legacy.record.mutable_ref() = HostRef::Create("legacy", 1, "").ToProto();
+  legacy.record.clear_reported_generation();
+  WriteRecord(GetHostKey("legacy"), EncodeHost(legacy));
+  Restore(database_.CreateBackup());
+  RunFor(kLegacyRecoveryDuration);
+  EXPECT_FALSE(IsOpen());
+  WaitUntilOpen();
+  EXPECT_TRUE(first_.host.client.GetStore().GetAttachment().generation.has_legacy_hosts);
+}
+
+TEST_F(HostReportTest, DaemonGivesWayToANamesakeOfItsIncarnationOnlyWithoutVms) {
+  first_.RunVm(kCreated, "created", 1);
+  for (const std::string name : {"a", "b"}) {
+    HostView other = GetHost(name);
+    other.record.set_registration_id(1);
+    WriteRecord(GetHostKey(name), EncodeHost(other));
+  }
+  RunFor(1s);
+  EXPECT_EQ(first_.host.fence_report_count, 0);
+  EXPECT_NE(GetHost("a").record.registration_id(), 1);
+  EXPECT_EQ(second_->host.fence_report_count, 1);
+}
+
+TEST_F(HostReportTest, RequestsOfARecoveryDoNotGrowWithTheFleet) {
+  const auto count_requests_per_host = [&](size_t host_count) {
+    while (reporting_hosts_.size() < host_count) {
+      StartHost(fmt::format("host-{}", reporting_hosts_.size()));
+    }
+    uint64_t count = 0;
+    for (const ReportingHost& host : reporting_hosts_) count -= host.host.store.GetCommitCount();
+    Restore({});
+    WaitUntilOpen();
+    for (const ReportingHost& host : reporting_hosts_) count += host.host.store.GetCommitCount();
+    return count / host_count;
+  };
+  const uint64_t small_count = count_requests_per_host(20);
+  EXPECT_LT(count_requests_per_host(200), small_count * 3 / 2);
+}
+
+class NamesakeTest : public HostReportTest {
+ protected:
+  NamesakeTest() {
+    Restore(DivergeFromBackup());
+    WaitUntilOpen();
+    EXPECT_EQ(ListVmIds("created"), std::set({kCreated, kNamesake}));
+  }
+};
+
+TEST_F(NamesakeTest, DestructionOfALostNamesakeKeepsTheName) {
+  ASSERT_EQ(Fence(second_->host, first_.host), absl::OkStatus());
+  EXPECT_EQ(
+      Await<absl::Status>(second_->host.GetFleet(), &FleetDirectory::DestroyLostVm, kNamesake),
+      absl::OkStatus());
+  EXPECT_EQ(ListVmIds("created"), std::set({kCreated}));
+}
+
+TEST_F(NamesakeTest, DestructionOfARunningNamesakeKeepsTheName) {
+  Apply(first_.host, {Transition::kDestroy, {kNamesake, 1}});
+  EXPECT_EQ(ListVmIds("created"), std::set({kCreated}));
+}
+
+TEST_F(NamesakeTest, NamesakeIsListedAfterTheNameIsFreed) {
+  Apply(second_->host, {Transition::kDestroy, {kCreated, 1}});
+  EXPECT_EQ(ListVmIds("created"), std::set({kNamesake}));
+}
+
+}  // namespace
+}  // namespace cutover

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "directory/schema.h"
+#include "directory/store_client.h"
+
+namespace cutover {
+
+inline constexpr size_t kSuccessorCount = 3;
+
+// Keeps a copy of the records of the hosts that follow this one in the order of their ids. Those
+// are hashes, so the hosts of one rack are known in others. After a restore, the copies name hosts
+// that the backup lacks and that cannot speak for themselves.
+class HostRing {
+ public:
+  HostRing(StoreClient& client, HostRef self);
+
+  // Adds this host and its known successors to the ring's index, and makes its predecessors read
+  // its record. Until then, the copies do not change in a new generation.
+  void Join();
+
+  const std::vector<HostView>& GetSuccessors() const { return successors_; }
+
+ private:
+  void Commit(Transaction transaction, RequestHandle& step,
+              std::function<void(const TransactionResult&)> done);
+  void ReadSuccessors();
+  void ReadRecords(const std::vector<std::string>& names);
+
+  StoreClient& client_;
+  HostRef self_;
+  // In which it last joined.
+  GenerationId generation_ = 0;
+  std::vector<HostView> successors_;
+  RequestHandle join_;
+  RequestHandle signal_;
+  RequestHandle read_;
+  RequestHandle watch_;
+  Timer refresh_timer_;
+};
+
+}  // namespace cutover
