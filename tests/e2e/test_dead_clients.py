@@ -103,6 +103,23 @@ def test_python_guest_keeps_no_notification_that_it_did_not_yield(api, shared_cl
     assert take_as_new_client(shared_cluster, timeout_ms=0) == []
 
 
+@pytest.mark.parametrize("end_iterator", [lambda replies: replies.close(), list],
+                         ids=["freed", "exhausted"])
+def test_python_iterator_that_has_no_reply_left_disturbs_no_later_one(api, shared_cluster,
+                                                                      end_iterator):
+    call = importlib.import_module("cutover.v1.guest_pb2").GuestCall(
+        operation="ALLOCATE_PORT", remote="web")
+    shared_cluster.create_guest("web", "r0h0")
+    with api.Client(shared_cluster.directory) as client, client.open_guest("web") as guest:
+        first_replies = guest.run_calls([call])
+        assert next(first_replies).port == 1
+        later_replies = guest.run_calls([call] * 200)
+        assert next(later_replies).port == 2
+        assert not end_iterator(first_replies)
+        assert [reply.port for reply in later_replies] == list(range(3, 202))
+        assert guest.take_pending(0) == []
+
+
 def test_cli_leaves_a_connection_that_died_silently(shared_cluster, notify_web, proxied_fleet):
     relay = proxied_fleet.insert_relay("r0h0")
     guest = Guest(shared_cluster.spawn("guest", "web", "--cluster", proxied_fleet.directory))

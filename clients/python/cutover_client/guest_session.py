@@ -107,6 +107,8 @@ class GuestSession:
         self._is_owner_known = False
         self._does_owner_stream = True
         self._is_closed = False
+        # Only the iterator of the latest run_calls owns the calls.
+        self._run_count = 0
         # The calls after `_confirmed_sequence`. Those up to `_sent_sequence` may have run.
         self._calls: collections.deque[Any] = collections.deque()
         self._confirmed_sequence = 0
@@ -140,19 +142,30 @@ class GuestSession:
             raise ValueError("the session is closed, or another run_calls is in progress")
         remaining_calls = iter(calls)
         replies: Sequence[Any] = ()
+        run_number = self._run_count = self._run_count + 1
         try:
-            while self._add_calls(remaining_calls):
+            while run_number == self._run_count and self._add_calls(remaining_calls):
+                if self._is_closed:
+                    raise ValueError("the session is closed")
                 replies = self._wait_for_replies()
                 for reply in replies:
                     self._delivered_sequence += 1
                     yield reply
         finally:
-            # Calls without a reply may or may not run, so no later call may follow them.
-            if self._has_undelivered_replies():
-                self.close()
-            # An idle session leaves at most one reply in the VM, without ports.
-            elif self._stream is not None and (len(replies) > 1 or any(r.ports for r in replies)):
-                self._write_batch(self._stream)
+            if run_number == self._run_count:
+                self._finish_run(replies)
+        if run_number != self._run_count and (call := next(remaining_calls, None)) is not None:
+            yield from self.run_calls(itertools.chain([call], remaining_calls))
+
+    def _finish_run(self, last_replies: Sequence[Any]) -> None:
+        # Calls without a reply may or may not run, so no later call may follow them.
+        if self._has_undelivered_replies():
+            self.close()
+        # An idle session leaves at most one reply in the VM, without ports.
+        elif self._stream is not None and (
+            len(last_replies) > 1 or any(reply.ports for reply in last_replies)
+        ):
+            self._write_batch(self._stream)
 
     def _count_transfer_bytes(self) -> int:
         return min(self._data_bytes + sum(int(call.length) for call in self._calls), MAX_DATA_BYTES)
