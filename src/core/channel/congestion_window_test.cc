@@ -102,15 +102,28 @@ TEST_F(CongestionWindowTest, GrowingQueueSetsALimit) {
   RunHealthyRounds();
   for (Duration delay = 10ms; delay < 80ms; delay += 5ms) {
     EXPECT_FALSE(delay < 50ms && window_.IsLimited());
+    RunRound(kRoundBytes, kRoundBytes, delay);
+  }
+  EXPECT_TRUE(window_.IsLimited());
+}
+
+TEST_F(CongestionWindowTest, QueueThatGrowsWithTheBytesInFlightSetsALimit) {
+  RunHealthyRounds();
+  for (Duration delay = 10ms; delay < 80ms; delay += 5ms) {
+    EXPECT_FALSE(delay < 50ms && window_.IsLimited());
     const uint64_t size_bytes = kRoundBytes * (delay / 5ms) / 2;
     RunRound(size_bytes, size_bytes, delay);
   }
   EXPECT_TRUE(window_.IsLimited());
 }
 
-TEST_F(CongestionWindowTest, RoundTripThatRisesWithoutMoreBytesInFlightSetsNoLimit) {
-  RunHealthyRounds();
-  for (Duration delay = 10ms; delay < 80ms; delay += 5ms) RunRound(kRoundBytes, kRoundBytes, delay);
+TEST_F(CongestionWindowTest, RoundTripThatRisesAtASteadyRateSetsNoLimit) {
+  for (int index = 0; index < 100; ++index) RunRound(kRoundBytes, kRoundBytes);
+  // A round's bytes are sent while the previous pong is awaited.
+  for (Duration delay = 10ms; delay < 80ms; delay += 5ms) {
+    const uint64_t size_bytes = kRoundBytes * (std::max<Duration>(delay - 5ms, 10ms) / 5ms) / 2;
+    RunRound(size_bytes, size_bytes, delay);
+  }
   EXPECT_FALSE(window_.IsLimited());
 }
 
@@ -119,6 +132,17 @@ TEST_F(CongestionWindowTest, PersistentRiseWithoutMoreBytesInFlightSetsALimit) {
   const TimePoint deadline = now_ + 2500ms;
   for (Duration delay = 10ms; now_ + delay < deadline; delay += 5ms)
     RunRound(kRoundBytes, kRoundBytes, delay);
+  EXPECT_TRUE(window_.IsLimited());
+}
+
+TEST_F(CongestionWindowTest, RiseWithFewBytesInFlightSetsALimitOnlyIfItPersists) {
+  constexpr uint64_t kSmallRoundBytes = kRoundBytes / 10;
+  for (int index = 0; index < 100; ++index) RunRound(kSmallRoundBytes, kSmallRoundBytes);
+  const TimePoint deadline = now_ + 2500ms;
+  for (Duration delay = 10ms; now_ + delay < deadline; delay += 5ms) {
+    EXPECT_FALSE(delay <= 80ms && window_.IsLimited());
+    RunRound(kSmallRoundBytes, kSmallRoundBytes, delay);
+  }
   EXPECT_TRUE(window_.IsLimited());
 }
 

@@ -17,6 +17,12 @@ constexpr int kStandingQueueFactor = 4;
 constexpr uint32_t kPersistentRiseCount = 4;
 constexpr Duration kPersistentRiseDuration = 1500ms;
 
+// Half of a stream's default window.
+constexpr double kMinWindowLimitedBytes = 128 << 10;
+// At a steady rate, the bytes in flight grow as the round trip does. These two tell that apart.
+constexpr double kMaxSteadyBytesRatio = 1.6;
+constexpr int kWindowLimitedRiseFactor = 3;
+
 }  // namespace
 
 bool QueueDetector::OnPong(TimePoint ping_time, uint64_t delivered_bytes,
@@ -29,15 +35,18 @@ bool QueueDetector::OnPong(TimePoint ping_time, uint64_t delivered_bytes,
 
   const Duration max_delay = GetMaxQueueDelay(path);
   const TimePoint pong_time = ping_time + latest;
-  UpdateOwnQueueDelay(static_cast<double>(delivered_bytes),
-                      ping_time - std::exchange(last_ping_time_, ping_time));
+  const Duration ping_interval = ping_time - std::exchange(last_ping_time_, ping_time);
+  UpdateOwnQueueDelay(static_cast<double>(delivered_bytes), ping_interval);
+  UpdateSteadyBytes(static_cast<double>(delivered_bytes), ping_interval);
   UpdateSustainedRate(static_cast<double>(delivered_bytes),
                       pong_time - std::exchange(last_pong_time_, pong_time), max_delay);
   if (!DetectRise(ping_time, max_delay)) return false;
   const double queue_seconds = ToSeconds(GetQueueDelay());
   const bool is_persistent = rise_count_ >= kPersistentRiseCount &&
                              ping_time - first_rise_time_ >= kPersistentRiseDuration;
-  if (own_queue_seconds_ < kMinOwnQueueFraction * queue_seconds && !is_persistent) return false;
+  if (own_queue_seconds_ < kMinOwnQueueFraction * queue_seconds && !is_persistent &&
+      !IsWindowLimited())
+    return false;
   own_queue_seconds_ = queue_seconds;
   has_own_queue_ = true;
   return true;
@@ -55,6 +64,24 @@ void QueueDetector::UpdateOwnQueueDelay(double delivered_bytes, Duration ping_in
   own_queue_seconds_ = std::clamp(own_queue_seconds_ + added_seconds - drained_seconds, 0.0,
                                   ToSeconds(recent_round_trips_.front() - base_round_trip_));
   if (own_queue_seconds_ == 0) has_own_queue_ = false;
+}
+
+void QueueDetector::UpdateSteadyBytes(double delivered_bytes, Duration ping_interval) {
+  const Duration round_trip = recent_round_trips_.front();
+  const double size_bytes =
+      delivered_bytes * ToSeconds(round_trip) / ToSeconds(std::max<Duration>(ping_interval, 1us));
+  if (size_bytes * kMaxSteadyBytesRatio > steady_bytes_ &&
+      size_bytes < steady_bytes_ * kMaxSteadyBytesRatio) {
+    steady_round_trip_ = std::min(steady_round_trip_, round_trip);
+  } else {
+    steady_bytes_ = size_bytes;
+    steady_round_trip_ = round_trip;
+  }
+}
+
+bool QueueDetector::IsWindowLimited() const {
+  return steady_bytes_ >= kMinWindowLimitedBytes &&
+         GetSustainedRoundTrip() >= kWindowLimitedRiseFactor * steady_round_trip_;
 }
 
 void QueueDetector::UpdateSustainedRate(double delivered_bytes, Duration pong_interval,

@@ -12,7 +12,8 @@ namespace cutover {
 // Decides from a link's pongs whether its own traffic builds a queue (journal/incast.md). The
 // path's capacity is at least the link's sustained delivery rate, so only the bytes beyond that
 // rate can explain a rise of the round trip. Any other rise counts only if it persists, as it does
-// under a slight overload.
+// under a slight overload, or if the streams' full windows keep the bytes in flight constant, as
+// they do after a fall of the capacity.
 class QueueDetector {
  public:
   // A longer queue is congestion.
@@ -32,7 +33,10 @@ class QueueDetector {
 
   // Moves the base round trip toward the current one, so that it follows a change of path.
   void RaiseBaseRoundTrip() { base_round_trip_ += GetQueueDelay() / 256; }
-  void ResetBaseRoundTrip() { base_round_trip_ = reference_round_trip_ = Duration::max(); }
+  void ResetBaseRoundTrip() {
+    base_round_trip_ = reference_round_trip_ = Duration::max();
+    steady_bytes_ = 0;
+  }
 
   // These four are valid after a pong.
   Duration GetBaseRoundTrip() const { return base_round_trip_; }
@@ -45,6 +49,8 @@ class QueueDetector {
   Duration GetSustainedRoundTrip() const { return std::ranges::min(recent_round_trips_); }
   void UpdateOwnQueueDelay(double delivered_bytes, Duration ping_interval);
   void UpdateSustainedRate(double delivered_bytes, Duration pong_interval, Duration max_delay);
+  void UpdateSteadyBytes(double delivered_bytes, Duration ping_interval);
+  bool IsWindowLimited() const;
   bool DetectRise(TimePoint ping_time, Duration max_delay);
 
   // The latest first. A queue delays all of them, and a late wake-up only some.
@@ -59,6 +65,9 @@ class QueueDetector {
   double own_queue_seconds_ = 0;
   // From a detection until the link's part of the queue has drained.
   bool has_own_queue_ = false;
+  // The bytes in flight have stayed near this size, and the least round trip meanwhile.
+  double steady_bytes_ = 0;
+  Duration steady_round_trip_{};
   // The rises since the round trip last fell.
   uint32_t rise_count_ = 0;
   TimePoint first_rise_time_{};

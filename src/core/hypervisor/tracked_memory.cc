@@ -76,8 +76,8 @@ bool TrackedMemory::TryStore(uint64_t address, ByteSpan bytes, TimePoint now) {
   if (now < next_time) return false;
   const uint64_t first_fault_count = GetDirtyLog().GetGuestFaultCount();
   Store(address, bytes);
-  const auto page_count =
-      static_cast<double>(GetDirtyLog().GetGuestFaultCount() - first_fault_count);
+  const auto page_count = static_cast<double>(std::max<uint64_t>(
+      GetDirtyLog().GetGuestFaultCount() - first_fault_count, bytes.size() / kPageSize));
   next_time = std::max(next_time, now - FromSeconds(kThrottleBurstSeconds)) +
               FromSeconds(page_count / throttle_->pages_per_second);
   return true;

@@ -57,7 +57,8 @@ class TrackedMemory {
   // How many clean pages the limit lets the guest dirty now.
   uint32_t GetFaultQuota(TimePoint now);
   // As Store, for a guest that does not ask IsThrottled. Stores nothing and returns false until the
-  // limit has allowed for the pages that earlier calls dirtied.
+  // limit has allowed for the pages that earlier calls dirtied. A whole page counts even if it was
+  // dirty, so a bulk writer is slowed at once, and not only when a round reaches its pages.
   bool TryStore(uint64_t address, ByteSpan bytes, TimePoint now);
   // When TryStore will succeed again, or kNever if it does at `now`.
   TimePoint GetStoreRetryTime(TimePoint now) const {

@@ -43,15 +43,6 @@ class ThrottleTest : public TranscriptTest {
            ToSeconds(duration);
   }
 
-  // The throttle counts pages that become dirty, so it starts at the first page that was copied.
-  // One pass over the memory reaches that page.
-  double MeasureThrottledProgress(Duration duration) {
-    const uint64_t end_count = write_count_ + kMemoryBytes / kWriteBytes;
-    while (write_count_ <= end_count && MeasureProgress(2 * kWriteInterval) > 0) continue;
-    EXPECT_LE(write_count_, end_count);
-    return MeasureProgress(duration);
-  }
-
   const VmId writer_ = CreateVm(kSource, kMemoryBytes / kPageSize);
   GuestClient client_{GetWorld(), writer_, 1};
   uint64_t write_count_ = 0;
@@ -59,7 +50,7 @@ class ThrottleTest : public TranscriptTest {
 };
 
 TEST_F(ThrottleTest, SlowsAnApiGuestUntilFinalFitsItsBudget) {
-  EXPECT_LT(MeasureThrottledProgress(200ms), 0.3);
+  EXPECT_LT(MeasureProgress(200ms), 0.3);
   const v1::AttemptSummary summary = Await(migration_);
   EXPECT_THAT(summary, IsCompleted());
   EXPECT_GT(summary.longest_throttle_us(), 0);
@@ -71,7 +62,7 @@ TEST_F(ThrottleTest, IsLiftedWhileTheDrainIsPaused) {
   GetHost(kSource).GetCore().SetMigrationsSuspended(true);
   EXPECT_GT(MeasureProgress(500ms), 0.9);
   GetHost(kSource).GetCore().SetMigrationsSuspended(false);
-  EXPECT_LT(MeasureThrottledProgress(200ms), 0.3);
+  EXPECT_LT(MeasureProgress(200ms), 0.3);
   EXPECT_THAT(Await(migration_), IsCompleted());
 }
 

@@ -22,9 +22,7 @@ GuestClient::GuestClient(World& world, VmId vm, uint64_t client_id, double reply
           Finish(absl::NotFoundError("the VM is lost or destroyed"));
           return;
         }
-        // A tour of 64 hosts would add 200 ms to the latency that a test measures.
-        if (reply_loss_probability_ > 0 || !IsOwner(host_index_))
-          host_index_ = (host_index_ + 1) % world_.GetHostCount();
+        host_index_ = (host_index_ + 1) % world_.GetHostCount();
         SendCopy();
       }) {}
 
@@ -35,6 +33,7 @@ void GuestClient::Call(v1::GuestCall call, VmId remote, Callback done) {
   call_.set_sequence(++sequence_);
   remote_ = remote;
   done_ = std::move(done);
+  first_copy_number_ = copy_number_ + 1;
   for (uint32_t index = 0; index < world_.GetHostCount(); ++index) {
     if (IsOwner(index)) host_index_ = index;
   }
@@ -63,7 +62,8 @@ void GuestClient::SendCopy() {
 }
 
 void GuestClient::OnReply(uint64_t copy_number, const absl::StatusOr<v1::GuestReply>& reply) {
-  if (copy_number != copy_number_ || !done_) return;
+  if (copy_number < first_copy_number_ || !done_) return;
+  if (copy_number != copy_number_ && (!reply.ok() || reply_loss_probability_ > 0)) return;
   if (absl::IsUnavailable(reply.status()) || absl::IsAborted(reply.status()) ||
       DrawEvent(random_, reply_loss_probability_)) {
     retry_timer_.StartAfter(kRetryDelay + DrawDuration(random_, 4 * kRetryDelay));

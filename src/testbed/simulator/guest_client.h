@@ -7,9 +7,9 @@
 
 namespace cutover::simulator {
 
-// An API client of one VM. It repeats a call on the VM's owner until that answers, or on one host
-// after another if the VM has left or it loses replies. It lives as long as the world runs, which
-// must have no shards.
+// An API client of one VM. It repeats a call on one host after another until one answers, and
+// keeps the earlier copies open meanwhile, as `cutover guest` does. It lives as long as the world
+// runs, which must have no shards.
 class GuestClient {
  public:
   using Callback = std::function<void(const absl::StatusOr<v1::GuestReply>&)>;
@@ -33,8 +33,10 @@ class GuestClient {
   Random random_;
   uint32_t host_index_ = 0;
   uint64_t sequence_ = 0;
-  // Counts the copies of all calls. Only the reply to the latest is used.
+  // Counts the copies of all calls.
   uint64_t copy_number_ = 0;
+  // That of the current call's first copy.
+  uint64_t first_copy_number_ = 0;
   v1::GuestCall call_;
   VmId remote_{};
   Callback done_;
