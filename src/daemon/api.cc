@@ -64,6 +64,7 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
           [this](VmId vm) { OnVmDestroyed(vm); }),
       guest_service_(context),
       workers_(kMaxWorkerCount) {
+  control_store_client_.SetListingBudget(etcd.GetListingBudget());
   server.SetExecutor(CreateExecutor(workers_));
   fleet_service_.AddMethods(server);
 

@@ -19,6 +19,7 @@
 #include "daemon/stall_logger.h"
 #include "daemon/startup_checks.h"
 #include "daemon/wall_clock.h"
+#include "directory/listing_budget.h"
 #include "directory/liveness_challenge.h"
 #include "event_loop/delay_queue.h"
 #include "memory/mapped_memory.h"
@@ -192,10 +193,12 @@ absl::Status RealDaemon::Start() {
 }
 
 absl::Status RealDaemon::ConnectToDirectory() {
-  CUTOVER_RETURN_IF_ERROR(
-      Assign(etcd_, EtcdClient::Create({.endpoints = config_.directory.endpoints,
-                                        .credentials = credentials_.GetEtcdStore(),
-                                        .attachment = CreateAttachmentOptions(config_)})));
+  CUTOVER_RETURN_IF_ERROR(Assign(
+      etcd_,
+      EtcdClient::Create({.endpoints = config_.directory.endpoints,
+                          .credentials = credentials_.GetEtcdStore(),
+                          .attachment = CreateAttachmentOptions(config_),
+                          .listing_budget = std::make_shared<ListingBudget>(*memory_account_)})));
   etcd_store_ =
       etcd_->CreateStore([this](std::function<void()> task) { loop_.Post(std::move(task)); });
   store_client_ =

@@ -130,3 +130,24 @@ def test_pipelined_calls_finish_while_the_host_refuses_large_batches(api, pair, 
                 with client.open_guest("web") as guest:
                     replies = guest.run_calls([api.GuestCall(operation="GET_PORT", port=1)] * 5000)
                     assert [reply.state for reply in replies] == ["free"] * 5000
+
+
+def test_short_host_refuses_a_listing_that_it_cannot_hold(api, pair):
+    vm_count = 12_000
+    messages = importlib.import_module("cutover.v1.api_pb2")
+    with open_channels(pair, "r0h1", 1) as [channel]:
+        create_vm = channel.unary_unary("/cutover.v1.Cutover/CreateVm")
+        for first_id in range(1, vm_count, 500):
+            for call in [create_vm.future(messages.CreateVmRequest(host="r0h1", spec={
+                    "id": vm_id, "name": f"vm{vm_id}", "memory_bytes": 4096}).SerializeToString())
+                    for vm_id in range(first_id, first_id + 500)]:
+                call.result(TIMEOUT_SECONDS)
+    pid = pair.get_pid("r0h0")
+    with open_channels(pair, "r0h0", 1) as [channel]:
+        list_vms = channel.unary_unary("/cutover.v1.Cutover/ListVms")
+        with limit_memory(pid, "RLIMIT_DATA", 10):
+            time.sleep(MEASUREMENT_LIFETIME_SECONDS)
+            assert "too little memory" in list_vms.future(b"", TIMEOUT_SECONDS).details()
+            assert len(pair.run_json("vm", "list")) == vm_count
+        wait_until(lambda: list_vms.future(b"", TIMEOUT_SECONDS).code() == grpc.StatusCode.OK,
+                   "r0h0 lists the VMs")

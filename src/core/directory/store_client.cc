@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "directory/generation.h"
+#include "directory/listing_budget.h"
 #include "directory/schema.h"
 
 namespace cutover {
@@ -150,27 +151,37 @@ class PrefixRead {
         range_end_(GetPrefixEnd(prefix)),
         timeout_(timeout),
         is_logged_(is_logged),
-        done_(std::move(done)) {
+        done_(std::move(done)),
+        reservation_(std::make_unique<ListingBudget::Reservation>(client.GetListingBudget())) {
     ReadPage(prefix);
   }
 
  private:
   void ReadPage(std::string first_key) {
+    const absl::StatusOr<int64_t> key_count =
+        reservation_->ReservePage(std::ssize(entries_), kPageKeyCount);
+    if (!key_count.ok()) return Finish(key_count.status());
     Transaction transaction{
-        .on_success = {StoreOperation::GetRange(std::move(first_key), range_end_, kPageKeyCount)},
+        .on_success = {StoreOperation::GetRange(std::move(first_key), range_end_, *key_count)},
         .generation = generation_};
     if (is_logged_) transaction.RequireLog();
     step_ = client_.Commit(std::move(transaction), timeout_,
                            [this](absl::StatusOr<TransactionResult> result) {
-                             if (!result.ok())
-                               return std::exchange(done_, nullptr)(result.status());
+                             if (!result.ok()) return Finish(result.status());
                              generation_ = result->generation.id;
                              StoreOperationResult& page = result->results.front();
                              std::ranges::move(page.entries, std::back_inserter(entries_));
                              if (page.has_more && !entries_.empty())
                                return ReadPage(entries_.back().key + '\0');
-                             std::exchange(done_, nullptr)(std::move(entries_));
+                             reservation_->Resize(std::ssize(entries_));
+                             Finish(std::move(entries_));
                            });
+  }
+
+  // `done_` decodes the entries, and may destroy this object.
+  void Finish(absl::StatusOr<std::vector<KeyValue>> result) {
+    const std::unique_ptr<ListingBudget::Reservation> reservation = std::move(reservation_);
+    std::exchange(done_, nullptr)(std::move(result));
   }
 
   StoreClient& client_;
@@ -179,6 +190,7 @@ class PrefixRead {
   bool is_logged_;
   GenerationId generation_ = 0;
   ResultCallback<std::vector<KeyValue>> done_;
+  std::unique_ptr<ListingBudget::Reservation> reservation_;
   std::vector<KeyValue> entries_;
   RequestHandle step_;
 };

@@ -15,6 +15,8 @@
 
 namespace cutover {
 
+class ListingBudget;
+
 template <typename T>
 using ResultCallback = std::function<void(absl::StatusOr<T>)>;
 using DirectoryStatusCallback = std::function<void(absl::Status)>;
@@ -87,6 +89,10 @@ class StoreClient {
 
   GenerationId GetGenerationId() const { return store_.GetAttachment().generation.id; }
 
+  // Limits ReadPrefix, which may then fail with Unavailable. Null, the default, has no limit.
+  void SetListingBudget(ListingBudget* budget) { listing_budget_ = budget; }
+  ListingBudget* GetListingBudget() const { return listing_budget_; }
+
   KeyValueStore& GetStore() { return store_; }
   TimerQueue& GetTimers() { return timers_; }
   Random& GetRandom() { return random_; }
@@ -103,6 +109,7 @@ class StoreClient {
 
   KeyValueStore& store_;
   TimerQueue& timers_;
+  ListingBudget* listing_budget_ = nullptr;
   Random random_;
   AdmissionQueue admission_;
   Duration smoothed_latency_{0};

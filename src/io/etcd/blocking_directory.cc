@@ -40,6 +40,7 @@ void BlockingDirectory::RunLoop(
     const std::function<bool()>& is_done) const {
   StoreLoop loop(etcd_);
   StoreClient client(loop.GetStore(), loop.GetTimers(), std::random_device()());
+  client.SetListingBudget(etcd_.GetListingBudget());
   FleetDirectory fleet(client, requester_, timeout_);
   const RequestHandle request = start(client, fleet);
   loop.RunUntil(is_done);

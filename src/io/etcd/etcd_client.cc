@@ -21,6 +21,7 @@ class GrpcEtcdClient final : public EtcdClient {
   GrpcEtcdClient(const EtcdOptions& options, grpc::SslCredentialsOptions tls)
       : request_timeout_(options.request_timeout),
         credentials_(options.credentials),
+        listing_budget_(options.listing_budget),
         backend_(*loop_, options, std::move(tls)) {
     if (options.attachment) attachment_.emplace(loop_, backend_, *options.attachment);
   }
@@ -76,6 +77,8 @@ class GrpcEtcdClient final : public EtcdClient {
 
   TimePoint GetLastOutageEnd() override { return backend_.GetMembers().GetLastOutageEnd(); }
 
+  ListingBudget* GetListingBudget() const override { return listing_budget_.get(); }
+
   EtcdStatistics GetStatistics() const override {
     EtcdStatistics statistics = backend_.GetStatistics();
     if (credentials_ != nullptr) statistics.certificate_expiry = credentials_->Get()->expiry;
@@ -122,6 +125,7 @@ class GrpcEtcdClient final : public EtcdClient {
 
   Duration request_timeout_;
   std::shared_ptr<const CredentialStore> credentials_;
+  std::shared_ptr<ListingBudget> listing_budget_;
   // Shared with the handles of watches, which may outlive the client.
   std::shared_ptr<CompletionLoop> loop_ = std::make_shared<CompletionLoop>();
   StoreBackend backend_;

@@ -18,6 +18,7 @@
 namespace cutover {
 
 class CredentialStore;
+class ListingBudget;
 
 struct EtcdOptions {
   // HOST:PORT of each member.
@@ -39,6 +40,8 @@ struct EtcdOptions {
   // For a host: every store of the client then passes through one AttachedStore, which starts once
   // CheckEndpoints has succeeded. The callbacks run on the client's thread.
   std::optional<AttachmentOptions> attachment;
+  // For a host: what bounds the listings that its API and metrics make.
+  std::shared_ptr<ListingBudget> listing_budget;
 };
 
 struct EtcdStatistics {
@@ -82,6 +85,9 @@ class EtcdClient {
   // When a member last answered after a broken connection or the silence of all, as at a restore.
   // TimePoint::min() if never.
   virtual TimePoint GetLastOutageEnd() = 0;
+
+  // That of the options.
+  virtual ListingBudget* GetListingBudget() const = 0;
 
   virtual EtcdStatistics GetStatistics() const = 0;
 };
