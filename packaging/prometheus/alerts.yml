@@ -58,6 +58,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "etcd refuses the writes of {{ $labels.instance }}, so no VM can migrate. See etcdctl alarm list."
+      - alert: CutoverDirectoryRecovering
+        expr: max by (job) (cutover_directory_recovering) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The directory waits for a host's report, so no VM can be created or declared lost. See cutover vm list."
+      - alert: CutoverVmDuplicate
+        expr: increase(cutover_duplicate_vms_stopped_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Two hosts ran one VM, and {{ $labels.instance }} dropped its copy with that copy's changes."
       - alert: CutoverCertificateExpiring
         expr: cutover_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

@@ -60,6 +60,7 @@ ordered_json FormatVm(const v1::VmInfo& vm) {
         std::pair("pool", &vm.spec().pool())}) {
     if (!value->empty()) object[key] = *value;
   }
+  if (vm.needs_decision()) object["needs_decision"] = true;
   if (vm.state() == v1::VmInfo::EXITED) object["exit_status"] = vm.exit().status();
   if (vm.state() == v1::VmInfo::CRASHED) object["crash_reason"] = vm.exit().crash_reason();
   return object;
@@ -162,6 +163,11 @@ absl::StatusOr<int> RunDestroy(ClusterClient& client, const DestroyArguments& ar
   return kExitSuccess;
 }
 
+absl::StatusOr<int> RunResume(ClusterClient& client, const std::string& name, bool is_json) {
+  CUTOVER_RETURN_IF_ERROR(ResumeVm(client, name));
+  return RunShow(client, name, is_json);
+}
+
 absl::StatusOr<int> RunHistory(ClusterClient& client, const std::string& name, bool is_json) {
   CUTOVER_RETURN_IF_ERROR(ValidateName("VM", name));
   v1::GetVmHistoryRequest request;
@@ -253,14 +259,15 @@ void AddDestroyCommand(CommandTree& tree, CLI::App& group) {
       ->type_name("ID");
 }
 
-void AddNamedCommand(CommandTree& tree, CLI::App& group, const CommandSpec& spec,
-                     absl::StatusOr<int> (*run)(ClusterClient&, const std::string&, bool)) {
+CLI::App& AddNamedCommand(CommandTree& tree, CLI::App& group, const CommandSpec& spec,
+                          absl::StatusOr<int> (*run)(ClusterClient&, const std::string&, bool)) {
   auto name = std::make_shared<std::string>();
   CLI::App& command =
       tree.AddCommand(group, spec, WithCluster([name, run](ClusterClient& client, bool is_json) {
                         return run(client, *name, is_json);
                       }));
   command.add_option("NAME", *name, "Name of the VM")->required();
+  return command;
 }
 
 }  // namespace
@@ -274,6 +281,14 @@ void AddVmCommands(CommandTree& tree) {
   AddNamedCommand(tree, group, {"show", "Show a VM's host, epoch and state", "cutover vm show web"},
                   RunShow);
   AddDestroyCommand(tree, group);
+  AddNamedCommand(
+      tree, group,
+      {"resume", "Run the surviving copy of a VM that a recovery of etcd left suspended",
+       "cutover vm resume web --accept-data-loss"},
+      RunResume)
+      .add_flag("--accept-data-loss")
+      ->description("The copy may lack changes that the fenced host acknowledged")
+      ->required();
   AddNamedCommand(tree, group,
                   {"history", "Show a VM's latest migration attempts", "cutover vm history web"},
                   RunHistory);

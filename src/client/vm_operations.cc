@@ -84,16 +84,17 @@ absl::StatusOr<v1::CreateVmReply> RequestCreation(ClusterClient& client, const s
   }
 }
 
-absl::Status RequestDestruction(ClusterClient& client, VmLocator& locator) {
+absl::Status RequestDestruction(ClusterClient& client, VmLocator& locator, bool needs_decision) {
   v1::DestroyVmRequest request;
   request.set_id(locator.GetId());
+  request.set_needs_decision(needs_decision);
   const TimePoint deadline = GetSteadyTime() + kDefaultCallTimeout;
   bool has_unanswered_copy = false;
   absl::Status status;
   while (true) {
-    status = locator.WaitForOwner(deadline - GetSteadyTime());
+    if (!needs_decision) status = locator.WaitForOwner(deadline - GetSteadyTime());
     if (absl::IsNotFound(status) && has_unanswered_copy) return absl::OkStatus();
-    if (absl::IsDataLoss(status)) {
+    if (needs_decision || absl::IsDataLoss(status)) {
       status = client.CallAnyHost<v1::DestroyVmReply>(request).status();
       has_unanswered_copy |= IsRetryable(status) || ConvertRefusalToUnknown(status) != status;
     } else if (status.ok()) {
@@ -212,7 +213,24 @@ absl::Status DestroyVm(ClusterClient& client, const std::string& name, uint64_t 
         fmt::format("the VM with id {:016x} is named '{}', not '{}'", id, spec.name(), name));
   }
   VmLocator locator(client, name, spec.id());
-  return RequestDestruction(client, locator);
+  return RequestDestruction(client, locator, record->vm().needs_decision());
+}
+
+absl::Status ResumeVm(ClusterClient& client, const std::string& name) {
+  CUTOVER_RETURN_IF_ERROR(ValidateName("VM", name));
+  v1::GetVmRequest query;
+  query.set_name(name);
+  const auto record = client.CallAnyHost<v1::GetVmReply>(query);
+  if (!record.ok()) return record.status();
+  v1::ResumeVmRequest request;
+  request.set_id(record->vm().spec().id());
+  request.set_epoch(record->vm().epoch());
+  request.set_accept_data_loss(true);
+  const absl::Status status = client.CallAnyHost<v1::ResumeVmReply>(request).status();
+  if (IsRecoveryError(status)) return status;
+  if (IsRetryable(status)) return CreateUnknownResultError(name, std::string(status.message()));
+  CUTOVER_RETURN_IF_ERROR(status);
+  return VmLocator(client, name, request.id()).WaitForOwner(kDefaultCallTimeout);
 }
 
 absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name) {

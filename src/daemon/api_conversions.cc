@@ -39,6 +39,7 @@ v1::VmInfo ConvertVm(const VmView& view) {
   info.set_host(is_committed ? record.destination().name() : record.owner().name());
   info.set_epoch(is_committed ? record.attempt_epoch() : record.epoch());
   info.set_state(GetVmState(view));
+  info.set_needs_decision(view.NeedsDecision());
   if (view.IsInHandoff()) {
     info.set_source(record.owner().name());
     info.set_destination(record.destination().name());

@@ -30,6 +30,8 @@ void CollectState(const DaemonContext& context, bool is_safe_to_reboot, MetricFa
   families.AddGauge("directory_refusing_writes",
                     "1 from a write that etcd refused, such as for its quota, until one succeeds.",
                     !context.store_client.GetRefusal().ok());
+  families.AddGauge("directory_recovering", "1 while the directory waits for the reports of hosts.",
+                    !context.store_client.GetStore().GetAttachment().generation.is_open);
   families.AddGauge("links", "Hosts that this one has a link to.", context.host.GetLinkCount());
 }
 

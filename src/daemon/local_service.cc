@@ -71,6 +71,7 @@ void LocalService::AddMethods(RpcServer& server) {
   server.AddMethod<v1::DestroyVmRequest, v1::DestroyVmReply>(
       [this](const auto& request, const auto& responder) {
         NameVmOfCall(context_.host, VmId{request.id()}, responder.GetCall());
+        if (request.needs_decision()) return destroy_elsewhere_(VmId{request.id()}, responder);
         DestroyVm(VmId{request.id()}, responder);
       });
   server.AddMethod<v1::MigrateVmRequest, v1::MigrateVmReply>(

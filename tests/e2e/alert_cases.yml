@@ -38,6 +38,10 @@ tests:
       - {series: 'cutover_migration_handoff_seconds_count{instance="slow"}', values: 0+2x90}
       - {series: 'cutover_migration_handoff_seconds_bucket{le="0.2",instance="slow"}', values: 0+1x90}
       - {series: 'cutover_host_draining{instance="bad"}', values: 1x90}
+      - {series: 'cutover_directory_recovering{job="ok"}', values: 0x76 1x2 0x11}
+      - {series: 'cutover_directory_recovering{job="bad"}', values: 1x90}
+      - {series: 'cutover_duplicate_vms_stopped_total{instance="ok"}', values: 0x90}
+      - {series: 'cutover_duplicate_vms_stopped_total{instance="bad"}', values: 0x10 1x79}
       # Each host goes on with other handoffs.
       - {series: 'cutover_sealed_vm{vm="web",epoch="1",instance="ok"}', values: _x78 1 stale}
       - {series: 'cutover_sealed_vm{vm="web",epoch="5",instance="ok"}', values: _x79 1 stale}
@@ -54,6 +58,8 @@ tests:
           - {labels: '{alertname="CutoverSendStalled",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverSlowSends",instance="slow"}', value: 1}
           - {labels: '{alertname="CutoverVmLost"}', value: 1}
+          - {labels: '{alertname="CutoverDirectoryRecovering"}', value: 1}
+          - {labels: '{alertname="CutoverVmDuplicate",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverDirectoryRefusesWrites",instance="full"}', value: 1}
           - {labels: '{alertname="CutoverCertificateExpiring",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverVmSuspended",instance="bad"}', value: 1}

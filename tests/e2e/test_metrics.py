@@ -99,10 +99,11 @@ def test_lost_vm_fires_an_alert_until_it_is_destroyed(cluster, tmp_path):
 
 def test_lost_vm_is_counted_while_other_hosts_are_off_and_not_fenced(cluster):
     cluster.create_vm("web", "r1h1")
+    # With no other host running, a restart would start a recovery, in which no VM is lost.
+    cluster.run("cluster", "restart", "r1h1")
     cluster.kill("r0h0")
     cluster.kill("r0h1")
     cluster.send_signal("r1h0", signal.SIGSTOP)
-    cluster.run("cluster", "restart", "r1h1")
 
     wait_until(lambda: cluster.read_metrics("r1h1").get('cutover_fleet_vms{state="lost"}') == 1,
                "r1h1 counts the lost VM")

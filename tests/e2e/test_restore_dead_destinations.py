@@ -1,6 +1,6 @@
 """A destination commits, acknowledges a write and dies with etcd, unknown to its sealed source."""
 
-from known_issues import assert_promise, expect_violation
+from known_issues import assert_promise
 from partition_harness import Fleet, run_in_namespace
 from restore_harness import (ACKNOWLEDGED_HEX, REPAIR_SECONDS, assert_success,
                              commit_without_source, poll_until, try_command)
@@ -31,15 +31,11 @@ def assert_source_ends_without_stale_state(fleet, save_backup):
             "source holds a sealed copy of a VM that has no record")
 
 
-@expect_violation("If a handoff's destination dies with etcd before the source knows of its "
-                  "commit, the VM resumes after the restore without acknowledged writes.")
 @run_in_namespace
 def test_source_does_not_resume_stale_state_after_a_restore(fleet):
     assert_source_ends_without_stale_state(fleet, Fleet.save_backup)
 
 
-@expect_violation("If a handoff's destination dies and etcd starts empty, the VM has no record and "
-                  "stays sealed on its source, and the destination cannot be fenced.")
 @run_in_namespace
 def test_source_does_not_stay_sealed_after_etcd_starts_empty(fleet):
     assert_source_ends_without_stale_state(fleet, lambda _: None)

@@ -1,7 +1,7 @@
 """The fence of a dead host, after a restore from a backup that does not name its VM's owner."""
 
 from harness import open_channel
-from known_issues import assert_promise, expect_violation
+from known_issues import assert_promise
 from partition_harness import run_in_namespace
 from restore_harness import REPLY_SECONDS, move_vm, read_reply, repeat_until_success, try_command
 
@@ -35,8 +35,6 @@ def assert_vm_ends_with_new_host(fleet, backup):
     assert_fence_ends_vm(fleet, "new", peer, port)
 
 
-@expect_violation("If a host that restarted after the backup dies within 15 s of a restore, its "
-                  "fence succeeds but its VMs stay `running` and their peers wait.")
 @run_in_namespace
 def test_fence_covers_an_incarnation_that_is_newer_than_the_backup(fleet):
     start_fleet(fleet, "patched")
@@ -53,8 +51,6 @@ def test_fence_covers_an_incarnation_that_is_newer_than_the_backup(fleet):
     assert_promise(try_command(fleet, "vm", "destroy", "web"), "web cannot be destroyed")
 
 
-@expect_violation("A VM that moved after the backup, and whose new host died before the restore, "
-                  "stays `running` on its old host and its peers wait.")
 @run_in_namespace
 def test_vm_that_moved_after_the_backup_ends_with_its_host(fleet):
     start_fleet(fleet, "old", "new")
@@ -64,8 +60,6 @@ def test_vm_that_moved_after_the_backup_ends_with_its_host(fleet):
     assert_vm_ends_with_new_host(fleet, backup)
 
 
-@expect_violation("A VM that was created after the backup, and whose host died before the "
-                  "restore, has no record and its peers wait for good.")
 @run_in_namespace
 def test_vm_that_was_created_after_the_backup_ends_with_its_host(fleet):
     start_fleet(fleet, "new")

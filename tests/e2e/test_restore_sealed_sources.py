@@ -2,7 +2,7 @@
 
 import time
 
-from known_issues import assert_promise, expect_violation
+from known_issues import assert_promise
 from partition_harness import Fleet, run_in_namespace
 from restore_harness import commit_without_source, poll_until
 
@@ -20,8 +20,6 @@ def assert_only_destination_runs(fleet, handoff, start_members):
     assert_promise(hosts == ["destination"], f"10 s after the partition healed, {hosts} run web")
 
 
-@expect_violation("Two hosts run one VM if etcd is restored while a sealed source is cut off from "
-                  "its destination, and both go on after the partition heals.")
 @run_in_namespace
 def test_sealed_source_does_not_resume_after_a_restore(fleet):
     handoff, backup = commit_without_source(fleet, Fleet.save_backup)
@@ -37,8 +35,6 @@ def copy_disk_of_minority(fleet):
     return fleet.copy_member_disk("etcd1")
 
 
-@expect_violation("Two hosts run one VM if an etcd member restarts from an old copy of its disk "
-                  "and forms a majority that lacks a handoff's commit.")
 @run_in_namespace
 def test_sealed_source_does_not_resume_after_a_member_returns_with_an_old_disk(fleet):
     def start_members():

@@ -71,14 +71,17 @@ def destroy_on_owner(locator: VmLocator, method: str, request: Any, reply_type: 
 
 
 def destroy_vm(locator: VmLocator) -> None:
-    recorded_name = locator.read_record(is_unique=True).vm.spec.name
+    info = locator.read_record(is_unique=True).vm
+    recorded_name = info.spec.name
     if recorded_name != locator.name:
         message = f"VM {locator.vm_id:016x} is named {recorded_name}, not {locator.name}"
         raise CutoverError("INVALID_ARGUMENT", message)
     connection = locator.connection
-    call = ("Cutover/DestroyVm", api_pb2.DestroyVmRequest(id=locator.vm_id), api_pb2.DestroyVmReply)
+    request = api_pb2.DestroyVmRequest(id=locator.vm_id, needs_decision=info.needs_decision)
+    call = ("Cutover/DestroyVm", request, api_pb2.DestroyVmReply)
     deadline = time.monotonic() + connection.timeout_seconds
-    has_unanswered_copy = is_lost = False
+    has_unanswered_copy = False
+    is_lost = info.needs_decision
     while True:
         try:
             if is_lost:

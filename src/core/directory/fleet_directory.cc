@@ -286,7 +286,7 @@ RequestHandle FleetDirectory::DestroyLostVm(VmId vm, DirectoryStatusCallback don
     const records::VmRecord& record = snapshot->stored.record;
     if (record.state() == records::VmRecord::DESTROYED) return done(absl::OkStatus());
     if (snapshot->view.IsUnknown()) return done(CreateUnknownVmError(snapshot->view));
-    if (!snapshot->view.IsLost()) {
+    if (!snapshot->view.IsLost() && !snapshot->view.NeedsDecision()) {
       return done(absl::FailedPreconditionError(fmt::format(
           "VM '{}' is not lost: a host that may hold it is not fenced", record.spec().name())));
     }

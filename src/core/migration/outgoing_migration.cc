@@ -526,6 +526,13 @@ void OutgoingMigration::FreeSealedCopy() {
   End(v1::MIGRATION_OUTCOME_COMPLETED, "");
 }
 
+void OutgoingMigration::DiscardSealedCopy() {
+  RecordCopyStatistics();
+  context_.vms.Remove(attempt_.GetId().vm);
+  context_.router.GetRoutes().MarkGone(attempt_.GetId().vm);
+  End(v1::MIGRATION_OUTCOME_ABORTED, "the VM was destroyed while it was suspended");
+}
+
 void OutgoingMigration::RecordCopyStatistics() {
   if (!precopy_) return;
   summary_.set_longest_throttle_us(

@@ -130,6 +130,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
     return timeline_.gate != kNever || timeline_.settlement != kNever;
   }
   void FreeSealedCopy() override;
+  void DiscardSealedCopy() override;
   void OnRecorded() override { owner_.OnAttemptRecorded(); }
   void RecordCopyStatistics();
   void End(v1::MigrationOutcome outcome, const std::string& reason);

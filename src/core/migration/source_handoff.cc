@@ -211,7 +211,11 @@ void SourceHandoff::OnView(const VmView& view) {
   // A stale read can show an earlier attempt, whose destination is another incarnation.
   const bool is_destination_fenced =
       view.is_destination_fenced && view.record.attempt_epoch() == attempt_.GetId().epoch;
-  if (verdict == Verdict::kSettled || verdict == Verdict::kLater) {
+  if (view.record.was_lost() && view.record.epoch() < attempt_.GetId().epoch) {
+    // An operator has destroyed the VM in place of a decision.
+    Enter(State::kFinished);
+    listener_.DiscardSealedCopy();
+  } else if (verdict == Verdict::kSettled || verdict == Verdict::kLater) {
     context_.counters.Add(Counter::kCopiesFreedByDirectory);
     listener_.OnSettlementRead();
     FreeCopy();

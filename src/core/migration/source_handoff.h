@@ -25,6 +25,7 @@ class SourceHandoffListener {
   // Exactly one of these is called, once.
   virtual void ResumeOnSource(v1::MigrationOutcome outcome, const std::string& reason) = 0;
   virtual void FreeSealedCopy() = 0;
+  virtual void DiscardSealedCopy() = 0;
 
   // The record says how the attempt ended.
   virtual void OnRecorded() = 0;

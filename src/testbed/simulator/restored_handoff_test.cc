@@ -1,4 +1,5 @@
 // Handoffs that overlap an outage or a restore of the directory.
+#include "directory/transitions.h"
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {
@@ -118,6 +119,21 @@ TEST_F(RestoredHandoffTest, HandoffThatIsSealedThroughoutTheReportEndsInAnEmptyD
   const int owner = WaitForOwner(guest_);
   ASSERT_NE(owner, -1);
   EXPECT_EQ(GetWorld().ReadVm(guest_)->record.owner().name(), GetHost(owner).GetName());
+}
+
+TEST_F(RestoredHandoffTest, CopyStopsOnceAnotherHostHasClaimedAHigherEpoch) {
+  const VmView view = GetWorld().ReadVm(guest_).value();
+  const records::VmRecord record =
+      CreateIdleRecord(view.record.spec(), GetHost(kDestination).GetRef(), 2, view.generation.id);
+  RequestHandle write;
+  GetWorld().GetOperator().Post([&] {
+    write = GetWorld().GetOperatorStore().Commit(
+        {.on_success = {StoreOperation::Put(GetVmKey(guest_), record.SerializeAsString())}},
+        [](const auto& /*result*/) {});
+  });
+  RunFor(11s);
+  EXPECT_TRUE(GetHost(kSource).GetCore().IsEmpty());
+  EXPECT_EQ(GetHost(kSource).GetCore().GetCounters().Get(Counter::kDuplicatesStopped), 1);
 }
 
 TEST_F(RestoredHandoffTest, DestructionDoesNotWaitForAnAttemptThatARestoreHasReopened) {
