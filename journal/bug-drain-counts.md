@@ -14,3 +14,6 @@ remaining VM is not safe to reboot. A VM that left before a drain began is not i
 Cost: one byte for each VM in a manifest, and about 30 bytes for each drain in a report. After a `migrate`, `safe_to_reboot` waits for one more write.
 
 Tests: `DrainCountTest` in `src/core/drain/drain_count_test.cc`.
+
+A later model-run test found that a new drain of a host that had exited on SIGTERM counted the moves of its earlier drain. Such a host never reports under the new drain, and the status fell back
+to the counts of another one. It now takes only the remaining work from those. Test: `NewDrainOfAHostThatHasExitedOmitsItsEarlierMoves`.

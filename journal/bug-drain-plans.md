@@ -5,6 +5,7 @@ Found by independent, model-run tests of the operator's tools and of the guards.
 | how it showed | cause | fix |
 | --- | --- | --- |
 | "Fits" for a host that a running drain was about to fill | That drain's VMs took no memory once their planned host was no candidate | They are placed again first |
+| "Meets its deadline" for a host that kept the `--bandwidth` of its running drain | The plan used only the settings of the request | It uses those that each host would get, and checks their deadline too |
 | A native guest was planned onto a host that always refuses it | Placement knew neither the guest's processor features nor the host's | Both are reported, and 0.4 runs no native guest |
 | "Fits" for 7,000 VMs and room for 6,800 | The report was cut at a size limit, with no mark | It counts the rest by their requirements. If even those overflow, the plan has a blocker |
 | A host with 8,500 anti-affinity groups could never report or drain | Its records exceeded a transaction | Each part has a limit. Admission still knows every group |

@@ -14,3 +14,6 @@ Cost: one write for each host of such a cordon. Commands that race for one host 
 such protection.
 
 Tests: the `Late...` tests in `drain_answer_test.cc`, and `test_uncordon_whose_client_gave_up_does_not_undo_a_later_drain`.
+
+A second model-run test of the operator's tools found another trigger. A `drain` timed out, `drain cancel` found no drain and so wrote nothing, and the late request then emptied its host. A pause or cancel
+of all drains now writes one key, and a start that was issued before that is refused in the same way. Test: `LateDrainDoesNotStartAfterACancelThatFoundNone`.

@@ -90,7 +90,8 @@ absl::StatusOr<int> RunDryRun(ClusterClient& client, const DrainArguments& argum
   auto plan = client.CallAnyHost<v1::DrainPlan>(arguments.GetStartRequest());
   if (!plan.ok()) return plan.status();
   // A host of version 0.4.0 omits this check.
-  CheckPlanDeadline(arguments.settings, GetUnixMilliseconds(), *plan);
+  CheckPlanDeadline(arguments.settings,
+                    GetUnixMilliseconds() + static_cast<int64_t>(plan->estimated_ms()), *plan);
   if (is_json) {
     PrintJson(ConvertToJson(*plan));
   } else {

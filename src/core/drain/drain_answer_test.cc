@@ -59,6 +59,17 @@ TEST_F(DrainAnswerTest, LateCancelDoesNotEndALaterDrain) {
   EXPECT_EQ(WaitForDrain(id).state(), v1::DRAIN_STATE_COMPLETED);
 }
 
+TEST_F(DrainAnswerTest, LateDrainDoesNotStartAfterACancelThatFoundNone) {
+  for (const auto action : {Update::ACTION_CANCEL, Update::ACTION_PAUSE}) {
+    const auto start = Issue(SelectHosts({"r0h0"}));
+    UpdateDrains(action);
+
+    EXPECT_TRUE(absl::IsOutOfRange(fleet_.Call(&DrainClient::StartDrain, start).status()));
+    EXPECT_FALSE(GetAgent().IsCordoned());
+  }
+  EXPECT_TRUE(fleet_.Call(&DrainClient::StartDrain, Issue(SelectHosts({"r0h0"}))).ok());
+}
+
 TEST_F(DrainAnswerTest, FencedHostRecordsNoCommand) {
   FakeFleet::Host& host = fleet_.GetHost("r0h1");
   const auto client = DrainClient::Create({.timers = host.client.GetTimers(),

@@ -26,6 +26,44 @@ SnapshotQuery QueryAllHosts(const DrainSnapshot& /*snapshot*/) {
   return query;
 }
 
+SnapshotQuery QueryDrainsAndInterruption(const DrainSnapshot& snapshot) {
+  SnapshotQuery query = QueryDrains(snapshot);
+  query.gets.push_back(StoreOperation::Get(std::string(kInterruptionKey)));
+  return query;
+}
+
+bool IsInterruption(const v1::UpdateDrainsRequest& request) {
+  return request.action() == v1::UpdateDrainsRequest::ACTION_PAUSE ||
+         request.action() == v1::UpdateDrainsRequest::ACTION_CANCEL;
+}
+
+bool InterruptsAllDrains(const v1::UpdateDrainsRequest& request) {
+  return request.id() == 0 && IsInterruption(request);
+}
+
+DrainQuery ReadUpdatedDrains(const v1::UpdateDrainsRequest& request) {
+  DrainQuery query = ReadDrains(request.id());
+  if (InterruptsAllDrains(request)) query.front() = QueryDrainsAndInterruption;
+  return query;
+}
+
+absl::StatusOr<v1::DrainPlan> CreatePlan(const DrainSnapshot& snapshot,
+                                         const v1::StartDrainRequest& request,
+                                         int64_t now_unix_ms) {
+  CUTOVER_RETURN_IF_ERROR(ValidateSettings(request.settings()));
+  const auto names = ResolveHosts(snapshot, request);
+  if (!names.ok()) return names.status();
+  const DrainPlanner planner(snapshot, *names, *names, request);
+  v1::DrainPlan plan = planner.DescribePlan();
+  CheckPlanDeadline(request.settings(), now_unix_ms + static_cast<int64_t>(plan.estimated_ms()),
+                    plan);
+  for (const std::string& name : *names) {
+    CheckPlanDeadline(PredictSettings(snapshot, name, request.settings(), now_unix_ms),
+                      now_unix_ms + planner.EstimateSourceMs(name), plan);
+  }
+  return plan;
+}
+
 // Reads every drain, then every host, then the reports that DrainPlanner needs. A drain that starts
 // after the first read takes this one's id, so no plan that is written has missed its hosts.
 DrainQuery ReadFleet(const v1::StartDrainRequest& request) {
@@ -37,7 +75,7 @@ DrainQuery ReadFleet(const v1::StartDrainRequest& request) {
     }
     return query;
   };
-  return {QueryDrains, QueryAllHosts, query_reports};
+  return {QueryDrainsAndInterruption, QueryAllHosts, query_reports};
 }
 
 std::set<std::string> ListHostsBehind(const DrainSnapshot& snapshot) {
@@ -83,9 +121,7 @@ absl::Status ListStoppingHosts(const DrainSnapshot& snapshot,
     }
   }
   response.mutable_stopping_hosts()->Add(names.begin(), names.end());
-  const bool is_interruption = request.action() == v1::UpdateDrainsRequest::ACTION_PAUSE ||
-                               request.action() == v1::UpdateDrainsRequest::ACTION_CANCEL;
-  if (names.empty() || has_other_work || !is_interruption) return absl::OkStatus();
+  if (names.empty() || has_other_work || !IsInterruption(request)) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "host {} was asked to stop, so its drain cannot be paused or cancelled", *names.begin()));
 }
@@ -116,6 +152,7 @@ absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
   }
   CUTOVER_RETURN_IF_ERROR(ListStoppingHosts(snapshot, request, response));
   for (const uint64_t id : response.ids()) UpdateDrain(snapshot, id, request, now_unix_ms);
+  snapshot.is_interruption_written = InterruptsAllDrains(request);
   return response;
 }
 
@@ -143,13 +180,8 @@ class DrainClientImpl final : public DrainClient {
   void PlanDrain(const v1::StartDrainRequest& request, Callback<v1::DrainPlan> done) override {
     RunQuery<v1::DrainPlan>(
         ReadFleet(request),
-        [this, request](DrainSnapshot& snapshot) -> absl::StatusOr<v1::DrainPlan> {
-          CUTOVER_RETURN_IF_ERROR(ValidateSettings(request.settings()));
-          const auto names = ResolveHosts(snapshot, request);
-          if (!names.ok()) return names.status();
-          v1::DrainPlan plan = DrainPlanner(snapshot, *names, *names, request).DescribePlan();
-          CheckPlanDeadline(request.settings(), environment_.get_unix_ms(), plan);
-          return plan;
+        [this, request](const DrainSnapshot& snapshot) {
+          return CreatePlan(snapshot, request, environment_.get_unix_ms());
         },
         std::move(done), CreateDestinationSurvey(environment_, request, /*is_dry_run=*/true));
   }
@@ -188,7 +220,7 @@ class DrainClientImpl final : public DrainClient {
     RunEdit<v1::UpdateDrainsResponse>(
         {.id = CommandId::FromRequest(request),
          .issue_revision = request.issue_revision(),
-         .query = ReadDrains(request.id()),
+         .query = ReadUpdatedDrains(request),
          .depends_on_unchanged_hosts = true,
          .list_pending_hosts =
              [request](const DrainSnapshot& snapshot) {

@@ -170,7 +170,7 @@ absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::s
     return absl::ResourceExhaustedError(fmt::format(
         "{} drains still have cordoned hosts; uncordon the hosts that are done", kMaxOpenDrains));
   }
-  const uint64_t id = snapshot.drains.empty() ? 1 : snapshot.drains.rbegin()->first + 1;
+  const uint64_t id = snapshot.GetNextDrainId();
   records::DrainRecord& record = snapshot.drains[id].record;
   record.set_format_version(kRecordFormatVersion);
   record.set_id(id);
@@ -288,6 +288,11 @@ absl::StatusOr<std::set<std::string>> ResolveHosts(const DrainSnapshot& snapshot
 absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
                                                         const v1::StartDrainRequest& request,
                                                         int64_t now_unix_ms) {
+  snapshot.interruption_revision = snapshot.interruption_revision.value_or(0);
+  if (request.issue_revision() != 0 && snapshot.interruption_revision > request.issue_revision()) {
+    return absl::OutOfRangeError(fmt::format(
+        "all drains were paused or cancelled after issue_revision {}", request.issue_revision()));
+  }
   const absl::StatusOr<std::set<std::string>> names = ResolveHosts(snapshot, request);
   if (!names.ok()) return names.status();
   const DrainEntry* joined = FindJoinableDrain(snapshot, *names);
@@ -309,6 +314,14 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
   response.set_id(*id);
   response.set_was_joined(joined != nullptr);
   return response;
+}
+
+v1::DrainSettings PredictSettings(const DrainSnapshot& snapshot, const std::string& host_name,
+                                  const v1::DrainSettings& requested, int64_t now_unix_ms) {
+  HostEntry host{.directive = snapshot.GetHost(host_name).directive};
+  Restart(snapshot, host, now_unix_ms);
+  MergeSettings(host, requested, now_unix_ms);
+  return host.directive.settings();
 }
 
 void UpdateDrain(DrainSnapshot& snapshot, uint64_t id, const v1::UpdateDrainsRequest& request,

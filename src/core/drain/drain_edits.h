@@ -27,10 +27,14 @@ absl::Status CheckMembersHaveReported(const DrainSnapshot& snapshot, const Drain
 absl::StatusOr<std::set<std::string>> ResolveHosts(const DrainSnapshot& snapshot,
                                                    const v1::StartDrainRequest& request);
 
-// `snapshot` holds the drains, and what DrainPlanner needs.
+// `snapshot` holds the drains, kInterruptionKey, and what DrainPlanner needs.
 absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
                                                         const v1::StartDrainRequest& request,
                                                         int64_t now_unix_ms);
+
+// What StartOrJoinDrain would give the host, which keeps the settings of its other drains.
+v1::DrainSettings PredictSettings(const DrainSnapshot& snapshot, const std::string& host_name,
+                                  const v1::DrainSettings& requested, int64_t now_unix_ms);
 
 // `snapshot` holds the records and reports of the drain's hosts.
 void UpdateDrain(DrainSnapshot& snapshot, uint64_t id, const v1::UpdateDrainsRequest& request,

@@ -134,5 +134,21 @@ TEST_F(DrainPlanTest, VmTakesAnyRoomOnceItsHostIsFenced) {
   EXPECT_TRUE(fleet_.RunUntil([&] { return CountVms("r0h1") == 0; }, 60s));
 }
 
+TEST_F(DrainPlanTest, CountsTheLimitsOfAHostsRunningDrain) {
+  fleet_.AddRack(0, 2);
+  fleet_.AddRack(1, 1);
+  fleet_.CreateVms("r0h0", 3, 64 * kMiB);
+  settings_.set_max_in_flight(1);
+  settings_.set_bandwidth_bytes_per_second(kMiB);
+  settings_.set_deadline_unix_ms(fleet_.GetUnixMs() + 60'000);
+  StartDrain(SelectHosts({"r0h0"}));
+
+  v1::StartDrainRequest request = SelectRack(0);
+  EXPECT_GE(PlanDrain(request).estimated_ms(), 128'000);
+  EXPECT_FALSE(PlanDrain(request).fits());
+  request.mutable_settings()->set_bandwidth_bytes_per_second(64 * kMiB);
+  EXPECT_TRUE(PlanDrain(request).fits());
+}
+
 }  // namespace
 }  // namespace cutover

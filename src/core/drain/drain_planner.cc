@@ -98,9 +98,11 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
   PatchLevel newest_level;
   for (const std::string& name : source_names_) {
     const HostEntry& host = snapshot.hosts.at(name);
+    v1::DrainSettings settings = host.directive.settings();
+    settings.MergeFrom(request.settings());
     sources_.push_back(
         {ListWaitingVms(host), GetLowerLimit(host.usage.bandwidth_bytes_per_second(),
-                                             request.settings().bandwidth_bytes_per_second())});
+                                             settings.bandwidth_bytes_per_second())});
     if (const uint32_t omitted_count = CountOmittedVms(host); omitted_count > 0) {
       v1::PlannedMove& omission = omissions_.emplace_back();
       omission.set_vm(kUnlistedName);
@@ -152,6 +154,13 @@ v1::DrainPlan DrainPlanner::DescribePlan() const {
   plan.set_fits(plan.blockers().empty());
   EstimateTime(plan);
   return plan;
+}
+
+int64_t DrainPlanner::EstimateSourceMs(const std::string& name) const {
+  const PlacementSource& source =
+      sources_.at(std::ranges::lower_bound(source_names_, name) - source_names_.begin());
+  return std::llround(
+      1e3 * GetTransferSeconds(source.GetTotalBytes(), source.bandwidth_bytes_per_second));
 }
 
 void DrainPlanner::EstimateTime(v1::DrainPlan& plan) const {

@@ -26,6 +26,9 @@ class DrainPlanner {
   // The result of a dry run.
   v1::DrainPlan DescribePlan() const;
 
+  // The time that the link of that source needs.
+  int64_t EstimateSourceMs(const std::string& name) const;
+
   // Each source's share, by name.
   std::map<std::string, records::EvacuationPlan> BuildEvacuationPlans() const;
 

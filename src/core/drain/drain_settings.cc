@@ -58,9 +58,9 @@ bool HasDeadlinePassed(const v1::DrainSettings& settings, int64_t now_unix_ms) {
   return settings.deadline_unix_ms() != 0 && now_unix_ms >= settings.deadline_unix_ms();
 }
 
-void CheckPlanDeadline(const v1::DrainSettings& settings, int64_t now_unix_ms,
+void CheckPlanDeadline(const v1::DrainSettings& settings, int64_t end_unix_ms,
                        v1::DrainPlan& plan) {
-  if (!HasDeadlinePassed(settings, now_unix_ms + static_cast<int64_t>(plan.estimated_ms()))) return;
+  if (!HasDeadlinePassed(settings, end_unix_ms)) return;
   plan.set_will_miss_deadline(true);
   plan.set_fits(false);
 }

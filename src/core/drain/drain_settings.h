@@ -21,7 +21,7 @@ absl::Status ValidateSettings(const v1::DrainSettings& settings);
 
 bool HasDeadlinePassed(const v1::DrainSettings& settings, int64_t now_unix_ms);
 
-// Marks `plan` as not fitting if it would end after the deadline.
-void CheckPlanDeadline(const v1::DrainSettings& settings, int64_t now_unix_ms, v1::DrainPlan& plan);
+// Marks `plan` as not fitting if `end_unix_ms` is after the deadline.
+void CheckPlanDeadline(const v1::DrainSettings& settings, int64_t end_unix_ms, v1::DrainPlan& plan);
 
 }  // namespace cutover

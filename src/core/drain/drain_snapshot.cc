@@ -179,6 +179,10 @@ const HostEntry& DrainSnapshot::GetHost(const std::string& name) const {
 
 absl::Status DrainSnapshot::AddEntry(const KeyValue& entry) {
   const std::string_view key = entry.key;
+  if (key == kInterruptionKey) {
+    interruption_revision = entry.revision;
+    return absl::OkStatus();
+  }
   if (key.starts_with(kDrainKeyPrefix)) {
     DrainEntry drain{.revision = entry.revision};
     CUTOVER_RETURN_IF_ERROR(ParseInto(entry, drain.record));

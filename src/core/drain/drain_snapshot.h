@@ -21,6 +21,8 @@ inline constexpr std::string_view kDirectiveKeyPrefix = "/cutover/directives/";
 inline constexpr std::string_view kUsageKeyPrefix = "/cutover/usage/";
 inline constexpr std::string_view kReportKeyPrefix = "/cutover/reports/";
 inline constexpr std::string_view kManifestKeyPrefix = "/cutover/manifests/";
+// Empty. A pause or cancel of all drains writes it, which supersedes each earlier start.
+inline constexpr std::string_view kInterruptionKey = "/cutover/drain-interruption";
 
 std::string GetDrainKey(uint64_t id);
 std::string GetDirectiveKey(std::string_view host_name);
@@ -124,10 +126,15 @@ struct DrainSnapshot {
   std::map<VmId, records::VmRecord> vms;
   std::map<VmId, Revision> vm_revisions;
   std::vector<v1::AttemptSummary> attempts;
+  // Of kInterruptionKey, if it was read.
+  std::optional<Revision> interruption_revision;
+  bool is_interruption_written = false;
   // That of all the reads, by CombineGenerations; nullopt before the first.
   std::optional<Generation> generation;
 
   Generation GetGeneration() const { return generation.value_or(Generation()); }
+
+  uint64_t GetNextDrainId() const { return drains.empty() ? 1 : drains.rbegin()->first + 1; }
 
   // An empty entry if the host was not read.
   const HostEntry& GetHost(const std::string& name) const;

@@ -147,12 +147,21 @@ std::vector<ConditionalWrite> ListChanges(const DrainSnapshot& snapshot) {
       writes.push_back(BuildDrainWrite(drain));
     }
   }
+  if (snapshot.is_interruption_written) {
+    writes.push_back({StoreOperation::Get(GetDrainKey(snapshot.GetNextDrainId()))});
+    writes.push_back({StoreOperation::Put(std::string(kInterruptionKey), ""),
+                      snapshot.interruption_revision.value_or(0)});
+  }
   return writes;
 }
 
 std::vector<ConditionalWrite> ListConditions(const DrainSnapshot& snapshot,
                                              bool includes_unchanged_hosts) {
   std::vector<ConditionalWrite> conditions;
+  if (snapshot.interruption_revision && !snapshot.is_interruption_written) {
+    conditions.push_back(
+        {StoreOperation::Get(std::string(kInterruptionKey)), *snapshot.interruption_revision});
+  }
   for (const auto& [name, host] : snapshot.hosts) {
     if (!includes_unchanged_hosts || host.IsDirectiveWritten() || !host.IsRegistered()) continue;
     conditions.push_back({StoreOperation::Get(GetDirectiveKey(name)), host.directive_revision});
