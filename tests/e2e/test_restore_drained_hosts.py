@@ -3,7 +3,7 @@
 import signal
 
 from harness import wait_until
-from known_issues import assert_promise, expect_violation
+from known_issues import assert_promise
 from partition_harness import run_in_namespace
 from restore_harness import repeat_until_success
 
@@ -30,8 +30,6 @@ def test_drain_fails_for_the_host(fleet):
     fleet.run("drain", "patched", "--deadline", "20s", expected_status=1)
 
 
-@expect_violation("After a restore, `drain status` can show the backup's `safe_to_reboot` for a "
-                  "host that runs VMs and has not yet reached etcd; `host list` asks the host.")
 @run_in_namespace
 def test_status_does_not_show_the_host_as_safe(fleet):
     restore_backup_of_stopped_host(fleet)

@@ -2,13 +2,11 @@
 
 import time
 
-from known_issues import assert_promise, expect_violation
+from known_issues import assert_promise
 from partition_harness import run_in_namespace
 from restore_harness import REPAIR_SECONDS, LateRepair, list_lost_vms, poll_until
 
 
-@expect_violation("A live VM is declared lost, and its peers lose their channels, if its host "
-                  "reaches a restored etcd late and its previous host has restarted.")
 @run_in_namespace
 def test_restart_of_previous_host_does_not_make_a_live_vm_lost(fleet):
     repair = LateRepair(fleet, is_new_host_in_backup=True)
@@ -18,8 +16,6 @@ def test_restart_of_previous_host_does_not_make_a_live_vm_lost(fleet):
     repair.assert_vm_survives()
 
 
-@expect_violation("A second daemon with a live host's name fences that host, which drops its VMs, "
-                  "if the host reaches a restored etcd more than 8 s late.")
 @run_in_namespace
 def test_duplicate_daemon_does_not_fence_a_live_host(fleet):
     repair = LateRepair(fleet, is_new_host_in_backup=False)

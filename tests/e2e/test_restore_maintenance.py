@@ -3,7 +3,7 @@
 import time
 
 from harness import wait_until
-from known_issues import assert_promise, expect_violation
+from known_issues import assert_promise
 from partition_harness import run_in_namespace
 from restore_harness import (REPAIR_SECONDS, LateRepair, list_vms, poll_until, repeat_until_success,
                              try_command)
@@ -31,8 +31,6 @@ def test_host_stays_safe_to_reboot_after_a_restore(fleet):
     assert_promise(state == "running on first", f"after the reboot of second, web is {state}")
 
 
-@expect_violation("Repeating a dead host's fence after a restore declares a VM that had left it "
-                  "lost, if the VM's new host has not yet reached etcd.")
 @run_in_namespace
 def test_repeated_fence_does_not_make_a_live_vm_lost(fleet):
     repair = LateRepair(fleet, is_new_host_in_backup=False)

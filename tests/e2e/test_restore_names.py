@@ -3,7 +3,7 @@
 import time
 
 from harness import open_channel, wait_until
-from known_issues import assert_promise, expect_violation
+from known_issues import assert_promise
 from partition_harness import API_PORT, MEMBERS, run_in_namespace
 from restore_harness import (REPAIR_SECONDS, assert_success, list_vms, poll_until,
                              repeat_until_success, try_command)
@@ -23,8 +23,6 @@ def erase_vm_records(fleet):
     return web, peer
 
 
-@expect_violation("A client that cannot reach its VM's host during a restore gets a final "
-                  "`vm_destroyed` for a live VM that is newer than the backup.")
 @run_in_namespace
 def test_client_of_a_live_vm_outlasts_a_restore(fleet):
     web, _ = erase_vm_records(fleet)
@@ -40,8 +38,6 @@ def test_client_of_a_live_vm_outlasts_a_restore(fleet):
     assert_success(web, 40)
 
 
-@expect_violation("For a few seconds after a restore, a call that names a live peer that is newer "
-                  "than the backup fails with `unknown_vm`.")
 @run_in_namespace
 def test_name_of_a_live_peer_resolves_throughout_a_restore(fleet):
     _, peer = erase_vm_records(fleet)
@@ -54,8 +50,6 @@ def test_name_of_a_live_peer_resolves_throughout_a_restore(fleet):
         time.sleep(0.05)
 
 
-@expect_violation("A VM that is created just after a restore, with the name of a live VM that the "
-                  "backup lacks, loses that name for good.")
 @run_in_namespace
 def test_vm_that_is_created_before_the_repair_keeps_its_name(fleet):
     fleet.start_etcd()
