@@ -4,7 +4,7 @@ import math
 from dataclasses import replace
 from itertools import takewhile
 
-from history import Command, Fault, Migration, Observation, group_by
+from history import Command, Fault, Listing, Migration, Observation, group_by
 
 
 def list_host_commands(history):
@@ -16,6 +16,8 @@ def list_host_commands(history):
         if verb == "drain" and get_cordon_change(command):
             commands += [replace(command, arguments=[verb, host, *rest[len(hosts):]])
                          for host in hosts]
+        elif command.arguments[:2] == ["host", "uncordon"]:
+            commands += [replace(command, arguments=[verb, "uncordon", host]) for host in hosts[1:]]
         else:
             commands.append(command)
     return commands
@@ -47,8 +49,19 @@ def get_expiry_time(history, answer, host, is_cordoned):
           if get_cordon_change(command) == (host, not is_cordoned)
           and (command.end > answer.start or command.exit_status == 1 and not command.result)),
         *(fault.start for fault in history.select(Fault) if fault.end > answer.start
-          and (fault.kind == "restore" or (fault.detail, fault.nodes) == ("SIGTERM", [host])))],
+          and (fault.detail, fault.nodes) == ("SIGTERM", [host])),
+        *(restore.start for restore in history.list_restores() if restore.end > answer.start
+          and may_revert_cordon(history, restore, host))],
         default=math.inf)
+
+
+def may_revert_cordon(history, restore, host):
+    """A host restores its own cordon, unless it ends before it has done so."""
+    recovery_end = min((item.end for item in history.select(Listing)
+                        if item.start > restore.end and item.exit_status == 0), default=math.inf)
+    return any(fault.kind in ("kill", "safe_reboot") and fault.nodes == [host]
+               and fault.start < recovery_end and restore.start < fault.end
+               for fault in history.select(Fault))
 
 
 def select_events(events, start, end):

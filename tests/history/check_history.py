@@ -40,6 +40,8 @@ def parse_arguments(arguments):
                         help="independent fault injectors, besides the drains and safe reboots")
     parser.add_argument("--client-faults", type=int, default=1,
                         help="injectors that kill, pause and cut off clients")
+    parser.add_argument("--restores", action="store_true",
+                        help="also restore etcd from backups, at any moment of the other faults")
     parser.add_argument("--old-bin-directory", type=os.path.abspath,
                         help="the programs of a release, on which the hosts start")
     parser.add_argument("--native-pairs", type=int, help="pairs of native guests that run at once",
@@ -89,6 +91,7 @@ def count_events(history):
         "commands": len(history.select(Command)),
         "unknown_results": sum(not command.is_definite for command in history.select(Command)),
         "late_copies": dict(collections.Counter(copy.method for copy in history.select(LateCopy))),
+        "restores": len(history.list_restores()),
         "client_faults": sum(fault.is_client_fault for fault in history.select(Fault)),
         "faults": dict(collections.Counter(fault.kind for fault in history.select(Fault))),
     }

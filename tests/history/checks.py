@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from answer_checks import find_answer_violations
 from command_checks import find_command_violations
 from console_checks import find_console_violations
-from history import (Call, Command, Failure, Fault, FinalState, History, Migration, Observation,
+from history import (Call, Command, Failure, Fault, FinalState, Migration, Observation,
                      format_client_node, group_by)
 from listing_checks import find_listing_violations
 from notification_checks import find_notification_violations
@@ -22,17 +22,7 @@ class Violation:
     evidence: list
 
 
-def remove_stale_answers(history):
-    """Until the hosts have repaired a restored directory, what it says of a VM may be old."""
-    restores = [fault for fault in history.select(Fault) if fault.kind == "restore"]
-    return History(
-        event for event in history.events
-        if not isinstance(event, (Observation, Migration))
-        or not any(fault.start < event.end and event.start < fault.end for fault in restores))
-
-
 def find_violations(history):
-    history = remove_stale_answers(history)
     return [Violation(check, evidence)
             for find in (find_reply_violations, find_notification_violations,
                          find_memory_violations, find_ownership_violations,
@@ -46,6 +36,18 @@ def get_loss_reports(history):
     """Return the first `lost` observation of each VM."""
     observations = sorted(history.select(Observation), key=lambda item: -item.end)
     return {item.vm: item for item in observations if item.state == "lost"}
+
+
+def get_erasure_time(history, observations):
+    """Return when the first restore began after which no host claimed the observed VM."""
+    claim_time = max((item.start for item in observations if item.state != "lost"), default=0)
+    return min((item.start for item in history.list_restores() if item.start > claim_time),
+               default=math.inf)
+
+
+def list_unrecorded_vms(history):
+    """Return the lost VMs whose record a restore may have erased."""
+    return get_loss_reports(history).keys() if history.list_restores() else set()
 
 
 def get_kills(history, report, kind):
@@ -76,16 +78,20 @@ def find_reply_violations(history):
                   for vm in get_loss_reports(history)}
     killed_nodes = {fault.nodes[0] for fault in history.select(Fault)
                     if fault.kind == "client_kill"}
+    unrecorded_vms = list_unrecorded_vms(history)
     for call in history.select(Call):
         if call.error == "client_killed" and format_client_node(call.client) in killed_nodes:
             continue
         if call.reply is None:
             yield "unanswered_call", call
-        elif call.error == "vm_lost":
+        elif call.error == "vm_lost" or (call.error == "vm_destroyed"
+                                         and call.vm in unrecorded_vms):
             if call.end < loss_times.get(call.vm, math.inf):
                 yield "false_vm_lost", call
         elif not call.is_expected and not (
-                call.end > loss_times.get(call.peer, math.inf) and is_peer_loss_reply(call)):
+                call.end > loss_times.get(call.peer, math.inf) and is_peer_loss_reply(call)
+                or call.error == "unknown_vm" and call.end > loss_times.get(
+                    unrecorded_vms and call.request.get("remote") or None, math.inf)):
             yield "unexpected_reply", call
 
 
@@ -119,6 +125,11 @@ def find_ownership_violations(history):
                 for item in history.select(Migration) if item.exit_status and "host" in item.result]
     for observations in group_by(history.select(Observation) + refusals,
                                  lambda item: item.vm).values():
+        erasure_time = get_erasure_time(history, [item for item in observations
+                                                  if item.state != "not moved"])
+        # The record of a dead VM stays as the backup has it.
+        observations = [item for item in observations
+                        if item.end < erasure_time or item.state not in ("lost", "not moved")]
         owners = {}
         for item in observations:
             if owners.setdefault(item.epoch, item).host != item.host:
@@ -137,16 +148,28 @@ def find_ownership_violations(history):
 def find_migration_violations(history):
     owners = {(item.vm, item.epoch): item for item in history.select(Observation)
               if item.state == "running"}
+    unrecorded_vms = list_unrecorded_vms(history)
     for migration in history.select(Migration):
         has_moved = migration.result.get("moved", False)
         attempt = migration.result.get("attempt") or {}
         owner = owners.get((migration.vm, attempt.get("destination_epoch")))
+        if migration.exit_status == 2 and migration.vm in unrecorded_vms:
+            continue
         if migration.exit_status != (0 if has_moved else 1):
             yield "wrong_exit_status", migration
         elif has_moved and migration.destination not in (None, migration.result["host"]):
             yield "wrong_destination", migration
         elif owner and attempt["outcome"] in ("aborted", "reclaimed"):
             yield "aborted_attempt_ran", migration, owner
+
+
+def is_destroyed_or_killed(history, report, alive_time):
+    """A backup's record does not name the host that last ran the VM, nor show its destroy."""
+    return any(fault.kind == "kill" and not fault.nodes[0].startswith("etcd")
+               and alive_time < fault.end and fault.start < report.end
+               for fault in history.select(Fault)) or any(
+        command.arguments == ["vm", "destroy", report.vm] and command.start < report.end
+        for command in history.select(Command))
 
 
 def find_loss_violations(history):
@@ -170,6 +193,9 @@ def find_loss_violations(history):
         is_every_host_killed &= any(fault.end > listed_time for fault in kills + early_reboots)
         if alive_time > report.end:
             yield "resurrected", report, *last_success
+        elif report.end > get_erasure_time(history, observations[vm]):
+            if not is_destroyed_or_killed(history, report, max(alive_time, listed_time)):
+                yield "unexplained_loss", report, *last_success
         elif not is_every_host_killed or all(kill.exit_time < alive_time for kill in kills):
             reboots = [reboot for reboot in reboots if reboot.exit_time > alive_time]
             check = "lost_by_safe_reboot" if reboots else "unexplained_loss"
@@ -186,7 +212,7 @@ def find_final_state_violations(history):
         yield ("no_final_state",)
     # find_command_violations checks the VMs that operators destroy.
     observed_names = {item.vm for item in history.select(Observation)} - {
-        command.vm for command in history.select(Command)}
+        command.vm for command in history.select(Command)} - list_unrecorded_vms(history)
     for state in history.select(FinalState):
         if not is_settled(state):
             yield "unsettled_final_state", state

@@ -15,6 +15,8 @@ EVIDENCE_COUNT = 8
 # The id of a drain that no reply or reading has named.
 UNSEEN_ID = -1
 DESTROYED = "destroyed"
+# A VM that was destroyed after a backup is lost once that is restored.
+REVIVED = "revived"
 RESTING_STATES = ("running", "lost")
 
 
@@ -118,7 +120,7 @@ def model_host_command(command, host, drain_ids):
     match command.arguments:
         case ["host", "cordon", name] if name == host:
             return lambda state: [replace(state, is_cordoned=True)]
-        case ["host", "uncordon", name] if name == host:
+        case ["host", "uncordon", *names] if host in names:
             return lambda state: [HostState(highest_drain_id=state.highest_drain_id)]
         case ["drain", name, *_] if name == host:
             return lambda state: start_drain(state, command, drain_ids)
@@ -138,7 +140,11 @@ def model_host_reading(reading, host):
 
 
 def find_drain_violations(history):
-    commands, readings = history.select(Command), history.select(Reading)
+    """P6 does not hold across a restore, which also reverts drains."""
+    restore_time = min((item.start for item in history.list_restores()), default=math.inf)
+    commands = [item if item.end < restore_time else replace(item, exit_status=1, result=None)
+                for item in history.select(Command) if item.start < restore_time]
+    readings = [item for item in history.select(Reading) if item.end < restore_time]
     for host in (setup.drained_host for setup in history.select(Setup)):
         drain_ids = {item.value["id"] for item in readings if item.subject == "drain" and item.value
                      } | {item.result["id"] for item in commands
@@ -163,12 +169,17 @@ def model_vm_command(command):
             case ["vm", "create", _, "--host", host, *_]:
                 return [host] if state is None else []
             case ["migrate", _, "--to", host]:
-                return [host] if is_present else []
+                return [host] if is_present and state != REVIVED else []
             case ["vm", "destroy", _]:
                 return [DESTROYED] if is_present else []
         is_at_rest = command.result and command.result["state"] in RESTING_STATES
-        return [state] if not is_at_rest or state == command.result["host"] else []
+        return [state] if not is_at_rest or is_location(
+            state, command.result["host"], command.result["state"]) else []
     return apply
+
+
+def is_location(state, host, vm_state):
+    return state == host or (state, vm_state) == (REVIVED, "lost")
 
 
 def find_vm_violations(history):
@@ -179,8 +190,11 @@ def find_vm_violations(history):
         operations = [Operation(item, model_vm_command(item), item.is_definite)
                       for item in commands[vm] if item.is_definite or "show" not in item.arguments]
         operations += [
-            Operation(item, lambda state, host=item.host: [state] if state == host else [])
+            Operation(item, lambda state, item=item: [state] * is_location(state, item.host,
+                                                                           item.state))
             for item in observations[vm] if item.state in RESTING_STATES]
+        operations += [Operation(item, lambda state: [REVIVED] * (state == DESTROYED), False)
+                       for item in history.list_restores()]
         for final_state in history.select(FinalState):
             if all(item["name"] != vm for item in final_state.vms):
                 operations.append(Operation(
@@ -208,6 +222,8 @@ def find_fence_violations(history):
                 yield "live_host_fenced", fence
             restart_time = min((item.start for item in commands if item.start >= fence.end
                                 and item.arguments == ["cluster", "restart", host]), default=0)
+            restart_time = min([restart_time, *(item.start for item in history.list_restores()
+                                                if item.end > fence.start)])
             for reading in readings:
                 if (fence.end < reading.start and reading.end < restart_time
                         and host not in reading.value["fenced"]):

@@ -359,6 +359,12 @@ def retry_command(run, *arguments):
     wait_until(lambda: run.record_command(*arguments).exit_status == 0, f"{arguments} succeeds")
 
 
+def repeat_erased_drain(run, host):
+    if run.has_restored:
+        run.record_command("drain", host, "--detach")
+        time.sleep(0.2)
+
+
 def patch_host(run, rng, host):
     choice = rng.random()
     if choice < 0.2:
@@ -371,7 +377,8 @@ def patch_host(run, rng, host):
             retry_command(run, "drain", host, "--detach")
         elif choice < 0.7:
             run.record_command("drain", host)
-        wait_until(lambda: reboot_if_safe(run, host), f"{host} is safe to reboot")
+        wait_until(lambda: reboot_if_safe(run, host) or repeat_erased_drain(run, host),
+                   f"{host} is safe to reboot")
     retry_command(run, "host", "uncordon", host)
 
 

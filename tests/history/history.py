@@ -53,7 +53,10 @@ class Call:
 
 @dataclass
 class Observation:
-    """One VM in the output of `vm list`, or of a `migrate` that moved it."""
+    """One VM in the output of `vm list`, or of a `migrate` that moved it.
+
+    A VM that a listing lacks after a restore counts as lost, with no host and epoch 0.
+    """
 
     vm: str
     host: str
@@ -223,6 +226,9 @@ class History:
 
     def select(self, event_type):
         return [event for event in self.events if isinstance(event, event_type)]
+
+    def list_restores(self):
+        return [fault for fault in self.select(Fault) if fault.kind == "restore"]
 
     def write(self, path):
         with open(path, "w") as file:

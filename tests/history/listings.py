@@ -12,7 +12,7 @@ OVERLAP_SECONDS = 5
 
 def observe_vms(run):
     """Return the listed VMs, or None."""
-    start, was_restoring = run.history.get_time(), run.is_restoring
+    start, known_vms = run.history.get_time(), run.get_live_vms()
     try:
         output = run.cluster.run("vm", "list", "--json", expected_status=None)
     except subprocess.TimeoutExpired:
@@ -28,9 +28,14 @@ def observe_vms(run):
             continue
         run.history.add(Observation(vm["name"], vm["host"], vm["epoch"], vm["state"], start, end,
                                     vm.get("destination")))
-        if vm["name"] in run.vms and not (was_restoring or run.is_restoring):
+        if vm["name"] in run.vms:
             run.vms[vm["name"]].host = vm["host"]
             run.vms[vm["name"]].is_lost |= vm["state"] == "lost"
+    if vms is not None and run.has_restored:
+        names = {vm["name"] for vm in vms}
+        for vm in (vm for vm in known_vms if vm.name not in names):
+            run.history.add(Observation(vm.name, "", 0, "lost", start, end))
+            vm.is_lost = True
     return vms
 
 

@@ -50,9 +50,8 @@ def create_pair(run, rng):
 
 def replace_broken_pairs(run, rng, pair_count):
     while not run.stop_load.wait(0.05):
-        with run.creation_lock:
-            if sum(follower.is_pair_intact for follower in run.followers) < 2 * pair_count:
-                run.followers += create_pair(run, rng)
+        if sum(follower.is_pair_intact for follower in run.followers) < 2 * pair_count:
+            run.followers += create_pair(run, rng)
 
 
 def audit_console(run, follower):

@@ -1,7 +1,7 @@
 """Operators' procedures, each with the fault that is most likely to make its answer wrong.
 
-They run one at a time, under the guests' load and with no other fault, because fences and restores
-have preconditions. They only record: the checks judge the answers.
+They run one at a time, under the guests' load and with no other fault, because each
+sets up one situation. They only record: the checks judge the answers.
 """
 
 import contextlib
@@ -14,15 +14,13 @@ from concurrent.futures import ThreadPoolExecutor
 import faults
 import resource_limits
 from harness import CUTOVERD, fill_memory, wait_until
-from history import Command, Observation, record_fault
+from history import Command, Observation
+from restores import record_restore, save_backup
 from sessions import Session, UnexpectedReply, Vm
-from test_directory_recovery import erase_disk, restore_backup, run_etcdctl
 from test_upgrade import install_daemon
 
 # A mebibyte takes 2 s to leave or enter a probe host.
 PROBE_BANDWIDTH = "512KiB/s"
-# The wait of the documented procedure.
-REPAIR_SECONDS = 30
 
 
 def create_slow_vm(run, host, size_mebibytes=1, is_recorded=True):
@@ -216,58 +214,33 @@ def destroy_lost_namesake(run, name):
             run.cluster.run("vm", "destroy", name, "--id", lost_id[1])
 
 
-@contextlib.contextmanager
-def restore_directory(run, backup, duplicate_host):
-    """Start a second daemon of `duplicate_host` while etcd is down.
-
-    After the block, wait until the records agree with the hosts, or for the documented time.
-    """
-    pids = {host: run.cluster.get_pid(host) for host in run.all_hosts}
-
-    def is_repaired():
-        hosts = run.run_command("host", "list")[1] or []
-        return pids == {host["name"]: host["pid"] for host in hosts
-                        if host["state"] in ("ready", "cordoned")}
-
-    with record_fault(run, "restore", run.members):
-        run.is_restoring = True
-        for member in run.members:
-            erase_disk(run.cluster, member)
-        duplicate = run.cluster.spawn(
-            "--config", run.cluster.get_node_directory(duplicate_host) / "config.toml",
-            program=CUTOVERD)
-        restore_backup(run.cluster, backup)
-        restart_time = time.monotonic()
-        yield
-        wait_until(lambda: is_repaired() or time.monotonic() > restart_time + REPAIR_SECONDS,
-                   "the hosts have repaired their records")
-        run.is_restoring = False
-    duplicate.kill()
-
-
 def restore_an_old_backup(run, rng):
-    """Since the backup, a name was reused, a host was rebooted and a migration has begun."""
+    """Since the backup, a name was reused, a host was rebooted and a migration has begun.
+
+    A second daemon of the rebooted host starts while etcd is down.
+    """
     cluster, (first_host, second_host) = run.cluster, rng.sample(run.probe_hosts, 2)
     namesake = Vm(f"namesake{next(run.id_counter)}", rng.randbytes(64).hex())
-    backup = cluster.directory / f"backup{next(run.id_counter)}"
     cluster.create_vm(namesake.name, first_host)
     # Its pre-copy outlasts the restart of etcd.
     name = create_slow_vm(run, first_host, 5)
-    # A client cannot find a VM that has no record yet, so the load creates none meanwhile.
-    with run.creation_lock:
-        run_etcdctl(cluster, run.members[0], "snapshot", "save", backup)
+    backup = wait_until(lambda: save_backup(run, run.members[0]), "a backup is saved")
+    cluster.run("vm", "destroy", namesake.name)
+    cluster.create_vm(namesake.name, second_host)
+    with contextlib.suppress(UnexpectedReply), Session(run, namesake) as session:
+        session.call("write_memory", address=0, hex=namesake.contents)
+        faults.patch_host(run, rng, rebooted_host := rng.choice(run.hosts))
+        with record_slow_migration(run, name, second_host), record_restore(run, backup):
+            duplicate = cluster.spawn(
+                "--config", cluster.get_node_directory(rebooted_host) / "config.toml",
+                program=CUTOVERD)
+        wait_for_listing(run, [name])
+        duplicate.kill()
+        run.record_command("vm", "destroy", name)
+        faults.kill_and_restart(run, first_host, "kill", 0)
+        destroy_lost_namesake(run, namesake.name)
+        session.call("read_memory", address=0, length=64, expected=[{"hex": namesake.contents}])
         cluster.run("vm", "destroy", namesake.name)
-        cluster.create_vm(namesake.name, second_host)
-        with contextlib.suppress(UnexpectedReply), Session(run, namesake) as session:
-            session.call("write_memory", address=0, hex=namesake.contents)
-            faults.patch_host(run, rng, rebooted_host := rng.choice(run.hosts))
-            with contextlib.ExitStack() as repair, record_slow_migration(run, name, second_host):
-                repair.enter_context(restore_directory(run, backup, rebooted_host))
-            run.record_command("vm", "destroy", name)
-            faults.kill_and_restart(run, first_host, "kill", 0)
-            destroy_lost_namesake(run, namesake.name)
-            session.call("read_memory", address=0, length=64, expected=[{"hex": namesake.contents}])
-            cluster.run("vm", "destroy", namesake.name)
 
 
 PROCEDURES = {procedure.__name__: procedure for procedure in (

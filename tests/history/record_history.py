@@ -15,6 +15,7 @@ import faults
 import native_guests
 import operators
 import procedures
+import restores
 import scripts
 from checks import is_settled
 from harness import Cluster, run_program, wait_until
@@ -73,9 +74,8 @@ def create_vm(run, rng, observers):
 
 def replace_lost_vms(run, rng, vm_count, observers):
     while not run.stop_load.wait(0.05):
-        with run.creation_lock:
-            if len(run.get_live_api_vms()) < vm_count:
-                create_vm(run, rng, observers)
+        if len(run.get_live_api_vms()) < vm_count:
+            create_vm(run, rng, observers)
 
 
 def migrate_vms(run, rng):
@@ -152,11 +152,15 @@ def run_workload(run, options):
         injectors.start(faults.inject_faults)
     for _ in range(options["client_faults"]):
         injectors.start(client_faults.inject_client_faults)
+    if options["restores"]:
+        injectors.start(restores.inject_restores)
     time.sleep(options["duration"])
     for stop, workers in ((run.stop_faults, injectors), (run.stop_operators, commands)):
         stop.set()
         workers.join()
-    faults.retry_command(run, "host", "uncordon", run.drained_host)
+    # A host that was down during a restore has the backup's cordon.
+    faults.retry_command(run, "host", "uncordon", run.drained_host,
+                         *(run.hosts if run.has_restored else ()))
     operators.destroy_remaining_probe_vms(run)
     commands.start(run_procedures, options["procedures"] or list(procedures.PROCEDURES),
                    options["procedure_rounds"])

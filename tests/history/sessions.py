@@ -42,9 +42,7 @@ class Run:
         # Spare hosts take none of `vms`, and only procedures kill them.
         self.spare_hosts, self.all_hosts = spare_hosts, hosts + spare_hosts
         self.drained_host, *self.probe_hosts = spare_hosts
-        self.probe_vm, self.followers, self.is_restoring = None, [], False
-        # Held while the load creates a VM.
-        self.creation_lock = threading.Lock()
+        self.probe_vm, self.followers, self.has_restored = None, [], False
         # Held during a drain of one of `hosts`.
         self.patch_lock = threading.Lock()
         self.stop_faults, self.stop_operators, self.stop_load, self.stop_observers = (
@@ -148,8 +146,9 @@ class Session(contextlib.AbstractContextManager):
             return {"ok": False, "error": "client_killed"}
         # A client that starts after its VM is lost reports that on standard error.
         message = self.guest.process.stderr.read()
-        return {"ok": False, "error": "vm_lost" if "lost" in message else "client_exited",
-                "message": message}
+        error = ("vm_lost" if "lost" in message else
+                 "vm_destroyed" if self.guest.process.wait() == 2 else "client_exited")
+        return {"ok": False, "error": error, "message": message}
 
     def update_allocations(self, call):
         if call.op in ("allocate_port", "bind") and call.is_ok:

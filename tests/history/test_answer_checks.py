@@ -38,14 +38,15 @@ def find_checks(events):
             for violation in find_violations(History([*events, FinalState([], vms)]))]
 
 
+STALE_LOSS = [make_observation(1, "v", "a", 2), RESTORE, make_observation(2.2, "v", "b", 1, "lost")]
+
 GOOD_HISTORIES = {
     "uncordoned": [CORDON, make_command(2, "host uncordon h"), ADMISSION],
     "unknown_uncordon": [make_command(0, "host uncordon h", exit_status=1), CORDON, ADMISSION],
     "unknown_cordon": [make_command(1, "host cordon h", exit_status=1), ADMISSION],
-    "cordon_erased": [CORDON, RESTORE, ADMISSION],
+    "cordon_erased": [CORDON, Fault("kill", ["h"], 1.9, 2.8, 2), RESTORE, ADMISSION],
     "terminated": [UNCORDON, Fault("safe_reboot", ["h"], 2, 4, detail="SIGTERM"), REFUSAL],
-    "stale_during_restore": [make_observation(1, "v", "a", 2), RESTORE,
-                             make_observation(2.2, "v", "b", 1, "lost")],
+    "lost_on_the_backups_host": [*STALE_LOSS, Fault("kill", ["a"], 1.5, 4, 1.6)],
     "loss_reported": make_drain(1, ["v"], 1),
     "lost_after_return": [*make_drain(0, [], 2)[:3], make_command(10, "host uncordon h"),
                           Fault("kill", ["h"], 11, 12, 11.1),
@@ -56,6 +57,7 @@ GOOD_HISTORIES = {
 
 BAD_HISTORIES = {
     "admitted_while_cordoned": [[make_command(0, "host uncordon h"), CORDON, ADMISSION],
+                                [CORDON, RESTORE, ADMISSION],
                                 [make_command(1, "drain h --detach", {"id": 1}), ADMISSION]],
     "refused_while_uncordoned": [[UNCORDON, REFUSAL]],
     "vm_on_safe_host": [[SAFE, make_observation(2, "v", "h")],
@@ -69,8 +71,10 @@ BAD_HISTORIES = {
     "wrong_drain_losses": [make_drain(0, ["v"], 1), make_drain(1, ["v", "w"], 0)],
     "drain_total_too_low": [make_drain(1, ["v"], 0)],
     "epoch_decreased": [[make_observation(1, "v", "b", 2), REFUSAL],
-                        [make_observation(1, "v", "b", 2), RESTORE, make_observation(3, "v", "a")]],
-    "unexplained_loss": [[Fault("kill", ["a"], 1, 2, 1.1), make_observation(3, "v", "a"),
+                        [make_observation(1, "v", "b", 2), RESTORE, make_observation(3, "v", "a")],
+                        [*STALE_LOSS[:2], make_observation(2.2, "v", "b")]],
+    "unexplained_loss": [STALE_LOSS, [*STALE_LOSS, Fault("safe_reboot", ["a"], 1.5, 4, 1.6)],
+                         [Fault("kill", ["a"], 1, 2, 1.1), make_observation(3, "v", "a"),
                           make_observation(4, "v", "a", state="lost")]],
     "console_line_lost_or_repeated": [make_consoles("1 sent 7", "1 sent 7"),
                                       make_consoles("2 received 8")],

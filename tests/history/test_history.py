@@ -16,6 +16,7 @@ PROCEDURE_OPTIONS = "--duration 0 --hosts 4 --vms 4 --procedures"
 RUNS = {
     "faults": ("--duration 28 --procedure-rounds 0 --client-faults 0", "late_copies"),
     "clients": ("--duration 28 --procedure-rounds 0 --concurrent-faults 1", "client_faults"),
+    "restores": ("--duration 45 --procedure-rounds 0 --client-faults 0 --restores", "restores"),
     "restore": (f"{PROCEDURE_OPTIONS} restore_an_old_backup", "procedures"),
     "losses": (f"{PROCEDURE_OPTIONS} kill_both_sides_before_the_record "
                "kill_both_sides_before_the_reply kill_a_side_of_a_drain", "procedures"),
