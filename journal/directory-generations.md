@@ -64,7 +64,7 @@ fenced, and `vm destroy` ends it. That adds no step to a restore, and replaces "
 11. **A host restores its own directive** if the stored one is older than the one that it enforces, and applies none until it has reported. A command for a host that has neither reported nor been fenced is UNAVAILABLE.
     Usage records and drain reports carry the generation, and `safe_to_reboot` and `drained` need the present one.
 12. **A starting host** attaches like any other. It registers if the directory is open, or once it has been attached to the generation for 8 s, over a predecessor that is missing, fenced or proved dead.
-    So a fleet can start with some machines off, and a new host can serve the fences of a fleet that is gone.
+    So a fleet can start with some machines off, and a new host can serve the fences of a fleet that is gone. It then delays its readiness until the opening, for at most 2 s beyond the earliest one.
     Two daemons of one name that start in the same second draw the same incarnation, and today both can serve after a restore. So a host compares `registration_id` too: one that finds
     another's under its own incarnation exits if it holds no VM, and otherwise takes the record back, which makes the other exit. If both hold VMs, both raise an alert and admit none.
     A host on loopback makes a *cold start* if `LocalIncarnations` shows no running daemon of that cluster, and each recorded host is fenced or proved dead. It waits 0.5 s for a voucher, and nobody waits the 8 s.

@@ -9,6 +9,8 @@
 #include "base/check.h"
 #include "base/host_port.h"
 #include "daemon/wall_clock.h"
+#include "directory/directory_opener.h"
+#include "directory/recovery.h"
 #include "directory/registration_guard.h"
 #include "etcd/blocking_directory.h"
 #include "etcd/process_identity.h"
@@ -20,6 +22,7 @@ namespace {
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kEndpointTimeout = 2s;
 constexpr Duration kEndpointRetryInterval = 20ms;
+constexpr Duration kOpeningTimeout = 2s;
 constexpr Duration kLogInterval = 5s;
 
 // True if `bound` is one address of this machine and `advertised` is another of the same kind, as
@@ -85,6 +88,29 @@ class WaitLog {
 void DispatchFor(EventLoop& loop, Duration duration) {
   const TimePoint deadline = loop.Now() + duration;
   while (loop.Now() < deadline && !loop.IsStopped()) loop.WaitAndDispatch(deadline);
+}
+
+// A registration is often the last report that a recovery awaits, as at a cluster's first start.
+// The host would otherwise announce itself just before it can create a VM.
+void WaitForOpening(EventLoop& loop, StoreClient& client, FleetDirectory& fleet) {
+  const auto get_attachment = [&client] { return client.GetStore().GetAttachment(); };
+  if (get_attachment().generation.is_open) return;
+  TimePoint deadline = loop.Now() + kOpeningTimeout;
+  const RequestHandle listing =
+      fleet.ListHosts([&](const absl::StatusOr<std::vector<HostView>>& hosts) {
+        const auto delays_opening = [](const HostView& host) {
+          return !host.is_fenced && IsLegacyHost(host);
+        };
+        const Attachment attachment = get_attachment();
+        if (hosts.ok() && !attachment.generation.is_cold_start &&
+            std::ranges::any_of(*hosts, delays_opening)) {
+          deadline =
+              std::max(deadline, attachment.start_time + kLegacyRecoveryDuration + kOpeningTimeout);
+        }
+      });
+  while (!get_attachment().generation.is_open && loop.Now() < deadline && !loop.IsStopped()) {
+    loop.WaitAndDispatch(deadline);
+  }
 }
 
 bool IsColdStart(const DaemonConfig& config, const std::vector<HostView>& hosts) {
@@ -194,6 +220,8 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, Store
     if (result->ok()) {
       CUTOVER_RETURN_IF_ERROR(
           local_incarnations.PublishIncarnation(session->GetSelf().incarnation));
+      wait_log.SetNextReason("the directory is recovering");
+      WaitForOpening(loop, client, session->GetFleetDirectory());
       return session;
     }
     if (!absl::IsFailedPrecondition(*result)) return *result;

@@ -184,15 +184,42 @@ def test_start_names_a_missing_etcd_permission(start_cluster):
     wait_for_log_message(cluster, "r0h0", "permission denied")
 
 
-def test_full_etcd_is_named_until_it_has_space(cluster):
-    cluster.create_vm("web", "r0h0")
-    run_etcdctl(cluster, "etcd0", "put", "large", input_text="x" * MEBIBYTE)
-    run_etcdctl(cluster, "etcd0", "defrag")
+def restart_etcd_with_small_quota(cluster):
     manifest = cluster.directory / "cluster.json"
     manifest.write_text(manifest.read_text().replace(
         '"--logger=zap"', f'"--logger=zap", "--quota-backend-bytes={MEBIBYTE}"'))
     cluster.kill("etcd0")
     cluster.run("cluster", "restart", "etcd0")
+
+
+def free_etcd_space(cluster):
+    deletion = json.loads(run_etcdctl(cluster, "etcd0", "del", "large", "-w", "json").stdout)
+    run_etcdctl(cluster, "etcd0", "compact", "--physical", deletion["header"]["revision"])
+    run_etcdctl(cluster, "etcd0", "defrag")
+    run_etcdctl(cluster, "etcd0", "alarm", "disarm")
+
+
+def wait_for_vm_creation(cluster, name, host):
+    wait_until(lambda: cluster.run("vm", "create", name, "--host", host, "--memory", "1MiB",
+                                   expected_status=None).returncode == 0, f"{name} is created")
+
+
+def test_hosts_name_the_quota_of_an_etcd_that_restarts_full(cluster):
+    run_etcdctl(cluster, "etcd0", "put", "large", input_text="x" * MEBIBYTE)
+    run_etcdctl(cluster, "etcd0", "defrag")
+    restart_etcd_with_small_quota(cluster)
+    wait_until(lambda: "quota" in cluster.run("vm", "list", expected_status=1).stderr,
+               "a read names the quota")
+    assert cluster.read_metrics("r0h0")["cutover_directory_available"] == 0
+    free_etcd_space(cluster)
+    wait_for_vm_creation(cluster, "web", "r0h0")
+
+
+def test_full_etcd_is_named_until_it_has_space(cluster):
+    restart_etcd_with_small_quota(cluster)
+    wait_for_vm_creation(cluster, "web", "r0h0")
+    # The refusal raises the alarm, which then refuses every write.
+    run_etcdctl(cluster, "etcd0", "put", "large", input_text="x" * MEBIBYTE, expected_status=1)
 
     error = cluster.run("migrate", "web", "--to", "r0h1", expected_status=1).stderr
     assert "not yet known" in error and "quota" in error
@@ -202,10 +229,7 @@ def test_full_etcd_is_named_until_it_has_space(cluster):
     assert cluster.read_metrics("r0h0")["cutover_directory_available"] == 0
     wait_for_log_message(cluster, "r1h1", "quota")
 
-    deletion = json.loads(run_etcdctl(cluster, "etcd0", "del", "large", "-w", "json").stdout)
-    run_etcdctl(cluster, "etcd0", "compact", "--physical", deletion["header"]["revision"])
-    run_etcdctl(cluster, "etcd0", "defrag")
-    run_etcdctl(cluster, "etcd0", "alarm", "disarm")
+    free_etcd_space(cluster)
     wait_until(lambda: cluster.get_vm("web")["host"] == "r0h1", "web has moved")
     wait_until(lambda: cluster.get_hosts()["r1h1"]["state"] == "ready", "r1h1 is ready")
     assert cluster.read_metrics("r0h0")["cutover_directory_available"] == 1
