@@ -73,7 +73,7 @@ void HostRing::Join() {
   for (const Order order : {Order::kAscending, Order::kDescending}) {
     join.on_success.push_back(PutIndexKey(order, self_.name));
     for (const HostView& host : successors_) {
-      join.on_success.push_back(PutIndexKey(order, host.record.ref().name()));
+      if (!host.is_fenced) join.on_success.push_back(PutIndexKey(order, host.record.ref().name()));
     }
   }
   Commit(std::move(join), join_, [this](const TransactionResult& result) {
@@ -102,14 +102,31 @@ void HostRing::ReadRecords(const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     read.on_success.push_back(StoreOperation::Get(GetHostKey(name)));
   }
-  Commit(std::move(read), read_, [this](const TransactionResult& result) {
-    successors_.clear();
-    for (const StoreOperationResult& get : result.results) {
-      if (get.entries.empty()) continue;
-      if (const auto host = DecodeHost(get.entries.front()); host.ok())
-        successors_.push_back(*host);
+  Commit(std::move(read), read_, [this](const TransactionResult& result) { OnRecords(result); });
+}
+
+// Fenced hosts leave the index, or else retired ones could be all that precede a new host.
+void HostRing::OnRecords(const TransactionResult& result) {
+  std::erase_if(successors_, [](const HostView& host) { return !host.is_fenced; });
+  if (successors_.size() > kSuccessorCount) {
+    successors_.erase(successors_.begin(), successors_.end() - kSuccessorCount);
+  }
+  Transaction removal;
+  for (const StoreOperationResult& get : result.results) {
+    const auto host = DecodeHost(get.entries.empty() ? KeyValue() : get.entries.front());
+    if (!host.ok()) continue;
+    const std::string& name = host->record.ref().name();
+    std::erase_if(successors_,
+                  [&](const HostView& old) { return old.record.ref().name() == name; });
+    successors_.push_back(*host);
+    if (!host->is_fenced) continue;
+    removal.compares.push_back(Compare::RevisionEquals(GetHostKey(name), get.entries[0].revision));
+    for (const Order order : {Order::kAscending, Order::kDescending}) {
+      removal.on_success.push_back(StoreOperation::Delete(GetIndexKey(order, name)));
     }
-  });
+  }
+  if (removal.compares.empty()) return;
+  Commit(std::move(removal), read_, [this](const auto& /*result*/) { ReadSuccessors(); });
 }
 
 }  // namespace cutover

@@ -23,6 +23,7 @@ class HostRing {
   // its record. Until then, the copies do not change in a new generation.
   void Join();
 
+  // Also the last few that have left the ring because they are fenced.
   const std::vector<HostView>& GetSuccessors() const { return successors_; }
 
  private:
@@ -30,6 +31,7 @@ class HostRing {
               std::function<void(const TransactionResult&)> done);
   void ReadSuccessors();
   void ReadRecords(const std::vector<std::string>& names);
+  void OnRecords(const TransactionResult& result);
 
   StoreClient& client_;
   HostRef self_;

@@ -283,7 +283,14 @@ void IncomingMigration::OnView(const VmView& view) {
     }
     return;
   }
-  // Rule 5. No other verdict can reach a destination that has run the guest and is not fenced.
+  // Rule 5. An abort reaches a destination that has run the guest only after a rollback that no
+  // host could detect. The source runs the VM then, and ClaimAudit stops a copy that is past the
+  // gate.
+  if (verdict == Verdict::kAborted) {
+    if (state_ == State::kGated) context_.vms.Remove(attempt_.GetId().vm);
+    is_settled_ = true;
+    return Enter(State::kFinished);
+  }
   if (verdict != Verdict::kSettled && verdict != Verdict::kLater) return;
   is_settled_ = true;
   if (state_ == State::kGated) {

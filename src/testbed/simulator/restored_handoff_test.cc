@@ -34,6 +34,20 @@ class RestoredHandoffTest : public TranscriptTest {
     RunFor(10s);
   }
 
+  // What a host's claim leaves after a rollback that no host has detected.
+  void RecordOwner(uint32_t host, Epoch epoch) {
+    const VmView view = GetWorld().ReadVm(guest_).value();
+    const records::VmRecord record =
+        CreateIdleRecord(view.record.spec(), GetHost(host).GetRef(), epoch, view.generation.id);
+    RequestHandle write;
+    GetWorld().GetOperator().Post([&] {
+      write = GetWorld().GetOperatorStore().Commit(
+          {.on_success = {StoreOperation::Put(GetVmKey(guest_), record.SerializeAsString())}},
+          [](const auto& /*result*/) {});
+    });
+    RunFor(100ms);
+  }
+
   MemoryDatabase::Backup backup_;
 };
 
@@ -122,18 +136,21 @@ TEST_F(RestoredHandoffTest, HandoffThatIsSealedThroughoutTheReportEndsInAnEmptyD
 }
 
 TEST_F(RestoredHandoffTest, CopyStopsOnceAnotherHostHasClaimedAHigherEpoch) {
-  const VmView view = GetWorld().ReadVm(guest_).value();
-  const records::VmRecord record =
-      CreateIdleRecord(view.record.spec(), GetHost(kDestination).GetRef(), 2, view.generation.id);
-  RequestHandle write;
-  GetWorld().GetOperator().Post([&] {
-    write = GetWorld().GetOperatorStore().Commit(
-        {.on_success = {StoreOperation::Put(GetVmKey(guest_), record.SerializeAsString())}},
-        [](const auto& /*result*/) {});
-  });
+  RecordOwner(kDestination, 2);
   RunFor(11s);
   EXPECT_TRUE(GetHost(kSource).GetCore().IsEmpty());
   EXPECT_EQ(GetHost(kSource).GetCore().GetCounters().Get(Counter::kDuplicatesStopped), 1);
+}
+
+TEST_F(RestoredHandoffTest, GatedCopyStopsOnceTheSourceHasClaimedAnAbort) {
+  GetFabric().AddFault({&GetWorld().GetMachine(kDestination), &GetDirectory().GetMachine()});
+  KillAtPhase(MigrationPhase::kReleased, kSource);
+  StartMigration(guest_, kDestination);
+  RunUntilPhase(MigrationPhase::kResumed);
+  RecordOwner(kSource, 3);
+  GetFabric().RemoveAllFaults();
+  RunFor(10s);
+  EXPECT_TRUE(GetHost(kDestination).GetCore().IsEmpty());
 }
 
 TEST_F(RestoredHandoffTest, DestructionDoesNotWaitForAnAttemptThatARestoreHasReopened) {
