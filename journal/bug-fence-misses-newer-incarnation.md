@@ -11,4 +11,4 @@
 
 **Cost.** Two index keys for each host, and two reads by each host every 10 s.
 
-**Test.** `test_fence_covers_an_incarnation_that_is_newer_than_the_backup`, and `GenerationReportTest.FenceCoversAnIncarnationThatTheBackupLacks`.
+**Test.** `test_fence_covers_an_incarnation_that_is_newer_than_the_backup`, and `HostReportTest.FenceCoversAnIncarnationThatTheBackupLacks`.

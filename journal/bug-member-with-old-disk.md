@@ -7,4 +7,4 @@
 **Cause and fix.** As in [bug-sealed-source-aborts-after-restore.md](bug-sealed-source-aborts-after-restore.md). No member has run throughout, so no host can vouch for the directory, and a new generation starts.
 If a lagging member has kept running, the two copies can still run until one finds the other's claim; [directory-generations.md](directory-generations.md#what-no-host-can-detect) shows why.
 
-**Test.** `test_sealed_source_does_not_resume_after_a_member_returns_with_an_old_disk`, and `GenerationReportTest.TwoCopiesEndInOneWithoutANewGeneration`.
+**Test.** `test_sealed_source_does_not_resume_after_a_member_returns_with_an_old_disk`, and `HostReportTest.TwoCopiesEndInOneWithoutANewGeneration`.

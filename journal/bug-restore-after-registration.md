@@ -6,4 +6,4 @@
 
 **Fix.** The repair starts before that wait, an early request is kept, and a first report that differs from the registration requests one.
 
-**Test.** `GenerationReportTest.HostRewritesItsRecordBeforeItsFirstReport`.
+**Test.** `HostReportTest.HostRewritesItsRecordBeforeItsFirstReport`.

@@ -59,17 +59,18 @@ fenced, and `vm destroy` ends it. That adds no step to a restore, and replaces "
    `host fence` works during recovery. A host that attaches to an open generation without having reported in it, or registered in it, sets it back to `recovering`.
 9. **A VM is lost** if the directory is open, and each side of its record is fenced or has no claim. To a peer, a missing record in an open directory is a loss too.
    While it recovers, such a VM is `unknown`, and "not found", `vm create` and the destruction of a lost VM are UNAVAILABLE, with the names of the awaited hosts.
-10. **Hosts name each other.** Each knows its 3 successors in the order of the hashes of the names, read again every 10 s. Before it reports, it restores the record, or the higher incarnation, of each of them and of each host in its routes
-    and attempts. It restores only fences that it has read while attached. Such a write also rewrites the key `generation`, whose revision the opening compares. No generation opens within 8 s, for a host that nobody names.
+10. **Hosts name each other.** Each knows its 3 successors in the order of the hashes of the names, from an index under `ring/` that fenced hosts leave. It reads them every 10 s, and when a starting host signals it.
+    Before it reports, it restores the record, the higher incarnation or the fence of each of them. For any other host that it has a link to, it writes a *stub* with only the name, address and incarnation; after 5 s if that host may be an old one,
+    which would never replace it. Such a write also rewrites `recovery/restoration`, whose revision the opening compares. Rewriting `generation` would wake every host each time. No generation opens within 8 s, for a host that nobody names.
 11. **A host restores its own directive** if the stored one is older than the one that it enforces, and applies none until it has reported. A command for a host that has neither reported nor been fenced is UNAVAILABLE.
     Usage records and drain reports carry the generation, and `safe_to_reboot` and `drained` need the present one.
 12. **A starting host** attaches like any other. It registers if the directory is open, or once it has been attached to the generation for 8 s, over a predecessor that is missing, fenced or proved dead.
     So a fleet can start with some machines off, and a new host can serve the fences of a fleet that is gone. It then delays its readiness until the opening, for at most 2 s beyond the earliest one.
     Two daemons of one name that start in the same second draw the same incarnation, and today both can serve after a restore. So a host compares `registration_id` too: one that finds
-    another's under its own incarnation exits if it holds no VM, and otherwise takes the record back, which makes the other exit. If both hold VMs, both raise an alert and admit none.
+    another's under its own incarnation exits if it holds no VM, and otherwise takes the record back, which makes the other exit. If both hold VMs, both claim them, log an error and go on.
     A host on loopback makes a *cold start* if `LocalIncarnations` shows no running daemon of that cluster, and each recorded host is fenced or proved dead. It waits 0.5 s for a voucher, and nobody waits the 8 s.
-13. **Two copies that meet end in one.** A host that runs a VM, and reads a claimed record with a higher epoch, or the same epoch and another owner, seals its copy, keeps it until `vm destroy --copy`, and raises `CutoverVmDuplicate`.
-    A frame or marker from a higher epoch makes it read the record.
+13. **Two copies that meet end in one.** A host reads the record of each VM that it runs when the directory opens, and otherwise of one VM every 10 s. It claims a record that is behind. If it finds another host's claim at the same or a higher
+    epoch, it frees its copy and raises `CutoverVmDuplicate`. The design first kept that copy for an operator, but no command could read it, and it would have held up each drain.
 
 Migrations, drains, cordons and `safe_to_reboot` need only the reports of their own hosts, so they continue while a dead host holds up the opening. With rule 9, a host may replace its stale record at once.
 That removes `kStaleHostRecordDelay`, the leader's lease, `RecordOwnProcess`, `RecordOrphanedAttemptAfterRepair`, `HasMovedSince` and the fence's wait after an outage.
@@ -131,9 +132,9 @@ An earlier implementation verified reads by an audit of all hosts, and left writ
 
 | change | old builds |
 | --- | --- |
-| Keys `generation`, `generation-id` and `attachments/` | Ignore them |
+| Keys `generation`, `generation-id`, `attachments/`, `recovery/` and `ring/` | Ignore them |
 | `VmRecord.owner_generation`, `destination_generation`; `HostRecord.reported_generation`, which is present in every record of a new build; a generation in usage records and reports | Keep them as unknown fields, or drop them when they write a new record. `format_version` stays 1 |
-| `VmState.generation` in FINAL | 0 from an old source, which a destination accepts |
+| `VmState.generation` in FINAL, `writes_claims` in ACCEPT | Absent, by which each side knows that the other is old |
 | `VmInfo.UNKNOWN` | An old client must not get it: send `SUSPENDED` unless the request asks for the new state |
 
 A directory or backup of 0.4.0 or 0.5.0 has no `generation`, so the first new host starts one. The upgrade needs no step. Old hosts neither claim nor report, so:

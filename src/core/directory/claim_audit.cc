@@ -1,5 +1,7 @@
 #include "directory/claim_audit.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 #include <vector>
@@ -12,11 +14,12 @@ constexpr Duration kCheckInterval = 10s;
 }  // namespace
 
 ClaimAudit::ClaimAudit(StoreClient& client, StoreVmDirectory& vms, ReportSource& source,
-                       HostRef self)
+                       HostRef self, std::function<void(const absl::Status&)> on_duplicate)
     : client_(client),
       vms_(vms),
       source_(source),
       self_(std::move(self)),
+      on_duplicate_(std::move(on_duplicate)),
       timer_(client.GetTimers(), [this] { CheckNextVm(); }),
       attachment_watch_(client.GetStore().WatchAttachment([this] { OnAttachmentChange(); })) {
   timer_.StartAfter(kCheckInterval);
@@ -57,6 +60,9 @@ void ClaimAudit::CheckVm(VmId vm) {
 void ClaimAudit::OnClaimResult(VmId vm, const VmView& view) {
   const auto finished = checks_.extract(vm);
   if (IsRunning(vm) && view.record.state() != records::VmRecord::DESTROYED && !IsOwner(view)) {
+    on_duplicate_(absl::DataLossError(
+        fmt::format("VM {} also runs on host {} at epoch {}, so this host drops its copy",
+                    view.record.spec().name(), view.record.owner().name(), view.record.epoch())));
     source_.StopDuplicate(vm, view);
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "directory/report_source.h"
@@ -15,7 +16,8 @@ namespace cutover {
 // otherwise one VM at a time. It has StoreClient's thread.
 class ClaimAudit {
  public:
-  ClaimAudit(StoreClient& client, StoreVmDirectory& vms, ReportSource& source, HostRef self);
+  ClaimAudit(StoreClient& client, StoreVmDirectory& vms, ReportSource& source, HostRef self,
+             std::function<void(const absl::Status&)> on_duplicate);
 
  private:
   void OnAttachmentChange();
@@ -29,6 +31,7 @@ class ClaimAudit {
   StoreVmDirectory& vms_;
   ReportSource& source_;
   HostRef self_;
+  std::function<void(const absl::Status&)> on_duplicate_;
   // As it was last seen open.
   Generation checked_generation_;
   VmId last_checked_vm_{};

@@ -39,8 +39,8 @@ HostView CreateStub(const HostRef& host, const std::optional<HostView>& predeces
 
 }  // namespace
 
-HostReport::HostReport(StoreClient& client, StoreVmDirectory& vms, const ReportSource& source,
-                       Options options)
+HostReporter::HostReporter(StoreClient& client, StoreVmDirectory& vms, const ReportSource& source,
+                           Options options)
     : client_(client),
       vms_(vms),
       source_(source),
@@ -51,20 +51,20 @@ HostReport::HostReport(StoreClient& client, StoreVmDirectory& vms, const ReportS
   OnAttachmentChange();
 }
 
-void HostReport::OnAttachmentChange() {
+void HostReporter::OnAttachmentChange() {
   if (std::exchange(generation_, client_.GetGenerationId()) == generation_) return;
   has_taken_record_back_ = false;
   StartPass();
 }
 
-void HostReport::OnOwnEntry(const std::optional<KeyValue>& entry) {
+void HostReporter::OnOwnEntry(const std::optional<KeyValue>& entry) {
   if (step_ != nullptr || !tasks_.empty()) return;
   if (!entry) return StartPass();
   if (const auto host = DecodeHost(*entry); host.ok() && !IsOwnRecord(*host)) StartPass();
 }
 
 // Without the host's own record, the guard of every other write is false.
-void HostReport::StartPass() {
+void HostReporter::StartPass() {
   tasks_.clear();
   reported_generation_.reset();
   step_ = RestoreHostRecord(
@@ -73,12 +73,12 @@ void HostReport::StartPass() {
       [this] { OnOwnRecordRestored(); });
 }
 
-bool HostReport::IsOwnRecord(const HostView& host) const {
+bool HostReporter::IsOwnRecord(const HostView& host) const {
   return GetIncarnation(host) == GetIncarnation(options_.self) &&
          host.record.registration_id() == options_.self.record.registration_id();
 }
 
-std::optional<HostView> HostReport::PlanOwnRecord(const std::optional<HostView>& stored) {
+std::optional<HostView> HostReporter::PlanOwnRecord(const std::optional<HostView>& stored) {
   if (!stored || GetIncarnation(*stored) < GetIncarnation(options_.self)) return options_.self;
   if (stored->is_fenced || GetIncarnation(*stored) > GetIncarnation(options_.self)) {
     return std::nullopt;
@@ -96,7 +96,7 @@ std::optional<HostView> HostReport::PlanOwnRecord(const std::optional<HostView>&
   return options_.self;
 }
 
-void HostReport::OnOwnRecordRestored() {
+void HostReporter::OnOwnRecordRestored() {
   const RequestHandle finished = std::exchange(step_, nullptr);
   has_taken_record_back_ |= std::exchange(is_taking_record_back_, false);
   if (!reported_generation_) return;
@@ -111,7 +111,7 @@ void HostReport::OnOwnRecordRestored() {
   if (tasks_.empty()) WriteReport();
 }
 
-void HostReport::RestoreSuccessor(const HostView& known) {
+void HostReporter::RestoreSuccessor(const HostView& known) {
   const size_t task_id = next_task_id_++;
   tasks_[task_id] = RestoreHostRecord(
       client_, known.record.ref().name(),
@@ -119,7 +119,7 @@ void HostReport::RestoreSuccessor(const HostView& known) {
       [this, task_id] { FinishTask(task_id); });
 }
 
-void HostReport::RestorePeerHost(const HostRef& host, size_t task_id) {
+void HostReporter::RestorePeerHost(const HostRef& host, size_t task_id) {
   const auto must_wait = std::make_shared<bool>();
   const auto plan = [this, host,
                      must_wait](const std::optional<HostView>& stored) -> std::optional<HostView> {
@@ -141,7 +141,7 @@ void HostReport::RestorePeerHost(const HostRef& host, size_t task_id) {
   });
 }
 
-void HostReport::ClaimCopy(VmId vm, size_t task_id) {
+void HostReporter::ClaimCopy(VmId vm, size_t task_id) {
   // The creation may find the record that it wrote in an earlier generation.
   if (const std::optional<TransitionRequest> claim = source_.GetClaim(vm);
       claim && claim->transition == Transition::kNone) {
@@ -156,12 +156,12 @@ void HostReport::ClaimCopy(VmId vm, size_t task_id) {
       [this, task_id](const VmView& /*view*/) { FinishTask(task_id); });
 }
 
-void HostReport::FinishTask(size_t task_id) {
+void HostReporter::FinishTask(size_t task_id) {
   const auto finished = tasks_.extract(task_id);
   if (tasks_.empty()) WriteReport();
 }
 
-void HostReport::WriteReport() {
+void HostReporter::WriteReport() {
   ring_.Join();
   const auto update = [this](const std::optional<KeyValue>& entry) {
     absl::StatusOr<HostView> host = entry ? DecodeHost(*entry) : absl::NotFoundError("");

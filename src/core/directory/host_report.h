@@ -15,7 +15,7 @@ namespace cutover {
 // Tells each generation of the directory what one host knows: its own record, those of the hosts
 // that it can name, and a claim for each copy of a VM. It then marks its record as reported.
 // journal/directory-generations.md has the argument. It has StoreClient's thread.
-class HostReport {
+class HostReporter {
  public:
   struct Options {
     HostView self;
@@ -24,8 +24,8 @@ class HostReport {
     std::function<void(bool must_stop)> on_duplicate_daemon;
   };
 
-  HostReport(StoreClient& client, StoreVmDirectory& vms, const ReportSource& source,
-             Options options);
+  HostReporter(StoreClient& client, StoreVmDirectory& vms, const ReportSource& source,
+               Options options);
 
   // Takes each entry that a watch shows at the host's key.
   void OnOwnEntry(const std::optional<KeyValue>& entry);

@@ -54,12 +54,13 @@ FleetDirectory& HostSession::GetFleetDirectory() {
 RequestHandle HostSession::EnableReports(ReportSource& source) {
   if (client_.GetGenerationId() == 0 || IsMutated(options_.mutation, Mutation::kNoRecordRepair))
     return nullptr;
-  const auto report = std::make_shared<HostReport>(
+  const auto report = std::make_shared<HostReporter>(
       client_, *vm_directory_, source,
-      HostReport::Options{view_, [this](bool must_stop) { OnDuplicateDaemon(must_stop); }});
+      HostReporter::Options{view_, [this](bool must_stop) { OnDuplicateDaemon(must_stop); }});
   report_ = report;
   return std::make_shared<std::pair<RequestHandle, RequestHandle>>(
-      report, std::make_shared<ClaimAudit>(client_, *vm_directory_, source, GetSelf()));
+      report,
+      std::make_shared<ClaimAudit>(client_, *vm_directory_, source, GetSelf(), options_.on_error));
 }
 
 absl::StatusOr<StoreClient::KeyUpdate> HostSession::PlanRegistration(
@@ -115,7 +116,7 @@ void HostSession::FinishRegistration(const absl::Status& status) {
 // A watch is a hint, but a fence is permanent, so even a stale entry that shows one is right.
 void HostSession::OnOwnEntry(const std::optional<KeyValue>& entry) {
   if (IsIncarnationFenced(entry, view_.record.ref().incarnation())) return ReportFence();
-  if (const std::shared_ptr<HostReport> report = report_.lock()) report->OnOwnEntry(entry);
+  if (const std::shared_ptr<HostReporter> report = report_.lock()) report->OnOwnEntry(entry);
 }
 
 void HostSession::OnDuplicateDaemon(bool must_stop) {

@@ -16,7 +16,7 @@
 namespace cutover {
 
 class DirectoryOpener;
-class HostReport;
+class HostReporter;
 class StoreVmDirectory;
 
 struct HostSessionOptions {
@@ -76,7 +76,7 @@ class HostSession {
   HostSessionOptions options_;
   HostView view_;
   bool has_sent_registration_ = false;
-  std::weak_ptr<HostReport> report_;
+  std::weak_ptr<HostReporter> report_;
   std::unique_ptr<StoreVmDirectory> vm_directory_;
   std::unique_ptr<FleetDirectory> fleet_directory_;
   std::unique_ptr<DirectoryOpener> opener_;
