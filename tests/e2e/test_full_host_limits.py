@@ -8,13 +8,13 @@ import contextlib
 import importlib
 import itertools
 import json
-import signal
 
 import grpc
 import pytest
 
 from harness import MEBIBYTE, TIMEOUT_SECONDS, fill_memory, is_running, read_memory, wait_until
 from limits_harness import disable_overcommit, fill_host, limit_host, open_channels, start_calls
+from test_guest_names import pause_node
 
 TENANTS = ["tenant0", "tenant1", "tenant2"]
 PEERS = [f"peer{index}" for index in range(16)]
@@ -25,15 +25,6 @@ SERVICE = "/cutover.v1.Cutover/"
 
 def format_request(op, **fields):
     return json.dumps({"op": op, **fields}) + "\n"
-
-
-@contextlib.contextmanager
-def pause_node(cluster, node):
-    cluster.send_signal(node, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        cluster.send_signal(node, signal.SIGCONT)
 
 
 class LimitDriver:
