@@ -47,6 +47,6 @@ Limiting the reads in progress was rejected: each idle stream has one, so idle c
 
 ## Not covered
 
-- FINAL is not charged on the source, since the VM is sealed by then. A cut waits until its remainder fits 128 KiB, beside what the link carries in half a handoff's timeout, and until the host's other cuts leave it room in 512 KiB.
+- FINAL is not charged on the source, since the VM is sealed by then. Its budget is 128 KiB, and 512 KiB for all of a host's cuts, but one cut may exceed both if its rounds do not converge.
 - The ids of gone peers are measured but never refused.
 - With `overcommit_memory`, guests that write their pages can still get the host killed.
