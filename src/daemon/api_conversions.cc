@@ -27,7 +27,7 @@ v1::HostInfo ConvertHost(const HostView& host) {
   info.set_pid(record.process().pid());
   info.set_version(record.version());
   info.set_memory_bytes(record.memory_bytes());
-  info.set_is_fenced(host.is_fenced);
+  info.set_is_fenced(host.is_fenced && !host.has_unconfirmed_fence);
   return info;
 }
 

@@ -62,3 +62,25 @@ def test_unclaimed_vm_is_unknown_until_its_host_reports(fleet):
 
     heal()
     wait_until(lambda: [vm["state"] for vm in list_vms(fleet)] == ["running"] * 2, "both VMs run")
+
+
+@run_in_namespace
+def test_fence_in_a_backup_does_not_cover_a_restarted_host(fleet):
+    fleet.start_etcd()
+    fleet.start_hosts("other", "restarted", "dead")
+    fleet.kill("restarted")
+    fleet.run("host", "fence", "restarted")
+    backup = fleet.save_backup()
+    fleet.start_hosts("restarted")
+    # A new process knows no incarnation but its own, and the dead host holds up the opening.
+    fleet.kill("dead")
+    fleet.kill("other")
+    fleet.cut_off_from_etcd("restarted")
+    fleet.restore_etcd(backup)
+    fleet.start_hosts("other")
+    fleet.set_endpoints("other")
+
+    assert fleet.get_hosts()["restarted"]["state"] != "fenced"
+    fleet.run("host", "fence", "restarted", expected_status=1)
+    fleet.run("host", "fence", "dead")
+    assert fleet.get_hosts()["dead"]["state"] == "fenced"

@@ -43,11 +43,14 @@ absl::StatusOr<HostView> DecodeNamedHost(const std::string& name,
                                          const std::optional<KeyValue>& entry,
                                          const Generation& generation = {}) {
   if (!entry) return CreateMissingNameError("host", name, generation);
-  return DecodeHost(*entry);
+  absl::StatusOr<HostView> host = DecodeHost(*entry);
+  if (!host.ok() || !HasUnconfirmedFence(*host, generation)) return host;
+  return CreateRecoveryError(fmt::format("host {} may have restarted since its fence", name));
 }
 
 absl::StatusOr<StoreClient::KeyUpdate> PlanFence(const std::string& name, uint64_t incarnation,
-                                                 const std::optional<KeyValue>& entry) {
+                                                 const std::optional<KeyValue>& entry,
+                                                 GenerationId generation) {
   absl::StatusOr<HostView> host = DecodeNamedHost(name, entry);
   if (!host.ok()) return host.status();
   if (IsIncarnationFenced(entry, incarnation)) return StoreClient::KeyUpdate::Keep();
@@ -55,18 +58,19 @@ absl::StatusOr<StoreClient::KeyUpdate> PlanFence(const std::string& name, uint64
     return absl::NotFoundError(fmt::format("host '{}' has no incarnation {}", name, incarnation));
   }
   host->is_fenced = true;
+  if (generation != 0 && !IsLegacyHost(*host)) host->record.set_reported_generation(generation);
   return StoreClient::KeyUpdate::Put(EncodeHost(*host));
 }
 
 absl::StatusOr<CommandPlan> PlanFenceCommand(const FenceCommand& command, const HostRef& host,
-                                             const ChallengeState& state) {
+                                             const ChallengeState& state, GenerationId generation) {
   if (state.verdict == ChallengeState::Verdict::kAlreadyFenced) return CommandPlan{command.result};
   CUTOVER_RETURN_IF_ERROR(command.check_write());
   if (state.verdict == ChallengeState::Verdict::kAnswered) {
     return CommandPlan{CreateFenceRefusal(host.name, "through etcd")};
   }
   const absl::StatusOr<StoreClient::KeyUpdate> update =
-      PlanFence(host.name, host.incarnation, state.host_entry);
+      PlanFence(host.name, host.incarnation, state.host_entry, generation);
   if (!update.ok()) return CommandPlan{update.status()};
   CommandPlan plan{command.result, state.conditions};
   plan.writes.push_back({StoreOperation::Put(GetHostKey(host.name), update->value),
@@ -161,8 +165,18 @@ RequestHandle FleetDirectory::GetHost(const std::string& name, ResultCallback<Ho
 }
 
 RequestHandle FleetDirectory::ListHosts(ResultCallback<std::vector<HostView>> done) {
+  const auto decode = [this, before = client_.GetStore().GetAttachment().generation](
+                          const std::vector<KeyValue>& entries) {
+    const Generation generation =
+        CombineGenerations(before, client_.GetStore().GetAttachment().generation);
+    absl::StatusOr<std::vector<HostView>> hosts = DecodeHosts(entries);
+    if (!hosts.ok()) return hosts;
+    for (HostView& host : *hosts)
+      host.has_unconfirmed_fence = HasUnconfirmedFence(host, generation);
+    return hosts;
+  };
   return client_.ReadPrefix(std::string(kHostKeyPrefix), timeout_,
-                            ConvertResult<std::vector<KeyValue>>(std::move(done), DecodeHosts));
+                            ConvertResult<std::vector<KeyValue>>(std::move(done), decode));
 }
 
 RequestHandle FleetDirectory::FenceHost(const std::string& name, uint64_t incarnation,
@@ -170,8 +184,8 @@ RequestHandle FleetDirectory::FenceHost(const std::string& name, uint64_t incarn
   if (absl::Status status = ValidateName("host", name); !status.ok()) {
     return FailLater(client_, std::move(done), status);
   }
-  const auto fence = [name, incarnation](const std::optional<KeyValue>& entry) {
-    return PlanFence(name, incarnation, entry);
+  const auto fence = [this, name, incarnation](const std::optional<KeyValue>& entry) {
+    return PlanFence(name, incarnation, entry, client_.GetGenerationId());
   };
   return client_.UpdateKey(GetHostKey(name), GetGuards(), fence, timeout_,
                            ConvertResult<std::optional<KeyValue>>(
@@ -189,10 +203,10 @@ RequestHandle FleetDirectory::RunFenceCommand(const FenceCommand& command,
     }
     return ReadChallenge(
         client_, *command.challenge, timeout_,
-        ConvertResult<ChallengeState>(std::move(on_plan),
-                                      [command, host = command.challenge->host](const auto& state) {
-                                        return PlanFenceCommand(command, host, state);
-                                      }));
+        ConvertResult<ChallengeState>(
+            std::move(on_plan), [this, command, host = command.challenge->host](const auto& state) {
+              return PlanFenceCommand(command, host, state, client_.GetGenerationId());
+            }));
   };
   return RunCommand(
       client_, {command.id, create_plan, GetGuards()}, timeout_,

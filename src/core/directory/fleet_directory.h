@@ -38,6 +38,7 @@ class FleetDirectory {
   explicit FleetDirectory(StoreClient& client, std::optional<HostRef> requester = std::nullopt,
                           Duration timeout = 10s);
 
+  // IsRecoveryError if the host HasUnconfirmedFence.
   [[nodiscard]] RequestHandle GetHost(const std::string& name, ResultCallback<HostView> done);
   // In ascending order of name.
   [[nodiscard]] RequestHandle ListHosts(ResultCallback<std::vector<HostView>> done);

@@ -14,4 +14,11 @@ inline bool IsAwaited(const HostView& host, const Generation& generation) {
          host.record.reported_generation() != generation.id;
 }
 
+// The fence is of an earlier generation, so it may be a backup's, and the host may have restarted
+// since. A fence counts as its host's report.
+inline bool HasUnconfirmedFence(const HostView& host, const Generation& generation) {
+  return host.is_fenced && !generation.is_open && !IsLegacyHost(host) &&
+         host.record.reported_generation() != generation.id;
+}
+
 }  // namespace cutover

@@ -27,6 +27,8 @@ struct HostView {
   records::HostRecord record;
   // Whether the incarnation in `record` is fenced.
   bool is_fenced = false;
+  // Set by FleetDirectory::ListHosts; see HasUnconfirmedFence.
+  bool has_unconfirmed_fence = false;
 
   HostRef GetRef() const { return HostRef::FromProto(record.ref()); }
 };
