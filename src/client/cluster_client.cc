@@ -61,17 +61,15 @@ ClusterClient::ClusterClient(std::filesystem::path directory, ClusterConfig conf
       credentials_(std::move(credentials)),
       rpc_(GetCredentials()) {}
 
-absl::StatusOr<uint64_t> ClusterClient::GetLogSegment() {
-  const auto reply = CallAnyHost<v1::GetLogSegmentReply>(v1::GetLogSegmentRequest());
-  if (!reply.ok()) return reply.status();
-  return reply->log_segment();
+absl::StatusOr<v1::GetLogSegmentReply> ClusterClient::GetLogSegment() {
+  return CallAnyHost<v1::GetLogSegmentReply>(v1::GetLogSegmentRequest());
 }
 
 absl::Status ClusterClient::RepeatWhileSuperseded(
     const std::function<absl::Status(const v1::GetLogSegmentReply&)>& send) {
   const TimePoint deadline = GetSteadyTime() + kSupersededCommandTimeout;
   while (true) {
-    const auto position = CallAnyHost<v1::GetLogSegmentReply>(v1::GetLogSegmentRequest());
+    const auto position = GetLogSegment();
     if (!position.ok()) return position.status();
     const absl::Status status = send(*position);
     if (!absl::IsOutOfRange(status)) return DescribeCommandError(status);

@@ -63,8 +63,8 @@ class ClusterClient {
     return result;
   }
 
-  // CallAnyHost for a request that has `request_id`, `log_segment` and `issue_revision`. It takes
-  // effect at most once.
+  // CallAnyHost for a request that has `request_id`, `log_segment`, `issue_revision` and
+  // `issue_generation`. It takes effect at most once.
   template <typename Reply, typename Request>
   absl::StatusOr<Reply> SendCommand(Request request) {
     absl::StatusOr<Reply> reply;
@@ -76,18 +76,19 @@ class ClusterClient {
     return reply;
   }
 
-  // Sets those three fields and calls `send`, again whenever another command has superseded it.
+  // Sets those four fields and calls `send`, again whenever another command has superseded it.
   template <typename Request>
   absl::Status IssueCommand(Request& request, const std::function<absl::Status()>& send) {
     return RepeatWhileSuperseded([&](const v1::GetLogSegmentReply& position) {
       request.set_request_id(DrawRandomId());
       request.set_log_segment(position.log_segment());
       request.set_issue_revision(position.revision());
+      request.set_issue_generation(position.generation());
       return send();
     });
   }
 
-  absl::StatusOr<uint64_t> GetLogSegment();
+  absl::StatusOr<v1::GetLogSegmentReply> GetLogSegment();
 
  private:
   absl::Status RepeatWhileSuperseded(

@@ -115,7 +115,7 @@ absl::StatusOr<std::vector<std::string>> SelectFenceEndpoints(ClusterClient& cli
 }
 
 absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const HostReport& host,
-                       uint64_t log_segment) {
+                       const v1::GetLogSegmentReply& position) {
   const v1::HostInfo& info = host.status.info();
   // The host that serves the call checks this too, but it may be cut off from a host that runs.
   bool is_responding = host.is_reachable;
@@ -134,7 +134,8 @@ absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const
   request.set_host(info.name());
   request.set_incarnation(info.incarnation());
   request.set_request_id(DrawRandomId());
-  request.set_log_segment(log_segment);
+  request.set_log_segment(position.log_segment());
+  request.set_issue_generation(position.generation());
   return DescribeCommandError(
       rpc.CallFirst<v1::FenceHostReply>(endpoints, request, kFenceTimeout).status());
 }
@@ -205,15 +206,15 @@ absl::StatusOr<v1::HostInfo> GetHost(ClusterClient& client, const std::string& n
 }
 
 std::vector<absl::Status> FenceHosts(ClusterClient& client, const std::vector<HostReport>& hosts) {
-  const absl::StatusOr<uint64_t> log_segment = client.GetLogSegment();
-  std::vector<absl::Status> results(hosts.size(), log_segment.status());
-  if (!log_segment.ok()) return results;
+  const absl::StatusOr<v1::GetLogSegmentReply> position = client.GetLogSegment();
+  std::vector<absl::Status> results(hosts.size(), position.status());
+  if (!position.ok()) return results;
   const absl::StatusOr<std::vector<std::string>> endpoints = SelectFenceEndpoints(client);
   if (!endpoints.ok()) return {hosts.size(), endpoints.status()};
   const size_t thread_count = std::min(hosts.size(), kMaxThreadCount);
   RunOnThreads(client, thread_count, [&](RpcClient& rpc, size_t thread_index) {
     for (size_t index = thread_index; index < hosts.size(); index += thread_count) {
-      results[index] = FenceHost(rpc, *endpoints, hosts[index], *log_segment);
+      results[index] = FenceHost(rpc, *endpoints, hosts[index], *position);
     }
   });
   return results;

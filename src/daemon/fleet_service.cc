@@ -139,6 +139,7 @@ absl::StatusOr<v1::GetLogSegmentReply> FleetService::GetLogSegment(
   v1::GetLogSegmentReply reply;
   reply.set_log_segment(head->segment);
   reply.set_revision(head->store_revision);
+  reply.set_generation(head->generation);
   return reply;
 }
 

@@ -363,12 +363,13 @@ class Client:
             )
             request.request_id = secrets.randbits(64)
             request.log_segment = position.log_segment
+            request.issue_generation = position.generation
             if hasattr(request, "issue_revision"):
                 request.issue_revision = position.revision
             try:
                 return self._repeat_until_confirmed(method, request, reply_type)
             except CutoverError as error:
-                # Another command has changed its hosts meanwhile.
+                # Another command has changed its hosts meanwhile, or the generation has changed.
                 if error.code != "OUT_OF_RANGE" or time.monotonic() >= deadline:
                     raise
 

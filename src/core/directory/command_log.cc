@@ -52,6 +52,12 @@ absl::StatusOr<CommandLogView> DecodeRecordRead(CommandLogView view,
     view.recorded_result = error.ok() ? CommandResult(record->reply()) : error;
     return view;
   }
+  if (view.id.generation != 0 && view.id.generation != view.generation) {
+    return absl::OutOfRangeError(fmt::format(
+        "the directory may have been restored since issue_generation {:016x}, so the command is "
+        "refused: check the state and issue it again",
+        view.id.generation));
+  }
   const uint64_t first_segment = view.id.first_segment;
   const uint64_t oldest_segment = GetOldestSegment(view.segment);
   if (first_segment != 0 && (first_segment < oldest_segment || first_segment > view.segment)) {
@@ -98,13 +104,15 @@ RequestHandle ReadLogHead(StoreClient& store, Duration timeout,
                       [done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
                         if (!result.ok()) return done(result.status());
                         const std::optional<KeyValue> entry = result->GetEntry(0);
-                        if (!entry) return done(CommandLogView{.store_revision = result->revision});
+                        CommandLogView view{.store_revision = result->revision,
+                                            .generation = result->generation.id};
+                        if (!entry) return done(view);
                         const auto head =
                             ParseRecord<records::CommandLogHead>(entry->key, entry->value);
                         if (!head.ok()) return done(head.status());
-                        done(CommandLogView{.segment = head->segment(),
-                                            .head_revision = entry->revision,
-                                            .store_revision = result->revision});
+                        view.segment = head->segment();
+                        view.head_revision = entry->revision;
+                        done(view);
                       });
 }
 

@@ -20,11 +20,11 @@ inline constexpr uint64_t kRetainedLogSegmentCount = 32;
 
 // The same in each copy of one request.
 struct CommandId {
-  // For a request message that has `request_id` and `log_segment`.
+  // For a request message that has `request_id`, `log_segment` and `issue_generation`.
   template <typename Request>
   static CommandId FromRequest(const Request& request) {
-    return {request.request_id(), request.log_segment(),
-            ComputeDigest(request.SerializeAsString())};
+    return {request.request_id(), request.log_segment(), ComputeDigest(request.SerializeAsString()),
+            request.issue_generation()};
   }
   static uint64_t ComputeDigest(std::string_view request_bytes);
 
@@ -34,6 +34,8 @@ struct CommandId {
   uint64_t first_segment = 0;
   // Separates different requests that have one request_id.
   uint64_t request_digest = 0;
+  // The generation in which `first_segment` was read, or 0 if the client does not say.
+  GenerationId generation = 0;
 };
 
 // A serialized reply, or the reason for a refusal.
@@ -49,19 +51,21 @@ struct CommandLogView {
   CommandId id;
   uint64_t segment = 1;
   Revision head_revision = 0;
-  // The store's revision when the head was read.
+  // The store's revision and generation when the head was read.
   Revision store_revision = 0;
+  GenerationId generation = 0;
   bool is_segment_full = false;
   // Set if a copy has finished the command.
   std::optional<CommandResult> recorded_result;
 };
 
-// Sets only `segment` and the revisions.
+// Sets only `segment`, `generation` and the revisions.
 [[nodiscard]] RequestHandle ReadLogHead(StoreClient& store, Duration timeout,
                                         ResultCallback<CommandLogView> done);
 
 // Aborted if the command has no record and the log does not cover `id.first_segment`, since its
-// record may then have been deleted.
+// record may then have been deleted. OutOfRange if it has none and is of another generation, since
+// a restore may have erased its record and those of the commands that followed it.
 [[nodiscard]] RequestHandle ReadCommandLog(StoreClient& store, const CommandId& id,
                                            Duration timeout, ResultCallback<CommandLogView> done);
 

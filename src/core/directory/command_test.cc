@@ -24,9 +24,10 @@ class CommandTest : public DirectoryTest {
             }};
   }
 
-  CommandResult RunToEnd(const Command& command) {
+  CommandResult RunToEnd(const Command& command, StoreClient* client = nullptr) {
+    StoreClient& store = client != nullptr ? *client : host_.client;
     std::optional<CommandResult> result;
-    const RequestHandle request = RunCommand(host_.client, command, 10s, [&](const auto& outcome) {
+    const RequestHandle request = RunCommand(store, command, 10s, [&](const auto& outcome) {
       result = outcome.ok() ? outcome->result : outcome.status();
     });
     RunUntil([&] { return result.has_value(); });
@@ -85,6 +86,24 @@ TEST_F(CommandTest, CopyGetsTheResultUntilItsSegmentIsDeletedAndIsThenRefused) {
 TEST_F(CommandTest, RefusesASegmentThatARestoredLogHasNotReached) {
   EXPECT_TRUE(absl::IsAborted(RunToEnd(CreateCommand({7, 2})).status()));
   EXPECT_EQ(plan_count_, 0);
+}
+
+TEST_F(CommandTest, LateCopyDoesNotRunAgainAfterARestoreHasErasedItsRecord) {
+  StoreClient& client = CreateAttachedHost("a").client;
+  const Command command =
+      CreateCommand({.request_id = 7, .first_segment = 1, .generation = client.GetGenerationId()});
+  const auto restore = [&](const MemoryDatabase::Backup& backup) {
+    const GenerationId generation = client.GetGenerationId();
+    database_.Restore(backup);
+    RunUntil([&] { return client.GetGenerationId() != generation; });
+  };
+  const MemoryDatabase::Backup backup = database_.CreateBackup();
+  ASSERT_EQ(RunToEnd(command, &client).value(), "1");
+  restore(database_.CreateBackup());
+  EXPECT_EQ(RunToEnd(command, &client).value(), "1");
+  restore(backup);
+  EXPECT_TRUE(absl::IsOutOfRange(RunToEnd(command, &client).status()));
+  EXPECT_EQ(plan_count_, 1);
 }
 
 TEST_F(CommandTest, CopyThatWasPausedAcrossASegmentChangeWritesNothing) {

@@ -256,6 +256,21 @@ TEST_F(HostReportTest, TwoCopiesEndInOneWithoutANewGeneration) {
   EXPECT_EQ(second_->claims.size(), 1);
 }
 
+// The write applies to the restored records, in which the name is free, before a new generation.
+TEST_F(HostReportTest, CreationThatCrossesARestoreDoesNotTakeALiveVmsName) {
+  second_->RunVm(kCreated, "web", 1);
+  first_.host.store.SetFault(MemoryStore::Fault::kLoseReplies);
+  std::optional<absl::Status> status;
+  const RequestHandle creation = first_.host.GetVms().CreateVm(
+      CreateSpec(kNamesake, "web"), [&](const absl::Status& result) { status = result; });
+  RunUntil([&] { return database_.Get(GetVmKey(kNamesake)).has_value(); });
+  Restore(database_.CreateBackup());
+  first_.SetCutOff(false);
+  WaitUntilOpen();
+  EXPECT_TRUE(IsRecoveryError(status.value()));
+  EXPECT_EQ(ListVmIds("web"), std::set{kCreated});
+}
+
 TEST_F(HostReportTest, ReportWaitsForACreation) {
   first_.claims[kCreated] = {Transition::kNone};
   Restore({});

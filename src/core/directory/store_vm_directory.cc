@@ -201,16 +201,26 @@ class StoreVmDirectory::CreationCall {
   void RefuseDuringRecovery() {
     Transaction transaction{.on_success = {StoreOperation::Get(GetVmKey(vm_))}};
     transaction.RequireLog();
-    step_ = directory_.client_.Commit(
-        std::move(transaction), kNoTimeout,
-        [this](const absl::StatusOr<TransactionResult>& result) {
-          if (!result.ok()) return StartRound();
-          Finish(
-              IsOwnWrite(result->GetEntry(0))
-                  ? absl::OkStatus()
-                  : CreateRecoveryError(fmt::format("VM {} is not created: its name may be in use",
-                                                    stored_.record.spec().name())));
-        });
+    step_ = directory_.client_.Commit(std::move(transaction), kNoTimeout,
+                                      [this](const absl::StatusOr<TransactionResult>& result) {
+                                        if (!result.ok()) return StartRound();
+                                        Conclude(result->GetEntry(0), CreateNameUnknownError());
+                                      });
+  }
+
+  absl::Status CreateNameUnknownError() const {
+    return CreateRecoveryError(
+        fmt::format("VM {} is not created: its name may be in use", stored_.record.spec().name()));
+  }
+
+  // `entry` is the VM's record. A write of an earlier generation may have crossed a restore, and
+  // taken a name that was free only in the backup, so it is undone.
+  void Conclude(const std::optional<KeyValue>& entry, const absl::Status& refusal) {
+    if (!IsOwnWrite(entry)) return Finish(refusal);
+    if (entry->value == stored_.value) return Finish(absl::OkStatus());
+    step_ = directory_.Apply(
+        {.transition = Transition::kDestroy, .attempt = {vm_, 1}, .spec = stored_.record.spec()},
+        [this](const VmView& /*view*/) { Finish(CreateNameUnknownError()); });
   }
 
   void OnFailedCompare(const TransactionResult& result) {
@@ -219,7 +229,7 @@ class StoreVmDirectory::CreationCall {
     }
     const v1::VmSpec& spec = stored_.record.spec();
     const std::optional<KeyValue> entry = result.GetEntry(1);
-    if (IsOwnWrite(entry)) return Finish(absl::OkStatus());
+    if (IsOwnWrite(entry)) return Conclude(entry, absl::OkStatus());
     const std::optional<KeyValue> shard = result.GetEntry(3);
     if (result.GetEntry(2)) {
       return Refuse(
@@ -252,11 +262,11 @@ class StoreVmDirectory::CreationCall {
         kNoTimeout, [this, refusal](const absl::StatusOr<TransactionResult>& result) {
           if (IsGenerationChange(result.status())) return StartRound();
           if (!result.ok()) return Finish(result.status());
-          Finish(IsOwnWrite(result->GetEntry(0)) ? absl::OkStatus() : refusal);
+          Conclude(result->GetEntry(0), refusal);
         });
   }
 
-  // The write may be of an earlier generation. The host's report then claims the VM.
+  // Of any generation.
   bool IsOwnWrite(const std::optional<KeyValue>& entry) const {
     records::VmRecord record;
     if (!entry || !record.ParseFromString(entry->value)) return false;

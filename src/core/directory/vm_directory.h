@@ -66,12 +66,14 @@ struct VmView {
   // Only the destination can say whether a copy survives.
   bool IsOrphaned() const { return is_owner_fenced && MayDestinationHoldCopy(); }
 
-  // One side of the handoff died before it claimed its copy. It may have run the VM, so only an
-  // operator can let the other side's copy run, or destroy it.
+  // One side of the handoff died before it claimed its copy, or the destination has reported
+  // without one and may have forgotten why. That side may have run the VM, so only an operator can
+  // let the other side's copy run, or destroy it.
   bool NeedsDecision() const {
     if (!generation.is_open || !IsInHandoff()) return false;
     return is_owner_fenced ? !HasOwnerClaim() && HasDestinationClaim() && !is_destination_fenced
-                           : HasOwnerClaim() && !HasDestinationClaim() && is_destination_fenced;
+                           : HasOwnerClaim() && !HasDestinationClaim() &&
+                                 (is_destination_fenced || RequiresClaims());
   }
 
   bool IsGone() const { return IsLost() || record.state() == records::VmRecord::DESTROYED; }

@@ -19,6 +19,7 @@ namespace {
 
 // Same-host operations are issued, applied and completed in alternate steps.
 constexpr int kStepsPerPoll = 3;
+constexpr Duration kAttemptRecordPollInterval = 5ms;
 
 // The names come first, since the other errors quote them and must fit a REJECT.
 absl::Status ValidateSpec(const v1::VmSpec& spec, bool has_program) {
@@ -142,6 +143,20 @@ class ComposedHost final : public Host, private RouterDelegate {
   void DestroyVm(VmId id, StatusCallback done) override {
     if (const absl::Status status = CheckResident(id); !status.ok()) {
       Defer([done = std::move(done), status] { done(status); });
+      return;
+    }
+    RecordDestruction(id, std::move(done));
+  }
+
+  // A request that records an earlier attempt claims the VM, so it must not outlive it.
+  void RecordDestruction(VmId id, StatusCallback done) {
+    if (migrator_.HasUnrecordedAttempt({id, UINT64_MAX})) {
+      const auto timer = std::make_shared<Timer>(environment_.timers, [this, id, done] {
+        const auto finished = changes_.extract(id);
+        RecordDestruction(id, done);
+      });
+      timer->StartAfter(kAttemptRecordPollInterval);
+      changes_[id] = timer;
       return;
     }
     const TransitionRequest request{.transition = Transition::kDestroy,

@@ -8,11 +8,21 @@ namespace {
 
 constexpr Duration kPruneRetryDelay = 100ms;
 
-// Permanent once true, and then true of every earlier attempt too.
+// Permanent once true, and then true of every earlier attempt too. A sealed source undoes an abort
+// without its claim, and then needs the tombstone's answer.
 bool HasAttemptEnded(const VmView& view, Epoch epoch) {
-  const Epoch recorded_epoch = view.record.attempt_epoch();
-  return view.IsGone() || recorded_epoch > epoch ||
-         (recorded_epoch == epoch && !view.IsInHandoff());
+  const records::VmRecord& record = view.record;
+  if (view.IsGone() || record.attempt_epoch() > epoch) return true;
+  if (record.attempt_epoch() < epoch || view.IsInHandoff()) return false;
+  return record.state() == records::VmRecord::SETTLED || view.HasOwnerClaim() ||
+         !view.RequiresClaims();
+}
+
+// A restore may have removed, reopened or predated the record of an attempt that ran here. Only the
+// destination's claim, which an unsealed source writes too, shows that it has not.
+bool IsAttemptOpen(const VmView& view, Epoch epoch) {
+  return view.IsInHandoff() && view.record.attempt_epoch() == epoch && !view.IsGone() &&
+         (view.HasDestinationClaim() || !view.record.has_destination_generation());
 }
 
 }  // namespace
@@ -46,17 +56,12 @@ void TombstoneTable::CheckAttempt(AttemptId attempt, std::function<void()> on_op
   Check& check = checks_[attempt];
   check.on_open = std::move(on_open);
   if (check.request != nullptr) return;
-  check.request = context_.directory.Apply(
-      {Transition::kNone, {attempt.vm, 0}}, [this, attempt](const VmView& view) {
-        const auto finished = checks_.extract(attempt);
-        // A restore may have removed or reopened the record of an attempt that ran here. The VM's
-        // owner then rewrites it, and the sender repeats its message.
-        const bool is_current =
-            view.HasDestinationClaim() || !view.record.has_destination_generation();
-        if (view.record.has_spec() && is_current && !HasAttemptEnded(view, attempt.epoch)) {
-          finished.mapped().on_open();
-        }
-      });
+  check.request = context_.directory.Apply({Transition::kNone, {attempt.vm, 0}},
+                                           [this, attempt](const VmView& view) {
+                                             const auto finished = checks_.extract(attempt);
+                                             if (IsAttemptOpen(view, attempt.epoch))
+                                               finished.mapped().on_open();
+                                           });
 }
 
 void TombstoneTable::Prune() {

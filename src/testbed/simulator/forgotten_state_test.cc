@@ -82,6 +82,88 @@ TEST_P(RestoredAttemptTest, DestinationDoesNotAbortAnAttemptThatItRanAndForgot) 
   EXPECT_EQ(read_view().record.owner().name(), GetHost(kSpareHost).GetName());
 }
 
+TEST_P(RestoredAttemptTest, DestinationDoesNotRejectAnAttemptThatItRanAndTheBackupLacks) {
+  const MemoryDatabase::Backup backup = GetWorld().GetDirectory().GetDatabase().CreateBackup();
+  OnNextPhase(MigrationPhase::kReleased, [&](const MigrationEvent&) {
+    CutOffFromDirectory(kSource);
+    PartitionOneWay(kDestination, kSource);
+  });
+  StartMigration(guest_, kDestination);
+  RunUntilPhase(MigrationPhase::kGateOpened);
+  ASSERT_THAT(Migrate(guest_, kSpareHost), IsCompleted());
+  RunFor(2s);
+  ASSERT_GT(GetCount(kDestination, Counter::kTombstonesForgotten), 0);
+
+  // Only the destination reaches the restored directory, and only then hears from the source.
+  const uint64_t fault = PartitionOneWay(kSource, kDestination);
+  CutOffFromDirectory(kSpareHost);
+  RestartDirectoryFrom(backup);
+  RunFor(5s);
+  GetFabric().RemoveFault(fault);
+  RunFor(3s);
+  GetFabric().RemoveAllFaults();
+  RunFor(15s);
+  EXPECT_EQ(GetCount(kSource, Counter::kAbortsByReject), 0);
+  EXPECT_EQ(WaitForOwner(guest_), kSpareHost);
+}
+
+TEST_P(RestoredAttemptTest, SourceNeedsADecisionIfItsLiveDestinationHasForgottenTheAttempt) {
+  MemoryDatabase::Backup backup;
+  OnNextPhase(MigrationPhase::kCut, [&](const MigrationEvent&) {
+    backup = GetWorld().GetDirectory().GetDatabase().CreateBackup();
+    CutOffFromDirectory(kSource);
+    PartitionOneWay(kDestination, kSource);
+    DropMessages(wire::AttemptMessage::ABORT);
+  });
+  StartMigration(guest_, kDestination);
+  RunUntilPhase(MigrationPhase::kGateOpened);
+  RunFor(2s);
+  DestroyVm(kDestination, guest_);
+  RunFor(2s);
+  ASSERT_GT(GetCount(kDestination, Counter::kTombstonesForgotten), 0);
+  RestartDirectoryFrom(backup);
+  GetFabric().RemoveAllFaults();
+  Deliver();
+  RunFor(30s);
+  EXPECT_EQ(FindOwner(guest_), nullptr);
+  EXPECT_TRUE(GetWorld().ReadVm(guest_)->NeedsDecision());
+}
+
+TEST_P(RestoredAttemptTest, DestinationRemembersARejectionThatOnlyItHasRecorded) {
+  OnNextPhase(MigrationPhase::kPaused, [&](const MigrationEvent&) {
+    CutOffFromDirectory(kSource);
+    PartitionOneWay(kSource, kDestination);
+    PartitionOneWay(kDestination, kSource);
+    GetWorld().GetDirectory().EndStreams();
+  });
+  StartMigration(guest_, kDestination);
+  RunFor(20s);
+  ASSERT_TRUE(GetHost(kDestination).GetCore().IsEmpty());
+  // The source claims its copy before it hears from the destination.
+  GetFabric().RemoveAllFaults();
+  const uint64_t fault = PartitionOneWay(kSource, kDestination);
+  RunFor(10s);
+  GetFabric().RemoveFault(fault);
+  RunFor(5s);
+  EXPECT_EQ(WaitForOwner(guest_), kSource);
+}
+
+TEST_P(RestoredAttemptTest, DestroyedVmIsNotClaimedByTheRecordOfItsArrival) {
+  const MemoryDatabase::Backup backup = GetWorld().GetDirectory().GetDatabase().CreateBackup();
+  StartMigration(guest_, kDestination);
+  RunUntilPhase(MigrationPhase::kGateOpened);
+  // The settle applies, and its reply is lost.
+  const uint64_t fault = GetFabric().AddFault(
+      {&GetWorld().GetDirectory().GetMachine(), &GetWorld().GetMachine(kDestination)});
+  RunFor(5s);
+  GetFabric().RemoveFault(fault);
+  DestroyVm(kDestination, guest_);
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return FindOwner(guest_) == nullptr; }, 10s));
+  RestartDirectoryFrom(backup);
+  RunFor(30s);
+  EXPECT_TRUE(GetWorld().ReadVm(guest_)->IsGone());
+}
+
 TEST_P(ForgottenAttemptTest, LateReleaseIsNotRejected) {
   OnNextPhase(MigrationPhase::kReleased, [&](const MigrationEvent&) {
     CutOffFromDirectory(kSource);
