@@ -4,11 +4,8 @@ import json
 import re
 import shutil
 import signal
-import time
 
 from harness import CUTOVERD, TIMEOUT_SECONDS, fill_memory, wait_until
-
-RECORD_REPAIR_SECONDS = 8
 
 
 def back_up_etcd(cluster, backup_directory):
@@ -25,7 +22,18 @@ def restore_etcd(cluster, backup_directory):
 
 
 def list_vms(cluster):
-    return sorted((vm["name"], vm["host"], vm["state"]) for vm in cluster.run_json("vm", "list"))
+    """Wait until the list is complete."""
+    def read_list():
+        result = cluster.run("vm", "list", "--json", expected_status=None)
+        return result.returncode == 0 and result.stdout
+
+    vms = json.loads(wait_until(read_list, "every host has reported"))
+    return sorted((vm["name"], vm["host"], vm["state"]) for vm in vms)
+
+
+def fence_host(cluster, host):
+    wait_until(lambda: cluster.run("host", "fence", host, expected_status=None).returncode == 0,
+               f"{host} is fenced")
 
 
 def wait_for_refusal(daemon, expected_text):
@@ -76,8 +84,7 @@ def test_fence_just_after_a_restore_shows_no_moved_vm_as_lost(cluster, tmp_path)
     cluster.run("migrate", "web", "--to", "r0h1")
     cluster.kill("r0h0")
     restore_etcd(cluster, tmp_path)
-    wait_until(lambda: cluster.run("host", "fence", "r0h0", expected_status=None).returncode == 0,
-               "r0h0 is fenced")
+    fence_host(cluster, "r0h0")
     assert list_vms(cluster) == [("web", "r0h1", "running")]
 
 
@@ -86,18 +93,16 @@ def test_fence_that_waits_across_a_restore_shows_no_moved_vm_as_lost(cluster, tm
     back_up_etcd(cluster, tmp_path)
     cluster.run("migrate", "web", "--to", "r0h1")
     cluster.kill("r0h0")
-    # This outage makes the fence wait. The wait then ends while etcd is down again.
-    cluster.run("cluster", "restart", "etcd0")
-    wait_until(lambda: cluster.run("vm", "list", expected_status=None).returncode == 0,
-               "etcd answers")
-    fence = cluster.spawn("host", "fence", "r0h0")
-    time.sleep(RECORD_REPAIR_SECONDS / 2)
+    # The pause keeps the VM's host from reporting before the fence.
+    cluster.send_signal("r0h1", signal.SIGSTOP)
     cluster.send_signal("etcd0", signal.SIGSTOP)
-    time.sleep(RECORD_REPAIR_SECONDS / 2)
+    fence = cluster.spawn("host", "fence", "r0h0")
     restore_etcd(cluster, tmp_path)
 
     if fence.wait(TIMEOUT_SECONDS) != 0:
-        cluster.run("host", "fence", "r0h0")
+        fence_host(cluster, "r0h0")
+    assert cluster.get_vm("web")["state"] == "unknown"
+    cluster.send_signal("r0h1", signal.SIGCONT)
     assert list_vms(cluster) == [("web", "r0h1", "running")]
 
 
@@ -108,13 +113,16 @@ def test_duplicate_daemons_do_not_fence_a_host_whose_record_was_erased(cluster, 
     arguments = ("--config", cluster.get_node_directory("r0h0") / "config.toml")
     early_daemon = cluster.spawn(*arguments, program=CUTOVERD)
     wait_for_refusal(early_daemon, "is registered as incarnation")
-    # The pause delays the host's repair of its own record.
-    cluster.send_signal("r0h0", signal.SIGSTOP)
+    # The pause keeps the host, and those that know it, from restoring its record.
+    hosts = cluster.get_hosts()
+    for host in hosts:
+        cluster.send_signal(host, signal.SIGSTOP)
     restore_etcd(cluster, tmp_path)
 
     for daemon in (early_daemon, cluster.spawn(*arguments, program=CUTOVERD)):
         wait_for_refusal(daemon, "a restored directory has no record")
-    cluster.send_signal("r0h0", signal.SIGCONT)
+    for host in hosts:
+        cluster.send_signal(host, signal.SIGCONT)
     wait_until(lambda: list_vms(cluster) == [("web", "r0h0", "running")], "web is repaired")
 
 
