@@ -33,7 +33,8 @@ the lost ones; to it, a restore and a restart of all members with their data are
    It does so at once if the key is missing, or if a linearizable read shows a revision below one that it had seen before sending that read. An attached host that reads another id attaches again.
 
 The host that started the generation watches `attachments/signal` and answers at once. After 250 ms a request also creates `attachments/broadcast`, which all hosts watch, and whoever answers then watches the signal too.
-So a start ordinarily wakes one host, not the fleet. The stream's request repeats the id of its watch, which etcd refuses without a leader or a disk write. It may ignore a progress request ([etcd #17557](https://github.com/etcd-io/etcd/pull/17557)).
+So a start ordinarily wakes one host, not the fleet. The 2 s begin again with each write of `attachments/progress`, which goes with each batch of answers: without that, 2,000 hosts on a store with a latency of 200 ms kept starting generations.
+The stream's request repeats the id of its watch, which etcd refuses without a leader or a disk write. It may ignore a progress request ([etcd #17557](https://github.com/etcd-io/etcd/pull/17557)).
 
 The 2 s affect only availability: a needless generation is safe. A write can still cross a restore, since gRPC reconnects by itself and the backup has the same id. That is harmless, because no host is then attached to that id.
 So a stored decision of an older generation proves nothing, and rule 5 treats it that way.

@@ -39,11 +39,12 @@ def test_host_that_answers_only_over_udp_is_not_fenced(fleet, witness):
 
 @run_in_namespace
 def test_host_that_returns_while_a_fence_waits_is_not_fenced(fleet):
-    start_fleet(fleet)
+    # "third" vouches for "target", which would otherwise end the fence by a new generation.
+    start_fleet(fleet, "third")
     heal = fleet.isolate_host("target")
     fleet.stop_etcd()
     fleet.start_etcd()
-    wait_until(lambda: fleet.run("vm", "list", expected_status=None).returncode == 0,
+    wait_until(lambda: fleet.run("host", "list", expected_status=None).returncode == 0,
                "server reaches etcd")
     fence = fleet.spawn("host", "fence", "target")
     wait_until(lambda: fleet.run_etcdctl("get", CHALLENGE_KEY).stdout, "target is challenged")

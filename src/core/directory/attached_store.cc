@@ -51,6 +51,14 @@ class AttachedStore::Call final : public Subscriber, public std::enable_shared_f
     // One copy waits, so that the attachment does not release all of them.
     if (transaction_.outstanding_since) return FailSoon(GetOwner().CreateDetachedError());
     timer_.StartAfter(kWaitTimeout);
+    if (GetOwner().request_) return;
+    // The stream does not say why it is closed, but the error of a read does.
+    request_ =
+        GetOwner().store_.Commit({.on_success = {StoreOperation::Get(std::string(kGenerationKey))},
+                                  .is_retry = transaction_.is_retry},
+                                 [this](const absl::StatusOr<TransactionResult>& result) {
+                                   if (!result.ok()) Finish(result.status());
+                                 });
   }
 
   void OnAttached() override {

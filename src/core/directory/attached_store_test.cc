@@ -23,6 +23,10 @@ class AttachedStoreTest : public DirectoryTest {
     return {.on_success = {StoreOperation::Put(key, "value")}};
   }
 
+  std::string ReadStoredId() const {
+    return database_.Get(std::string(kGenerationIdKey)).value_or(KeyValue()).value;
+  }
+
   void WaitForNewGeneration(const TestHost& host, GenerationId old_id) {
     RunUntil([&] {
       return GetAttachment(host).is_attached && GetAttachment(host).generation.id != old_id;
@@ -78,6 +82,20 @@ TEST_F(AttachedStoreTest, RestoreThatLosesNoWriteOfAnyHostStartsOneGeneration) {
   for (const std::unique_ptr<TestHost>& host : hosts_) {
     EXPECT_TRUE(GetAttachment(*host).is_attached);
     EXPECT_EQ(host->client.GetGenerationId(), id);
+  }
+}
+
+// One voucher needs far more than kVoucherTimeout for all requests.
+TEST_F(AttachedStoreTest, LargeFleetOnASlowStoreJoinsOneGeneration) {
+  for (int index = 0; index < 2000; ++index) CreateAttachedHost("h" + std::to_string(index));
+  for (const std::unique_ptr<TestHost>& host : hosts_) host->store.SetLatency(200ms);
+  database_.Restore(database_.CreateBackup());
+  RunUntil([&] { return ReadStoredId() != EncodeGenerationId(first_id_); });
+  const std::string id = ReadStoredId();
+  RunFor(30s);
+  for (const std::unique_ptr<TestHost>& host : hosts_) {
+    ASSERT_TRUE(GetAttachment(*host).is_attached);
+    ASSERT_EQ(EncodeGenerationId(host->client.GetGenerationId()), id);
   }
 }
 

@@ -17,15 +17,19 @@ constexpr std::string_view kAnswerPrefix = "/cutover/attachments/answers/";
 constexpr const char* kSignalKey = "/cutover/attachments/signal";
 // Exists while some request has had no answer from a listener.
 constexpr const char* kBroadcastKey = "/cutover/attachments/broadcast";
+// Written with each batch of answers.
+constexpr const char* kProgressKey = "/cutover/attachments/progress";
 
 constexpr Duration kPollInterval = 250ms;
+// While a voucher answers other requests. The answer's watch ends the wait.
+constexpr Duration kQueuedPollInterval = 1s;
 // Even a cold start polls this often, since another host may be starting at the same moment.
 constexpr int kColdStartPollCount = 3;
 constexpr Duration kMaxFallbackDelay = 300ms;
 constexpr double kMaxFleetSize = 4096;
 // Between two rounds of one voucher, so that requests share a transaction.
 constexpr Duration kRoundInterval = 5ms;
-constexpr int64_t kRequestsPerRound = (kMaxTransactionOperations - 1) / 2;
+constexpr int64_t kRequestsPerRound = (kMaxTransactionOperations - 2) / 2;
 
 std::string EncodeAttachment(uint64_t nonce, GenerationId generation) {
   records::AttachmentRecord record;
@@ -72,6 +76,7 @@ void AttachmentRequest::Poll() {
       {.on_success = {StoreOperation::Get(std::string(kGenerationKey)),
                       StoreOperation::Get(std::string(kGenerationIdKey)),
                       StoreOperation::Get(GetAnswerKey(options_.host_name)),
+                      StoreOperation::Get(kProgressKey), StoreOperation::Get(kBroadcastKey),
                       StoreOperation::Put(std::string(kRequestPrefix) + options_.host_name,
                                           EncodeAttachment(nonce_, 0)),
                       StoreOperation::Put(kSignalKey, "")}},
@@ -82,9 +87,11 @@ void AttachmentRequest::Poll() {
 
 void AttachmentRequest::SchedulePoll() {
   step_ = client_.Schedule(kPollInterval, [this] {
-    broadcast_ = client_.Commit({.compares = {Compare::RevisionEquals(kBroadcastKey, 0)},
-                                 .on_success = {StoreOperation::Put(kBroadcastKey, "")}},
-                                kNoTimeout, [](const auto& /*result*/) {});
+    if (!is_broadcast_pending_) {
+      broadcast_ = client_.Commit({.compares = {Compare::RevisionEquals(kBroadcastKey, 0)},
+                                   .on_success = {StoreOperation::Put(kBroadcastKey, "")}},
+                                  kNoTimeout, [](const auto& /*result*/) {});
+    }
     Poll();
   });
 }
@@ -95,7 +102,12 @@ void AttachmentRequest::OnPollResult(const TransactionResult& result) {
       absl::IsFailedPrecondition(decoded.status()) ? decoded.status() : absl::OkStatus();
   if (!format_error_.ok()) return SchedulePoll();
   const Generation stored = decoded.value_or(Generation());
-  poll_count_ = stored.id == stored_generation_.id ? poll_count_ + 1 : 1;
+  // A queue of requests is no silence: each new generation would only lengthen it.
+  const Revision progress_revision = result.GetEntry(3).value_or(KeyValue()).revision;
+  const bool is_queued =
+      std::exchange(progress_revision_, progress_revision) != progress_revision && poll_count_ > 0;
+  is_broadcast_pending_ = result.GetEntry(4).has_value();
+  poll_count_ = stored.id == stored_generation_.id && !is_queued ? poll_count_ + 1 : 1;
   stored_generation_ = stored;
   if (stored.id == nonce_) return std::exchange(done_, nullptr)(stored, /*is_founder=*/true);
   const bool is_last_generation = stored.id == history_.generation;
@@ -109,7 +121,9 @@ void AttachmentRequest::OnPollResult(const TransactionResult& result) {
       (is_due || poll_count_ == kColdStartPollCount)) {
     return CheckColdStart(id_revision, is_due);
   }
-  is_due ? StartGeneration(id_revision, {.id = nonce_, .is_open = false}) : SchedulePoll();
+  if (is_due) return StartGeneration(id_revision, {.id = nonce_, .is_open = false});
+  if (!is_queued) return SchedulePoll();
+  step_ = client_.Schedule(kQueuedPollInterval, [this] { Poll(); });
 }
 
 bool AttachmentRequest::AcceptAnswer(const std::optional<KeyValue>& entry) {
@@ -194,6 +208,8 @@ void Voucher::WriteAnswers(const TransactionResult& requests) {
                             EncodeAttachment(request->nonce(), requests.generation.id)));
     Listen();
   }
+  if (!transaction.on_success.empty())
+    transaction.on_success.push_back(StoreOperation::Put(kProgressKey, ""));
   if (requests.GetEntry(1)) transaction.on_success.push_back(StoreOperation::Delete(kBroadcastKey));
   if (transaction.on_success.empty()) return FinishRound();
   has_new_requests_ |= requests.results[0].has_more;

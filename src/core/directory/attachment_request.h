@@ -64,8 +64,10 @@ class AttachmentRequest {
   // Also the id of the generation that this request may start.
   uint64_t nonce_;
   Generation stored_generation_;
-  // The polls that have shown `stored_generation_`.
+  // The polls that have shown `stored_generation_` and `progress_revision_`.
   int poll_count_ = 0;
+  Revision progress_revision_ = 0;
+  bool is_broadcast_pending_ = false;
   absl::Status format_error_;
   RequestHandle answer_watch_;
   RequestHandle step_;

@@ -1,6 +1,6 @@
 #include "etcd/shared_attachment.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <csignal>
 
@@ -16,12 +16,16 @@ class AttachedConnection {
   explicit AttachedConnection(EtcdOptions options, const std::string& name = "alder")
       : etcd_(Connect(std::move(options), name)) {}
 
+  absl::StatusOr<TransactionResult> TryWrite(Duration timeout) {
+    return AwaitResult<absl::StatusOr<TransactionResult>>(loop_, [&](auto done) {
+      return client_.Commit({.on_success = {StoreOperation::Put("key", "")}}, timeout, done);
+    });
+  }
+
   // Repeats a write that outlives its generation.
   GenerationId WriteKey() {
     while (true) {
-      const auto result = AwaitResult<absl::StatusOr<TransactionResult>>(loop_, [&](auto done) {
-        return client_.Commit({.on_success = {StoreOperation::Put("key", "")}}, 60s, done);
-      });
+      const absl::StatusOr<TransactionResult> result = TryWrite(60s);
       if (!IsGenerationChange(result.status())) return GetValueOrAbort(result).generation.id;
     }
   }
@@ -84,6 +88,8 @@ TEST(SharedAttachmentTest, RestartOfEveryMemberStartsOneGenerationForAllProcesse
   AttachedConnection second(cluster->GetEtcdOptions(), "birch");
   EXPECT_EQ(second.WriteKey(), id);
   ASSERT_EQ(cluster->KillNode("etcd0"), absl::OkStatus());
+  EXPECT_THAT(std::string(first.TryWrite(2s).status().message()),
+              testing::HasSubstr(cluster->GetEtcdOptions().endpoints.front()));
   ASSERT_EQ(cluster->RestartNode("etcd0"), absl::OkStatus());
   const GenerationId next_id = first.WriteKey();
   EXPECT_NE(next_id, id);
