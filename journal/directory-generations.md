@@ -1,7 +1,7 @@
 # Generations of the directory
 
-**This design is not built yet.** [directory-restore.md](directory-restore.md) describes what runs today. `tools/check_restore_model.py` checks rules 1 to 9 below; rules 10 to 13 are argued only.
-Nothing here has been measured.
+This replaced the timers of [directory-restore.md](directory-restore.md). `tools/check_restore_model.py` checks rules 1 to 9 below; rules 10 to 13 have tests but no model.
+Its cost in a large fleet has not been measured.
 
 ## The problem
 
@@ -48,7 +48,7 @@ A VM's record gains `owner_generation` and `destination_generation`. One that eq
 5. **A sealed source or a READY destination** writes `migrating` with only its own claim. That replaces a missing or earlier record, `aborted` without the owner's claim, and `committed` without the destination's.
    `settled`, a later attempt and `destroyed` are believed in any generation: they are written only after the fact.
 6. **The directory decides only an attempt with both claims.** That holds for abort, commit and reclaim. A host believes `aborted` only with the owner's claim, and `committed` only with the destination's. The two hosts'
-   own messages decide as they do today. A destination that abandons an attempt keeps the owner's claim as it is, and a source that records `settled` copies the destination's.
+   own messages decide as before. A destination that abandons an attempt keeps the owner's claim as it is, and a source that records `settled` copies the destination's.
 7. **FINAL carries the generation** in which the source last confirmed its intent. A destination that last attached to another one rejects it. Without this rule, a VM could pass from a host that has not reported to one that has.
 
 If one side is dead before it has claimed, the other keeps its copy, and the VM is `suspended`. It never resumes or is discarded by itself. A new command, `vm resume NAME --accept-data-loss`, sets the missing claim once the dead side is
@@ -59,26 +59,27 @@ fenced, and `vm destroy` ends it. That adds no step to a restore, and replaces "
 8. **A host reports** by writing `reported_generation` into its own record, after its claims and rules 10 and 11. The directory **opens** when each unfenced host that has a record has reported. A fence counts as a report, so
    `host fence` works during recovery. A host that attaches to an open generation without having reported in it, or registered in it, sets it back to `recovering`.
 9. **A VM is lost** if the directory is open, and each side of its record is fenced or has no claim. To a peer, a missing record in an open directory is a loss too.
-   While it recovers, such a VM is `unknown`, and "not found", `vm create` and the destruction of a lost VM are UNAVAILABLE, with the names of the awaited hosts.
+   While it recovers, such a VM is `unknown`, and "not found", `vm create` and the destruction of a lost VM are UNAVAILABLE, as is a list that may lack a VM. Only the list names the awaited hosts, since that reads every host.
+   A name resolves only to a claimed VM, and a fence of an earlier generation is not shown.
 10. **Hosts name each other.** Each knows its 3 successors in the order of the hashes of the names, from an index under `ring/` that fenced hosts leave. It reads them every 10 s, and when a starting host signals it.
     Before it reports, it restores the record, the higher incarnation or the fence of each of them. For any other host that it has a link to, it writes a *stub* with only the name, address and incarnation; after 5 s if that host may be an old one,
     which would never replace it. Such a write also rewrites `recovery/restoration`, whose revision the opening compares. Rewriting `generation` would wake every host each time. No generation opens within 8 s, for a host that nobody names.
-11. **A host restores its own directive** if the stored one is older than the one that it enforces, and applies none until it has reported. A command for a host that has neither reported nor been fenced is UNAVAILABLE.
-    Usage records and drain reports carry the generation, and `safe_to_reboot` and `drained` need the present one.
+11. **A host restores its own directive** if the stored one is older than the one that it enforces, and never applies an older one. It leaves a drain that has no record. Its usage record carries the generation only after that check,
+    so the report need not wait for it. `safe_to_reboot`, `drained` and each command for the host need the present generation there. A fenced host, a missing one and a whole rack need an open directory.
 12. **A starting host** attaches like any other. It registers if the directory is open, or once it has been attached to the generation for 8 s, over a predecessor that is missing, fenced or proved dead.
     So a fleet can start with some machines off, and a new host can serve the fences of a fleet that is gone. It then delays its readiness until the opening, for at most 2 s beyond the earliest one.
-    Two daemons of one name that start in the same second draw the same incarnation, and today both can serve after a restore. So a host compares `registration_id` too: one that finds
+    Two daemons of one name that start in the same second draw the same incarnation, and both could serve after a restore. So a host compares `registration_id` too: one that finds
     another's under its own incarnation exits if it holds no VM, and otherwise takes the record back, which makes the other exit. If both hold VMs, both claim them, log an error and go on.
     A host on loopback makes a *cold start* if `LocalIncarnations` shows no running daemon of that cluster, and each recorded host is fenced or proved dead. It waits 0.5 s for a voucher, and nobody waits the 8 s.
 13. **Two copies that meet end in one.** A host reads the record of each VM that it runs when the directory opens, and otherwise of one VM every 10 s. It claims a record that is behind. If it finds another host's claim at the same or a higher
     epoch, it frees its copy and raises `CutoverVmDuplicate`. The design first kept that copy for an operator, but no command could read it, and it would have held up each drain.
 
 Migrations, drains, cordons and `safe_to_reboot` need only the reports of their own hosts, so they continue while a dead host holds up the opening. With rule 9, a host may replace its stale record at once.
-That removes `kStaleHostRecordDelay`, the leader's lease, `RecordOwnProcess`, `RecordOrphanedAttemptAfterRepair`, `HasMovedSince` and the fence's wait after an outage.
+That removed a delay of 15 s, the lease that measured the leader's age, and the fence's wait after an outage.
 
 ## Which bug each rule closes
 
-| what a user sees today | rules | mutant of the model |
+| what a user saw | rules | mutant of the model |
 | --- | --- | --- |
 | Two hosts run a VM: a sealed source was cut off during the restore, or a member returned with an old disk while the others were down | 3, 6 | `abort_with_one_claim`, `trust_old_abort` |
 | The same, by a READY destination | 5, 6 | `commit_with_one_claim`, `keep_old_commit` |
@@ -108,13 +109,13 @@ It treats the voucher's exchange, and a read with its check of the stream, as on
 | A member returns with an old disk and forms a majority with a lagging member that has kept running (`rollback_with_live_stream`) | A host on the lagging member keeps its stream, and sees only an election | A host that has seen a lost revision starts a generation. If the other side's decision comes first, two copies run until rule 13. The model shows that the lower epoch can always read the other's claim |
 | A VM lives on a silent host that no record and no report names (`unnamed_destination`) | The others see what they would see had that host never started, and the VM died with its recorded one | After 8 s the VM reads `lost`, and peers act on that. The host's report later lists it as running. It takes a host that joined after the backup, and that no reporting host has a route to or follows in the ring |
 | A daemon finds the backup's incarnation missing, fenced or dead, while a later one of that name runs elsewhere, silent, and no host has named it within the 8 s | The same | The live one is fenced |
-| Old members keep running beside restored ones, or a gRPC proxy keeps streams open across a restore | Each stream stays open | Unsupported. The manual must say so |
+| Old members keep running beside restored ones, or a gRPC proxy keeps streams open across a restore | Each stream stays open | Unsupported. The manual says so |
 
 A third host as a witness of each commit would let a sealed source resume by itself after its destination's death. It would add a round trip to the interrupted handoff, and a third party to each attempt, for a double fault. Not chosen.
 
 ## Cost in availability
 
-| event | today | with generations |
+| event | before | with generations |
 | --- | --- | --- |
 | A result that a host acts on | | One more round trip to its member, without a disk write |
 | One member is lost | Its hosts fail over | The same, since the streams to the other members remain. Each host has a connection to every member |
@@ -134,31 +135,14 @@ An earlier implementation verified reads by an audit of all hosts, and left writ
 | change | old builds |
 | --- | --- |
 | Keys `generation`, `generation-id`, `attachments/`, `recovery/` and `ring/` | Ignore them |
-| `VmRecord.owner_generation`, `destination_generation`; `HostRecord.reported_generation`, which is present in every record of a new build; a generation in usage records and reports | Keep them as unknown fields, or drop them when they write a new record. `format_version` stays 1 |
+| `VmRecord.owner_generation`, `destination_generation`; `HostRecord.reported_generation`, which is present in every record of a new build; a generation in usage records | Keep them as unknown fields, or drop them when they write a new record. `format_version` stays 1 |
 | `VmState.generation` in FINAL, `writes_claims` in ACCEPT | Absent, by which each side knows that the other is old |
-| `VmInfo.UNKNOWN` | An old client must not get it: send `SUSPENDED` unless the request asks for the new state |
+| `VmInfo.UNKNOWN` | An old client must not get it: unless the request asks for the new state, one VM reads `SUSPENDED` and a list fails |
 
 A directory or backup of 0.4.0 or 0.5.0 has no `generation`, so the first new host starts one. The upgrade needs no step. Old hosts neither claim nor report, so:
 
-- An old host counts as reported 15 s after the generation began, and its side of a record counts as claimed. An attempt with an old side is therefore decided as it is today.
+- An old host counts as reported 15 s after the generation began, and its side of a record counts as claimed. An attempt with an old side is therefore decided as before.
 - The generation notes whether an unfenced old host existed when it opened. If so, only fences make a VM lost, since an old host may hold a VM whose record has no claim.
+  The same holds for a record that names an old host or lacks the fields, since such a host may register after the opening.
 
-So a mixed fleet has today's guarantees, and the manual's checklist stays until the last host is upgraded.
-
-## Order of work
-
-Each step can land by itself. The tests of open restore bugs in `tests/e2e` lose their marks as the steps close them.
-
-| step | files | work |
-| --- | --- | --- |
-| 1 | `records.proto`, `wire.proto`, `drain_records.proto`, `api.proto` | The fields above |
-| 2 | `key_value_store.h`, `io/etcd/{continuity_stream,member_set,etcd_store}`, `memory_store`, `simulator/virtual_{store,directory}` | A stream with an id, and `ConfirmStream`. It must not set `hasleader`, and a change of member or key needs no voucher if the last stream answers after the next has opened. Confirm by creating and cancelling a watch, since etcd may ignore a progress request ([etcd #17557](https://github.com/etcd-io/etcd/pull/17557)); check that a member without a leader answers. In the simulator, a member that goes down ends its streams |
-| 3 | `core/directory/{generation,attachment}` (new), `store_client` | Rules 1 to 3, in one object per process, since the API's threads have clients of their own. `Commit` adds the compare and confirms the result, once per batch. A request that outlives its generation fails to its caller, which plans it again. The limit of 127 operations loses one |
-| 4 | `transitions`, `store_vm_directory`, `migration/{attempt,source_handoff,incoming_migration,outgoing_migration}` | Rules 5 to 7: a transition `kClaim`, and `GetVerdict` by claims. A record can now return to an earlier state, but never to earlier bytes, since a claim changes with it. Delete the discard in `IncomingMigration::OnView`. This closes both ways to run a VM twice |
-| 5 | `record_repair` (to become the report), `host_session`, `host.cc`, `core/directory/recovery` (new) | Rules 4, 8 and 10. A pass starts with a new generation, not with each reconnection |
-| 6 | `vm_directory.h` (`IsLost`), `vm_snapshot`, `fleet_directory`, `route_table`, `fleet_service`, `guest_service`, `drain_losses`, both clients | Rule 9. Every view reads `generation` in the same transaction |
-| 7 | `registration`, `registration_guard`, `etcd_client`, `fence_guard` | Rule 12, and the removal of the timers |
-| 8 | `drain_agent`, `drain_snapshot`, `drain_edits` | Rule 11 |
-| 9 | `host.cc`, `local_service`, `cli`, `alerts.yml` | `vm resume`, rule 13, and an alert for a recovery that lasts |
-| 10 | `swarm/directory_restore`, `tests/history`, `check_handoff_model.py` | Restore at any moment: remove `CancelFences`, `HasSealedCopy`, the second backup and the exemptions near a restore. Add a `Mutation` for each mutant above |
-| 11 | `docs/{directory,protocol,promises,runbook}.md` | The procedure shrinks to: stop all members, restore, start, and fence the hosts that stay off |
+So a mixed fleet has the guarantees of 0.5.0, and the manual's checklist stays until the last host is upgraded.

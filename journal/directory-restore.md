@@ -1,5 +1,7 @@
 # Restoring the directory from a backup
 
+This is the design of 0.4.0 and 0.5.0. [Generations](directory-generations.md) have replaced its timers.
+
 After a restore from a backup, a VM's record can name a host that it left, a host's record an
 incarnation that has been replaced, and either can be missing. Left alone, such a VM could never
 migrate again, and would be reported lost when its old host restarted.
