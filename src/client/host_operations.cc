@@ -25,6 +25,8 @@ constexpr size_t kMaxThreadCount = 16;
 // The host that serves a fence first probes for up to 21 s.
 constexpr Duration kFenceTimeout = 30s;
 constexpr Duration kFenceEndpointTimeout = 5s;
+// A fence lasts long enough to be sent to dozens of endpoints, each of which would probe the fleet.
+constexpr size_t kMaxFenceEndpointCount = 3;
 
 // Threads that share a library context spend most of a handshake on its locks
 // (journal/host-list.md). A context is never freed, since gRPC may hold its objects for any time.
@@ -130,6 +132,7 @@ absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const
                     info.name(), info.api_address()));
   }
   if (endpoints.size() > 1) std::erase(endpoints, info.api_address());
+  endpoints.resize(std::min(endpoints.size(), kMaxFenceEndpointCount));
   v1::FenceHostRequest request;
   request.set_host(info.name());
   request.set_incarnation(info.incarnation());

@@ -2,6 +2,7 @@
 
 import resource
 import shutil
+import signal
 import socket
 import time
 import tomllib
@@ -90,3 +91,12 @@ def test_host_without_a_reachable_api_is_not_fenced(cluster, is_peer_port_open):
 def test_host_that_accepts_no_connection_is_not_fenced(cluster):
     resource.prlimit(cluster.get_pid("r0h0"), resource.RLIMIT_NOFILE, (3, 3))
     assert_fence_is_refused(cluster, "through etcd")
+
+
+def test_few_hosts_serve_one_fence(start_cluster):
+    """Each of them asks other hosts for signs of life, and a rack's fences run at once."""
+    cluster = start_cluster("--racks", 1, "--hosts-per-rack", 10)
+    cluster.send_signal("r0h0", signal.SIGSTOP)
+    cluster.run("host", "fence", "r0h0")
+    serving_hosts = [host for host in cluster.get_hosts() if "FenceHost" in cluster.read_log(host)]
+    assert 1 <= len(serving_hosts) <= 3
