@@ -258,6 +258,7 @@ void Precopy::EndRoundIfAcknowledged() {
   }
   is_in_round_ = false;
   round_duration_ = attempt_.GetContext().timers.Now() - round_start_;
+  if (sessions_) sessions_->OnRoundEnded(vm_.GetSessions(), round_page_bytes_, round_duration_);
   listener_.OnRoundEnded(absl::OkStatus());
 }
 

@@ -11,6 +11,9 @@ using Session = GuestSessionTable::Session;
 constexpr uint64_t kMaxRoundBytes = uint64_t{512} << 10;
 // Each of these costs the destination an insertion into a large index.
 constexpr size_t kMaxRoundEndedBytes = size_t{64} << 10;
+// Fewer sessions fit FINAL, and do not show the link's rate.
+constexpr uint64_t kMinLimitingBytes = uint64_t{64} << 10;
+constexpr Duration kMinLimitLifetime = 1s;
 
 }  // namespace
 
@@ -45,16 +48,25 @@ bool SessionSender::ExportChanges(GuestSessions& sessions, wire::VmState& state)
   exported_ended_count_ =
       ended.Export(exported_ended_count_, state.is_final() ? SIZE_MAX : kMaxRoundEndedBytes,
                    *state.mutable_ended_unary_sessions());
-  uint64_t size_bytes = 0;
+  last_export_bytes_ = 0;
   for (const Session* session : changes.sessions) {
-    if (size_bytes >= kMaxRoundBytes && !state.is_final()) return false;
-    size_bytes += table.GetEncodedBytes(*session);
+    if (last_export_bytes_ >= kMaxRoundBytes && !state.is_final()) return false;
+    last_export_bytes_ += table.GetEncodedBytes(*session);
     const wire::GuestSessions::Session& entry = *state.add_changed_sessions() =
         table.ExportSession(*session, sessions.GetTime());
     exported_[session->client_id] = {table.GetVersion(*session),
                                      entry.idle_seconds() == 0 ? kNever : session->last_use_time};
   }
   return ended.GetEncodedBytes(exported_ended_count_) == 0;
+}
+
+// The limit expires, so that it does not outlast the rounds of an attempt that has to wait.
+void SessionSender::OnRoundEnded(GuestSessions& sessions, uint64_t page_bytes,
+                                 Duration duration) const {
+  if (last_export_bytes_ < kMinLimitingBytes) return;
+  const double bytes_per_second = static_cast<double>(last_export_bytes_ + page_bytes) /
+                                  ToSeconds(std::max<Duration>(duration, 1us));
+  sessions.LimitReadRate(bytes_per_second / 2, kMinLimitLifetime + (2 * duration));
 }
 
 void SessionSender::ExportRemovals(const GuestSessionTable& table, wire::VmState& state) {

@@ -16,6 +16,9 @@ class SessionSender {
   uint64_t GetUnexportedBytes(const GuestSessions& sessions) const;
   // FINAL takes every change, and another state a bounded part. Returns false if some remain.
   bool ExportChanges(GuestSessions& sessions, wire::VmState& state);
+  // The round of the last export has also carried `page_bytes`. If it had many sessions, their
+  // clients' reads are limited to half of its rate.
+  void OnRoundEnded(GuestSessions& sessions, uint64_t page_bytes, Duration duration) const;
 
  private:
   struct ExportedSession {
@@ -35,6 +38,7 @@ class SessionSender {
   // By client id.
   absl::flat_hash_map<uint64_t, ExportedSession> exported_;
   size_t exported_ended_count_ = 0;
+  uint64_t last_export_bytes_ = 0;
 };
 
 }  // namespace cutover

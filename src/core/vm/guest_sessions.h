@@ -68,6 +68,11 @@ class GuestSessions {
   // Call it before each export of sessions. From then on it slows the clients, so that what they
   // change until the next export fits FINAL.
   void PrepareExport();
+  // See ReadThrottle::LimitRate.
+  void LimitReadRate(double bytes_per_second, Duration duration) {
+    if (read_throttle_.has_value())
+      read_throttle_->LimitRate(bytes_per_second, GetTime(), duration);
+  }
   // The first omits the active sessions, which rounds can carry instead.
   void Export(wire::GuestSessions& output) const;
   void ExportActive(wire::GuestSessions& output) const;
