@@ -6,7 +6,7 @@ several owners repairs after a random delay, so the write is likely to precede o
 
 import time
 
-from known_issues import assert_promise, expect_violation
+from known_issues import assert_promise
 from partition_harness import SMALL_QUOTA_FLAG, run_in_namespace
 from restore_harness import assert_success, list_lost_vms, move_vm, poll_until
 
@@ -48,8 +48,6 @@ def assert_no_vm_is_lost(fleet, duration_seconds):
         assert_success(peer)
 
 
-@expect_violation("If a restore is repeated within 15 s, VMs that left a host that has since "
-                  "restarted can be declared lost while they run.")
 @run_in_namespace
 def test_repair_of_a_host_record_does_not_cross_a_second_restore(fleet):
     backup = empty_old_host(fleet)
@@ -61,8 +59,6 @@ def test_repair_of_a_host_record_does_not_cross_a_second_restore(fleet):
     assert_no_vm_is_lost(fleet, 25)
 
 
-@expect_violation("If a host was waiting to register with a full etcd when that was restored, VMs "
-                  "that left the host can be declared lost while they run.")
 @run_in_namespace
 def test_refused_registration_does_not_cross_a_restore(fleet):
     fleet.etcd_flags = [SMALL_QUOTA_FLAG]
@@ -74,8 +70,6 @@ def test_refused_registration_does_not_cross_a_restore(fleet):
     assert_no_vm_is_lost(fleet, 20)
 
 
-@expect_violation("If a host with a loopback address starts just after a restore, VMs that left it "
-                  "can be declared lost while they run.")
 @run_in_namespace
 def test_loopback_host_does_not_register_before_the_repair(fleet):
     fleet.addresses = {host: f"127.0.2.{index + 1}" for index, host in enumerate(HOSTS)}
