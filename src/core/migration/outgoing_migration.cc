@@ -172,7 +172,7 @@ void OutgoingMigration::StartCopying(const Message& accept) {
   }
   if (accept.accepts_unchanged_results()) vm_->GetEndpoint().EnableOmissionOfUnchangedResults();
   if (accept.accepts_event_backlog()) precopy_->EnableEventTransfer();
-  preparation_.emplace(attempt_, vm_->GetEndpoint(), request_.require_peers,
+  preparation_.emplace(attempt_, vm_->GetDomain(), request_.require_peers,
                        [this] { tick_timer_.StartAfter(Duration::zero()); });
   precopy_->StartRound(RoundContent::kEveryPage);
 }

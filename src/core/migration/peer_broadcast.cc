@@ -66,6 +66,10 @@ bool PeerBroadcast::OnReply(const wire::PeerReply& reply) {
   return true;
 }
 
+void PeerBroadcast::RetainPeers(const absl::flat_hash_set<VmId>& peers) {
+  std::erase_if(pending_, [&](VmId peer) { return !peers.contains(peer); });
+}
+
 bool PeerBroadcast::HaveReachablePeersReplied(Duration silence) const {
   const TimePoint now = context_.timers.Now();
   return std::ranges::all_of(pending_, [&](VmId peer) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -23,6 +25,9 @@ class PeerBroadcast {
 
   // Returns false if the reply is to another broadcast.
   bool OnReply(const wire::PeerReply& reply);
+
+  // Awaits no further reply from a VM that is not in `peers`.
+  void RetainPeers(const absl::flat_hash_set<VmId>& peers);
 
   Epoch GetEpoch() const { return route_.epoch(); }
   Duration GetAge() const { return context_.timers.Now() - start_; }

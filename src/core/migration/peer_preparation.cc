@@ -10,15 +10,35 @@ namespace {
 // Rounds may go on for long after every peer has replied, so required peers are asked again.
 constexpr Duration kRequiredPeerCheckInterval = 250ms;
 
+template <typename Table>
+void InsertRemotes(const Table& table, absl::flat_hash_set<VmId>& peers) {
+  for (uint32_t index = 1; index < table.GetSize(); ++index) {
+    if (const auto* entry = table.Find(index)) peers.insert(entry->remote);
+  }
+}
+
+// The VMs that a port, a grant, a mapping or an unacknowledged operation names. A stream outlives
+// all of those.
+absl::flat_hash_set<VmId> ListCurrentPeers(const Domain& domain) {
+  absl::flat_hash_set<VmId> peers;
+  InsertRemotes(domain.GetPorts(), peers);
+  InsertRemotes(domain.GetGrants(), peers);
+  InsertRemotes(domain.GetMappings(), peers);
+  for (const auto& stream : domain.GetEndpoint().GetStreams()) {
+    if (!stream->GetLog().IsEmpty()) peers.insert(stream->GetRemote());
+  }
+  return peers;
+}
+
 }  // namespace
 
-PeerPreparation::PeerPreparation(const Attempt& attempt, const Endpoint& endpoint,
-                                 bool requires_peers, std::function<void()> on_prepare_sent)
+PeerPreparation::PeerPreparation(const Attempt& attempt, const Domain& domain, bool requires_peers,
+                                 std::function<void()> on_prepare_sent)
     : attempt_(attempt),
-      endpoint_(endpoint),
+      domain_(domain),
       requires_peers_(requires_peers),
       on_prepare_sent_(std::move(on_prepare_sent)) {
-  attempt_.GetContext().introducer.Start(endpoint_, attempt_.GetSpec().memory_bytes(),
+  attempt_.GetContext().introducer.Start(domain_.GetEndpoint(), attempt_.GetSpec().memory_bytes(),
                                          attempt_.GetDestination(), [this] {
                                            are_hosts_introduced_ = true;
                                            SendPrepareIfDue();
@@ -42,14 +62,18 @@ void PeerPreparation::SendPrepareIfDue() {
 }
 
 void PeerPreparation::SendPrepare() {
-  prepare_.emplace(attempt_.GetContext(), PeerBroadcast::Kind::kPrepare, endpoint_,
+  prepare_.emplace(attempt_.GetContext(), PeerBroadcast::Kind::kPrepare, domain_.GetEndpoint(),
                    attempt_.GetDestinationRoute(), Urgency::kBatched);
 }
 
 absl::Status PeerPreparation::CheckReplies() {
   const MigrationContext& context = attempt_.GetContext();
   const MigrationOptions& options = context.options;
-  const PeerBroadcast& prepare = prepare_.value();
+  PeerBroadcast& prepare = prepare_.value();
+  // The tables are scanned only when the attempt would otherwise end.
+  if (requires_peers_ && !prepare.IsComplete() && prepare.GetAge() >= options.peer_timeout) {
+    prepare.RetainPeers(ListCurrentPeers(domain_));
+  }
   is_complete_ = is_complete_ || prepare.IsComplete();
   if (requires_peers_) {
     if (prepare.IsComplete()) {

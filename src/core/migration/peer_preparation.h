@@ -6,15 +6,16 @@
 #include <optional>
 
 #include "migration/peer_broadcast.h"
+#include "vm/domain.h"
 
 namespace cutover {
 
 // Gets a VM's peers connected to its destination before the cut. PREPARE is sent once their hosts
-// have been introduced and the first round has been sent. `attempt` and `endpoint` must outlive it.
+// have been introduced and the first round has been sent. `attempt` and `domain` must outlive it.
 class PeerPreparation {
  public:
   // `on_prepare_sent` runs at most once, and never within the constructor.
-  PeerPreparation(const Attempt& attempt, const Endpoint& endpoint, bool requires_peers,
+  PeerPreparation(const Attempt& attempt, const Domain& domain, bool requires_peers,
                   std::function<void()> on_prepare_sent);
   PeerPreparation(const PeerPreparation&) = delete;
   PeerPreparation& operator=(const PeerPreparation&) = delete;
@@ -37,7 +38,7 @@ class PeerPreparation {
   void SendPrepare();
 
   const Attempt& attempt_;
-  const Endpoint& endpoint_;
+  const Domain& domain_;
   bool requires_peers_;
   std::function<void()> on_prepare_sent_;
   std::optional<PeerBroadcast> prepare_;

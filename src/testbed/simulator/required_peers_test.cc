@@ -35,5 +35,55 @@ TEST_F(RequiredPeersTest, ShorterOutageDoesNot) {
   EXPECT_THAT(Await(migration_), IsCompleted());
 }
 
+// Each test ends all but at most one of the guest's relations to its peer.
+class FormerPeerTest : public TranscriptTest {
+ protected:
+  void CloseChannel() {
+    EXPECT_THAT(Call(peer_, calls::Close(peer_port_)), Succeeded());
+    EXPECT_THAT(Call(guest_, calls::Close(guest_port_)), Succeeded());
+  }
+
+  void RevokeGrant() {
+    EXPECT_THAT(Call(peer_, calls::Unmap(handle_)), Succeeded());
+    EXPECT_THAT(Call(guest_, calls::Revoke(1)), Succeeded());
+  }
+
+  v1::AttemptSummary MigrateWithPausedPeer() {
+    GetHost(kPeerHost).GetProcess().Pause();
+    return Await(StartMigration(guest_, kDestination, {.require_peers = true}));
+  }
+};
+
+TEST_F(FormerPeerTest, VmThatSharesNothingIsNotRequired) {
+  CloseChannel();
+  RevokeGrant();
+  EXPECT_THAT(MigrateWithPausedPeer(), IsCompleted());
+}
+
+TEST_F(FormerPeerTest, PeerOfAPortIsRequired) {
+  RevokeGrant();
+  EXPECT_THAT(MigrateWithPausedPeer(), IsAborted());
+}
+
+TEST_F(FormerPeerTest, PeerOfAGrantIsRequired) {
+  CloseChannel();
+  EXPECT_THAT(MigrateWithPausedPeer(), IsAborted());
+}
+
+TEST_F(FormerPeerTest, PeerOfAMappingIsRequired) {
+  CloseChannel();
+  RevokeGrant();
+  Call(guest_, calls::Map(peer_, Call(peer_, calls::Grant(guest_, kSharedPage)).ref()));
+  EXPECT_THAT(MigrateWithPausedPeer(), IsAborted());
+}
+
+TEST_F(FormerPeerTest, TargetOfAnUnacknowledgedCloseIsRequired) {
+  RevokeGrant();
+  FilterStreamFramesFrom(kSource, FilterAction::kDrop);
+  StartCall(guest_, calls::Close(guest_port_));
+  RunFor(10ms);
+  EXPECT_THAT(MigrateWithPausedPeer(), IsAborted());
+}
+
 }  // namespace
 }  // namespace cutover::simulator
