@@ -40,6 +40,20 @@ def check_black_hole(cluster, mtu, *port_fields):
     assert read_memory(web, len(contents)) == b"\xcd" * 4096 + contents[4096:]
 
 
+def check_mtu_decrease(cluster):
+    # Each 32 MiB of a VM opens a further page connection.
+    first = cluster.create_guest("first", "r0h0", "256MiB")
+    web = cluster.create_guest("web", "r0h0", "4MiB")
+    fill_memory(first, 8)
+    contents = fill_memory(web, 4)
+    cluster.run("migrate", "first", "--to", "r0h2")
+    drop_packets(cluster, ["dport", "sport"], 1000)
+    result = cluster.run("migrate", "web", "--to", "r0h2", expected_status=1)
+    assert "page connection" in result.stdout + result.stderr
+    cluster.run("migrate", "web", "--to", "r0h2")
+    assert read_memory(web, len(contents)) == contents
+
+
 def check_small_mtu_channel(cluster):
     drop_packets(cluster, ["sport"], 800)
     open_channel(cluster.create_guest("web", "r0h0"), "web",
@@ -71,6 +85,10 @@ def run_in_namespace(directory, transport, check, *arguments):
     ("tcp", 1400, ["dport", "sport"]), ("udp", 576, ["dport", "sport"])])
 def test_channels_and_pages_cross_a_path_mtu_black_hole(tmp_path, transport, mtu, port_fields):
     run_in_namespace(tmp_path, transport, check_black_hole, mtu, *port_fields)
+
+
+def test_decrease_of_the_path_mtu_fails_only_one_attempt(tmp_path):
+    run_in_namespace(tmp_path, "udp", check_mtu_decrease)
 
 
 def test_tcp_channel_opens_although_the_path_drops_the_servers_first_flight(tmp_path):

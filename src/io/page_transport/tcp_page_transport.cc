@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <tuple>
 #include <utility>
@@ -229,13 +230,21 @@ void TcpPageTransport::FailConnection(const HostRef& host, uint64_t connection_i
                                       const absl::Status& status) {
   const Connection* const connection = FindConnection(host, connection_id);
   if (connection == nullptr) return;
-  CloseSender(*connection->worker, connection_id);
+  // The others have the same path and segment size, and each would fail a further attempt if the
+  // path's MTU has fallen. The close of an idle connection says nothing of the path.
+  const bool closes_all = connection->is_established && connection->pending_page_count > 0;
+  std::set<uint64_t> closed_ids;
   std::erase_if(destinations_.at({host.id, host.incarnation}).connections,
-                [&](const Connection& other) { return other.id == connection_id; });
+                [&](const Connection& other) {
+                  if (!closes_all && other.id != connection_id) return false;
+                  CloseSender(*other.worker, other.id);
+                  closed_ids.insert(other.id);
+                  return true;
+                });
 
   std::vector<uint64_t> batch_ids;
   for (const auto& [id, pending] : pending_batches_) {
-    if (pending.connection_id == connection_id) batch_ids.push_back(id);
+    if (closed_ids.contains(pending.connection_id)) batch_ids.push_back(id);
   }
   const absl::Status error =
       absl::UnavailableError(fmt::format("the page connection to host {} at {} failed: {}",
