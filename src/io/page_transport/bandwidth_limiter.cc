@@ -17,9 +17,8 @@ BandwidthLimiter::Ticket BandwidthLimiter::Reserve(uint64_t size_bytes, bool is_
                                                    TimePoint now) {
   const std::lock_guard lock(mutex_);
   Refill(now);
-  const Ticket ticket{is_urgent, (is_urgent ? urgent_ : all_).reserved_bytes};
-  all_.reserved_bytes += static_cast<double>(size_bytes);
-  if (is_urgent) urgent_.reserved_bytes += static_cast<double>(size_bytes);
+  const Ticket ticket{is_urgent ? 0 : reserved_bytes_};
+  reserved_bytes_ += static_cast<double>(size_bytes);
   return ticket;
 }
 
@@ -41,8 +40,7 @@ BandwidthLimiter::Ticket BandwidthLimiter::ReserveInQuantum(uint64_t size_bytes,
 Duration BandwidthLimiter::GetDelay(const Ticket& ticket, TimePoint now) {
   const std::lock_guard lock(mutex_);
   Refill(now);
-  const double missing_bytes =
-      ticket.offset_bytes - (ticket.is_urgent ? urgent_ : all_).granted_bytes;
+  const double missing_bytes = ticket.offset_bytes - granted_bytes_;
   return missing_bytes > 0 ? FromSeconds(missing_bytes / bytes_per_second_) : Duration::zero();
 }
 
@@ -50,8 +48,7 @@ std::optional<Duration> BandwidthLimiter::GetTimeUntilUnused(TimePoint now) {
   const std::lock_guard lock(mutex_);
   Refill(now);
   if (bytes_per_second_ == 0) return std::nullopt;
-  const Duration unused =
-      FromSeconds((all_.granted_bytes - all_.reserved_bytes) / bytes_per_second_);
+  const Duration unused = FromSeconds((granted_bytes_ - reserved_bytes_) / bytes_per_second_);
   return std::max(kBurst / 2 - unused, Duration::zero());
 }
 
@@ -59,11 +56,8 @@ std::optional<Duration> BandwidthLimiter::GetTimeUntilUnused(TimePoint now) {
 void BandwidthLimiter::Refill(TimePoint now) {
   now = std::max(now, refill_time_);
   const double earned_bytes = bytes_per_second_ * ToSeconds(now - std::exchange(refill_time_, now));
-  for (const auto& [bucket, burst] : {std::pair(&all_, kBurst), {&urgent_, kUrgentBurst}}) {
-    const double limit = bucket->reserved_bytes + (bytes_per_second_ * ToSeconds(burst));
-    bucket->granted_bytes =
-        bytes_per_second_ == 0 ? limit : std::min(limit, bucket->granted_bytes + earned_bytes);
-  }
+  const double limit = reserved_bytes_ + (bytes_per_second_ * ToSeconds(kBurst));
+  granted_bytes_ = bytes_per_second_ == 0 ? limit : std::min(limit, granted_bytes_ + earned_bytes);
 }
 
 }  // namespace cutover

@@ -11,18 +11,17 @@ namespace cutover {
 // Paces one direction of a host's page traffic. A batch may start once the bytes that were reserved
 // before it have had their time. Thread-safe.
 //
-// An urgent batch waits only for earlier urgent ones, and later ordinary batches pay for it.
+// An urgent batch belongs to a VM's last short rounds. It never waits, and later ordinary batches
+// pay for it.
 class BandwidthLimiter {
  public:
   // A position in the order of reservations.
   struct Ticket {
-    bool is_urgent = false;
     double offset_bytes = 0;
   };
 
   // How much unused time is made up for, so that late wake-ups cost no throughput.
   static constexpr Duration kBurst = 20ms;
-  static constexpr Duration kUrgentBurst = 100ms;
   static constexpr Duration kQuantum = 8ms;
   // A fast link has many connections, whose long quanta would add up to a long wait for each.
   static constexpr double kMaxQuantumBytes = 1 << 20;
@@ -45,20 +44,15 @@ class BandwidthLimiter {
   std::optional<Duration> GetTimeUntilUnused(TimePoint now);
 
  private:
-  // Both counts are totals since the start.
-  struct Bucket {
-    double reserved_bytes = 0;
-    double granted_bytes = 0;
-  };
-
   // Needs the lock.
   void Refill(TimePoint now);
 
   DeferringMutex mutex_;
   double bytes_per_second_ = 0;
   TimePoint refill_time_;
-  Bucket all_;
-  Bucket urgent_;
+  // Both are totals since the start.
+  double reserved_bytes_ = 0;
+  double granted_bytes_ = 0;
 };
 
 }  // namespace cutover

@@ -71,10 +71,10 @@ TEST_F(BandwidthLimiterTest, IdleTimeEarnsOnlyTheBurst) {
   EXPECT_NEAR(GetDelaySeconds(1), 1 - ToSeconds(BandwidthLimiter::kBurst), 1e-6);
 }
 
-TEST_F(BandwidthLimiterTest, UrgentBatchesBorrowButAreBoundedToo) {
+TEST_F(BandwidthLimiterTest, UrgentBatchesNeverWaitAndOrdinaryOnesPayForThem) {
   EXPECT_EQ(GetDelaySeconds(kRate), 0);
   EXPECT_EQ(GetDelaySeconds(kRate, /*is_urgent=*/true), 0);
-  EXPECT_NEAR(GetDelaySeconds(kRate, /*is_urgent=*/true), 1, 1e-6);
+  EXPECT_EQ(GetDelaySeconds(kRate, /*is_urgent=*/true), 0);
   EXPECT_NEAR(GetDelaySeconds(1), 3, 1e-6);
 }
 

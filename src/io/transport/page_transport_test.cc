@@ -112,6 +112,15 @@ TEST_P(PageTransportTest, UrgentBatchesOnOrdinaryConnectionsSkipTheDestinationsD
   EXPECT_TRUE(WaitForLastResult().ok());
 }
 
+TEST_P(PageTransportTest, DestinationsLimitDoesNotApplyToConsecutiveUrgentRounds) {
+  // At this rate each round would take over four minutes.
+  destination_->GetPages().SetBandwidthLimit(1024);
+  for (PageIndex page = 0; page < 3 * 64; page += 64) {
+    SendBatch({.pages = ListPages(page, 64), .is_urgent = true});
+    ASSERT_TRUE(WaitForLastResult().ok());
+  }
+}
+
 TEST_P(PageTransportTest, CopiesBatchesOfTheMaximumSize) {
   SendBatch({.pages = {0}});
   SendBatch({.pages = ListPages(1, kMaxBatchPages)});
