@@ -11,7 +11,7 @@ from harness import TIMEOUT_SECONDS, wait_until
 from known_issues import assert_promise
 from partition_harness import Handoff
 
-# Step 4 of the procedure in docs/directory.md.
+# Longer than any timer of a recovery.
 REPAIR_SECONDS = 30
 REPLY_SECONDS = 20
 ACKNOWLEDGED_HEX = "c0ffee"

@@ -177,7 +177,7 @@ class DrainAgentImpl final : public DrainAgent {
   PatchLevel GetPatchLevel() const { return {self_.version(), directive_.last_drained_id()}; }
 
   void ApplyDirective() {
-    // A watch also reports after each reconnection, which is the only sign of a restore.
+    // This also runs after each reconnection, when the stored usage may have been lost.
     if (std::exchange(is_directive_known_, true)) publisher_.RequestCheck();
     directive_ = tracker_->GetDirective();
     ledger_.SetDrains(directive_);
