@@ -152,7 +152,7 @@ class PeerThrottleTest : public testing::Test {
   }
 
   FloodProgram program_;
-  Testbed testbed_{CreateUnattachedWorldOptions(4), &program_};
+  Testbed testbed_{CreateWorldOptions(4), &program_};
   const VmId guest_ = testbed_.CreateVm(kSource, kGrantedPageCount + 1);
   const VmId quiet_peer_ = testbed_.CreateVm(kSpareHost);
   std::vector<VmId> peers_;
@@ -259,8 +259,9 @@ TEST_F(PeerThrottleTest, AbortedAttemptLosesNoPostponedWrite) {
   ExpectEveryLastWrite();
 }
 
+// At the lowest limit these peers fill the link. Half as many can converge.
 TEST_F(PeerThrottleTest, AttemptWithFewPeersAndFullLogsEndsWithItsCause) {
-  StartFlood(32, 15ms);
+  StartFlood(64, 15ms);
   GetLink(kDestination).ingress.bytes_per_second = 3 << 19;
   const v1::AttemptSummary summary = AwaitAttempt(testbed_.StartMigration(guest_, kDestination));
   EXPECT_THAT(summary, IsAborted());
