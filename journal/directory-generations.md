@@ -63,7 +63,7 @@ fenced, and `vm destroy` ends it. That adds no step to a restore, and replaces "
    A name resolves only to a claimed VM, and a fence of an earlier generation is not shown.
 10. **Hosts name each other.** Each knows its 3 successors in the order of the hashes of the names, from an index under `ring/` that fenced hosts leave. It reads them every 10 s, and when a starting host signals it.
     Before it reports, it restores the record, the higher incarnation or the fence of each of them. For any other host that it has a link to, it writes a *stub* with only the name, address and incarnation; after 5 s if that host may be an old one,
-    which would never replace it. Such a write also rewrites `recovery/restoration`, whose revision the opening compares. Rewriting `generation` would wake every host each time. No generation opens within 8 s, for a host that nobody names.
+    which needs that long for its own record. A stub is stored as a fenced predecessor, since an old host replaces no record of its own incarnation. Such a write also rewrites `recovery/restoration`, whose revision the opening compares. Rewriting `generation` would wake every host each time. No generation opens within 8 s, for a host that nobody names.
 11. **A host restores its own directive** if the stored one is older than the one that it enforces, and never applies an older one. It leaves a drain that has no record. Its usage record carries the generation only after that check,
     so the report need not wait for it. `safe_to_reboot`, `drained` and each command for the host need the present generation there. A fenced host, a missing one and a whole rack need an open directory.
 12. **A starting host** attaches like any other. It registers if the directory is open, or once it has been attached to the generation for 8 s, over a predecessor that is missing, fenced or proved dead.

@@ -13,6 +13,12 @@ std::string EncodeFence(uint64_t incarnation) {
   return fmt::format("{:0{}}", incarnation, kFenceBytes);
 }
 
+// A stub is stored with the incarnation before its own. A host of version 0.5.0 or earlier then
+// takes it for a fenced predecessor's record and replaces it, which it does with no other.
+bool IsStoredAsPredecessor(const records::HostRecord& record) {
+  return record.registration_id() == 0 && record.has_reported_generation();
+}
+
 }  // namespace
 
 std::string GetHostKey(std::string_view host_name) {
@@ -66,8 +72,9 @@ std::string EncodeNameRecord(VmId vm) {
 std::string EncodeHost(const HostView& host) {
   const uint64_t incarnation = host.record.ref().incarnation();
   CUTOVER_CHECK(incarnation > 0);
-  return EncodeFence(host.is_fenced ? incarnation : incarnation - 1) +
-         host.record.SerializeAsString();
+  records::HostRecord record = host.record;
+  if (IsStoredAsPredecessor(record)) record.mutable_ref()->set_incarnation(incarnation - 1);
+  return EncodeFence(host.is_fenced ? incarnation : incarnation - 1) + record.SerializeAsString();
 }
 
 absl::StatusOr<HostView> DecodeHost(const KeyValue& entry) {
@@ -75,7 +82,9 @@ absl::StatusOr<HostView> DecodeHost(const KeyValue& entry) {
   auto record = ParseRecord<records::HostRecord>(
       entry.key, value.size() > kFenceBytes ? value.substr(kFenceBytes) : "");
   if (!record.ok()) return record.status();
-  const uint64_t incarnation = record->ref().incarnation();
+  const uint64_t incarnation =
+      record->ref().incarnation() + (IsStoredAsPredecessor(*record) ? 1 : 0);
+  record->mutable_ref()->set_incarnation(incarnation);
   if (incarnation == 0) return CheckFormatVersion(entry.key, 0);
   return HostView{*std::move(record), IsIncarnationFenced(entry, incarnation)};
 }
