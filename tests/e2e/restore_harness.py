@@ -75,6 +75,17 @@ def commit_without_source(fleet, save_state):
     return handoff, state
 
 
+def restore_without_destination(fleet, save_backup):
+    """Restore etcd after a destination has committed and died, unknown to its sealed source."""
+    handoff, backup = commit_without_source(fleet, save_backup)
+    fleet.kill("destination")
+    fleet.stop_etcd()
+    handoff.heal_etcd_link()
+    handoff.heal_host_links()
+    fleet.replace_etcd_data(backup)
+    fleet.start_etcd()
+
+
 class LateRepair:
     """Drains VM "web" from host "old" to "new" after a backup, and kills "old".
 

@@ -3,20 +3,14 @@
 from known_issues import assert_promise
 from partition_harness import Fleet, run_in_namespace
 from restore_harness import (ACKNOWLEDGED_HEX, REPAIR_SECONDS, assert_success,
-                             commit_without_source, poll_until, try_command)
+                             poll_until, restore_without_destination, try_command)
 
 
 def assert_source_ends_without_stale_state(fleet, save_backup):
     def is_resumed():
         return fleet.list_running_hosts("source")
 
-    handoff, backup = commit_without_source(fleet, save_backup)
-    fleet.kill("destination")
-    fleet.stop_etcd()
-    handoff.heal_etcd_link()
-    handoff.heal_host_links()
-    fleet.replace_etcd_data(backup)
-    fleet.start_etcd()
+    restore_without_destination(fleet, save_backup)
     poll_until(is_resumed, REPAIR_SECONDS)
     poll_until(lambda: try_command(fleet, "host", "fence", "destination"), 10)
 

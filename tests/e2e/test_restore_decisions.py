@@ -2,20 +2,14 @@
 
 from harness import wait_until
 from partition_harness import Fleet, run_in_namespace
-from restore_harness import (assert_success, commit_without_source, repeat_until_success,
+from restore_harness import (assert_success, repeat_until_success, restore_without_destination,
                              try_command)
 
 RESUME_ARGUMENTS = ("vm", "resume", "web", "--accept-data-loss")
 
 
 def suspend_on_source(fleet, save_backup):
-    handoff, backup = commit_without_source(fleet, save_backup)
-    fleet.kill("destination")
-    fleet.stop_etcd()
-    handoff.heal_etcd_link()
-    handoff.heal_host_links()
-    fleet.replace_etcd_data(backup)
-    fleet.start_etcd()
+    restore_without_destination(fleet, save_backup)
     fleet.wait_for_vm("web", "suspended on source")
     assert not try_command(fleet, *RESUME_ARGUMENTS), "the destination is not fenced yet"
     repeat_until_success(fleet, "host", "fence", "destination")
