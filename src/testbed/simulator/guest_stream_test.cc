@@ -267,10 +267,10 @@ class ManyStreamsTest : public GuestStreamTest {
   }
 
   // The size of FINAL while each of 64 clients repeats `call` as fast as the VM allows.
-  uint64_t MigrateWithBusyClients(const GuestCall& call, size_t client_count = 64,
-                                  size_t window_size = 1024) {
-    std::vector<Client> clients(client_count);
-    for (Client& client : clients) client = StartClient(call, window_size);
+  uint64_t MigrateWithBusyClients(const GuestCall& call) {
+    constexpr size_t kWindow = 1024;
+    std::vector<Client> clients(64);
+    for (Client& client : clients) client = StartClient(call, kWindow);
     std::vector<size_t> confirmed_counts(clients.size());
     const Future<v1::AttemptSummary> migration = StartMigration(peer_, kSpareHost);
     for (int step = 0; step < 10'000 && !migration->has_value(); ++step) {
@@ -396,8 +396,22 @@ TEST_F(ManyStreamsTest, BusyReadersAreSlowedToTheRateOfASlowLink) {
   DuplexLink& link = GetWorld().GetMachine(kSpareHost).link;
   link.SetCapacity(uint64_t{10} << 30, 1 << 20);
   link.ingress.bytes_per_second = 4 << 20;
-  EXPECT_LT(MigrateWithBusyClients(CreateRead(kPageSize), /*client_count=*/160, /*window_size=*/1),
-            MigrationOptions().final_budget_bytes);
+  const GuestCall call = CreateRead(kPageSize);
+  std::vector<Client> clients(200);
+  for (Client& client : clients) client = StartClient(call, 1);
+  std::vector<size_t> confirmed_counts(clients.size());
+  const Future<v1::AttemptSummary> migration = StartMigration(peer_, kSpareHost);
+  // Each client reads every 100 ms, and the VM stores its reply until then.
+  for (size_t step = 0; step < 20'000 && !migration->has_value(); ++step) {
+    const size_t index = step % clients.size();
+    const size_t count = clients[index].output->replies.size();
+    Confirm(clients[index], call, count - std::exchange(confirmed_counts[index], count));
+    RunFor(500us);
+  }
+  ASSERT_TRUE(migration->has_value());
+  EXPECT_THAT(**migration, IsCompleted());
+  // The replies take 0.8 MB.
+  EXPECT_LT((*migration)->wire_bytes(), 4'000'000);
 }
 
 TEST_F(ManyStreamsTest, ClientsThatWaitForAPeerAreNotIdle) {
