@@ -17,6 +17,9 @@ constexpr double kNegligibleLoss = 1.0 / 16;
 constexpr double kMaxRandomLoss = 0.5;
 
 constexpr double kMinUtilization = 0.875;
+// A round that loses more than this fraction multiplies an unused limit by kDecayFactor.
+constexpr double kMinDecayLoss = 0.03;
+constexpr double kDecayFactor = 0.875;
 // The pacing rate is this multiple of the limit per round trip.
 constexpr double kPacingGain = 1.25;
 constexpr Duration kMinPacingBurst = 1ms;
@@ -85,15 +88,19 @@ bool CongestionWindow::EndRound(const Pong& pong, const RoundTripEstimator& path
   }
   const double loss = MeasureExcessLoss(pong, path.GetReorderWindow());
   const bool has_heavy_loss = loss > kHeavyLoss;
+  const double missing_bytes = GetMissingBytes(pong);
+  // A ping can overtake a whole burst, which then arrives as a surplus in the next round.
+  const double suspect_bytes =
+      std::exchange(heavy_loss_bytes_, has_heavy_loss ? missing_bytes : 0.0);
+  if (suspect_bytes > 0 && -missing_bytes > suspect_bytes / 2) heavy_loss_expiry_time_ = {};
   // One round of it may be a short partition, so that sets no limit. The second need not be the
   // next, since bursts alternate with their repairs.
   const bool is_loss_confirmed = pong.arrival_time < heavy_loss_expiry_time_ || IsLimited();
   if (has_heavy_loss)
     heavy_loss_expiry_time_ =
         pong.arrival_time + kLimitLifetime + 2 * (pong.arrival_time - round_.start.arrival_time);
-  const uint64_t sent_bytes = pong.sent_bytes - round_.start.sent_bytes;
-  const bool has_loss = pong.received_bytes - round_.start.received_bytes < sent_bytes;
-  const bool has_queue = has_queue_grown || queue_detector_.HasStandingQueue(path, has_loss);
+  const bool has_queue =
+      has_queue_grown || queue_detector_.HasStandingQueue(path, /*has_loss=*/missing_bytes > 0);
   if (!has_queue) queue_detector_.RaiseBaseRoundTrip();
   if (has_queue || (has_heavy_loss && is_loss_confirmed)) {
     LowerLimit(path);
@@ -102,26 +109,45 @@ bool CongestionWindow::EndRound(const Pong& pong, const RoundTripEstimator& path
     return true;
   }
   if (pong.arrival_time - last_blocked_ > kLimitLifetime) limit_bytes_ = kUnlimited;
-  if (IsLimited() && last_blocked_ >= round_.start.ping_time) {
-    // A limit far above the bytes in flight would no longer pace their bursts.
-    const double used_bytes = static_cast<double>(sent_bytes) /
-                              ToSeconds(pong.arrival_time - round_.start.arrival_time) *
-                              ToSeconds(std::max(path.GetRoundTrip(), path.GetLatestRoundTrip()));
-    RaiseLimit(used_bytes >= kMinUtilization * static_cast<double>(limit_bytes_) &&
-               loss <= kNegligibleLoss &&
-               queue_detector_.GetRecentRise() < QueueDetector::GetMaxQueueDelay(path) / 4);
-  }
+  if (IsLimited() && last_blocked_ >= round_.start.ping_time) AdjustLimit(pong, path, loss);
   return false;
+}
+
+// Follows a round without congestion in which a stream has waited for room.
+void CongestionWindow::AdjustLimit(const Pong& pong, const RoundTripEstimator& path,
+                                   double excess_loss) {
+  const auto sent_bytes = static_cast<double>(pong.sent_bytes - round_.start.sent_bytes);
+  const auto limit_bytes = static_cast<double>(limit_bytes_);
+  const double used_bytes = sent_bytes / ToSeconds(pong.arrival_time - round_.start.arrival_time) *
+                            ToSeconds(std::max(path.GetRoundTrip(), path.GetLatestRoundTrip()));
+  const double needed_bytes =
+      std::max({used_bytes / kMinUtilization, static_cast<double>(GetMinLimitBytes()),
+                queue_detector_.GetSustainedBytesPerSecond() * ToSeconds(path.GetRoundTrip())});
+  // A limit far above the bytes in flight no longer paces their bursts. A stream that waits for
+  // each repair then has a low mean rate, at which the overflow of a queue looks like random loss.
+  if (GetMissingBytes(pong) > kMinDecayLoss * sent_bytes && needed_bytes < limit_bytes) {
+    limit_bytes_ = static_cast<uint64_t>(std::max(needed_bytes, kDecayFactor * limit_bytes));
+    growth_eighths_ = 0;
+    return;
+  }
+  RaiseLimit(used_bytes >= kMinUtilization * limit_bytes && excess_loss <= kNegligibleLoss &&
+             queue_detector_.GetRecentRise() < QueueDetector::GetMaxQueueDelay(path) / 4);
+}
+
+// The round's sent bytes less its received ones. Negative if late bytes of the last have arrived.
+double CongestionWindow::GetMissingBytes(const Pong& pong) const {
+  const Pong& start = round_.start;
+  // The other host does not count, or its count has restarted.
+  if (pong.received_bytes == 0 || pong.received_bytes < start.received_bytes) return 0;
+  return static_cast<double>(pong.sent_bytes - start.sent_bytes) -
+         static_cast<double>(pong.received_bytes - start.received_bytes);
 }
 
 // Returns the fraction of the round's bytes that was lost beyond what chance explains.
 double CongestionWindow::MeasureExcessLoss(const Pong& pong, Duration reorder_window) {
   const Pong& start = round_.start;
   const auto sent_bytes = static_cast<double>(pong.sent_bytes - start.sent_bytes);
-  // A count that has restarted wraps around, and shows no loss.
-  const auto received_bytes = static_cast<double>(pong.received_bytes - start.received_bytes);
-  const double lost_bytes =
-      pong.received_bytes == 0 ? 0 : std::max(sent_bytes - received_bytes, 0.0);
+  const double lost_bytes = std::max(GetMissingBytes(pong), 0.0);
   // What is lost at a rate that the link has just delivered is not lost to congestion.
   if (sent_bytes <= delivered_bytes_per_second_ * ToSeconds(pong.ping_time - start.ping_time) &&
       lost_bytes <= kMaxRandomLoss * sent_bytes) {

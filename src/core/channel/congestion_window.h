@@ -81,7 +81,9 @@ class CongestionWindow {
   }
   uint64_t ConfirmBytes(Pong& pong);
   bool EndRound(const Pong& pong, const RoundTripEstimator& path, bool has_queue_grown);
+  double GetMissingBytes(const Pong& pong) const;
   double MeasureExcessLoss(const Pong& pong, Duration reorder_window);
+  void AdjustLimit(const Pong& pong, const RoundTripEstimator& path, double excess_loss);
   void LowerLimit(const RoundTripEstimator& path);
   void RaiseLimit(bool has_spare_capacity);
 
@@ -96,6 +98,8 @@ class CongestionWindow {
   TimePoint last_blocked_{};
   // Until then, a further round of heavy loss sets a limit.
   TimePoint heavy_loss_expiry_time_{};
+  // What the last round lost if that was heavy, and otherwise 0.
+  double heavy_loss_bytes_ = 0;
   Round round_;
   bool is_reopening_ = false;
   // The multiplicative increase of the last round, in eighths.

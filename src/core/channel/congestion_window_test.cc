@@ -67,6 +67,15 @@ TEST_F(CongestionWindowTest, RoundsOfHeavyLossNeedNotBeConsecutive) {
   EXPECT_TRUE(RunRound(kRoundBytes, kRoundBytes / 4));
 }
 
+TEST_F(CongestionWindowTest, BurstThatAPingHasOvertakenIsNoLoss) {
+  RunHealthyRounds();
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_FALSE(RunRound(kRoundBytes, kRoundBytes / 4));
+    EXPECT_FALSE(RunRound(kFrameBytes, kFrameBytes + (kRoundBytes * 3 / 4)));
+  }
+  EXPECT_FALSE(window_.IsLimited());
+}
+
 TEST_F(CongestionWindowTest, LimitIsSpreadOverTheRoundTrip) {
   Congest();
   const TimePoint start = now_;

@@ -1,7 +1,10 @@
 // A backend's stream carries a whole link's traffic over a path that is long, or has jitter and
 // loss.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include <deque>
 
 #include "simulator/guest_calls.h"
 #include "simulator/testbed.h"
@@ -26,6 +29,12 @@ class BackendProgram final : public GuestProgram {
   void OnInterrupt(Vcpu& /*vcpu*/) override {}
   void OnCompletions(Vcpu& /*vcpu*/, std::span<const Completion> completions) override {
     completed_count_ += completions.size();
+    issue_times_.erase(issue_times_.begin(), issue_times_.begin() + std::ssize(completions));
+  }
+
+  // When the host accepted the oldest incomplete call; kNever if there is none.
+  TimePoint GetOldestIssueTime() const {
+    return issue_times_.empty() ? kNever : issue_times_.front();
   }
 
   TimePoint GetOldestIncompleteTime() const { return GetScheduledTime(completed_count_); }
@@ -42,6 +51,7 @@ class BackendProgram final : public GuestProgram {
               ? vcpu.WriteGrant(1, 0, ByteSpan(page_).first(1 + random_.DrawBelow(kPageSize)), {})
               : vcpu.Notify(1, {});
       if (result.code != ResultCode::kOk) return;
+      issue_times_.push_back(vcpu.GetTime());
     }
     vcpu.SetTimer(GetScheduledTime(issued_count_));
   }
@@ -49,12 +59,21 @@ class BackendProgram final : public GuestProgram {
   std::array<uint8_t, kPageSize> page_{};
   Random random_{1};
   TimePoint start_time_{};
+  std::deque<TimePoint> issue_times_;
   uint64_t issued_count_ = 0;
   uint64_t completed_count_ = 0;
 };
 
+WorldOptions CreateSeededWorldOptions(uint64_t seed) {
+  WorldOptions options = CreateWorldOptions(2);
+  options.seed = seed;
+  return options;
+}
+
 class BacklogTest : public testing::Test {
  protected:
+  explicit BacklogTest(uint64_t seed = 1) : testbed_(CreateSeededWorldOptions(seed), &program_) {}
+
   void SetUp() override {
     v1::VmSpec spec;
     spec.set_memory_bytes(kPageSize);
@@ -107,7 +126,7 @@ class BacklogTest : public testing::Test {
   }
 
   BackendProgram program_;
-  Testbed testbed_{CreateUnattachedWorldOptions(2), &program_};
+  Testbed testbed_;
 };
 
 TEST_F(BacklogTest, StreamKeepsItsRateAfterARiseOfTheRoundTrip) {
@@ -120,12 +139,43 @@ TEST_F(BacklogTest, BacklogOfAPauseEndsDespiteJitterAndLoss) {
   ExpectRecoveryFromPause(1s);
 }
 
-TEST_F(BacklogTest, BacklogOfAPauseEndsBehindAShallowQueueWithJitter) {
+class SeededBacklogTest : public BacklogTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  SeededBacklogTest() : BacklogTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededBacklogTest, testing::Range<uint64_t>(1, 17),
+                         testing::PrintToStringParamName());
+
+TEST_P(SeededBacklogTest, BacklogOfAPauseEndsBehindAShallowQueueWithJitter) {
   testbed_.GetFabric().SetOptions({.latency = 10ms,
                                    .jitter = 5ms,
                                    .egress_bytes_per_second = 25'000'000,
                                    .egress_queue_bytes = 200'000});
   ExpectRecoveryFromPause(2s);
+}
+
+// The calls that were due during the pause wait in the guest, and none waits long in the host.
+TEST_F(BacklogTest, AcceptedCallsMeetTheBoundAfterALongPause) {
+  testbed_.GetFabric().SetOptions(
+      {.latency = 1500us, .egress_bytes_per_second = 25'000'000, .egress_queue_bytes = 3'000'000});
+  Process& process = testbed_.GetHost(0).GetProcess();
+  process.Pause();
+  testbed_.GetWorld().RunFor(5s);
+  process.Resume();
+  EXPECT_GT(MeasureMaxLatencyMs(50ms), 5000);
+  for (int step = 0; step < 6000; ++step) {
+    testbed_.GetWorld().RunFor(1ms);
+    ASSERT_GT(program_.GetOldestIssueTime(), process.Now() - 200ms) << step;
+  }
+  EXPECT_LT(MeasureMaxLatencyMs(100ms), 20);
+}
+
+// An open bug: 11 MB/s for the longest round trip, of 163 ms, is more than a send log holds.
+TEST_F(BacklogTest, BusyStreamFallsBehindUnderHeavyJitter) {
+  testbed_.GetFabric().SetOptions({.latency = 1500us, .jitter = 80ms});
+  const int64_t max_latency_ms = MeasureMaxLatencyMs(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 200), "max_latency_ms");
 }
 
 TEST_F(BacklogTest, RoundTripThatRisesWithoutAQueueCausesNoBacklog) {
