@@ -21,7 +21,14 @@ constexpr double kUsedFraction = 0.75;
 constexpr double kForeignRateDivisor = 16;
 constexpr Duration kForeignQueueTime = 200ms;
 constexpr int kForeignDecayRounds = 512;
+// The foreign delay is this multiple of the queue, and follows a shorter queue within a few rounds.
+constexpr double kForeignDelayMargin = 1.5;
+constexpr int kForeignTrackingRounds = 16;
 constexpr Duration kIdleHalfLife = 200ms;
+
+Duration GetForeignTolerance(Duration queue_delay) {
+  return FromSeconds(kForeignDelayMargin * ToSeconds(queue_delay));
+}
 
 }  // namespace
 
@@ -65,6 +72,12 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
   }
   if (has_loss || has_decreased) last_response_time_ = now;
   foreign_delay_ -= foreign_delay_ / kForeignDecayRounds;
+  // Senders that kept the tolerance for a queue that has gone would refill it, and each would then
+  // take the others' pages for foreign traffic.
+  const Duration unused_delay = foreign_delay_ - GetForeignTolerance(signal.queue_delay);
+  if (!competes && unused_delay > Duration::zero()) {
+    foreign_delay_ -= unused_delay / kForeignTrackingRounds;
+  }
   StartRound(now);
   return has_decreased;
 }
@@ -98,7 +111,7 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
     return true;
   }
   if (!are_channels_congested && now - episode_->start_time >= kForeignQueueTime) {
-    foreign_delay_ = delay * 3 / 2;
+    foreign_delay_ = GetForeignTolerance(delay);
     safe_rate_ = capacity_ = 0;
   }
   return false;

@@ -1,4 +1,6 @@
 // How long each side of a handoff waits for the other. All times are virtual.
+#include <gtest/gtest-spi.h>
+
 #include "simulator/transcript_test.h"
 #include "vm/domain.h"
 
@@ -84,6 +86,17 @@ TEST_F(HandoffTimeoutTest, RetryWaitsLongerForADestinationThatIsAlwaysSlowAtTheC
   RunFor(5s);
   DelayDestinationAtCut(30ms);
   EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
+}
+
+// An open bug: the source gives up a silent destination long before P5 requires that.
+TEST_F(HandoffTimeoutTest, DestinationThatIsFrozenBrieflyAtTheCutLosesTheAttempt) {
+  Process& destination = GetHost(kDestination).GetProcess();
+  OnNextPhase(MigrationPhase::kCut, [&](const MigrationEvent&) {
+    destination.Pause();
+    GetWorld().GetScheduler().ScheduleAfter(20ms, [&] { destination.Resume(); });
+  });
+  const v1::AttemptSummary summary = Migrate(guest_, kDestination);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summary, IsCompleted()), "summary");
 }
 
 TEST_F(HandoffTimeoutTest, ProgressOfFinalDoesNotExtendTheDeadline) {
