@@ -114,6 +114,7 @@ def decode_vm(info: Any) -> models.Vm:
         source=info.source,
         destination=info.destination,
         exit=decode_exit(info),
+        needs_decision=info.needs_decision,
     )
 
 

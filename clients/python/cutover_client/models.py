@@ -76,6 +76,8 @@ class Vm:
     source: str = ""
     destination: str = ""
     exit: GuestExit | None = None
+    # It stays suspended until `resume_vm` or `destroy_vm`.
+    needs_decision: bool = False
 
 
 @dataclass(frozen=True)

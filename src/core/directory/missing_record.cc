@@ -5,6 +5,7 @@
 
 #include "directory/retired_ids.h"
 #include "directory/schema.h"
+#include "directory/vm_directory.h"
 
 namespace cutover {
 namespace {
@@ -15,53 +16,100 @@ std::optional<VmId> DecodeNameOwner(const std::optional<KeyValue>& entry) {
   return record.ok() ? std::optional(VmId{record->vm_id()}) : std::nullopt;
 }
 
-// `read` has the VM's shard of retired ids and its name.
-Transaction CreateWrite(const records::VmRecord& record, const TransactionResult& read,
-                        Mutation mutation) {
-  const VmId vm{record.spec().id()};
-  const std::string& name = record.spec().name();
-  const auto get_revision = [&](size_t index) {
-    return read.GetEntry(index).value_or(KeyValue()).revision;
-  };
-  Transaction write{.compares = {Compare::RevisionEquals(GetVmKey(vm), 0),
-                                 Compare::RevisionEquals(GetRetiredKey(vm), get_revision(0)),
-                                 Compare::RevisionEquals(GetNameKey(name), get_revision(1))},
-                    .on_success = {StoreOperation::Put(GetVmKey(vm), record.SerializeAsString())},
-                    .generation = read.generation.id};
-  if (record.state() == records::VmRecord::DESTROYED) return write;
-  write.on_success.push_back(StoreOperation::Put(GetNameKey(name), EncodeNameRecord(vm)));
-  // The VM that has the name was probably destroyed after the backup. Only the opening shows that,
-  // so its record stays.
-  if (const std::optional<VmId> namesake = DecodeNameOwner(read.GetEntry(1));
-      namesake && *namesake != vm && !IsMutated(mutation, Mutation::kForgetNamesakes)) {
-    write.on_success.push_back(
-        StoreOperation::Put(GetNamesakeKey(name, *namesake), EncodeNameRecord(*namesake)));
-  }
-  return write;
+// Only a running copy proves that its VM has not been destroyed, and its name given to another.
+bool IsRunning(const records::VmRecord& record, GenerationId generation) {
+  return HasOwnerClaim(record, generation) &&
+         (!IsInHandoff(record) || HasDestinationClaim(record, generation));
 }
+
+bool IsClaimed(const std::optional<KeyValue>& entry, GenerationId generation) {
+  if (!entry) return false;
+  const auto record = ParseRecord<records::VmRecord>(entry->key, entry->value);
+  return record.ok() &&
+         (HasOwnerClaim(*record, generation) || HasDestinationClaim(*record, generation));
+}
+
+class MissingRecordWrite {
+ public:
+  MissingRecordWrite(StoreClient& client, const HostRef& writer, const records::VmRecord& record,
+                     Mutation mutation, std::function<void()> done)
+      : client_(client),
+        guard_(RequireUnfenced(writer)),
+        record_(record),
+        vm_{record.spec().id()},
+        name_(record.spec().name()),
+        generation_(client.GetGenerationId()),
+        mutation_(mutation),
+        done_(std::move(done)) {
+    Read();
+  }
+
+ private:
+  void Read() {
+    Transaction read{.on_success = {StoreOperation::Get(GetRetiredKey(vm_)),
+                                    StoreOperation::Get(GetNameKey(name_))},
+                     .generation = generation_};
+    if (name_owner_) read.on_success.push_back(StoreOperation::Get(GetVmKey(*name_owner_)));
+    step_ = client_.Commit(std::move(read), kNoTimeout,
+                           [this](const absl::StatusOr<TransactionResult>& result) {
+                             if (!result.ok() || IsRetired(result->GetEntry(0), vm_).value_or(true))
+                               return Finish();
+                             const std::optional<VmId> owner = DecodeNameOwner(result->GetEntry(1));
+                             std::exchange(name_owner_, owner) == owner ? Write(*result) : Read();
+                           });
+  }
+
+  void Write(const TransactionResult& read) {
+    const auto get_revision = [&](size_t index) {
+      return read.GetEntry(index).value_or(KeyValue()).revision;
+    };
+    Transaction write{
+        .compares = {guard_, Compare::RevisionEquals(GetVmKey(vm_), 0),
+                     Compare::RevisionEquals(GetRetiredKey(vm_), get_revision(0)),
+                     Compare::RevisionEquals(GetNameKey(name_), get_revision(1))},
+        .on_success = {StoreOperation::Put(GetVmKey(vm_), record_.SerializeAsString())},
+        .generation = generation_};
+    if (record_.state() != records::VmRecord::DESTROYED) AddName(read, write.on_success);
+    step_ = client_.Commit(std::move(write), kNoTimeout,
+                           [this](const absl::StatusOr<TransactionResult>&) { Finish(); });
+  }
+
+  // One of two VMs with a name was destroyed after the backup. Only the opening shows that, so its
+  // record stays, as a namesake.
+  void AddName(const TransactionResult& read, std::vector<StoreOperation>& operations) const {
+    VmId namesake = name_owner_.value_or(vm_);
+    const bool is_taken = namesake != vm_;
+    if (is_taken && !IsRunning(record_, generation_) && IsClaimed(read.GetEntry(2), generation_)) {
+      namesake = vm_;
+    } else {
+      operations.push_back(StoreOperation::Put(GetNameKey(name_), EncodeNameRecord(vm_)));
+    }
+    if (!is_taken || IsMutated(mutation_, Mutation::kForgetNamesakes)) return;
+    operations.push_back(
+        StoreOperation::Put(GetNamesakeKey(name_, namesake), EncodeNameRecord(namesake)));
+  }
+
+  void Finish() { std::exchange(done_, nullptr)(); }
+
+  StoreClient& client_;
+  Compare guard_;
+  records::VmRecord record_;
+  VmId vm_;
+  std::string name_;
+  GenerationId generation_;
+  Mutation mutation_;
+  std::function<void()> done_;
+  // As last read.
+  std::optional<VmId> name_owner_;
+  RequestHandle step_;
+};
 
 }  // namespace
 
 RequestHandle WriteMissingRecord(StoreClient& client, const HostRef& writer,
                                  const records::VmRecord& record, Mutation mutation,
                                  std::function<void()> done) {
-  const VmId vm{record.spec().id()};
-  const auto step = std::make_shared<RequestHandle>();
-  *step = client.Commit({.on_success = {StoreOperation::Get(GetRetiredKey(vm)),
-                                        StoreOperation::Get(GetNameKey(record.spec().name()))},
-                         .generation = client.GetGenerationId()},
-                        kNoTimeout,
-                        [=, &client, &next = *step,
-                         done = std::move(done)](const absl::StatusOr<TransactionResult>& read) {
-                          if (!read.ok() || IsRetired(read->GetEntry(0), vm).value_or(true))
-                            return done();
-                          Transaction write = CreateWrite(record, *read, mutation);
-                          write.compares.push_back(RequireUnfenced(writer));
-                          next = client.Commit(
-                              std::move(write), kNoTimeout,
-                              [done](const absl::StatusOr<TransactionResult>&) { done(); });
-                        });
-  return step;
+  return std::make_shared<MissingRecordWrite>(client, writer, record, mutation, std::move(done));
 }
 
 }  // namespace cutover
