@@ -22,12 +22,12 @@ class HandoffTimeoutTest : public TranscriptTest {
     return GetHost(host).GetCounters().Get(Counter::kHandoffTimeouts);
   }
 
-  // Each burst of repeats gets one new chunk through, and a duplicate that is acknowledged.
-  // `chunk_count` follows the highest index that is sent.
-  void DeliverChunksSlowly(uint32_t& chunk_count) {
-    FilterPackets(FilterAction::kDrop, [&, start = GetHost(kSource).GetProcess().Now()](
+  // Each burst of repeats gets a new chunk through for each `interval`, and a duplicate that is
+  // acknowledged. `chunk_count` follows the highest index that is sent.
+  void DeliverChunksSlowly(uint32_t& chunk_count, Duration interval) {
+    FilterPackets(FilterAction::kDrop, [&, interval, start = GetHost(kSource).GetProcess().Now()](
                                            const auto&, const DecodedPacket& packet) {
-      const auto max_index = (GetHost(kSource).GetProcess().Now() - start) / 60ms;
+      const auto max_index = (GetHost(kSource).GetProcess().Now() - start) / interval;
       return std::ranges::any_of(packet.controls, [&](const wire::Control& control) {
         chunk_count = std::max(chunk_count, control.to_destination().chunk_index());
         return control.to_destination().chunk_index() > max_index;
@@ -104,7 +104,7 @@ TEST_F(HandoffTimeoutTest, ProgressOfFinalDoesNotExtendTheDeadline) {
   const VmId writer = CreateVm(kSource, 30);
   uint32_t chunk_count = 0;
   OnNextPhase(MigrationPhase::kCut,
-              [&](const MigrationEvent&) { DeliverChunksSlowly(chunk_count); });
+              [&](const MigrationEvent&) { DeliverChunksSlowly(chunk_count, 60ms); });
   const auto migration = StartMigration(writer, kDestination);
   while (chunk_count == 0 && !migration->has_value()) {
     StartCall(writer, calls::WriteMemory(0, std::string(uint64_t{30} * kPageSize, 'x')));
@@ -120,7 +120,7 @@ TEST_F(HandoffTimeoutTest, ProgressOfAnOversizedFinalDoesNotExtendItsDeadline) {
   OversizeNextFinal(1 << 19);
   uint32_t chunk_count = 0;
   OnNextPhase(MigrationPhase::kCut,
-              [&](const MigrationEvent&) { DeliverChunksSlowly(chunk_count); });
+              [&](const MigrationEvent&) { DeliverChunksSlowly(chunk_count, 20ms); });
   const v1::AttemptSummary summary = Migrate(guest_, kDestination);
   EXPECT_THAT(summary, IsAborted());
   EXPECT_GT(summary.final_bytes(), 500'000);
