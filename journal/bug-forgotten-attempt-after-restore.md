@@ -10,7 +10,7 @@ An attempt now counts as open only if the record holds it with the destination's
 | cause | fix |
 | --- | --- |
 | The destination forgot a rejection once it had recorded the abort itself. A source that was cut off undoes such an abort, and then got no answer | It forgets an abort only once that has the owner's claim |
-| The destination had forgotten the attempt before the restore. It cannot know whether it ran the VM, and `vm resume` and `vm destroy` required its fence | Both also apply once a live destination has reported without a claim |
+| The destination had forgotten the attempt before the restore. It cannot know whether it ran the VM, and `vm destroy` required its fence | It also applies once a live destination has reported without a claim |
 
 Cost: a source that is cut off from a live destination after a recovery shows `needs_decision` until the two meet.
 

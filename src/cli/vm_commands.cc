@@ -163,11 +163,6 @@ absl::StatusOr<int> RunDestroy(ClusterClient& client, const DestroyArguments& ar
   return kExitSuccess;
 }
 
-absl::StatusOr<int> RunResume(ClusterClient& client, const std::string& name, bool is_json) {
-  CUTOVER_RETURN_IF_ERROR(ResumeVm(client, name));
-  return RunShow(client, name, is_json);
-}
-
 absl::StatusOr<int> RunHistory(ClusterClient& client, const std::string& name, bool is_json) {
   CUTOVER_RETURN_IF_ERROR(ValidateName("VM", name));
   v1::GetVmHistoryRequest request;
@@ -259,15 +254,14 @@ void AddDestroyCommand(CommandTree& tree, CLI::App& group) {
       ->type_name("ID");
 }
 
-CLI::App& AddNamedCommand(CommandTree& tree, CLI::App& group, const CommandSpec& spec,
-                          absl::StatusOr<int> (*run)(ClusterClient&, const std::string&, bool)) {
+void AddNamedCommand(CommandTree& tree, CLI::App& group, const CommandSpec& spec,
+                     absl::StatusOr<int> (*run)(ClusterClient&, const std::string&, bool)) {
   auto name = std::make_shared<std::string>();
   CLI::App& command =
       tree.AddCommand(group, spec, WithCluster([name, run](ClusterClient& client, bool is_json) {
                         return run(client, *name, is_json);
                       }));
   command.add_option("NAME", *name, "Name of the VM")->required();
-  return command;
 }
 
 }  // namespace
@@ -281,14 +275,6 @@ void AddVmCommands(CommandTree& tree) {
   AddNamedCommand(tree, group, {"show", "Show a VM's host, epoch and state", "cutover vm show web"},
                   RunShow);
   AddDestroyCommand(tree, group);
-  AddNamedCommand(
-      tree, group,
-      {"resume", "Run the surviving copy of a VM that a recovery of etcd left suspended",
-       "cutover vm resume web --accept-data-loss"},
-      RunResume)
-      .add_flag("--accept-data-loss")
-      ->description("The copy may lack changes that the fenced host acknowledged")
-      ->required();
   AddNamedCommand(tree, group,
                   {"history", "Show a VM's latest migration attempts", "cutover vm history web"},
                   RunHistory);

@@ -216,23 +216,6 @@ absl::Status DestroyVm(ClusterClient& client, const std::string& name, uint64_t 
   return RequestDestruction(client, locator, record->vm().needs_decision());
 }
 
-absl::Status ResumeVm(ClusterClient& client, const std::string& name) {
-  CUTOVER_RETURN_IF_ERROR(ValidateName("VM", name));
-  v1::GetVmRequest query;
-  query.set_name(name);
-  const auto record = client.CallAnyHost<v1::GetVmReply>(query);
-  if (!record.ok()) return record.status();
-  v1::ResumeVmRequest request;
-  request.set_id(record->vm().spec().id());
-  request.set_epoch(record->vm().epoch());
-  request.set_accept_data_loss(true);
-  const absl::Status status = client.CallAnyHost<v1::ResumeVmReply>(request).status();
-  if (IsRecoveryError(status)) return status;
-  if (IsRetryable(status)) return CreateUnknownResultError(name, std::string(status.message()));
-  CUTOVER_RETURN_IF_ERROR(status);
-  return VmLocator(client, name, request.id()).WaitForOwner(kDefaultCallTimeout);
-}
-
 absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name) {
   CUTOVER_RETURN_IF_ERROR(ValidateName("VM", name));
   v1::GetVmRequest request;

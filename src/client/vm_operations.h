@@ -27,9 +27,6 @@ absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
 // With an `id` of 0, FailedPrecondition if several VMs have `name`.
 absl::Status DestroyVm(ClusterClient& client, const std::string& name, uint64_t id = 0);
 
-// Lets the surviving copy of a VM with VmInfo.needs_decision run, and waits until it does.
-absl::Status ResumeVm(ClusterClient& client, const std::string& name);
-
 // These two ask the hosts of each migrating VM too, since the directory cannot tell an interrupted
 // handoff from a pre-copy. The list is in ascending order of name.
 absl::StatusOr<v1::VmInfo> GetVm(ClusterClient& client, const std::string& name);

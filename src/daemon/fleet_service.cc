@@ -13,7 +13,6 @@
 #include "daemon/wall_clock.h"
 #include "directory/generation.h"
 #include "directory/recovery.h"
-#include "directory/vm_resumption.h"
 #include "directory/vm_snapshot.h"
 #include "drain/drain_client.h"
 
@@ -88,7 +87,6 @@ void FleetService::AddMethods(RpcServer& server) {
       [this](const auto& request, const auto& responder) {
         responder.Send(FenceHost(request, responder.GetCall()));
       });
-  AddMethod(server, &FleetService::ResumeVm);
   AddMethod(server, &FleetService::ListVms);
   server.AddMethod<v1::GetVmRequest, v1::GetVmReply>(
       [this](const auto& request, const auto& responder) {
@@ -301,17 +299,6 @@ absl::StatusOr<v1::GetVmHistoryReply> FleetService::GetVmHistory(
   v1::GetVmHistoryReply reply;
   reply.mutable_attempts()->Add(attempts->begin(), attempts->end());
   return reply;
-}
-
-absl::StatusOr<v1::ResumeVmReply> FleetService::ResumeVm(const v1::ResumeVmRequest& request) const {
-  if (!request.accept_data_loss()) {
-    return absl::InvalidArgumentError("ResumeVmRequest.accept_data_loss must be true");
-  }
-  CUTOVER_RETURN_IF_ERROR(directory_.Await<absl::Status>([&](StoreClient& client,
-                                                             FleetDirectory& /*fleet*/, auto done) {
-    return cutover::ResumeVm(client, VmId{request.id()}, request.epoch(), kDirectoryTimeout, done);
-  }));
-  return v1::ResumeVmReply();
 }
 
 absl::Status FleetService::DestroyLostVm(VmId vm) const {

@@ -39,7 +39,6 @@ class FleetService {
   absl::StatusOr<v1::HostInfo> GetHost(const v1::GetHostRequest& request) const;
   absl::StatusOr<v1::GetLogSegmentReply> GetLogSegment(
       const v1::GetLogSegmentRequest& request) const;
-  absl::StatusOr<v1::ResumeVmReply> ResumeVm(const v1::ResumeVmRequest& request) const;
   absl::StatusOr<v1::SetCordonReply> SetCordon(const v1::SetCordonRequest& request) const;
   absl::StatusOr<v1::FenceHostReply> FenceHost(const v1::FenceHostRequest& request,
                                                const ServerCall& call) const;

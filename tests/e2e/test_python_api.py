@@ -113,11 +113,6 @@ def check_hosts(api, client, cluster):
     assert [vm.name for vm in client.list_vms(racks=[0], states=["lost"])] == ["victim"]
     with pytest.raises(api.CutoverError, match="is lost"):
         client.open_guest("victim")
-    with pytest.raises(api.CutoverError, match="no host holds a copy"):
-        client.resume_vm("victim", accept_data_loss=True)
-    with pytest.raises(api.CutoverError, match="accept_data_loss must be true"):
-        client.resume_vm("web", accept_data_loss=False)
-    client.resume_vm("web", accept_data_loss=True)
     client.destroy_vm("victim")
     client.remove_hosts(["r0h0"])
     assert [host.name for host in client.list_hosts(racks=[0])] == ["r0h1"]

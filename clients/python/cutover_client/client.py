@@ -164,10 +164,6 @@ class Client:
         """`vm_id` selects one of several VMs that a restore of the directory has left."""
         vm_operations.destroy_vm(VmLocator(self._connection, name, vm_id))
 
-    def resume_vm(self, name: str, *, accept_data_loss: bool) -> None:
-        """Runs the surviving copy of a VM with `needs_decision`, which may lack changes."""
-        vm_operations.resume_vm(VmLocator(self._connection, name), accept_data_loss)
-
     def migrate_vm(self, name: str, destination: str = "", require_peers: bool = False) -> Attempt:
         """Waits for the attempt to end. Check its `has_moved`."""
         locator = VmLocator(self._connection, name)

@@ -76,7 +76,7 @@ class Vm:
     source: str = ""
     destination: str = ""
     exit: GuestExit | None = None
-    # It stays suspended until `resume_vm` or `destroy_vm`.
+    # It stays suspended until `destroy_vm`.
     needs_decision: bool = False
 
 

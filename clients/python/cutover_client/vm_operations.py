@@ -70,21 +70,6 @@ def destroy_on_owner(locator: VmLocator, method: str, request: Any, reply_type: 
         raise
 
 
-def resume_vm(locator: VmLocator, accept_data_loss: bool) -> None:
-    info = locator.read_record().vm
-    request = api_pb2.ResumeVmRequest(
-        id=info.spec.id, epoch=info.epoch, accept_data_loss=accept_data_loss
-    )
-    connection = locator.connection
-    try:
-        connection.call_method("Cutover/ResumeVm", request, api_pb2.ResumeVmReply)
-    except CutoverError as error:
-        if error.is_retryable and RECOVERY_ERROR_PREFIX not in str(error):
-            raise create_unknown_result_error(locator.name, error) from None
-        raise
-    locator.wait_for_owner(time.monotonic() + connection.timeout_seconds)
-
-
 def destroy_vm(locator: VmLocator) -> None:
     info = locator.read_record(is_unique=True).vm
     recorded_name = info.spec.name
