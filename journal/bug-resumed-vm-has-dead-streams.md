@@ -3,7 +3,7 @@
 **Found by** an independent, model-run test of the generations, before any release had them.
 
 **How it showed.** The design had a command, `vm resume NAME --accept-data-loss`, for a handoff whose other side died before a recovery. If that side had run the VM, a peer's next call hung for good.
-The VM's own new writes were acknowledged and not applied.
+The VM's own new writes were acknowledged and not applied. A resumed destination also ran at an epoch below its peers' routes, so they never reached it.
 
 **Cause.** The copy resumed with its old sequence numbers. It waited for operations that the peer had discarded, and the peer took its new ones for duplicates.
 
