@@ -1,8 +1,11 @@
 """Requests and daemons that span a restore, and etcd faults that must start no recovery."""
 
 import json
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from harness import wait_until
 from partition_harness import MEMBERS, SMALL_QUOTA_FLAG, run_in_namespace
@@ -94,3 +97,19 @@ def test_restarts_of_each_member_and_each_host_start_no_recovery(fleet):
         fleet.patch_host(host)
     assert read_generation(fleet) == generation
     assert try_command(fleet, "vm", "create", "disk", "--host", "birch", "--memory", "1MiB")
+
+
+@pytest.mark.parametrize("fault", ["pause", "hung_disk"])
+@run_in_namespace
+def test_start_while_the_only_voucher_leaves_a_silent_member_starts_no_recovery(fleet, fault):
+    fleet.start_etcd()
+    fleet.start_hosts("alder")
+    repeat_until_success(fleet, "vm", "create", "web", "--host", "alder", "--memory", "1MiB")
+    member = fleet.demote_member_of("alder")
+    if fault == "pause":
+        fleet.send_signal(member, signal.SIGSTOP)
+    else:
+        fleet.hang_disk(member)
+    fleet.start_hosts("birch")
+    assert "recovering" not in fleet.read_log("birch")
+    assert "detached" not in fleet.read_log("alder")

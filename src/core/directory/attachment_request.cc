@@ -115,8 +115,9 @@ void AttachmentRequest::OnPollResult(const TransactionResult& result) {
   if (AcceptAnswer(result.GetEntry(2))) return;
 
   const Revision id_revision = result.GetEntry(1).value_or(KeyValue()).revision;
+  const Duration timeout = history_.generation == 0 ? kFirstVoucherTimeout : kVoucherTimeout;
   const bool is_due = stored.id == 0 || (is_last_generation && history_.has_lost_writes) ||
-                      (poll_count_ - 1) * kPollInterval >= kVoucherTimeout;
+                      (poll_count_ - 1) * kPollInterval >= timeout;
   if (options_.is_cold_start && history_.generation == 0 &&
       (is_due || poll_count_ == kColdStartPollCount)) {
     return CheckColdStart(id_revision, is_due);

@@ -16,6 +16,9 @@ namespace cutover {
 // How long a request waits for a voucher while the store answers. It affects only availability,
 // since a needless generation is safe.
 inline constexpr Duration kVoucherTimeout = 2s;
+// The same for a process that has just started. It has lost no stream, so a silent voucher is more
+// likely to be leaving a member that is paused or has a hung disk.
+inline constexpr Duration kFirstVoucherTimeout = 8s;
 
 struct AttachmentOptions {
   std::string host_name;
