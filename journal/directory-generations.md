@@ -29,7 +29,7 @@ the lost ones; to it, a restore and a restart of all members with their data are
    has answered a later request, so a rolling restart needs no voucher. A host acts on a result, or a watched entry, only if the stream has answered a request that was sent *after* the
    result arrived, and the result shows its generation. Otherwise the result counts as unknown. A host that is not attached sends nothing but the requests of rule 3 and a read of its own fence, and starts no cut.
 3. **To attach**, a host opens a new stream, and then writes a nonce to `attachments/requests/HOST`. An attached host lists the nonces under rule 2 and writes each back with its
-   generation. Both streams were then open at one moment, so no restore lies between them. With no answer in 2 s, the host **starts a new generation**, by a compare-and-swap on the key, and is attached to it.
+   generation. Both streams were then open at one moment, so no restore lies between them. With no answer in 2 s (8 s just after its start), the host **starts a new generation**, by a compare-and-swap on the key, and is attached to it.
    It does so at once if the key is missing, or if a linearizable read shows a revision below one that it had seen before sending that read. An attached host that reads another id attaches again.
 
 The host that started the generation watches `attachments/signal` and answers at once. After 250 ms a request also creates `attachments/broadcast`, which all hosts watch, and whoever answers then watches the signal too.
@@ -51,8 +51,8 @@ A VM's record gains `owner_generation` and `destination_generation`. One that eq
    own messages decide as before. A destination that abandons an attempt keeps the owner's claim as it is, and a source that records `settled` copies the destination's.
 7. **FINAL carries the generation** in which the source last confirmed its intent. A destination that last attached to another one rejects it. Without this rule, a VM could pass from a host that has not reported to one that has.
 
-If one side is dead before it has claimed, the other keeps its copy, and the VM is `suspended`. It never resumes or is discarded by itself. A new command, `vm resume NAME --accept-data-loss`, sets the missing claim once the dead side is
-fenced, and `vm destroy` ends it. That adds no step to a restore, and replaces "destroy such a VM", for which the manual gives no way to find one.
+If one side is dead before it has claimed, the other keeps its copy, and the VM is `suspended`. It never resumes or is discarded by itself. `vm destroy` ends it once the dead side is fenced.
+A command to resume it [was not safe](bug-resumed-vm-has-dead-streams.md).
 
 ### Recovery
 
@@ -122,7 +122,7 @@ A third host as a witness of each commit would let a sealed source resume by its
 | All members restart with their data, or every host loses its stream | Nothing | A recovery: one write for each VM and host, and no `vm create` for at least 10 s |
 | The same, with one host dead or paused | Nothing | No `vm create`, loss or "not found" until it returns or is fenced, and a host's start takes 8 s longer |
 | The same, while etcd is at its quota | Reads work | Attaching is a write, so reads fail too until the alarm is cleared |
-| The same, while a handoff is open and one side is dead | The fence resumes the VM | It stays `suspended` until `vm resume` |
+| The same, while a handoff is open and one side is dead | The fence resumes the VM | It stays `suspended` until `vm destroy` |
 
 An earlier implementation verified reads by an audit of all hosts, and left writes alone, so it could not close the first three bugs of the table. Its lessons hold here:
 

@@ -50,15 +50,15 @@ def fill_checksum(packet):
 class HandoffRelay:
     """Interrupts the next handoff between two hosts once its destination is READY.
 
-    It carries their UDP packets, and the packets to `etcd_address`, in the order in which they were
-    sent: it captures each before a rule drops it, and sends a copy. So the result depends on no
-    timing. From FINAL on, `etcd_address` is unreachable. READY and ABORT are lost, and from READY
-    on so is every packet between the hosts.
+    It carries their UDP packets, and the packets to `etcd_addresses`, in the order in which they
+    were sent: it captures each before a rule drops it, and sends a copy. So the result depends on
+    no timing. From FINAL on, `etcd_addresses` are unreachable. READY and ABORT are lost, and from
+    READY on so is every packet between the hosts.
     """
 
-    def __init__(self, first_address, second_address, etcd_address):
+    def __init__(self, first_address, second_address, *etcd_addresses):
         self.addresses = {socket.inet_aton(first_address), socket.inet_aton(second_address)}
-        self.etcd_address = socket.inet_aton(etcd_address)
+        self.etcd_addresses = list(map(socket.inet_aton, etcd_addresses))
         self.has_seen_final = False
         self.has_seen_ready = threading.Event()
         self.is_link_healed = self.is_etcd_healed = False
@@ -71,10 +71,11 @@ class HandoffRelay:
         threading.Thread(target=self.relay_packets, daemon=True).start()
         pair = f"{{ {first_address}, {second_address} }}"
         add_drop_rules(f"ip ttl != {RELAYED_TTL} ip saddr {pair} ip daddr {pair} ip protocol udp",
-                       f"ip ttl != {RELAYED_TTL} ip daddr {etcd_address} ip protocol tcp")
+                       *(f"ip ttl != {RELAYED_TTL} ip daddr {address} ip protocol tcp"
+                         for address in etcd_addresses))
 
     def should_relay(self, packet):
-        if packet[PROTOCOL] == socket.IPPROTO_TCP and packet[DESTINATION] == self.etcd_address:
+        if packet[PROTOCOL] == socket.IPPROTO_TCP and packet[DESTINATION] in self.etcd_addresses:
             return self.is_etcd_healed or not self.has_seen_final
         if (packet[PROTOCOL] != socket.IPPROTO_UDP
                 or {bytes(packet[SOURCE]), bytes(packet[DESTINATION])} != self.addresses):

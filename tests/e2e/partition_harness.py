@@ -401,11 +401,15 @@ class Handoff:
         ref = web.call("grant", remote="peer", page=0, writable=True)["ref"]
         self.handle = self.peer.call("map", remote="web", ref=ref)["handle"]
 
-    def start_precopy(self, partitioned_host):
-        """At the handoff, `partitioned_host` will be cut off from etcd and from the other side."""
+    def start_precopy(self, partitioned_host, *other_hosts):
+        """At the handoff, `partitioned_host` will be cut off from etcd and from the other side.
+
+        `other_hosts` will be cut off from etcd too.
+        """
         self.partitioned_host = partitioned_host
         self.relay = HandoffRelay(*map(self.fleet.get_address, ("source", "destination")),
-                                  self.fleet.get_etcd_address(partitioned_host))
+                                  *map(self.fleet.get_etcd_address,
+                                       (partitioned_host, *other_hosts)))
         self.migrate = self.fleet.spawn("migrate", "web", "--to", "destination")
         wait_until(lambda: self.relay.has_seen_ready.is_set()
                    or self.fleet.count_vms("destination", "incoming"), "the pre-copy has begun")

@@ -1,9 +1,10 @@
 """A destination commits, acknowledges a write and dies with etcd, unknown to its sealed source."""
 
-from known_issues import assert_promise
-from partition_harness import Fleet, run_in_namespace
+from known_issues import assert_promise, expect_violation
+from partition_harness import Fleet, Handoff, run_in_namespace
 from restore_harness import (ACKNOWLEDGED_HEX, REPAIR_SECONDS, assert_success,
-                             poll_until, restore_without_destination, try_command)
+                             poll_until, repeat_until_success, restore_without_destination,
+                             try_command)
 
 
 def assert_source_ends_without_stale_state(fleet, save_backup):
@@ -33,3 +34,19 @@ def test_source_does_not_resume_stale_state_after_a_restore(fleet):
 @run_in_namespace
 def test_source_does_not_stay_sealed_after_etcd_starts_empty(fleet):
     assert_source_ends_without_stale_state(fleet, lambda _: None)
+
+
+@expect_violation("A VM is lost if one side of its handoff dies while all etcd members are down.")
+@run_in_namespace
+def test_source_resumes_after_a_restart_of_etcd_with_its_data(fleet):
+    handoff = Handoff(fleet)
+    handoff.start_precopy("source", "destination")
+    handoff.wait_for_partition()
+    fleet.kill("destination")
+    fleet.stop_etcd()
+    handoff.heal_etcd_link()
+    handoff.heal_host_links()
+    fleet.start_etcd()
+    repeat_until_success(fleet, "host", "fence", "destination")
+    assert_promise(poll_until(lambda: fleet.list_running_hosts("source"), REPAIR_SECONDS),
+                   "web does not resume on its source")
