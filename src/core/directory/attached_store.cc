@@ -275,11 +275,13 @@ void AttachedStore::RunAfterConfirmation(std::function<void()> action) {
 }
 
 void AttachedStore::RequestConfirmation() {
-  stream_->Confirm([this, detachment_count = detachment_count_,
-                    actions = std::exchange(unconfirmed_actions_, {})] {
+  auto run_actions = [this, detachment_count = detachment_count_,
+                      actions = std::exchange(unconfirmed_actions_, {})] {
     if (detachment_count != detachment_count_) return;
     for (const std::function<void()>& action : actions) action();
-  });
+  };
+  if (IsMutated(options_.mutation, Mutation::kActWithoutStreamCheck)) return run_actions();
+  stream_->Confirm(std::move(run_actions));
 }
 
 }  // namespace cutover

@@ -112,6 +112,10 @@ void AttachmentRequest::OnPollResult(const TransactionResult& result) {
   if (stored.id == nonce_) return std::exchange(done_, nullptr)(stored, /*is_founder=*/true);
   const bool is_last_generation = stored.id == history_.generation;
   history_.has_lost_writes |= is_last_generation && result.revision < history_.revision;
+  if (IsMutated(options_.mutation, Mutation::kAttachWithoutVoucher) && stored.id != 0 &&
+      !history_.has_lost_writes) {
+    return std::exchange(done_, nullptr)(stored, /*is_founder=*/false);
+  }
   if (AcceptAnswer(result.GetEntry(2))) return;
 
   const Revision id_revision = result.GetEntry(1).value_or(KeyValue()).revision;

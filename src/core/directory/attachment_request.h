@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/mutation.h"
 #include "directory/schema.h"
 #include "directory/store_client.h"
 
@@ -27,6 +28,7 @@ struct AttachmentOptions {
   std::function<bool(const std::vector<HostView>& hosts)> is_cold_start;
   // Optional. Runs after each change of generation or of Attachment::is_attached, for the log.
   std::function<void(const Attachment&)> on_change;
+  Mutation mutation = Mutation::kNone;
 };
 
 // One try to attach, under one opening of the continuity stream. `client` must not be attached. It

@@ -23,8 +23,9 @@ bool IsEntryAwaited(const KeyValue& entry, const Generation& generation) {
 
 }  // namespace
 
-DirectoryOpener::DirectoryOpener(StoreClient& client)
+DirectoryOpener::DirectoryOpener(StoreClient& client, Mutation mutation)
     : client_(client),
+      mutation_(mutation),
       attachment_watch_(client.GetStore().WatchAttachment([this] { OnAttachmentChange(); })) {
   OnAttachmentChange();
 }
@@ -103,7 +104,8 @@ void DirectoryOpener::OpenIfReported(const std::vector<KeyValue>& hosts, Generat
                                      Revision restoration_revision) {
   generation.has_legacy_hosts = false;
   for (const KeyValue& entry : hosts) {
-    if (IsEntryAwaited(entry, generation)) {
+    if (IsEntryAwaited(entry, generation) &&
+        !IsMutated(mutation_, Mutation::kLostWhileRecovering)) {
       awaited_key_ = entry.key;
       return ScheduleRenewal();
     }
@@ -113,6 +115,7 @@ void DirectoryOpener::OpenIfReported(const std::vector<KeyValue>& hosts, Generat
   if (generation.has_legacy_hosts && !generation.is_cold_start) min_age_ = kLegacyRecoveryDuration;
   if (GetAge() < min_age_) return ScheduleRenewal();
   generation.is_open = true;
+  generation.has_legacy_hosts |= IsMutated(mutation_, Mutation::kLostOnlyIfFenced);
   const std::string key(kGenerationKey);
   step_ = client_.Commit({.compares = {Compare::RevisionEquals(key, generation.revision),
                                        Compare::RevisionEquals(std::string(kHostRestorationKey),

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/mutation.h"
 #include "directory/schema.h"
 #include "directory/store_client.h"
 
@@ -17,7 +18,7 @@ inline constexpr Duration kLegacyRecoveryDuration = 15s;
 // holders at once would only cost reads.
 class DirectoryOpener {
  public:
-  explicit DirectoryOpener(StoreClient& client);
+  DirectoryOpener(StoreClient& client, Mutation mutation);
 
  private:
   void OnAttachmentChange();
@@ -34,6 +35,7 @@ class DirectoryOpener {
   Duration GetAge() const;
 
   StoreClient& client_;
+  Mutation mutation_;
   // The recovering generation; 0 while the directory is open.
   GenerationId generation_ = 0;
   // This host's value of the key.

@@ -108,7 +108,7 @@ void HostReporter::OnOwnRecordRestored() {
     }
   }
   for (const VmId vm : source_.ListCopies()) ClaimCopy(vm, next_task_id_++);
-  if (tasks_.empty()) WriteReport();
+  if (tasks_.empty() || IsMutated(options_.mutation, Mutation::kReportBeforeClaim)) WriteReport();
 }
 
 void HostReporter::RestoreSuccessor(const HostView& known) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/mutation.h"
 #include "directory/host_ring.h"
 #include "directory/report_source.h"
 #include "directory/store_vm_directory.h"
@@ -22,6 +23,7 @@ class HostReporter {
     // Another daemon is recorded under this host's name and incarnation. With `must_stop`, this one
     // holds no VM and gives way. It must not destroy this object.
     std::function<void(bool must_stop)> on_duplicate_daemon;
+    Mutation mutation = Mutation::kNone;
   };
 
   HostReporter(StoreClient& client, StoreVmDirectory& vms, const ReportSource& source,

@@ -56,7 +56,8 @@ RequestHandle HostSession::EnableReports(ReportSource& source) {
     return nullptr;
   const auto report = std::make_shared<HostReporter>(
       client_, *vm_directory_, source,
-      HostReporter::Options{view_, [this](bool must_stop) { OnDuplicateDaemon(must_stop); }});
+      HostReporter::Options{view_, [this](bool must_stop) { OnDuplicateDaemon(must_stop); },
+                            options_.mutation});
   report_ = report;
   return std::make_shared<std::pair<RequestHandle, RequestHandle>>(
       report,
@@ -105,7 +106,7 @@ void HostSession::FinishRegistration(const absl::Status& status) {
                                            .on_error = options_.on_error,
                                            .get_unix_ms = options_.get_unix_ms});
     fleet_directory_ = std::make_unique<FleetDirectory>(client_, self);
-    opener_ = std::make_unique<DirectoryOpener>(client_);
+    opener_ = std::make_unique<DirectoryOpener>(client_, options_.mutation);
     watch_ = client_.GetStore().Watch(
         GetHostKey(self.name), [this](const std::optional<KeyValue>& entry) { OnOwnEntry(entry); });
   }

@@ -51,7 +51,8 @@ class StoreVmDirectory::TransitionCall {
   using Action = TransitionPlan::Action;
 
   TransitionPlan CreatePlan(const records::VmRecord& record) const {
-    return PlanTransition(record, request_, self_, directory_.client_.GetGenerationId());
+    return PlanTransition(record, request_, self_, directory_.client_.GetGenerationId(),
+                          directory_.options_.mutation);
   }
 
   void StartRound(const StoredVm* expected) {

@@ -28,11 +28,12 @@ TransitionPlan PlanEnd(VmRecord record, VmRecord::State state, GenerationId owne
 class Planner {
  public:
   Planner(const VmRecord& record, const TransitionRequest& request, const HostRef& requester,
-          GenerationId generation)
+          GenerationId generation, Mutation mutation)
       : record_(record),
         request_(request),
         requester_(requester),
         generation_(generation),
+        mutation_(mutation),
         epoch_(request.attempt.epoch),
         has_legacy_peer_(request.has_legacy_peer || generation == 0),
         has_owner_claim_(HasOwnerClaim(record, generation)),
@@ -149,11 +150,17 @@ class Planner {
   std::optional<VmRecord> AddHandoffClaim() const {
     if (has_legacy_peer_) return AddLegacyClaims();
     const bool is_open = HasOpenAttempt();
-    if (HasAttempt() && !is_open && (record_.state() == VmRecord::SETTLED || has_owner_claim_)) {
+    const bool is_end_believed = record_.state() == VmRecord::SETTLED || has_owner_claim_ ||
+                                 IsMutated(mutation_, Mutation::kTrustOldAbort);
+    if (HasAttempt() && !is_open && is_end_believed) return std::nullopt;
+    if (IsMutated(mutation_, Mutation::kDiscardWithoutClaim) && !HasAttempt() &&
+        requester_.IsSameIncarnation(request_.destination)) {
       return std::nullopt;
     }
     VmRecord record = is_open ? record_ : CreateAttemptRecord(request_.source);
-    if (!is_open || !has_destination_claim_) record.set_state(VmRecord::MIGRATING);
+    if (!has_destination_claim_ && !IsMutated(mutation_, Mutation::kKeepOldCommit)) {
+      record.set_state(VmRecord::MIGRATING);
+    }
     if (IsSameIncarnation(record.destination(), requester_)) {
       record.set_destination_generation(generation_);
     } else {
@@ -173,6 +180,17 @@ class Planner {
     return record;
   }
 
+  bool IsDecidedWithOneClaim() const {
+    const auto is_mutated = [this](Transition transition, Mutation mutation) {
+      return IsMutated(mutation_, mutation) && request_.transition == transition;
+    };
+    return is_mutated(Transition::kAbort, Mutation::kAbortWithOneClaim) ||
+           is_mutated(Transition::kCommit, Mutation::kCommitWithOneClaim) ||
+           is_mutated(Transition::kReclaim, Mutation::kReclaimWithOneClaim) ||
+           (is_mutated(Transition::kCommit, Mutation::kKeepOldCommit) &&
+            record_.state() == VmRecord::COMMITTED);
+  }
+
   TransitionPlan PlanHandoff() const {
     if (HasLaterAttempt()) return {};
     const Transition transition = request_.transition;
@@ -180,7 +198,8 @@ class Planner {
     std::optional<VmRecord> record = AddHandoffClaim();
     if (!record) return {};
     const bool is_decidable =
-        HasOwnerClaim(*record, generation_) && HasDestinationClaim(*record, generation_);
+        (HasOwnerClaim(*record, generation_) && HasDestinationClaim(*record, generation_)) ||
+        IsDecidedWithOneClaim();
     const bool is_committed = record->state() == VmRecord::COMMITTED;
     if (is_decidable && (transition == Transition::kReclaim ||
                          (transition == Transition::kAbort && !is_committed))) {
@@ -216,6 +235,7 @@ class Planner {
   const TransitionRequest& request_;
   const HostRef& requester_;
   GenerationId generation_;
+  Mutation mutation_;
   Epoch epoch_;
   bool has_legacy_peer_;
   bool has_owner_claim_;
@@ -244,8 +264,9 @@ bool IsRecordBehind(const VmRecord& record, Epoch epoch) {
 }
 
 TransitionPlan PlanTransition(const VmRecord& record, const TransitionRequest& request,
-                              const HostRef& requester, GenerationId generation) {
-  return Planner(record, request, requester, generation).CreatePlan();
+                              const HostRef& requester, GenerationId generation,
+                              Mutation mutation) {
+  return Planner(record, request, requester, generation, mutation).CreatePlan();
 }
 
 }  // namespace cutover

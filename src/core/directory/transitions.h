@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "base/mutation.h"
 #include "directory/vm_directory.h"
 
 // The state machine of a VM's record, as pure functions. Each plan is safe at any later time in
@@ -34,6 +35,7 @@ bool IsRecordBehind(const records::VmRecord& record, Epoch epoch);
 
 // `record` is empty if the directory has none.
 TransitionPlan PlanTransition(const records::VmRecord& record, const TransitionRequest& request,
-                              const HostRef& requester, GenerationId generation);
+                              const HostRef& requester, GenerationId generation,
+                              Mutation mutation = Mutation::kNone);
 
 }  // namespace cutover

@@ -102,6 +102,7 @@ Attempt::Verdict Attempt::GetVerdict(const VmView& view) const {
     case records::VmRecord::SETTLED:
       return Verdict::kSettled;
     case records::VmRecord::ABORTED:
+      if (IsMutated(context_.mutation, Mutation::kTrustOldAbort)) return Verdict::kAborted;
       return has_legacy_peer_ || view.HasOwnerClaim() ? Verdict::kAborted : Verdict::kUndecided;
     default:
       return Verdict::kUndecided;

@@ -146,7 +146,8 @@ void IncomingMigration::OnStateChunk(const Message& message) {
   wire::VmState state;
   const bool is_parsed = state.ParseFromString(*encoded);
   // Otherwise a VM could pass from a host that has not reported to one that has.
-  if (state.generation() != 0 && state.generation() != context_.directory.GetGenerationId()) {
+  if (state.generation() != 0 && state.generation() != context_.directory.GetGenerationId() &&
+      !IsMutated(context_.mutation, Mutation::kAcceptOldFinal)) {
     return Reject("the directory's generation changed during the handoff");
   }
   if (RejectOnError(ChargeImport(GetAccount(), *copy_, state))) return;
