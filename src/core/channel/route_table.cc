@@ -32,6 +32,18 @@ bool HasMovedSince(const Route* route, const records::VmRecord& record) {
          host != record.destination().name();
 }
 
+void SendRouteQuery(VmId vm, Link& link) {
+  wire::Control control;
+  control.set_route_query(static_cast<uint64_t>(vm));
+  link.SendControl(control, Urgency::kBatched);
+}
+
+void QueryOwner(Route& route, Link& owner) {
+  if (route.link == &owner) return;
+  route.alternate = &owner;
+  SendRouteQuery(route.vm, owner);
+}
+
 }  // namespace
 
 wire::Route Route::ToProto() const {
@@ -116,8 +128,13 @@ void RouteTable::Update(const VmView& view) {
     MarkGone(vm);
     return;
   }
-  Update(vm, record.epoch(), HostRef::FromProto(record.owner()));
+  // A new generation can undo an abort that its source has not read, and the destination then runs
+  // the VM at a lower epoch. So only the owner itself can announce an abort's epoch.
+  const bool is_aborted = record.state() == records::VmRecord::ABORTED;
+  const HostRef owner = HostRef::FromProto(record.owner());
+  Update(vm, is_aborted ? record.attempt_epoch() - 1 : record.epoch(), owner);
   Route& route = GetRoute(vm);
+  if (is_aborted && route.epoch < record.epoch()) QueryOwner(route, links_.GetLink(owner));
   route.needs_lookup = view.is_owner_fenced || (view.IsInHandoff() && view.is_destination_fenced) ||
                        (route.needs_lookup && record.epoch() < route.epoch);
   if (!view.IsInHandoff()) return;
@@ -147,9 +164,7 @@ void RouteTable::Repair(Route& route, Duration unanswered_for, TimePoint now) {
         now +
         std::clamp(unanswered_for / 4, context_.options.min_retransmit_timeout,
                    context_.options.max_lookup_delay + context_.options.min_retransmit_timeout);
-    wire::Control control;
-    control.set_route_query(static_cast<uint64_t>(route.vm));
-    route.alternate->SendControl(control, Urgency::kBatched);
+    SendRouteQuery(route.vm, *route.alternate);
   }
   // A host that is heard from redirects if it can, and one never heard from is probably still in
   // its handshake. Both are more likely slow than wrong, and look-ups would only add to the load.

@@ -69,6 +69,11 @@ class DrainCommandRun {
   DrainCommandRun(StoreClient& store, DrainCommand command, Duration timeout,
                   ResultCallback<std::string> done)
       : store_(store), command_(std::move(command)), timeout_(timeout), done_(std::move(done)) {
+    Start();
+  }
+
+ private:
+  void Start() {
     step_ = RunCommand(
         store_,
         {command_.id, [this](auto on_plan) { return CreatePlan(std::move(on_plan)); },
@@ -76,7 +81,6 @@ class DrainCommandRun {
         timeout_, [this](const absl::StatusOr<CommandOutcome>& outcome) { WaitForHosts(outcome); });
   }
 
- private:
   RequestHandle CreatePlan(ResultCallback<CommandPlan> done) {
     return RunDrainQuery(
         store_, command_.query, timeout_,
@@ -106,6 +110,8 @@ class DrainCommandRun {
     // A host that was fenced in the plan's snapshot may have restarted before the write.
     if (!outcome->is_from_log && pending_hosts_.empty() && !has_changed_directive_)
       return Finish(result_);
+    generation_ = store_.GetGenerationId();
+    poll_interval_ = kFirstHostPollInterval;
     host_deadline_ = store_.GetTimers().Now() + kHostTimeout;
     ScheduleHostPoll();
   }
@@ -120,6 +126,8 @@ class DrainCommandRun {
 
   void CheckHosts(const absl::StatusOr<DrainSnapshot>& snapshot) {
     if (!snapshot.ok()) return Finish(CreateUnconfirmedError({}));
+    // A restore may have erased the command, and its hosts would then confirm an earlier directive.
+    if (store_.GetGenerationId() != generation_) return Start();
     pending_hosts_ = command_.list_pending_hosts(*snapshot);
     if (pending_hosts_.empty()) return Finish(result_);
     if (store_.GetTimers().Now() >= host_deadline_)
@@ -142,6 +150,8 @@ class DrainCommandRun {
   bool has_changed_directive_ = false;
   Duration poll_interval_ = kFirstHostPollInterval;
   TimePoint host_deadline_;
+  // In which the command's result was written or read.
+  GenerationId generation_ = 0;
   RequestHandle step_;
 };
 

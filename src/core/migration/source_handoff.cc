@@ -25,6 +25,7 @@ SourceHandoff::SourceHandoff(const Attempt& attempt, SourceHandoffListener& list
 
 void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count) {
   Enter(State::kSealed);
+  seal_generation_ = context_.directory.GetGenerationId();
   // A destination is silent until FINAL has arrived, and may always need longer to import it.
   const auto rate = static_cast<double>(attempt_.GetPageRate());
   const std::chrono::duration<double> transfer_time(static_cast<double>(final_bytes) /
@@ -98,7 +99,9 @@ void SourceHandoff::OnMessage(const Message& message) {
       } else if (state_ == State::kAwaitingSettled && message.kind() == Message::RESUMED) {
         attempt_.Send(Message::CONFIRM);
       }
-      if (state_ == State::kAwaitingSettled && message.kind() == Message::SETTLED) {
+      // In a later generation, this host may have claimed the copy that it has now freed.
+      if (state_ == State::kAwaitingSettled && message.kind() == Message::SETTLED &&
+          context_.directory.GetGenerationId() == seal_generation_) {
         Enter(State::kFinished);
       }
       break;

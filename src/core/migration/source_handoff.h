@@ -90,6 +90,7 @@ class SourceHandoff {
   // For an oversized FINAL, and otherwise kNever. No progress extends it.
   TimePoint oversized_deadline_ = kNever;
   Duration allowance_{};
+  GenerationId seal_generation_ = 0;
   bool has_sent_release_ = false;
   RequestHandle request_;
   Timer timer_;
