@@ -3,13 +3,14 @@
 
 The model has one attempt to move one VM: its source, its destination, the directory and one
 peer. A sent message may be delivered at any later time, any number of times, or never. Timeouts
-may fire and either host may crash at any time. The directory may once be restored from a backup,
-under the conditions of docs/directory.md. It checks safety, that recovery stays possible, and
-that two live hosts can finish without the directory. Each mutant breaks one rule and must
-produce a counterexample. A run takes about 10 minutes on 4 cores, or 1 with --operations=1.
+may fire and either host may crash at any time. The directory may be restored at any moment, any
+number of times. It checks safety, that recovery stays possible, and that two live hosts can
+finish without the directory. Each mutant breaks one rule and must produce a counterexample.
+A run takes about 10 minutes on 4 cores, or 1 with --operations=1.
 
 Not modelled: time, pages, ports, direct mappings, a second attempt, a peer that migrates too,
-a false fence, and the repair of a restored record that names neither host.
+and a false fence. A restore starts a generation in the same step; check_restore_model.py covers
+the time in between, and the verdict that a VM is lost.
 """
 
 import argparse
@@ -21,6 +22,8 @@ from typing import Any, NamedTuple
 
 SOURCE_EPOCH, COMMIT_EPOCH, ABORT_EPOCH = 1, 2, 3
 SEALED_PHASES = ("sealed", "aborting", "released", "reclaiming")
+SOURCE_REQUESTS = {"running": "begin", "sealed": "claim_source", "aborting": "abort",
+                   "released": "claim_source", "reclaiming": "reclaim"}
 MUTANTS = (
     "apply_after_seal",
     "no_deduplication",
@@ -40,10 +43,11 @@ MUTANTS = (
 )
 RESTORE_MUTANTS = (
     "no_settle_of_erased_attempt",
-    "commit_erased_attempt",
-    "no_repeated_intent",
-    "restore_with_sealed_source",
-    "restore_with_ready_destination",
+    "no_source_claim",
+    "abort_with_one_claim",
+    "commit_with_one_claim",
+    "reclaim_with_one_claim",
+    "trust_old_abort",
 )
 
 
@@ -62,7 +66,10 @@ class State(NamedTuple):
     destination_guest: Guest = Guest()
     destination_ran: bool = False
     destination_fenced: bool = False  # the directory has proof that the destination is dead
-    is_restored: bool = False
+    # Whether each side has said, in the directory's generation, that it holds its copy.
+    has_owner_claim: bool = True
+    has_destination_claim: bool = True
+    was_settled: bool = False  # so a backup may say so
     route: int = SOURCE_EPOCH
     acknowledged: int = 0
     observed_output: int = 0
@@ -126,8 +133,8 @@ def step_source(state: State, record: str | None, mutant: str) -> Iterator[Step]
         yield "source seals", sealed.send("marker", COMMIT_EPOCH)
         yield "source seals and its marker is lost", sealed
     if phase == "resumed":
-        request = "reclaim" if state.has("reject") or state.is_restored else "abort"
-        yield "source announces abort", state.send("marker", ABORT_EPOCH).send("cas", request)
+        announced = state.send("marker", ABORT_EPOCH)
+        yield "source announces abort", announced.send("cas", "record_abort")
     if phase in SEALED_PHASES:
         yield from apply_next(state, "source", "operation", mutant)
     if phase == "sealed":
@@ -142,12 +149,10 @@ def step_source(state: State, record: str | None, mutant: str) -> Iterator[Step]
     may_release = phase == "sealed" or (phase == "aborting" and mutant == "release_while_aborting")
     if may_release and state.has("ready"):
         yield "source releases", state._replace(source="released").send("release")
-    if phase in ("aborting", "reclaiming") and record == "aborted":
+    if phase in SEALED_PHASES and record == "aborted":
         yield "source reads aborted", resumed
     if phase == "aborting" and record == "committed":
         yield "source reads committed", state._replace(source="released")
-    if phase == "released" and record == "erased" and mutant != "no_repeated_intent":
-        yield "source repeats its intent", state.send("cas", "begin")
     if phase == "done":
         yield "source requests the settle", state.send("cas", "source_settle")
     # A record shows the destination's fence only while it holds the attempt.
@@ -197,48 +202,76 @@ def step_destination(state: State, record: str | None, mutant: str) -> Iterator[
             yield "destination repeats the marker", state.send("marker", COMMIT_EPOCH)
 
 
+def read_record(state: State, mutant: str) -> str:
+    """Returns what the hosts believe: a decision needs its winner's claim."""
+    is_old_abort = not state.has_owner_claim and mutant != "trust_old_abort"
+    if (state.record == "aborted" and is_old_abort) or (
+            state.record == "committed" and not state.has_destination_claim):
+        return "migrating"
+    return state.record
+
+
+def apply_request(state: State, request: str, mutant: str) -> State | None:
+    """Returns the state after the directory's write, or None if its condition is false."""
+    record = read_record(state, mutant)
+    if record in ("settled", "aborted"):
+        return None
+    if request in ("settle", "source_settle"):
+        if record == "erased" and mutant == "no_settle_of_erased_attempt":
+            return None
+        return state._replace(record="settled", was_settled=True)
+    aborted = state._replace(record="aborted", has_owner_claim=True)
+    if request == "record_abort":
+        return aborted
+    if request == "begin":
+        is_claimed = state.has_owner_claim or state.has_destination_claim
+        return None if is_claimed else state._replace(
+            record="migrating", has_owner_claim=True, has_destination_claim=True)
+    claimed = state._replace(record="migrating" if record == "erased" else record)
+    if request in ("claim_destination", "commit"):
+        claimed = claimed._replace(has_destination_claim=True)
+    elif mutant != "no_source_claim":
+        claimed = claimed._replace(has_owner_claim=True)
+    is_decidable = claimed.has_owner_claim and claimed.has_destination_claim
+    if not is_decidable and mutant != f"{request}_with_one_claim":
+        return claimed
+    if request == "reclaim" or (request == "abort" and record != "committed"):
+        return aborted
+    return claimed._replace(record="committed") if request == "commit" else claimed
+
+
 def step_directory(state: State, mutant: str) -> Iterator[Step]:
-    undecided = ("migrating", "committed")
-    settle_from = undecided if mutant == "no_settle_of_erased_attempt" else ("erased", *undecided)
-    commit_from = ("erased", "migrating") if mutant == "commit_erased_attempt" else ("migrating",)
-    transitions = {
-        "begin": (("erased",), "migrating"),
-        "abort": (("erased", "migrating"), "aborted"),
-        "commit": (commit_from, "committed"),
-        "settle": (settle_from, "settled"),
-        "source_settle": (settle_from, "settled"),
-        "reclaim": (("erased", *undecided), "aborted"),
-    }
-    for request, (expected, result) in transitions.items():
-        if state.destination_fenced and request in ("commit", "settle"):
+    for request in sorted(message[1] for message in state.messages if message[0] == "cas"):
+        if state.destination_fenced and request in ("claim_destination", "commit", "settle"):
             continue
-        if state.has("cas", request) and state.record in expected:
-            yield f"directory applies {request}", state._replace(record=result)
+        if successor := apply_request(state, request, mutant):
+            yield f"directory applies {request}", successor
     if state.destination == "dead":
         yield "destination is fenced", state._replace(destination_fenced=True)
 
 
-def step_restore(state: State, mutant: str) -> Iterator[Step]:
-    """Replaces the record with a backup, and forgets the destination's fence."""
-    if state.is_restored or not state.allows_restore:
-        return
-    if state.source in SEALED_PHASES and mutant != "restore_with_sealed_source":
-        return
-    backups = ["erased", "migrating"]
-    if state.record != "migrating" and state.has("cas", "commit"):
-        backups.append("committed")
-    has_final = any(message[0] == "final" for message in state.messages)
-    may_commit = has_final and state.destination in ("receiving", "ready")
-    if may_commit and mutant != "restore_with_ready_destination":
-        # Step 2 of the procedure ends this handoff unless the source is dead.
-        backups = ["erased"] if state.source == "dead" else []
-    # Requests end with their connections. Live hosts send theirs again, or repair the record.
-    messages = {message for message in state.messages if message[0] != "cas"}
+def step_reports(state: State) -> Iterator[Step]:
+    """In a new generation, each side claims its copy and repeats its request."""
+    request = SOURCE_REQUESTS.get(state.source)
+    is_repeat = state.source in ("aborting", "reclaiming")
+    if request and (is_repeat or not state.has_owner_claim):
+        yield f"source requests {request}", state.send("cas", request)
+    if state.destination == "ready" and not state.has_destination_claim:
+        yield "destination claims its copy", state.send("cas", "claim_destination")
     if state.destination in ("gated", "running"):
-        messages.add(("cas", "settle"))
-    restored = state._replace(is_restored=True, destination_fenced=False,
-                              messages=frozenset(messages))
-    for backup in backups:
+        yield "destination requests the settle", state.send("cas", "settle")
+
+
+def step_restore(state: State) -> Iterator[Step]:
+    """Replaces the record with a backup, and forgets the destination's fence."""
+    if not state.allows_restore:
+        return
+    # A request of an earlier generation never applies.
+    messages = frozenset(message for message in state.messages if message[0] != "cas")
+    restored = state._replace(destination_fenced=False, has_owner_claim=False,
+                              has_destination_claim=False, messages=messages)
+    # "committed" without a claim is the same as "migrating".
+    for backup in ("erased", "migrating", "aborted", *(["settled"] if state.was_settled else [])):
         yield f"directory is restored to {backup}", restored._replace(record=backup)
 
 
@@ -256,12 +289,13 @@ def step_peer(state: State, mutant: str) -> Iterator[Step]:
 
 
 def step_without_crash(state: State, mutant: str, is_directory_up: bool) -> Iterator[Step]:
-    record = state.record if is_directory_up else None
+    record = read_record(state, mutant) if is_directory_up else None
     yield from step_source(state, record, mutant)
     yield from step_destination(state, record, mutant)
     yield from step_peer(state, mutant)
     if is_directory_up:
         yield from step_directory(state, mutant)
+        yield from step_reports(state)
 
 
 def get_running_guests(state: State) -> list[Guest]:
@@ -280,12 +314,13 @@ def find_violation(previous: State, state: State) -> str | None:
             return "an acknowledged operation is missing"
         if state.observed_output not in (0, guest.output):
             return "the peer observed an output that the guest never produced"
-    if state.record == "aborted" and state.destination in ("gated", "running"):
+    record = read_record(state, "")
+    if record == "aborted" and state.destination in ("gated", "running"):
         return "the destination runs a VM that the directory assigns to the source"
-    if state.record == "aborted" and state.source == "done":
+    if record == "aborted" and state.source == "done":
         return "the directory assigns the VM to a source that freed it"
-    is_committed = state.record == "committed" and not (state.has("reject") or state.is_restored)
-    if (is_committed or state.record == "settled") and state.source == "resumed":
+    is_committed = record == "committed" and not state.has("reject")
+    if (is_committed or record == "settled") and state.source == "resumed":
         return "the source runs a VM that the directory assigns to the destination"
     if state.route < previous.route:
         return "the peer's route moved to an older epoch"
@@ -296,9 +331,11 @@ def must_recover(state: State) -> bool:
     """Returns whether the promises require the VM to run again from this state."""
     if state.source != "dead":
         # The exception begins with RESUMED. check_gate_window.py shows that it is unavoidable.
-        return state.destination != "dead" or not state.destination_ran
+        # A sealed copy needs an operator if the destination died before it claimed its own.
+        is_decidable = state.has_destination_claim or state.source not in SEALED_PHASES
+        return state.destination != "dead" or (is_decidable and not state.destination_ran)
     was_ready = state.destination != "dead" and state.has("ready")
-    may_commit = state.record != "erased" or state.has("release")
+    may_commit = state.has_owner_claim or state.has("release")
     return was_ready and (state.destination_ran or (may_commit and not state.has("abort")))
 
 
@@ -308,7 +345,7 @@ def is_serving(state: State) -> bool:
 
 
 def is_recovered(state: State) -> bool:
-    return is_serving(state) and state.record in ("settled", "aborted")
+    return is_serving(state) and read_record(state, "") in ("settled", "aborted")
 
 
 def find_recoverable(
@@ -348,7 +385,7 @@ def check_model(initial: State, mutant: str) -> tuple[int, str | None]:
     while queue:
         state = queue.popleft()
         steps = list(step_without_crash(state, mutant, is_directory_up=True))
-        steps.extend(step_restore(state, mutant))
+        steps.extend(step_restore(state))
         steps.append(("source crashes", state._replace(source="dead")))
         steps.append(("destination crashes", state._replace(destination="dead")))
         for label, successor in steps:
@@ -374,7 +411,7 @@ def main() -> int:
     parser.add_argument("--operations", type=int, default=2, choices=(1, 2),
                         help="how many operations the peer sends")
     operation_count = parser.parse_args().operations
-    # A restore multiplies the states by about 30, so that run has one operation less.
+    # A restore multiplies the states, so that run has one operation less.
     runs = [(State(operation_count, False), mutant) for mutant in ("", *MUTANTS)]
     runs += [(State(operation_count - 1, True), mutant) for mutant in ("", *RESTORE_MUTANTS)]
     has_failed = False

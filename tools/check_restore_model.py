@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Exhaustive model check of journal/directory-generations.md, a design that is not built yet.
+"""Exhaustive model check of journal/directory-generations.md.
 
 The model has one attempt to move one VM: its source, its destination, a third host and the
 directory. The directory may be restored at any moment and any number of times, and no host is

@@ -44,11 +44,6 @@ class ForgottenStateTest : public TranscriptTest, public testing::WithParamInter
     RunFor(3s);
     ASSERT_EQ(GetCount(kSource, Counter::kStreamsForgotten), count);
   }
-
-  uint64_t CutOffFromDirectory(uint32_t host) {
-    return GetFabric().AddFault(
-        {&GetWorld().GetMachine(host), &GetWorld().GetDirectory().GetMachine()});
-  }
 };
 
 using ForgottenAttemptTest = ForgottenStateTest;

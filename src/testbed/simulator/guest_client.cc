@@ -17,8 +17,7 @@ GuestClient::GuestClient(World& world, VmId vm, uint64_t client_id, double reply
       reply_loss_probability_(reply_loss_probability),
       random_(client_id),
       retry_timer_(world.GetOperator().GetTimers(), [this] {
-        const std::optional<VmView> view = world_.ReadVm(vm_);
-        if (view && view->IsGone()) {
+        if (world_.IsVmGone(vm_)) {
           Finish(absl::NotFoundError("the VM is lost or destroyed"));
           return;
         }

@@ -1,6 +1,6 @@
-// The mutations that the swarm does not catch: one only costs time, one needs a message to arrive
-// within one round trip to the directory, and one a restore during a handoff.
-// Each transcript runs with and without its mutation.
+// The mutations that the swarm does not catch, or too rarely: one only costs time, and the others
+// need an event within a round trip to the directory, or a handoff within a restore. Each
+// transcript runs with and without its mutation.
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {
@@ -11,6 +11,34 @@ class MutationTest : public TranscriptTest, public testing::WithParamInterface<M
   MutationTest() : TranscriptTest(kPeerHost, CreateOptions(GetParam())) {}
 
   static bool IsRuleKept() { return GetParam() == Mutation::kNone; }
+
+  // In a generation after the first.
+  bool HasReported(uint32_t host) {
+    const auto entry =
+        GetWorld().GetDirectory().GetDatabase().Get(GetHostKey(GetHost(host).GetName()));
+    const GenerationId generation = GetHost(host).GetVmDirectory().GetGenerationId();
+    return entry && generation != first_generation_ &&
+           DecodeHost(*entry)->record.reported_generation() == generation;
+  }
+
+  // As if the decision's write had reached the restored directory before a new generation began.
+  void RestoreWithDecision(MemoryDatabase::Backup backup, records::VmRecord::State state) {
+    std::string& value = backup.entries.at(GetVmKey(guest_)).value;
+    records::VmRecord record;
+    ASSERT_TRUE(record.ParseFromString(value));
+    record.set_state(state);
+    if (state == records::VmRecord::ABORTED) record.set_epoch(record.attempt_epoch() + 1);
+    value = record.SerializeAsString();
+    RestartDirectoryFrom(backup);
+    RunFor(10s);
+  }
+
+  bool IsRecordedAsLive() {
+    const std::optional<VmView> view = GetWorld().ReadVm(guest_);
+    return view && view->generation.is_open && !view->IsLost();
+  }
+
+  const GenerationId first_generation_ = GetHost(kSource).GetVmDirectory().GetGenerationId();
 };
 
 using DestinationMarkerTest = MutationTest;
@@ -67,6 +95,73 @@ TEST_P(ErasedCommitTest, SourceDoesNotResumeAVmThatItsDeadDestinationHasChanged)
   RunFor(30s);
   EXPECT_EQ(FindOwner(guest_) == nullptr, IsRuleKept());
   if (!IsRuleKept()) GetViolations() = {};
+}
+
+using OldAbortTest = MutationTest;
+INSTANTIATE_TEST_SUITE_P(KeptAndBroken, OldAbortTest,
+                         testing::Values(Mutation::kNone, Mutation::kTrustOldAbort));
+
+TEST_P(OldAbortTest, SourceDoesNotBelieveAnAbortThatCrossedARestore) {
+  const MemoryDatabase::Backup backup = CommitWithoutSource();
+  GetFabric().RemoveAllFaults();
+  PartitionOneWay(kDestination, kSource);
+  CutOffFromDirectory(kDestination);
+  RestoreWithDecision(backup, records::VmRecord::ABORTED);
+  EXPECT_EQ(std::exchange(GetViolations(), {}).IsEmpty(), IsRuleKept());
+}
+
+using OldCommitTest = MutationTest;
+INSTANTIATE_TEST_SUITE_P(KeptAndBroken, OldCommitTest,
+                         testing::Values(Mutation::kNone, Mutation::kKeepOldCommit));
+
+TEST_P(OldCommitTest, DestinationDoesNotBelieveACommitThatCrossedARestore) {
+  MemoryDatabase::Backup backup;
+  OnNextPhase(MigrationPhase::kCut, [&](const MigrationEvent&) {
+    backup = GetWorld().GetDirectory().GetDatabase().CreateBackup();
+    CutOffFromDirectory(kDestination);
+    PartitionOneWay(kDestination, kSource);
+    DropMessages(wire::AttemptMessage::ABORT);
+  });
+  ASSERT_THAT(Migrate(guest_, kDestination), IsAborted());
+  GetFabric().RemoveAllFaults();
+  CutOffFromDirectory(kSource);
+  RestoreWithDecision(backup, records::VmRecord::COMMITTED);
+  EXPECT_EQ(std::exchange(GetViolations(), {}).IsEmpty(), IsRuleKept());
+}
+
+using OldFinalTest = MutationTest;
+INSTANTIATE_TEST_SUITE_P(KeptAndBroken, OldFinalTest,
+                         testing::Values(Mutation::kNone, Mutation::kAcceptOldFinal));
+
+TEST_P(OldFinalTest, VmDoesNotPassToAHostThatHasReported) {
+  const MemoryDatabase::Backup backup = GetWorld().GetDirectory().GetDatabase().CreateBackup();
+  // The destination sees a later revision, and so starts a generation at once.
+  for (int count = 0; count < 20; ++count) CreateVm(kDestination);
+  StartStalledMigration();
+  CutOffFromDirectory(kSource);
+  GetFabric().AddFault({&GetWorld().GetDirectory().GetMachine(), &GetWorld().GetMachine(kSource)});
+  RestartDirectoryFrom(backup);
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return HasReported(kDestination); }, 1s));
+  CutOffFromDirectory(kDestination);
+  Deliver();
+  RunFor(100ms);
+  GetFabric().RemoveAllFaults();
+  CutOffFromDirectory(kDestination);
+  RunFor(20s);
+  EXPECT_NE(FindOwner(guest_), nullptr);
+  EXPECT_EQ(IsRecordedAsLive(), IsRuleKept());
+}
+
+using EarlyReportTest = MutationTest;
+INSTANTIATE_TEST_SUITE_P(KeptAndBroken, EarlyReportTest,
+                         testing::Values(Mutation::kNone, Mutation::kReportBeforeClaim));
+
+TEST_P(EarlyReportTest, HostThatIsCutOffAfterItsReportLosesNoVm) {
+  RestartDirectoryFrom({});
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return HasReported(kSource); }, 5s));
+  CutOffFromDirectory(kSource);
+  RunFor(20s);
+  EXPECT_EQ(IsRecordedAsLive(), IsRuleKept());
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Handoffs that overlap an outage or a restore of the directory.
 #include "directory/transitions.h"
+#include "directory/vm_resumption.h"
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {
@@ -151,6 +152,55 @@ TEST_F(RestoredHandoffTest, GatedCopyStopsOnceTheSourceHasClaimedAnAbort) {
   GetFabric().RemoveAllFaults();
   RunFor(10s);
   EXPECT_TRUE(GetHost(kDestination).GetCore().IsEmpty());
+}
+
+TEST_F(RestoredHandoffTest, SourceGivesUpItsClaimWhenItLearnsOfAnErasedSettle) {
+  const MemoryDatabase::Backup backup = CommitWithoutSource();
+  ASSERT_THAT(Migrate(guest_, kSpareHost), IsCompleted());
+  RunFor(2s);
+  GetHost(kSpareHost).Kill();
+  RestartDirectoryFrom(backup);
+  GetFabric().RemoveAllFaults();
+  const uint64_t fault = PartitionOneWay(kDestination, kSource);
+  GetWorld().FenceHost(kSpareHost);
+  RunFor(20s);
+  ASSERT_TRUE(GetWorld().ReadVm(guest_)->HasOwnerClaim());
+  GetFabric().RemoveFault(fault);
+  Deliver();
+  RunFor(20s);
+  EXPECT_TRUE(GetHost(kSource).GetCore().IsEmpty());
+  EXPECT_TRUE(GetWorld().ReadVm(guest_)->IsLost());
+}
+
+TEST_F(RestoredHandoffTest, PeerThatHasReadAnAbortReachesTheDestinationOnceThatIsUndone) {
+  OnNextPhase(MigrationPhase::kCut, [this](const MigrationEvent&) {
+    backup_ = GetDirectory().GetDatabase().CreateBackup();
+    CutOffFromDirectory(kDestination);
+    GetFabric().AddFault({&GetDirectory().GetMachine(), &GetWorld().GetMachine(kSource)});
+    PartitionOneWay(kDestination, kSource);
+    PartitionOneWay(kPeerHost, kSource);
+    PartitionOneWay(kPeerHost, kDestination);
+    DropMessages(wire::AttemptMessage::ABORT);
+  });
+  StartMigration(guest_, kDestination);
+  RunUntilPhase(MigrationPhase::kCut);
+  const Future<v1::GuestReply> notification = StartCall(peer_, calls::Notify(peer_port_));
+  RunFor(3s);
+  ASSERT_EQ(GetWorld().ReadVm(guest_)->record.state(), records::VmRecord::ABORTED);
+  GetHost(kSource).Kill();
+  RestartDirectoryFrom(backup_);
+  GetFabric().RemoveAllFaults();
+  GetWorld().FenceHost(kSource);
+  RunFor(15s);
+
+  VirtualHost& host = GetHost(kSpareHost);
+  host.GetProcess().Post([&] {
+    host.KeepRequest(ResumeVm(host.GetStoreClient(), guest_, 1, 5s, [](const absl::Status&) {}));
+  });
+  RunFor(2s);
+  EXPECT_EQ(WaitForOwner(guest_), kDestination);
+  Await(notification);
+  EXPECT_THAT(Call(peer_, calls::Notify(peer_port_)), Succeeded());
 }
 
 TEST_F(RestoredHandoffTest, DestructionDoesNotWaitForAnAttemptThatARestoreHasReopened) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 
 #include "base/check.h"
 
@@ -75,9 +76,10 @@ Testbed::Testbed(WorldOptions options, GuestProgram* program)
 }
 
 VmId Testbed::CreateVm(uint32_t host_index, v1::VmSpec spec, std::shared_ptr<GuestMemory> image) {
-  const VmId vm{++vm_count_};
-  spec.set_id(vm_count_);
+  const VmId vm{GetVmCount() + 1};
+  spec.set_id(static_cast<uint64_t>(vm));
   if (spec.name().empty()) spec.set_name(GetVmName(vm));
+  vm_names_[vm] = spec.name();
   VirtualHost& host = GetHost(host_index);
   const auto result = std::make_shared<std::optional<absl::Status>>();
   host.GetProcess().Post([&host, spec, image = std::move(image), result] {
@@ -97,10 +99,17 @@ VmId Testbed::CreateVm(uint32_t host_index, PageIndex page_count) {
 }
 
 void Testbed::RestoreDirectory(const MemoryDatabase::Backup& backup) {
-  for (const v1::AttemptSummary& summary : attempts_) {
-    attempts_before_restore_.insert({VmId{summary.vm_id()}, summary.epoch()});
-  }
+  RememberRecordedEpochs();
   world_.GetDirectory().Restore(backup);
+}
+
+void Testbed::RememberRecordedEpochs() {
+  for (const auto& [vm, name] : vm_names_) {
+    const records::VmRecord record = world_.ReadVm(vm).value_or(VmView()).record;
+    const bool is_destroyed = record.state() == records::VmRecord::DESTROYED;
+    Epoch& epoch = epochs_before_restore_[vm];
+    epoch = is_destroyed ? std::numeric_limits<Epoch>::max() : std::max(epoch, record.epoch());
+  }
 }
 
 VirtualHost* Testbed::FindOwner(VmId vm) {
@@ -160,7 +169,7 @@ Future<v1::AttemptSummary> Testbed::StartMigration(VmId vm, uint32_t destination
 }
 
 void Testbed::CheckAttemptIsRecorded(const v1::AttemptSummary& summary) {
-  if (attempts_before_restore_.contains({VmId{summary.vm_id()}, summary.epoch()})) return;
+  if (epochs_before_restore_[VmId{summary.vm_id()}] >= summary.epoch()) return;
   const records::VmRecord record = world_.ReadVm(VmId{summary.vm_id()}).value_or(VmView()).record;
   if (record.state() == records::VmRecord::DESTROYED || record.epoch() > summary.epoch() + 1)
     return;

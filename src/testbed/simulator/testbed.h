@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "simulator/execution_checker.h"
 #include "simulator/guest_calls.h"
@@ -48,10 +47,14 @@ class Testbed {
   VmId CreateVm(uint32_t host_index, v1::VmSpec spec, std::shared_ptr<GuestMemory> image = nullptr);
   VmId CreateVm(uint32_t host_index, PageIndex page_count = 8);
 
-  uint64_t GetVmCount() const { return vm_count_; }
+  uint64_t GetVmCount() const { return vm_names_.size(); }
+  const std::string& GetNameOfVm(VmId vm) const { return vm_names_.at(vm); }
 
   // As VirtualDirectory::Restore. It may erase the results of the attempts that have ended.
   void RestoreDirectory(const MemoryDatabase::Backup& backup);
+  // Call it when a generation starts, which may undo a recorded abort until its source has
+  // reported.
+  void RememberRecordedEpochs();
 
   // The live host that owns the VM past the gate, or null.
   VirtualHost* FindOwner(VmId vm);
@@ -100,9 +103,10 @@ class Testbed {
   std::vector<v1::AttemptSummary> attempts_;
   std::list<std::pair<MigrationPhase, PhaseHook>> next_phase_hooks_;
   PhaseHook every_phase_hook_;
-  uint64_t vm_count_ = 0;
+  std::map<VmId, std::string> vm_names_;
   bool is_starting_migration_ = false;
-  std::set<AttemptId> attempts_before_restore_;
+  // The highest that a restore may have erased from each VM's record.
+  std::map<VmId, Epoch> epochs_before_restore_;
   World world_;
   std::deque<GuestClient> clients_;
   std::multimap<VmId, GuestClient*> idle_clients_;

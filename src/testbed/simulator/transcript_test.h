@@ -170,6 +170,11 @@ class TranscriptTest : public testing::Test, protected Testbed {
     GetWorld().GetDirectory().SetAllMembersUp(true);
   }
 
+  uint64_t CutOffFromDirectory(uint32_t host) {
+    return GetFabric().AddFault(
+        {&GetWorld().GetMachine(host), &GetWorld().GetDirectory().GetMachine()});
+  }
+
   void KillAtPhase(MigrationPhase phase, uint32_t host) {
     OnNextPhase(phase, [this, host](const MigrationEvent&) { GetHost(host).Kill(); });
   }

@@ -89,10 +89,12 @@ absl::StatusOr<TransactionResult> VirtualDirectory::ApplyWrite(Transaction trans
   absl::StatusOr<TransactionResult> result = database_.Execute(transaction);
   if (options_.max_lag > 0s && database_.GetRevision() != revision) {
     unreplicated_writes_.push_back(std::move(transaction));
-    machine_.scheduler.ScheduleAfter(DrawDuration(machine_.random, options_.max_lag), [this] {
-      lagging_database_.Execute(unreplicated_writes_.front()).IgnoreError();
-      unreplicated_writes_.pop_front();
-    });
+    machine_.scheduler.ScheduleAfter(
+        DrawDuration(machine_.random, options_.max_lag), [this, restore_count = restore_count_] {
+          if (restore_count != restore_count_) return;
+          lagging_database_.Execute(unreplicated_writes_.front()).IgnoreError();
+          unreplicated_writes_.pop_front();
+        });
   }
   return result;
 }
@@ -113,25 +115,33 @@ void VirtualDirectory::Watch(const std::string& key, Watcher watcher) {
       });
 }
 
-void VirtualDirectory::OpenStream(const std::function<void()>& on_open,
+void VirtualDirectory::OpenStream(const Machine& client, const std::function<void()>& on_open,
                                   std::function<void()> on_end) {
   if (!IsAnyMemberUp()) {
-    machine_.scheduler.ScheduleAfter(
-        kLeaderPollInterval,
-        [this, on_open, on_end = std::move(on_end)] { OpenStream(on_open, on_end); });
+    machine_.scheduler.ScheduleAfter(kLeaderPollInterval,
+                                     [this, &client, on_open, on_end = std::move(on_end)] {
+                                       OpenStream(client, on_open, on_end);
+                                     });
     return;
   }
-  stream_ends_.push_back(std::move(on_end));
+  stream_ends_.emplace_back(&client, std::move(on_end));
   on_open();
 }
 
 void VirtualDirectory::EndStreams() {
   ++outage_count_;
-  for (const std::function<void()>& on_end : std::exchange(stream_ends_, {})) on_end();
+  for (const auto& [client, on_end] : std::exchange(stream_ends_, {})) on_end();
+}
+
+void VirtualDirectory::EndStreamsOf(const Machine& client) {
+  for (auto& stream : std::exchange(stream_ends_, {})) {
+    stream.first == &client ? stream.second() : stream_ends_.push_back(std::move(stream));
+  }
 }
 
 void VirtualDirectory::Restore(const MemoryDatabase::Backup& backup) {
-  CUTOVER_CHECK(!IsAnyMemberUp() && unreplicated_writes_.empty());
+  CUTOVER_CHECK(!IsAnyMemberUp());
+  unreplicated_writes_.clear();
   EndStreams();
   ++restore_count_;
   lagging_database_.Restore(backup);

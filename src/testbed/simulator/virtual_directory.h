@@ -48,10 +48,13 @@ class VirtualDirectory {
   void Watch(const std::string& key, Watcher watcher);
 
   // Runs `on_open` once some member is up, and then `on_end` at the next EndStreams.
-  void OpenStream(const std::function<void()>& on_open, std::function<void()> on_end);
+  void OpenStream(const Machine& client, const std::function<void()>& on_open,
+                  std::function<void()> on_end);
   // Every member's process has exited, as before a restore. Members that are merely down may be
   // paused or cut off, and keep their streams.
   void EndStreams();
+  // Only the connections of `client` break.
+  void EndStreamsOf(const Machine& client);
   // Counts the calls of EndStreams.
   uint64_t GetOutageCount() const { return outage_count_; }
 
@@ -63,7 +66,7 @@ class VirtualDirectory {
   // At its quota, the store refuses each transaction that has a put.
   void SetQuotaExceeded(bool is_exceeded) { is_quota_exceeded_ = is_exceeded; }
 
-  // Every member must have been down for longer than `max_lag`.
+  // Every member must be down.
   void Restore(const MemoryDatabase::Backup& backup);
   uint64_t GetRestoreCount() const { return restore_count_; }
 
@@ -86,7 +89,7 @@ class VirtualDirectory {
   uint64_t term_ = 0;
   uint64_t restore_count_ = 0;
   uint64_t outage_count_ = 0;
-  std::vector<std::function<void()>> stream_ends_;
+  std::vector<std::pair<const Machine*, std::function<void()>>> stream_ends_;
   bool is_quota_exceeded_ = false;
 
   std::map<uint64_t, RequestHandle> subscriptions_;

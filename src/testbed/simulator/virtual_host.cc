@@ -11,10 +11,14 @@ constexpr int kMaxPollsPerTurn = 64;
 // Virtual time starts at this Unix time.
 constexpr Duration kUnixTimeOffset = 1'700'000'000s;
 constexpr std::string_view kVersion = "0.0.0";
+constexpr Duration kRegistrationRetryInterval = 250ms;
 
-records::HostRecord CreateHostRecord(const VirtualHostOptions& options) {
+// A record that a peer has restored from the host's reference names no process.
+bool IsProvedDead(const records::HostRecord& predecessor) { return predecessor.has_process(); }
+
+records::HostRecord CreateHostRecord(const VirtualHostOptions& options, uint64_t incarnation) {
   records::HostRecord record;
-  *record.mutable_ref() = HostRef::Create(options.name, 1, options.name + ":1").ToProto();
+  *record.mutable_ref() = HostRef::Create(options.name, incarnation, options.name + ":1").ToProto();
   if (options.rack) record.set_rack(*options.rack);
   record.set_pool(options.pool);
   record.set_version(std::string(kVersion));
@@ -25,9 +29,9 @@ records::HostRecord CreateHostRecord(const VirtualHostOptions& options) {
 // A world's first generation starts open, as that of a cluster on loopback.
 std::unique_ptr<AttachedStore> CreateAttachedStore(const VirtualHostOptions& options,
                                                    VirtualStore& store, Process& process,
-                                                   const VirtualDirectory& directory) {
-  AttachmentOptions attachment{.host_name = options.name};
-  if (directory.GetRestoreCount() == 0) {
+                                                   bool is_first_incarnation) {
+  AttachmentOptions attachment{.host_name = options.name, .mutation = options.core.mutation};
+  if (is_first_incarnation) {
     attachment.is_cold_start = [](const std::vector<HostView>& hosts) { return hosts.empty(); };
   }
   return std::make_unique<AttachedStore>(store, store.CreateContinuityStream(), process.GetTimers(),
@@ -114,9 +118,9 @@ DrainEnvironment CreateDrainEnvironment(Process& process, StoreClient& store, Mu
           .mutation = mutation};
 }
 
-VirtualHost::VirtualHost(uint32_t index, const VirtualHostOptions& options, Fabric& fabric,
-                         Machine& machine, VirtualDirectory& directory,
-                         const ExtensionFactory& create_extension)
+VirtualHost::VirtualHost(uint32_t index, uint64_t min_incarnation,
+                         const VirtualHostOptions& options, Fabric& fabric, Machine& machine,
+                         VirtualDirectory& directory, const ExtensionFactory& create_extension)
     : index_(index),
       options_(options),
       fabric_(fabric),
@@ -127,28 +131,35 @@ VirtualHost::VirtualHost(uint32_t index, const VirtualHostOptions& options, Fabr
       extension_(create_extension(*this)),
       adapters_(std::make_unique<Adapters>(*this)),
       attached_store_(options.has_attachment
-                          ? CreateAttachedStore(options, store_, process_, directory)
+                          ? CreateAttachedStore(options, store_, process_, min_incarnation == 1)
                           : nullptr),
       store_client_(std::make_unique<StoreClient>(
           attached_store_ ? static_cast<KeyValueStore&>(*attached_store_) : store_,
-          process_.GetTimers(), machine.random.DrawBits())) {
+          process_.GetTimers(), machine.random.DrawBits())),
+      registration_guard_(IsProvedDead) {
   pages_.SetBandwidthLimit(options.bandwidth_bytes_per_second);
-  process_.Post([this] {
-    records::HostRecord record = CreateHostRecord(options_);
-    record.mutable_process()->set_start_ticks(process_.Now().time_since_epoch().count());
-    session_ = std::make_unique<HostSession>(
-        *store_client_, HostSessionOptions{
-                            .record = std::move(record),
-                            .is_proved_dead = [](const records::HostRecord&) { return true; },
-                            .mutation = options_.core.mutation,
-                            .on_registered =
-                                [this](const absl::Status& status) {
-                                  CUTOVER_CHECK(status.ok());
-                                  StartCore();
-                                },
-                            .on_fenced = [this] { Kill(); },
-                        });
-  });
+  process_.Post([this, min_incarnation] { StartSession(min_incarnation); });
+}
+
+void VirtualHost::StartSession(uint64_t min_incarnation) {
+  records::HostRecord record = CreateHostRecord(options_, min_incarnation);
+  record.mutable_process()->set_start_ticks(process_.Now().time_since_epoch().count());
+  const auto check_entry = [this](const std::optional<KeyValue>& entry) {
+    return registration_guard_.CheckEntry(
+        entry, /*local_incarnation=*/0, store_client_->GetStore().GetAttachment(), process_.Now());
+  };
+  const auto on_registered = [this](const absl::Status& status) {
+    if (status.ok()) return StartCore();
+    CUTOVER_CHECK(absl::IsFailedPrecondition(status));
+    process_.Post([this] { session_->RetryRegistration(); }, kRegistrationRetryInterval);
+  };
+  session_ = std::make_unique<HostSession>(*store_client_,
+                                           HostSessionOptions{.record = std::move(record),
+                                                              .is_proved_dead = IsProvedDead,
+                                                              .check_entry = check_entry,
+                                                              .mutation = options_.core.mutation,
+                                                              .on_registered = on_registered,
+                                                              .on_fenced = [this] { Kill(); }});
 }
 
 VirtualHost::~VirtualHost() {

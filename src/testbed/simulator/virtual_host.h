@@ -6,6 +6,7 @@
 
 #include "directory/attached_store.h"
 #include "directory/host_session.h"
+#include "directory/registration_guard.h"
 #include "drain/drain_agent.h"
 #include "host/host.h"
 #include "simulator/compact_memory.h"
@@ -57,9 +58,11 @@ using ExtensionFactory = std::function<std::unique_ptr<HostExtension>(VirtualHos
 // the scheduler runs; Kill frees the product's objects.
 class VirtualHost {
  public:
-  // Starts the registration. Any predecessor on `machine` must be dead.
-  VirtualHost(uint32_t index, const VirtualHostOptions& options, Fabric& fabric, Machine& machine,
-              VirtualDirectory& directory, const ExtensionFactory& create_extension);
+  // Starts the registration. Any predecessor on `machine` must be dead. `min_incarnation` stands
+  // for a daemon's start time, so it is above each predecessor's incarnation.
+  VirtualHost(uint32_t index, uint64_t min_incarnation, const VirtualHostOptions& options,
+              Fabric& fabric, Machine& machine, VirtualDirectory& directory,
+              const ExtensionFactory& create_extension);
   VirtualHost(const VirtualHost&) = delete;
   VirtualHost& operator=(const VirtualHost&) = delete;
   ~VirtualHost();
@@ -86,6 +89,9 @@ class VirtualHost {
   // These need IsReady(). Code outside the host's loop calls them through GetProcess().Post.
   Host& GetCore() const { return *core_; }
   DrainAgent& GetDrainAgent() const { return *drain_agent_; }
+  StoreClient& GetStoreClient() const { return *store_client_; }
+  VmDirectory& GetVmDirectory() const { return session_->GetVmDirectory(); }
+  FleetDirectory& GetFleetDirectory() const { return session_->GetFleetDirectory(); }
   HostExtension& GetExtension() const { return *extension_; }
   // Keeps a request of the host's own until the host dies.
   void KeepRequest(RequestHandle request) { requests_.push_back(std::move(request)); }
@@ -100,6 +106,7 @@ class VirtualHost {
  private:
   class Adapters;
 
+  void StartSession(uint64_t min_incarnation);
   void StartCore();
   void BecomeReady();
   TimePoint RunTurn();
@@ -123,6 +130,7 @@ class VirtualHost {
   std::unique_ptr<Adapters> adapters_;
   std::unique_ptr<AttachedStore> attached_store_;
   std::unique_ptr<StoreClient> store_client_;
+  RegistrationGuard registration_guard_;
   std::unique_ptr<HostSession> session_;
   std::unique_ptr<DrainAgent> drain_agent_;
   std::unique_ptr<Host> core_;

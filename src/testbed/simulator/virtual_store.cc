@@ -90,8 +90,9 @@ class VirtualContinuityStream final : public ContinuityStream {
         Open(connection);
       });
     };
-    connection->Send(
-        [connection, on_open, on_end] { connection->directory.OpenStream(on_open, on_end); });
+    connection->Send([connection, on_open, on_end] {
+      connection->directory.OpenStream(connection->process.GetMachine(), on_open, on_end);
+    });
   }
 
   std::shared_ptr<Connection> connection_;

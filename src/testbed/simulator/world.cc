@@ -30,8 +30,9 @@ World::World(WorldOptions options, ExtensionFactory create_extension)
 }
 
 VirtualHost& World::StartHost(uint32_t index, Machine& machine) {
-  return incarnations_.emplace_back(index, options_.hosts[index], fabric_, machine, directory_,
-                                    create_extension_);
+  const auto predecessor_count = std::ranges::count(incarnations_, index, &VirtualHost::GetIndex);
+  return incarnations_.emplace_back(index, predecessor_count + 1, options_.hosts[index], fabric_,
+                                    machine, directory_, create_extension_);
 }
 
 VirtualHost& World::FindHost(const std::string& name) {
@@ -60,10 +61,12 @@ void World::RestartHost(uint32_t index) {
 void World::FenceHost(uint32_t index) {
   const VirtualHost& host = GetHost(index);
   CUTOVER_CHECK(host.IsDead());
-  if (host.GetRef().incarnation == 0) return;
-  fabric_.Trace(operator_process_.GetMachine(), "fencing {}", host.GetName());
-  fence_requests_.push_back(
-      fleet_directory_.FenceHost(host.GetName(), host.GetRef().incarnation, [](const auto&) {}));
+  if (host.GetRef().incarnation != 0) FenceIncarnation(host.GetName(), host.GetRef().incarnation);
+}
+
+void World::FenceIncarnation(const std::string& name, uint64_t incarnation) {
+  fabric_.Trace(operator_process_.GetMachine(), "fencing {} at incarnation {}", name, incarnation);
+  fence_requests_.push_back(fleet_directory_.FenceHost(name, incarnation, [](const auto&) {}));
   operator_process_.Wake();
 }
 
@@ -82,6 +85,12 @@ std::optional<VmView> World::ReadVm(VmId vm) const {
   view.is_owner_fenced = is_fenced(view.record.owner());
   view.is_destination_fenced = view.IsInHandoff() && is_fenced(view.record.destination());
   return view;
+}
+
+bool World::IsVmGone(VmId vm) const {
+  if (is_vm_gone_) return is_vm_gone_(vm);
+  const std::optional<VmView> view = ReadVm(vm);
+  return view && view->IsGone();
 }
 
 bool World::RunUntil(absl::FunctionRef<bool()> condition, Duration timeout) {

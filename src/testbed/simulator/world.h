@@ -56,10 +56,13 @@ class World {
   void RestartHost(uint32_t index);
   // Fences a dead host, retrying until the directory has recorded it.
   void FenceHost(uint32_t index);
-  void CancelFences() { fence_requests_.clear(); }
+  void FenceIncarnation(const std::string& name, uint64_t incarnation);
 
   // The current record, without a request. Nullopt if there is none.
   std::optional<VmView> ReadVm(VmId vm) const;
+  // By the current record, or by the predicate if one is set. A restored record can be wrong.
+  bool IsVmGone(VmId vm) const;
+  void SetGonePredicate(std::function<bool(VmId)> is_gone) { is_vm_gone_ = std::move(is_gone); }
 
   // Returns false if `timeout` passes first.
   bool RunUntil(absl::FunctionRef<bool()> condition, Duration timeout);
@@ -78,6 +81,7 @@ class World {
   StoreClient operator_client_;
   FleetDirectory fleet_directory_;
   std::vector<RequestHandle> fence_requests_;
+  std::function<bool(VmId)> is_vm_gone_;
   std::deque<VirtualHost> incarnations_;
   std::vector<VirtualHost*> latest_hosts_;
 };

@@ -53,7 +53,7 @@ ApiPair::ApiPair(simulator::Testbed& testbed, std::array<VmId, 2> vms, uint64_t 
 
 void ApiPair::ScheduleCall() {
   testbed_.GetWorld().GetOperator().Post([this] { MakeCall(); },
-                                         DrawLogDuration(random_, 50us, 5ms));
+                                         is_slow_ ? 100ms : DrawLogDuration(random_, 50us, 5ms));
 }
 
 void ApiPair::MakeCall() {

@@ -18,6 +18,8 @@ class ApiPair {
 
   void Start() { ScheduleCall(); }
   void Stop() { is_stopped_ = true; }
+  // While it is slow, it makes about ten calls a second.
+  void SetSlow(bool is_slow) { is_slow_ = is_slow; }
   bool IsIdle() const { return !is_calling_; }
   uint64_t GetReplyCount() const { return reply_count_; }
 
@@ -69,6 +71,7 @@ class ApiPair {
   std::array<VmModel, 2> models_;
   uint64_t reply_count_ = 0;
   bool is_calling_ = false;
+  bool is_slow_ = false;
   bool is_stopped_ = false;
 };
 

@@ -29,33 +29,22 @@ Blocker FindUnsettledHost(const VirtualHost& host, std::map<VmId, const VirtualH
 
 }  // namespace
 
-bool IsLostOrDestroyed(simulator::World& world, VmId vm) {
-  const std::optional<VmView> view = world.ReadVm(vm);
-  if (!view || !view->IsUnknown()) return view && view->IsGone();
-  // A VM that was lost is unknown while the directory recovers.
-  for (uint32_t index = 0; index < world.GetHostCount(); ++index) {
-    const VirtualHost& host = world.GetHost(index);
-    if (host.IsReady() && host.GetCore().FindVm(vm)) return false;
-  }
-  return true;
-}
-
-Blocker FindUnsettledVm(Testbed& testbed, std::span<const VmId> vms) {
+Blocker FindUnsettledVm(Testbed& testbed, const LossOracle& losses, std::span<const VmId> vms) {
   std::map<VmId, const VirtualHost*> owners;
   for (uint32_t index = 0; index < testbed.GetWorld().GetHostCount(); ++index) {
     if (testbed.GetHost(index).IsDead()) continue;
     if (Blocker blocker = FindUnsettledHost(testbed.GetHost(index), owners)) return blocker;
   }
   for (const VmId vm : vms) {
-    const VmView view = testbed.GetWorld().ReadVm(vm).value_or(VmView());
+    const std::optional<VmView> stored = testbed.GetWorld().ReadVm(vm);
+    const VmView view = stored.value_or(VmView());
     const VirtualHost* owner = owners[vm];
-    if (view.IsLost() && !testbed.GetExecutionChecker().MayBeLost(vm)) {
-      testbed.GetViolations().Add("P4: vm {} is lost although a live host had its state", vm);
-    }
+    // A restore may erase the record of a VM that is gone, and must not revive it.
+    const bool is_recorded_as_gone = owner == nullptr && (!stored || view.IsGone());
     const bool is_recorded_at_owner =
         owner != nullptr && !view.IsInHandoff() &&
         owner->GetRef().IsSameIncarnation(HostRef::FromProto(view.record.owner()));
-    if (view.IsGone() ? owner != nullptr : !is_recorded_at_owner) {
+    if (losses.IsGone(vm) ? !is_recorded_as_gone : !is_recorded_at_owner) {
       return fmt::format("vm {} runs on {}, and its record is {{{}}}", vm,
                          owner == nullptr ? "no host" : owner->GetName(),
                          view.record.ShortDebugString());

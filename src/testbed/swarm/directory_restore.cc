@@ -1,173 +1,210 @@
 #include "swarm/directory_restore.h"
 
 #include <algorithm>
+#include <map>
 
 #include "directory/generation.h"
-#include "swarm/convergence.h"
+#include "directory/host_ring.h"
 #include "swarm/draw.h"
-#include "swarm/random_operator.h"
 
 namespace cutover::swarm {
 namespace {
 
-// Outlasts every request that is on its way, and the reservation of an aborted attempt.
-constexpr Duration kOutageDuration = 5s;
-constexpr Duration kRepairDuration = 30s;
-constexpr Duration kCheckInterval = 250ms;
-constexpr const char* kReusedName = "reused";
+using simulator::VirtualHost;
+
+constexpr Duration kMaxInterval = 20s;
+// kMinRecoveryDuration on the fastest clock that a plan draws.
+constexpr Duration kMinSilence = kMinRecoveryDuration * 10 / 13;
 
 }  // namespace
 
-void DirectoryRestore::ScheduleBackup() {
-  if (random_.DrawBool(0.3)) return;
-  world_.GetScheduler().ScheduleAfter(simulator::DrawDuration(random_, plan_.duration),
-                                      [this] { TakeBackup(); });
+DirectoryRestore::DirectoryRestore(simulator::Testbed& testbed, const Plan& plan,
+                                   FaultInjector& faults, LossOracle& losses, uint64_t seed)
+    : testbed_(testbed),
+      world_(testbed.GetWorld()),
+      plan_(plan),
+      faults_(faults),
+      losses_(losses),
+      random_(seed) {
+  losses.OnGenerationChange([this] { KillUndetectableHosts(); });
 }
 
 void DirectoryRestore::TakeBackup() {
-  backup_ = world_.GetDirectory().GetDatabase().CreateBackup();
-  gone_at_backup_ = ListGoneVms();
+  backups_.push_back(world_.GetDirectory().GetDatabase().CreateBackup());
+  world_.GetFabric().Trace(world_.GetDirectory().GetMachine(), "BACKUP {} at revision {}",
+                           backups_.size() - 1, backups_.back().revision);
 }
 
-std::set<VmId> DirectoryRestore::ListGoneVms() const {
-  std::set<VmId> gone;
-  for (const VmId vm : vms_) {
-    if (IsLostOrDestroyed(world_, vm)) gone.insert(vm);
-  }
-  return gone;
-}
-
-void DirectoryRestore::ReuseName(uint32_t host_index) {
-  v1::VmSpec spec;
-  spec.set_name(kReusedName);
-  spec.set_memory_bytes(kPageSize);
-  const VmId first = testbed_.CreateVm(host_index, spec);
-  TakeBackup();
-  const auto result = std::make_shared<std::optional<absl::Status>>();
-  PostToCore(world_.GetHost(host_index), [first, result](Host& core) {
-    core.DestroyVm(first, [result](const absl::Status& status) { *result = status; });
+void DirectoryRestore::Schedule(Duration delay, const std::function<void()>& action) {
+  world_.GetScheduler().ScheduleAfter(delay, [this, action] {
+    if (!is_stopped_) action();
   });
-  testbed_.Await(result).IgnoreError();
-  namesakes_ = {first, vms_.emplace_back(testbed_.CreateVm(host_index, spec))};
+}
+
+void DirectoryRestore::StartBurst() {
+  const auto draw_delay = [this] { return simulator::DrawDuration(random_, plan_.duration); };
+  Schedule(draw_delay(), [this] { TakeBackup(); });
+  if (random_.DrawBool(plan_.restore_phase ? 0.2 : 0.6)) {
+    Schedule(draw_delay(), [this] { StartOutage(DrawOutageDuration()); });
+  }
+  if (random_.DrawBool(0.3)) Schedule(draw_delay(), [this] { EndStreams(); });
+}
+
+// A restore matters most when it erases a decision that only one side of a handoff knows. So the
+// sides are split first, and often change their roles at the outage.
+void DirectoryRestore::OnPhase(MigrationPhase phase, uint32_t source, uint32_t destination) {
+  if (is_stopped_ || started_restore_count_ == plan_.max_restore_count ||
+      phase != plan_.restore_phase || is_outage_scheduled_ || !random_.DrawBool(0.5)) {
+    return;
+  }
+  is_outage_scheduled_ = true;
+  if (random_.DrawBool(0.8)) TakeBackup();
+  const Duration delay = DrawLogDuration(random_, 20ms, 1s);
+  SplitHosts(source, destination, delay + DrawLongDuration());
+  const bool is_source_excluded = random_.DrawBool(0.5);
+  const uint32_t excluded = is_source_excluded ? source : destination;
+  const uint32_t other = is_source_excluded ? destination : source;
+  const Duration outage_duration = DrawOutageDuration();
+  if (random_.DrawBool(0.85)) {
+    // If it ends after the restore, a write may arrive before its host sees the stream end.
+    const Duration overlap =
+        random_.DrawBool(0.3) ? 0s : outage_duration + DrawLogDuration(random_, 10ms, 1s);
+    faults_.InjectFault(FaultKind::kDirectoryPartition, excluded, other, delay + overlap);
+  }
+  if (random_.DrawBool(0.2)) {
+    Schedule(simulator::DrawDuration(random_, delay), [this] { TakeBackup(); });
+  }
+  Schedule(delay, [=, this] {
+    is_outage_scheduled_ = false;
+    if (random_.DrawBool(0.8)) SilenceHost(other);
+    if (random_.DrawBool(0.15)) SilenceHost(excluded);
+    random_.DrawBool(0.9) ? StartOutage(outage_duration) : world_.GetDirectory().EndStreams();
+  });
+}
+
+Duration DirectoryRestore::DrawLongDuration() { return DrawLogDuration(random_, 1s, 20s); }
+
+Duration DirectoryRestore::DrawOutageDuration() { return DrawLogDuration(random_, 1ms, 5s); }
+
+// The source's messages stop later, so that FINAL or RELEASE may be its last.
+void DirectoryRestore::SplitHosts(uint32_t source, uint32_t destination, Duration duration) {
+  faults_.InjectFault(FaultKind::kPartitionOneWay, destination, source, duration);
+  if (random_.DrawBool(0.15)) return;
+  const auto cut_off_source = [=, this] {
+    faults_.InjectFault(FaultKind::kPartitionOneWay, source, destination, duration);
+  };
+  if (random_.DrawBool(0.2)) return cut_off_source();
+  Schedule(DrawLogDuration(random_, 100us, 3ms), cut_off_source);
+}
+
+void DirectoryRestore::SilenceHost(uint32_t index) {
+  using enum FaultKind;
+  const FaultKind kind = DrawOneOf(random_, {kKill, kPause, kDirectoryPartition});
+  faults_.InjectFault(kind, index, index, DrawLongDuration());
+}
+
+void DirectoryRestore::RunInterval() {
+  const auto run_until = [this](const auto& condition, Duration timeout) {
+    world_.RunUntil([&] { return !testbed_.GetViolations().IsEmpty() || condition(); }, timeout);
+  };
+  const TimePoint start_time = world_.Now();
+  const auto has_new_generation = [&] { return losses_.GetGenerationStartTime() >= start_time; };
+  const auto is_never_true = [] { return false; };
+  if (random_.DrawBool(0.3)) return run_until(is_never_true, DrawLogDuration(random_, 10ms, 20s));
+  if (!losses_.HasCurrentGeneration() || !IsIdle()) {
+    run_until(has_new_generation, kMaxInterval);
+    if (random_.DrawBool(0.6)) return;
+  }
+  const TimePoint opening_time = losses_.GetGenerationStartTime() + kMinRecoveryDuration;
+  run_until(is_never_true, std::max(opening_time - world_.Now(), Duration::zero()));
+}
+
+// Paused members keep their streams open until they are killed for the restore.
+void DirectoryRestore::StartOutage(Duration duration) {
+  if (started_restore_count_ == plan_.max_restore_count) return;
+  ++started_restore_count_;
+  ++outage_count_;
+  simulator::VirtualDirectory& directory = world_.GetDirectory();
+  world_.GetFabric().Trace(directory.GetMachine(), "STOPPING for a restore");
+  directory.SetAllMembersUp(false);
+  if (random_.DrawBool(0.7)) directory.EndStreams();
+  world_.GetScheduler().ScheduleAfter(duration, [this] { Restore(); });
+}
+
+void DirectoryRestore::Restore() {
+  simulator::VirtualDirectory& directory = world_.GetDirectory();
+  const size_t index =
+      random_.DrawBool(0.5) ? backups_.size() - 1 : random_.DrawBelow(backups_.size());
+  world_.GetFabric().Trace(directory.GetMachine(), "RESTORING backup {} at revision {}", index,
+                           backups_[index].revision);
+  // The end of another fault may have started the members.
+  directory.SetAllMembersUp(false);
+  losses_.RetireGenerations();
+  testbed_.RestoreDirectory(backups_[index]);
+  directory.SetAllMembersUp(true);
+  --outage_count_;
+  if (random_.DrawBool(0.2)) {
+    Schedule(DrawLogDuration(random_, 1ms, 10s), [this] { StartDuplicate(); });
+  }
+}
+
+void DirectoryRestore::EndStreams() {
+  simulator::VirtualDirectory& directory = world_.GetDirectory();
+  const bool is_restart = random_.DrawBool(0.3);
+  const simulator::Machine& machine =
+      is_restart ? directory.GetMachine()
+                 : world_.GetMachine(DrawBetween(random_, 0, world_.GetHostCount() - 1));
+  world_.GetFabric().Trace(machine, "FAULT end of continuity streams");
+  is_restart ? directory.EndStreams() : directory.EndStreamsOf(machine);
 }
 
 void DirectoryRestore::StartDuplicate() {
-  if (!duplicated_host_) return;
-  duplicate_.emplace(testbed_, *duplicated_host_, plan_.world.hosts.front().core.mutation);
-  duplicated_host_.reset();
+  const VirtualHost& host = world_.GetHost(DrawBetween(random_, 0, world_.GetHostCount() - 1));
+  if (duplicate_ || !host.IsReady()) return;
+  world_.GetFabric().Trace(world_.GetOperator().GetMachine(), "DUPLICATE of {}", host.GetName());
+  duplicate_.emplace(
+      testbed_, host, [this, &host] { return host.IsDead() || IsUndetectable(host); },
+      plan_.world.hosts.front().core.mutation);
 }
 
-void DirectoryRestore::StartMigrations() {
-  for (const VmId vm : vms_) {
-    const uint32_t destination = DrawBetween(random_, 0, world_.GetHostCount() - 1);
-    if (!world_.GetHost(destination).IsReady()) continue;
-    testbed_.StartMigration(vm, destination, {.waits_for_record = true});
-  }
+bool DirectoryRestore::IsRecorded(const VirtualHost& host) const {
+  return losses_.ReadHost(host).value_or(HostView()).record.ref().incarnation() >=
+         host.GetRef().incarnation;
 }
 
-void DirectoryRestore::SuspendMigrations(bool is_suspended) {
+// The first incarnations have read their successors in the ring before any fault.
+bool DirectoryRestore::IsKnownToReportedHost(const VirtualHost& host) const {
+  if (host.GetRef().incarnation != 1) return false;
+  // In descending order from the host's id, wrapping around.
+  std::map<uint64_t, const VirtualHost*> predecessors;
   for (uint32_t index = 0; index < world_.GetHostCount(); ++index) {
-    if (is_suspended && random_.DrawBool(0.3)) continue;
-    PostToCore(world_.GetHost(index),
-               [is_suspended](Host& core) { core.SetMigrationsSuspended(is_suspended); });
+    const VirtualHost& other = world_.GetHost(index);
+    const auto id = static_cast<uint64_t>(HostRef::Create(other.GetName(), 0, "").id);
+    if (&other != &host) predecessors[static_cast<uint64_t>(host.GetRef().id) - id] = &other;
   }
-}
-
-bool DirectoryRestore::HasSealedCopy() const {
-  for (uint32_t index = 0; index < world_.GetHostCount(); ++index) {
-    const simulator::VirtualHost& host = world_.GetHost(index);
-    if (host.IsReady() &&
-        std::ranges::count(host.GetCore().ListVms(), Residency::kSealed, &LocalVm::residency) > 0) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool DirectoryRestore::Restore() {
-  // The scheduled end of an earlier outage must not end this one.
-  world_.RunFor(plan_.max_fault_duration);
-  // The last host may be full.
-  const uint32_t host_index = DrawBetween(random_, 0, world_.GetHostCount() - 2);
-  if (world_.GetHost(host_index).IsReady()) {
-    if (random_.DrawBool(0.2)) ReuseName(host_index);
-    const std::string key = GetHostKey(world_.GetHost(host_index).GetRef().name);
-    duplicated_host_ = DecodeHost(world_.GetDirectory().GetDatabase().Get(key).value_or(KeyValue()))
-                           .value()
-                           .record;
-    if (random_.DrawBool(0.4)) StartDuplicate();
-    world_.RunFor(100ms);
-  }
-  SuspendMigrations(true);
-  StartMigrations();
-  world_.RunFor(DrawLogDuration(random_, 100us, 20ms));
-  // No host can repair the record of a VM that has gone since the backup.
-  if (namesakes_.empty() && (random_.DrawBool(0.2) || ListGoneVms() != gone_at_backup_))
-    TakeBackup();
-  world_.RunFor(DrawLogDuration(random_, 100us, 20ms));
-
-  simulator::VirtualDirectory& directory = world_.GetDirectory();
-  directory.SetAllMembersUp(false);
-  world_.RunFor(kOutageDuration);
-  const bool may_restore = !HasSealedCopy();
-  if (may_restore) {
-    world_.GetFabric().Trace(directory.GetMachine(), "RESTORING revision {}", backup_.revision);
-    // A daemon's fence times out sooner than this outage. FinishRepair repeats it.
-    world_.CancelFences();
-    world_.RunFor(100ms);
-    testbed_.RestoreDirectory(backup_);
-    restore_time_ = world_.GetOperator().Now();
-  } else if (duplicate_) {
-    duplicate_->Stop();
-  }
-  directory.SetAllMembersUp(true);
-  SuspendMigrations(false);
-  return may_restore;
-}
-
-void DirectoryRestore::CheckNoVmIsLost() {
-  for (const VmId vm : vms_) {
-    if (gone_at_backup_.contains(vm) || !world_.ReadVm(vm).value_or(VmView()).IsLost()) continue;
-    testbed_.GetViolations().Add("the restored directory shows live vm {} as lost", vm);
-  }
-}
-
-void DirectoryRestore::CheckNamesakes() {
-  FleetDirectory fleet(world_.GetOperatorEnvironment().store);
-  const auto result = std::make_shared<std::optional<std::set<VmId>>>();
-  RequestHandle request;
-  world_.GetOperator().Post([&] {
-    request = fleet.ListVmIdsByName(
-        kReusedName, [result](const auto& ids) { *result = ids.value_or(std::set<VmId>()); });
+  if (predecessors.size() > kSuccessorCount) predecessors.erase(--predecessors.end());
+  return std::ranges::any_of(predecessors, [this](const auto& entry) {
+    const records::HostRecord record = losses_.ReadHost(*entry.second).value_or(HostView()).record;
+    return record.ref().incarnation() == 1 &&
+           record.reported_generation() == losses_.ReadGeneration().id;
   });
-  if (const std::set<VmId> ids = testbed_.Await(result); ids != namesakes_) {
-    testbed_.GetViolations().Add("2 records have one name, and a destroy by name would find {}",
-                                 ids.size());
-  }
 }
 
-void DirectoryRestore::FinishRepair() {
-  const Duration duplicate_delay = DrawLogDuration(random_, 100ms, 20s);
-  // The earliest time at which a daemon writes a fence.
-  TimePoint fence_time = restore_time_ + kMinRecoveryDuration;
-  for (Duration age{}; age < kRepairDuration && testbed_.GetViolations().IsEmpty();
-       age += kCheckInterval) {
-    CheckNoVmIsLost();
-    if (world_.GetOperator().Now() >= fence_time) {
-      fence_time = kNever;
-      FenceDeadHosts();
-    }
-    if (age + kCheckInterval > duplicate_delay) StartDuplicate();
-    world_.RunFor(kCheckInterval);
-  }
-  if (duplicate_) duplicate_->Stop();
-  if (!namesakes_.empty()) CheckNamesakes();
-  FenceDeadHosts();
+bool DirectoryRestore::IsUndetectable(const VirtualHost& host) const {
+  const TimePoint start_time = losses_.GetGenerationStartTime();
+  return losses_.HasCurrentGeneration() && !IsRecorded(host) && start_time < heal_time_ &&
+         world_.Now() >= start_time + kMinSilence && !IsKnownToReportedHost(host);
 }
 
-void DirectoryRestore::FenceDeadHosts() {
+// The others cannot tell such a host from a dead one, so its death makes their verdict true, and
+// the checks need no exemption. One without a VM lives on, and must set the directory back.
+void DirectoryRestore::KillUndetectableHosts() {
+  if (!losses_.ReadGeneration().is_open) return;
   for (uint32_t index = 0; index < world_.GetHostCount(); ++index) {
-    if (world_.GetHost(index).IsDead()) world_.FenceHost(index);
+    VirtualHost& host = world_.GetHost(index);
+    if (!host.IsReady() || host.GetCore().ListVms().empty() || !IsUndetectable(host)) continue;
+    world_.GetFabric().Trace(world_.GetMachine(index), "UNDETECTABLE: silent and unnamed");
+    host.Kill();
   }
 }
 

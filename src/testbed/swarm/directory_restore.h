@@ -1,56 +1,64 @@
 #pragma once
 
+#include <functional>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "swarm/duplicate_daemon.h"
-#include "swarm/plan.h"
+#include "swarm/fault_injector.h"
+#include "swarm/loss_oracle.h"
 
 namespace cutover::swarm {
 
-// Restores the directory by the procedure of docs/directory.md, while VMs migrate. The backup is
-// empty, from the time of the faults, or from just before the outage.
+// Takes backups and restores any of them, or an empty directory, at any moment. It also ends
+// continuity streams without a restore. It spares only a case that no host can detect, as listed in
+// journal/directory-generations.md: a silent host that no other host can name.
 class DirectoryRestore {
  public:
-  // `vms` must outlive it, and may gain a VM.
-  DirectoryRestore(simulator::Testbed& testbed, const Plan& plan, std::vector<VmId>& vms,
-                   uint64_t seed)
-      : testbed_(testbed), world_(testbed.GetWorld()), plan_(plan), vms_(vms), random_(seed) {}
+  DirectoryRestore(simulator::Testbed& testbed, const Plan& plan, FaultInjector& faults,
+                   LossOracle& losses, uint64_t seed);
 
-  // Call it at the start of the faults.
-  void ScheduleBackup();
-
-  // For a converged world. Stops the directory, and starts it from the backup. Returns false if
-  // that would break a condition of the procedure.
-  bool Restore();
-  // Waits as the procedure does, checks the repair, and repeats the fences.
-  void FinishRepair();
+  void TakeBackup();
+  // Schedules backups and restores within the next `Plan::duration`.
+  void StartBurst();
+  // May schedule a backup or a restore, and faults on the migration's two hosts.
+  void OnPhase(MigrationPhase phase, uint32_t source, uint32_t destination);
+  // Runs the world until a random moment, or until about the next step of a recovery.
+  void RunInterval();
+  // It starts no further outage. The caller heals once it is idle.
+  void Stop() { is_stopped_ = true; }
+  bool IsIdle() const { return outage_count_ == 0 && (is_stopped_ || !is_outage_scheduled_); }
+  void OnHealed() { heal_time_ = world_.Now(); }
+  void StopDuplicate() { duplicate_.reset(); }
 
  private:
-  void TakeBackup();
-  std::set<VmId> ListGoneVms() const;
-  void ReuseName(uint32_t host_index);
+  void Schedule(Duration delay, const std::function<void()>& action);
+  Duration DrawLongDuration();
+  Duration DrawOutageDuration();
+  void SplitHosts(uint32_t source, uint32_t destination, Duration duration);
+  void SilenceHost(uint32_t index);
+  void StartOutage(Duration duration);
+  void Restore();
+  void EndStreams();
   void StartDuplicate();
-  void StartMigrations();
-  void SuspendMigrations(bool is_suspended);
-  bool HasSealedCopy() const;
-  void CheckNoVmIsLost();
-  void CheckNamesakes();
-  void FenceDeadHosts();
+  bool IsRecorded(const simulator::VirtualHost& host) const;
+  bool IsKnownToReportedHost(const simulator::VirtualHost& host) const;
+  bool IsUndetectable(const simulator::VirtualHost& host) const;
+  void KillUndetectableHosts();
 
   simulator::Testbed& testbed_;
   simulator::World& world_;
   const Plan& plan_;
-  std::vector<VmId>& vms_;
+  FaultInjector& faults_;
+  LossOracle& losses_;
   Random random_;
-  MemoryDatabase::Backup backup_;
-  std::set<VmId> gone_at_backup_;
-  // A VM that was destroyed after the backup, and the one that took its name.
-  std::set<VmId> namesakes_;
-  // The host for which a duplicate daemon is yet to start.
-  std::optional<records::HostRecord> duplicated_host_;
-  TimePoint restore_time_;
+  // The first is empty.
+  std::vector<MemoryDatabase::Backup> backups_{1};
+  uint32_t started_restore_count_ = 0;
+  uint32_t outage_count_ = 0;
+  TimePoint heal_time_ = kNever;
+  bool is_outage_scheduled_ = false;
+  bool is_stopped_ = false;
   std::optional<DuplicateDaemon> duplicate_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "directory/host_session.h"
@@ -9,18 +10,15 @@
 namespace cutover::swarm {
 
 // A second daemon with the name of a live host, on the machine of all its predecessors. It tries to
-// register until it is stopped, as cutoverd does. Success would fence that host, and is a
-// violation.
+// register until it is destroyed, as cutoverd does. Success would fence that host, and is a
+// violation. It writes nothing while `must_wait` returns true.
 class DuplicateDaemon {
  public:
-  DuplicateDaemon(simulator::Testbed& testbed, const records::HostRecord& live_host,
-                  Mutation mutation);
-
-  void Stop();
+  DuplicateDaemon(simulator::Testbed& testbed, const simulator::VirtualHost& live_host,
+                  const std::function<bool()>& must_wait, Mutation mutation);
 
  private:
   simulator::Process& process_;
-  // Null once stopped.
   std::unique_ptr<AttachedStore> attached_store_;
   std::unique_ptr<StoreClient> client_;
   HostSessionOptions options_;

@@ -16,12 +16,6 @@ void FaultInjector::Start() {
   ScheduleRandomFault();
 }
 
-void FaultInjector::Restart() {
-  is_stopped_ = false;
-  may_kill_ = false;
-  Start();
-}
-
 void FaultInjector::Heal() {
   is_stopped_ = true;
   world_.GetFabric().SetOptions(plan_.world.links);
@@ -40,7 +34,7 @@ void FaultInjector::ScheduleRandomFault() {
   world_.GetScheduler().ScheduleAfter(FromSeconds(delay_seconds), [this] {
     if (is_stopped_) return;
     const uint32_t target = DrawHost();
-    Inject(target, DrawHost());
+    if (!is_idle_) Inject(target, DrawHost());
     ScheduleRandomFault();
   });
 }
@@ -75,14 +69,16 @@ void FaultInjector::Inject(uint32_t target, uint32_t other,
                            std::optional<Duration> fixed_duration) {
   const size_t index = DrawWeightedIndex(random_, plan_.fault_weights);
   const auto kind = static_cast<FaultKind>(index);
-  if (kind == FaultKind::kKill &&
-      (!may_kill_ || counts_[index] >= plan_.max_kill_count || world_.GetHost(target).IsDead())) {
-    return;
-  }
-  ++counts_[index];
+  if (kind == FaultKind::kKill && counts_[index] >= plan_.max_kill_count) return;
   if (other == target) other = (target + 1) % world_.GetHostCount();
-  const Duration duration =
-      fixed_duration.value_or(DrawLogDuration(random_, 1ms, plan_.max_fault_duration));
+  InjectFault(kind, target, other, fixed_duration.value_or(DrawFaultDuration()));
+}
+
+void FaultInjector::InjectFault(FaultKind kind, uint32_t target, uint32_t other,
+                                Duration duration) {
+  if (kind == FaultKind::kKill && world_.GetHost(target).IsDead()) return;
+  const auto index = static_cast<size_t>(kind);
+  ++counts_[index];
   const Machine* first = &world_.GetMachine(target);
   const Machine* second = &world_.GetMachine(other);
   world_.GetFabric().Trace(*first, "FAULT {} for {} us, other host {}", kFaultNames[index],
@@ -124,20 +120,29 @@ void FaultInjector::Inject(uint32_t target, uint32_t other,
   }
 }
 
+Duration FaultInjector::DrawFaultDuration() {
+  if (simulator::DrawEvent(random_, plan_.long_fault_probability)) {
+    return DrawLogDuration(random_, 1s, 20s);
+  }
+  return DrawLogDuration(random_, 1ms, plan_.max_fault_duration);
+}
+
 void FaultInjector::KillHost(uint32_t index, Duration duration) {
   simulator::Scheduler& scheduler = world_.GetScheduler();
-  world_.GetHost(index).Kill();
+  simulator::VirtualHost& host = world_.GetHost(index);
+  host.Kill();
   ++unhandled_death_count_;
   // Only a successor can fence an incarnation that died before it knew its own number.
-  const bool is_restarted =
-      world_.GetHost(index).GetRef().incarnation == 0 || random_.DrawBool(0.7);
+  const bool is_restarted = host.GetRef().incarnation == 0 || random_.DrawBool(0.7);
   const bool is_fenced = !is_restarted || random_.DrawBool(0.3);
   if (is_fenced) {
-    scheduler.ScheduleAfter(simulator::DrawDuration(random_, duration),
-                            [this, index] { world_.FenceHost(index); });
+    scheduler.ScheduleAfter(simulator::DrawDuration(random_, duration), [this, index, &host] {
+      if (&world_.GetHost(index) == &host) world_.FenceHost(index);
+    });
   }
-  scheduler.ScheduleAfter(duration, [this, index, is_restarted] {
-    if (is_restarted) world_.RestartHost(index);
+  scheduler.ScheduleAfter(duration, [this, index, is_restarted, &host] {
+    // The operator may have restarted it.
+    if (is_restarted && &world_.GetHost(index) == &host) world_.RestartHost(index);
     --unhandled_death_count_;
   });
 }

@@ -19,13 +19,16 @@ class FaultInjector {
 
   // Makes the links and the directory unreliable, and injects faults at random times.
   void Start();
-  // As Start, after Heal. It kills no host.
-  void Restart();
+  // While it is idle, it injects no fault at random times.
+  void SetIdle(bool is_idle) { is_idle_ = is_idle; }
   // Ends every fault but those of dead hosts, which end as scheduled.
   void Heal();
 
   // Injects faults on the ends of a migration, or on another host. May be called from any event.
   void InjectAround(uint32_t source, uint32_t destination);
+
+  // Injects one fault of `kind`, whatever the plan's weights and its limit on kills are.
+  void InjectFault(FaultKind kind, uint32_t target, uint32_t other, Duration duration);
 
   // Injects one fault that lasts `duration`, and no further ones.
   void InjectLastFault(Duration duration);
@@ -38,6 +41,7 @@ class FaultInjector {
   void Inject(uint32_t target, uint32_t other,
               std::optional<Duration> fixed_duration = std::nullopt);
   void InjectFollowUps(uint32_t target, uint32_t other);
+  Duration DrawFaultDuration();
   void KillHost(uint32_t index, Duration duration);
   void PauseHost(uint32_t index, Duration duration);
   void AddLinkFault(const simulator::LinkFault& fault, Duration duration);
@@ -52,7 +56,7 @@ class FaultInjector {
   FaultCounts counts_{};
   uint32_t unhandled_death_count_ = 0;
   bool is_stopped_ = false;
-  bool may_kill_ = true;
+  bool is_idle_ = false;
 };
 
 }  // namespace cutover::swarm

@@ -1,7 +1,6 @@
 #include "swarm/hedged_commands.h"
 
 #include <algorithm>
-#include <limits>
 #include <optional>
 #include <utility>
 
@@ -18,18 +17,21 @@ constexpr uint32_t kMaxPauseIndex = 7;
 
 struct HedgedCommands::Command {
   size_t request_id = 0;
-  CopyResult result;
-  // Both are set when the first copy returns.
+  std::optional<std::string> result;
+  uint32_t pending_copy_count = 0;
+  // Once a copy has a final result, or all have ended.
   bool has_returned = false;
-  Revision return_revision = std::numeric_limits<Revision>::max();
+  // The number of restores and the revision at the first final result.
+  std::optional<std::pair<uint64_t, Revision>> return_version;
 };
 
 // The host that executes one copy, and its connection to the directory.
 class HedgedCommands::Copy final : public KeyValueStore {
  public:
-  Copy(simulator::Testbed& testbed, const Command& command, Random& random, Duration pause_duration,
-       Mutation mutation)
+  Copy(simulator::Testbed& testbed, KeyValueStore& store, const Command& command, Random& random,
+       Duration pause_duration, Mutation mutation)
       : testbed_(testbed),
+        store_(store),
         command_(command),
         pause_index_(DrawBetween(random, 0, kMaxPauseIndex)),
         pause_duration_(pause_duration),
@@ -54,7 +56,12 @@ class HedgedCommands::Copy final : public KeyValueStore {
   }
 
   RequestHandle Watch(std::string key, WatchCallback on_change) override {
-    return testbed_.GetWorld().GetOperatorStore().Watch(std::move(key), std::move(on_change));
+    return store_.Watch(std::move(key), std::move(on_change));
+  }
+
+  Attachment GetAttachment() const override { return store_.GetAttachment(); }
+  RequestHandle WatchAttachment(const std::function<void()>& on_change) override {
+    return store_.WatchAttachment(on_change);
   }
 
  private:
@@ -63,19 +70,21 @@ class HedgedCommands::Copy final : public KeyValueStore {
     const bool is_write = std::ranges::any_of(transaction.on_success, [](const auto& operation) {
       return operation.kind != StoreOperation::Kind::kGet;
     });
-    requests_.push_back(testbed_.GetWorld().GetOperatorStore().Commit(
-        transaction, [this, callback, is_write](absl::StatusOr<TransactionResult> result) {
-          if (is_write && result.ok() && result->succeeded &&
-              result->revision > command_.return_revision) {
+    const uint64_t restore_count = testbed_.GetWorld().GetDirectory().GetRestoreCount();
+    requests_.push_back(
+        store_.Commit(transaction, [=, this](absl::StatusOr<TransactionResult> result) {
+          if (is_write && result.ok() && result->succeeded && command_.return_version &&
+              std::pair(restore_count, result->revision) > *command_.return_version) {
             testbed_.GetViolations().Add(
                 "P6: command {} returned at revision {}, and a copy wrote revision {}",
-                command_.request_id, command_.return_revision, result->revision);
+                command_.request_id, command_.return_version->second, result->revision);
           }
           if (const auto done = callback.lock()) (*done)(std::move(result));
         }));
   }
 
   simulator::Testbed& testbed_;
+  KeyValueStore& store_;
   const Command& command_;
   uint32_t pause_index_;
   Duration pause_duration_;
@@ -85,8 +94,9 @@ class HedgedCommands::Copy final : public KeyValueStore {
   std::unique_ptr<DrainClient> drain_client_;
 };
 
-HedgedCommands::HedgedCommands(simulator::Testbed& testbed, Mutation mutation, uint64_t seed)
-    : testbed_(testbed), mutation_(mutation), random_(seed) {}
+HedgedCommands::HedgedCommands(simulator::Testbed& testbed, KeyValueStore& store, Mutation mutation,
+                               uint64_t seed)
+    : testbed_(testbed), store_(store), mutation_(mutation), random_(seed) {}
 
 HedgedCommands::~HedgedCommands() = default;
 
@@ -96,10 +106,11 @@ void HedgedCommands::SendCopies(
   command.request_id = commands_.size();
   ++pending_command_count_;
   const uint32_t copy_count = DrawBetween(random_, 1, 3);
+  command.pending_copy_count = copy_count;
   for (uint32_t index = 0; index < copy_count; ++index) {
     const Duration pause_duration = index == 0 ? 0s : DrawLogDuration(random_, 100us, 300ms);
     copies_.push_back(
-        std::make_unique<Copy>(testbed_, command, random_, pause_duration, mutation_));
+        std::make_unique<Copy>(testbed_, store_, command, random_, pause_duration, mutation_));
     ++pending_copy_count_;
     send_copy(copies_.back()->GetClient(),
               [this, &command](const CopyResult& result) { CheckResult(command, result); });
@@ -108,16 +119,18 @@ void HedgedCommands::SendCopies(
 
 void HedgedCommands::CheckResult(Command& command, const CopyResult& result) {
   --pending_copy_count_;
-  if (!command.has_returned) {
-    command.has_returned = true;
-    command.return_revision = testbed_.GetWorld().GetDirectory().GetDatabase().GetRevision();
-    --pending_command_count_;
+  if (--command.pending_copy_count == 0 || result.is_final) {
+    if (!std::exchange(command.has_returned, true)) --pending_command_count_;
+  }
+  if (result.is_final && !command.return_version) {
+    const simulator::VirtualDirectory& directory = testbed_.GetWorld().GetDirectory();
+    command.return_version = {directory.GetRestoreCount(), directory.GetDatabase().GetRevision()};
   }
   if (!command.result) {
-    command.result = result;
-  } else if (result && result != command.result) {
+    command.result = result.text;
+  } else if (result.text && result.text != command.result) {
     testbed_.GetViolations().Add("P6: copies of command {} returned '{}' and '{}'",
-                                 command.request_id, *command.result, *result);
+                                 command.request_id, *command.result, *result.text);
   }
 }
 

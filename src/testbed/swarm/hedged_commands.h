@@ -17,7 +17,8 @@ namespace cutover::swarm {
 // after its command has returned, or if two copies return different results.
 class HedgedCommands {
  public:
-  HedgedCommands(simulator::Testbed& testbed, Mutation mutation, uint64_t seed);
+  HedgedCommands(simulator::Testbed& testbed, KeyValueStore& store, Mutation mutation,
+                 uint64_t seed);
   ~HedgedCommands();
 
   // Call it from an event of the operator's process. `on_success`, unless null, runs for each copy
@@ -27,11 +28,14 @@ class HedgedCommands {
             Request request, const std::function<void()>& on_success = nullptr) {
     request.set_request_id(commands_.size() + 1);
     request.set_log_segment(1);
+    request.set_issue_generation(store_.GetAttachment().generation.id);
     SendCopies([method, request, on_success](DrainClient& client, const CopyCallback& done) {
       (client.*method)(request, [done, on_success](const absl::StatusOr<Reply>& reply) {
-        if (IsUnconfirmed(reply.status())) return done(std::nullopt);
+        if (IsUnconfirmed(reply.status())) return done({.is_final = true});
+        if (absl::IsUnavailable(reply.status()) || absl::IsOutOfRange(reply.status()))
+          return done({});
         if (reply.ok() && on_success) on_success();
-        done(reply.ok() ? reply->ShortDebugString() : reply.status().ToString());
+        done({true, reply.ok() ? reply->ShortDebugString() : reply.status().ToString()});
       });
     });
   }
@@ -40,8 +44,12 @@ class HedgedCommands {
   bool HaveAllCopiesEnded() const { return pending_copy_count_ == 0; }
 
  private:
-  // Nullopt if the command is recorded, but a host has not confirmed it.
-  using CopyResult = std::optional<std::string>;
+  struct CopyResult {
+    // False if the client would try again, as while the directory recovers.
+    bool is_final = false;
+    // Nullopt also if the command is recorded, but a host has not confirmed it.
+    std::optional<std::string> text;
+  };
   using CopyCallback = std::function<void(const CopyResult&)>;
   struct Command;
   class Copy;
@@ -50,6 +58,7 @@ class HedgedCommands {
   void CheckResult(Command& command, const CopyResult& result);
 
   simulator::Testbed& testbed_;
+  KeyValueStore& store_;
   Mutation mutation_;
   Random random_;
   std::vector<std::unique_ptr<Command>> commands_;

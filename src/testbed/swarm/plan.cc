@@ -187,6 +187,22 @@ void DrawCongestion(Random& random, simulator::LinkOptions& links) {
   if (random.DrawBool(0.5)) links.jitter = DrawLogDuration(random, 2ms, 60ms);
 }
 
+void DrawRestores(Random& random, Plan& plan) {
+  plan.max_restore_count = DrawOneOf<uint32_t>(random, {1, 1, 2, 4});
+  plan.burst_count = DrawBetween(random, 2, 4);
+  plan.duration /= 2;
+  plan.long_fault_probability = DrawOneOf(random, {0.0, 0.2, 0.6});
+  if (random.DrawBool(0.6)) {
+    const uint32_t phase =
+        DrawBetween(random, static_cast<uint32_t>(MigrationPhase::kPrepared), kPhaseCount - 1);
+    plan.restore_phase =
+        random.DrawBool(0.5) ? MigrationPhase::kCut : static_cast<MigrationPhase>(phase);
+  }
+  for (const FaultKind kind : {FaultKind::kIsolate, FaultKind::kDirectoryPartition}) {
+    plan.fault_weights.at(static_cast<size_t>(kind)) += DrawWeight(random, 2);
+  }
+}
+
 }  // namespace
 
 Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
@@ -211,7 +227,7 @@ Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
     }
   }
   if (random.DrawBool(0.1)) DrawSessionLimits(random, plan);
-  plan.restores_directory = random.DrawBool(0.1);
+  if (random.DrawBool(0.2)) DrawRestores(random, plan);
   return plan;
 }
 

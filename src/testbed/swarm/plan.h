@@ -70,7 +70,6 @@ struct Plan {
   std::vector<GuestBehavior> guests;
   bool has_api_pair = false;
   bool has_client_crowd = false;
-  bool restores_directory = false;
 
   Duration duration{};
   Duration mean_operator_interval{};
@@ -85,11 +84,20 @@ struct Plan {
   // If above 0, the run ends with a fault that outlasts the retention of routes and links.
   Duration last_fault_duration{};
 
+  // If above 0, the run has `burst_count` periods of `duration`, with idle intervals between them
+  // in which faults last and the directory recovers.
+  uint32_t max_restore_count = 0;
+  uint32_t burst_count = 1;
+  // Of a fault that may outlast a recovery.
+  double long_fault_probability = 0;
+
   // What happens inside a host that reports a phase.
   std::array<double, kPhaseCount> phase_fault_probabilities{};
   double follow_up_probability = 0;
   double phase_operator_probability = 0;
   double phase_signal_probability = 0;
+  // At which a handoff may be split before a restore.
+  std::optional<MigrationPhase> restore_phase;
 };
 
 Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides);

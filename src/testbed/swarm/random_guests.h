@@ -46,6 +46,8 @@ class RandomGuests final : public GuestProgram {
   void OnGateOpened(AttemptId attempt);
   // From now on, guests act only when they are signalled.
   void Stop() { is_stopped_ = true; }
+  // Each guest acts again from its next signal.
+  void Resume() { is_stopped_ = false; }
 
   void OnTimer(Vcpu& vcpu) override;
   void OnInterrupt(Vcpu& vcpu) override;

@@ -12,13 +12,21 @@ void PostToCore(VirtualHost& host, std::function<void(Host&)> call, Duration del
   host.GetProcess().Post([&host, call = std::move(call)] { call(host.GetCore()); }, delay);
 }
 
-RandomOperator::RandomOperator(simulator::Testbed& testbed, const Plan& plan, uint64_t seed)
-    : testbed_(testbed), world_(testbed.GetWorld()), plan_(plan), random_(seed) {
-  if (plan.world.hosts.front().has_drain_agent) {
-    const Mutation mutation = plan.world.hosts.front().core.mutation;
-    commands_ = std::make_unique<HedgedCommands>(testbed, mutation, MixBits(seed));
-    answers_ = std::make_unique<AnswerChecker>(testbed, mutation, random_.DrawBits());
+RandomOperator::RandomOperator(simulator::Testbed& testbed, const Plan& plan, LossOracle& losses,
+                               uint64_t seed)
+    : testbed_(testbed), world_(testbed.GetWorld()), plan_(plan), losses_(losses), random_(seed) {
+  if (!plan.world.hosts.front().has_drain_agent) return;
+  simulator::VirtualStore& plain_store = world_.GetOperatorStore();
+  if (plan.max_restore_count > 0) {
+    attached_store_ = std::make_unique<AttachedStore>(
+        plain_store, plain_store.CreateContinuityStream(), world_.GetOperator().GetTimers(),
+        random_.DrawBits(), AttachmentOptions{.host_name = "operator"});
   }
+  KeyValueStore& store =
+      attached_store_ ? static_cast<KeyValueStore&>(*attached_store_) : plain_store;
+  const Mutation mutation = plan.world.hosts.front().core.mutation;
+  commands_ = std::make_unique<HedgedCommands>(testbed, store, mutation, MixBits(seed));
+  answers_ = std::make_unique<AnswerChecker>(testbed, store, losses, mutation, random_.DrawBits());
 }
 
 void RandomOperator::Start(std::vector<VmId> vms) {
@@ -43,12 +51,16 @@ void RandomOperator::SetCordon(const std::vector<std::string>& hosts, bool is_co
 void RandomOperator::UncordonWhenIdle() {
   world_.GetOperator().Post(
       [this] {
-        if (!commands_->HaveAllCommandsReturned()) {
+        if (!commands_->HaveAllCommandsReturned() || !losses_.HasRecovered()) {
           UncordonWhenIdle();
           return;
         }
         std::vector<std::string> names;
-        for (const auto& host : plan_.world.hosts) names.push_back(host.name);
+        for (uint32_t index = 0; index < world_.GetHostCount(); ++index) {
+          // A restore may have erased the record of a dead host.
+          const VirtualHost& host = world_.GetHost(index);
+          if (losses_.ReadHost(host)) names.push_back(host.GetName());
+        }
         SetCordon(names, false);
         is_uncordon_pending_ = false;
       },
@@ -60,7 +72,7 @@ void RandomOperator::ScheduleRandomAction() {
   world_.GetOperator().Post(
       [this] {
         if (is_stopped_) return;
-        PerformAction(DrawVm());
+        if (!is_idle_) PerformAction(DrawVm());
         ScheduleRandomAction();
       },
       FromSeconds(delay_seconds));
@@ -145,11 +157,11 @@ void RandomOperator::StartDestroy(VmId vm) {
   VirtualHost* owner = testbed_.FindOwner(vm);
   if (owner == nullptr) return;
   world_.GetFabric().Trace(owner->GetProcess().GetMachine(), "OPERATOR destroys vm {}", vm);
-  const auto request = destroy_requests_.insert(vm);
+  losses_.AddDestroyRequest(vm);
   if (plan_.retires_destroyed_vms) ScheduleRetirement();
-  PostToCore(*owner, [this, vm, owner, request](Host& core) {
-    core.DestroyVm(vm, [this, owner, request](const absl::Status& status) {
-      if (!status.ok()) destroy_requests_.erase(request);
+  PostToCore(*owner, [this, vm, owner](Host& core) {
+    core.DestroyVm(vm, [this, vm, owner](const absl::Status& status) {
+      if (!status.ok()) losses_.RemoveDestroyRequest(vm);
       if (commands_) owner->GetDrainAgent().NotifyVmsChanged();
     });
   });

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "simulator/testbed.h"
@@ -14,9 +13,11 @@ namespace cutover::swarm {
 // Migrates, cancels, drains and destroys at random, whatever state the VMs are in.
 class RandomOperator {
  public:
-  RandomOperator(simulator::Testbed& testbed, const Plan& plan, uint64_t seed);
+  RandomOperator(simulator::Testbed& testbed, const Plan& plan, LossOracle& losses, uint64_t seed);
 
   void Start(std::vector<VmId> vms);
+  // While it is idle, it does nothing at random times.
+  void SetIdle(bool is_idle) { is_idle_ = is_idle; }
   // Also uncordons every host, which ends the drains.
   void Stop();
   // True once Stop has taken effect.
@@ -34,7 +35,6 @@ class RandomOperator {
   void ScheduleActionOn(VmId vm);
 
   void StartDestroy(VmId vm);
-  bool IsDestroyRequested(VmId vm) const { return destroy_requests_.contains(vm); }
 
  private:
   void ScheduleRandomAction();
@@ -52,15 +52,17 @@ class RandomOperator {
   simulator::Testbed& testbed_;
   simulator::World& world_;
   const Plan& plan_;
+  LossOracle& losses_;
   Random random_;
   std::vector<VmId> vms_;
-  // Those that have not been refused.
-  std::multiset<VmId> destroy_requests_;
   std::vector<RequestHandle> retirements_;
+  // Stands for the host that serves the commands. Null without them, or without restores.
+  std::unique_ptr<AttachedStore> attached_store_;
   // Both are null if the hosts have no drain agents.
   std::unique_ptr<HedgedCommands> commands_;
   std::unique_ptr<AnswerChecker> answers_;
   bool is_uncordon_pending_ = false;
+  bool is_idle_ = false;
   bool is_stopped_ = false;
 };
 

@@ -8,6 +8,7 @@
 #include "swarm/directory_restore.h"
 #include "swarm/draw.h"
 #include "swarm/random_operator.h"
+#include "swarm/recovery_operator.h"
 
 namespace cutover::swarm {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 using simulator::VirtualHost;
 
 constexpr Duration kConvergenceTimeout = 60s;
+// For each host to read its successors in the ring.
+constexpr Duration kRingReadDuration = 100ms;
 constexpr Duration kMaxPollInterval = 500ms;
 // A shrunken timeout can abort an attempt while a host has yet to learn that a peer is lost.
 constexpr int kMaxFinalAttempts = 5;
@@ -34,13 +37,15 @@ class SeedRun {
         testbed_(plan.world, &guests_),
         world_(testbed_.GetWorld()),
         faults_(world_, plan, random_.DrawBits()),
-        operator_(testbed_, plan, random_.DrawBits()),
-        restore_(testbed_, plan, vms_, random_.DrawBits()) {}
+        losses_(testbed_),
+        operator_(testbed_, plan, losses_, random_.DrawBits()),
+        restore_(testbed_, plan, faults_, losses_, random_.DrawBits()),
+        recovery_(testbed_, losses_, MixBits(random_.GetState())) {}
 
   SeedResult Run() {
-    for (const auto stage :
-         {&SeedRun::SetUp, &SeedRun::RunFaults, &SeedRun::Converge, &SeedRun::RestoreDirectory,
-          &SeedRun::MigrateOnce, &SeedRun::ReleaseGrants, &SeedRun::DestroyVms}) {
+    for (const auto stage : {&SeedRun::SetUp, &SeedRun::PrepareRestores, &SeedRun::RunFaults,
+                             &SeedRun::Converge, &SeedRun::FinishRestores, &SeedRun::MigrateOnce,
+                             &SeedRun::ReleaseGrants, &SeedRun::DestroyVms}) {
       if (!HasFailed()) (this->*stage)();
     }
     return CollectResult();
@@ -60,16 +65,24 @@ class SeedRun {
   VmId CreateVm(v1::VmSpec spec, const std::shared_ptr<GuestMemory>& image) {
     spec.set_memory_bytes(image->GetSizeBytes());
     const auto host_index = static_cast<uint32_t>(random_.DrawBelow(world_.GetHostCount() - 1));
-    return vms_.emplace_back(testbed_.CreateVm(host_index, spec, image));
+    return AddVm(testbed_.CreateVm(host_index, spec, image));
   }
+
+  VmId AddVm(VmId vm) {
+    losses_.AddVm(vm);
+    return vms_.emplace_back(vm);
+  }
+
+  bool HasRestores() const { return plan_.max_restore_count > 0; }
 
   void SetUp() {
     const auto is_gone = [this](VmId vm) {
-      return operator_.IsDestroyRequested(vm) || IsLostOrDestroyed(world_, vm);
+      return losses_.IsDestroyRequested(vm) || losses_.IsGone(vm);
     };
     simulator::Fabric::TraceSink trace_sink;
     if (world_.GetFabric().IsTracing()) trace_sink = [this](std::string_view text) { Trace(text); };
     guests_.Attach(testbed_.GetViolations(), is_gone, trace_sink);
+    if (HasRestores()) restore_.TakeBackup();
     v1::VmSpec spec;
     spec.set_has_program(true);
     for (size_t index = 0; index < guests_.GetGuestCount(); ++index) {
@@ -127,6 +140,39 @@ class SeedRun {
     if (random_.DrawBool(plan_.phase_fault_probabilities.at(static_cast<size_t>(event.phase)))) {
       faults_.InjectAround(source, destination);
     }
+    restore_.OnPhase(event.phase, source, destination);
+  }
+
+  void PrepareRestores() {
+    if (!HasRestores()) return;
+    if (random_.DrawBool(0.2)) AddVm(recovery_.ReuseName([this] { restore_.TakeBackup(); }));
+    RunFor(kRingReadDuration);
+    recovery_.Start(vms_);
+  }
+
+  void SetIdle(bool is_idle) {
+    is_idle ? guests_.Stop() : guests_.Resume();
+    if (!is_idle) SignalAllGuests(GuestSignal::kAct);
+    if (api_pair_) api_pair_->SetSlow(is_idle);
+    faults_.SetIdle(is_idle);
+    operator_.SetIdle(is_idle);
+  }
+
+  void RunBursts() {
+    for (uint32_t index = 0; index < plan_.burst_count && !HasFailed(); ++index) {
+      if (index > 0) {
+        SetIdle(true);
+        restore_.RunInterval();
+        SetIdle(false);
+      }
+      Trace("BURST");
+      restore_.StartBurst();
+      RunFor(plan_.duration);
+    }
+    restore_.Stop();
+    SetIdle(true);
+    world_.RunUntil([this] { return HasFailed() || restore_.IsIdle(); }, kConvergenceTimeout);
+    if (random_.DrawBool(0.5)) restore_.RunInterval();
   }
 
   void RunFaults() {
@@ -134,10 +180,9 @@ class SeedRun {
     SignalAllGuests(GuestSignal::kAct);
     if (api_pair_) api_pair_->Start();
     if (crowd_) crowd_->Start(plan_.duration);
-    if (plan_.restores_directory) restore_.ScheduleBackup();
     faults_.Start();
     operator_.Start(vms_);
-    RunFor(plan_.duration);
+    HasRestores() ? RunBursts() : RunFor(plan_.duration);
     is_injecting_ = false;
     guests_.Stop();
     if (api_pair_) api_pair_->Stop();
@@ -148,21 +193,14 @@ class SeedRun {
     }
     Trace("HEALING");
     faults_.Heal();
+    restore_.OnHealed();
   }
 
-  void RestoreDirectory() {
-    if (!plan_.restores_directory) return;
-    if (restore_.Restore()) {
-      is_injecting_ = true;
-      faults_.Restart();
-      RunFor(plan_.duration);
-      is_injecting_ = false;
-      faults_.Heal();
-      restore_.FinishRepair();
-      // The backup may hold drains.
-      operator_.Stop();
-    }
-    Converge();
+  void FinishRestores() {
+    if (!HasRestores()) return;
+    restore_.StopDuplicate();
+    recovery_.StopQueries();
+    recovery_.CheckNamesakes();
   }
 
   void WaitUntilClear(absl::FunctionRef<Blocker()> find_blocker) {
@@ -189,8 +227,9 @@ class SeedRun {
 
   Blocker FindBlocker() {
     if (faults_.HasUnhandledDeaths()) return "a dead host is neither fenced nor restarted";
+    if (!losses_.HasRecovered()) return "the directory has not recovered";
     if (!operator_.IsIdle()) return "a drain request has not ended";
-    Blocker blocker = FindUnsettledVm(testbed_, vms_);
+    Blocker blocker = FindUnsettledVm(testbed_, losses_, vms_);
     for (size_t index = 0; !blocker && index < guests_.GetGuestCount(); ++index) {
       blocker = FindUnfinishedWork(testbed_, GetGuestId(index), guests_.GetModel(index));
     }
@@ -255,9 +294,9 @@ class SeedRun {
     WaitUntilClear([this]() -> Blocker {
       for (const VmId vm : vms_) operator_.StartDestroy(vm);
       for (const VmId vm : vms_) {
-        if (!IsLostOrDestroyed(world_, vm)) return fmt::format("vm {} is not destroyed", vm);
+        if (!losses_.IsGone(vm)) return fmt::format("vm {} is not destroyed", vm);
       }
-      return FindUnsettledVm(testbed_, vms_);
+      return FindUnsettledVm(testbed_, losses_, vms_);
     });
   }
 
@@ -296,11 +335,13 @@ class SeedRun {
   simulator::Testbed testbed_;
   simulator::World& world_;
   FaultInjector faults_;
+  LossOracle losses_;
   RandomOperator operator_;
   std::optional<ApiPair> api_pair_;
   std::optional<ClientCrowd> crowd_;
   std::vector<VmId> vms_;
   DirectoryRestore restore_;
+  RecoveryOperator recovery_;
   bool is_injecting_ = false;
 };
 

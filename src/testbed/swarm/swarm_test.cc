@@ -55,7 +55,10 @@ std::vector<int> ListSwarmMutations() {
   // simulator/mutation_test.cc catches these.
   std::erase(numbers, static_cast<int>(Mutation::kNoDestinationMarker));
   std::erase(numbers, static_cast<int>(Mutation::kConfirmWhileReclaiming));
-  std::erase(numbers, static_cast<int>(Mutation::kDecideWithOneClaim));
+  std::erase(numbers, static_cast<int>(Mutation::kTrustOldAbort));
+  std::erase(numbers, static_cast<int>(Mutation::kKeepOldCommit));
+  std::erase(numbers, static_cast<int>(Mutation::kAcceptOldFinal));
+  std::erase(numbers, static_cast<int>(Mutation::kReportBeforeClaim));
   // simulator/forgotten_state_test.cc catches this.
   std::erase(numbers, static_cast<int>(Mutation::kTrustForgottenPeers));
   // simulator/simulation_test.cc catches these.
