@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kCreationPollInterval = 50ms;
 constexpr Duration kPeerPollInterval = 1s;
-// A legacy host never replaces a stub, so it gets this long to write its own record.
+// A legacy host needs about this long to write its own record, and then needs no stub.
 constexpr Duration kStubDelay = 5s;
 
 uint64_t GetIncarnation(const HostView& host) { return host.record.ref().incarnation(); }

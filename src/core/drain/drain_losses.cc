@@ -85,7 +85,12 @@ Outcome DecideOutcome(Manifest::VmState state, const std::optional<VmView>& vm,
   }
   const records::VmRecord& record = vm->record;
   const bool is_owner = record.owner().name() == host.name();
-  if (state == Manifest::INCOMING && !is_owner) return Outcome::kNone;
+  if (state == Manifest::INCOMING && !is_owner) {
+    // The host may have run the VM, and died before it could record that.
+    const bool has_died_here =
+        vm->is_destination_fenced && record.destination().name() == host.name();
+    return has_died_here && vm->IsLost() ? Outcome::kLost : Outcome::kNone;
+  }
   const bool has_moved = state == Manifest::MOVED || !is_owner;
   if (WasLost(*vm)) return has_moved ? Outcome::kLostAfterMove : Outcome::kLost;
   if (IsUndecided(*vm)) return Outcome::kRemaining;

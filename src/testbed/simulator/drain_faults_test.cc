@@ -46,6 +46,25 @@ TEST_F(DrainFaultsTest, CancelledDrainStaysCancelledUntilItIsIssuedAgain) {
   EXPECT_TRUE(IsSafeToReboot(kSource));
 }
 
+TEST_F(DrainFaultsTest, DrainReportsAVmThatDiesBeforeItsArrivalIsRecorded) {
+  StartStalledMigration();
+  StartDrain({kDestination}, 1);
+  CutOffFromDirectory(kDestination);
+  Deliver();
+  RunUntilPhase(MigrationPhase::kGateOpened);
+  for (const uint32_t host : {kSource, kDestination}) {
+    GetHost(host).Kill();
+    GetWorld().FenceHost(host);
+  }
+  RunFor(1s);
+  const auto list = std::make_shared<std::optional<v1::DrainList>>();
+  client_->ListDrains({}, [list](const auto& reply) { *list = reply.value(); });
+  GetWorld().GetOperator().Wake();
+  const v1::DrainStatus status = Await(list).drains(0);
+  ASSERT_EQ(status.lost_vms_size(), 1);
+  EXPECT_EQ(status.lost_vms(0).name(), GetVmName(guest_));
+}
+
 TEST_F(DrainFaultsTest, StalledHostDelaysNoOtherHost) {
   GetHost(kSource).GetProcess().Pause();
   StartDrain({kSource, kPeerHost}, 1);
