@@ -6,6 +6,4 @@ undid the abort, as it must, and the destination ran the VM at the epoch below. 
 A lookup that finds `aborted` now gives the route the epoch before the attempt, and asks the owner, which answers with the abort's epoch only once it runs the VM. A peer that has missed the
 owner's marker waits one more round trip.
 
-This does not help a peer that has heard from a side which then died, if `vm resume --accept-data-loss` revives the other side's older copy. Its channels to that VM do not recover.
-
 Test: `PeerThatHasReadAnAbortReachesTheDestinationOnceThatIsUndone` in `restored_handoff_test.cc`.

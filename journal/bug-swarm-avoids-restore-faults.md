@@ -23,8 +23,8 @@ Each needs something that the restore model omits: a second attempt, a name, a r
 ## What it does not check
 
 - A silent host that no record names is killed when the directory opens without it, unless a host that has reported has it as a successor in the ring. The others' verdict is then true, so no check needs an exemption.
-- It resumes a suspended VM only if no change is lost, and otherwise destroys it. That includes a VM that was `lost` before the restore: a copy that had missed the abort shows as `suspended` again.
-- A completed drain may read as running while a host has yet to confirm its directive in this generation.
+- It destroys each VM that needs a decision. That includes a VM that was `lost` before the restore: a copy that had missed the abort shows as `suspended` again.
+- A completed drain may read as unfinished while a host has yet to confirm its directive in this generation.
 - `trust_old_abort`, `keep_old_commit`, `accept_old_final` and `report_before_claim` were caught at most twice in 20,000 seeds, so transcripts in `mutation_test.cc` catch them. The swarm's tests catch the other eight mutants.
 
 `check_handoff_model.py` now has the claims, and restores in any state and any number of times: 422,475 states without a peer's operation.

@@ -58,11 +58,4 @@ bool ExecutionChecker::MayBeLost(VmId vm) const {
   return history.successor->IsDead() && (history.has_successor_run || history.home->IsDead());
 }
 
-bool ExecutionChecker::HasCurrentCopy(const VirtualHost& host, AttemptId attempt,
-                                      bool is_destination) const {
-  const VmHistory& history = histories_.at(attempt.vm);
-  if (is_destination) return history.epoch < attempt.epoch;
-  return history.epoch <= attempt.epoch && history.home == &host;
-}
-
 }  // namespace cutover::simulator

@@ -24,9 +24,6 @@ class ExecutionChecker {
   // Whether the deaths so far can explain the VM's loss.
   bool MayBeLost(VmId vm) const;
 
-  // Whether the copy of `attempt` on `host` has every change that another VM may have seen.
-  bool HasCurrentCopy(const VirtualHost& host, AttemptId attempt, bool is_destination) const;
-
  private:
   struct VmHistory {
     const VirtualHost* running_host = nullptr;

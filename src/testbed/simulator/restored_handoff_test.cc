@@ -1,6 +1,5 @@
 // Handoffs that overlap an outage or a restore of the directory.
 #include "directory/transitions.h"
-#include "directory/vm_resumption.h"
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {
@@ -187,17 +186,18 @@ TEST_F(RestoredHandoffTest, PeerThatHasReadAnAbortReachesTheDestinationOnceThatI
   const Future<v1::GuestReply> notification = StartCall(peer_, calls::Notify(peer_port_));
   RunFor(3s);
   ASSERT_EQ(GetWorld().ReadVm(guest_)->record.state(), records::VmRecord::ABORTED);
-  GetHost(kSource).Kill();
+
+  // The source claims its copy first, so the destination's claim commits.
   RestartDirectoryFrom(backup_);
   GetFabric().RemoveAllFaults();
-  GetWorld().FenceHost(kSource);
-  RunFor(15s);
-
-  VirtualHost& host = GetHost(kSpareHost);
-  host.GetProcess().Post([&] {
-    host.KeepRequest(ResumeVm(host.GetStoreClient(), guest_, 1, 5s, [](const absl::Status&) {}));
-  });
-  RunFor(2s);
+  const uint64_t fault = CutOffFromDirectory(kDestination);
+  PartitionOneWay(kPeerHost, kSource);
+  PartitionOneWay(kPeerHost, kDestination);
+  RunFor(5s);
+  CutOffFromDirectory(kSource);
+  GetFabric().RemoveFault(fault);
+  RunFor(5s);
+  GetFabric().RemoveAllFaults();
   EXPECT_EQ(WaitForOwner(guest_), kDestination);
   Await(notification);
   EXPECT_THAT(Call(peer_, calls::Notify(peer_port_)), Succeeded());

@@ -157,7 +157,12 @@ void AnswerChecker::OnMigrationEvent(const MigrationEvent& event) {
                                    name, event.attempt.vm);
     }
   }
+  if (event.phase == MigrationPhase::kResumed) {
+    late_arrivals_[event.attempt.vm] = !ReadDirective(event.destination.name).drain_ids().empty();
+  }
   if (event.phase != MigrationPhase::kStarted) return;
+  // Unlike a daemon's, the testbed's requests bypass the agent, which may not have seen the VM yet.
+  if (testbed_.IsStartingMigration() && late_arrivals_[event.attempt.vm]) return;
   const records::HostDirective directive = ReadDirective(event.source.name);
   const VirtualHost& source = world_.FindHost(event.source.name);
   if (source.GetDrainAgent().GetDirectiveGeneration() != directive.generation()) return;
@@ -235,12 +240,14 @@ void AnswerChecker::CheckDrain(const v1::DrainStatus& status, const ReadState& a
   // The answer may be about a drain that a restore has erased since.
   if (at_request.restore_count != restore_count_) return;
   if (const auto first = results_.find(status.id()); first != results_.end()) {
-    // In a new generation, or when a command joins it, the drain runs again until its hosts have
+    if (first->second == answer) return;
+    // In a new generation, or when a command joins it, the drain is open again until its hosts have
     // confirmed their state.
-    const bool is_unconfirmed =
-        status.state() == v1::DRAIN_STATE_RUNNING && !HasConfirmedState(status, at_request);
-    if (first->second != answer && !is_unconfirmed)
-      violations.Add("drain {} was {}, and is now {}", status.id(), first->second, answer);
+    if (status.state() != v1::DRAIN_STATE_COMPLETED && !HasConfirmedState(status, at_request)) {
+      if (status.state() == v1::DRAIN_STATE_CANCELLED) results_.erase(first);
+      return;
+    }
+    violations.Add("drain {} was {}, and is now {}", status.id(), first->second, answer);
     return;
   }
   if (status.state() != v1::DRAIN_STATE_COMPLETED) return;

@@ -70,6 +70,8 @@ class AnswerChecker {
   std::map<std::string, std::set<uint64_t>> open_uncordons_;
   uint64_t cordon_command_count_ = 0;
   uint64_t restore_count_ = 0;
+  // Whether the VM reached its host after that host's drain had begun.
+  std::map<VmId, bool> late_arrivals_;
   // By drain id, the VMs that have begun to leave a host that was following the drain.
   std::map<uint64_t, std::set<std::string>> drained_vms_;
   // By drain id, the first final answer.

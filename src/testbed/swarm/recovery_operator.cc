@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "directory/host_restoration.h"
-#include "directory/vm_resumption.h"
 #include "swarm/draw.h"
 #include "swarm/random_operator.h"
 
@@ -13,7 +12,6 @@ namespace {
 using simulator::VirtualHost;
 
 constexpr const char* kReusedName = "reused";
-constexpr Duration kCallTimeout = 5s;
 // Above the ids of the testbed's VMs.
 constexpr uint64_t kFirstExtraVmId = 1000;
 
@@ -70,7 +68,7 @@ void RecoveryOperator::ScheduleRepair() {
   world_.GetOperator().Post(
       [this] {
         FenceDeadHosts();
-        for (const VmId vm : vms_) DecideVm(vm);
+        for (const VmId vm : vms_) DestroyIfUndecidable(vm);
         ScheduleRepair();
       },
       DrawLogDuration(random_, 100ms, 5s));
@@ -97,32 +95,18 @@ bool RecoveryOperator::HasForgottenAttempts(const VmView& view) const {
   return host.GetCounters().Get(Counter::kTombstonesForgotten) > 0;
 }
 
-// The operator accepts no loss of data: it destroys a copy that the dead side has overtaken, or
-// whose VM was reported as lost before a restore.
-void RecoveryOperator::DecideVm(VmId vm) {
+void RecoveryOperator::DestroyIfUndecidable(VmId vm) {
   const VmView view = world_.ReadVm(vm).value_or(VmView());
   if (!losses_.HasCurrentGeneration() || !view.NeedsDecision()) return;
   // Two live hosts must finish by themselves, unless the destination may have forgotten the
   // attempt.
   if (!view.is_owner_fenced && !view.is_destination_fenced && !HasForgottenAttempts(view)) return;
-  const v1::HostRef& survivor =
-      view.is_owner_fenced ? view.record.destination() : view.record.owner();
-  VirtualHost& host = world_.FindHost(survivor.name());
-  if (!host.IsReady() || host.GetRef().incarnation != survivor.incarnation()) return;
-  const bool is_current =
-      !losses_.IsGone(vm) && testbed_.GetExecutionChecker().HasCurrentCopy(
-                                 host, {vm, view.record.attempt_epoch()}, view.is_owner_fenced);
-  world_.GetFabric().Trace(host.GetProcess().GetMachine(), "OPERATOR {} suspended vm {}",
-                           is_current ? "resumes" : "destroys", vm);
-  if (!is_current) {
-    losses_.AddDestroyRequest(vm);
-    return host.GetProcess().Post([&host, vm] {
-      host.KeepRequest(host.GetFleetDirectory().DestroyLostVm(vm, [](const absl::Status&) {}));
-    });
-  }
-  host.GetProcess().Post([&host, vm, epoch = view.record.epoch()] {
-    host.KeepRequest(
-        ResumeVm(host.GetStoreClient(), vm, epoch, kCallTimeout, [](const absl::Status&) {}));
+  VirtualHost& host = DrawHost();
+  if (!host.IsReady()) return;
+  world_.GetFabric().Trace(host.GetProcess().GetMachine(), "OPERATOR destroys suspended vm {}", vm);
+  losses_.AddDestroyRequest(vm);
+  host.GetProcess().Post([&host, vm] {
+    host.KeepRequest(host.GetFleetDirectory().DestroyLostVm(vm, [](const absl::Status&) {}));
   });
 }
 

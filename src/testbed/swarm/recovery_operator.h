@@ -9,8 +9,8 @@
 namespace cutover::swarm {
 
 // Does what docs/directory.md asks of an operator after a restore, at random times: it fences the
-// hosts that stay off, and decides each VM that is suspended. Through random hosts, it also looks
-// up VMs and tries to take their names, and checks the answers.
+// hosts that stay off, and destroys each VM that needs a decision. Through random hosts, it also
+// looks up VMs and tries to take their names, and checks the answers.
 class RecoveryOperator {
  public:
   RecoveryOperator(simulator::Testbed& testbed, LossOracle& losses, uint64_t seed)
@@ -20,7 +20,7 @@ class RecoveryOperator {
   // one with its name.
   VmId ReuseName(const std::function<void()>& take_backup);
   void Start(std::vector<VmId> vms);
-  // Fences and decisions continue.
+  // Fences and destructions continue.
   void StopQueries() { is_querying_ = false; }
   // Runs the world. Each record with the reused name must be found by that name.
   void CheckNamesakes();
@@ -29,7 +29,7 @@ class RecoveryOperator {
   void ScheduleRepair();
   void FenceDeadHosts();
   bool HasForgottenAttempts(const VmView& view) const;
-  void DecideVm(VmId vm);
+  void DestroyIfUndecidable(VmId vm);
   void ScheduleQuery();
   void LookUpVm(simulator::VirtualHost& host, VmId vm);
   void TakeName(simulator::VirtualHost& host, VmId vm);

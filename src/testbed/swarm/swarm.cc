@@ -91,7 +91,6 @@ class WorkerPool {
     std::atomic<uint64_t>& next_index = slots_.front().next_seed_index;
     for (uint64_t index = next_index++; index < options_.seed_count; index = next_index++) {
       slot.seed = options_.first_seed + index;
-      if (getenv("ONLY_RESTORES") && DrawPlan(slot.seed, {}).max_restore_count == 0)
       alarm(kSeedTimeoutSeconds);
       const SeedResult result = RunSeedAndRepeat(slot.seed, options_.overrides);
       slot.statistics.Add(result.statistics);
