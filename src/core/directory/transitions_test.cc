@@ -108,6 +108,18 @@ TEST_F(TransitionsTest, EndedAttemptNeverChanges) {
   EXPECT_EQ(DescribePlan(BuildRecord({kRecordAbort}), kBegin, 2, source_), "keep");
 }
 
+TEST_F(TransitionsTest, DestructionWaitsForACommitAndIgnoresAHostThatIsNotTheOwner) {
+  EXPECT_EQ(DescribePlan(BuildRecord({kBegin, kCommit}), kDestroy, 1, source_), "wait");
+  EXPECT_EQ(DescribePlan(BuildRecord({kBegin, kAbort}), kDestroy, 2, destination_), "keep");
+  EXPECT_EQ(DescribePlan(BuildRecord({kBegin, kSettle}), kDestroy, 1, source_), "keep");
+  EXPECT_EQ(DescribePlan(BuildRecord({kDestroy}), kDestroy, 1, source_), "keep");
+}
+
+TEST_F(TransitionsTest, LateClaimChangesNoRecordOfAMovedOrDestroyedVm) {
+  EXPECT_EQ(DescribePlan(BuildRecord({kBegin, kSettle}), kClaimOwnership, 1, source_), "keep");
+  EXPECT_EQ(DescribePlan(BuildRecord({kDestroy}), kClaimOwnership, 1, source_), "keep");
+}
+
 TEST_F(TransitionsTest, NextAttemptWaitsForTheLastAndEarlierOnesAreIgnored) {
   VmRecord record = BuildRecord({kBegin});
   for (const Transition transition : {kBegin, kRecordAbort, kDestroy}) {

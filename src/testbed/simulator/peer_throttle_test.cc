@@ -259,6 +259,19 @@ TEST_F(PeerThrottleTest, AbortedAttemptLosesNoPostponedWrite) {
   ExpectEveryLastWrite();
 }
 
+// An open bug: these peers send more than the destination's link carries.
+TEST_F(PeerThrottleTest, BusyPeersDelayAQuietOneOnASlowDestination) {
+  StartFlood(8, 15ms);
+  GetLink(kDestination).ingress.bytes_per_second = 3 << 19;
+  v1::AttemptSummary summary;
+  EXPECT_NONFATAL_FAILURE(summary = AwaitAttempt(testbed_.StartMigration(guest_, kDestination)),
+                          "max_latency");
+  EXPECT_THAT(summary, IsCompleted());
+  testbed_.GetWorld().RunFor(1s);
+  GetLink(kDestination).ingress.bytes_per_second = kLinkBytesPerSecond;
+  ExpectEveryLastWrite();
+}
+
 // At the lowest limit these peers fill the link. Half as many can converge.
 TEST_F(PeerThrottleTest, AttemptWithFewPeersAndFullLogsEndsWithItsCause) {
   StartFlood(64, 15ms);
