@@ -238,6 +238,8 @@ absl::StatusOr<std::vector<v1::VmInfo>> ListVms(ClusterClient& client,
   request.set_accepts_unknown_state(accepts_unknown_state);
   request.mutable_hosts()->Assign(host_names.begin(), host_names.end());
   absl::StatusOr<v1::ListVmsReply> reply = FetchVmList(client, request);
+  if (IsRecoveryError(reply.status()))
+    reply = client.CallAnyHost<v1::ListVmsReply>(request, kRecoveryTimeout - kDefaultCallTimeout);
   if (!reply.ok()) return reply.status();
   auto& unsorted = *reply->mutable_vms();
   std::sort(unsorted.pointer_begin(), unsorted.pointer_end(),

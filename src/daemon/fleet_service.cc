@@ -190,28 +190,38 @@ void FleetService::OfferIfOrphaned(const VmView& view) const {
   if (view.IsOrphaned()) offer_view_(view);
 }
 
-absl::Status FleetService::CheckHostsHaveReported(const std::set<std::string>& names) const {
+absl::StatusOr<GenerationId> FleetService::ReadOpenGeneration() const {
   const auto read = directory_.Await<absl::StatusOr<TransactionResult>>(
       [](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
         return client.Commit({.on_success = {StoreOperation::Get(std::string(kGenerationKey))}},
                              kDirectoryTimeout, done);
       });
-  if (!read.ok() || read->generation.is_open) return read.status();
+  if (!read.ok()) return read.status();
+  if (read->generation.is_open) return read->generation.id;
   const absl::StatusOr<std::vector<HostView>> hosts = directory_.ListHosts();
   if (!hosts.ok()) return hosts.status();
   std::set<std::string> awaited_names;
   for (const HostView& host : *hosts) {
-    const std::string& name = host.record.ref().name();
-    if (IsAwaited(host, read->generation) && (names.empty() || names.contains(name)))
-      awaited_names.insert(name);
+    if (IsAwaited(host, read->generation)) awaited_names.insert(host.record.ref().name());
   }
-  return awaited_names.empty() ? absl::OkStatus() : CreateMissingReportsError(awaited_names);
+  return CreateMissingReportsError(awaited_names);
+}
+
+absl::StatusOr<std::vector<VmView>> FleetService::ReadCompleteVmList() const {
+  const absl::StatusOr<GenerationId> before = ReadOpenGeneration();
+  if (!before.ok()) return before.status();
+  absl::StatusOr<std::vector<VmView>> views = directory_.ListVms();
+  if (!views.ok()) return views;
+  const absl::StatusOr<GenerationId> after = ReadOpenGeneration();
+  if (!after.ok()) return after.status();
+  if (*after != *before) return CreateGenerationChangeError();
+  return views;
 }
 
 absl::StatusOr<v1::ListVmsReply> FleetService::ListVms(const v1::ListVmsRequest& request) const {
   const std::set<std::string> hosts(request.hosts().begin(), request.hosts().end());
-  if (!request.accepts_unknown_state()) CUTOVER_RETURN_IF_ERROR(CheckHostsHaveReported(hosts));
-  const absl::StatusOr<std::vector<VmView>> views = directory_.ListVms();
+  const absl::StatusOr<std::vector<VmView>> views =
+      request.accepts_unknown_state() ? directory_.ListVms() : ReadCompleteVmList();
   if (!views.ok()) return views.status();
   v1::ListVmsReply reply;
   for (const VmView& view : *views) {

@@ -3,8 +3,8 @@
 #include <absl/status/statusor.h>
 
 #include <functional>
-#include <set>
 #include <string>
+#include <vector>
 
 #include "cutover/v1/api.pb.h"
 #include "drain/host_probe.h"
@@ -46,8 +46,10 @@ class FleetService {
   absl::StatusOr<v1::GetVmReply> GetVm(const v1::GetVmRequest& request, const CallInfo& call) const;
   absl::StatusOr<v1::GetVmHistoryReply> GetVmHistory(const v1::GetVmHistoryRequest& request) const;
 
-  // Unavailable if one of the hosts `names`, or any if that is empty, may yet report a VM.
-  absl::Status CheckHostsHaveReported(const std::set<std::string>& names) const;
+  // These give IsRecoveryError, with the awaited hosts, while the directory recovers. A host that
+  // has no record yet may hold VMs too.
+  absl::StatusOr<GenerationId> ReadOpenGeneration() const;
+  absl::StatusOr<std::vector<VmView>> ReadCompleteVmList() const;
   absl::StatusOr<VmView> FindVm(const v1::GetVmRequest& request) const;
   absl::StatusOr<VmId> ResolveUniqueName(const std::string& name) const;
   absl::StatusOr<VmView> ReadVm(VmId vm) const;

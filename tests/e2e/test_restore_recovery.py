@@ -2,12 +2,15 @@
 
 import importlib
 import json
+import time
 
 import pytest
 
 from harness import wait_until
 from partition_harness import run_in_namespace
 from restore_harness import list_vms, repeat_until_success
+
+MIN_RECOVERY_SECONDS = 8
 
 
 def restore_without_owner(fleet, has_backup):
@@ -40,6 +43,20 @@ def test_empty_directory_denies_no_live_vm(fleet):
     heal()
     repeat_until_success(fleet, "vm", "destroy", "web")
     assert fleet.count_vms("owner", "resident") == 0
+
+
+@run_in_namespace
+def test_list_succeeds_only_once_the_directory_is_open(fleet):
+    fleet.start_etcd()
+    fleet.start_hosts("other", "owner")
+    fleet.set_endpoints("other")
+    fleet.stop_etcd()
+    fleet.replace_etcd_data(None)
+    start_time = time.monotonic()
+    fleet.start_etcd()
+    repeat_until_success(fleet, "vm", "list")
+    # Until then, a host that has no record yet may hold VMs.
+    assert time.monotonic() - start_time >= MIN_RECOVERY_SECONDS
 
 
 @pytest.mark.usefixtures("client_library")

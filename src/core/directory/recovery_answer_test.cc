@@ -80,5 +80,39 @@ TEST_F(RecoveryAnswerTest, CreationNeedsAnOpenDirectory) {
   EXPECT_EQ(CreateVm(host_, VmId{3}, "erased"), absl::OkStatus());
 }
 
+// Serves each plain read from before the opening of the generation that it is attached to.
+class LaggingStore final : public KeyValueStore {
+ public:
+  explicit LaggingStore(KeyValueStore& store) : store_(store) {}
+
+  RequestHandle Commit(Transaction transaction, CommitCallback done) override {
+    const bool is_stale = transaction.IsPlainRead();
+    return store_.Commit(std::move(transaction),
+                         [=, this](absl::StatusOr<TransactionResult> result) {
+                           result->generation = GetAttachment().generation;
+                           if (is_stale) {
+                             result->generation = {.id = 1, .is_open = false, .revision = 1};
+                             result->results.front().entries.clear();
+                           }
+                           done(std::move(result));
+                         });
+  }
+  RequestHandle Watch(std::string key, WatchCallback on_change) override {
+    return store_.Watch(std::move(key), std::move(on_change));
+  }
+  Attachment GetAttachment() const override { return {.generation = {.id = 1, .revision = 2}}; }
+
+ private:
+  KeyValueStore& store_;
+};
+
+TEST_F(RecoveryAnswerTest, ListUsesNoPageFromBeforeTheOpening) {
+  LaggingStore store(host_.store);
+  StoreClient client(store, timers_, 1);
+  FleetDirectory fleet(client);
+  const auto vms = Await<absl::StatusOr<std::vector<VmView>>>(fleet, &FleetDirectory::ListVms);
+  EXPECT_EQ(vms.value().size(), 1);
+}
+
 }  // namespace
 }  // namespace cutover

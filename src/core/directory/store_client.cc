@@ -157,17 +157,25 @@ class PrefixRead {
   }
 
  private:
-  void ReadPage(std::string first_key) {
+  void ReadPage(const std::string& first_key) {
     const absl::StatusOr<int64_t> key_count =
         reservation_->ReservePage(std::ssize(entries_), kPageKeyCount);
     if (!key_count.ok()) return Finish(key_count.status());
     Transaction transaction{
-        .on_success = {StoreOperation::GetRange(std::move(first_key), range_end_, *key_count)},
+        .on_success = {StoreOperation::GetRange(first_key, range_end_, *key_count)},
         .generation = generation_};
     if (is_logged_) transaction.RequireLog();
+    const Generation known = client_.GetStore().GetAttachment().generation;
     step_ = client_.Commit(std::move(transaction), timeout_,
-                           [this](absl::StatusOr<TransactionResult> result) {
+                           [this, first_key, known](absl::StatusOr<TransactionResult> result) {
                              if (!result.ok()) return Finish(result.status());
+                             // A page from before the opening may lack claims, which would read as
+                             // losses.
+                             if (result->generation.id == known.id &&
+                                 result->generation.revision < known.revision &&
+                                 !std::exchange(is_logged_, true)) {
+                               return ReadPage(first_key);
+                             }
                              generation_ = result->generation.id;
                              StoreOperationResult& page = result->results.front();
                              std::ranges::move(page.entries, std::back_inserter(entries_));
