@@ -124,8 +124,11 @@ Convergence::Step Convergence::ChooseStepForSizes(const RoundResult& round) {
   if (guest_bytes + peer_bytes <= budget_bytes) {
     // Another round would add more to a pause than it takes from FINAL.
     const uint64_t small_bytes = budget_bytes / (round.is_guest_paused ? 2 : kSmallBudgetDivisor);
+    // A round with the guest paused takes a round trip, in which its peers write as much again.
+    const bool is_long_pause =
+        round.is_guest_paused && round.duration > options_.pause_timeout / kShortRoundDivisor;
     const bool is_worth_a_round =
-        guest_bytes + peer_bytes > small_bytes &&
+        !is_long_pause && guest_bytes + peer_bytes > small_bytes &&
         (guest_bytes >= peer_bytes ? guest_plateau_count_ : peer_plateau_count_) == 0;
     return is_worth_a_round ? Step::kContinue : Step::kCut;
   }

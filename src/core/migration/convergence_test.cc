@@ -86,6 +86,11 @@ TEST_F(ConvergenceTest, LongRoundOrPausedGuestGetsNoInlineRound) {
             Step::kContinue);
 }
 
+TEST_F(ConvergenceTest, LongPausedRoundIsNotRepeatedForPeerWritesThatFinalHolds) {
+  EXPECT_EQ(convergence_.ChooseStep({0, 20 * kPageSize, 0, 60ms, /*is_guest_paused=*/true}),
+            Step::kCut);
+}
+
 TEST_F(ConvergenceTest, PausedGuestIsCutOnceHalfOfFinalHoldsThePeersWrites) {
   EXPECT_EQ(convergence_.ChooseStep({0, 10 * kPageSize, 0, 500us, /*is_guest_paused=*/true}),
             Step::kCut);

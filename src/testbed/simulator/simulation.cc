@@ -102,7 +102,6 @@ WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& cor
                            .has_drain_agent = true,
                            .skew = GetDefaultSkew(world.hosts.size()),
                            .network_costs = kNetworkCosts});
-    world.hosts.back().has_attachment = options.has_attachment;
   }
   if (options.is_tracing && options.log) {
     world.trace_sink = [&options](std::string_view line) { options.log(std::string(line)); };

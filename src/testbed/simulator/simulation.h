@@ -33,8 +33,6 @@ struct SimulationOptions {
   CutMode cut_mode = CutMode::kUnaligned;
   // For tests, which prove the checkers with it.
   Mutation mutation = Mutation::kNone;
-  // See CreateUnattachedWorldOptions.
-  bool has_attachment = true;
   // Multiplies every rate in [traffic].
   double traffic_scale = 1;
   // Multiplies the guests' memory and dirty rates and the migration bandwidth, so that a drain

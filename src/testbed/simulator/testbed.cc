@@ -62,12 +62,6 @@ WorldOptions CreateWorldOptions(uint32_t host_count, const HostOptions& core) {
   return options;
 }
 
-WorldOptions CreateUnattachedWorldOptions(uint32_t host_count) {
-  WorldOptions options = CreateWorldOptions(host_count);
-  for (VirtualHostOptions& host : options.hosts) host.has_attachment = false;
-  return options;
-}
-
 Testbed::Testbed(WorldOptions options, GuestProgram* program)
     : program_(program), world_(std::move(options), [this](VirtualHost& host) {
         return std::make_unique<Extension>(*this, host);

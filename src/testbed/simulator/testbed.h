@@ -20,8 +20,6 @@ using Future = std::shared_ptr<std::optional<T>>;
 
 // Options for hosts h0, h1, ..., each with `core`.
 WorldOptions CreateWorldOptions(uint32_t host_count, const HostOptions& core = {});
-// For tests of the data path, whose timing and random draws then do not depend on the attachment.
-WorldOptions CreateUnattachedWorldOptions(uint32_t host_count);
 
 // A small world for tests and for the swarm, with P4 checked throughout. VMs have the ids 1, 2, ...
 // and the names that GetVmName gives. Methods named Start* return at once, and may be called from a
