@@ -14,4 +14,6 @@ An attempt now counts as open only if the record holds it with the destination's
 
 Cost: a source that is cut off from a live destination after a recovery shows `needs_decision` until the two meet.
 
-Tests: `RestoredAttemptTest` in `forgotten_state_test.cc`.
+That last fix let a REJECT arrive after `vm destroy`, and resume the destroyed VM (2 of 400,000 seeds). So a source whose generation has changed since the seal records the abort before it resumes, which needs the directory.
+
+Tests: `RestoredAttemptTest` in `forgotten_state_test.cc`, and `RejectDoesNotResumeAVmThatWasDestroyedInPlaceOfADecision` in `restored_handoff_test.cc`.

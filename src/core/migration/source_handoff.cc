@@ -81,11 +81,7 @@ void SourceHandoff::OnMessage(const Message& message) {
       OnReady();
       break;
     case Message::REJECT:
-      // Rule 1: a REJECT is irrevocable, so the directory need not be asked first.
-      if (HoldsSealedCopy() && state_ != State::kReclaiming) {
-        context_.counters.Add(Counter::kAbortsByReject);
-        Resume(v1::MIGRATION_OUTCOME_ABORTED, message.reason());
-      }
+      OnReject(message.reason());
       break;
     case Message::RESUMED:
     case Message::SETTLED:
@@ -108,6 +104,17 @@ void SourceHandoff::OnMessage(const Message& message) {
     default:
       break;
   }
+}
+
+// Rule 1: a REJECT is irrevocable, so the directory need not be asked first. But in a later
+// generation the VM may have needed a decision, and an operator may have destroyed it.
+void SourceHandoff::OnReject(const std::string& reason) {
+  if (!HoldsSealedCopy() || state_ == State::kReclaiming) return;
+  if (context_.directory.GetGenerationId() == seal_generation_) {
+    context_.counters.Add(Counter::kAbortsByReject);
+    return Resume(v1::MIGRATION_OUTCOME_ABORTED, reason);
+  }
+  if (!std::exchange(is_recording_reject_, true)) Request(Transition::kRecordAbort);
 }
 
 // Rule 3.
@@ -136,6 +143,7 @@ void SourceHandoff::Enter(State state) {
   state_ = state;
   state_start_ = context_.timers.Now();
   request_ = nullptr;
+  is_recording_reject_ = false;
   timer_.Stop();
   if (state == State::kAborting || state == State::kReleased) {
     timer_.StartAfter(attempt_.GetRepeatInterval());

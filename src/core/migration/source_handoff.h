@@ -72,6 +72,7 @@ class SourceHandoff {
   TimePoint GetSealedDeadline() const;
   void ScheduleLivenessCheck();
   void CheckLiveness();
+  void OnReject(const std::string& reason);
   void OnReady();
   void OnTimer();
   void StartAborting();
@@ -91,6 +92,7 @@ class SourceHandoff {
   TimePoint oversized_deadline_ = kNever;
   Duration allowance_{};
   GenerationId seal_generation_ = 0;
+  bool is_recording_reject_ = false;
   bool has_sent_release_ = false;
   RequestHandle request_;
   Timer timer_;

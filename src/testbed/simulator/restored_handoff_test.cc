@@ -203,6 +203,35 @@ TEST_F(RestoredHandoffTest, PeerThatHasReadAnAbortReachesTheDestinationOnceThatI
   EXPECT_THAT(Call(peer_, calls::Notify(peer_port_)), Succeeded());
 }
 
+TEST_F(RestoredHandoffTest, RejectDoesNotResumeAVmThatWasDestroyedInPlaceOfADecision) {
+  OnNextPhase(MigrationPhase::kPaused, [this](const MigrationEvent&) {
+    CutOffFromDirectory(kSource);
+    PartitionOneWay(kSource, kDestination);
+    PartitionOneWay(kDestination, kSource);
+    GetDirectory().EndStreams();
+  });
+  StartMigration(guest_, kDestination);
+  RunFor(20s);
+  GetFabric().RemoveAllFaults();
+  PartitionOneWay(kSource, kDestination);
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return GetWorld().ReadVm(guest_)->NeedsDecision(); }, 20s));
+  RunFor(3s);
+
+  CutOffFromDirectory(kSource);
+  VirtualHost& host = GetHost(kSpareHost);
+  host.GetProcess().Post([&] {
+    host.KeepRequest(host.GetFleetDirectory().DestroyLostVm(
+        guest_, [](const absl::Status& status) { EXPECT_EQ(status, absl::OkStatus()); }));
+  });
+  RunFor(100ms);
+  GetFabric().RemoveAllFaults();
+  CutOffFromDirectory(kSource);
+  RunFor(1s);
+  GetFabric().RemoveAllFaults();
+  RunFor(10s);
+  EXPECT_TRUE(GetHost(kSource).GetCore().ListVms().empty());
+}
+
 TEST_F(RestoredHandoffTest, DestructionDoesNotWaitForAnAttemptThatARestoreHasReopened) {
   const Future<v1::AttemptSummary> migration = StartStalledMigration();
   const MemoryDatabase::Backup backup = GetDirectory().GetDatabase().CreateBackup();

@@ -92,7 +92,9 @@ void RecoveryOperator::FenceDeadHosts() {
 
 bool RecoveryOperator::HasForgottenAttempts(const VmView& view) const {
   const VirtualHost& host = world_.FindHost(view.record.destination().name());
-  return host.GetCounters().Get(Counter::kTombstonesForgotten) > 0;
+  // A later attempt to the same host also replaces what it knew.
+  return host.GetCounters().Get(Counter::kTombstonesForgotten) > 0 ||
+         testbed_.GetExecutionChecker().MayBeLost(VmId{view.record.spec().id()});
 }
 
 void RecoveryOperator::DestroyIfUndecidable(VmId vm) {

@@ -143,8 +143,11 @@ class SeedRun {
     restore_.OnPhase(event.phase, source, destination);
   }
 
+  // A host that starts while a long fault silences the others starts a generation too.
+  bool MayRecover() const { return HasRestores() || plan_.last_fault_duration > 0s; }
+
   void PrepareRestores() {
-    if (!HasRestores()) return;
+    if (!MayRecover()) return;
     if (random_.DrawBool(0.2)) AddVm(recovery_.ReuseName([this] { restore_.TakeBackup(); }));
     RunFor(kRingReadDuration);
     recovery_.Start(vms_);
@@ -197,7 +200,7 @@ class SeedRun {
   }
 
   void FinishRestores() {
-    if (!HasRestores()) return;
+    if (!MayRecover()) return;
     restore_.StopDuplicate();
     recovery_.StopQueries();
     recovery_.CheckNamesakes();
