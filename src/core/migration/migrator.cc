@@ -183,12 +183,14 @@ void Migrator::OnDestinationMessage(Link& from, const Message& message, bool is_
 void Migrator::OnInactiveAttemptMessage(Link& from, AttemptId id, const Message& message,
                                         bool is_checked) {
   const bool is_inquiry = message.kind() == Message::INQUIRE;
-  // Nothing is known of an attempt before the tombstone's, so only the directory can answer for it.
   Tombstone tombstone = tombstones_.Find(id.vm);
   if (id.epoch < tombstone.epoch) {
     // Either it is settled, or this host will never run it. Its record may still be open, because a
     // later attempt that was cancelled before its intent leaves a tombstone too.
-    if (is_inquiry) RecordOrphanedAttempt(id);
+    if (is_inquiry) return RecordOrphanedAttempt(id);
+    // A copy that is still sealed for the attempt is older than the one that ran here. The
+    // directory cannot say so once a restore has erased the result and the VM is destroyed.
+    if (id.epoch <= tombstone.last_run_epoch) SendToSource(from, id, Message::SETTLED, "");
     return;
   }
   if (id.epoch > tombstone.epoch) {

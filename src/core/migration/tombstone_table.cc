@@ -38,7 +38,10 @@ Tombstone TombstoneTable::Find(VmId vm) const {
 void TombstoneTable::Add(VmId vm, Tombstone tombstone) {
   const auto [entry, is_new] = tombstones_.try_emplace(vm);
   if (is_new) order_.push_back(vm);
+  const Epoch last_run_epoch =
+      std::max(entry->second.last_run_epoch, tombstone.has_run ? tombstone.epoch : 0);
   if (tombstone.epoch > entry->second.epoch) entry->second = std::move(tombstone);
+  entry->second.last_run_epoch = last_run_epoch;
   if (order_.size() > context_.options.max_tombstones && prune_read_ == nullptr &&
       !prune_timer_.IsActive()) {
     prune_timer_.StartAfter(Duration::zero());

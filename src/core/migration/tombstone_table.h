@@ -14,6 +14,8 @@ struct Tombstone {
   Epoch epoch = 0;
   bool has_run = false;
   std::string reason;
+  // The highest epoch at which the VM has run here, or 0. TombstoneTable::Add maintains it.
+  Epoch last_run_epoch = 0;
 };
 
 // Without a tombstone, a late RELEASE for a guest that has run here would get a REJECT, and late
@@ -25,7 +27,7 @@ class TombstoneTable {
 
   // Epoch 0 if there is none.
   Tombstone Find(VmId vm) const;
-  // Does nothing unless `tombstone` is later than the VM's.
+  // Replaces the VM's tombstone only if `tombstone` is later.
   void Add(VmId vm, Tombstone tombstone);
 
   bool MayHaveForgotten(AttemptId attempt) const;
