@@ -46,8 +46,12 @@ TEST_F(HostRingTest, RetiredHostsHideNoNewOne) {
     ASSERT_EQ(Fence(survivor, host), absl::OkStatus());
   }
   RunFor(11s);
-  JoinRing("new");
-  EXPECT_EQ(CountCopies("new"), 1);
+  // One name may follow the survivor closely by chance.
+  for (size_t index = 0; index < 5; ++index) {
+    const std::string name = fmt::format("new-{}", index);
+    JoinRing(name);
+    EXPECT_EQ(CountCopies(name), std::min(index + 1, kSuccessorCount)) << name;
+  }
   EXPECT_LE(rings_.front().GetSuccessors().size(), 2 * kSuccessorCount);
 }
 
