@@ -20,9 +20,22 @@ constexpr Duration kDirectoryCheckInterval = 2s;
 constexpr Duration kMaxIntentAge = 1s;
 // Twice what a native guest's own queues hold, so a guest with more is far behind its reads.
 constexpr uint64_t kMaxUnlimitedEventBytes = uint64_t{1} << 20;
+// FINAL's message, whose strings may reserve twice their size, and its encoding.
+constexpr uint64_t kMemoryBytesPerFinalByte = 3;
 
 bool PausesGuest(Step step) {
   return step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
+}
+
+// A charge may wait for a measurement, so a FINAL within its budget makes none.
+absl::Status ChargeFinal(const MigrationContext& context, const RoundResult& round) {
+  const uint64_t size_bytes = round.guest_bytes + round.peer_bytes;
+  if (size_bytes <= context.options.final_budget_bytes) return absl::OkStatus();
+  const absl::Status status = context.router.GetContext().memory.Charge(
+      kMemoryBytesPerFinalByte * size_bytes, MemoryUse::kEssential);
+  if (status.ok()) return status;
+  return absl::ResourceExhaustedError("the source has no memory for the VM's final state: " +
+                                      std::string(status.message()));
 }
 
 // The other half of the handoff's timeout is a margin.
@@ -466,7 +479,8 @@ void OutgoingMigration::SealIfReady() {
   if (!is_ready.ok()) {
     Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(is_ready.status().message()));
   } else if (*is_ready) {
-    Seal();
+    const absl::Status status = ChargeFinal(context_, MeasureRound());
+    status.ok() ? Seal() : Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(status.message()));
   }
 }
 

@@ -1,5 +1,6 @@
 // What hosts do when their memory account refuses a charge.
 #include "simulator/transcript_test.h"
+#include "vm/domain.h"
 
 namespace cutover::simulator {
 namespace {
@@ -66,6 +67,21 @@ TEST_F(HostMemoryTest, DestinationRejectsStateThatGrewAfterAdmission) {
   EXPECT_THAT(Await(migration).reason(), HasSubstr("the destination has no memory"));
   ExpectCallsToSucceed();
   EXPECT_EQ(WaitForOwner(guest_), kSource);
+}
+
+TEST_F(HostMemoryTest, SourceAbortsBeforeAnOversizedFinalThatItCannotHold) {
+  constexpr uint64_t kEventBytes = uint64_t{1} << 20;
+  RefuseCharges(kSource, MemoryUse::kEssential, 2 * kEventBytes);
+  OnNextPhase(MigrationPhase::kPaused, [this](const MigrationEvent&) {
+    for (uint64_t index = 0; index < kEventBytes / sizeof(GuestEvent); ++index) {
+      GetHost(kSource).GetCore().SignalVm(guest_, {});
+    }
+  });
+  const v1::AttemptSummary summary = Migrate(guest_, kDestination);
+  EXPECT_THAT(summary.reason(), HasSubstr("the source has no memory"));
+  EXPECT_EQ(summary.final_bytes(), 0);
+  EXPECT_EQ(WaitForOwner(guest_), kSource);
+  EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
 }
 
 TEST_F(HostMemoryTest, WritesWaitInsteadOfGrowingTheSendLog) {
