@@ -11,7 +11,7 @@ Independent, model-run reviews and stress tests killed hosts in six ways with or
 | --- | --- |
 | Reserve each VM's worst case | Over 60 MiB for a 1 MiB VM, and 1 MiB more for each peer. Not built |
 | Charge and release every allocation | It misses what gRPC, OpenSSL and fragmentation take, and one forgotten release is a leak. Not built |
-| Measure, and charge growth against the last measurement | Chosen. Nothing is released. A measurement lasts 100 ms, or until its credit is used up |
+| Measure, and charge growth against the last measurement | Chosen. Nothing is released. A measurement lasts 100 ms, or until its credit is used up, and [is verified every 16 MiB](bug-stale-memory-measurement.md) |
 
 Each `MemoryUse` must leave a different part of the headroom, so work that can wait stops before work that a resident VM needs.
 
@@ -47,6 +47,6 @@ Limiting the reads in progress was rejected: each idle stream has one, so idle c
 
 ## Not covered
 
-- FINAL is not charged on the source, since the VM is sealed by then. Its budget is 128 KiB, and 512 KiB for all of a host's cuts, but one cut may exceed both if its rounds do not converge.
+- A FINAL within its budget of 128 KiB is not charged on the source. [A larger one is](bug-uncharged-final.md).
 - The ids of gone peers are measured but never refused.
 - With `overcommit_memory`, guests that write their pages can still get the host killed.

@@ -11,6 +11,8 @@ from limits_harness import (COUNTER_IMAGE, disable_overcommit, enter_cgroup, fil
                             limit_memory, needs_native_guests, open_channels, start_calls)
 
 GRANT_COUNT = 600_000
+# Unknown fields of 2 bytes, which take about 100 MiB once parsed.
+SHORT_FIELDS_REQUEST = b"\x7a\x00" * 1_500_000
 
 
 @pytest.fixture
@@ -113,7 +115,7 @@ def test_full_host_keeps_its_vms_at_every_limit_and_recovers(strict_cluster, tmp
 
 @pytest.mark.parametrize("connection_count, call_count, request_bytes", [
     (60, 2, b"\x0a\x80\x80\xc0\x01" + b"x" * 3 * MEBIBYTE),
-    (1, 4, b"\x7a\x00" * 1_500_000),
+    (1, 4, SHORT_FIELDS_REQUEST),
     (650, 1, b""),
 ], ids=["large_requests", "short_fields", "connections"])
 def test_full_host_survives_a_flood(strict_cluster, connection_count, call_count, request_bytes):
@@ -127,3 +129,23 @@ def test_full_host_survives_a_flood(strict_cluster, connection_count, call_count
             assert grpc.StatusCode.DEADLINE_EXCEEDED not in {call.code() for call in calls}
         assert is_running(cluster.get_pid("r0h0"))
     assert read_memory(resident, MEBIBYTE) == contents
+
+
+def test_large_request_is_refused_just_after_a_limit_is_lowered(strict_cluster):
+    cluster = strict_cluster
+    pid = cluster.get_pid("r0h0")
+    with open_channels(cluster, "r0h0", 1) as (channel,):
+        find_local_vm = channel.unary_unary("/cutover.v1.Cutover/FindLocalVm")
+
+        def is_charge_accepted():
+            assert is_running(pid)
+            # Charged as 50 MiB, which a host with 64 MiB to spare refuses.
+            call = find_local_vm.future(SHORT_FIELDS_REQUEST[:400_000], timeout=TIMEOUT_SECONDS)
+            return call.code() == grpc.StatusCode.OK
+
+        for _ in range(8):
+            wait_until(is_charge_accepted, "the host has measured its memory without the limit")
+            with limit_memory(pid, "RLIMIT_DATA", 64):
+                call = find_local_vm.future(SHORT_FIELDS_REQUEST, timeout=TIMEOUT_SECONDS)
+                assert call.code() not in (grpc.StatusCode.OK, grpc.StatusCode.DEADLINE_EXCEEDED)
+        wait_until(is_charge_accepted, "the host serves large requests again")

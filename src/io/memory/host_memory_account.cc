@@ -20,6 +20,9 @@ constexpr Duration kTrimInterval = 1s;
 // Measurements take at most this part of the time: for a refused charge, and otherwise.
 constexpr int kRecheckIdleFactor = 5;
 constexpr int kLifetimeIdleFactor = 50;
+// The most that is granted between two readings of the limits. A limit that is lowered, or memory
+// that another process takes, can therefore cost only this part of the headroom.
+constexpr uint64_t kMaxUnverifiedBytes = 16 * kMiB;
 // A guest takes up to three memory maps, and the rest are for the heap and for stacks.
 constexpr uint64_t kMapsPerGuest = 4;
 
@@ -44,6 +47,10 @@ const MemoryLimit& FindLeastUncommitted(const std::vector<MemoryLimit>& limits) 
   return *std::ranges::min_element(limits, {}, &MemoryLimit::uncommitted_bytes);
 }
 
+const MemoryLimit& FindLeastFree(const std::vector<MemoryLimit>& limits) {
+  return *std::ranges::min_element(limits, {}, &MemoryLimit::free_bytes);
+}
+
 }  // namespace
 
 HostMemoryAccount::HostMemoryAccount(MemoryPolicy policy, const MemoryReserve* reserve,
@@ -56,9 +63,13 @@ absl::Status HostMemoryAccount::Charge(uint64_t size_bytes, MemoryUse use) {
   if (now >= expiry_time_ ||
       (now >= recheck_time_ && !Fits(charged_bytes_ + size_bytes, use) && Fits(size_bytes, use))) {
     Measure(size_bytes);
+  } else if (unverified_bytes_ + size_bytes > kMaxUnverifiedBytes &&
+             Fits(charged_bytes_ + size_bytes, use)) {
+    VerifyMeasurement(size_bytes);
   }
   if (Fits(charged_bytes_ + size_bytes, use)) {
     charged_bytes_ += size_bytes;
+    unverified_bytes_ += size_bytes;
     return absl::OkStatus();
   }
   const MemoryLimit& limit = measurement_.uncommitted;
@@ -108,15 +119,31 @@ absl::StatusOr<std::vector<MemoryLimit>> HostMemoryAccount::ListLimits(
   return ListMemoryLimits(request, root_);
 }
 
+// A new measurement forgets charges that other threads have yet to allocate, so it is taken only if
+// more memory has gone than was charged.
+void HostMemoryAccount::VerifyMeasurement(uint64_t required_bytes) {
+  unverified_bytes_ = 0;
+  const auto limits = ListLimits(required_bytes + kMemoryHeadroomBytes);
+  if (!limits.ok()) return;
+  const auto has_shrunk = [this](uint64_t old_bytes, uint64_t new_bytes) {
+    return SubtractSaturating(old_bytes, new_bytes) > charged_bytes_;
+  };
+  if (has_shrunk(measurement_.uncommitted.uncommitted_bytes,
+                 FindLeastUncommitted(*limits).uncommitted_bytes) ||
+      has_shrunk(measurement_.current.free_bytes, FindLeastFree(*limits).free_bytes)) {
+    Measure(required_bytes);
+  }
+}
+
 void HostMemoryAccount::Measure(uint64_t required_bytes) {
+  unverified_bytes_ = 0;
   if (measurement_.current.free_bytes < GetMarginBytes(MemoryUse::kBuffer)) TrimHeap();
   const TimePoint start = SteadyClock().Now();
   const uint64_t expected_bytes = SubtractSaturating(measurement_.uncommitted.uncommitted_bytes,
                                                      std::exchange(charged_bytes_, 0));
   // A host that has no descriptor left goes on with its last measurement.
   if (const auto limits = ListLimits(required_bytes + kMemoryHeadroomBytes); limits.ok()) {
-    measurement_ = {FindLeastUncommitted(*limits),
-                    *std::ranges::min_element(*limits, {}, &MemoryLimit::free_bytes), *limits};
+    measurement_ = {FindLeastUncommitted(*limits), FindLeastFree(*limits), *limits};
     const uint64_t uncommitted_bytes = measurement_.uncommitted.uncommitted_bytes;
     if (uncommitted_bytes >= kMemoryHeadroomBytes) {
       heap_ceiling_bytes_.reset();

@@ -58,6 +58,7 @@ class HostMemoryAccount final : public MemoryAccount {
   // Returns true if it has released memory.
   bool TrimHeap();
   void Measure(uint64_t required_bytes);
+  void VerifyMeasurement(uint64_t required_bytes);
   // The most that the measurement allows, or nullopt if `use` has already lost its margin.
   std::optional<uint64_t> GetAllowedBytes(MemoryUse use) const;
   bool Fits(uint64_t size_bytes, MemoryUse use) const { return size_bytes <= GetAllowedBytes(use); }
@@ -73,6 +74,8 @@ class HostMemoryAccount final : public MemoryAccount {
   Measurement measurement_;
   // Granted since the measurement.
   uint64_t charged_bytes_ = 0;
+  // Granted since the limits were last read.
+  uint64_t unverified_bytes_ = 0;
   // From the first on, a charge that only `charged_bytes_` refuses causes a new measurement, and
   // from the second on any charge does.
   TimePoint recheck_time_;

@@ -34,6 +34,20 @@ TEST_F(HostMemoryAccountTest, RefusesBuffersBeforeStateAndStateBeforeEssentials)
   EXPECT_EQ(GetRefusal(20, MemoryUse::kEssential), "");
 }
 
+TEST_F(HostMemoryAccountTest, LargeChargeSeesMemoryThatWasTakenSinceTheMeasurement) {
+  ASSERT_EQ(GetRefusal(1, MemoryUse::kBuffer), "");
+  WriteAvailableMemory(64);
+  EXPECT_THAT(GetRefusal(100, MemoryUse::kBuffer), HasSubstr("the machine"));
+}
+
+TEST_F(HostMemoryAccountTest, SmallChargesSeeMemoryThatWasTakenSinceTheMeasurement) {
+  ASSERT_EQ(GetRefusal(1, MemoryUse::kBuffer), "");
+  WriteAvailableMemory(16);
+  uint64_t granted_mib = 0;
+  while (granted_mib < 100 && GetRefusal(1, MemoryUse::kBuffer).empty()) ++granted_mib;
+  EXPECT_LE(granted_mib, 16);
+}
+
 TEST_F(HostMemoryAccountTest, CountsTheUnwrittenPagesOfBothKindsOfGuest) {
   const auto private_guest = allocator_->Allocate(400 * kMiB).value();
   const std::array<uint8_t, 1> shared_guest{};
