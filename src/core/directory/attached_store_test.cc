@@ -1,5 +1,7 @@
 #include "directory/attached_store.h"
 
+#include <gmock/gmock.h>
+
 #include "directory/generation.h"
 #include "directory/liveness_challenge.h"
 #include "directory/test_fleet.h"
@@ -48,6 +50,21 @@ TEST_F(AttachedStoreTest, LaterHostsJoinTheOpenGenerationAtOnce) {
     EXPECT_EQ(result->results.size(), 1);
   }
   EXPECT_LT(clock_.Now() - start_time, 200ms);
+}
+
+TEST_F(AttachedStoreTest, StrayKeyFailsALoggedReadInsteadOfOmittingItsResults) {
+  ASSERT_TRUE(database_.Execute(CreatePut("/cutover/")).ok());
+  Transaction read{.on_success = {StoreOperation::Get("k")}};
+  read.RequireLog();
+  EXPECT_THAT(Await<Result>(first_.client, &StoreClient::Commit, read, 1s).status().ToString(),
+              testing::HasSubstr("'/cutover/' exists"));
+}
+
+TEST_F(AttachedStoreTest, DamagedGenerationIdFailsAWriteInsteadOfOmittingItsResults) {
+  ASSERT_TRUE(database_.Execute(CreatePut(std::string(kGenerationIdKey))).ok());
+  EXPECT_THAT(
+      Await<Result>(first_.client, &StoreClient::Commit, CreatePut("k"), 1s).status().ToString(),
+      testing::HasSubstr(kGenerationIdKey));
 }
 
 TEST_F(AttachedStoreTest, AnyAttachedHostVouchesIfTheListenerIsSilent) {
