@@ -13,7 +13,7 @@ import pytest
 
 from harness import TIMEOUT_SECONDS, wait_until
 from known_issues import assert_promise, expect_violation
-from limits_harness import limit_resource
+from limits_harness import limit_resource, open_channels
 from native_harness import (HOSTS, create_native_vm, list_runners, needs_x86_64, read_console,
                             wait_for_output, wait_for_progress)
 from packet_relay import HandoffRelay
@@ -153,14 +153,20 @@ def test_guest_is_created_only_if_its_runner_starts(cluster):
     create_native_vm(cluster, "first", "counter", 1000)
     pid = cluster.get_pid("r0h0")
     errors = []
-    for spare_count in range(4, 14):
-        name = f"counter{spare_count}"
-        with limit_resource(pid, resource.RLIMIT_NOFILE,
-                            len(os.listdir(f"/proc/{pid}/fd")) + spare_count):
-            result = create_native_vm(cluster, name, "counter", 1000, expected_status=None)
-        if result.returncode == 0:
-            wait_for_output(cluster, name, "line 0")
-        errors.append(result.stderr)
+    # Admission refuses a guest under a low RLIMIT_NOFILE before its runner starts. These
+    # connections keep the limit above that, however few descriptors an idle host has.
+    with open_channels(cluster, "r0h0", 128) as channels:
+        for channel in channels:
+            channel.unary_unary("/cutover.v1.Cutover/FindLocalVm")(b"", timeout=TIMEOUT_SECONDS)
+        for spare_count in range(4, 14):
+            name = f"counter{spare_count}"
+            with limit_resource(pid, resource.RLIMIT_NOFILE,
+                                len(os.listdir(f"/proc/{pid}/fd")) + spare_count):
+                result = create_native_vm(cluster, name, "counter", 1000, expected_status=None)
+            if result.returncode == 0:
+                wait_for_output(cluster, name, "line 0")
+            errors.append(result.stderr)
+    assert "native guests, which is the limit" not in str(errors)
     assert "the host cannot run the guest" in str(errors)
     assert len(cluster.run_json("vm", "list")) == 1 + errors.count("")
 
