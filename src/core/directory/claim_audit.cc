@@ -28,7 +28,17 @@ ClaimAudit::ClaimAudit(StoreClient& client, StoreVmDirectory& vms, ReportSource&
 void ClaimAudit::OnAttachmentChange() {
   const Generation generation = client_.GetStore().GetAttachment().generation;
   if (!generation.is_open || std::exchange(checked_generation_, generation) == generation) return;
-  for (const VmId vm : source_.ListCopies()) CheckVm(vm);
+  pending_vms_ = source_.ListCopies();
+  std::ranges::reverse(pending_vms_);
+  CheckPendingVms();
+}
+
+void ClaimAudit::CheckPendingVms() {
+  while (checks_.size() < kMaxConcurrentClaims && !pending_vms_.empty()) {
+    const VmId vm = pending_vms_.back();
+    pending_vms_.pop_back();
+    CheckVm(vm);
+  }
 }
 
 void ClaimAudit::CheckNextVm() {
@@ -46,7 +56,7 @@ void ClaimAudit::CheckVm(VmId vm) {
   if (!IsRunning(vm)) return;
   checks_[vm] = vms_.LookUpVm(vm, [this, vm](const absl::StatusOr<VmView>& view) {
     const auto finished = checks_.extract(vm);
-    if (!IsRunning(vm) || (view.ok() && IsOwner(*view))) return;
+    if (!IsRunning(vm) || (view.ok() && IsOwner(*view))) return CheckPendingVms();
     checks_[vm] = vms_.ApplyLatest(
         [this, vm] {
           return IsRunning(vm) ? *source_.GetClaim(vm)
@@ -65,6 +75,7 @@ void ClaimAudit::OnClaimResult(VmId vm, const VmView& view) {
                     view.record.spec().name(), view.record.owner().name(), view.record.epoch())));
     source_.StopDuplicate(vm, view);
   }
+  CheckPendingVms();
 }
 
 bool ClaimAudit::IsRunning(VmId vm) const {

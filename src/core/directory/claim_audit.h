@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <vector>
 
 #include "directory/report_source.h"
 #include "directory/store_vm_directory.h"
@@ -22,6 +23,7 @@ class ClaimAudit {
  private:
   void OnAttachmentChange();
   void CheckNextVm();
+  void CheckPendingVms();
   void CheckVm(VmId vm);
   void OnClaimResult(VmId vm, const VmView& view);
   bool IsRunning(VmId vm) const;
@@ -35,6 +37,8 @@ class ClaimAudit {
   // As it was last seen open.
   Generation checked_generation_;
   VmId last_checked_vm_{};
+  // What the check at the opening has yet to start, from the back.
+  std::vector<VmId> pending_vms_;
   std::map<VmId, RequestHandle> checks_;
   Timer timer_;
   RequestHandle attachment_watch_;

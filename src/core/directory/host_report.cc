@@ -1,5 +1,6 @@
 #include "directory/host_report.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -107,7 +108,11 @@ void HostReporter::OnOwnRecordRestored() {
       RestorePeerHost(host, next_task_id_++);
     }
   }
-  for (const VmId vm : source_.ListCopies()) ClaimCopy(vm, next_task_id_++);
+  pending_vms_ = source_.ListCopies();
+  std::ranges::reverse(pending_vms_);
+  for (size_t count = 0; count < kMaxConcurrentClaims && !pending_vms_.empty(); ++count) {
+    ClaimNextCopy(next_task_id_++);
+  }
   if (tasks_.empty() || IsMutated(options_.mutation, Mutation::kReportBeforeClaim)) WriteReport();
 }
 
@@ -141,6 +146,14 @@ void HostReporter::RestorePeerHost(const HostRef& host, size_t task_id) {
   });
 }
 
+void HostReporter::ClaimNextCopy(size_t task_id) {
+  if (pending_vms_.empty()) return FinishTask(task_id);
+  const auto finished = tasks_.extract(task_id);
+  const VmId vm = pending_vms_.back();
+  pending_vms_.pop_back();
+  ClaimCopy(vm, task_id);
+}
+
 void HostReporter::ClaimCopy(VmId vm, size_t task_id) {
   // The creation may find the record that it wrote in an earlier generation.
   if (const std::optional<TransitionRequest> claim = source_.GetClaim(vm);
@@ -153,7 +166,7 @@ void HostReporter::ClaimCopy(VmId vm, size_t task_id) {
       [this, vm] {
         return source_.GetClaim(vm).value_or(TransitionRequest{Transition::kNone, {vm, 0}});
       },
-      [this, task_id](const VmView& /*view*/) { FinishTask(task_id); });
+      [this, task_id](const VmView& /*view*/) { ClaimNextCopy(task_id); });
 }
 
 void HostReporter::FinishTask(size_t task_id) {

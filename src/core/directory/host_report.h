@@ -40,6 +40,7 @@ class HostReporter {
   void OnOwnRecordRestored();
   void RestoreSuccessor(const HostView& known);
   void RestorePeerHost(const HostRef& host, size_t task_id);
+  void ClaimNextCopy(size_t task_id);
   void ClaimCopy(VmId vm, size_t task_id);
   void FinishTask(size_t task_id);
   void WriteReport();
@@ -57,6 +58,8 @@ class HostReporter {
   std::optional<GenerationId> reported_generation_;
   // What must finish before the report is written.
   std::map<size_t, RequestHandle> tasks_;
+  // Copies that the next task to finish a claim takes, from the back.
+  std::vector<VmId> pending_vms_;
   size_t next_task_id_ = 0;
   // Null unless a pass is in progress.
   RequestHandle step_;

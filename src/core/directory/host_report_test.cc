@@ -29,6 +29,7 @@ class HostReportTest : public DirectoryTest {
     }
 
     std::optional<TransitionRequest> GetClaim(VmId vm) const override {
+      queried_vms.insert(vm);
       const auto found = claims.find(vm);
       return found == claims.end() ? std::nullopt : std::optional(found->second);
     }
@@ -51,6 +52,7 @@ class HostReportTest : public DirectoryTest {
 
     TestHost& host;
     std::map<VmId, TransitionRequest> claims;
+    mutable std::set<VmId> queried_vms;
     std::vector<HostRef> peers;
     RequestHandle report;
   };
@@ -149,6 +151,23 @@ TEST_F(HostReportTest, HostsRebuildAnEmptyDirectory) {
   DivergeFromBackup();
   Restore({});
   ExpectRecovery();
+}
+
+TEST_F(HostReportTest, ReportAndAuditBoundTheirConcurrentRequests) {
+  constexpr uint64_t kVmCount = 600;
+  for (uint64_t id = 1; id <= kVmCount; ++id) first_.RunVm(VmId{id}, fmt::format("vm{}", id), 1);
+  const auto count_first_queries = [&] {
+    first_.queried_vms.clear();
+    RunUntil([&] { return !first_.queried_vms.empty(); });
+    return first_.queried_vms.size();
+  };
+  Restore({});
+  EXPECT_LE(count_first_queries(), 256);
+  RunUntil([&] { return IsOpen(); });
+  for (const auto& [vm, claim] : first_.claims) EXPECT_TRUE(database_.Get(GetVmKey(vm)));
+  EXPECT_LE(count_first_queries(), 256);
+  RunFor(5s);
+  EXPECT_EQ(first_.queried_vms.size(), kVmCount);
 }
 
 TEST_F(HostReportTest, HostRewritesItsRecordBeforeItsFirstReport) {

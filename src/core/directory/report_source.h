@@ -7,6 +7,9 @@
 
 namespace cutover {
 
+// How many VMs a report claims, or an audit checks, at once. Each takes about 3 KiB meanwhile.
+inline constexpr size_t kMaxConcurrentClaims = 256;
+
 // What a host knows that the directory may have forgotten.
 class ReportSource {
  public:
