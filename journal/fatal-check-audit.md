@@ -1,7 +1,7 @@
 # Which fatal checks can input reach?
 
 A host that aborts loses its VMs. A model read each `CUTOVER_CHECK` of `src/base`, `src/core`, `src/io` and `src/daemon`, the uses of `optional::value`, each thread's start, and the uses of `at` whose key
-can come from a request, a peer or a record. This was reading, not proof, and did not cover the directory's generations, which were written at the same time.
+can come from a request, a peer or a record. This was reading, not proof.
 
 | reachable from | checks | result |
 | --- | --- | --- |
@@ -17,3 +17,24 @@ can come from a request, a peer or a record. This was reading, not proof, and di
 | A reply that quotes a peer | the packet size in `session_network.cc` | Not reachable: `Link::AppendControl` drops it |
 
 `operator new` and gRPC's own allocations still end the process if they fail. Only [the account](memory-account.md) prevents that.
+
+## The directory's generations
+
+A second reading covered the attachment, the report, the ring, the opener and the claim audit: their checks, their indexing of a transaction's results, and what they allocate.
+
+| reachable from | checks | result |
+| --- | --- | --- |
+| A stray or damaged key that fails an unconditional transaction | `GetEntry`, and unchecked uses of `results` | [Fixed](bug-stray-directory-key.md) |
+| A request before the attachment has started | `shared_attachment.cc` | Not reachable: the daemon makes none until `CheckEndpoints` has succeeded, which starts it |
+| A peer with incarnation 0 | `EncodeHost`, for a stub | Not reachable: the report skips such a peer, and every other record has passed `DecodeHost` |
+| An unreadable host record | the dereference in `OpenIfReported` | Not reachable: such a record counts as awaited first |
+| A VM record that names a host that was not read | `GetHostEntry` | Not reachable: `Decode` tests the name first |
+| Nothing but a wrong argument | `getentropy` in `datagram_handshaker.cc` | Kept |
+
+| uncharged memory | grows with | result |
+| --- | --- | --- |
+| The report's claims, and the audit's checks | the host's VMs: 2.7 KB each, measured with 4,000 | [Bounded](bug-unbounded-report.md) |
+| The report's reads of peer hosts | the hosts that it has links to, with one request each | Kept |
+| The host loop's listings: the opener's, a stopping host's, and the loss check of a finished drain | the fleet's hosts or VMs | [Limited](bug-unlimited-loop-listing.md) |
+| The listing for a cold start | the fleet's hosts | Kept: the host has no VM yet |
+| The ring, a voucher's round, and a drain's candidates | | Each is read with a limit on its keys |

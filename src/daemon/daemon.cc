@@ -203,6 +203,7 @@ absl::Status RealDaemon::ConnectToDirectory() {
       etcd_->CreateStore([this](std::function<void()> task) { loop_.Post(std::move(task)); });
   store_client_ =
       std::make_unique<StoreClient>(*etcd_store_, loop_.GetTimers(), std::random_device()());
+  store_client_->SetListingBudget(etcd_->GetListingBudget());
   return absl::OkStatus();
 }
 
