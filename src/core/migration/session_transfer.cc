@@ -14,6 +14,8 @@ constexpr size_t kMaxRoundEndedBytes = size_t{64} << 10;
 // Fewer sessions fit FINAL, and do not show the link's rate.
 constexpr uint64_t kMinLimitingBytes = uint64_t{64} << 10;
 constexpr Duration kMinLimitLifetime = 1s;
+// A paused drain or a stalled destination lengthens a round, so one does not show the link's rate.
+constexpr size_t kRoundSampleCount = 3;
 
 }  // namespace
 
@@ -61,12 +63,15 @@ bool SessionSender::ExportChanges(GuestSessions& sessions, wire::VmState& state)
 }
 
 // The limit expires, so that it does not outlast the rounds of an attempt that has to wait.
-void SessionSender::OnRoundEnded(GuestSessions& sessions, uint64_t page_bytes,
-                                 Duration duration) const {
+void SessionSender::OnRoundEnded(GuestSessions& sessions, uint64_t page_bytes, Duration duration) {
   if (last_export_bytes_ < kMinLimitingBytes) return;
   const double bytes_per_second = static_cast<double>(last_export_bytes_ + page_bytes) /
                                   ToSeconds(std::max<Duration>(duration, 1us));
-  sessions.LimitReadRate(bytes_per_second / 2, kMinLimitLifetime + (2 * duration));
+  round_samples_.push_back({bytes_per_second, duration});
+  if (round_samples_.size() < kRoundSampleCount) return;
+  const RoundSample fastest = std::ranges::max(round_samples_, {}, &RoundSample::bytes_per_second);
+  round_samples_.pop_front();
+  sessions.LimitReadRate(fastest.bytes_per_second / 2, kMinLimitLifetime + (2 * fastest.duration));
 }
 
 void SessionSender::ExportRemovals(const GuestSessionTable& table, wire::VmState& state) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <vector>
 
 #include "vm/guest_sessions.h"
@@ -16,9 +17,9 @@ class SessionSender {
   uint64_t GetUnexportedBytes(const GuestSessions& sessions) const;
   // FINAL takes every change, and another state a bounded part. Returns false if some remain.
   bool ExportChanges(GuestSessions& sessions, wire::VmState& state);
-  // The round of the last export has also carried `page_bytes`. If it had many sessions, their
-  // clients' reads are limited to half of its rate.
-  void OnRoundEnded(GuestSessions& sessions, uint64_t page_bytes, Duration duration) const;
+  // The round of the last export has also carried `page_bytes`. After several rounds with many
+  // sessions, their clients' reads are limited to half of the fastest one's rate.
+  void OnRoundEnded(GuestSessions& sessions, uint64_t page_bytes, Duration duration);
 
  private:
   struct ExportedSession {
@@ -32,6 +33,11 @@ class SessionSender {
     size_t removed_count = 0;
   };
 
+  struct RoundSample {
+    double bytes_per_second;
+    Duration duration;
+  };
+
   Changes FindChanges(const GuestSessionTable& table) const;
   void ExportRemovals(const GuestSessionTable& table, wire::VmState& state);
 
@@ -39,6 +45,8 @@ class SessionSender {
   absl::flat_hash_map<uint64_t, ExportedSession> exported_;
   size_t exported_ended_count_ = 0;
   uint64_t last_export_bytes_ = 0;
+  // Of the latest rounds with many sessions.
+  std::deque<RoundSample> round_samples_;
 };
 
 }  // namespace cutover

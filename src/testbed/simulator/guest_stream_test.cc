@@ -414,6 +414,29 @@ TEST_F(ManyStreamsTest, BusyReadersAreSlowedToTheRateOfASlowLink) {
   EXPECT_LT((*migration)->wire_bytes(), 4'000'000);
 }
 
+TEST_F(ManyStreamsTest, RoundThatStallsSlowsNoReader) {
+  const GuestCall call = CreateRead(kPageSize);
+  std::vector<Client> clients(64);
+  for (Client& client : clients) client = StartClient(call, 1);
+  RunFor(100ms);
+  DuplexLink& link = GetWorld().GetMachine(kSpareHost).link;
+  link.SetCapacity(uint64_t{10} << 30, 1 << 20);
+  link.ingress.bytes_per_second = 1 << 20;
+  const Future<v1::AttemptSummary> migration = StartMigration(peer_, kSpareHost);
+  // The round that carries the replies takes 250 ms.
+  RunFor(150ms);
+  GetHost(kPeerHost).GetCore().SetMigrationsSuspended(true);
+  GetHost(kSpareHost).GetProcess().Pause();
+  RunFor(1500ms);
+  GetHost(kSpareHost).GetProcess().Resume();
+  RunFor(1s);
+  ASSERT_FALSE(migration->has_value());
+
+  for (Client& client : clients) Confirm(client, call, 1);
+  RunFor(200ms);
+  for (const Client& client : clients) ASSERT_THAT(client.output->replies, testing::SizeIs(2));
+}
+
 TEST_F(ManyStreamsTest, ClientsThatWaitForAPeerAreNotIdle) {
   const uint64_t fault = PartitionOneWay(kSource, kPeerHost);
   std::vector<Client> clients(6);
