@@ -8,5 +8,5 @@
   lowers it after each pass without progress, and that guest moves in about 10 s.
 - **Rejected.** A lower limit in the SDK would refuse calls that `cutover.h` says are accepted, and the block backend does not check for that. Calls that the daemon set aside would
   have to move with the guest, just like the logs.
-- **Cost.** The calls of a slowed stream wait in its log, which can take seconds on a slow link. Before, all calls did.
+- **Cost.** The calls of a stream [whose receiver is slow](bug-paced-streams-wait-for-pages.md) wait in its log, which can take seconds on a slow link. Before, all calls did.
 - **Test.** `tests/e2e/test_native_slow_links.py`, and `src/testbed/simulator/log_pacing_test.cc`.

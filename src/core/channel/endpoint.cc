@@ -107,6 +107,7 @@ std::vector<VmId> Endpoint::ForgetGoneStreams(const absl::flat_hash_set<VmId>& p
 void Endpoint::ForgetExports() {
   exported_hosts_.clear();
   export_position_ = 0;
+  refusal_monitor_ = {};
   has_stalled_backlog_ = may_omit_unchanged_results_ = false;
   gone_peers_.StartExport();
   for (const auto& stream : streams_) stream->ForgetExports();
@@ -177,7 +178,8 @@ void Endpoint::ExportChanges(wire::VmState& state) {
 }
 
 void Endpoint::ResumeLimitedStreams() {
-  if (!is_log_limit_by_pacing_) return handler_.OnWritable();
+  handler_.OnWritable();
+  if (!is_log_limit_by_pacing_) return;
   for (const auto& stream : streams_) stream->ResumeTransmission();
 }
 

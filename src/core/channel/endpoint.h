@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "channel/gone_peers.h"
+#include "channel/refusal_monitor.h"
 #include "channel/stream.h"
 
 namespace cutover {
@@ -122,17 +123,14 @@ class Endpoint {
   // True if a stream may be waiting for the next export.
   bool HasStreamAtLogLimit() const;
   void LiftLogLimit();
-  // A stream at its share refuses calls. After this call it accepts them and transmits none, so its
-  // guest stops for lack of completions. That suits a guest whose calls to all VMs share one queue.
+  uint64_t GetUnexportedLogLimit() const { return unexported_log_limit_; }
+  // A stream at its share refuses calls, until an acknowledgment or export. This call is for a
+  // guest whose calls to all VMs share one queue. A stream whose refusals would hold that queue for
+  // long is then paced: it accepts calls and transmits none until its next export, so its guest
+  // stops for lack of completions.
   void EnableLogLimitByPacing() { is_log_limit_by_pacing_ = true; }
   bool IsLogLimitByPacing() const { return is_log_limit_by_pacing_; }
-  // The unexported bytes at which a stream does the one or the other.
-  uint64_t GetRefusalLimit() const {
-    return is_log_limit_by_pacing_ ? UINT64_MAX : unexported_log_limit_;
-  }
-  uint64_t GetPacingLimit() const {
-    return is_log_limit_by_pacing_ ? unexported_log_limit_ : UINT64_MAX;
-  }
+  RefusalMonitor& GetRefusalMonitor() { return refusal_monitor_; }
 
   // Returns false if the input is malformed.
   bool ImportChanges(const wire::VmState& state);
@@ -164,6 +162,7 @@ class Endpoint {
   bool may_omit_unchanged_results_ = false;
   bool is_log_limit_by_pacing_ = false;
   uint64_t unexported_log_limit_ = UINT64_MAX;
+  RefusalMonitor refusal_monitor_;
   absl::flat_hash_map<VmId, Stream*> streams_by_remote_;
   std::vector<std::unique_ptr<Stream>> streams_;
   GonePeers gone_peers_;

@@ -23,6 +23,13 @@ constexpr size_t kBulkBytes = 4 * kMaxPacketBytes;
 constexpr size_t kMaxUnchargedGrowthBytes = 2 << 10;
 constexpr size_t kMaxSmallGrowthBytes = 32 << 10;
 
+// A stream need not wait for exports if its receiver acknowledges both its log and a full call
+// queue within the bound on a send's delay.
+constexpr Duration kMaxUnpacedLatency = 200ms;
+constexpr double kFastBytesPerSecond = 5 * RefusalMonitor::kQueueBytes;
+// A younger log may be one burst.
+constexpr Duration kMinLatencySample = 25ms;
+
 // Far above any host's limit. One more state cannot then overflow a log's 32-bit sizes.
 constexpr uint32_t kMaxImportedLogBytes = 256 << 20;
 
@@ -56,7 +63,7 @@ ResultCode Stream::CheckWritable(size_t payload_bytes) {
   const ChannelContext& context = endpoint_.GetContext();
   // A read takes little of the log, but a guest that takes no events keeps each result.
   if (log_.GetSizeBytes() < context.options.send_log_bytes &&
-      GetUnexportedOperationBytes() < endpoint_.GetRefusalLimit() &&
+      (GetUnexportedOperationBytes() < endpoint_.GetUnexportedLogLimit() || TryStartPacing()) &&
       log_.GetReadBytes() < context.options.GetMaxWindowBytes() &&
       (log_.IsEmpty() || ChargeGrowth(log_.GetGrowthBytes(payload_bytes)))) {
     return ResultCode::kOk;
@@ -65,9 +72,21 @@ ResultCode Stream::CheckWritable(size_t payload_bytes) {
   return ResultCode::kWouldBlock;
 }
 
+bool Stream::TryStartPacing() {
+  if (is_paced_ || !endpoint_.IsLogLimitByPacing()) return is_paced_;
+  const TimePoint now = endpoint_.GetContext().timers.Now();
+  // A log at its limit is not empty. By Little's law, its size and latency give its throughput.
+  const Duration latency = std::max(now - send_times_.GetOldest(), kMinLatencySample);
+  has_fast_receiver_ |= log_.GetSizeBytes() >= kFastBytesPerSecond * ToSeconds(latency);
+  is_paced_ = !has_fast_receiver_ || latency > kMaxUnpacedLatency || log_.GetReadBytes() > 0 ||
+              !endpoint_.GetRefusalMonitor().TryRefuseCall(now);
+  return is_paced_;
+}
+
 void Stream::Send(const Caller& caller, const Operation& operation, ByteSpan payload) {
   log_.Append(caller, operation, payload);
   sent_bytes_since_export_ += sizeof(LoggedOperation) + payload.size();
+  endpoint_.GetRefusalMonitor().OnCallAccepted(sizeof(LoggedOperation) + payload.size());
   send_times_.OnIssued(log_.GetLastAppended(), endpoint_.GetSliceTime());
   if (IsMutated(endpoint_.GetContext().mutation, Mutation::kAcknowledgeFromSendLog)) {
     endpoint_.GetHandler().OnOperationsEnded(route_, log_.GetOperations().last(1), ResultCode::kOk,
@@ -211,9 +230,12 @@ bool Stream::ApplyOperations(SequenceRange range, ByteSpan operations) {
 }
 
 uint32_t Stream::GetWindowBytes() const {
-  const uint64_t limit_bytes = endpoint_.GetPacingLimit();
-  if (limit_bytes != UINT64_MAX && GetPacedBytes() >= limit_bytes) return 0;
-  return std::min<uint64_t>(route_.link->GetStreamWindowBytes(), limit_bytes);
+  const uint32_t window_bytes = route_.link->GetStreamWindowBytes();
+  const uint64_t limit_bytes = endpoint_.GetUnexportedLogLimit();
+  if (limit_bytes == UINT64_MAX || !endpoint_.IsLogLimitByPacing()) return window_bytes;
+  // Only pacing limits the results of reads.
+  if (!is_paced_ && log_.GetReadBytes() == 0) return window_bytes;
+  return GetPacedBytes() >= limit_bytes ? 0 : std::min<uint64_t>(window_bytes, limit_bytes);
 }
 
 uint64_t Stream::GetPacedBytes() const {
@@ -333,6 +355,7 @@ void Stream::FailLog() {
 void Stream::ForgetExports() {
   exported_sequence_ = exported_version_ = exported_applied_ = 0;
   sent_bytes_since_export_ = log_.GetSizeBytes();
+  is_paced_ = has_fast_receiver_ = false;
 }
 
 uint64_t Stream::GetUnexportedOperationBytes() const {

@@ -66,7 +66,7 @@ class Stream {
   void Receive(const StreamFrame& frame, TimePoint now);
   // Applies the operations that are held behind one for which the handler returned kWouldBlock.
   void ResumeOperations();
-  // Sends the operations that Endpoint::GetPacingLimit no longer holds.
+  // Sends the operations that Endpoint::GetUnexportedLogLimit no longer holds.
   void ResumeTransmission();
   // The results that have arrived since then.
   uint64_t GetRecentResultBytes() const { return recent_result_bytes_; }
@@ -140,6 +140,8 @@ class Stream {
   bool ChargeGrowth(size_t size_bytes) const;
   // Returns false if the operation must wait, unapplied, for its sender to repeat it.
   bool HasRoomForResult(const Operation& operation) const;
+  // For a stream at the endpoint's limit. Returns false if it must refuse the call instead.
+  [[gnu::noinline]] bool TryStartPacing();
   // The route must have a link.
   uint32_t GetWindowBytes() const;
   bool HasReplyDue() const { return is_acknowledgment_due_ || results_.HasUntransmitted(); }
@@ -164,6 +166,9 @@ class Stream {
   bool has_gap_ = false;
   bool is_watched_ = false;
   bool is_blocked_ = false;
+  // Each holds until ForgetExports, since the limit itself changes the log's size and latency.
+  bool is_paced_ = false;
+  bool has_fast_receiver_ = false;
   bool is_remote_gone_ = false;
   // Whether lost_ranges_ comes from a timeout, and the newest operation follows it.
   bool is_timeout_probe_due_ = false;

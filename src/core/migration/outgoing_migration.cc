@@ -18,8 +18,6 @@ constexpr uint32_t kMaxInlineRoundsPerHost = 2;
 constexpr Duration kDirectoryCheckInterval = 2s;
 // A cut needs an intent that the directory has shown this recently.
 constexpr Duration kMaxIntentAge = 1s;
-// Twice what a native guest's own queues hold, so a guest with more is far behind its reads.
-constexpr uint64_t kMaxUnlimitedEventBytes = uint64_t{1} << 20;
 // FINAL's message, whose strings may reserve twice their size, and its encoding.
 constexpr uint64_t kMemoryBytesPerFinalByte = 3;
 
@@ -278,9 +276,7 @@ void OutgoingMigration::Converge(const RoundResult& round) {
       return;
     }
   }
-  if (round.event_bytes > std::max(kMaxUnlimitedEventBytes, round.max_access_bytes)) {
-    vm_->GetEndpoint().LimitResults(round.max_access_bytes);
-  }
+  precopy_->LimitResults(round);
   const Step step = convergence_.ChooseStep(round);
   const bool must_wait =
       step == Step::kCut && (!FitsHostBudget(round.guest_bytes + round.peer_bytes) ||

@@ -44,7 +44,8 @@ void Precopy::StartRound(RoundContent content) {
   if (content != RoundContent::kEveryPage) {
     // While the attempt is suspended, no later round would let a slowed stream continue.
     if (!attempt_.GetContext().is_suspended && attempt_.GetContext().directory.IsAvailable())
-      log_convergence_.OnRoundStarted(wire_bytes_);
+      log_convergence_.LimitLogs(wire_bytes_);
+    log_convergence_.OnExportProgress();
     wire::VmState state;
     vm_.GetDomain().ExportChanges(state);
     if (exports_events_) vm_.GetHypervisor().ExportEvents(state);
@@ -79,6 +80,12 @@ void Precopy::StartRound(RoundContent content) {
   if (!is_sweep_done_) attempt_.GetContext().scheduler.Dispatch();
 }
 
+void Precopy::OnStateAcknowledged() {
+  // FINAL is not a round.
+  if (is_in_round_) log_convergence_.OnExportProgress();
+  EndRoundIfAcknowledged();
+}
+
 uint64_t Precopy::GetRemainingBytes() const {
   const DirtyLog& log = GetDirtyLog();
   const uint64_t unsent_pages = round_count_ == 1 && !is_sweep_done_ ? page_count_ - cursor_ : 0;
@@ -95,6 +102,7 @@ bool Precopy::StartMappingRound(bool is_pause_due) {
 
 wire::VmState Precopy::ExportFinal() {
   CUTOVER_CHECK(has_sent_tables_);
+  log_convergence_.OnFinalExported();
   wire::VmState state;
   vm_.ExportFinal(state);
   if (sessions_) {

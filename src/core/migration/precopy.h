@@ -51,7 +51,8 @@ class Precopy final : private PageSource {
   // would only be sent twice. Tables that take several exports then go first, in rounds without
   // memory.
   void StartRound(RoundContent content);
-  void OnStateAcknowledged() { EndRoundIfAcknowledged(); }
+  void OnStateAcknowledged();
+  void LimitResults(const RoundResult& round) { log_convergence_.LimitResults(round); }
 
   bool ClearLinkForHandoff() { return attempt_.GetContext().scheduler.ClearLinkForHandoff(*this); }
 
@@ -110,7 +111,7 @@ class Precopy final : private PageSource {
   PrecopyListener& listener_;
   PageIndex page_count_;
   std::unique_ptr<MappingFence> mapping_fence_ = CreateMappingFence(attempt_, vm_);
-  LogConvergence log_convergence_{vm_.GetEndpoint()};
+  LogConvergence log_convergence_{attempt_, vm_.GetDomain()};
 
   uint32_t round_count_ = 0;
   RoundContent content_ = RoundContent::kEveryPage;
