@@ -6,6 +6,7 @@ import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import grpc
 import pytest
@@ -29,6 +30,10 @@ UNUSABLE_CERTIFICATES = {
     "p521": ({"key_type": "ec -pkeyopt ec_paramgen_curve:P-521"}, "fails a test handshake"),
     "refused_by_etcd": ({"extension": "nsCertType=critical,client,server"}, "etcd would refuse"),
     "sha224": ({"digest": "sha224"}, "etcd would refuse"),
+    **{name: ({"issuer": issuer}, "etcd would refuse") for name, issuer in {
+        "pss_issuer": ("rsa-pss", "-sigopt rsa_pss_saltlen:digest"),
+        "pss_salt": ("rsa", "-sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:max"),
+        "brainpool_issuer": ("ec -pkeyopt ec_paramgen_curve:brainpoolP256r1", "")}.items()},
     "compressed_point": ({"is_point_compressed": True}, "etcd would refuse"),
 }
 
@@ -36,8 +41,17 @@ UNUSABLE_CERTIFICATES = {
 def issue_certificate(cluster, stem, names=HOST_NAMES, common_name="r0h0", day_count=90,
                       usage="serverAuth,clientAuth", key_type="ec -pkeyopt ec_paramgen_curve:P-256",
                       extension="keyUsage=digitalSignature", digest="sha256",
-                      is_point_compressed=False):
-    """Write STEM.key and STEM.crt, signed by the cluster's CA."""
+                      is_point_compressed=False, issuer=None):
+    """Write STEM.key and STEM.crt, signed by the cluster's CA.
+
+    `issuer` is the key type and the signing options of an intermediate CA, if there is one.
+    """
+    authority, signing_options = cluster.directory / "ca", []
+    if issuer:
+        run_program(["openssl", "req", "-x509", "-newkey", *issuer[0].split(), "-noenc", "-subj",
+                     "/CN=issuer", "-CA", f"{authority}.crt", "-CAkey", f"{authority}.key",
+                     "-keyout", f"{stem}-issuer.key", "-out", f"{stem}-issuer.crt"])
+        authority, signing_options = f"{stem}-issuer", issuer[1].split()
     key_options = ["-newkey", *key_type.split()]
     if is_point_compressed:
         key_pem = run_program(["openssl", "ecparam", "-genkey", "-name", "prime256v1"]).stdout
@@ -46,10 +60,13 @@ def issue_certificate(cluster, stem, names=HOST_NAMES, common_name="r0h0", day_c
         key_options = ["-key", f"{stem}.pem"]
     run_program(["openssl", "req", "-x509", *key_options, "-noenc",
                  f"-{digest}", "-days", day_count, "-subj", f"/CN={common_name}",
-                 "-CA", cluster.directory / "ca.crt", "-CAkey", cluster.directory / "ca.key",
+                 "-CA", f"{authority}.crt", "-CAkey", f"{authority}.key", *signing_options,
                  "-addext", "basicConstraints=CA:FALSE", "-addext", f"extendedKeyUsage={usage}",
                  "-addext", f"subjectAltName={names}", "-addext", extension,
                  "-keyout", f"{stem}.key", "-out", f"{stem}.crt"])
+    if issuer:
+        with open(f"{stem}.crt", "a") as chain:
+            chain.write(Path(f"{authority}.crt").read_text())
 
 
 def set_directory_keys(cluster, **paths):

@@ -9,7 +9,7 @@ from command_checks import find_command_violations
 from console_checks import find_console_violations
 from history import (Call, Command, Failure, Fault, FinalState, Migration, Observation,
                      format_client_node, group_by)
-from listing_checks import find_listing_violations
+from listing_checks import find_listing_violations, get_record_erasure_times
 from notification_checks import find_notification_violations
 
 PEER_LOSS_ERRORS = ("outcome_unknown", "remote_gone")
@@ -45,11 +45,6 @@ def get_erasure_time(history, observations):
                default=math.inf)
 
 
-def list_unrecorded_vms(history):
-    """Return the lost VMs whose record a restore may have erased."""
-    return get_loss_reports(history).keys() if history.list_restores() else set()
-
-
 def get_kills(history, report, kind):
     """Return the faults of `kind` on the hosts of the lost VM in `report`, up to that report."""
     return [fault for fault in history.select(Fault)
@@ -78,20 +73,21 @@ def find_reply_violations(history):
                   for vm in get_loss_reports(history)}
     killed_nodes = {fault.nodes[0] for fault in history.select(Fault)
                     if fault.kind == "client_kill"}
-    unrecorded_vms = list_unrecorded_vms(history)
+    erasure_times = get_record_erasure_times(history)
     for call in history.select(Call):
         if call.error == "client_killed" and format_client_node(call.client) in killed_nodes:
             continue
         if call.reply is None:
             yield "unanswered_call", call
         elif call.error == "vm_lost" or (call.error == "vm_destroyed"
-                                         and call.vm in unrecorded_vms):
+                                         and call.end > erasure_times[call.vm]):
             if call.end < loss_times.get(call.vm, math.inf):
                 yield "false_vm_lost", call
         elif not call.is_expected and not (
                 call.end > loss_times.get(call.peer, math.inf) and is_peer_loss_reply(call)
-                or call.error == "unknown_vm" and call.end > loss_times.get(
-                    unrecorded_vms and call.request.get("remote") or None, math.inf)):
+                or call.error == "unknown_vm" and call.end > max(
+                    loss_times.get(call.request.get("remote"), math.inf),
+                    erasure_times[call.request.get("remote")])):
             yield "unexpected_reply", call
 
 
@@ -148,12 +144,12 @@ def find_ownership_violations(history):
 def find_migration_violations(history):
     owners = {(item.vm, item.epoch): item for item in history.select(Observation)
               if item.state == "running"}
-    unrecorded_vms = list_unrecorded_vms(history)
+    erasure_times = get_record_erasure_times(history)
     for migration in history.select(Migration):
         has_moved = migration.result.get("moved", False)
         attempt = migration.result.get("attempt") or {}
         owner = owners.get((migration.vm, attempt.get("destination_epoch")))
-        if migration.exit_status == 2 and migration.vm in unrecorded_vms:
+        if migration.exit_status == 2 and migration.end > erasure_times[migration.vm]:
             continue
         if migration.exit_status != (0 if has_moved else 1):
             yield "wrong_exit_status", migration
@@ -163,10 +159,30 @@ def find_migration_violations(history):
             yield "aborted_attempt_ran", migration, owner
 
 
+def may_hold_vm(history, host, report):
+    """Return whether the VM of `report` may have reached `host` since it was last seen alive."""
+    last = max((item for item in history.select(Observation) if item.vm == report.vm
+                and item.state != "lost" and item.end < report.start),
+               key=lambda item: item.start, default=None)
+    if last is None:
+        return True
+    # None stands for any host.
+    moves = {item.destination for item in history.select(Migration) if item.vm == report.vm
+             and item.start < report.end and (item.end > last.start or not item.result)}
+    hosts = {last.host, last.destination or last.host, *moves}
+    is_drained = any(
+        item.arguments[0] == "drain" and hosts & set(item.arguments) and item.start < report.end
+        for item in history.select(Command)) or any(
+        fault.detail == "SIGTERM" and fault.nodes[0] in hosts and fault.start < report.end
+        for fault in history.select(Fault))
+    return is_drained or bool(hosts & {host, None})
+
+
 def is_destroyed_or_killed(history, report, alive_time):
     """A backup's record does not name the host that last ran the VM, nor show its destroy."""
     return any(fault.kind == "kill" and not fault.nodes[0].startswith("etcd")
                and alive_time < fault.end and fault.start < report.end
+               and may_hold_vm(history, fault.nodes[0], report)
                for fault in history.select(Fault)) or any(
         command.arguments == ["vm", "destroy", report.vm] and command.start < report.end
         for command in history.select(Command))
@@ -212,7 +228,8 @@ def find_final_state_violations(history):
         yield ("no_final_state",)
     # find_command_violations checks the VMs that operators destroy.
     observed_names = {item.vm for item in history.select(Observation)} - {
-        command.vm for command in history.select(Command)} - list_unrecorded_vms(history)
+        command.vm for command in history.select(Command)} - {
+        vm for vm, time in get_record_erasure_times(history).items() if time < math.inf}
     for state in history.select(FinalState):
         if not is_settled(state):
             yield "unsettled_final_state", state

@@ -9,7 +9,7 @@ import math
 from dataclasses import dataclass, replace
 from typing import Callable
 
-from history import Command, Fault, FinalState, Observation, Reading, Setup, group_by
+from history import Command, Fault, FinalState, Listing, Observation, Reading, Setup, group_by
 
 EVIDENCE_COUNT = 8
 # The id of a drain that no reply or reading has named.
@@ -139,21 +139,48 @@ def model_host_reading(reading, host):
     return lambda state: [state] if is_expected(state) else []
 
 
+def list_open_periods(history):
+    """Return the start and end of each period with no restore and no recovery from one."""
+    restores = sorted(history.list_restores(), key=lambda item: item.start)
+    starts = [-math.inf] + [
+        min((item.end for item in history.select(Listing)
+             if item.start > restore.end and item.exit_status == 0), default=math.inf)
+        for restore in restores]
+    ends = [*(item.start for item in restores), math.inf]
+    return [(start, end) for start, end in zip(starts, ends) if start < end]
+
+
+def list_restored_states(drain_ids, readings):
+    limits = {0, *(item.value["max_in_flight"] for item in readings
+                   if item.subject == "drain" and item.value)}
+    return [HostState(), HostState(True), *(
+        HostState(True, drain_id, is_paused, limit) for drain_id in {UNSEEN_ID, *drain_ids}
+        for is_paused in (False, True) for limit in limits)]
+
+
+def find_period_violations(history, host, start, end):
+    commands = [item if start < item.start and item.end < end
+                else replace(item, exit_status=1, result=None) for item in history.select(Command)
+                if item.start < end and (start < item.end or not item.is_definite)]
+    readings = [item for item in history.select(Reading) if start < item.start and item.end < end]
+    drain_ids = {item.value["id"] for item in readings if item.subject == "drain" and item.value
+                 } | {item.result["id"] for item in commands
+                      if item.arguments[:2] == ["drain", host] and item.result}
+    operations = [Operation(item, model_host_reading(item, host)) for item in readings] + [
+        Operation(item, apply, item.is_definite) for item in commands
+        if (apply := model_host_command(item, host, drain_ids))]
+    states = [HostState()] if start == -math.inf else list_restored_states(drain_ids, readings)
+    operations.append(Operation(Reading("initial state", None, -math.inf, -math.inf),
+                                lambda _: states))
+    if evidence := find_contradiction(operations, None):
+        yield "drain_not_linearizable", *evidence
+
+
 def find_drain_violations(history):
-    """P6 does not hold across a restore, which also reverts drains."""
-    restore_time = min((item.start for item in history.list_restores()), default=math.inf)
-    commands = [item if item.end < restore_time else replace(item, exit_status=1, result=None)
-                for item in history.select(Command) if item.start < restore_time]
-    readings = [item for item in history.select(Reading) if item.end < restore_time]
-    for host in (setup.drained_host for setup in history.select(Setup)):
-        drain_ids = {item.value["id"] for item in readings if item.subject == "drain" and item.value
-                     } | {item.result["id"] for item in commands
-                          if item.arguments[:2] == ["drain", host] and item.result}
-        operations = [Operation(item, model_host_reading(item, host)) for item in readings] + [
-            Operation(item, apply, item.is_definite) for item in commands
-            if (apply := model_host_command(item, host, drain_ids))]
-        if evidence := find_contradiction(operations, HostState()):
-            yield "drain_not_linearizable", *evidence
+    """P6 does not hold across a restore, which also reverts drains, but holds again after it."""
+    for setup in history.select(Setup):
+        for start, end in list_open_periods(history):
+            yield from find_period_violations(history, setup.drained_host, start, end)
 
 
 def model_vm_command(command):
@@ -193,7 +220,7 @@ def find_vm_violations(history):
             Operation(item, lambda state, item=item: [state] * is_location(state, item.host,
                                                                            item.state))
             for item in observations[vm] if item.state in RESTING_STATES]
-        operations += [Operation(item, lambda state: [REVIVED] * (state == DESTROYED), False)
+        operations += [Operation(item, lambda state: [state] + [REVIVED] * (state == DESTROYED))
                        for item in history.list_restores()]
         for final_state in history.select(FinalState):
             if all(item["name"] != vm for item in final_state.vms):

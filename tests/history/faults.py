@@ -141,9 +141,9 @@ def delay_fence(run, rng, host):
 
 @contextlib.contextmanager
 def stop_process(run, node):
-    """Stop `node` with the runners of its native guests, as a pause of its machine does."""
+    """Stop `node`, and every second time its runners too, as a pause of its machine does."""
     run.cluster.send_signal(node, signal.SIGSTOP)
-    runners = list_runners(run.cluster.get_pid(node))
+    runners = list_runners(run.cluster.get_pid(node)) if next(run.pause_counter) % 2 else []
     signal_runners(runners, signal.SIGSTOP)
     try:
         yield

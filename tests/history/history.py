@@ -179,6 +179,15 @@ class Fault:
 
 
 @dataclass
+class Backup:
+    """One backup of etcd. `name` is the `detail` of each fault that restores it."""
+
+    name: str
+    start: float
+    end: float
+
+
+@dataclass
 class Procedure:
     """One finished function of procedures.py."""
 
@@ -205,7 +214,7 @@ class FinalState:
 
 EVENT_TYPES = {event_type.__name__: event_type
                for event_type in (Call, Observation, Listing, Migration, Command, Reading, LateCopy,
-                                  Setup, Console, Fault, Procedure, Failure, FinalState)}
+                                  Setup, Console, Fault, Backup, Procedure, Failure, FinalState)}
 
 
 class History:

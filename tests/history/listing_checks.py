@@ -1,13 +1,39 @@
 """`vm list` never hangs, fails only during a fault, and omits no VM."""
 
+import collections
 import math
 
-from history import Command, Fault, Listing, Observation
+from history import Backup, Command, Fault, Listing, Observation, group_by
 
 # A host may take this long to reconnect to etcd after a fault.
 RECONNECTION_SECONDS = 5
 # The directory opens 8 s after the hosts have begun a generation.
 RECOVERY_SECONDS = 15
+# For an etcd member with no fault.
+MAX_MEMBER_LAG_SECONDS = 1
+
+
+def get_backup_time(history, restore):
+    """Return a time before which each write is in the backup of `restore`. Its member may lag."""
+    backup = next(item for item in history.select(Backup) if item.name == restore.detail)
+    backup_time = backup.start
+    for fault in sorted(history.select(Fault), key=lambda item: -item.end):
+        if (any(node.startswith("etcd") for node in fault.nodes)
+                and backup_time < fault.end + RECONNECTION_SECONDS):
+            backup_time = min(backup_time, fault.start)
+    return backup_time - MAX_MEMBER_LAG_SECONDS
+
+
+def get_record_erasure_times(history):
+    """Return, for each lost VM, when the first restore began whose backup may lack its record."""
+    backup_times = {item.start: get_backup_time(history, item) for item in history.list_restores()}
+    erasure_times = collections.defaultdict(lambda: math.inf)
+    for vm, items in group_by(history.select(Observation), lambda item: item.vm).items():
+        if any(item.state == "lost" for item in items):
+            listed_time = min((item.end for item in items if item.host), default=math.inf)
+            erasure_times[vm] = min((start for start, backup_time in backup_times.items()
+                                     if backup_time < listed_time), default=math.inf)
+    return erasure_times
 
 
 def find_listing_violations(history):
@@ -22,11 +48,10 @@ def find_listing_violations(history):
                 for fault in faults):
             yield "listing_failed", item
     # A restore may erase the record of a lost VM. find_loss_violations checks that loss.
-    restore_time = min((item.start for item in history.list_restores()), default=math.inf)
-    lost_names = {item.vm for item in history.select(Observation) if item.state == "lost"}
+    erasure_times = get_record_erasure_times(history)
     for omission in find_omissions([item for item in listings if item.exit_status == 0],
                                    history.select(Command)):
-        if omission.end < restore_time or omission.names[0] not in lost_names:
+        if omission.end < erasure_times[omission.names[0]]:
             yield "vm_not_listed", omission
 
 

@@ -10,6 +10,8 @@ from history import Call, Fault, group_by
 CLOSE_OPS = ("close", "rebind")
 # The ports of an unconfirmed reply are pending again after 5 s.
 REDELIVERY_SECONDS = 6
+# A killed client takes no notification that is sent in this last part of its interval.
+UNAFFECTED_SECONDS = 4
 
 
 def list_redeliveries(history):
@@ -27,12 +29,19 @@ def list_redeliveries(history):
     return redeliveries
 
 
+def select_takes(takes, redeliveries):
+    """Return those of `takes` that overlap none of `redeliveries`."""
+    return [take for take in takes
+            if not any(item.start < take.end and take.start < item.end for item in redeliveries)]
+
+
 def find_notification_violations(history):
     calls = sorted(history.select(Call), key=lambda call: call.start)
     redeliveries = list_redeliveries(history)
-    takes = group_by((call for call in calls if call.op == "take_pending" and call.is_ok
-                      and not any(item.start < call.end and call.start < item.end
-                                  for item in redeliveries[call.vm])), lambda call: call.vm)
+    all_takes = group_by((call for call in calls if call.op == "take_pending" and call.is_ok),
+                         lambda call: call.vm)
+    takes = collections.defaultdict(list, {vm: select_takes(items, redeliveries[vm])
+                                           for vm, items in all_takes.items()})
     causes, controls, reports = (collections.defaultdict(list) for _ in range(3))
     for call in calls:
         if call.op == "take_pending" and call.is_ok:
@@ -48,6 +57,13 @@ def find_notification_violations(history):
             controls[call.vm, call.request["port"]].append(call)
     for key in sorted({*causes, *reports}):
         yield from find_lost_notifications(causes[key], controls[key], reports[key], takes[key[0]])
+        for item in redeliveries[key[0]]:
+            late_causes = [cause for cause in causes[key]
+                           if item.end - UNAFFECTED_SECONDS < cause.start < item.end]
+            if late_causes:
+                others = [other for other in redeliveries[key[0]] if other is not item]
+                yield from find_lost_notifications(late_causes, controls[key], reports[key],
+                                                   select_takes(all_takes[key[0]], others))
         yield from find_spurious_notifications(
             sorted(causes[key] + redeliveries[key[0]], key=lambda call: call.start), reports[key])
         yield from find_masked_deliveries(controls[key], reports[key])

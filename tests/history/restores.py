@@ -3,7 +3,7 @@
 import contextlib
 import subprocess
 
-from history import record_fault
+from history import Backup, record_fault
 from test_directory_recovery import erase_disk, restore_backup, run_etcdctl
 
 
@@ -24,9 +24,11 @@ def record_restore(run, backup):
 def save_backup(run, member):
     """Return the backup's path, or None if `member` did not give one."""
     path = run.cluster.directory / f"backup{next(run.id_counter)}"
+    start = run.history.get_time()
     with contextlib.suppress(subprocess.TimeoutExpired):
         run_etcdctl(run.cluster, member, "--command-timeout=5s", "snapshot", "save", path,
                     expected_status=None)
+    run.history.add(Backup(path.name, start, run.history.get_time()))
     return path if path.exists() else None
 
 

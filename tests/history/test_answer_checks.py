@@ -3,14 +3,15 @@
 import pytest
 
 from checks import find_violations
-from history import Console, Fault, FinalState, History, Migration, Observation
+from history import (Backup, Call, Console, Fault, FinalState, History, Listing, Migration,
+                     Observation, Reading, Setup)
 from test_command_checks import make_command
 
 CORDON, UNCORDON = make_command(1, "host cordon h"), make_command(1, "host uncordon h")
 SAFE = make_command(1, "host list h", [{"safe_to_reboot": True}])
 ADMISSION = Migration("v", "h", 0, {"moved": True, "host": "h", "epoch": 2}, 3, 3.1)
 REFUSAL = Migration("v", "h", 1, {"host": "a", "epoch": 1, "reason": "h is cordoned"}, 3, 3.1)
-RESTORE = Fault("restore", ["etcd0"], 2, 2.5)
+RESTORE = Fault("restore", ["etcd0"], 2, 2.5, detail="empty")
 
 
 def make_observation(start, vm, host, epoch=1, state="running"):
@@ -34,13 +35,23 @@ def make_consoles(*lines, **fields):
 
 def find_checks(events):
     vms = [{"name": event.vm, "state": "lost"} for event in events if type(event) is Observation]
-    return [violation.check
-            for violation in find_violations(History([*events, FinalState([], vms)]))]
+    return [violation.check for violation in find_violations(
+        History([Backup("empty", 0, 0), *events, FinalState([], vms)]))]
 
 
 STALE_LOSS = [make_observation(1, "v", "a", 2), RESTORE, make_observation(2.2, "v", "b", 1, "lost")]
+EARLY_LOSS = [make_observation(1, "v", "a"), Fault("kill", ["a"], 1.2, 1.5, 1.3),
+              make_observation(1.6, "v", "a", 1, "lost")]
+LATE_RESTORE = [Backup("full", 5, 5.1), Fault("restore", ["etcd0"], 6, 7, detail="full")]
+
+
+def make_destroyed_call(start):
+    return Call(1, "v", {"op": "take_pending"}, {"ok": False, "error": "vm_destroyed"}, start,
+                start + 0.1)
+
 
 GOOD_HISTORIES = {
+    "record_erased": [*EARLY_LOSS, RESTORE, make_destroyed_call(9)],
     "uncordoned": [CORDON, make_command(2, "host uncordon h"), ADMISSION],
     "unknown_uncordon": [make_command(0, "host uncordon h", exit_status=1), CORDON, ADMISSION],
     "unknown_cordon": [make_command(1, "host cordon h", exit_status=1), ADMISSION],
@@ -73,7 +84,18 @@ BAD_HISTORIES = {
     "epoch_decreased": [[make_observation(1, "v", "b", 2), REFUSAL],
                         [make_observation(1, "v", "b", 2), RESTORE, make_observation(3, "v", "a")],
                         [*STALE_LOSS[:2], make_observation(2.2, "v", "b")]],
-    "unexplained_loss": [STALE_LOSS, [*STALE_LOSS, Fault("safe_reboot", ["a"], 1.5, 4, 1.6)],
+    "unexpected_reply": [[*EARLY_LOSS, make_destroyed_call(1.8), RESTORE],
+                         [*EARLY_LOSS, *LATE_RESTORE, make_destroyed_call(9)]],
+    "drain_not_linearizable": [[Setup("h", []), RESTORE, Listing([], 0, 3, 3.1),
+                                make_command(4, "host cordon h"),
+                                Reading("hosts", {"cordoned": [], "fenced": []}, 5, 5.1)]],
+    "vm_not_listed": [[*EARLY_LOSS, Listing(["v"], 0, 2, 2.1), *LATE_RESTORE,
+                       Listing([], 0, 9, 9.1)]],
+    "vm_not_linearizable": [[RESTORE, make_command(3, "vm create v --host a"),
+                             make_command(4, "vm destroy v"), Fault("kill", ["a"], 4.5, 4.8, 4.6),
+                             make_observation(5, "v", "a", 1, "lost")]],
+    "unexplained_loss": [[*STALE_LOSS, Fault("kill", ["c"], 1.5, 4, 1.6)],
+                         STALE_LOSS, [*STALE_LOSS, Fault("safe_reboot", ["a"], 1.5, 4, 1.6)],
                          [Fault("kill", ["a"], 1, 2, 1.1), make_observation(3, "v", "a"),
                           make_observation(4, "v", "a", state="lost")]],
     "console_line_lost_or_repeated": [make_consoles("1 sent 7", "1 sent 7"),

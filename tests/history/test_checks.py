@@ -96,6 +96,8 @@ GOOD_HISTORIES = {
 }
 
 BAD_HISTORIES = [
+    ("lost_notification", [*CLIENT_KILL, make_notify(5), make_take(6), make_notify(7),
+                           make_take(9, 1)]),
     ("lost_notification", [*CLIENT_KILL, make_notify(1.5), make_take(3), make_take(9)]),
     ("lost_notification", [Fault("client_pause", ["client1"], 1, 2, detail="a"), make_notify(1.5),
                            make_take(3), make_take(4, 1)]),

@@ -76,31 +76,58 @@ absl::Status CheckEtcdClientCertificate(X509& certificate) {
   return absl::OkStatus();
 }
 
-// Go, in which etcd is written, knows fewer digests and forms of a key than OpenSSL does.
-absl::Status CheckEtcdAlgorithms(X509& certificate) {
+// Go, in which etcd is written, knows fewer signatures and keys than OpenSSL does.
+bool CanEtcdVerifySignature(X509& certificate) {
   int digest = NID_undef;
   int algorithm = NID_undef;
-  X509_get_signature_info(&certificate, &digest, &algorithm, nullptr, nullptr);
-  if (digest != NID_sha256 && digest != NID_sha384 && digest != NID_sha512 &&
-      algorithm != NID_ED25519 && X509_self_signed(&certificate, 0) != 1) {
-    return absl::InvalidArgumentError(
-        "etcd would refuse the chain: a signature is not SHA-256, SHA-384, SHA-512 or Ed25519");
-  }
+  uint32_t flags = 0;
+  X509_get_signature_info(&certificate, &digest, &algorithm, nullptr, &flags);
+  // The flag says that the salt is as long as the digest.
+  if (algorithm == NID_rsassaPss && (flags & X509_SIG_INFO_TLS) == 0) return false;
+  return digest == NID_sha256 || digest == NID_sha384 || digest == NID_sha512 ||
+         algorithm == NID_ED25519;
+}
+
+bool CanEtcdUseKey(X509& certificate) {
   const unsigned char* point = nullptr;
   int point_size = 0;
-  X509_ALGOR* key_algorithm = nullptr;
-  X509_PUBKEY_get0_param(nullptr, &point, &point_size, &key_algorithm,
+  X509_ALGOR* algorithm = nullptr;
+  X509_PUBKEY_get0_param(nullptr, &point, &point_size, &algorithm,
                          X509_get_X509_PUBKEY(&certificate));
-  const ASN1_OBJECT* key_type = nullptr;
+  const ASN1_OBJECT* type_object = nullptr;
   int parameter_type = V_ASN1_UNDEF;
-  X509_ALGOR_get0(&key_type, &parameter_type, nullptr, key_algorithm);
-  if (OBJ_obj2nid(key_type) == NID_X9_62_id_ecPublicKey &&
-      (parameter_type != V_ASN1_OBJECT || point_size == 0 ||
-       *point != POINT_CONVERSION_UNCOMPRESSED)) {
-    return absl::InvalidArgumentError(
-        "etcd would refuse the chain: an EC key has a compressed point or no named curve");
+  const void* parameter = nullptr;
+  X509_ALGOR_get0(&type_object, &parameter_type, &parameter, algorithm);
+  const int type = OBJ_obj2nid(type_object);
+  if (type != NID_X9_62_id_ecPublicKey) return type == NID_rsaEncryption || type == NID_ED25519;
+  if (parameter_type != V_ASN1_OBJECT || point_size == 0) return false;
+  const int curve = OBJ_obj2nid(static_cast<const ASN1_OBJECT*>(parameter));
+  return *point == POINT_CONVERSION_UNCOMPRESSED &&
+         (curve == NID_X9_62_prime256v1 || curve == NID_secp384r1 || curve == NID_secp521r1);
+}
+
+// Checks `chain`, and the key of its issuer if `ca_pem` has that.
+absl::Status CheckEtcdAlgorithms(const std::vector<OpenSslPtr<X509>>& chain,
+                                 const std::string& ca_pem) {
+  bool has_usable_keys = true;
+  for (const OpenSslPtr<X509>& certificate : chain) {
+    has_usable_keys &= CanEtcdUseKey(*certificate);
+    if (X509_self_signed(certificate.get(), 0) != 1 && !CanEtcdVerifySignature(*certificate)) {
+      return absl::InvalidArgumentError(
+          "etcd would refuse the chain: a signature must use Ed25519, SHA-256, SHA-384 or SHA-512, "
+          "and a PSS salt must be as long as its digest");
+    }
   }
-  return absl::OkStatus();
+  const auto authorities = ParseCertificates(ca_pem);
+  CUTOVER_RETURN_IF_ERROR(authorities.status());
+  for (const OpenSslPtr<X509>& authority : *authorities) {
+    if (X509_check_issued(authority.get(), chain.back().get()) == X509_V_OK)
+      has_usable_keys &= CanEtcdUseKey(*authority);
+  }
+  if (has_usable_keys) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "etcd would refuse the chain: a key must be plain RSA, Ed25519, or an uncompressed point on "
+      "the named curve P-256, P-384 or P-521");
 }
 
 absl::StatusOr<Credentials> ReadCredentials(const CredentialFiles& files) {
@@ -160,9 +187,8 @@ absl::Status ValidateEtcdCredentials(Credentials& candidate, const Credentials* 
   CUTOVER_RETURN_IF_ERROR(chain.status());
   const std::filesystem::path path = candidate.files.value_or(CredentialFiles()).certificate_file;
   CUTOVER_RETURN_IF_ERROR(AddPath(path, CheckEtcdClientCertificate(*chain->certificates.front())));
-  for (const OpenSslPtr<X509>& certificate : chain->certificates) {
-    CUTOVER_RETURN_IF_ERROR(AddPath(path, CheckEtcdAlgorithms(*certificate)));
-  }
+  CUTOVER_RETURN_IF_ERROR(
+      AddPath(path, CheckEtcdAlgorithms(chain->certificates, candidate.ca_pem)));
   if (chain->verified.ok()) {
     candidate.expiry = chain->verified->expiry;
     return absl::OkStatus();

@@ -96,7 +96,7 @@ TEST_P(SlowSourceTest, PagesYieldToChannels) {
   EXPECT_EQ(report.migrations.aborted, 0);
   EXPECT_LT(report.peer_latency_ms.p99, jitter_ms + 40);
   // This bounds the excess of the open bug below.
-  const int excess_ms = jitter_ms == kHeavyJitterMs ? 2 * jitter_ms : 0;
+  const int excess_ms = jitter_ms == kHeavyJitterMs && megabits == 300 ? 5 : 0;
   EXPECT_LT(report.peer_latency_ms.max, GetLatencyLimitMs(jitter_ms) + excess_ms);
 }
 

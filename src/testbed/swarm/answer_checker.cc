@@ -85,7 +85,11 @@ std::set<std::string> AnswerChecker::ListLostVms() const {
 std::set<std::string> AnswerChecker::ListGoneVms() const {
   std::set<std::string> names;
   for (uint64_t id = 1; id <= testbed_.GetVmCount(); ++id) {
-    if (losses_.IsGone(VmId{id})) names.insert(testbed_.GetNameOfVm(VmId{id}));
+    const VmView view = world_.ReadVm(VmId{id}).value_or(VmView());
+    // Only a restore turns a destroyed VM into a lost one.
+    const bool may_be_lost = restore_count_ > 0 || view.record.was_lost() ||
+                             view.record.state() != records::VmRecord::DESTROYED;
+    if (losses_.IsGone(VmId{id}) && may_be_lost) names.insert(testbed_.GetNameOfVm(VmId{id}));
   }
   return names;
 }

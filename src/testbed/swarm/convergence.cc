@@ -35,12 +35,13 @@ Blocker FindUnsettledVm(Testbed& testbed, const LossOracle& losses, std::span<co
     if (testbed.GetHost(index).IsDead()) continue;
     if (Blocker blocker = FindUnsettledHost(testbed.GetHost(index), owners)) return blocker;
   }
+  const bool is_restored = testbed.GetWorld().GetDirectory().GetRestoreCount() > 0;
   for (const VmId vm : vms) {
     const std::optional<VmView> stored = testbed.GetWorld().ReadVm(vm);
     const VmView view = stored.value_or(VmView());
     const VirtualHost* owner = owners[vm];
     // A restore may erase the record of a VM that is gone, and must not revive it.
-    const bool is_recorded_as_gone = owner == nullptr && (!stored || view.IsGone());
+    const bool is_recorded_as_gone = owner == nullptr && (stored ? view.IsGone() : is_restored);
     const bool is_recorded_at_owner =
         owner != nullptr && !view.IsInHandoff() &&
         owner->GetRef().IsSameIncarnation(HostRef::FromProto(view.record.owner()));
