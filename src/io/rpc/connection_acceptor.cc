@@ -32,11 +32,17 @@ std::string DescribeAcceptError(int error_number) {
 }  // namespace
 
 ConnectionAcceptor::ConnectionAcceptor(FileDescriptor listener, MemoryAccount& memory,
-                                       std::function<void(int)> on_accepted)
+                                       std::function<void(int)> on_accepted,
+                                       std::function<void(ConnectionBudget::Task)> budget_executor)
     : listener_(std::move(listener)),
       on_accepted_(std::move(on_accepted)),
-      budget_(std::make_shared<ConnectionBudget>(
-          memory, [this](ConnectionBudget::Task task) { thread_.Post(std::move(task)); })),
+      budget_executor_(std::move(budget_executor)),
+      budget_(std::make_shared<ConnectionBudget>(memory,
+                                                 [this](ConnectionBudget::Task task) {
+                                                   thread_.Post([this, task = std::move(task)] {
+                                                     budget_executor_(task);
+                                                   });
+                                                 })),
       watch_(thread_.GetLoop(), listener_.Get(), [this] { AcceptConnection(); }),
       resume_timer_(thread_.GetLoop().GetTimers(), [this] {
         watch_.SetEvents(EPOLLIN);

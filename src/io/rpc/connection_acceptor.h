@@ -15,8 +15,10 @@ namespace cutover {
 class ConnectionAcceptor {
  public:
   // `on_accepted` runs on the acceptor's thread, and owns the non-blocking socket that it is given.
+  // `budget_executor` is called on that thread too, with the tasks of the ConnectionBudget.
   ConnectionAcceptor(FileDescriptor listener, MemoryAccount& memory,
-                     std::function<void(int socket)> on_accepted);
+                     std::function<void(int socket)> on_accepted,
+                     std::function<void(ConnectionBudget::Task)> budget_executor);
   ConnectionAcceptor(const ConnectionAcceptor&) = delete;
   ConnectionAcceptor& operator=(const ConnectionAcceptor&) = delete;
   ~ConnectionAcceptor();
@@ -32,6 +34,7 @@ class ConnectionAcceptor {
 
   FileDescriptor listener_;
   std::function<void(int)> on_accepted_;
+  std::function<void(ConnectionBudget::Task)> budget_executor_;
   std::shared_ptr<ConnectionBudget> budget_;
   // Accepted, and not yet admitted. Negative if there is none.
   int waiting_socket_ = -1;

@@ -25,7 +25,7 @@ constexpr uint64_t kEssentialInputBytes = 3 * kMiB;
 constexpr Duration kEssentialInputInterval = 100ms;
 // One request of the largest size, with its HTTP/2 and TLS framing.
 constexpr uint64_t kMaxFramedRequestBytes = kMaxRequestBytes + (256 * kKiB);
-// What may be in flight for calls that have ended, or that the server's thread has yet to accept.
+// What may be in flight for calls that have ended, or that gRPC has yet to parse.
 constexpr uint64_t kMaxUnattributedBytes = 8 * kMiB;
 
 // Gives gRPC's URI and SocketAddress::ToString the same form: no brackets, zone or IPv4 mapping.
@@ -55,7 +55,8 @@ struct ConnectionBudget::Connection {
   bool HasOversizedRequest() const {
     return incomplete_bytes > GetMaxRequestBytes() + kMaxUnattributedBytes;
   }
-  void ClampIncompleteBytes() {
+  void OnCallEvent() {
+    ++event_count;
     incomplete_bytes = std::min(incomplete_bytes, GetMaxRequestBytes());
   }
 
@@ -65,7 +66,13 @@ struct ConnectionBudget::Connection {
   // That of its last call, and empty before the first.
   std::string client_name;
   // One for each call in progress.
-  std::list<Task> refusals;
+  std::list<Refusal> refusals;
+  // Those of the calls that may send more: streams, and the others until their request is complete.
+  size_t sender_count = 0;
+  // True if there have been two senders at once since `sender_count` was 0.
+  bool has_overlapping_senders = false;
+  // Counts the starts and ends of its calls, and their requests.
+  uint64_t event_count = 0;
   // What it has received since its last complete request.
   uint64_t incomplete_bytes = 0;
   bool is_refusal_queued = false;
@@ -73,7 +80,7 @@ struct ConnectionBudget::Connection {
 
 ConnectionBudget::CallRecord::CallRecord(std::shared_ptr<ConnectionBudget> budget,
                                          const std::string& peer_uri, const CallInfo& info,
-                                         Task refuse_request)
+                                         Refusal refuse_request)
     : budget_(std::move(budget)) {
   const std::string address = NormalizeAddress(peer_uri);
   const std::lock_guard lock(budget_->mutex_);
@@ -83,20 +90,24 @@ ConnectionBudget::CallRecord::CallRecord(std::shared_ptr<ConnectionBudget> budge
   if (connection_->client_name.empty()) --budget_->unused_connection_count_;
   connection_->client_name = GetClientName(info);
   refusal_ = connection_->refusals.insert(connection_->refusals.end(), std::move(refuse_request));
-  connection_->ClampIncompleteBytes();
+  connection_->has_overlapping_senders = ++connection_->sender_count > 1;
+  connection_->OnCallEvent();
 }
 
 ConnectionBudget::CallRecord::~CallRecord() {
   if (connection_ == nullptr) return;
   const std::lock_guard lock(budget_->mutex_);
   connection_->refusals.erase(refusal_);
-  connection_->ClampIncompleteBytes();
+  if (is_sender_) --connection_->sender_count;
+  connection_->OnCallEvent();
 }
 
-void ConnectionBudget::CallRecord::OnRequestReceived() {
+void ConnectionBudget::CallRecord::OnRequestReceived(bool is_streaming) {
   if (connection_ == nullptr) return;
   const std::lock_guard lock(budget_->mutex_);
+  if (!is_streaming && std::exchange(is_sender_, false)) --connection_->sender_count;
   connection_->incomplete_bytes = 0;
+  connection_->OnCallEvent();
   connection_->last_use_time = SteadyClock().Now();
 }
 
@@ -180,8 +191,8 @@ bool ConnectionBudget::OnInput(const std::shared_ptr<Connection>& connection, ui
   if (is_stopped_) return true;
   connection->incomplete_bytes += size_bytes;
   if (connection->HasOversizedRequest() && !std::exchange(connection->is_refusal_queued, true)) {
-    executor_([budget = shared_from_this(), connection] {
-      budget->RefuseOversizedRequests(*connection);
+    executor_([budget = shared_from_this(), connection, event_count = connection->event_count] {
+      budget->RefuseOversizedRequests(*connection, event_count);
     });
   }
   if (ChargeInput(*connection, size_bytes)) return true;
@@ -189,16 +200,19 @@ bool ConnectionBudget::OnInput(const std::shared_ptr<Connection>& connection, ui
   return false;
 }
 
-void ConnectionBudget::RefuseOversizedRequests(Connection& connection) {
-  std::vector<Task> refusals;
+// An event since `event_count` may explain the excess, and later input has not been waited for.
+void ConnectionBudget::RefuseOversizedRequests(Connection& connection, uint64_t event_count) {
+  std::vector<Refusal> refusals;
+  bool is_sole_sender = false;
   {
     const std::lock_guard lock(mutex_);
     connection.is_refusal_queued = false;
-    if (!connection.HasOversizedRequest()) return;
+    if (connection.event_count != event_count) return;
+    is_sole_sender = !connection.has_overlapping_senders;
     connection.incomplete_bytes = 0;
     refusals.assign(connection.refusals.begin(), connection.refusals.end());
   }
-  for (const Task& refuse_request : refusals) refuse_request();
+  for (const Refusal& refuse_request : refusals) refuse_request(is_sole_sender);
 }
 
 bool ConnectionBudget::ChargeInput(const Connection& connection, uint64_t size_bytes) {

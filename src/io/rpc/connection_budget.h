@@ -25,6 +25,8 @@ class ConnectionBudget : public std::enable_shared_from_this<ConnectionBudget> {
 
  public:
   using Task = std::function<void()>;
+  // `is_sole_sender` is false if the excess input may be another call's.
+  using Refusal = std::function<void(bool is_sole_sender)>;
 
   // Counts a call toward its connection until it is destroyed.
   class CallRecord {
@@ -32,21 +34,23 @@ class ConnectionBudget : public std::enable_shared_from_this<ConnectionBudget> {
     // `peer_uri` is gRPC's name for the client's address. `refuse_request` runs on the executor if
     // the connection has sent more than its calls' requests may hold.
     CallRecord(std::shared_ptr<ConnectionBudget> budget, const std::string& peer_uri,
-               const CallInfo& info, Task refuse_request);
+               const CallInfo& info, Refusal refuse_request);
     CallRecord(const CallRecord&) = delete;
     CallRecord& operator=(const CallRecord&) = delete;
     ~CallRecord();
 
-    void OnRequestReceived();
+    void OnRequestReceived(bool is_streaming);
 
    private:
     const std::shared_ptr<ConnectionBudget> budget_;
     // Null if the connection is already closed.
     std::shared_ptr<Connection> connection_;
-    std::list<Task>::iterator refusal_;
+    std::list<Refusal>::iterator refusal_;
+    bool is_sender_ = true;
   };
 
-  // Both arguments are used until Stop. `executor` runs a task on another thread.
+  // Both arguments are used until Stop. `executor` runs a task on another thread, after
+  // the CallRecords have been told of every call and request that gRPC held when it was posted.
   ConnectionBudget(MemoryAccount& account, std::function<void(Task)> executor)
       : account_(account), executor_(std::move(executor)) {}
 
@@ -62,7 +66,7 @@ class ConnectionBudget : public std::enable_shared_from_this<ConnectionBudget> {
  private:
   // These take `mutex_`. The first returns false if `connection` must be reset.
   bool OnInput(const std::shared_ptr<Connection>& connection, uint64_t size_bytes);
-  void RefuseOversizedRequests(Connection& connection);
+  void RefuseOversizedRequests(Connection& connection, uint64_t event_count);
 
   // These need it.
   void RemoveClosedConnections();

@@ -62,8 +62,8 @@ class ConnectionBudgetTest : public testing::Test {
   void MakeCall(const Connection& connection, Access access) {
     ConnectionBudget::CallRecord(
         budget_, fmt::format("ipv6:%5B::ffff:127.0.0.1%5D:{}", connection.peer.GetPort()),
-        {.access = access}, [] {})
-        .OnRequestReceived();
+        {.access = access}, [](bool) {})
+        .OnRequestReceived(/*is_streaming=*/false);
   }
 
   FixedAccount account_;

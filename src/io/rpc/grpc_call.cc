@@ -106,13 +106,17 @@ bool GrpcCall::EndRead() {
 }
 
 // After a stream's first request, ResourceExhausted would wrongly say that nothing has run.
-void GrpcCall::RefuseOversizedRequest() {
+void GrpcCall::RefuseOversizedRequest(bool is_sole_sender) {
   const std::lock_guard lock(mutex_);
   if (is_closed_ || final_status_ || !std::exchange(is_reading_, false)) return;
+  if (!is_sole_sender) {
+    return FinishWithoutAnswer(
+        fmt::format("this request or another on its connection may be larger than the limit of {}",
+                    FormatSize(kMaxRequestBytes)));
+  }
   FinishWithoutReply(
       {has_read_request_ ? absl::StatusCode::kUnavailable : absl::StatusCode::kResourceExhausted,
-       fmt::format("a request on this connection is larger than the limit of {}",
-                   FormatSize(kMaxRequestBytes))});
+       fmt::format("the request is larger than the limit of {}", FormatSize(kMaxRequestBytes))});
 }
 
 void GrpcCall::ReadRequest() {

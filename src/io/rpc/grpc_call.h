@@ -75,8 +75,9 @@ class GrpcCall {
   // Ends a call whose handler may have run, with Unavailable. Clients do not take it for an answer.
   void Interrupt(std::string_view cause);
   void Cancel();
-  // Ends the call if it is reading a request.
-  void RefuseOversizedRequest();
+  // Ends the call if it is reading a request. Unless `is_sole_sender`, its own request may be
+  // valid, so it is interrupted.
+  void RefuseOversizedRequest(bool is_sole_sender);
   bool IsClosed() const { return is_closed_; }
 
  private:

@@ -17,6 +17,7 @@
 
 #include "base/check.h"
 #include "base/clock.h"
+#include "rpc/accept_barrier.h"
 #include "rpc/client_authenticator.h"
 #include "rpc/connection_acceptor.h"
 #include "rpc/grpc_call.h"
@@ -169,6 +170,7 @@ class GrpcServer final : public RpcServer {
   std::shared_ptr<grpc::ServerCredentials> credentials_;
   grpc::AsyncGenericService service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
+  std::unique_ptr<AcceptBarrier> accept_barrier_;
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> connection_sink_;
   std::unique_ptr<ConnectionAcceptor> acceptor_;
@@ -208,12 +210,15 @@ absl::Status GrpcServer::Listen(const std::string& address, const CredentialStor
   server_ = builder.BuildAndStart();
   if (server_ == nullptr) return absl::InternalError("cannot start the gRPC server at " + address);
   AcceptNextCall();
-  acceptor_ =
-      std::make_unique<ConnectionAcceptor>(*std::move(listener), memory_, [this](int socket) {
+  accept_barrier_ = std::make_unique<AcceptBarrier>(*queue_);
+  acceptor_ = std::make_unique<ConnectionAcceptor>(
+      *std::move(listener), memory_,
+      [this](int socket) {
         grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
         parameters.fd = socket;
         connection_sink_->HandleNewConnection(&parameters);
-      });
+      },
+      [this](ConnectionBudget::Task task) { accept_barrier_->PostTask(std::move(task)); });
   connection_budget_ = acceptor_->GetBudget();
   thread_ = std::thread([this] { ServeQueue(); });
   pthread_setname_np(thread_.native_handle(), "api");
@@ -223,6 +228,7 @@ absl::Status GrpcServer::Listen(const std::string& address, const CredentialStor
 GrpcServer::~GrpcServer() {
   if (server_ == nullptr) return;
   acceptor_.reset();
+  accept_barrier_->Stop();
   {
     const std::lock_guard lock(shutdown_mutex_);
     is_shut_down_ = true;
@@ -258,6 +264,10 @@ void GrpcServer::ServeQueue() {
   void* tag = nullptr;
   bool is_ok = false;
   while (WaitForEvent(tag, is_ok)) {
+    if (tag == accept_barrier_.get()) {
+      accept_barrier_->OnAlarm();
+      continue;
+    }
     const Event event = *static_cast<Event*>(tag);
     if (event.kind == Event::Kind::kAccepted && !is_ok) {
       // A call that never started gets no kClosed event.
@@ -279,16 +289,20 @@ void GrpcServer::OnEvent(const Event& event, bool is_ok) {
     call.GetState().handle.reset();
   } else if (event.kind == Event::Kind::kRead) {
     GrpcCall::State& state = call.GetState();
-    if (is_ok && state.connection_record) state.connection_record->OnRequestReceived();
+    if (is_ok && state.connection_record)
+      state.connection_record->OnRequestReceived(state.is_streaming);
     if (call.EndRead() && !call.IsClosed() && !state.is_untrusted) DispatchRequest(call, is_ok);
   } else if (event.kind == Event::Kind::kWritable) {
     call.OnWritable(is_ok);
   } else if (event.kind == Event::Kind::kAccepted) {
+    accept_barrier_->OnCallAccepted();
     AcceptNextCall();
     const absl::Status status = AdmitCall(call);
-    call.GetState().connection_record.emplace(
-        connection_budget_, call.GetContext().peer(), call.GetState().info,
-        [call = call.Share()] { call->RefuseOversizedRequest(); });
+    call.GetState().connection_record.emplace(connection_budget_, call.GetContext().peer(),
+                                              call.GetState().info,
+                                              [call = call.Share()](bool is_sole_sender) {
+                                                call->RefuseOversizedRequest(is_sole_sender);
+                                              });
     if (status.ok()) {
       call.ReadRequest();
     } else {
