@@ -81,6 +81,7 @@ class TcpRelay:
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.sockets, self.dropped_sockets = [self.listener], set()
         self.bytes_per_second = math.inf
+        self.connect_delay_seconds = 0
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def drop_connections(self):
@@ -99,7 +100,9 @@ class TcpRelay:
                         socket.create_connection(("127.0.0.1", self.target_port)))
                 self.sockets.extend(pair)
                 for ends in (pair, pair[::-1]):
-                    threading.Thread(target=self.forward_bytes, args=ends, daemon=True).start()
+                    timer = threading.Timer(self.connect_delay_seconds, self.forward_bytes, ends)
+                    timer.daemon = True
+                    timer.start()
 
     def forward_bytes(self, source, destination):
         with contextlib.suppress(OSError):

@@ -141,6 +141,16 @@ def test_python_leaves_a_connection_that_died_silently(api, notify_web, proxied_
         assert wait_until(lambda: results, "take_pending has returned") == [[1]]
 
 
+def test_python_keeps_a_connection_that_waits_in_a_backlog(api, shared_cluster, proxied_fleet):
+    shared_cluster.create_vm("web", "r0h0")
+    relay = proxied_fleet.insert_relay("r0h0")
+    relay.connect_delay_seconds = 2
+    with api.Client(proxied_fleet.directory) as client, client.open_guest("web") as guest:
+        assert guest.take_pending(0) == []
+    # Besides its listener, the relay has two sockets for each connection.
+    assert len(relay.sockets) // 2 <= 3
+
+
 def test_slow_connection_is_not_taken_for_a_dead_one(api, shared_cluster, proxied_fleet):
     guest_arguments = ("guest", shared_cluster.create_vm("web", "r0h0"), "--cluster")
     proxied_fleet.insert_relay("r0h0").bytes_per_second = MEBIBYTE / 12

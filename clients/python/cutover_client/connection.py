@@ -2,6 +2,7 @@
 
 import contextlib
 import ipaddress
+import math
 import queue
 import time
 import tomllib
@@ -37,6 +38,9 @@ HEDGE_DELAY_SECONDS = 0.5
 RETRY_INTERVAL_SECONDS = 0.05
 # Less than the age at which a host closes a connection to replace its keys.
 MAX_CHANNEL_AGE_SECONDS = 75.0
+# A timeout does not drop a younger channel. Its connection may be in a host's backlog or in a slow
+# handshake, and a new one would start again.
+MIN_SILENT_CHANNEL_AGE_SECONDS = 5.0
 MAX_CHANNEL_COUNT = 64
 CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", 256 << 20),
@@ -91,7 +95,7 @@ class Connection:
         self._directory = cluster_directory.absolute()
         self._endpoint_index = 0
         self._credentials: Credentials | None = None
-        # With the time at which each is replaced. One that is dropped closes after its last call.
+        # With the time at which each was opened. One that is dropped closes after its last call.
         self._channels: dict[str, tuple[Any, float]] = {}
         self.endpoints: list[str] = []
         self._read_config()
@@ -244,7 +248,9 @@ class Connection:
         code = error.code().name
         if any(key == ANSWER_METADATA_KEY for key, _ in error.trailing_metadata() or ()):
             return CutoverError(code, error.details())
-        self._channels.pop(address, None)
+        age_seconds = self._get_channel_age_seconds(address)
+        if code != "DEADLINE_EXCEEDED" or age_seconds >= MIN_SILENT_CHANNEL_AGE_SECONDS:
+            self._channels.pop(address, None)
         # gRPC reports a refused certificate like a host that is down.
         if code == "UNAVAILABLE" and self._credentials and has_expired(self._directory):
             message = f"{self._directory / 'client.crt'}: a certificate of its chain has expired"
@@ -261,10 +267,14 @@ class Connection:
         if renewed != self._credentials or len(self._channels) > MAX_CHANNEL_COUNT:
             self._credentials = renewed
             self._channels.clear()
-        if address not in self._channels or time.monotonic() >= self._channels[address][1]:
-            expiry = time.monotonic() + MAX_CHANNEL_AGE_SECONDS
-            self._channels[address] = (self._open_channel(address), expiry)
+        if self._get_channel_age_seconds(address) >= MAX_CHANNEL_AGE_SECONDS:
+            self._channels[address] = (self._open_channel(address), time.monotonic())
         return self._channels[address][0]
+
+    def _get_channel_age_seconds(self, address: str) -> float:
+        """Returns infinity if there is no channel to `address`."""
+        entry = self._channels.get(address)
+        return time.monotonic() - entry[1] if entry else math.inf
 
     def _select_endpoint(self, excluded_addresses: set[str]) -> str:
         """Returns the next endpoint, or "" if all are excluded."""
