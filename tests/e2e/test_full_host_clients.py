@@ -75,6 +75,16 @@ def test_connections_that_take_every_descriptor_do_not_lock_out_the_operator(pai
             pair.run("vm", "destroy", "web")
 
 
+def test_host_without_a_free_descriptor_evicts_connections_and_admits_a_vm(pair):
+    pid = pair.get_pid("r0h0")
+    with open_channels(pair, "r0h0", 60) as channels:
+        for channel in channels:
+            channel.unary_unary(FIND_METHOD)(b"", TIMEOUT_SECONDS)
+        descriptor_limit = max(map(int, os.listdir(f"/proc/{pid}/fd"))) + 1
+        with limit_resource(pid, resource.RLIMIT_NOFILE, descriptor_limit):
+            pair.create_vm("web", "r0h0")
+
+
 def test_full_host_admits_a_vm_again_after_a_flood(pair):
     restart_with_limit(pair, "r0h0", f"--data={LIMIT_BYTES}")
     resident = pair.create_guest("resident", "r0h0")

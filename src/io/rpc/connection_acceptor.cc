@@ -21,6 +21,14 @@ constexpr Duration kLogInterval = 5s;
 constexpr int kUnacknowledgedDataTimeoutMs = 30'000;
 // gRPC reads and decrypts all that a socket holds before it looks at its quota.
 constexpr int kReceiveBufferBytes = 256 << 10;
+// If peers have taken the reserved descriptors, API connections above kMinConnectionCount are
+// evicted until kMinFreeDescriptorCount are free.
+constexpr int kMinFreeDescriptorCount = 4;
+constexpr size_t kMinConnectionCount = 8;
+
+FileDescriptor DuplicateDescriptor(const FileDescriptor& descriptor) {
+  return FileDescriptor(fcntl(descriptor.Get(), F_DUPFD_CLOEXEC, 0));
+}
 
 std::string DescribeAcceptError(int error_number) {
   return fmt::format(
@@ -35,6 +43,7 @@ ConnectionAcceptor::ConnectionAcceptor(FileDescriptor listener, MemoryAccount& m
                                        std::function<void(int)> on_accepted,
                                        std::function<void(ConnectionBudget::Task)> budget_executor)
     : listener_(std::move(listener)),
+      spare_descriptor_(DuplicateDescriptor(listener_)),
       on_accepted_(std::move(on_accepted)),
       budget_executor_(std::move(budget_executor)),
       budget_(std::make_shared<ConnectionBudget>(memory,
@@ -66,13 +75,14 @@ void ConnectionAcceptor::AcceptConnection() {
     if (socket < 0) {
       if (errno == EAGAIN || errno == ECONNABORTED) return;
       LogRefusal(DescribeAcceptError(errno));
+      if (MustFreeDescriptors()) EvictConnection();
       return PauseAccepting(kRetryDelay);
     }
     waiting_socket_ = socket;
   }
   if (const absl::Status status = AdmitWaitingSocket(); !status.ok()) {
     LogRefusal(std::string(status.message()));
-    if (budget_->EvictConnection()) return PauseAccepting(kEvictionPollInterval);
+    if (EvictConnection()) return PauseAccepting(kEvictionPollInterval);
     close(std::exchange(waiting_socket_, -1));
     return;
   }
@@ -91,10 +101,27 @@ absl::Status ConnectionAcceptor::AdmitWaitingSocket() {
       return absl::ResourceExhaustedError(DescribeAcceptError(EMFILE));
     }
   }
+  if (MustFreeDescriptors()) return absl::ResourceExhaustedError(DescribeAcceptError(EMFILE));
   const absl::Status status = budget_->AdmitConnection(waiting_socket_, waiting_peer_);
   if (status.ok()) return status;
   return absl::ResourceExhaustedError("cannot accept an API connection: " +
                                       std::string(status.message()));
+}
+
+bool ConnectionAcceptor::EvictConnection() {
+  spare_descriptor_ = FileDescriptor();
+  const bool has_connection = budget_->EvictConnection();
+  spare_descriptor_ = DuplicateDescriptor(listener_);
+  return has_connection;
+}
+
+// The highest numbers are the last to be allocated, so the search is short unless few are free.
+bool ConnectionAcceptor::MustFreeDescriptors() {
+  int free_count = 0;
+  for (int descriptor = getdtablesize() - 1; descriptor >= 0; --descriptor) {
+    if (fcntl(descriptor, F_GETFD) < 0 && ++free_count == kMinFreeDescriptorCount) return false;
+  }
+  return budget_->CountOpenConnections() > kMinConnectionCount;
 }
 
 void ConnectionAcceptor::PauseAccepting(Duration delay) {

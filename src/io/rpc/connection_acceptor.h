@@ -28,11 +28,15 @@ class ConnectionAcceptor {
  private:
   void AcceptConnection();
   absl::Status AdmitWaitingSocket();
+  bool EvictConnection();
+  bool MustFreeDescriptors();
   void PauseAccepting(Duration delay);
   bool IsReservedDescriptor(int descriptor);
   void LogRefusal(const std::string& reason);
 
   FileDescriptor listener_;
+  // Closed during an eviction, which needs a descriptor.
+  FileDescriptor spare_descriptor_;
   std::function<void(int)> on_accepted_;
   std::function<void(ConnectionBudget::Task)> budget_executor_;
   std::shared_ptr<ConnectionBudget> budget_;

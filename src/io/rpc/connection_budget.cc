@@ -155,6 +155,12 @@ void ConnectionBudget::RemoveClosedConnections() {
   next_removal_count_ = (2 * connections_.size()) + kGuaranteedConnectionCount;
 }
 
+size_t ConnectionBudget::CountOpenConnections() {
+  const std::lock_guard lock(mutex_);
+  RemoveClosedConnections();
+  return connections_.size();
+}
+
 bool ConnectionBudget::EvictConnection() {
   const std::lock_guard lock(mutex_);
   const TimePoint now = SteadyClock().Now();

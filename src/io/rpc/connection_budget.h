@@ -63,6 +63,8 @@ class ConnectionBudget : public std::enable_shared_from_this<ConnectionBudget> {
   // new or gRPC has yet to close the last one. Returns false if there is no connection.
   bool EvictConnection();
 
+  size_t CountOpenConnections();
+
  private:
   // These take `mutex_`. The first returns false if `connection` must be reset.
   bool OnInput(const std::shared_ptr<Connection>& connection, uint64_t size_bytes);
