@@ -162,9 +162,11 @@ class ComposedHost final : public Host, private RouterDelegate {
     const TransitionRequest request{.transition = Transition::kDestroy,
                                     .attempt = {id, vms_.Find(id)->GetEpoch()},
                                     .spec = vms_.Find(id)->GetSpec()};
+    destructions_[id] = request;
     changes_[id] = environment_.directory.Apply(
         request, [this, id, done = std::move(done)](const VmView& view) {
           const auto finished = changes_.extract(id);
+          destructions_.erase(id);
           if (view.record.state() != records::VmRecord::DESTROYED) {
             done(absl::FailedPreconditionError("the VM's record does not allow its destruction"));
             return;
@@ -319,6 +321,10 @@ class ComposedHost final : public Host, private RouterDelegate {
   }
 
   std::optional<TransitionRequest> GetClaim(VmId id) const override {
+    // The destruction may have applied before a restore, and another VM may have the name since.
+    if (const auto entry = destructions_.find(id); entry != destructions_.end()) {
+      return entry->second;
+    }
     if (std::optional<TransitionRequest> claim = migrator_.GetClaim(id)) return claim;
     const Vm* vm = vms_.Find(id);
     if (vm == nullptr) return std::nullopt;
@@ -516,6 +522,8 @@ class ComposedHost final : public Host, private RouterDelegate {
   Migrator migrator_;
   HostProber prober_{environment_.timers, router_.GetLinks()};
   VmProber vm_prober_{router_, [this](VmId id) { return IsRunning(id); }};
+  // The kDestroy requests that have been sent to the directory and have no result yet.
+  std::map<VmId, TransitionRequest> destructions_;
   // The VMs whose creation or destruction is being recorded.
   std::map<VmId, RequestHandle> changes_;
   std::vector<std::function<void()>> deferred_;

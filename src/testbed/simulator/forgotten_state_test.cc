@@ -53,6 +53,34 @@ INSTANTIATE_TEST_SUITE_P(KeptAndBroken, ForgottenAttemptTest,
 using RestoredAttemptTest = ForgottenStateTest;
 INSTANTIATE_TEST_SUITE_P(Kept, RestoredAttemptTest, testing::Values(Mutation::kNone));
 
+using RestoredDestructionTest = ForgottenStateTest;
+INSTANTIATE_TEST_SUITE_P(Kept, RestoredDestructionTest, testing::Values(Mutation::kNone));
+
+TEST_P(RestoredDestructionTest, DestroyedVmDoesNotTakeTheNameOfItsSuccessor) {
+  VirtualDirectory& directory = GetWorld().GetDirectory();
+  const MemoryDatabase::Backup backup = directory.GetDatabase().CreateBackup();
+  v1::VmSpec spec;
+  spec.set_name("web");
+  spec.set_memory_bytes(kPageSize);
+  const VmId destroyed = CreateVm(kSpareHost, spec);
+  const auto read_name = [&] {
+    return directory.GetDatabase().Get(GetNameKey("web")).value_or(KeyValue()).value;
+  };
+  GetFabric().AddFault({&directory.GetMachine(), &GetWorld().GetMachine(kSpareHost)});
+  DestroyVm(kSpareHost, destroyed);
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return read_name().empty(); }, 1s));
+  CutOffFromDirectory(kSpareHost);
+  const VmId successor = CreateVm(kDestination, spec);
+  RestartDirectoryFrom(backup);
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return !read_name().empty(); }, 30s));
+  // The report then precedes the next retry of the destruction.
+  RunFor(5s);
+  GetFabric().RemoveAllFaults();
+  RunFor(30s);
+  EXPECT_TRUE(GetHost(kSpareHost).GetCore().IsEmpty());
+  EXPECT_EQ(read_name(), EncodeNameRecord(successor));
+}
+
 TEST_P(RestoredAttemptTest, DestinationDoesNotAbortAnAttemptThatItRanAndForgot) {
   VirtualDirectory& directory = GetWorld().GetDirectory();
   const auto read_view = [&] { return GetWorld().ReadVm(guest_).value(); };
