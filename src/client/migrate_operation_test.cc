@@ -8,6 +8,7 @@
 
 #include "base/host_port.h"
 #include "client/vm_operations.h"
+#include "directory/generation.h"
 #include "rpc/rpc_server.h"
 
 namespace cutover {
@@ -76,6 +77,25 @@ class MigrateOperationTest : public testing::Test {
 
   std::atomic<size_t> read_count_ = 0;
 };
+
+TEST(CreateVmTest, RetryAfterARecoveryErrorHasANewId) {
+  std::atomic<uint64_t> refused_id = 0;
+  const auto server = RpcServer::Create("127.0.0.1:0", nullptr).value();
+  v1::HostInfo host;
+  host.set_api_address(HostPort{"127.0.0.1", server->GetPort()}.Format());
+  server->SetExecutor([](const std::function<void()>& task) { task(); });
+  server->AddMethod<v1::CreateVmRequest, v1::CreateVmReply>(
+      [&](const auto& request, const auto& responder) {
+        const uint64_t previous_id = refused_id.exchange(request.spec().id());
+        if (previous_id == 0) return responder.Send(CreateRecoveryError("web is not created"));
+        if (previous_id == request.spec().id())
+          return responder.Send(absl::AlreadyExistsError("the id has been used before"));
+        responder.Send(v1::CreateVmReply());
+      });
+  server->Start();
+  ClusterClient client({}, {.endpoints = {host.api_address()}, .tls = false}, std::nullopt);
+  EXPECT_EQ(CreateVm(client, v1::VmSpec(), host, {}).status(), absl::OkStatus());
+}
 
 TEST_F(MigrateOperationTest, WaitsUntilTheRecordShowsTheResult) {
   std::vector<absl::StatusOr<v1::GetVmReply>> records(120,

@@ -74,10 +74,12 @@ absl::Status MarkSuspendedVms(ClusterClient& client, std::vector<v1::VmInfo>& vm
   return absl::OkStatus();
 }
 
+// Each try has a new id: a recovery error is final for its id, and may have retired it.
 absl::StatusOr<v1::CreateVmReply> RequestCreation(ClusterClient& client, const std::string& address,
-                                                  const v1::CreateVmRequest& request) {
+                                                  v1::CreateVmRequest request) {
   const TimePoint deadline = GetSteadyTime() + kRecoveryTimeout;
   while (true) {
+    request.mutable_spec()->set_id(DrawRandomId());
     auto reply = client.GetRpc().Call<v1::CreateVmReply>(address, request, kDefaultCallTimeout);
     if (!IsRecoveryError(reply.status()) || GetSteadyTime() >= deadline) return reply;
     std::this_thread::sleep_for(kRecoveryPollInterval);
@@ -184,14 +186,13 @@ absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
     return absl::FailedPreconditionError(fmt::format(
         "host {} has version {}, which cannot run an image", host_name, host.version()));
   }
-  spec.set_id(DrawRandomId());
   if (spec.pool().empty()) spec.set_pool(host.pool());
   v1::CreateVmRequest request;
   *request.mutable_spec() = spec;
   request.set_host(host_name);
   request.set_image(image.file);
   request.mutable_arguments()->Assign(image.arguments.begin(), image.arguments.end());
-  const auto reply = RequestCreation(client, host.api_address(), request);
+  const auto reply = RequestCreation(client, host.api_address(), std::move(request));
   if (reply.ok()) return reply->vm();
   if (!IsConnectionError(reply.status())) return reply.status();
   return CreateUnknownResultError(

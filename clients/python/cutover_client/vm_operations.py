@@ -39,10 +39,11 @@ def create_vm(
         message = f"host {host.name} has version {host.version}, which cannot run an image"
         raise CutoverError("FAILED_PRECONDITION", message)
     request = api_pb2.CreateVmRequest(spec=spec, host=host.name, image=image, arguments=arguments)
-    request.spec.id = secrets.randbits(64) or 1
     request.spec.pool = spec.pool or host.pool
     deadline = time.monotonic() + connection.timeout_seconds
     while True:
+        # A recovery error is final for its id, and may have retired it.
+        request.spec.id = secrets.randbits(64) or 1
         try:
             return connection.call_host(
                 host.api_address,
