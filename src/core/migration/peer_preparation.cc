@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace cutover {
@@ -62,6 +63,7 @@ void PeerPreparation::SendPrepareIfDue() {
 }
 
 void PeerPreparation::SendPrepare() {
+  has_retained_peers_ = false;
   prepare_.emplace(attempt_.GetContext(), PeerBroadcast::Kind::kPrepare, domain_.GetEndpoint(),
                    attempt_.GetDestinationRoute(), Urgency::kBatched);
 }
@@ -70,9 +72,14 @@ absl::Status PeerPreparation::CheckReplies() {
   const MigrationContext& context = attempt_.GetContext();
   const MigrationOptions& options = context.options;
   PeerBroadcast& prepare = prepare_.value();
-  // The tables are scanned only when the attempt would otherwise end.
-  if (requires_peers_ && !prepare.IsComplete() && prepare.GetAge() >= options.peer_timeout) {
+  // A silent former peer must neither delay the next PREPARE nor end the attempt. The tables are
+  // scanned only at those two points.
+  const Duration scan_age = has_retained_peers_
+                                ? options.peer_timeout
+                                : std::min(kRequiredPeerCheckInterval, options.peer_timeout);
+  if (requires_peers_ && !prepare.IsComplete() && prepare.GetAge() >= scan_age) {
     prepare.RetainPeers(ListCurrentPeers(domain_));
+    has_retained_peers_ = true;
   }
   is_complete_ = is_complete_ || prepare.IsComplete();
   if (requires_peers_) {

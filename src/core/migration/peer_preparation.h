@@ -45,6 +45,8 @@ class PeerPreparation {
   bool are_hosts_introduced_ = false;
   bool is_first_round_sent_ = false;
   bool is_complete_ = false;
+  // Whether former peers have been removed from `prepare_`.
+  bool has_retained_peers_ = false;
 };
 
 }  // namespace cutover

@@ -60,6 +60,26 @@ TEST_F(FormerPeerTest, VmThatSharesNothingIsNotRequired) {
   EXPECT_THAT(MigrateWithPausedPeer(), IsCompleted());
 }
 
+TEST_F(FormerPeerTest, SilentFormerPeerDoesNotHideTheOutageOfACurrentOne) {
+  CloseChannel();
+  RevokeGrant();
+  const VmId current = CreateVm(kSpareHost, 1);
+  const uint32_t port = Call(guest_, calls::AllocatePort(current)).port();
+  ASSERT_THAT(Call(current, calls::Bind(guest_, port)), Succeeded());
+  WritePage(kLastPage, "end");
+  HoldPage(kLastPage);
+  GetHost(kPeerHost).GetProcess().Pause();
+  const auto migration = StartMigration(guest_, kDestination, {.require_peers = true});
+  RunUntilPhase(MigrationPhase::kPrepared);
+  GetHost(kSource).GetCore().SetMigrationsSuspended(true);
+  Deliver();
+  RunFor(100ms);
+  GetHost(kSpareHost).GetProcess().Pause();
+  RunFor(5500ms);
+  GetHost(kSource).GetCore().SetMigrationsSuspended(false);
+  EXPECT_THAT(Await(migration).reason(), testing::HasSubstr("peers are required"));
+}
+
 TEST_F(FormerPeerTest, PeerOfAPortIsRequired) {
   RevokeGrant();
   EXPECT_THAT(MigrateWithPausedPeer(), IsAborted());
