@@ -42,6 +42,13 @@ FenceCommand DecideFence(const HostView& host, uint64_t incarnation, FenceGuard&
     return {.result = absl::NotFoundError(
                 fmt::format("host '{}' has no incarnation {}", latest.name(), incarnation))};
   }
+  if (IsStoredAsPredecessor(host.record) && !host.is_fenced && incarnation != 0 &&
+      incarnation + 1 == latest.incarnation()) {
+    return {.result = absl::FailedPreconditionError(fmt::format(
+                "host '{}' has the unfenced incarnation {}, which a host before version 0.6.0 "
+                "lists as {}: repeat the command with only later hosts as endpoints",
+                latest.name(), latest.incarnation(), incarnation))};
+  }
   v1::FenceHostReply reply;
   reply.set_incarnation(incarnation != 0 ? incarnation : latest.incarnation());
   if (reply.incarnation() < latest.incarnation() || host.is_fenced) {

@@ -9,6 +9,12 @@ namespace cutover {
 // Of version 0.5.0 or earlier, which neither claims nor reports.
 inline bool IsLegacyHost(const HostView& host) { return !host.record.has_reported_generation(); }
 
+// A stub is stored with the incarnation before its own. A host of version 0.5.0 or earlier then
+// takes it for a fenced predecessor's record and replaces it, which it does with no other.
+inline bool IsStoredAsPredecessor(const records::HostRecord& record) {
+  return record.registration_id() == 0 && record.has_reported_generation();
+}
+
 inline bool IsAwaited(const HostView& host, const Generation& generation) {
   return !host.is_fenced && !IsLegacyHost(host) &&
          host.record.reported_generation() != generation.id;

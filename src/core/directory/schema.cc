@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "directory/recovery.h"
 
 namespace cutover {
 namespace {
@@ -11,12 +12,6 @@ constexpr size_t kFenceBytes = 20;
 
 std::string EncodeFence(uint64_t incarnation) {
   return fmt::format("{:0{}}", incarnation, kFenceBytes);
-}
-
-// A stub is stored with the incarnation before its own. A host of version 0.5.0 or earlier then
-// takes it for a fenced predecessor's record and replaces it, which it does with no other.
-bool IsStoredAsPredecessor(const records::HostRecord& record) {
-  return record.registration_id() == 0 && record.has_reported_generation();
 }
 
 }  // namespace
