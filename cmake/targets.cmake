@@ -5,13 +5,24 @@ if(CUTOVER_SANITIZERS STREQUAL "thread")
   target_link_libraries(cutover_test_main INTERFACE spdlog::spdlog)
 endif()
 
-# cutover_add_component(NAME [DEPENDS target...] [TEST_DEPENDS target...])
+# Each shard has its own argv[0], from which GoogleTest names its XML report.
+function(cutover_add_test_shards name shard_count)
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${name}_${index}
+             COMMAND bash -c "exec -a ${name}_test_${index} \"$0\"" $<TARGET_FILE:${name}_test>)
+    set_tests_properties(${name}_${index} PROPERTIES COST 1000
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")
+  endforeach()
+endfunction()
+
+# cutover_add_component(NAME [SHARD_COUNT count] [DEPENDS target...] [TEST_DEPENDS target...])
 #
 # Builds the directory's sources as cutover_NAME, and its *_test.cc files as NAME_test. Each
 # *_fuzzer.cc is a libFuzzer target. The parent directory is the include root, so a component sees
 # the headers of another layer only if it links to that layer.
 function(cutover_add_component name)
-  cmake_parse_arguments(ARG "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
+  cmake_parse_arguments(ARG "" "SHARD_COUNT" "DEPENDS;TEST_DEPENDS" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
   list(FILTER sources EXCLUDE REGEX "_(test|main|fuzzer)\\.cc$")
@@ -30,7 +41,11 @@ function(cutover_add_component name)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE cutover_${name} ${ARG_TEST_DEPENDS} cutover_test_main)
     target_compile_definitions(${name}_test PRIVATE CUTOVER_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(ARG_SHARD_COUNT)
+      cutover_add_test_shards(${name} ${ARG_SHARD_COUNT})
+    else()
+      add_test(NAME ${name} COMMAND ${name}_test)
+    endif()
   endif()
   file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzzer.cc)
   foreach(source ${fuzzers})

@@ -1,1 +1,2 @@
-cutover_add_component(simulator DEPENDS cutover_runner cutover_scenario absl::any_invocable Threads::Threads)
+cutover_add_component(simulator SHARD_COUNT 6
+                      DEPENDS cutover_runner cutover_scenario absl::any_invocable Threads::Threads)
