@@ -241,7 +241,9 @@ class ComposedHost final : public Host, private RouterDelegate {
     return route->link->GetHost().name;
   }
 
-  void OfferView(const VmView& view) override { router_.GetRoutes().Update(view); }
+  void OfferView(const VmView& view) override {
+    if (!view.IsGone()) router_.GetRoutes().Update(view);
+  }
 
   void AddRouteHint(VmId vm, const HostRef& host) override {
     router_.GetRoutes().Update(vm, 1, host);

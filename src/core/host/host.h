@@ -135,7 +135,8 @@ class Host : public PacketReceiver, public LocalVms, public ReportSource {
   virtual std::optional<std::string> FindOwner(VmId vm) const = 0;
 
   // Offers a view that was read from the directory. It updates the route, and if the source of an
-  // attempt is fenced it asks the destination to end the attempt.
+  // attempt is fenced it asks the destination to end the attempt. A view of a gone VM is ignored,
+  // since its reader may not have noticed a restore.
   virtual void OfferView(const VmView& view) = 0;
 
   // Says where a VM was created, which saves a look-up. It must precede the first use of the route.
