@@ -19,7 +19,7 @@ Bin packing is NP-hard, so the search can miss a placement of a large, tight dra
 
 A retry could follow after 6.25 s, since the jitter was added to the limit of 5 s (`RetryFollowsWithinFiveSeconds`).
 
-Still open: a plan does not know a destination's cgroup limit or rlimit. Publishing the free memory was considered. The cheap measurement is too low when
+[Until a later fix](bug-dry-run-ignores-memory-limits.md), a plan did not know a destination's cgroup limit or rlimit. Publishing the free memory was considered. The cheap measurement is too low when
 guests have written their pages, which would refuse drains that fit, and the exact one walks every guest's pages on the host loop.
 
 The first version of the limits waited only for a planned host that had room. A paused host's usage still counts the VM's own reservation, so the case

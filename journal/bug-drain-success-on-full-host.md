@@ -24,6 +24,4 @@ before each reboot. A model-run test of these fixes showed that case on real pro
 That test also found that a usage record can reach a restored etcd before its host's own record. It then confirmed the command, but its VMs were ignored, since
 it was from another incarnation. Such a record now overrides the backup's result and its fence (`ReportOfAnIncarnationThatTheBackupLacksOverridesTheBackup`).
 
-Still open: until a host has reached a restored etcd, `drain status` shows what the backup says of it. If it had exited on SIGTERM then, and is now cut off
-from the operator too, `drain` believes that as well. Requiring a new report of such a host would make every `drain` of a stopped host wait for a fence. The fix
-needs [generations](directory-generations.md).
+Until a host had reached a restored etcd, `drain status` still showed what the backup said of it. [That fix](bug-backup-says-safe-to-reboot.md) needed generations.

@@ -14,6 +14,6 @@ A READY copy now counts as `sealed`, so the check also shows one whose source ha
 
 **Cost.** `cutover_vms{residency="sealed"}` counts both sides of a handoff, and `CutoverVmSuspended` can fire on a destination.
 
-**Limit.** A restore while the check is above 0 is still unsafe: see [directory-generations.md](directory-generations.md).
+A restore while that check is above 0 became safe only with [generations](directory-generations.md).
 
 **Tests.** `RestoredHandoffTest.SourceAnswersReady*`, and `test_restore_handoffs.py`.

@@ -14,4 +14,4 @@ The write has a transition of its own, which never touches a record that lacks t
 
 **Limit.** If the source dies between its intent and the first RESERVE, the destination knows of no attempt. If it then stops too, the VM is `suspended` until it restarts or is fenced.
 
-**Tests.** `HandoffFaultsTest.DestinationOfADeadSourceIsEmptyOnlyOnceTheAbortIsRecorded` and `TransitionsTest.AbandonEndsOnlyARecordedAttempt`.
+**Tests.** `HandoffFaultsTest.DestinationOfADeadSourceIsEmptyOnlyOnceTheAbortIsRecorded` and `TransitionsTest.AbandonEndsOnlyARecordedAttemptAndKeepsTheOwnersClaim`.
