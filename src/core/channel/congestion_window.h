@@ -60,6 +60,10 @@ class CongestionWindow {
   void Close() { limit_bytes_ = 0; }
   void Reopen(TimePoint now);
 
+  // Precedes a backlog that moves here from another link. Limits the link to the rate that it has
+  // sustained, from which the limit grows.
+  void LimitToSustainedRate(TimePoint now, Duration round_trip);
+
   // `pong` answers the latest ping so far, and `path` has seen it. Returns true if the link is
   // congested.
   bool OnPong(Pong pong, const RoundTripEstimator& path);

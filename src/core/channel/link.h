@@ -55,6 +55,10 @@ class Link {
   // False while the congestion window is full. Streams then send no operation and no large result.
   // Acknowledgments and control messages never wait.
   bool HasRoom() const { return window_.HasRoom(); }
+  // See CongestionWindow::LimitToSustainedRate.
+  void LimitToSustainedRate(TimePoint now) {
+    if (!is_local_) window_.LimitToSustainedRate(now, GetRoundTrip());
+  }
   // Follows each stream frame in the packet. Its content is operations or large results.
   void OnFrameWritten(size_t size_bytes, bool has_content, TimePoint now);
   void OnFrameReceived(size_t size_bytes) { received_bytes_ += size_bytes; }

@@ -70,6 +70,10 @@ uint64_t EgressScheduler::GetMaxUrgentBytes(const HostRef& destination) {
                  kMaxUrgentBytes));
 }
 
+double EgressScheduler::GetUncappedRate(const HostRef& destination) {
+  return std::min(host_.controller.GetRate(), GetPath(destination).controller.GetRate());
+}
+
 void EgressScheduler::Add(PageSource& source, AttemptId attempt, const HostRef& destination,
                           TimePoint rank) {
   const TimePoint now = context_.timers.Now();

@@ -52,6 +52,8 @@ class EgressScheduler {
 
   // The largest round that is bound by latency, and so goes ahead of other batches.
   uint64_t GetMaxUrgentBytes(const HostRef& destination);
+  // The bytes per second that the path takes without a queue, whatever the bandwidth limit is.
+  double GetUncappedRate(const HostRef& destination);
 
   // A lower `rank` is served first.
   void Add(PageSource& source, AttemptId attempt, const HostRef& destination, TimePoint rank);

@@ -1,15 +1,18 @@
 #include "migration/forwarding_cut.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
+#include "migration/egress_scheduler.h"
 #include "migration/peer_broadcast.h"
 
 namespace cutover {
 namespace {
 
-// A link of 100 Mbit/s carries this in about 20 ms.
-constexpr uint64_t kMaxLateFrameBytes = uint64_t{256} << 10;
+// Late frames may take this long at the path's rate, and have at most this size.
+constexpr Duration kMaxLateFrameTime = 20ms;
+constexpr double kMaxLateFrameBytes = 256 << 10;
 
 }  // namespace
 
@@ -20,11 +23,14 @@ void SendMarkers(const Attempt& attempt, Vm& vm) {
 }
 
 void ForwardingCut::Seal() {
-  vm_.GetEndpoint().StartTap([this](const Link& from, ByteSpan body) {
+  const double rate = attempt_.GetContext().scheduler.GetUncappedRate(attempt_.GetDestination());
+  const auto max_bytes =
+      static_cast<uint64_t>(std::min(kMaxLateFrameBytes, rate * ToSeconds(kMaxLateFrameTime)));
+  vm_.GetEndpoint().StartTap([this, max_bytes](const Link& from, ByteSpan body) {
     // Forwarded frames queue ahead of the handoff's own messages. Any later frame is left out too,
     // since the destination may apply none that follows one which only this copy has applied.
     forwarded_bytes_ += body.size();
-    if (forwarded_bytes_ > kMaxLateFrameBytes) return;
+    if (forwarded_bytes_ > max_bytes) return;
     wire::AttemptMessage message;
     message.set_kind(wire::AttemptMessage::FORWARD);
     message.set_forward_sequence(TakeForwardSequence());

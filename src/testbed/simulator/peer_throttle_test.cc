@@ -113,12 +113,12 @@ class PeerThrottleTest : public testing::Test {
     testbed_.GetWorld().RunFor(100ms);
   }
 
-  // Expects the quiet peer's sends to meet the bound throughout.
-  v1::AttemptSummary AwaitAttempt(const Future<v1::AttemptSummary>& migration) {
+  // Expects the quiet peer's sends to meet the bound until `is_done`, or for `timeout`.
+  void ExpectQuietPeerInTime(const std::function<bool()>& is_done, Duration timeout) {
     const auto get_time = [&] { return testbed_.GetWorld().GetOperator().Now(); };
-    const TimePoint deadline = get_time() + 60s;
+    const TimePoint deadline = get_time() + timeout;
     Duration max_latency{};
-    while (!migration->has_value() && get_time() < deadline) {
+    while (!is_done() && get_time() < deadline) {
       for (const ApiCall& call : {calls::WriteGrant(1, 0, "quiet"), calls::Notify(1)}) {
         const TimePoint start = get_time();
         EXPECT_THAT(testbed_.Call(quiet_peer_, call), Succeeded());
@@ -126,6 +126,10 @@ class PeerThrottleTest : public testing::Test {
       }
     }
     EXPECT_LT(max_latency / 1ms, 200);
+  }
+
+  v1::AttemptSummary AwaitAttempt(const Future<v1::AttemptSummary>& migration) {
+    ExpectQuietPeerInTime([&] { return migration->has_value(); }, 60s);
     return migration->value_or(v1::AttemptSummary());
   }
 
@@ -259,20 +263,33 @@ TEST_F(PeerThrottleTest, AbortedAttemptLosesNoPostponedWrite) {
   ExpectEveryLastWrite();
 }
 
-// An open bug: these peers send more than the destination's link carries.
-TEST_F(PeerThrottleTest, BusyPeersDelayAQuietOneOnASlowDestination) {
-  StartFlood(8, 15ms);
+// The parameters are the number of peers, and a delay that varies the timing of the rounds.
+class SlowDestinationTest : public PeerThrottleTest,
+                            public testing::WithParamInterface<std::tuple<uint32_t, Duration>> {};
+
+// These peers send more than the destination's link carries. 32 of them converge only if a round
+// happens to end between their writes.
+TEST_P(SlowDestinationTest, BusyPeersDoNotDelayAQuietOne) {
+  const auto [peer_count, start_delay] = GetParam();
+  StartFlood(peer_count, 15ms);
+  testbed_.GetWorld().RunFor(start_delay);
   GetLink(kDestination).ingress.bytes_per_second = 3 << 19;
-  v1::AttemptSummary summary;
-  EXPECT_NONFATAL_FAILURE(summary = AwaitAttempt(testbed_.StartMigration(guest_, kDestination)),
-                          "max_latency");
-  EXPECT_THAT(summary, IsCompleted());
-  testbed_.GetWorld().RunFor(1s);
+  const v1::AttemptSummary summary = AwaitAttempt(testbed_.StartMigration(guest_, kDestination));
+  if (peer_count < 32 || summary.outcome() != v1::MIGRATION_OUTCOME_ABORTED) {
+    EXPECT_THAT(summary, IsCompleted());
+  } else {
+    EXPECT_THAT(summary.reason(), testing::HasSubstr("peers access its memory faster"));
+  }
+  ExpectQuietPeerInTime([] { return false; }, 3s);
   GetLink(kDestination).ingress.bytes_per_second = kLinkBytesPerSecond;
   ExpectEveryLastWrite();
 }
 
-// At the lowest limit these peers fill the link. Half as many can converge.
+INSTANTIATE_TEST_SUITE_P(Floods, SlowDestinationTest,
+                         testing::Combine(testing::Values(4, 8, 32),
+                                          testing::Values<Duration>(0ms, 14ms)));
+
+// At the lowest limit these peers fill the link. SlowDestinationTest has half as many.
 TEST_F(PeerThrottleTest, AttemptWithFewPeersAndFullLogsEndsWithItsCause) {
   StartFlood(64, 15ms);
   GetLink(kDestination).ingress.bytes_per_second = 3 << 19;
