@@ -111,8 +111,10 @@ absl::StatusOr<int> RunRemove(ClusterClient& client, const HostNames& names, boo
 }
 
 absl::StatusOr<int> RunFence(ClusterClient& client, const HostNames& names, bool is_json) {
-  // A fence is permanent, so a mistyped name stops the whole command.
-  const absl::StatusOr<std::vector<HostReport>> hosts = ListHosts(client, {.names = names});
+  // A fence is permanent, so a mistyped name stops the whole command. The host that serves it
+  // waits longer for a sign of life.
+  const absl::StatusOr<std::vector<HostReport>> hosts =
+      ListHosts(client, {.names = names, .silence_timeout = kShortHostSilenceTimeout});
   if (!hosts.ok()) return hosts.status();
   return PrintResults(ListNames(*hosts), FenceHosts(client, *hosts), "fenced", is_json);
 }

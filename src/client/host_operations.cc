@@ -18,7 +18,7 @@
 namespace cutover {
 namespace {
 
-constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kPortProbeTimeout = 1s;
 // A connection costs the client about 5 ms of CPU time.
 constexpr size_t kHostsPerThread = 16;
 constexpr size_t kMaxThreadCount = 16;
@@ -61,20 +61,16 @@ void CompareWithRecord(const v1::HostStatus& record, HostReport& host) {
   }
 }
 
-// Returns the hosts that are worth a second call.
+// Returns the hosts whose calls failed.
 std::vector<HostReport*> QueryOnce(RpcClient& rpc, const v1::GetHostStatusRequest& request,
-                                   bool is_client_busy, const std::vector<HostReport*>& hosts) {
+                                   Duration timeout, const std::vector<HostReport*>& hosts) {
   std::vector<std::string> addresses;
   for (const HostReport* host : hosts) addresses.push_back(host->status.info().api_address());
-  auto replies = rpc.CallEach<v1::HostStatus>(addresses, request, kStatusTimeout);
+  auto replies = rpc.CallEach<v1::HostStatus>(addresses, request, timeout);
   std::vector<HostReport*> failed_hosts;
   for (size_t index = 0; index < replies.size(); ++index) {
     HostReport& host = *hosts[index];
-    // gRPC 1.51 fails about one connection in 20,000 by misreading errno, and among many handshakes
-    // a timeout may be the client's own delay.
-    const absl::Status& status = replies[index].status();
-    if (absl::IsDeadlineExceeded(status) ? is_client_busy : !status.ok())
-      failed_hosts.push_back(&host);
+    if (!replies[index].ok()) failed_hosts.push_back(&host);
     // Another host may have taken the port of a dead one.
     host.is_reachable =
         replies[index].ok() && replies[index]->info().name() == host.status.info().name();
@@ -122,7 +118,7 @@ absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const
   // The host that serves the call checks this too, but it may be cut off from a host that runs.
   bool is_responding = host.is_reachable;
   if (IsConnectionError(absl::UnavailableError(host.error))) {
-    const auto probe = FindRespondingPort({info.api_address()}, kStatusTimeout);
+    const auto probe = FindRespondingPort({info.api_address()}, kPortProbeTimeout);
     if (!probe.ok()) return probe.status();
     is_responding = probe->has_value();
   }
@@ -153,7 +149,7 @@ std::string_view HostReport::GetState() const {
 }
 
 void QueryHosts(ClusterClient& client, const v1::GetHostStatusRequest& request,
-                std::vector<HostReport>& hosts) {
+                std::vector<HostReport>& hosts, Duration silence_timeout) {
   const size_t thread_count =
       std::min<size_t>({hosts.size() / kHostsPerThread + 1, kMaxThreadCount, CountAllowedCores()});
   RunOnThreads(client, thread_count, [&](RpcClient& rpc, size_t thread_index) {
@@ -161,8 +157,10 @@ void QueryHosts(ClusterClient& client, const v1::GetHostStatusRequest& request,
     for (size_t index = thread_index; index < hosts.size(); index += thread_count) {
       if (!hosts[index].status.info().is_fenced()) share.push_back(&hosts[index]);
     }
-    const bool is_client_busy = hosts.size() > kHostsPerThread;
-    QueryOnce(rpc, request, false, QueryOnce(rpc, request, is_client_busy, share));
+    // One failure proves nothing: a timeout also runs while the client is paused or busy with other
+    // handshakes, and gRPC 1.51 fails about one connection in 20,000 by misreading errno.
+    const Duration timeout = silence_timeout / 2;
+    QueryOnce(rpc, request, timeout, QueryOnce(rpc, request, timeout, share));
   });
 }
 
@@ -195,7 +193,7 @@ absl::StatusOr<std::vector<HostReport>> ListHosts(ClusterClient& client, const H
   const absl::StatusOr<std::vector<HostReport>> records = SelectHosts(client, filter);
   if (!records.ok()) return records.status();
   std::vector<HostReport> hosts = *records;
-  QueryHosts(client, filter.request, hosts);
+  QueryHosts(client, filter.request, hosts, filter.silence_timeout);
   for (size_t index = 0; index < hosts.size(); ++index)
     CompareWithRecord((*records)[index].status, hosts[index]);
   return hosts;

@@ -11,6 +11,11 @@
 
 namespace cutover {
 
+// How long a host must be silent to be unreachable, as in the status of a drain.
+inline constexpr Duration kHostSilenceTimeout = 10s;
+// For a caller that reports no host as unreachable, and that a silent host must hardly delay.
+inline constexpr Duration kShortHostSilenceTimeout = 2s;
+
 struct HostReport {
   // From the host itself if it is reachable, and otherwise from the directory.
   v1::HostStatus status;
@@ -30,6 +35,7 @@ struct HostFilter {
   std::vector<uint32_t> racks;
   // What to ask each of them.
   v1::GetHostStatusRequest request;
+  Duration silence_timeout = kHostSilenceTimeout;
 };
 
 // What the directory says of the hosts, in ascending order of name. NotFound for an unknown name or
@@ -37,13 +43,13 @@ struct HostFilter {
 absl::StatusOr<std::vector<HostReport>> SelectHosts(ClusterClient& client,
                                                     const HostFilter& filter);
 
-// SelectHosts, then QueryHosts. A host that is silent for a second is unreachable.
+// SelectHosts, then QueryHosts.
 absl::StatusOr<std::vector<HostReport>> ListHosts(ClusterClient& client,
                                                   const HostFilter& filter = {});
 
 // Asks each host that is not fenced for its own status, and replaces its report with that.
 void QueryHosts(ClusterClient& client, const v1::GetHostStatusRequest& request,
-                std::vector<HostReport>& hosts);
+                std::vector<HostReport>& hosts, Duration silence_timeout = kHostSilenceTimeout);
 
 absl::StatusOr<v1::HostInfo> GetHost(ClusterClient& client, const std::string& name);
 

@@ -46,7 +46,8 @@ bool IsStopped(const v1::VmInfo& vm, const std::vector<HostReport>& hosts) {
 }
 
 HostFilter CreateVmFilter(const std::set<std::string>& host_names) {
-  HostFilter filter = {.names = {host_names.begin(), host_names.end()}};
+  HostFilter filter = {.names = {host_names.begin(), host_names.end()},
+                       .silence_timeout = kShortHostSilenceTimeout};
   filter.request.set_include_vms(true);
   return filter;
 }
@@ -68,7 +69,7 @@ absl::Status MarkSuspendedVms(ClusterClient& client, std::vector<v1::VmInfo>& vm
   std::erase_if(candidates, is_running);
   if (candidates.empty()) return absl::OkStatus();
   std::this_thread::sleep_for(kSuspensionDelay);
-  QueryHosts(client, filter.request, *hosts);
+  QueryHosts(client, filter.request, *hosts, filter.silence_timeout);
   std::erase_if(candidates, is_running);
   for (v1::VmInfo* vm : candidates) vm->set_state(v1::VmInfo::SUSPENDED);
   return absl::OkStatus();

@@ -10,6 +10,8 @@ from cutover_client.connection import Connection, CutoverError
 from cutover_client.locator import OWNER_PRESENCES
 
 HOST_TIMEOUT_SECONDS = 2.0
+# One failure proves nothing, since a timeout also runs while the client is paused or busy.
+HOST_CALL_COUNT = 2
 # A handoff that lasts longer than the bound on a peer's delay counts as interrupted.
 SUSPENSION_DELAY_SECONDS = 0.2
 
@@ -48,16 +50,20 @@ def query_hosts(
     connection: Connection, addresses: dict[str, str], names: Iterable[str]
 ) -> dict[str, Any]:
     """Returns the HostStatus of each host that answers, by name."""
-    results = connection.call_each_host(
-        [addresses[name] for name in names if name in addresses],
-        "Cutover/GetHostStatus",
-        api_pb2.GetHostStatusRequest(include_vms=True),
-        api_pb2.HostStatus,
-        HOST_TIMEOUT_SECONDS,
-    )
-    return {
-        result.info.name: result for _, result in results if not isinstance(result, CutoverError)
-    }
+    pending_addresses = {addresses[name] for name in names if name in addresses}
+    statuses = {}
+    for _ in range(HOST_CALL_COUNT):
+        for address, result in connection.call_each_host(
+            list(pending_addresses),
+            "Cutover/GetHostStatus",
+            api_pb2.GetHostStatusRequest(include_vms=True),
+            api_pb2.HostStatus,
+            HOST_TIMEOUT_SECONDS,
+        ):
+            if not isinstance(result, CutoverError):
+                pending_addresses.remove(address)
+                statuses[result.info.name] = result
+    return statuses
 
 
 def find_stopped_vms(
