@@ -8,9 +8,11 @@
 
 **Fix.** The C++ client checks the role in the handshake, through the callback of gRPC's C API. The guide gives `serverAuth` only to hosts and etcd.
 
-**Still open in Python.** grpcio 1.51 has no such callback, and shows the server's certificate neither to a channel nor to a call's credentials. A check on a second connection, with the `ssl` module,
-would say nothing about the server at the end of gRPC's own, so it was not built.
+grpcio 1.51 has no such callback, and a check on a second connection alone says nothing about the server at the end of gRPC's own. But gRPC compares
+`grpc.ssl_target_name_override` with every subject alternative name, also a URI. So Python reads the identity in a handshake of the `ssl` module, checks the role, and
+makes gRPC require exactly that identity on each of its connections. Renewals keep the identity, and existing certificates need no change.
 
-**Cost.** One more parse of a certificate for each connection.
+**Cost.** One more parse of a certificate for each connection. In Python, one more TLS handshake for each channel, which lasts up to 75 s.
 
-**Test.** `test_cli_sends_requests_only_to_a_host` and the expected failure `test_python_sends_requests_only_to_a_host` in `tests/e2e/test_credential_validation.py`.
+**Tests.** `test_cli_sends_requests_only_to_a_host`, `test_python_sends_requests_only_to_a_host` and `test_python_checks_the_role_on_each_connection` in
+`tests/e2e/test_credential_validation.py`.

@@ -116,8 +116,8 @@ def test_one_guest_cannot_take_all_of_a_hosts_calls(api, shared_cluster, tmp_pat
     issue_certificate(shared_cluster, tmp_path, "guest", "web")
     with api.Client(tmp_path) as client:
         vm_id = client.get_vm("web").id
-    channel = api.connection.Connection(tmp_path, TIMEOUT_SECONDS).get_channel(address)
-    with channel:
+    connection = api.connection.Connection(tmp_path, TIMEOUT_SECONDS)
+    with connection.get_channel(address).connect(TIMEOUT_SECONDS) as channel:
         futures = [
             channel.unary_unary("/cutover.v1.Cutover/CallGuest").future(messages.CallGuestRequest(
                 id=vm_id, call=api.GuestCall(client_id=index + 1, sequence=1,

@@ -5,6 +5,7 @@ import importlib
 import re
 import shutil
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -12,13 +13,14 @@ import grpc
 import pytest
 
 from harness import CUTOVERD, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
-from known_issues import assert_promise, expect_violation
+from proxy_harness import TcpRelay
 from test_startup_checks import edit_config, get_endpoint
 
 TWO_HOSTS = ("--racks", 1, "--hosts-per-rack", 2, "--directory-members", 1)
 EXPIRY_METRIC = "cutover_certificate_expiry_timestamp_seconds"
 DAY_SECONDS = 86400
 HOST_NAMES = "URI:cutover://host/r0h0,IP:127.0.0.1"
+GUEST_NAMES = "URI:cutover://guest/web,IP:127.0.0.1"
 # Arguments of issue_certificate, and a part of the host's error.
 UNUSABLE_CERTIFICATES = {
     "no_address": ({"names": "URI:cutover://host/r0h0"}, "no subject alternative name"),
@@ -198,11 +200,16 @@ def serve_mock_api(cluster, directory, names):
         server.stop(None).wait()
 
 
-@pytest.mark.parametrize("names, is_accepted", [
+for_each_server = pytest.mark.parametrize("names, is_accepted", [
     (HOST_NAMES, True),
-    ("URI:cutover://guest/web,IP:127.0.0.1", False),
+    (GUEST_NAMES, False),
     ("URI:cutover://host/r0h0,IP:127.0.0.2", False),
-], ids=["host", "guest", "other_address"])
+    ("IP:127.0.0.1", False),
+    (f"{HOST_NAMES},URI:cutover://guest/web", False),
+], ids=["host", "guest", "other_address", "no_identity", "two_identities"])
+
+
+@for_each_server
 def test_cli_sends_requests_only_to_a_host(api, shared_cluster, tmp_path, names, is_accepted):
     with serve_mock_api(shared_cluster, tmp_path, names) as requests:
         shared_cluster.run("vm", "show", "web", "--cluster", tmp_path,
@@ -210,11 +217,30 @@ def test_cli_sends_requests_only_to_a_host(api, shared_cluster, tmp_path, names,
     assert bool(requests) == is_accepted
 
 
-@expect_violation("The Python client takes a server for a host if its certificate is of the CA, "
-                  "allows serverAuth and has the address, whatever its role.")
-def test_python_sends_requests_only_to_a_host(api, shared_cluster, tmp_path):
-    names = "URI:cutover://guest/web,IP:127.0.0.1"
+@for_each_server
+def test_python_sends_requests_only_to_a_host(api, shared_cluster, tmp_path, names, is_accepted):
     with (serve_mock_api(shared_cluster, tmp_path, names) as requests,
-          api.Client(tmp_path, timeout_seconds=5) as client, contextlib.suppress(api.CutoverError)):
+          api.Client(tmp_path, TIMEOUT_SECONDS if is_accepted else 2) as client,
+          contextlib.suppress(api.CutoverError)):
         client.get_vm("web")
-    assert_promise(not requests, "the client sent its request to a server with a guest's identity")
+    assert bool(requests) == is_accepted
+
+
+def test_python_checks_the_role_on_each_connection(api, shared_cluster, tmp_path):
+    """A guest's server takes over the address after a host has answered there."""
+    (guest_directory := tmp_path / "guest").mkdir()
+    with (serve_mock_api(shared_cluster, tmp_path, HOST_NAMES),
+          serve_mock_api(shared_cluster, guest_directory, GUEST_NAMES) as guest_requests,
+          contextlib.closing(TcpRelay(read_endpoint(tmp_path))) as relay):
+        (tmp_path / "client.toml").write_text(f'endpoints = ["{relay.address}"]\n')
+        connection = api.connection.Connection(tmp_path, TIMEOUT_SECONDS)
+        with connection.get_channel(relay.address).connect(TIMEOUT_SECONDS) as channel:
+            # gRPC has not yet made its own connection.
+            relay.target_port = int(read_endpoint(guest_directory).rpartition(":")[2])
+            with pytest.raises(grpc.RpcError, match="is not in peer certificate"):
+                channel.unary_unary("/cutover.v1.Cutover/GetVm")(b"", timeout=TIMEOUT_SECONDS)
+    assert not guest_requests
+
+
+def read_endpoint(directory):
+    return tomllib.loads((directory / "client.toml").read_text())["endpoints"][0]

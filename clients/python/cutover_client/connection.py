@@ -18,6 +18,7 @@ from cutover_client.credentials import (
     read_credentials,
     reload_credentials,
 )
+from cutover_client.host_channel import HostChannel
 
 RETRYABLE_CODES = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED")
 # Another host may have room, or in a mixed fleet the method.
@@ -42,12 +43,8 @@ MAX_CHANNEL_AGE_SECONDS = 75.0
 # handshake, and a new one would start again.
 MIN_SILENT_CHANNEL_AGE_SECONDS = 5.0
 MAX_CHANNEL_COUNT = 64
-CHANNEL_OPTIONS = (
-    ("grpc.max_receive_message_length", 256 << 20),
-    ("grpc.enable_http_proxy", 0),
-    # A new channel must not inherit the connection or the backoff of the one that it replaces.
-    ("grpc.use_local_subchannel_pool", 1),
-)
+# After it, the caller searches for the VM's owner again, which continues the handshake.
+STREAM_HANDSHAKE_TIMEOUT_SECONDS = 0.2
 # Trailing metadata of each error that a host answers with, which gRPC's own errors lack.
 ANSWER_METADATA_KEY = "cutover-answer"
 
@@ -96,7 +93,7 @@ class Connection:
         self._endpoint_index = 0
         self._credentials: Credentials | None = None
         # With the time at which each was opened. One that is dropped closes after its last call.
-        self._channels: dict[str, tuple[Any, float]] = {}
+        self._channels: dict[str, tuple[HostChannel, float]] = {}
         self.endpoints: list[str] = []
         self._read_config()
 
@@ -208,9 +205,11 @@ class Connection:
     def call_host(
         self, address: str, method: str, request: Any, reply_type: Any, timeout_seconds: float
     ) -> Any:
+        deadline = time.monotonic() + timeout_seconds
         try:
-            invoke = self._prepare_call(address, method, type(request), reply_type)
-            return invoke(request, timeout=timeout_seconds)
+            channel = self.get_channel(address).connect(timeout_seconds)
+            invoke = channel.unary_unary(f"/cutover.v1.{method}", None, reply_type.FromString)
+            return invoke(request.SerializeToString(), timeout=deadline - time.monotonic())
         except grpc.RpcError as error:
             raise self.convert_error(address, error) from None
 
@@ -223,12 +222,12 @@ class Connection:
         should_cancel: Callable[[], bool],
     ) -> Any:
         """As call_host, for a call that may take any time. It polls `should_cancel`."""
-        future = self._prepare_call(address, method, type(request), reply_type).future(request)
+        future = self.get_channel(address).start_call(method, request, reply_type, None)
         try:
             while True:
                 try:
                     return future.result(RETRY_INTERVAL_SECONDS)
-                except grpc.FutureTimeoutError:
+                except (grpc.FutureTimeoutError, TimeoutError):
                     if should_cancel():
                         message = f"no answer from {address}"
                         raise CutoverError("CANCELLED", message, is_answer=False) from None
@@ -241,7 +240,10 @@ class Connection:
         self, address: str, method: str, requests: Iterator[bytes], reply_type: Any
     ) -> Any:
         """Returns the iterator of replies, which raises grpc.RpcError."""
-        channel = self.get_channel(address)
+        try:
+            channel = self.get_channel(address).connect(STREAM_HANDSHAKE_TIMEOUT_SECONDS)
+        except grpc.RpcError as error:
+            raise self.convert_error(address, error) from None
         return channel.stream_stream(f"/cutover.v1.{method}", None, reply_type.FromString)(requests)
 
     def convert_error(self, address: str, error: Any) -> CutoverError:
@@ -261,14 +263,14 @@ class Connection:
         code = "UNAVAILABLE" if code in ("UNKNOWN", "INTERNAL") or is_reset else code
         return CutoverError(code, f"no answer from {address}: {error.details()}", is_answer=False)
 
-    def get_channel(self, address: str) -> Any:
+    def get_channel(self, address: str) -> HostChannel:
         """Returns a new channel if the last one is old, or the certificate has been renewed."""
         renewed = self._credentials and reload_credentials(self._directory, self._credentials)
-        if renewed != self._credentials or len(self._channels) > MAX_CHANNEL_COUNT:
+        if renewed is not self._credentials or len(self._channels) > MAX_CHANNEL_COUNT:
             self._credentials = renewed
             self._channels.clear()
         if self._get_channel_age_seconds(address) >= MAX_CHANNEL_AGE_SECONDS:
-            self._channels[address] = (self._open_channel(address), time.monotonic())
+            self._channels[address] = (HostChannel(address, self._credentials), time.monotonic())
         return self._channels[address][0]
 
     def _get_channel_age_seconds(self, address: str) -> float:
@@ -294,15 +296,9 @@ class Connection:
         timeout_seconds: float,
         ended_addresses: queue.SimpleQueue[str],
     ) -> Any:
-        invoke = self._prepare_call(address, method, type(request), reply_type)
-        call = invoke.future(request, timeout=timeout_seconds)
+        call = self.get_channel(address).start_call(method, request, reply_type, timeout_seconds)
         call.add_done_callback(lambda _: ended_addresses.put(address))
         return call
-
-    def _prepare_call(self, address: str, method: str, request_type: Any, reply_type: Any) -> Any:
-        return self.get_channel(address).unary_unary(
-            f"/cutover.v1.{method}", request_type.SerializeToString, reply_type.FromString
-        )
 
     def _read_config(self) -> None:
         config_path = self._directory / "client.toml"
@@ -313,11 +309,3 @@ class Connection:
         if config.get("tls", True):
             self._credentials = self._credentials or read_credentials(self._directory)
         self.endpoints = endpoints
-
-    def _open_channel(self, address: str) -> Any:
-        if self._credentials is None:
-            return grpc.insecure_channel(address, CHANNEL_OPTIONS)
-        credentials = grpc.ssl_channel_credentials(
-            self._credentials.ca_pem, self._credentials.key_pem, self._credentials.certificate_pem
-        )
-        return grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)

@@ -2,7 +2,7 @@
 
 import contextlib
 import ssl
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 CERTIFICATE_HAS_EXPIRED = 10  # OpenSSL's X509_V_ERR_CERT_HAS_EXPIRED.
@@ -13,11 +13,30 @@ class Credentials:
     ca_pem: bytes
     key_pem: bytes
     certificate_pem: bytes
+    # For handshakes with the ssl module. None if it cannot load the files.
+    tls_context: ssl.SSLContext | None = field(default=None, compare=False)
+
+
+def read_files(directory: Path) -> Credentials:
+    names = ("ca.crt", "client.key", "client.crt")
+    ca_pem, key_pem, certificate_pem = ((directory / name).read_bytes() for name in names)
+    return Credentials(ca_pem, key_pem, certificate_pem)
+
+
+def add_tls_context(directory: Path, credentials: Credentials) -> Credentials:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.hostname_checks_common_name = False
+    context.set_alpn_protocols(["h2"])
+    try:
+        context.load_verify_locations(directory / "ca.crt")
+        context.load_cert_chain(directory / "client.crt", directory / "client.key", password="")
+    except OSError:
+        return credentials
+    return replace(credentials, tls_context=context)
 
 
 def read_credentials(directory: Path) -> Credentials:
-    names = ("ca.crt", "client.key", "client.crt")
-    return Credentials(*((directory / name).read_bytes() for name in names))
+    return add_tls_context(directory, read_files(directory))
 
 
 def verify_credentials(directory: Path) -> None:
@@ -52,9 +71,10 @@ def has_expired(directory: Path) -> bool:
 def reload_credentials(directory: Path, current: Credentials) -> Credentials:
     """Returns `current` while the files are invalid, as in the middle of a renewal."""
     try:
-        renewed = read_credentials(directory)
-        if renewed != current:
-            verify_credentials(directory)
+        renewed = read_files(directory)
+        if renewed == current and current.tls_context:
+            return current
+        verify_credentials(directory)
     except OSError:
         return current
-    return renewed
+    return add_tls_context(directory, renewed)
