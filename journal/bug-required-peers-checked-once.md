@@ -3,5 +3,5 @@
 - **Found by** an independent, model-run test of the core.
 - **Symptom.** A peer's host was paused after the first round, and the VM moved although that peer had been unreachable for over 5 s.
 - **Cause.** The replies to the one PREPARE settled the question for the whole attempt.
-- **Fix.** An attempt that requires its peers sends PREPARE again 250 ms after each complete set of replies, and ends if one stays unanswered for 5 s.
+- **Fix.** An attempt that requires its peers [asks them again](bug-required-peers-unchecked-in-first-round.md) every 250 ms, and ends if one does not answer for 5 s.
 - **Test.** `src/testbed/simulator/required_peers_test.cc`.

@@ -6,6 +6,5 @@
 - **Fix.** After a paused round of over 5 ms, a remainder that fits the budget is cut at once. That seed now takes 326 ms.
 - **Cost.** FINAL can then carry its whole budget in place of half.
 - **Test.** `ConvergenceTest.LongPausedRoundIsNotRepeatedForPeerWritesThatFinalHolds`.
-- **Not fixed.** At 140 Mbit/s, 6 of 18 seeds still exceed 300 ms, with up to 414. The limit counts four of the source's delays, and the worst switchovers also have a paused round
-  of 70 to 90 ms and a handoff of 140 to 200. `SwitchoverTakesMoreThanFourDelays` is expected to fail. With 20 ms of jitter, 2 of 18 seeds exceed their limit of 140 ms, with 177 and 197.
+- **Not fixed.** Under that jitter [a few seeds still exceed 300 ms](bug-handoff-repeats-follow-jitter.md). With 20 ms of jitter, 2 of 18 seeds exceed their limit of 140 ms, with 177 and 197.
   Those waits were in the drain's first half second and outside the slow source's own switchovers, so I suspect the first page rate, which is twice that link's.

@@ -14,6 +14,7 @@ largest recent round trip. While the other is heard from, it waits up to four of
 
 - The source adds FINAL's size over the measured page rate, since a destination says nothing until FINAL has arrived.
 - It adds 50 ms for each earlier handoff of the VM that timed out, so a destination that always needs long for a VM is not retried for ever.
+- It adds a tenth of the time since the copy began, up to 50 ms, since [an abort repeats that copy](bug-frozen-destination-loses-copy.md).
 - Both sides take a sample of the round trip with each round of pre-copy. The two hosts may share no channel.
 
 ## Options
@@ -31,7 +32,7 @@ largest recent round trip. While the other is heard from, it waits up to four of
 On a fresh machine, `fabric-faults` on a 10 Gbit/s uplink had a longest healthy operation of 20.8 and 29.9 ms, and 46.5 in a run from which the outer host withheld 29 s.
 The interrupted handoffs had blackouts of 19 to 24 ms in the first two.
 
-**The cost** is that a destination which is frozen for over about 15 ms at the cut now loses the attempt. On a machine with a load average of 120, none of 960 migrations aborted.
+**The cost** is that a destination which is frozen for over about 15 ms at the cut loses an attempt whose copy was short. Before the copy's time counted, that held for every attempt. On a machine with a load average of 120, none of 960 migrations aborted.
 With 15 s withheld, one of `backend-storm` did, and 250 of a `rack-drain` with 411 s withheld. Their reasons were not recorded.
 
 A partition in one direction only, which leaves one side heard from, still costs about 45 ms.

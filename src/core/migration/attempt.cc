@@ -52,8 +52,12 @@ Duration Attempt::GetRepeatInterval() const {
   const Duration round_trip = GetLink().GetRoundTrip();
   const Duration configured = context_.options.repeat_interval;
   if (round_trip == Duration::zero()) return configured;
-  // A handoff message is small, so an early copy costs little and a late one costs a stall.
   return configured / 5 + round_trip * 3 / 2;
+}
+
+// These messages are small, so an early copy costs little and a late one costs a stall.
+Duration Attempt::GetHandoffRepeatInterval() const {
+  return std::min(GetRepeatInterval(), context_.options.repeat_interval);
 }
 
 TimePoint Attempt::GetHandoffDeadline(TimePoint start, Duration allowance) const {

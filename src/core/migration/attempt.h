@@ -68,6 +68,8 @@ class Attempt {
 
   // Between copies of an unanswered message.
   Duration GetRepeatInterval() const;
+  // The same for READY, RELEASE and RESUMED, for which the guest and its peers wait.
+  Duration GetHandoffRepeatInterval() const;
   // When a wait for the other host that began at `start` times out, unless that host is heard from
   // before then. `allowance` is added to the link's failure timeout (journal/handoff-timeout.md).
   TimePoint GetHandoffDeadline(TimePoint start, Duration allowance = {}) const;

@@ -221,7 +221,7 @@ void IncomingMigration::Enter(State state) {
     request_ = nullptr;
     timer_.Stop();
   } else {
-    timer_.StartAfter(attempt_.GetRepeatInterval());
+    timer_.StartAfter(attempt_.GetHandoffRepeatInterval());
   }
 }
 
@@ -234,7 +234,8 @@ void IncomingMigration::OnTimer() {
     Reject("the reservation expired, because the source was silent");
     return;
   }
-  timer_.StartAfter(std::max(attempt_.GetRepeatInterval(), std::min(age / 2, kMaxRepeatInterval)));
+  timer_.StartAfter(
+      std::max(attempt_.GetHandoffRepeatInterval(), std::min(age / 2, kMaxRepeatInterval)));
   if (state_ == State::kGated) {
     attempt_.Send(Message::RESUMED);
     if (request_ == nullptr && age >= context_.options.repeat_interval)

@@ -144,7 +144,9 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
     }
   } else if (control.has_marker_reply()) {
     const wire::PeerReply& reply = control.marker_reply();
-    if (OutgoingMigration* outgoing = find_outgoing(reply)) outgoing->OnMarkerReply(reply);
+    for (const auto& [id, outgoing] : GetAttemptsOf(outgoing_, VmId{reply.vm()})) {
+      outgoing->OnMarkerReply(reply);
+    }
     if (const auto found = markers_.find(VmId{reply.vm()}); found != markers_.end()) {
       found->second.OnReply(reply);
     }

@@ -117,7 +117,9 @@ void OutgoingMigration::OnTick() {
                                          : context_.options.repeat_interval);
   if (phase_ == Phase::kWaiting) return;
 
-  if (const absl::Status status = reservation_.CheckDestination(); !status.ok()) {
+  absl::Status status = reservation_.CheckDestination();
+  if (status.ok() && preparation_) status = preparation_->CheckRequiredPeers();
+  if (!status.ok()) {
     Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(status.message()));
     return;
   }
@@ -465,6 +467,7 @@ void OutgoingMigration::BeginCut(bool was_running) {
 }
 
 void OutgoingMigration::OnMarkerReply(const wire::PeerReply& reply) {
+  if (preparation_) preparation_->OnMarkerReply(reply);
   if (phase_ != Phase::kCutting) return;
   cut_->OnMarkerReply(reply);
   SealIfReady();
@@ -496,7 +499,7 @@ void OutgoingMigration::Seal() {
   context_.final_bytes_in_flight += final_budget_used_;
   summary_.set_final_bytes(final_budget_used_);
   handoff_.OnSealed(final_budget_used_, /*is_oversized=*/final_budget_used_ > max_final_bytes,
-                    vm_->GetHandoffTimeoutCount());
+                    vm_->GetHandoffTimeoutCount(), timeline_.seal - timeline_.precopy);
   cut_->OnFinalSent();
 }
 

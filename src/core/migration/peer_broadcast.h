@@ -29,6 +29,11 @@ class PeerBroadcast {
   // Awaits no further reply from a VM that is not in `peers`.
   void RetainPeers(const absl::flat_hash_set<VmId>& peers);
 
+  // Overrides the backoff of the next repeat.
+  void RepeatWithin(Duration delay) {
+    repeat_timer_.StartNoLaterThan(context_.timers.Now() + delay);
+  }
+
   Epoch GetEpoch() const { return route_.epoch(); }
   Duration GetAge() const { return context_.timers.Now() - start_; }
   bool IsComplete() const { return pending_.empty(); }

@@ -8,8 +8,9 @@
 namespace cutover {
 namespace {
 
-// Rounds may go on for long after every peer has replied, so required peers are asked again.
+// Rounds may go on for long before and after PREPARE, so required peers are asked throughout.
 constexpr Duration kRequiredPeerCheckInterval = 250ms;
+constexpr Duration kRequiredPeerRepeatInterval = 50ms;
 
 template <typename Table>
 void InsertRemotes(const Table& table, absl::flat_hash_set<VmId>& peers) {
@@ -58,40 +59,52 @@ void PeerPreparation::OnFirstRoundSent() {
 
 void PeerPreparation::SendPrepareIfDue() {
   if (!is_first_round_sent_ || !are_hosts_introduced_) return;
-  SendPrepare();
+  prepare_.broadcast.emplace(attempt_.GetContext(), PeerBroadcast::Kind::kPrepare,
+                             domain_.GetEndpoint(), attempt_.GetDestinationRoute(),
+                             Urgency::kBatched);
   on_prepare_sent_();
 }
 
-void PeerPreparation::SendPrepare() {
-  has_retained_peers_ = false;
-  prepare_.emplace(attempt_.GetContext(), PeerBroadcast::Kind::kPrepare, domain_.GetEndpoint(),
-                   attempt_.GetDestinationRoute(), Urgency::kBatched);
+absl::Status PeerPreparation::CheckRequiredPeers() {
+  if (!requires_peers_) return absl::OkStatus();
+  std::optional<PeerBroadcast>& marker = marker_.broadcast;
+  if (!marker || (marker->IsComplete() && marker->GetAge() >= kRequiredPeerCheckInterval)) {
+    MigrationContext& context = attempt_.GetContext();
+    const Endpoint& endpoint = domain_.GetEndpoint();
+    marker_.has_retained_peers = false;
+    marker.emplace(context, PeerBroadcast::Kind::kMarker, endpoint,
+                   MakeRoute(endpoint.GetVmId(), endpoint.GetEpoch(), context.self),
+                   Urgency::kBatched);
+  }
+  return CheckRequiredReplies(marker_);
+}
+
+absl::Status PeerPreparation::CheckRequiredReplies(Query& query) const {
+  const Duration timeout = attempt_.GetContext().options.peer_timeout;
+  PeerBroadcast& broadcast = query.broadcast.value();
+  // A silent former peer must neither delay the next query nor end the attempt. The tables are
+  // scanned only at those two points.
+  const Duration scan_age =
+      query.has_retained_peers ? timeout : std::min(kRequiredPeerCheckInterval, timeout);
+  if (!broadcast.IsComplete() && broadcast.GetAge() >= scan_age) {
+    broadcast.RetainPeers(ListCurrentPeers(domain_));
+    query.has_retained_peers = true;
+  }
+  if (broadcast.IsComplete()) return absl::OkStatus();
+  // After a backoff of a second, a partition that has healed in time would still end the attempt.
+  broadcast.RepeatWithin(kRequiredPeerRepeatInterval);
+  if (broadcast.GetAge() < timeout) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format("peers on {} are unreachable, and peers are required",
+                                            broadcast.DescribePendingHosts()));
 }
 
 absl::Status PeerPreparation::CheckReplies() {
   const MigrationContext& context = attempt_.GetContext();
   const MigrationOptions& options = context.options;
-  PeerBroadcast& prepare = prepare_.value();
-  // A silent former peer must neither delay the next PREPARE nor end the attempt. The tables are
-  // scanned only at those two points.
-  const Duration scan_age = has_retained_peers_
-                                ? options.peer_timeout
-                                : std::min(kRequiredPeerCheckInterval, options.peer_timeout);
-  if (requires_peers_ && !prepare.IsComplete() && prepare.GetAge() >= scan_age) {
-    prepare.RetainPeers(ListCurrentPeers(domain_));
-    has_retained_peers_ = true;
-  }
+  const PeerBroadcast& prepare = prepare_.broadcast.value();
+  absl::Status status = requires_peers_ ? CheckRequiredReplies(prepare_) : absl::OkStatus();
   is_complete_ = is_complete_ || prepare.IsComplete();
-  if (requires_peers_) {
-    if (prepare.IsComplete()) {
-      if (prepare.GetAge() >= kRequiredPeerCheckInterval) SendPrepare();
-      return absl::OkStatus();
-    }
-    if (prepare.GetAge() < options.peer_timeout) return absl::OkStatus();
-    return absl::UnavailableError(fmt::format("peers on {} are unreachable, and peers are required",
-                                              prepare.DescribePendingHosts()));
-  }
-  if (is_complete_) return absl::OkStatus();
+  if (is_complete_ || requires_peers_) return status;
   is_complete_ =
       prepare.GetAge() >= options.prepare_timeout + 2 * attempt_.GetLink().GetRoundTrip() ||
       prepare.HaveReachablePeersReplied(options.prepare_timeout);

@@ -23,30 +23,42 @@ class PeerPreparation {
 
   void OnFirstRoundSent();
   // Returns false if `reply` is not to this PREPARE.
-  bool OnReply(const wire::PeerReply& reply) { return prepare_ && prepare_->OnReply(reply); }
+  bool OnReply(const wire::PeerReply& reply) { return prepare_.OnReply(reply); }
+  void OnMarkerReply(const wire::PeerReply& reply) { marker_.OnReply(reply); }
+
+  // Call it periodically until the seal. An error is the reason to abort the attempt.
+  absl::Status CheckRequiredPeers();
 
   // Updates IsComplete. An error is the reason to abort the attempt. PREPARE must have been sent.
   absl::Status CheckReplies();
 
   bool IsFirstRoundSent() const { return is_first_round_sent_; }
-  bool IsPrepareSent() const { return prepare_.has_value(); }
+  bool IsPrepareSent() const { return prepare_.broadcast.has_value(); }
   // The cut waits for no further reply.
   bool IsComplete() const { return is_complete_; }
 
  private:
+  struct Query {
+    bool OnReply(const wire::PeerReply& reply) { return broadcast && broadcast->OnReply(reply); }
+
+    std::optional<PeerBroadcast> broadcast;
+    // Whether former peers have been removed from `broadcast`.
+    bool has_retained_peers = false;
+  };
+
   void SendPrepareIfDue();
-  void SendPrepare();
+  absl::Status CheckRequiredReplies(Query& query) const;
 
   const Attempt& attempt_;
   const Domain& domain_;
   bool requires_peers_;
   std::function<void()> on_prepare_sent_;
-  std::optional<PeerBroadcast> prepare_;
+  Query prepare_;
+  // Repeats the VM's current route, only to get the replies of required peers.
+  Query marker_;
   bool are_hosts_introduced_ = false;
   bool is_first_round_sent_ = false;
   bool is_complete_ = false;
-  // Whether former peers have been removed from `prepare_`.
-  bool has_retained_peers_ = false;
 };
 
 }  // namespace cutover

@@ -14,6 +14,8 @@ constexpr int kPingsPerTimeout = 4;
 // For a path whose pages were copied too briefly to measure their rate.
 constexpr double kAssumedBytesPerSecond = 16 << 20;
 constexpr uint32_t kMaxDeadlineDoublings = 6;
+// A silent destination may only be frozen, so it gets this fraction of the copy's time in addition.
+constexpr int kCopyTimeDivisor = 10;
 
 }  // namespace
 
@@ -23,7 +25,8 @@ SourceHandoff::SourceHandoff(const Attempt& attempt, SourceHandoffListener& list
       listener_(listener),
       timer_(context_.timers, [this] { OnTimer(); }) {}
 
-void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count) {
+void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count,
+                             Duration copy_time) {
   Enter(State::kSealed);
   seal_generation_ = context_.directory.GetGenerationId();
   // A destination is silent until FINAL has arrived, and may always need longer to import it.
@@ -31,7 +34,8 @@ void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t t
   const std::chrono::duration<double> transfer_time(static_cast<double>(final_bytes) /
                                                     (rate > 0 ? rate : kAssumedBytesPerSecond));
   allowance_ = std::chrono::duration_cast<Duration>(transfer_time) +
-               timeout_count * context_.options.handoff_timeout / 2;
+               timeout_count * context_.options.handoff_timeout / 2 +
+               std::min(copy_time / kCopyTimeDivisor, context_.options.handoff_timeout / 2);
   if (is_oversized) {
     // State is slower than pages. A path that is slower still gets more time in the next attempt.
     const Duration expected_time =
@@ -146,7 +150,7 @@ void SourceHandoff::Enter(State state) {
   is_recording_reject_ = false;
   timer_.Stop();
   if (state == State::kAborting || state == State::kReleased) {
-    timer_.StartAfter(attempt_.GetRepeatInterval());
+    timer_.StartAfter(attempt_.GetHandoffRepeatInterval());
   } else if (state == State::kAwaitingSettled) {
     timer_.StartAfter(2 * context_.options.repeat_interval);
   } else if (state == State::kFinished) {
@@ -161,7 +165,8 @@ void SourceHandoff::OnTimer() {
     timer_.StartAt(state_start_ + kMaxPollInterval);
     return;
   }
-  timer_.StartAfter(std::max(attempt_.GetRepeatInterval(), std::min(age / 2, kMaxPollInterval)));
+  timer_.StartAfter(
+      std::max(attempt_.GetHandoffRepeatInterval(), std::min(age / 2, kMaxPollInterval)));
   if (state_ == State::kAborting) {
     attempt_.Send(Message::ABORT);
     if (request_ == nullptr) Request(Transition::kAbort);

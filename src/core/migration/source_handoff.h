@@ -39,8 +39,10 @@ class SourceHandoff {
 
   // Exactly one of these starts it. Rule 1: before the seal, the source aborts by itself.
   // `timeout_count` is how many of the VM's earlier handoffs from this host timed out.
-  // `is_oversized` says that FINAL cannot arrive within the usual timeout.
-  void OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count);
+  // `is_oversized` says that FINAL cannot arrive within the usual timeout. `copy_time` is what
+  // an abort would waste.
+  void OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count,
+                Duration copy_time);
   void AbortBeforeSeal();
 
   // `message` is from the destination's incarnation.

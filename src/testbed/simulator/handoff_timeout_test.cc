@@ -44,6 +44,24 @@ class HandoffTimeoutTest : public TranscriptTest {
     });
   }
 
+  void FreezeDestinationAtCut(Duration duration) {
+    OnNextPhase(MigrationPhase::kCut, [=, this](const MigrationEvent&) {
+      Process& destination = GetHost(kDestination).GetProcess();
+      destination.Pause();
+      GetWorld().GetScheduler().ScheduleAfter(duration, [&destination] { destination.Resume(); });
+    });
+  }
+
+  // Its pre-copy takes `duration`, which the call includes.
+  Future<v1::AttemptSummary> StartLongMigration(Duration duration) {
+    const auto migration = StartStalledMigration();
+    GetHost(kSource).GetCore().SetMigrationsSuspended(true);
+    Deliver();
+    RunFor(duration);
+    GetHost(kSource).GetCore().SetMigrationsSuspended(false);
+    return migration;
+  }
+
   // Returns the id of the fault, once it is in force.
   Future<uint64_t> DelayDestinationAtCut(Duration delay) {
     auto fault = std::make_shared<std::optional<uint64_t>>();
@@ -88,13 +106,22 @@ TEST_F(HandoffTimeoutTest, RetryWaitsLongerForADestinationThatIsAlwaysSlowAtTheC
   EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
 }
 
-// An open bug: the source gives up a silent destination long before P5 requires that.
+TEST_F(HandoffTimeoutTest, LongCopySurvivesADestinationThatIsFrozenAtTheCut) {
+  FreezeDestinationAtCut(55ms);
+  EXPECT_THAT(Await(StartLongMigration(500ms)), IsCompleted());
+}
+
+TEST_F(HandoffTimeoutTest, LongCopyToADeadDestinationEndsWithinTheBound) {
+  KillAtPhase(MigrationPhase::kCut, kDestination);
+  const v1::AttemptSummary summary = Await(StartLongMigration(1500ms));
+  EXPECT_THAT(summary, IsAborted());
+  EXPECT_LT(summary.blackout_us(), 80'000);
+}
+
+// An open bug: after a short copy, the source gives up a silent destination long before P5 requires
+// that. It cannot tell this one from that of SourceAbortsSoonAfterADestinationOnAFastLinkDies.
 TEST_F(HandoffTimeoutTest, DestinationThatIsFrozenBrieflyAtTheCutLosesTheAttempt) {
-  Process& destination = GetHost(kDestination).GetProcess();
-  OnNextPhase(MigrationPhase::kCut, [&](const MigrationEvent&) {
-    destination.Pause();
-    GetWorld().GetScheduler().ScheduleAfter(20ms, [&] { destination.Resume(); });
-  });
+  FreezeDestinationAtCut(20ms);
   const v1::AttemptSummary summary = Migrate(guest_, kDestination);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summary, IsCompleted()), "summary");
 }

@@ -95,12 +95,10 @@ TEST_P(SlowSourceTest, PagesYieldToChannels) {
   EXPECT_EQ(report.migrations.completed, 16);
   EXPECT_EQ(report.migrations.aborted, 0);
   EXPECT_LT(report.peer_latency_ms.p99, jitter_ms + 40);
-  // This bounds the excess of the open bug below.
-  const int excess_ms = jitter_ms == kHeavyJitterMs && megabits == 300 ? 5 : 0;
-  EXPECT_LT(report.peer_latency_ms.max, GetLatencyLimitMs(jitter_ms) + excess_ms);
+  EXPECT_LT(report.peer_latency_ms.max, GetLatencyLimitMs(jitter_ms));
 }
 
-// An open bug, in about one seed of three: a paused round and FINAL's chunks add further delays.
+// An open bug, in about one seed of nine: a paused round adds a further delay.
 TEST(JitteredSourceTest, SwitchoverTakesMoreThanFourDelays) {
   const int limit_ms = GetLatencyLimitMs(kHeavyJitterMs);
   double max_latency_ms = 0;

@@ -1,4 +1,4 @@
-// A peer becomes unreachable after it has answered PREPARE, while the rounds go on.
+// A peer becomes unreachable while the rounds go on.
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {
@@ -33,6 +33,30 @@ TEST_F(RequiredPeersTest, ShorterOutageDoesNot) {
   RunFor(4s);
   GetHost(kSource).GetCore().SetMigrationsSuspended(false);
   EXPECT_THAT(Await(migration_), IsCompleted());
+}
+
+// The first round cannot end while its host's migrations are suspended.
+class FirstRoundPeerTest : public TranscriptTest {
+ protected:
+  v1::AttemptSummary MigrateWithOutage(Duration outage) {
+    GetHost(kSource).GetCore().SetMigrationsSuspended(true);
+    const auto migration = StartMigration(guest_, kDestination, {.require_peers = true});
+    RunFor(1s);
+    GetFabric().AddFault({.to = &GetWorld().GetMachine(kPeerHost), .is_partitioned = true});
+    RunFor(outage);
+    GetFabric().RemoveAllFaults();
+    RunFor(2s);
+    GetHost(kSource).GetCore().SetMigrationsSuspended(false);
+    return Await(migration);
+  }
+};
+
+TEST_F(FirstRoundPeerTest, OutageOfOverFiveSecondsAbortsTheAttempt) {
+  EXPECT_THAT(MigrateWithOutage(5500ms).reason(), testing::HasSubstr("peers are required"));
+}
+
+TEST_F(FirstRoundPeerTest, ShorterOutageDoesNot) {
+  EXPECT_THAT(MigrateWithOutage(4700ms), IsCompleted());
 }
 
 // Each test ends all but at most one of the guest's relations to its peer.
