@@ -13,9 +13,8 @@ def test_host_survives_a_key_at_the_directory_prefix(fleet):
     # The host reads attachment requests through etcd's log whenever this key changes.
     fleet.run_etcdctl("put", "/cutover/attachments/signal", "")
     # A command's confirmations are read through the log too.
-    fleet.run("host", "cordon", "first", expected_status=None)
+    fleet.run("host", "cordon", "first")
     assert fleet.get_exit_status("first") is None, fleet.read_log("first")
-    fleet.run_etcdctl("del", "/cutover/")
     fleet.start_hosts("second")
     wait_until(lambda: fleet.run("migrate", "web", "--to", "second",
                                  expected_status=None).returncode == 0, "the VM has moved")

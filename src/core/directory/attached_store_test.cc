@@ -52,12 +52,11 @@ TEST_F(AttachedStoreTest, LaterHostsJoinTheOpenGenerationAtOnce) {
   EXPECT_LT(clock_.Now() - start_time, 200ms);
 }
 
-TEST_F(AttachedStoreTest, StrayKeyFailsALoggedReadInsteadOfOmittingItsResults) {
+TEST_F(AttachedStoreTest, StrayKeyDoesNotAffectALoggedRead) {
   ASSERT_TRUE(database_.Execute(CreatePut("/cutover/")).ok());
   Transaction read{.on_success = {StoreOperation::Get("k")}};
   read.RequireLog();
-  EXPECT_THAT(Await<Result>(first_.client, &StoreClient::Commit, read, 1s).status().ToString(),
-              testing::HasSubstr("'/cutover/' exists"));
+  EXPECT_EQ(Await<Result>(first_.client, &StoreClient::Commit, read, 1s).value().results.size(), 1);
 }
 
 TEST_F(AttachedStoreTest, DamagedGenerationIdFailsAWriteInsteadOfOmittingItsResults) {

@@ -72,8 +72,10 @@ bool Transaction::IsPlainRead() const {
          });
 }
 
-// No record is stored at this key.
-void Transaction::RequireLog() { compares.push_back(Compare::RevisionEquals("/cutover/", 0)); }
+// etcd needs a key, and no record is stored at this one.
+void Transaction::RequireLog() {
+  compares.push_back({.kind = Compare::Kind::kAlwaysTrue, .key = "/cutover/"});
+}
 
 bool Transaction::ReadsRange() const {
   return std::ranges::any_of(on_success, [](const StoreOperation& operation) {

@@ -51,7 +51,7 @@ struct KeyValue {
 };
 
 struct Compare {
-  enum class Kind : uint8_t { kRevisionEquals, kValueEquals, kValueLess };
+  enum class Kind : uint8_t { kRevisionEquals, kValueEquals, kValueLess, kAlwaysTrue };
 
   // A missing key has revision 0.
   static Compare RevisionEquals(std::string key, Revision revision);

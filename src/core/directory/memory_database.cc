@@ -58,6 +58,8 @@ bool MemoryDatabase::Evaluate(const Compare& compare) const {
   switch (compare.kind) {
     case Compare::Kind::kRevisionEquals:
       return (exists ? entry->second.revision : 0) == compare.revision;
+    case Compare::Kind::kAlwaysTrue:
+      return true;
     case Compare::Kind::kValueEquals:
       return exists && entry->second.value == compare.value;
     case Compare::Kind::kValueLess:

@@ -27,11 +27,11 @@ constexpr Duration kUnavailableAfter = 1s;
 // etcd 3.4 walks the rest of the range for each page, so small pages cost quadratic time.
 constexpr int64_t kPageKeyCount = 100000;
 
-// Its caller expects the results of `on_success`. Only a damaged directory fails RequireLog's
-// compare, or the one that an AttachedStore adds to a write.
+// Its caller expects the results of `on_success`. Only a damaged directory fails the
+// compare that an AttachedStore adds to a write.
 bool IsUnconditional(const Transaction& transaction) {
   return std::ranges::all_of(transaction.compares, [](const Compare& compare) {
-    return compare.kind == Compare::Kind::kRevisionEquals && compare.key == kKeyPrefix;
+    return compare.kind == Compare::Kind::kAlwaysTrue;
   });
 }
 
@@ -110,8 +110,8 @@ class StoreClient::Call {
     const TimePoint now = client_.timers_.Now();
     if (result.ok() && !result->succeeded && IsUnconditional(transaction_)) {
       result = absl::UnavailableError(
-          fmt::format("the directory is damaged: key '{}' exists, or '{}' does not match '{}'",
-                      kKeyPrefix, kGenerationIdKey, kGenerationKey));
+          fmt::format("the directory is damaged: key '{}' does not match '{}'", kGenerationIdKey,
+                      kGenerationKey));
     }
     if (result.ok()) client_.RecordAnswer(send_time);
     // A range's latency follows its size, and the probe has no ticket.

@@ -14,7 +14,11 @@ void EncodeCompare(const Compare& compare, pb::Compare& encoded) {
   encoded.set_key(compare.key);
   encoded.set_result(compare.kind == Compare::Kind::kValueLess ? pb::Compare::LESS
                                                                : pb::Compare::EQUAL);
-  if (compare.kind == Compare::Kind::kRevisionEquals) {
+  if (compare.kind == Compare::Kind::kAlwaysTrue) {
+    encoded.set_result(pb::Compare::GREATER);
+    encoded.set_target(pb::Compare::MOD);
+    encoded.set_mod_revision(-1);
+  } else if (compare.kind == Compare::Kind::kRevisionEquals) {
     encoded.set_target(pb::Compare::MOD);
     encoded.set_mod_revision(compare.revision);
   } else {
