@@ -12,6 +12,7 @@
 #include "daemon/fence_guard.h"
 #include "daemon/wall_clock.h"
 #include "directory/generation.h"
+#include "directory/host_ring.h"
 #include "directory/recovery.h"
 #include "directory/vm_snapshot.h"
 #include "drain/drain_client.h"
@@ -186,6 +187,12 @@ absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(const v1::FenceHostRe
       }));
   if (reply.ok()) {
     spdlog::warn("fenced incarnation {} of host {}", reply->incarnation(), request.host());
+    // They restore the fence after a restore, in place of a stub that would delay the opening.
+    directory_
+        .Await<absl::Status>([&](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
+          return SignalPredecessors(client, request.host(), 1s, [done] { done(absl::OkStatus()); });
+        })
+        .IgnoreError();
     AwaitDrainClient<absl::Status>(directory_, [&](DrainClient& client, auto done) {
       client.RecordResults(request.host(), [done] { done(absl::OkStatus()); });
     }).IgnoreError();

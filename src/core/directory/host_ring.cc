@@ -3,13 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <memory>
 #include <string_view>
 #include <utility>
 
 namespace cutover {
 namespace {
 
-// Only a fence changes a successor's record without a signal.
+// For a fence whose signal failed, or that a host before version 0.6.0 served.
 constexpr Duration kRefreshInterval = 10s;
 
 // The store lists keys only in ascending order, so the index has each host twice. A key's value is
@@ -45,7 +46,28 @@ std::vector<std::string> DecodeNeighbors(const TransactionResult& result) {
   return names;
 }
 
+Transaction CreateSignal(const TransactionResult& predecessors) {
+  Transaction signal;
+  for (const std::string& name : DecodeNeighbors(predecessors)) {
+    signal.on_success.push_back(PutIndexKey(Order::kAscending, name));
+  }
+  return signal;
+}
+
 }  // namespace
+
+RequestHandle SignalPredecessors(StoreClient& client, const std::string& name, Duration timeout,
+                                 std::function<void()> done) {
+  const auto step = std::make_shared<RequestHandle>();
+  *step = client.Commit({.on_success = CreateNeighborGets(Order::kDescending, name)}, timeout,
+                        [&client, &next = *step, timeout,
+                         done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
+                          if (!result.ok()) return done();
+                          next = client.Commit(CreateSignal(*result), timeout,
+                                               [done](const auto& /*result*/) { done(); });
+                        });
+  return step;
+}
 
 HostRing::HostRing(StoreClient& client, HostRef self)
     : client_(client),
@@ -77,10 +99,7 @@ void HostRing::Join() {
     }
   }
   Commit(std::move(join), join_, [this](const TransactionResult& result) {
-    Transaction signal;
-    for (const std::string& name : DecodeNeighbors(result)) {
-      signal.on_success.push_back(PutIndexKey(Order::kAscending, name));
-    }
+    Transaction signal = CreateSignal(result);
     join_ = nullptr;
     ReadSuccessors();
     if (!signal.on_success.empty()) Commit(std::move(signal), signal_, [](const auto&) {});

@@ -12,6 +12,10 @@ namespace cutover {
 
 inline constexpr size_t kSuccessorCount = 3;
 
+// Makes the hosts that precede `name` in the ring read its record. `done` runs also after an error.
+[[nodiscard]] RequestHandle SignalPredecessors(StoreClient& client, const std::string& name,
+                                               Duration timeout, std::function<void()> done);
+
 // Keeps a copy of the records of the hosts that follow this one in the order of their ids. Those
 // are hashes, so the hosts of one rack are known in others. After a restore, the copies name hosts
 // that the backup lacks and that cannot speak for themselves.
