@@ -6,6 +6,6 @@
 
 **Cause.** An old host replaces its record only if that is missing or has a lower incarnation, and a stub looks like the record of a host that reports.
 
-**Fix.** A stub is stored with the incarnation before its own, which the fence's prefix shows as fenced. New builds add 1 when they read it. An old host replaces it at once.
+**Fix.** A stub is stored with the incarnation before its own. New builds add 1 when they read it. An old host replaces it, [after 15 s](bug-stub-reads-as-fenced.md).
 
 **Test.** `test_released_host_replaces_the_stub_that_a_peer_wrote`.

@@ -6,6 +6,6 @@
 
 **Cause.** Each write of a missing record took the name. Before claims, only a host that ran the VM wrote one.
 
-**Fix.** Only the record of a running copy takes a name from a VM that has a claim. Any other becomes the namesake. If both VMs are stopped in handoffs, the first to be claimed still keeps the name, and that may be the destroyed one.
+**Fix.** Only the record of a running copy takes a name from another VM; see also [the later repair](bug-wrong-namesake-keeps-name.md). Any other becomes the namesake. If both VMs are stopped in handoffs, the first to be claimed still keeps the name, and that may be the destroyed one.
 
 **Test.** `MissingRecordTest`.

@@ -61,14 +61,15 @@ A command to resume it [was not safe](bug-resumed-vm-has-dead-streams.md).
 9. **A VM is lost** if the directory is open, and each side of its record is fenced or has no claim. To a peer, a missing record in an open directory is a loss too.
    While it recovers, such a VM is `unknown`, and "not found", `vm create` and the destruction of a lost VM are UNAVAILABLE, as is a list that may lack a VM. Only the list names the awaited hosts, since that reads every host.
    A name resolves only to a claimed VM, and a fence of an earlier generation is not shown.
-10. **Hosts name each other.** Each knows its 3 successors in the order of the hashes of the names, from an index under `ring/` that fenced hosts leave. It reads them every 10 s, and when a starting host signals it.
+10. **Hosts name each other.** Each knows its 3 successors in the order of the hashes of the names, from an index under `ring/` that fenced hosts leave. It reads them every 10 s, and when a starting host or a fence signals it.
     Before it reports, it restores the record, the higher incarnation or the fence of each of them. For any other host that it has a link to, it writes a *stub* with only the name, address and incarnation; after 5 s if that host may be an old one,
-    which needs that long for its own record. A stub is stored as a fenced predecessor, since an old host replaces no record of its own incarnation. Such a write also rewrites `recovery/restoration`, whose revision the opening compares. Rewriting `generation` would wake every host each time. No generation opens within 8 s, for a host that nobody names.
+    which needs that long for its own record. A stub is stored as an unfenced predecessor, since an old host replaces no record of its own incarnation. Such a write also rewrites `recovery/restoration`, whose revision the opening compares. Rewriting `generation` would wake every host each time. No generation opens within 8 s, for a host that nobody names.
 11. **A host restores its own directive** if the stored one is older than the one that it enforces, and never applies an older one. It leaves a drain that has no record. Its usage record carries the generation only after that check,
     so the report need not wait for it. `safe_to_reboot`, `drained` and each command for the host need the present generation there. A fenced host, a missing one and a whole rack need an open directory.
 12. **A starting host** attaches like any other. It registers if the directory is open, or once it has been attached to the generation for 8 s, over a predecessor that is missing, fenced or proved dead.
     So a fleet can start with some machines off, and a new host can serve the fences of a fleet that is gone. It then delays its readiness until the opening, for at most 2 s beyond the earliest one.
-    Two daemons of one name that start in the same second draw the same incarnation, and both could serve after a restore. So a host compares `registration_id` too: one that finds
+    A registration lists the incarnations that it knew to be dead, and [one that it did not know](bug-second-daemon-fences-unnamed-host.md) keeps its VMs and gets the name back.
+    An incarnation is the second of the registration, so two daemons draw the same one only if their clocks differ by the time between them. For that case a host compares `registration_id` too: one that finds
     another's under its own incarnation exits if it holds no VM, and otherwise takes the record back, which makes the other exit. If both hold VMs, both claim them, log an error and go on.
     A host on loopback makes a *cold start* if `LocalIncarnations` shows no running daemon of that cluster, and each recorded host is fenced or proved dead. It waits 0.5 s for a voucher, and nobody waits the 8 s.
 13. **Two copies that meet end in one.** A host reads the record of each VM that it runs when the directory opens, and otherwise of one VM every 10 s. It claims a record that is behind. If it finds another host's claim at the same or a higher
@@ -108,7 +109,7 @@ It treats the voucher's exchange, and a read with its check of the stream, as on
 | --- | --- | --- |
 | A member returns with an old disk and forms a majority with a lagging member that has kept running (`rollback_with_live_stream`) | A host on the lagging member keeps its stream, and sees only an election | A host that has seen a lost revision starts a generation. If the other side's decision comes first, two copies run until rule 13. The model shows that the lower epoch can always read the other's claim |
 | A VM lives on a silent host that no record and no report names (`unnamed_destination`) | The others see what they would see had that host never started, and the VM died with its recorded one | After 8 s the VM reads `lost`, and peers act on that. The host's report later lists it as running. It takes a host that joined after the backup, and that no reporting host has a route to or follows in the ring |
-| A daemon finds the backup's incarnation missing, fenced or dead, while a later one of that name runs elsewhere, silent, and no host has named it within the 8 s | The same | The live one is fenced |
+| A daemon finds the backup's incarnation missing, fenced or dead, while a later one of that name runs elsewhere, silent, and no host has named it within the 8 s | The same | The daemon registers. The live one runs its VMs, and takes the name back once it has reached etcd and that daemon is empty or dead |
 | Old members keep running beside restored ones, or a gRPC proxy keeps streams open across a restore | Each stream stays open | Unsupported. The manual says so |
 
 A third host as a witness of each commit would let a sealed source resume by itself after its destination's death. It would add a round trip to the interrupted handoff, and a third party to each attempt, for a double fault. Not chosen.

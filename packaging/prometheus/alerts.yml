@@ -69,6 +69,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Two hosts ran one VM, and {{ $labels.instance }} dropped its copy with that copy's changes."
+      - alert: CutoverHostDuplicate
+        expr: cutover_host_waiting_for_name == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} runs VMs, but another daemon has its name, so they cannot move or be found."
       - alert: CutoverCertificateExpiring
         expr: cutover_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

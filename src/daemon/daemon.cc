@@ -307,9 +307,10 @@ absl::Status RealDaemon::Run() {
   server_->Start();
   CUTOVER_RETURN_IF_ERROR(AnnounceReadiness());
   RunHostLoop(loop_, *host_, loop_core_, config_.polls_between_batches, [this] {
-    is_fenced_ = is_fenced_ || CheckOwnFence(*etcd_, session_->GetSelf());
+    is_fenced_ = is_fenced_ || CheckOwnFence(*etcd_, *session_);
     return is_fenced_;
   });
+  if (session_->HasReleasedName()) return ReleaseName(*etcd_, session_->GetSelf());
   if (!is_fenced_) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("incarnation {} of this host is fenced, so it stops and drops its {} VMs",

@@ -20,6 +20,8 @@ void CollectState(const DaemonContext& context, bool is_safe_to_reboot, MetricFa
                      {"rack", record.has_rack() ? std::to_string(record.rack()) : ""},
                      {"version", record.version()}});
   families.AddGauge("host_incarnation", "Rises with each start.", record.ref().incarnation());
+  families.AddGauge("host_waiting_for_name", "1 while it runs VMs and another daemon has its name.",
+                    context.session.IsWaitingForName());
   families.AddGauge("host_cordoned", "1 if cordoned.", context.drain_agent.IsCordoned());
   families.AddGauge("host_draining", "1 while in a drain and not yet safe to reboot.",
                     context.drain_agent.IsDraining());

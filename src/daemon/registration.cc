@@ -10,6 +10,7 @@
 #include "base/host_port.h"
 #include "daemon/wall_clock.h"
 #include "directory/directory_opener.h"
+#include "directory/generation.h"
 #include "directory/recovery.h"
 #include "directory/registration_guard.h"
 #include "etcd/blocking_directory.h"
@@ -200,6 +201,7 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, Store
   RegistrationGuard guard(is_proved_dead);
   const HostSessionOptions options = {
       .record = record,
+      .get_min_incarnation = [] { return static_cast<uint64_t>(GetUnixMilliseconds() / 1000); },
       .is_proved_dead = is_proved_dead,
       .check_entry =
           [&](const std::optional<KeyValue>& entry) {
@@ -232,14 +234,28 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, Store
   }
 }
 
-bool CheckOwnFence(EtcdClient& etcd, const HostRef& self) {
+bool CheckOwnFence(EtcdClient& etcd, HostSession& session) {
+  const HostRef self = session.GetSelf();
   const auto result = BlockingDirectory(etcd).Await<absl::StatusOr<TransactionResult>>(
       [&](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
         return client.Commit({.on_success = {StoreOperation::Get(GetHostKey(self.name))},
                               .bypasses_attachment = true},
                              kEndpointTimeout, done);
       });
-  return result.ok() && IsIncarnationFenced(result->GetEntry(0), self.incarnation);
+  return result.ok() && session.CheckFence(result->GetEntry(0));
+}
+
+absl::Status ReleaseName(EtcdClient& etcd, const HostRef& self) {
+  const auto host = BlockingDirectory(etcd).Await<absl::StatusOr<HostView>>(
+      [&](StoreClient& /*client*/, FleetDirectory& fleet, auto done) {
+        return fleet.FenceHost(self.name, self.incarnation, done);
+      });
+  if (!host.ok() && !IsGenerationChange(host.status())) {
+    spdlog::error("the other daemon may need `cutover host fence {}`: {}", self.name,
+                  std::string(host.status().message()));
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "another daemon of host '{}' holds VMs, and this one holds none, so it stops", self.name));
 }
 
 }  // namespace cutover

@@ -38,8 +38,12 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, Store
                                                           LocalIncarnations& local_incarnations,
                                                           const std::function<void()>& on_fenced);
 
-// Returns true if etcd shows the incarnation `self` as fenced. It blocks for up to 2 s, and returns
+// Returns true if etcd shows a fence that stops `session`. It blocks for up to 2 s, and returns
 // false without an answer, since guests must continue while etcd is down.
-bool CheckOwnFence(EtcdClient& etcd, const HostRef& self);
+bool CheckOwnFence(EtcdClient& etcd, HostSession& session);
+
+// Fences `self`, whose loop has stopped, for the daemon that has requested its name. It blocks for
+// up to 10 s, and returns the error with which this daemon exits.
+absl::Status ReleaseName(EtcdClient& etcd, const HostRef& self);
 
 }  // namespace cutover

@@ -42,6 +42,8 @@ tests:
       - {series: 'cutover_directory_recovering{job="bad"}', values: 1x90}
       - {series: 'cutover_duplicate_vms_stopped_total{instance="ok"}', values: 0x90}
       - {series: 'cutover_duplicate_vms_stopped_total{instance="bad"}', values: 0x10 1x79}
+      - {series: 'cutover_host_waiting_for_name{instance="ok"}', values: 0x79 1 0x9}
+      - {series: 'cutover_host_waiting_for_name{instance="bad"}', values: 1x90}
       # Each host goes on with other handoffs.
       - {series: 'cutover_sealed_vm{vm="web",epoch="1",instance="ok"}', values: _x78 1 stale}
       - {series: 'cutover_sealed_vm{vm="web",epoch="5",instance="ok"}', values: _x79 1 stale}
@@ -60,6 +62,7 @@ tests:
           - {labels: '{alertname="CutoverVmLost"}', value: 1}
           - {labels: '{alertname="CutoverDirectoryRecovering"}', value: 1}
           - {labels: '{alertname="CutoverVmDuplicate",instance="bad"}', value: 1}
+          - {labels: '{alertname="CutoverHostDuplicate",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverDirectoryRefusesWrites",instance="full"}', value: 1}
           - {labels: '{alertname="CutoverCertificateExpiring",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverVmSuspended",instance="bad"}', value: 1}

@@ -48,7 +48,7 @@ def start_two_daemons(fleet, backup):
     The first holds a VM and is cut off from etcd. Return the function that heals that.
     """
     heal_second = fleet.cut_off_from_etcd("second")
-    # An incarnation is a start time in seconds.
+    # Both daemons start in the same second.
     time.sleep(1 - time.time() % 1)
     for host in ("first", "second"):
         fleet.start_host(host, name="twin")
@@ -63,17 +63,10 @@ def start_two_daemons(fleet, backup):
 
 
 @run_in_namespace
-def test_one_of_two_daemons_with_one_incarnation_exits(fleet):
+def test_one_of_two_daemons_that_start_in_one_second_exits(fleet):
     fleet.start_etcd()
-    backup = fleet.save_backup()
-    heal_first = start_two_daemons(fleet, backup)
-    # A busy machine can delay one start into the next second.
-    while read_incarnation(fleet, "first") != read_incarnation(fleet, "second"):
-        for host in ("first", "second"):
-            fleet.kill(host)
-        heal_first()
-        fleet.restore_etcd(backup)
-        heal_first = start_two_daemons(fleet, backup)
+    heal_first = start_two_daemons(fleet, fleet.save_backup())
+    assert read_incarnation(fleet, "first") < read_incarnation(fleet, "second")
     heal_first()
     wait_until(lambda: fleet.get_exit_status("second") is not None, "the daemon without VMs exits")
     fleet.wait_for_vm("web", "running on twin")

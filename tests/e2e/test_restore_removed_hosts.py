@@ -21,7 +21,7 @@ def test_removed_host_does_not_delay_the_opening(fleet):
     fleet.run("host", "fence", "retired")
     fleet.run("host", "remove", "retired")
     # "first" removes the host from the ring once it has read the fence.
-    poll_until(lambda: "retired" not in fleet.run_etcdctl("get", "--prefix", "/cutover/ring/").stdout,
-               3)
+    read_ring = ("get", "--prefix", "/cutover/ring/")
+    poll_until(lambda: "retired" not in fleet.run_etcdctl(*read_ring).stdout, 3)
     fleet.restore_etcd(None)
     repeat_until_success(fleet, "vm", "create", "disk", "--host", "first", "--memory", "1MiB")

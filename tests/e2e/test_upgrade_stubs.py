@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from known_issues import assert_promise, expect_violation
 from partition_harness import run_in_namespace
 from restore_harness import move_vm, repeat_until_success
 from test_upgrade import RELEASED_BIN_VARIABLES, pytestmark  # noqa: F401
@@ -62,10 +61,8 @@ def test_fence_of_a_stub_that_a_released_host_lists_is_refused(fleet):
     assert "has the unfenced incarnation" in result.stderr
 
 
-@expect_violation("A host before 0.6.0 reports a live host that has only a stub as drained.")
 @run_in_namespace
 def test_released_host_does_not_report_a_stub_as_drained(fleet):
     list_stub_through_released_host(fleet)
     result = fleet.run("drain", "target", "--deadline", "10s", expected_status=None)
-    assert_promise(result.returncode != 0 or fleet.count_vms("target", "resident") == 0,
-                   "the drain succeeded while target runs a VM")
+    assert result.returncode != 0 or fleet.count_vms("target", "resident") == 0

@@ -318,12 +318,22 @@ Link& LinkTable::GetLink(const HostRef& host) {
     slot = links_.emplace_back(std::make_unique<Link>(*this, host, context_.timers.Now())).get();
   }
   Link& link = *slot;
-  if (host.incarnation > link.host_.incarnation && !link.is_local_) {
+  if (host.incarnation > link.host_.incarnation && host.incarnation > link.reverted_incarnation_ &&
+      !link.is_local_) {
     link.host_ = host;
     link.OnHeard(context_.timers.Now());
     on_restart_(link);
   }
   return link;
+}
+
+void LinkTable::RevertLink(const HostRef& host) {
+  Link* const link = FindLink(host.id);
+  if (link == nullptr || link->is_local_ || link->host_.incarnation <= host.incarnation) return;
+  network_.Disconnect(host.id);
+  link->reverted_incarnation_ = std::exchange(link->host_, host).incarnation;
+  link->OnHeard(context_.timers.Now());
+  on_restart_(*link);
 }
 
 std::vector<HostRef> LinkTable::ListRemoteHosts() const {
@@ -341,7 +351,7 @@ Link* LinkTable::FindLink(HostId host) const {
 
 Link* LinkTable::AcceptPacketFrom(const HostRef& host, TimePoint now) {
   Link& link = GetLink(host);
-  if (link.is_local_ || host.incarnation < link.host_.incarnation) return nullptr;
+  if (link.is_local_ || host.incarnation != link.host_.incarnation) return nullptr;
   active_links_.OnPacket(link.last_heard_, now);
   link.last_heard_ = link.last_used_ = now;
   link.OnHeard(now);

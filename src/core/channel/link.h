@@ -147,6 +147,8 @@ class Link {
   std::unique_ptr<QueueProbes> queue_probes_;
   TimePoint last_used_;
   HostRef host_;
+  // The highest incarnation that RevertLink has replaced, or 0.
+  uint64_t reverted_incarnation_ = 0;
   // Active while the link is scheduled, and the pacer keeps it out of the table's list.
   Timer pacing_timer_;
   // Active while streams wait for the congestion window's pacing.
@@ -177,6 +179,10 @@ class LinkTable {
   // Creates the link, or updates it if `host` is a later incarnation. The reference stays valid
   // until RemoveLinksUnusedSince removes the link.
   Link& GetLink(const HostRef& host);
+
+  // Sets an existing link back to the lower incarnation `host`. GetLink then ignores every
+  // incarnation up to the replaced one.
+  void RevertLink(const HostRef& host);
 
   Link* FindLink(HostId host) const;
 

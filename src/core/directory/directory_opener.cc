@@ -6,6 +6,7 @@
 
 #include "directory/generation.h"
 #include "directory/host_restoration.h"
+#include "directory/name_repair.h"
 #include "directory/recovery.h"
 
 namespace cutover {
@@ -116,6 +117,12 @@ void DirectoryOpener::OpenIfReported(const std::vector<KeyValue>& hosts, Generat
   if (GetAge() < min_age_) return ScheduleRenewal();
   generation.is_open = true;
   generation.has_legacy_hosts |= IsMutated(mutation_, Mutation::kLostOnlyIfFenced);
+  step_ = RepairNames(client_, std::nullopt, kNoTimeout, [this, generation, restoration_revision] {
+    WriteOpening(generation, restoration_revision);
+  });
+}
+
+void DirectoryOpener::WriteOpening(const Generation& generation, Revision restoration_revision) {
   const std::string key(kGenerationKey);
   step_ = client_.Commit({.compares = {Compare::RevisionEquals(key, generation.revision),
                                        Compare::RevisionEquals(std::string(kHostRestorationKey),

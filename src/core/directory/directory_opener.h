@@ -32,6 +32,7 @@ class DirectoryOpener {
   void ScheduleRenewal();
   void OpenIfReported(const std::vector<KeyValue>& hosts, Generation generation,
                       Revision restoration_revision);
+  void WriteOpening(const Generation& generation, Revision restoration_revision);
   Duration GetAge() const;
 
   StoreClient& client_;

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "directory/generation.h"
+#include "directory/name_repair.h"
 #include "directory/names.h"
 #include "directory/recovery.h"
 #include "directory/vm_snapshot.h"
@@ -81,16 +82,16 @@ absl::StatusOr<CommandPlan> PlanFenceCommand(const FenceCommand& command, const 
 absl::StatusOr<std::vector<VmView>> DecodeVms(const std::vector<HostView>& hosts,
                                               const std::vector<KeyValue>& entries,
                                               const Generation& generation) {
-  std::unordered_map<std::string_view, uint64_t> highest_fenced;
+  std::unordered_map<std::string_view, const HostView*> hosts_by_name;
   std::set<std::string_view> legacy_names;
   for (const HostView& host : hosts) {
     const v1::HostRef& ref = host.record.ref();
-    highest_fenced[ref.name()] = ref.incarnation() - (host.is_fenced ? 0 : 1);
+    hosts_by_name[ref.name()] = &host;
     if (IsLegacyHost(host)) legacy_names.insert(ref.name());
   }
   const auto is_fenced = [&](const v1::HostRef& ref) {
-    const auto host = highest_fenced.find(ref.name());
-    return host != highest_fenced.end() && ref.incarnation() <= host->second;
+    const auto host = hosts_by_name.find(ref.name());
+    return host != hosts_by_name.end() && host->second->IsFenced(ref.incarnation());
   };
   std::vector<VmView> views;
   views.reserve(entries.size());
@@ -325,7 +326,10 @@ void FleetDirectory::WriteDestruction(const StoredVm& lost, VmRecordWriter write
       [this, lost, writer, &step, done](const absl::StatusOr<TransactionResult>& result) mutable {
         if (!result.ok()) return done(result.status());
         if (writer.OnResult(*result)) return WriteDestruction(lost, writer, step, done);
-        done(CheckDestruction(lost, *result));
+        if (absl::Status status = CheckDestruction(lost, *result); !status.ok())
+          return done(status);
+        step = RepairNames(client_, lost.record.spec().name(), timeout_,
+                           [done] { done(absl::OkStatus()); });
       });
 }
 

@@ -21,8 +21,8 @@ uint64_t GetIncarnation(const HostView& host) { return host.record.ref().incarna
 
 std::optional<HostView> PlanSuccessor(const HostView& known,
                                       const std::optional<HostView>& stored) {
+  if (stored && stored->IsFenced(GetIncarnation(known))) return std::nullopt;
   if (!stored || GetIncarnation(*stored) < GetIncarnation(known)) return known;
-  if (GetIncarnation(*stored) > GetIncarnation(known) || stored->is_fenced) return std::nullopt;
   const bool knows_more = known.is_fenced || (IsStub(stored->record) && !IsStub(known.record));
   return knows_more ? std::optional(known) : std::nullopt;
 }
@@ -34,22 +34,33 @@ HostView CreateStub(const HostRef& host, const std::optional<HostView>& predeces
   *stub.record.mutable_ref() = host.ToProto();
   stub.record.clear_process();
   stub.record.clear_registration_id();
+  stub.record.clear_dead_incarnations();
+  stub.record.clear_is_name_requested();
   stub.record.set_reported_generation(0);
   return stub;
 }
 
 }  // namespace
 
-HostReporter::HostReporter(StoreClient& client, StoreVmDirectory& vms, const ReportSource& source,
+HostReporter::HostReporter(StoreClient& client, StoreVmDirectory& vms, ReportSource& source,
                            Options options)
     : client_(client),
       vms_(vms),
       source_(source),
       options_(std::move(options)),
       ring_(client, options_.self.GetRef()),
+      name_conflict_(client, source, options_.self, CreateConflictOptions()),
       attachment_watch_(client.GetStore().WatchAttachment([this] { OnAttachmentChange(); })) {
   options_.self.record.set_reported_generation(0);
   OnAttachmentChange();
+}
+
+NameConflict::Options HostReporter::CreateConflictOptions() {
+  NameConflict::Options options = options_.name_conflict;
+  options.on_name_released = [this] {
+    if (step_ == nullptr) StartPass();
+  };
+  return options;
 }
 
 void HostReporter::OnAttachmentChange() {
@@ -59,9 +70,10 @@ void HostReporter::OnAttachmentChange() {
 }
 
 void HostReporter::OnOwnEntry(const std::optional<KeyValue>& entry) {
+  const absl::StatusOr<HostView> host = DecodeHost(entry.value_or(KeyValue()));
+  name_conflict_.OnOwnRecord(host.ok() ? std::optional(*host) : std::nullopt);
   if (step_ != nullptr || !tasks_.empty()) return;
-  if (!entry) return StartPass();
-  if (const auto host = DecodeHost(*entry); host.ok() && !IsOwnRecord(*host)) StartPass();
+  if (!entry || (host.ok() && !IsOwnRecord(*host))) StartPass();
 }
 
 // Without the host's own record, the guard of every other write is false.
@@ -80,10 +92,10 @@ bool HostReporter::IsOwnRecord(const HostView& host) const {
 }
 
 std::optional<HostView> HostReporter::PlanOwnRecord(const std::optional<HostView>& stored) {
-  if (!stored || GetIncarnation(*stored) < GetIncarnation(options_.self)) return options_.self;
-  if (stored->is_fenced || GetIncarnation(*stored) > GetIncarnation(options_.self)) {
-    return std::nullopt;
-  }
+  if (!stored) return options_.self;
+  if (stored->ListsAsDead(GetIncarnation(options_.self))) return std::nullopt;
+  if (options_.self.IsFenced(GetIncarnation(*stored))) return options_.self;
+  if (stored->IsFenced(GetIncarnation(options_.self))) return std::nullopt;
   if (IsOwnRecord(*stored)) {
     reported_generation_ = stored->record.reported_generation();
     return std::nullopt;
@@ -129,6 +141,11 @@ void HostReporter::RestorePeerHost(const HostRef& host, size_t task_id) {
   const auto plan = [this, host,
                      must_wait](const std::optional<HostView>& stored) -> std::optional<HostView> {
     *must_wait = false;
+    if (stored && GetIncarnation(*stored) < host.incarnation &&
+        stored->IsFenced(host.incarnation)) {
+      source_.RevertPeerHost(stored->GetRef());
+      return std::nullopt;
+    }
     const bool may_be_legacy = !stored || IsLegacyHost(*stored);
     // The unfenced record of a legacy host leaves every loss to fences.
     if (stored &&

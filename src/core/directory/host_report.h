@@ -8,6 +8,7 @@
 
 #include "base/mutation.h"
 #include "directory/host_ring.h"
+#include "directory/name_conflict.h"
 #include "directory/report_source.h"
 #include "directory/store_vm_directory.h"
 
@@ -23,16 +24,20 @@ class HostReporter {
     // Another daemon is recorded under this host's name and incarnation. With `must_stop`, this one
     // holds no VM and gives way. It must not destroy this object.
     std::function<void(bool must_stop)> on_duplicate_daemon;
+    // The reporter sets its on_name_released.
+    NameConflict::Options name_conflict;
     Mutation mutation = Mutation::kNone;
   };
 
-  HostReporter(StoreClient& client, StoreVmDirectory& vms, const ReportSource& source,
-               Options options);
+  HostReporter(StoreClient& client, StoreVmDirectory& vms, ReportSource& source, Options options);
 
   // Takes each entry that a watch shows at the host's key.
   void OnOwnEntry(const std::optional<KeyValue>& entry);
 
+  const NameConflict& GetNameConflict() const { return name_conflict_; }
+
  private:
+  NameConflict::Options CreateConflictOptions();
   void OnAttachmentChange();
   void StartPass();
   std::optional<HostView> PlanOwnRecord(const std::optional<HostView>& stored);
@@ -47,9 +52,10 @@ class HostReporter {
 
   StoreClient& client_;
   StoreVmDirectory& vms_;
-  const ReportSource& source_;
+  ReportSource& source_;
   Options options_;
   HostRing ring_;
+  NameConflict name_conflict_;
   GenerationId generation_ = 0;
   // Once per generation, since the other daemon may hold VMs too.
   bool has_taken_record_back_ = false;

@@ -36,6 +36,8 @@ class HostReportTest : public DirectoryTest {
 
     std::vector<HostRef> ListPeerHosts() const override { return peers; }
 
+    void RevertPeerHost(const HostRef& peer) override { peers = {peer}; }
+
     void StopDuplicate(VmId vm, const VmView& /*view*/) override { claims.erase(vm); }
 
     void RunVm(VmId vm, const std::string& name, Epoch epoch) {
@@ -57,9 +59,11 @@ class HostReportTest : public DirectoryTest {
     RequestHandle report;
   };
 
-  ReportingHost& StartHost(const std::string& name) {
-    ReportingHost& host = reporting_hosts_.emplace_back(
-        RegisterAttachedHost(name, {.is_proved_dead = [](const auto&) { return true; }}));
+  ReportingHost& StartHost(const std::string& name,
+                           HostSessionOptions options = {
+                               .is_proved_dead = [](const auto&) { return true; }}) {
+    ReportingHost& host =
+        reporting_hosts_.emplace_back(RegisterAttachedHost(name, std::move(options)));
     host.report = host.host.session->EnableReports(host);
     RunFor(50ms);
     return host;
@@ -341,6 +345,127 @@ TEST_F(HostReportTest, RequestsOfARecoveryDoNotGrowWithTheFleet) {
   EXPECT_LT(count_requests_per_host(200), small_count * 3 / 2);
 }
 
+TEST_F(HostReportTest, ReleasedVersionsReadAStubAsAnUnfencedPredecessor) {
+  first_.peers = {HostRef::Create("linked", 7, "")};
+  Restore({});
+  RunFor(60s);
+  const std::optional<KeyValue> entry = database_.Get(GetHostKey("linked"));
+  const std::string value = entry.value_or(KeyValue()).value;
+  records::HostRecord record;
+  ASSERT_TRUE(record.ParseFromString(value.substr(20)));
+  EXPECT_EQ(record.ref().incarnation(), 6);
+  EXPECT_EQ(value.substr(0, 20), "00000000000000000005");
+  EXPECT_TRUE(IsIncarnationFenced(entry, 6));
+  EXPECT_FALSE(IsIncarnationFenced(entry, 7));
+}
+
+// Incarnation 10 of host c runs a VM, and incarnation 20 registers in a directory that lacks it.
+class NameConflictTest : public HostReportTest {
+ protected:
+  NameConflictTest() {
+    const HostRef second = second_->GetRef();
+    KillHost(*second_);
+    FenceHost(second);
+    RunFor(11s);
+    live_.RunVm(kCreated, "created", 1);
+    live_.SetCutOff(true);
+    first_.report = nullptr;
+    Restore({});
+    first_.report = first_.host.session->EnableReports(first_);
+    WaitUntilOpen();
+    duplicate_ = &StartIncarnation(20);
+  }
+
+  ReportingHost& StartIncarnation(uint64_t incarnation) {
+    return StartHost("c", {.get_min_incarnation = [incarnation] { return incarnation; }});
+  }
+
+  void ReconnectLiveHost() {
+    live_.SetCutOff(false);
+    RunFor(30s);
+  }
+
+  void ExpectLiveHostHasName() {
+    RunFor(30s);
+    EXPECT_EQ(live_.host.fence_report_count, 0);
+    EXPECT_FALSE(live_.host.session->IsWaitingForName());
+    EXPECT_EQ(GetHost("c").GetRef().incarnation, 10);
+    EXPECT_TRUE(FindVm(first_.host, "created")->MayOwnerHoldCopy());
+  }
+
+  ReportingHost& live_ = StartIncarnation(10);
+  ReportingHost* duplicate_ = nullptr;
+};
+
+TEST_F(NameConflictTest, EmptyDuplicateReleasesTheName) {
+  first_.peers = {duplicate_->GetRef()};
+  ReconnectLiveHost();
+  EXPECT_TRUE(duplicate_->host.session->HasReleasedName());
+  EXPECT_EQ(duplicate_->host.fence_report_count, 1);
+  FenceHost(duplicate_->GetRef());
+  ExpectLiveHostHasName();
+  EXPECT_EQ(first_.peers.front().incarnation, 10);
+}
+
+TEST_F(NameConflictTest, BothContinueUntilTheDuplicateIsEmpty) {
+  duplicate_->RunVm(kMoved, "moved", 1);
+  ReconnectLiveHost();
+  EXPECT_EQ(live_.host.fence_report_count + duplicate_->host.fence_report_count, 0);
+  EXPECT_TRUE(live_.host.session->IsWaitingForName());
+  duplicate_->claims.clear();
+  RunFor(5s);
+  EXPECT_TRUE(duplicate_->host.session->HasReleasedName());
+}
+
+TEST_F(NameConflictTest, RequestOfADaemonThatHasEndedStopsNoOther) {
+  duplicate_->RunVm(kMoved, "moved", 1);
+  ReconnectLiveHost();
+  live_.claims.clear();
+  RunFor(5s);
+  EXPECT_EQ(live_.host.fence_report_count, 1);
+  duplicate_->claims.clear();
+  RunFor(30s);
+  EXPECT_EQ(duplicate_->host.fence_report_count, 0);
+}
+
+TEST_F(NameConflictTest, FencedDuplicateStaysFencedAndItsVmIsLost) {
+  ASSERT_EQ(CreateVm(duplicate_->host, kMoved, "moved"), absl::OkStatus());
+  duplicate_->RunVm(kMoved, "moved", 1);
+  duplicate_->SetCutOff(true);
+  ReconnectLiveHost();
+  FenceHost(duplicate_->GetRef());
+  RunFor(30s);
+  duplicate_->SetCutOff(false);
+  ExpectLiveHostHasName();
+  EXPECT_EQ(duplicate_->host.fence_report_count, 1);
+  EXPECT_TRUE(FindVm(first_.host, "moved")->IsLost());
+  const HostRef live = live_.GetRef();
+  KillHost(live_);
+  FenceHost(live);
+  EXPECT_EQ(StartIncarnation(15).GetRef().incarnation, 21);
+}
+
+TEST_F(NameConflictTest, BackupWithTheDuplicateDoesNotFenceTheLiveHost) {
+  const MemoryDatabase::Backup backup = database_.CreateBackup();
+  const HostRef duplicate = duplicate_->GetRef();
+  KillHost(*duplicate_);
+  FenceHost(duplicate);
+  ReconnectLiveHost();
+  Restore(backup);
+  ExpectLiveHostHasName();
+}
+
+TEST_F(HostReportTest, HostWithVmsStopsIfItsSuccessorKnewItsFence) {
+  second_->RunVm(kCreated, "created", 1);
+  second_->SetCutOff(true);
+  FenceHost(second_->GetRef());
+  for (uint64_t count = 1; count <= kMaxDeadIncarnations + 1; ++count) {
+    KillHost(StartHost("b", {.get_min_incarnation = [count] { return 10 * count; },
+                             .is_proved_dead = [](const auto&) { return true; }}));
+    EXPECT_TRUE(second_->host.session->CheckFence(database_.Get(GetHostKey("b"))));
+  }
+}
+
 class NamesakeTest : public HostReportTest {
  protected:
   NamesakeTest() {
@@ -361,6 +486,53 @@ TEST_F(NamesakeTest, DestructionOfALostNamesakeKeepsTheName) {
 TEST_F(NamesakeTest, DestructionOfARunningNamesakeKeepsTheName) {
   Apply(first_.host, {Transition::kDestroy, {kNamesake, 1}});
   EXPECT_EQ(ListVmIds("created"), std::set({kCreated}));
+}
+
+TEST_F(NamesakeTest, DestructionGivesTheNameToARunningNamesake) {
+  first_.RunVm(kNamesake, "created", 1);
+  Apply(first_.host, first_.claims[kNamesake]);
+  Apply(second_->host, {Transition::kDestroy, {kCreated, 1}});
+  EXPECT_EQ(FindVm(first_.host, "created").value_or(VmView()).record.spec().id(), 3);
+  Apply(first_.host, {Transition::kDestroy, {kNamesake, 1}});
+  EXPECT_TRUE(absl::IsNotFound(FindVm(first_.host, "created").status()));
+}
+
+TEST_F(NamesakeTest, DestructionOfALostVmGivesTheNameToARunningNamesake) {
+  first_.RunVm(kNamesake, "created", 1);
+  Apply(first_.host, first_.claims[kNamesake]);
+  FenceHost(second_->GetRef());
+  EXPECT_EQ(Await<absl::Status>(first_.host.GetFleet(), &FleetDirectory::DestroyLostVm, kCreated),
+            absl::OkStatus());
+  EXPECT_EQ(FindVm(first_.host, "created").value_or(VmView()).record.spec().id(), 3);
+}
+
+TEST_F(NamesakeTest, OpeningGivesTheNameToTheNamesakeThatRuns) {
+  second_->claims.clear();
+  first_.RunVm(kNamesake, "created", 1);
+  Restore(database_.CreateBackup());
+  WaitUntilOpen();
+  EXPECT_EQ(FindVm(first_.host, "created")->record.spec().id(), 3);
+  EXPECT_EQ(ListVmIds("created"), std::set({kCreated, kNamesake}));
+}
+
+TEST_F(HostReportTest, SealedCopyDoesNotTakeTheNameOfAVmWhoseHostReportsLater) {
+  ASSERT_EQ(CreateVm(second_->host, kCreated, "web"), absl::OkStatus());
+  second_->RunVm(kCreated, "web", 1);
+  first_.claims[kNamesake] = {.transition = Transition::kClaimHandoff,
+                              .attempt = {kNamesake, 2},
+                              .destination = HostRef::Create("gone", 1, ""),
+                              .spec = CreateSpec(kNamesake, "web"),
+                              .source = first_.GetRef()};
+  second_->SetCutOff(true);
+  Restore(database_.CreateBackup());
+  RunUntil([&] { return database_.Get(GetVmKey(kNamesake)).has_value(); });
+  EXPECT_TRUE(IsRecoveryError(Await<absl::StatusOr<VmId>>(first_.host.GetFleet(),
+                                                          &FleetDirectory::ResolveVmName,
+                                                          std::string("web"))
+                                  .status()));
+  second_->SetCutOff(false);
+  WaitUntilOpen();
+  EXPECT_EQ(FindVm(first_.host, "web")->record.spec().id(), 2);
 }
 
 TEST_F(NamesakeTest, NamesakeIsListedAfterTheNameIsFreed) {

@@ -47,7 +47,11 @@ class HostRestoration {
                      Compare::RevisionEquals(generation_key, result.generation.revision)},
         .on_success = {StoreOperation::Put(key_, EncodeHost(*planned)),
                        StoreOperation::Put(std::string(kHostRestorationKey), "")}};
-    if (result.generation.is_open) {
+    if (stored && planned->GetRef().incarnation < stored->GetRef().incarnation) {
+      // Only a new generation ends the claims, links and pending writes of the higher incarnation.
+      write.on_success.push_back(StoreOperation::Delete(generation_key));
+      write.on_success.push_back(StoreOperation::Delete(std::string(kGenerationIdKey)));
+    } else if (result.generation.is_open) {
       write.on_success.push_back(StoreOperation::Put(
           generation_key, EncodeGeneration({.id = generation_, .is_open = false})));
     }

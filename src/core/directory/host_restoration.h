@@ -21,8 +21,8 @@ inline bool IsStub(const records::HostRecord& record) { return record.registrati
 using HostRestorationPlan = std::function<std::optional<HostView>(const std::optional<HostView>&)>;
 
 // Rewrites a host's record that a restore has erased or made stale, and sets an open directory back
-// to recovering. It leaves a record that this build cannot read. `done` never runs if the
-// generation changes.
+// to recovering. Lowering the incarnation ends the generation. It leaves a record that this build
+// cannot read. `done` never runs if the generation changes.
 [[nodiscard]] RequestHandle RestoreHostRecord(StoreClient& client, const std::string& host_name,
                                               HostRestorationPlan plan, std::function<void()> done);
 

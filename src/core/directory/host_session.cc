@@ -54,10 +54,18 @@ FleetDirectory& HostSession::GetFleetDirectory() {
 RequestHandle HostSession::EnableReports(ReportSource& source) {
   if (client_.GetGenerationId() == 0 || IsMutated(options_.mutation, Mutation::kNoRecordRepair))
     return nullptr;
+  const NameConflict::Options name_conflict = {
+      .is_proved_dead = options_.is_proved_dead,
+      .on_detected = [this](bool is_owner) { ReportNameConflict(is_owner); },
+      .on_empty =
+          [this](bool is_owner) {
+            has_released_name_ |= is_owner;
+            ReportFence();
+          }};
   const auto report = std::make_shared<HostReporter>(
       client_, *vm_directory_, source,
       HostReporter::Options{view_, [this](bool must_stop) { OnDuplicateDaemon(must_stop); },
-                            options_.mutation});
+                            name_conflict, options_.mutation});
   report_ = report;
   return std::make_shared<std::pair<RequestHandle, RequestHandle>>(
       report,
@@ -66,7 +74,10 @@ RequestHandle HostSession::EnableReports(ReportSource& source) {
 
 absl::StatusOr<StoreClient::KeyUpdate> HostSession::PlanRegistration(
     const std::optional<KeyValue>& entry) {
-  uint64_t incarnation = std::max<uint64_t>(options_.record.ref().incarnation(), 1);
+  if (options_.get_min_incarnation && !has_sent_registration_) {
+    options_.record.mutable_ref()->set_incarnation(options_.get_min_incarnation());
+  }
+  records::HostRecord predecessor;
   const absl::Status entry_status =
       options_.check_entry && !IsMutated(options_.mutation, Mutation::kTrustRestoredHostRecord)
           ? options_.check_entry(entry)
@@ -86,10 +97,13 @@ absl::StatusOr<StoreClient::KeyUpdate> HostSession::PlanRegistration(
           record.ref().name(), record.ref().incarnation(), record.process().pid(),
           record.ref().address()));
     }
-    incarnation = std::max(incarnation, record.ref().incarnation() + 1);
+    predecessor = record;
   }
   CUTOVER_RETURN_IF_ERROR(entry_status);
-  view_.record.mutable_ref()->set_incarnation(incarnation);
+  view_.record.clear_dead_incarnations();
+  AddDeadPredecessor(predecessor, view_.record);
+  view_.record.mutable_ref()->set_incarnation(std::max(
+      options_.record.ref().incarnation(), *view_.record.dead_incarnations().rbegin() + 1));
   // A new incarnation holds no VM, so it has nothing to report.
   view_.record.set_reported_generation(client_.GetGenerationId());
   has_sent_registration_ = true;
@@ -100,11 +114,12 @@ void HostSession::FinishRegistration(const absl::Status& status) {
   if (status.ok()) {
     const HostRef self = GetSelf();
     vm_directory_ = std::make_unique<StoreVmDirectory>(
-        client_, StoreVmDirectory::Options{.self = self,
-                                           .mutation = options_.mutation,
-                                           .on_fenced = [this] { ReportFence(); },
-                                           .on_error = options_.on_error,
-                                           .get_unix_ms = options_.get_unix_ms});
+        client_,
+        StoreVmDirectory::Options{.self = self,
+                                  .mutation = options_.mutation,
+                                  .check_fence = std::bind_front(&HostSession::CheckFence, this),
+                                  .on_error = options_.on_error,
+                                  .get_unix_ms = options_.get_unix_ms});
     fleet_directory_ = std::make_unique<FleetDirectory>(client_, self);
     opener_ = std::make_unique<DirectoryOpener>(client_, options_.mutation);
     watch_ = client_.GetStore().Watch(
@@ -114,9 +129,24 @@ void HostSession::FinishRegistration(const absl::Status& status) {
   std::function(options_.on_registered)(status);
 }
 
+bool HostSession::CheckFence(const std::optional<KeyValue>& entry) {
+  if (!IsIncarnationFenced(entry, view_.record.ref().incarnation())) return false;
+  const absl::StatusOr<HostView> stored = DecodeHost(entry.value_or(KeyValue()));
+  const std::shared_ptr<HostReporter> report = report_.lock();
+  if (stored.ok() && report != nullptr && report->GetNameConflict().CanOutlive(*stored))
+    return false;
+  ReportFence();
+  return true;
+}
+
+bool HostSession::IsWaitingForName() const {
+  const std::shared_ptr<HostReporter> report = report_.lock();
+  return report != nullptr && report->GetNameConflict().IsWaitingForName();
+}
+
 // A watch is a hint, but a fence is permanent, so even a stale entry that shows one is right.
 void HostSession::OnOwnEntry(const std::optional<KeyValue>& entry) {
-  if (IsIncarnationFenced(entry, view_.record.ref().incarnation())) return ReportFence();
+  if (CheckFence(entry)) return;
   if (const std::shared_ptr<HostReporter> report = report_.lock()) report->OnOwnEntry(entry);
 }
 
@@ -125,6 +155,14 @@ void HostSession::OnDuplicateDaemon(bool must_stop) {
       fmt::format("another daemon is registered as host '{}' with incarnation {}: stop one of them",
                   GetSelf().name, GetSelf().incarnation)));
   if (must_stop) ReportFence();
+}
+
+void HostSession::ReportNameConflict(bool is_owner) const {
+  options_.on_error(absl::AlreadyExistsError(fmt::format(
+      "another daemon is also host '{}': {}", GetSelf().name,
+      is_owner
+          ? "it holds VMs, so this one stops once it holds none"
+          : "this one runs its VMs, and takes the name back once that one is empty or fenced")));
 }
 
 void HostSession::ReportFence() {

@@ -23,6 +23,9 @@ struct HostSessionOptions {
   // What to register. ref.incarnation is a lower bound: a daemon passes the Unix time in seconds,
   // so that a directory restored from a backup never hands out a number twice.
   records::HostRecord record;
+  // Optional. Replaces that bound until the registration is first sent. Two daemons that started in
+  // one second then differ, since a restore lies between their registrations.
+  std::function<uint64_t()> get_min_incarnation;
   // Returns true only with proof that the unfenced predecessor no longer runs. Null means no proof.
   std::function<bool(const records::HostRecord& predecessor)> is_proved_dead;
   // Optional. A further condition of the registration, given the host's entry in the directory.
@@ -65,17 +68,28 @@ class HostSession {
   // generations.
   [[nodiscard]] RequestHandle EnableReports(ReportSource& source);
 
+  // Returns true, and schedules on_fenced, if the host must stop because of `entry` at its key.
+  bool CheckFence(const std::optional<KeyValue>& entry);
+
+  // True while this daemon holds VMs, and another one has its name; see NameConflict.
+  bool IsWaitingForName() const;
+  // True if on_fenced runs because another daemon has requested the name. The caller must then
+  // fence this incarnation, once it has stopped.
+  bool HasReleasedName() const { return has_released_name_; }
+
  private:
   absl::StatusOr<StoreClient::KeyUpdate> PlanRegistration(const std::optional<KeyValue>& entry);
   void FinishRegistration(const absl::Status& status);
   void OnOwnEntry(const std::optional<KeyValue>& entry);
   void ReportFence();
   void OnDuplicateDaemon(bool must_stop);
+  void ReportNameConflict(bool is_owner) const;
 
   StoreClient& client_;
   HostSessionOptions options_;
   HostView view_;
   bool has_sent_registration_ = false;
+  bool has_released_name_ = false;
   std::weak_ptr<HostReporter> report_;
   std::unique_ptr<StoreVmDirectory> vm_directory_;
   std::unique_ptr<FleetDirectory> fleet_directory_;

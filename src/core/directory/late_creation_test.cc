@@ -44,7 +44,9 @@ class LateCreationTest : public DirectoryTest {
   TestHost& creator_ = RegisterHost("b");
   RecordingStore store_{creator_.store};
   StoreClient client_{store_, timers_, 1};
-  StoreVmDirectory directory_{client_, {.self = creator_.session->GetSelf()}};
+  StoreVmDirectory directory_{
+      client_,
+      {.self = creator_.session->GetSelf(), .check_fence = [](const auto&) { return false; }}};
 };
 
 TEST_F(LateCreationTest, NoCopyAppliesOnceTheNameIsFree) {

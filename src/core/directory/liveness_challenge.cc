@@ -21,6 +21,7 @@ class ChallengeResponder {
   ChallengeResponder(StoreClient& client, const HostRef& self)
       : client_(client),
         key_(GetChallengeKey(self)),
+        guard_(RequireUnfenced(self)),
         watch_(client.GetStore().Watch(
             key_, [this](const std::optional<KeyValue>& entry) { AnswerChallenge(entry); })) {
     SchedulePoll();
@@ -40,17 +41,19 @@ class ChallengeResponder {
                            });
   }
 
-  // A late copy of the deletion also shows that this host ran, so it needs no compare.
+  // A late copy of the deletion also shows that this host ran, so it compares no revision. A daemon
+  // that waits for its name must not answer for the one that has it.
   void AnswerChallenge(const std::optional<KeyValue>& entry) {
     if (!entry || answer_ != nullptr) return;
-    answer_ = client_.Commit({.on_success = {StoreOperation::Delete(key_)}}, kNoTimeout,
-                             [this](const absl::StatusOr<TransactionResult>&) {
+    answer_ = client_.Commit({.compares = {guard_}, .on_success = {StoreOperation::Delete(key_)}},
+                             kNoTimeout, [this](const absl::StatusOr<TransactionResult>&) {
                                const RequestHandle finished = std::exchange(answer_, nullptr);
                              });
   }
 
   StoreClient& client_;
   std::string key_;
+  Compare guard_;
   RequestHandle watch_;
   RequestHandle poll_;
   RequestHandle answer_;

@@ -22,13 +22,6 @@ bool IsRunning(const records::VmRecord& record, GenerationId generation) {
          (!IsInHandoff(record) || HasDestinationClaim(record, generation));
 }
 
-bool IsClaimed(const std::optional<KeyValue>& entry, GenerationId generation) {
-  if (!entry) return false;
-  const auto record = ParseRecord<records::VmRecord>(entry->key, entry->value);
-  return record.ok() &&
-         (HasOwnerClaim(*record, generation) || HasDestinationClaim(*record, generation));
-}
-
 class MissingRecordWrite {
  public:
   MissingRecordWrite(StoreClient& client, const HostRef& writer, const records::VmRecord& record,
@@ -49,13 +42,11 @@ class MissingRecordWrite {
     Transaction read{.on_success = {StoreOperation::Get(GetRetiredKey(vm_)),
                                     StoreOperation::Get(GetNameKey(name_))},
                      .generation = generation_};
-    if (name_owner_) read.on_success.push_back(StoreOperation::Get(GetVmKey(*name_owner_)));
     step_ = client_.Commit(std::move(read), kNoTimeout,
                            [this](const absl::StatusOr<TransactionResult>& result) {
                              if (!result.ok() || IsRetired(result->GetEntry(0), vm_).value_or(true))
                                return Finish();
-                             const std::optional<VmId> owner = DecodeNameOwner(result->GetEntry(1));
-                             std::exchange(name_owner_, owner) == owner ? Write(*result) : Read();
+                             Write(*result);
                            });
   }
 
@@ -75,11 +66,11 @@ class MissingRecordWrite {
   }
 
   // One of two VMs with a name was destroyed after the backup. Only the opening shows that, so its
-  // record stays, as a namesake.
+  // record stays, as a namesake, and RepairNames decides once every host has reported.
   void AddName(const TransactionResult& read, std::vector<StoreOperation>& operations) const {
-    VmId namesake = name_owner_.value_or(vm_);
+    VmId namesake = DecodeNameOwner(read.GetEntry(1)).value_or(vm_);
     const bool is_taken = namesake != vm_;
-    if (is_taken && !IsRunning(record_, generation_) && IsClaimed(read.GetEntry(2), generation_)) {
+    if (is_taken && !IsRunning(record_, generation_)) {
       namesake = vm_;
     } else {
       operations.push_back(StoreOperation::Put(GetNameKey(name_), EncodeNameRecord(vm_)));
@@ -99,8 +90,6 @@ class MissingRecordWrite {
   GenerationId generation_;
   Mutation mutation_;
   std::function<void()> done_;
-  // As last read.
-  std::optional<VmId> name_owner_;
   RequestHandle step_;
 };
 

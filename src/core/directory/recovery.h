@@ -10,7 +10,8 @@ namespace cutover {
 inline bool IsLegacyHost(const HostView& host) { return !host.record.has_reported_generation(); }
 
 // A stub is stored with the incarnation before its own. A host of version 0.5.0 or earlier then
-// takes it for a fenced predecessor's record and replaces it, which it does with no other.
+// takes it for an unfenced predecessor's record and replaces it, which it does with no record of
+// its own incarnation.
 inline bool IsStoredAsPredecessor(const records::HostRecord& record) {
   return record.registration_id() == 0 && record.has_reported_generation();
 }

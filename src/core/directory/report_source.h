@@ -23,6 +23,9 @@ class ReportSource {
   // The other hosts to which it has a link, for its routes and attempts.
   virtual std::vector<HostRef> ListPeerHosts() const = 0;
 
+  // Points the link to the host at `host`, which has taken its name back from a higher incarnation.
+  virtual void RevertPeerHost(const HostRef& host) = 0;
+
   // Stops and frees a running copy, because `view` has another host's claim at a higher epoch.
   virtual void StopDuplicate(VmId vm, const VmView& view) = 0;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "directory/recovery.h"
 
@@ -14,7 +16,21 @@ std::string EncodeFence(uint64_t incarnation) {
   return fmt::format("{:0{}}", incarnation, kFenceBytes);
 }
 
+bool IsFencedByPrefix(const KeyValue& host_entry, uint64_t incarnation) {
+  // A fence stops a host and loses its VMs, so a damaged value must not pass for one.
+  return host_entry.value >= EncodeFence(incarnation) && host_entry.value.size() > kFenceBytes &&
+         host_entry.value.find_first_not_of("0123456789") >= kFenceBytes;
+}
+
 }  // namespace
+
+bool HostView::ListsAsDead(uint64_t incarnation) const {
+  return std::ranges::count(record.dead_incarnations(), incarnation) > 0;
+}
+
+bool HostView::IsFenced(uint64_t incarnation) const {
+  return incarnation < record.ref().incarnation() + (is_fenced ? 1 : 0) || ListsAsDead(incarnation);
+}
 
 std::string GetHostKey(std::string_view host_name) {
   return fmt::format("{}{}", kHostKeyPrefix, host_name);
@@ -33,7 +49,7 @@ std::string GetNamesakeKey(std::string_view vm_name, VmId vm) {
 }
 
 std::string GetNamesakePrefix(std::string_view vm_name) {
-  return fmt::format("{}namesakes/{}/", kKeyPrefix, vm_name);
+  return fmt::format("{}{}/", kNamesakeKeyPrefix, vm_name);
 }
 
 std::string GetHistoryPrefix(VmId vm) {
@@ -69,7 +85,9 @@ std::string EncodeHost(const HostView& host) {
   CUTOVER_CHECK(incarnation > 0);
   records::HostRecord record = host.record;
   if (IsStoredAsPredecessor(record)) record.mutable_ref()->set_incarnation(incarnation - 1);
-  return EncodeFence(host.is_fenced ? incarnation : incarnation - 1) + record.SerializeAsString();
+  const uint64_t highest_fenced =
+      host.is_fenced ? incarnation : std::max<uint64_t>(record.ref().incarnation(), 1) - 1;
+  return EncodeFence(highest_fenced) + record.SerializeAsString();
 }
 
 absl::StatusOr<HostView> DecodeHost(const KeyValue& entry) {
@@ -81,7 +99,7 @@ absl::StatusOr<HostView> DecodeHost(const KeyValue& entry) {
       record->ref().incarnation() + (IsStoredAsPredecessor(*record) ? 1 : 0);
   record->mutable_ref()->set_incarnation(incarnation);
   if (incarnation == 0) return CheckFormatVersion(entry.key, 0);
-  return HostView{*std::move(record), IsIncarnationFenced(entry, incarnation)};
+  return HostView{*std::move(record), IsFencedByPrefix(entry, incarnation)};
 }
 
 absl::StatusOr<std::vector<HostView>> DecodeHosts(const std::vector<KeyValue>& entries) {
@@ -96,10 +114,10 @@ absl::StatusOr<std::vector<HostView>> DecodeHosts(const std::vector<KeyValue>& e
 }
 
 bool IsIncarnationFenced(const std::optional<KeyValue>& host_entry, uint64_t incarnation) {
-  if (!host_entry || host_entry->value < EncodeFence(incarnation)) return false;
-  // A fence stops a host and loses its VMs, so a damaged value must not pass for one.
-  return host_entry->value.size() > kFenceBytes &&
-         host_entry->value.find_first_not_of("0123456789") >= kFenceBytes;
+  if (!host_entry) return false;
+  if (IsFencedByPrefix(*host_entry, incarnation)) return true;
+  const absl::StatusOr<HostView> host = DecodeHost(*host_entry);
+  return host.ok() && host->IsFenced(incarnation);
 }
 
 Compare RequireUnfenced(const HostRef& host) {

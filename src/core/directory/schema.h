@@ -21,6 +21,7 @@ inline constexpr uint32_t kRecordFormatVersion = 1;
 inline constexpr std::string_view kKeyPrefix = "/cutover/";
 inline constexpr std::string_view kHostKeyPrefix = "/cutover/hosts/";
 inline constexpr std::string_view kVmKeyPrefix = "/cutover/vms/";
+inline constexpr std::string_view kNamesakeKeyPrefix = "/cutover/namesakes/";
 inline constexpr std::string_view kHistoryKeyPrefix = "/cutover/history/";
 
 struct HostView {
@@ -31,6 +32,9 @@ struct HostView {
   bool has_unconfirmed_fence = false;
 
   HostRef GetRef() const { return HostRef::FromProto(record.ref()); }
+  bool ListsAsDead(uint64_t incarnation) const;
+  // A higher incarnation is fenced only if this one has taken the name back from it.
+  bool IsFenced(uint64_t incarnation) const;
 };
 
 std::string GetHostKey(std::string_view host_name);

@@ -9,6 +9,7 @@
 
 #include "directory/generation.h"
 #include "directory/missing_record.h"
+#include "directory/name_repair.h"
 #include "directory/names.h"
 #include "directory/retired_ids.h"
 #include "directory/schema.h"
@@ -98,7 +99,10 @@ class StoreVmDirectory::TransitionCall {
     if (get_request_) request_ = get_request_();
     writer_.OnResult(*result);
     const std::optional<KeyValue> own_entry = query_.GetHostEntry(*result, self_.name);
-    if (IsIncarnationFenced(own_entry, self_.incarnation)) return directory_.options_.on_fenced();
+    if (IsIncarnationFenced(own_entry, self_.incarnation)) {
+      if (!directory_.options_.check_fence(own_entry)) Poll();
+      return;
+    }
     const absl::StatusOr<VmSnapshotQuery::Result> snapshot = query_.Decode(*result);
     if (!snapshot.ok()) return WaitForOperator(snapshot.status());
     const auto& [stored, view] = *snapshot;
@@ -116,7 +120,9 @@ class StoreVmDirectory::TransitionCall {
     const Action action = CreatePlan(stored->record).action;
     if (action == Action::kWait) return Poll();
     if (action == Action::kWrite || !view) return StartRound(&*stored);
-    Finish(*view);
+    if (request_.transition != Transition::kDestroy) return Finish(*view);
+    step_ = RepairNames(directory_.client_, view->record.spec().name(), kNoTimeout,
+                        [this, view = *view] { Finish(view); });
   }
 
   void OnMissingRecord(const Generation& generation) {
@@ -225,9 +231,7 @@ class StoreVmDirectory::CreationCall {
   }
 
   void OnFailedCompare(const TransactionResult& result) {
-    if (IsIncarnationFenced(result.GetEntry(0), self_.incarnation)) {
-      return directory_.options_.on_fenced();
-    }
+    if (directory_.options_.check_fence(result.GetEntry(0))) return;
     const v1::VmSpec& spec = stored_.record.spec();
     const std::optional<KeyValue> entry = result.GetEntry(1);
     if (IsOwnWrite(entry)) return Conclude(entry, absl::OkStatus());

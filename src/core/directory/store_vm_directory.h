@@ -22,8 +22,9 @@ class StoreVmDirectory final : public VmDirectory {
   struct Options {
     HostRef self;
     Mutation mutation = Mutation::kNone;
-    // Runs whenever a write finds `self` fenced. It must not destroy this object.
-    std::function<void()> on_fenced;
+    // Takes the entry at the host's key after a write, and returns true if the host stops because
+    // of it. It must not destroy this object.
+    std::function<bool(const std::optional<KeyValue>&)> check_fence;
     // Runs once for each request that has to wait for an operator. The same rule applies.
     std::function<void(const absl::Status&)> on_error;
     // Optional. The wall clock, for the history.

@@ -15,20 +15,24 @@ void VmRecordWriter::AddWrite(const records::VmRecord& record, Transaction& tran
       StoreOperation::DeleteRange(GetHistoryPrefix(vm), GetPrefixEnd(GetHistoryPrefix(vm))));
   transaction.on_success.push_back(
       StoreOperation::Delete(GetNamesakeKey(record.spec().name(), vm)));
-  if (!has_name_) return;
   const std::string name_key = GetNameKey(record.spec().name());
-  transaction.compares.push_back(Compare::ValueEquals(name_key, EncodeNameRecord(vm)));
-  transaction.on_success.push_back(StoreOperation::Delete(name_key));
+  if (foreign_name_revision_) {
+    transaction.compares.push_back(Compare::RevisionEquals(name_key, *foreign_name_revision_));
+  } else {
+    transaction.compares.push_back(Compare::ValueEquals(name_key, EncodeNameRecord(vm)));
+    transaction.on_success.push_back(StoreOperation::Delete(name_key));
+  }
   transaction.on_failure.push_back(StoreOperation::Get(name_key));
-  expected_name_owner_ = vm;
+  destroyed_vm_ = vm;
 }
 
 bool VmRecordWriter::OnResult(const TransactionResult& result) {
-  const std::optional<VmId> vm = std::exchange(expected_name_owner_, std::nullopt);
+  const std::optional<VmId> vm = std::exchange(destroyed_vm_, std::nullopt);
   if (!vm || result.succeeded) return false;
-  const std::optional<KeyValue> entry = result.GetEntry(0);
-  has_name_ = entry && entry->value == EncodeNameRecord(*vm);
-  return !has_name_;
+  const KeyValue entry = result.GetEntry(0).value_or(KeyValue());
+  const std::optional<Revision> revision =
+      entry.value == EncodeNameRecord(*vm) ? std::nullopt : std::optional(entry.revision);
+  return std::exchange(foreign_name_revision_, revision) != revision;
 }
 
 }  // namespace cutover

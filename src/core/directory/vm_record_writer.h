@@ -15,14 +15,15 @@ class VmRecordWriter {
   // Both operation lists of `transaction` must be empty.
   void AddWrite(const records::VmRecord& record, Transaction& transaction);
 
-  // Takes the result of each transaction. Returns true if it failed because the VM does not have
-  // its name, which the next write then leaves alone.
+  // Takes the result of each transaction. Returns true if it failed because the name has another
+  // owner than expected, which the next write then allows for.
   bool OnResult(const TransactionResult& result);
 
  private:
-  bool has_name_ = true;
-  // The VM whose name the outstanding transaction deletes.
-  std::optional<VmId> expected_name_owner_;
+  // The revision of the name's key, if that does not name the VM. A repair may give the name back.
+  std::optional<Revision> foreign_name_revision_;
+  // The VM that the outstanding transaction destroys.
+  std::optional<VmId> destroyed_vm_;
 };
 
 }  // namespace cutover

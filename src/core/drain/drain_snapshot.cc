@@ -76,9 +76,7 @@ bool HostEntry::IsBehind(uint64_t directive_generation) const {
          (IsRegistered() && !view.is_fenced && usage.directive_generation() < directive_generation);
 }
 
-bool HostEntry::IsFenced(uint64_t incarnation) const {
-  return incarnation < view.record.ref().incarnation() + (view.is_fenced ? 1 : 0);
-}
+bool HostEntry::IsFenced(uint64_t incarnation) const { return view.IsFenced(incarnation); }
 
 bool HostEntry::IsInDrain(uint64_t id) const {
   return std::ranges::count(directive.drain_ids(), id) != 0;

@@ -340,6 +340,8 @@ class ComposedHost final : public Host, private RouterDelegate {
     return router_.GetLinks().ListRemoteHosts();
   }
 
+  void RevertPeerHost(const HostRef& host) override { router_.GetLinks().RevertLink(host); }
+
   void StopDuplicate(VmId id, const VmView& view) override {
     // An attempt or a destruction has a pointer to the VM. The next check finds it again.
     if (!CheckResident(id).ok()) return;

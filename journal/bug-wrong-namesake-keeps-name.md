@@ -1,0 +1,16 @@
+# The wrong namesake kept a name, and its destruction did not give the name back
+
+**Found by** reading the code for [an earlier bug of this kind](bug-stale-copy-takes-name.md).
+
+**How it showed.** After a restore, a name resolved to a suspended or lost VM although a VM of that name ran, if the running one's host reported last. After `vm destroy --id`, the name resolved to nothing.
+
+**Cause.** A name changed its owner only when a missing record was written, which depends on the order of the reports. A destruction only deleted it.
+
+**Fix.** `RepairNames` gives a name to the namesake that runs, or else to one that is suspended. It runs before the directory opens, and after each destruction before the answer.
+A copy that does not run takes no name during the recovery. A destruction compares the name's key also when another VM has it, so that it cannot miss a repair.
+
+**Limit.** The repair after a destruction is a second transaction. If its host dies in between, the name stays free until the next recovery or destruction of that name.
+
+**Cost.** One more read for each destruction and each opening.
+
+**Tests.** The cases of `NamesakeTest` that have `GivesTheName` in their names, and `SealedCopyDoesNotTakeTheNameOfAVmWhoseHostReportsLater`.
