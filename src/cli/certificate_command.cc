@@ -68,7 +68,7 @@ void AddCertificateCommand(CommandTree& tree) {
       ->capture_default_str();
   command
       .add_option("--ca-key", arguments->authority_key_file,
-                  "The key of the first CA in the cluster's ca.crt (default: ca.key beside it)")
+                  "The key of a CA in the cluster's ca.crt (default: ca.key beside it)")
       ->type_name("FILE");
 }
 

@@ -36,6 +36,8 @@ UNUSABLE_CERTIFICATES = {
         "pss_issuer": ("rsa-pss", "-sigopt rsa_pss_saltlen:digest"),
         "pss_salt": ("rsa", "-sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:max"),
         "brainpool_issuer": ("ec -pkeyopt ec_paramgen_curve:brainpoolP256r1", "")}.items()},
+    "critical_extension": ({"extension": "inhibitAnyPolicy=critical,0"}, "etcd would refuse"),
+    "large_policy_arc": ({"extension": "certificatePolicies=2.25.4294967296"}, "etcd would refuse"),
     "compressed_point": ({"is_point_compressed": True}, "etcd would refuse"),
 }
 
@@ -119,6 +121,25 @@ def test_unusable_certificate_is_refused_on_reload_and_at_start(shared_cluster, 
     config.write_text(re.sub(r'(?m)^((?:peer|api|metrics) = ".*):\d+"', r'\1:0"',
                              edit_config(shared_cluster, "r0h0").read_text()))
     assert expected_text in run_program([CUTOVERD, "--config", config], 2).stderr
+
+
+def test_ca_file_with_a_nul_byte_is_refused(start_cluster):
+    cluster = start_cluster(*TWO_HOSTS)
+    path = cluster.get_node_directory("r0h0") / "ca.crt"
+    path.write_bytes(b"\0\n" + path.read_bytes())
+    wait_for_rejection(cluster, "has a NUL byte")
+
+
+def test_certificate_is_issued_under_the_second_ca_of_a_replacement(shared_cluster, tmp_path):
+    run_program(["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=other",
+                 "-keyout", tmp_path / "other.key", "-out", tmp_path / "ca.crt"])
+    with (tmp_path / "ca.crt").open("a") as authorities:
+        authorities.write((shared_cluster.directory / "ca.crt").read_text())
+    shutil.copy(shared_cluster.directory / "client.toml", tmp_path)
+    shared_cluster.run("certificate", "issue", "reader", "dashboard", "--cluster", tmp_path,
+                       "--ca-key", shared_cluster.directory / "ca.key",
+                       "--output", tmp_path / "new")
+    shared_cluster.run("vm", "list", "--cluster", tmp_path / "new")
 
 
 @pytest.mark.parametrize("has_own_ca_file", [False, True])

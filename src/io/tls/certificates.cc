@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -127,9 +128,12 @@ absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority,
   if (!issuers.ok()) return issuers.status();
   const auto issuer_key = ParsePrivateKey(authority.key_pem);
   if (!issuer_key.ok()) return issuer_key.status();
-  if (X509_check_private_key(issuers->front().get(), issuer_key->get()) != 1) {
-    return TakeOpenSslError("use the CA's key with its certificate");
-  }
+  // The file has two CAs while one replaces the other.
+  const auto issuer = std::ranges::find_if(*issuers, [&](const OpenSslPtr<X509>& certificate) {
+    ERR_clear_error();
+    return X509_check_private_key(certificate.get(), issuer_key->get()) == 1;
+  });
+  if (issuer == issuers->end()) return TakeOpenSslError("use the CA's key with its certificate");
   CertificateTemplate fields = {.common_name = request.identity.name,
                                 .lifetime = request.lifetime,
                                 .extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
@@ -141,7 +145,7 @@ absl::StatusOr<KeyPair> IssueCertificate(const KeyPair& authority,
   if (request.identity.role == Role::kReader || request.identity.role == Role::kGuest) {
     fields.extensions.emplace_back(NID_netscape_cert_type, "critical,client");
   }
-  return CreateKeyPair(fields, issuers->front().get(), issuer_key->get());
+  return CreateKeyPair(fields, issuer->get(), issuer_key->get());
 }
 
 absl::StatusOr<Identity> ParseCertificateIdentity(std::string_view certificate_pem) {

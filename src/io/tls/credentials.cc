@@ -3,11 +3,15 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/ec.h>
+#include <openssl/x509v3.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/atomic_file.h"
+#include "base/bytes.h"
 #include "base/check.h"
 #include "system/file_descriptor.h"
 #include "system/system_error.h"
@@ -106,12 +110,49 @@ bool CanEtcdUseKey(X509& certificate) {
          (curve == NID_X9_62_prime256v1 || curve == NID_secp384r1 || curve == NID_secp521r1);
 }
 
-// Checks `chain`, and the key of its issuer if `ca_pem` has that.
+// An arc is encoded in base 128, and the high bit is set in each byte but its last.
+bool HasLargeArc(const ASN1_OBJECT& object) {
+  uint64_t arc = 0;
+  for (const uint8_t byte : ByteSpan(OBJ_get0_data(&object), OBJ_length(&object))) {
+    arc = (arc << 7) | (byte & 0x7f);
+    if (arc > INT32_MAX) return true;
+    if (byte < 0x80) arc = 0;
+  }
+  return false;
+}
+
+// Go refuses a critical extension that it does not handle, and a policy with an arc above 31 bits.
+bool CanEtcdParseExtensions(const X509& certificate) {
+  constexpr std::array kHandledTypes = {
+      NID_key_usage,        NID_basic_constraints,       NID_subject_alt_name,
+      NID_name_constraints, NID_crl_distribution_points, NID_authority_key_identifier,
+      NID_ext_key_usage,    NID_subject_key_identifier,  NID_certificate_policies,
+      NID_info_access};
+  for (int index = 0; index < X509_get_ext_count(&certificate); ++index) {
+    X509_EXTENSION* extension = X509_get_ext(&certificate, index);
+    const ASN1_OBJECT* type = X509_EXTENSION_get_object(extension);
+    const bool is_handled = std::ranges::count(kHandledTypes, OBJ_obj2nid(type)) > 0;
+    if (HasLargeArc(*type) || (X509_EXTENSION_get_critical(extension) == 1 && !is_handled))
+      return false;
+  }
+  const std::unique_ptr<CERTIFICATEPOLICIES, decltype(&CERTIFICATEPOLICIES_free)> policies(
+      static_cast<CERTIFICATEPOLICIES*>(
+          X509_get_ext_d2i(&certificate, NID_certificate_policies, nullptr, nullptr)),
+      &CERTIFICATEPOLICIES_free);
+  for (int index = 0; index < sk_POLICYINFO_num(policies.get()); ++index) {
+    if (HasLargeArc(*sk_POLICYINFO_value(policies.get(), index)->policyid)) return false;
+  }
+  return true;
+}
+
+// Checks `chain`, and the key and extensions of its issuer if `ca_pem` has that.
 absl::Status CheckEtcdAlgorithms(const std::vector<OpenSslPtr<X509>>& chain,
                                  const std::string& ca_pem) {
   bool has_usable_keys = true;
+  bool has_usable_extensions = true;
   for (const OpenSslPtr<X509>& certificate : chain) {
     has_usable_keys &= CanEtcdUseKey(*certificate);
+    has_usable_extensions &= CanEtcdParseExtensions(*certificate);
     if (X509_self_signed(certificate.get(), 0) != 1 && !CanEtcdVerifySignature(*certificate)) {
       return absl::InvalidArgumentError(
           "etcd would refuse the chain: a signature must use Ed25519, SHA-256, SHA-384 or SHA-512, "
@@ -121,8 +162,14 @@ absl::Status CheckEtcdAlgorithms(const std::vector<OpenSslPtr<X509>>& chain,
   const auto authorities = ParseCertificates(ca_pem);
   CUTOVER_RETURN_IF_ERROR(authorities.status());
   for (const OpenSslPtr<X509>& authority : *authorities) {
-    if (X509_check_issued(authority.get(), chain.back().get()) == X509_V_OK)
-      has_usable_keys &= CanEtcdUseKey(*authority);
+    if (X509_check_issued(authority.get(), chain.back().get()) != X509_V_OK) continue;
+    has_usable_keys &= CanEtcdUseKey(*authority);
+    has_usable_extensions &= CanEtcdParseExtensions(*authority);
+  }
+  if (!has_usable_extensions) {
+    return absl::InvalidArgumentError(
+        "etcd would refuse the chain: it has a critical extension that etcd does not handle, such "
+        "as inhibitAnyPolicy or policyConstraints, or an OID with an arc of 2^31 or more");
   }
   if (has_usable_keys) return absl::OkStatus();
   return absl::InvalidArgumentError(
@@ -157,6 +204,9 @@ absl::Status ReadPemFile(const std::filesystem::path& path, std::string& content
         fmt::format("{} is larger than {} bytes", path.string(), kMaxPemFileBytes));
   }
   contents.assign(buffer, 0, size);
+  // gRPC reads it as a C string.
+  if (contents.find('\0') != std::string::npos)
+    return absl::InvalidArgumentError(fmt::format("{} has a NUL byte", path.string()));
   return absl::OkStatus();
 }
 
