@@ -149,6 +149,18 @@ def test_drain_status_names_a_frozen_mapper(cluster, freezer):
     cluster.run("drain", "r0h0")
 
 
+def test_frozen_guest_keeps_no_slot_of_a_drain(cluster, freezer):
+    create_native_vm(cluster, "frozen", "counter", 1000)
+    wait_for_output(cluster, "frozen", "line 0")
+    freezer.freeze(*list_runners(cluster, "r0h0"))
+    # The larger VM starts first.
+    cluster.create_vm("healthy", "r0h0", "1MiB")
+    cluster.run("drain", "r0h0", "--detach", "--max-in-flight", 1)
+    wait_until(lambda: cluster.get_vm("healthy")["host"] != "r0h0", "healthy has moved")
+    freezer.thaw()
+    cluster.run("drain", "r0h0")
+
+
 def test_guest_is_created_only_if_its_runner_starts(cluster):
     create_native_vm(cluster, "first", "counter", 1000)
     pid = cluster.get_pid("r0h0")

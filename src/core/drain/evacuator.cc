@@ -213,15 +213,16 @@ void Evacuator::MonitorAttempts(const std::vector<LocalVm>& vms) {
   vms_.CancelMigration(*straggler);
 }
 
-// A handoff that waits for an unreachable destination may last until that host is fenced, and uses
-// no bandwidth, so it releases its slot.
+// An attempt that waits for an unreachable destination, a frozen guest or a required peer may last
+// for any time, and uses no bandwidth, so it releases its slot.
 size_t Evacuator::CountUsedSlots(const std::vector<LocalVm>& vms) {
   const TimePoint now = environment_.timers.Now();
   size_t slot_count = 0;
   for (const LocalVm& vm : vms) {
-    TimePoint& sealed_time = vm_states_[VmId{vm.spec->id()}].sealed_time;
-    sealed_time = vm.residency == Residency::kSealed ? std::min(sealed_time, now) : kNever;
-    if (IsInFlight(vm) && sealed_time > now - kStalledHandoffTime) ++slot_count;
+    TimePoint& stall_time = vm_states_[VmId{vm.spec->id()}].stall_time;
+    const bool is_waiting = vm.residency == Residency::kSealed || vm.is_blocked;
+    stall_time = is_waiting ? std::min(stall_time, now) : kNever;
+    if (IsInFlight(vm) && stall_time > now - kStalledHandoffTime) ++slot_count;
   }
   return slot_count;
 }

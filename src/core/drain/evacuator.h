@@ -47,8 +47,8 @@ class Evacuator {
     std::string destination;
     bool is_cancelled = false;
     bool requires_peers = false;
-    // When the VM was first seen sealed in its present attempt.
-    TimePoint sealed_time = kNever;
+    // When the VM was first seen sealed or blocked, if it still is.
+    TimePoint stall_time = kNever;
     FailureHistory failures;
     std::string no_fit_reason;
   };

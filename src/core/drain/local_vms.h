@@ -42,6 +42,8 @@ struct LocalVm {
   uint64_t page_bytes_per_second = 0;
   // For kOutgoing: what its pages have lately waited on.
   v1::Bottleneck bottleneck = v1::BOTTLENECK_UNSPECIFIED;
+  // For kOutgoing: its memory is copied, and it waits for a guest's process or for its peers.
+  bool is_blocked = false;
 };
 
 // How many operations a VM has exchanged with the VMs that are now on each other host.

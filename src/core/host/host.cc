@@ -493,6 +493,7 @@ class ComposedHost final : public Host, private RouterDelegate {
       entry.page_bytes_per_second = outgoing->GetAttempt().GetPageRate();
       entry.bottleneck = outgoing->GetRecentBottleneck();
       entry.wait_reason = outgoing->GetWaitReason();
+      entry.is_blocked = outgoing->IsBlocked();
     } else if (changes_.contains(vm.GetId())) {
       entry.residency = Residency::kIncoming;
       entry.wait_reason = "waiting for the directory to record its creation or destruction";

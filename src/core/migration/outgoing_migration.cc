@@ -585,6 +585,12 @@ uint64_t OutgoingMigration::GetRemainingBytes() const {
   return precopy_ ? precopy_->GetRemainingBytes() : attempt_.GetSpec().memory_bytes();
 }
 
+bool OutgoingMigration::IsBlocked() const {
+  if (phase_ != Phase::kCopying) return phase_ == Phase::kPausing;
+  if (timeline_.precopy == kNever || !preparation_->IsFirstRoundSent()) return false;
+  return !preparation_->IsComplete() || vm_->IsFencing();
+}
+
 std::string OutgoingMigration::GetWaitReason() const {
   if (phase_ >= Phase::kSealed) return handoff_.GetWaitReason();
   if (phase_ <= Phase::kRecordingIntent) return "waiting for the directory to record the attempt";

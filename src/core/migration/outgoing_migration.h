@@ -59,6 +59,8 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   const v1::AttemptSummary& GetSummary() const { return summary_; }
   uint64_t GetRemainingBytes() const;
   std::string GetWaitReason() const;
+  // As LocalVm::is_blocked.
+  bool IsBlocked() const;
   v1::Bottleneck GetRecentBottleneck() const {
     return precopy_ ? precopy_->GetBottlenecks().GetRecent() : v1::BOTTLENECK_UNSPECIFIED;
   }
