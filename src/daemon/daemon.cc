@@ -24,6 +24,7 @@
 #include "event_loop/delay_queue.h"
 #include "memory/mapped_memory.h"
 #include "memory/memory_reserve.h"
+#include "native_guest/guest_limits.h"
 #include "native_guest/linux_platform.h"
 #include "native_guest/processor_features.h"
 #include "rpc/enum_names.h"
@@ -246,7 +247,9 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
        .on_drained = [this] { drain_client_->RecordResults(config_.name, [] {}); },
        .processor_features = ReadProcessorFeatures(),
        .measure_admissible_bytes =
-           std::bind_front(&HostMemoryAccount::MeasureAdmissibleBytes, memory_account_)},
+           std::bind_front(&HostMemoryAccount::MeasureAdmissibleBytes, memory_account_),
+       .get_max_native_guest_count = GetMaxNativeGuestCount,
+       .get_max_native_guest_bytes = GetMaxNativeGuestBytes},
       drain_environment);
 
   HostOptions options;

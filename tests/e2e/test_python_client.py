@@ -13,6 +13,7 @@ from contextlib import closing, nullcontext, suppress
 
 import pytest
 
+from drain_harness import SLOW, wait_for_report
 from harness import (CUTOVER, SOURCE_DIRECTORY, TIMEOUT_SECONDS, fill_memory, read_memory,
                      wait_until)
 
@@ -122,6 +123,13 @@ def test_example_stops_at_a_source_that_restarts_with_vms(library_directory, clu
 
     assert patch.wait(TIMEOUT_SECONDS) == 1
     assert "lost 1 VMs: web" in patch.stderr.read() and "patched" not in patch.stdout.read()
+
+
+def test_example_names_the_deadline_of_an_earlier_drain(library_directory, cluster):
+    fill_memory(cluster.create_guest("web", "r0h0", "8MiB"), 8)
+    wait_for_report(cluster, "r0h0", 1)
+    cluster.run("drain", "--rack", 0, "--deadline", "2s", *SLOW, expected_status=1)
+    assert "would miss the deadline" in start_patch(library_directory, cluster).stderr.read()
 
 
 def test_example_skips_a_retired_host_once_it_is_removed(library_directory, cluster):

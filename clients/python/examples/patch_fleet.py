@@ -119,9 +119,14 @@ def patch_rack(client: Client, rack: int, arguments: argparse.Namespace) -> None
             f"rack {rack} has fenced hosts; start them, or run: cutover host remove {fenced_names}"
         )
     plan = client.plan_drain(racks=[rack])
-    if not plan.fits:
+    if plan.blockers:
         blocker = plan.blockers[0]
         raise PatchError(f"rack {rack} does not fit: VM {blocker.vm}: {blocker.reason}")
+    if not plan.fits:
+        raise PatchError(
+            f"rack {rack} needs about {plan.estimated_time}, and would miss the deadline of an "
+            "earlier drain; update or cancel that drain"
+        )
     print(f"draining rack {rack}: {len(plan.moves)} VMs, about {plan.estimated_time}", flush=True)
     # The drain may have begun in an earlier run, and lost VMs since.
     is_new_drain = not any(host.is_cordoned for host in hosts)

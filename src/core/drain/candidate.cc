@@ -158,7 +158,7 @@ std::string DescribeWhyNoneFits(std::span<const Candidate> candidates, const v1:
   }
   if (const size_t count = host_counts[Fit::kUnsupportedGuest]; count > 0) {
     causes.push_back(
-        fmt::format("{} whose version or processor cannot run this native guest", count));
+        fmt::format("{} whose version, processor or limits exclude this native guest", count));
   }
   if (const size_t count = host_counts[Fit::kUnreachable]; count > 0) {
     causes.push_back(fmt::format("{} unreachable", count));

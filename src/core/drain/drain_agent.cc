@@ -242,6 +242,16 @@ class DrainAgentImpl final : public DrainAgent {
     }
   }
 
+  void AddNativeGuestLimits(const std::vector<LocalVm>& vms, records::HostUsage& usage) const {
+    if (options_.get_max_native_guest_count) {
+      const auto is_native = [](const LocalVm& vm) { return vm.spec->has_native(); };
+      const uint64_t count = std::ranges::count_if(vms, is_native);
+      usage.set_native_guest_slots(std::max(options_.get_max_native_guest_count(), count) - count);
+    }
+    if (options_.get_max_native_guest_bytes)
+      usage.set_max_native_guest_bytes(options_.get_max_native_guest_bytes());
+  }
+
   UsagePublisher::Records CollectRecords() {
     const std::vector<LocalVm> vms = vms_->ListVms();
     UpdateLedger(vms);
@@ -271,6 +281,7 @@ class DrainAgentImpl final : public DrainAgent {
     usage.set_directory_generation(tracker_->GetCheckedGeneration());
     if (IsSafeToReboot()) usage.set_safe_cordon_generation(directive_.cordon_generation());
     usage.set_processor_features(options_.processor_features);
+    AddNativeGuestLimits(vms, usage);
     usage.set_is_stopping(is_stopping_);
     if (const uint64_t bytes = capacity_monitor_->GetCapacityBytes(); bytes < self_.memory_bytes())
       usage.set_limited_capacity_bytes(bytes);

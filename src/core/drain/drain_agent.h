@@ -25,6 +25,9 @@ struct DrainAgentOptions {
   // Those that the host offers to native guests.
   uint64_t processor_features = UINT64_MAX;
   CapacityMonitor::MeasureFunction measure_admissible_bytes = nullptr;
+  // The number of native guests that the host admits, and the size of the largest. Null: no limit.
+  std::function<uint64_t()> get_max_native_guest_count = nullptr;
+  std::function<uint64_t()> get_max_native_guest_bytes = nullptr;
 };
 
 struct MigrateVmRequest {

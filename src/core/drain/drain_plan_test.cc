@@ -134,6 +134,20 @@ TEST_F(DrainPlanTest, VmTakesAnyRoomOnceItsHostIsFenced) {
   EXPECT_TRUE(fleet_.RunUntil([&] { return CountVms("r0h1") == 0; }, 60s));
 }
 
+TEST_F(DrainPlanTest, CountsTheTimeOfVmsInFlight) {
+  fleet_.AddRack(0, 1);
+  fleet_.AddRack(1, 1);
+  fleet_.CreateVms("r0h0", 1, 64 * kMiB);
+  settings_.set_bandwidth_bytes_per_second(kMiB);
+  StartDrain(SelectRack(0));
+
+  v1::StartDrainRequest request = SelectRack(0);
+  request.mutable_settings()->set_deadline_unix_ms(fleet_.GetUnixMs() + 30'000);
+  const v1::DrainPlan plan = PlanDrain(request);
+  EXPECT_NEAR(plan.estimated_ms(), 60'000, 3000);
+  EXPECT_FALSE(plan.fits());
+}
+
 TEST_F(DrainPlanTest, CountsTheLimitsOfAHostsRunningDrain) {
   fleet_.AddRack(0, 2);
   fleet_.AddRack(1, 1);

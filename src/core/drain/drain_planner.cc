@@ -76,6 +76,14 @@ std::vector<v1::VmSpec> ReservePlannedMoves(const HostEntry& source,
   return unplanned_vms;
 }
 
+// Only a plan counts these. A source may still try such a host, whose admission measures again.
+void ApplyLimits(const records::HostUsage& usage, HostCapacity& capacity) {
+  if (usage.has_limited_capacity_bytes()) capacity.capacity_bytes = usage.limited_capacity_bytes();
+  if (usage.has_native_guest_slots()) capacity.native_guest_slots = usage.native_guest_slots();
+  if (usage.has_max_native_guest_bytes())
+    capacity.max_native_guest_bytes = usage.max_native_guest_bytes();
+}
+
 // The running drains take their room first, also where they must leave their plans.
 std::vector<Candidate> ReserveRunningDrains(const DrainSnapshot& snapshot,
                                             const std::set<std::string>& source_names,
@@ -103,6 +111,10 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
     sources_.push_back(
         {ListWaitingVms(host), GetLowerLimit(host.usage.bandwidth_bytes_per_second(),
                                              settings.bandwidth_bytes_per_second())});
+    const uint64_t waiting_bytes = sources_.back().GetTotalBytes();
+    const uint64_t remaining_bytes =
+        host.HasReported() ? host.report.progress().remaining_bytes() : 0;
+    in_flight_bytes_.push_back(std::max(remaining_bytes, waiting_bytes) - waiting_bytes);
     if (const uint32_t omitted_count = CountOmittedVms(host); omitted_count > 0) {
       v1::PlannedMove& omission = omissions_.emplace_back();
       omission.set_vm(kUnlistedName);
@@ -117,9 +129,7 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
   for (const auto& [name, host] : snapshot.hosts) {
     std::optional<Candidate> candidate = host.ToCandidate(newest_level);
     if (!candidate || drained_names.contains(name)) continue;
-    // A source may still try such a host, whose admission measures again.
-    if (host.usage.has_limited_capacity_bytes())
-      candidate->capacity.capacity_bytes = host.usage.limited_capacity_bytes();
+    ApplyLimits(host.usage, candidate->capacity);
     for (const std::string& source : host.unreachable_sources) {
       for (const v1::VmDrainStatus& vm : snapshot.hosts.at(source).report.vms())
         candidate->capacity.unreachable_vm_ids.insert(vm.id());
@@ -157,10 +167,10 @@ v1::DrainPlan DrainPlanner::DescribePlan() const {
 }
 
 int64_t DrainPlanner::EstimateSourceMs(const std::string& name) const {
-  const PlacementSource& source =
-      sources_.at(std::ranges::lower_bound(source_names_, name) - source_names_.begin());
-  return std::llround(
-      1e3 * GetTransferSeconds(source.GetTotalBytes(), source.bandwidth_bytes_per_second));
+  const size_t index = std::ranges::lower_bound(source_names_, name) - source_names_.begin();
+  const PlacementSource& source = sources_.at(index);
+  return std::llround(1e3 * GetTransferSeconds(source.GetTotalBytes() + in_flight_bytes_[index],
+                                               source.bandwidth_bytes_per_second));
 }
 
 void DrainPlanner::EstimateTime(v1::DrainPlan& plan) const {
@@ -171,8 +181,9 @@ void DrainPlanner::EstimateTime(v1::DrainPlan& plan) const {
     plan.set_estimated_ms(link_ms);
     plan.set_is_bandwidth_assumed(bandwidth_bytes_per_second == 0);
   };
-  for (const PlacementSource& source : sources_) {
-    add_link(source.GetTotalBytes(), source.bandwidth_bytes_per_second);
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    add_link(sources_[index].GetTotalBytes() + in_flight_bytes_[index],
+             sources_[index].bandwidth_bytes_per_second);
   }
   for (const Placement::Move& move : placement_.moves) {
     if (!move.destination_index) continue;

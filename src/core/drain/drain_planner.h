@@ -39,6 +39,8 @@ class DrainPlanner {
   // Parallel vectors. placement_ points into sources_.
   std::vector<std::string> source_names_;
   std::vector<PlacementSource> sources_;
+  // What a source has yet to copy of the VMs that are in flight, and so need no placement.
+  std::vector<uint64_t> in_flight_bytes_;
   Placement placement_;
   // One for each source that has VMs of which its report says nothing.
   std::vector<v1::PlannedMove> omissions_;

@@ -9,7 +9,8 @@ namespace cutover {
 Fit HostCapacity::CheckFit(const v1::VmSpec& vm) const {
   if (!pool.empty() && pool != vm.pool()) return Fit::kWrongPool;
   if (vm.has_native() &&
-      (!processor_features || (vm.native().processor_features() & ~*processor_features) != 0)) {
+      (!processor_features || (vm.native().processor_features() & ~*processor_features) != 0 ||
+       native_guest_slots <= 0 || vm.memory_bytes() > max_native_guest_bytes)) {
     return Fit::kUnsupportedGuest;
   }
   if (vm.memory_bytes() > GetFreeBytes()) return Fit::kInsufficientMemory;
@@ -45,11 +46,13 @@ absl::Status HostCapacity::Admit(const v1::VmSpec& vm, const std::string& host_n
 
 void HostCapacity::Add(const v1::VmSpec& vm) {
   used_bytes += vm.memory_bytes();
+  if (vm.has_native()) --native_guest_slots;
   if (!vm.anti_affinity_group().empty()) anti_affinity_groups.insert(vm.anti_affinity_group());
 }
 
 void HostCapacity::Remove(const v1::VmSpec& vm) {
   used_bytes -= vm.memory_bytes();
+  if (vm.has_native()) ++native_guest_slots;
   anti_affinity_groups.erase(vm.anti_affinity_group());
 }
 

@@ -4,23 +4,16 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "native_guest/guest_limits.h"
 
 namespace cutover {
 namespace {
 
-// A guest keeps six descriptors, and leaves as many to peers and to the API, through which an
-// operator can remove it. The first few are the host's own.
-constexpr uint64_t kDescriptorsPerGuest = 12;
-constexpr uint64_t kHostDescriptorCount = 64;
-
 absl::Status CheckDescriptors(uint64_t guest_count) {
-  const int limit = getdtablesize();
-  if (guest_count < SubtractSaturating(limit, kHostDescriptorCount) / kDescriptorsPerGuest) {
-    return absl::OkStatus();
-  }
+  if (guest_count < GetMaxNativeGuestCount()) return absl::OkStatus();
   return absl::ResourceExhaustedError(
       fmt::format("the host has {} native guests, which is the limit for an RLIMIT_NOFILE of {}",
-                  guest_count, limit));
+                  guest_count, getdtablesize()));
 }
 
 }  // namespace
