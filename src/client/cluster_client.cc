@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cutover/v1/api.pb.h"
+#include "directory/command_log.h"
 
 namespace cutover {
 namespace {
@@ -68,13 +69,17 @@ absl::StatusOr<v1::GetLogSegmentReply> ClusterClient::GetLogSegment() {
 absl::Status ClusterClient::RepeatWhileSuperseded(
     const std::function<absl::Status(const v1::GetLogSegmentReply&)>& send) {
   const TimePoint deadline = GetSteadyTime() + kSupersededCommandTimeout;
-  while (true) {
+  bool is_partly_applied = false;
+  absl::Status status;
+  do {
     const auto position = GetLogSegment();
-    if (!position.ok()) return position.status();
-    const absl::Status status = send(*position);
-    if (!absl::IsOutOfRange(status)) return DescribeCommandError(status);
-    if (GetSteadyTime() >= deadline) return absl::FailedPreconditionError(status.message());
-  }
+    if (!position.ok() && !is_partly_applied) return position.status();
+    status = position.ok() ? send(*position) : position.status();
+    is_partly_applied |= IsPartlyApplied(status);
+  } while (absl::IsOutOfRange(status) && GetSteadyTime() < deadline);
+  status = absl::IsOutOfRange(status) ? absl::FailedPreconditionError(status.message())
+                                      : DescribeCommandError(status);
+  return is_partly_applied ? MarkAsPartlyApplied(status) : status;
 }
 
 void ClusterClient::RetryUntilAnswered(Duration timeout,

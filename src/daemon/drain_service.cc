@@ -14,12 +14,24 @@ void AddMethod(RpcServer& server, DrainClient& client,
       });
 }
 
+// `drain` and the Python client's watch_drain poll with all three fields.
+bool IsFromWaitingOperator(const v1::GetDrainsRequest& request, const CallInfo& call) {
+  return request.id() != 0 && request.include_vms() && request.defer_loss_check() &&
+         (!call.client.has_value() || call.client->role == Role::kOperator);
+}
+
 }  // namespace
 
 void AddDrainMethods(RpcServer& server, DrainClient& client) {
   AddMethod(server, client, &DrainClient::PlanDrain);
   AddMethod(server, client, &DrainClient::StartDrain);
-  AddMethod(server, client, &DrainClient::GetDrains);
+  server.AddMethod<v1::GetDrainsRequest, v1::DrainList>(
+      [&client](const v1::GetDrainsRequest& request, const Responder<v1::DrainList>& responder) {
+        const auto send = [responder](const auto& reply) { responder.Send(reply); };
+        IsFromWaitingOperator(request, responder.GetCall().GetInfo())
+            ? client.ReportDrain(request, send)
+            : client.GetDrains(request, send);
+      });
   AddMethod(server, client, &DrainClient::ListDrains);
   AddMethod(server, client, &DrainClient::UpdateDrains, /*may_end_drains=*/true);
   AddMethod(server, client, &DrainClient::GetDrainReport);

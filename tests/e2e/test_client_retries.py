@@ -78,6 +78,49 @@ def test_refused_repeat_of_a_command_gives_an_unknown_result(
     assert get_error_code(api, client.cordon_hosts, ["r0h1"]) == "UNKNOWN"
 
 
+def test_refusal_of_a_reissued_command_says_that_a_part_was_applied(api, proxied_fleet, client):
+    prefix = "the command has changed only some of its hosts: "
+    errors_by_id = {}
+
+    def supersede_and_then_refuse(_host, request, _forward):
+        request_id = proxied_fleet.messages.SetCordonRequest.FromString(request).request_id
+        errors = (("OUT_OF_RANGE", f"{prefix}superseded"), ("NOT_FOUND", "no host is named r0h0"))
+        raise CallError(*errors_by_id.setdefault(request_id, errors[len(errors_by_id) % 2]))
+
+    proxied_fleet.hooks["SetCordon"] = supersede_and_then_refuse
+    result = proxied_fleet.run("host", "cordon", "r0h0", expected_status=1)
+    assert f"{prefix}no host is named r0h0" in result.stderr
+    assert get_error_code(api, client.cordon_hosts, ["r0h0"]) == "ABORTED"
+
+
+def test_python_sends_a_slow_fence_to_three_hosts(api, proxied_fleet):
+    def answer_nothing(host, _request, _forward):
+        hosts.add(host)
+        proxied_fleet.has_ended.wait()
+        return b""
+
+    hosts = set()
+    proxied_fleet.hooks.update(GetHostStatus=create_refusing_hook("UNAVAILABLE"),
+                               FenceHost=answer_nothing)
+    with api.Client(proxied_fleet.directory, timeout_seconds=8) as client:
+        assert get_error_code(api, client.fence_host, "r0h0") == "DEADLINE_EXCEEDED"
+    assert len(hosts) <= 3 < len(proxied_fleet.proxies)
+
+
+def test_python_repeats_a_creation_with_a_new_id(proxied_fleet, client):
+    vm_ids = []
+
+    def refuse_first_id(_host, request, forward):
+        vm_ids.append(proxied_fleet.messages.CreateVmRequest.FromString(request).spec.id)
+        if len(vm_ids) == 1:
+            raise CallError("UNAVAILABLE", "the directory (etcd) is recovering, so try again")
+        return forward(request)
+
+    proxied_fleet.hooks["CreateVm"] = refuse_first_id
+    vm_id = client.create_vm("web", "r0h0", 1 << 20).id
+    assert vm_ids[0] != vm_id and vm_ids[1:] == [vm_id]
+
+
 def test_refused_poll_of_a_recorded_drain_gives_an_unknown_result(proxied_fleet):
     proxied_fleet.hooks["GetDrains"] = create_refusing_hook("UNAUTHENTICATED")
     result = proxied_fleet.run("drain", "r0h0", "--detach", expected_status=1)

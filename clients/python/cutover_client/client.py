@@ -35,6 +35,7 @@ PROBE_TIMEOUT_SECONDS = 1.0
 # A host of version 0.4.0 never sets is_confirmed. It answers a repeated request as soon as the
 # hosts have confirmed, and otherwise after this time.
 UNCONFIRMED_REPLY_DELAY_SECONDS = 1.0
+PARTIAL_ERROR_PREFIX = "the command has changed only some of its hosts: "
 VM_STATES = ("running", "migrating", "suspended", "lost", "unknown", "exited", "crashed")
 
 
@@ -357,21 +358,30 @@ class Client:
     def _send_command(self, method: str, request: Any, reply_type: Any) -> Any:
         """Identifies `request`, so that it takes effect once however many hosts execute it."""
         deadline = time.monotonic() + self._connection.timeout_seconds
+        is_partly_applied = False
         while True:
-            position = self._connection.call_method(
-                "Cutover/GetLogSegment", api_pb2.GetLogSegmentRequest(), api_pb2.GetLogSegmentReply
-            )
-            request.request_id = secrets.randbits(64)
-            request.log_segment = position.log_segment
-            request.issue_generation = position.generation
-            if hasattr(request, "issue_revision"):
-                request.issue_revision = position.revision
             try:
-                return self._repeat_until_confirmed(method, request, reply_type)
+                return self._issue_command(method, request, reply_type)
             except CutoverError as error:
+                is_partly_applied |= str(error).startswith(PARTIAL_ERROR_PREFIX)
                 # Another command has changed its hosts meanwhile, or the generation has changed.
-                if error.code != "OUT_OF_RANGE" or time.monotonic() >= deadline:
-                    raise
+                if error.code == "OUT_OF_RANGE" and time.monotonic() < deadline:
+                    continue
+                if is_partly_applied and not error.is_retryable:
+                    cause = str(error).removeprefix(PARTIAL_ERROR_PREFIX)
+                    raise CutoverError("ABORTED", PARTIAL_ERROR_PREFIX + cause) from None
+                raise
+
+    def _issue_command(self, method: str, request: Any, reply_type: Any) -> Any:
+        position = self._connection.call_method(
+            "Cutover/GetLogSegment", api_pb2.GetLogSegmentRequest(), api_pb2.GetLogSegmentReply
+        )
+        request.request_id = secrets.randbits(64)
+        request.log_segment = position.log_segment
+        request.issue_generation = position.generation
+        if hasattr(request, "issue_revision"):
+            request.issue_revision = position.revision
+        return self._repeat_until_confirmed(method, request, reply_type)
 
     def _repeat_until_confirmed(self, method: str, request: Any, reply_type: Any) -> Any:
         deadline = time.monotonic() + self._connection.timeout_seconds

@@ -43,6 +43,8 @@ MAX_CHANNEL_AGE_SECONDS = 75.0
 # handshake, and a new one would start again.
 MIN_SILENT_CHANNEL_AGE_SECONDS = 5.0
 MAX_CHANNEL_COUNT = 64
+# A fence lasts long enough to be sent to every endpoint, each of which would probe the fleet.
+MAX_COPY_COUNTS = {"Cutover/FenceHost": 3}
 # After it, the caller searches for the VM's owner again, which continues the handshake.
 STREAM_HANDSHAKE_TIMEOUT_SECONDS = 0.2
 # Trailing metadata of each error that a host answers with, which gRPC's own errors lack.
@@ -132,7 +134,7 @@ class Connection:
                     )
                     reply = calls.pop(address).result()
                 except queue.Empty:
-                    window = min(2 * window, MAX_CHANNEL_COUNT)
+                    window = min(2 * window, MAX_COPY_COUNTS.get(method, MAX_CHANNEL_COUNT))
                     refusing_addresses -= overloaded_addresses
                     continue
                 except grpc.RpcError as rpc_error:

@@ -14,14 +14,16 @@ constexpr Duration kMaxConflictDelay = 20ms;
 // Returns the transactions in reverse order. The first one therefore has the append.
 std::vector<Transaction> PackWrites(std::vector<ConditionalWrite> writes,
                                     const std::vector<Compare>& guards,
-                                    std::vector<StoreOperation> append) {
+                                    std::vector<StoreOperation> append,
+                                    const StoreOperation& partial_mark) {
   std::vector<Transaction> transactions = {{.compares = guards, .on_success = std::move(append)}};
   size_t size_bytes = transactions.back().CountBytes();
   for (auto& [operation, expected_revision] : std::views::reverse(writes)) {
     const size_t write_bytes = (2 * operation.key.size()) + operation.value.size();
     if (transactions.back().GetLongestListSize() == kMaxTransactionOperations ||
         size_bytes + write_bytes > kMaxTransactionBytes) {
-      size_bytes = transactions.emplace_back(Transaction{.compares = guards}).CountBytes();
+      transactions.push_back({.compares = guards, .on_success = {partial_mark}});
+      size_bytes = transactions.back().CountBytes();
     }
     size_bytes += write_bytes;
     transactions.back().compares.push_back(
@@ -62,7 +64,14 @@ class CommandRun {
     std::vector<Compare> guards = log_.GetGuards();
     guards.insert(guards.end(), command_.guards.begin(), command_.guards.end());
     result_ = std::move(plan.result);
-    unsent_transactions_ = PackWrites(std::move(plan.writes), guards, log_.BuildAppend(result_));
+    // A refusal says that nothing has changed, which a slower copy must not make untrue.
+    if (!result_.ok() && log_.is_partly_applied) {
+      result_ = MarkAsPartlyApplied(result_.status());
+    } else if (!result_.ok()) {
+      guards.push_back(log_.RequireNoPartialMark());
+    }
+    unsent_transactions_ = PackWrites(std::move(plan.writes), guards, log_.BuildAppend(result_),
+                                      log_.BuildPartialMark());
     SendNextTransaction();
   }
 
@@ -71,6 +80,7 @@ class CommandRun {
     step_ = store_.Commit(std::move(unsent_transactions_.back()), timeout_,
                           [this](const absl::StatusOr<TransactionResult>& result) {
                             if (!result.ok()) return Finish(result.status());
+                            log_.is_partly_applied |= result->succeeded;
                             result->succeeded ? SendNextTransaction() : RetryAfterConflict();
                           });
     unsent_transactions_.pop_back();
@@ -87,6 +97,7 @@ class CommandRun {
 
   // The callback may destroy this object.
   void Finish(absl::StatusOr<CommandOutcome> outcome) {
+    if (!outcome.ok() && log_.is_partly_applied) outcome = MarkAsPartlyApplied(outcome.status());
     std::exchange(done_, nullptr)(std::move(outcome));
   }
 

@@ -18,7 +18,8 @@ struct ConditionalWrite {
 struct CommandPlan {
   CommandResult result;
   // More than about 120 take several transactions, in order, of which the last is as full as
-  // possible. A later plan must be able to complete any prefix of them.
+  // possible. A later plan must be able to complete any prefix of them, and an error that follows
+  // one is as from MarkAsPartlyApplied.
   std::vector<ConditionalWrite> writes;
 };
 

@@ -1,5 +1,6 @@
 #include "directory/command_log.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <xxhash.h>
 
@@ -13,6 +14,9 @@ namespace cutover {
 namespace {
 
 constexpr const char* kHeadKey = "/cutover/command-log";
+constexpr const char* kPartialMarkSuffix = "-partial";
+// Clients depend on it.
+constexpr const char* kPartialErrorPrefix = "the command has changed only some of its hosts: ";
 
 std::string GetSegmentPrefix(uint64_t segment) {
   return fmt::format("{}commands/{:016x}/", kKeyPrefix, segment);
@@ -21,6 +25,10 @@ std::string GetSegmentPrefix(uint64_t segment) {
 std::string GetRecordKey(uint64_t segment, const CommandId& id) {
   return fmt::format("{}{:016x}-{:016x}", GetSegmentPrefix(segment), id.request_id,
                      id.request_digest);
+}
+
+std::string GetPartialMarkKey(uint64_t segment, const CommandId& id) {
+  return GetRecordKey(segment, id) + kPartialMarkSuffix;
 }
 
 uint64_t GetOldestSegment(uint64_t current_segment) {
@@ -34,7 +42,8 @@ Transaction BuildRecordRead(const CommandLogView& view) {
                                                            kCommandsPerLogSegment)}};
   const uint64_t oldest_segment = GetOldestSegment(view.segment);
   for (uint64_t offset = 0; offset <= view.segment - oldest_segment; ++offset) {
-    read.on_success.push_back(StoreOperation::Get(GetRecordKey(oldest_segment + offset, view.id)));
+    const std::string key = GetRecordKey(oldest_segment + offset, view.id);
+    read.on_success.push_back(StoreOperation::GetRange(key, GetPrefixEnd(key)));
   }
   return read;
 }
@@ -43,8 +52,13 @@ absl::StatusOr<CommandLogView> DecodeRecordRead(CommandLogView view,
                                                 const TransactionResult& result) {
   view.is_segment_full = std::ssize(result.results.front().entries) + 1 >= kCommandsPerLogSegment;
   for (size_t index = 1; index < result.results.size(); ++index) {
+    // A record precedes its mark.
     const std::optional<KeyValue> entry = result.GetEntry(index);
     if (!entry) continue;
+    if (entry->key.ends_with(kPartialMarkSuffix)) {
+      view.is_partly_applied = true;
+      continue;
+    }
     const auto record = ParseRecord<records::CommandRecord>(entry->key, entry->value);
     if (!record.ok()) return record.status();
     const absl::Status error(static_cast<absl::StatusCode>(record->code()),
@@ -53,10 +67,11 @@ absl::StatusOr<CommandLogView> DecodeRecordRead(CommandLogView view,
     return view;
   }
   if (view.id.generation != 0 && view.id.generation != view.generation) {
-    return absl::OutOfRangeError(fmt::format(
+    const absl::Status error = absl::OutOfRangeError(fmt::format(
         "the directory may have been restored since issue_generation {:016x}, so the command is "
         "refused: check the state and issue it again",
         view.id.generation));
+    return view.is_partly_applied ? MarkAsPartlyApplied(error) : error;
   }
   const uint64_t first_segment = view.id.first_segment;
   const uint64_t oldest_segment = GetOldestSegment(view.segment);
@@ -73,6 +88,24 @@ absl::StatusOr<CommandLogView> DecodeRecordRead(CommandLogView view,
 
 uint64_t CommandId::ComputeDigest(std::string_view request_bytes) {
   return XXH3_64bits(request_bytes.data(), request_bytes.size());
+}
+
+absl::Status MarkAsPartlyApplied(const absl::Status& error) {
+  if (error.ok() || absl::IsUnavailable(error) || IsPartlyApplied(error)) return error;
+  return {absl::IsOutOfRange(error) ? error.code() : absl::StatusCode::kAborted,
+          kPartialErrorPrefix + std::string(error.message())};
+}
+
+bool IsPartlyApplied(const absl::Status& error) {
+  return absl::StartsWith(error.message(), kPartialErrorPrefix);
+}
+
+StoreOperation CommandLogView::BuildPartialMark() const {
+  return StoreOperation::Put(GetPartialMarkKey(segment, id), "");
+}
+
+Compare CommandLogView::RequireNoPartialMark() const {
+  return Compare::RevisionEquals(GetPartialMarkKey(segment, id), 0);
 }
 
 std::vector<Compare> CommandLogView::GetGuards() const {

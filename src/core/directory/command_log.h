@@ -41,12 +41,21 @@ struct CommandId {
 // A serialized reply, or the reason for a refusal.
 using CommandResult = absl::StatusOr<std::string>;
 
+// `error` for a command that has written some of its transactions. It becomes Aborted, unless its
+// code already makes a client repeat the command.
+absl::Status MarkAsPartlyApplied(const absl::Status& error);
+bool IsPartlyApplied(const absl::Status& error);
+
 // What the log held for one command.
 struct CommandLogView {
   // These hold until a copy of the command records its result, or the segment changes.
   std::vector<Compare> GetGuards() const;
   // Records `result`, and starts the next segment if this one is full. It needs the guards.
   std::vector<StoreOperation> BuildAppend(const CommandResult& result) const;
+  // For each transaction that precedes the append. It needs the guards.
+  StoreOperation BuildPartialMark() const;
+  // Holds until a copy of the command writes that mark, or the segment changes.
+  Compare RequireNoPartialMark() const;
 
   CommandId id;
   uint64_t segment = 1;
@@ -55,6 +64,8 @@ struct CommandLogView {
   Revision store_revision = 0;
   GenerationId generation = 0;
   bool is_segment_full = false;
+  // True if a copy has written a part of the command.
+  bool is_partly_applied = false;
   // Set if a copy has finished the command.
   std::optional<CommandResult> recorded_result;
 };

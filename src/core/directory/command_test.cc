@@ -83,6 +83,27 @@ TEST_F(CommandTest, CopyGetsTheResultUntilItsSegmentIsDeletedAndIsThenRefused) {
             kLogCapacity - kCommandsPerLogSegment);
 }
 
+// The slow copy has planned a refusal before the other one writes its first transaction.
+TEST_F(CommandTest, RefusalAfterAPartOfTheCommandSaysSo) {
+  const CommandId id = {.request_id = 7, .first_segment = 1};
+  const auto refuse = [&](const ResultCallback<CommandPlan>& done) {
+    return host_.client.Schedule(1s, [done] { done(CommandPlan{absl::NotFoundError("no host")}); });
+  };
+  std::optional<absl::Status> result;
+  const RequestHandle slow_copy =
+      RunCommand(host_.client, {id, refuse}, 10s,
+                 [&](const auto& outcome) { result = outcome.value().result.status(); });
+  RequestHandle interrupted_copy =
+      RunCommand(host_.client, CreateCommand(id, 200), 10s, [](const auto&) {});
+  RunUntil([&] { return database_.Get("key0").has_value(); });
+  interrupted_copy = nullptr;
+  RunUntil([&] { return result.has_value(); });
+
+  ASSERT_FALSE(database_.Get("key199").has_value());
+  EXPECT_EQ(result, absl::AbortedError("the command has changed only some of its hosts: no host"));
+  EXPECT_EQ(result, RunToEnd(CreateCommand(id)).status());
+}
+
 TEST_F(CommandTest, RefusesASegmentThatARestoredLogHasNotReached) {
   EXPECT_TRUE(absl::IsAborted(RunToEnd(CreateCommand({7, 2})).status()));
   EXPECT_EQ(plan_count_, 0);

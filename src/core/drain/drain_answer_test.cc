@@ -26,6 +26,23 @@ class DrainAnswerTest : public DrainFixture {
     return backup;
   }
 
+  // Starts a command through a client that dies once it has written the directive of r1h0.
+  template <typename Request, typename Reply>
+  void InterruptCommand(void (DrainClient::*method)(const Request&, DrainClient::Callback<Reply>),
+                        const Request& request) {
+    const auto get_revision = [&] {
+      return fleet_.GetDatabase().Get(GetDirectiveKey("r1h0")).value_or(KeyValue()).revision;
+    };
+    const Revision revision = get_revision();
+    TimerQueue& timers = fleet_.GetHost("r0h0").client.GetTimers();
+    MemoryStore store(fleet_.GetDatabase(), timers, 100ms);
+    StoreClient store_client(store, timers, 1);
+    const auto client =
+        DrainClient::Create({timers, store_client, [this] { return fleet_.GetUnixMs(); }}, 10s);
+    (*client.*method)(request, [](const auto& /*reply*/) {});
+    ASSERT_TRUE(fleet_.RunUntil([&] { return get_revision() != revision; }));
+  }
+
   DrainAgent& GetAgent() { return *fleet_.GetHost("r0h0").agent; }
 
   uint64_t last_request_id_ = 0;
@@ -85,6 +102,41 @@ TEST_F(DrainAnswerTest, FencedHostRecordsNoCommand) {
 
   EXPECT_TRUE(absl::IsUnavailable(status));
   EXPECT_FALSE(GetAgent().IsCordoned());
+}
+
+TEST_F(DrainAnswerTest, UncordonThatIsRefusedHalfwayGivesNoDefiniteError) {
+  fleet_.AddRack(1, 200);
+  std::vector<std::string> names;
+  for (int index = 0; index < 200; ++index) names.push_back("r1h" + std::to_string(index));
+  ASSERT_TRUE(fleet_.SetCordon(names, true).ok());
+  names.emplace_back("r2h0");
+  fleet_.AddRack(2, 1);
+  const auto uncordon = Issue(CreateCordonRequest(names, false));
+  InterruptCommand(&DrainClient::SetCordon, uncordon);
+  fleet_.KillHost("r2h0");
+  fleet_.FenceHost("r2h0");
+  v1::RemoveHostsRequest removal;
+  removal.add_hosts("r2h0");
+  ASSERT_TRUE(fleet_.Call(&DrainClient::RemoveHosts, removal).ok());
+
+  const absl::Status status = fleet_.Call(&DrainClient::SetCordon, uncordon).status();
+  EXPECT_TRUE(absl::IsAborted(status)) << status;
+  EXPECT_FALSE(fleet_.GetHost("r1h0").agent->IsCordoned());
+  EXPECT_TRUE(fleet_.GetHost("r1h99").agent->IsCordoned());
+}
+
+TEST_F(DrainAnswerTest, PauseDoesNotSucceedForAPartOfADrain) {
+  fleet_.AddRack(1, 200);
+  fleet_.CreateVms("r1h99", 1, kGiB);
+  InterruptCommand(&DrainClient::StartDrain, Issue(SelectRack(1)));
+  Update pause;
+  pause.set_action(Update::ACTION_PAUSE);
+  EXPECT_TRUE(absl::IsUnavailable(fleet_.Call(&DrainClient::UpdateDrains, pause).status()));
+  EXPECT_THAT(GetStatus(1).hosts(199).detail(), testing::HasSubstr("interrupted"));
+
+  ASSERT_EQ(StartDrain(SelectRack(1)), 1);
+  UpdateDrains(Update::ACTION_PAUSE);
+  EXPECT_EQ(GetStatus(1).state(), v1::DRAIN_STATE_PAUSED);
 }
 
 TEST_F(DrainAnswerTest, CommandsForOtherHostsDoNotSupersedeACommand) {

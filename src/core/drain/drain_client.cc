@@ -148,6 +148,8 @@ absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
       continue;
     }
     CUTOVER_RETURN_IF_ERROR(CheckMembersHaveReported(snapshot, snapshot.drains.at(id)));
+    if (request.action() != v1::UpdateDrainsRequest::ACTION_CANCEL)
+      CUTOVER_RETURN_IF_ERROR(CheckMembersAreInDrain(snapshot, snapshot.drains.at(id)));
     response.add_ids(id);
   }
   CUTOVER_RETURN_IF_ERROR(ListStoppingHosts(snapshot, request, response));
@@ -202,6 +204,14 @@ class DrainClientImpl final : public DrainClient {
 
   void GetDrains(const v1::GetDrainsRequest& request, Callback<v1::DrainList> done) override {
     ReadList({request.id(), request.include_vms(), request.defer_loss_check()}, std::move(done));
+  }
+
+  void ReportDrain(const v1::GetDrainsRequest& request, Callback<v1::DrainList> done) override {
+    ReadList({.id = request.id(),
+              .includes_vms = request.include_vms(),
+              .defers_loss_check = request.defer_loss_check(),
+              .marks_losses_as_read = true},
+             std::move(done));
   }
 
   void ListDrains(const v1::ListDrainsRequest& /*request*/, Callback<v1::DrainList> done) override {

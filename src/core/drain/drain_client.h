@@ -51,6 +51,10 @@ class DrainClient {
   virtual void UpdateDrains(const v1::UpdateDrainsRequest& request,
                             Callback<v1::UpdateDrainsResponse> done) = 0;
 
+  // GetDrains for a command that waits for the drain and fails if it lost a VM. Until one has had
+  // that result, a repeated StartDrain joins the drain.
+  virtual void ReportDrain(const v1::GetDrainsRequest& request, Callback<v1::DrainList> done) = 0;
+
   // Polls, through any outage, until the drain is neither running nor paused. `on_progress` may be
   // null. It makes no check for lost VMs.
   virtual void WaitForDrain(uint64_t id, std::function<void(const v1::DrainStatus&)> on_progress,

@@ -263,6 +263,21 @@ absl::Status CheckMembersHaveReported(const DrainSnapshot& snapshot, const Drain
   return absl::OkStatus();
 }
 
+absl::Status CheckMembersAreInDrain(const DrainSnapshot& snapshot, const DrainEntry& drain) {
+  for (const records::DrainRecord::Member& member : drain.record.members()) {
+    const HostEntry& host = snapshot.GetHost(member.host());
+    if (member.final_state() != v1::HOST_DRAIN_STATE_UNSPECIFIED || !host.IsRegistered() ||
+        host.IsInDrain(drain.record.id())) {
+      continue;
+    }
+    return absl::UnavailableError(
+        fmt::format("a command for drain {} and host {} has not finished; if it was interrupted, "
+                    "repeat it or cancel the drain",
+                    drain.record.id(), member.host()));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::set<std::string>> ResolveHosts(const DrainSnapshot& snapshot,
                                                    const v1::StartDrainRequest& request) {
   if (!request.racks().empty() && !snapshot.GetGeneration().is_open)

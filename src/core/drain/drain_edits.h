@@ -21,6 +21,10 @@ absl::Status ValidateHostNames(const std::vector<std::string>& names);
 // The edits that name hosts check the same.
 absl::Status CheckMembersHaveReported(const DrainSnapshot& snapshot, const DrainEntry& drain);
 
+// Unavailable if the directive of an open member lacks the drain, so that an update would miss that
+// host. Only a command of several transactions leaves such a state.
+absl::Status CheckMembersAreInDrain(const DrainSnapshot& snapshot, const DrainEntry& drain);
+
 // The hosts that `request` names, in a snapshot of every host. NotFound for an unknown host or an
 // empty rack. While the directory recovers, it may lack hosts, so those and any rack are
 // Unavailable.

@@ -294,7 +294,7 @@ std::vector<VmView> DrainLossCheck::Apply(const DrainSnapshot& snapshot, int64_t
   SetLostVms(std::move(lost_vms), status);
   *status.mutable_progress() = SumProgress(status);
   status.set_is_loss_checked(covers_all_hosts_);
-  if (!undecided_vms.empty() && status.state() == v1::DRAIN_STATE_COMPLETED) {
+  if (!undecided_vms.empty() && IsFinal(status.state())) {
     status.set_state(HasDeadlinePassed(status.settings(), now_unix_ms)
                          ? v1::DRAIN_STATE_DEADLINE_EXCEEDED
                          : v1::DRAIN_STATE_RUNNING);

@@ -65,8 +65,7 @@ class DrainListRead {
     DrainQuery query;
     std::function<absl::StatusOr<v1::DrainList>(const DrainSnapshot&, int64_t now_unix_ms)> derive;
     bool defers_loss_check = false;
-    // False if no operator sees the list.
-    bool is_for_client = false;
+    bool marks_losses_as_read = false;
   };
 
   DrainListRead(DrainEnvironment environment, Source source, Duration timeout,
@@ -105,7 +104,7 @@ class DrainListRead {
       // A host that restarts is pending until its first report, but is empty.
       status.set_state(drain.record.result().state());
       status.clear_will_miss_deadline();
-      if (drain.record.result().is_unread()) {
+      if (source_.marks_losses_as_read && drain.record.result().is_unread()) {
         drain.record.mutable_result()->clear_is_unread();
         return WriteDrain(index);
       }
@@ -145,7 +144,7 @@ class DrainListRead {
     records::DrainRecord::Result& result =
         *snapshot_.drains.at(status.id()).record.mutable_result();
     result = CreateDrainResult(status);
-    result.set_is_unread(!source_.is_for_client && !result.lost_vms().empty());
+    result.set_is_unread(!source_.marks_losses_as_read && !result.lost_vms().empty());
     WriteDrain(index);
   }
 
@@ -218,7 +217,7 @@ RequestHandle ReadDrainList(const DrainEnvironment& environment, const DrainSele
                             Duration timeout, ResultCallback<v1::DrainList> done) {
   DrainListRead::Source source{.query = ReadDrains(selection.id, selection.includes_ended),
                                .defers_loss_check = selection.defers_loss_check,
-                               .is_for_client = true};
+                               .marks_losses_as_read = selection.marks_losses_as_read};
   source.derive = [selection](const DrainSnapshot& snapshot, int64_t now_unix_ms) {
     return DeriveDrainList(snapshot, selection, now_unix_ms);
   };

@@ -18,6 +18,8 @@ struct DrainSelection {
   bool defers_loss_check = false;
   // For an `id` of 0: selects every drain.
   bool includes_ended = false;
+  // See DrainClient::ReportDrain.
+  bool marks_losses_as_read = false;
 };
 
 SnapshotQuery QueryDrains(const DrainSnapshot& snapshot);

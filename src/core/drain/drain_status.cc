@@ -112,7 +112,10 @@ v1::HostDrainStatus DeriveHostStatus(const records::DrainRecord::Member& member,
   status.set_state(host.IsInDrain(drain.id())
                        ? DeriveHostState(host, member, drain.start_unix_ms(), now_unix_ms)
                        : v1::HOST_DRAIN_STATE_PENDING);
-  status.set_detail(DescribeHostState(host, status.state()));
+  status.set_detail(
+      host.IsInDrain(drain.id()) || host.IsAwaited()
+          ? DescribeHostState(host, status.state())
+          : "a command for this drain has not finished; if it was interrupted, repeat it");
   status.set_is_confirmed(host.IsInDrain(drain.id()) &&
                           (status.safe_to_reboot() || host.HasAppliedDirective()));
   if (host.IsInDrain(drain.id())) {

@@ -1,0 +1,13 @@
+# A dashboard's read hid a loss from the repeated drain
+
+**Found by** an independent, model-run test of the clients.
+
+**Symptom.** A drain lost a VM while no command waited for it. After any `drain list`, also with a reader's certificate, the repeated `drain` started a new drain and exited with 0.
+
+**Cause.** A drain with a loss stays joinable until its result has been read, and every read counted.
+
+**Fix.** Only the poll of an operator who waits for that drain counts: `drain` without `--detach`, or `watch_drain`. Those of 0.5.0 send the same request.
+
+**Cost.** After `drain status` has shown a loss, the next `drain` still fails once.
+
+**Test.** `test_only_a_waiting_operator_ends_the_report_of_a_loss` in `tests/e2e/test_drain_losses.py`.
