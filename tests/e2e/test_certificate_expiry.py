@@ -1,5 +1,6 @@
 """A client whose certificate expires or whose CA is removed loses its access until it renews."""
 
+import importlib
 import json
 import queue
 import shutil
@@ -200,6 +201,23 @@ def test_running_clients_report_expiry_and_reload_a_renewal(api, shared_cluster,
         for guest in guests:
             assert guest.call("read_memory", address=0, length=1)["hex"] == "01"
         assert [vm.name for vm in client.list_vms() + idle_client.list_vms()] == ["web"] * 2
+
+
+@pytest.mark.parametrize("name", ["ca.crt", "client.crt", "client.key"])
+def test_python_ignores_a_file_that_it_read_in_the_middle_of_a_renewal(
+        api, shared_cluster, tmp_path, monkeypatch, name):
+    shared_cluster.run("certificate", "issue", "operator", "alice", "--output", tmp_path)
+    credentials = importlib.import_module("cutover_client.credentials")
+    current = credentials.read_credentials(tmp_path)
+    read_bytes = Path.read_bytes
+    # The file is empty when the client reads it, and complete just afterwards.
+    monkeypatch.setattr(Path, "read_bytes",
+                        lambda path: b"" if path.name == name else read_bytes(path))
+    assert credentials.reload_credentials(tmp_path, current) is current
+    # gRPC aborts the process at an empty key or certificate, so it must never get one.
+    with api.Client(tmp_path, timeout_seconds=1) as client:
+        with pytest.raises(api.CutoverError, match="invalid"):
+            client.list_vms()
 
 
 def test_waiting_guest_names_a_ca_that_does_not_match_and_reloads_the_right_one(

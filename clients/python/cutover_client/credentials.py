@@ -1,7 +1,9 @@
 """The client's certificate files, which may be renewed while it runs."""
 
 import contextlib
+import os
 import ssl
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -23,24 +25,43 @@ def read_files(directory: Path) -> Credentials:
     return Credentials(ca_pem, key_pem, certificate_pem)
 
 
-def add_tls_context(directory: Path, credentials: Credentials) -> Credentials:
+@contextlib.contextmanager
+def create_memory_file(data: bytes) -> Iterator[str]:
+    """Yields its path. The ssl module loads a key only from a file."""
+    with open(os.memfd_create("credentials"), "wb") as file:
+        file.write(data)
+        file.flush()
+        yield f"/proc/self/fd/{file.fileno()}"
+
+
+def load_credentials(context: ssl.SSLContext, credentials: Credentials) -> None:
+    """Loads the bytes that gRPC gets, since a renewal may have changed the files since."""
+    with (
+        create_memory_file(credentials.ca_pem) as ca_path,
+        create_memory_file(credentials.certificate_pem) as certificate_path,
+        create_memory_file(credentials.key_pem) as key_path,
+    ):
+        context.load_verify_locations(ca_path)
+        context.load_cert_chain(certificate_path, key_path, password="")
+
+
+def add_tls_context(credentials: Credentials) -> Credentials:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.hostname_checks_common_name = False
     context.set_alpn_protocols(["h2"])
     try:
-        context.load_verify_locations(directory / "ca.crt")
-        context.load_cert_chain(directory / "client.crt", directory / "client.key", password="")
+        load_credentials(context, credentials)
     except OSError:
         return credentials
     return replace(credentials, tls_context=context)
 
 
 def read_credentials(directory: Path) -> Credentials:
-    return add_tls_context(directory, read_files(directory))
+    return add_tls_context(read_files(directory))
 
 
-def verify_credentials(directory: Path) -> None:
-    """Raises OSError unless the files are valid now.
+def verify_credentials(credentials: Credentials) -> None:
+    """Raises OSError unless `credentials` are valid now.
 
     The standard library verifies a certificate only in a handshake, so this runs one in memory.
     """
@@ -49,9 +70,8 @@ def verify_credentials(directory: Path) -> None:
     client_context.verify_mode = ssl.CERT_NONE
     server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     server_context.verify_mode = ssl.CERT_REQUIRED
-    server_context.load_verify_locations(directory / "ca.crt")
     for context in (client_context, server_context):
-        context.load_cert_chain(directory / "client.crt", directory / "client.key", password="")
+        load_credentials(context, credentials)
     to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = client_context.wrap_bio(to_client, to_server)
     server = server_context.wrap_bio(to_server, to_client, server_side=True)
@@ -62,7 +82,7 @@ def verify_credentials(directory: Path) -> None:
 
 def has_expired(directory: Path) -> bool:
     try:
-        verify_credentials(directory)
+        verify_credentials(read_files(directory))
     except OSError as error:
         return getattr(error, "verify_code", None) == CERTIFICATE_HAS_EXPIRED
     return False
@@ -74,7 +94,7 @@ def reload_credentials(directory: Path, current: Credentials) -> Credentials:
         renewed = read_files(directory)
         if renewed == current and current.tls_context:
             return current
-        verify_credentials(directory)
+        verify_credentials(renewed)
     except OSError:
         return current
-    return add_tls_context(directory, renewed)
+    return add_tls_context(renewed)
