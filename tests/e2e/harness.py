@@ -1,5 +1,6 @@
 """Drives the real binaries: a local cluster, the CLI, and `cutover guest` sessions."""
 
+import contextlib
 import json
 import os
 import select
@@ -56,6 +57,15 @@ def is_running(pid):
     except OSError:
         return False
     return "State:\tZ" not in status or "Threads:\t1\n" not in status
+
+
+def are_all_threads_stopped(pid):
+    """SIGSTOP reaches one thread. The others run on until the kernel has scheduled that one."""
+    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if path.read_text().rpartition(") ")[2][0] not in "TtZX":
+                return False
+    return True
 
 
 def stop_process(process):
@@ -185,7 +195,10 @@ class Cluster:
         return {name: float(value) for name, value in samples}
 
     def send_signal(self, node, signal_number):
-        os.kill(self.get_pid(node), signal_number)
+        pid = self.get_pid(node)
+        os.kill(pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            wait_until(lambda: are_all_threads_stopped(pid), f"{node} has stopped")
 
     def kill(self, node):
         self.send_signal(node, signal.SIGKILL)

@@ -142,7 +142,8 @@ def delay_fence(run, rng, host):
 @contextlib.contextmanager
 def stop_process(run, node):
     """Stop `node`, and every second time its runners too, as a pause of its machine does."""
-    run.cluster.send_signal(node, signal.SIGSTOP)
+    # No wait for the stop, since a concurrent fault can continue the node.
+    os.kill(run.cluster.get_pid(node), signal.SIGSTOP)
     runners = list_runners(run.cluster.get_pid(node)) if next(run.pause_counter) % 2 else []
     signal_runners(runners, signal.SIGSTOP)
     try:
