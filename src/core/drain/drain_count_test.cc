@@ -1,5 +1,6 @@
 #include <tuple>
 
+#include "directory/schema.h"
 #include "drain/drain_fixture.h"
 
 namespace cutover {
@@ -38,6 +39,25 @@ TEST_F(DrainCountTest, OmitsAVmThatLeftBeforeTheDrain) {
   const uint64_t id = WaitForDrain(StartDrain(SelectHosts({"r0h0"}))).id();
 
   EXPECT_EQ(GetCounts(id), Counts(1, 0, 0));
+}
+
+TEST_F(DrainCountTest, CountsAVmThatMovesBeforeItsHostHasReadTheDrain) {
+  fleet_.AddRack(0, 2);
+  const VmId vm = fleet_.CreateVm("r0h0", 64 * kMiB).value();
+  fleet_.RunFor(5s);
+  StartMigration("r0h0", vm, "r0h1");
+  fleet_.GetHost("r0h0").store.SetFault(MemoryStore::Fault::kLoseRequests);
+  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
+  ASSERT_TRUE(fleet_.RunUntil([&] { return CountVms("r0h0") == 0; }));
+  records::AttemptRecord attempt;
+  attempt.set_format_version(kRecordFormatVersion);
+  *attempt.mutable_summary() = fleet_.GetHistory().back();
+  attempt.mutable_summary()->set_end_unix_ms(fleet_.GetUnixMs());
+  const auto put = StoreOperation::Put(GetHistoryKey(vm, 2), attempt.SerializeAsString());
+  ASSERT_TRUE(fleet_.GetDatabase().Execute({.on_success = {put}}).ok());
+  fleet_.GetHost("r0h0").store.SetFault(MemoryStore::Fault::kNone);
+
+  EXPECT_EQ(GetCounts(WaitForDrain(id).id()), Counts(1, 0, 0));
 }
 
 TEST_F(DrainCountTest, EachDrainOfAHostCountsItsOwnVms) {

@@ -190,6 +190,14 @@ DrainQuery DrainLossCheck::BuildQuery() const {
   const auto query_manifests = [id = drain_id_](const DrainSnapshot& /*snapshot*/) {
     return SnapshotQuery{.prefixes = {GetManifestPrefix(id)}, .is_logged = true};
   };
+  const auto query_departures = [*this](const DrainSnapshot& snapshot) {
+    SnapshotQuery query{.is_logged = true};
+    for (const DrainSource& source : DescribeSources(snapshot, drain_id_)) {
+      if (!Covers(source)) continue;
+      for (const VmId id : source.departed_vms) query.AddHistory(id);
+    }
+    return query;
+  };
   const auto query_fences = [*this](const DrainSnapshot& snapshot) {
     std::set<std::string> names;
     for (const VmView& vm : ListViews(snapshot)) {
@@ -214,8 +222,11 @@ DrainQuery DrainLossCheck::BuildQuery() const {
     }
     return query;
   };
-  return {query_manifests, [*this](const DrainSnapshot& snapshot) { return QueryVms(snapshot); },
-          [*this](const DrainSnapshot& snapshot) { return QueryHistories(snapshot); }, query_fences,
+  return {query_manifests,
+          query_departures,
+          [*this](const DrainSnapshot& snapshot) { return QueryVms(snapshot); },
+          [*this](const DrainSnapshot& snapshot) { return QueryHistories(snapshot); },
+          query_fences,
           query_fenced_vms};
 }
 

@@ -25,6 +25,24 @@ uint64_t GetStartIncarnation(const DrainEntry& drain, const records::DrainRecord
   return first < record.ref().incarnation() ? first : 0;
 }
 
+bool IsMoveOf(const records::DrainRecord& drain, const v1::AttemptSummary& attempt) {
+  return attempt.outcome() == v1::MIGRATION_OUTCOME_COMPLETED && IsAttemptOf(drain, attempt);
+}
+
+void AddEarlyMoves(const DrainSnapshot& snapshot, const records::DrainRecord& drain,
+                   const records::DrainRecord::Member& member, DrainSource& source) {
+  for (const uint64_t id : member.start_vm_ids()) {
+    if (!source.vms.contains(VmId{id})) source.departed_vms.insert(VmId{id});
+  }
+  if (source.departed_vms.empty()) return;
+  for (const v1::AttemptSummary& attempt : snapshot.attempts) {
+    const VmId vm{attempt.vm_id()};
+    if (source.departed_vms.contains(vm) && attempt.source() == member.host() &&
+        IsMoveOf(drain, attempt))
+      source.vms[vm] = Manifest::MOVED;
+  }
+}
+
 DrainSource DescribeSource(const DrainSnapshot& snapshot, const DrainEntry& drain,
                            const records::DrainRecord::Member& member) {
   const HostEntry& host = snapshot.GetHost(member.host());
@@ -41,7 +59,10 @@ DrainSource DescribeSource(const DrainSnapshot& snapshot, const DrainEntry& drai
       if (manifest.incarnation() == source.incarnation) source.manifest = &manifest;
     }
   }
-  if (source.manifest != nullptr) return source;
+  if (source.manifest != nullptr) {
+    AddEarlyMoves(snapshot, drain.record, member, source);
+    return source;
+  }
   for (const uint64_t id : member.start_vm_ids()) source.vms.try_emplace(VmId{id});
   if (!member.start_vm_ids().empty()) return source;
   for (const uint64_t id : host.ListPlannedVms(drain.record.id())) source.vms.try_emplace(VmId{id});
@@ -76,9 +97,7 @@ std::vector<DrainSource> DescribeSources(const DrainSnapshot& snapshot, uint64_t
   }
   for (const v1::AttemptSummary& attempt : snapshot.attempts) {
     const auto source = incomplete_sources.find(attempt.source());
-    if (source != incomplete_sources.end() &&
-        attempt.outcome() == v1::MIGRATION_OUTCOME_COMPLETED &&
-        IsAttemptOf(drain.record, attempt)) {
+    if (source != incomplete_sources.end() && IsMoveOf(drain.record, attempt)) {
       source->second->vms[VmId{attempt.vm_id()}] = Manifest::MOVED;
     }
   }

@@ -20,6 +20,9 @@ struct DrainSource {
   // Null if the incarnation is of version 0.4.0, or has not confirmed the drain.
   const records::DrainManifest* manifest = nullptr;
   std::map<VmId, records::DrainManifest::VmState> vms;
+  // Those that it had reported at the start, and that its manifest lacks. One that left after the
+  // start, before the host had read the drain, is in `vms` once the snapshot holds its history.
+  std::set<VmId> departed_vms;
 };
 
 // One for each member. `snapshot` holds the drain's hosts and manifests. The VM records and

@@ -22,6 +22,9 @@ DrainQuery ReadHistories(uint64_t id) {
     SnapshotQuery histories;
     if (!snapshot.drains.contains(id)) return histories;
     for (const VmId vm : ListDrainVms(snapshot, id)) histories.AddHistory(vm);
+    for (const DrainSource& source : DescribeSources(snapshot, id)) {
+      for (const VmId vm : source.departed_vms) histories.AddHistory(vm);
+    }
     return histories;
   });
   return query;
