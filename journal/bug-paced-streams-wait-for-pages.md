@@ -9,5 +9,6 @@
   A stream whose receiver acknowledges 1.25 MiB/s within 200 ms refuses calls at its limit and keeps transmitting. It is paced only if its latency then exceeds 200 ms,
   or if refusals let less than one call queue pass in 100 ms.
 - **Cost.** A guest with both large logs and many dirty pages has its pages throttled first, and its calls afterwards. A refusal can hold the guest's other calls for about 100 ms.
-  Streams that read, or that are slower than the above, still wait for exports in the last rounds.
+  Streams that read, or that are slower than the above, still wait for exports in the last rounds: 3.0 s in `StreamsThatReadWaitForASlowPass`, which is expected to fail.
+  Pacing a reader only once its results pile up lowered that to 1.4 s, and was not kept.
 - **Test.** `LogPacingTest.WritesDoNotWaitForRoundsOfPages`, `WritesToFastPeersDoNotWaitForASlowPass` and `WritesDoNotWaitForAPausedDestination`.

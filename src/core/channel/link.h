@@ -74,6 +74,8 @@ class Link {
   void Probe(TimePoint now);
   // Pings it at once.
   void SendPing(TimePoint now);
+  // True if a ping that was sent after `time` has been answered.
+  bool HasPongAfter(TimePoint time) const { return round_trip_.IsOvertaken(time); }
   // Before this time, Probe does nothing.
   TimePoint GetNextProbeTime() const;
   TimePoint GetLastHeard() const { return is_local_ ? kNever : last_heard_; }

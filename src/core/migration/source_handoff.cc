@@ -36,20 +36,25 @@ void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t t
   allowance_ = std::chrono::duration_cast<Duration>(transfer_time) +
                timeout_count * context_.options.handoff_timeout / 2 +
                std::min(copy_time / kCopyTimeDivisor, context_.options.handoff_timeout / 2);
+  const Duration assumed_time =
+      FromSeconds(static_cast<double>(final_bytes) / kAssumedBytesPerSecond);
+  const int factor = 2 << std::min(timeout_count, kMaxDeadlineDoublings);
+  // On a slow path even a FINAL within its budget outlasts the timeout, and the pings wait behind
+  // it.
+  if (timeout_count > 0) earliest_deadline_ = state_start_ + (assumed_time * factor);
   if (is_oversized) {
     // State is slower than pages. A path that is slower still gets more time in the next attempt.
     const Duration expected_time =
-        std::max(std::chrono::duration_cast<Duration>(transfer_time),
-                 FromSeconds(static_cast<double>(final_bytes) / kAssumedBytesPerSecond));
+        std::max(std::chrono::duration_cast<Duration>(transfer_time), assumed_time);
     oversized_deadline_ = state_start_ + context_.options.handoff_timeout +
-                          (2 * attempt_.GetLink().GetRoundTrip()) +
-                          (expected_time * (2 << std::min(timeout_count, kMaxDeadlineDoublings)));
+                          (2 * attempt_.GetLink().GetRoundTrip()) + (expected_time * factor);
   }
   ScheduleLivenessCheck();
 }
 
 TimePoint SourceHandoff::GetSealedDeadline() const {
-  return std::min(oversized_deadline_, attempt_.GetHandoffDeadline(state_start_, allowance_));
+  return std::max(earliest_deadline_, std::min(oversized_deadline_, attempt_.GetHandoffDeadline(
+                                                                        state_start_, allowance_)));
 }
 
 void SourceHandoff::ScheduleLivenessCheck() {

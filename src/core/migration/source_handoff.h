@@ -92,6 +92,8 @@ class SourceHandoff {
   TimePoint state_start_;
   // For an oversized FINAL, and otherwise kNever. No progress extends it.
   TimePoint oversized_deadline_ = kNever;
+  // Neither silence nor a limit ends the wait for READY before this.
+  TimePoint earliest_deadline_{};
   Duration allowance_{};
   GenerationId seal_generation_ = 0;
   bool is_recording_reject_ = false;

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kChunkBytes = kMaxAttemptMessageBytes - 64;
 constexpr uint32_t kWindowChunks = 24;
 constexpr uint32_t kChunksPerAcknowledgment = 12;
+// A running guest's state repeats more chunks than this only on evidence of a loss.
+constexpr uint32_t kMaxBlindRepeatChunks = 1;
 constexpr uint32_t kMaxStateBytes = 1 << 30;
 // A buffer up to this size is kept for the next state.
 constexpr size_t kMaxRetainedBytes = 1 << 20;
@@ -24,13 +26,20 @@ uint32_t GetChunkCount(size_t size_bytes) {
 }  // namespace
 
 StateSender::StateSender(const Attempt& attempt)
-    : attempt_(attempt), repeat_timer_(attempt.GetContext().timers, [this] {
-        if (!is_waiting_for_link_) {
-          sent_count_ = acknowledged_count_;
-          repeat_count_ = std::min(repeat_count_ + 1, 3U);
-        }
-        SendChunks();
-      }) {}
+    : attempt_(attempt), repeat_timer_(attempt.GetContext().timers, [this] { OnRepeatTimer(); }) {}
+
+void StateSender::OnRepeatTimer() {
+  if (is_waiting_for_link_) return SendChunks();
+  // The chunks may only be in a slow link's queue, which repeats would fill. A pong rules that out.
+  if (!is_guest_paused_ && sent_count_ - acknowledged_count_ > kMaxBlindRepeatChunks &&
+      !attempt_.GetLink().HasPongAfter(last_chunk_time_)) {
+    attempt_.GetLink().SendPing(attempt_.GetContext().timers.Now());
+    return repeat_timer_.StartAfter(attempt_.GetRepeatInterval());
+  }
+  sent_count_ = acknowledged_count_;
+  repeat_count_ = std::min(repeat_count_ + 1, 3U);
+  SendChunks();
+}
 
 size_t StateSender::Start(const wire::VmState& state, bool is_guest_paused) {
   CUTOVER_CHECK(!IsBusy());
@@ -91,6 +100,7 @@ void StateSender::SendChunks() {
     message.set_chunk_index(sent_count_);
     message.set_state_bytes(static_cast<uint32_t>(encoded_.size()));
     message.set_data(encoded_.substr(sent_count_ * kChunkBytes, kChunkBytes));
+    last_chunk_time_ = now;
     scheduler.OnStateSent(destination, message.data().size());
     attempt_.Send(std::move(message), Urgency::kUrgent);
   }

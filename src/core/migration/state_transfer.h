@@ -27,12 +27,14 @@ class StateSender {
   bool OnAcknowledgment(const wire::AttemptMessage& message);
 
  private:
+  void OnRepeatTimer();
   void SendChunks();
 
   const Attempt& attempt_;
   std::string encoded_;
   size_t encoded_bytes_ = 0;
   TimePoint start_time_;
+  TimePoint last_chunk_time_;
   Duration transfer_time_{};
   // For each chunk of the last state that was larger than the window.
   Duration chunk_time_{};

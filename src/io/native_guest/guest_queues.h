@@ -47,18 +47,21 @@ class GuestQueues {
   void DiscardBacklog() { ConsumeBacklog(backlog_.GetSize()); }
 
   // Those of the backlog, and in both queues.
-  bool HasMessages() const { return HasEventBacklog() || GetQueuedBytes() > 0; }
+  bool HasMessages() const { return HasEventBacklog() || HasCalls() || GetUnreadEventBytes() > 0; }
   // The calls and events that Export would copy now.
   uint64_t GetQueuedBytes() const;
-  // See Hypervisor::ExportEvents.
+  // See Hypervisor::ExportEvents. It includes what is in both queues.
   void ExportBacklog(wire::NativeState& state);
-  void ForgetExports() { exported_backlog_bytes_ = 0; }
+  void ForgetExports();
   bool ImportBacklog(const wire::NativeState& state);
   void Export(wire::NativeState& state) const;
   bool Import(const wire::NativeState& state);
 
  private:
   void ConsumeBacklog(size_t size_bytes);
+  uint32_t GetUnreadEventBytes() const;
+  // `extra_call_bytes` beyond the tail of the calls are included.
+  void ExportQueues(uint32_t extra_call_bytes, wire::NativeState& state) const;
 
   abi_queue& calls_;
   abi_queue& events_;
@@ -72,6 +75,10 @@ class GuestQueues {
   ByteQueue backlog_;
   // The size of the prefix of `backlog_` that the destination has.
   size_t exported_backlog_bytes_ = 0;
+  // Likewise for the queued calls.
+  uint32_t exported_call_bytes_ = 0;
+  // It has the events in the queue, but for those among this many bytes before the tail.
+  uint64_t unexported_event_bytes_ = ABI_QUEUE_BYTES;
 };
 
 }  // namespace cutover

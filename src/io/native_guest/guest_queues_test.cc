@@ -37,6 +37,25 @@ class TestQueues {
   // The queue is zeroed, and so is a valid call.
   void QueueCalls(uint32_t count) { calls_->tail += count * sizeof(abi_message); }
 
+  void QueueNumberedCalls(uint32_t first_number, uint32_t count) {
+    for (uint32_t index = 0; index < count; ++index) {
+      const abi_message call{.target = first_number + index};
+      WriteRing(calls_->bytes, calls_->tail,
+                {reinterpret_cast<const uint8_t*>(&call), sizeof(call)});
+      calls_->tail += sizeof(call);
+    }
+  }
+
+  // Expects consecutive numbers.
+  void PopCalls(uint32_t first_number, uint32_t count) {
+    QueuedCall call;
+    for (uint32_t index = 0; index < count; ++index) {
+      ASSERT_TRUE(queues_.PeekCall(call).value());
+      ASSERT_EQ(call.message.target, first_number + index);
+      queues_.PopCall(call);
+    }
+  }
+
   uint32_t ExecuteCalls() {
     queues_.LimitCalls();
     uint32_t count = 0;
@@ -80,6 +99,49 @@ TEST(GuestQueuesTest, CopyFollowsABacklogThatGrowsAndShrinks) {
     destination.ReadEvents(4 * read_count, 2040 - (4 * read_count));
     EXPECT_FALSE(destination.GetQueues().HasMessages());
   }
+}
+
+// The rounds go around both rings several times.
+TEST(GuestQueuesTest, FinalOmitsWhatRoundsCopiedOfBothQueues) {
+  constexpr uint32_t kRoundCount = 40;
+  for (const uint32_t step : {0, 10, 50}) {
+    TestQueues source;
+    TestQueues destination;
+    source.PushEvents(0, 50);
+    source.QueueNumberedCalls(0, 5000);
+    for (uint32_t round = 0; round < kRoundCount; ++round) {
+      wire::NativeState state;
+      source.GetQueues().ExportBacklog(state);
+      ASSERT_TRUE(destination.GetQueues().ImportBacklog(state));
+      source.ReadEvents(round * step, step);
+      source.PushEvents(50 + (round * step), step);
+      source.PopCalls(round * step * 100, step * 100);
+      source.QueueNumberedCalls(5000 + (round * step * 100), step * 100);
+    }
+    const uint64_t new_bytes = step * (kEventBytes + (100 * sizeof(abi_message)));
+    EXPECT_EQ(source.GetQueues().GetQueuedBytes(), new_bytes);
+    wire::NativeState state;
+    source.GetQueues().Export(state);
+    EXPECT_LT(state.ByteSizeLong(), new_bytes + (2 * kEventBytes));
+    ASSERT_TRUE(destination.GetQueues().Import(state));
+    destination.ReadEvents(kRoundCount * step, 50);
+    destination.PopCalls(kRoundCount * step * 100, 5000);
+    EXPECT_FALSE(destination.GetQueues().HasMessages());
+  }
+}
+
+TEST(GuestQueuesTest, NextAttemptCopiesBothQueuesAgain) {
+  TestQueues source;
+  source.PushEvents(0, 50);
+  source.QueueNumberedCalls(0, 50);
+  wire::NativeState state;
+  source.GetQueues().ExportBacklog(state);
+  source.GetQueues().ForgetExports();
+  source.GetQueues().Export(state);
+  TestQueues destination;
+  ASSERT_TRUE(destination.GetQueues().Import(state));
+  destination.ReadEvents(0, 50);
+  destination.PopCalls(0, 50);
 }
 
 }  // namespace

@@ -116,7 +116,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   void CollectDirtyPages() override { tracker_.CollectDirtyPages(); }
 
   void ExportEvents(wire::VmState& state) override {
-    if (queues_.HasEventBacklog()) queues_.ExportBacklog(*state.mutable_native());
+    if (queues_.HasMessages()) queues_.ExportBacklog(*state.mutable_native());
   }
   void ForgetExports() override { queues_.ForgetExports(); }
   bool ImportEvents(const wire::VmState& state) override {

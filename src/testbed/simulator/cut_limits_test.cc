@@ -1,4 +1,6 @@
 // The throttle and FINAL's budgets, which bound the blackout and the stall.
+#include <gtest/gtest-spi.h>
+
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {
@@ -13,13 +15,14 @@ class ThrottleTest : public TranscriptTest {
   static constexpr uint32_t kMemoryBytes = 4 << 20;
   static constexpr Duration kWriteInterval = 5ms;
 
-  static WorldOptions CreateSlowLinkOptions() {
+  static WorldOptions CreateSlowLinkOptions(uint64_t bytes_per_second) {
     WorldOptions options = CreateWorldOptions(4);
-    options.hosts[kSource].bandwidth_bytes_per_second = 16 << 20;
+    options.hosts[kSource].bandwidth_bytes_per_second = bytes_per_second;
     return options;
   }
 
-  ThrottleTest() : TranscriptTest(kPeerHost, CreateSlowLinkOptions()) {
+  explicit ThrottleTest(uint64_t bytes_per_second = 16 << 20)
+      : TranscriptTest(kPeerHost, CreateSlowLinkOptions(bytes_per_second)) {
     WriteRepeatedly();
     migration_ = StartMigration(writer_, kDestination);
     EXPECT_TRUE(GetWorld().RunUntil(
@@ -78,6 +81,19 @@ TEST_F(ThrottleTest, IsLiftedWhileTheDirectoryIsDown) {
   EXPECT_FALSE(migration_->has_value());
   GetWorld().GetDirectory().SetAllMembersUp(true);
   EXPECT_THAT(Await(migration_), IsCompleted());
+}
+
+class SlowLinkThrottleTest : public ThrottleTest {
+ protected:
+  SlowLinkThrottleTest() : ThrottleTest(2 << 20) {}
+};
+
+// An open bug: a guest that dirties less than the link copies needs this long for 256 KiB.
+TEST_F(SlowLinkThrottleTest, GuestWaitsLongerThanTheBound) {
+  const v1::AttemptSummary summary = Await(migration_, 60s);
+  EXPECT_THAT(summary, IsCompleted());
+  const uint64_t throttle_us = summary.longest_throttle_us();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(throttle_us, 200'000), "throttle_us");
 }
 
 class FinalBudgetTest : public TranscriptTest {

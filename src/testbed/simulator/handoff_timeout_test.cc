@@ -162,6 +162,56 @@ TEST_F(HandoffTimeoutTest, OversizedFinalHasTheTimeThatItsSizeNeeds) {
   EXPECT_GT(summary.handoff_us(), 250'000);
 }
 
+// An open bug: only a VM that can never move would keep the bound here.
+TEST_F(HandoffTimeoutTest, FinalThatRoundsCannotShrinkHoldsTheGuestLongerThanTheBound) {
+  GetFabric().SetOptions({.latency = 10ms});
+  OversizeNextFinal(8 << 20);
+  const uint64_t blackout_us = Migrate(guest_, kDestination).blackout_us();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(blackout_us, 200'000), "blackout_us");
+}
+
+// The parameter is FINAL's size: just below and above the one that counts as oversized.
+class SlowFinalTest : public HandoffTimeoutTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(SlowFinalTest, VmMovesOverAPathThatNeedsLongerThanTheTimeout) {
+  GetWorld().GetMachine(kDestination).link.SetCapacity(1'200'000, 1 << 20);
+  v1::AttemptSummary summary;
+  for (int count = 0; count < 6 && summary.outcome() != v1::MIGRATION_OUTCOME_COMPLETED; ++count) {
+    OversizeNextFinal(GetParam());
+    summary = Migrate(guest_, kDestination);
+    RunFor(2s);
+  }
+  EXPECT_THAT(summary, IsCompleted());
+  EXPECT_GT(summary.final_bytes(), GetParam() - kPageSize);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, SlowFinalTest, testing::Values(200'000, 300'000));
+
+// The state of the first round with tables holds 256 KiB of the guest's unacknowledged writes.
+TEST_F(HandoffTimeoutTest, RepeatsOfALargeStateDoNotFillTheQueueOfASlowDestination) {
+  const uint32_t handle =
+      Call(guest_, calls::Map(peer_, Call(peer_, calls::Grant(guest_, kSharedPage)).ref()))
+          .handle();
+  FilterStreamFramesFrom(kSource, FilterAction::kDrop);
+  for (int count = 0; count < 64; ++count) {
+    StartCall(guest_, calls::WriteGrant(handle, 0, std::string(kPageSize, 'x')));
+  }
+  RunFor(10ms);
+  DuplexLink& link = GetWorld().GetMachine(kDestination).link;
+  link.SetCapacity(1'500'000, 1 << 20);
+  const auto migration = StartMigration(guest_, kDestination);
+  Duration max_delay{};
+  EXPECT_TRUE(GetWorld().RunUntil(
+      [&] {
+        max_delay = std::max(max_delay, link.ingress.GetDelay(GetWorld().Now()));
+        return migration->has_value();
+      },
+      10s));
+  EXPECT_THAT(Await(migration), IsCompleted());
+  EXPECT_GT(Await(migration).wire_bytes(), 256 << 10);
+  EXPECT_LT(max_delay / 1ms, 200);
+}
+
 class BlackoutTest : public TranscriptTest,
                      public testing::WithParamInterface<std::pair<MigrationPhase, Duration>> {};
 

@@ -1,5 +1,7 @@
 // A guest whose streams are paced, as a native guest's are, writes faster than its logs can be
 // copied.
+#include <gtest/gtest-spi.h>
+
 #include "simulator/transcript_test.h"
 #include "vm/domain.h"
 
@@ -18,6 +20,8 @@ struct Workload {
   PageIndex dirty_page_count = 0;
   uint64_t peer_bytes_per_second = 2 * kLinkBytesPerSecond;
   uint64_t destination_bytes_per_second = kLinkBytesPerSecond;
+  // Every second call reads its page.
+  bool has_reads = false;
 };
 
 // Every 5 ms, it writes pages through each mapping, notifies port 1, and dirties its own pages.
@@ -32,7 +36,9 @@ class StreamerProgram final : public GuestProgram {
       for (uint32_t count = std::min(workload_.writes_per_tick,
                                      kMaxUnfinishedWrites - unfinished_counts_[handle]);
            count > 0; --count) {
-        CountCall(handle, vcpu.WriteGrant(handle, 0, AsBytes(page_), {handle, time_us}));
+        CountCall(handle, workload_.has_reads && count % 2 == 0
+                              ? vcpu.ReadGrant(handle, 0, kPageSize, {handle, time_us})
+                              : vcpu.WriteGrant(handle, 0, AsBytes(page_), {handle, time_us}));
       }
     }
     for (uint32_t count = std::min(workload_.dirty_page_count, kDirtyPagesPerTick);
@@ -150,6 +156,22 @@ TEST(LogPacingTest, WritesToFastPeersDoNotWaitForASlowPass) {
 
   EXPECT_THAT(testbed.Migrate(streamer, kDestination), IsCompleted());
   EXPECT_LT(program.max_write_latency / 1ms, 200);
+}
+
+// An open bug: a stream with reads is paced, however fast its receiver is.
+TEST(LogPacingTest, StreamsThatReadWaitForASlowPass) {
+  Workload workload = kFastPeersWorkload;
+  workload.destination_bytes_per_second = 4 << 20;
+  workload.has_reads = true;
+  StreamerProgram program(workload);
+  Testbed testbed(CreateWorldOptions(4), &program);
+  const VmId streamer = StartStreamer(testbed, workload);
+  testbed.GetWorld().RunFor(200ms);
+  EXPECT_LT(program.max_write_latency / 1ms, 200);
+
+  EXPECT_THAT(testbed.Migrate(streamer, kDestination), IsCompleted());
+  const int64_t max_latency_ms = program.max_write_latency / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 200), "max_latency_ms");
 }
 
 TEST(RefusalMonitorTest, RefusesOnlyWhileTheQueuePassesInTime) {
