@@ -1,9 +1,12 @@
 #include "daemon/audit_log.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <google/protobuf/util/json_util.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
@@ -24,6 +27,11 @@ constexpr size_t kMaxQueuedLines = 8192;
 constexpr size_t kMaxQueuedLinesForSession = 2 * kMaxQueuedLines;
 constexpr Duration kRetryInterval = 1s;
 constexpr size_t kMaxRecordedSessions = 16384;
+// A line is copied several times, and JSON spells some bytes with six. These bound the line of an
+// invalid request: no valid one has a longer string than a name, or needs a longer list.
+constexpr size_t kMaxStringBytes = 64;
+constexpr int kMaxListLength = 4096;
+constexpr size_t kMaxErrorBytes = 1024;
 
 std::shared_ptr<Message> CloneMessage(const Message& message) {
   std::shared_ptr<Message> copy(message.New());
@@ -31,19 +39,53 @@ std::shared_ptr<Message> CloneMessage(const Message& message) {
   return copy;
 }
 
+std::string AbbreviateString(const std::string& text) {
+  std::string prefix = text.substr(0, kMaxStringBytes);
+  std::ranges::replace_if(prefix, std::not_fn(absl::ascii_isprint), '?');
+  return text.size() > kMaxStringBytes ? prefix + "..." : prefix;
+}
+
+// Returns true if it has shortened a list.
+bool AbbreviateMessage(Message& message) {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  bool has_shortened_list = false;
+  for (const FieldDescriptor* field : fields) {
+    const bool is_string = field->type() == FieldDescriptor::TYPE_STRING;
+    if (field->is_repeated()) {
+      for (; reflection.FieldSize(message, field) > kMaxListLength; has_shortened_list = true)
+        reflection.RemoveLast(&message, field);
+      for (int index = 0; is_string && index < reflection.FieldSize(message, field); ++index) {
+        reflection.SetRepeatedString(
+            &message, field, index,
+            AbbreviateString(reflection.GetRepeatedString(message, field, index)));
+      }
+    } else if (is_string) {
+      reflection.SetString(&message, field, AbbreviateString(reflection.GetString(message, field)));
+    } else if (field->type() == FieldDescriptor::TYPE_MESSAGE) {
+      has_shortened_list |= AbbreviateMessage(*reflection.MutableMessage(&message, field));
+    }
+  }
+  return has_shortened_list;
+}
+
 // Fields of type `bytes` hold a guest's image or arguments, and are left out.
-ordered_json ConvertMessage(const Message& message) {
+ordered_json ConvertMessage(const Message& message, bool is_request = false) {
   const std::shared_ptr<Message> copy = CloneMessage(message);
   for (int index = 0; index < copy->GetDescriptor()->field_count(); ++index) {
     const FieldDescriptor* field = copy->GetDescriptor()->field(index);
     if (field->type() == FieldDescriptor::TYPE_BYTES)
       copy->GetReflection()->ClearField(&*copy, field);
   }
+  const bool is_truncated = is_request && AbbreviateMessage(*copy);
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
   std::string text;
   if (!google::protobuf::util::MessageToJsonString(*copy, &text, options).ok()) return nullptr;
-  return ordered_json::parse(text, nullptr, /*allow_exceptions=*/false);
+  ordered_json fields = ordered_json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (is_truncated && fields.is_object()) fields["is_truncated"] = true;
+  return fields;
 }
 
 // The VM's id and the client's.
@@ -111,7 +153,8 @@ void AuditLog::RecordCall(ServerCall& call, const Message& request,
       {"operator", info.client ? ordered_json(info.client->name) : ordered_json()},
       {"address", call.GetClientAddress()},
       {"method", info.method.substr(info.method.rfind('/') + 1)},
-      {"request", is_change ? ConvertMessage(request) : DescribeSession(request)}};
+      {"request",
+       is_change ? ConvertMessage(request, /*is_request=*/true) : DescribeSession(request)}};
   // The retries of a change that is refused for want of its first line must not fill the queue.
   const auto is_refused = std::make_shared<std::atomic<bool>>(false);
   call.SetFinishCallback(
@@ -120,9 +163,9 @@ void AuditLog::RecordCall(ServerCall& call, const Message& request,
         if (*is_refused) return;
         ordered_json result = fields;
         result["message"] = "audit result";
-        if (!vm_name.empty()) result["vm"] = vm_name;
+        if (!vm_name.empty()) result["vm"] = AbbreviateString(vm_name);
         result["status"] = absl::StatusCodeToString(status.code());
-        if (!status.ok()) result["error"] = std::string(status.message());
+        if (!status.ok()) result["error"] = std::string(status.message().substr(0, kMaxErrorBytes));
         if (const auto log = weak_log.lock()) {
           log->QueueLine(std::move(result), is_change ? reply : nullptr, nullptr);
         }

@@ -37,6 +37,18 @@ def list_requests(text):
     return [line["method"] for line in lines if line["message"] == "audit request"]
 
 
+def test_lines_of_large_invalid_requests_are_small(api, cluster, audit_path):
+    with api.Client(cluster.directory) as client:
+        for send_request in (lambda: client.create_vm("\0" * 4_000_000, "r0h0", 4096),
+                             lambda: client.cordon_hosts([f"\0{n}" for n in range(100_000)])):
+            with pytest.raises(api.CutoverError) as error:
+                send_request()
+            assert error.value.code == "INVALID_ARGUMENT"
+    wait_until(lambda: audit_path.read_text().count("\n") >= 6, "the results are written")
+    assert max(map(len, audit_path.read_text().splitlines())) < 64 << 10
+    assert list_requests(audit_path.read_text())[-2:] == ["CreateVm", "SetCordon"]
+
+
 def test_failed_write_leaves_no_partial_line(cluster, audit_path):
     pid = cluster.get_pid("r0h0")
     limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
