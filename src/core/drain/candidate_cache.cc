@@ -69,6 +69,14 @@ bool CandidateCache::AdvancePage() {
   return page_start_.empty();
 }
 
+std::string CandidateCache::QualifyReason(const std::string& no_fit_reason) const {
+  if (no_fit_reason.empty() || (page_start_.empty() && next_page_start_.empty()))
+    return no_fit_reason;
+  return (candidates_.empty() ? "no uncordoned host was found that can take it"
+                              : no_fit_reason + ", among the hosts that were read last") +
+         "; 'cutover drain --dry-run' gives the causes for the whole fleet";
+}
+
 Candidate* CandidateCache::FindCandidate(const std::string& name) {
   const auto found = std::ranges::find(
       candidates_, name, [](const Candidate& candidate) -> auto& { return candidate.host.name; });

@@ -34,6 +34,9 @@ class CandidateCache {
   // Makes the next refresh read the next page. Returns true if that wraps around to the first.
   bool AdvancePage();
 
+  // Turns the reason why no candidate fits into one that is true of the fleet.
+  std::string QualifyReason(const std::string& no_fit_reason) const;
+
   // In random order, so that sources break ties differently.
   std::vector<Candidate>& GetCandidates() { return candidates_; }
   Candidate* FindCandidate(const std::string& name);

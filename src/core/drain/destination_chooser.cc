@@ -214,6 +214,7 @@ ReachabilityTracker::Selection DestinationChooser::SelectCandidate(const v1::VmS
                       : !selection.no_fit_reason.empty()) {
     ScheduleSearch();
   }
+  selection.no_fit_reason = cache_.QualifyReason(selection.no_fit_reason);
   if (is_limited && !selection.no_fit_reason.empty())
     selection.no_fit_reason += "; memory that is planned for other hosts' VMs counts as used";
   return selection;

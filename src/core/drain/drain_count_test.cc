@@ -47,8 +47,9 @@ TEST_F(DrainCountTest, CountsAVmThatMovesBeforeItsHostHasReadTheDrain) {
   fleet_.RunFor(5s);
   StartMigration("r0h0", vm, "r0h1");
   fleet_.GetHost("r0h0").store.SetFault(MemoryStore::Fault::kLoseRequests);
-  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
   ASSERT_TRUE(fleet_.RunUntil([&] { return CountVms("r0h0") == 0; }));
+  // The fake cannot delay a watch, so the move's record is dated after the start instead.
+  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
   records::AttemptRecord attempt;
   attempt.set_format_version(kRecordFormatVersion);
   *attempt.mutable_summary() = fleet_.GetHistory().back();

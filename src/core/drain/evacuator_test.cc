@@ -301,6 +301,19 @@ TEST_F(EvacuatorTest, BlockedHostReadsAtABoundedRateAndFindsALateHostInALargeFle
   EXPECT_EQ(WaitForDrain(id).state(), v1::DRAIN_STATE_COMPLETED);
 }
 
+TEST_F(EvacuatorTest, LastPageOfHostsDoesNotStandForTheFleet) {
+  fleet_.AddRack(0, 1);
+  fleet_.AddRack(1, 127, {.capacity_bytes = kMiB});
+  fleet_.CreateVms("r0h0", 1, 2 * kMiB);
+  const uint64_t id = StartDrain(SelectRack(0));
+  fleet_.RunFor(5s);
+  for (int index = 0; index < 20; ++index) {
+    fleet_.RunFor(1s);
+    EXPECT_THAT(GetStatus(id).hosts(0).vms(0).wait_detail(),
+                testing::Not(testing::HasSubstr("every other host is cordoned")));
+  }
+}
+
 TEST_F(EvacuatorTest, ContinuesThroughDirectoryOutage) {
   const uint64_t id = StartLongDrain(2);
   fleet_.SetDirectoryFault(MemoryStore::Fault::kLoseRequests);

@@ -107,14 +107,15 @@ void SingleMigration::ChooseFromPage() {
     StartAttempt(candidates[*index].host);
     return;
   }
+  const std::string reason = cache_.QualifyReason(no_fit_reason);
   if (index) fallback_ = candidates[*index].host;
   if (!cache_.AdvancePage()) {
     ReadPage();
   } else if (const std::optional<HostRef> fallback = std::exchange(fallback_, std::nullopt)) {
     StartAttempt(*fallback);
   } else {
-    Finish(absl::ResourceExhaustedError(
-        fmt::format("VM {} cannot move: {}", spec_.name(), no_fit_reason)));
+    Finish(
+        absl::ResourceExhaustedError(fmt::format("VM {} cannot move: {}", spec_.name(), reason)));
   }
 }
 
