@@ -4,8 +4,8 @@
 #include <memory>
 #include <utility>
 
+#include "directory/directory_opener.h"
 #include "directory/generation.h"
-#include "directory/host_restoration.h"
 #include "directory/names.h"
 #include "directory/recovery.h"
 
@@ -13,7 +13,7 @@ namespace cutover {
 namespace {
 
 constexpr Duration kCreationPollInterval = 50ms;
-constexpr Duration kPeerPollInterval = 1s;
+constexpr Duration kRecordPollInterval = 1s;
 // A legacy host needs about this long to write its own record, and then needs no stub.
 constexpr Duration kStubDelay = 5s;
 
@@ -64,6 +64,8 @@ NameConflict::Options HostReporter::CreateConflictOptions() {
 }
 
 void HostReporter::OnAttachmentChange() {
+  const Generation generation = client_.GetStore().GetAttachment().generation;
+  if (generation.is_open) had_legacy_hosts_ = generation.has_legacy_hosts;
   if (std::exchange(generation_, client_.GetGenerationId()) == generation_) return;
   has_taken_record_back_ = false;
   StartPass();
@@ -76,14 +78,15 @@ void HostReporter::OnOwnEntry(const std::optional<KeyValue>& entry) {
   if (!entry || (host.ok() && !IsOwnRecord(*host))) StartPass();
 }
 
-// Without the host's own record, the guard of every other write is false.
+// Without a record at the host's key, the guard of every other write is false.
 void HostReporter::StartPass() {
   tasks_.clear();
   reported_generation_.reset();
-  step_ = RestoreHostRecord(
-      client_, options_.self.record.ref().name(),
-      [this](const std::optional<HostView>& stored) { return PlanOwnRecord(stored); },
-      [this] { OnOwnRecordRestored(); });
+  const auto is_delayed = std::make_shared<bool>();
+  step_ =
+      RestoreHostRecord(client_, options_.self.record.ref().name(),
+                        AddDelay(std::bind_front(&HostReporter::PlanOwnRecord, this), is_delayed),
+                        [this, is_delayed] { OnOwnRecordRestored(*is_delayed); });
 }
 
 bool HostReporter::IsOwnRecord(const HostView& host) const {
@@ -109,15 +112,24 @@ std::optional<HostView> HostReporter::PlanOwnRecord(const std::optional<HostView
   return options_.self;
 }
 
-void HostReporter::OnOwnRecordRestored() {
+void HostReporter::OnOwnRecordRestored(bool is_delayed) {
   const RequestHandle finished = std::exchange(step_, nullptr);
   has_taken_record_back_ |= std::exchange(is_taking_record_back_, false);
-  if (!reported_generation_) return;
+  if (is_delayed) {
+    RestoreRecord(options_.self.record.ref().name(),
+                  std::bind_front(&HostReporter::PlanOwnRecord, this), next_task_id_++);
+  } else if (!reported_generation_) {
+    return;
+  }
   if (reported_generation_ == generation_) return ring_.Join();
-  for (const HostView& successor : ring_.GetSuccessors()) RestoreSuccessor(successor);
+  for (const HostView& known : ring_.GetSuccessors()) {
+    RestoreRecord(known.record.ref().name(), std::bind_front(PlanSuccessor, known),
+                  next_task_id_++);
+  }
   for (const HostRef& host : source_.ListPeerHosts()) {
     if (host.incarnation > 0 && ValidateName("host", host.name).ok()) {
-      RestorePeerHost(host, next_task_id_++);
+      RestoreRecord(host.name, std::bind_front(&HostReporter::PlanPeerHost, this, host),
+                    next_task_id_++);
     }
   }
   pending_vms_ = source_.ListCopies();
@@ -128,39 +140,50 @@ void HostReporter::OnOwnRecordRestored() {
   if (tasks_.empty() || IsMutated(options_.mutation, Mutation::kReportBeforeClaim)) WriteReport();
 }
 
-void HostReporter::RestoreSuccessor(const HostView& known) {
-  const size_t task_id = next_task_id_++;
-  tasks_[task_id] = RestoreHostRecord(
-      client_, known.record.ref().name(),
-      [known](const std::optional<HostView>& stored) { return PlanSuccessor(known, stored); },
-      [this, task_id] { FinishTask(task_id); });
+std::optional<HostView> HostReporter::PlanPeerHost(const HostRef& host,
+                                                   const std::optional<HostView>& stored) {
+  if (!stored) return CreateStub(host, stored);
+  if (GetIncarnation(*stored) >= host.incarnation) return std::nullopt;
+  if (stored->IsFenced(host.incarnation)) {
+    source_.RevertPeerHost(stored->GetRef());
+    return std::nullopt;
+  }
+  // The unfenced record of a legacy host leaves every loss to fences.
+  if (IsLegacyHost(*stored) && !stored->is_fenced) return std::nullopt;
+  return CreateStub(host, stored);
 }
 
-void HostReporter::RestorePeerHost(const HostRef& host, size_t task_id) {
-  const auto must_wait = std::make_shared<bool>();
-  const auto plan = [this, host,
-                     must_wait](const std::optional<HostView>& stored) -> std::optional<HostView> {
-    *must_wait = false;
-    if (stored && GetIncarnation(*stored) < host.incarnation &&
-        stored->IsFenced(host.incarnation)) {
-      source_.RevertPeerHost(stored->GetRef());
-      return std::nullopt;
-    }
-    const bool may_be_legacy = !stored || IsLegacyHost(*stored);
-    // The unfenced record of a legacy host leaves every loss to fences.
-    if (stored &&
-        (GetIncarnation(*stored) >= host.incarnation || (may_be_legacy && !stored->is_fenced))) {
-      return std::nullopt;
-    }
-    const TimePoint start_time = client_.GetStore().GetAttachment().start_time;
-    *must_wait = may_be_legacy && client_.GetTimers().Now() < start_time + kStubDelay;
-    return *must_wait ? std::nullopt : std::optional(CreateStub(host, stored));
-  };
-  tasks_[task_id] = RestoreHostRecord(client_, host.name, plan, [this, host, task_id, must_wait] {
-    if (!*must_wait) return FinishTask(task_id);
-    tasks_[task_id] = client_.Schedule(kPeerPollInterval,
-                                       [this, host, task_id] { RestorePeerHost(host, task_id); });
+bool HostReporter::MustDelayWrite(const std::optional<HostView>& stored,
+                                  const HostView& planned) const {
+  const Duration age = client_.GetTimers().Now() - client_.GetStore().GetAttachment().start_time;
+  const bool may_be_legacy = !stored || IsLegacyHost(*stored);
+  // A legacy host takes a VM for lost as soon as its recorded owner is fenced, and for good. The
+  // backup may name that incarnation for VMs that have left it, until their hosts correct that.
+  if (stored && !stored->is_fenced && planned.IsFenced(GetIncarnation(*stored)) &&
+      GetIncarnation(planned) >= GetIncarnation(*stored) && (may_be_legacy || had_legacy_hosts_)) {
+    return age < kLegacyRecoveryDuration;
+  }
+  return IsStub(planned.record) && may_be_legacy && age < kStubDelay;
+}
+
+void HostReporter::RestoreRecord(const std::string& host_name, const HostRestorationPlan& plan,
+                                 size_t task_id) {
+  const auto is_delayed = std::make_shared<bool>();
+  tasks_[task_id] = RestoreHostRecord(client_, host_name, AddDelay(plan, is_delayed), [=, this] {
+    if (!*is_delayed) return FinishTask(task_id);
+    tasks_[task_id] = client_.Schedule(kRecordPollInterval,
+                                       [=, this] { RestoreRecord(host_name, plan, task_id); });
   });
+}
+
+HostRestorationPlan HostReporter::AddDelay(HostRestorationPlan plan,
+                                           std::shared_ptr<bool> is_delayed) const {
+  return [this, plan = std::move(plan),
+          is_delayed = std::move(is_delayed)](const std::optional<HostView>& stored) {
+    const std::optional<HostView> planned = plan(stored);
+    *is_delayed = planned && MustDelayWrite(stored, *planned);
+    return *is_delayed ? std::nullopt : planned;
+  };
 }
 
 void HostReporter::ClaimNextCopy(size_t task_id) {

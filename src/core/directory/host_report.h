@@ -3,10 +3,13 @@
 #include <cstddef>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/mutation.h"
+#include "directory/host_restoration.h"
 #include "directory/host_ring.h"
 #include "directory/name_conflict.h"
 #include "directory/report_source.h"
@@ -42,9 +45,13 @@ class HostReporter {
   void StartPass();
   std::optional<HostView> PlanOwnRecord(const std::optional<HostView>& stored);
   bool IsOwnRecord(const HostView& host) const;
-  void OnOwnRecordRestored();
-  void RestoreSuccessor(const HostView& known);
-  void RestorePeerHost(const HostRef& host, size_t task_id);
+  void OnOwnRecordRestored(bool is_delayed);
+  std::optional<HostView> PlanPeerHost(const HostRef& host, const std::optional<HostView>& stored);
+  bool MustDelayWrite(const std::optional<HostView>& stored, const HostView& planned) const;
+  // Returns `plan`, except that a write which must be delayed only sets `is_delayed`.
+  HostRestorationPlan AddDelay(HostRestorationPlan plan, std::shared_ptr<bool> is_delayed) const;
+  // A task that ends once `plan` has nothing to write.
+  void RestoreRecord(const std::string& host_name, const HostRestorationPlan& plan, size_t task_id);
   void ClaimNextCopy(size_t task_id);
   void ClaimCopy(VmId vm, size_t task_id);
   void FinishTask(size_t task_id);
@@ -57,6 +64,8 @@ class HostReporter {
   HostRing ring_;
   NameConflict name_conflict_;
   GenerationId generation_ = 0;
+  // In the last open generation.
+  bool had_legacy_hosts_ = false;
   // Once per generation, since the other daemon may hold VMs too.
   bool has_taken_record_back_ = false;
   bool is_taking_record_back_ = false;

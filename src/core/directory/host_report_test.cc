@@ -316,6 +316,25 @@ TEST_F(HostReportTest, LegacyHostCountsAsReportedAfterADelay) {
   EXPECT_TRUE(first_.host.client.GetStore().GetAttachment().generation.has_legacy_hosts);
 }
 
+TEST_F(HostReportTest, FenceOfALegacyIncarnationWaitsUntilLegacyHostsHaveRepairedTheirVms) {
+  HostView legacy = GetHost("b");
+  KillHost(*second_);
+  second_ = &StartHost("b");
+  second_->RunVm(kCreated, "created", 1);
+  legacy.record.clear_reported_generation();
+  MemoryDatabase backup;
+  ASSERT_TRUE(
+      backup.Execute({.on_success = {StoreOperation::Put(GetHostKey("b"), EncodeHost(legacy))}})
+          .ok());
+  Restore(backup.CreateBackup());
+  RunFor(kLegacyRecoveryDuration - 1s);
+  EXPECT_FALSE(IsIncarnationFenced(database_.Get(GetHostKey("b")), 1));
+  EXPECT_TRUE(database_.Get(GetVmKey(kCreated)));
+  RunFor(10s);
+  EXPECT_TRUE(IsOpen());
+  EXPECT_EQ(GetHost("b").record.reported_generation(), second_->host.client.GetGenerationId());
+}
+
 TEST_F(HostReportTest, DaemonGivesWayToANamesakeOfItsIncarnationOnlyWithoutVms) {
   first_.RunVm(kCreated, "created", 1);
   for (const std::string name : {"a", "b"}) {
