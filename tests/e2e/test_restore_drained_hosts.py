@@ -5,7 +5,7 @@ import signal
 from harness import wait_until
 from known_issues import assert_promise
 from partition_harness import run_in_namespace
-from restore_harness import repeat_until_success
+from restore_harness import repeat_until_success, try_command
 
 
 def restore_backup_of_stopped_host(fleet):
@@ -35,3 +35,22 @@ def test_status_does_not_show_the_host_as_safe(fleet):
     restore_backup_of_stopped_host(fleet)
     (drain,) = fleet.run_json("drain", "status")
     assert_promise(not drain["hosts"][0]["safe_to_reboot"], f"the status is {drain}")
+
+
+@run_in_namespace
+def test_second_restore_does_not_undo_a_drain_that_followed_the_first(fleet):
+    fleet.start_etcd()
+    fleet.start_hosts("other", "patched")
+    repeat_until_success(fleet, "vm", "create", "web", "--host", "other", "--memory", "1MiB")
+    fleet.patch_host("patched")
+    backup = fleet.save_backup()
+    fleet.kill("patched")
+    fleet.restore_etcd(None)
+    fleet.start_hosts("patched")
+    repeat_until_success(fleet, "drain", "patched")
+
+    fleet.restore_etcd(backup)
+    repeat_until_success(fleet, "vm", "create", "disk", "--host", "other", "--memory", "1MiB")
+    assert_promise(not try_command(fleet, "migrate", "web", "--to", "patched"),
+                   "the drained host admitted a VM")
+    assert fleet.get_hosts()["patched"]["cordoned"]

@@ -130,13 +130,14 @@ TEST_F(DrainAgentTest, ConfirmsSafeToRebootOnlyUnderTheLatestCordon) {
   // The directive of an uncordon and a second cordon, which the watch has not yet delivered.
   records::HostDirective directive;
   directive.set_format_version(kRecordFormatVersion);
-  directive.set_generation(3);
-  directive.set_cordon_generation(3);
+  const uint64_t applied_generation = host.agent->GetDirectiveGeneration();
+  directive.set_generation(applied_generation + 2);
+  directive.set_cordon_generation(applied_generation + 2);
   const auto put = StoreOperation::Put(GetDirectiveKey("a"), directive.SerializeAsString());
   ASSERT_TRUE(fleet_.GetDatabase().Execute({.on_success = {put}}).ok());
   host.store.SetLatency(1us);
   EXPECT_FALSE(confirm_safety());
-  EXPECT_EQ(host.agent->GetDirectiveGeneration(), 1);
+  EXPECT_EQ(host.agent->GetDirectiveGeneration(), applied_generation);
 
   fleet_.RunFor(1s);
   EXPECT_TRUE(confirm_safety());

@@ -330,7 +330,9 @@ class DrainClientImpl final : public DrainClient {
     if (IsMutated(environment_.mutation, Mutation::kAnswerBeforeHostsConfirm))
       command.list_pending_hosts = nullptr;
     if (environment_.requester) command.guards = {RequireUnfenced(*environment_.requester)};
-    command.apply = [edit = std::move(edit)](DrainSnapshot& snapshot) {
+    command.apply = [this, edit = std::move(edit)](DrainSnapshot& snapshot) {
+      const int64_t now_unix_ms = environment_.get_unix_ms();
+      for (auto& [name, host] : snapshot.hosts) host.command_unix_ms = now_unix_ms;
       return EncodeCommandResult(edit(snapshot));
     };
     const uint64_t call_id = next_call_id_++;

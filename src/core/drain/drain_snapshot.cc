@@ -153,7 +153,11 @@ records::HostDirective& HostEntry::EditDirective() {
     is_directive_changed = true;
     directive.set_format_version(kRecordFormatVersion);
     // A directory that is restored from a backup may be behind what the host has applied.
-    directive.set_generation(std::max(directive.generation(), usage.directive_generation()) + 1);
+    const uint64_t next = std::max(directive.generation(), usage.directive_generation()) + 1;
+    // A counter restarts after a restore, so only the time orders this above a later backup. A
+    // directive that may be a backup's must not overtake the one that its host enforces.
+    const int64_t minimum = IsAwaited() ? 0 : std::max<int64_t>(command_unix_ms, 0);
+    directive.set_generation(std::max(next, static_cast<uint64_t>(minimum)));
   }
   return directive;
 }

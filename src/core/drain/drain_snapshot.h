@@ -48,6 +48,8 @@ struct HostEntry {
   std::set<std::string> unreachable_sources;
   // That of the snapshot.
   Generation generation;
+  // The time of the command that edits the snapshot, or 0.
+  int64_t command_unix_ms = 0;
 
   bool IsRegistered() const { return view.record.has_ref(); }
   bool IsRemoved() const;
