@@ -113,6 +113,7 @@ absl::StatusOr<std::vector<v1::VmInfo>> SelectVms(ClusterClient& client, const V
   if (!filter.hosts.names.empty() || !filter.hosts.racks.empty()) {
     const absl::StatusOr<std::vector<HostReport>> hosts = SelectHosts(client, filter.hosts);
     if (!hosts.ok()) return hosts.status();
+    if (hosts->empty()) return std::vector<v1::VmInfo>();
     for (const HostReport& host : *hosts) host_names.insert(host.status.info().name());
   }
   absl::StatusOr<std::vector<v1::VmInfo>> vms = ListVms(client, host_names, accepts_unknown_state);
@@ -129,7 +130,11 @@ absl::StatusOr<int> RunList(ClusterClient& client, const VmFilter& filter, bool 
       SelectVms(client, filter, std::ranges::count(filter.states, "unknown") > 0);
   // An incomplete list is printed, and the command fails.
   const absl::Status status = vms.status();
-  if (IsRecoveryError(status)) vms = SelectVms(client, filter, /*accepts_unknown_state=*/true);
+  if (IsRecoveryError(status)) {
+    VmFilter partial_filter = filter;
+    partial_filter.hosts.accepts_partial_racks = true;
+    vms = SelectVms(client, partial_filter, /*accepts_unknown_state=*/true);
+  }
   if (!vms.ok()) return vms.status();
   if (is_json) {
     ordered_json list = ordered_json::array();

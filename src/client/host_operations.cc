@@ -12,6 +12,8 @@
 #include <thread>
 
 #include "base/allowed_cores.h"
+#include "base/check.h"
+#include "directory/generation.h"
 #include "directory/names.h"
 #include "socket/port_probe.h"
 
@@ -166,7 +168,15 @@ void QueryHosts(ClusterClient& client, const v1::GetHostStatusRequest& request,
 
 absl::StatusOr<std::vector<HostReport>> SelectHosts(ClusterClient& client,
                                                     const HostFilter& filter) {
-  const auto reply = client.CallAnyHost<v1::ListHostsReply>(v1::ListHostsRequest());
+  v1::ListHostsRequest request;
+  for (const std::string& name : filter.names) {
+    CUTOVER_RETURN_IF_ERROR(ValidateName("host", name));
+    request.add_required_hosts(name);
+  }
+  request.set_requires_all_hosts(!filter.racks.empty() && !filter.accepts_partial_racks);
+  auto reply = client.CallAnyHost<v1::ListHostsReply>(request);
+  // One timeout is about as long as the shortest recovery.
+  if (IsRecoveryError(reply.status())) reply = client.CallAnyHost<v1::ListHostsReply>(request);
   if (!reply.ok()) return reply.status();
   std::set<std::string> unmatched_names(filter.names.begin(), filter.names.end());
   std::set<uint32_t> empty_racks(filter.racks.begin(), filter.racks.end());
@@ -180,11 +190,9 @@ absl::StatusOr<std::vector<HostReport>> SelectHosts(ClusterClient& client,
     if (selects_all || is_named || is_in_rack) hosts.push_back({status});
   }
   if (!unmatched_names.empty()) {
-    const std::string& name = *unmatched_names.begin();
-    if (absl::Status status = ValidateName("host", name); !status.ok()) return status;
-    return absl::NotFoundError(fmt::format("no host is named {}", name));
+    return absl::NotFoundError(fmt::format("no host is named {}", *unmatched_names.begin()));
   }
-  if (!empty_racks.empty())
+  if (!empty_racks.empty() && !filter.accepts_partial_racks)
     return absl::NotFoundError(fmt::format("rack {} has no hosts", *empty_racks.begin()));
   return hosts;
 }

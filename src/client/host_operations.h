@@ -36,10 +36,12 @@ struct HostFilter {
   // What to ask each of them.
   v1::GetHostStatusRequest request;
   Duration silence_timeout = kHostSilenceTimeout;
+  // Whether a recovering directory may omit hosts of `racks`.
+  bool accepts_partial_racks = false;
 };
 
 // What the directory says of the hosts, in ascending order of name. NotFound for an unknown name or
-// an empty rack.
+// an empty rack. IsRecoveryError if the directory may lack a named host or one of a rack.
 absl::StatusOr<std::vector<HostReport>> SelectHosts(ClusterClient& client,
                                                     const HostFilter& filter);
 

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "daemon/health.h"
+#include "directory/recovery.h"
 #include "drain/drain_snapshot.h"
 #include "etcd/process_identity.h"
 #include "grpc/health/v1/health.pb.h"
@@ -44,16 +45,28 @@ bool HasExitedOnThisMachine(const HostView& host) {
          IsProvedDead(host.record.process(), *self);
 }
 
-// Whether the API address belongs to another host, or to a successor that waits for the fence.
-bool IsAddressReassigned(const HostView& host, const CredentialStore* store) {
+// Whether `api_address` belongs to another host, or to a successor that waits for the fence.
+bool IsOtherDaemonAt(const std::string& api_address, const HostView& host,
+                     const CredentialStore* store) {
+  if (api_address.empty()) return false;
   const std::shared_ptr<const Credentials> credentials = store != nullptr ? store->Get() : nullptr;
   grpc::health::v1::HealthCheckRequest request;
   request.set_service(GetHealthServiceName(host.GetRef()));
-  const absl::Status status = RpcClient(credentials.get())
-                                  .Call<grpc::health::v1::HealthCheckResponse>(
-                                      host.record.api_address(), request, kFirstPortTimeout)
-                                  .status();
+  const absl::Status status =
+      RpcClient(credentials.get())
+          .Call<grpc::health::v1::HealthCheckResponse>(api_address, request, kFirstPortTimeout)
+          .status();
   return !IsConnectionError(status) && (absl::IsNotFound(status) || absl::IsUnavailable(status));
+}
+
+// A stub has no API address, so the host that now has its peer address is asked too.
+bool IsAddressReassigned(const HostView& host, const std::vector<HostView>& others,
+                         const CredentialStore* store) {
+  return IsOtherDaemonAt(host.record.api_address(), host, store) ||
+         std::ranges::any_of(others, [&](const HostView& other) {
+           return other.record.ref().address() == host.record.ref().address() &&
+                  IsOtherDaemonAt(other.record.api_address(), host, store);
+         });
 }
 
 // Starts probes of `host` from this host and from a sample of `witnesses`.
@@ -85,7 +98,8 @@ absl::StatusOr<bool> AwaitAnyReply(std::vector<std::future<bool>>& probes) {
 
 }  // namespace
 
-absl::StatusOr<Challenge> FenceGuard::CheckHostIsSilent(const HostView& host) {
+absl::StatusOr<Challenge> FenceGuard::CheckHostIsSilent(const HostView& host,
+                                                        const Generation& generation) {
   auto challenge = directory_.Await<absl::StatusOr<Challenge>>(
       [&](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
         return StartChallenge(client, host.GetRef(), GetUsageKey(host.record.ref().name()),
@@ -93,7 +107,10 @@ absl::StatusOr<Challenge> FenceGuard::CheckHostIsSilent(const HostView& host) {
       });
   if (!challenge.ok()) return challenge;
   outage_end_ = etcd_.GetLastOutageEnd();
-  if (!HasExitedOnThisMachine(host)) CUTOVER_RETURN_IF_ERROR(ProbeUntilTimeout(host, *challenge));
+  // The process in a backup's record may have a successor, whose record takes seconds to return.
+  if (!HasExitedOnThisMachine(host) || IsAwaited(host, generation)) {
+    CUTOVER_RETURN_IF_ERROR(ProbeUntilTimeout(host, *challenge));
+  }
   return challenge;
 }
 
@@ -123,7 +140,7 @@ absl::Status FenceGuard::ProbeUntilTimeout(const HostView& host, const Challenge
     const absl::StatusOr<std::optional<size_t>> port = FindRespondingPort(addresses, port_timeout);
     if (!port.ok()) return port.status();
     const std::optional<size_t> index = *port;
-    const bool has_responded = index && !IsAddressReassigned(host, credentials_);
+    const bool has_responded = index && !IsAddressReassigned(host, *witnesses, credentials_);
     const absl::StatusOr<bool> is_heard = has_responded ? true : AwaitAnyReply(channel_probes);
     if (!is_heard.ok()) return is_heard.status();
     silence += std::min(GetSteadyTime() - start_time, port_timeout);

@@ -28,7 +28,7 @@ class FenceGuard {
 
   // Returns the challenge that the fence's write must be conditional on. FailedPrecondition names
   // a sign of life, and any other error means that the check could not be made.
-  absl::StatusOr<Challenge> CheckHostIsSilent(const HostView& host);
+  absl::StatusOr<Challenge> CheckHostIsSilent(const HostView& host, const Generation& generation);
 
   // Unavailable if etcd has been down since the challenge, so that the host could not answer it.
   // Call it after the fence's last read, since only an answer from etcd

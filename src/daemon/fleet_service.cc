@@ -37,7 +37,8 @@ Result AwaitDrainClient(const BlockingDirectory& directory, const Start& start) 
   });
 }
 
-FenceCommand DecideFence(const HostView& host, uint64_t incarnation, FenceGuard& guard) {
+FenceCommand DecideFence(const HostView& host, uint64_t incarnation, const Generation& generation,
+                         FenceGuard& guard) {
   const v1::HostRef& latest = host.record.ref();
   if (incarnation > latest.incarnation()) {
     return {.result = absl::NotFoundError(
@@ -53,9 +54,11 @@ FenceCommand DecideFence(const HostView& host, uint64_t incarnation, FenceGuard&
   v1::FenceHostReply reply;
   reply.set_incarnation(incarnation != 0 ? incarnation : latest.incarnation());
   if (reply.incarnation() < latest.incarnation() || host.is_fenced) {
+    if (absl::Status status = CheckRedundantFence(host, generation); !status.ok())
+      return {.result = status};
     return {.result = reply.SerializeAsString()};
   }
-  const absl::StatusOr<Challenge> challenge = guard.CheckHostIsSilent(host);
+  const absl::StatusOr<Challenge> challenge = guard.CheckHostIsSilent(host, generation);
   if (!challenge.ok()) return {.result = challenge.status()};
   return {.result = reply.SerializeAsString(), .challenge = *challenge, .check_write = [&guard] {
             return guard.CheckNoOutage();
@@ -103,8 +106,32 @@ void FleetService::AddMethods(RpcServer& server) {
   AddMethod(server, &FleetService::GetVmHistory);
 }
 
+template <typename Read>
+std::invoke_result_t<Read> FleetService::ReadWhileOpen(const Read& read) const {
+  const absl::StatusOr<GenerationId> before = ReadOpenGeneration();
+  if (!before.ok()) return before.status();
+  std::invoke_result_t<Read> result = read();
+  if (!result.ok()) return result;
+  const absl::StatusOr<GenerationId> after = ReadOpenGeneration();
+  if (!after.ok()) return after.status();
+  if (*after != *before) return CreateGenerationChangeError();
+  return result;
+}
+
 absl::StatusOr<v1::ListHostsReply> FleetService::ListHosts(
-    const v1::ListHostsRequest& /*request*/) const {
+    const v1::ListHostsRequest& request) const {
+  if (!request.requires_all_hosts()) {
+    absl::StatusOr<v1::ListHostsReply> reply = ReadHostList();
+    if (!reply.ok()) return reply;
+    std::set<std::string> missing_names(request.required_hosts().begin(),
+                                        request.required_hosts().end());
+    for (const v1::HostStatus& host : reply->hosts()) missing_names.erase(host.info().name());
+    if (missing_names.empty()) return reply;
+  }
+  return ReadWhileOpen([this] { return ReadHostList(); });
+}
+
+absl::StatusOr<v1::ListHostsReply> FleetService::ReadHostList() const {
   const absl::StatusOr<std::vector<HostView>> hosts = directory_.ListHosts();
   if (!hosts.ok()) return hosts.status();
   const auto maintenance = AwaitDrainClient<absl::StatusOr<std::vector<HostMaintenanceStatus>>>(
@@ -168,11 +195,13 @@ absl::StatusOr<v1::SetCordonReply> FleetService::SetCordon(
 // A refusal is recorded too, since a slower copy's probe may find the same host silent.
 absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(const v1::FenceHostRequest& request,
                                                            const ServerCall& call) const {
+  const absl::StatusOr<Generation> generation = ReadGeneration();
+  if (!generation.ok()) return generation.status();
   const absl::StatusOr<HostView> host = directory_.GetHost(request.host());
   if (!host.ok() && !absl::IsNotFound(host.status())) return host.status();
   FenceGuard guard(etcd_, directory_, probe_, credentials_,
                    call.GetDeadline() - std::chrono::system_clock::now());
-  FenceCommand command = host.ok() ? DecideFence(*host, request.incarnation(), guard)
+  FenceCommand command = host.ok() ? DecideFence(*host, request.incarnation(), *generation, guard)
                                    : FenceCommand{.result = host.status()};
   if (absl::IsUnavailable(command.result.status())) return command.result.status();
   if (command.challenge && request.incarnation() == 0 && request.request_id() == 0) {
@@ -204,38 +233,34 @@ void FleetService::OfferIfOrphaned(const VmView& view) const {
   if (view.IsOrphaned()) offer_view_(view);
 }
 
-absl::StatusOr<GenerationId> FleetService::ReadOpenGeneration() const {
+absl::StatusOr<Generation> FleetService::ReadGeneration() const {
   const auto read = directory_.Await<absl::StatusOr<TransactionResult>>(
       [](StoreClient& client, FleetDirectory& /*fleet*/, auto done) {
         return client.Commit({.on_success = {StoreOperation::Get(std::string(kGenerationKey))}},
                              kDirectoryTimeout, done);
       });
   if (!read.ok()) return read.status();
-  if (read->generation.is_open) return read->generation.id;
+  return read->generation;
+}
+
+absl::StatusOr<GenerationId> FleetService::ReadOpenGeneration() const {
+  const absl::StatusOr<Generation> generation = ReadGeneration();
+  if (!generation.ok()) return generation.status();
+  if (generation->is_open) return generation->id;
   const absl::StatusOr<std::vector<HostView>> hosts = directory_.ListHosts();
   if (!hosts.ok()) return hosts.status();
   std::set<std::string> awaited_names;
   for (const HostView& host : *hosts) {
-    if (IsAwaited(host, read->generation)) awaited_names.insert(host.record.ref().name());
+    if (IsAwaited(host, *generation)) awaited_names.insert(host.record.ref().name());
   }
   return CreateMissingReportsError(awaited_names);
-}
-
-absl::StatusOr<std::vector<VmView>> FleetService::ReadCompleteVmList() const {
-  const absl::StatusOr<GenerationId> before = ReadOpenGeneration();
-  if (!before.ok()) return before.status();
-  absl::StatusOr<std::vector<VmView>> views = directory_.ListVms();
-  if (!views.ok()) return views;
-  const absl::StatusOr<GenerationId> after = ReadOpenGeneration();
-  if (!after.ok()) return after.status();
-  if (*after != *before) return CreateGenerationChangeError();
-  return views;
 }
 
 absl::StatusOr<v1::ListVmsReply> FleetService::ListVms(const v1::ListVmsRequest& request) const {
   const std::set<std::string> hosts(request.hosts().begin(), request.hosts().end());
   const absl::StatusOr<std::vector<VmView>> views =
-      request.accepts_unknown_state() ? directory_.ListVms() : ReadCompleteVmList();
+      request.accepts_unknown_state() ? directory_.ListVms()
+                                      : ReadWhileOpen([this] { return directory_.ListVms(); });
   if (!views.ok()) return views.status();
   v1::ListVmsReply reply;
   for (const VmView& view : *views) {

@@ -46,10 +46,14 @@ class FleetService {
   absl::StatusOr<v1::GetVmReply> GetVm(const v1::GetVmRequest& request, const CallInfo& call) const;
   absl::StatusOr<v1::GetVmHistoryReply> GetVmHistory(const v1::GetVmHistoryRequest& request) const;
 
+  absl::StatusOr<Generation> ReadGeneration() const;
   // These give IsRecoveryError, with the awaited hosts, while the directory recovers. A host that
   // has no record yet may hold VMs too.
   absl::StatusOr<GenerationId> ReadOpenGeneration() const;
-  absl::StatusOr<std::vector<VmView>> ReadCompleteVmList() const;
+  // Returns `read()` if the directory is open before and after it.
+  template <typename Read>
+  std::invoke_result_t<Read> ReadWhileOpen(const Read& read) const;
+  absl::StatusOr<v1::ListHostsReply> ReadHostList() const;
   absl::StatusOr<VmView> FindVm(const v1::GetVmRequest& request) const;
   absl::StatusOr<VmId> ResolveUniqueName(const std::string& name) const;
   absl::StatusOr<VmView> ReadVm(VmId vm) const;

@@ -9,6 +9,7 @@ Each host has an address of its own, and reaches etcd at a second one, so a rule
 The hosts use no TLS. The commands and guests are those of `harness.Cluster`.
 """
 
+import base64
 import contextlib
 import functools
 import importlib
@@ -169,6 +170,16 @@ class Fleet(Cluster):
     def run_etcdctl(self, *arguments, member="etcd0", expected_status=0, input_text=""):
         return run_program(["etcdctl", f"--endpoints=127.0.0.1:{get_client_port(member)}",
                             *arguments], expected_status, input_text)
+
+    def read_etcd_values(self, prefix):
+        """Return the bytes at each key that starts with `prefix`."""
+        reply = json.loads(self.run_etcdctl("get", "--prefix", prefix, "-w", "json").stdout)
+        return {base64.b64decode(entry["key"]).decode(): base64.b64decode(entry.get("value", ""))
+                for entry in reply.get("kvs", [])}
+
+    def write_etcd_value(self, key, value):
+        subprocess.run(["etcdctl", f"--endpoints=127.0.0.1:{get_client_port('etcd0')}", "put", key],
+                       input=value, capture_output=True, check=True)
 
     def get_member_status(self, member):
         output = self.run_etcdctl("endpoint", "status", "-w", "json", member=member).stdout

@@ -1,6 +1,6 @@
 """The fence of a dead host, after a restore from a backup that does not name its VM's owner."""
 
-from harness import open_channel
+from harness import open_channel, wait_until
 from known_issues import assert_promise
 from partition_harness import run_in_namespace
 from restore_harness import REPLY_SECONDS, move_vm, read_reply, repeat_until_success, try_command
@@ -66,3 +66,24 @@ def test_vm_that_was_created_after_the_backup_ends_with_its_host(fleet):
     backup = fleet.save_backup()
     fleet.create_vm("web", "new")
     assert_vm_ends_with_new_host(fleet, backup)
+
+
+@run_in_namespace
+def test_fence_of_the_backups_incarnation_fails_once_a_later_one_is_known(fleet):
+    start_fleet(fleet, "patched")
+    backup = fleet.save_backup()
+    fleet.patch_host("patched")
+    key = "/cutover/hosts/patched"
+    record = fleet.read_etcd_values(key)[key]
+    fleet.kill("patched")
+    # The test restores the record in place of a host that knows it, and so chooses the moment.
+    fleet.kill("other")
+    fleet.restore_etcd(backup)
+    fleet.start_hosts("other")
+    fleet.set_endpoints("other")
+    fence = fleet.spawn("host", "fence", "patched")
+    wait_until(lambda: fleet.read_etcd_values("/cutover/challenges/"), "the fence probes")
+    fleet.write_etcd_value(key, record)
+    assert fence.wait() == 1
+    repeat_until_success(fleet, "host", "fence", "patched")
+    assert fleet.get_hosts()["patched"]["state"] == "fenced"

@@ -1,12 +1,8 @@
 """The losses of etcd's data that no host can detect, and how two copies of a VM then end in one."""
 
-import base64
-import json
-import subprocess
-
 from harness import run_program, wait_until
 from known_issues import assert_promise, expect_violation
-from partition_harness import MEMBERS, format_set, get_client_port, get_peer_url, run_in_namespace
+from partition_harness import MEMBERS, format_set, get_peer_url, run_in_namespace
 from restore_harness import REPAIR_SECONDS, commit_without_source, list_lost_vms, poll_until
 
 
@@ -83,9 +79,7 @@ def test_vm_on_a_silent_host_that_nobody_names_is_not_lost(fleet):
 
 def read_vm_entry(fleet):
     """Return the key and value of the record that names host "destination"."""
-    output = fleet.run_etcdctl("get", "--prefix", "/cutover/vms/", "-w", "json").stdout
-    entries = [(base64.b64decode(entry["key"]), base64.b64decode(entry["value"]))
-               for entry in json.loads(output)["kvs"]]
+    entries = fleet.read_etcd_values("/cutover/vms/").items()
     return next((key, value) for key, value in entries if b"destination" in value)
 
 
@@ -94,8 +88,7 @@ def test_two_copies_that_meet_end_in_one_with_an_alert(fleet):
     handoff, (key, value) = commit_without_source(fleet, read_vm_entry)
     heal_destination = fleet.cut_off_from_etcd("destination")
     # This undoes the commit as an undetected loss of writes does, and involves no race.
-    subprocess.run(["etcdctl", f"--endpoints=127.0.0.1:{get_client_port('etcd0')}", "put", key],
-                   input=value, capture_output=True, check=True)
+    fleet.write_etcd_value(key, value)
     handoff.heal_etcd_link()
     wait_until(lambda: fleet.list_running_hosts("source"), "the source has resumed web")
     assert fleet.list_running_hosts("destination")

@@ -58,10 +58,17 @@ class Client:
     def close(self) -> None:
         self._connection.close()
 
-    def list_hosts(self, hosts: Sequence[str] = (), racks: Sequence[int] = ()) -> list[Host]:
-        """Returns the directory's view of `hosts` and the hosts of `racks`, or else of all."""
-        check_sequence("hosts", hosts)
-        statuses = self._list_host_records()
+    def list_hosts(
+        self, hosts: Sequence[str] = (), racks: Sequence[int] = (), requires_all_hosts: bool = False
+    ) -> list[Host]:
+        """Returns the directory's view of `hosts` and the hosts of `racks`, or else of all.
+
+        A recovering directory may lack hosts. It then raises UNAVAILABLE if it lacks one of
+        `hosts`, or with `racks` or `requires_all_hosts`.
+        """
+        statuses = self._list_host_records(
+            check_sequence("hosts", hosts), requires_all_hosts or bool(racks)
+        )
         known_hosts = [conversions.decode_host(status) for status in statuses]
         if unknown_names := set(hosts) - {host.name for host in known_hosts}:
             raise CutoverError("NOT_FOUND", f"no host is named {min(unknown_names)}")
@@ -302,8 +309,8 @@ class Client:
     def update_drain(self, drain_id: int, settings: DrainSettings) -> None:
         self._update_drain(drain_id, "ACTION_UNSPECIFIED", settings)
 
-    def _list_host_records(self) -> Any:
-        request = api_pb2.ListHostsRequest()
+    def _list_host_records(self, names: Sequence[str] = (), requires_all: bool = False) -> Any:
+        request = api_pb2.ListHostsRequest(required_hosts=names, requires_all_hosts=requires_all)
         reply = self._connection.call_method("Cutover/ListHosts", request, api_pb2.ListHostsReply)
         return reply.hosts
 

@@ -113,7 +113,7 @@ def check_drain(client: Client, drain: Drain, earlier_losses: set[Vm]) -> None:
 
 
 def patch_rack(client: Client, rack: int, arguments: argparse.Namespace) -> None:
-    hosts = [host for host in client.list_hosts() if host.rack == rack]
+    hosts = client.list_hosts(racks=[rack])
     if fenced_names := " ".join(host.name for host in hosts if host.is_fenced):
         raise PatchError(
             f"rack {rack} has fenced hosts; start them, or run: cutover host remove {fenced_names}"
@@ -158,7 +158,8 @@ def main() -> None:
     arguments = parse_arguments()
     try:
         with Client(arguments.cluster) as client:
-            all_racks = {host.rack for host in client.list_hosts() if host.rack is not None}
+            hosts = client.list_hosts(requires_all_hosts=True)
+            all_racks = {host.rack for host in hosts if host.rack is not None}
             for rack in arguments.racks or sorted(all_racks):
                 patch_rack(client, rack, arguments)
     except (CutoverError, PatchError, OSError, subprocess.CalledProcessError) as error:

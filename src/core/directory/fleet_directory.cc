@@ -64,14 +64,20 @@ absl::StatusOr<StoreClient::KeyUpdate> PlanFence(const std::string& name, uint64
 }
 
 absl::StatusOr<CommandPlan> PlanFenceCommand(const FenceCommand& command, const HostRef& host,
-                                             const ChallengeState& state, GenerationId generation) {
-  if (state.verdict == ChallengeState::Verdict::kAlreadyFenced) return CommandPlan{command.result};
+                                             const ChallengeState& state,
+                                             const Generation& generation) {
+  if (state.verdict == ChallengeState::Verdict::kAlreadyFenced) {
+    const absl::StatusOr<HostView> latest = DecodeNamedHost(host.name, state.host_entry);
+    const absl::Status status =
+        latest.ok() ? CheckRedundantFence(*latest, generation) : latest.status();
+    return status.ok() ? CommandPlan{command.result} : CommandPlan{status};
+  }
   CUTOVER_RETURN_IF_ERROR(command.check_write());
   if (state.verdict == ChallengeState::Verdict::kAnswered) {
     return CommandPlan{CreateFenceRefusal(host.name, "through etcd")};
   }
   const absl::StatusOr<StoreClient::KeyUpdate> update =
-      PlanFence(host.name, host.incarnation, state.host_entry, generation);
+      PlanFence(host.name, host.incarnation, state.host_entry, generation.id);
   if (!update.ok()) return CommandPlan{update.status()};
   CommandPlan plan{command.result, state.conditions};
   plan.writes.push_back({StoreOperation::Put(GetHostKey(host.name), update->value),
@@ -150,6 +156,14 @@ absl::Status CheckDestruction(const StoredVm& lost, const TransactionResult& res
 
 }  // namespace
 
+absl::Status CheckRedundantFence(const HostView& latest, const Generation& generation) {
+  if (latest.is_fenced || generation.is_open) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("host {} is not fenced: the recovering directory has since learned of its "
+                  "incarnation {}; repeat the command if that is dead",
+                  latest.record.ref().name(), latest.record.ref().incarnation()));
+}
+
 FleetDirectory::FleetDirectory(StoreClient& client, std::optional<HostRef> requester,
                                Duration timeout)
     : client_(client), requester_(std::move(requester)), timeout_(timeout) {}
@@ -206,7 +220,8 @@ RequestHandle FleetDirectory::RunFenceCommand(const FenceCommand& command,
         client_, *command.challenge, timeout_,
         ConvertResult<ChallengeState>(
             std::move(on_plan), [this, command, host = command.challenge->host](const auto& state) {
-              return PlanFenceCommand(command, host, state, client_.GetGenerationId());
+              return PlanFenceCommand(command, host, state,
+                                      client_.GetStore().GetAttachment().generation);
             }));
   };
   return RunCommand(

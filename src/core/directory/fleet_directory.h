@@ -28,6 +28,10 @@ struct FenceCommand {
   std::function<absl::Status()> check_write;
 };
 
+// The result of a fence of an incarnation that `latest` shows as fenced already. A recovery may
+// only have restored a later one, which is the one that the operator meant.
+absl::Status CheckRedundantFence(const HostView& latest, const Generation& generation);
+
 // The directory as operators and placement use it: hosts, and VMs by name. It keeps no state, and
 // has StoreClient's rules for threads, handles and callbacks. A bad name gives InvalidArgument, an
 // unknown one NotFound, and a store that does not answer within `timeout` Unavailable. While

@@ -59,13 +59,13 @@ absl::Status CreateRecoveryError(std::string_view consequence) {
 
 absl::Status CreateMissingReportsError(const std::set<std::string>& host_names) {
   if (host_names.empty()) {
-    return absl::UnavailableError(
-        fmt::format("{}it may lack VMs: it opens within seconds unless a further host appears",
-                    kRecoveryErrorPrefix));
+    return absl::UnavailableError(fmt::format(
+        "{}it may lack hosts and VMs: it opens within seconds unless a further host appears",
+        kRecoveryErrorPrefix));
   }
-  return absl::UnavailableError(
-      fmt::format("{}it may lack VMs: it waits for {}; restart or fence a host that is dead",
-                  kRecoveryErrorPrefix, JoinNames(host_names)));
+  return absl::UnavailableError(fmt::format(
+      "{}it may lack hosts and VMs: it waits for {}; restart or fence a host that is dead",
+      kRecoveryErrorPrefix, JoinNames(host_names)));
 }
 
 bool IsRecoveryError(const absl::Status& status) {

@@ -63,7 +63,7 @@ ChallengeState DecodeState(const Challenge& challenge, const TransactionResult& 
   using Verdict = ChallengeState::Verdict;
   // A successor's writes say nothing about this incarnation.
   if (IsIncarnationFenced(result.GetEntry(0), challenge.host.incarnation)) {
-    return {Verdict::kAlreadyFenced};
+    return {Verdict::kAlreadyFenced, result.GetEntry(0)};
   }
   // Another value was written after a deletion, unless it is the empty one of version 0.5.0.
   const std::optional<KeyValue> entry = result.GetEntry(1);

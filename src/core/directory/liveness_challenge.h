@@ -35,9 +35,9 @@ struct ChallengeState {
   enum class Verdict : uint8_t { kSilent, kAnswered, kAlreadyFenced };
 
   Verdict verdict{};
-  // The rest is for kSilent.
+  // Not for kAnswered.
   std::optional<KeyValue> host_entry;
-  // They are false once the host has answered or written since this state was read.
+  // For kSilent. They are false once the host has answered or written since this state was read.
   std::vector<ConditionalWrite> conditions;
 };
 

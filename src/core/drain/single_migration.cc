@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "directory/generation.h"
 #include "directory/names.h"
 
 namespace cutover {
@@ -56,6 +57,10 @@ void SingleMigration::StartTowardNamedHost(const absl::StatusOr<DrainSnapshot>& 
   const std::string& name = request_.destination;
   if (!snapshot.ok()) {
     Finish(snapshot.status());
+  } else if (!snapshot->GetGeneration().is_open &&
+             (!snapshot->GetHost(name).IsRegistered() ||
+              (snapshot->GetHost(name).view.is_fenced && snapshot->GetHost(name).IsAwaited()))) {
+    Finish(CreateRecoveryError(fmt::format("the state of host {} is unknown", name)));
   } else if (!snapshot->hosts.contains(name)) {
     Finish(absl::NotFoundError(fmt::format("no host is named {}", name)));
   } else if (name == self_name_) {
