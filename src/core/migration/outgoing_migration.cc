@@ -214,7 +214,7 @@ void OutgoingMigration::OnRoundEnded(const absl::Status& status) {
 
 void OutgoingMigration::OnPrepareReply(const HostRef& from, const wire::PeerReply& reply) {
   if (!preparation_ || !preparation_->OnReply(reply)) return;
-  if (!reply.is_veto()) {
+  if (!preparation_->IsVeto(reply)) {
     CheckPrepare();
     return;
   }

@@ -65,6 +65,13 @@ void PeerPreparation::SendPrepareIfDue() {
   on_prepare_sent_();
 }
 
+bool PeerPreparation::IsVeto(const wire::PeerReply& reply) const {
+  if (!reply.is_veto()) return false;
+  const absl::flat_hash_set<VmId> peers = ListCurrentPeers(domain_);
+  return std::ranges::any_of(reply.peers(),
+                             [&](uint64_t peer) { return peers.contains(VmId{peer}); });
+}
+
 absl::Status PeerPreparation::CheckRequiredPeers() {
   if (!requires_peers_) return absl::OkStatus();
   std::optional<PeerBroadcast>& marker = marker_.broadcast;

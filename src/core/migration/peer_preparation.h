@@ -24,6 +24,8 @@ class PeerPreparation {
   void OnFirstRoundSent();
   // Returns false if `reply` is not to this PREPARE.
   bool OnReply(const wire::PeerReply& reply) { return prepare_.OnReply(reply); }
+  // True if a current peer cannot connect to the destination. A former one need not.
+  bool IsVeto(const wire::PeerReply& reply) const;
   void OnMarkerReply(const wire::PeerReply& reply) { marker_.OnReply(reply); }
 
   // Call it periodically until the seal. An error is the reason to abort the attempt.

@@ -104,6 +104,14 @@ TEST_F(FormerPeerTest, SilentFormerPeerDoesNotHideTheOutageOfACurrentOne) {
   EXPECT_THAT(Await(migration).reason(), testing::HasSubstr("peers are required"));
 }
 
+TEST_F(FormerPeerTest, OnlyACurrentPeerVetoesTheDestination) {
+  PartitionOneWay(kDestination, kPeerHost);
+  CloseChannel();
+  EXPECT_THAT(Migrate(guest_, kDestination).reason(), testing::HasSubstr("cannot connect"));
+  RevokeGrant();
+  EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
+}
+
 TEST_F(FormerPeerTest, PeerOfAPortIsRequired) {
   RevokeGrant();
   EXPECT_THAT(MigrateWithPausedPeer(), IsAborted());
