@@ -36,6 +36,8 @@ gRPC 1.51 shows no request before it has all of it. The test was a host with 64 
 | Charge what `recvmsg` returns, and `shutdown` a refused connection | Clients hung past their deadlines, apparently blocked in a write |
 | Reset it with `connect(AF_UNSPEC)` | 4 of 4 runs pass, with 7 to 15 MiB left at the peak. Another VM's calls took at most 0.4 s |
 
+Small calls take far more than their bytes, so [reads also wait for the server](bug-call-burst-aborts-host.md).
+
 Limiting the reads in progress was rejected: each idle stream has one, so idle clients would starve the rest.
 
 ## Cost

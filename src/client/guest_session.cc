@@ -179,6 +179,8 @@ absl::Status GuestSession::RepeatUntilAnswered() {
       max_sent_call_count_ = (call_count + 3) / 4;
     } else if (!IsRetryable(status) && !absl::IsAborted(status)) {
       return status;
+    } else if (call_count > 1 && ResendBackoff::MayBeTooLarge(status, data_bytes_)) {
+      max_sent_call_count_ = (call_count + 1) / 2;
     }
     std::this_thread::sleep_for(retry_delay + resend_backoff_.DrawDelay(status, data_bytes_));
   }

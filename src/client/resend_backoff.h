@@ -17,10 +17,15 @@ class ResendBackoff {
  public:
   static constexpr Duration kMaxDelay = 4s;
 
-  // Returns how long to wait before resending calls with `data_bytes` that ended with `status`.
+  // True if calls with `data_bytes` may have ended with `status` because of their size.
+  static bool MayBeTooLarge(const absl::Status& status, size_t data_bytes) {
+    return data_bytes >= kMinDataBytes &&
+           (absl::IsResourceExhausted(status) || IsConnectionError(status));
+  }
+
+  // Returns how long to wait before resending such calls.
   Duration DrawDelay(const absl::Status& status, size_t data_bytes) {
-    const bool may_be_overload = absl::IsResourceExhausted(status) || IsConnectionError(status);
-    if (!may_be_overload || data_bytes < kMinDataBytes) return Duration::zero();
+    if (!MayBeTooLarge(status, data_bytes)) return Duration::zero();
     max_delay_ = std::clamp(2 * max_delay_, kFirstDelay, kMaxDelay);
     return Duration(DrawRandomId() % max_delay_.count());
   }

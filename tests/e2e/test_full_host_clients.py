@@ -142,6 +142,32 @@ def test_pipelined_calls_finish_while_the_host_refuses_large_batches(api, pair, 
                     assert [reply.state for reply in replies] == ["free"] * 5000
 
 
+@pytest.mark.parametrize("client_kind", ["cli", "python"])
+def test_large_calls_finish_on_a_host_that_is_in_its_last_margin(api, pair, client_kind):
+    restart_with_limit(pair, "r0h0", f"--data={LIMIT_BYTES}")
+    web = pair.create_guest("web", "r0h0")
+    pid = pair.get_pid("r0h0")
+    # The first two make a batch that such a host does not receive.
+    writes = [os.urandom(size) for size in (MEBIBYTE // 2, MEBIBYTE, *[4096] * 300)]
+    with api.Client(pair.directory) as client, client.open_guest("web") as guest:
+        # A host whose shortage begins with less would scale its margins down.
+        with limit_memory(pid, "RLIMIT_DATA", 40):
+            time.sleep(MEASUREMENT_LIFETIME_SECONDS)
+            web.call("get_port", port=1)
+            with limit_memory(pid, "RLIMIT_DATA", 5):
+                time.sleep(MEASUREMENT_LIFETIME_SECONDS)
+                if client_kind == "cli":
+                    output, _ = web.process.communicate("".join(
+                        json.dumps({"op": "write_memory", "address": 0, "hex": data.hex()}) + "\n"
+                        for data in writes), TIMEOUT_SECONDS)
+                    assert output.count('"ok":true') == len(writes)
+                else:
+                    assert len(list(guest.run_calls(api.GuestCall(operation="WRITE_MEMORY", data=data)
+                                                    for data in writes))) == len(writes)
+    time.sleep(MEASUREMENT_LIFETIME_SECONDS)
+    assert read_memory(pair.open_guest("web"), MEBIBYTE) == writes[-1] + writes[1][4096:]
+
+
 def test_short_host_refuses_a_listing_that_it_cannot_hold(api, pair):
     vm_count = 12_000
     messages = importlib.import_module("cutover.v1.api_pb2")

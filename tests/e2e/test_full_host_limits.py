@@ -157,6 +157,8 @@ def test_full_host_loses_nothing_at_each_limit_and_recovers(api, start_cluster, 
                 driver.exceed_streams(channel)
                 driver.exceed_clients(channel)
             driver.exceed_request_sizes_and_connections()
+        # A client waits for a dead host without limit.
+        assert is_running(pid)
         for writer in writers:
             writer.wait(TIMEOUT_SECONDS)
         assert is_running(pid)

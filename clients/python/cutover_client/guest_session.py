@@ -223,6 +223,9 @@ class GuestSession:
                     self._raise_unless_retryable(error)
                 may_be_overload = error.code == "RESOURCE_EXHAUSTED" or not error.is_answer
                 if may_be_overload and self._data_bytes >= MIN_BACKOFF_DATA_BYTES:
+                    self._max_sent_call_count = min(
+                        self._max_sent_call_count, (call_count + 1) // 2
+                    )
                     time.sleep(random.uniform(0, resend_seconds))
                     resend_seconds = min(2 * resend_seconds, MAX_RESEND_DELAY_SECONDS)
             time.sleep(delay_seconds)

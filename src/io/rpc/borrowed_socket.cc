@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -17,6 +18,7 @@ namespace {
 
 struct InputWatch {
   BorrowedSocket socket;
+  std::shared_ptr<InputThrottle> throttle;
   std::function<bool(uint64_t)> on_received;
   uint64_t unreported_bytes = 0;
 };
@@ -43,6 +45,17 @@ void ResetConnection(int descriptor) {
   std::ignore = connect(descriptor, &no_address, sizeof(no_address));
 }
 
+// Null unless `descriptor` is an API connection.
+std::shared_ptr<InputThrottle> FindThrottle(int descriptor) {
+  const std::lock_guard lock(GetTable().mutex);
+  auto& watches = GetTable().watches_by_descriptor;
+  const auto found = watches.find(descriptor);
+  if (found == watches.end()) return nullptr;
+  if (found->second.socket.IsOpen()) return found->second.throttle;
+  watches.erase(found);
+  return nullptr;
+}
+
 void ReportInput(int descriptor, uint64_t size_bytes) {
   std::unique_lock lock(GetTable().mutex);
   auto& watches = GetTable().watches_by_descriptor;
@@ -51,10 +64,6 @@ void ReportInput(int descriptor, uint64_t size_bytes) {
   InputWatch& watch = found->second;
   watch.unreported_bytes += size_bytes;
   if (watch.unreported_bytes <= kMaxUnreportedBytes) return;
-  if (!watch.socket.IsOpen()) {
-    watches.erase(found);
-    return;
-  }
   const uint64_t total_bytes = std::exchange(watch.unreported_bytes, 0);
   const std::function<bool(uint64_t)> on_received = watch.on_received;
   lock.unlock();
@@ -68,16 +77,22 @@ BorrowedSocket::BorrowedSocket(int descriptor)
 
 bool BorrowedSocket::IsOpen() const { return GetInode(descriptor_) == inode_; }
 
+bool BorrowedSocket::IsSendBufferFull() const {
+  pollfd entry = {.fd = descriptor_, .events = POLLOUT};
+  return poll(&entry, 1, 0) == 0;
+}
+
 // Unlike the original descriptor, the duplicate cannot become another socket's after the check.
 void BorrowedSocket::Reset() const {
   const FileDescriptor duplicate(fcntl(descriptor_, F_DUPFD_CLOEXEC, 0));
   if (GetInode(duplicate.Get()) == inode_) ResetConnection(duplicate.Get());
 }
 
-void BorrowedSocket::WatchInput(std::function<bool(uint64_t)> on_received) const {
+void BorrowedSocket::WatchInput(std::shared_ptr<InputThrottle> throttle,
+                                std::function<bool(uint64_t)> on_received) const {
   const std::lock_guard lock(GetTable().mutex);
-  GetTable().watches_by_descriptor.insert_or_assign(descriptor_,
-                                                    InputWatch{*this, std::move(on_received)});
+  GetTable().watches_by_descriptor.insert_or_assign(
+      descriptor_, InputWatch{*this, std::move(throttle), std::move(on_received)});
 }
 
 }  // namespace cutover
@@ -85,7 +100,10 @@ void BorrowedSocket::WatchInput(std::function<bool(uint64_t)> on_received) const
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" ssize_t recvmsg(int socket, msghdr* message, int flags) {
   static auto* receive = reinterpret_cast<decltype(&recvmsg)>(dlsym(RTLD_NEXT, "recvmsg"));
-  const ssize_t size = receive(socket, message, flags);
+  const std::shared_ptr<cutover::InputThrottle> throttle = cutover::FindThrottle(socket);
+  if (throttle == nullptr || flags != 0) return receive(socket, message, flags);
+  const ssize_t size = throttle->Receive(
+      socket, *message, [&](int read_flags) { return receive(socket, message, read_flags); });
   if (size > 0) cutover::ReportInput(socket, size);
   return size;
 }

@@ -15,6 +15,9 @@ namespace {
 constexpr uint64_t kGuaranteedBytes = 3 * kMiB;
 constexpr uint64_t kMaxSmallCallBytes = 64 * kKiB;
 constexpr uint64_t kMaxSmallClientBytes = 256 * kKiB;
+// Two for each connection of a short host. More must leave room for the calls that gRPC has yet to
+// show to the server.
+constexpr size_t kMaxEssentialOtherCallCount = 256;
 
 absl::Status CheckLimit(std::string_view holder, uint64_t size_bytes, uint64_t max_bytes) {
   if (size_bytes <= max_bytes) return absl::OkStatus();
@@ -28,7 +31,14 @@ absl::Status CheckLimit(std::string_view holder, uint64_t size_bytes, uint64_t m
 BufferBudget::Share::Share(std::shared_ptr<BufferBudget> budget, const CallInfo& info)
     : budget_(std::move(budget)),
       guest_name_(info.IsFromGuest() ? info.client->name : ""),
-      is_guest_call_(info.IsFromGuest() || info.access == Access::kActAsGuest) {}
+      is_guest_call_(info.IsFromGuest() || info.access == Access::kActAsGuest) {
+  if (!is_guest_call_) ++budget_->other_call_count_;
+}
+
+BufferBudget::Share::~Share() {
+  Release(size_bytes_);
+  if (!is_guest_call_) --budget_->other_call_count_;
+}
 
 // `client_bytes` includes the new charge.
 absl::Status BufferBudget::Share::CheckCharge(uint64_t size_bytes, uint64_t client_bytes) const {
@@ -41,7 +51,10 @@ absl::Status BufferBudget::Share::CheckCharge(uint64_t size_bytes, uint64_t clie
   }
   MemoryUse use = MemoryUse::kBuffer;
   if (size_bytes_ + size_bytes <= kMaxSmallCallBytes) {
-    use = client_bytes <= kMaxSmallClientBytes ? MemoryUse::kEssential : MemoryUse::kState;
+    const bool is_essential = is_guest_call_
+                                  ? client_bytes <= kMaxSmallClientBytes
+                                  : budget_->other_call_count_ <= kMaxEssentialOtherCallCount;
+    use = is_essential ? MemoryUse::kEssential : MemoryUse::kState;
   }
   return budget_->account_.Charge(size_bytes, use);
 }

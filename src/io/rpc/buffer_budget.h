@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -29,7 +30,7 @@ class BufferBudget {
     Share(std::shared_ptr<BufferBudget> budget, const CallInfo& info);
     Share(const Share&) = delete;
     Share& operator=(const Share&) = delete;
-    ~Share() { Release(size_bytes_); }
+    ~Share();
 
     // ResourceExhausted, with the limit's name, if the call may not hold `size_bytes` more.
     absl::Status Charge(uint64_t size_bytes);
@@ -53,6 +54,7 @@ class BufferBudget {
   std::mutex mutex_;
   uint64_t guest_call_bytes_ = 0;
   uint64_t other_call_bytes_ = 0;
+  std::atomic<size_t> other_call_count_ = 0;
   // Sums to `guest_call_bytes_`. Operators who act as guests share the empty name.
   std::map<std::string, uint64_t> bytes_by_guest_;
 };

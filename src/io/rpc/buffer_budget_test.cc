@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "base/units.h"
 #include "cutover/v1/api.pb.h"
 #include "rpc/grpc_conversions.h"
@@ -41,6 +43,17 @@ TEST(BufferBudgetTest, OneGuestCannotStarveOthersOnAFullHost) {
   EXPECT_FALSE(BufferBudget::Share(budget, CreateGuestCall("a")).Charge(kKiB).ok());
   EXPECT_EQ(BufferBudget::Share(budget, CreateGuestCall("b")).Charge(kKiB), absl::OkStatus());
   EXPECT_EQ(BufferBudget::Share(budget, CallInfo()).Charge(kMiB), absl::OkStatus());
+}
+
+TEST(BufferBudgetTest, ManySmallCommandsAreNotEssential) {
+  FullAccount account;
+  const auto budget = std::make_shared<BufferBudget>(account);
+  std::list<BufferBudget::Share> calls;
+  while (calls.size() < 1000 && calls.emplace_back(budget, CallInfo()).Charge(16 * kKiB).ok()) {
+  }
+  EXPECT_EQ(calls.size(), 257);
+  calls.pop_front();
+  EXPECT_EQ(calls.back().Charge(16 * kKiB), absl::OkStatus());
 }
 
 TEST(ParsedSizeTest, CoversLongDataAndManyShortFields) {

@@ -45,13 +45,7 @@ ConnectionAcceptor::ConnectionAcceptor(FileDescriptor listener, MemoryAccount& m
     : listener_(std::move(listener)),
       spare_descriptor_(DuplicateDescriptor(listener_)),
       on_accepted_(std::move(on_accepted)),
-      budget_executor_(std::move(budget_executor)),
-      budget_(std::make_shared<ConnectionBudget>(memory,
-                                                 [this](ConnectionBudget::Task task) {
-                                                   thread_.Post([this, task = std::move(task)] {
-                                                     budget_executor_(task);
-                                                   });
-                                                 })),
+      budget_(std::make_shared<ConnectionBudget>(memory, std::move(budget_executor))),
       watch_(thread_.GetLoop(), listener_.Get(), [this] { AcceptConnection(); }),
       resume_timer_(thread_.GetLoop().GetTimers(), [this] {
         watch_.SetEvents(EPOLLIN);

@@ -15,7 +15,7 @@ namespace cutover {
 class ConnectionAcceptor {
  public:
   // `on_accepted` runs on the acceptor's thread, and owns the non-blocking socket that it is given.
-  // `budget_executor` is called on that thread too, with the tasks of the ConnectionBudget.
+  // `budget_executor` is that of the ConnectionBudget.
   ConnectionAcceptor(FileDescriptor listener, MemoryAccount& memory,
                      std::function<void(int socket)> on_accepted,
                      std::function<void(ConnectionBudget::Task)> budget_executor);
@@ -38,7 +38,6 @@ class ConnectionAcceptor {
   // Closed during an eviction, which needs a descriptor.
   FileDescriptor spare_descriptor_;
   std::function<void(int)> on_accepted_;
-  std::function<void(ConnectionBudget::Task)> budget_executor_;
   std::shared_ptr<ConnectionBudget> budget_;
   // Accepted, and not yet admitted. Negative if there is none.
   int waiting_socket_ = -1;

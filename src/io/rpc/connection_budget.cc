@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/guest_api_limits.h"
 #include "base/units.h"
 #include "rpc/borrowed_socket.h"
 #include "rpc/method.h"
@@ -25,6 +26,8 @@ constexpr uint64_t kEssentialInputBytes = 3 * kMiB;
 constexpr Duration kEssentialInputInterval = 100ms;
 // One request of the largest size, with its HTTP/2 and TLS framing.
 constexpr uint64_t kMaxFramedRequestBytes = kMaxRequestBytes + (256 * kKiB);
+// Any host can receive one guest call of the largest size.
+constexpr uint64_t kGuaranteedInputBytes = kMaxGuestDataBytes + (256 * kKiB);
 // What may be in flight for calls that have ended, or that gRPC has yet to parse.
 constexpr uint64_t kMaxUnattributedBytes = 8 * kMiB;
 
@@ -111,7 +114,15 @@ void ConnectionBudget::CallRecord::OnRequestReceived(bool is_streaming) {
   connection_->last_use_time = SteadyClock().Now();
 }
 
+void ConnectionBudget::CallRecord::OnRefused() {
+  if (connection_ != nullptr && connection_->socket.IsSendBufferFull() &&
+      !budget_->account_.Charge(kCallBytes, MemoryUse::kState).ok()) {
+    connection_->socket.Reset();
+  }
+}
+
 void ConnectionBudget::Stop() {
+  throttle_->Stop();
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
 }
@@ -133,9 +144,10 @@ absl::Status ConnectionBudget::AdmitConnection(int socket, const SocketAddress& 
   const auto connection = std::make_shared<Connection>(socket);
   const std::shared_ptr<Connection> previous = std::exchange(connections_[address], connection);
   if (previous == nullptr || !previous->client_name.empty()) ++unused_connection_count_;
-  connection->socket.WatchInput([budget = shared_from_this(), connection](uint64_t size_bytes) {
-    return budget->OnInput(connection, size_bytes);
-  });
+  connection->socket.WatchInput(throttle_,
+                                [budget = shared_from_this(), connection](uint64_t size_bytes) {
+                                  return budget->OnInput(connection, size_bytes);
+                                });
   return absl::OkStatus();
 }
 
@@ -223,28 +235,28 @@ void ConnectionBudget::RefuseOversizedRequests(Connection& connection, uint64_t 
 
 bool ConnectionBudget::ChargeInput(const Connection& connection, uint64_t size_bytes) {
   if (account_.Charge(size_bytes, MemoryUse::kState).ok()) return true;
-  if (!MayReceiveInShortage(connection)) return false;
+  const bool is_small = connection.incomplete_bytes <= 2 * kMaxUnreportedBytes;
+  if (!is_small && !MayReceiveWithin(connection, kMaxFramedRequestBytes)) return false;
   if (const TimePoint now = SteadyClock().Now(); now >= interval_end_) {
     interval_end_ = now + kEssentialInputInterval;
     essential_bytes_ = 0;
   }
   essential_bytes_ += size_bytes;
   return essential_bytes_ <= kEssentialInputBytes &&
-         account_.Charge(size_bytes, MemoryUse::kEssential).ok();
+         (account_.Charge(size_bytes, MemoryUse::kEssential).ok() ||
+          MayReceiveWithin(connection, kGuaranteedInputBytes));
 }
 
-// Small requests go on, and large ones within the size of one. Beyond that, only the connection
-// that has received most does, so that one of them completes.
-bool ConnectionBudget::MayReceiveInShortage(const Connection& connection) const {
-  if (connection.incomplete_bytes <= 2 * kMaxUnreportedBytes) return true;
+// All incomplete requests go on within `limit_bytes`. Beyond that, only the connection that has
+// received most does, so that one of them completes.
+bool ConnectionBudget::MayReceiveWithin(const Connection& connection, uint64_t limit_bytes) const {
   uint64_t total_bytes = 0;
   uint64_t max_bytes = 0;
   for (const auto& [address, other] : connections_) {
     total_bytes += other->incomplete_bytes;
     max_bytes = std::max(max_bytes, other->incomplete_bytes);
   }
-  return (connection.incomplete_bytes == max_bytes ? max_bytes : total_bytes) <=
-         kMaxFramedRequestBytes;
+  return (connection.incomplete_bytes == max_bytes ? max_bytes : total_bytes) <= limit_bytes;
 }
 
 }  // namespace cutover

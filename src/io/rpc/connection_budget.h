@@ -13,9 +13,13 @@
 #include "base/clock.h"
 #include "base/memory_account.h"
 #include "rpc/access.h"
+#include "rpc/input_throttle.h"
 #include "socket/socket_address.h"
 
 namespace cutover {
+
+// A call's gRPC objects, and one small reply.
+inline constexpr uint64_t kCallBytes = uint64_t{16} << 10;
 
 // Charges the host's account for API connections, and for the bytes that gRPC reads from them. A
 // few connections and a low rate are always admitted, and a new connection can take the place of an
@@ -40,6 +44,9 @@ class ConnectionBudget : public std::enable_shared_from_this<ConnectionBudget> {
     ~CallRecord();
 
     void OnRequestReceived(bool is_streaming);
+    // A refused call keeps its memory until its status is sent. So a host that is short of memory
+    // resets a connection that cannot take the status.
+    void OnRefused();
 
    private:
     const std::shared_ptr<ConnectionBudget> budget_;
@@ -49,10 +56,12 @@ class ConnectionBudget : public std::enable_shared_from_this<ConnectionBudget> {
     bool is_sender_ = true;
   };
 
-  // Both arguments are used until Stop. `executor` runs a task on another thread, after
+  // Both arguments are used until Stop. `executor` runs a task later, after
   // the CallRecords have been told of every call and request that gRPC held when it was posted.
   ConnectionBudget(MemoryAccount& account, std::function<void(Task)> executor)
-      : account_(account), executor_(std::move(executor)) {}
+      : account_(account),
+        executor_(std::move(executor)),
+        throttle_(std::make_shared<InputThrottle>(account, executor_)) {}
 
   void Stop();
 
@@ -74,10 +83,11 @@ class ConnectionBudget : public std::enable_shared_from_this<ConnectionBudget> {
   void RemoveClosedConnections();
   absl::Status ChargeConnection(MemoryUse use);
   bool ChargeInput(const Connection& connection, uint64_t size_bytes);
-  bool MayReceiveInShortage(const Connection& connection) const;
+  bool MayReceiveWithin(const Connection& connection, uint64_t limit_bytes) const;
 
   MemoryAccount& account_;
   const std::function<void(Task)> executor_;
+  const std::shared_ptr<InputThrottle> throttle_;
 
   std::mutex mutex_;
   bool is_stopped_ = false;

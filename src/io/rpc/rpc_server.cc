@@ -40,8 +40,6 @@ constexpr int kKeepaliveIntervalMs = 10'000;
 constexpr int kKeepaliveTimeoutMs = 20'000;
 // A parsed field can take 60 times its encoded size, so a stream's request may not have more.
 constexpr size_t kMaxStreamRequestFields = 8192;
-// A call's gRPC objects, and one small reply.
-constexpr uint64_t kCallBytes = uint64_t{8} << 10;
 // What gRPC may hold on any host, in connections and in requests that have partly arrived.
 constexpr uint64_t kMinQuotaBytes = uint64_t{6} << 20;
 constexpr Duration kQuotaInterval = 100ms;
@@ -306,6 +304,7 @@ void GrpcServer::OnEvent(const Event& event, bool is_ok) {
     if (status.ok()) {
       call.ReadRequest();
     } else {
+      call.GetState().connection_record->OnRefused();
       call.Finish(status, nullptr);
     }
   }

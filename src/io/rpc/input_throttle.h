@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+#include <sys/socket.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <utility>
+
+#include "base/memory_account.h"
+
+namespace cutover {
+
+// Bounds the input that gRPC has read from all API connections and that the server has yet to see.
+// gRPC allocates up to 750 bytes for each byte of a call's header before the server can refuse
+// the call (journal/bug-call-burst-aborts-host.md). Thread-safe.
+class InputThrottle : public std::enable_shared_from_this<InputThrottle> {
+ public:
+  using Task = std::function<void()>;
+
+  // gRPC has the calls of up to four windows in progress, and parses a TLS record of 16 KiB at
+  // once.
+  static constexpr uint64_t kMinWindowBytes = uint64_t{4} << 10;
+
+  // Both arguments are used until Stop. `executor` runs a task later, after the server
+  // has admitted or refused every call that gRPC held when it was posted.
+  InputThrottle(MemoryAccount& account, std::function<void(Task)> executor)
+      : account_(account), executor_(std::move(executor)) {}
+
+  void Stop();
+
+  // Acts as recvmsg on the non-blocking TCP `socket`, for which `receive` is the system call. While
+  // the window is full it fails with EAGAIN, and epoll reports `socket` again later.
+  ssize_t Receive(int socket, msghdr& message, absl::FunctionRef<ssize_t(int flags)> receive);
+
+ private:
+  // These take `mutex_`. The first returns how much of `size_bytes` may be read.
+  uint64_t ReserveBytes(uint64_t size_bytes);
+  void EndRead(int socket, uint64_t reserved_bytes, uint64_t received_bytes);
+  void PauseSocket(int socket);
+  void ResumeSockets(uint64_t processed_bytes);
+
+  // Needs it.
+  void ScheduleResumption();
+
+  MemoryAccount& account_;
+  const std::function<void(Task)> executor_;
+
+  std::mutex mutex_;
+  bool is_stopped_ = false;
+  bool is_resumption_scheduled_ = false;
+  // Totals since the start, whose difference is in the window, and the reads in progress.
+  uint64_t received_bytes_ = 0;
+  uint64_t processed_bytes_ = 0;
+  uint64_t reserved_bytes_ = 0;
+  // The value of `received_bytes_` after each descriptor's last read.
+  absl::flat_hash_map<int, uint64_t> last_read_offsets_;
+  // Those offsets and descriptors, so that the least recently read socket is resumed first.
+  std::set<std::pair<uint64_t, int>> paused_sockets_;
+};
+
+}  // namespace cutover
