@@ -160,6 +160,7 @@ TimePoint GuestStream::Serve(const Context& context) {
     ++started_count;
   }
   if (HasEnded()) return kNever;
+  if (next_call_.is_remote_inherited) next_call_ = {};
   CollectReplies(session);
   SendReplies();
   if (is_input_closed_ && answered_sequence_ == received_sequence_) End(absl::OkStatus());
@@ -193,11 +194,21 @@ TimePoint GuestStream::GetWakeTime(TimePoint now) const {
 }
 
 void GuestStream::RemoveNextCall() {
-  const Call& call = batches_.front().message->calls(call_index_);
+  const v1::GuestCallBatch& batch = *batches_.front().message;
+  const Call& call = batch.calls(call_index_);
   queued_data_bytes_ -= call.data().size() + call.remote().size();
   ++started_sequence_;
-  next_call_ = {};
-  if (++call_index_ < batches_.front().message->calls_size()) return;
+  NextCall previous = std::exchange(next_call_, {});
+  if (++call_index_ < batch.calls_size()) {
+    // A look-up that began after the batch arrived is as recent as the next call's own would be.
+    if (previous.remote.has_value() && !previous.was_blocked &&
+        batch.calls(call_index_).remote() == call.remote() &&
+        HasRemoteField(batch.calls(call_index_).operation())) {
+      next_call_ = {
+          .is_resolving = true, .remote = std::move(previous.remote), .is_remote_inherited = true};
+    }
+    return;
+  }
   queued_data_bytes_ -= batches_.front().hidden_bytes;
   batches_.pop_front();
   call_index_ = 0;
@@ -221,7 +232,10 @@ bool GuestStream::StartCall(const Context& context, Session& session, const Call
     if (HasEnded() || !next_call_.remote.has_value()) return false;
   }
   GuestCallResult result = ExecuteCall(context, call);
-  if (result.progress == Progress::kBlocked) return false;
+  if (result.progress == Progress::kBlocked) {
+    next_call_.was_blocked = true;
+    return false;
+  }
   if (call.operation() == Call::READ_MEMORY) {
     CollectReplies(session);
     *output_.add_replies() = std::move(result.reply);

@@ -86,6 +86,10 @@ class GuestStream : public std::enable_shared_from_this<GuestStream> {
     std::optional<TimePoint> read_start_time;
     bool is_resolving = false;
     std::optional<absl::StatusOr<VmId>> remote;
+    // True if `remote` was looked up for an earlier call. That holds only until the slice ends.
+    bool is_remote_inherited = false;
+    // True if the call has waited after its look-up.
+    bool was_blocked = false;
   };
 
   absl::Status CheckBatch(const v1::GuestCallBatch& batch) const;

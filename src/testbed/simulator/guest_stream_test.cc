@@ -17,6 +17,7 @@ struct StreamOutput {
   std::vector<v1::GuestReply> replies;
   std::optional<absl::Status> status;
   bool has_challenge = false;
+  int lookup_count = 0;
 };
 
 class RecordingClient final : public GuestStreamClient {
@@ -30,7 +31,10 @@ class RecordingClient final : public GuestStreamClient {
   }
   void Finish(const absl::Status& status) override { output_->status = status; }
   bool IsCancelled() const override { return false; }
-  void ResolveVmName(const std::string& /*name*/, NameCallback done) override { done(remote_); }
+  void ResolveVmName(const std::string& /*name*/, NameCallback done) override {
+    ++output_->lookup_count;
+    done(remote_);
+  }
 
  private:
   std::shared_ptr<StreamOutput> output_;
@@ -170,6 +174,27 @@ TEST_P(RandomGuestStreamTest, RepliesAreThoseOfOneSequentialRun) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomGuestStreamTest, testing::Range(0, 24));
+
+TEST_F(GuestStreamTest, CallsOfOneSliceShareTheLookupOfTheirName) {
+  for (int count = 0; count < 300; ++count) AddCall(calls::AllocatePort(guest_).call);
+  OpenStream();
+  RunFor(10ms);
+  EXPECT_EQ(output_->replies.size(), 300);
+  EXPECT_EQ(output_->lookup_count, 2);
+}
+
+TEST_F(GuestStreamTest, CallLooksUpAnotherNameAndAfterAWait) {
+  GuestCall other_name = calls::AllocatePort(guest_).call;
+  other_name.set_remote("other");
+  const uint32_t offer = Call(guest_, calls::AllocatePort(peer_)).port();
+  AddCall(other_name);
+  AddCall(calls::Bind(guest_, offer).call);
+  AddCall(calls::AllocatePort(guest_).call);
+  OpenStream();
+  RunFor(10ms);
+  EXPECT_EQ(output_->replies.size(), 3);
+  EXPECT_EQ(output_->lookup_count, 3);
+}
 
 TEST_F(GuestStreamTest, CallToAnotherVmWaitsForEarlierCalls) {
   const VmId third = NotifyStalledAndHealthyPeer();
