@@ -40,7 +40,10 @@ ino_t GetInode(int descriptor) {
   return fstat(descriptor, &status) == 0 ? status.st_ino : 0;
 }
 
+// A gRPC client stops reading when TCP_INQ reports no more input, which it does after a reset but
+// not after a FIN. So a client that read its last data after a plain reset would wait for good.
 void ResetConnection(int descriptor) {
+  shutdown(descriptor, SHUT_WR);
   const sockaddr no_address = {.sa_family = AF_UNSPEC};
   std::ignore = connect(descriptor, &no_address, sizeof(no_address));
 }

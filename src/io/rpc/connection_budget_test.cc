@@ -2,12 +2,16 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
+#include <array>
+#include <cstring>
 #include <list>
 #include <thread>
 
 #include "base/units.h"
+#include "rpc/borrowed_socket.h"
 #include "socket/endpoint.h"
 
 namespace cutover {
@@ -80,6 +84,27 @@ TEST_F(ConnectionBudgetTest, ConnectionStaysChargedUntilItsFirstCall) {
   EXPECT_FALSE(Admit(last));
   MakeCall(connections_.front(), Access::kRead);
   EXPECT_TRUE(Admit(last));
+}
+
+TEST_F(ConnectionBudgetTest, ClientThatReadsItsLastDataAfterAResetIsToldToReadAgain) {
+  const Connection& connection = Connect();
+  ASSERT_TRUE(SetSocketOption(connection.client.Get(), IPPROTO_TCP, TCP_INQ, 1));
+  char data = 0;
+  ASSERT_EQ(send(connection.server.Get(), &data, 1, 0), 1);
+  BorrowedSocket(connection.server.Get()).Reset();
+  pollfd entry = {.fd = connection.client.Get()};
+  ASSERT_EQ(poll(&entry, 1, -1), 1);
+
+  iovec buffer = {&data, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message = {.msg_iov = &buffer,
+                    .msg_iovlen = 1,
+                    .msg_control = control.data(),
+                    .msg_controllen = control.size()};
+  ASSERT_EQ(recvmsg(connection.client.Get(), &message, 0), 1);
+  int remaining_bytes = 0;
+  std::memcpy(&remaining_bytes, &control[CMSG_LEN(0)], sizeof(remaining_bytes));
+  EXPECT_GT(remaining_bytes, 0);
 }
 
 TEST_F(ConnectionBudgetTest, NewConnectionReplacesTheIdlestOfTheClientThatHasMost) {
