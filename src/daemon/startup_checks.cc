@@ -14,6 +14,8 @@ namespace {
 
 // More than a rack, which may be powered off as a whole.
 constexpr int64_t kSampledHostCount = 64;
+// Each probe takes a descriptor.
+constexpr size_t kMaxProbeCount = 256;
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kDirectoryTimeout = 5s;
 
@@ -119,13 +121,14 @@ absl::StatusOr<TransactionResult> ReadHostPage(EventLoop& loop, StoreClient& cli
   }
 }
 
-// At least kSampledHostCount other hosts that are not fenced, or all. Removed hosts keep their
-// records.
-absl::StatusOr<std::vector<records::HostRecord>> SampleHosts(EventLoop& loop, StoreClient& client,
-                                                             const records::HostRecord& record) {
+// The hosts that are not fenced and conflict with `record`, up to the page on which
+// kSampledHostCount have agreed with it. Removed hosts keep their records.
+absl::StatusOr<std::vector<records::HostRecord>> ListConflictingHosts(
+    EventLoop& loop, StoreClient& client, const records::HostRecord& record) {
   const bool is_registered = record.registration_id() != 0;
   std::vector<records::HostRecord> hosts;
-  for (std::string first_key(kHostKeyPrefix); std::ssize(hosts) < kSampledHostCount;) {
+  int64_t compatible_count = 0;
+  for (std::string first_key(kHostKeyPrefix); compatible_count < kSampledHostCount;) {
     const absl::StatusOr<TransactionResult> result =
         ReadHostPage(loop, client, record.ref().name(), first_key);
     if (!result.ok()) return result.status();
@@ -135,7 +138,12 @@ absl::StatusOr<std::vector<records::HostRecord>> SampleHosts(EventLoop& loop, St
       if (entry.key == own_entry.key || (is_registered && entry.revision > own_entry.revision))
         continue;
       const absl::StatusOr<HostView> other = DecodeHost(entry);
-      if (other.ok() && !other->is_fenced) hosts.push_back(other->record);
+      if (!other.ok() || other->is_fenced) continue;
+      if (CompareHosts(record, other->record).ok()) {
+        ++compatible_count;
+      } else {
+        hosts.push_back(other->record);
+      }
     }
     if (!page.has_more || page.entries.empty()) break;
     first_key = page.entries.back().key + '\0';
@@ -159,21 +167,21 @@ absl::Status CheckFleetCompatibility(EventLoop& loop, StoreClient& client,
                                      const DaemonConfig& config,
                                      const records::HostRecord& record) {
   CUTOVER_RETURN_IF_ERROR(ResolveAddress(config.listen.peer).status());
-  const absl::StatusOr<std::vector<records::HostRecord>> sample = SampleHosts(loop, client, record);
-  if (!sample.ok()) return sample.status();
-  std::vector<std::string> addresses;
-  std::vector<absl::Status> conflicts;
-  for (const records::HostRecord& other : *sample) {
-    absl::Status conflict = CompareHosts(record, other);
-    if (conflict.ok()) continue;
-    addresses.push_back(other.ref().address());
-    conflicts.push_back(std::move(conflict));
+  const auto hosts = ListConflictingHosts(loop, client, record);
+  if (!hosts.ok()) return hosts.status();
+  for (size_t first = 0; first < hosts->size(); first += kMaxProbeCount) {
+    std::vector<std::string> addresses;
+    for (size_t index = first; index < std::min(first + kMaxProbeCount, hosts->size()); ++index) {
+      addresses.push_back((*hosts)[index].ref().address());
+    }
+    // A stopped host's record must not keep a fleet from restarting with another configuration.
+    const absl::StatusOr<std::optional<size_t>> probe =
+        FindRespondingPort(addresses, kProbeTimeout);
+    if (!probe.ok()) return probe.status();
+    if (const std::optional<size_t> index = *probe)
+      return CompareHosts(record, (*hosts)[first + *index]);
   }
-  // A stopped host's record must not keep a fleet from restarting with another configuration.
-  const absl::StatusOr<std::optional<size_t>> probe = FindRespondingPort(addresses, kProbeTimeout);
-  if (!probe.ok()) return probe.status();
-  const std::optional<size_t> index = *probe;
-  return index ? conflicts[*index] : absl::OkStatus();
+  return absl::OkStatus();
 }
 
 }  // namespace cutover

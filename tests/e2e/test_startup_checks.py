@@ -67,12 +67,13 @@ def test_unusable_configuration_is_refused(module_cluster, stopped_host, values,
     assert module_cluster.get_hosts()[stopped_host]["state"] == "unreachable"
 
 
-def test_transport_is_compared_behind_many_fenced_hosts(cluster):
+@pytest.mark.parametrize("fenced_incarnation", [1, 0], ids=["fenced", "dead"])
+def test_transport_is_compared_behind_many_absent_hosts(cluster, fenced_incarnation):
     for index in range(64):
-        # The fence, and a HostRecord of format 1 with a name and incarnation 1.
+        # The fence, and a HostRecord of format 1 with a name, incarnation 1 and the transport.
         name = f"a{index:02}"
         run_etcdctl(cluster, "etcd0", "put", f"/cutover/hosts/{name}",
-                    f"{1:020}\x08\x01\x12\x07\x0a\x03{name}\x10\x01")
+                    f"{fenced_incarnation:020}\x08\x01\x12\x07\x0a\x03{name}\x10\x01\x72\x03udp")
     cluster.kill("r0h0")
     daemon = cluster.spawn("--config", edit_config(cluster, "r0h0", transport="tcp"),
                            program=CUTOVERD)
