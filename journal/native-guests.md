@@ -115,6 +115,7 @@ Reading a hole of a memfd allocates it, so the first copy made a sparse guest fu
 Five migrations into a destination that was short of memory once hung for 185 s, and left no log. Five hang in the same way if the destination cannot create the thread
 that starts runners: the task waited in its queue, and the source's keepalives renewed the reservation. Whether that was the original cause is unknown, so the wait for a runner
 now has a deadline, besides the refusal at admission. A drain into two machines with 450 MiB free then had five refusals and finished.
+Later, 28 rounds of five simultaneous moves into a new host with 8 to 200 MiB left, under `RLIMIT_DATA` or `RLIMIT_AS`, each ended within 0.5 s.
 
 ## Leading zero pages defeat slow start
 
