@@ -18,8 +18,8 @@ FIND_METHOD = "/cutover.v1.Cutover/FindLocalVm"
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 HEADERS_FRAME, SETTINGS_FRAME = 1, 4
 END_HEADERS_FLAG = 4
-REQUEST_HEADERS = {":method": "POST", ":scheme": "https", ":path": FIND_METHOD, ":authority": "r0h0",
-                   "content-type": "application/grpc", "te": "trailers"}
+REQUEST_HEADERS = {":method": "POST", ":scheme": "https", ":path": FIND_METHOD,
+                   ":authority": "r0h0", "content-type": "application/grpc", "te": "trailers"}
 # HPACK numbers its dynamic table from the newest entry.
 FIRST_DYNAMIC_INDEX = 62
 

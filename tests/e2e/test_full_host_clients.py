@@ -162,8 +162,8 @@ def test_large_calls_finish_on_a_host_that_is_in_its_last_margin(api, pair, clie
                         for data in writes), TIMEOUT_SECONDS)
                     assert output.count('"ok":true') == len(writes)
                 else:
-                    assert len(list(guest.run_calls(api.GuestCall(operation="WRITE_MEMORY", data=data)
-                                                    for data in writes))) == len(writes)
+                    calls = [api.GuestCall(operation="WRITE_MEMORY", data=data) for data in writes]
+                    assert [reply.error for reply in guest.run_calls(calls)] == [""] * len(writes)
     time.sleep(MEASUREMENT_LIFETIME_SECONDS)
     assert read_memory(pair.open_guest("web"), MEBIBYTE) == writes[-1] + writes[1][4096:]
 
