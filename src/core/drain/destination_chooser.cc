@@ -16,7 +16,7 @@ constexpr Duration kMaxBackoff = 4s;
 constexpr uint32_t kTightPlanTryCount = 3;
 
 // How long a VM waits for its silent planned host before it takes room that the plan has given to
-// another source, which may have no use for it any more. A fence ends the wait at once.
+// another VM, which may have no use for it any more. A fence ends the wait at once.
 constexpr Duration kPlannedHostTimeout = 120s;
 
 constexpr Duration kMaxCacheAge = 2s;
@@ -171,9 +171,8 @@ bool DestinationChooser::MustKeepToLimits(const v1::VmSpec& vm) {
   if (limit_bytes_.empty() || planned == planned_hosts_.end()) return false;
   const Candidate* candidate = cache_.FindCandidate(planned->second.name);
   const TimePoint now = store_.GetTimers().Now();
-  // The last usage of a silent host may still count the reservation for this VM.
+  // Its usage may not show the room, since it counts aborted reservations, and attempts twice.
   return candidate != nullptr &&
-         (candidate->capacity.CanHold(vm) || candidate->inbound_bytes >= vm.memory_bytes()) &&
          now <
              deviation_times_.try_emplace(planned->first, now).first->second + kPlannedHostTimeout;
 }
@@ -216,7 +215,7 @@ ReachabilityTracker::Selection DestinationChooser::SelectCandidate(const v1::VmS
   }
   selection.no_fit_reason = cache_.QualifyReason(selection.no_fit_reason);
   if (is_limited && !selection.no_fit_reason.empty())
-    selection.no_fit_reason += "; memory that is planned for other hosts' VMs counts as used";
+    selection.no_fit_reason += "; memory that is planned for other VMs counts as used";
   return selection;
 }
 

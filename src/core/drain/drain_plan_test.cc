@@ -134,6 +134,35 @@ TEST_F(DrainPlanTest, VmTakesAnyRoomOnceItsHostIsFenced) {
   EXPECT_TRUE(fleet_.RunUntil([&] { return CountVms("r0h1") == 0; }, 60s));
 }
 
+class TightFleetTest : public DrainPlanTest, public testing::WithParamInterface<int> {};
+
+// Each destination has at most 2 MiB more than some set of the VMs needs.
+TEST_P(TightFleetTest, DrainThatFitsEndsDespiteAborts) {
+  Random random(GetParam());
+  const int source_count = 1 + static_cast<int>(random.DrawBelow(4));
+  fleet_.AddRack(0, source_count);
+  for (uint64_t host_index = 3 + random.DrawBelow(6); host_index > 0; --host_index) {
+    uint64_t capacity_bytes = random.DrawBelow(3) * kMiB;
+    for (uint64_t vm_index = 2 + random.DrawBelow(4); vm_index > 0; --vm_index) {
+      const uint64_t size_bytes = (4 + random.DrawBelow(60)) * kMiB;
+      capacity_bytes += size_bytes;
+      fleet_.CreateVms(fmt::format("r0h{}", random.DrawBelow(source_count)), 1, size_bytes);
+    }
+    fleet_.StartHost(fmt::format("r1h{}", host_index),
+                     {.rack = 1, .capacity_bytes = capacity_bytes});
+  }
+  const bool fits = PlanDrain(SelectRack(0)).fits();
+  const uint64_t id = StartDrain(SelectRack(0));
+  fleet_.should_abort = [count = 0](const auto& /*attempt*/) mutable {
+    return ++count < 60 && count % 7 == 0;
+  };
+  fleet_.RunFor(400s);
+
+  EXPECT_TRUE(!fits || GetStatus(id).state() == v1::DRAIN_STATE_COMPLETED);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TightFleetTest, testing::Range(0, 300));
+
 TEST_F(DrainPlanTest, CountsTheTimeOfVmsInFlight) {
   fleet_.AddRack(0, 1);
   fleet_.AddRack(1, 1);

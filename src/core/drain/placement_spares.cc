@@ -69,19 +69,17 @@ void AddSpareHosts(const std::vector<PlacementSource>& sources, const Placement&
 void AddHostLimits(const std::vector<PlacementSource>& sources, const Placement& placement,
                    std::vector<records::EvacuationPlan>& plans) {
   // By free bytes and candidate index.
-  std::map<std::pair<uint64_t, size_t>, std::set<size_t>> sources_by_destination;
+  std::set<std::pair<uint64_t, size_t>> destinations;
   for (const Placement::Move& move : placement.moves) {
     if (!move.destination_index) continue;
     const uint64_t free_bytes =
         placement.candidates[*move.destination_index].capacity.GetFreeBytes();
-    sources_by_destination[{free_bytes, *move.destination_index}].insert(move.source_index);
+    destinations.emplace(free_bytes, *move.destination_index);
   }
   for (size_t index = 0; index < sources.size(); ++index) {
     const uint64_t total_bytes = sources[index].GetTotalBytes();
-    for (const auto& [destination, source_indexes] : sources_by_destination) {
-      const auto [free_bytes, candidate_index] = destination;
+    for (const auto& [free_bytes, candidate_index] : destinations) {
       if (free_bytes >= total_bytes || plans[index].limits_size() == kMaxLimitCount) break;
-      if (source_indexes.size() == source_indexes.count(index)) continue;
       records::EvacuationPlan::Quota& limit = *plans[index].add_limits();
       limit.set_host(placement.candidates[candidate_index].host.name);
       limit.set_size_bytes(free_bytes);

@@ -12,7 +12,7 @@ namespace cutover {
 void AddSpareHosts(const std::vector<PlacementSource>& sources, const Placement& placement,
                    std::vector<records::EvacuationPlan>& plans);
 
-// Gives each plan its `limits`.
+// Gives each plan its `limits`, which also protect the room of its own VMs.
 void AddHostLimits(const std::vector<PlacementSource>& sources, const Placement& placement,
                    std::vector<records::EvacuationPlan>& plans);
 
