@@ -247,6 +247,14 @@ def test_python_keeps_its_endpoints_while_client_toml_is_invalid(proxied_fleet, 
     assert client.list_vms() == []
 
 
+@pytest.mark.parametrize("text", [
+    'endpoints = "127.0.0.1:1"\ntls = false', 'endpoints = ["127.0.0.1:1"]\ntls = ""',
+    'endpoints = ["127.0.0.1:1"]\ntls = false\nendpoint = 1'])
+def test_python_refuses_an_invalid_client_toml(api, tmp_path, text):
+    (tmp_path / "client.toml").write_text(text)
+    assert get_error_code(api, api.Client, tmp_path) == "INVALID_ARGUMENT"
+
+
 def test_python_reports_a_suspended_vm(api, cluster):
     fill_memory(cluster.create_guest("web", "r0h0", "4MiB"), 4)
     cluster.run("drain", "r0h0", "--detach", "--bandwidth", "64KiB/s")

@@ -305,9 +305,17 @@ class Connection:
     def _read_config(self) -> None:
         config_path = self._directory / "client.toml"
         config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
-        endpoints = [_normalize_address(text) for text in config.get("endpoints", [])]
+        texts, uses_tls = config.pop("endpoints", []), config.pop("tls", True)
+        has_strings = isinstance(texts, list) and all(isinstance(text, str) for text in texts)
+        if config or not has_strings or not isinstance(uses_tls, bool):
+            message = (
+                f"{config_path} has endpoints={texts!r}, tls={uses_tls!r} and the other keys "
+                f"{list(config)}; expected a list of strings, a boolean and no other key"
+            )
+            raise CutoverError("INVALID_ARGUMENT", message)
+        endpoints = [_normalize_address(text) for text in texts]
         if not endpoints:
             raise CutoverError("INVALID_ARGUMENT", f"{config_path} has no endpoints")
-        if config.get("tls", True):
+        if uses_tls:
             self._credentials = self._credentials or read_credentials(self._directory)
         self.endpoints = endpoints
