@@ -154,7 +154,8 @@ TEST_P(TightFleetTest, DrainThatFitsEndsDespiteAborts) {
   const bool fits = PlanDrain(SelectRack(0)).fits();
   const uint64_t id = StartDrain(SelectRack(0));
   fleet_.should_abort = [count = 0](const auto& /*attempt*/) mutable {
-    return ++count < 60 && count % 7 == 0;
+    ++count;
+    return count < 60 && count % 7 == 0;
   };
   fleet_.RunFor(400s);
 
