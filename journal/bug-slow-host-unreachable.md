@@ -9,7 +9,7 @@ check the hosts of a completed drain. Python made one call of 2 s for the states
 **Fix.** Both clients call again after any failure, so one stall of the client proves nothing. A host is `unreachable` after two calls of 5 s, the silence
 for which a drain's status uses that word. A refused connection still counts at once.
 
-**Cost.** A silent host delays `host list`, and the end of its `drain`, by 10 s. It delays a fence by 2 s, and a listing of VMs by twice as long as before.
-Those keep short calls, since they report no host's state and are used during faults.
+**Cost.** A silent host delays `host list` by 10 s. It delays a fence and the end of its `drain` by 2 s, and a listing of VMs by twice as long as before.
+Those keep short calls, since they report no host's state and are used during faults. The first version gave `drain` the 10 s too, and a tester saw it exit on answers of that age.
 
 **Tests.** `tests/e2e/test_slow_hosts.py`: a connection that takes 1.5 s, and a client that is stopped for 11 s.

@@ -154,7 +154,7 @@ absl::Status CheckAnsweringHostsAreEmpty(ClusterClient& client, const v1::ListHo
   }
   // The fence may be from a backup too.
   for (HostReport& host : hosts) host.status.mutable_info()->clear_is_fenced();
-  QueryHosts(client, {}, hosts);
+  QueryHosts(client, {}, hosts, kShortHostSilenceTimeout);
   for (const HostReport& host : hosts) {
     if (!host.is_reachable || (host.status.is_cordoned() && host.status.reserved_bytes() == 0))
       continue;

@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import itertools
 import re
 import shutil
 import time
@@ -12,6 +13,7 @@ from pathlib import Path
 import grpc
 import pytest
 
+from drain_harness import select_endpoint
 from harness import CUTOVERD, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
 from proxy_harness import TcpRelay
 from test_startup_checks import edit_config, get_endpoint
@@ -38,6 +40,9 @@ UNUSABLE_CERTIFICATES = {
         "brainpool_issuer": ("ec -pkeyopt ec_paramgen_curve:brainpoolP256r1", "")}.items()},
     "critical_extension": ({"extension": "inhibitAnyPolicy=critical,0"}, "etcd would refuse"),
     "large_policy_arc": ({"extension": "certificatePolicies=2.25.4294967296"}, "etcd would refuse"),
+    "large_usage_arc": ({"usage": "serverAuth,clientAuth,2.25.4294967296"}, "etcd would refuse"),
+    "name_constraint": ({"extension": "nameConstraints=critical,excluded;RID:1.2.3"},
+                        "etcd would refuse"),
     "compressed_point": ({"is_point_compressed": True}, "etcd would refuse"),
 }
 
@@ -261,6 +266,19 @@ def test_python_checks_the_role_on_each_connection(api, shared_cluster, tmp_path
             with pytest.raises(grpc.RpcError, match="is not in peer certificate"):
                 channel.unary_unary("/cutover.v1.Cutover/GetVm")(b"", timeout=TIMEOUT_SECONDS)
     assert not guest_requests
+
+
+def test_python_works_through_a_round_robin_proxy_and_causes_no_warning(api, cluster, tmp_path):
+    class RoundRobinRelay(TcpRelay):
+        ports = itertools.cycle(int(host["api_address"].rpartition(":")[2])
+                                for host in cluster.get_hosts().values())
+        target_port = property(lambda self: next(self.ports), lambda self, port: None)
+
+    with contextlib.closing(RoundRobinRelay("127.0.0.1:0")) as relay:
+        select_endpoint(cluster, relay.address, tmp_path)
+        with api.Client(tmp_path) as client:
+            hosts = client.list_hosts()
+    assert hosts and not any("No match found" in cluster.read_log(host.name) for host in hosts)
 
 
 def read_endpoint(directory):

@@ -253,7 +253,11 @@ class Connection:
         if any(key == ANSWER_METADATA_KEY for key, _ in error.trailing_metadata() or ()):
             return CutoverError(code, error.details())
         age_seconds = self._get_channel_age_seconds(address)
-        if code != "DEADLINE_EXCEEDED" or age_seconds >= MIN_SILENT_CHANNEL_AGE_SECONDS:
+        is_other_server = "is not in peer certificate" in error.details()
+        if is_other_server and address in self.endpoints and address in self._channels:
+            successor = self._channels[address][0].create_successor()
+            self._channels[address] = (successor, time.monotonic())
+        elif code != "DEADLINE_EXCEEDED" or age_seconds >= MIN_SILENT_CHANNEL_AGE_SECONDS:
             self._channels.pop(address, None)
         # gRPC reports a refused certificate like a host that is down.
         if code == "UNAVAILABLE" and self._credentials and has_expired(self._directory):

@@ -22,6 +22,8 @@ IDENTITY_PREFIX = "cutover://"
 HOST_IDENTITY_PREFIX = "cutover://host/"
 # gRPC's own limit, for a call without a timeout.
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
+# Behind a load balancer, each connection may reach another host.
+MAX_IDENTITY_REUSE_COUNT = 64
 CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", 256 << 20),
     ("grpc.enable_http_proxy", 0),
@@ -85,6 +87,8 @@ class HostChannel:
         self._address = address
         self._credentials = credentials
         self._lock = threading.Lock()
+        self._identity = ""
+        self._identity_reuse_count = 0
         # A handshake outlasts the timeout of one call, and the next call continues it.
         self._socket: ssl.SSLSocket | None = None
         self._channel = None if credentials else grpc.insecure_channel(address, CHANNEL_OPTIONS)
@@ -92,6 +96,14 @@ class HostChannel:
     def close(self) -> None:
         if self._channel is not None:
             self._channel.close()
+
+    def create_successor(self) -> "HostChannel":
+        """For when another server has answered. Up to a limit, it requires the same identity."""
+        successor = HostChannel(self._address, self._credentials)
+        if self._identity_reuse_count < MAX_IDENTITY_REUSE_COUNT:
+            successor._identity = self._identity
+            successor._identity_reuse_count = self._identity_reuse_count + 1
+        return successor
 
     def connect(self, timeout_seconds: float) -> Any:
         """Returns the grpc.Channel, or raises HandshakeError."""
@@ -148,11 +160,11 @@ class HostChannel:
     def _open_channel(self, deadline: float) -> Any:
         assert self._credentials is not None
         files = self._credentials
-        identity = self._read_identity(files.tls_context, deadline)
+        self._identity = self._identity or self._read_identity(files.tls_context, deadline)
         self._close_socket()
         options = (
             # The brackets keep gRPC from taking the part after the colon for a port.
-            ("grpc.ssl_target_name_override", f"[{identity}]"),
+            ("grpc.ssl_target_name_override", f"[{self._identity}]"),
             ("grpc.default_authority", self._address),
         )
         credentials = grpc.ssl_channel_credentials(

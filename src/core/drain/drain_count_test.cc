@@ -20,6 +20,21 @@ class DrainCountTest : public DrainFixture {
     fleet_.GetHost(source).agent->MigrateVm({vm, destination}, [](const auto& /*summary*/) {});
     fleet_.RunFor(100ms);
   }
+
+  // The host's last report before the drain lists a VM that its manifest lacks, as after a late
+  // watch. `create_write` gives what the directory then holds of that VM.
+  Counts DrainAfterEarlyMove(const std::function<StoreOperation(VmId)>& create_write) {
+    fleet_.AddRack(0, 2);
+    const VmId vm = fleet_.CreateVm("r0h0", 64 * kMiB).value();
+    fleet_.RunFor(5s);
+    StartMigration("r0h0", vm, "r0h1");
+    fleet_.GetHost("r0h0").store.SetFault(MemoryStore::Fault::kLoseRequests);
+    EXPECT_TRUE(fleet_.RunUntil([&] { return CountVms("r0h0") == 0; }));
+    const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
+    EXPECT_TRUE(fleet_.GetDatabase().Execute({.on_success = {create_write(vm)}}).ok());
+    fleet_.GetHost("r0h0").store.SetFault(MemoryStore::Fault::kNone);
+    return GetCounts(WaitForDrain(id).id());
+  }
 };
 
 TEST_F(DrainCountTest, CountsAVmThatMigrateMovesLast) {
@@ -42,23 +57,27 @@ TEST_F(DrainCountTest, OmitsAVmThatLeftBeforeTheDrain) {
 }
 
 TEST_F(DrainCountTest, CountsAVmThatMovesBeforeItsHostHasReadTheDrain) {
-  fleet_.AddRack(0, 2);
-  const VmId vm = fleet_.CreateVm("r0h0", 64 * kMiB).value();
-  fleet_.RunFor(5s);
-  StartMigration("r0h0", vm, "r0h1");
-  fleet_.GetHost("r0h0").store.SetFault(MemoryStore::Fault::kLoseRequests);
-  ASSERT_TRUE(fleet_.RunUntil([&] { return CountVms("r0h0") == 0; }));
-  // The fake cannot delay a watch, so the move's record is dated after the start instead.
-  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
-  records::AttemptRecord attempt;
-  attempt.set_format_version(kRecordFormatVersion);
-  *attempt.mutable_summary() = fleet_.GetHistory().back();
-  attempt.mutable_summary()->set_end_unix_ms(fleet_.GetUnixMs());
-  const auto put = StoreOperation::Put(GetHistoryKey(vm, 2), attempt.SerializeAsString());
-  ASSERT_TRUE(fleet_.GetDatabase().Execute({.on_success = {put}}).ok());
-  fleet_.GetHost("r0h0").store.SetFault(MemoryStore::Fault::kNone);
+  const auto create_history = [this](VmId vm) {
+    records::AttemptRecord attempt;
+    attempt.set_format_version(kRecordFormatVersion);
+    *attempt.mutable_summary() = fleet_.GetHistory().back();
+    attempt.mutable_summary()->set_end_unix_ms(fleet_.GetUnixMs());
+    return StoreOperation::Put(GetHistoryKey(vm, 2), attempt.SerializeAsString());
+  };
+  EXPECT_EQ(DrainAfterEarlyMove(create_history), Counts(1, 0, 0));
+}
 
-  EXPECT_EQ(GetCounts(WaitForDrain(id).id()), Counts(1, 0, 0));
+TEST_F(DrainCountTest, KeepsTheLossOfAnEarlyMoveAfterItsDestruction) {
+  const auto create_tombstone = [](VmId vm) {
+    records::VmRecord record;
+    record.set_format_version(kRecordFormatVersion);
+    record.mutable_spec()->set_id(static_cast<uint64_t>(vm));
+    record.mutable_owner()->set_name("r0h1");
+    record.set_state(records::VmRecord::DESTROYED);
+    record.set_was_lost(true);
+    return StoreOperation::Put(GetVmKey(vm), record.SerializeAsString());
+  };
+  EXPECT_EQ(DrainAfterEarlyMove(create_tombstone), Counts(0, 0, 1));
 }
 
 TEST_F(DrainCountTest, EachDrainOfAHostCountsItsOwnVms) {

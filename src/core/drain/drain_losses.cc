@@ -194,7 +194,10 @@ DrainQuery DrainLossCheck::BuildQuery() const {
     SnapshotQuery query{.is_logged = true};
     for (const DrainSource& source : DescribeSources(snapshot, drain_id_)) {
       if (!Covers(source)) continue;
-      for (const VmId id : source.departed_vms) query.AddHistory(id);
+      for (const VmId id : source.departed_vms) {
+        query.AddHistory(id);
+        query.gets.push_back(StoreOperation::Get(GetVmKey(id)));
+      }
     }
     return query;
   };

@@ -35,6 +35,11 @@ void AddEarlyMoves(const DrainSnapshot& snapshot, const records::DrainRecord& dr
     if (!source.vms.contains(VmId{id})) source.departed_vms.insert(VmId{id});
   }
   if (source.departed_vms.empty()) return;
+  // The destruction of a lost VM deletes its history.
+  for (const VmId vm : source.departed_vms) {
+    const auto record = snapshot.vms.find(vm);
+    if (record != snapshot.vms.end() && record->second.was_lost()) source.vms[vm] = Manifest::MOVED;
+  }
   for (const v1::AttemptSummary& attempt : snapshot.attempts) {
     const VmId vm{attempt.vm_id()};
     if (source.departed_vms.contains(vm) && attempt.source() == member.host() &&

@@ -30,7 +30,11 @@ void StartGrpcExecutorThreads() {
 
 void ForwardGrpcLog(bool is_enabled) {
   if (is_enabled) {
-    gpr_set_log_function([](gpr_log_func_args* line) { spdlog::warn("gRPC: {}", line->message); });
+    gpr_set_log_function([](gpr_log_func_args* line) {
+      // The Python client sends the identity that it requires as the server name.
+      if (!std::string_view(line->message).starts_with("No match found for server name: [cutover:"))
+        spdlog::warn("gRPC: {}", line->message);
+    });
   } else {
     gpr_set_log_function([](gpr_log_func_args* /*line*/) {});
   }

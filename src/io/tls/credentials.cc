@@ -121,28 +121,80 @@ bool HasLargeArc(const ASN1_OBJECT& object) {
   return false;
 }
 
-// Go refuses a critical extension that it does not handle, and a policy with an arc above 31 bits.
-bool CanEtcdParseExtensions(const X509& certificate) {
-  constexpr std::array kHandledTypes = {
-      NID_key_usage,        NID_basic_constraints,       NID_subject_alt_name,
-      NID_name_constraints, NID_crl_distribution_points, NID_authority_key_identifier,
-      NID_ext_key_usage,    NID_subject_key_identifier,  NID_certificate_policies,
-      NID_info_access};
+template <typename Extension>
+auto DecodeExtension(const X509& certificate, int type, void (*free_extension)(Extension*)) {
+  return std::unique_ptr<Extension, void (*)(Extension*)>(
+      static_cast<Extension*>(X509_get_ext_d2i(&certificate, type, nullptr, nullptr)),
+      free_extension);
+}
+
+// Those of its policies, its extended key usages and its access methods.
+bool HasExtensionWithLargeArc(const X509& certificate) {
+  bool has_large_arc = false;
+  const auto policies =
+      DecodeExtension(certificate, NID_certificate_policies, &CERTIFICATEPOLICIES_free);
+  for (int index = 0; index < sk_POLICYINFO_num(policies.get()); ++index)
+    has_large_arc |= HasLargeArc(*sk_POLICYINFO_value(policies.get(), index)->policyid);
+  const auto usages = DecodeExtension(certificate, NID_ext_key_usage, &EXTENDED_KEY_USAGE_free);
+  for (int index = 0; index < sk_ASN1_OBJECT_num(usages.get()); ++index)
+    has_large_arc |= HasLargeArc(*sk_ASN1_OBJECT_value(usages.get(), index));
+  const auto accesses = DecodeExtension(certificate, NID_info_access, &AUTHORITY_INFO_ACCESS_free);
+  for (int index = 0; index < sk_ACCESS_DESCRIPTION_num(accesses.get()); ++index)
+    has_large_arc |= HasLargeArc(*sk_ACCESS_DESCRIPTION_value(accesses.get(), index)->method);
+  return has_large_arc;
+}
+
+bool CanEtcdHandleNameConstraints(const X509& certificate) {
+  constexpr std::array kHandledTypes = {GEN_DNS, GEN_IPADD, GEN_EMAIL, GEN_URI};
+  const auto constraints =
+      DecodeExtension(certificate, NID_name_constraints, &NAME_CONSTRAINTS_free);
+  if (constraints == nullptr) return false;
+  for (const auto* subtrees : {constraints->permittedSubtrees, constraints->excludedSubtrees}) {
+    for (int index = 0; index < sk_GENERAL_SUBTREE_num(subtrees); ++index) {
+      if (std::ranges::count(kHandledTypes,
+                             sk_GENERAL_SUBTREE_value(subtrees, index)->base->type) == 0)
+        return false;
+    }
+  }
+  return true;
+}
+
+// Under any name constraints, Go cannot parse a DNS name that ends with a dot.
+bool HasAbsoluteDnsName(const X509& certificate) {
+  const auto names = DecodeExtension(certificate, NID_subject_alt_name, &GENERAL_NAMES_free);
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    int type = 0;
+    const auto* name = static_cast<const ASN1_STRING*>(
+        GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), index), &type));
+    if (type == GEN_DNS && ASN1_STRING_length(name) > 0 &&
+        ASN1_STRING_get0_data(name)[ASN1_STRING_length(name) - 1] == '.')
+      return true;
+  }
+  return false;
+}
+
+// Go refuses a critical extension that it does not handle, and an OID with an arc above 31 bits.
+bool CanEtcdParseExtensions(const X509& certificate, const X509& leaf) {
+  constexpr std::array kHandledTypes = {NID_key_usage,
+                                        NID_basic_constraints,
+                                        NID_subject_alt_name,
+                                        NID_crl_distribution_points,
+                                        NID_authority_key_identifier,
+                                        NID_ext_key_usage,
+                                        NID_subject_key_identifier,
+                                        NID_certificate_policies,
+                                        NID_info_access};
   for (int index = 0; index < X509_get_ext_count(&certificate); ++index) {
     X509_EXTENSION* extension = X509_get_ext(&certificate, index);
     const ASN1_OBJECT* type = X509_EXTENSION_get_object(extension);
-    const bool is_handled = std::ranges::count(kHandledTypes, OBJ_obj2nid(type)) > 0;
-    if (HasLargeArc(*type) || (X509_EXTENSION_get_critical(extension) == 1 && !is_handled))
-      return false;
+    const bool is_constraint = OBJ_obj2nid(type) == NID_name_constraints;
+    if (HasLargeArc(*type) || (is_constraint && HasAbsoluteDnsName(leaf))) return false;
+    const bool is_handled = is_constraint
+                                ? CanEtcdHandleNameConstraints(certificate)
+                                : std::ranges::count(kHandledTypes, OBJ_obj2nid(type)) > 0;
+    if (X509_EXTENSION_get_critical(extension) == 1 && !is_handled) return false;
   }
-  const std::unique_ptr<CERTIFICATEPOLICIES, decltype(&CERTIFICATEPOLICIES_free)> policies(
-      static_cast<CERTIFICATEPOLICIES*>(
-          X509_get_ext_d2i(&certificate, NID_certificate_policies, nullptr, nullptr)),
-      &CERTIFICATEPOLICIES_free);
-  for (int index = 0; index < sk_POLICYINFO_num(policies.get()); ++index) {
-    if (HasLargeArc(*sk_POLICYINFO_value(policies.get(), index)->policyid)) return false;
-  }
-  return true;
+  return !HasExtensionWithLargeArc(certificate);
 }
 
 // Checks `chain`, and the key and extensions of its issuer if `ca_pem` has that.
@@ -152,7 +204,7 @@ absl::Status CheckEtcdAlgorithms(const std::vector<OpenSslPtr<X509>>& chain,
   bool has_usable_extensions = true;
   for (const OpenSslPtr<X509>& certificate : chain) {
     has_usable_keys &= CanEtcdUseKey(*certificate);
-    has_usable_extensions &= CanEtcdParseExtensions(*certificate);
+    has_usable_extensions &= CanEtcdParseExtensions(*certificate, *chain.front());
     if (X509_self_signed(certificate.get(), 0) != 1 && !CanEtcdVerifySignature(*certificate)) {
       return absl::InvalidArgumentError(
           "etcd would refuse the chain: a signature must use Ed25519, SHA-256, SHA-384 or SHA-512, "
@@ -164,12 +216,13 @@ absl::Status CheckEtcdAlgorithms(const std::vector<OpenSslPtr<X509>>& chain,
   for (const OpenSslPtr<X509>& authority : *authorities) {
     if (X509_check_issued(authority.get(), chain.back().get()) != X509_V_OK) continue;
     has_usable_keys &= CanEtcdUseKey(*authority);
-    has_usable_extensions &= CanEtcdParseExtensions(*authority);
+    has_usable_extensions &= CanEtcdParseExtensions(*authority, *chain.front());
   }
   if (!has_usable_extensions) {
     return absl::InvalidArgumentError(
         "etcd would refuse the chain: it has a critical extension that etcd does not handle, such "
-        "as inhibitAnyPolicy or policyConstraints, or an OID with an arc of 2^31 or more");
+        "as inhibitAnyPolicy or a name constraint on a directoryName, an OID with an arc of 2^31 "
+        "or more, or a constrained DNS name that ends with a dot");
   }
   if (has_usable_keys) return absl::OkStatus();
   return absl::InvalidArgumentError(
