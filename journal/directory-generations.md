@@ -51,7 +51,7 @@ A VM's record gains `owner_generation` and `destination_generation`. One that eq
    own messages decide as before. A destination that abandons an attempt keeps the owner's claim as it is, and a source that records `settled` copies the destination's.
 7. **FINAL carries the generation** in which the source last confirmed its intent. A destination that last attached to another one rejects it. Without this rule, a VM could pass from a host that has not reported to one that has.
 
-If one side is dead before it has claimed, the other keeps its copy, and the VM is `suspended`. It never resumes or is discarded by itself. `vm destroy` ends it once the dead side is fenced.
+If one side is dead before it has claimed, [witnesses](bug-vm-suspended-after-restart-of-etcd.md) decide. Without them the other side keeps its copy, and the VM is `suspended` until `vm destroy`.
 A command to resume it [was not safe](bug-resumed-vm-has-dead-streams.md).
 
 ### Recovery
@@ -97,9 +97,9 @@ That removed a delay of 15 s, the lease that measured the leader's age, and the 
 
 ## The model
 
-It has one attempt, three hosts, and any number of restores and generations at any moment, with writes that cross them. In 365,787 states, no two copies run, none runs without the other's acknowledged changes,
-none that was reported lost runs, and no only copy is discarded. From each state, two live hosts can finish without an operator, and otherwise the VM can become lost, running, or suspended with one side fenced.
-Each of the 12 mutants has a counterexample. A run takes a minute on 4 cores.
+It has one attempt, three hosts, and any number of restores and generations at any moment, with writes that cross them. In 492,591 states without a witness and 2,071,712 with one, no two copies run, none runs without the other's acknowledged changes,
+none that was reported lost runs, and no only copy is discarded. From each state, two live hosts can finish without an operator, and otherwise the VM can become lost, running, or, with no live witness, suspended with one side fenced.
+Each of the 17 mutants has a counterexample. A run takes about 7 minutes on 4 cores.
 
 It treats the voucher's exchange, and a read with its check of the stream, as one step each. It has no second attempt, so the order of epochs in rule 4 needs the swarm.
 
@@ -112,8 +112,6 @@ It treats the voucher's exchange, and a read with its check of the stream, as on
 | A daemon finds the backup's incarnation missing, fenced or dead, while a later one of that name runs elsewhere, silent, and no host has named it within the 8 s | The same | The daemon registers. The live one runs its VMs, and takes the name back once it has reached etcd and that daemon is empty or dead |
 | Old members keep running beside restored ones, or a gRPC proxy keeps streams open across a restore | Each stream stays open | Unsupported. The manual says so |
 
-A third host as a witness of each commit would let a sealed source resume by itself after its destination's death. It would add a round trip to the interrupted handoff, and a third party to each attempt, for a double fault. Not chosen.
-
 ## Cost in availability
 
 | event | before | with generations |
@@ -123,7 +121,7 @@ A third host as a witness of each commit would let a sealed source resume by its
 | All members restart with their data, or every host loses its stream | Nothing | A recovery: one write for each VM and host, and no `vm create` for at least 10 s |
 | The same, with one host dead or paused | Nothing | No `vm create`, loss or "not found" until it returns or is fenced, and a host's start takes 8 s longer |
 | The same, while etcd is at its quota | Reads work | Attaching is a write, so reads fail too until the alarm is cleared |
-| The same, while a handoff is open and one side is dead | The fence resumes the VM | It stays `suspended` until `vm destroy` |
+| The same, while a handoff is open and one side is dead | The fence resumes the VM | The same with witnesses; otherwise it stays `suspended` until `vm destroy` |
 
 An earlier implementation verified reads by an audit of all hosts, and left writes alone, so it could not close the first three bugs of the table. Its lessons hold here:
 

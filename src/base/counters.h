@@ -54,6 +54,7 @@
   X(kReclaims, "reclaims", "VMs resumed here after their destination was fenced.")                 \
   X(kReservationsExpired, "reservations_expired",                                                  \
     "Reservations freed because their source was silent.")                                         \
+  X(kTakeovers, "handoff_takeovers", "Handoffs that witnesses decided for the surviving side.")    \
   X(kTombstonesForgotten, "tombstones_forgotten",                                                  \
     "Results of incoming attempts dropped to bound memory.")                                       \
   X(kDuplicatesStopped, "duplicate_vms_stopped", "Copies stopped as another host ran their VM.")   \

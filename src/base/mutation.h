@@ -65,6 +65,8 @@ enum class Mutation : uint8_t {
   kReportBeforeClaim,
   kLostWhileRecovering,
   kLostOnlyIfFenced,
+  kActWithoutVotes,
+  kTakeOverWithoutVotes,
   kNoRecordRepair,
   kForgetNamesakes,
   kTrustRestoredHostRecord,

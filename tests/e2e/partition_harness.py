@@ -106,6 +106,8 @@ class Fleet(Cluster):
         self.etcd_flags = []
         # By host: TOML that ends its configuration.
         self.host_settings = {}
+        # By host: the daemon that `start_hosts` runs, if not this build's.
+        self.programs = {}
         # By host. Set one before the host starts to override it, as with a loopback address.
         self.addresses = {}
         # Each member preallocates 128 MB of log, so the members' data is on a tmpfs.
@@ -325,7 +327,7 @@ class Fleet(Cluster):
     def start_hosts(self, *hosts):
         """Start `hosts`, wait until they serve, and make all hosts the clients' endpoints."""
         for host in hosts:
-            self.start_host(host)
+            self.start_host(host, program=self.programs.get(host, CUTOVERD))
         wait_until(lambda: all(map(self.is_host_ready, hosts)), f"{hosts} serve")
         self.set_endpoints(*self.addresses)
 

@@ -61,15 +61,19 @@ def assert_success(guest, timeout_seconds=TIMEOUT_SECONDS):
     return reply
 
 
-def commit_without_source(fleet, save_state):
+def commit_without_source(fleet, save_state, has_witness=True):
     """Let "destination" commit and acknowledge a write while "source" is sealed and cut off.
 
     Return the Handoff, and the result of `save_state(fleet)`, which runs during the pre-copy.
     """
     handoff = Handoff(fleet, mebibyte_count=2)
+    # A host that does not answer the source is no witness.
+    heal = None if has_witness else fleet.cut_channel_link("source", "other")
     handoff.start_precopy(partitioned_host="source")
     state = save_state(fleet)
     handoff.wait_for_partition()
+    if heal:
+        heal()
     fleet.wait_for_vm("web", "running on destination")
     handoff.write_from_peer(ACKNOWLEDGED_HEX)
     return handoff, state

@@ -1,6 +1,6 @@
 """A destination commits, acknowledges a write and dies with etcd, unknown to its sealed source."""
 
-from known_issues import assert_promise, expect_violation
+from known_issues import assert_promise
 from partition_harness import Fleet, Handoff, run_in_namespace
 from restore_harness import (ACKNOWLEDGED_HEX, REPAIR_SECONDS, assert_success,
                              poll_until, repeat_until_success, restore_without_destination,
@@ -36,7 +36,6 @@ def test_source_does_not_stay_sealed_after_etcd_starts_empty(fleet):
     assert_source_ends_without_stale_state(fleet, lambda _: None)
 
 
-@expect_violation("A VM is lost if one side of its handoff dies while all etcd members are down.")
 @run_in_namespace
 def test_source_resumes_after_a_restart_of_etcd_with_its_data(fleet):
     handoff = Handoff(fleet)

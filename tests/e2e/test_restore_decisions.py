@@ -1,4 +1,4 @@
-"""An operator ends a handoff of which one side died before a restore of etcd."""
+"""An operator ends a handoff of which one side and the witness died around a restore of etcd."""
 
 import pytest
 
@@ -12,6 +12,8 @@ from restore_harness import repeat_until_success, restore_without_destination, t
 def test_destroy_frees_the_surviving_copy(fleet, is_empty):
     restore_without_destination(fleet, (lambda _: None) if is_empty else Fleet.save_backup)
     fleet.wait_for_vm("web", "suspended on source")
+    fleet.kill("other")
+    repeat_until_success(fleet, "host", "fence", "other")
     repeat_until_success(fleet, "host", "fence", "destination")
     wait_until(lambda: fleet.run_json("vm", "show", "web").get("needs_decision"),
                "web needs a decision")

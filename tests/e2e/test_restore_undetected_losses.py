@@ -45,7 +45,7 @@ def let_member_lag(fleet):
                   "returns with an old disk and forms a majority with a lagging one.")
 @run_in_namespace
 def test_vm_runs_once_after_a_lagging_member_elects_one_with_an_old_disk(fleet):
-    handoff, lose_writes = commit_without_source(fleet, let_member_lag)
+    handoff, lose_writes = commit_without_source(fleet, let_member_lag, has_witness=False)
     revision = fleet.get_member_status("etcd0")["header"]["revision"]
     for host in ("destination", "other"):
         fleet.cut_off_from_etcd(host)
@@ -85,7 +85,7 @@ def read_vm_entry(fleet):
 
 @run_in_namespace
 def test_two_copies_that_meet_end_in_one_with_an_alert(fleet):
-    handoff, (key, value) = commit_without_source(fleet, read_vm_entry)
+    handoff, (key, value) = commit_without_source(fleet, read_vm_entry, has_witness=False)
     heal_destination = fleet.cut_off_from_etcd("destination")
     # This undoes the commit as an undetected loss of writes does, and involves no race.
     fleet.write_etcd_value(key, value)

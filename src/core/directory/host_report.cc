@@ -48,7 +48,7 @@ HostReporter::HostReporter(StoreClient& client, StoreVmDirectory& vms, ReportSou
       vms_(vms),
       source_(source),
       options_(std::move(options)),
-      ring_(client, options_.self.GetRef()),
+      ring_(client, options_.self.GetRef(), [this] { UpdateWitnessCandidates(); }),
       name_conflict_(client, source, options_.self, CreateConflictOptions()),
       attachment_watch_(client.GetStore().WatchAttachment([this] { OnAttachmentChange(); })) {
   options_.self.record.set_reported_generation(0);
@@ -69,6 +69,17 @@ void HostReporter::OnAttachmentChange() {
   if (std::exchange(generation_, client_.GetGenerationId()) == generation_) return;
   has_taken_record_back_ = false;
   StartPass();
+}
+
+// A stub may stand for a legacy host, which does not vote.
+void HostReporter::UpdateWitnessCandidates() {
+  std::vector<HostRef> hosts;
+  for (const HostView& host : ring_.GetSuccessors()) {
+    if (!host.is_fenced && !IsLegacyHost(host) && !IsStub(host.record)) {
+      hosts.push_back(host.GetRef());
+    }
+  }
+  vms_.SetWitnessCandidates(std::move(hosts));
 }
 
 void HostReporter::OnOwnEntry(const std::optional<KeyValue>& entry) {

@@ -42,6 +42,7 @@ class HostReporter {
  private:
   NameConflict::Options CreateConflictOptions();
   void OnAttachmentChange();
+  void UpdateWitnessCandidates();
   void StartPass();
   std::optional<HostView> PlanOwnRecord(const std::optional<HostView>& stored);
   bool IsOwnRecord(const HostView& host) const;

@@ -69,9 +69,10 @@ RequestHandle SignalPredecessors(StoreClient& client, const std::string& name, D
   return step;
 }
 
-HostRing::HostRing(StoreClient& client, HostRef self)
+HostRing::HostRing(StoreClient& client, HostRef self, std::function<void()> on_change)
     : client_(client),
       self_(std::move(self)),
+      on_change_(std::move(on_change)),
       watch_(client.GetStore().Watch(GetIndexKey(Order::kAscending, self_.name),
                                      [this](const auto& /*entry*/) { ReadSuccessors(); })),
       refresh_timer_(client.GetTimers(), [this] { ReadSuccessors(); }) {}
@@ -144,6 +145,7 @@ void HostRing::OnRecords(const TransactionResult& result) {
       removal.on_success.push_back(StoreOperation::Delete(GetIndexKey(order, name)));
     }
   }
+  if (on_change_) on_change_();
   if (removal.compares.empty()) return;
   Commit(std::move(removal), read_, [this](const auto& /*result*/) { ReadSuccessors(); });
 }

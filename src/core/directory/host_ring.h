@@ -21,7 +21,8 @@ inline constexpr size_t kSuccessorCount = 3;
 // that the backup lacks and that cannot speak for themselves.
 class HostRing {
  public:
-  HostRing(StoreClient& client, HostRef self);
+  // `on_change`, unless null, runs after each read of the successors' records.
+  HostRing(StoreClient& client, HostRef self, std::function<void()> on_change = nullptr);
 
   // Adds this host and its known successors to the ring's index, and makes its predecessors read
   // its record. Until then, the copies do not change in a new generation.
@@ -39,6 +40,7 @@ class HostRing {
 
   StoreClient& client_;
   HostRef self_;
+  std::function<void()> on_change_;
   // In which it last joined.
   GenerationId generation_ = 0;
   std::vector<HostView> successors_;

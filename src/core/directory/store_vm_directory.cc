@@ -118,11 +118,17 @@ class StoreVmDirectory::TransitionCall {
     if (!stored) return OnMissingRecord(result->generation);
     directory_.cache_.Store(request_.attempt.vm, *stored);
     const Action action = CreatePlan(stored->record).action;
+    if (action == Action::kWait && view && IsTakeoverDue(*view)) return Finish(*view);
     if (action == Action::kWait) return Poll();
     if (action == Action::kWrite || !view) return StartRound(&*stored);
     if (request_.transition != Transition::kDestroy) return Finish(*view);
     step_ = RepairNames(directory_.client_, view->record.spec().name(), kNoTimeout,
                         [this, view = *view] { Finish(view); });
+  }
+
+  bool IsTakeoverDue(const VmView& view) const {
+    return request_.awaits_witnesses && view.HasOnlyOneSide() &&
+           view.record.attempt_epoch() == request_.attempt.epoch;
   }
 
   void OnMissingRecord(const Generation& generation) {
@@ -327,6 +333,15 @@ RequestHandle StoreVmDirectory::ReadAndCacheVm(VmId vm, Duration timeout, ReadCa
                           cache_.Store(vm, std::move(snapshot->stored));
                           done(std::move(snapshot->view));
                         });
+}
+
+RequestHandle StoreVmDirectory::ReadFence(const HostRef& host, std::function<void(bool)> done) {
+  return client_.Commit(
+      {.on_success = {StoreOperation::Get(GetHostKey(host.name))}}, kReadTimeout,
+      [incarnation = host.incarnation,
+       done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
+        done(result.ok() && IsIncarnationFenced(result->GetEntry(0), incarnation));
+      });
 }
 
 void StoreVmDirectory::OfferRecord(VmId vm, const std::string& value) {

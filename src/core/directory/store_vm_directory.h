@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <utility>
+#include <vector>
 
 #include "base/mutation.h"
 #include "directory/record_cache.h"
@@ -43,6 +45,9 @@ class StoreVmDirectory final : public VmDirectory {
   void RecordAttempt(const v1::AttemptSummary& summary, bool is_followed,
                      std::function<void()> done) override;
   void OfferRecord(VmId vm, const std::string& value) override;
+  RequestHandle ReadFence(const HostRef& host, std::function<void(bool)> done) override;
+  const std::vector<HostRef>& GetWitnessCandidates() const override { return witness_candidates_; }
+  void SetWitnessCandidates(std::vector<HostRef> hosts) { witness_candidates_ = std::move(hosts); }
   GenerationId GetGenerationId() const override { return client_.GetGenerationId(); }
   bool IsAvailable() const override { return client_.IsAvailable(); }
 
@@ -55,6 +60,7 @@ class StoreVmDirectory final : public VmDirectory {
   StoreClient& client_;
   Options options_;
   RecordCache cache_;
+  std::vector<HostRef> witness_candidates_;
   std::map<uint64_t, RequestHandle> history_writes_;
   uint64_t history_write_count_ = 0;
 };

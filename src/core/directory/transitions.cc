@@ -22,6 +22,8 @@ TransitionPlan PlanEnd(VmRecord record, VmRecord::State state, GenerationId owne
   if (state == VmRecord::SETTLED) *record.mutable_owner() = record.destination();
   record.set_owner_generation(owner_generation);
   record.clear_destination_generation();
+  record.clear_is_abort_decided();
+  record.clear_awaits_witnesses();
   return {Action::kWrite, std::move(record)};
 }
 
@@ -70,6 +72,10 @@ class Planner {
   bool HasLaterAttempt() const { return record_.attempt_epoch() > epoch_; }
   bool HasOpenAttempt() const { return HasAttempt() && IsInHandoff(record_); }
   bool HasClaim() const { return has_owner_claim_ || has_destination_claim_; }
+
+  bool HasBothClaims(const VmRecord& record) const {
+    return HasOwnerClaim(record, generation_) && HasDestinationClaim(record, generation_);
+  }
 
   bool IsIdleAtRequester() const {
     return !IsInHandoff(record_) && IsSameIncarnation(record_.owner(), requester_);
@@ -161,11 +167,13 @@ class Planner {
     if (!has_destination_claim_ && !IsMutated(mutation_, Mutation::kKeepOldCommit)) {
       record.set_state(VmRecord::MIGRATING);
     }
+    if (!has_owner_claim_) record.clear_is_abort_decided();
     if (IsSameIncarnation(record.destination(), requester_)) {
       record.set_destination_generation(generation_);
     } else {
       record.set_owner_generation(generation_);
     }
+    if (!HasBothClaims(record)) record.set_awaits_witnesses(request_.awaits_witnesses);
     return record;
   }
 
@@ -191,24 +199,45 @@ class Planner {
             record_.state() == VmRecord::COMMITTED);
   }
 
+  Transition GetHandoffTransition() const {
+    if (request_.transition != Transition::kClaimHandoff || !request_.is_uncontested) {
+      return request_.transition;
+    }
+    return requester_.IsSameIncarnation(request_.destination) ? Transition::kCommit
+                                                              : Transition::kAbort;
+  }
+
+  // The other side has recorded that the requester keeps the VM, which holds in any generation.
+  bool IsConcededToRequester() const {
+    return HasAttempt() && IsIdleAtRequester() &&
+           (record_.is_abandoned() || record_.state() == VmRecord::SETTLED);
+  }
+
   TransitionPlan PlanHandoff() const {
     if (HasLaterAttempt()) return {};
-    const Transition transition = request_.transition;
+    if (IsConcededToRequester() && !has_owner_claim_) {
+      VmRecord record = record_;
+      record.set_owner_generation(generation_);
+      return {Action::kWrite, std::move(record)};
+    }
+    const Transition transition = GetHandoffTransition();
     const bool is_decision = transition != Transition::kClaimHandoff;
     std::optional<VmRecord> record = AddHandoffClaim();
     if (!record) return {};
     const bool is_decidable =
-        (HasOwnerClaim(*record, generation_) && HasDestinationClaim(*record, generation_)) ||
-        IsDecidedWithOneClaim();
-    const bool is_committed = record->state() == VmRecord::COMMITTED;
-    if (is_decidable && (transition == Transition::kReclaim ||
-                         (transition == Transition::kAbort && !is_committed))) {
+        HasBothClaims(*record) || request_.is_uncontested || IsDecidedWithOneClaim();
+    const bool is_abort =
+        transition == Transition::kAbort && record->state() != VmRecord::COMMITTED;
+    if (is_decidable && (transition == Transition::kReclaim || (is_abort && has_legacy_peer_))) {
       return PlanEnd(*std::move(record), VmRecord::ABORTED, generation_);
     }
-    if (is_decidable && transition == Transition::kCommit) record->set_state(VmRecord::COMMITTED);
-    if (!HasAttempt() || record->state() != record_.state() ||
-        record->owner_generation() != record_.owner_generation() ||
-        record->destination_generation() != record_.destination_generation()) {
+    // A later generation can undo this, so readers must not yet see the abort's epoch, nor a loss
+    // if the source dies.
+    if (is_decidable && is_abort) record->set_is_abort_decided(true);
+    if (is_decidable && transition == Transition::kCommit && !record->is_abort_decided()) {
+      record->set_state(VmRecord::COMMITTED);
+    }
+    if (record->SerializeAsString() != record_.SerializeAsString()) {
       return {Action::kWrite, *std::move(record)};
     }
     return {is_decision && !is_decidable ? Action::kWait : Action::kKeep};
@@ -217,6 +246,7 @@ class Planner {
   TransitionPlan PlanAbandonment() const {
     if (!HasOpenAttempt()) return {};
     TransitionPlan plan = PlanEnd(record_, VmRecord::ABORTED, record_.owner_generation());
+    plan.record.set_is_abandoned(true);
     if (!record_.has_owner_generation()) plan.record.clear_owner_generation();
     return plan;
   }

@@ -44,10 +44,12 @@ class TransitionsTest : public testing::Test {
     const auto [action, result] = CreatePlan(record, transition, epoch, requester);
     if (action == TransitionPlan::Action::kKeep) return "keep";
     if (action == TransitionPlan::Action::kWait) return "wait";
-    return fmt::format("{} at {} {} [{}{}]", VmRecord::State_Name(result.state()),
-                       result.owner().name(), result.epoch(),
-                       HasOwnerClaim(result, generation_) ? result.owner().name() : "",
-                       HasDestinationClaim(result, generation_) ? result.destination().name() : "");
+    return fmt::format(
+        "{} at {} {} [{}{}]",
+        result.is_abort_decided() ? "abort decided" : VmRecord::State_Name(result.state()),
+        result.owner().name(), result.epoch(),
+        HasOwnerClaim(result, generation_) ? result.owner().name() : "",
+        HasDestinationClaim(result, generation_) ? result.destination().name() : "");
   }
 
   // In the order begin, abort, commit, settle, reclaim.
@@ -67,7 +69,8 @@ class TransitionsTest : public testing::Test {
                                      BuildRecord({}),
                                      BuildRecord({kBegin}),
                                      BuildRecord({kBegin, kCommit}),
-                                     BuildRecord({kBegin, kAbort})};
+                                     BuildRecord({kBegin, kAbort}),
+                                     BuildRecord({kBegin, kAbort, kRecordAbort})};
     ++generation_;
     return records;
   }
@@ -92,17 +95,31 @@ TEST_F(TransitionsTest, OnlyTheOwnerChangesAClaimedIdleRecordAtItsEpoch) {
 }
 
 TEST_F(TransitionsTest, CommitExcludesAbortButNotReclaim) {
-  EXPECT_EQ(
-      DescribePlans(BuildRecord({kBegin}), 2, source_),
-      "keep, ABORTED at a 3 [a], COMMITTED at a 1 [ab], SETTLED at b 2 [b], ABORTED at a 3 [a]");
+  EXPECT_EQ(DescribePlans(BuildRecord({kBegin}), 2, source_),
+            "keep, abort decided at a 1 [ab], COMMITTED at a 1 [ab], SETTLED at b 2 [b], ABORTED "
+            "at a 3 [a]");
   EXPECT_EQ(DescribePlans(BuildRecord({kBegin, kCommit}), 2, source_),
             "keep, keep, keep, SETTLED at b 2 [b], ABORTED at a 3 [a]");
   EXPECT_EQ(DescribePlan(BuildRecord({kBegin}), kDestroy, 1, source_), "wait");
 }
 
+TEST_F(TransitionsTest, DecidedAbortExcludesCommit) {
+  const VmRecord decided = BuildRecord({kBegin, kAbort});
+  EXPECT_EQ(DescribePlan(decided, kCommit, 2, destination_), "keep");
+  EXPECT_EQ(DescribePlan(decided, kAbandon, 2, destination_), "ABORTED at a 3 [a]");
+}
+
+TEST_F(TransitionsTest, AbandonmentIsBelievedInEachGeneration) {
+  const VmRecord abandoned = Apply(BuildRecord({kBegin}), kAbandon, destination_);
+  ++generation_;
+  for (const Transition transition : {kClaimHandoff, kAbort, kReclaim}) {
+    EXPECT_EQ(DescribePlan(abandoned, transition, 2, source_), "ABORTED at a 3 [a]");
+  }
+}
+
 TEST_F(TransitionsTest, EndedAttemptNeverChanges) {
   const std::string expected = "keep, keep, keep, keep, keep";
-  EXPECT_EQ(DescribePlans(BuildRecord({kBegin, kAbort}), 2, destination_), expected);
+  EXPECT_EQ(DescribePlans(BuildRecord({kBegin, kAbort, kRecordAbort}), 2, destination_), expected);
   EXPECT_EQ(DescribePlans(BuildRecord({kBegin, kSettle}), 2, source_), expected);
   EXPECT_EQ(DescribePlans(BuildRecord({kDestroy}), 2, source_), expected);
   EXPECT_EQ(DescribePlan(BuildRecord({kRecordAbort}), kBegin, 2, source_), "keep");
@@ -110,7 +127,8 @@ TEST_F(TransitionsTest, EndedAttemptNeverChanges) {
 
 TEST_F(TransitionsTest, DestructionWaitsForACommitAndIgnoresAHostThatIsNotTheOwner) {
   EXPECT_EQ(DescribePlan(BuildRecord({kBegin, kCommit}), kDestroy, 1, source_), "wait");
-  EXPECT_EQ(DescribePlan(BuildRecord({kBegin, kAbort}), kDestroy, 2, destination_), "keep");
+  EXPECT_EQ(DescribePlan(BuildRecord({kBegin, kAbort, kRecordAbort}), kDestroy, 2, destination_),
+            "keep");
   EXPECT_EQ(DescribePlan(BuildRecord({kBegin, kSettle}), kDestroy, 1, source_), "keep");
   EXPECT_EQ(DescribePlan(BuildRecord({kDestroy}), kDestroy, 1, source_), "keep");
 }
@@ -145,7 +163,7 @@ TEST_F(TransitionsTest, SourceDecidesARestoredAttemptOnlyAfterTheDestinationsCla
       const VmRecord claimed = Apply(restored, transition, source_);
       EXPECT_EQ(DescribePlan(claimed, transition, 2, source_), "wait");
       EXPECT_EQ(DescribePlan(Apply(claimed, kClaimHandoff, destination_), transition, 2, source_),
-                "ABORTED at a 3 [a]");
+                transition == kAbort ? "abort decided at a 1 [ab]" : "ABORTED at a 3 [a]");
     }
   }
 }
@@ -197,7 +215,7 @@ TEST_F(TransitionsTest, RecordIsBehindOnlyAnEpochThatItHasNotPassed) {
   EXPECT_TRUE(IsRecordBehind(BuildRecord({}), 6));
   EXPECT_FALSE(IsRecordBehind(BuildRecord({kBegin}), 1));
   EXPECT_TRUE(IsRecordBehind(BuildRecord({kBegin}), 2));
-  EXPECT_FALSE(IsRecordBehind(BuildRecord({kBegin, kAbort}), 2));
+  EXPECT_FALSE(IsRecordBehind(BuildRecord({kBegin, kAbort, kRecordAbort}), 2));
   EXPECT_FALSE(IsRecordBehind(BuildRecord({kDestroy}), 6));
 }
 

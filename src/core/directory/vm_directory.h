@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "cutover/internal/records.pb.h"
@@ -67,13 +68,17 @@ struct VmView {
   bool IsOrphaned() const { return is_owner_fenced && MayDestinationHoldCopy(); }
 
   // One side of the handoff died before it claimed its copy, or the destination has reported
-  // without one and may have forgotten why. That side may have run the VM, so only an operator can
-  // let the other side's copy run, or destroy it.
+  // without one and may have forgotten why. Only witnesses can say that it has not run the VM.
+  bool HasOnlyOneSide() const {
+    if (!IsInHandoff()) return false;
+    return is_owner_fenced
+               ? !HasOwnerClaim() && HasDestinationClaim() && !is_destination_fenced
+               : HasOwnerClaim() && !HasDestinationClaim() &&
+                     (is_destination_fenced || (generation.is_open && RequiresClaims()));
+  }
+  // The remaining copy will never run, and an operator may destroy it.
   bool NeedsDecision() const {
-    if (!generation.is_open || !IsInHandoff()) return false;
-    return is_owner_fenced ? !HasOwnerClaim() && HasDestinationClaim() && !is_destination_fenced
-                           : HasOwnerClaim() && !HasDestinationClaim() &&
-                                 (is_destination_fenced || RequiresClaims());
+    return generation.is_open && HasOnlyOneSide() && !record.awaits_witnesses();
   }
 
   bool IsGone() const { return IsLost() || record.state() == records::VmRecord::DESTROYED; }
@@ -91,7 +96,7 @@ enum class Transition : uint8_t {
   kDestroy,         // -> DESTROYED, which frees the name
   // By a sealed source or a READY destination. The decisions wait until both have a claim.
   kClaimHandoff,  // -> MIGRATING, unless the attempt was decided in this generation
-  kAbort,         // MIGRATING -> ABORTED
+  kAbort,         // MIGRATING -> is_abort_decided, or with a legacy peer -> ABORTED
   kCommit,        // MIGRATING -> COMMITTED
   kReclaim,       // MIGRATING | COMMITTED -> ABORTED
   kAbandon,  // The same at once, by a destination that will never run the VM. It needs no record.
@@ -112,6 +117,12 @@ struct TransitionRequest {
   Epoch source_epoch = 0;
   // The other side is of version 0.5.0 or earlier, which writes no claim and so counts as claimed.
   bool has_legacy_peer = false;
+  // The requester may yet get the witnesses' votes for a takeover. A decision that would wait for
+  // the other side's claim then ends with a view that HasOnlyOneSide.
+  bool awaits_witnesses = false;
+  // The other side can never win: the requester has won already, or has the votes for a takeover.
+  // Its decision then needs no other claim, and kClaimHandoff writes it too.
+  bool is_uncontested = false;
 };
 
 // The VM records, as one incarnation of a host uses them. Every write is conditional on that
@@ -150,6 +161,13 @@ class VmDirectory {
   // Says what the serialized record probably is, which saves the next transition a round trip. A
   // wrong `value` changes no outcome.
   virtual void OfferRecord(VmId vm, const std::string& value) = 0;
+
+  // One try, which reports false if it fails or is stale.
+  [[nodiscard]] virtual RequestHandle ReadFence(const HostRef& host,
+                                                std::function<void(bool is_fenced)> done) = 0;
+
+  // A few other hosts that were unfenced when last read, and that can act as witnesses.
+  virtual const std::vector<HostRef>& GetWitnessCandidates() const = 0;
 
   // The generation to which this host last attached.
   virtual GenerationId GetGenerationId() const = 0;

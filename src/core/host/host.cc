@@ -44,10 +44,12 @@ absl::Status ValidateSpec(const v1::VmSpec& spec, bool has_program) {
 
 LocalVm DescribeIncoming(const IncomingMigration& incoming) {
   const Attempt& attempt = incoming.GetAttempt();
+  const std::string vote_reason = incoming.GetVoteWaitReason();
   return {.spec = &attempt.GetSpec(),
           .residency = Residency::kIncoming,
           .epoch = attempt.GetId().epoch,
-          .wait_reason = "arriving from " + attempt.GetSource().name,
+          .wait_reason =
+              vote_reason.empty() ? "arriving from " + attempt.GetSource().name : vote_reason,
           .source = attempt.GetSource().name,
           .is_ready = incoming.IsReady(),
           .page_bytes_per_second = incoming.GetPageRate()};
@@ -484,6 +486,15 @@ class ComposedHost final : public Host, private RouterDelegate {
     return absl::OkStatus();
   }
 
+  std::string GetGateWaitReason(AttemptId attempt) const {
+    const auto found = migrator_.GetIncoming().find(attempt);
+    const std::string reason =
+        found == migrator_.GetIncoming().end() ? "" : found->second->GetVoteWaitReason();
+    return "gated, " + (reason.empty()
+                            ? "waiting for the source or the directory to confirm the handoff"
+                            : reason);
+  }
+
   LocalVm DescribeVm(const Vm& vm) const {
     LocalVm entry{.spec = &vm.GetSpec(), .residency = Residency::kResident, .epoch = vm.GetEpoch()};
     if (const OutgoingMigration* outgoing = migrator_.FindOutgoing(vm.GetId())) {
@@ -499,7 +510,7 @@ class ComposedHost final : public Host, private RouterDelegate {
       entry.wait_reason = "waiting for the directory to record its creation or destruction";
     } else if (!vm.GetEndpoint().IsOpen()) {
       entry.residency = Residency::kIncoming;
-      entry.wait_reason = "gated, waiting for the source or the directory to confirm the handoff";
+      entry.wait_reason = GetGateWaitReason({vm.GetId(), vm.GetEpoch()});
     } else if (migrator_.HasUnrecordedAttempt({vm.GetId(), vm.GetEpoch() + 1})) {
       entry.residency = Residency::kSettling;
       entry.wait_reason = "waiting for the directory to record the last attempt";

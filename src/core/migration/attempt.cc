@@ -79,7 +79,9 @@ TransitionRequest Attempt::CreateRequest(Transition transition, Urgency urgency)
           .source = source_,
           .source_epoch = source_epoch_,
           .has_legacy_peer =
-              has_legacy_peer_ || IsMutated(context_.mutation, Mutation::kDecideWithOneClaim)};
+              has_legacy_peer_ || IsMutated(context_.mutation, Mutation::kDecideWithOneClaim),
+          .awaits_witnesses = !witnesses_.empty() && !has_takeover_failed_,
+          .is_uncontested = is_uncontested_};
 }
 
 RequestHandle Attempt::Request(Transition transition, Urgency urgency,
@@ -88,7 +90,7 @@ RequestHandle Attempt::Request(Transition transition, Urgency urgency,
 }
 
 void Attempt::Report(MigrationPhase phase) const {
-  context_.observer.OnMigrationEvent({phase, id_, spec_, source_, destination_});
+  context_.observer.OnMigrationEvent({phase, id_, spec_, source_, destination_, witnesses_});
 }
 
 Attempt::Verdict Attempt::GetVerdict(const VmView& view) const {
@@ -109,8 +111,14 @@ Attempt::Verdict Attempt::GetVerdict(const VmView& view) const {
       if (IsMutated(context_.mutation, Mutation::kTrustOldAbort)) return Verdict::kAborted;
       return has_legacy_peer_ || view.HasOwnerClaim() ? Verdict::kAborted : Verdict::kUndecided;
     default:
-      return Verdict::kUndecided;
+      return record.is_abort_decided() && view.HasOwnerClaim() ? Verdict::kAborted
+                                                               : Verdict::kUndecided;
   }
+}
+
+bool Attempt::IsOnlySide(const VmView& view) const {
+  return view.record.attempt_epoch() == id_.epoch && view.HasOnlyOneSide() &&
+         view.HasOwnerClaim() == is_source_;
 }
 
 wire::Route MakeRoute(VmId vm, Epoch epoch, const HostRef& host) {

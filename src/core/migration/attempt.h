@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <utility>
+#include <vector>
 
 #include "channel/router.h"
 #include "cutover/internal/wire.pb.h"
@@ -43,6 +45,8 @@ struct MigrationContext {
 // Leaves room in a packet for the fields that Attempt::Send adds.
 inline constexpr size_t kMaxAttemptMessageBytes = kMaxPacketBytes - 64;
 
+inline constexpr size_t kMaxWitnessCount = 3;
+
 // One side's view of an attempt: who takes part, and how to reach the other side.
 class Attempt {
  public:
@@ -56,6 +60,7 @@ class Attempt {
   const v1::VmSpec& GetSpec() const { return spec_; }
   const HostRef& GetSource() const { return source_; }
   const HostRef& GetDestination() const { return destination_; }
+  bool IsSource() const { return is_source_; }
   const HostRef& GetOtherHost() const { return is_source_ ? destination_ : source_; }
   wire::Route GetDestinationRoute() const;
   uint64_t GetPageRate() const {
@@ -80,14 +85,24 @@ class Attempt {
   void SetLegacyPeer(bool is_legacy) { has_legacy_peer_ = is_legacy; }
   bool HasLegacyPeer() const { return has_legacy_peer_; }
 
+  // Both sides have the same list, which FINAL carries.
+  void SetWitnesses(std::vector<HostRef> witnesses) { witnesses_ = std::move(witnesses); }
+  const std::vector<HostRef>& GetWitnesses() const { return witnesses_; }
+  // These apply to later requests: see TransitionRequest::is_uncontested and awaits_witnesses.
+  void SetUncontested() { is_uncontested_ = true; }
+  void SetTakeoverFailed() { has_takeover_failed_ = true; }
+
   TransitionRequest CreateRequest(Transition transition, Urgency urgency) const;
   [[nodiscard]] RequestHandle Request(Transition transition, Urgency urgency,
                                       VmDirectory::ViewCallback done) const;
   void Report(MigrationPhase phase) const;
 
-  // What a view proves about this attempt. kLater: it has ended, and another has begun.
+  // What a view proves about this attempt. kLater: it has ended, and another has begun. kAborted
+  // with a view that IsInHandoff: the source may still need the witnesses' votes.
   enum class Verdict : uint8_t { kUndecided, kCommitted, kSettled, kAborted, kLater };
   Verdict GetVerdict(const VmView& view) const;
+  // Whether `view` shows this attempt, with this side's claim, and the other side gone for good.
+  bool IsOnlySide(const VmView& view) const;
 
  private:
   MigrationContext& context_;
@@ -97,7 +112,10 @@ class Attempt {
   HostRef destination_;
   bool is_source_;
   bool has_legacy_peer_ = false;
+  bool is_uncontested_ = false;
+  bool has_takeover_failed_ = false;
   Epoch source_epoch_ = 0;
+  std::vector<HostRef> witnesses_;
 };
 
 wire::Route MakeRoute(VmId vm, Epoch epoch, const HostRef& host);

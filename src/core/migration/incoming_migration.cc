@@ -27,6 +27,7 @@ IncomingMigration::IncomingMigration(MigrationContext& context, IncomingOwner& o
       start_deadline_(state_start_ + context.options.peer_timeout),
       copy_(std::make_unique<Vm>(context.vms, spec, memory)),
       state_receiver_(attempt_),
+      ballot_(attempt_, [this] { OnBallotEnded(); }),
       timer_(context.timers, [this] { OnTimer(); }) {
   context_.pages.StartReceiving(id, source.id, std::move(memory));
   SendAccept();
@@ -54,7 +55,7 @@ void IncomingMigration::OnMessage(const Message& message) {
     case Message::RELEASE:
       if (state_ == State::kReady && CheckGuestCanStart()) {
         attempt_.Report(MigrationPhase::kReleased);
-        RunGuest(/*is_committed=*/false);
+        RunGuest();
       } else if (has_run_) {
         attempt_.Send(Message::RESUMED);
       }
@@ -153,7 +154,7 @@ void IncomingMigration::OnStateChunk(const Message& message) {
   if (RejectOnError(ChargeImport(GetAccount(), *copy_, state))) return;
   // The source seals only when every batch is acknowledged, so no page is still to come.
   if (state.is_final()) Enter(State::kReady);
-  if (!is_parsed || !sessions_.Import(state) || !copy_->Import(state)) {
+  if (!is_parsed || !ImportWitnesses(state) || !sessions_.Import(state) || !copy_->Import(state)) {
     Reject("the VM's state is malformed");
   } else if (state.is_final()) {
     final_time_ = state_start_;
@@ -169,6 +170,14 @@ void IncomingMigration::OnStateChunk(const Message& message) {
     attempt_.GetLink().Probe(state_start_);
     state_receiver_.Acknowledge(ConnectToPeerHosts());
   }
+}
+
+bool IncomingMigration::ImportWitnesses(const wire::VmState& state) {
+  if (static_cast<size_t>(state.witnesses_size()) > kMaxWitnessCount) return false;
+  std::vector<HostRef> witnesses;
+  for (const v1::HostRef& host : state.witnesses()) witnesses.push_back(HostRef::FromProto(host));
+  attempt_.SetWitnesses(std::move(witnesses));
+  return true;
 }
 
 // Until the guest runs, this copy can follow the source's frame by frame. What both have applied
@@ -217,6 +226,7 @@ void IncomingMigration::Enter(State state) {
   if (state_ == State::kReceiving) context_.pages.StopReceiving(attempt_.GetId());
   state_ = state;
   state_start_ = context_.timers.Now();
+  if (state >= State::kOpen) ballot_.Stop();
   if (IsFinished()) {
     request_ = nullptr;
     timer_.Stop();
@@ -239,7 +249,7 @@ void IncomingMigration::OnTimer() {
   if (state_ == State::kGated) {
     attempt_.Send(Message::RESUMED);
     if (request_ == nullptr && age >= context_.options.repeat_interval)
-      Request(Transition::kSettle);
+      Request(may_settle_ ? Transition::kSettle : Transition::kCommit);
   } else if (state_ == State::kOpen) {
     if (!is_settled_ && request_ == nullptr) Request(Transition::kSettle);
     FinishIfSettled();
@@ -248,19 +258,20 @@ void IncomingMigration::OnTimer() {
     attempt_.Send(Message::READY);
     timer_.StartNoLaterThan(deadline);
   } else if (IsMutated(context_.mutation, Mutation::kCommitWithoutDirectory)) {
-    RunGuest(/*is_committed=*/false);
+    RunGuest();
   } else if (IsMutated(context_.mutation, Mutation::kRejectAfterReady)) {
     Reject("RELEASE did not arrive");
   } else {
     // Rule 4.
     attempt_.Send(Message::READY);
     if (request_ != nullptr) return;
-    context_.counters.Add(Counter::kHandoffTimeouts);
+    if (!std::exchange(has_timed_out_, true)) context_.counters.Add(Counter::kHandoffTimeouts);
     Request(Transition::kCommit);
   }
 }
 
 void IncomingMigration::Request(Transition transition) {
+  if (transition == Transition::kCommit) ballot_.Connect();
   request_ =
       attempt_.Request(transition, state_ == State::kOpen ? Urgency::kBatched : Urgency::kUrgent,
                        [this](const VmView& view) {
@@ -269,22 +280,50 @@ void IncomingMigration::Request(Transition transition) {
                        });
 }
 
-void IncomingMigration::OnView(const VmView& view) {
+void IncomingMigration::OnReadyView(const VmView& view) {
   const Verdict verdict = attempt_.GetVerdict(view);
-  if (state_ == State::kReady) {
-    if (verdict == Verdict::kCommitted) {
-      if (!CheckGuestCanStart()) return;
-      context_.counters.Add(Counter::kCommitsByDirectory);
-      attempt_.Report(MigrationPhase::kCommitted);
-      RunGuest(/*is_committed=*/true);
-    } else if (verdict != Verdict::kUndecided) {
-      Reject("the directory says that the attempt was aborted");
-    } else if (attempt_.HasLegacyPeer() && view.IsLost() &&
-               HostRef::FromProto(view.record.owner()).IsSameIncarnation(attempt_.GetSource())) {
-      Reject("a restore erased the attempt, and its source is fenced");
-    }
-    return;
+  if (verdict == Verdict::kCommitted) {
+    if (!CheckGuestCanStart()) return;
+    context_.counters.Add(Counter::kCommitsByDirectory);
+    attempt_.Report(MigrationPhase::kCommitted);
+    RunGuest();
+    OnCommitted(view);
+  } else if (verdict != Verdict::kUndecided) {
+    Reject("the directory says that the attempt was aborted");
+  } else if (attempt_.HasLegacyPeer() && view.IsLost() &&
+             HostRef::FromProto(view.record.owner()).IsSameIncarnation(attempt_.GetSource())) {
+    Reject("a restore erased the attempt, and its source is fenced");
+  } else if (attempt_.IsOnlySide(view)) {
+    // Rule 12.
+    ballot_.Start(WitnessBallot::Purpose::kTakeover);
   }
+}
+
+// Rule 11. Until the votes arrive, OnTimer's requests find the source's fence or its settlement.
+void IncomingMigration::OnCommitted(const VmView& view) {
+  if (may_settle_ || view.is_owner_fenced || ballot_.HasQuorum()) return StartSettling();
+  ballot_.Start(WitnessBallot::Purpose::kDecision);
+}
+
+void IncomingMigration::OnBallotEnded() {
+  if (state_ != State::kReady) {
+    if (ballot_.HasQuorum()) StartSettling();
+  } else if (ballot_.HasOtherSideWon()) {
+    Reject("a witness says that the attempt was aborted");
+  } else {
+    Request(Transition::kCommit);
+  }
+}
+
+void IncomingMigration::StartSettling() {
+  may_settle_ = true;
+  Request(Transition::kSettle);
+}
+
+void IncomingMigration::OnView(const VmView& view) {
+  if (state_ == State::kReady) return OnReadyView(view);
+  const Verdict verdict = attempt_.GetVerdict(view);
+  if (verdict == Verdict::kCommitted && state_ == State::kGated) return OnCommitted(view);
   // Rule 5. An abort reaches a destination that has run the guest only after a rollback that no
   // host could detect. The source runs the VM then, and ClaimAudit stops a copy that is past the
   // gate.
@@ -303,9 +342,12 @@ void IncomingMigration::OnView(const VmView& view) {
 }
 
 // Rule 5.
-void IncomingMigration::RunGuest(bool is_committed) {
+void IncomingMigration::RunGuest() {
   Enter(State::kGated);
   has_run_ = true;
+  attempt_.SetUncontested();
+  may_settle_ =
+      attempt_.GetWitnesses().empty() || IsMutated(context_.mutation, Mutation::kActWithoutVotes);
   Vm& vm = context_.vms.Add(std::move(copy_));
   vm.RunGated(attempt_.GetId().epoch);
   for (const LoggedFrame& frame : std::exchange(frame_log_, {})) {
@@ -315,12 +357,12 @@ void IncomingMigration::RunGuest(bool is_committed) {
   attempt_.Send(Message::RESUMED);
   // After RELEASE, CONFIRM is a round trip away, and the directory's call would only delay it.
   request_ = nullptr;
-  if (is_committed) Request(Transition::kSettle);
   if (IsMutated(context_.mutation, Mutation::kNoOutputGate)) OpenGate();
 }
 
 void IncomingMigration::OpenGate() {
   Enter(State::kOpen);
+  if (!std::exchange(may_settle_, true)) request_ = nullptr;
   attempt_.Report(MigrationPhase::kGateOpened);
   Vm& vm = *context_.vms.Find(attempt_.GetId().vm);
   vm.Run(attempt_.GetId().epoch);

@@ -7,6 +7,7 @@
 #include "migration/attempt.h"
 #include "migration/reply_transfer.h"
 #include "migration/state_transfer.h"
+#include "migration/witness_ballot.h"
 
 namespace cutover {
 
@@ -34,6 +35,7 @@ class IncomingMigration {
   ~IncomingMigration();
 
   void OnMessage(const wire::AttemptMessage& message);
+  void OnVote(const HostRef& from, const wire::Vote& reply) { ballot_.OnReply(from, reply); }
   void LogFrame(const HostRef& from, ByteSpan body);
 
   // Rule 2. Does nothing once the guest has run.
@@ -48,6 +50,10 @@ class IncomingMigration {
   bool IsReceiving() const { return state_ <= State::kReady; }
   bool IsReady() const { return state_ == State::kReady; }
   bool IsGated() const { return state_ == State::kGated; }
+  // Rule 11: the guest has run here, and no takeover by the source can follow.
+  bool MaySettle() const { return may_settle_; }
+  // Empty unless the witnesses' votes are outstanding.
+  std::string GetVoteWaitReason() const { return ballot_.GetWaitReason(); }
   // As the source last reported it.
   uint64_t GetPageRate() const { return page_bytes_per_second_; }
   bool HasRun() const { return has_run_; }
@@ -77,8 +83,13 @@ class IncomingMigration {
   void OnForward(const wire::AttemptMessage& message);
   void OnTimer();
   void OnView(const VmView& view);
+  void OnReadyView(const VmView& view);
+  void OnCommitted(const VmView& view);
+  void OnBallotEnded();
+  void StartSettling();
+  bool ImportWitnesses(const wire::VmState& state);
   void Request(Transition transition);
-  void RunGuest(bool is_committed);
+  void RunGuest();
   void OpenGate();
   void SendGateDelay(Attempt::Kind kind) const;
   void FinishIfSettled();
@@ -98,6 +109,8 @@ class IncomingMigration {
   Duration gate_delay_{};
   bool has_guest_ended_on_source_ = false;
   bool has_run_ = false;
+  bool has_timed_out_ = false;
+  bool may_settle_ = false;
   bool is_settled_ = false;
   std::unique_ptr<Vm> copy_;
   StateReceiver state_receiver_;
@@ -108,6 +121,7 @@ class IncomingMigration {
   uint64_t page_bytes_per_second_ = 0;
   Epoch source_epoch_ = 0;
   uint64_t next_forward_sequence_ = 1;
+  WitnessBallot ballot_;
   RequestHandle request_;
   Timer timer_;
 };

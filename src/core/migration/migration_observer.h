@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "base/ids.h"
 #include "cutover/v1/types.pb.h"
@@ -28,6 +29,8 @@ struct MigrationEvent {
   const v1::VmSpec& spec;
   const HostRef& source;
   const HostRef& destination;
+  // From kCut on.
+  std::span<const HostRef> witnesses{};
 };
 
 // Called synchronously on the host's thread, so a fault that is injected from a call lands exactly

@@ -134,6 +134,10 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
     if (control.to_source().kind() == Message::OPENED) {
       cleanup_timer_.StartNoLaterThan(context_.timers.Now() + kPostHandoffDelay);
     }
+  } else if (control.has_vote_request()) {
+    OnVoteRequest(from, control.vote_request());
+  } else if (control.has_vote_reply()) {
+    OnVoteReply(from.GetHost(), control.vote_reply());
   } else if (control.has_prepare()) {
     OnPrepare(from, control.prepare());
   } else if (control.has_prepare_reply()) {
@@ -150,6 +154,23 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
     if (const auto found = markers_.find(VmId{reply.vm()}); found != markers_.end()) {
       found->second.OnReply(reply);
     }
+  }
+}
+
+void Migrator::OnVoteRequest(Link& from, const wire::Vote& request) {
+  wire::Control control;
+  *control.mutable_vote_reply() = request;
+  control.mutable_vote_reply()->set_result(votes_.CastVote(request));
+  from.SendControl(control, Urgency::kUrgent);
+}
+
+void Migrator::OnVoteReply(const HostRef& from, const wire::Vote& reply) {
+  const AttemptId id{VmId{reply.vm()}, reply.epoch()};
+  if (const auto found = outgoing_.find(id); found != outgoing_.end()) {
+    found->second->OnVote(from, reply);
+  }
+  if (const auto found = incoming_.find(id); found != incoming_.end()) {
+    found->second->OnVote(from, reply);
   }
 }
 
@@ -371,7 +392,7 @@ std::optional<TransitionRequest> Migrator::GetClaim(VmId vm) const {
   for (const auto& [id, incoming] : GetAttemptsOf(incoming_, vm)) {
     if (!incoming->IsReady() && !incoming->IsGated()) continue;
     return incoming->GetAttempt().CreateRequest(
-        incoming->IsReady() ? Transition::kClaimHandoff : Transition::kSettle, Urgency::kBatched);
+        incoming->MaySettle() ? Transition::kSettle : Transition::kClaimHandoff, Urgency::kBatched);
   }
   return std::nullopt;
 }

@@ -13,6 +13,7 @@
 #include "migration/peer_broadcast.h"
 #include "migration/prepare_responder.h"
 #include "migration/tombstone_table.h"
+#include "migration/witness_table.h"
 
 namespace cutover {
 
@@ -59,6 +60,8 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   void BeginNextAttempt();
   // Replaces the broadcast of the VM's earlier marker.
   void StartMarkers(const Vm& vm, const wire::Route& route, Urgency urgency);
+  void OnVoteRequest(Link& from, const wire::Vote& request);
+  void OnVoteReply(const HostRef& from, const wire::Vote& reply);
   void OnPrepare(const Link& from, const wire::Announcement& prepare);
   // `is_checked` says that the directory has just shown the attempt as open.
   void OnDestinationMessage(Link& from, const wire::AttemptMessage& message, bool is_checked);
@@ -91,6 +94,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   std::map<AttemptId, std::shared_ptr<Callback>> record_callbacks_;
   std::vector<v1::AttemptSummary> ended_;
   TombstoneTable tombstones_;
+  WitnessTable votes_;
   std::map<VmId, PeerBroadcast> markers_;
   std::map<AttemptId, RequestHandle> orphan_requests_;
   PrepareResponder prepare_responder_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "migration/witness_selection.h"
+
 namespace cutover {
 namespace {
 
@@ -63,6 +65,7 @@ OutgoingMigration::OutgoingMigration(MigrationContext& context, OutgoingOwner& o
   // Both handshakes overlap the directory's write.
   attempt_.GetLink().Probe(timeline_.start);
   context_.pages.Connect(destination);
+  ProbeWitnessCandidates(attempt_, timeline_.start);
 }
 
 void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
@@ -125,6 +128,7 @@ void OutgoingMigration::OnTick() {
   }
   if (reservation_.IsReserveDue() || is_destination_connecting_) reservation_.SendReserve();
   CheckSuspension();
+  ProbeWitnessCandidates(attempt_, timeline_.start);
   if (phase_ == Phase::kCutting) {
     SealIfReady();
   } else if (is_prepare_sent) {
@@ -490,11 +494,13 @@ void OutgoingMigration::Seal() {
   preparation_.reset();
   intent_ = nullptr;
   if (!IsMutated(context_.mutation, Mutation::kApplyAfterSeal)) cut_->Seal();
+  attempt_.SetWitnesses(SelectWitnesses(attempt_, timeline_.start));
   attempt_.Report(MigrationPhase::kCut);
 
   const uint64_t max_final_bytes = context_.options.final_budget_bytes + GetMaxAccessBytes();
   wire::VmState final_state = precopy_->ExportFinal();
   final_state.set_generation(intent_generation_);
+  for (const HostRef& host : attempt_.GetWitnesses()) *final_state.add_witnesses() = host.ToProto();
   final_budget_used_ = state_sender_.Start(final_state);
   context_.final_bytes_in_flight += final_budget_used_;
   summary_.set_final_bytes(final_budget_used_);

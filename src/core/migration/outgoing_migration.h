@@ -39,6 +39,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   void Begin() { tick_timer_.StartAfter(Duration::zero()); }
 
   void OnMessage(const HostRef& from, const wire::AttemptMessage& message);
+  void OnVote(const HostRef& from, const wire::Vote& reply) { handoff_.OnVote(from, reply); }
   void OnPrepareReply(const HostRef& from, const wire::PeerReply& reply);
   void OnMarkerReply(const wire::PeerReply& reply);
   void OnLaterAttempt() { handoff_.OnLaterAttempt(); }

@@ -19,10 +19,11 @@ constexpr int kCopyTimeDivisor = 10;
 
 }  // namespace
 
-SourceHandoff::SourceHandoff(const Attempt& attempt, SourceHandoffListener& listener)
+SourceHandoff::SourceHandoff(Attempt& attempt, SourceHandoffListener& listener)
     : attempt_(attempt),
       context_(attempt.GetContext()),
       listener_(listener),
+      ballot_(attempt, [this] { OnBallotEnded(); }),
       timer_(context_.timers, [this] { OnTimer(); }) {}
 
 void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count,
@@ -154,6 +155,7 @@ void SourceHandoff::Enter(State state) {
   request_ = nullptr;
   is_recording_reject_ = false;
   timer_.Stop();
+  if (!HoldsSealedCopy()) ballot_.Stop();
   if (state == State::kAborting || state == State::kReleased) {
     timer_.StartAfter(attempt_.GetHandoffRepeatInterval());
   } else if (state == State::kAwaitingSettled) {
@@ -241,11 +243,9 @@ void SourceHandoff::OnView(const VmView& view) {
     listener_.OnSettlementRead();
     FreeCopy();
   } else if (verdict == Verdict::kAborted) {
-    const bool is_reclaim = state_ == State::kReclaiming;
-    context_.counters.Add(is_reclaim ? Counter::kReclaims : Counter::kAbortsByDirectory);
-    Resume(is_reclaim ? v1::MIGRATION_OUTCOME_RECLAIMED : v1::MIGRATION_OUTCOME_ABORTED,
-           is_reclaim ? "the destination died before its gate opened"
-                      : "the destination did not answer FINAL in time");
+    OnAborted(view, is_destination_fenced);
+  } else if (attempt_.IsOnlySide(view) && !attempt_.GetWitnesses().empty()) {
+    OnOnlySide(view);
   } else if (state_ != State::kReleased && verdict == Verdict::kUndecided) {
     // A restore has erased the attempt, and only the legacy destination can rewrite the record.
     timer_.StartAfter(kMaxPollInterval);
@@ -258,6 +258,42 @@ void SourceHandoff::OnView(const VmView& view) {
     Enter(State::kReclaiming);
     Request(Transition::kReclaim);
   }
+}
+
+// Rule 11. Until the votes arrive, OnTimer's requests find the destination's fence or its record of
+// the abort.
+void SourceHandoff::OnAborted(const VmView& view, bool is_destination_fenced) {
+  if (!view.IsInHandoff() || is_destination_fenced || attempt_.GetWitnesses().empty() ||
+      ballot_.HasQuorum() || IsMutated(context_.mutation, Mutation::kActWithoutVotes)) {
+    return ResumeAfterAbort();
+  }
+  has_won_abort_ = true;
+  attempt_.SetUncontested();
+  ballot_.Start(WitnessBallot::Purpose::kDecision);
+}
+
+void SourceHandoff::ResumeAfterAbort() {
+  const bool is_reclaim = state_ == State::kReclaiming;
+  context_.counters.Add(is_reclaim ? Counter::kReclaims : Counter::kAbortsByDirectory);
+  Resume(is_reclaim ? v1::MIGRATION_OUTCOME_RECLAIMED : v1::MIGRATION_OUTCOME_ABORTED,
+         is_reclaim ? "the destination died before its gate opened"
+                    : "the destination did not answer FINAL in time");
+}
+
+// Rule 12.
+void SourceHandoff::OnOnlySide(const VmView& view) {
+  ballot_.Start(WitnessBallot::Purpose::kTakeover);
+  if (state_ == State::kReleased && view.is_destination_fenced) Enter(State::kReclaiming);
+  timer_.StartAfter(kMaxPollInterval);
+}
+
+void SourceHandoff::OnBallotEnded() {
+  if (is_recording_reject_) return;
+  if (has_won_abort_) return ResumeAfterAbort();
+  if (ballot_.HasOtherSideWon()) return FreeCopy();
+  if (state_ == State::kReleased && ballot_.HasQuorum()) Enter(State::kReclaiming);
+  if (state_ == State::kReleased) return Request(Transition::kClaimHandoff);
+  Request(state_ == State::kAborting ? Transition::kAbort : Transition::kReclaim);
 }
 
 void SourceHandoff::Resume(v1::MigrationOutcome outcome, const std::string& reason) {
@@ -275,6 +311,7 @@ void SourceHandoff::FreeCopy() {
 }
 
 std::string SourceHandoff::GetWaitReason() const {
+  if (std::string reason = ballot_.GetWaitReason(); !reason.empty()) return reason;
   switch (state_) {
     case State::kSealed:
       return "sealed, waiting for the destination's READY";

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "migration/attempt.h"
+#include "migration/witness_ballot.h"
 
 namespace cutover {
 
@@ -35,7 +36,7 @@ class SourceHandoffListener {
 // before it, until the record says how the attempt ended.
 class SourceHandoff {
  public:
-  SourceHandoff(const Attempt& attempt, SourceHandoffListener& listener);
+  SourceHandoff(Attempt& attempt, SourceHandoffListener& listener);
 
   // Exactly one of these starts it. Rule 1: before the seal, the source aborts by itself.
   // `timeout_count` is how many of the VM's earlier handoffs from this host timed out.
@@ -47,6 +48,7 @@ class SourceHandoff {
 
   // `message` is from the destination's incarnation.
   void OnMessage(const wire::AttemptMessage& message);
+  void OnVote(const HostRef& from, const wire::Vote& reply) { ballot_.OnReply(from, reply); }
   // Part of FINAL has arrived, so the destination is alive.
   void OnProgress();
   // Another host is moving the VM here, which it can only do if this attempt settled.
@@ -80,11 +82,15 @@ class SourceHandoff {
   void StartAborting();
   void ReadSettlement();
   void OnView(const VmView& view);
+  void OnAborted(const VmView& view, bool is_destination_fenced);
+  void ResumeAfterAbort();
+  void OnOnlySide(const VmView& view);
+  void OnBallotEnded();
   void Request(Transition transition);
   void Resume(v1::MigrationOutcome outcome, const std::string& reason);
   void FreeCopy();
 
-  const Attempt& attempt_;
+  Attempt& attempt_;
   MigrationContext& context_;
   SourceHandoffListener& listener_;
   State state_ = State::kNotStarted;
@@ -98,6 +104,9 @@ class SourceHandoff {
   GenerationId seal_generation_ = 0;
   bool is_recording_reject_ = false;
   bool has_sent_release_ = false;
+  // The directory has decided the abort, and only the witnesses' votes are outstanding.
+  bool has_won_abort_ = false;
+  WitnessBallot ballot_;
   RequestHandle request_;
   Timer timer_;
 };

@@ -28,6 +28,9 @@ void ExecutionChecker::OnVcpuStopped(const VirtualHost& host, VmId vm) {
 
 void ExecutionChecker::OnMigrationEvent(const MigrationEvent& event,
                                         const VirtualHost* destination) {
+  if (event.phase == MigrationPhase::kCut) {
+    witnesses_[event.attempt].assign(event.witnesses.begin(), event.witnesses.end());
+  }
   VmHistory& history = histories_[event.attempt.vm];
   if (event.attempt.epoch < history.epoch || destination == nullptr) return;
   switch (event.phase) {
@@ -48,6 +51,11 @@ void ExecutionChecker::OnMigrationEvent(const MigrationEvent& event,
     default:
       break;
   }
+}
+
+std::vector<HostRef> ExecutionChecker::GetWitnesses(AttemptId attempt) const {
+  const auto entry = witnesses_.find(attempt);
+  return entry == witnesses_.end() ? std::vector<HostRef>() : entry->second;
 }
 
 bool ExecutionChecker::MayBeLost(VmId vm) const {

@@ -23,6 +23,8 @@ class ExecutionChecker {
 
   // Whether the deaths so far can explain the VM's loss.
   bool MayBeLost(VmId vm) const;
+  // Empty if the attempt was never sealed.
+  std::vector<HostRef> GetWitnesses(AttemptId attempt) const;
 
  private:
   struct VmHistory {
@@ -39,6 +41,7 @@ class ExecutionChecker {
 
   Violations& violations_;
   std::map<VmId, VmHistory> histories_;
+  std::map<AttemptId, std::vector<HostRef>> witnesses_;
 };
 
 }  // namespace cutover::simulator

@@ -130,26 +130,34 @@ TEST_P(RestoredAttemptTest, DestinationDoesNotRejectAnAttemptThatItRanAndTheBack
   EXPECT_EQ(WaitForOwner(guest_), kSpareHost);
 }
 
-TEST_P(RestoredAttemptTest, SourceNeedsADecisionIfItsLiveDestinationHasForgottenTheAttempt) {
-  MemoryDatabase::Backup backup;
-  OnNextPhase(MigrationPhase::kCut, [&](const MigrationEvent&) {
-    backup = GetWorld().GetDirectory().GetDatabase().CreateBackup();
-    CutOffFromDirectory(kSource);
-    PartitionOneWay(kDestination, kSource);
-    DropMessages(wire::AttemptMessage::ABORT);
-  });
-  StartMigration(guest_, kDestination);
-  RunUntilPhase(MigrationPhase::kGateOpened);
-  RunFor(2s);
-  DestroyVm(kDestination, guest_);
-  RunFor(2s);
-  ASSERT_GT(GetCount(kDestination, Counter::kTombstonesForgotten), 0);
-  RestartDirectoryFrom(backup);
-  GetFabric().RemoveAllFaults();
-  Deliver();
-  RunFor(30s);
-  EXPECT_EQ(FindOwner(guest_), nullptr);
+class ForgottenDestinationTest : public ForgottenStateTest {
+ protected:
+  void RestoreAfterDestinationHasForgottenItsRun() {
+    const MemoryDatabase::Backup backup = CommitWithoutSource();
+    RunFor(2s);
+    DestroyVm(kDestination, guest_);
+    RunFor(2s);
+    ASSERT_GT(GetCount(kDestination, Counter::kTombstonesForgotten), 0);
+    RestartDirectoryFrom(backup);
+    GetFabric().RemoveAllFaults();
+    Deliver();
+    RunFor(30s);
+    EXPECT_EQ(FindOwner(guest_), nullptr);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Kept, ForgottenDestinationTest, testing::Values(Mutation::kNone));
+
+TEST_P(ForgottenDestinationTest, SourceWithoutWitnessesNeedsADecision) {
+  RemoveWitnessCandidates();
+  RestoreAfterDestinationHasForgottenItsRun();
   EXPECT_TRUE(GetWorld().ReadVm(guest_)->NeedsDecision());
+}
+
+TEST_P(ForgottenDestinationTest, SourceFreesItsCopyOnTheWordOfAWitness) {
+  RestoreAfterDestinationHasForgottenItsRun();
+  EXPECT_TRUE(GetHost(kSource).GetCore().IsEmpty());
+  EXPECT_TRUE(GetWorld().ReadVm(guest_)->IsLost());
 }
 
 TEST_P(RestoredAttemptTest, DestinationRemembersARejectionThatOnlyItHasRecorded) {

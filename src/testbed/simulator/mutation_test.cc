@@ -83,7 +83,9 @@ TEST_P(ReclaimTest, KeepsTheOnlyCopyWhenALateResumedArrives) {
 
 using ErasedCommitTest = MutationTest;
 INSTANTIATE_TEST_SUITE_P(KeptAndBroken, ErasedCommitTest,
-                         testing::Values(Mutation::kNone, Mutation::kDecideWithOneClaim));
+                         testing::Values(Mutation::kNone, Mutation::kDecideWithOneClaim,
+                                         Mutation::kActWithoutVotes,
+                                         Mutation::kTakeOverWithoutVotes));
 
 TEST_P(ErasedCommitTest, SourceDoesNotResumeAVmThatItsDeadDestinationHasChanged) {
   const MemoryDatabase::Backup backup = CommitWithoutSource();

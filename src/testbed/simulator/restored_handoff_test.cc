@@ -154,6 +154,7 @@ TEST_F(RestoredHandoffTest, GatedCopyStopsOnceTheSourceHasClaimedAnAbort) {
 }
 
 TEST_F(RestoredHandoffTest, SourceGivesUpItsClaimWhenItLearnsOfAnErasedSettle) {
+  RemoveWitnessCandidates();
   const MemoryDatabase::Backup backup = CommitWithoutSource();
   ASSERT_THAT(Migrate(guest_, kSpareHost), IsCompleted());
   RunFor(2s);
@@ -172,6 +173,7 @@ TEST_F(RestoredHandoffTest, SourceGivesUpItsClaimWhenItLearnsOfAnErasedSettle) {
 }
 
 TEST_F(RestoredHandoffTest, PeerThatHasReadAnAbortReachesTheDestinationOnceThatIsUndone) {
+  RemoveWitnessCandidates();
   OnNextPhase(MigrationPhase::kCut, [this](const MigrationEvent&) {
     backup_ = GetDirectory().GetDatabase().CreateBackup();
     CutOffFromDirectory(kDestination);
@@ -185,7 +187,10 @@ TEST_F(RestoredHandoffTest, PeerThatHasReadAnAbortReachesTheDestinationOnceThatI
   RunUntilPhase(MigrationPhase::kCut);
   const Future<v1::GuestReply> notification = StartCall(peer_, calls::Notify(peer_port_));
   RunFor(3s);
-  ASSERT_EQ(GetWorld().ReadVm(guest_)->record.state(), records::VmRecord::ABORTED);
+  const records::VmRecord record = GetWorld().ReadVm(guest_)->record;
+  ASSERT_TRUE(record.is_abort_decided());
+  // Hosts before version 0.6.0 route by this epoch, and would then ignore the destination's.
+  EXPECT_EQ(record.epoch(), 1);
 
   // The source claims its copy first, so the destination's claim commits.
   RestartDirectoryFrom(backup_);
@@ -204,14 +209,17 @@ TEST_F(RestoredHandoffTest, PeerThatHasReadAnAbortReachesTheDestinationOnceThatI
 }
 
 TEST_F(RestoredHandoffTest, RejectDoesNotResumeAVmThatWasDestroyedInPlaceOfADecision) {
+  RemoveWitnessCandidates();
   OnNextPhase(MigrationPhase::kPaused, [this](const MigrationEvent&) {
+    backup_ = GetDirectory().GetDatabase().CreateBackup();
     CutOffFromDirectory(kSource);
     PartitionOneWay(kSource, kDestination);
     PartitionOneWay(kDestination, kSource);
-    GetDirectory().EndStreams();
   });
   StartMigration(guest_, kDestination);
   RunFor(20s);
+  // This erases the destination's record of its rejection.
+  RestartDirectoryFrom(backup_);
   GetFabric().RemoveAllFaults();
   PartitionOneWay(kSource, kDestination);
   ASSERT_TRUE(GetWorld().RunUntil([&] { return GetWorld().ReadVm(guest_)->NeedsDecision(); }, 20s));

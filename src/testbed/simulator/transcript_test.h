@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <iostream>
 
+#include "directory/store_vm_directory.h"
 #include "simulator/packet_text.h"
 #include "simulator/testbed.h"
 
@@ -173,6 +174,13 @@ class TranscriptTest : public testing::Test, protected Testbed {
   uint64_t CutOffFromDirectory(uint32_t host) {
     return GetFabric().AddFault(
         {&GetWorld().GetMachine(host), &GetWorld().GetDirectory().GetMachine()});
+  }
+
+  // The next attempt from kSource has no witness, as in a fleet of two hosts.
+  void RemoveWitnessCandidates() {
+    OnNextPhase(MigrationPhase::kPaused, [this](const MigrationEvent&) {
+      dynamic_cast<StoreVmDirectory&>(GetHost(kSource).GetVmDirectory()).SetWitnessCandidates({});
+    });
   }
 
   void KillAtPhase(MigrationPhase phase, uint32_t host) {

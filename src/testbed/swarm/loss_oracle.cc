@@ -31,7 +31,13 @@ void LossOracle::Watch(const std::string& key, const std::function<void()>& on_c
 
 void LossOracle::AddVm(VmId vm) {
   vms_.insert(vm);
-  Watch(GetVmKey(vm), [this, vm] { CheckVm(vm); });
+  Watch(GetVmKey(vm), [this, vm] {
+    const records::VmRecord record = world_.ReadVm(vm).value_or(VmView()).record;
+    if (record.state() == records::VmRecord::COMMITTED || record.is_abort_decided()) {
+      decided_attempts_.insert({vm, record.attempt_epoch()});
+    }
+    CheckVm(vm);
+  });
 }
 
 Generation LossOracle::ReadGeneration() const {

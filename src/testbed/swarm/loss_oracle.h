@@ -23,6 +23,9 @@ class LossOracle {
   // Adds a violation unless the VM may be gone. `witness` has said that it is.
   void CheckLoss(VmId vm, std::string_view witness);
 
+  // Whether the directory has ever shown that one side won the attempt and needs votes.
+  bool WasDecided(AttemptId attempt) const { return decided_attempts_.contains(attempt); }
+
   Generation ReadGeneration() const;
   // False while the directory has a generation from before the latest restore. No host may believe
   // what it then shows.
@@ -48,6 +51,7 @@ class LossOracle {
   simulator::World& world_;
   std::set<VmId> vms_;
   std::set<VmId> gone_vms_;
+  std::set<AttemptId> decided_attempts_;
   std::multiset<VmId> destroy_requests_;
   // With 0, which stands for a missing key.
   std::set<GenerationId> generations_{0};

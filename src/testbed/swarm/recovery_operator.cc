@@ -97,9 +97,22 @@ bool RecoveryOperator::HasForgottenAttempts(const VmView& view) const {
          testbed_.GetExecutionChecker().MayBeLost(VmId{view.record.spec().id()});
 }
 
+// Neither side has won, and most of the witnesses still run.
+bool RecoveryOperator::MustTakeOver(AttemptId attempt) const {
+  const std::vector<HostRef> witnesses = testbed_.GetExecutionChecker().GetWitnesses(attempt);
+  const size_t live_count = std::ranges::count_if(witnesses, [this](const HostRef& witness) {
+    const VirtualHost& host = world_.FindHost(witness.name);
+    return !host.IsDead() && host.GetRef().IsSameIncarnation(witness);
+  });
+  return 2 * live_count > witnesses.size() && !losses_.WasDecided(attempt);
+}
+
 void RecoveryOperator::DestroyIfUndecidable(VmId vm) {
   const VmView view = world_.ReadVm(vm).value_or(VmView());
   if (!losses_.HasCurrentGeneration() || !view.NeedsDecision()) return;
+  if (MustTakeOver({vm, view.record.attempt_epoch()})) {
+    return testbed_.GetViolations().Add("P4: vm {} stays suspended, although it has witnesses", vm);
+  }
   // Two live hosts must finish by themselves, unless the destination may have forgotten the
   // attempt.
   if (!view.is_owner_fenced && !view.is_destination_fenced && !HasForgottenAttempts(view)) return;

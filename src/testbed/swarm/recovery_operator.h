@@ -29,6 +29,7 @@ class RecoveryOperator {
   void ScheduleRepair();
   void FenceDeadHosts();
   bool HasForgottenAttempts(const VmView& view) const;
+  bool MustTakeOver(AttemptId attempt) const;
   void DestroyIfUndecidable(VmId vm);
   void ScheduleQuery();
   void LookUpVm(simulator::VirtualHost& host, VmId vm);

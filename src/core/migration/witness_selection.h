@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "migration/attempt.h"
+
+// How a source chooses the witnesses of an attempt. An interrupted handoff waits for them, so each
+// must have answered since `start_time`, when the attempt began. The cut never waits for one.
+namespace cutover {
+
+// Pings each candidate that has not been heard from lately.
+void ProbeWitnessCandidates(const Attempt& attempt, TimePoint start_time);
+
+// At most kMaxWitnessCount, and none if the destination is of version 0.5.0 or earlier.
+std::vector<HostRef> SelectWitnesses(const Attempt& attempt, TimePoint start_time);
+
+}  // namespace cutover

@@ -1,0 +1,73 @@
+"""What witnesses decide when a host restarts, when a side has won, and in a fleet with 0.5.0."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from known_issues import assert_promise, expect_violation
+from partition_harness import Handoff, run_in_namespace
+from restore_harness import ACKNOWLEDGED_HEX, poll_until, repeat_until_success
+from test_takeovers import assert_takeover, interrupt_handoff
+from test_upgrade import RELEASED_BIN_VARIABLES
+
+RELEASED_BIN_DIRECTORY = os.environ.get(RELEASED_BIN_VARIABLES["0.5.0"])
+
+
+@run_in_namespace
+def test_source_resumes_if_its_destination_restarts_while_no_other_host_reaches_etcd(fleet):
+    handoff, _ = interrupt_handoff(fleet)
+    fleet.kill("destination")
+    heals = [fleet.cut_off_from_etcd(host) for host in ("source", "other")]
+    handoff.heal_etcd_link()
+    handoff.heal_host_links()
+    fleet.start_hosts("destination")
+    assert fleet.read_metric("destination", "directory_recovering")
+    for heal in heals:
+        heal()
+    assert_takeover(fleet, handoff, "source")
+
+
+@run_in_namespace
+def test_destination_does_not_run_a_vm_that_its_dead_source_has_changed(fleet):
+    handoff = Handoff(fleet, mebibyte_count=2)
+    handoff.start_precopy("destination")
+    backup = fleet.save_backup()
+    handoff.wait_for_partition()
+    fleet.wait_for_vm("web", "running on source")
+    handoff.write_from_peer(ACKNOWLEDGED_HEX)
+    fleet.kill("source")
+    fleet.restore_etcd(backup)
+    handoff.heal_etcd_link()
+    handoff.heal_host_links()
+    repeat_until_success(fleet, "host", "fence", "source")
+    wait_until(lambda: fleet.describe_vm("web").startswith("lost"), "web is lost")
+    assert not fleet.list_running_hosts("destination")
+
+
+@expect_violation("A VM is lost if one side of its handoff and its witness die while etcd is down.")
+@run_in_namespace
+def test_source_resumes_although_its_only_witness_has_died(fleet):
+    handoff, _ = interrupt_handoff(fleet)
+    fleet.kill("destination")
+    fleet.kill("other")
+    fleet.stop_etcd()
+    handoff.heal_etcd_link()
+    fleet.start_etcd()
+    for host in ("destination", "other"):
+        repeat_until_success(fleet, "host", "fence", host)
+    assert_promise(poll_until(lambda: fleet.list_running_hosts("source"), 15),
+                   "web does not resume on its source")
+
+
+@pytest.mark.skipif(not RELEASED_BIN_DIRECTORY, reason="needs the programs of version 0.5.0")
+@pytest.mark.parametrize("released_host", ["other", "source"])
+@run_in_namespace
+def test_destination_waits_for_no_vote_in_a_fleet_with_a_released_host(fleet, released_host):
+    fleet.programs[released_host] = Path(RELEASED_BIN_DIRECTORY, "cutoverd")
+    handoff = Handoff(fleet)
+    handoff.start_precopy("source")
+    handoff.wait_for_partition()
+    wait_until(lambda: fleet.list_running_hosts("destination"), "web runs on destination")
+    handoff.write_from_peer(ACKNOWLEDGED_HEX)
