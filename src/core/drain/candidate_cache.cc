@@ -33,6 +33,7 @@ void CandidateCache::Refresh(const std::set<std::string>& named_hosts,
     if (snapshot.ok()) {
       Store(*snapshot, source_level);
       read_time_ = start_time;
+      has_whole_fleet_ = page_start_.empty() && next_page_start_.empty();
     }
     request_ = nullptr;
     callback(snapshot.status());
@@ -70,8 +71,7 @@ bool CandidateCache::AdvancePage() {
 }
 
 std::string CandidateCache::QualifyReason(const std::string& no_fit_reason) const {
-  if (no_fit_reason.empty() || (page_start_.empty() && next_page_start_.empty()))
-    return no_fit_reason;
+  if (no_fit_reason.empty() || has_whole_fleet_) return no_fit_reason;
   return (candidates_.empty() ? "no uncordoned host was found that can take it"
                               : no_fit_reason + ", among the hosts that were read last") +
          "; 'cutover drain --dry-run' gives the causes for the whole fleet";

@@ -55,6 +55,8 @@ class CandidateCache {
   std::string page_start_;
   // Empty if the current page is the last.
   std::string next_page_start_;
+  // True if the candidates are from a page that was the first and the last.
+  bool has_whole_fleet_ = true;
   RequestHandle request_;
 };
 
