@@ -28,16 +28,20 @@ namespace {
 constexpr Duration kFirstPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 200ms;
 
-// Sleeps for `interval` and lengthens it, then reads the drain's status. With `includes_vms`, the
-// caller must report the drain's losses, since the next `drain` no longer does.
-absl::StatusOr<v1::DrainStatus> PollDrain(ClusterClient& client, uint64_t id, Duration& interval,
-                                          bool includes_vms = false) {
-  std::this_thread::sleep_for(interval);
-  interval = std::min(interval * 5 / 4, kMaxPollInterval);
+v1::GetDrainsRequest CreatePollRequest(uint64_t id) {
   v1::GetDrainsRequest request;
   request.set_id(id);
-  request.set_include_vms(includes_vms);
+  request.set_include_vms(true);
   request.set_defer_loss_check(true);
+  return request;
+}
+
+// Sleeps for `interval` and lengthens it, then reads the drain's status.
+absl::StatusOr<v1::DrainStatus> PollDrain(ClusterClient& client, uint64_t id, Duration& interval) {
+  std::this_thread::sleep_for(interval);
+  interval = std::min(interval * 5 / 4, kMaxPollInterval);
+  v1::GetDrainsRequest request = CreatePollRequest(id);
+  request.set_keep_losses_unread(true);
   const auto list = client.CallAnyHost<v1::DrainList>(request);
   if (IsOverload(list.status())) return absl::UnavailableError(list.status().message());
   // The drain is recorded, and goes on.
@@ -52,7 +56,7 @@ absl::StatusOr<v1::DrainStatus> WaitForDrain(ClusterClient& client, uint64_t id,
   Duration interval = kFirstPollInterval;
   std::optional<int64_t> start_unix_ms;
   while (true) {
-    absl::StatusOr<v1::DrainStatus> status = PollDrain(client, id, interval, /*includes_vms=*/true);
+    absl::StatusOr<v1::DrainStatus> status = PollDrain(client, id, interval);
     if (start_unix_ms && (status.ok() ? status->start_unix_ms() != *start_unix_ms
                                       : absl::IsNotFound(status.status()))) {
       return absl::AbortedError(fmt::format(
@@ -228,6 +232,9 @@ absl::StatusOr<int> RunDrainToEnd(ClusterClient& client, const v1::StartDrainReq
   } else {
     PrintStatus(*status);
   }
+  // This marks the losses as read. If it fails, the next `drain` reports them again.
+  if (!status->lost_vms().empty() && std::cout.flush())
+    client.CallAnyHost<v1::DrainList>(CreatePollRequest(status->id())).IgnoreError();
   return DecideExitStatus(client, *initial_hosts, *status, loss_check);
 }
 

@@ -14,9 +14,10 @@ void AddMethod(RpcServer& server, DrainClient& client,
       });
 }
 
-// `drain` and the Python client's watch_drain poll with all three fields.
+// See GetDrainsRequest.keep_losses_unread. Clients before version 0.6.0 poll like this.
 bool IsFromWaitingOperator(const v1::GetDrainsRequest& request, const CallInfo& call) {
   return request.id() != 0 && request.include_vms() && request.defer_loss_check() &&
+         !request.keep_losses_unread() &&
          (!call.client.has_value() || call.client->role == Role::kOperator);
 }
 

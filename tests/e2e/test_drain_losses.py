@@ -15,6 +15,9 @@ def test_only_a_waiting_operator_ends_the_report_of_a_loss(api, cluster, tmp_pat
     with api.Client(tmp_path / "reader") as reader:
         *_, drain = reader.watch_drain(1)
         assert [vm.name for vm in drain.lost_vms] == ["web"]
+    # A client that dies before it has handled the result.
+    with api.Client(cluster.directory) as operator:
+        assert next(operator.watch_drain(1)).lost_vms
     cluster.run("drain", "list")
     assert get_drain(cluster)["lost_vms"]
     assert cluster.run_json("drain", "r0h0", "--detach") == {"id": 1, "was_joined": True}

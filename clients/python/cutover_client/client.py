@@ -255,11 +255,7 @@ class Client:
         return int(self._send_command("DrainService/StartDrain", request, reply_type).id)
 
     def get_drain(self, drain_id: int, defer_loss_check: bool = False) -> Drain:
-        request = drain_pb2.GetDrainsRequest(
-            id=check_drain_id(drain_id), include_vms=True, defer_loss_check=defer_loss_check
-        )
-        reply = self._connection.call_method("DrainService/GetDrains", request, drain_pb2.DrainList)
-        return conversions.decode_drain(reply.drains[0])
+        return self._read_drain(drain_id, defer_loss_check, keep_losses_unread=True)
 
     def list_drains(self) -> list[Drain]:
         """Returns the active and the recent drains, without their VMs."""
@@ -292,6 +288,10 @@ class Client:
             if drain != previous:
                 yield drain
             if drain.has_ended:
+                if drain.lost_vms:
+                    # If this fails, the next start_drain joins the drain and reports them again.
+                    with contextlib.suppress(CutoverError):
+                        self._read_drain(drain_id, defer_loss_check=True, keep_losses_unread=False)
                 return
             previous = drain
             time.sleep(POLL_INTERVAL_SECONDS)
@@ -308,6 +308,16 @@ class Client:
 
     def update_drain(self, drain_id: int, settings: DrainSettings) -> None:
         self._update_drain(drain_id, "ACTION_UNSPECIFIED", settings)
+
+    def _read_drain(self, drain_id: int, defer_loss_check: bool, keep_losses_unread: bool) -> Drain:
+        request = drain_pb2.GetDrainsRequest(
+            id=check_drain_id(drain_id),
+            include_vms=True,
+            defer_loss_check=defer_loss_check,
+            keep_losses_unread=keep_losses_unread,
+        )
+        reply = self._connection.call_method("DrainService/GetDrains", request, drain_pb2.DrainList)
+        return conversions.decode_drain(reply.drains[0])
 
     def _list_host_records(self, names: Sequence[str] = (), requires_all: bool = False) -> Any:
         request = api_pb2.ListHostsRequest(required_hosts=names, requires_all_hosts=requires_all)
