@@ -7,15 +7,16 @@
   - A call was charged 8 KiB, and takes 16.
   - Any number of small calls other than guest calls counted as essential, and so took the host to its last 8 MiB.
   - A refused call stays in memory until its status is sent, which a client that does not read prevents.
-- **Fix.** `InputThrottle` lets gRPC read one window from all API connections together: 1/4,096 of the available memory, and at least 4 KiB. Further reads fail with `EAGAIN` until the server has seen every call.
-  Setting `SO_RCVLOWAT` then makes epoll report the socket again. A call is charged 16 KiB, and 256 other calls are essential. A short host resets a connection whose send buffer cannot take a refusal.
+- **Fix.** `InputThrottle` lets gRPC read one window from all API connections together: 1/16,384 of the available memory, and at least 4 KiB. Further reads fail with `EAGAIN` until the server has seen every call.
+  Setting `SO_RCVLOWAT` then makes epoll report the socket again. A call is charged 16 KiB, and 384 small calls of each kind are essential; with only the 192 of the guaranteed 3 MiB, a full host refused some of 300 clients. A short host resets a connection whose send buffer cannot take a refusal.
 
   | option | result |
   | --- | --- |
   | `MAX_CONCURRENT_STREAMS` | It bounds one connection, and a call would queue behind waiting ones instead of being refused. Not built |
   | Reset a connection whose input might not fit | A large request looks the same, and would never complete. Not built |
   | A window of 16 KiB | The host still died. Another thread may be parsing while the server finds no call, so three windows were in progress |
-- **Cost.** Each read of an API connection takes an `fstat` and three locks more, and each full window a pass through the server's queue: every 14 KiB on a full host, and every 2.5 MiB with 10 GiB free.
-  In one run on a loaded machine, a full host received requests of 1 MiB at 110 MiB/s instead of 152.
+  | 1/4,096 of the available memory | Crafted headers ended a full host in one run of about ten |
+- **Cost.** Each read of an API connection takes an `fstat` and three locks more, and each full window a pass through the server's queue: every 4 KiB on a full host, and every 640 KiB with 10 GiB free.
+  In one run on a loaded machine, with a window of 6 KiB, a host received requests of 1 MiB at 118 MiB/s instead of 193.
 - **Not covered.** gRPC parses a TLS record at once. One with 1,085 crafted headers took 17 MiB, which a full host survives, and a host that had 16 MiB left did not.
 - **Test.** `test_call_bursts.py`, `InputThrottleTest` and `ManySmallCommandsAreNotEssential`.

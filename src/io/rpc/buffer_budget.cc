@@ -15,9 +15,11 @@ namespace {
 constexpr uint64_t kGuaranteedBytes = 3 * kMiB;
 constexpr uint64_t kMaxSmallCallBytes = 64 * kKiB;
 constexpr uint64_t kMaxSmallClientBytes = 256 * kKiB;
-// Two for each connection of a short host. More must leave room for the calls that gRPC has yet to
-// show to the server.
-constexpr size_t kMaxEssentialOtherCallCount = 256;
+// Of each kind: more than a full host has connections. More must leave room for the calls that gRPC
+// has yet to show to the server.
+constexpr size_t kMaxEssentialCallCount = 384;
+// A call with one short request.
+constexpr uint64_t kMaxEssentialGuestCallBytes = 20 * kKiB;
 
 absl::Status CheckLimit(std::string_view holder, uint64_t size_bytes, uint64_t max_bytes) {
   if (size_bytes <= max_bytes) return absl::OkStatus();
@@ -32,12 +34,12 @@ BufferBudget::Share::Share(std::shared_ptr<BufferBudget> budget, const CallInfo&
     : budget_(std::move(budget)),
       guest_name_(info.IsFromGuest() ? info.client->name : ""),
       is_guest_call_(info.IsFromGuest() || info.access == Access::kActAsGuest) {
-  if (!is_guest_call_) ++budget_->other_call_count_;
+  ++GetKindCallCount();
 }
 
 BufferBudget::Share::~Share() {
   Release(size_bytes_);
-  if (!is_guest_call_) --budget_->other_call_count_;
+  --GetKindCallCount();
 }
 
 // `client_bytes` includes the new charge.
@@ -51,9 +53,12 @@ absl::Status BufferBudget::Share::CheckCharge(uint64_t size_bytes, uint64_t clie
   }
   MemoryUse use = MemoryUse::kBuffer;
   if (size_bytes_ + size_bytes <= kMaxSmallCallBytes) {
-    const bool is_essential = is_guest_call_
-                                  ? client_bytes <= kMaxSmallClientBytes
-                                  : budget_->other_call_count_ <= kMaxEssentialOtherCallCount;
+    // An operator's guest clients share one name, so their calls count singly too.
+    const bool is_counted =
+        !is_guest_call_ ||
+        (guest_name_.empty() && size_bytes_ + size_bytes <= kMaxEssentialGuestCallBytes);
+    const bool is_essential = (is_counted && GetKindCallCount() <= kMaxEssentialCallCount) ||
+                              (is_guest_call_ && client_bytes <= kMaxSmallClientBytes);
     use = is_essential ? MemoryUse::kEssential : MemoryUse::kState;
   }
   return budget_->account_.Charge(size_bytes, use);

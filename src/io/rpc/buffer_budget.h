@@ -37,6 +37,9 @@ class BufferBudget {
     void Release(uint64_t size_bytes);
 
    private:
+    std::atomic<size_t>& GetKindCallCount() const {
+      return is_guest_call_ ? budget_->guest_call_count_ : budget_->other_call_count_;
+    }
     absl::Status CheckCharge(uint64_t size_bytes, uint64_t client_bytes) const;
 
     const std::shared_ptr<BufferBudget> budget_;
@@ -54,6 +57,7 @@ class BufferBudget {
   std::mutex mutex_;
   uint64_t guest_call_bytes_ = 0;
   uint64_t other_call_bytes_ = 0;
+  std::atomic<size_t> guest_call_count_ = 0;
   std::atomic<size_t> other_call_count_ = 0;
   // Sums to `guest_call_bytes_`. Operators who act as guests share the empty name.
   std::map<std::string, uint64_t> bytes_by_guest_;

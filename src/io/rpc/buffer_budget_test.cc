@@ -48,12 +48,14 @@ TEST(BufferBudgetTest, OneGuestCannotStarveOthersOnAFullHost) {
 TEST(BufferBudgetTest, ManySmallCommandsAreNotEssential) {
   FullAccount account;
   const auto budget = std::make_shared<BufferBudget>(account);
-  std::list<BufferBudget::Share> calls;
-  while (calls.size() < 1000 && calls.emplace_back(budget, CallInfo()).Charge(16 * kKiB).ok()) {
+  for (const CallInfo& info : {CallInfo(), CallInfo{.access = Access::kActAsGuest}}) {
+    std::list<BufferBudget::Share> calls;
+    while (calls.size() < 1000 && calls.emplace_back(budget, info).Charge(16 * kKiB).ok()) {
+    }
+    EXPECT_EQ(calls.size(), 385);
+    calls.pop_front();
+    EXPECT_EQ(calls.back().Charge(16 * kKiB), absl::OkStatus());
   }
-  EXPECT_EQ(calls.size(), 257);
-  calls.pop_front();
-  EXPECT_EQ(calls.back().Charge(16 * kKiB), absl::OkStatus());
 }
 
 TEST(ParsedSizeTest, CoversLongDataAndManyShortFields) {

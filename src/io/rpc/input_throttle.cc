@@ -9,8 +9,9 @@
 namespace cutover {
 namespace {
 
-// gRPC keeps 11 KiB for a header of as little as 15 bytes, and four windows must fit.
-constexpr uint64_t kAvailableBytesPerWindowByte = 4096;
+// gRPC keeps 11 KiB for a header of as little as 15 bytes, and four windows must fit
+// beside the calls that were admitted since the last measurement.
+constexpr uint64_t kAvailableBytesPerWindowByte = 16384;
 // The first of them may fill the window, and each of the others then costs three system calls.
 constexpr int kMaxResumedSocketCount = 8;
 
