@@ -25,8 +25,8 @@ import time
 import traceback
 from pathlib import Path
 
-from harness import (BIN_DIRECTORY, CUTOVERD, TIMEOUT_SECONDS, Cluster, fetch_text, fill_memory,
-                     run_program, wait_until)
+from harness import (BIN_DIRECTORY, CUTOVERD, Cluster, fetch_text, fill_memory, run_program,
+                     wait_until)
 from known_issues import PromiseViolation
 from packet_relay import HandoffRelay, add_drop_rules, delete_drop_rules
 
@@ -429,7 +429,13 @@ class Handoff:
 
     def wait_for_partition(self):
         """Wait until the partitioned host has timed out, and cut it off from "other" too."""
-        assert self.relay.has_seen_ready.wait(TIMEOUT_SECONDS), "the destination sent no READY"
+        def has_seen_ready():
+            # On an overloaded machine, the page connection can time out and end the pre-copy.
+            if self.migrate.poll() is not None and not self.relay.has_seen_final:
+                self.migrate = self.fleet.spawn("migrate", "web", "--to", "destination")
+            return self.relay.has_seen_ready.is_set()
+
+        wait_until(has_seen_ready, "the destination sends READY")
         self.heal_peer_link = self.fleet.cut_channel_link(self.partitioned_host, "other")
         wait_until(lambda: self.fleet.read_metric(self.partitioned_host, "handoff_timeouts_total"),
                    f"{self.partitioned_host} has timed out")
