@@ -29,12 +29,30 @@ Operations that find a full send log are charged in the same way, so a backlog o
 | 100 ms and 5% loss | 482; 1,004, with ring requests of 206 s |
 
 Three causes of a lasting backlog are known: a link without spare capacity, [a limit that overshot](bug-shallow-queue-standing-backlog.md), and a stream that needs more than its log of 1 MiB per round trip or repair.
-Which of them gave 26 s on 200 hosts, or 7.8 s in `fabric-native` on a machine with stolen CPU time, is **not known**. Neither run was repeated.
+Which of them gave 26 s on 200 hosts is **not known**. That run was not repeated on real machines. In the simulator, which has no contention for cores, `fleet-wide-full` has a longest
+operation of 4 ms in 23 million, and `fleet-wide-400` of 6 ms.
+
+## Native guests on a machine short of CPU time
+
+The native workload allows itself about 200 unfinished calls to each peer, which bounds its heap. Its busiest stream needs some 6,000 a second, so it falls behind once an operation
+takes about 30 ms. The calls then wait in the guest, before any host has seen them, and are charged as above.
+
+`fabric-native` under `tools/fabric.py`, with one source of 40 guests of 8 MiB on one core, a load average above 100, and two busy loops on each host's core for 10 s:
+
+| the workload's least limit for each peer | longest operation | longest sampled delivery |
+| --- | --- | --- |
+| 128, as built, in two runs | 2.7 and 14.5 s, on the same stream | 130 and 304 ms |
+| 2,048, in one run | 146 ms | 112 ms |
+
+That the run with 7.8 s had this cause is an inference. The limit was not raised, since a backend with 1,600 peers would need 200 MB for it.
 
 ## A stream's log
 
 With jitter of 80 ms each way, a stream of 11 MB/s stays over 200 ms behind in each of 19 seeds, and in none with a log of 4 MiB. The log was not enlarged: it also bounds
 what a receiver holds behind a gap, in earlier versions too, and each stream's memory. `BusyStreamFallsBehindUnderHeavyJitter` is expected to fail.
+
+No protocol with that log avoids it. Operations apply in order, so each waits for the slowest packet before it, about 80 ms, and then for the fastest acknowledgment after it.
+A sender must keep all that is unacknowledged. In 80 ms the stream issues 0.8 MB of payload and 4,400 records of at least 40 bytes, which is nearly the whole log before any acknowledgment has travelled.
 
 ## A fall in capacity, and a long pause
 

@@ -121,6 +121,7 @@ void OutgoingMigration::OnTick() {
   if (phase_ == Phase::kWaiting) return;
 
   absl::Status status = reservation_.CheckDestination();
+  if (status.ok()) status = state_sender_.CheckProgress();
   if (status.ok() && preparation_) status = preparation_->CheckRequiredPeers();
   if (!status.ok()) {
     Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(status.message()));

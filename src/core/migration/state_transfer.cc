@@ -1,5 +1,7 @@
 #include "migration/state_transfer.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -13,6 +15,9 @@ constexpr uint32_t kWindowChunks = 24;
 constexpr uint32_t kChunksPerAcknowledgment = 12;
 // A running guest's state repeats more chunks than this only on evidence of a loss.
 constexpr uint32_t kMaxBlindRepeatChunks = 1;
+// The count keeps a state that only waits for its turn on the link from timing out.
+constexpr Duration kProgressTimeout = 10s;
+constexpr uint32_t kMinRepeatsBeforeTimeout = 16;
 constexpr uint32_t kMaxStateBytes = 1 << 30;
 // A buffer up to this size is kept for the next state.
 constexpr size_t kMaxRetainedBytes = 1 << 20;
@@ -37,13 +42,13 @@ void StateSender::OnRepeatTimer() {
     return repeat_timer_.StartAfter(attempt_.GetRepeatInterval());
   }
   sent_count_ = acknowledged_count_;
-  repeat_count_ = std::min(repeat_count_ + 1, 3U);
+  ++repeat_count_;
   SendChunks();
 }
 
 size_t StateSender::Start(const wire::VmState& state, bool is_guest_paused) {
   CUTOVER_CHECK(!IsBusy());
-  start_time_ = attempt_.GetContext().timers.Now();
+  last_progress_time_ = start_time_ = attempt_.GetContext().timers.Now();
   state.SerializeToString(&encoded_);
   encoded_bytes_ = encoded_.size();
   ++sequence_;
@@ -64,6 +69,7 @@ bool StateSender::OnAcknowledgment(const wire::AttemptMessage& message) {
   acknowledged_count_ = message.chunk_index();
   sent_count_ = std::max(sent_count_, acknowledged_count_);
   repeat_count_ = 0;
+  last_progress_time_ = attempt_.GetContext().timers.Now();
   if (IsBusy()) {
     SendChunks();
   } else {
@@ -73,6 +79,17 @@ bool StateSender::OnAcknowledgment(const wire::AttemptMessage& message) {
     if (encoded_.capacity() > kMaxRetainedBytes) std::string().swap(encoded_);
   }
   return true;
+}
+
+absl::Status StateSender::CheckProgress() const {
+  if (repeat_count_ < kMinRepeatsBeforeTimeout ||
+      attempt_.GetContext().timers.Now() - last_progress_time_ < kProgressTimeout) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(
+      fmt::format("{} answers, but has acknowledged none of the VM's state for {} s: the path may "
+                  "drop large UDP packets",
+                  attempt_.GetDestination().name, kProgressTimeout / 1s));
 }
 
 uint64_t StateSender::GetMaxBytesWithin(Duration duration) const {
@@ -109,7 +126,8 @@ void StateSender::SendChunks() {
       std::min(sent_count_ - acknowledged_count_, kChunksPerAcknowledgment);
   const Duration queue_time =
       std::min(chunk_time_ * pending_count, attempt_.GetContext().options.handoff_timeout / 4);
-  repeat_timer_.StartAfter((attempt_.GetRepeatInterval() * (1 + repeat_count_)) + queue_time);
+  repeat_timer_.StartAfter((attempt_.GetRepeatInterval() * (1 + std::min(repeat_count_, 3U))) +
+                           queue_time);
 }
 
 std::optional<std::string> StateReceiver::OnChunk(const wire::AttemptMessage& message) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/status.h>
+
 #include <functional>
 #include <optional>
 #include <string>
@@ -23,6 +25,10 @@ class StateSender {
   // The size of a state that would be acknowledged within `duration`, judging by the last one.
   uint64_t GetMaxBytesWithin(Duration duration) const;
 
+  // Fails if chunks have been repeated for long without progress. Keepalives do not show that,
+  // since a path may drop only large packets.
+  absl::Status CheckProgress() const;
+
   // Returns true if the acknowledgment is progress.
   bool OnAcknowledgment(const wire::AttemptMessage& message);
 
@@ -35,6 +41,7 @@ class StateSender {
   size_t encoded_bytes_ = 0;
   TimePoint start_time_;
   TimePoint last_chunk_time_;
+  TimePoint last_progress_time_;
   Duration transfer_time_{};
   // For each chunk of the last state that was larger than the window.
   Duration chunk_time_{};

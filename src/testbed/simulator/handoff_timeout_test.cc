@@ -212,6 +212,18 @@ TEST_F(HandoffTimeoutTest, RepeatsOfALargeStateDoNotFillTheQueueOfASlowDestinati
   EXPECT_LT(max_delay / 1ms, 200);
 }
 
+TEST_F(HandoffTimeoutTest, AttemptWhoseStateNeverArrivesEndsWithItsCause) {
+  DropMessages(wire::AttemptMessage::STATE_CHUNK);
+  const auto migration = StartMigration(guest_, kDestination);
+  RunFor(9s);
+  EXPECT_FALSE(migration->has_value());
+  RunFor(2s);
+  ASSERT_TRUE(migration->has_value());
+  EXPECT_THAT(Await(migration).reason(), testing::HasSubstr("none of the VM's state for 10 s"));
+  Deliver();
+  EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
+}
+
 class BlackoutTest : public TranscriptTest,
                      public testing::WithParamInterface<std::pair<MigrationPhase, Duration>> {};
 
