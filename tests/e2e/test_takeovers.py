@@ -13,9 +13,10 @@ def get_other_side(side):
     return SIDES[1 - SIDES.index(side)]
 
 
-def interrupt_handoff(fleet):
+def interrupt_handoff(fleet, *further_hosts):
     """Leave both sides undecided and cut off from etcd. Return the Handoff and a backup."""
     handoff = Handoff(fleet, mebibyte_count=2)
+    fleet.start_hosts(*further_hosts)
     handoff.write_from_peer(ACKNOWLEDGED_HEX)
     handoff.start_precopy(*SIDES)
     backup = fleet.save_backup()

@@ -179,6 +179,7 @@ void OutgoingMigration::StartCopying(const Message& accept) {
   phase_ = Phase::kCopying;
   reservation_.OnAccepted();
   attempt_.SetLegacyPeer(!accept.writes_claims());
+  IntroduceWitnessCandidates(attempt_);
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),
                    timeline_.start);
   peer_convergence_.emplace(vm_->GetDomain().GetPeerThrottle());

@@ -19,6 +19,17 @@ void ProbeWitnessCandidates(const Attempt& attempt, TimePoint start_time) {
   }
 }
 
+// As a relayed introduction, which names no VM and whose reply nobody awaits.
+void IntroduceWitnessCandidates(const Attempt& attempt) {
+  if (attempt.HasLegacyPeer()) return;
+  for (const HostRef& host : attempt.GetContext().directory.GetWitnessCandidates()) {
+    if (host.id == attempt.GetDestination().id) continue;
+    wire::Control control;
+    *control.mutable_prepare()->mutable_route() = MakeRoute(VmId{}, 0, host);
+    attempt.GetLink().SendControl(control, Urgency::kBatched);
+  }
+}
+
 std::vector<HostRef> SelectWitnesses(const Attempt& attempt, TimePoint start_time) {
   MigrationContext& context = attempt.GetContext();
   std::vector<HostRef> witnesses;

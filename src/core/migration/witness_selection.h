@@ -11,6 +11,9 @@ namespace cutover {
 // Pings each candidate that has not been heard from lately.
 void ProbeWitnessCandidates(const Attempt& attempt, TimePoint start_time);
 
+// Has the destination connect to each candidate, so that no handshake precedes a vote.
+void IntroduceWitnessCandidates(const Attempt& attempt);
+
 // At most kMaxWitnessCount, and none if the destination is of version 0.5.0 or earlier.
 std::vector<HostRef> SelectWitnesses(const Attempt& attempt, TimePoint start_time);
 

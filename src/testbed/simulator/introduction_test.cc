@@ -11,6 +11,11 @@ class IntroductionTest : public TranscriptTest {
   IntroductionTest() {
     const VmId other_peer = CreateVm(kSpareHost);
     Call(other_peer, calls::Bind(guest_, Call(guest_, calls::AllocatePort(other_peer)).port()));
+    // Witnesses have introductions of their own. The hosts first finish their reads of the ring.
+    RunFor(1s);
+    for (const uint32_t host : {kSource, kDestination, kPeerHost}) {
+      dynamic_cast<StoreVmDirectory&>(GetHost(host).GetVmDirectory()).SetWitnessCandidates({});
+    }
   }
 
   // Counts introductions and PREPAREs, and applies `action` to the replies to introductions.

@@ -160,6 +160,12 @@ TEST_F(TakeoverTest, HostThatWasDeadBeforeTheAttemptDelaysNoCommit) {
   EXPECT_EQ(FindOwner(guest_), &GetHost(kDestination));
 }
 
+TEST_F(TakeoverTest, DestinationConnectsToEachWitnessDuringThePrecopy) {
+  StartStalledMigration();
+  EXPECT_THAT(GetHost(kDestination).GetCore().ListPeerHosts(),
+              testing::Contains(testing::Field(&HostRef::name, GetHost(kSpareHost).GetName())));
+}
+
 TEST_F(TakeoverTest, FenceOfAWitnessReplacesItsVoteForTheWinner) {
   OnNextPhase(MigrationPhase::kReady, [this](const MigrationEvent&) {
     for (const uint32_t host : {kSource, kPeerHost, kSpareHost}) GetHost(host).Kill();
