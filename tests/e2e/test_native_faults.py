@@ -18,6 +18,7 @@ from native_harness import (HOSTS, create_native_vm, list_runners, needs_x86_64,
                             wait_for_output, wait_for_progress)
 from packet_relay import HandoffRelay
 from partition_harness import run_in_namespace
+from test_guest_names import pause_node
 
 pytestmark = needs_x86_64
 
@@ -120,6 +121,22 @@ def test_frozen_guest_survives_a_move(cluster, freezer, moved_name):
     freezer.thaw()
     migration.wait(TIMEOUT_SECONDS)
     assert cluster.get_vm("mapper")["state"] == "running", cluster.get_vm("mapper")
+
+
+def test_guest_that_is_thawed_while_etcd_is_silent_starts_no_cut(cluster, freezer):
+    create_native_vm(cluster, "counter", "counter", 10)
+    wait_for_output(cluster, "counter", "line 0")
+    freezer.freeze(*list_runners(cluster, "r0h0"))
+    cluster.run("drain", "r0h0", "--detach")
+    wait_until(lambda: "process to pause" in cluster.run("drain", "status", "--json").stdout,
+               "the attempt waits for the guest")
+    with pause_node(cluster, "etcd0"):
+        time.sleep(FREEZE_SECONDS)
+        freezer.thaw()
+        time.sleep(1)
+        assert cluster.read_metrics("r0h0")['cutover_vms{residency="outgoing"}'] == 1
+    cluster.run("drain", "r0h0")
+    wait_for_more_output(cluster, "counter")
 
 
 def test_granter_moves_without_its_frozen_mapper_and_loses_no_store(cluster, freezer):

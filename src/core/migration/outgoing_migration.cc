@@ -243,7 +243,7 @@ void OutgoingMigration::CheckPrepare() {
 }
 
 void OutgoingMigration::Advance() {
-  if (phase_ != Phase::kCopying && phase_ != Phase::kPaused) return;
+  if (phase_ != Phase::kCopying && (phase_ != Phase::kPaused || intent_ != nullptr)) return;
   const bool skips_batches = IsMutated(context_.mutation, Mutation::kSealWithPagesInFlight) &&
                              precopy_->HasSentAllPages() && !state_sender_.IsBusy();
   if (precopy_->IsInRound() &&
@@ -403,6 +403,8 @@ bool OutgoingMigration::Pause(Step step) {
 // The guest and its peers have written on since the step was chosen.
 void OutgoingMigration::OnLatePause(Step step, uint64_t expected_bytes) {
   OnPaused();
+  // A frozen guest pauses at any later time. Advance continues once the intent is confirmed.
+  if (!ConfirmIntent()) return;
   const RoundResult round = MeasureRound();
   const uint64_t size_bytes = round.guest_bytes + round.peer_bytes;
   const bool fits_final =
