@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kRequiredPeerCheckInterval = 250ms;
 constexpr Duration kRequiredPeerRepeatInterval = 50ms;
 
+bool IsRepeatDue(const PeerBroadcast& broadcast) {
+  return broadcast.IsComplete() && broadcast.GetAge() >= kRequiredPeerCheckInterval;
+}
+
 template <typename Table>
 void InsertRemotes(const Table& table, absl::flat_hash_set<VmId>& peers) {
   for (uint32_t index = 1; index < table.GetSize(); ++index) {
@@ -59,10 +63,15 @@ void PeerPreparation::OnFirstRoundSent() {
 
 void PeerPreparation::SendPrepareIfDue() {
   if (!is_first_round_sent_ || !are_hosts_introduced_) return;
+  SendPrepare();
+  on_prepare_sent_();
+}
+
+void PeerPreparation::SendPrepare() {
+  prepare_.has_retained_peers = false;
   prepare_.broadcast.emplace(attempt_.GetContext(), PeerBroadcast::Kind::kPrepare,
                              domain_.GetEndpoint(), attempt_.GetDestinationRoute(),
                              Urgency::kBatched);
-  on_prepare_sent_();
 }
 
 bool PeerPreparation::IsVeto(const wire::PeerReply& reply) const {
@@ -75,7 +84,7 @@ bool PeerPreparation::IsVeto(const wire::PeerReply& reply) const {
 absl::Status PeerPreparation::CheckRequiredPeers() {
   if (!requires_peers_) return absl::OkStatus();
   std::optional<PeerBroadcast>& marker = marker_.broadcast;
-  if (!marker || (marker->IsComplete() && marker->GetAge() >= kRequiredPeerCheckInterval)) {
+  if (!marker || (!IsPrepareSent() && IsRepeatDue(*marker))) {
     MigrationContext& context = attempt_.GetContext();
     const Endpoint& endpoint = domain_.GetEndpoint();
     marker_.has_retained_peers = false;
@@ -111,6 +120,8 @@ absl::Status PeerPreparation::CheckReplies() {
   const PeerBroadcast& prepare = prepare_.broadcast.value();
   absl::Status status = requires_peers_ ? CheckRequiredReplies(prepare_) : absl::OkStatus();
   is_complete_ = is_complete_ || prepare.IsComplete();
+  // Only PREPARE makes a peer's host check its path to the destination.
+  if (requires_peers_ && IsRepeatDue(prepare)) SendPrepare();
   if (is_complete_ || requires_peers_) return status;
   is_complete_ =
       prepare.GetAge() >= options.prepare_timeout + 2 * attempt_.GetLink().GetRoundTrip() ||

@@ -49,6 +49,7 @@ class PeerPreparation {
   };
 
   void SendPrepareIfDue();
+  void SendPrepare();
   absl::Status CheckRequiredReplies(Query& query) const;
 
   const Attempt& attempt_;
@@ -56,7 +57,7 @@ class PeerPreparation {
   bool requires_peers_;
   std::function<void()> on_prepare_sent_;
   Query prepare_;
-  // Repeats the VM's current route, only to get the replies of required peers.
+  // Repeats the VM's current route until PREPARE, only to get the replies of required peers.
   Query marker_;
   bool are_hosts_introduced_ = false;
   bool is_first_round_sent_ = false;

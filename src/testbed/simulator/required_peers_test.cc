@@ -35,6 +35,15 @@ TEST_F(RequiredPeersTest, ShorterOutageDoesNot) {
   EXPECT_THAT(Await(migration_), IsCompleted());
 }
 
+TEST_F(RequiredPeersTest, PeerVetoesADestinationThatItReachedAtFirst) {
+  GetHost(kPeerHost).GetProcess().Resume();
+  RunFor(1s);
+  PartitionOneWay(kDestination, kPeerHost);
+  RunFor(6s);
+  GetHost(kSource).GetCore().SetMigrationsSuspended(false);
+  EXPECT_THAT(Await(migration_).reason(), testing::HasSubstr("cannot connect"));
+}
+
 // The first round cannot end while its host's migrations are suspended.
 class FirstRoundPeerTest : public TranscriptTest {
  protected:
