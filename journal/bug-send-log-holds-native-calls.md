@@ -4,13 +4,12 @@
 - **Symptom.** A guest wrote to two peers, and one peer's host was paused. With 18 MiB left on the guest's host, the other peer got no write until the pause ended.
 - **Cause.** A native guest's calls share one queue. Its SDK leaves at most 512 KiB unfinished toward a peer, so that no send log fills. But a host with less than 48 MiB left lets a log grow only to 16 KiB,
   and the next call, which the SDK had already accepted, then held the queue.
-- **Fix.** A native guest's logs may take 8 MiB of a short host, until about 16 MiB are left.
+- **Still open.** No call is lost, and the queue moves again when the peer answers or the guest migrates.
 
   | option | result |
   | --- | --- |
+  | Let each native guest's logs take 8 MiB, until about 16 MiB are left | Built and undone. An independent, model-run test filled a host that way with ten guests and one paused peer host. Too little was left to export the logs, so the host could not be drained, which is worse |
   | Fail the call | Later calls to that peer would overtake it. Not built |
   | Set the call aside | That takes the same memory as the log. Not built |
   | Have the SDK return `CUTOVER_WOULD_BLOCK` sooner | Existing images cannot, and a program that relies on 512 KiB would fail where it now waits. Not built |
-- **Cost.** Native guests with stalled peers can take a host from 48 to 16 MiB, where it refuses arrivals and the growth of tables until those peers answer.
-- **Not covered.** Below 16 MiB, or with about eight full logs, the queue is still held. No call is lost.
-- **Test.** `test_native_memory_shortage.py`.
+- **Test.** `test_native_memory_shortage.py`, expected to fail.

@@ -22,10 +22,6 @@ constexpr size_t kBulkBytes = 4 * kMaxPacketBytes;
 // A queue of notifications seldom needs more, and a queue of a few pages is not yet a large buffer.
 constexpr size_t kMaxUnchargedGrowthBytes = 2 << 10;
 constexpr size_t kMaxSmallGrowthBytes = 32 << 10;
-// What a native guest's logs may take on a short host, and what they must leave for other essential
-// uses. The SDK's unfinished calls to one peer take up to 1 MiB.
-constexpr uint64_t kMaxEssentialLogBytes = 8 << 20;
-constexpr uint64_t kMinSpareEssentialBytes = 8 << 20;
 
 // A stream need not wait for exports if its receiver acknowledges both its log and a full call
 // queue within the bound on a send's delay.
@@ -62,19 +58,6 @@ bool Stream::ChargeGrowth(size_t size_bytes) const {
   return endpoint_.GetContext().memory.Charge(size_bytes, use).ok();
 }
 
-bool Stream::ChargeLogGrowth(size_t size_bytes) const {
-  if (ChargeGrowth(size_bytes)) return true;
-  MemoryAccount& account = endpoint_.GetContext().memory;
-  if (!endpoint_.IsLogLimitByPacing() ||
-      account.GetAvailableBytes(MemoryUse::kEssential) < size_bytes + kMinSpareEssentialBytes) {
-    return false;
-  }
-  uint64_t total_bytes = size_bytes;
-  for (const auto& stream : endpoint_.GetStreams()) total_bytes += stream->log_.GetMemoryBytes();
-  return total_bytes <= kMaxEssentialLogBytes &&
-         account.Charge(size_bytes, MemoryUse::kEssential).ok();
-}
-
 ResultCode Stream::CheckWritable(size_t payload_bytes) {
   if (is_remote_gone_) return ResultCode::kRemoteGone;
   const ChannelContext& context = endpoint_.GetContext();
@@ -82,7 +65,7 @@ ResultCode Stream::CheckWritable(size_t payload_bytes) {
   if (log_.GetSizeBytes() < context.options.send_log_bytes &&
       (GetUnexportedOperationBytes() < endpoint_.GetUnexportedLogLimit() || TryStartPacing()) &&
       log_.GetReadBytes() < context.options.GetMaxWindowBytes() &&
-      (log_.IsEmpty() || ChargeLogGrowth(log_.GetGrowthBytes(payload_bytes)))) {
+      (log_.IsEmpty() || ChargeGrowth(log_.GetGrowthBytes(payload_bytes)))) {
     return ResultCode::kOk;
   }
   if (!std::exchange(is_blocked_, true)) context.counters.Add(Counter::kSendLogFull);

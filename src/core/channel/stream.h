@@ -138,8 +138,6 @@ class Stream {
   void FailLog();
   // Charges the host's account for a queue's new storage. Returns false if that is refused.
   bool ChargeGrowth(size_t size_bytes) const;
-  // The same for the send log, which gets more if a refusal would hold the guest's other calls.
-  bool ChargeLogGrowth(size_t size_bytes) const;
   // Returns false if the operation must wait, unapplied, for its sender to repeat it.
   bool HasRoomForResult(const Operation& operation) const;
   // For a stream at the endpoint's limit. Returns false if it must refuse the call instead.
