@@ -1,11 +1,13 @@
 #include "cli/commands.h"
 
 #include "cli/command_tree.h"
+#include "cli/output.h"
 #include "rpc/grpc_runtime.h"
 
 namespace cutover {
 
 int RunCli(int argument_count, const char* const* arguments) {
+  MakeOutputBlocking();
   ForwardGrpcLog(false);
   CommandTree tree({.name = "cutover",
                     .description = "Live-migrates VMs with their event channels, and drains racks.",

@@ -2,14 +2,39 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <ext/stdio_sync_filebuf.h>
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "base/check.h"
 #include "system/system_error.h"
+#include "system/write_text.h"
 
 namespace cutover {
+namespace {
+
+// Clearing O_NONBLOCK instead would change the descriptor for every process that shares it.
+template <int kDescriptor>
+void ReplaceStream(FILE*& file, std::ostream& stream, int buffer_mode) {
+  const auto write_bytes = [](void* /*cookie*/, const char* data, size_t size_bytes) {
+    return static_cast<ssize_t>(WriteText(kDescriptor, {data, size_bytes}));
+  };
+  file = fopencookie(nullptr, "w", {.write = write_bytes});
+  CUTOVER_CHECK(file != nullptr && std::setvbuf(file, nullptr, buffer_mode, 0) == 0);
+  // Never freed, since `stream` is flushed after static objects are destroyed.
+  stream.rdbuf(new __gnu_cxx::stdio_sync_filebuf<char>(file));
+}
+
+}  // namespace
+
+void MakeOutputBlocking() {
+  ReplaceStream<STDOUT_FILENO>(stdout, std::cout, isatty(STDOUT_FILENO) == 1 ? _IOLBF : _IOFBF);
+  ReplaceStream<STDERR_FILENO>(stderr, std::cerr, _IONBF);
+}
 
 int GetExitStatus(const absl::Status& status) {
   switch (status.code()) {

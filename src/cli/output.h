@@ -26,6 +26,10 @@ bool IsInheritedDescriptor(int descriptor);
 // Fails if this or any earlier write to standard output has failed.
 absl::Status FlushOutput();
 
+// Makes writes to stdout, stderr, std::cout and std::cerr wait for a slow reader even if the
+// descriptor is non-blocking. Call it before the first output.
+void MakeOutputBlocking();
+
 // Prints one line to standard output and flushes it. Invalid UTF-8 is replaced.
 void PrintJson(const nlohmann::ordered_json& value);
 

@@ -4,26 +4,15 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <tuple>
 
 #include "system/file_descriptor.h"
 #include "system/system_error.h"
+#include "system/write_text.h"
 
 namespace cutover {
 namespace {
-
-// Returns the number of bytes written. If that is not all, errno has the cause.
-size_t WriteText(int descriptor, const std::string& text) {
-  size_t offset = 0;
-  while (offset < text.size()) {
-    const ssize_t count = write(descriptor, &text[offset], text.size() - offset);
-    if (count < 0 && errno != EINTR) break;
-    offset += std::max<ssize_t>(count, 0);
-  }
-  return offset;
-}
 
 // 0 for anything but a regular file.
 off_t GetFileSize(const FileDescriptor& file) {
