@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "cutover/v1/api.pb.h"
 #include "daemon/audit_file.h"
 #include "daemon/logging.h"
@@ -25,6 +26,10 @@ using nlohmann::ordered_json;
 constexpr size_t kMaxQueuedLines = 8192;
 // A log that is stalled must not stop guests, so their sessions have room of their own.
 constexpr size_t kMaxQueuedLinesForSession = 2 * kMaxQueuedLines;
+// A change is admitted while less than this is queued.
+constexpr size_t kMaxQueuedBytes = 4 * kMiB;
+// Up to this size, the queue is part of the headroom, so a full host still accepts changes.
+constexpr size_t kUnchargedBytes = 256 * kKiB;
 constexpr Duration kRetryInterval = 1s;
 constexpr size_t kMaxRecordedSessions = 16384;
 // A line is copied several times, and JSON spells some bytes with six. These bound the line of an
@@ -88,6 +93,10 @@ ordered_json ConvertMessage(const Message& message, bool is_request = false) {
   return fields;
 }
 
+std::string SerializeFields(const ordered_json& fields) {
+  return fields.dump(-1, ' ', false, ordered_json::error_handler_t::replace);
+}
+
 // The VM's id and the client's.
 std::pair<uint64_t, uint64_t> GetSessionIds(const Message& request) {
   if (const auto* batch = DynamicCastToGenerated<v1::GuestCallBatch>(&request)) {
@@ -141,7 +150,17 @@ absl::StatusOr<bool> AuditLog::AdmitCall(const CallInfo& info, const Message& re
   return true;
 }
 
-void AuditLog::RecordCall(ServerCall& call, const Message& request,
+absl::Status AuditLog::ReserveChange(MemoryAccount& memory, size_t line_bytes) const {
+  const size_t queued_bytes = queued_bytes_;
+  if (queued_bytes < kUnchargedBytes ||
+      (queued_bytes < kMaxQueuedBytes && memory.Charge(2 * line_bytes, MemoryUse::kBuffer).ok())) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(
+      fmt::format("the audit log of host {} is {} bytes behind", host_name_, queued_bytes));
+}
+
+void AuditLog::RecordCall(MemoryAccount& memory, ServerCall& call, const Message& request,
                           std::function<void(const absl::Status&)> done) {
   const CallInfo& info = call.GetInfo();
   const absl::StatusOr<bool> needs_line = AdmitCall(info, request);
@@ -149,12 +168,17 @@ void AuditLog::RecordCall(ServerCall& call, const Message& request,
   const bool is_change = info.access == Access::kChange;
   const ordered_json fields = {
       {"message", "audit request"},
-      {"call", ++call_count_},
+      {"call", call_count_ + 1},
       {"operator", info.client ? ordered_json(info.client->name) : ordered_json()},
       {"address", call.GetClientAddress()},
       {"method", info.method.substr(info.method.rfind('/') + 1)},
       {"request",
        is_change ? ConvertMessage(request, /*is_request=*/true) : DescribeSession(request)}};
+  if (is_change) {
+    const absl::Status status = ReserveChange(memory, SerializeFields(fields).size());
+    if (!status.ok()) return done(status);
+  }
+  ++call_count_;
   // The retries of a change that is refused for want of its first line must not fill the queue.
   const auto is_refused = std::make_shared<std::atomic<bool>>(false);
   call.SetFinishCallback(
@@ -167,7 +191,7 @@ void AuditLog::RecordCall(ServerCall& call, const Message& request,
         result["status"] = absl::StatusCodeToString(status.code());
         if (!status.ok()) result["error"] = std::string(status.message().substr(0, kMaxErrorBytes));
         if (const auto log = weak_log.lock()) {
-          log->QueueLine(std::move(result), is_change ? reply : nullptr, nullptr);
+          log->QueueLine(result, is_change ? reply : nullptr, nullptr);
         }
       });
   // Standard error may be closed or slow on a host whose operator has not asked for an audit log.
@@ -182,18 +206,25 @@ void AuditLog::RecordCall(ServerCall& call, const Message& request,
   done(absl::OkStatus());
 }
 
-void AuditLog::QueueLine(ordered_json fields, const Message* reply,
+void AuditLog::QueueLine(const ordered_json& fields, const Message* reply,
                          std::function<void(const absl::Status&)> done) {
   ++queued_line_count_;
-  thread_.Post([this, fields = std::move(fields), time = std::chrono::system_clock::now(),
-                reply = reply != nullptr ? CloneMessage(*reply) : nullptr,
-                done = std::move(done)]() mutable {
-    if (reply != nullptr) fields["reply"] = ConvertMessage(*reply);
-    const std::string line = FormatLogLine(time, "info", host_name_, fields);
+  // Text takes less memory than a tree, and is one allocation.
+  std::string text = SerializeFields(fields);
+  text.shrink_to_fit();
+  const size_t size_bytes = text.size() + (reply != nullptr ? reply->SpaceUsedLong() : 0);
+  queued_bytes_ += size_bytes;
+  thread_.Post([this, text = std::move(text), size_bytes, time = std::chrono::system_clock::now(),
+                reply = reply != nullptr ? CloneMessage(*reply) : nullptr, done = std::move(done)] {
+    ordered_json parsed = ordered_json::parse(text);
+    if (reply != nullptr) parsed["reply"] = ConvertMessage(*reply);
+    const std::string line = FormatLogLine(time, "info", host_name_, parsed);
     const absl::Status status = WriteLines(line);
+    queued_bytes_ -= size_bytes;
     if (!status.ok()) spdlog::error("{}", std::string(status.message()));
     if (!status.ok() && !done && !path_.empty()) {
       unwritten_text_ += line;
+      queued_bytes_ += line.size();
       ++unwritten_line_count_;
       if (!retry_timer_.IsActive()) retry_timer_.StartAfter(kRetryInterval);
       return;
@@ -207,6 +238,7 @@ void AuditLog::QueueLine(ordered_json fields, const Message* reply,
 absl::Status AuditLog::WriteLines(const std::string& text) {
   absl::Status status = AppendAuditLines(path_, unwritten_text_ + text);
   if (status.ok()) {
+    queued_bytes_ -= unwritten_text_.size();
     std::string().swap(unwritten_text_);
     queued_line_count_ -= std::exchange(unwritten_line_count_, 0);
   } else if (unwritten_line_count_ > 0 && !retry_timer_.IsActive()) {

@@ -10,6 +10,7 @@
 #include <string>
 #include <tuple>
 
+#include "base/memory_account.h"
 #include "event_loop/loop_thread.h"
 #include "rpc/server_call.h"
 
@@ -31,15 +32,17 @@ class AuditLog : public std::enable_shared_from_this<AuditLog> {
   // Writes the queued lines, and no later ones.
   void Stop();
 
-  // An RpcServer::Interceptor.
-  void RecordCall(ServerCall& call, const google::protobuf::Message& request,
+  // With `memory` bound, an RpcServer::Interceptor.
+  void RecordCall(MemoryAccount& memory, ServerCall& call, const google::protobuf::Message& request,
                   std::function<void(const absl::Status&)> done);
 
  private:
   // Returns whether the call needs a line. Fails if it does and the queue is full.
   absl::StatusOr<bool> AdmitCall(const CallInfo& info, const google::protobuf::Message& request);
+  // Fails if the queue has no room for the two lines of a change, of `line_bytes` each.
+  absl::Status ReserveChange(MemoryAccount& memory, size_t line_bytes) const;
   // `reply` and `done` may be null. A line with `done` is dropped if it cannot be written.
-  void QueueLine(nlohmann::ordered_json fields, const google::protobuf::Message* reply,
+  void QueueLine(const nlohmann::ordered_json& fields, const google::protobuf::Message* reply,
                  std::function<void(const absl::Status&)> done);
   // Writes the lines that were kept, and then `text`.
   absl::Status WriteLines(const std::string& text);
@@ -49,8 +52,9 @@ class AuditLog : public std::enable_shared_from_this<AuditLog> {
   // These two belong to the server's thread. A session is an operator, a VM id and a client id.
   uint64_t call_count_ = 0;
   absl::flat_hash_set<std::tuple<std::string, uint64_t, uint64_t>> recorded_sessions_;
-  // Includes the lines that were kept.
+  // Both include the lines that were kept.
   std::atomic<size_t> queued_line_count_ = 0;
+  std::atomic<size_t> queued_bytes_ = 0;
   LoopThread thread_{"audit", ThreadPriority::kNormal};
   // These belong to `thread_`.
   std::string unwritten_text_;

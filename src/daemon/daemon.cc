@@ -179,7 +179,8 @@ absl::Status RealDaemon::Start() {
                                  config_.tls.max_api_connection_age.value_or(kMaxConnectionAge),
                                  *memory_account_)));
   StartGrpcExecutorThreads();
-  server_->SetInterceptor(std::bind_front(&AuditLog::RecordCall, audit_log_.get()));
+  server_->SetInterceptor(
+      std::bind_front(&AuditLog::RecordCall, audit_log_.get(), std::ref(*memory_account_)));
   if (!config_.listen.metrics.empty()) {
     CUTOVER_RETURN_IF_ERROR(Assign(metrics_, MetricsServer::Create(config_.listen.metrics)));
   }

@@ -13,6 +13,7 @@
 #include "daemon/wall_clock.h"
 #include "directory/generation.h"
 #include "directory/host_ring.h"
+#include "directory/names.h"
 #include "directory/recovery.h"
 #include "directory/vm_snapshot.h"
 #include "drain/drain_client.h"
@@ -187,7 +188,7 @@ absl::StatusOr<v1::SetCordonReply> FleetService::SetCordon(
       });
   if (reply.ok()) {
     spdlog::info("{} {}", request.is_cordoned() ? "cordoned" : "uncordoned",
-                 fmt::join(request.hosts(), ", "));
+                 JoinNames({request.hosts().begin(), request.hosts().end()}));
   }
   return reply;
 }

@@ -1,5 +1,6 @@
 """The audit log stays complete and valid when its file cannot be written for a while."""
 
+import importlib
 import json
 import os
 import resource
@@ -98,3 +99,21 @@ def test_guest_session_is_recorded_although_the_queue_is_full(cluster, audit_pat
     finally:
         os.close(reader)
     assert "StreamGuest" in list_requests(audit_path.read_text())
+
+
+def test_queue_of_large_lines_is_bounded_by_bytes(api, cluster, audit_path):
+    audit_path.unlink()
+    os.mkfifo(audit_path)
+    messages = importlib.import_module("cutover.v1.api_pb2")
+    request = messages.SetCordonRequest(hosts=["." * 64] * 4096).SerializeToString()
+    with open_channel(cluster, "r0h0") as channel:
+        set_cordon = channel.unary_unary("/cutover.v1.Cutover/SetCordon")
+        wait_until(lambda: "bytes behind" in set_cordon.future(request, timeout=0.5).details(),
+                   "the host refuses changes")
+    fifo_path = audit_path.rename(audit_path.with_name("fifo"))
+    audit_path.touch()
+    with open(fifo_path, "rb") as fifo:
+        fifo.read()
+    wait_until(lambda: cluster.run("vm", "destroy", "web", expected_status=None).returncode == 0,
+               "the host accepts changes again")
+    assert list_requests(audit_path.read_text()).count("SetCordon") * len(request) < 5 << 20
