@@ -137,8 +137,11 @@ absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const
   request.set_request_id(DrawRandomId());
   request.set_log_segment(position.log_segment());
   request.set_issue_generation(position.generation());
-  return DescribeCommandError(
-      rpc.CallFirst<v1::FenceHostReply>(endpoints, request, kFenceTimeout).status());
+  const absl::Status status =
+      rpc.CallFirst<v1::FenceHostReply>(endpoints, request, kFenceTimeout).status();
+  // The generation has changed. The input is valid, but the incarnation may be outdated.
+  if (absl::IsOutOfRange(status)) return absl::FailedPreconditionError(status.message());
+  return DescribeCommandError(status);
 }
 
 }  // namespace

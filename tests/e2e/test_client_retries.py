@@ -107,6 +107,12 @@ def test_python_sends_a_slow_fence_to_three_hosts(api, proxied_fleet):
     assert len(hosts) <= 3 < len(proxied_fleet.proxies)
 
 
+def test_fence_of_another_generation_is_not_bad_input(proxied_fleet):
+    proxied_fleet.hooks.update(GetHostStatus=create_refusing_hook("UNAVAILABLE"),
+                               FenceHost=create_refusing_hook("OUT_OF_RANGE"))
+    assert "scripted error" in proxied_fleet.run("host", "fence", "r0h0", expected_status=1).stderr
+
+
 def test_python_repeats_a_creation_with_a_new_id(proxied_fleet, client):
     vm_ids = []
 
