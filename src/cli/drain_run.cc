@@ -7,7 +7,6 @@
 #include <iostream>
 #include <map>
 #include <nlohmann/json.hpp>
-#include <optional>
 #include <set>
 #include <thread>
 
@@ -36,32 +35,55 @@ v1::GetDrainsRequest CreatePollRequest(uint64_t id) {
   return request;
 }
 
+// After a restore of the directory, another drain may get the id.
+struct DrainIdentity {
+  bool Matches(const v1::DrainStatus& status) const {
+    if (start_unix_ms != 0) return status.start_unix_ms() == start_unix_ms;
+    const auto has_host = [&](const std::string& name) {
+      return std::ranges::count(status.hosts(), name, &v1::HostDrainStatus::name) > 0;
+    };
+    return std::ranges::all_of(host_names, has_host);
+  }
+
+  uint64_t id = 0;
+  // If a host before version 0.6.0 has started the drain, 0 until the first status.
+  int64_t start_unix_ms = 0;
+  // Some of its hosts.
+  std::vector<std::string> host_names;
+};
+
+DrainIdentity IdentifyDrain(const v1::StartDrainRequest& request,
+                            const v1::StartDrainResponse& started) {
+  return {started.id(), started.start_unix_ms(), {request.hosts().begin(), request.hosts().end()}};
+}
+
 // Sleeps for `interval` and lengthens it, then reads the drain's status.
-absl::StatusOr<v1::DrainStatus> PollDrain(ClusterClient& client, uint64_t id, Duration& interval) {
+absl::StatusOr<v1::DrainStatus> PollDrain(ClusterClient& client, DrainIdentity& drain,
+                                          Duration& interval) {
   std::this_thread::sleep_for(interval);
   interval = std::min(interval * 5 / 4, kMaxPollInterval);
-  v1::GetDrainsRequest request = CreatePollRequest(id);
+  v1::GetDrainsRequest request = CreatePollRequest(drain.id);
   request.set_keep_losses_unread(true);
   const auto list = client.CallAnyHost<v1::DrainList>(request);
   if (IsOverload(list.status())) return absl::UnavailableError(list.status().message());
+  if (list.ok() ? !drain.Matches(list->drains(0)) : absl::IsNotFound(list.status())) {
+    return absl::AbortedError(fmt::format(
+        "the directory no longer has drain {}, as after a restore; drain the hosts again",
+        drain.id));
+  }
   // The drain is recorded, and goes on.
   if (!list.ok()) return ConvertRefusalToUnknown(list.status());
+  drain.start_unix_ms = list->drains(0).start_unix_ms();
   return list->drains(0);
 }
 
 // Outlasts an outage of the directory or of any host, but not the deadline.
-absl::StatusOr<v1::DrainStatus> WaitForDrain(ClusterClient& client, uint64_t id,
+absl::StatusOr<v1::DrainStatus> WaitForDrain(ClusterClient& client, DrainIdentity drain,
                                              v1::DrainSettings settings) {
   DrainProgressDisplay display;
   Duration interval = kFirstPollInterval;
-  std::optional<int64_t> start_unix_ms;
   while (true) {
-    absl::StatusOr<v1::DrainStatus> status = PollDrain(client, id, interval);
-    if (start_unix_ms && (status.ok() ? status->start_unix_ms() != *start_unix_ms
-                                      : absl::IsNotFound(status.status()))) {
-      return absl::AbortedError(fmt::format(
-          "the directory no longer has drain {}, as after a restore; drain the hosts again", id));
-    }
+    absl::StatusOr<v1::DrainStatus> status = PollDrain(client, drain, interval);
     if (!status.ok()) {
       if (!IsRetryable(status.status()) || HasDeadlinePassed(settings, GetUnixMilliseconds())) {
         return DescribeCommandError(status.status());
@@ -70,7 +92,6 @@ absl::StatusOr<v1::DrainStatus> WaitForDrain(ClusterClient& client, uint64_t id,
           fmt::format("still waiting; no status: {}", std::string(status.status().message())));
       continue;
     }
-    start_unix_ms = status->start_unix_ms();
     settings = status->settings();
     display.Show(*status);
     if (!HasEnded(*status)) continue;
@@ -87,11 +108,11 @@ bool IsConfirmed(const v1::HostDrainStatus& host) {
          host.state() != v1::HOST_DRAIN_STATE_DEADLINE_EXCEEDED;
 }
 
-absl::Status WaitForConfirmation(ClusterClient& client, uint64_t id) {
+absl::Status WaitForConfirmation(ClusterClient& client, DrainIdentity drain) {
   const TimePoint deadline = GetSteadyTime() + kHostConfirmationTimeout;
   Duration interval = kFirstPollInterval;
   while (true) {
-    const absl::StatusOr<v1::DrainStatus> status = PollDrain(client, id, interval);
+    const absl::StatusOr<v1::DrainStatus> status = PollDrain(client, drain, interval);
     if (!status.ok()) return status.status();
     std::vector<std::string> names;
     for (const v1::HostDrainStatus& host : status->hosts()) {
@@ -100,8 +121,8 @@ absl::Status WaitForConfirmation(ClusterClient& client, uint64_t id) {
     if (names.empty()) return absl::OkStatus();
     if (GetSteadyTime() >= deadline) {
       return absl::UnavailableError(fmt::format(
-          "drain {0} is recorded, but not yet confirmed by {1}; see 'cutover drain status {0}'", id,
-          fmt::join(names, ", ")));
+          "drain {0} is recorded, but not yet confirmed by {1}; see 'cutover drain status {0}'",
+          drain.id, fmt::join(names, ", ")));
     }
   }
 }
@@ -134,7 +155,8 @@ absl::StatusOr<std::vector<std::string>> ListRestartingHosts(ClusterClient& clie
 absl::Status WaitUntilHostsAreSafe(ClusterClient& client, absl::StatusOr<v1::DrainStatus> status) {
   const TimePoint deadline = GetSteadyTime() + kHostConfirmationTimeout;
   Duration interval = kFirstPollInterval;
-  for (; status.ok(); status = PollDrain(client, status->id(), interval)) {
+  DrainIdentity drain{.id = status->id(), .start_unix_ms = status->start_unix_ms()};
+  for (; status.ok(); status = PollDrain(client, drain, interval)) {
     const absl::StatusOr<std::vector<std::string>> names = ListRestartingHosts(client, *status);
     if (!names.ok() || names->empty()) return names.status();
     if (GetSteadyTime() >= deadline) {
@@ -221,7 +243,8 @@ absl::StatusOr<int> RunDrainToEnd(ClusterClient& client, const v1::StartDrainReq
   const auto started = client.SendCommand<v1::StartDrainResponse>(request);
   if (!started.ok()) return started.status();
   std::cerr << DescribeStart(*started) + "; it continues if this command is interrupted\n";
-  absl::StatusOr<v1::DrainStatus> status = WaitForDrain(client, started->id(), request.settings());
+  absl::StatusOr<v1::DrainStatus> status =
+      WaitForDrain(client, IdentifyDrain(request, *started), request.settings());
   if (!status.ok()) return status.status();
   const absl::Status loss_check =
       status->is_loss_checked()
@@ -242,7 +265,8 @@ absl::StatusOr<int> RunDetachedDrain(ClusterClient& client, const v1::StartDrain
                                      bool is_json) {
   const auto started = client.SendCommand<v1::StartDrainResponse>(request);
   if (!started.ok()) return started.status();
-  if (const absl::Status status = WaitForConfirmation(client, started->id()); !status.ok())
+  if (const absl::Status status = WaitForConfirmation(client, IdentifyDrain(request, *started));
+      !status.ok())
     return DescribeCommandError(status);
   if (is_json) {
     PrintJson({{"id", started->id()}, {"was_joined", started->was_joined()}});

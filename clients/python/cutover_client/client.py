@@ -12,6 +12,7 @@ from cutover.v1 import api_pb2, drain_pb2, types_pb2
 
 from cutover_client import conversions, vm_operations, vm_states
 from cutover_client.connection import Connection, CutoverError
+from cutover_client.drain_id import DrainId
 from cutover_client.fence_endpoint import select_fence_endpoint
 from cutover_client.guest import Guest
 from cutover_client.guest_session import GuestSession
@@ -248,11 +249,15 @@ class Client:
     ) -> int:
         """Records a drain, or joins the drain of the same hosts, and returns its id.
 
-        Each host is PENDING until it enforces its cordon.
+        Each host is PENDING until it enforces its cordon. Given the returned object, the methods
+        that read a drain raise NOT_FOUND if a restore of etcd has given its id to another.
         """
         request = create_start_request(hosts, racks, settings, minimize_moves)
         reply_type = drain_pb2.StartDrainResponse
-        return int(self._send_command("DrainService/StartDrain", request, reply_type).id)
+        reply = self._send_command("DrainService/StartDrain", request, reply_type)
+        drain_id = DrainId(reply.id)
+        drain_id.start_unix_ms, drain_id.host_names = reply.start_unix_ms, frozenset(request.hosts)
+        return drain_id
 
     def get_drain(self, drain_id: int, defer_loss_check: bool = False) -> Drain:
         return self._read_drain(drain_id, defer_loss_check, keep_losses_unread=True)
@@ -268,11 +273,14 @@ class Client:
         request = drain_pb2.GetDrainReportRequest(id=check_drain_id(drain_id))
         reply_type = drain_pb2.DrainReport
         report = self._connection.call_method("DrainService/GetDrainReport", request, reply_type)
+        if isinstance(drain_id, DrainId):
+            drain_id.check_status(report.status)
         attempts = tuple(map(conversions.decode_attempt, report.attempts))
         return DrainReport(conversions.decode_drain(report.status), attempts)
 
     def watch_drain(self, drain_id: int) -> Iterator[Drain]:
         """Yields each new status, through any outage. The last one has `has_ended`."""
+        drain_id = drain_id if isinstance(drain_id, DrainId) else DrainId(check_drain_id(drain_id))
         previous: Drain | None = None
         while True:
             try:
@@ -282,9 +290,6 @@ class Client:
                     time.sleep(POLL_INTERVAL_SECONDS)
                     continue
                 raise
-            if previous and [h.name for h in drain.hosts] != [h.name for h in previous.hosts]:
-                message = f"the directory was restored, and id {drain_id} now names another drain"
-                raise CutoverError("NOT_FOUND", message)
             if drain != previous:
                 yield drain
             if drain.has_ended:
@@ -317,6 +322,8 @@ class Client:
             keep_losses_unread=keep_losses_unread,
         )
         reply = self._connection.call_method("DrainService/GetDrains", request, drain_pb2.DrainList)
+        if isinstance(drain_id, DrainId):
+            drain_id.check_status(reply.drains[0])
         return conversions.decode_drain(reply.drains[0])
 
     def _list_host_records(self, names: Sequence[str] = (), requires_all: bool = False) -> Any:

@@ -163,7 +163,7 @@ void AddStartVms(const HostEntry& host, records::DrainRecord::Member& member, in
   }
 }
 
-// A record is deleted only after a newer one is written, so ids are never reused.
+// A record is deleted only after a newer one is written, so only a restore makes an id repeat.
 absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::string>& names,
                                   int64_t now_unix_ms) {
   if (DeleteOldDrains(snapshot) >= kMaxOpenDrains) {
@@ -328,6 +328,7 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
   v1::StartDrainResponse response;
   response.set_id(*id);
   response.set_was_joined(joined != nullptr);
+  response.set_start_unix_ms(snapshot.drains.at(*id).record.start_unix_ms());
   return response;
 }
 
