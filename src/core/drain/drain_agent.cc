@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "drain/directive_tracker.h"
+#include "drain/drain_report.h"
 #include "drain/evacuator.h"
 #include "drain/single_migration.h"
 #include "drain/snapshot_io.h"
@@ -97,11 +98,16 @@ class DrainAgentImpl final : public DrainAgent {
     for (const LocalVm& vm : vms_->ListVms()) {
       if (VmId{vm.spec->id()} == request.vm) memory_bytes = vm.spec->memory_bytes();
     }
-    auto finish = [this, id, memory_bytes, vm = request.vm,
+    const auto attempt_unix_ms = std::make_shared<int64_t>();
+    auto finish = [this, id, memory_bytes, vm = request.vm, attempt_unix_ms,
                    done = std::move(done)](const auto& result) {
       const MigrateCallback callback = done;
-      if (result.ok() && result->outcome() == v1::MIGRATION_OUTCOME_COMPLETED)
+      if (result.ok() && result->outcome() == v1::MIGRATION_OUTCOME_COMPLETED) {
         evacuator_->RecordMove(vm, memory_bytes);
+        // The result may arrive long after the VM has left.
+        const int64_t duration_ms = result->end_unix_ms() - GetStartUnixMs(*result);
+        ledger_.RecordDeparture(vm, *attempt_unix_ms + duration_ms);
+      }
       migrations_.erase({vm, id});
       NotifyVmsChanged();
       callback(result);
@@ -114,7 +120,8 @@ class DrainAgentImpl final : public DrainAgent {
       return;
     }
     migrations_[{request.vm, id}] = std::make_shared<SingleMigration>(
-        environment_.store, *vms_, GetName(), GetPatchLevel(), request, finish);
+        environment_.store, *vms_, GetName(), GetPatchLevel(), request,
+        [this, attempt_unix_ms] { *attempt_unix_ms = environment_.get_unix_ms(); }, finish);
   }
 
   void NotifyVmsChanged() override {

@@ -2,6 +2,7 @@
 
 #include "directory/schema.h"
 #include "drain/drain_fixture.h"
+#include "drain/drain_snapshot.h"
 
 namespace cutover {
 namespace {
@@ -65,6 +66,25 @@ TEST_F(DrainCountTest, CountsAVmThatMovesBeforeItsHostHasReadTheDrain) {
     return StoreOperation::Put(GetHistoryKey(vm, 2), attempt.SerializeAsString());
   };
   EXPECT_EQ(DrainAfterEarlyMove(create_history), Counts(1, 0, 0));
+}
+
+// An earlier start time in the record stands for a watch that is late by as much.
+TEST_F(DrainCountTest, CountsAnUnreportedVmThatMovesBeforeItsHostHasReadTheDrain) {
+  fleet_.AddRack(0, 2);
+  fleet_.CreateVms("r0h0", 1, kGiB);
+  StartMigration("r0h0", fleet_.CreateVm("r0h0", kMiB).value(), "r0h1");
+  const int64_t start_unix_ms = fleet_.GetUnixMs();
+  StartMigration("r0h0", fleet_.CreateVm("r0h0", kMiB).value(), "r0h1");
+  fleet_.RunFor(2s);
+  const uint64_t id = StartDrain(SelectHosts({"r0h0"}));
+  const std::string key = GetDrainKey(id);
+  records::DrainRecord record;
+  ASSERT_TRUE(record.ParseFromString(fleet_.GetDatabase().Get(key).value_or(KeyValue()).value));
+  record.set_start_unix_ms(start_unix_ms);
+  const StoreOperation write = StoreOperation::Put(key, record.SerializeAsString());
+  ASSERT_TRUE(fleet_.GetDatabase().Execute({.on_success = {write}}).ok());
+
+  EXPECT_EQ(GetCounts(WaitForDrain(id).id()), Counts(2, 0, 0));
 }
 
 TEST_F(DrainCountTest, KeepsTheLossOfAnEarlyMoveAfterItsDestruction) {

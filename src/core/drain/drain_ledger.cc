@@ -12,6 +12,8 @@ namespace {
 // Keep a write within a transaction's limits, beside the report and the usage.
 constexpr size_t kMaxManifestsPerWrite = 4;
 constexpr size_t kMaxManifestBytesPerWrite = kMaxTransactionBytes / 4;
+// More than `migrate` moves from one host in the seconds by which a watch can be late.
+constexpr size_t kMaxDepartureCount = 256;
 
 }  // namespace
 
@@ -55,6 +57,15 @@ void DrainLedger::Update(const std::vector<LocalVm>& vms,
 
 void DrainLedger::RecordMove(VmId vm) {
   if (const auto entry = vms_.find(vm); entry != vms_.end()) entry->second.state = Manifest::MOVED;
+}
+
+void DrainLedger::RecordDeparture(VmId vm, int64_t unix_ms) {
+  if (vms_.contains(vm)) return;
+  if (departures_.size() == kMaxDepartureCount) departures_.pop_front();
+  Manifest::Departure& departure = departures_.emplace_back();
+  departure.set_vm_id(static_cast<uint64_t>(vm));
+  departure.set_unix_ms(unix_ms);
+  for (auto& [id, drain] : drains_) drain.is_collected = drain.is_recorded = false;
 }
 
 void DrainLedger::RecordFailedAttempt() {
@@ -106,6 +117,7 @@ records::DrainManifest DrainLedger::CreateManifest(
     manifest.add_vm_ids(static_cast<uint64_t>(id));
     manifest.add_vm_states(vm.state);
   }
+  manifest.mutable_departures()->Add(departures_.begin(), departures_.end());
   return manifest;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <vector>
@@ -23,6 +24,8 @@ class DrainLedger {
   // the result of its attempt arrives after it has left.
   void Update(const std::vector<LocalVm>& vms, const std::function<bool(VmId)>& is_result_pending);
   void RecordMove(VmId vm);
+  // For each move that `migrate` has ordered. The host may have yet to read a drain that covers it.
+  void RecordDeparture(VmId vm, int64_t unix_ms);
   void RecordFailedAttempt();
 
   bool HasRemainingVms() const;
@@ -61,6 +64,7 @@ class DrainLedger {
   HostRef self_;
   std::map<uint64_t, Drain> drains_;
   std::map<VmId, VmEntry> vms_;
+  std::deque<Manifest::Departure> departures_;
   uint64_t last_sequence_ = 0;
 };
 

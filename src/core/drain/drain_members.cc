@@ -31,6 +31,10 @@ bool IsMoveOf(const records::DrainRecord& drain, const v1::AttemptSummary& attem
 
 void AddEarlyMoves(const DrainSnapshot& snapshot, const records::DrainRecord& drain,
                    const records::DrainRecord::Member& member, DrainSource& source) {
+  for (const Manifest::Departure& departure : source.manifest->departures()) {
+    if (departure.unix_ms() > drain.start_unix_ms())
+      source.vms.try_emplace(VmId{departure.vm_id()}, Manifest::MOVED);
+  }
   for (const uint64_t id : member.start_vm_ids()) {
     if (!source.vms.contains(VmId{id})) source.departed_vms.insert(VmId{id});
   }

@@ -17,12 +17,13 @@ constexpr Duration kDirectoryTimeout = 5s;
 
 SingleMigration::SingleMigration(StoreClient& store, LocalVms& vms, const std::string& self_name,
                                  PatchLevel patch_level, MigrateVmRequest request,
-                                 DrainAgent::MigrateCallback done)
+                                 std::function<void()> on_attempt, DrainAgent::MigrateCallback done)
     : store_(store),
       vms_(vms),
       self_name_(self_name),
       patch_level_(std::move(patch_level)),
       request_(std::move(request)),
+      on_attempt_(std::move(on_attempt)),
       done_(std::move(done)),
       cache_(store, self_name),
       request_handle_(store.Schedule(0s, [this] { Begin(); })) {}
@@ -131,6 +132,7 @@ void SingleMigration::StartAttempt(const HostRef& destination) {
                                               spec_.name(), epoch, request_.max_epoch)));
     return;
   }
+  on_attempt_();
   const absl::Status status =
       vms_.StartMigration(request_.vm, destination, request_.migration,
                           [this, destination](const v1::AttemptSummary& summary) {

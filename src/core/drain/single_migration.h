@@ -14,7 +14,7 @@ class SingleMigration {
  public:
   SingleMigration(StoreClient& store, LocalVms& vms, const std::string& self_name,
                   PatchLevel patch_level, MigrateVmRequest request,
-                  DrainAgent::MigrateCallback done);
+                  std::function<void()> on_attempt, DrainAgent::MigrateCallback done);
 
  private:
   std::optional<LocalVm> FindVm() const;
@@ -33,6 +33,8 @@ class SingleMigration {
   std::string self_name_;
   PatchLevel patch_level_;
   MigrateVmRequest request_;
+  // Called before each attempt.
+  std::function<void()> on_attempt_;
   DrainAgent::MigrateCallback done_;
 
   v1::VmSpec spec_;
