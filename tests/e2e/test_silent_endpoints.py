@@ -75,3 +75,29 @@ def test_python_client_finds_a_vm_behind_many_silent_endpoints(api, shared_clust
         (proxied_fleet.directory / "client.toml").write_text(
             f"endpoints = {json.dumps(addresses)}\ntls = false\n")
         stack.enter_context(api.Client(proxied_fleet.directory)).open_guest("web").close()
+
+
+@pytest.mark.parametrize("client_kind", ["cli", "python"])
+def test_slow_command_goes_to_few_endpoints(api, shared_cluster, tmp_path, client_kind):
+    """A copy may start while earlier ones connect, so the bound is above three."""
+    copies = []
+    has_ended = threading.Event()
+
+    def delay_command(method, request, _context):
+        if method.endswith("/SetCordon"):
+            copies.append(request)
+            has_ended.wait(6)
+        return channel.unary_unary(method)(request, timeout=TIMEOUT_SECONDS)
+
+    with open_channel(shared_cluster, "r0h0") as channel, contextlib.ExitStack() as stack:
+        endpoints = [Endpoint(delay_command, 1) for _ in range(24)]
+        for endpoint in endpoints:
+            stack.callback(lambda server=endpoint.server: server.stop(None).wait())
+        stack.callback(has_ended.set)
+        addresses = [endpoint.addresses[0] for endpoint in endpoints]
+        (tmp_path / "client.toml").write_text(f"endpoints = {json.dumps(addresses)}\ntls = false\n")
+        if client_kind == "cli":
+            run_program([CUTOVER, "host", "cordon", "r1h0", "--cluster", tmp_path])
+        else:
+            stack.enter_context(api.Client(tmp_path)).cordon_hosts(["r1h0"])
+        assert len(copies) <= 8
