@@ -1,4 +1,6 @@
 // How a source divides its bandwidth cap among its attempts. All times are virtual.
+#include <gtest/gtest-spi.h>
+
 #include "simulator/compact_memory.h"
 #include "simulator/transcript_test.h"
 
@@ -97,6 +99,13 @@ TEST_F(LinkSharingTest, AttemptsOnOneSlowPathNeverNameTheSourcesLink) {
   for (int index = 0; index < 3; ++index) {
     EXPECT_EQ(Migrate(CreateFullVm(), kDestination).bottleneck(), v1::BOTTLENECK_PATH);
   }
+}
+
+// An open bug: one path's probes cannot show where its queue is.
+TEST_F(LinkSharingTest, LoneAttemptTakesItsSourcesLinkForThePath) {
+  LimitLink(kSource);
+  const v1::Bottleneck bottleneck = Migrate(CreateFullVm(), kDestination).bottleneck();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bottleneck, v1::BOTTLENECK_LINK), "bottleneck");
 }
 
 TEST_F(LinkSharingTest, OneOfTwoAttemptsNamesTheLinkThatTheyShareAsItsBottleneck) {

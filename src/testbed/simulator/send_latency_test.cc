@@ -1,4 +1,6 @@
 // What a host measures of its guests' operations. All times are virtual.
+#include <gtest/gtest-spi.h>
+
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {
@@ -86,6 +88,19 @@ TEST_F(SendLatencyTest, ABlockedOperationStaysVisibleAfterItsSenderMoves) {
   ASSERT_EQ(sends.size(), 1);
   EXPECT_THAT(sends[0].age, AllOf(Ge(2s), Lt(3s)));
   EXPECT_THAT(GetPeerHost().ListOldestSends(), IsEmpty());
+}
+
+// An open bug: a stream's record has no times.
+TEST_F(SendLatencyTest, AgeOfAnOperationRestartsWhenItsSenderMoves) {
+  PartitionOneWay(kPeerHost, kSource);
+  FilterStreamFramesFrom(kSpareHost, FilterAction::kDrop);
+  StartCall(peer_, calls::Notify(peer_port_));
+  RunFor(5s);
+  EXPECT_THAT(Migrate(peer_, kSpareHost), IsCompleted());
+  const std::vector<UnacknowledgedSend> sends = GetHost(kSpareHost).GetCore().ListOldestSends();
+  ASSERT_EQ(sends.size(), 1);
+  const double age_seconds = ToSeconds(sends[0].age);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(age_seconds, 5), "age_seconds");
 }
 
 TEST_F(SendLatencyTest, AMoveReportsHowLongItsPeerWaitedForTheHandoff) {
