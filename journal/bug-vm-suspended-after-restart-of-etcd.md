@@ -33,4 +33,4 @@ The survivor then cannot tell a restart of etcd from a restore that erased that 
 and has a counterexample for each of five mutants. The swarm fails a seed in which a VM needs a decision although most witnesses live and neither side has won.
 It found one bug in this fix: a gated destination did not claim a `settled` that its source had written, so its live VM read `lost` (`GatedDestinationClaimsASettlementThatItsSourceHasRecorded`).
 
-An independent, model-run test of the fix found [a slow first vote](bug-witness-handshake-delays-switchover.md) and [that a drained witness may reboot](bug-reboot-of-witness-strands-vm.md).
+An independent, model-run test of the fix found [a slow first vote](bug-witness-handshake-delays-switchover.md) and [that a drained witness could reboot](bug-reboot-of-witness-strands-vm.md).

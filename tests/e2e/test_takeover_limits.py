@@ -61,10 +61,8 @@ def test_source_resumes_although_its_only_witness_has_died(fleet):
                    "web does not resume on its source")
 
 
-@expect_violation("A VM is lost if a witness of its undecided handoff is drained and rebooted "
-                  "after one side has died while etcd was down.")
 @run_in_namespace
-def test_source_resumes_after_the_reboot_of_a_drained_witness(fleet):
+def test_witness_is_safe_to_reboot_only_once_the_handoff_is_decided(fleet):
     handoff, _ = interrupt_handoff(fleet, "spare")
     fleet.kill("destination")
     fleet.stop_etcd()
@@ -72,12 +70,11 @@ def test_source_resumes_after_the_reboot_of_a_drained_witness(fleet):
     handoff.heal_host_links()
     fleet.start_etcd()
     fleet.set_endpoints("other")
-    repeat_until_success(fleet, "drain", "spare")
-    fleet.kill("spare")
-    fleet.start_hosts("spare")
+    repeat_until_success(fleet, "host", "cordon", "spare")
+    assert not poll_until(lambda: fleet.read_metric("spare", "host_safe_to_reboot"), 5)
     repeat_until_success(fleet, "host", "fence", "destination")
-    assert_promise(poll_until(lambda: fleet.list_running_hosts("source"), 15),
-                   "web does not resume on its source")
+    assert_takeover(fleet, handoff, "source")
+    repeat_until_success(fleet, "drain", "spare")
 
 
 @pytest.mark.skipif(not RELEASED_BIN_DIRECTORY, reason="needs the programs of version 0.5.0")

@@ -161,7 +161,11 @@ class DrainAgentImpl final : public DrainAgent {
     return (!directive_.drain_ids().empty() || is_stopping_) && !IsSafeToReboot();
   }
   bool IsSafeToReboot() const override {
-    return directive_.cordon_generation() != 0 && vms_->IsEmpty() && !ledger_.HasRemainingVms();
+    // A hold does not take back an answer on which the operator may have acted.
+    const bool is_held = vms_->IsHeldAsWitness() && collected_usage_.safe_cordon_generation() !=
+                                                        directive_.cordon_generation();
+    return directive_.cordon_generation() != 0 && vms_->IsEmpty() && !ledger_.HasRemainingVms() &&
+           !is_held;
   }
   uint64_t GetDirectiveGeneration() const override { return directive_.generation(); }
 
@@ -287,6 +291,10 @@ class DrainAgentImpl final : public DrainAgent {
     usage.set_directive_generation(directive_.generation());
     usage.set_directory_generation(tracker_->GetCheckedGeneration());
     if (IsSafeToReboot()) usage.set_safe_cordon_generation(directive_.cordon_generation());
+    // The hold may have arrived since Update found the host safe, and stopped polling.
+    if (IsCordoned() && vms_->IsHeldAsWitness()) {
+      update_timer_.StartNoLaterThan(environment_.timers.Now() + kPollInterval);
+    }
     usage.set_processor_features(options_.processor_features);
     AddNativeGuestLimits(vms, usage);
     usage.set_is_stopping(is_stopping_);

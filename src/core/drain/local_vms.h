@@ -66,6 +66,8 @@ class LocalVms {
   // True if the host holds no VM, sealed copy or reservation, every attempt that it took part in is
   // recorded as settled or aborted, and the reachable peers of each VM that left have fenced.
   virtual bool IsEmpty() const = 0;
+  // True while an undecided handoff between two other hosts may need this host's vote.
+  virtual bool IsHeldAsWitness() const { return false; }
 
   virtual void ProbeHost(const HostProbe& probe, ProbeCallback done) = 0;
 

@@ -380,6 +380,7 @@ class ComposedHost final : public Host, private RouterDelegate {
   }
 
   bool IsEmpty() const override { return vms_.GetAll().empty() && migrator_.IsIdle(); }
+  bool IsHeldAsWitness() const override { return migrator_.IsHeldAsWitness(); }
 
   void ProbeHost(const HostProbe& probe, ProbeCallback done) override {
     prober_.StartProbe(probe, std::move(done));

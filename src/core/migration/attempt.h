@@ -46,6 +46,9 @@ struct MigrationContext {
 inline constexpr size_t kMaxAttemptMessageBytes = kMaxPacketBytes - 64;
 
 inline constexpr size_t kMaxWitnessCount = 3;
+// Between the holds that a side of an undecided handoff sends, and how long a witness obeys one.
+inline constexpr Duration kWitnessHoldInterval = 500ms;
+inline constexpr Duration kWitnessHoldDuration = 5s;
 
 // One side's view of an attempt: who takes part, and how to reach the other side.
 class Attempt {

@@ -226,6 +226,7 @@ void IncomingMigration::Enter(State state) {
   if (state_ == State::kReceiving) context_.pages.StopReceiving(attempt_.GetId());
   state_ = state;
   state_start_ = context_.timers.Now();
+  if (state == State::kReady) ballot_.StartHolds();
   if (state >= State::kOpen) ballot_.Stop();
   if (IsFinished()) {
     request_ = nullptr;

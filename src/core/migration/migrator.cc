@@ -136,6 +136,8 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
     }
   } else if (control.has_vote_request()) {
     OnVoteRequest(from, control.vote_request());
+  } else if (control.has_witness_hold()) {
+    witness_hold_end_ = context_.timers.Now() + kWitnessHoldDuration;
   } else if (control.has_vote_reply()) {
     OnVoteReply(from.GetHost(), control.vote_reply());
   } else if (control.has_prepare()) {

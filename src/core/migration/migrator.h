@@ -49,6 +49,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
 
   bool HasUnrecordedAttempt(AttemptId attempt) const override;
   bool IsIdle() const;
+  bool IsHeldAsWitness() const { return context_.timers.Now() < witness_hold_end_; }
 
  private:
   void AnnounceRoute(const Vm& vm) override;
@@ -95,6 +96,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   std::vector<v1::AttemptSummary> ended_;
   TombstoneTable tombstones_;
   WitnessTable votes_;
+  TimePoint witness_hold_end_{};
   std::map<VmId, PeerBroadcast> markers_;
   std::map<AttemptId, RequestHandle> orphan_requests_;
   PrepareResponder prepare_responder_;

@@ -29,6 +29,7 @@ SourceHandoff::SourceHandoff(Attempt& attempt, SourceHandoffListener& listener)
 void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count,
                              Duration copy_time) {
   Enter(State::kSealed);
+  ballot_.StartHolds();
   seal_generation_ = context_.directory.GetGenerationId();
   // A destination is silent until FINAL has arrived, and may always need longer to import it.
   const auto rate = static_cast<double>(attempt_.GetPageRate());

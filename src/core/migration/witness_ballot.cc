@@ -20,7 +20,8 @@ WitnessBallot::WitnessBallot(Attempt& attempt, std::function<void()> on_change)
     : attempt_(attempt),
       context_(attempt.GetContext()),
       on_change_(std::move(on_change)),
-      timer_(context_.timers, [this] { SendRequests(); }) {}
+      timer_(context_.timers, [this] { SendRequests(); }),
+      hold_timer_(context_.timers, [this] { SendHolds(); }) {}
 
 void WitnessBallot::Connect() const {
   for (const HostRef& host : attempt_.GetWitnesses()) {
@@ -39,7 +40,18 @@ void WitnessBallot::Start(Purpose purpose) {
 
 void WitnessBallot::Stop() {
   timer_.Stop();
+  hold_timer_.Stop();
   witnesses_.clear();
+}
+
+void WitnessBallot::SendHolds() {
+  wire::Control control;
+  control.set_witness_hold(static_cast<uint64_t>(attempt_.GetId().vm));
+  for (const HostRef& host : attempt_.GetWitnesses()) {
+    Link& link = context_.router.GetLinks().GetLink(host);
+    if (link.GetHost().IsSameIncarnation(host)) link.SendControl(control, Urgency::kBatched);
+  }
+  if (!attempt_.GetWitnesses().empty()) StartHolds();
 }
 
 void WitnessBallot::SendRequests() {

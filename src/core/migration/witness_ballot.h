@@ -24,6 +24,8 @@ class WitnessBallot {
   // `on_change` runs once this side has its quorum, or a takeover can no longer get it.
   WitnessBallot(Attempt& attempt, std::function<void()> on_change);
 
+  // Until Stop, keeps the witnesses from becoming safe to reboot if the handoff stays undecided.
+  void StartHolds() { hold_timer_.StartAfter(kWitnessHoldInterval); }
   // Starts the handshakes that a later ballot needs.
   void Connect() const;
   // Does nothing if the attempt has no witness, or if this ballot has begun already. A takeover
@@ -47,6 +49,7 @@ class WitnessBallot {
     RequestHandle fence_read;
   };
 
+  void SendHolds();
   void SendRequests();
   void ReadFence(Witness& witness);
   void SetAnswer(Witness& witness, Answer answer);
@@ -61,6 +64,7 @@ class WitnessBallot {
   // Empty unless votes are outstanding.
   std::vector<Witness> witnesses_;
   Timer timer_;
+  Timer hold_timer_;
 };
 
 }  // namespace cutover
