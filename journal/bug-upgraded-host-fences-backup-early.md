@@ -8,8 +8,8 @@
 Version 0.5.0 had delayed that write by 15 s, so that owners could repair their VMs first.
 
 **Fix.** A host delays each restoration that would fence an unfenced record, be it its own record, a successor's, a stub or a fence, until it has been attached for 15 s.
-It does so if that record is an old host's, or the last open generation had one. It claims its VMs meanwhile, and reports afterwards.
+It does so if that record is an old host's, or the last open generation had one, or [the restored directory has one](bug-old-host-joins-open-generation.md). It claims its VMs meanwhile, and reports afterwards.
 
-**Cost.** In such a recovery, commands for a host that has restarted since the backup are unavailable for 15 s. A fence in that time covers the backup's incarnation, as in 0.5.0, and may have to be repeated.
+**Cost.** In such a recovery, commands for a host that has restarted since the backup are unavailable for 15 s. A fence in that time [is refused](bug-delayed-record-undoes-fence.md).
 
 **Tests.** `test_upgraded_host_does_not_make_a_released_peer_lose_a_live_vm` and `FenceOfALegacyIncarnationWaitsUntilLegacyHostsHaveRepairedTheirVms`.

@@ -59,6 +59,27 @@ def test_duplicate_daemon_does_not_fence_a_host_that_nobody_names(fleet):
 
 
 @run_in_namespace
+def test_duplicate_daemon_releases_a_name_that_was_requested_before_it_served(fleet):
+    fleet.start_etcd()
+    fleet.start_hosts("other")
+    repeat_until_success(fleet, "vm", "list")
+    backup = fleet.save_backup()
+    fleet.start_hosts("live")
+    fleet.create_guest("web", "live").call("write_memory", address=0, hex=ACKNOWLEDGED_HEX)
+    # The directory waits for "other", so the duplicate serves only 2 s after its registration.
+    fleet.kill("other")
+    heal_live_host = fleet.cut_off_from_etcd("live")
+    fleet.restore_etcd(backup)
+    fleet.start_host("duplicate", name="live")
+    wait_until(lambda: fleet.read_etcd_values("/cutover/hosts/live"), "the duplicate registers")
+    heal_live_host()
+    wait_until(lambda: fleet.get_exit_status("duplicate") == 1, "the duplicate exits")
+    fleet.start_hosts("other")
+    fleet.set_endpoints("other")
+    assert_live_host_has_name(fleet)
+
+
+@run_in_namespace
 def test_duplicate_daemon_releases_the_name_once_its_vm_has_left(fleet):
     start_name_conflict(fleet)
     move_vm(fleet, "disk", "other")

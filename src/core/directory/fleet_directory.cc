@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "directory/generation.h"
+#include "directory/host_restoration.h"
 #include "directory/name_repair.h"
 #include "directory/names.h"
 #include "directory/recovery.h"
@@ -65,9 +66,10 @@ absl::StatusOr<StoreClient::KeyUpdate> PlanFence(const std::string& name, uint64
 
 absl::StatusOr<CommandPlan> PlanFenceCommand(const FenceCommand& command, const HostRef& host,
                                              const ChallengeState& state,
-                                             const Generation& generation) {
+                                             const Attachment& attachment, TimePoint now) {
+  const Generation& generation = attachment.generation;
+  const absl::StatusOr<HostView> latest = DecodeNamedHost(host.name, state.host_entry);
   if (state.verdict == ChallengeState::Verdict::kAlreadyFenced) {
-    const absl::StatusOr<HostView> latest = DecodeNamedHost(host.name, state.host_entry);
     const absl::Status status =
         latest.ok() ? CheckRedundantFence(*latest, generation) : latest.status();
     return status.ok() ? CommandPlan{command.result} : CommandPlan{status};
@@ -75,6 +77,12 @@ absl::StatusOr<CommandPlan> PlanFenceCommand(const FenceCommand& command, const 
   CUTOVER_RETURN_IF_ERROR(command.check_write());
   if (state.verdict == ChallengeState::Verdict::kAnswered) {
     return CommandPlan{CreateFenceRefusal(host.name, "through etcd")};
+  }
+  if (latest.ok() && HasPendingSuccessor(*latest, attachment, now)) {
+    return CommandPlan{absl::FailedPreconditionError(fmt::format(
+        "host {} is not fenced: it has an incarnation after {}, whose record returns to the "
+        "restored directory within seconds; repeat the command then if that is dead",
+        host.name, host.incarnation))};
   }
   const absl::StatusOr<StoreClient::KeyUpdate> update =
       PlanFence(host.name, host.incarnation, state.host_entry, generation.id);
@@ -220,8 +228,8 @@ RequestHandle FleetDirectory::RunFenceCommand(const FenceCommand& command,
         client_, *command.challenge, timeout_,
         ConvertResult<ChallengeState>(
             std::move(on_plan), [this, command, host = command.challenge->host](const auto& state) {
-              return PlanFenceCommand(command, host, state,
-                                      client_.GetStore().GetAttachment().generation);
+              return PlanFenceCommand(command, host, state, client_.GetStore().GetAttachment(),
+                                      client_.GetTimers().Now());
             }));
   };
   return RunCommand(

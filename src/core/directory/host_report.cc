@@ -13,6 +13,7 @@ namespace cutover {
 namespace {
 
 constexpr Duration kCreationPollInterval = 50ms;
+constexpr Duration kListingPollInterval = 10ms;
 constexpr Duration kRecordPollInterval = 1s;
 // A legacy host needs about this long to write its own record, and then needs no stub.
 constexpr Duration kStubDelay = 5s;
@@ -38,6 +39,16 @@ HostView CreateStub(const HostRef& host, const std::optional<HostView>& predeces
   stub.record.clear_is_name_requested();
   stub.record.set_reported_generation(0);
   return stub;
+}
+
+// What is written while `planned` is delayed. It fences nothing; see HasPendingSuccessor.
+std::optional<HostView> PlanSuccessorMark(std::optional<HostView> stored, const HostView& planned) {
+  if (!stored || stored->is_fenced || stored->record.is_name_requested() || planned.is_fenced ||
+      GetIncarnation(planned) <= GetIncarnation(*stored)) {
+    return std::nullopt;
+  }
+  stored->record.set_is_name_requested(true);
+  return stored;
 }
 
 }  // namespace
@@ -68,6 +79,8 @@ void HostReporter::OnAttachmentChange() {
   if (generation.is_open) had_legacy_hosts_ = generation.has_legacy_hosts;
   if (std::exchange(generation_, client_.GetGenerationId()) == generation_) return;
   has_taken_record_back_ = false;
+  has_listed_hosts_ = false;
+  listing_ = nullptr;
   StartPass();
 }
 
@@ -93,11 +106,9 @@ void HostReporter::OnOwnEntry(const std::optional<KeyValue>& entry) {
 void HostReporter::StartPass() {
   tasks_.clear();
   reported_generation_.reset();
-  const auto is_delayed = std::make_shared<bool>();
-  step_ =
-      RestoreHostRecord(client_, options_.self.record.ref().name(),
-                        AddDelay(std::bind_front(&HostReporter::PlanOwnRecord, this), is_delayed),
-                        [this, is_delayed] { OnOwnRecordRestored(*is_delayed); });
+  RestoreOrDelay(options_.self.record.ref().name(),
+                 std::bind_front(&HostReporter::PlanOwnRecord, this), step_,
+                 std::bind_front(&HostReporter::OnOwnRecordRestored, this));
 }
 
 bool HostReporter::IsOwnRecord(const HostView& host) const {
@@ -164,37 +175,61 @@ std::optional<HostView> HostReporter::PlanPeerHost(const HostRef& host,
   return CreateStub(host, stored);
 }
 
-bool HostReporter::MustDelayWrite(const std::optional<HostView>& stored,
-                                  const HostView& planned) const {
+HostReporter::WriteDelay HostReporter::GetWriteDelay(const std::optional<HostView>& stored,
+                                                     const HostView& planned) const {
   const Duration age = client_.GetTimers().Now() - client_.GetStore().GetAttachment().start_time;
   const bool may_be_legacy = !stored || IsLegacyHost(*stored);
   // A legacy host takes a VM for lost as soon as its recorded owner is fenced, and for good. The
   // backup may name that incarnation for VMs that have left it, until their hosts correct that.
   if (stored && !stored->is_fenced && planned.IsFenced(GetIncarnation(*stored)) &&
-      GetIncarnation(planned) >= GetIncarnation(*stored) && (may_be_legacy || had_legacy_hosts_)) {
-    return age < kLegacyRecoveryDuration;
+      GetIncarnation(planned) >= GetIncarnation(*stored) && age < kLegacyRecoveryDuration) {
+    if (may_be_legacy || had_legacy_hosts_) return WriteDelay::kForLegacyHosts;
+    return has_listed_hosts_ ? WriteDelay::kNone : WriteDelay::kForListing;
   }
-  return IsStub(planned.record) && may_be_legacy && age < kStubDelay;
+  return IsStub(planned.record) && may_be_legacy && age < kStubDelay ? WriteDelay::kForLegacyHosts
+                                                                     : WriteDelay::kNone;
 }
 
 void HostReporter::RestoreRecord(const std::string& host_name, const HostRestorationPlan& plan,
                                  size_t task_id) {
-  const auto is_delayed = std::make_shared<bool>();
-  tasks_[task_id] = RestoreHostRecord(client_, host_name, AddDelay(plan, is_delayed), [=, this] {
-    if (!*is_delayed) return FinishTask(task_id);
+  RestoreOrDelay(host_name, plan, tasks_[task_id], [=, this](bool is_delayed) {
+    if (!is_delayed) return FinishTask(task_id);
     tasks_[task_id] = client_.Schedule(kRecordPollInterval,
                                        [=, this] { RestoreRecord(host_name, plan, task_id); });
   });
 }
 
-HostRestorationPlan HostReporter::AddDelay(HostRestorationPlan plan,
-                                           std::shared_ptr<bool> is_delayed) const {
-  return [this, plan = std::move(plan),
-          is_delayed = std::move(is_delayed)](const std::optional<HostView>& stored) {
+void HostReporter::RestoreOrDelay(const std::string& host_name, const HostRestorationPlan& plan,
+                                  RequestHandle& step, const std::function<void(bool)>& done) {
+  const auto delay = std::make_shared<WriteDelay>();
+  const auto plan_with_delay = [this, plan, delay](const std::optional<HostView>& stored) {
     const std::optional<HostView> planned = plan(stored);
-    *is_delayed = planned && MustDelayWrite(stored, *planned);
-    return *is_delayed ? std::nullopt : planned;
+    *delay = planned ? GetWriteDelay(stored, *planned) : WriteDelay::kNone;
+    if (*delay == WriteDelay::kForLegacyHosts) return PlanSuccessorMark(stored, *planned);
+    return *delay == WriteDelay::kNone ? planned : std::nullopt;
   };
+  step = RestoreHostRecord(client_, host_name, plan_with_delay, [=, this, &step] {
+    if (*delay != WriteDelay::kForListing) return done(*delay == WriteDelay::kForLegacyHosts);
+    WaitForListing(step, [=, this, &step] { RestoreOrDelay(host_name, plan, step, done); });
+  });
+}
+
+// A legacy host may have joined since the last opening. A failed listing counts as one.
+void HostReporter::WaitForListing(RequestHandle& step, const std::function<void()>& done) {
+  if (has_listed_hosts_) return done();
+  const auto may_be_legacy = [](const KeyValue& entry) {
+    const absl::StatusOr<HostView> host = DecodeHost(entry);
+    return host.ok() && !host->is_fenced && IsLegacyHost(*host);
+  };
+  if (listing_ == nullptr) {
+    listing_ = client_.ReadPrefix(
+        std::string(kHostKeyPrefix), kNoTimeout,
+        [=, this](const absl::StatusOr<std::vector<KeyValue>>& entries) {
+          had_legacy_hosts_ |= !entries.ok() || std::ranges::any_of(*entries, may_be_legacy);
+          has_listed_hosts_ = true;
+        });
+  }
+  step = client_.Schedule(kListingPollInterval, [=, this, &step] { WaitForListing(step, done); });
 }
 
 void HostReporter::ClaimNextCopy(size_t task_id) {

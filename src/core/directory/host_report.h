@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
@@ -40,6 +41,8 @@ class HostReporter {
   const NameConflict& GetNameConflict() const { return name_conflict_; }
 
  private:
+  enum class WriteDelay : uint8_t { kNone, kForListing, kForLegacyHosts };
+
   NameConflict::Options CreateConflictOptions();
   void OnAttachmentChange();
   void UpdateWitnessCandidates();
@@ -48,9 +51,13 @@ class HostReporter {
   bool IsOwnRecord(const HostView& host) const;
   void OnOwnRecordRestored(bool is_delayed);
   std::optional<HostView> PlanPeerHost(const HostRef& host, const std::optional<HostView>& stored);
-  bool MustDelayWrite(const std::optional<HostView>& stored, const HostView& planned) const;
-  // Returns `plan`, except that a write which must be delayed only sets `is_delayed`.
-  HostRestorationPlan AddDelay(HostRestorationPlan plan, std::shared_ptr<bool> is_delayed) const;
+  WriteDelay GetWriteDelay(const std::optional<HostView>& stored, const HostView& planned) const;
+  // Applies `plan`, unless its write must wait for legacy hosts. It then only marks a record that a
+  // later incarnation's will replace, and passes true to `done`. `step` holds the request.
+  void RestoreOrDelay(const std::string& host_name, const HostRestorationPlan& plan,
+                      RequestHandle& step, const std::function<void(bool is_delayed)>& done);
+  // Lists the hosts once per generation, for had_legacy_hosts_.
+  void WaitForListing(RequestHandle& step, const std::function<void()>& done);
   // A task that ends once `plan` has nothing to write.
   void RestoreRecord(const std::string& host_name, const HostRestorationPlan& plan, size_t task_id);
   void ClaimNextCopy(size_t task_id);
@@ -65,8 +72,10 @@ class HostReporter {
   HostRing ring_;
   NameConflict name_conflict_;
   GenerationId generation_ = 0;
-  // In the last open generation.
+  // At the last opening, or in this generation's listing.
   bool had_legacy_hosts_ = false;
+  bool has_listed_hosts_ = false;
+  RequestHandle listing_;
   // Once per generation, since the other daemon may hold VMs too.
   bool has_taken_record_back_ = false;
   bool is_taking_record_back_ = false;

@@ -330,9 +330,24 @@ TEST_F(HostReportTest, FenceOfALegacyIncarnationWaitsUntilLegacyHostsHaveRepaire
   RunFor(kLegacyRecoveryDuration - 1s);
   EXPECT_FALSE(IsIncarnationFenced(database_.Get(GetHostKey("b")), 1));
   EXPECT_TRUE(database_.Get(GetVmKey(kCreated)));
+  EXPECT_TRUE(GetHost("b").record.is_name_requested());
   RunFor(10s);
+  EXPECT_FALSE(GetHost("b").record.is_name_requested());
   EXPECT_TRUE(IsOpen());
   EXPECT_EQ(GetHost("b").record.reported_generation(), second_->host.client.GetGenerationId());
+}
+
+TEST_F(HostReportTest, FenceOfABackupsIncarnationWaitsForALegacyHostThatJoinedAfterTheOpening) {
+  HostView legacy = GetHost("b");
+  legacy.record.mutable_ref()->set_name("legacy");
+  legacy.record.clear_reported_generation();
+  WriteRecord(GetHostKey("legacy"), EncodeHost(legacy));
+  Restore(DivergeFromBackup());
+  RunFor(kLegacyRecoveryDuration - 1s);
+  EXPECT_FALSE(IsIncarnationFenced(database_.Get(GetHostKey("b")), 1));
+  RunFor(10s);
+  EXPECT_TRUE(IsOpen());
+  EXPECT_EQ(GetHost("b").record.ref().incarnation(), 2);
 }
 
 TEST_F(HostReportTest, DaemonGivesWayToANamesakeOfItsIncarnationOnlyWithoutVms) {
@@ -424,6 +439,14 @@ TEST_F(NameConflictTest, EmptyDuplicateReleasesTheName) {
   FenceHost(duplicate_->GetRef());
   ExpectLiveHostHasName();
   EXPECT_EQ(first_.peers.front().incarnation, 10);
+}
+
+TEST_F(NameConflictTest, DuplicateSeesARequestFromBeforeItsReports) {
+  duplicate_->report = nullptr;
+  ReconnectLiveHost();
+  duplicate_->report = duplicate_->host.session->EnableReports(*duplicate_);
+  RunFor(5s);
+  EXPECT_TRUE(duplicate_->host.session->HasReleasedName());
 }
 
 TEST_F(NameConflictTest, BothContinueUntilTheDuplicateIsEmpty) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <utility>
 
+#include "directory/directory_opener.h"
 #include "directory/generation.h"
 
 namespace cutover {
@@ -67,6 +68,12 @@ class HostRestoration {
 };
 
 }  // namespace
+
+bool HasPendingSuccessor(const HostView& host, const Attachment& attachment, TimePoint now) {
+  return host.record.is_name_requested() && !host.is_fenced &&
+         host.record.reported_generation() != attachment.generation.id &&
+         now < attachment.start_time + kLegacyRecoveryDuration + kMinRecoveryDuration;
+}
 
 RequestHandle RestoreHostRecord(StoreClient& client, const std::string& host_name,
                                 HostRestorationPlan plan, std::function<void()> done) {

@@ -67,6 +67,7 @@ RequestHandle HostSession::EnableReports(ReportSource& source) {
       HostReporter::Options{view_, [this](bool must_stop) { OnDuplicateDaemon(must_stop); },
                             name_conflict, options_.mutation});
   report_ = report;
+  if (own_entry_) report->OnOwnEntry(own_entry_);
   return std::make_shared<std::pair<RequestHandle, RequestHandle>>(
       report,
       std::make_shared<ClaimAudit>(client_, *vm_directory_, source, GetSelf(), options_.on_error));
@@ -147,6 +148,7 @@ bool HostSession::IsWaitingForName() const {
 // A watch is a hint, but a fence is permanent, so even a stale entry that shows one is right.
 void HostSession::OnOwnEntry(const std::optional<KeyValue>& entry) {
   if (CheckFence(entry)) return;
+  own_entry_ = entry;
   if (const std::shared_ptr<HostReporter> report = report_.lock()) report->OnOwnEntry(entry);
 }
 

@@ -90,6 +90,8 @@ class HostSession {
   HostView view_;
   bool has_sent_registration_ = false;
   bool has_released_name_ = false;
+  // What the watch last showed at the host's key, for a reporter that starts later.
+  std::optional<KeyValue> own_entry_;
   std::weak_ptr<HostReporter> report_;
   std::unique_ptr<StoreVmDirectory> vm_directory_;
   std::unique_ptr<FleetDirectory> fleet_directory_;

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "directory/generation.h"
+#include "directory/host_restoration.h"
 
 namespace cutover {
 
@@ -16,6 +17,12 @@ absl::Status RegistrationGuard::CheckEntry(const std::optional<KeyValue>& entry,
   if (entry) {
     absl::StatusOr<HostView> host = DecodeHost(*entry);
     if (!host.ok()) return host.status();
+    if (HasPendingSuccessor(*host, attachment, now)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "an incarnation of this host after {} may still be running; its record returns to the "
+          "restored directory within seconds",
+          host->record.ref().incarnation()));
+    }
     if (host->record.ref().incarnation() >= latest_predecessor_.record.ref().incarnation()) {
       latest_predecessor_ = *std::move(host);
     }

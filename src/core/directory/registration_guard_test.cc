@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "directory/directory_opener.h"
 #include "directory/generation.h"
 
 namespace cutover {
@@ -45,6 +46,15 @@ TEST_F(RegistrationGuardTest, WaitsInARecoveryForRepairsOfAMissingFencedOrDeadRe
     EXPECT_FALSE(Accepts(entry, 0, kStart + kMinRecoveryDuration - 1ms));
     EXPECT_TRUE(Accepts(entry, 0, kStart + kMinRecoveryDuration));
   }
+}
+
+TEST_F(RegistrationGuardTest, WaitsForAPendingSuccessorUntilItsMarkExpires) {
+  HostView host = *DecodeHost(CreateEntry(kDeadIncarnation));
+  host.record.set_is_name_requested(true);
+  const KeyValue entry{GetHostKey("a"), EncodeHost(host)};
+  const TimePoint expiry_time = kStart + kLegacyRecoveryDuration + kMinRecoveryDuration;
+  EXPECT_FALSE(Accepts(entry, 0, expiry_time - 1ms));
+  EXPECT_TRUE(Accepts(entry, 0, expiry_time));
 }
 
 TEST_F(RegistrationGuardTest, ColdStartDoesNotWait) {
