@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import CUTOVER, TIMEOUT_SECONDS, wait_until
+from known_issues import assert_promise, expect_violation
 from partition_harness import run_in_namespace
 from restore_harness import repeat_until_success
 
@@ -69,3 +71,15 @@ def test_python_does_not_take_another_drain_for_its_own(fleet):
                            client.get_drain_report):
             with pytest.raises(api.CutoverError, match="names another drain"):
                 read_drain(drain_id)
+
+
+@expect_violation("After a restore, a new drain can get the id of one that the backup lacks, and "
+                  "`drain status ID` then shows the new one.")
+@run_in_namespace
+def test_id_of_a_drain_is_not_reused(fleet):
+    backup = save_backup_before_first_drain(fleet)
+    drain_id = fleet.run_json("drain", "full", "--detach")["id"]
+    restore_and_drain_other_host(fleet, backup)
+    output = fleet.run("drain", "status", drain_id, "--json", expected_status=None).stdout
+    names = [host["name"] for drain in json.loads(output or "[]") for host in drain["hosts"]]
+    assert_promise("empty" not in names, f"drain {drain_id} now has the hosts {names}")

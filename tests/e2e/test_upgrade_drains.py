@@ -10,6 +10,7 @@ import pytest
 from drain_harness import (FAST, SLOW, create_full_vm, finish_drain, get_counts, select_endpoint,
                            start_drain, wait_for_report)
 from harness import BIN_DIRECTORY, Cluster, run_program, wait_until
+from known_issues import assert_promise, expect_violation
 from test_upgrade import RELEASED_BIN_VARIABLES, install_daemon, pytestmark
 
 __all__ = ["pytestmark"]
@@ -137,3 +138,31 @@ def test_command_that_joins_through_an_old_host_reports_an_earlier_loss(old_clus
 
     result = cluster.run_json("drain", "r0h0", expected_status=1)
     assert result["lost_vms"] == [{"name": "web", "host": "r0h0"}]
+
+
+@only_0_4
+@expect_violation("`drain resume` through a 0.4.0 host removes a deadline that has expired.")
+def test_resume_through_an_old_host_renews_the_deadline(old_cluster, tmp_path_factory):
+    cluster = old_cluster
+    upgrade_host(cluster, "r1h1")
+    old_client, new_client = (select_host(cluster, host, tmp_path_factory.mktemp("client"))
+                              for host in ("r1h0", "r1h1"))
+    create_full_vm(cluster, "slow", "r0h0")
+    cluster.run("drain", "r0h0", "--deadline", "2s", *SLOW, *new_client, expected_status=1)
+    cluster.run("drain", "resume", *old_client)
+    (drain,) = cluster.run_json("drain", "status", 1, *new_client)
+    assert_promise(drain["settings"]["deadline_unix_ms"], "the drain has no deadline")
+
+
+@only_0_4
+@expect_violation("`drain pause` through a 0.4.0 host reports an unknown result if a drained host "
+                  "is off.")
+def test_pause_through_an_old_host_ignores_a_drained_host(old_cluster, tmp_path):
+    cluster = old_cluster
+    create_full_vm(cluster, "slow", "r0h0")
+    cluster.run("drain", "--rack", 0, "--detach", *SLOW)
+    wait_until(lambda: cluster.get_hosts()["r0h1"]["safe_to_reboot"], "r0h1 is drained")
+    cluster.kill("r0h1")
+    result = cluster.run("drain", "pause", *select_host(cluster, "r1h0", tmp_path),
+                         expected_status=None)
+    assert_promise(result.returncode == 0, result.stderr)
