@@ -432,6 +432,8 @@ class Handoff:
         def has_seen_ready():
             # On an overloaded machine, the page connection can time out and end the pre-copy.
             if self.migrate.poll() is not None and not self.relay.has_seen_final:
+                error = self.migrate.stderr.read()
+                assert re.search("page connection to host|does not answer", error), error
                 self.migrate = self.fleet.spawn("migrate", "web", "--to", "destination")
             return self.relay.has_seen_ready.is_set()
 

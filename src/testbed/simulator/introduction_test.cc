@@ -11,16 +11,21 @@ class IntroductionTest : public TranscriptTest {
   IntroductionTest() {
     const VmId other_peer = CreateVm(kSpareHost);
     Call(other_peer, calls::Bind(guest_, Call(guest_, calls::AllocatePort(other_peer)).port()));
-    // Witnesses have introductions of their own. The hosts first finish their reads of the ring.
-    RunFor(1s);
-    for (const uint32_t host : {kSource, kDestination, kPeerHost}) {
-      dynamic_cast<StoreVmDirectory&>(GetHost(host).GetVmDirectory()).SetWitnessCandidates({});
-    }
+  }
+
+  // A source introduces the witnesses to its destination. No peer is on either host.
+  bool IsBetweenSides(const Transmission& sent) {
+    const auto is_side = [this](const Machine& machine) {
+      return &machine == &GetWorld().GetMachine(kSource) ||
+             &machine == &GetWorld().GetMachine(kDestination);
+    };
+    return is_side(sent.from) && is_side(sent.to);
   }
 
   // Counts introductions and PREPAREs, and applies `action` to the replies to introductions.
   void FilterReplies(FilterAction action) {
-    FilterPackets(action, [this](const auto&, const DecodedPacket& packet) {
+    FilterPackets(action, [this](const Transmission& sent, const DecodedPacket& packet) {
+      if (IsBetweenSides(sent)) return false;
       bool has_reply = false;
       for (const wire::Control& control : packet.controls) {
         if (control.has_prepare()) {
@@ -82,6 +87,9 @@ TEST_F(IntroductionTest, CancelledAttemptDoesNotHoldUpTheNext) {
 TEST_F(IntroductionTest, HostWithALeavingVmRelaysAnIntroductionToItsDestination) {
   const Machine* spare = &GetWorld().GetMachine(kSpareHost);
   const Machine* peer = &GetWorld().GetMachine(kPeerHost);
+  // The introduction of a witness has the encoding of a relayed one. The ring is read first.
+  RunFor(1s);
+  dynamic_cast<StoreVmDirectory&>(GetHost(kPeerHost).GetVmDirectory()).SetWitnessCandidates({});
   std::vector<std::string> relayed_hosts;
   // Without replies, both attempts stay in their pre-copy.
   FilterPackets(FilterAction::kDrop, [&](const Transmission& sent, const DecodedPacket& packet) {
@@ -118,7 +126,8 @@ TEST_F(IntroductionTest, RelayForASilentHostDoesNotHideTheNext) {
 // Hosts of earlier versions recognize only this encoding.
 TEST_F(IntroductionTest, IntroductionIsAPrepareWithEpochZero) {
   std::vector<uint64_t> epochs;
-  FilterPackets(FilterAction::kDeliver, [&](const auto&, const DecodedPacket& packet) {
+  FilterPackets(FilterAction::kDeliver, [&](const Transmission& sent, const DecodedPacket& packet) {
+    if (IsBetweenSides(sent)) return false;
     for (const wire::Control& control : packet.controls) {
       if (control.has_prepare()) epochs.push_back(control.prepare().route().epoch());
     }

@@ -172,8 +172,61 @@ TEST_F(RestoredHandoffTest, SourceGivesUpItsClaimWhenItLearnsOfAnErasedSettle) {
   EXPECT_TRUE(GetWorld().ReadVm(guest_)->IsLost());
 }
 
+TEST_F(RestoredHandoffTest, SourceWithWitnessesFreesItsCopyAfterAnErasedSettle) {
+  const MemoryDatabase::Backup backup = CommitWithoutSource();
+  ASSERT_THAT(Migrate(guest_, kSpareHost), IsCompleted());
+  RunFor(2s);
+  GetHost(kSpareHost).Kill();
+  RestartDirectoryFrom(backup);
+  GetFabric().RemoveAllFaults();
+  const uint64_t fault = PartitionOneWay(kDestination, kSource);
+  GetWorld().FenceHost(kSpareHost);
+  RunFor(20s);
+  EXPECT_EQ(FindOwner(guest_), nullptr);
+  GetFabric().RemoveFault(fault);
+  Deliver();
+  RunFor(20s);
+  EXPECT_TRUE(GetHost(kSource).GetCore().IsEmpty());
+  EXPECT_TRUE(GetWorld().ReadVm(guest_)->IsLost());
+}
+
 TEST_F(RestoredHandoffTest, PeerThatHasReadAnAbortReachesTheDestinationOnceThatIsUndone) {
   RemoveWitnessCandidates();
+  OnNextPhase(MigrationPhase::kCut, [this](const MigrationEvent&) {
+    backup_ = GetDirectory().GetDatabase().CreateBackup();
+    CutOffFromDirectory(kDestination);
+    GetFabric().AddFault({&GetDirectory().GetMachine(), &GetWorld().GetMachine(kSource)});
+    PartitionOneWay(kDestination, kSource);
+    PartitionOneWay(kPeerHost, kSource);
+    PartitionOneWay(kPeerHost, kDestination);
+    DropMessages(wire::AttemptMessage::ABORT);
+  });
+  StartMigration(guest_, kDestination);
+  RunUntilPhase(MigrationPhase::kCut);
+  const Future<v1::GuestReply> notification = StartCall(peer_, calls::Notify(peer_port_));
+  RunFor(3s);
+  const records::VmRecord record = GetWorld().ReadVm(guest_)->record;
+  ASSERT_TRUE(record.is_abort_decided());
+  // Hosts before version 0.6.0 route by this epoch, and would then ignore the destination's.
+  EXPECT_EQ(record.epoch(), 1);
+
+  // The source claims its copy first, so the destination's claim commits.
+  RestartDirectoryFrom(backup_);
+  GetFabric().RemoveAllFaults();
+  const uint64_t fault = CutOffFromDirectory(kDestination);
+  PartitionOneWay(kPeerHost, kSource);
+  PartitionOneWay(kPeerHost, kDestination);
+  RunFor(5s);
+  CutOffFromDirectory(kSource);
+  GetFabric().RemoveFault(fault);
+  RunFor(5s);
+  GetFabric().RemoveAllFaults();
+  EXPECT_EQ(WaitForOwner(guest_), kDestination);
+  Await(notification);
+  EXPECT_THAT(Call(peer_, calls::Notify(peer_port_)), Succeeded());
+}
+
+TEST_F(RestoredHandoffTest, PeerReachesTheOwnerAfterARestoreErasesAnAbortWithWitnesses) {
   OnNextPhase(MigrationPhase::kCut, [this](const MigrationEvent&) {
     backup_ = GetDirectory().GetDatabase().CreateBackup();
     CutOffFromDirectory(kDestination);
