@@ -186,10 +186,12 @@ absl::Status RealDaemon::Start() {
   }
   CUTOVER_RETURN_IF_ERROR(ConnectToDirectory());
   CUTOVER_RETURN_IF_ERROR(Register(endpoint.port));
-  CUTOVER_RETURN_IF_ERROR(StartHost(std::move(endpoint)));
+  absl::Status status = StartHost(std::move(endpoint));
   // Again, for the hosts that registered at the same time.
-  CUTOVER_RETURN_IF_ERROR(
-      CheckFleetCompatibility(loop_, *store_client_, config_, session_->GetView().record));
+  if (status.ok())
+    status = CheckFleetCompatibility(loop_, *store_client_, config_, session_->GetView().record);
+  if (session_->HasReleasedName()) return ReleaseName(*etcd_, session_->GetSelf());
+  CUTOVER_RETURN_IF_ERROR(status);
   StartServices();
   return absl::OkStatus();
 }

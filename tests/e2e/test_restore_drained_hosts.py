@@ -3,7 +3,7 @@
 import signal
 
 from harness import wait_until
-from known_issues import assert_promise
+from known_issues import assert_promise, expect_violation
 from partition_harness import run_in_namespace
 from restore_harness import repeat_until_success, try_command
 
@@ -37,12 +37,14 @@ def test_status_does_not_show_the_host_as_safe(fleet):
     assert_promise(not drain["hosts"][0]["safe_to_reboot"], f"the status is {drain}")
 
 
-@run_in_namespace
-def test_second_restore_does_not_undo_a_drain_that_followed_the_first(fleet):
+def start_fleet_with_uncordoned_host(fleet):
     fleet.start_etcd()
     fleet.start_hosts("other", "patched")
     repeat_until_success(fleet, "vm", "create", "web", "--host", "other", "--memory", "1MiB")
     fleet.patch_host("patched")
+
+
+def assert_drain_survives_second_restore(fleet):
     backup = fleet.save_backup()
     fleet.kill("patched")
     fleet.restore_etcd(None)
@@ -54,3 +56,20 @@ def test_second_restore_does_not_undo_a_drain_that_followed_the_first(fleet):
     assert_promise(not try_command(fleet, "migrate", "web", "--to", "patched"),
                    "the drained host admitted a VM")
     assert fleet.get_hosts()["patched"]["cordoned"]
+
+
+@run_in_namespace
+def test_second_restore_does_not_undo_a_drain_that_followed_the_first(fleet):
+    start_fleet_with_uncordoned_host(fleet)
+    assert_drain_survives_second_restore(fleet)
+
+
+@expect_violation("A second restore can undo a drain that followed the first, if the backup has a "
+                  "command that a host served while its clock was ahead of that drain's time.")
+@run_in_namespace
+def test_second_restore_does_not_undo_a_drain_after_a_clock_was_ahead(fleet):
+    start_fleet_with_uncordoned_host(fleet)
+    key = "/cutover/directives/patched"
+    # Overrides field 2, the generation, with what a command writes at a Unix time of 2^42 ms.
+    fleet.write_etcd_value(key, fleet.read_etcd_values(key)[key] + b"\x10" + b"\x80" * 6 + b"\x01")
+    assert_drain_survives_second_restore(fleet)
