@@ -9,7 +9,7 @@
 **Fix.** A command raises the counter to at least its Unix time in milliseconds, as incarnations are raised. It does not while the directive's host has yet to report, since that directive may be a backup's.
 Accepting only directives of generations that the host has seen was rejected: it would drop the real cordon of a later backup.
 
-**Limit.** The order is wrong if a clock was ahead by more than the time between the two commands, or if a host before 0.6.0 served the later one.
+**Limit.** The order is wrong if a clock was ahead by more than the time between the two commands, or if a host before 0.6.0 served the later one. `test_second_restore_does_not_undo_a_drain_after_a_clock_was_ahead` shows it.
 
 **Cost.** `directive_generation` no longer rises by 1. No change of format.
 

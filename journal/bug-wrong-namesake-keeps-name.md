@@ -9,8 +9,8 @@
 **Fix.** `RepairNames` gives a name to the namesake that runs, or else to one that is suspended. It runs before the directory opens, and after each destruction before the answer.
 A copy that does not run takes no name during the recovery. A destruction compares the name's key also when another VM has it, so that it cannot miss a repair.
 
-**Limit.** The repair after a destruction is a second transaction. If its host dies in between, the name stays free until the next recovery or destruction of that name.
+The repair after a destruction is a second transaction, before which its host may die. So a lookup that finds a name free, although it has a namesake, repairs it too.
 
-**Cost.** One more read for each destruction and each opening.
+**Cost.** One more read for each destruction and each opening, and one more range in the transaction of each lookup by name.
 
 **Tests.** The cases of `NamesakeTest` that have `GivesTheName` in their names, and `SealedCopyDoesNotTakeTheNameOfAVmWhoseHostReportsLater`.

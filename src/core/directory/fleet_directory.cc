@@ -253,7 +253,8 @@ RequestHandle FleetDirectory::ResolveVmName(const std::string& name, ResultCallb
   return step;
 }
 
-RequestHandle FleetDirectory::ReadName(const std::string& name, ResultCallback<NamedVm> done) {
+RequestHandle FleetDirectory::ReadName(const std::string& name, ResultCallback<NamedVm> done,
+                                       bool may_repair) {
   if (absl::Status status = ValidateName("VM", name); !status.ok()) {
     return FailLater(client_, std::move(done), status);
   }
@@ -264,8 +265,22 @@ RequestHandle FleetDirectory::ReadName(const std::string& name, ResultCallback<N
     if (!record.ok()) return record.status();
     return NamedVm{VmId{record->vm_id()}, result.generation.is_open};
   };
-  return client_.Commit({.on_success = {StoreOperation::Get(GetNameKey(name))}}, timeout_,
-                        ConvertResult<TransactionResult>(std::move(done), decode));
+  const StepHandle step = std::make_shared<RequestHandle>();
+  const std::string prefix = GetNamesakePrefix(name);
+  *step = client_.Commit(
+      {.on_success = {StoreOperation::Get(GetNameKey(name)),
+                      StoreOperation::GetRange(prefix, GetPrefixEnd(prefix), 1)}},
+      timeout_, [=, this, &next = *step](const absl::StatusOr<TransactionResult>& result) {
+        if (!result.ok()) return done(result.status());
+        // The host that destroyed the name's owner may have died before its own repair.
+        if (!may_repair || !result->generation.is_open || result->GetEntry(0) ||
+            !result->GetEntry(1)) {
+          return done(decode(*result));
+        }
+        next = RepairNames(client_, name, timeout_,
+                           [=, this, &next] { next = ReadName(name, done, /*may_repair=*/false); });
+      });
+  return step;
 }
 
 RequestHandle FleetDirectory::ListVmIdsByName(const std::string& name,

@@ -77,7 +77,9 @@ class FleetDirectory {
     bool is_directory_open = true;
   };
 
-  RequestHandle ReadName(const std::string& name, ResultCallback<NamedVm> done);
+  // With `may_repair`, a name that is free although it has a namesake is repaired and read again.
+  RequestHandle ReadName(const std::string& name, ResultCallback<NamedVm> done,
+                         bool may_repair = true);
   void WriteDestruction(const StoredVm& lost, VmRecordWriter writer, RequestHandle& step,
                         const DirectoryStatusCallback& done);
   std::vector<Compare> GetGuards() const;

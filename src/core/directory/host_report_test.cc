@@ -548,6 +548,18 @@ TEST_F(NamesakeTest, DestructionOfALostVmGivesTheNameToARunningNamesake) {
   EXPECT_EQ(FindVm(first_.host, "created").value_or(VmView()).record.spec().id(), 3);
 }
 
+TEST_F(NamesakeTest, LookupGivesTheNameToARunningNamesakeIfTheDestructionDidNot) {
+  first_.RunVm(kNamesake, "created", 1);
+  Apply(first_.host, first_.claims[kNamesake]);
+  const std::string key = GetNamesakeKey("created", kNamesake);
+  const std::string value = database_.Get(key)->value;
+  // Without the key, the destruction repairs nothing, as if its host had died.
+  ASSERT_TRUE(database_.Execute({.on_success = {StoreOperation::Delete(key)}}).ok());
+  Apply(second_->host, {Transition::kDestroy, {kCreated, 1}});
+  WriteRecord(key, value);
+  EXPECT_EQ(FindVm(first_.host, "created").value_or(VmView()).record.spec().id(), 3);
+}
+
 TEST_F(NamesakeTest, OpeningGivesTheNameToTheNamesakeThatRuns) {
   second_->claims.clear();
   first_.RunVm(kNamesake, "created", 1);
