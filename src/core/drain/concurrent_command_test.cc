@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "drain/drain_fixture.h"
 #include "drain/drain_snapshot.h"
@@ -181,6 +182,30 @@ TEST(ConcurrentCommandTest, CordonDuringAnUncordonLeavesBothHostsAlike) {
                          EXPECT_EQ(snapshot.hosts["r0h0"].IsCordoned(),
                                    snapshot.hosts["r0h1"].IsCordoned());
                        }});
+}
+
+// An open bug: the starts conflict on the next id, and each loser reads the whole fleet again.
+TEST(ConcurrentStartTest, ManyStartsOutlastTheTimeoutOnASlowDirectory) {
+  constexpr int kHostCount = 100;
+  FakeFleet fleet;
+  fleet.AddRack(0, kHostCount);
+  std::vector<std::unique_ptr<DrainClient>> clients;
+  int ended_count = 0;
+  int failure_count = 0;
+  for (const auto& [name, host] : fleet.GetHosts()) {
+    host->store.SetLatency(30ms);
+    clients.push_back(DrainClient::Create(
+        {host->client.GetTimers(), host->client, [&] { return fleet.GetUnixMs(); }}, 10s));
+    v1::StartDrainRequest request;
+    request.add_hosts(name);
+    clients.back()->StartDrain(request, [&](const auto& reply) {
+      ++ended_count;
+      failure_count += reply.ok() ? 0 : 1;
+      EXPECT_TRUE(reply.ok() || absl::IsUnavailable(reply.status())) << reply.status();
+    });
+  }
+  ASSERT_TRUE(fleet.RunUntil([&] { return ended_count == kHostCount; }, 30s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 }  // namespace
