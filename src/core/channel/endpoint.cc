@@ -107,6 +107,7 @@ std::vector<VmId> Endpoint::ForgetGoneStreams(const absl::flat_hash_set<VmId>& p
 void Endpoint::ForgetExports() {
   exported_hosts_.clear();
   export_position_ = 0;
+  export_status_ = absl::OkStatus();
   refusal_monitor_ = {};
   has_stalled_backlog_ = may_omit_unchanged_results_ = false;
   gone_peers_.StartExport();
@@ -131,14 +132,39 @@ bool Endpoint::HasUnexportedHosts() const {
 }
 
 // A VM must be able to leave a full host, so each export's first large stream is essential.
-bool Endpoint::ChargeExport(const Stream& stream, const wire::VmState& state) const {
+absl::Status Endpoint::ChargeExport(const Stream& stream, const wire::VmState& state) const {
   const uint64_t size_bytes = stream.GetUnexportedBytes();
   const uint64_t exported_bytes = state.streams().size();
-  if (size_bytes == 0 || exported_bytes + size_bytes <= kMaxUnchargedExportBytes) return true;
-  if (exported_bytes >= kMaxExportBytes) return false;
+  if (state.is_final() || size_bytes == 0 ||
+      exported_bytes + size_bytes <= kMaxUnchargedExportBytes) {
+    return absl::OkStatus();
+  }
+  if (exported_bytes >= kMaxExportBytes) return absl::ResourceExhaustedError("the export is full");
   const MemoryUse use =
       exported_bytes <= kMaxUnchargedExportBytes ? MemoryUse::kEssential : MemoryUse::kBuffer;
-  return context_.memory.Charge(kBytesPerExportedByte * size_bytes, use).ok();
+  return context_.memory.Charge(kBytesPerExportedByte * size_bytes, use);
+}
+
+bool Endpoint::ExportStream(Stream& stream, bool is_first,
+                            absl::FunctionRef<StreamRecord()> create_record, wire::VmState& state) {
+  const absl::Status status = ChargeExport(stream, state);
+  std::string& output = *state.mutable_streams();
+  if (status.ok()) {
+    stream.Export(create_record(), output);
+    return true;
+  }
+  const uint64_t operation_bytes = stream.GetUnexportedOperationBytes();
+  const uint64_t result_bytes = stream.GetUnexportedBytes() - operation_bytes;
+  // Results that each export repeats would be a backlog for good.
+  const bool is_finite = may_omit_unchanged_results_ || operation_bytes > result_bytes;
+  has_stalled_backlog_ |= is_finite && (stream.HasTimedOut() || stream.IsSuspended());
+  if (output.size() >= kMaxUnchargedExportBytes) return false;
+  if (operation_bytes > 0) {
+    stream.ExportLogPrefix(create_record(), kMaxUnchargedExportBytes - output.size(), output);
+  }
+  if (is_first && result_bytes > kMaxUnchargedExportBytes) export_status_ = status;
+  // A busy log may never end, so it gives way after one part of the full size.
+  return is_first && export_status_.ok();
 }
 
 void Endpoint::ExportChanges(wire::VmState& state) {
@@ -155,22 +181,17 @@ void Endpoint::ExportChanges(wire::VmState& state) {
   };
   const uint64_t start = export_position_;
   has_stalled_backlog_ = false;
+  export_status_ = absl::OkStatus();
   for (uint64_t position = start; position < start + streams_.size(); ++position) {
     Stream& stream = *streams_[position % streams_.size()];
     const Route& route = stream.GetRoute();
-    if (stream.HasUnexportedChanges() || (!state.is_final() && HasUnexportedHost(route))) {
-      if (!state.is_final() && !ChargeExport(stream, state)) {
-        // Results that each export repeats would be a backlog for good.
-        const bool is_finite =
-            may_omit_unchanged_results_ ||
-            2 * stream.GetUnexportedOperationBytes() > stream.GetUnexportedBytes();
-        has_stalled_backlog_ |= is_finite && (stream.HasTimedOut() || stream.IsSuspended());
-        continue;
-      }
-      stream.Export({.host_index = get_host_index(route.link),
-                     .alternate_index = get_host_index(route.alternate)},
-                    *state.mutable_streams());
-    }
+    const auto create_record = [&] {
+      return StreamRecord{.host_index = get_host_index(route.link),
+                          .alternate_index = get_host_index(route.alternate)};
+    };
+    const bool is_due =
+        stream.HasUnexportedChanges() || (!state.is_final() && HasUnexportedHost(route));
+    if (is_due && !ExportStream(stream, position == start, create_record, state)) continue;
     if (position == export_position_) ++export_position_;
   }
   if (!state.is_final() && (is_log_limit_by_pacing_ || unexported_log_limit_ != UINT64_MAX))

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+#include <absl/status/status.h>
 
 #include <functional>
 #include <memory>
@@ -103,8 +105,11 @@ class Endpoint {
   // True if a peer is on, or is moving to, a host that no export has named.
   bool HasUnexportedHosts() const;
   // Unless this is FINAL, it leaves the streams beyond a bounded size, or beyond the host's free
-  // memory, to the next export, which starts with them.
+  // memory, to the next export, which starts with them. A full host exports a log in parts.
   void ExportChanges(wire::VmState& state);
+  // The host's refusal, if the last export had no memory for a stream's results, which cannot be
+  // divided.
+  const absl::Status& GetExportStatus() const { return export_status_; }
   // True until each stream has been exported once, and while the last export has left a stream
   // whose receiver does not answer. Such a log only fills, so further exports complete it.
   bool HasExportBacklog() const {
@@ -145,7 +150,11 @@ class Endpoint {
   uint64_t GetOvershootFactor() const { return is_log_limit_by_pacing_ ? 2 : 1; }
   void LowerLogLimit(uint64_t max_bytes, uint64_t stream_count);
   bool HasUnexportedHost(const Route& route) const;
-  bool ChargeExport(const Stream& stream, const wire::VmState& state) const;
+  absl::Status ChargeExport(const Stream& stream, const wire::VmState& state) const;
+  // Returns false if the next export should start with `stream`. `is_first` says that this one
+  // did.
+  bool ExportStream(Stream& stream, bool is_first, absl::FunctionRef<StreamRecord()> create_record,
+                    wire::VmState& state);
 
   Router& router_;
   const ChannelContext& context_;
@@ -166,6 +175,7 @@ class Endpoint {
   absl::flat_hash_map<VmId, Stream*> streams_by_remote_;
   std::vector<std::unique_ptr<Stream>> streams_;
   GonePeers gone_peers_;
+  absl::Status export_status_;
 };
 
 }  // namespace cutover

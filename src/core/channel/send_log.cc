@@ -93,15 +93,18 @@ uint32_t SendLog::GetExportBytes(Sequence sequence) const {
   return GetSizeBytes() - cursor.GetSizeBytes();
 }
 
-void SendLog::Export(Sequence sequence, std::string& output) const {
+Sequence SendLog::Export(Sequence sequence, std::string& output, uint64_t max_bytes) const {
+  const size_t start = output.size();
   Cursor cursor;
-  for (SeekPast(cursor, sequence); cursor.count < GetCount();) {
+  SeekPast(cursor, sequence);
+  while (cursor.count < GetCount() && output.size() - start < max_bytes) {
     const Operation& operation = GetOperationAt(cursor);
     AppendRecord(output, GetOperations()[cursor.count]);
     output +=
         AsText(payloads_.GetBytes().subspan(cursor.payload_offset, operation.GetPayloadBytes()));
     cursor.Advance(operation);
   }
+  return acknowledged_ + cursor.count;
 }
 
 bool SendLog::Import(Sequence acknowledged, ByteSpan records) {

@@ -96,7 +96,8 @@ class SendLog {
 
   // An export holds each operation above `sequence`, followed by its payload.
   uint32_t GetExportBytes(Sequence sequence) const;
-  void Export(Sequence sequence, std::string& output) const;
+  // Stops once it has appended `max_bytes` or more. Returns the `sequence` for the next export.
+  Sequence Export(Sequence sequence, std::string& output, uint64_t max_bytes = UINT64_MAX) const;
 
   // Follows another log: drops operations up to `acknowledged`, then appends `records`. Returns
   // false if they are malformed.

@@ -373,19 +373,42 @@ uint64_t Stream::GetUnexportedBytes() const {
   return GetUnexportedOperationBytes() + (AreResultsExported() ? 0 : results_.GetRecords().size());
 }
 
+void Stream::FillRecord(StreamRecord& record) const {
+  record.remote = GetRemote();
+  record.route_epoch = route_.epoch;
+  record.acknowledged = log_.GetAcknowledged();
+  record.applied = applied_;
+  record.is_remote_gone = is_remote_gone_ ? 1 : 0;
+}
+
+void Stream::ExportLogPrefix(StreamRecord record, uint64_t max_bytes, std::string& output) {
+  std::string operations;
+  exported_sequence_ = log_.Export(exported_sequence_, operations, max_bytes);
+  FillRecord(record);
+  record.log_bytes = static_cast<uint32_t>(operations.size());
+  if (AreResultsExported()) {
+    record.result_bytes = StreamRecord::kUnchangedResults;
+  } else {
+    // The record empties the destination's cache.
+    record.result_bytes = 0;
+    exported_applied_ = 0;
+  }
+  AppendRecord(output, record);
+  output += operations;
+  exported_version_ = 0;
+  sent_bytes_since_export_ = log_.GetExportBytes(exported_sequence_);
+}
+
 void Stream::Export(StreamRecord record, std::string& output) {
   const Mutation mutation = endpoint_.GetContext().mutation;
   const bool omits_log = IsMutated(mutation, Mutation::kOmitSendLog);
   const bool omits_results = AreResultsExported() || IsMutated(mutation, Mutation::kForgetResults);
   const ByteSpan results = omits_results ? ByteSpan{} : results_.GetRecords();
-  record.remote = GetRemote();
-  record.route_epoch = route_.epoch;
-  record.acknowledged = omits_log ? log_.GetLastAppended() : log_.GetAcknowledged();
-  record.applied = applied_;
+  FillRecord(record);
+  if (omits_log) record.acknowledged = log_.GetLastAppended();
   record.log_bytes = omits_log ? 0 : log_.GetExportBytes(exported_sequence_);
   record.result_bytes = AreResultsExported() ? StreamRecord::kUnchangedResults
                                              : static_cast<uint32_t>(results.size());
-  record.is_remote_gone = is_remote_gone_ ? 1 : 0;
   AppendRecord(output, record);
   if (!omits_log) log_.Export(exported_sequence_, output);
   output += AsText(results);

@@ -105,6 +105,8 @@ class Stream {
   // The send log's part of that.
   uint64_t GetUnexportedOperationBytes() const;
   void Export(StreamRecord record, std::string& output);
+  // Exports about `max_bytes` of the log, and leaves the rest and any new results unexported.
+  void ExportLogPrefix(StreamRecord record, uint64_t max_bytes, std::string& output);
   bool Import(const StreamRecord& record, ByteSpan log_records, ByteSpan results);
 
  private:
@@ -154,6 +156,8 @@ class Stream {
   void LeaveLinkQueue();
   uint64_t GetVersion() const;
   bool AreResultsExported() const;
+  // Sets the fields that do not depend on what follows the record.
+  void FillRecord(StreamRecord& record) const;
 
   Endpoint& endpoint_;
   Route& route_;

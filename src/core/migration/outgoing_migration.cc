@@ -22,6 +22,9 @@ constexpr Duration kDirectoryCheckInterval = 2s;
 constexpr Duration kMaxIntentAge = 1s;
 // FINAL's message, whose strings may reserve twice their size, and its encoding.
 constexpr uint64_t kMemoryBytesPerFinalByte = 3;
+// An attempt waits about 5 s for the memory that an export needs.
+constexpr Duration kExportRetryInterval = 50ms;
+constexpr uint32_t kMaxRefusedExportCount = 100;
 
 bool PausesGuest(Step step) {
   return step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
@@ -59,6 +62,7 @@ OutgoingMigration::OutgoingMigration(MigrationContext& context, OutgoingOwner& o
       handoff_(attempt_, *this),
       tick_timer_(context.timers, [this] { OnTick(); }),
       pause_timer_(context.timers, [this] { OnPauseTimeout(); }),
+      export_retry_timer_(context.timers, [this] { Advance(); }),
       timeline_{.start = context.timers.Now()} {
   attempt_.SetSourceEpoch(vm.GetEpoch());
   attempt_.Report(MigrationPhase::kStarted);
@@ -215,7 +219,23 @@ void OutgoingMigration::OnRoundEnded(const absl::Status& status) {
     return;
   }
   reservation_.OnDestinationHeard();
+  const absl::Status& export_status = vm_->GetEndpoint().GetExportStatus();
+  if (export_status.ok()) {
+    refused_export_count_ = 0;
+  } else if (phase_ == Phase::kCopying) {
+    return OnExportRefused(export_status);
+  }
   Advance();
+}
+
+void OutgoingMigration::OnExportRefused(const absl::Status& status) {
+  if (++refused_export_count_ < kMaxRefusedExportCount) {
+    export_retry_timer_.StartAfter(kExportRetryInterval);
+    return;
+  }
+  Abort(v1::MIGRATION_OUTCOME_ABORTED,
+        "the source has no memory to export the results of a peer's reads: " +
+            std::string(status.message()));
 }
 
 void OutgoingMigration::OnPrepareReply(const HostRef& from, const wire::PeerReply& reply) {
@@ -244,6 +264,7 @@ void OutgoingMigration::CheckPrepare() {
 
 void OutgoingMigration::Advance() {
   if (phase_ != Phase::kCopying && (phase_ != Phase::kPaused || intent_ != nullptr)) return;
+  if (export_retry_timer_.IsActive()) return;
   const bool skips_batches = IsMutated(context_.mutation, Mutation::kSealWithPagesInFlight) &&
                              precopy_->HasSentAllPages() && !state_sender_.IsBusy();
   if (precopy_->IsInRound() &&
@@ -570,6 +591,7 @@ void OutgoingMigration::End(v1::MigrationOutcome outcome, const std::string& rea
   vm_ = nullptr;
   tick_timer_.Stop();
   pause_timer_.Stop();
+  export_retry_timer_.Stop();
   OnFinalEnded();
   precopy_.reset();
   peer_convergence_.reset();

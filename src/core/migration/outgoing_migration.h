@@ -90,6 +90,8 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   void OnFirstBatch() override;
   void OnFirstRoundSent() override;
   void OnRoundEnded(const absl::Status& status) override;
+  // Delays the next step after a round whose export lacked memory, or aborts after many.
+  void OnExportRefused(const absl::Status& status);
   void CheckPrepare();
 
   // Takes the next step, if no round is in flight.
@@ -164,6 +166,8 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   bool is_in_inline_round_ = false;
   bool is_destination_connecting_ = false;
   uint32_t host_round_count_ = 0;
+  // Consecutive rounds whose export lacked memory.
+  uint32_t refused_export_count_ = 0;
   uint64_t final_budget_used_ = 0;
 
   std::unique_ptr<Cut> cut_;
@@ -171,6 +175,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   SourceHandoff handoff_;
   Timer tick_timer_;
   Timer pause_timer_;
+  Timer export_retry_timer_;
 
   AttemptTimeline timeline_;
   v1::AttemptSummary summary_;

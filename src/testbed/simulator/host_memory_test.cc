@@ -33,6 +33,15 @@ class HostMemoryTest : public TranscriptTest {
     RunFor(50ms);
   }
 
+  // Starts reads of `guest_`'s page whose results stay in its cache.
+  void FillResultCache() {
+    FilterStreamFramesFrom(kSource, FilterAction::kDrop);
+    for (uint32_t index = 0; index < kWriteCount; ++index) {
+      calls_.push_back(StartCall(peer_, calls::ReadGrant(handle_, 0, kPageSize)));
+    }
+    RunFor(50ms);
+  }
+
   void ExpectCallsToSucceed() {
     Deliver();
     for (const auto& call : calls_) EXPECT_THAT(Await(call), Succeeded());
@@ -150,6 +159,46 @@ TEST_F(HostMemoryTest, SourceThatIsShortOfMemoryExportsOneSendLogInEachRound) {
   });
   EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
   ExpectCallsToSucceed();
+}
+
+TEST_F(HostMemoryTest, SourceWithoutMemoryExportsSendLogsInParts) {
+  std::vector<uint32_t> handles;
+  for (int count = 0; count < 3; ++count) handles.push_back(MapPageOf(CreateVm(kPeerHost)));
+  for (const uint32_t handle : handles) FillSendLog(handle);
+  RefuseCharges(kSource, MemoryUse::kEssential, 64 << 10);
+  const v1::AttemptSummary summary = Await(StartMigration(guest_, kDestination), 2s);
+  EXPECT_THAT(summary, IsCompleted());
+  EXPECT_LT(summary.round_count(), 40);
+  ExpectCallsToSucceed();
+}
+
+TEST_F(HostMemoryTest, SourceWithoutMemoryForResultsEndsTheAttemptWithThatCause) {
+  FillResultCache();
+  RefuseCharges(kSource, MemoryUse::kEssential, 64 << 10);
+  const v1::AttemptSummary summary = Await(StartMigration(guest_, kDestination), 7s);
+  EXPECT_THAT(summary.reason(), HasSubstr("the source has no memory to export"));
+  EXPECT_LT(summary.round_count(), 200);
+  EXPECT_EQ(WaitForOwner(guest_), kSource);
+  ExpectCallsToSucceed();
+}
+
+TEST_F(HostMemoryTest, ResultsFollowThePartsOfALogOnceTheSourceHasMemory) {
+  WritePage(kSharedPage, "abc");
+  const uint32_t handle = MapPageOf(peer_);
+  FillResultCache();
+  const Future<v1::GuestReply> read = calls_.front();
+  for (uint32_t index = 0; index < kWriteCount; ++index) {
+    calls_.push_back(StartCall(guest_, calls::WriteGrant(handle, 0, std::string(kPageSize, 'x'))));
+  }
+  RunFor(50ms);
+  RefuseCharges(kSource, MemoryUse::kEssential, 64 << 10);
+  const Future<v1::AttemptSummary> migration = StartMigration(guest_, kDestination);
+  RunFor(1s);
+  GetHost(kSource).SetChargeFilter(nullptr);
+  EXPECT_THAT(Await(migration), IsCompleted());
+  EXPECT_LT(Await(migration).round_count(), 40);
+  ExpectCallsToSucceed();
+  EXPECT_THAT(Await(read).data(), testing::StartsWith("abc"));
 }
 
 }  // namespace
