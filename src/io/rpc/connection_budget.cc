@@ -52,7 +52,7 @@ std::string GetClientName(const CallInfo& info) {
 }  // namespace
 
 struct ConnectionBudget::Connection {
-  explicit Connection(int descriptor) : socket(descriptor) {}
+  explicit Connection(int descriptor) : socket(descriptor), descriptor(descriptor) {}
 
   uint64_t GetMaxRequestBytes() const { return refusals.size() * kMaxFramedRequestBytes; }
   bool HasOversizedRequest() const {
@@ -64,6 +64,8 @@ struct ConnectionBudget::Connection {
   }
 
   BorrowedSocket socket;
+  // Its key in the InputThrottle.
+  int descriptor;
   TimePoint accept_time = SteadyClock().Now();
   TimePoint last_use_time = accept_time;
   // That of its last call, and empty before the first.
@@ -102,11 +104,16 @@ ConnectionBudget::CallRecord::~CallRecord() {
   const std::lock_guard lock(budget_->mutex_);
   connection_->refusals.erase(refusal_);
   if (is_sender_) --connection_->sender_count;
+  if (has_streamed_request_ || connection_->sender_count == 0) {
+    budget_->throttle_->ForgetRequests(connection_->descriptor);
+  }
   connection_->OnCallEvent();
 }
 
-void ConnectionBudget::CallRecord::OnRequestReceived(bool is_streaming) {
+void ConnectionBudget::CallRecord::OnRequestReceived(bool is_streaming, uint64_t size_bytes) {
   if (connection_ == nullptr) return;
+  has_streamed_request_ = is_streaming;
+  budget_->throttle_->EndRequest(connection_->descriptor, size_bytes);
   const std::lock_guard lock(budget_->mutex_);
   if (!is_streaming && std::exchange(is_sender_, false)) --connection_->sender_count;
   connection_->incomplete_bytes = 0;
@@ -144,6 +151,7 @@ absl::Status ConnectionBudget::AdmitConnection(int socket, const SocketAddress& 
   const auto connection = std::make_shared<Connection>(socket);
   const std::shared_ptr<Connection> previous = std::exchange(connections_[address], connection);
   if (previous == nullptr || !previous->client_name.empty()) ++unused_connection_count_;
+  throttle_->ForgetRequests(socket);
   connection->socket.WatchInput(throttle_,
                                 [budget = shared_from_this(), connection](uint64_t size_bytes) {
                                   return budget->OnInput(connection, size_bytes);

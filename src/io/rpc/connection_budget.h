@@ -43,7 +43,7 @@ class ConnectionBudget : public std::enable_shared_from_this<ConnectionBudget> {
     CallRecord& operator=(const CallRecord&) = delete;
     ~CallRecord();
 
-    void OnRequestReceived(bool is_streaming);
+    void OnRequestReceived(bool is_streaming, uint64_t size_bytes);
     // A refused call keeps its memory until its status is sent. So a host that is short of memory
     // resets a connection that cannot take the status.
     void OnRefused();
@@ -54,6 +54,7 @@ class ConnectionBudget : public std::enable_shared_from_this<ConnectionBudget> {
     std::shared_ptr<Connection> connection_;
     std::list<Refusal>::iterator refusal_;
     bool is_sender_ = true;
+    bool has_streamed_request_ = false;
   };
 
   // Both arguments are used until Stop. `executor` runs a task later, after
@@ -73,6 +74,8 @@ class ConnectionBudget : public std::enable_shared_from_this<ConnectionBudget> {
   bool EvictConnection();
 
   size_t CountOpenConnections();
+
+  InputThrottle& GetThrottle() const { return *throttle_; }
 
  private:
   // These take `mutex_`. The first returns false if `connection` must be reset.

@@ -67,7 +67,7 @@ class ConnectionBudgetTest : public testing::Test {
     ConnectionBudget::CallRecord(
         budget_, fmt::format("ipv6:%5B::ffff:127.0.0.1%5D:{}", connection.peer.GetPort()),
         {.access = access}, [](bool) {})
-        .OnRequestReceived(/*is_streaming=*/false);
+        .OnRequestReceived(/*is_streaming=*/false, /*size_bytes=*/0);
   }
 
   FixedAccount account_;

@@ -14,6 +14,13 @@ namespace {
 constexpr uint64_t kAvailableBytesPerWindowByte = 16384;
 // The first of them may fill the window, and each of the others then costs three system calls.
 constexpr int kMaxResumedSocketCount = 8;
+// Large requests that arrive together must fit gRPC's quota, which is at least 6 MiB.
+constexpr uint64_t kMinLargeRequestCount = 2;
+constexpr uint64_t kAvailableBytesPerLargeRequest = uint64_t{8} << 20;
+
+// gRPC's epoll is edge-triggered, and Linux signals queued data whenever this option is set. 1 is
+// its default, so a descriptor that has been closed and reused is unaffected.
+void ResumeSocket(int socket) { SetSocketOption(socket, SOL_SOCKET, SO_RCVLOWAT, 1); }
 
 uint64_t GetBufferBytes(const msghdr& message) {
   uint64_t size_bytes = 0;
@@ -48,7 +55,7 @@ ssize_t InputThrottle::Receive(int socket, msghdr& message,
                                absl::FunctionRef<ssize_t(int flags)> receive) {
   const uint64_t buffer_bytes = GetBufferBytes(message);
   if (buffer_bytes == 0) return receive(0);
-  if (const uint64_t max_bytes = ReserveBytes(buffer_bytes); max_bytes > 0) {
+  if (const uint64_t max_bytes = ReserveBytes(socket, buffer_bytes); max_bytes > 0) {
     const ssize_t size = ReceivePrefix(message, max_bytes, [&] { return receive(0); });
     const int error_number = errno;
     EndRead(socket, max_bytes, std::max<ssize_t>(size, 0));
@@ -63,9 +70,32 @@ ssize_t InputThrottle::Receive(int socket, msghdr& message,
   return -1;
 }
 
-uint64_t InputThrottle::ReserveBytes(uint64_t size_bytes) {
+void InputThrottle::EndRequest(int socket, uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  if (large_requests_.EndRequest(socket, size_bytes)) ResumeSocket(socket);
+  AdmitLargeRequests();
+}
+
+bool InputThrottle::ResumeLargeRequests() {
+  const std::lock_guard lock(mutex_);
+  AdmitLargeRequests();
+  return !is_stopped_ && large_requests_.HasWaitingSockets();
+}
+
+void InputThrottle::AdmitLargeRequests() {
+  if (is_stopped_ || !large_requests_.HasWaitingSockets()) return;
+  const uint64_t slot_count =
+      std::max(account_.GetAvailableBytes(MemoryUse::kBuffer) / kAvailableBytesPerLargeRequest,
+               kMinLargeRequestCount);
+  for (const int socket : large_requests_.AdmitSockets(slot_count, SteadyClock().Now())) {
+    ResumeSocket(socket);
+  }
+}
+
+uint64_t InputThrottle::ReserveBytes(int socket, uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
   if (!is_stopped_) {
+    if (large_requests_.IsWaiting(socket)) return 0;
     const uint64_t window_bytes =
         std::max(account_.GetAvailableBytes(MemoryUse::kEssential) / kAvailableBytesPerWindowByte,
                  kMinWindowBytes);
@@ -80,12 +110,16 @@ void InputThrottle::EndRead(int socket, uint64_t reserved_bytes, uint64_t receiv
   const std::lock_guard lock(mutex_);
   reserved_bytes_ -= reserved_bytes;
   received_bytes_ += received_bytes;
-  if (received_bytes > 0) last_read_offsets_[socket] = received_bytes_;
+  if (received_bytes == 0) return;
+  last_read_offsets_[socket] = received_bytes_;
+  large_requests_.OnReceived(socket, received_bytes, SteadyClock().Now());
+  if (large_requests_.IsWaiting(socket)) AdmitLargeRequests();
 }
 
 void InputThrottle::PauseSocket(int socket) {
   const std::lock_guard lock(mutex_);
-  paused_sockets_.emplace(last_read_offsets_[socket], socket);
+  if (!large_requests_.IsWaiting(socket))
+    paused_sockets_.emplace(last_read_offsets_[socket], socket);
   ScheduleResumption();
 }
 
@@ -101,9 +135,7 @@ void InputThrottle::ResumeSockets(uint64_t processed_bytes) {
   is_resumption_scheduled_ = false;
   processed_bytes_ = processed_bytes;
   for (int count = 0; count < kMaxResumedSocketCount && !paused_sockets_.empty(); ++count) {
-    // gRPC's epoll is edge-triggered, and Linux signals queued data whenever this option is set.
-    // 1 is its default, so a descriptor that has been closed and reused is unaffected.
-    SetSocketOption(paused_sockets_.begin()->second, SOL_SOCKET, SO_RCVLOWAT, 1);
+    ResumeSocket(paused_sockets_.begin()->second);
     paused_sockets_.erase(paused_sockets_.begin());
   }
   if (!paused_sockets_.empty()) ScheduleResumption();

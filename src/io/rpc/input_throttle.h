@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/memory_account.h"
+#include "rpc/large_request_queue.h"
 
 namespace cutover {
 
@@ -34,18 +35,28 @@ class InputThrottle : public std::enable_shared_from_this<InputThrottle> {
   void Stop();
 
   // Acts as recvmsg on the non-blocking TCP `socket`, for which `receive` is the system call. While
-  // the window is full it fails with EAGAIN, and epoll reports `socket` again later.
+  // the window is full, or a large request awaits its turn, it fails with EAGAIN, and epoll reports
+  // `socket` again later.
   ssize_t Receive(int socket, msghdr& message, absl::FunctionRef<ssize_t(int flags)> receive);
+
+  // `socket` has completed a request of `size_bytes`.
+  void EndRequest(int socket, uint64_t size_bytes);
+  // `socket` is new, or the call that may have sent its large request has ended.
+  void ForgetRequests(int socket) { EndRequest(socket, UINT64_MAX); }
+  // Lets large requests replace those that are slow. Returns true if some still wait: it must then
+  // be called again soon. A task is posted whenever a read is held.
+  bool ResumeLargeRequests();
 
  private:
   // These take `mutex_`. The first returns how much of `size_bytes` may be read.
-  uint64_t ReserveBytes(uint64_t size_bytes);
+  uint64_t ReserveBytes(int socket, uint64_t size_bytes);
   void EndRead(int socket, uint64_t reserved_bytes, uint64_t received_bytes);
   void PauseSocket(int socket);
   void ResumeSockets(uint64_t processed_bytes);
 
-  // Needs it.
+  // These need it.
   void ScheduleResumption();
+  void AdmitLargeRequests();
 
   MemoryAccount& account_;
   const std::function<void(Task)> executor_;
@@ -61,6 +72,7 @@ class InputThrottle : public std::enable_shared_from_this<InputThrottle> {
   absl::flat_hash_map<int, uint64_t> last_read_offsets_;
   // Those offsets and descriptors, so that the least recently read socket is resumed first.
   std::set<std::pair<uint64_t, int>> paused_sockets_;
+  LargeRequestQueue large_requests_;
 };
 
 }  // namespace cutover

@@ -40,8 +40,10 @@ constexpr int kKeepaliveIntervalMs = 10'000;
 constexpr int kKeepaliveTimeoutMs = 20'000;
 // A parsed field can take 60 times its encoded size, so a stream's request may not have more.
 constexpr size_t kMaxStreamRequestFields = 8192;
-// What gRPC may hold on any host, in connections and in requests that have partly arrived.
+// What gRPC may hold on any host in requests that have partly arrived.
 constexpr uint64_t kMinQuotaBytes = uint64_t{6} << 20;
+// The quota also counts each connection's buffers, which the account was charged for at admission.
+constexpr uint64_t kQuotaBytesPerConnection = uint64_t{128} << 10;
 constexpr Duration kQuotaInterval = 100ms;
 
 using Event = GrpcCall::Event;
@@ -244,12 +246,15 @@ void GrpcServer::UpdateQuota() {
   const TimePoint now = SteadyClock().Now();
   if (now < next_quota_time_) return;
   next_quota_time_ = now + kQuotaInterval;
-  quota_.Resize(
-      std::clamp(memory_.GetAvailableBytes(MemoryUse::kBuffer), kMinQuotaBytes, kMaxBufferedBytes));
+  uint64_t quota_bytes = std::max(memory_.GetAvailableBytes(MemoryUse::kBuffer), kMinQuotaBytes);
+  if (quota_bytes < kMaxBufferedBytes && connection_budget_ != nullptr) {
+    quota_bytes += connection_budget_->CountOpenConnections() * kQuotaBytesPerConnection;
+  }
+  quota_.Resize(std::min(quota_bytes, kMaxBufferedBytes));
 }
 
 bool GrpcServer::WaitForEvent(void*& tag, bool& is_ok) {
-  while (!admitted_calls_.empty()) {
+  while (connection_budget_->GetThrottle().ResumeLargeRequests() || !admitted_calls_.empty()) {
     UpdateQuota();
     EndUntrustedCalls();
     const auto status = queue_->AsyncNext(&tag, &is_ok, ConvertToDeadline(kQuotaInterval));
@@ -288,7 +293,8 @@ void GrpcServer::OnEvent(const Event& event, bool is_ok) {
   } else if (event.kind == Event::Kind::kRead) {
     GrpcCall::State& state = call.GetState();
     if (is_ok && state.connection_record)
-      state.connection_record->OnRequestReceived(state.is_streaming);
+      state.connection_record->OnRequestReceived(state.is_streaming,
+                                                 call.GetRequestBytes().Length());
     if (call.EndRead() && !call.IsClosed() && !state.is_untrusted) DispatchRequest(call, is_ok);
   } else if (event.kind == Event::Kind::kWritable) {
     call.OnWritable(is_ok);
