@@ -239,7 +239,7 @@ void OutgoingMigration::OnExportRefused(const absl::Status& status) {
 }
 
 void OutgoingMigration::OnPrepareReply(const HostRef& from, const wire::PeerReply& reply) {
-  if (!preparation_ || !preparation_->OnReply(reply)) return;
+  if (!preparation_ || preparation_->DeferVeto(reply) || !preparation_->OnReply(reply)) return;
   if (!preparation_->IsVeto(reply)) {
     CheckPrepare();
     return;

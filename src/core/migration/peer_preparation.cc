@@ -81,6 +81,13 @@ bool PeerPreparation::IsVeto(const wire::PeerReply& reply) const {
                              [&](uint64_t peer) { return peers.contains(VmId{peer}); });
 }
 
+bool PeerPreparation::DeferVeto(const wire::PeerReply& reply) {
+  const bool is_deferred = requires_peers_ && is_complete_ &&
+                           reply.epoch() == prepare_.broadcast.value().GetEpoch() && IsVeto(reply);
+  prepare_.has_veto |= is_deferred;
+  return is_deferred;
+}
+
 absl::Status PeerPreparation::CheckRequiredPeers() {
   if (!requires_peers_) return absl::OkStatus();
   std::optional<PeerBroadcast>& marker = marker_.broadcast;
@@ -110,6 +117,11 @@ absl::Status PeerPreparation::CheckRequiredReplies(Query& query) const {
   // After a backoff of a second, a partition that has healed in time would still end the attempt.
   broadcast.RepeatWithin(kRequiredPeerRepeatInterval);
   if (broadcast.GetAge() < timeout) return absl::OkStatus();
+  if (query.has_veto) {
+    return absl::UnavailableError(fmt::format("peers on {} cannot connect to {}",
+                                              broadcast.DescribePendingHosts(),
+                                              attempt_.GetDestination().name));
+  }
   return absl::UnavailableError(fmt::format("peers on {} are unreachable, and peers are required",
                                             broadcast.DescribePendingHosts()));
 }
@@ -120,6 +132,7 @@ absl::Status PeerPreparation::CheckReplies() {
   const PeerBroadcast& prepare = prepare_.broadcast.value();
   absl::Status status = requires_peers_ ? CheckRequiredReplies(prepare_) : absl::OkStatus();
   is_complete_ = is_complete_ || prepare.IsComplete();
+  prepare_.has_veto &= !prepare.IsComplete();
   // Only PREPARE makes a peer's host check its path to the destination.
   if (requires_peers_ && IsRepeatDue(prepare)) SendPrepare();
   if (is_complete_ || requires_peers_) return status;

@@ -22,6 +22,9 @@ class PeerPreparation {
   ~PeerPreparation();
 
   void OnFirstRoundSent();
+  // Returns true if `reply` vetoes a repeat of PREPARE. Such a veto blocks the cut, and ends the
+  // attempt only if it lasts for `peer_timeout`.
+  bool DeferVeto(const wire::PeerReply& reply);
   // Returns false if `reply` is not to this PREPARE.
   bool OnReply(const wire::PeerReply& reply) { return prepare_.OnReply(reply); }
   // True if a current peer cannot connect to the destination. A former one need not.
@@ -37,7 +40,7 @@ class PeerPreparation {
   bool IsFirstRoundSent() const { return is_first_round_sent_; }
   bool IsPrepareSent() const { return prepare_.broadcast.has_value(); }
   // The cut waits for no further reply.
-  bool IsComplete() const { return is_complete_; }
+  bool IsComplete() const { return is_complete_ && !prepare_.has_veto; }
 
  private:
   struct Query {
@@ -46,6 +49,7 @@ class PeerPreparation {
     std::optional<PeerBroadcast> broadcast;
     // Whether former peers have been removed from `broadcast`.
     bool has_retained_peers = false;
+    bool has_veto = false;
   };
 
   void SendPrepareIfDue();

@@ -44,6 +44,18 @@ TEST_F(RequiredPeersTest, PeerVetoesADestinationThatItReachedAtFirst) {
   EXPECT_THAT(Await(migration_).reason(), testing::HasSubstr("cannot connect"));
 }
 
+TEST_F(RequiredPeersTest, ShorterVetoOnlyDelaysTheCut) {
+  GetHost(kPeerHost).GetProcess().Resume();
+  RunFor(1s);
+  PartitionOneWay(kDestination, kPeerHost);
+  RunFor(2s);
+  GetHost(kSource).GetCore().SetMigrationsSuspended(false);
+  RunFor(1s);
+  EXPECT_EQ(WaitForOwner(guest_), kSource);
+  GetFabric().RemoveAllFaults();
+  EXPECT_THAT(Await(migration_), IsCompleted());
+}
+
 // The first round cannot end while its host's migrations are suspended.
 class FirstRoundPeerTest : public TranscriptTest {
  protected:
