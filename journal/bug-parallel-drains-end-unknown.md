@@ -7,11 +7,9 @@
 **Cause.** Starts conflict on the next drain id, which makes each plan see the others' hosts. Each loser reads the whole fleet again, so the work grows with the square of the running copies.
 The clients multiplied those: a slow command went to another endpoint every 250 ms, and in Python to twice as many every 500 ms.
 
-**Fix.** While three connected hosts execute a command, a client repeats it only at hosts that have failed it. Endpoints that do not connect do not count, so dead hosts delay nothing.
+**Attempts.** A limit of three connected hosts for each command left 0, 9 and 15 of the 40 unknown in three runs, which saturated the cores. It was undone, because it [failed commands when a rack hung](bug-command-stops-at-three-hung-hosts.md).
+With that limit, a random delay that grows after each conflict did not help (21 and 22).
 
-**Cost.** If three hosts accept a command and then hang, its result is unknown, although a fourth might have served it. The first of them has just answered the client.
+**Open.** Such a command is safe to repeat, and one `drain` with many hosts has no conflict. A fix would queue the starts, or let a loser reuse its reads.
 
-**Open.** The starts still take turns. After the fix, 0, 9 and 15 of the 40 ended unknown in three runs, which saturated the cores. A random delay that grows after each conflict did not help (21 and 22).
-Such a command is safe to repeat, and one `drain` with many hosts has no conflict. A fix would queue the starts, or let a loser reuse its reads.
-
-**Tests.** `test_slow_command_goes_to_few_endpoints`, and for what is open `ManyStartsOutlastTheTimeoutOnASlowDirectory`.
+**Test.** `ManyStartsOutlastTheTimeoutOnASlowDirectory`.

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import socket
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,6 +11,8 @@ import grpc
 import pytest
 
 from harness import CUTOVER, TIMEOUT_SECONDS, run_program
+from known_issues import assert_promise, expect_violation
+from test_client_retries import create_refusing_hook
 from test_late_commands import open_channel
 
 SILENT_ENDPOINT_COUNT = 8
@@ -77,27 +80,71 @@ def test_python_client_finds_a_vm_behind_many_silent_endpoints(api, shared_clust
         stack.enter_context(api.Client(proxied_fleet.directory)).open_guest("web").close()
 
 
-@pytest.mark.parametrize("client_kind", ["cli", "python"])
-def test_slow_command_goes_to_few_endpoints(api, shared_cluster, tmp_path, client_kind):
-    """A copy may start while earlier ones connect, so the bound is above three."""
+@contextlib.contextmanager
+def serve_hanging_endpoints(channel, directory, method_name, hanging_count, handle_call):
+    """Writes client.toml. The first `hanging_count` copies of `method_name` get no answer.
+
+    The next copy goes to `handle_call`, and other methods to `channel`. Yields the copies.
+    """
     copies = []
+    lock = threading.Lock()
     has_ended = threading.Event()
 
-    def delay_command(method, request, _context):
-        if method.endswith("/SetCordon"):
+    def dispatch_call(method, request, _context):
+        if not method.endswith(f"/{method_name}"):
+            return channel.unary_unary(method)(request, timeout=TIMEOUT_SECONDS)
+        with lock:
             copies.append(request)
-            has_ended.wait(6)
+            is_hanging = len(copies) <= hanging_count
+        return has_ended.wait() and b"" if is_hanging else handle_call(method, request)
+
+    endpoints = [Endpoint(dispatch_call, 1) for _ in range(hanging_count + 1)]
+    addresses = [endpoint.addresses[0] for endpoint in endpoints]
+    (directory / "client.toml").write_text(f"endpoints = {json.dumps(addresses)}\ntls = false\n")
+    try:
+        yield copies
+    finally:
+        has_ended.set()
+        for endpoint in endpoints:
+            endpoint.server.stop(None).wait()
+
+
+@pytest.mark.parametrize("client_kind, hanging_count", [("cli", 16), ("python", 40)])
+def test_command_passes_a_rack_that_hangs_on_it(
+        api, shared_cluster, tmp_path, client_kind, hanging_count):
+    """The CLI adds four endpoints a second, and its timeout is 10 s."""
+
+    def forward_call(method, request):
         return channel.unary_unary(method)(request, timeout=TIMEOUT_SECONDS)
 
-    with open_channel(shared_cluster, "r0h0") as channel, contextlib.ExitStack() as stack:
-        endpoints = [Endpoint(delay_command, 1) for _ in range(24)]
-        for endpoint in endpoints:
-            stack.callback(lambda server=endpoint.server: server.stop(None).wait())
-        stack.callback(has_ended.set)
-        addresses = [endpoint.addresses[0] for endpoint in endpoints]
-        (tmp_path / "client.toml").write_text(f"endpoints = {json.dumps(addresses)}\ntls = false\n")
+    with (open_channel(shared_cluster, "r0h0") as channel,
+          serve_hanging_endpoints(channel, tmp_path, "SetCordon", hanging_count, forward_call)):
         if client_kind == "cli":
             run_program([CUTOVER, "host", "cordon", "r1h0", "--cluster", tmp_path])
         else:
-            stack.enter_context(api.Client(tmp_path)).cordon_hosts(["r1h0"])
-        assert len(copies) <= 8
+            with api.Client(tmp_path) as client:
+                client.cordon_hosts(["r1h0"])
+    assert shared_cluster.get_hosts()["r1h0"]["cordoned"]
+
+
+@expect_violation("If the three hosts that serve a fence all hang, it ends with an unknown result "
+                  "and must be repeated, although other hosts are healthy.")
+def test_fence_passes_three_hosts_that_hang_on_it(api, proxied_fleet, tmp_path):
+    def fence_host(client_kind):
+        directory = tmp_path / client_kind
+        directory.mkdir()
+        with serve_hanging_endpoints(channel, directory, "FenceHost", 3, lambda *_: b"") as copies:
+            if client_kind == "cli":
+                subprocess.run([CUTOVER, "host", "fence", "r0h0", "--cluster", directory],
+                               capture_output=True, check=False, timeout=120)
+            else:
+                with api.Client(directory) as client, contextlib.suppress(api.CutoverError):
+                    client.fence_host("r0h0")
+        return len(copies)
+
+    proxied_fleet.hooks["GetHostStatus"] = create_refusing_hook("UNAVAILABLE")
+    proxy = list(proxied_fleet.proxies.values())[-1]
+    with grpc.insecure_channel(proxy.address) as channel, ThreadPoolExecutor() as executor:
+        copy_counts = list(executor.map(fence_host, ["cli", "python"]))
+    assert min(copy_counts) >= 3
+    assert_promise(min(copy_counts) > 3, f"the clients sent only {copy_counts} copies")

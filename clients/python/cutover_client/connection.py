@@ -6,7 +6,7 @@ import math
 import queue
 import time
 import tomllib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -45,8 +45,6 @@ MIN_SILENT_CHANNEL_AGE_SECONDS = 5.0
 MAX_CHANNEL_COUNT = 64
 # A fence lasts long enough to be sent to every endpoint, each of which would probe the fleet.
 MAX_COPY_COUNTS = {"Cutover/FenceHost": 3}
-# The copies of concurrent commands conflict in the directory, so each further one slows them all.
-MAX_CONNECTED_COPY_COUNT = 3
 # After it, the caller searches for the VM's owner again, which continues the handshake.
 STREAM_HANDSHAKE_TIMEOUT_SECONDS = 0.2
 # Trailing metadata of each error that a host answers with, which gRPC's own errors lack.
@@ -111,7 +109,6 @@ class Connection:
         """Calls `method` ("Service/Method") on any host. Several hosts may execute `request`.
 
         An unanswered call stays open while the next endpoints are called, twice as many each time.
-        While three connected hosts execute a command, it is repeated only where it got an answer.
         """
         timeout_seconds = timeout_seconds or self.timeout_seconds
         deadline = time.monotonic() + timeout_seconds
@@ -120,18 +117,13 @@ class Connection:
         refusing_addresses: set[str] = set()
         # Those of them that are called again while another host gives no answer.
         overloaded_addresses: set[str] = set()
-        answering_addresses: set[str] = set()
         last_error = CutoverError("DEADLINE_EXCEEDED", "no host answered", is_answer=False)
         has_failed_copy = False
         window = 1
         try:
             while calls or time.monotonic() < deadline:
                 while len(calls) < window and (seconds := deadline - time.monotonic()) > 0:
-                    excluded_addresses = calls.keys() | refusing_addresses
-                    if self._has_enough_copies(request, calls):
-                        excluded_addresses |= set(self.endpoints) - answering_addresses
-                        window = len(calls) + 1
-                    if not (address := self._select_endpoint(excluded_addresses)):
+                    if not (address := self._select_endpoint(calls.keys() | refusing_addresses)):
                         break
                     calls[address] = self._start_call(
                         address, method, request, reply_type, seconds, ended_addresses
@@ -151,8 +143,6 @@ class Connection:
                     if address in self.endpoints:
                         self._endpoint_index = self.endpoints.index(address)
                     return reply
-                if error.is_answer:
-                    answering_addresses.add(address)
                 if error.is_answer and error.code in HOST_REFUSAL_CODES:
                     refusing_addresses.add(address)
                     if error.is_overload:
@@ -293,12 +283,6 @@ class Connection:
         """Returns infinity if there is no channel to `address`."""
         entry = self._channels.get(address)
         return time.monotonic() - entry[1] if entry else math.inf
-
-    def _has_enough_copies(self, request: Any, addresses: Iterable[str]) -> bool:
-        if not getattr(request, "log_segment", 0):
-            return False
-        channels = [self._channels[key][0] for key in addresses if key in self._channels]
-        return sum(channel.is_open for channel in channels) >= MAX_CONNECTED_COPY_COUNT
 
     def _select_endpoint(self, excluded_addresses: set[str]) -> str:
         """Returns the next endpoint, or "" if all are excluded."""

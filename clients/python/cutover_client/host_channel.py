@@ -93,11 +93,6 @@ class HostChannel:
         self._socket: ssl.SSLSocket | None = None
         self._channel = None if credentials else grpc.insecure_channel(address, CHANNEL_OPTIONS)
 
-    @property
-    def is_open(self) -> bool:
-        """True once the server has finished a handshake, and always for plaintext."""
-        return self._channel is not None
-
     def close(self) -> None:
         if self._channel is not None:
             self._channel.close()

@@ -12,7 +12,6 @@
 #include <map>
 #include <numeric>
 #include <optional>
-#include <utility>
 
 #include "base/check.h"
 #include "rpc/channel_credentials.h"
@@ -25,8 +24,6 @@ namespace cutover {
 namespace {
 
 constexpr Duration kHedgeDelay = 250ms;
-// The copies of concurrent commands conflict in the directory, so each further one slows them all.
-constexpr size_t kMaxConnectedCopyCount = 3;
 constexpr size_t kMaxCachedChannels = 64;
 // A server's limit varies by a tenth. Leaving earlier keeps a call from crossing its GOAWAY.
 constexpr Duration kMaxChannelAge = kMaxConnectionAge * 3 / 4;
@@ -40,52 +37,6 @@ std::shared_ptr<grpc::ChannelCredentials> CreateCredentials(const Credentials* c
   if (credentials == nullptr) return grpc::InsecureChannelCredentials();
   return CreateChannelCredentials(*credentials);
 }
-
-bool IsLoggedCommand(const google::protobuf::Message& request) {
-  const auto* field = request.GetDescriptor()->FindFieldByName("log_segment");
-  return field != nullptr && request.GetReflection()->HasField(request, field);
-}
-
-// The indexes of the addresses that are yet to be called, or to be called again.
-class AddressQueue {
- public:
-  AddressQueue(size_t address_count, bool repeats_failed_calls)
-      : repeats_failed_calls_(repeats_failed_calls), queued_indexes_(address_count) {
-    std::iota(queued_indexes_.begin(), queued_indexes_.end(), 0);
-  }
-
-  bool HasNext(bool must_be_repeat) const {
-    return !queued_indexes_.empty() && (!must_be_repeat || WasCalled(queued_indexes_.front()));
-  }
-
-  size_t TakeNext() {
-    const size_t index = queued_indexes_.front();
-    queued_indexes_.pop_front();
-    called_count_ = std::max(called_count_, index + 1);
-    return index;
-  }
-
-  void RecordResult(size_t index, const absl::Status& status) {
-    if (repeats_failed_calls_ && (IsRetryable(status) || IsOverload(status)))
-      failed_indexes_.push_back(index);
-  }
-
-  void RequeueFailed(bool are_repeats_first) {
-    queued_indexes_.insert(queued_indexes_.end(), failed_indexes_.begin(), failed_indexes_.end());
-    failed_indexes_.clear();
-    if (are_repeats_first)
-      std::ranges::stable_partition(queued_indexes_,
-                                    [this](size_t index) { return WasCalled(index); });
-  }
-
- private:
-  bool WasCalled(size_t index) const { return index < called_count_; }
-
-  bool repeats_failed_calls_;
-  std::deque<size_t> queued_indexes_;
-  std::vector<size_t> failed_indexes_;
-  size_t called_count_ = 0;
-};
 
 }  // namespace
 
@@ -197,14 +148,6 @@ class RpcClient::CallSet {
 
   size_t GetSize() const { return calls_.size(); }
 
-  bool HasConnectedCalls(size_t min_count) const {
-    const auto is_connected = [](const PendingCall& call) {
-      return call.channel->GetState(false) == GRPC_CHANNEL_READY;
-    };
-    return calls_.size() >= min_count &&
-           std::cmp_greater_equal(std::ranges::count_if(calls_, is_connected), min_count);
-  }
-
   void Start(size_t index, const std::string& address, std::shared_ptr<grpc::Channel> channel,
              Duration timeout) {
     PendingCall& call = calls_.emplace_back();
@@ -305,14 +248,12 @@ absl::Status RpcClient::CallInOrder(std::vector<std::string>& addresses, const M
     if (is_final) answered_index = index;
     return is_final;
   };
-  const size_t call_count = RunCalls(
-      addresses, request, reply,
-      {.call_timeout = timeout,
-       .deadline = GetSteadyTime() + timeout,
-       .window_interval = std::min(kHedgeDelay, timeout / 4),
-       .repeats_failed_calls = true,
-       .max_connected_count = IsLoggedCommand(request) ? kMaxConnectedCopyCount : SIZE_MAX},
-      on_result);
+  const size_t call_count = RunCalls(addresses, request, reply,
+                                     {.call_timeout = timeout,
+                                      .deadline = GetSteadyTime() + timeout,
+                                      .window_interval = std::min(kHedgeDelay, timeout / 4),
+                                      .repeats_failed_calls = true},
+                                     on_result);
   if (may_have_run != nullptr && call_count > refused_count) *may_have_run = true;
   if (answered_index != 0) std::swap(addresses.front(), addresses[answered_index]);
   if (!result) {
@@ -339,28 +280,31 @@ size_t RpcClient::RunCalls(const std::vector<std::string>& addresses, const Mess
   size_t call_count = 0;
   CallSet calls(request, reply);
   size_t window = schedule.window;
-  AddressQueue queue(addresses.size(), schedule.repeats_failed_calls);
-  const auto is_at_limit = [&] { return calls.HasConnectedCalls(schedule.max_connected_count); };
+  std::deque<size_t> queued_indexes(addresses.size());
+  std::iota(queued_indexes.begin(), queued_indexes.end(), 0);
+  std::vector<size_t> failed_indexes;
   while (true) {
-    while (calls.GetSize() < window && queue.HasNext(is_at_limit())) {
+    for (; !queued_indexes.empty() && calls.GetSize() < window; queued_indexes.pop_front()) {
       const Duration timeout = std::min(schedule.call_timeout, schedule.deadline - GetSteadyTime());
       if (timeout <= Duration::zero()) break;
-      const size_t index = queue.TakeNext();
-      calls.Start(index, addresses[index], connections_->GetChannel(addresses[index]), timeout);
+      const std::string& address = addresses[queued_indexes.front()];
+      calls.Start(queued_indexes.front(), address, connections_->GetChannel(address), timeout);
       ++call_count;
     }
     if (calls.GetSize() == 0) return call_count;
     const auto result = calls.WaitForResult(schedule.window_interval);
     if (!result) {
       if (schedule.should_cancel && schedule.should_cancel()) return call_count;
-      queue.RequeueFailed(is_at_limit());
-      if (is_at_limit()) window = calls.GetSize();
+      queued_indexes.insert(queued_indexes.end(), failed_indexes.begin(), failed_indexes.end());
+      failed_indexes.clear();
       window = std::min(window + schedule.window, kMaxWindow);
       continue;
     }
     connections_->RecordResult(addresses[result->index], result->status);
     if (on_result(result->index, result->status)) return call_count;
-    queue.RecordResult(result->index, result->status);
+    if (schedule.repeats_failed_calls &&
+        (IsRetryable(result->status) || IsOverload(result->status)))
+      failed_indexes.push_back(result->index);
   }
 }
 

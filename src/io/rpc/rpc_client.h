@@ -67,8 +67,7 @@ class RpcClient {
   // that is neither retryable nor an overload, or else the most informative error. While a call is
   // unanswered, it repeats those that failed, so `request` must be idempotent. It moves the address
   // that gave the result to the front. Unless `may_have_run` is null, it sets that to true if some
-  // call was neither refused nor the one that gave an error as the result. A command of the command
-  // log goes to no further address while three connected hosts are executing it.
+  // call was neither refused nor the one that gave an error as the result.
   template <typename Reply>
   absl::StatusOr<Reply> CallFirst(std::vector<std::string>& addresses,
                                   const google::protobuf::Message& request, Duration timeout,
@@ -102,8 +101,6 @@ class RpcClient {
     std::function<bool()> should_cancel;
     // Whether the calls that gave a retryable error are queued again after each such interval.
     bool repeats_failed_calls = false;
-    // While this many calls in progress are connected, only those that failed may start again.
-    size_t max_connected_count = SIZE_MAX;
   };
 
   absl::StatusOr<std::unique_ptr<RpcStream>> OpenUntypedStream(const std::string& address,
