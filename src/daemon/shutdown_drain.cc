@@ -43,13 +43,21 @@ void ShutdownDrain::Start() {
   CheckProgress();
 }
 
+// Unlike safe_to_reboot, this also obeys a hold that arrives after the host has become safe.
+bool ShutdownDrain::IsHostNeeded() const {
+  return !context_.host.IsEmpty() || context_.host.IsHeldAsWitness();
+}
+
 void ShutdownDrain::CheckProgress() {
   check_timer_.StartAfter(kCheckInterval);
   const TimePoint now = context_.loop.GetTimers().Now();
   if (!context_.drain_agent.IsShutdownRecorded() && now >= next_request_time_) RecordShutdown();
 
-  exit_deadline_ =
-      context_.host.IsEmpty() ? std::min(exit_deadline_, now + kLastReportTimeout) : kNever;
+  if (IsHostNeeded()) {
+    exit_deadline_ = kNever;
+    return;
+  }
+  exit_deadline_ = std::min(exit_deadline_, now + kLastReportTimeout);
   if (now >= exit_deadline_) {
     spdlog::warn(
         "exiting with no VM, but the directory has not confirmed the last report in {:g} s",
@@ -59,7 +67,7 @@ void ShutdownDrain::CheckProgress() {
   if (context_.drain_agent.HasPublishedShutdown() && !std::exchange(is_recording_results_, true)) {
     drain_client_.RecordResults(context_.host.GetSelf().name, [this] {
       is_recording_results_ = false;
-      if (context_.drain_agent.HasPublishedShutdown()) on_finished_();
+      if (context_.drain_agent.HasPublishedShutdown() && !IsHostNeeded()) on_finished_();
     });
   }
 }
@@ -81,6 +89,11 @@ void ShutdownDrain::RecordShutdown() {
 
 void ShutdownDrain::LogProgress() {
   log_timer_.StartAfter(kLogInterval);
+  if (context_.host.IsHeldAsWitness()) {
+    spdlog::error(
+        "not exiting, because this host is a witness of an undecided handoff, whose suspended VM "
+        "may need its vote to resume (SIGKILL forces it)");
+  }
   if (context_.host.IsEmpty()) return;
   const size_t vm_count = context_.host.ListVms().size();
   std::string blocker = FindBlocker(context_.drain_agent.CreateReport());

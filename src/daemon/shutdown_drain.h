@@ -9,7 +9,8 @@ namespace cutover {
 
 // Empties a host that was asked to stop, and keeps its cordon and drain in the directory meanwhile.
 // While the host has VMs it has no timeout, since exiting would lose them, and logs an error every
-// few seconds if they cannot move. It belongs to the host's thread.
+// few seconds if they cannot move. The same holds while it is a witness of an undecided handoff.
+// It belongs to the host's thread.
 class ShutdownDrain {
  public:
   // `on_finished` runs once the host holds nothing, and has reported that or has timed out.
@@ -21,6 +22,7 @@ class ShutdownDrain {
   void Start();
 
  private:
+  bool IsHostNeeded() const;
   void CheckProgress();
   void RecordShutdown();
   void LogProgress();
@@ -31,7 +33,7 @@ class ShutdownDrain {
   // kNever while a request is in progress.
   TimePoint next_request_time_;
   absl::Status request_status_;
-  // kNever while the host is not empty.
+  // kNever while IsHostNeeded().
   TimePoint exit_deadline_ = kNever;
   bool is_recording_results_ = false;
   Timer check_timer_;

@@ -61,15 +61,19 @@ def test_source_resumes_although_its_only_witness_has_died(fleet):
                    "web does not resume on its source")
 
 
-@run_in_namespace
-def test_witness_is_safe_to_reboot_only_once_the_handoff_is_decided(fleet):
-    handoff, _ = interrupt_handoff(fleet, "spare")
+def kill_destination_during_etcd_restart(fleet, handoff):
     fleet.kill("destination")
     fleet.stop_etcd()
     handoff.heal_etcd_link()
     handoff.heal_host_links()
     fleet.start_etcd()
     fleet.set_endpoints("other")
+
+
+@run_in_namespace
+def test_witness_is_safe_to_reboot_only_once_the_handoff_is_decided(fleet):
+    handoff, _ = interrupt_handoff(fleet, "spare")
+    kill_destination_during_etcd_restart(fleet, handoff)
     repeat_until_success(fleet, "host", "cordon", "spare")
     assert not poll_until(lambda: fleet.read_metric("spare", "host_safe_to_reboot"), 5)
     repeat_until_success(fleet, "host", "fence", "destination")
