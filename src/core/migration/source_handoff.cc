@@ -41,9 +41,11 @@ void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t t
   const Duration assumed_time =
       FromSeconds(static_cast<double>(final_bytes) / kAssumedBytesPerSecond);
   const int factor = 2 << std::min(timeout_count, kMaxDeadlineDoublings);
-  // On a slow path even a FINAL within its budget outlasts the timeout, and the pings wait behind
-  // it.
-  if (timeout_count > 0) earliest_deadline_ = state_start_ + (assumed_time * factor);
+  // On a slow path the pings wait behind FINAL. One within its budget gets no more time, since
+  // losses cause timeouts too, and the bound on sends must hold then.
+  if (timeout_count > 0 && final_bytes > context_.options.final_budget_bytes) {
+    earliest_deadline_ = state_start_ + (assumed_time * factor);
+  }
   if (is_oversized) {
     // State is slower than pages. A path that is slower still gets more time in the next attempt.
     const Duration expected_time =

@@ -170,6 +170,18 @@ TEST_F(HandoffTimeoutTest, FinalThatRoundsCannotShrinkHoldsTheGuestLongerThanThe
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(blackout_us, 200'000), "blackout_us");
 }
 
+TEST_F(HandoffTimeoutTest, EarlierTimeoutsDoNotExtendTheDeadlineOfAFinalWithinItsBudget) {
+  for (int count = 0; count < 7; ++count) {
+    OversizeNextFinal(100'000);
+    FreezeDestinationAtCut(2s);
+    const v1::AttemptSummary summary = Migrate(guest_, kDestination);
+    ASSERT_THAT(summary, IsAborted());
+    EXPECT_GT(summary.final_bytes(), 90'000);
+    EXPECT_LT(summary.handoff_us(), 150'000) << count;
+    RunFor(3s);
+  }
+}
+
 // The parameter is FINAL's size: just below and above the one that counts as oversized.
 class SlowFinalTest : public HandoffTimeoutTest, public testing::WithParamInterface<uint64_t> {};
 
