@@ -6,7 +6,7 @@
 
 **Cause.** A witness did not know its role until it was asked, so `safe_to_reboot` ignored it. Its successor cannot vote, and the survivor asks only after the fence.
 
-**Fix.** Each side of an undecided handoff sends its witnesses a hold every 0.5 s, and a witness does not become safe to reboot for 5 s after one. The survivor cannot ask for votes sooner, since those would block the other side, which may be alive and have won.
+**Fix.** Each side of an undecided handoff sends its witnesses a hold every 0.5 s, and a witness does not become safe to reboot until [that has ended](bug-hold-of-witness-expires.md). The survivor cannot ask for votes sooner, since those would block the other side, which may be alive and have won.
 
 **Cost.** A suspended VM delays the drains of up to three other hosts, until its handoff is decided.
 

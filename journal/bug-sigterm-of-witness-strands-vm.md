@@ -6,10 +6,10 @@
 
 **Cause.** Only `safe_to_reboot` obeyed a hold. The shutdown started its timeout for the last report as soon as the host was empty, and a host that was safe already exited at once.
 
-**Fix.** Both exits wait until the hold has expired, and the host logs why. A hold expires 5 s after the last side stops repeating it, so a dead survivor does not keep the host.
+**Fix.** Both exits wait until the [hold has ended](bug-hold-of-witness-expires.md), and the host logs why.
 
 **Cost.** A suspended VM delays the exit of up to three other hosts, until its handoff is decided.
 
-**Limit.** A witness still exits if no hold has reached it: in the first 0.5 s of a handoff, or once the sides have been paused or cut off from it for 5 s. That counts as its death.
+**Limit.** A witness still exits if no hold has reached it: in the first 0.5 s of a handoff, or if the sides have been paused or cut off from it since then. That counts as its death.
 
-**Test.** `test_stopping_witness_exits_only_once_the_handoff_is_decided` and `test_drained_witness_stays_after_sigterm_until_the_survivor_dies` in `tests/e2e/test_takeover_shutdown.py`.
+**Test.** `test_stopping_witness_exits_only_once_the_handoff_is_decided` and `test_drained_witness_stays_after_sigterm_until_both_sides_are_fenced` in `tests/e2e/test_takeover_shutdown.py`.

@@ -89,10 +89,10 @@ void ShutdownDrain::RecordShutdown() {
 
 void ShutdownDrain::LogProgress() {
   log_timer_.StartAfter(kLogInterval);
-  if (context_.host.IsHeldAsWitness()) {
+  if (const std::string reason = context_.host.GetWitnessHoldReason(); !reason.empty()) {
     spdlog::error(
-        "not exiting, because this host is a witness of an undecided handoff, whose suspended VM "
-        "may need its vote to resume (SIGKILL forces it)");
+        "not exiting, because a suspended VM may need this host's vote (SIGKILL forces it): {}",
+        reason);
   }
   if (context_.host.IsEmpty()) return;
   const size_t vm_count = context_.host.ListVms().size();

@@ -4,10 +4,11 @@ import signal
 import time
 
 from harness import wait_until
-from partition_harness import Handoff, run_in_namespace
+from partition_harness import run_in_namespace
 from restore_harness import poll_until, repeat_until_success
+from test_takeover_holds import interrupt_handoff_with_drained_witnesses
 from test_takeover_limits import kill_destination_during_etcd_restart
-from test_takeovers import assert_takeover, interrupt_handoff
+from test_takeovers import SIDES, assert_takeover, interrupt_handoff
 
 
 def assert_witness_outlasts_sigterm(fleet, duration_seconds):
@@ -32,13 +33,11 @@ def test_stopping_witness_exits_only_once_the_handoff_is_decided(fleet):
 
 
 @run_in_namespace
-def test_drained_witness_stays_after_sigterm_until_the_survivor_dies(fleet):
-    handoff = Handoff(fleet, mebibyte_count=2)
-    fleet.start_hosts("spare")
-    repeat_until_success(fleet, "drain", "spare")
-    handoff.start_precopy("source", "destination")
-    handoff.wait_for_partition()
+def test_drained_witness_stays_after_sigterm_until_both_sides_are_fenced(fleet):
+    handoff = interrupt_handoff_with_drained_witnesses(fleet)
     kill_destination_during_etcd_restart(fleet, handoff)
     assert_witness_outlasts_sigterm(fleet, 3)
     fleet.kill("source")
+    for host in SIDES:
+        repeat_until_success(fleet, "host", "fence", host)
     wait_until(lambda: fleet.get_exit_status("spare") == 0, "spare has exited with status 0")

@@ -153,6 +153,8 @@ class DrainAgentImpl final : public DrainAgent {
     records::HostReport report;
     evacuator_->FillReport(vms_->ListVms(), report);
     ledger_.FillReport(report);
+    if (IsCordoned() && !IsSafeToReboot())
+      report.set_witness_hold_reason(vms_->GetWitnessHoldReason());
     return report;
   }
 
@@ -196,6 +198,8 @@ class DrainAgentImpl final : public DrainAgent {
   }
 
   void EnforceDirective() {
+    vms_->SetWitnessStatus(IsCordoned(),
+                           self_.has_rack() ? std::optional(self_.rack()) : std::nullopt);
     const uint64_t cap = directive_.settings().bandwidth_bytes_per_second();
     const uint64_t limit = GetLowerLimit(options_.bandwidth_bytes_per_second,
                                          cap == 0 ? 0 : std::max(cap, min_cap_bytes_per_second_));

@@ -77,7 +77,11 @@ std::string DescribeHostState(const HostEntry& host, v1::HostDrainState state) {
     case v1::HOST_DRAIN_STATE_FENCED:
       return fmt::format("the host is fenced, and last reported {} VMs", host.usage.vm_count());
     case v1::HOST_DRAIN_STATE_DRAINING:
-      if (host.report.vms().empty()) return "waiting for the directory and for peers to fence";
+      if (host.report.vms().empty()) {
+        const std::string& hold_reason = host.report.witness_hold_reason();
+        return hold_reason.empty() ? "waiting for the directory and for peers to fence"
+                                   : hold_reason;
+      }
       return host.IsStopping() ? "the host was asked to stop, and exits once it is empty" : "";
     default:
       return "";

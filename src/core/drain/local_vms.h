@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -66,8 +67,11 @@ class LocalVms {
   // True if the host holds no VM, sealed copy or reservation, every attempt that it took part in is
   // recorded as settled or aborted, and the reachable peers of each VM that left have fenced.
   virtual bool IsEmpty() const = 0;
-  // True while an undecided handoff between two other hosts may need this host's vote.
-  virtual bool IsHeldAsWitness() const { return false; }
+  // Empty unless an undecided handoff between two other hosts may need this host's vote.
+  virtual std::string GetWitnessHoldReason() const { return ""; }
+  bool IsHeldAsWitness() const { return !GetWitnessHoldReason().empty(); }
+  // What the host tells sources that choose their witnesses.
+  virtual void SetWitnessStatus(bool /*is_cordoned*/, std::optional<uint32_t> /*rack*/) {}
 
   virtual void ProbeHost(const HostProbe& probe, ProbeCallback done) = 0;
 

@@ -380,7 +380,12 @@ class ComposedHost final : public Host, private RouterDelegate {
   }
 
   bool IsEmpty() const override { return vms_.GetAll().empty() && migrator_.IsIdle(); }
-  bool IsHeldAsWitness() const override { return migrator_.IsHeldAsWitness(); }
+  std::string GetWitnessHoldReason() const override { return migrator_.GetWitnessHoldReason(); }
+
+  void SetWitnessStatus(bool is_cordoned, std::optional<uint32_t> rack) override {
+    migration_context_.witness_status.set_is_cordoned(is_cordoned);
+    if (rack) migration_context_.witness_status.set_rack(*rack);
+  }
 
   void ProbeHost(const HostProbe& probe, ProbeCallback done) override {
     prober_.StartProbe(probe, std::move(done));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -15,6 +16,12 @@
 #include "vm/vm_set.h"
 
 namespace cutover {
+
+struct PeerWitnessStatus {
+  // Empty until the host has answered.
+  wire::WitnessStatus status;
+  TimePoint next_query_time;
+};
 
 // What every migration of one host shares. It outlives them.
 struct MigrationContext {
@@ -40,15 +47,17 @@ struct MigrationContext {
   // Until when the reply to the last urgent message is worth polling for.
   TimePoint reply_poll_end;
   PageRateMeter page_rates;
+  // This host's, without is_drained.
+  wire::WitnessStatus witness_status;
+  std::map<HostId, PeerWitnessStatus> peer_witness_statuses;
 };
 
 // Leaves room in a packet for the fields that Attempt::Send adds.
 inline constexpr size_t kMaxAttemptMessageBytes = kMaxPacketBytes - 64;
 
 inline constexpr size_t kMaxWitnessCount = 3;
-// Between the holds that a side of an undecided handoff sends, and how long a witness obeys one.
+// Between the holds that a side of an undecided handoff sends, and between a witness's queries.
 inline constexpr Duration kWitnessHoldInterval = 500ms;
-inline constexpr Duration kWitnessHoldDuration = 5s;
 
 // One side's view of an attempt: who takes part, and how to reach the other side.
 class Attempt {

@@ -52,6 +52,7 @@ class IncomingMigration {
   bool IsGated() const { return state_ == State::kGated; }
   // Rule 11: the guest has run here, and no takeover by the source can follow.
   bool MaySettle() const { return may_settle_; }
+  bool MayNeedVotes() const { return state_ == State::kReceiving || ballot_.IsHolding(); }
   // Empty unless the witnesses' votes are outstanding.
   std::string GetVoteWaitReason() const { return ballot_.GetWaitReason(); }
   // As the source last reported it.

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "migration/arrival_memory.h"
+#include "migration/witness_selection.h"
 
 namespace cutover {
 namespace {
@@ -29,6 +30,7 @@ Migrator::Migrator(MigrationContext& context, Reserver reserve)
     : context_(context),
       reserve_(std::move(reserve)),
       tombstones_(context),
+      witness_holds_(context),
       prepare_responder_(context),
       begin_timer_(context.timers, [this] { BeginNextAttempt(); }),
       cleanup_timer_(context.timers, [this] { RemoveFinished(); }) {
@@ -134,12 +136,6 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
     if (control.to_source().kind() == Message::OPENED) {
       cleanup_timer_.StartNoLaterThan(context_.timers.Now() + kPostHandoffDelay);
     }
-  } else if (control.has_vote_request()) {
-    OnVoteRequest(from, control.vote_request());
-  } else if (control.has_witness_hold()) {
-    witness_hold_end_ = context_.timers.Now() + kWitnessHoldDuration;
-  } else if (control.has_vote_reply()) {
-    OnVoteReply(from.GetHost(), control.vote_reply());
   } else if (control.has_prepare()) {
     OnPrepare(from, control.prepare());
   } else if (control.has_prepare_reply()) {
@@ -156,7 +152,42 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
     if (const auto found = markers_.find(VmId{reply.vm()}); found != markers_.end()) {
       found->second.OnReply(reply);
     }
+  } else {
+    OnWitnessControl(from, control);
   }
+}
+
+void Migrator::OnWitnessControl(Link& from, const wire::Control& control) {
+  if (control.has_vote_request()) {
+    OnVoteRequest(from, control.vote_request());
+  } else if (control.has_vote_reply()) {
+    OnVoteReply(from.GetHost(), control.vote_reply());
+  } else if (control.has_witness_hold()) {
+    witness_holds_.OnHold(from.GetHost(), control.witness_hold());
+  } else if (control.has_witness_hold_query()) {
+    OnHoldQuery(from, control.witness_hold_query());
+  } else if (control.has_witness_release()) {
+    witness_holds_.OnRelease(from.GetHost(), control.witness_release());
+  } else if (control.has_witness_status_query()) {
+    SendWitnessStatus(context_, from);
+  } else if (control.has_witness_status()) {
+    context_.peer_witness_statuses[from.GetHost().id].status = control.witness_status();
+  }
+}
+
+// The witness ignores the answer of a side's successor.
+void Migrator::OnHoldQuery(Link& from, const wire::WitnessRelease& query) {
+  const AttemptId id{VmId{query.vm()}, query.epoch()};
+  const auto outgoing = outgoing_.find(id);
+  if (outgoing != outgoing_.end() && outgoing->second->MayNeedVotes()) return;
+  const auto incoming = incoming_.find(id);
+  if (incoming != incoming_.end() && incoming->second->MayNeedVotes()) return;
+  wire::Control control;
+  *control.mutable_witness_release() = query;
+  control.mutable_witness_release()->set_has_run(
+      incoming != incoming_.end() ? incoming->second->HasRun()
+                                  : tombstones_.Find(id.vm).last_run_epoch >= id.epoch);
+  from.SendControl(control, Urgency::kBatched);
 }
 
 void Migrator::OnVoteRequest(Link& from, const wire::Vote& request) {

@@ -13,6 +13,7 @@
 #include "migration/peer_broadcast.h"
 #include "migration/prepare_responder.h"
 #include "migration/tombstone_table.h"
+#include "migration/witness_holds.h"
 #include "migration/witness_table.h"
 
 namespace cutover {
@@ -49,7 +50,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
 
   bool HasUnrecordedAttempt(AttemptId attempt) const override;
   bool IsIdle() const;
-  bool IsHeldAsWitness() const { return context_.timers.Now() < witness_hold_end_; }
+  std::string GetWitnessHoldReason() const { return witness_holds_.GetWaitReason(); }
 
  private:
   void AnnounceRoute(const Vm& vm) override;
@@ -61,6 +62,8 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   void BeginNextAttempt();
   // Replaces the broadcast of the VM's earlier marker.
   void StartMarkers(const Vm& vm, const wire::Route& route, Urgency urgency);
+  void OnWitnessControl(Link& from, const wire::Control& control);
+  void OnHoldQuery(Link& from, const wire::WitnessRelease& query);
   void OnVoteRequest(Link& from, const wire::Vote& request);
   void OnVoteReply(const HostRef& from, const wire::Vote& reply);
   void OnPrepare(const Link& from, const wire::Announcement& prepare);
@@ -96,7 +99,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   std::vector<v1::AttemptSummary> ended_;
   TombstoneTable tombstones_;
   WitnessTable votes_;
-  TimePoint witness_hold_end_{};
+  WitnessHolds witness_holds_;
   std::map<VmId, PeerBroadcast> markers_;
   std::map<AttemptId, RequestHandle> orphan_requests_;
   PrepareResponder prepare_responder_;

@@ -51,6 +51,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Its intent is recorded, or is being recorded.
   bool HasBegun() const { return phase_ != Phase::kWaiting; }
   bool IsSealed() const { return phase_ == Phase::kSealed; }
+  bool MayNeedVotes() const { return handoff_.MayNeedVotes(); }
   bool IsFinished() const { return handoff_.IsFinished(); }
   bool HasMovedVm() const { return summary_.outcome() == v1::MIGRATION_OUTCOME_COMPLETED; }
   // The attempt has ended, but its blackout is not yet known.

@@ -54,6 +54,7 @@ class SourceHandoff {
   // Another host is moving the VM here, which it can only do if this attempt settled.
   void OnLaterAttempt();
 
+  bool MayNeedVotes() const { return ballot_.IsHolding(); }
   bool IsFinished() const { return state_ == State::kFinished; }
   std::string GetWaitReason() const;
 

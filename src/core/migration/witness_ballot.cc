@@ -46,7 +46,12 @@ void WitnessBallot::Stop() {
 
 void WitnessBallot::SendHolds() {
   wire::Control control;
-  control.set_witness_hold(static_cast<uint64_t>(attempt_.GetId().vm));
+  wire::WitnessHold& hold = *control.mutable_witness_hold();
+  hold.set_vm(static_cast<uint64_t>(attempt_.GetId().vm));
+  hold.set_epoch(attempt_.GetId().epoch);
+  hold.set_vm_name(attempt_.GetSpec().name());
+  *hold.mutable_source() = attempt_.GetSource().ToProto();
+  *hold.mutable_destination() = attempt_.GetDestination().ToProto();
   for (const HostRef& host : attempt_.GetWitnesses()) {
     Link& link = context_.router.GetLinks().GetLink(host);
     if (link.GetHost().IsSameIncarnation(host)) link.SendControl(control, Urgency::kBatched);

@@ -26,6 +26,8 @@ class WitnessBallot {
 
   // Until Stop, keeps the witnesses from becoming safe to reboot if the handoff stays undecided.
   void StartHolds() { hold_timer_.StartAfter(kWitnessHoldInterval); }
+  // From StartHolds, until this side needs no further vote.
+  bool IsHolding() const { return hold_timer_.IsActive(); }
   // Starts the handshakes that a later ballot needs.
   void Connect() const;
   // Does nothing if the attempt has no witness, or if this ballot has begun already. A takeover

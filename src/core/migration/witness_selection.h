@@ -8,13 +8,16 @@
 // must have answered since `start_time`, when the attempt began. The cut never waits for one.
 namespace cutover {
 
-// Pings each candidate that has not been heard from lately.
+// Pings each candidate that has not been heard from lately, and refreshes its WitnessStatus.
 void ProbeWitnessCandidates(const Attempt& attempt, TimePoint start_time);
+
+void SendWitnessStatus(const MigrationContext& context, Link& source);
 
 // Has the destination connect to each candidate, so that no handshake precedes a vote.
 void IntroduceWitnessCandidates(const Attempt& attempt);
 
-// At most kMaxWitnessCount, and none if the destination is of version 0.5.0 or earlier.
+// At most kMaxWitnessCount, and none if the destination is of version 0.5.0 or earlier. It
+// omits candidates whose reboot, or whose failure with a side's rack, would remove a quorum.
 std::vector<HostRef> SelectWitnesses(const Attempt& attempt, TimePoint start_time);
 
 }  // namespace cutover

@@ -230,6 +230,93 @@ TEST_F(TakeoverTest, GatedDestinationClaimsASettlementThatItsSourceHasRecorded) 
   EXPECT_FALSE(GetWorld().ReadVm(guest_)->IsLost());
 }
 
+class WitnessHoldTest : public TakeoverTest {
+ protected:
+  bool IsHeld() { return GetHost(kSpareHost).GetCore().IsHeldAsWitness(); }
+};
+
+class HoldOfSurvivorTest : public WitnessHoldTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  static uint32_t GetDeadSide() { return GetParam() == kSource ? kDestination : kSource; }
+
+  HoldOfSurvivorTest() {
+    InterruptHandoff();
+    GetHost(GetDeadSide()).Kill();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(EachSide, HoldOfSurvivorTest, testing::Values(kSource, kDestination));
+
+TEST_P(HoldOfSurvivorTest, OutlastsItsPauseAndTheFenceOfTheOtherSide) {
+  GetHost(GetParam()).GetProcess().Pause();
+  StartDirectoryAndFence(GetDeadSide());
+  EXPECT_THAT(GetHost(kSpareHost).GetCore().GetWitnessHoldReason(),
+              testing::HasSubstr("VM " + GetNameOfVm(guest_) + " from h0 to h1"));
+  GetHost(GetParam()).GetProcess().Resume();
+  RunFor(10s);
+  ExpectIntactOn(GetParam());
+  EXPECT_FALSE(IsHeld());
+}
+
+TEST_P(HoldOfSurvivorTest, EndsOnceBothSidesAreFenced) {
+  GetHost(GetParam()).Kill();
+  // It keeps the directory recovering, so the VM does not show as lost.
+  GetHost(kPeerHost).Kill();
+  StartDirectoryAndFence(GetDeadSide());
+  EXPECT_TRUE(IsHeld());
+  GetWorld().FenceHost(GetParam());
+  RunFor(1s);
+  EXPECT_FALSE(IsHeld());
+}
+
+TEST_P(HoldOfSurvivorTest, EndsOnceItsTakeoverHasFailed) {
+  GetHost(kPeerHost).Kill();
+  GetWorld().FenceHost(kPeerHost);
+  StartDirectoryAndFence(GetDeadSide());
+  ASSERT_TRUE(GetWorld().ReadVm(guest_)->NeedsDecision());
+  EXPECT_FALSE(IsHeld());
+}
+
+TEST_F(WitnessHoldTest, EndsWithoutTheDirectoryOnceASideHasDecided) {
+  OnNextPhase(MigrationPhase::kReleaseSent, [this](const MigrationEvent&) {
+    StopDirectory();
+    DropMessages(wire::AttemptMessage::RESUMED);
+  });
+  StartMigration(guest_, kDestination);
+  RunFor(2s);
+  ASSERT_TRUE(IsHeld());
+  PartitionOneWay(kSource, kSpareHost);
+  Deliver();
+  RunFor(1s);
+  ASSERT_EQ(FindOwner(guest_), &GetHost(kDestination));
+  EXPECT_FALSE(IsHeld());
+}
+
+TEST_F(WitnessHoldTest, EndsWithTheRecordedResultAlthoughAnUninformedSideRepeatsIt) {
+  OnNextPhase(MigrationPhase::kPaused,
+              [this](const MigrationEvent&) { PartitionOneWay(kDestination, kSpareHost); });
+  CommitWithoutSource();
+  RunFor(1s);
+  for (int index = 0; index < 100; ++index) {
+    RunFor(100ms);
+    ASSERT_FALSE(IsHeld());
+  }
+}
+
+TEST_F(WitnessHoldTest, OutlastsARejectionThatNeitherTheSourceNorTheDirectoryHas) {
+  OnNextPhase(MigrationPhase::kPaused, [this](const MigrationEvent&) {
+    StopDirectory();
+    PartitionOneWay(kSource, kDestination);
+    PartitionOneWay(kDestination, kSource);
+  });
+  StartMigration(guest_, kDestination);
+  RunFor(1s);
+  GetHost(kSource).GetProcess().Pause();
+  RunFor(20s);
+  ASSERT_EQ(GetHost(kDestination).GetCounters().Get(Counter::kReservationsExpired), 1);
+  EXPECT_TRUE(IsHeld());
+}
+
 wire::Vote CreateVote(uint64_t vm, Epoch epoch, bool is_for_source, bool is_takeover) {
   wire::Vote vote;
   vote.set_vm(vm);
