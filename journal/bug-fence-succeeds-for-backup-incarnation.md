@@ -9,7 +9,9 @@
 **Fix.** While the directory recovers, a fence that finds a later, unfenced incarnation fails and says so. It does not move to that incarnation, since the request may be a late one.
 It also probes for the full 8 s if the recorded process has exited on the same machine but its host has not reported, which gives the record time to return.
 
-**Limit.** A record that returns after the fence has ended is unfenced, and `vm list` names it again.
+**Limit.** A record that returns after the fence has ended is unfenced, and `vm list` names it again. `test_fence_covers_an_incarnation_whose_record_returns_later` shows that, and is expected to fail.
+No safe fix exists. The fence cannot tell that a silent host knows a later incarnation. Waiting for every other host's report would block the fences of two dead hosts on each other.
+Extending the fence to a record that returns later would fence an incarnation whose addresses nobody has probed, and which may run.
 
 **Cost.** One more read for each fence, and up to 8 s for a local host during a recovery.
 

@@ -9,8 +9,10 @@
 **Fix.** Before a host first fences a backup's incarnation in a generation, it lists the hosts. It delays the write if an unfenced one is old, or the listing fails.
 Setting the flag in an open generation was rejected: it would make lost VMs read `running` again.
 
-**Limit.** An old host that joined after both the backup and the last opening has left no trace, and needs seconds to write its record again. Only a delay in every restore would cover that.
+An old host that joined after both the backup and the last opening has left no trace, and needs up to 5 s to write its record again. So in every fleet, that listing and the write wait until the host has been attached for 6 s.
+An old host that is silent for longer is still missed, and is then exposed if a VM's new owner is silent too.
 
-**Cost.** In a recovery, one listing of the hosts by each host that restarted since the backup, or knows one that did.
+**Cost.** In a recovery, one listing of the hosts by each host that restarted since the backup, or knows one that did. In every fleet, the record of such a host, and a fence that the backup lacks, return 6 s later.
+Commands for that host wait as long, and a fence that starts in that time [must be repeated](bug-delayed-record-undoes-fence.md). No directory opens that early anyway.
 
-**Tests.** `test_released_host_that_joined_an_open_directory_does_not_lose_a_live_vm`, whose second case shows the limit, and `FenceOfABackupsIncarnationWaitsForALegacyHostThatJoinedAfterTheOpening`.
+**Tests.** `test_released_host_that_joined_an_open_directory_does_not_lose_a_live_vm`, and the two cases of `FenceOfABackupsIncarnationWaitsForALegacyHost...`.

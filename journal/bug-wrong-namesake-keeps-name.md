@@ -10,7 +10,8 @@
 A copy that does not run takes no name during the recovery. A destruction compares the name's key also when another VM has it, so that it cannot miss a repair.
 
 The repair after a destruction is a second transaction, before which its host may die. So a lookup that finds a name free, although it has a namesake, repairs it too.
+A VM that is created before either repair takes the free name. That changes no answer: the name has not yet resolved to the namesake, which stays listed, and gets the name when the new VM is destroyed.
 
 **Cost.** One more read for each destruction and each opening, and one more range in the transaction of each lookup by name.
 
-**Tests.** The cases of `NamesakeTest` that have `GivesTheName` in their names, and `SealedCopyDoesNotTakeTheNameOfAVmWhoseHostReportsLater`.
+**Tests.** The cases of `NamesakeTest` that have `GivesTheName` in their names, `CreationBeforeTheRepairLeavesARunningNamesakeListed`, and `SealedCopyDoesNotTakeTheNameOfAVmWhoseHostReportsLater`.

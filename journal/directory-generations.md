@@ -75,8 +75,8 @@ A command to resume it [was not safe](bug-resumed-vm-has-dead-streams.md).
 13. **Two copies that meet end in one.** A host reads the record of each VM that it runs when the directory opens, and otherwise of one VM every 10 s. It claims a record that is behind. If it finds another host's claim at the same or a higher
     epoch, it frees its copy and raises `CutoverVmDuplicate`. The design first kept that copy for an operator, but no command could read it, and it would have held up each drain.
 
-Migrations, drains, cordons and `safe_to_reboot` need only the reports of their own hosts, so they continue while a dead host holds up the opening. With rule 9, a host may replace its stale record at once, [unless the fleet has old hosts](bug-upgraded-host-fences-backup-early.md).
-That removed a delay of 15 s, the lease that measured the leader's age, and the fence's wait after an outage.
+Migrations, drains, cordons and `safe_to_reboot` need only the reports of their own hosts, so they continue while a dead host holds up the opening. With rule 9, a host could replace its stale record at once. It waits [6 s for old hosts to appear](bug-old-host-joins-open-generation.md), and [15 s if the fleet has one](bug-upgraded-host-fences-backup-early.md).
+The generations removed the lease that measured the leader's age, and the fence's wait after an outage.
 
 ## Which bug each rule closes
 

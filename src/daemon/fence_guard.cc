@@ -108,7 +108,8 @@ absl::StatusOr<Challenge> FenceGuard::CheckHostIsSilent(const HostView& host,
   if (!challenge.ok()) return challenge;
   outage_end_ = etcd_.GetLastOutageEnd();
   // The process in a backup's record may have a successor, whose record takes seconds to return.
-  if (!HasExitedOnThisMachine(host) || IsAwaited(host, generation)) {
+  const bool may_be_stale = IsLegacyHost(host) ? !generation.is_open : IsAwaited(host, generation);
+  if (!HasExitedOnThisMachine(host) || may_be_stale) {
     CUTOVER_RETURN_IF_ERROR(ProbeUntilTimeout(host, *challenge));
   }
   return challenge;

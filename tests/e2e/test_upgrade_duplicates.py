@@ -4,15 +4,13 @@ import os
 from pathlib import Path
 
 from harness import wait_until
-from known_issues import assert_promise, expect_violation
+from known_issues import assert_promise
 from partition_harness import run_in_namespace
 from restore_harness import poll_until, repeat_until_success
 from test_upgrade import RELEASED_BIN_VARIABLES, pytestmark  # noqa: F401
 from test_upgrade_restore import upgrade_host
 
 
-@expect_violation("After a restore, a second daemon of version 0.5.0 can fence a live host of its "
-                  "name that was upgraded since the backup, whose VMs are lost.")
 @run_in_namespace
 def test_released_daemon_does_not_fence_an_upgraded_host(fleet):
     program = Path(os.environ[RELEASED_BIN_VARIABLES["0.5.0"]], "cutoverd")
@@ -29,3 +27,5 @@ def test_released_daemon_does_not_fence_an_upgraded_host(fleet):
     fleet.start_host("duplicate", name="live", program=program)
     assert_promise(not poll_until(lambda: fleet.get_exit_status("live") is not None, 30),
                    "the live host has exited")
+    assert not fleet.is_host_ready("duplicate")
+    fleet.wait_for_vm("web", "running on live")

@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from known_issues import expect_violation
 from partition_harness import run_in_namespace
 from restore_harness import assert_success, move_vm, poll_until, repeat_until_success
 from test_upgrade import RELEASED_BIN_VARIABLES, pytestmark  # noqa: F401
@@ -77,9 +76,7 @@ def save_backup_and_restart(fleet):
     return backup
 
 
-@pytest.mark.parametrize("is_in_backup", [True, pytest.param(False, marks=expect_violation(
-    "If every host before 0.6.0 joined after both the backup and the last recovery, a restore can "
-    "give their guests `remote_gone` for a live VM whose former host has restarted."))])
+@pytest.mark.parametrize("is_in_backup", [True, False])
 @run_in_namespace
 def test_released_host_that_joined_an_open_directory_does_not_lose_a_live_vm(fleet, is_in_backup):
     start_fleet_without_released_hosts(fleet)

@@ -8,6 +8,7 @@
 #include "directory/generation.h"
 #include "directory/names.h"
 #include "directory/recovery.h"
+#include "directory/undone_destructions.h"
 
 namespace cutover {
 namespace {
@@ -17,6 +18,8 @@ constexpr Duration kListingPollInterval = 10ms;
 constexpr Duration kRecordPollInterval = 1s;
 // A legacy host needs about this long to write its own record, and then needs no stub.
 constexpr Duration kStubDelay = 5s;
+// An earlier listing may lack a legacy host that joined after the backup.
+constexpr Duration kListingDelay = kStubDelay + 1s;
 
 uint64_t GetIncarnation(const HostView& host) { return host.record.ref().incarnation(); }
 
@@ -41,13 +44,21 @@ HostView CreateStub(const HostRef& host, const std::optional<HostView>& predeces
   return stub;
 }
 
-// What is written while `planned` is delayed. It fences nothing; see HasPendingSuccessor.
-std::optional<HostView> PlanSuccessorMark(std::optional<HostView> stored, const HostView& planned) {
-  if (!stored || stored->is_fenced || stored->record.is_name_requested() || planned.is_fenced ||
+// What is written while `planned` is delayed. It fences nothing; see HasPendingSuccessor. A legacy
+// daemon ignores the flag, so the mark also replaces the process that it could prove dead.
+// `is_own_record` overrides the mark of another host, which may name an earlier successor.
+std::optional<HostView> PlanSuccessorMark(std::optional<HostView> stored, const HostView& planned,
+                                          bool is_own_record) {
+  if (!stored || stored->is_fenced || planned.is_fenced ||
       GetIncarnation(planned) <= GetIncarnation(*stored)) {
     return std::nullopt;
   }
+  const records::ProcessIdentity& process = planned.record.process();
+  const bool has_process =
+      stored->record.process().SerializeAsString() == process.SerializeAsString();
+  if (stored->record.is_name_requested() && (has_process || !is_own_record)) return std::nullopt;
   stored->record.set_is_name_requested(true);
+  *stored->record.mutable_process() = process;
   return stored;
 }
 
@@ -154,6 +165,7 @@ void HostReporter::OnOwnRecordRestored(bool is_delayed) {
                     next_task_id_++);
     }
   }
+  if (!vms_.GetDestructions().empty()) RestoreDestructions(next_task_id_++);
   pending_vms_ = source_.ListCopies();
   std::ranges::reverse(pending_vms_);
   for (size_t count = 0; count < kMaxConcurrentClaims && !pending_vms_.empty(); ++count) {
@@ -175,15 +187,20 @@ std::optional<HostView> HostReporter::PlanPeerHost(const HostRef& host,
   return CreateStub(host, stored);
 }
 
+Duration HostReporter::GetAge() const {
+  return client_.GetTimers().Now() - client_.GetStore().GetAttachment().start_time;
+}
+
 HostReporter::WriteDelay HostReporter::GetWriteDelay(const std::optional<HostView>& stored,
                                                      const HostView& planned) const {
-  const Duration age = client_.GetTimers().Now() - client_.GetStore().GetAttachment().start_time;
+  const Duration age = GetAge();
   const bool may_be_legacy = !stored || IsLegacyHost(*stored);
   // A legacy host takes a VM for lost as soon as its recorded owner is fenced, and for good. The
   // backup may name that incarnation for VMs that have left it, until their hosts correct that.
   if (stored && !stored->is_fenced && planned.IsFenced(GetIncarnation(*stored)) &&
       GetIncarnation(planned) >= GetIncarnation(*stored) && age < kLegacyRecoveryDuration) {
-    if (may_be_legacy || had_legacy_hosts_) return WriteDelay::kForLegacyHosts;
+    if (may_be_legacy || had_legacy_hosts_ || age < kListingDelay)
+      return WriteDelay::kForLegacyHosts;
     return has_listed_hosts_ ? WriteDelay::kNone : WriteDelay::kForListing;
   }
   return IsStub(planned.record) && may_be_legacy && age < kStubDelay ? WriteDelay::kForLegacyHosts
@@ -205,7 +222,8 @@ void HostReporter::RestoreOrDelay(const std::string& host_name, const HostRestor
   const auto plan_with_delay = [this, plan, delay](const std::optional<HostView>& stored) {
     const std::optional<HostView> planned = plan(stored);
     *delay = planned ? GetWriteDelay(stored, *planned) : WriteDelay::kNone;
-    if (*delay == WriteDelay::kForLegacyHosts) return PlanSuccessorMark(stored, *planned);
+    if (*delay == WriteDelay::kForLegacyHosts)
+      return PlanSuccessorMark(stored, *planned, IsOwnRecord(*planned));
     return *delay == WriteDelay::kNone ? planned : std::nullopt;
   };
   step = RestoreHostRecord(client_, host_name, plan_with_delay, [=, this, &step] {
@@ -221,7 +239,7 @@ void HostReporter::WaitForListing(RequestHandle& step, const std::function<void(
     const absl::StatusOr<HostView> host = DecodeHost(entry);
     return host.ok() && !host->is_fenced && IsLegacyHost(*host);
   };
-  if (listing_ == nullptr) {
+  if (listing_ == nullptr && GetAge() >= kListingDelay) {
     listing_ = client_.ReadPrefix(
         std::string(kHostKeyPrefix), kNoTimeout,
         [=, this](const absl::StatusOr<std::vector<KeyValue>>& entries) {
@@ -230,6 +248,26 @@ void HostReporter::WaitForListing(RequestHandle& step, const std::function<void(
         });
   }
   step = client_.Schedule(kListingPollInterval, [=, this, &step] { WaitForListing(step, done); });
+}
+
+void HostReporter::RestoreDestructions(size_t task_id) {
+  tasks_[task_id] = FindUndoneDestructions(client_, vms_.GetDestructions(),
+                                           [this, task_id](std::vector<AttemptId> destructions) {
+                                             undone_destructions_ = std::move(destructions);
+                                             RepeatNextDestruction(task_id);
+                                           });
+}
+
+// A VM without a claim is lost, unless a legacy host may hold it. It would then read as running.
+void HostReporter::RepeatNextDestruction(size_t task_id) {
+  if (undone_destructions_.empty() || (has_listed_hosts_ && !had_legacy_hosts_)) {
+    return FinishTask(task_id);
+  }
+  const auto resume = [this, task_id](const auto&... /*view*/) { RepeatNextDestruction(task_id); };
+  if (!had_legacy_hosts_) return WaitForListing(tasks_[task_id], resume);
+  const AttemptId destruction = undone_destructions_.back();
+  undone_destructions_.pop_back();
+  tasks_[task_id] = vms_.Apply({Transition::kDestroy, destruction}, resume);
 }
 
 void HostReporter::ClaimNextCopy(size_t task_id) {

@@ -51,6 +51,8 @@ class HostReporter {
   bool IsOwnRecord(const HostView& host) const;
   void OnOwnRecordRestored(bool is_delayed);
   std::optional<HostView> PlanPeerHost(const HostRef& host, const std::optional<HostView>& stored);
+  // The time since this host attached.
+  Duration GetAge() const;
   WriteDelay GetWriteDelay(const std::optional<HostView>& stored, const HostView& planned) const;
   // Applies `plan`, unless its write must wait for legacy hosts. It then only marks a record that a
   // later incarnation's will replace, and passes true to `done`. `step` holds the request.
@@ -60,6 +62,9 @@ class HostReporter {
   void WaitForListing(RequestHandle& step, const std::function<void()>& done);
   // A task that ends once `plan` has nothing to write.
   void RestoreRecord(const std::string& host_name, const HostRestorationPlan& plan, size_t task_id);
+  // A task that repeats the destructions which a restore has undone, if legacy hosts exist.
+  void RestoreDestructions(size_t task_id);
+  void RepeatNextDestruction(size_t task_id);
   void ClaimNextCopy(size_t task_id);
   void ClaimCopy(VmId vm, size_t task_id);
   void FinishTask(size_t task_id);
@@ -85,6 +90,7 @@ class HostReporter {
   std::map<size_t, RequestHandle> tasks_;
   // Copies that the next task to finish a claim takes, from the back.
   std::vector<VmId> pending_vms_;
+  std::vector<AttemptId> undone_destructions_;
   size_t next_task_id_ = 0;
   // Null unless a pass is in progress.
   RequestHandle step_;

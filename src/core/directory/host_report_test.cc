@@ -134,6 +134,13 @@ class HostReportTest : public DirectoryTest {
     EXPECT_EQ(FindVm(first_.host, "created")->record.spec().id(), 2);
   }
 
+  void WriteLegacyRecord() {
+    HostView legacy = GetHost("a");
+    legacy.record.mutable_ref()->set_name("legacy");
+    legacy.record.clear_reported_generation();
+    WriteRecord(GetHostKey("legacy"), EncodeHost(legacy));
+  }
+
   std::set<VmId> ListVmIds(const std::string& name) {
     return Await<absl::StatusOr<std::set<VmId>>>(first_.host.GetFleet(),
                                                  &FleetDirectory::ListVmIdsByName, name)
@@ -338,16 +345,65 @@ TEST_F(HostReportTest, FenceOfALegacyIncarnationWaitsUntilLegacyHostsHaveRepaire
 }
 
 TEST_F(HostReportTest, FenceOfABackupsIncarnationWaitsForALegacyHostThatJoinedAfterTheOpening) {
-  HostView legacy = GetHost("b");
-  legacy.record.mutable_ref()->set_name("legacy");
-  legacy.record.clear_reported_generation();
-  WriteRecord(GetHostKey("legacy"), EncodeHost(legacy));
+  WriteLegacyRecord();
   Restore(DivergeFromBackup());
   RunFor(kLegacyRecoveryDuration - 1s);
   EXPECT_FALSE(IsIncarnationFenced(database_.Get(GetHostKey("b")), 1));
   RunFor(10s);
   EXPECT_TRUE(IsOpen());
   EXPECT_EQ(GetHost("b").record.ref().incarnation(), 2);
+}
+
+TEST_F(HostReportTest, FenceOfABackupsIncarnationWaitsForALegacyHostThatTheBackupLacks) {
+  Restore(DivergeFromBackup());
+  RunFor(5s);
+  WriteLegacyRecord();
+  RunFor(kLegacyRecoveryDuration - 6s);
+  EXPECT_FALSE(IsIncarnationFenced(database_.Get(GetHostKey("b")), 1));
+  WaitUntilOpen();
+  EXPECT_EQ(GetHost("b").record.ref().incarnation(), 2);
+}
+
+TEST_F(HostReportTest, MarkOfADelayedRecordHasTheProcessOfTheLatestIncarnation) {
+  const auto restart_host = [this](int32_t pid) {
+    KillHost(*second_);
+    HostSessionOptions options = {.is_proved_dead = [](const auto&) { return true; }};
+    options.record.mutable_process()->set_pid(pid);
+    second_ = &StartHost("b", options);
+  };
+  WriteLegacyRecord();
+  const MemoryDatabase::Backup backup = database_.CreateBackup();
+  restart_host(20);
+  first_.SetCutOff(true);
+  restart_host(30);
+  second_->SetCutOff(true);
+  Restore(backup);
+  first_.SetCutOff(false);
+  RunUntil([&] { return GetHost("b").record.is_name_requested(); });
+  EXPECT_EQ(GetHost("b").record.process().pid(), 20);
+  second_->SetCutOff(false);
+  RunUntil([&] { return GetHost("b").record.process().pid() == 30; });
+  EXPECT_EQ(GetHost("b").GetRef().incarnation, 1);
+}
+
+TEST_F(HostReportTest, HostRepeatsItsLatestDestructionsIfALegacyHostExists) {
+  constexpr uint64_t kVmCount = kMaxRememberedDestructions + 1;
+  for (uint64_t id = 1; id <= kVmCount; ++id) {
+    ASSERT_EQ(CreateVm(second_->host, VmId{id}, fmt::format("vm{}", id)), absl::OkStatus());
+  }
+  const MemoryDatabase::Backup backup = database_.CreateBackup();
+  for (uint64_t id = 1; id <= kVmCount; ++id) {
+    Migrate({VmId{id}, 2}, second_->host, first_.host);
+    Apply(first_.host, {Transition::kDestroy, {VmId{id}, 2}});
+  }
+  Restore(backup);
+  RunFor(5s);
+  WriteLegacyRecord();
+  RunUntil([&] { return IsOpen(); });
+  const auto vms =
+      Await<absl::StatusOr<std::vector<VmView>>>(first_.host.GetFleet(), &FleetDirectory::ListVms);
+  ASSERT_EQ(vms.value().size(), 1);
+  EXPECT_EQ(vms->front().record.spec().id(), 1);
 }
 
 TEST_F(HostReportTest, DaemonGivesWayToANamesakeOfItsIncarnationOnlyWithoutVms) {
@@ -515,6 +571,18 @@ class NamesakeTest : public HostReportTest {
     WaitUntilOpen();
     EXPECT_EQ(ListVmIds("created"), std::set({kCreated, kNamesake}));
   }
+
+  // Leaves the name free while kNamesake runs.
+  void DestroyOwnerWithoutRepair() {
+    first_.RunVm(kNamesake, "created", 1);
+    Apply(first_.host, first_.claims[kNamesake]);
+    const std::string key = GetNamesakeKey("created", kNamesake);
+    const std::string value = database_.Get(key)->value;
+    // Without the key, the destruction repairs nothing, as if its host had died.
+    ASSERT_TRUE(database_.Execute({.on_success = {StoreOperation::Delete(key)}}).ok());
+    Apply(second_->host, {Transition::kDestroy, {kCreated, 1}});
+    WriteRecord(key, value);
+  }
 };
 
 TEST_F(NamesakeTest, DestructionOfALostNamesakeKeepsTheName) {
@@ -549,14 +617,17 @@ TEST_F(NamesakeTest, DestructionOfALostVmGivesTheNameToARunningNamesake) {
 }
 
 TEST_F(NamesakeTest, LookupGivesTheNameToARunningNamesakeIfTheDestructionDidNot) {
-  first_.RunVm(kNamesake, "created", 1);
-  Apply(first_.host, first_.claims[kNamesake]);
-  const std::string key = GetNamesakeKey("created", kNamesake);
-  const std::string value = database_.Get(key)->value;
-  // Without the key, the destruction repairs nothing, as if its host had died.
-  ASSERT_TRUE(database_.Execute({.on_success = {StoreOperation::Delete(key)}}).ok());
-  Apply(second_->host, {Transition::kDestroy, {kCreated, 1}});
-  WriteRecord(key, value);
+  DestroyOwnerWithoutRepair();
+  EXPECT_EQ(FindVm(first_.host, "created").value_or(VmView()).record.spec().id(), 3);
+  EXPECT_TRUE(absl::IsAlreadyExists(CreateVm(second_->host, VmId{4}, "created")));
+}
+
+TEST_F(NamesakeTest, CreationBeforeTheRepairLeavesARunningNamesakeListed) {
+  DestroyOwnerWithoutRepair();
+  ASSERT_EQ(CreateVm(second_->host, VmId{4}, "created"), absl::OkStatus());
+  EXPECT_EQ(FindVm(first_.host, "created").value_or(VmView()).record.spec().id(), 4);
+  EXPECT_EQ(ListVmIds("created"), std::set({kNamesake, VmId{4}}));
+  Apply(second_->host, {Transition::kDestroy, {VmId{4}, 1}});
   EXPECT_EQ(FindVm(first_.host, "created").value_or(VmView()).record.spec().id(), 3);
 }
 
