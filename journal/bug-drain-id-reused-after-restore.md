@@ -9,7 +9,18 @@ Python's `watch_drain` compared only the hosts of consecutive statuses, and `get
 
 **Fix.** `StartDrainResponse` has the start time, and both clients compare every status with it. If an older host has started the drain, they compare the named hosts until the first status.
 
-**Open.** An id that a user types, or that a program has stored as a number, still selects the new drain. The directory cannot know which ids it has lost:
-the hosts that knew them may be off, and a restore cannot be told from a restart, after which ids must not jump.
+An id that a user typed, or that a program had stored as a number, still selected the new drain, also for `drain cancel`. So the first drain of each generation but the cluster's first skips 1 to 1,000,000 ids, by the generation's random id.
+A lost drain's manifests are then never read. Each usage record says whether there was an earlier generation, and a host inherits that from its predecessor's record.
+Hosts can disagree on that while the directory recovers, so such a start, and a pause or cancel of all drains, conflicts with both possible ids.
+
+| rejected | why |
+| --- | --- |
+| Hosts remember the highest id | Drained hosts reboot |
+| The time as the id | Two starts would no longer conflict on one key, which their plans rely on |
+
+**Limits.** A new drain gets a given lost id with a probability of 1 in 1,000,000. Ids start at 1 if etcd is empty and every host has restarted, since that is a new cluster. None is skipped either if every host has restarted onto a backup of a release before 0.6.0, or by a host of such a release.
+The clients' check covers these cases.
+
+**Cost.** Ids also jump after a restart of all etcd members, which looks like a restore. `DrainRecord.directory_generation` and `HostUsage.has_earlier_generation` are new; the format version stays 1.
 
 **Tests.** `tests/e2e/test_restore_drain_ids.py`.

@@ -9,7 +9,7 @@
 | `drain pause` succeeded during the start of a large drain, whose other hosts then moved their VMs | It skipped the hosts that the start had not reached | A pause, resume or update waits for such a command, and names it if it was interrupted. So does `drain status` |
 
 Such a command is still not atomic: others can see a part of it, and after an unknown result a repeat completes it. A limit of 120 hosts would refuse three racks of 40 and
-more, and `--max-txn-ops` is not ours to raise.
+more, and `--max-txn-ops` is not ours to raise. `InterruptedCordonOfManyHostsIsNotAtomic` shows it.
 
 **Cost.** One more key in the command log for each such command. A drain whose start was interrupted cannot be paused until it is repeated; it can be cancelled.
 

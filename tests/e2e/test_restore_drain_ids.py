@@ -1,8 +1,7 @@
-"""After a restore of etcd, a new drain can get the id of one that the backup lacks."""
+"""The id of a drain that etcd has lost does not select another drain."""
 
 import contextlib
 import importlib
-import json
 import os
 import subprocess
 from pathlib import Path
@@ -10,23 +9,31 @@ from pathlib import Path
 import pytest
 
 from harness import CUTOVER, TIMEOUT_SECONDS, wait_until
-from known_issues import assert_promise, expect_violation
 from partition_harness import run_in_namespace
 from restore_harness import repeat_until_success
 
 
-def save_backup_before_first_drain(fleet):
+def start_fleet(fleet):
     """No host can take the VM of host "full", so its drain never ends."""
     fleet.start_etcd()
     fleet.start_hosts("full", "empty")
     fleet.create_vm("web", "full")
     fleet.run("host", "cordon", "empty")
-    return fleet.save_backup()
 
 
-def restore_and_drain_other_host(fleet, backup):
+def restore_and_drain_other_host(fleet, backup, restarted_hosts):
+    """Return the new drain's id."""
+    for host in restarted_hosts:
+        fleet.kill(host)
     fleet.restore_etcd(backup)
+    fleet.start_hosts(*restarted_hosts)
     repeat_until_success(fleet, "drain", "empty")
+    return fleet.run_json("drain", "list")[-1]["id"]
+
+
+def reuse_first_drain_id(fleet):
+    """With no data and no process left, the cluster is a new one."""
+    assert restore_and_drain_other_host(fleet, None, ["full", "empty"]) == 1
 
 
 def create_full_pipe():
@@ -47,13 +54,13 @@ def is_writing_to_stderr(pid):
 
 @run_in_namespace
 def test_drain_does_not_take_another_drain_for_its_own(fleet):
-    backup = save_backup_before_first_drain(fleet)
+    start_fleet(fleet)
     # The command blocks in its first message, before it reads the first status.
     reader, writer = create_full_pipe()
     drain = subprocess.Popen([CUTOVER, "drain", "full"], stderr=writer, env=fleet.environment)
     os.close(writer)
     wait_until(lambda: is_writing_to_stderr(drain.pid), "the command has started its drain")
-    restore_and_drain_other_host(fleet, backup)
+    reuse_first_drain_id(fleet)
     with open(reader) as errors:
         assert "no longer has drain 1" in errors.read()
     assert drain.wait(TIMEOUT_SECONDS) == 1
@@ -63,23 +70,28 @@ def test_drain_does_not_take_another_drain_for_its_own(fleet):
 @run_in_namespace
 def test_python_does_not_take_another_drain_for_its_own(fleet):
     api = importlib.import_module("cutover_client")
-    backup = save_backup_before_first_drain(fleet)
+    start_fleet(fleet)
     with api.Client(fleet.directory) as client:
         drain_id = client.start_drain(racks=[0])
-        restore_and_drain_other_host(fleet, backup)
+        reuse_first_drain_id(fleet)
         for read_drain in (lambda key: next(client.watch_drain(key)), client.get_drain,
                            client.get_drain_report):
             with pytest.raises(api.CutoverError, match="names another drain"):
                 read_drain(drain_id)
 
 
-@expect_violation("After a restore, a new drain can get the id of one that the backup lacks, and "
-                  "`drain status ID` then shows the new one.")
+@pytest.mark.parametrize("has_backup, restarted_hosts",
+                         [(True, []), (True, ["full", "empty"]), (False, ["empty"])])
 @run_in_namespace
-def test_id_of_a_drain_is_not_reused(fleet):
-    backup = save_backup_before_first_drain(fleet)
-    drain_id = fleet.run_json("drain", "full", "--detach")["id"]
-    restore_and_drain_other_host(fleet, backup)
-    output = fleet.run("drain", "status", drain_id, "--json", expected_status=None).stdout
-    names = [host["name"] for drain in json.loads(output or "[]") for host in drain["hosts"]]
-    assert_promise("empty" not in names, f"drain {drain_id} now has the hosts {names}")
+def test_id_of_a_drain_is_not_reused(fleet, has_backup, restarted_hosts):
+    start_fleet(fleet)
+    backup = fleet.save_backup() if has_backup else None
+    erased_id = fleet.run_json("drain", "full", "--detach")["id"]
+    new_id = restore_and_drain_other_host(fleet, backup, restarted_hosts)
+
+    assert new_id > erased_id
+    for command in ("status", "cancel"):
+        result = fleet.run("drain", command, erased_id, expected_status=None)
+        assert result.returncode != 0 and "no drain has id" in result.stderr
+    repeat_until_success(fleet, "drain", "full", "--detach")
+    assert fleet.run_json("drain", "list")[-1]["id"] == new_id + 1

@@ -2,10 +2,12 @@
 
 import signal
 
+import pytest
+
 from harness import wait_until
-from known_issues import assert_promise, expect_violation
+from known_issues import assert_promise
 from partition_harness import run_in_namespace
-from restore_harness import repeat_until_success, try_command
+from restore_harness import move_vm, repeat_until_success, try_command
 
 
 def restore_backup_of_stopped_host(fleet):
@@ -44,18 +46,23 @@ def start_fleet_with_uncordoned_host(fleet):
     fleet.patch_host("patched")
 
 
-def assert_drain_survives_second_restore(fleet):
+def assert_drain_survives_second_restore(fleet, is_rebooted=False):
     backup = fleet.save_backup()
     fleet.kill("patched")
     fleet.restore_etcd(None)
     fleet.start_hosts("patched")
     repeat_until_success(fleet, "drain", "patched")
+    if is_rebooted:
+        fleet.kill("patched")
+        fleet.start_hosts("patched")
 
     fleet.restore_etcd(backup)
     repeat_until_success(fleet, "vm", "create", "disk", "--host", "other", "--memory", "1MiB")
     assert_promise(not try_command(fleet, "migrate", "web", "--to", "patched"),
                    "the drained host admitted a VM")
     assert fleet.get_hosts()["patched"]["cordoned"]
+    repeat_until_success(fleet, "host", "uncordon", "patched")
+    move_vm(fleet, "web", "patched")
 
 
 @run_in_namespace
@@ -64,12 +71,11 @@ def test_second_restore_does_not_undo_a_drain_that_followed_the_first(fleet):
     assert_drain_survives_second_restore(fleet)
 
 
-@expect_violation("A second restore can undo a drain that followed the first, if the backup has a "
-                  "command that a host served while its clock was ahead of that drain's time.")
+@pytest.mark.parametrize("is_rebooted", [False, True])
 @run_in_namespace
-def test_second_restore_does_not_undo_a_drain_after_a_clock_was_ahead(fleet):
+def test_second_restore_does_not_undo_a_drain_after_a_clock_was_ahead(fleet, is_rebooted):
     start_fleet_with_uncordoned_host(fleet)
     key = "/cutover/directives/patched"
     # Overrides field 2, the generation, with what a command writes at a Unix time of 2^42 ms.
     fleet.write_etcd_value(key, fleet.read_etcd_values(key)[key] + b"\x10" + b"\x80" * 6 + b"\x01")
-    assert_drain_survives_second_restore(fleet)
+    assert_drain_survives_second_restore(fleet, is_rebooted)

@@ -36,7 +36,8 @@ bool DirectiveTracker::AcceptEntry(const std::optional<KeyValue>& entry) {
   absl::StatusOr<records::HostDirective> stored =
       entry ? ParseRecord<records::HostDirective>(entry->key, entry->value)
             : records::HostDirective();
-  if (stored.ok() && IsDirectiveOlder(*stored, directive_) &&
+  order_.AddGeneration(environment_.store.GetGenerationId());
+  if (stored.ok() && order_.IsOlder(*stored, directive_) &&
       !IsMutated(environment_.mutation, Mutation::kNoRecordRepair)) {
     return false;
   }
@@ -62,7 +63,7 @@ void DirectiveTracker::FinishCheck(const absl::StatusOr<TransactionResult>& resu
 void DirectiveTracker::RestoreStoredDirective() {
   const auto restore = [this](DrainSnapshot& snapshot) -> CommandResult {
     const absl::Status status =
-        RestoreDirective(snapshot, self_.name, directive_, environment_.get_unix_ms());
+        RestoreDirective(snapshot, self_.name, directive_, order_, environment_.get_unix_ms());
     return status.ok() ? CommandResult("") : status;
   };
   step_ = RunDrainCommand(

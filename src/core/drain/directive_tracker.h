@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "cutover/internal/drain_records.pb.h"
+#include "drain/directive_order.h"
 #include "drain/drain_environment.h"
 
 namespace cutover {
@@ -39,6 +40,7 @@ class DirectiveTracker {
   HostRef self_;
   std::function<void()> on_change_;
   records::HostDirective directive_;
+  DirectiveOrder order_;
   absl::Status status_;
   GenerationId checked_generation_ = 0;
   bool has_started_ = false;

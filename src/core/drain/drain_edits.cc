@@ -163,7 +163,7 @@ void AddStartVms(const HostEntry& host, records::DrainRecord::Member& member, in
   }
 }
 
-// A record is deleted only after a newer one is written, so only a restore makes an id repeat.
+// A record is deleted only after a newer one is written, so the highest id never falls.
 absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::string>& names,
                                   int64_t now_unix_ms) {
   if (DeleteOldDrains(snapshot) >= kMaxOpenDrains) {
@@ -174,6 +174,7 @@ absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::s
   records::DrainRecord& record = snapshot.drains[id].record;
   record.set_format_version(kRecordFormatVersion);
   record.set_id(id);
+  record.set_directory_generation(snapshot.GetGeneration().id);
   record.set_start_unix_ms(now_unix_ms);
   int vm_count = 0;
   for (const std::string& name : names) {
@@ -404,12 +405,16 @@ absl::Status RemoveHost(DrainSnapshot& snapshot, const std::string& host_name,
 
 // A drain whose record is lost is not rebuilt: with only some of its members, it would complete.
 absl::Status RestoreDirective(DrainSnapshot& snapshot, const std::string& host_name,
-                              const records::HostDirective& enforced, int64_t now_unix_ms) {
+                              const records::HostDirective& enforced, const DirectiveOrder& order,
+                              int64_t now_unix_ms) {
   if (!snapshot.hosts.contains(host_name))
     return absl::UnavailableError(fmt::format("host {} has no record yet", host_name));
   HostEntry& host = snapshot.hosts.at(host_name);
-  if (!IsDirectiveOlder(host.directive, enforced)) return absl::OkStatus();
+  if (!order.IsOlder(host.directive, enforced)) return absl::OkStatus();
+  // The backup's drains wait for a report under its counter.
+  const uint64_t counter = std::max(host.directive.generation(), enforced.generation());
   host.directive = enforced;
+  host.directive.set_generation(counter);
   host.EditDirective();
   std::set<uint64_t> unrecorded_ids(enforced.drain_ids().begin(), enforced.drain_ids().end());
   for (auto& [id, drain] : snapshot.drains) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "drain/directive_order.h"
 #include "drain/drain_snapshot.h"
 
 // The operator's changes, as functions on a snapshot. Each one is idempotent, so a client repeats
@@ -54,6 +55,7 @@ absl::Status RemoveHost(DrainSnapshot& snapshot, const std::string& host_name, i
 // leaves each drain that only one of the directive and the drain's record shows it in. Unavailable
 // if the host has no record.
 absl::Status RestoreDirective(DrainSnapshot& snapshot, const std::string& host_name,
-                              const records::HostDirective& enforced, int64_t now_unix_ms);
+                              const records::HostDirective& enforced, const DirectiveOrder& order,
+                              int64_t now_unix_ms);
 
 }  // namespace cutover

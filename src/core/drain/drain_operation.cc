@@ -60,6 +60,8 @@ absl::Status ClaimDirectives(const DrainCommand& command, DrainSnapshot& snapsho
     }
     host.directive.set_format_version(kRecordFormatVersion);
     host.directive.set_request_id(command.id.request_id);
+    // A directive that may be a backup's must not overtake the one that its host enforces.
+    if (!host.IsAwaited()) host.directive.set_directory_generation(host.generation.id);
   }
   return absl::OkStatus();
 }

@@ -10,6 +10,10 @@
 namespace cutover {
 namespace {
 
+// The generation's id is random, so a drain gets a particular erased id with this inverse
+// probability.
+constexpr uint64_t kMaxDrainIdGap = 1'000'000;
+
 template <typename Record>
 absl::Status ParseInto(const KeyValue& entry, Record& record) {
   absl::StatusOr<Record> parsed = ParseRecord<Record>(entry.key, entry.value);
@@ -120,9 +124,9 @@ v1::DrainProgress HostEntry::GetProgress(uint64_t drain_id,
   return progress;
 }
 
-bool IsDirectiveOlder(const records::HostDirective& left, const records::HostDirective& right) {
-  return std::pair(left.generation(), left.cordon_generation() != 0) <
-         std::pair(right.generation(), right.cordon_generation() != 0);
+bool ShowsEarlierGeneration(const records::HostUsage& usage, GenerationId present_id) {
+  return usage.has_earlier_generation() ||
+         (usage.directory_generation() != 0 && usage.directory_generation() != present_id);
 }
 
 v1::DrainProgress SubtractEarlierMoves(v1::DrainProgress progress,
@@ -154,8 +158,8 @@ records::HostDirective& HostEntry::EditDirective() {
     directive.set_format_version(kRecordFormatVersion);
     // A directory that is restored from a backup may be behind what the host has applied.
     const uint64_t next = std::max(directive.generation(), usage.directive_generation()) + 1;
-    // A counter restarts after a restore, so only the time orders this above a later backup. A
-    // directive that may be a backup's must not overtake the one that its host enforces.
+    // A counter restarts after a restore, so the time orders what DirectiveOrder otherwise cannot.
+    // A directive that may be a backup's must not overtake the one that its host enforces.
     const int64_t minimum = IsAwaited() ? 0 : std::max<int64_t>(command_unix_ms, 0);
     directive.set_generation(std::max(next, static_cast<uint64_t>(minimum)));
   }
@@ -171,6 +175,27 @@ bool DrainEntry::IsOpen() const {
 bool DrainEntry::HasMember(const std::string& name) const {
   return std::ranges::binary_search(record.members(), name, {},
                                     &records::DrainRecord::Member::host);
+}
+
+std::vector<uint64_t> DrainSnapshot::ListNextDrainIds() const {
+  const GenerationId generation_id = GetGeneration().id;
+  uint64_t next_id = 1;
+  bool is_first = generation_id != 0;
+  for (const auto& [id, drain] : drains) {
+    if (drain.revision == 0) continue;
+    next_id = id + 1;
+    if (drain.record.directory_generation() == generation_id) is_first = false;
+  }
+  if (!is_first) return {next_id};
+  return {next_id, next_id + 1 + (generation_id % kMaxDrainIdGap)};
+}
+
+uint64_t DrainSnapshot::GetNextDrainId() const {
+  const bool may_be_restored = std::ranges::any_of(hosts, [this](const auto& entry) {
+    return ShowsEarlierGeneration(entry.second.usage, GetGeneration().id);
+  });
+  const std::vector<uint64_t> ids = ListNextDrainIds();
+  return may_be_restored ? ids.back() : ids.front();
 }
 
 const HostEntry& DrainSnapshot::GetHost(const std::string& name) const {

@@ -97,9 +97,8 @@ struct HostEntry {
   bool IsDirectiveWritten() const { return is_directive_changed || is_directive_reasserted; }
 };
 
-// Two directives have one generation only if a host before version 0.6.0 wrote one after a restore.
-// The one with a cordon then counts as newer.
-bool IsDirectiveOlder(const records::HostDirective& left, const records::HostDirective& right);
+// True if `usage` shows that the directory had a generation before `present_id`.
+bool ShowsEarlierGeneration(const records::HostUsage& usage, GenerationId present_id);
 
 // `progress` is from a host before version 0.6.0, which has one count for all its drains.
 v1::DrainProgress SubtractEarlierMoves(v1::DrainProgress progress,
@@ -136,7 +135,11 @@ struct DrainSnapshot {
 
   Generation GetGeneration() const { return generation.value_or(Generation()); }
 
-  uint64_t GetNextDrainId() const { return drains.empty() ? 1 : drains.rbegin()->first + 1; }
+  // The ids that a start can take if it has read the same drains: the one after the highest, and
+  // for the first drain of a generation also one beyond those that a restore may have erased.
+  std::vector<uint64_t> ListNextDrainIds() const;
+  // One of those, for a snapshot of every host.
+  uint64_t GetNextDrainId() const;
 
   // An empty entry if the host was not read.
   const HostEntry& GetHost(const std::string& name) const;

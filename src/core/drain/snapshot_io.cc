@@ -89,6 +89,13 @@ ConditionalWrite BuildDrainWrite(const DrainEntry& drain) {
           drain.revision};
 }
 
+// Conflicts with each start since the read. The snapshot's own new drain has its own condition.
+void RequireNoNewDrain(const DrainSnapshot& snapshot, std::vector<ConditionalWrite>& writes) {
+  for (const uint64_t id : snapshot.ListNextDrainIds()) {
+    if (!snapshot.drains.contains(id)) writes.push_back({StoreOperation::Get(GetDrainKey(id))});
+  }
+}
+
 }  // namespace
 
 void SnapshotQuery::AddReport(std::string_view host_name) {
@@ -130,7 +137,9 @@ RequestHandle ReadSnapshot(StoreClient& store, const SnapshotQuery& query, Drain
 std::vector<ConditionalWrite> ListChanges(const DrainSnapshot& snapshot) {
   std::vector<ConditionalWrite> writes;
   for (const auto& [id, drain] : snapshot.drains) {
-    if (drain.revision == 0) writes.push_back(BuildDrainWrite(drain));
+    if (drain.revision != 0) continue;
+    RequireNoNewDrain(snapshot, writes);
+    writes.push_back(BuildDrainWrite(drain));
   }
   for (const auto& [name, host] : snapshot.hosts) {
     if (!host.IsDirectiveWritten()) continue;
@@ -148,7 +157,7 @@ std::vector<ConditionalWrite> ListChanges(const DrainSnapshot& snapshot) {
     }
   }
   if (snapshot.is_interruption_written) {
-    writes.push_back({StoreOperation::Get(GetDrainKey(snapshot.GetNextDrainId()))});
+    RequireNoNewDrain(snapshot, writes);
     writes.push_back({StoreOperation::Put(std::string(kInterruptionKey), ""),
                       snapshot.interruption_revision.value_or(0)});
   }

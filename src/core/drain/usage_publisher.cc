@@ -71,6 +71,9 @@ void UsagePublisher::Write() {
   Records current = collect_();
   current.usage.set_format_version(kRecordFormatVersion);
   current.usage.set_incarnation(self_.incarnation);
+  if (ShowsEarlierGeneration(previous_usage_, current.usage.directory_generation()))
+    current.usage.set_has_earlier_generation(true);
+  previous_usage_ = current.usage;
   current.report.set_format_version(kRecordFormatVersion);
 
   const TimePoint now = environment_.timers.Now();
@@ -108,8 +111,10 @@ void UsagePublisher::FinishWrite(const absl::StatusOr<TransactionResult>& result
   } else if (result.ok()) {
     const KeyValue entry = result->GetEntry(0).value_or(KeyValue());
     // The compare keeps failing while a newer build's record is there. It wrote the report too.
-    const bool is_newer = absl::IsFailedPrecondition(
-        ParseRecord<records::HostUsage>(entry.key, entry.value).status());
+    const auto stored = ParseRecord<records::HostUsage>(entry.key, entry.value);
+    const bool is_newer = absl::IsFailedPrecondition(stored.status());
+    if (stored.ok() && ShowsEarlierGeneration(*stored, previous_usage_.directory_generation()))
+      previous_usage_.set_has_earlier_generation(true);
     const Revision found = is_newer ? revision_ : entry.revision;
     // With the expected revision, the guard failed: the host is fenced and about to exit, or a
     // restored directory does not yet have its record.

@@ -62,6 +62,8 @@ class UsagePublisher {
   std::string written_content_;
   // Each write is conditional on it, so that a delayed copy of an old write cannot apply.
   Revision revision_ = 0;
+  // The last one collected, with has_earlier_generation also if a stored one has shown that.
+  records::HostUsage previous_usage_;
 };
 
 }  // namespace cutover
