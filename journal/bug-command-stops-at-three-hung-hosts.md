@@ -12,5 +12,6 @@
 
 **Open.** A fence still goes to at most three hosts at once, because more copies [starve etcd](bug-fence-of-a-rack-floods-the-fleet.md). If all three hang, its result is unknown, and it must be repeated.
 The first is the host that has just answered the client. A fix would replace a copy only once its host fails a probe.
+At its pace, the CLI also reaches only about 40 endpoints within its timeout. A faster one would multiply the load of commands that are merely slow.
 
-**Tests.** `test_command_passes_a_rack_that_hangs_on_it`, and for what is open `test_fence_passes_three_hosts_that_hang_on_it`.
+**Tests.** `test_command_passes_a_rack_that_hangs_on_it`, and for what is open `test_fence_passes_three_hosts_that_hang_on_it` and `test_cli_passes_sixty_hosts_that_hang_on_a_command`.

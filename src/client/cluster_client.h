@@ -51,8 +51,13 @@ class ClusterClient {
     absl::StatusOr<Reply> result;
     bool may_have_run = false;
     RetryUntilAnswered(timeout, [&](Duration remaining) {
-      result = rpc_.CallFirst<Reply>(config_.endpoints, request, remaining, &may_have_run);
-      return result.status();
+      auto latest = rpc_.CallFirst<Reply>(config_.endpoints, request, remaining, &may_have_run);
+      absl::Status status = latest.status();
+      // The last round may be short, and its timeout must not replace an error that names the
+      // cause.
+      const bool is_timeout = absl::IsDeadlineExceeded(status) && IsConnectionError(status);
+      if (!is_timeout || !IsRetryable(result.status())) result = std::move(latest);
+      return status;
     });
     if constexpr (requires { request.request_id(); }) {
       if (may_have_run) started_request_id_ = request.request_id();

@@ -80,6 +80,27 @@ def test_python_client_finds_a_vm_behind_many_silent_endpoints(api, shared_clust
         stack.enter_context(api.Client(proxied_fleet.directory)).open_guest("web").close()
 
 
+def test_cli_reports_an_answer_rather_than_the_timeout_of_its_repeat(tmp_path):
+    has_answered, has_ended = threading.Event(), threading.Event()
+
+    def answer_once(_method, _request, context):
+        if has_answered.is_set():
+            has_ended.wait()
+        has_answered.set()
+        context.set_trailing_metadata([("cutover-answer", "1")])
+        context.abort(grpc.StatusCode.UNAVAILABLE, "the cause")
+
+    endpoint = Endpoint(answer_once, 1)
+    (tmp_path / "client.toml").write_text(
+        f"endpoints = {json.dumps(endpoint.addresses)}\ntls = false\n")
+    try:
+        result = run_program([CUTOVER, "drain", "list", "--cluster", tmp_path], expected_status=1)
+    finally:
+        has_ended.set()
+        endpoint.server.stop(None).wait()
+    assert "the cause" in result.stderr
+
+
 @contextlib.contextmanager
 def serve_hanging_endpoints(channel, directory, method_name, hanging_count, handle_call):
     """Writes client.toml. The first `hanging_count` copies of `method_name` get no answer.
@@ -125,6 +146,21 @@ def test_command_passes_a_rack_that_hangs_on_it(
             with api.Client(tmp_path) as client:
                 client.cordon_hosts(["r1h0"])
     assert shared_cluster.get_hosts()["r1h0"]["cordoned"]
+
+
+@expect_violation("The CLI tries 4 more endpoints each second, so a command can end with an "
+                  "unknown result behind about 40 hosts that hang, although others are healthy.")
+def test_cli_passes_sixty_hosts_that_hang_on_a_command(shared_cluster, tmp_path):
+    def forward_call(method, request):
+        return channel.unary_unary(method)(request, timeout=TIMEOUT_SECONDS)
+
+    with (open_channel(shared_cluster, "r0h0") as channel,
+          serve_hanging_endpoints(channel, tmp_path, "StartDrain", 60, forward_call) as copies):
+        result = subprocess.run([CUTOVER, "drain", "r1h0", "--detach", "--cluster", tmp_path],
+                                capture_output=True, text=True, check=False, timeout=120)
+    assert copies
+    assert result.returncode == 0 or "the result is unknown" in result.stderr
+    assert_promise(result.returncode == 0, f"the command failed after {len(copies)} copies")
 
 
 @expect_violation("If the three hosts that serve a fence all hang, it ends with an unknown result "
