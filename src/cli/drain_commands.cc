@@ -12,9 +12,9 @@
 #include "cli/drain_output.h"
 #include "cli/drain_report_output.h"
 #include "cli/drain_run.h"
+#include "cli/drain_update.h"
 #include "cli/option_value.h"
 #include "cli/scenario_options.h"
-#include "client/confirmed_command.h"
 #include "daemon/wall_clock.h"
 #include "drain/drain_settings.h"
 
@@ -155,21 +155,6 @@ absl::StatusOr<int> RunReport(ClusterClient& client, const DrainArguments& argum
   return kExitSuccess;
 }
 
-// A host of version 0.4.0 waits for the hosts of a cancelled drain only if the request has its id.
-absl::Status ConfirmCancellations(ClusterClient& client, v1::UpdateDrainsRequest request,
-                                  const v1::UpdateDrainsResponse& reply) {
-  if (reply.is_confirmed() || request.id() != 0 ||
-      request.action() != v1::UpdateDrainsRequest::ACTION_CANCEL) {
-    return absl::OkStatus();
-  }
-  for (const uint64_t id : reply.ids()) {
-    request.set_id(id);
-    CUTOVER_RETURN_IF_ERROR(
-        SendConfirmedCommand<v1::UpdateDrainsResponse>(client, request).status());
-  }
-  return absl::OkStatus();
-}
-
 using DrainHandler =
     std::function<absl::StatusOr<int>(ClusterClient&, const DrainArguments&, bool)>;
 
@@ -185,9 +170,8 @@ DrainHandler CreateUpdateHandler(v1::UpdateDrainsRequest::Action action, std::st
     request.set_id(arguments.id);
     request.set_action(action);
     *request.mutable_settings() = arguments.settings;
-    const auto reply = SendConfirmedCommand<v1::UpdateDrainsResponse>(client, request);
+    const auto reply = SendDrainUpdate(client, request);
     if (!reply.ok()) return reply.status();
-    CUTOVER_RETURN_IF_ERROR(ConfirmCancellations(client, request, *reply));
     const std::vector stopping_hosts(reply->stopping_hosts().begin(),
                                      reply->stopping_hosts().end());
     for (const std::string& host : stopping_hosts)

@@ -192,6 +192,25 @@ absl::Status CheckAnsweringHostsAreEmpty(ClusterClient& client, const v1::ListHo
   return absl::OkStatus();
 }
 
+// A drain has the hosts that its racks had at its start. A later one may have taken their VMs.
+absl::Status CheckRackHasNoNewHost(ClusterClient& client, uint32_t rack,
+                                   const v1::DrainStatus& status) {
+  const auto hosts = SelectHosts(client, {.racks = {rack}});
+  // Its hosts have been removed.
+  if (absl::IsNotFound(hosts.status())) return absl::OkStatus();
+  if (!hosts.ok()) return DescribeCommandError(hosts.status());
+  for (const HostReport& host : *hosts) {
+    const v1::HostInfo& info = host.status.info();
+    if (info.is_fenced() ||
+        std::ranges::binary_search(status.hosts(), info.name(), {}, &v1::HostDrainStatus::name))
+      continue;
+    return absl::AbortedError(fmt::format(
+        "host {} joined rack {} during drain {}, and may hold VMs; drain the rack again",
+        info.name(), rack, status.id()));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CreateLossError(const v1::DrainStatus& status) {
   std::map<std::string, int> counts;
   for (const v1::LostVm& vm : status.lost_vms()) ++counts[vm.host()];
@@ -209,8 +228,8 @@ absl::Status CreateLossError(const v1::DrainStatus& status) {
                   fmt::join(parts, ", ")));
 }
 
-absl::StatusOr<int> DecideExitStatus(ClusterClient& client, const v1::ListHostsReply& fleet,
-                                     const v1::DrainStatus& status,
+absl::StatusOr<int> DecideExitStatus(ClusterClient& client, const v1::StartDrainRequest& request,
+                                     const v1::ListHostsReply& fleet, const v1::DrainStatus& status,
                                      const absl::Status& loss_check) {
   if (!status.lost_vms().empty()) return CreateLossError(status);
   if (status.state() == v1::DRAIN_STATE_COMPLETED) {
@@ -221,6 +240,8 @@ absl::StatusOr<int> DecideExitStatus(ClusterClient& client, const v1::ListHostsR
     }
     CUTOVER_RETURN_IF_ERROR(WaitUntilHostsAreSafe(client, status));
     CUTOVER_RETURN_IF_ERROR(CheckAnsweringHostsAreEmpty(client, fleet, status));
+    for (const uint32_t rack : request.racks())
+      CUTOVER_RETURN_IF_ERROR(CheckRackHasNoNewHost(client, rack, status));
     return kExitSuccess;
   }
   return absl::AbortedError(
@@ -258,7 +279,7 @@ absl::StatusOr<int> RunDrainToEnd(ClusterClient& client, const v1::StartDrainReq
   // This marks the losses as read. If it fails, the next `drain` reports them again.
   if (!status->lost_vms().empty() && std::cout.flush())
     client.CallAnyHost<v1::DrainList>(CreatePollRequest(status->id())).IgnoreError();
-  return DecideExitStatus(client, *initial_hosts, *status, loss_check);
+  return DecideExitStatus(client, request, *initial_hosts, *status, loss_check);
 }
 
 absl::StatusOr<int> RunDetachedDrain(ClusterClient& client, const v1::StartDrainRequest& request,

@@ -3,6 +3,7 @@
 import os
 import platform
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -141,17 +142,23 @@ def test_command_that_joins_through_an_old_host_reports_an_earlier_loss(old_clus
 
 
 @only_0_4
-@expect_violation("`drain resume` through a 0.4.0 host removes a deadline that has expired.")
-def test_resume_through_an_old_host_renews_the_deadline(old_cluster, tmp_path_factory):
+@pytest.mark.parametrize("client_kind", ["cli", "python"])
+def test_resume_through_an_old_host_renews_the_deadline(
+        api, old_cluster, tmp_path_factory, client_kind):
     cluster = old_cluster
     upgrade_host(cluster, "r1h1")
     old_client, new_client = (select_host(cluster, host, tmp_path_factory.mktemp("client"))
                               for host in ("r1h0", "r1h1"))
     create_full_vm(cluster, "slow", "r0h0")
     cluster.run("drain", "r0h0", "--deadline", "2s", *SLOW, *new_client, expected_status=1)
-    cluster.run("drain", "resume", *old_client)
+    resume_unix_ms = time.time() * 1000
+    if client_kind == "cli":
+        cluster.run("drain", "resume", *old_client)
+    else:
+        with api.Client(old_client[1]) as client:
+            client.resume_drain(1)
     (drain,) = cluster.run_json("drain", "status", 1, *new_client)
-    assert_promise(drain["settings"]["deadline_unix_ms"], "the drain has no deadline")
+    assert resume_unix_ms < drain["settings"]["deadline_unix_ms"] <= time.time() * 1000 + 2000
 
 
 @only_0_4

@@ -5,6 +5,7 @@ import os
 import secrets
 import time
 from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +26,7 @@ from cutover_client.models import (
     DrainPlan,
     DrainReport,
     DrainSettings,
+    DrainState,
     Host,
     HostStatus,
     Vm,
@@ -257,10 +259,12 @@ class Client:
         reply = self._send_command("DrainService/StartDrain", request, reply_type)
         drain_id = DrainId(reply.id)
         drain_id.start_unix_ms, drain_id.host_names = reply.start_unix_ms, frozenset(request.hosts)
+        drain_id.racks = frozenset(request.racks)
         return drain_id
 
     def get_drain(self, drain_id: int, defer_loss_check: bool = False) -> Drain:
-        return self._read_drain(drain_id, defer_loss_check, keep_losses_unread=True)
+        status = self._read_status(drain_id, defer_loss_check, keep_losses_unread=True)
+        return conversions.decode_drain(status)
 
     def list_drains(self) -> list[Drain]:
         """Returns the active and the recent drains, without their VMs."""
@@ -279,12 +283,19 @@ class Client:
         return DrainReport(conversions.decode_drain(report.status), attempts)
 
     def watch_drain(self, drain_id: int) -> Iterator[Drain]:
-        """Yields each new status, through any outage. The last one has `has_ended`."""
+        """Yields each new status, through any outage. The last one has `has_ended`.
+
+        Its losses count as reported once the loop has run to its end. After a `break`, as after an
+        exception, start_drain joins the drain again. Given start_drain's result, it raises ABORTED
+        instead of completing if a host has joined one of the drain's racks.
+        """
         drain_id = drain_id if isinstance(drain_id, DrainId) else DrainId(check_drain_id(drain_id))
         previous: Drain | None = None
         while True:
             try:
                 drain = self.get_drain(drain_id, defer_loss_check=True)
+                if drain_id.racks and drain.state == DrainState.COMPLETED and not drain.lost_vms:
+                    self._check_racks_have_no_new_host(drain_id.racks, drain)
             except CutoverError as error:
                 if error.is_retryable or error.is_overload:
                     time.sleep(POLL_INTERVAL_SECONDS)
@@ -296,7 +307,7 @@ class Client:
                 if drain.lost_vms:
                     # If this fails, the next start_drain joins the drain and reports them again.
                     with contextlib.suppress(CutoverError):
-                        self._read_drain(drain_id, defer_loss_check=True, keep_losses_unread=False)
+                        self._read_status(drain_id, defer_loss_check=True, keep_losses_unread=False)
                 return
             previous = drain
             time.sleep(POLL_INTERVAL_SECONDS)
@@ -305,7 +316,15 @@ class Client:
         self._update_drain(drain_id, "ACTION_PAUSE", DrainSettings())
 
     def resume_drain(self, drain_id: int) -> None:
-        self._update_drain(drain_id, "ACTION_RESUME", DrainSettings())
+        """Also renews a deadline that has passed."""
+        before = self._read_status(drain_id, defer_loss_check=True, keep_losses_unread=True)
+        try:
+            self._update_drain(drain_id, "ACTION_RESUME", DrainSettings())
+        except CutoverError as error:
+            if error.is_retryable:
+                self._renew_removed_deadline(before)
+            raise
+        self._renew_removed_deadline(before)
 
     def cancel_drain(self, drain_id: int) -> None:
         """Aborts the migrations that have not sealed. The hosts stay cordoned."""
@@ -314,7 +333,32 @@ class Client:
     def update_drain(self, drain_id: int, settings: DrainSettings) -> None:
         self._update_drain(drain_id, "ACTION_UNSPECIFIED", settings)
 
-    def _read_drain(self, drain_id: int, defer_loss_check: bool, keep_losses_unread: bool) -> Drain:
+    def _check_racks_have_no_new_host(self, racks: frozenset[int], drain: Drain) -> None:
+        """A drain has the hosts that its racks had at its start. A later one may have their VMs."""
+        member_names = {host.name for host in drain.hosts}
+        for host in self.list_hosts(requires_all_hosts=True):
+            if host.rack in racks and not host.is_fenced and host.name not in member_names:
+                raise CutoverError(
+                    "ABORTED",
+                    f"host {host.name} joined rack {host.rack} during drain {drain.id}, and may "
+                    "hold VMs; drain the rack again",
+                )
+
+    def _renew_removed_deadline(self, before: Any) -> None:
+        """A host of version 0.4.0 removes a deadline that has passed when it resumes a drain.
+
+        `before` is the DrainStatus message from before that. It lacks the deadline's duration, so
+        that counts from the start of the drain.
+        """
+        if not 0 < before.settings.deadline_unix_ms <= time.time() * 1000:
+            return
+        after = self._read_status(before.id, defer_loss_check=True, keep_losses_unread=True)
+        if not after.settings.deadline_unix_ms:
+            duration_ms = before.settings.deadline_unix_ms - before.start_unix_ms
+            deadline = datetime.now(UTC) + timedelta(milliseconds=duration_ms)
+            self.update_drain(before.id, DrainSettings(deadline=deadline))
+
+    def _read_status(self, drain_id: int, defer_loss_check: bool, keep_losses_unread: bool) -> Any:
         request = drain_pb2.GetDrainsRequest(
             id=check_drain_id(drain_id),
             include_vms=True,
@@ -324,7 +368,7 @@ class Client:
         reply = self._connection.call_method("DrainService/GetDrains", request, drain_pb2.DrainList)
         if isinstance(drain_id, DrainId):
             drain_id.check_status(reply.drains[0])
-        return conversions.decode_drain(reply.drains[0])
+        return reply.drains[0]
 
     def _list_host_records(self, names: Sequence[str] = (), requires_all: bool = False) -> Any:
         request = api_pb2.ListHostsRequest(required_hosts=names, requires_all_hosts=requires_all)

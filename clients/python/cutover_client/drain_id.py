@@ -12,6 +12,7 @@ class DrainId(int):
     start_unix_ms = 0
     # Some of its hosts.
     host_names: frozenset[str] = frozenset()
+    racks: frozenset[int] = frozenset()
 
     def check_status(self, status: Any) -> None:
         """Raises NOT_FOUND if the DrainStatus message `status` is of another drain."""

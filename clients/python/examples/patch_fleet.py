@@ -132,6 +132,9 @@ def patch_rack(client: Client, rack: int, arguments: argparse.Namespace) -> None
     is_new_drain = not any(host.is_cordoned for host in hosts)
     drain_and_reboot(client, hosts, arguments, list_lost_vms(client) if is_new_drain else set())
     client.uncordon_hosts([host.name for host in hosts])
+    new_names = {host.name for host in client.list_hosts(racks=[rack])}
+    if new_names := new_names.difference(host.name for host in hosts):
+        raise PatchError(f"{min(new_names)} has joined rack {rack} since its drain; patch it again")
     print(f"rack {rack} is patched", flush=True)
 
 

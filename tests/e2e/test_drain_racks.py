@@ -1,0 +1,26 @@
+"""A drain of a rack does not succeed for a host that has joined the rack since its start."""
+
+import pytest
+
+from drain_harness import start_drain
+from harness import TIMEOUT_SECONDS
+
+
+def test_drain_fails_if_a_host_has_joined_its_rack(api, cluster):
+    cluster.kill("r0h1")
+    for command in ("fence", "remove"):
+        cluster.run("host", command, "r0h1")
+    cluster.create_vm("web", "r0h0")
+    cluster.run("host", "cordon", "--rack", 1)
+    drain = start_drain(cluster, "--rack", 0)
+    with api.Client(cluster.directory) as client:
+        drain_id = client.start_drain(racks=[0])
+        cluster.run("cluster", "restart", "r0h1")
+        assert drain.wait(TIMEOUT_SECONDS) == 1
+        assert "r0h1 joined rack 0" in drain.stderr.read()
+        with pytest.raises(api.CutoverError, match="r0h1 joined rack 0"):
+            list(client.watch_drain(drain_id))
+
+    cluster.run("host", "uncordon", "--rack", 1)
+    cluster.run("drain", "--rack", 0)
+    assert cluster.get_vm("web")["host"].startswith("r1")
