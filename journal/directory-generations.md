@@ -64,7 +64,7 @@ A command to resume it [was not safe](bug-resumed-vm-has-dead-streams.md).
 10. **Hosts name each other.** Each knows its 3 successors in the order of the hashes of the names, from an index under `ring/` that fenced hosts leave. It reads them every 10 s, and when a starting host or a fence signals it.
     Before it reports, it restores the record, the higher incarnation or the fence of each of them. For any other host that it has a link to, it writes a *stub* with only the name, address and incarnation; after 5 s if that host may be an old one,
     which needs that long for its own record. A stub is stored as an unfenced predecessor, since an old host replaces no record of its own incarnation. Such a write also rewrites `recovery/restoration`, whose revision the opening compares. Rewriting `generation` would wake every host each time. No generation opens within 8 s, for a host that nobody names.
-11. **A host restores its own directive** if the stored one is older than the one that it enforces, and never applies an older one. It leaves a drain that has no record. Its usage record carries the generation only after that check,
+11. **A host restores its own directive** if the stored one is older than the one that it enforces, and never applies an [older one](bug-second-restore-undoes-drain.md). It leaves a drain that has no record. Its usage record carries the generation only after that check,
     so the report need not wait for it. `safe_to_reboot`, `drained` and each command for the host need the present generation there. A fenced host, a missing one and a whole rack need an open directory.
 12. **A starting host** attaches like any other. It registers if the directory is open, or once it has been attached to the generation for 8 s, over a predecessor that is missing, fenced or proved dead.
     So a fleet can start with some machines off, and a new host can serve the fences of a fleet that is gone. It then delays its readiness until the opening, for at most 2 s beyond the earliest one.
