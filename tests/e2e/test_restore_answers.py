@@ -6,6 +6,11 @@ import shutil
 import signal
 
 from harness import CUTOVERD, TIMEOUT_SECONDS, fill_memory, wait_until
+from restore_harness import poll_until
+from test_directory_recovery import run_etcdctl
+
+# Longer than the 8 s for which a starting daemon waits after a restore.
+RECOVERY_SECONDS = 10
 
 
 def back_up_etcd(cluster, backup_directory):
@@ -106,13 +111,57 @@ def test_fence_that_waits_across_a_restore_shows_no_moved_vm_as_lost(cluster, tm
     assert list_vms(cluster) == [("web", "r0h1", "running")]
 
 
-def test_duplicate_daemons_do_not_fence_a_host_whose_record_was_erased(cluster, tmp_path):
+def test_fence_that_began_before_a_restore_shows_no_moved_vm_as_lost(cluster, tmp_path):
+    cluster.create_vm("web", "r0h0")
+    back_up_etcd(cluster, tmp_path)
+    cluster.run("migrate", "web", "--to", "r0h1")
+    # The fence of a paused host waits for an answer to its challenge.
+    cluster.send_signal("r0h0", signal.SIGSTOP)
+    fence = cluster.spawn("host", "fence", "r0h0")
+    wait_until(lambda: run_etcdctl(cluster, "etcd0", "get", "/cutover/challenges/r0h0").stdout,
+               "the fence has challenged r0h0")
+    cluster.send_signal("r0h1", signal.SIGSTOP)
+    restore_etcd(cluster, tmp_path)
+
+    fence.wait(TIMEOUT_SECONDS)
+    cluster.kill("r0h0")
+    fence_host(cluster, "r0h0")
+    assert cluster.get_vm("web")["state"] == "unknown"
+    cluster.send_signal("r0h1", signal.SIGCONT)
+    assert list_vms(cluster) == [("web", "r0h1", "running")]
+
+
+def start_duplicate_after_backup(cluster, tmp_path):
+    """Return a refused second daemon of r0h0, and its arguments."""
     back_up_etcd(cluster, tmp_path)
     cluster.run("cluster", "restart", "r0h0")
     cluster.create_vm("web", "r0h0")
     arguments = ("--config", cluster.get_node_directory("r0h0") / "config.toml")
     early_daemon = cluster.spawn(*arguments, program=CUTOVERD)
     wait_for_refusal(early_daemon, "is registered as incarnation")
+    return early_daemon, arguments
+
+
+def test_duplicate_daemons_do_not_fence_a_paused_host_that_others_restore(cluster, tmp_path):
+    early_daemon, arguments = start_duplicate_after_backup(cluster, tmp_path)
+    cluster.send_signal("r0h0", signal.SIGSTOP)
+    restore_etcd(cluster, tmp_path)
+
+    late_daemon = cluster.spawn(*arguments, program=CUTOVERD)
+    # The rest of the reason depends on whether another host has restored the record.
+    wait_for_refusal(late_daemon, "incarnation")
+    assert not poll_until(lambda: cluster.run("vm", "list", expected_status=None).returncode == 0,
+                          RECOVERY_SECONDS)
+    cluster.send_signal("r0h0", signal.SIGCONT)
+    assert list_vms(cluster) == [("web", "r0h0", "running")]
+    for daemon in (early_daemon, late_daemon):
+        assert daemon.poll() is None
+        daemon.kill()
+        assert '"serving"' not in daemon.stderr.read()
+
+
+def test_duplicate_daemons_do_not_fence_a_host_whose_record_was_erased(cluster, tmp_path):
+    early_daemon, arguments = start_duplicate_after_backup(cluster, tmp_path)
     # The pause keeps the host, and those that know it, from restoring its record.
     hosts = cluster.get_hosts()
     for host in hosts:

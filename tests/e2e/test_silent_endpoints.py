@@ -5,6 +5,7 @@ import json
 import socket
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -161,6 +162,28 @@ def test_cli_passes_sixty_hosts_that_hang_on_a_command(shared_cluster, tmp_path)
     assert copies
     assert result.returncode == 0 or "the result is unknown" in result.stderr
     assert_promise(result.returncode == 0, f"the command failed after {len(copies)} copies")
+
+
+@pytest.mark.parametrize("client_kind", ["cli", "python"])
+def test_slow_command_reaches_further_endpoints_only_after_a_delay(
+        api, shared_cluster, tmp_path, client_kind):
+    """The CLI adds a copy every 0.25 s, and Python doubles its copies every 0.5 s."""
+    arrival_times = []
+
+    def forward_call(method, request):
+        arrival_times.append(time.monotonic())
+        return channel.unary_unary(method)(request, timeout=TIMEOUT_SECONDS)
+
+    with (open_channel(shared_cluster, "r0h0") as channel,
+          serve_hanging_endpoints(channel, tmp_path, "SetCordon", 8, forward_call)):
+        start_time = time.monotonic()
+        if client_kind == "cli":
+            run_program([CUTOVER, "host", "cordon", "r1h0", "--cluster", tmp_path])
+        else:
+            with api.Client(tmp_path) as client:
+                client.cordon_hosts(["r1h0"])
+    # A busy machine can only delay the ninth copy.
+    assert arrival_times[0] - start_time >= 1.9
 
 
 @expect_violation("If the three hosts that serve a fence all hang, it ends with an unknown result "

@@ -75,7 +75,9 @@ def test_witness_is_safe_to_reboot_only_once_the_handoff_is_decided(fleet):
     handoff, _ = interrupt_handoff(fleet, "spare")
     kill_destination_during_etcd_restart(fleet, handoff)
     repeat_until_success(fleet, "host", "cordon", "spare")
-    assert not poll_until(lambda: fleet.read_metric("spare", "host_safe_to_reboot"), 5)
+    drain = fleet.spawn("drain", "spare")
+    assert not poll_until(
+        lambda: drain.poll() == 0 or fleet.read_metric("spare", "host_safe_to_reboot"), 5)
     repeat_until_success(fleet, "host", "fence", "destination")
     assert_takeover(fleet, handoff, "source")
     repeat_until_success(fleet, "drain", "spare")

@@ -121,17 +121,19 @@ class HostReportTest : public DirectoryTest {
   }
 
   void ExpectRecovery() {
-    while (!IsOpen()) {
+    for (int step = 0; step < 250; ++step) {
       const absl::StatusOr<VmView> view = ReadVm(first_.host, kMoved);
       EXPECT_FALSE(view.ok() && view->IsLost());
       RunFor(100ms);
     }
+    ASSERT_TRUE(IsOpen());
     EXPECT_EQ(first_.host.fence_report_count + second_->host.fence_report_count, 0);
     EXPECT_EQ(GetHost("b").record.ref().incarnation(), 2);
     const VmView moved = FindVm(first_.host, "moved").value();
     EXPECT_EQ(moved.record.owner().name(), "a");
     EXPECT_TRUE(moved.HasOwnerClaim());
     EXPECT_EQ(FindVm(first_.host, "created")->record.spec().id(), 2);
+    Migrate({kMoved, 4}, first_.host, second_->host);
   }
 
   void WriteLegacyRecord() {
@@ -162,6 +164,33 @@ TEST_F(HostReportTest, HostsRebuildAnEmptyDirectory) {
   DivergeFromBackup();
   Restore({});
   ExpectRecovery();
+}
+
+TEST_F(HostReportTest, ReportOfCurrentRecordsChangesNoOwnerAndThenWritesNothing) {
+  DivergeFromBackup();
+  Migrate({kMoved, 4}, first_.host, second_->host);
+  first_.claims.clear();
+  second_->RunVm(kMoved, "moved", 4);
+  // The claim of kCreated stays, as if the host had listed its copies before the destruction.
+  Apply(second_->host, {Transition::kDestroy, {kCreated, 1}});
+  Restore(database_.CreateBackup());
+  WaitUntilOpen();
+  const VmView moved = ReadVm(first_.host, kMoved).value();
+  EXPECT_EQ(moved.record.owner().name(), "b");
+  EXPECT_EQ(moved.record.epoch(), 4);
+  EXPECT_EQ(ReadVm(first_.host, kCreated)->record.state(), records::VmRecord::DESTROYED);
+  const Revision revision = database_.GetRevision();
+  RunFor(30s);
+  EXPECT_EQ(database_.GetRevision(), revision);
+}
+
+TEST_F(HostReportTest, OwnerRepairsAStaleRecordWithoutANewGeneration) {
+  ASSERT_EQ(CreateVm(first_.host, kMoved, "moved"), absl::OkStatus());
+  second_->RunVm(kMoved, "moved", 5);
+  Apply(second_->host, {Transition::kRecordAbort, {kMoved, 4}});
+  const VmView moved = FindVm(first_.host, "moved").value();
+  EXPECT_EQ(moved.record.owner().name(), "b");
+  EXPECT_EQ(moved.record.epoch(), 5);
 }
 
 TEST_F(HostReportTest, ReportAndAuditBoundTheirConcurrentRequests) {

@@ -4,6 +4,7 @@
 
 #include "directory/directory_opener.h"
 #include "directory/generation.h"
+#include "directory/test_fleet.h"
 
 namespace cutover {
 namespace {
@@ -43,6 +44,9 @@ TEST_F(RegistrationGuardTest, WaitsInARecoveryForRepairsOfAMissingFencedOrDeadRe
   attachment_.generation.is_open = false;
   for (const auto& entry : {std::optional<KeyValue>(), std::optional(CreateEntry(kDeadIncarnation)),
                             std::optional(CreateEntry(kLiveIncarnation, true))}) {
+    for (Duration time = 0s; time < kMinRecoveryDuration; time += 1s) {
+      EXPECT_FALSE(Accepts(entry, 0, kStart + time));
+    }
     EXPECT_FALSE(Accepts(entry, 0, kStart + kMinRecoveryDuration - 1ms));
     EXPECT_TRUE(Accepts(entry, 0, kStart + kMinRecoveryDuration));
   }
@@ -81,6 +85,36 @@ TEST_F(RegistrationGuardTest, RefusesUntilAnErasedPredecessorIsFenced) {
 TEST_F(RegistrationGuardTest, RefusesUntilALocalIncarnationIsFenced) {
   EXPECT_FALSE(Accepts(CreateEntry(kDeadIncarnation), kLiveIncarnation));
   EXPECT_TRUE(Accepts(CreateEntry(kLiveIncarnation, true), kLiveIncarnation));
+}
+
+using GuardedRegistrationTest = DirectoryTest;
+
+TEST_F(GuardedRegistrationTest, WaitsForRepairsAfterAnOutageEvenIfEveryAnswerIsSlow) {
+  database_.Restore({});
+  TestHost& host = *hosts_.emplace_back(
+      std::make_unique<TestHost>(database_, timers_, 0, AttachmentOptions{.host_name = "a"}));
+  host.store.SetFault(MemoryStore::Fault::kLoseRequests);
+  RegistrationGuard guard(IsDead);
+  StartSession(host, "a", {.check_entry = [&](const std::optional<KeyValue>& entry) {
+                 return guard.CheckEntry(entry, 0, host.client.GetStore().GetAttachment(),
+                                         clock_.Now());
+               }});
+  RunFor(2 * kMinRecoveryDuration);
+  EXPECT_FALSE(host.registration.has_value());
+
+  host.store.SetLatency(300ms);
+  host.store.SetFault(MemoryStore::Fault::kNone);
+  const TimePoint outage_end_time = clock_.Now();
+  int refusal_count = 0;
+  for (; refusal_count < 60; ++refusal_count) {
+    RunUntil([&] { return host.registration.has_value(); });
+    if (!absl::IsFailedPrecondition(*host.registration)) break;
+    host.registration.reset();
+    host.session->RetryRegistration();
+  }
+  EXPECT_EQ(host.registration, absl::OkStatus());
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_GE(clock_.Now(), outage_end_time + kMinRecoveryDuration);
 }
 
 }  // namespace

@@ -94,6 +94,18 @@ TEST_F(TransitionsTest, OnlyTheOwnerChangesAClaimedIdleRecordAtItsEpoch) {
   }
 }
 
+TEST_F(TransitionsTest, OnlyASettleDecidesAnAttemptThatAClaimedIdleRecordLacks) {
+  EXPECT_EQ(DescribePlans(BuildRecord({}), 2, source_),
+            "MIGRATING at a 1 [ab], MIGRATING at a 1 [a], MIGRATING at a 1 [a], SETTLED at b 2 [], "
+            "MIGRATING at a 1 [a]");
+  EXPECT_EQ(DescribePlans(BuildRecord({}), 2, destination_),
+            "keep, MIGRATING at a 1 [b], MIGRATING at a 1 [b], SETTLED at b 2 [b], MIGRATING at a "
+            "1 [b]");
+  EXPECT_EQ(DescribePlans(BuildRecord({}), 2, HostRef::Create("a", 2, "")),
+            "keep, MIGRATING at a 1 [a], MIGRATING at a 1 [a], SETTLED at b 2 [], MIGRATING at a 1 "
+            "[a]");
+}
+
 TEST_F(TransitionsTest, CommitExcludesAbortButNotReclaim) {
   EXPECT_EQ(DescribePlans(BuildRecord({kBegin}), 2, source_),
             "keep, abort decided at a 1 [ab], COMMITTED at a 1 [ab], SETTLED at b 2 [b], ABORTED "
@@ -143,7 +155,11 @@ TEST_F(TransitionsTest, NextAttemptWaitsForTheLastAndEarlierOnesAreIgnored) {
   for (const Transition transition : {kBegin, kRecordAbort, kDestroy}) {
     EXPECT_EQ(DescribePlan(record, transition, 4, destination_), "wait");
   }
+  EXPECT_EQ(DescribePlans(record, 4, destination_),
+            "wait, MIGRATING at a 3 [b], MIGRATING at a 3 [b], SETTLED at b 4 [b], MIGRATING at a "
+            "3 [b]");
   record.set_attempt_epoch(4);
+  EXPECT_EQ(DescribePlan(record, kDestroy, 2, source_), "wait");
   EXPECT_EQ(DescribePlans(record, 2, source_), "keep, keep, keep, keep, keep");
 }
 

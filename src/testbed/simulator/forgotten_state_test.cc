@@ -274,31 +274,55 @@ TEST_P(ForgetfulHostTest, MoreIdsThanOneExportHoldsAllMigrateAndNoneAtTheCut) {
   }
 }
 
-// An attached host has periodic reads of its own.
-class UnattachedHostTest : public ForgottenStateTest {
+class MissingRecordTest : public ForgottenStateTest {
  protected:
-  UnattachedHostTest() : ForgottenStateTest(/*has_attachment=*/false) {}
+  explicit MissingRecordTest(bool has_attachment = true) : ForgottenStateTest(has_attachment) {}
+
+  // The destination's requests in `duration`, after 5 s in which earlier ones end.
+  uint64_t CountRequests(Duration duration) {
+    RunFor(5s);
+    const uint64_t first_count = GetHost(kDestination).GetStore().GetRequestCount();
+    RunFor(duration);
+    return GetHost(kDestination).GetStore().GetRequestCount() - first_count;
+  }
+
+  void MoveAndForgetAttempt() {
+    ASSERT_THAT(Migrate(guest_, kDestination), IsCompleted());
+    RunFor(1s);
+    ASSERT_EQ(GetCount(kDestination, Counter::kTombstonesForgotten), 1);
+  }
+
+  void ExpectRequestCountAfterReleases(Duration duration, uint64_t expected_count) {
+    wire::Control control;
+    wire::AttemptMessage& release = *control.mutable_to_destination();
+    release.set_kind(wire::AttemptMessage::RELEASE);
+    release.set_vm(999);
+    release.set_destination_incarnation(GetHost(kDestination).GetRef().incarnation);
+    // An epoch that the host may have forgotten is checked. A higher one leaves a tombstone.
+    for (const Epoch epoch : {2, 4}) {
+      release.set_epoch(epoch);
+      InjectControl(control);
+      EXPECT_EQ(CountRequests(duration), expected_count) << epoch;
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Kept, MissingRecordTest, testing::Values(Mutation::kNone));
+
+// An attached host has periodic reads of its own.
+TEST_P(MissingRecordTest, VmWithNoRecordAddsNoRequest) {
+  MoveAndForgetAttempt();
+  ExpectRequestCountAfterReleases(115s, CountRequests(115s));
+}
+
+class UnattachedHostTest : public MissingRecordTest {
+ protected:
+  UnattachedHostTest() : MissingRecordTest(/*has_attachment=*/false) {}
 };
 INSTANTIATE_TEST_SUITE_P(Kept, UnattachedHostTest, testing::Values(Mutation::kNone));
 
 TEST_P(UnattachedHostTest, VmWithNoRecordIsNotPolled) {
-  ASSERT_THAT(Migrate(guest_, kDestination), IsCompleted());
-  RunFor(1s);
-  ASSERT_EQ(GetCount(kDestination, Counter::kTombstonesForgotten), 1);
-  wire::Control control;
-  wire::AttemptMessage& release = *control.mutable_to_destination();
-  release.set_kind(wire::AttemptMessage::RELEASE);
-  release.set_vm(999);
-  release.set_destination_incarnation(GetHost(kDestination).GetRef().incarnation);
-  // An epoch that the host may have forgotten is checked. A higher one leaves a tombstone to prune.
-  for (const Epoch epoch : {2, 4}) {
-    release.set_epoch(epoch);
-    InjectControl(control);
-    RunFor(5s);
-    const uint64_t request_count = GetHost(kDestination).GetStore().GetRequestCount();
-    RunFor(30s);
-    EXPECT_EQ(GetHost(kDestination).GetStore().GetRequestCount(), request_count) << epoch;
-  }
+  MoveAndForgetAttempt();
+  ExpectRequestCountAfterReleases(30s, 0);
 }
 
 }  // namespace

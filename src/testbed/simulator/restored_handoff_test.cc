@@ -92,7 +92,9 @@ TEST_F(RestoredHandoffTest, SourceMayDieAtReadyAfterARestoreHasErasedItsIntent) 
 TEST_F(RestoredHandoffTest, SourceReclaimsFromADestinationThatDiesAfterTheRestore) {
   const MemoryDatabase::Backup backup = GetDirectory().GetDatabase().CreateBackup();
   StartStalledMigration();
-  RestartDirectoryFrom(backup);
+  GetDirectory().SetAllMembersUp(false);
+  RestoreDirectory(backup);
+  GetDirectory().SetAllMembersUp(true);
   KillAtPhase(MigrationPhase::kReleaseSent, kDestination);
   Deliver();
   RunUntilPhase(MigrationPhase::kReleaseSent);

@@ -76,7 +76,10 @@ std::set<std::string> AnswerChecker::ListLostVms() const {
   std::set<std::string> names;
   for (uint64_t id = 1; id <= testbed_.GetVmCount(); ++id) {
     const VmView view = world_.ReadVm(VmId{id}).value_or(VmView());
-    if (view.IsLost() && losses_.IsGone(VmId{id}) && !losses_.IsDestroyRequested(VmId{id}))
+    // After a restore, a destroyed VM reads as lost.
+    const bool may_be_destroyed =
+        world_.GetDirectory().GetRestoreCount() > 0 && losses_.IsDestroyRequested(VmId{id});
+    if (view.IsLost() && losses_.IsGone(VmId{id}) && !may_be_destroyed)
       names.insert(view.record.spec().name());
   }
   return names;
