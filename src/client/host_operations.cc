@@ -106,7 +106,8 @@ absl::StatusOr<std::vector<std::string>> SelectFenceEndpoints(ClusterClient& cli
       if (replies[index].ok()) return std::vector{addresses[index]};
       if (has_answer) continue;
       error = replies[index].status();
-      has_answer = !IsConnectionError(error);
+      // A daemon that is starting may be waiting for this fence.
+      has_answer = !IsConnectionError(error) && !IsHostStarting(error);
     }
     // A host that refuses for now is no reason for a weaker check.
     if (has_answer) break;

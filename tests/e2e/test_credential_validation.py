@@ -232,7 +232,10 @@ for_each_server = pytest.mark.parametrize("names, is_accepted", [
     ("URI:cutover://host/r0h0,IP:127.0.0.2", False),
     ("IP:127.0.0.1", False),
     (f"{HOST_NAMES},URI:cutover://guest/web", False),
-], ids=["host", "guest", "other_address", "no_identity", "two_identities"])
+    ("URI:cutover://host/r0h0,DNS:127.0.0.1", True),
+    ("URI:cutover://host/r0h0,DNS:127.0.0.2", False),
+], ids=["host", "guest", "other_address", "no_identity", "two_identities", "address_as_dns_name",
+        "other_address_as_dns_name"])
 
 
 @for_each_server
@@ -250,6 +253,23 @@ def test_python_sends_requests_only_to_a_host(api, shared_cluster, tmp_path, nam
           contextlib.suppress(api.CutoverError)):
         client.get_vm("web")
     assert bool(requests) == is_accepted
+
+
+@pytest.mark.parametrize("kind, name, host, is_accepted", [
+    ("DNS", "R0H0.example.com", "r0h0.Example.com.", True),
+    ("DNS", "*.example.com", "r0h0.example.com", True),
+    ("DNS", "*.example.com", "a.r0h0.example.com", False),
+    ("DNS", "r*.example.com", "r0h0.example.com", False),
+    ("DNS", "*.com", "example.com", False),
+    ("DNS", "*.0.0.1", "127.0.0.1", False),
+    ("URI", "r0h0.example.com", "r0h0.example.com", False),
+    ("IP Address", "0:0:0:0:0:0:0:1", "::1", True),
+    ("IP Address", "0:0:0:0:0:0:0:1", "::2", False),
+    ("IP Address", "127.0.0.1", "localhost", False),
+])
+def test_python_matches_addresses_as_grpc_does(api, kind, name, host, is_accepted):
+    host_channel = importlib.import_module("cutover_client.host_channel")
+    assert host_channel.has_address([(kind, name)], host) == is_accepted
 
 
 def test_python_checks_the_role_on_each_connection(api, shared_cluster, tmp_path):

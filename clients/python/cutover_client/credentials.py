@@ -47,7 +47,8 @@ def load_credentials(context: ssl.SSLContext, credentials: Credentials) -> None:
 
 def add_tls_context(credentials: Credentials) -> Credentials:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.hostname_checks_common_name = False
+    # host_channel.py checks the address, by gRPC's rules.
+    context.check_hostname = False
     context.set_alpn_protocols(["h2"])
     try:
         load_credentials(context, credentials)

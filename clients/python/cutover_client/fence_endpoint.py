@@ -10,6 +10,7 @@ from cutover.v1 import api_pb2
 from cutover_client.connection import Connection, CutoverError
 
 PROBE_TIMEOUT_SECONDS = 5.0
+HOST_STARTING_MESSAGE = "the host is starting"
 
 
 def select_fence_endpoint(connection: Connection, host_records: Iterable[Any]) -> str | None:
@@ -36,7 +37,8 @@ def select_fence_endpoint(connection: Connection, host_records: Iterable[Any]) -
         ):
             if not isinstance(reply, CutoverError):
                 return address
-            if reply.is_answer:
+            # A daemon that is starting may be waiting for this fence.
+            if reply.is_answer and str(reply) != HOST_STARTING_MESSAGE:
                 refusal = reply
         # A host that refuses for now is no reason for a weaker check.
         if refusal is not None:

@@ -5,12 +5,13 @@ with the ssl module first reads the server's identity, and gRPC then requires ex
 """
 
 import contextlib
+import ipaddress
 import socket
 import ssl
 import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, InvalidStateError
 from typing import Any
 
@@ -56,15 +57,30 @@ def get_remaining_seconds(deadline: float) -> float:
     return seconds
 
 
-def finish_handshake(connection: ssl.SSLSocket, deadline: float) -> str:
-    """Returns the server's identity. Raises ValueError unless that is a host's."""
+def has_address(names: Sequence[tuple[str, Any]], host: str) -> bool:
+    """Unlike the ssl module, gRPC also accepts an IP address that is written as a DNS name."""
+    dns_names = {name.lower().removesuffix(".") for kind, name in names if kind == "DNS"}
+    try:
+        address = ipaddress.ip_address(host.partition("%")[0])
+    except ValueError:
+        host = host.lower().removesuffix(".")
+        domain = host.partition(".")[2]
+        return host in dns_names or ("." in domain and f"*.{domain}" in dns_names)
+    return host in dns_names or any(
+        ipaddress.ip_address(name) == address for kind, name in names if kind == "IP Address"
+    )
+
+
+def finish_handshake(connection: ssl.SSLSocket, host: str, deadline: float) -> str:
+    """Returns the server's identity. Raises ValueError unless that is a host's, at `host`."""
     connection.settimeout(get_remaining_seconds(deadline))
     connection.do_handshake()
     certificate: Any = connection.getpeercert()
+    names = certificate.get("subjectAltName", ())
+    if not has_address(names, host):
+        raise ValueError(f"the server's certificate has no subject alternative name for {host}")
     identities: list[str] = [
-        name
-        for kind, name in certificate.get("subjectAltName", ())
-        if kind == "URI" and name.startswith(IDENTITY_PREFIX)
+        name for kind, name in names if kind == "URI" and name.startswith(IDENTITY_PREFIX)
     ]
     if len(identities) != 1 or not identities[0].startswith(HOST_IDENTITY_PREFIX):
         raise ValueError(f"the server's identities are {identities}; expected one of a host")
@@ -175,19 +191,19 @@ class HostChannel:
     def _read_identity(self, context: ssl.SSLContext | None, deadline: float) -> str:
         if context is None:
             raise ValueError("ca.crt, client.crt or client.key is invalid")
+        host, _, port = self._address.rpartition(":")
+        host = host.strip("[]")
         if self._socket is not None:
             # The server may have closed the connection since the last call.
             with contextlib.suppress(ConnectionError, ssl.SSLError):
-                return finish_handshake(self._socket, deadline)
+                return finish_handshake(self._socket, host, deadline)
             self._close_socket()
-        host, _, port = self._address.rpartition(":")
-        host = host.strip("[]")
         with socket.create_connection((host, int(port)), get_remaining_seconds(deadline)) as tcp:
             self._socket = context.wrap_socket(
                 tcp, server_hostname=host, do_handshake_on_connect=False
             )
         weakref.finalize(self, self._socket.close)
-        return finish_handshake(self._socket, deadline)
+        return finish_handshake(self._socket, host, deadline)
 
     def _close_socket(self) -> None:
         if self._socket is not None:

@@ -14,6 +14,8 @@
 namespace cutover {
 
 inline constexpr const char* kConnectionErrorPrefix = "no answer from ";
+// Clients compare it, so it must not change.
+inline constexpr const char* kHostStartingMessage = "the host is starting";
 
 gpr_timespec ConvertToDeadline(Duration timeout);
 
