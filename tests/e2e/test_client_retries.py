@@ -263,11 +263,15 @@ def test_python_refuses_an_invalid_client_toml(api, tmp_path, text):
 
 def test_python_reports_a_suspended_vm(api, cluster):
     fill_memory(cluster.create_guest("web", "r0h0", "4MiB"), 4)
+    cluster.run("host", "cordon", "--rack", 1)
     cluster.run("drain", "r0h0", "--detach", "--bandwidth", "64KiB/s")
     with api.Client(cluster.directory) as client:
         wait_until(lambda: client.get_vm("web").state == "migrating", "web is migrating")
-        cluster.send_signal("r0h0", signal.SIGKILL)
-        cluster.wait_for_exit("r0h0")
+        # A side that survived would abort the attempt after 2 s.
+        for host in ("r0h0", "r0h1"):
+            cluster.send_signal(host, signal.SIGKILL)
+        for host in ("r0h0", "r0h1"):
+            cluster.wait_for_exit(host)
         assert client.get_vm("web").state == cluster.get_vm("web")["state"] == "suspended"
         assert [vm.name for vm in client.list_vms(states=["suspended"])] == ["web"]
 
