@@ -9,12 +9,16 @@ import ipaddress
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
 
 from cutover_client import Client, CutoverError, Drain, DrainState, Host, HostStatus, Vm
 
 REBOOT_POLL_INTERVAL_SECONDS = 0.2
 HOST_TIMEOUT_SECONDS = 30.0
+
+Result = TypeVar("Result")
 
 
 class PatchError(Exception):
@@ -39,20 +43,40 @@ def poll_host(client: Client, name: str) -> HostStatus | None:
     return None
 
 
+def retry_during_reboot(read: Callable[[], Result], arguments: argparse.Namespace) -> Result:
+    """Repeats `read` for reboot_timeout, since every endpoint may be a host that is rebooting."""
+    deadline = time.monotonic() + arguments.reboot_timeout
+    while True:
+        try:
+            return read()
+        except CutoverError as error:
+            if not error.is_retryable or time.monotonic() >= deadline:
+                raise
+        time.sleep(REBOOT_POLL_INTERVAL_SECONDS)
+
+
+def get_safe_host(client: Client, name: str) -> Host:
+    (host,) = client.list_hosts([name])
+    # The drain's status is from the directory, which a restore may have made wrong.
+    if not (status := poll_host(client, name)):
+        # It may have been the endpoints that did not answer.
+        (host,) = client.list_hosts([name])
+        status = poll_host(client, name)
+    if status and (status.reserved_bytes or not status.host.is_cordoned):
+        raise PatchError(f"{name} answers that it is not safe to reboot")
+    return host
+
+
 def reboot_host(name: str, arguments: argparse.Namespace) -> None:
     """Returns once the host is back from the reboot that it orders.
 
     A new incarnation is no proof of that, since the daemon may restart before the reboot begins.
     """
     with Client(arguments.cluster, HOST_TIMEOUT_SECONDS) as client:
-        # The drain's status is from the directory, which a restore may have made wrong.
-        status = poll_host(client, name)
-        if status and (status.reserved_bytes or not status.host.is_cordoned):
-            raise PatchError(f"{name} answers that it is not safe to reboot")
-        (old_host,) = client.list_hosts([name])
+        old_host = retry_during_reboot(lambda: get_safe_host(client, name), arguments)
         order_time = time.monotonic()
         subprocess.check_call([*arguments.reboot_command, name])
-        (host,) = client.list_hosts([name])
+        (host,) = retry_during_reboot(lambda: client.list_hosts([name]), arguments)
         while time.monotonic() < order_time + arguments.reboot_timeout:
             elapsed_seconds = time.monotonic() - order_time
             if status := poll_host(client, name):
@@ -84,14 +108,14 @@ def drain_and_reboot(
 
         for drain in client.watch_drain(drain_id):
             reboot_safe_hosts(drain)
-        check_drain(client, drain, earlier_losses)
+        retry_during_reboot(lambda: check_drain(client, drain, earlier_losses), arguments)
         # A host whose daemon has just restarted is safe again with its first report.
         deadline = time.monotonic() + HOST_TIMEOUT_SECONDS
         while pending_names := [host.name for host in hosts if host.name not in reboots]:
             if time.monotonic() >= deadline:
                 raise PatchError(f"{', '.join(pending_names)} is no longer safe to reboot")
             time.sleep(REBOOT_POLL_INTERVAL_SECONDS)
-            reboot_safe_hosts(client.get_drain(drain_id))
+            reboot_safe_hosts(retry_during_reboot(lambda: client.get_drain(drain_id), arguments))
     for reboot in reboots.values():
         reboot.result()
 
@@ -112,26 +136,32 @@ def check_drain(client: Client, drain: Drain, earlier_losses: set[Vm]) -> None:
         raise PatchError(f"drain {drain.id} ended as {drain.state.name}")
 
 
-def patch_rack(client: Client, rack: int, arguments: argparse.Namespace) -> None:
-    hosts = client.list_hosts(racks=[rack])
+def patch_hosts(
+    client: Client, hosts: list[Host], label: str, arguments: argparse.Namespace
+) -> None:
     if fenced_names := " ".join(host.name for host in hosts if host.is_fenced):
         raise PatchError(
-            f"rack {rack} has fenced hosts; start them, or run: cutover host remove {fenced_names}"
+            f"{label} has fenced hosts; start them, or run: cutover host remove {fenced_names}"
         )
-    plan = client.plan_drain(racks=[rack])
+    plan = client.plan_drain([host.name for host in hosts])
     if plan.blockers:
         blocker = plan.blockers[0]
-        raise PatchError(f"rack {rack} does not fit: VM {blocker.vm}: {blocker.reason}")
+        raise PatchError(f"{label} does not fit: VM {blocker.vm}: {blocker.reason}")
     if not plan.fits:
         raise PatchError(
-            f"rack {rack} needs about {plan.estimated_time}, and would miss the deadline of an "
+            f"{label} needs about {plan.estimated_time}, and would miss the deadline of an "
             "earlier drain; update or cancel that drain"
         )
-    print(f"draining rack {rack}: {len(plan.moves)} VMs, about {plan.estimated_time}", flush=True)
+    print(f"draining {label}: {len(plan.moves)} VMs, about {plan.estimated_time}", flush=True)
     # The drain may have begun in an earlier run, and lost VMs since.
     is_new_drain = not any(host.is_cordoned for host in hosts)
     drain_and_reboot(client, hosts, arguments, list_lost_vms(client) if is_new_drain else set())
     client.uncordon_hosts([host.name for host in hosts])
+
+
+def patch_rack(client: Client, rack: int, arguments: argparse.Namespace) -> None:
+    hosts = client.list_hosts(racks=[rack])
+    patch_hosts(client, hosts, f"rack {rack}", arguments)
     new_names = {host.name for host in client.list_hosts(racks=[rack])}
     if new_names := new_names.difference(host.name for host in hosts):
         raise PatchError(f"{min(new_names)} has joined rack {rack} since its drain; patch it again")
@@ -142,7 +172,11 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cluster", required=True, metavar="DIR")
     parser.add_argument(
-        "--rack", type=int, action="append", dest="racks", help="may be repeated (default: all)"
+        "--rack",
+        type=int,
+        action="append",
+        dest="racks",
+        help="may be repeated (default: every rack, then each host that has none)",
     )
     parser.add_argument("--reboot-timeout", type=float, default=1800, metavar="SECONDS")
     parser.add_argument(
@@ -165,6 +199,10 @@ def main() -> None:
             all_racks = {host.rack for host in hosts if host.rack is not None}
             for rack in arguments.racks or sorted(all_racks):
                 patch_rack(client, rack, arguments)
+            rackless_names = [host.name for host in hosts if host.rack is None]
+            for name in [] if arguments.racks else rackless_names:
+                patch_hosts(client, client.list_hosts([name]), f"host {name}", arguments)
+                print(f"host {name} is patched", flush=True)
     except (CutoverError, PatchError, OSError, subprocess.CalledProcessError) as error:
         sys.exit(f"error: {error}")
 
