@@ -68,8 +68,8 @@ def test_vm_that_was_created_after_the_backup_ends_with_its_host(fleet):
     assert_vm_ends_with_new_host(fleet, backup)
 
 
-@run_in_namespace
-def test_fence_of_the_backups_incarnation_fails_once_a_later_one_is_known(fleet):
+def erase_dead_incarnation(fleet):
+    """Restore a backup with an earlier record of "patched". Return the writer of the later one."""
     start_fleet(fleet, "patched")
     backup = fleet.save_backup()
     fleet.patch_host("patched")
@@ -81,9 +81,15 @@ def test_fence_of_the_backups_incarnation_fails_once_a_later_one_is_known(fleet)
     fleet.restore_etcd(backup)
     fleet.start_hosts("other")
     fleet.set_endpoints("other")
+    return lambda: fleet.write_etcd_value(key, record)
+
+
+@run_in_namespace
+def test_fence_of_the_backups_incarnation_fails_once_a_later_one_is_known(fleet):
+    write_later_record = erase_dead_incarnation(fleet)
     fence = fleet.spawn("host", "fence", "patched")
     wait_until(lambda: fleet.read_etcd_values("/cutover/challenges/"), "the fence probes")
-    fleet.write_etcd_value(key, record)
+    write_later_record()
     assert fence.wait() == 1
     repeat_until_success(fleet, "host", "fence", "patched")
     assert fleet.get_hosts()["patched"]["state"] == "fenced"

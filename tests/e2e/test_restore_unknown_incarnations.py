@@ -5,27 +5,16 @@ from known_issues import assert_promise, expect_violation
 from partition_harness import run_in_namespace
 from restore_harness import REPAIR_SECONDS, poll_until, repeat_until_success, try_command
 from test_restore_attachments import read_incarnation, start_two_daemons
+from test_restore_dead_hosts import erase_dead_incarnation
 
 
 @expect_violation("After a restore, a fence must be repeated if its target restarted after the "
                   "backup, and no host that knows that reaches etcd before the fence ends.")
 @run_in_namespace
 def test_fence_covers_an_incarnation_whose_record_returns_later(fleet):
-    fleet.start_etcd()
-    fleet.start_hosts("other", "patched")
-    repeat_until_success(fleet, "vm", "list")
-    backup = fleet.save_backup()
-    fleet.patch_host("patched")
-    key = "/cutover/hosts/patched"
-    record = fleet.read_etcd_values(key)[key]
-    fleet.kill("patched")
-    # The test restores the record in place of a host that knows it, and so chooses the moment.
-    fleet.kill("other")
-    fleet.restore_etcd(backup)
-    fleet.start_hosts("other")
-    fleet.set_endpoints("other")
+    write_later_record = erase_dead_incarnation(fleet)
     repeat_until_success(fleet, "host", "fence", "patched")
-    fleet.write_etcd_value(key, record)
+    write_later_record()
     state = fleet.get_hosts()["patched"]["state"]
     assert_promise(state == "fenced", f"the fenced host is {state}")
 
