@@ -98,12 +98,11 @@ TEST_P(SlowSourceTest, PagesYieldToChannels) {
   EXPECT_LT(report.peer_latency_ms.max, GetLatencyLimitMs(jitter_ms));
 }
 
-// An open bug, in about one seed of nine: a paused round adds a further delay. Any new packet
-// changes which seeds show it, so the search goes on until the first one.
+// An open bug, in about every second seed: a paused round adds a further delay.
 TEST(JitteredSourceTest, SwitchoverTakesMoreThanFourDelays) {
-  const int limit_ms = GetLatencyLimitMs(kHeavyJitterMs);
+  const int limit_ms = 4 * kHeavyJitterMs;
   double max_latency_ms = 0;
-  for (uint64_t seed = 1; seed <= 200 && max_latency_ms < limit_ms; ++seed) {
+  for (uint64_t seed = 1; seed <= 24 && max_latency_ms < limit_ms; ++seed) {
     max_latency_ms = SimulateSlowSource(140, kHeavyJitterMs, 50, seed).peer_latency_ms.max;
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, limit_ms), "max_latency_ms");
