@@ -41,7 +41,11 @@ absl::Status LocalHost::RefreshCredentials() {
   LogFailure("a test handshake with the host's own certificate failed", status);
   const std::lock_guard lock(mutex_);
   context_.swap(*context);
-  authorities_ = &*authority_lists_.insert(context_->GetAuthorities()).first;
+  authorities_ = &authority_lists_.emplace_back(context_->GetAuthorities());
+  // A reader that is not yet counted will load the new list.
+  if (authority_reader_count_ == 0) {
+    authority_lists_.erase(authority_lists_.begin(), std::prev(authority_lists_.end()));
+  }
   return absl::OkStatus();
 }
 
@@ -66,7 +70,10 @@ absl::Status LocalHost::CheckTrust(const TlsSession& session) const {
   if (session.IsKeyExhausted()) {
     return absl::ResourceExhaustedError("the session's key has reached its record limit");
   }
-  if (std::ranges::count(*authorities_.load(), peer.authority) == 0) {
+  ++authority_reader_count_;
+  const bool is_trusted = std::ranges::count(*authorities_.load(), peer.authority) > 0;
+  --authority_reader_count_;
+  if (!is_trusted) {
     return absl::UnauthenticatedError("the CA of the peer's certificate is no longer trusted");
   }
   return absl::OkStatus();

@@ -4,9 +4,9 @@
 
 #include <array>
 #include <atomic>
+#include <list>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <string_view>
 #include <vector>
 
@@ -51,8 +51,9 @@ class LocalHost {
   mutable std::mutex mutex_;
   std::shared_ptr<const Credentials> credentials_;
   std::shared_ptr<const TlsContext> context_;
-  // Each distinct list that has been loaded. None is freed, because a reader may still be using it.
-  std::set<std::vector<AuthorityId>> authority_lists_;
+  // The current list is the last. A reload frees the others unless CheckTrust is reading one.
+  std::list<std::vector<AuthorityId>> authority_lists_;
+  mutable std::atomic<size_t> authority_reader_count_ = 0;
   std::atomic<const std::vector<AuthorityId>*> authorities_ = nullptr;
   // By side, since the account last accepted a charge.
   std::array<std::atomic<size_t>, 2> uncharged_session_counts_{};
