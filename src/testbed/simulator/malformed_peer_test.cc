@@ -45,6 +45,17 @@ TEST_F(MalformedPeerTest, PingWhosePongExceedsAPacketIsDropped) {
   EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
 }
 
+// Subtracting it from the current time would overflow.
+TEST_F(MalformedPeerTest, PongWithANegativeTimeIsDropped) {
+  wire::Control control;
+  control.set_pong(INT64_MIN);
+  InjectControl(control);
+  control.set_urgent_pong(INT64_MIN);
+  InjectControl(control);
+  EXPECT_EQ(GetHost(kDestination).GetCounters().Get(Counter::kMalformedPackets), 2);
+  EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
+}
+
 TEST_F(MalformedPeerTest, StateWithACounterThatWouldOverflowIsRejected) {
   EXPECT_TRUE(AcceptsStream(VmId{100}, {.remote = peer_, .acknowledged = 1000}));
   EXPECT_FALSE(AcceptsStream(VmId{101}, {.remote = peer_, .acknowledged = UINT64_MAX - 1}));
