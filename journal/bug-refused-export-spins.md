@@ -5,6 +5,6 @@
 - **Cause.** A stream with over 128 KiB of changes was exported whole or not at all, and needed four times its size above the host's last 8 MiB. After a refusal it was still a backlog, so the next round started at once.
   Only an export or the return of a paused peer would have freed the logs.
 - **Fix.** After a refusal, a send log leaves in parts of 128 KiB, which need no charge. A destination appends what each record holds, so the format is unchanged.
-  A record replaces the cached results of a peer's reads, so these cannot be divided. If over 128 KiB of them are refused, rounds are 50 ms apart, and the hundredth in a row aborts the attempt with the host's limit as its cause.
+  [A peer's read results leave in parts too](bug-read-results-hold-vm.md). While over 128 KiB of them remain, rounds are 50 ms apart, and the hundredth in a row aborts the attempt with the host's limit as its cause.
 - **Cost.** Such a host takes eight rounds for each full log.
-- **Test.** `SourceWithoutMemoryExportsSendLogsInParts`, `SourceWithoutMemoryForResultsEndsTheAttemptWithThatCause` and `ResultsFollowThePartsOfALogOnceTheSourceHasMemory`.
+- **Test.** `SourceWithoutMemoryExportsSendLogsInParts`, `ResultsThatAnOldDestinationCannotTakeInPartsEndTheAttempt` and `ResultsFollowThePartsOfALogOnceTheSourceHasMemory`.

@@ -91,6 +91,10 @@ bool Endpoint::HasExcessGoneStreams() const {
 }
 
 std::vector<VmId> Endpoint::ForgetGoneStreams(const absl::flat_hash_set<VmId>& pinned) {
+  const uint64_t growth_bytes = gone_peers_.GetGrowthBytes(streams_.size());
+  if (growth_bytes > 0 && !context_.memory.Charge(growth_bytes, MemoryUse::kEssential).ok()) {
+    return {};
+  }
   std::vector<VmId> remotes;
   std::erase_if(streams_, [&](const auto& stream) {
     const VmId remote = stream->GetRemote();
@@ -159,10 +163,15 @@ bool Endpoint::ExportStream(Stream& stream, bool is_first,
   const bool is_finite = may_omit_unchanged_results_ || operation_bytes > result_bytes;
   has_stalled_backlog_ |= is_finite && (stream.HasTimedOut() || stream.IsSuspended());
   if (output.size() >= kMaxUnchargedExportBytes) return false;
-  if (operation_bytes > 0) {
-    stream.ExportLogPrefix(create_record(), kMaxUnchargedExportBytes - output.size(), output);
+  if (operation_bytes > 0 || may_omit_unchanged_results_) {
+    stream.ExportPrefix(create_record(), kMaxUnchargedExportBytes - output.size(), output);
   }
-  if (is_first && result_bytes > kMaxUnchargedExportBytes) export_status_ = status;
+  const uint64_t remaining_result_bytes =
+      stream.GetUnexportedBytes() - stream.GetUnexportedOperationBytes();
+  if (is_first && remaining_result_bytes > kMaxUnchargedExportBytes) {
+    export_status_ = status;
+    has_deferred_results_ = true;
+  }
   // A busy log may never end, so it gives way after one part of the full size.
   return is_first && export_status_.ok();
 }
@@ -240,6 +249,7 @@ bool Endpoint::HasStreamAtLogLimit() const {
 }
 
 void Endpoint::LiftLogLimit() {
+  has_deferred_results_ = false;
   if (std::exchange(unexported_log_limit_, UINT64_MAX) != UINT64_MAX) ResumeLimitedStreams();
 }
 
@@ -253,8 +263,7 @@ bool Endpoint::ImportChanges(const wire::VmState& state) {
     ByteSpan log_records;
     ByteSpan results;
     if (!reader.Read(record) || !reader.ReadBytes(record.log_bytes, log_records) ||
-        (record.result_bytes != StreamRecord::kUnchangedResults &&
-         !reader.ReadBytes(record.result_bytes, results))) {
+        !reader.ReadBytes(record.GetResultBytes(), results)) {
       return false;
     }
     if (GonePeers::IsOwnRecord(record)) {

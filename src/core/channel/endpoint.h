@@ -105,11 +105,12 @@ class Endpoint {
   // True if a peer is on, or is moving to, a host that no export has named.
   bool HasUnexportedHosts() const;
   // Unless this is FINAL, it leaves the streams beyond a bounded size, or beyond the host's free
-  // memory, to the next export, which starts with them. A full host exports a log in parts.
+  // memory, to the next export, which starts with them. A full host exports a stream in parts.
   void ExportChanges(wire::VmState& state);
-  // The host's refusal, if the last export had no memory for a stream's results, which cannot be
-  // divided.
+  // The host's refusal, if the last export left some of a stream's results for lack of memory.
   const absl::Status& GetExportStatus() const { return export_status_; }
+  // True from such an export until LiftLogLimit. Peers' reads then wait for confirmations.
+  bool HasDeferredResults() const { return has_deferred_results_; }
   // True until each stream has been exported once, and while the last export has left a stream
   // whose receiver does not answer. Such a log only fills, so further exports complete it.
   bool HasExportBacklog() const {
@@ -169,6 +170,7 @@ class Endpoint {
   uint64_t export_position_ = 0;
   bool has_stalled_backlog_ = false;
   bool may_omit_unchanged_results_ = false;
+  bool has_deferred_results_ = false;
   bool is_log_limit_by_pacing_ = false;
   uint64_t unexported_log_limit_ = UINT64_MAX;
   RefusalMonitor refusal_monitor_;

@@ -8,6 +8,10 @@ constexpr uint64_t kIdOnly = 2;
 
 }  // namespace
 
+uint64_t GonePeers::GetGrowthBytes(size_t count) const {
+  return ids_.size() + count <= ids_.capacity() ? 0 : 2 * (ids_.size() + count) * sizeof(VmId);
+}
+
 void GonePeers::Add(std::vector<VmId> ids) {
   std::erase_if(ids, [this](VmId vm) { return Contains(vm); });
   std::ranges::sort(ids);

@@ -18,6 +18,8 @@ class GonePeers {
   static constexpr size_t kMaxIdsPerExport = 4096;
 
   bool Contains(VmId vm) const { return std::ranges::binary_search(ids_, vm); }
+  // At most what adding `count` ids would allocate.
+  uint64_t GetGrowthBytes(size_t count) const;
   // Not between StartExport and the last export.
   void Add(std::vector<VmId> ids);
 

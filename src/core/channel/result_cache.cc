@@ -63,12 +63,25 @@ void ResultCache::Retransmit(SequenceRange range, ByteQueue& packet, size_t max_
   CopyResults(records_.GetBytes(), range, packet, max_packet_bytes, header);
 }
 
-bool ResultCache::Import(ByteSpan records, Sequence applied) {
-  if (!AreResultsValid(records, applied)) return false;
-  records_.Clear();
+ResultCache::Part ResultCache::GetPart(Sequence sequence, uint64_t max_bytes) const {
+  size_t start = 0;
+  size_t end = 0;
+  ResultView result;
+  for (ByteReader reader(GetRecords()); end - start < max_bytes && ReadResult(reader, result);) {
+    end += sizeof(ResultHeader) + result.header.length;
+    if (result.header.sequence <= sequence) start = end;
+    sequence = std::max(sequence, result.header.sequence);
+  }
+  return {GetRecords().subspan(start, end - start), sequence, end == records_.GetSize()};
+}
+
+bool ResultCache::Import(ByteSpan records, Sequence applied, bool keeps_contents) {
+  if (!keeps_contents) records_.Clear();
   records_.Append(records);
   Rewind();
-  return true;
+  if (AreResultsValid(GetRecords(), applied)) return true;
+  records_.Clear();
+  return false;
 }
 
 }  // namespace cutover

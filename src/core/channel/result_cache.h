@@ -15,6 +15,13 @@ inline constexpr uint32_t kMaxSmallResultBytes = 512;
 // without running it again. A plain success is implied by the acknowledgment and is not stored.
 class ResultCache {
  public:
+  struct Part {
+    ByteSpan records;
+    // The sequence after which the next part starts.
+    Sequence last_sequence = 0;
+    bool is_last = false;
+  };
+
   ByteSpan GetRecords() const { return records_.GetBytes(); }
   bool HasUntransmitted() const { return transmitted_bytes_ < records_.GetSize(); }
 
@@ -37,8 +44,11 @@ class ResultCache {
 
   void Rewind() { transmitted_bytes_ = last_transmitted_ = 0; }
 
-  // Replaces the contents. Returns false if `records` is malformed.
-  bool Import(ByteSpan records, Sequence applied);
+  // About `max_bytes` of the results after `sequence`.
+  Part GetPart(Sequence sequence, uint64_t max_bytes) const;
+
+  // Replaces the contents, or adds to them. Returns false if they are then malformed.
+  bool Import(ByteSpan records, Sequence applied, bool keeps_contents);
 
  private:
   ByteQueue records_;

@@ -57,9 +57,26 @@ TEST(ResultCacheTest, ImportRefusesAResultAboveTheAppliedSequence) {
   ResultCache original;
   original.Append(7, ResultCode::kReadOnly, {});
   ResultCache copy;
-  EXPECT_FALSE(copy.Import(original.GetRecords(), 6));
-  EXPECT_TRUE(copy.Import(original.GetRecords(), 7));
+  EXPECT_FALSE(copy.Import(original.GetRecords(), 6, /*keeps_contents=*/false));
+  EXPECT_TRUE(copy.Import(original.GetRecords(), 7, /*keeps_contents=*/false));
   EXPECT_TRUE(copy.HasUntransmitted());
+}
+
+TEST(ResultCacheTest, PartsMakeUpTheResultsAndMayNotRepeat) {
+  ResultCache original;
+  for (Sequence sequence = 2; sequence <= 20; sequence += 2) {
+    original.Append(sequence, ResultCode::kOk, AsBytes(std::string(sequence, 'x')));
+  }
+  ResultCache copy;
+  ResultCache::Part part;
+  int part_count = 0;
+  for (; !part.is_last; ++part_count) {
+    part = original.GetPart(part.last_sequence, 2 * sizeof(ResultHeader));
+    ASSERT_TRUE(copy.Import(part.records, 20, /*keeps_contents=*/true));
+  }
+  EXPECT_GE(part_count, 5);
+  EXPECT_EQ(AsText(copy.GetRecords()), AsText(original.GetRecords()));
+  EXPECT_FALSE(copy.Import(part.records, 20, /*keeps_contents=*/true));
 }
 
 }  // namespace

@@ -30,6 +30,9 @@ constexpr double kFastBytesPerSecond = 5 * RefusalMonitor::kQueueBytes;
 // A younger log may be one burst.
 constexpr Duration kMinLatencySample = 25ms;
 
+// Each read restarts the parts of its stream's results, and FINAL must hold those that are new.
+constexpr size_t kMaxDeferredResultBytes = 16 << 10;
+
 // Far above any host's limit. One more state cannot then overflow a log's 32-bit sizes.
 constexpr uint32_t kMaxImportedLogBytes = 256 << 20;
 
@@ -196,8 +199,14 @@ void Stream::ReceiveOperations(const StreamFrame& frame, TimePoint now) {
 bool Stream::HasRoomForResult(const Operation& operation) const {
   if (results_.GetRecords().size() >= endpoint_.GetContext().options.send_log_bytes) return false;
   // During a handoff both copies must apply the same operations, whatever their hosts' memory.
-  return operation.kind != OperationKind::kRead || results_.GetRecords().empty() ||
-         !endpoint_.IsOpen() || ChargeGrowth(results_.GetGrowthBytes(operation.length));
+  if (operation.kind != OperationKind::kRead || results_.GetRecords().empty() ||
+      !endpoint_.IsOpen()) {
+    return true;
+  }
+  if (endpoint_.HasDeferredResults() && results_.GetRecords().size() >= kMaxDeferredResultBytes) {
+    return false;
+  }
+  return ChargeGrowth(results_.GetGrowthBytes(operation.length));
 }
 
 bool Stream::ApplyOperations(SequenceRange range, ByteSpan operations) {
@@ -353,7 +362,7 @@ void Stream::FailLog() {
 }
 
 void Stream::ForgetExports() {
-  exported_sequence_ = exported_version_ = exported_applied_ = 0;
+  exported_sequence_ = exported_version_ = exported_applied_ = prefix_last_result_ = 0;
   sent_bytes_since_export_ = log_.GetSizeBytes();
   is_paced_ = has_fast_receiver_ = false;
 }
@@ -381,20 +390,34 @@ void Stream::FillRecord(StreamRecord& record) const {
   record.is_remote_gone = is_remote_gone_ ? 1 : 0;
 }
 
-void Stream::ExportLogPrefix(StreamRecord record, uint64_t max_bytes, std::string& output) {
-  std::string operations;
-  exported_sequence_ = log_.Export(exported_sequence_, operations, max_bytes);
-  FillRecord(record);
-  record.log_bytes = static_cast<uint32_t>(operations.size());
+ByteSpan Stream::TakeResultPart(uint64_t max_bytes, StreamRecord& record) {
   if (AreResultsExported()) {
     record.result_bytes = StreamRecord::kUnchangedResults;
-  } else {
-    // The record empties the destination's cache.
-    record.result_bytes = 0;
-    exported_applied_ = 0;
+    return {};
   }
+  // Unless it continues the last one, the record replaces the destination's cache.
+  record.result_bytes = 0;
+  exported_applied_ = 0;
+  if (!endpoint_.MayOmitUnchangedResults()) return {};
+  if (std::exchange(prefix_applied_, applied_) != applied_) prefix_last_result_ = 0;
+  if (prefix_last_result_ != 0) record.result_bytes = StreamRecord::kContinuedResults;
+  const ResultCache::Part part = results_.GetPart(prefix_last_result_, max_bytes);
+  record.result_bytes |= static_cast<uint32_t>(part.records.size());
+  prefix_last_result_ = part.last_sequence;
+  if (part.is_last) exported_applied_ = applied_;
+  return part.records;
+}
+
+void Stream::ExportPrefix(StreamRecord record, uint64_t max_bytes, std::string& output) {
+  const ByteSpan results = TakeResultPart(max_bytes, record);
+  std::string operations;
+  exported_sequence_ = log_.Export(exported_sequence_, operations,
+                                   max_bytes - std::min<uint64_t>(max_bytes, results.size()));
+  FillRecord(record);
+  record.log_bytes = static_cast<uint32_t>(operations.size());
   AppendRecord(output, record);
   output += operations;
+  output += AsText(results);
   exported_version_ = 0;
   sent_bytes_since_export_ = log_.GetExportBytes(exported_sequence_);
 }
@@ -415,15 +438,18 @@ void Stream::Export(StreamRecord record, std::string& output) {
   exported_sequence_ = log_.GetLastAppended();
   exported_version_ = GetVersion();
   exported_applied_ = applied_;
+  prefix_last_result_ = 0;
   sent_bytes_since_export_ = 0;
 }
 
 bool Stream::Import(const StreamRecord& record, ByteSpan log_records, ByteSpan results) {
   if (std::max({record.acknowledged, record.applied, record.route_epoch}) > kMaxCounter ||
-      log_.GetSizeBytes() > kMaxImportedLogBytes) {
+      std::max<uint64_t>(log_.GetSizeBytes(), results_.GetRecords().size()) >
+          kMaxImportedLogBytes) {
     return false;
   }
-  const bool keeps_results = record.result_bytes == StreamRecord::kUnchangedResults;
+  // kUnchangedResults has this bit too.
+  const bool keeps_results = (record.result_bytes & StreamRecord::kContinuedResults) != 0;
   if (keeps_results && record.applied != applied_) return false;
   applied_ = record.applied;
   is_remote_gone_ = record.is_remote_gone != 0;
@@ -435,8 +461,7 @@ bool Stream::Import(const StreamRecord& record, ByteSpan log_records, ByteSpan r
     if (!log_.IsEmpty())
       send_times_.OnIssued(record.acknowledged + 1, endpoint_.GetContext().timers.Now());
   }
-  return (keeps_results || results_.Import(results, applied_)) &&
-         (!is_remote_gone_ || log_.IsEmpty());
+  return results_.Import(results, applied_, keeps_results) && (!is_remote_gone_ || log_.IsEmpty());
 }
 
 void Stream::QueueOnLink() {

@@ -22,6 +22,12 @@ struct StreamRecord {
   static constexpr uint32_t kNoHost = UINT32_MAX;
   // As `result_bytes`: no results follow, and those of the last record still hold.
   static constexpr uint32_t kUnchangedResults = UINT32_MAX;
+  // Added to `result_bytes`: the results that follow continue those of the last record.
+  static constexpr uint32_t kContinuedResults = uint32_t{1} << 31;
+
+  uint32_t GetResultBytes() const {
+    return result_bytes == kUnchangedResults ? 0 : result_bytes & ~kContinuedResults;
+  }
 
   VmId remote{};
   Epoch route_epoch = 0;
@@ -105,8 +111,9 @@ class Stream {
   // The send log's part of that.
   uint64_t GetUnexportedOperationBytes() const;
   void Export(StreamRecord record, std::string& output);
-  // Exports about `max_bytes` of the log, and leaves the rest and any new results unexported.
-  void ExportLogPrefix(StreamRecord record, uint64_t max_bytes, std::string& output);
+  // Exports about `max_bytes` of the results and the log. The parts of the results start over when
+  // an operation is applied, and a destination before 0.6.0 gets none.
+  void ExportPrefix(StreamRecord record, uint64_t max_bytes, std::string& output);
   bool Import(const StreamRecord& record, ByteSpan log_records, ByteSpan results);
 
  private:
@@ -156,6 +163,8 @@ class Stream {
   void LeaveLinkQueue();
   uint64_t GetVersion() const;
   bool AreResultsExported() const;
+  // Returns the next part of the results, and describes it in `record`.
+  ByteSpan TakeResultPart(uint64_t max_bytes, StreamRecord& record);
   // Sets the fields that do not depend on what follows the record.
   void FillRecord(StreamRecord& record) const;
 
@@ -198,6 +207,9 @@ class Stream {
   Sequence exported_sequence_ = 0;
   uint64_t exported_version_ = 0;
   Sequence exported_applied_ = 0;
+  // The last result that ExportPrefix has exported, or 0, and the value of `applied_` at that time.
+  Sequence prefix_last_result_ = 0;
+  Sequence prefix_applied_ = 0;
   // Of the operations that were sent since the last export, including those that have ended.
   uint64_t sent_bytes_since_export_ = 0;
   uint64_t recent_result_bytes_ = 0;

@@ -5,6 +5,17 @@
 namespace cutover {
 namespace {
 
+constexpr size_t kEssentialPeerCount = 256;
+// Its stream, its route and a look-up.
+constexpr uint64_t kPeerBytes = 2 << 10;
+
+// A guest's program can name any id, and a stream lasts until the directory shows its VM as gone.
+bool AdmitPeer(const Endpoint& endpoint, VmId remote, MemoryAccount& account) {
+  if (endpoint.FindStream(remote) != nullptr) return true;
+  const bool is_essential = endpoint.GetStreams().size() < kEssentialPeerCount;
+  return account.Charge(kPeerBytes, is_essential ? MemoryUse::kEssential : MemoryUse::kState).ok();
+}
+
 CallResult ToAllocationResult(uint32_t index) {
   return {index == 0 ? ResultCode::kTableFull : ResultCode::kOk, index};
 }
@@ -12,6 +23,7 @@ CallResult ToAllocationResult(uint32_t index) {
 }  // namespace
 
 CallResult Domain::AllocatePort(VmId remote) {
+  if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
   // The stream makes `remote` a peer, which is told of migrations and watched for loss.
   if (endpoint_.GetStream(remote).GetRoute().is_gone) return {ResultCode::kRemoteGone};
   return ToAllocationResult(ports_.Allocate(remote, GetAccount()));
@@ -26,6 +38,7 @@ CallResult Domain::SetMasked(PortNumber port, bool is_masked) {
 
 CallResult Domain::Grant(VmId remote, PageIndex page, bool is_writable) {
   if (page >= memory_.GetPageCount()) return {ResultCode::kOutOfBounds};
+  if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
   if (endpoint_.GetStream(remote).GetRoute().is_gone) return {ResultCode::kRemoteGone};
   using Access = GrantEntry::Access;
   return ToAllocationResult(
@@ -36,6 +49,7 @@ CallResult Domain::Grant(VmId remote, PageIndex page, bool is_writable) {
 }
 
 CallResult Domain::Bind(VmId remote, PortNumber remote_port, const Caller& caller) {
+  if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
   Stream& stream = endpoint_.GetStream(remote);
   if (const ResultCode code = stream.CheckWritable(); code != ResultCode::kOk) return {code};
   const CallResult port = ToAllocationResult(ports_.Allocate(remote, GetAccount()));
@@ -47,6 +61,7 @@ CallResult Domain::Rebind(PortNumber port, VmId remote, PortNumber remote_port,
                           const Caller& caller) {
   const Port* entry = ports_.Find(port);
   if (entry == nullptr) return {ResultCode::kInvalidPort};
+  if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
   Stream& stream = endpoint_.GetStream(remote);
   ResultCode code = stream.CheckWritable();
   if (code == ResultCode::kOk && entry->HasBinding()) {
@@ -85,6 +100,7 @@ CallResult Domain::Close(PortNumber port, const Caller& caller) {
 }
 
 CallResult Domain::Map(VmId remote, GrantRef ref, const Caller& caller) {
+  if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
   Stream& stream = endpoint_.GetStream(remote);
   if (const ResultCode code = stream.CheckWritable(); code != ResultCode::kOk) return {code};
   const CallResult handle = ToAllocationResult(mappings_.Insert(

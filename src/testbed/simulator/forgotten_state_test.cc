@@ -259,6 +259,19 @@ TEST_P(ForgetfulHostTest, NewPeerNeedsNoDirectory) {
   EXPECT_THAT(Await(StartCall(newcomer, calls::Bind(guest_, port)), 200ms), Succeeded());
 }
 
+TEST_P(ForgetfulHostTest, IdsOfGonePeersGrowOnlyWithinTheAccount) {
+  const VmId visitor = CreateVm(kSpareHost, 1);
+  const uint32_t port = Call(guest_, calls::AllocatePort(visitor)).port();
+  ASSERT_THAT(Call(guest_, calls::Close(port)), Succeeded());
+  GetHost(kSource).SetChargeFilter([](uint64_t /*size_bytes*/, MemoryUse /*use*/) { return true; });
+  DestroyVm(kSpareHost, visitor);
+  RunFor(5s);
+  EXPECT_EQ(GetCount(kSource, Counter::kStreamsForgotten), 0);
+  GetHost(kSource).SetChargeFilter(nullptr);
+  RunFor(3s);
+  EXPECT_EQ(GetCount(kSource, Counter::kStreamsForgotten), 1);
+}
+
 TEST_P(ForgetfulHostTest, MoreIdsThanOneExportHoldsAllMigrateAndNoneAtTheCut) {
   constexpr size_t kPeerCount = GonePeers::kMaxIdsPerExport * 5 / 2;
   OutlivePeers(kPeerCount);

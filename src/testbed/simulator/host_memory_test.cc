@@ -1,4 +1,6 @@
 // What hosts do when their memory account refuses a charge.
+#include <gtest/gtest-spi.h>
+
 #include "simulator/transcript_test.h"
 #include "vm/domain.h"
 
@@ -40,6 +42,18 @@ class HostMemoryTest : public TranscriptTest {
       calls_.push_back(StartCall(peer_, calls::ReadGrant(handle_, 0, kPageSize)));
     }
     RunFor(50ms);
+  }
+
+  // Gives kSource `accept` as a host before 0.6.0 would send it.
+  void DeliverAsOldAccept(wire::Control accept) {
+    accept.mutable_to_source()->clear_accepts_unchanged_results();
+    std::string packet;
+    AppendRecord(packet,
+                 FramePrefix{FrameKind::kControl, static_cast<uint16_t>(accept.ByteSizeLong())});
+    accept.AppendToString(&packet);
+    GetHost(kSource).GetProcess().Post([this, packet] {
+      GetHost(kSource).GetCore().OnPacket(GetHost(kDestination).GetRef(), AsBytes(packet));
+    });
   }
 
   void ExpectCallsToSucceed() {
@@ -148,6 +162,17 @@ TEST_F(HostMemoryTest, TablesGrowOnlyWithinTheAccount) {
   EXPECT_THAT(Call(guest_, calls::Grant(peer_, kSharedPage)), Succeeded());
 }
 
+TEST_F(HostMemoryTest, PeersGrowOnlyWithinTheAccount) {
+  RefuseCharges(kSource, MemoryUse::kState);
+  v1::GuestReply reply;
+  for (uint64_t id = 1000; id < 1300 && reply.error().empty(); ++id) {
+    reply = Call(guest_, calls::AllocatePort(VmId{id}));
+    if (reply.error().empty()) Call(guest_, calls::Close(reply.port()));
+  }
+  EXPECT_EQ(reply.error(), "table_full");
+  EXPECT_THAT(Call(guest_, calls::AllocatePort(peer_)), Succeeded());
+}
+
 TEST_F(HostMemoryTest, SourceThatIsShortOfMemoryExportsOneSendLogInEachRound) {
   std::vector<uint32_t> handles;
   for (int count = 0; count < 4; ++count) handles.push_back(MapPageOf(CreateVm(kPeerHost)));
@@ -172,11 +197,58 @@ TEST_F(HostMemoryTest, SourceWithoutMemoryExportsSendLogsInParts) {
   ExpectCallsToSucceed();
 }
 
-TEST_F(HostMemoryTest, SourceWithoutMemoryForResultsEndsTheAttemptWithThatCause) {
+TEST_F(HostMemoryTest, SourceWithoutMemoryExportsResultsInParts) {
+  WritePage(kSharedPage, "abc");
+  const uint64_t first_count = GetHost(kSource).GetCounters().Get(Counter::kOperationsApplied);
   FillResultCache();
+  const uint64_t cached_count =
+      GetHost(kSource).GetCounters().Get(Counter::kOperationsApplied) - first_count;
+  ASSERT_GE(cached_count * kPageSize, 256 << 10);
+  WritePage(kSharedPage, "new");
   RefuseCharges(kSource, MemoryUse::kEssential, 64 << 10);
   const v1::AttemptSummary summary = Await(StartMigration(guest_, kDestination), 7s);
-  EXPECT_THAT(summary.reason(), HasSubstr("the source has no memory to export"));
+  EXPECT_THAT(summary, IsCompleted());
+  EXPECT_LT(summary.round_count(), 40);
+  ExpectCallsToSucceed();
+  for (uint64_t index = 0; index < cached_count; ++index) {
+    EXPECT_EQ(Await(calls_[index]).data().substr(0, 3), "abc") << index;
+  }
+}
+
+TEST_F(HostMemoryTest, SourceWithoutMemoryMovesAVmThatAPeerKeepsReading) {
+  GetFabric().AddFault({.from = &GetWorld().GetMachine(kSource),
+                        .to = &GetWorld().GetMachine(kPeerHost),
+                        .is_partitioned = false,
+                        .delay = 20ms});
+  const auto continue_reads = [&] {
+    std::erase_if(calls_, [](const auto& call) { return call->has_value(); });
+    while (calls_.size() < kWriteCount) {
+      calls_.push_back(StartCall(peer_, calls::ReadGrant(handle_, 0, kPageSize)));
+    }
+    RunFor(1ms);
+  };
+  for (int count = 0; count < 200; ++count) continue_reads();
+  RefuseCharges(kSource, MemoryUse::kEssential, 64 << 10);
+  const Future<v1::AttemptSummary> migration = StartMigration(guest_, kDestination);
+  for (int count = 0; count < 10'000 && !migration->has_value(); ++count) continue_reads();
+  EXPECT_THAT(Await(migration), IsCompleted());
+  ExpectCallsToSucceed();
+}
+
+// An open bug: such a destination takes results only in FINAL. The attempt must not spin.
+TEST_F(HostMemoryTest, ResultsThatAnOldDestinationCannotTakeInPartsEndTheAttempt) {
+  FillResultCache();
+  FilterPackets(FilterAction::kDrop, [this](const auto& transmission, const auto& packet) {
+    for (const wire::Control& control : packet.controls) {
+      if (control.to_source().kind() == wire::AttemptMessage::ACCEPT) DeliverAsOldAccept(control);
+    }
+    return packet.Contains(wire::AttemptMessage::ACCEPT) ||
+           (&transmission.from == &GetWorld().GetMachine(kSource) && !packet.stream_frames.empty());
+  });
+  RefuseCharges(kSource, MemoryUse::kEssential, 64 << 10);
+  const v1::AttemptSummary summary = Await(StartMigration(guest_, kDestination), 7s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summary, IsCompleted()),
+                          "the source has no memory to export");
   EXPECT_LT(summary.round_count(), 200);
   EXPECT_EQ(WaitForOwner(guest_), kSource);
   ExpectCallsToSucceed();
