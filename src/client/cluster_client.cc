@@ -85,6 +85,7 @@ absl::Status ClusterClient::RepeatWhileSuperseded(
 void ClusterClient::RetryUntilAnswered(Duration timeout,
                                        const std::function<absl::Status(Duration)>& call) {
   const TimePoint start = GetSteadyTime();
+  TimePoint refusal_start = start;
   while (true) {
     const TimePoint round_start = GetSteadyTime();
     const absl::Status status = call(start + timeout - round_start);
@@ -98,8 +99,16 @@ void ClusterClient::RetryUntilAnswered(Duration timeout,
     // Another round must have as much time as this one took, or its timeout would replace an error
     // that names the cause.
     const TimePoint now = GetSteadyTime();
-    const Duration limit = is_connection_error ? std::min(timeout, kConnectTimeout) : timeout;
-    if (now + 2 * kRetryDelay + (now - round_start) >= start + limit) return;
+    Duration round_time = now - round_start;
+    TimePoint deadline = start + timeout;
+    if (is_connection_error && round_time >= kConnectTimeout) {
+      // This was no refusal. A full host closes a connection after 1 s to make room for another.
+      refusal_start = now;
+      round_time = Duration::zero();
+    } else if (is_connection_error) {
+      deadline = std::min(deadline, refusal_start + kConnectTimeout);
+    }
+    if (now + 2 * kRetryDelay + round_time >= deadline) return;
     std::this_thread::sleep_for(kRetryDelay);
   }
 }
