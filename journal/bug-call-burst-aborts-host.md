@@ -19,5 +19,5 @@
 - **Cost.** Each read of an API connection takes an `fstat` and three locks more, and each full window a pass through the server's queue: every 4 KiB on a full host, and every 640 KiB with 10 GiB free.
   In one run on a loaded machine, with a window of 6 KiB, a host received requests of 1 MiB at 118 MiB/s instead of 193.
 - **Not covered.** gRPC parses a TLS record at once. One with 1,085 crafted headers took 17 MiB, which a full host survives, and a host that had 16 MiB left did not.
-  Large calls also end a host whose limit is lowered to 2 MiB above its use, as in 0.5.0. `test_host_in_its_last_margin.py` is expected to fail for both.
+  [Streams are therefore admitted singly](bug-call-headers-abort-host.md).
 - **Test.** `test_call_bursts.py`, `InputThrottleTest` and `ManySmallCommandsAreNotEssential`.

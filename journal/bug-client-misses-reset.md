@@ -6,4 +6,6 @@
   `TCP_INQ` is 0. Linux makes that 1 after a FIN, but not after a reset. A client with nothing to write then never looks at the socket again.
 - **Fix.** The host sends a FIN before the reset.
 - **Cost.** None. A FIN that waits behind unsent data is discarded by the reset, so the race remains for a client that is also slow to read.
+  No host can close it, since TCP sends a FIN only after the data before it. It does not hang `cutover` or the Python client, whose calls have a deadline or probe their connection:
+  `test_dead_clients.py` shows that both leave a connection that gives no signal at all.
 - **Test.** `ClientThatReadsItsLastDataAfterAResetIsToldToReadAgain`.

@@ -26,6 +26,18 @@ static void forge_pause(void) {
   }
 }
 
+// It waits for a VM "start", and then makes ids that no VM has its peers until the host refuses.
+static void name_peers(void) {
+  wait_for_vm("start");
+  cutover_port port;
+  for (cutover_vm id = 1; cutover_allocate_port(id, &port) == CUTOVER_OK; ++id) {
+    cutover_request request;
+    cutover_close_port(port, &request);
+    cutover_wait_for_request(&request);
+  }
+  puts("refused");
+}
+
 int main(int argument_count, char** arguments) {
   REQUIRE(argument_count == 2);
   const char* mode = arguments[1];
@@ -38,6 +50,7 @@ int main(int argument_count, char** arguments) {
   if (is_equal(mode, "block-signals-and-sleep")) sleep(1000000);
   if (is_equal(mode, "forge-pause")) forge_pause();
   if (is_equal(mode, "flood-calls")) flood_calls();
+  if (is_equal(mode, "name-peers")) name_peers();
   if (is_equal(mode, "corrupt-queue")) {
     memset(&CONTROL->calls, 0xab, sizeof(CONTROL->calls));
     signal_doorbell();

@@ -37,6 +37,10 @@ class MemoryAccount {
 
   // About the largest size that Charge would accept.
   virtual uint64_t GetAvailableBytes(MemoryUse /*use*/) { return UINT64_MAX; }
+
+  // False if allocating `size_bytes` now could end the process. It charges nothing and leaves no
+  // margin, so it is for the bounded amounts that a host takes even when Charge refuses.
+  virtual bool CanAllocate(uint64_t /*size_bytes*/) { return true; }
 };
 
 }  // namespace cutover

@@ -22,6 +22,7 @@
 #include "directory/listing_budget.h"
 #include "directory/liveness_challenge.h"
 #include "event_loop/delay_queue.h"
+#include "memory/heap_usage.h"
 #include "memory/mapped_memory.h"
 #include "memory/memory_reserve.h"
 #include "native_guest/guest_limits.h"
@@ -65,9 +66,6 @@ void ConfigureHeap() {
   constexpr int kMaxBufferBytes = 4 << 20;
   mallopt(M_MMAP_THRESHOLD, kMaxBufferBytes);
   mallopt(M_TRIM_THRESHOLD, 2 * kMaxBufferBytes);
-  // Each step by which a heap grows takes the mmap lock, for which the host loop may wait behind a
-  // background thread. A step of 2 MiB or more could become a resident huge page for each thread.
-  constexpr int kHeapStepBytes = 3 << 19;
   mallopt(M_TOP_PAD, kHeapStepBytes);
 }
 

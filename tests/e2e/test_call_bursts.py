@@ -54,9 +54,10 @@ def encode_calls(count):
         for index in range(count))
 
 
-def open_connection(cluster):
+def open_connection(cluster, client_directory=None):
+    directory = client_directory or cluster.directory
     context = ssl.create_default_context(cafile=cluster.directory / "ca.crt")
-    context.load_cert_chain(cluster.directory / "client.crt", cluster.directory / "client.key")
+    context.load_cert_chain(directory / "client.crt", directory / "client.key")
     context.set_alpn_protocols(["h2"])
     host, port = cluster.get_addresses("r0h0")["api_address"].rsplit(":", 1)
     connection = context.wrap_socket(socket.create_connection((host, port), TIMEOUT_SECONDS),

@@ -1,17 +1,19 @@
-"""gRPC aborts if an allocation fails, and a host cannot refuse what gRPC allocates first."""
+"""gRPC aborts if an allocation fails, so a host must refuse input before gRPC allocates for it."""
 
 import contextlib
 import ssl
 import time
 
+import grpc
 import pytest
 
 from harness import TIMEOUT_SECONDS, is_running
-from known_issues import assert_promise, expect_violation
 from limits_harness import (LIMIT_BYTES, MEASUREMENT_LIFETIME_SECONDS, limit_memory, open_channels,
                             restart_with_limit)
+from native_harness import create_native_vm, needs_x86_64, wait_for_output
 from test_call_bursts import FIND_METHOD, encode_calls, open_connection
 from test_concurrent_large_calls import LARGE_REQUEST
+from test_guest_names import pause_node
 
 # Their headers fill one TLS record.
 RECORD_CALL_COUNT = 1075
@@ -32,21 +34,52 @@ def check_survival(cluster, spare_mebibytes):
         time.sleep(MEASUREMENT_LIFETIME_SECONDS)
         yield
         time.sleep(MEASUREMENT_LIFETIME_SECONDS)
-    assert_promise(is_running(pid), f"r0h0 died with {spare_mebibytes} MiB left")
+    assert is_running(pid), f"r0h0 died with {spare_mebibytes} MiB left"
+    cluster.create_vm("late", "r0h0")
 
 
-@expect_violation("One TLS record of crafted call headers can end a host with under 20 MiB left.")
-def test_host_survives_a_record_of_call_headers(lone_host):
-    with open_connection(lone_host) as connection, check_survival(lone_host, 6):
-        with contextlib.suppress(ConnectionError, ssl.SSLError):
-            connection.sendall(encode_calls(RECORD_CALL_COUNT))
+@pytest.mark.parametrize("connection_count, spare_mebibytes", [(1, 6), (1, 2), (16, 6)])
+def test_host_survives_a_record_of_call_headers(lone_host, connection_count, spare_mebibytes):
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(open_connection(lone_host))
+                       for _ in range(connection_count)]
+        with check_survival(lone_host, spare_mebibytes):
+            for connection in connections:
+                with contextlib.suppress(ConnectionError, ssl.SSLError):
+                    connection.sendall(encode_calls(RECORD_CALL_COUNT))
 
 
-@expect_violation("Large calls can end a host whose limit was lowered to 2 MiB above its use.")
-def test_host_survives_large_calls_below_its_last_margin(lone_host):
+def test_refused_calls_end_and_leave_their_connection_usable(lone_host):
     with open_channels(lone_host, "r0h0", 1) as [channel]:
         method = channel.unary_unary(FIND_METHOD)
         method(b"", TIMEOUT_SECONDS)
         with check_survival(lone_host, 2):
+            with pause_node(lone_host, "r0h0"):
+                calls = [method.future(b"", TIMEOUT_SECONDS) for _ in range(400)]
+            codes = {call.code() for call in calls}
+        assert grpc.StatusCode.UNAVAILABLE in codes
+        assert grpc.StatusCode.DEADLINE_EXCEEDED not in codes
+        method(b"", TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("spare_mebibytes", [1, 2, 3, 4])
+def test_host_survives_large_calls_below_its_last_margin(lone_host, spare_mebibytes):
+    with open_channels(lone_host, "r0h0", 1) as [channel]:
+        method = channel.unary_unary(FIND_METHOD)
+        method(b"", TIMEOUT_SECONDS)
+        with check_survival(lone_host, spare_mebibytes):
             for call in [method.future(LARGE_REQUEST, TIMEOUT_SECONDS) for _ in range(16)]:
                 call.code()
+
+
+@needs_x86_64
+def test_host_survives_guests_that_name_many_peers(start_cluster):
+    cluster = start_cluster("--racks", 1, "--hosts-per-rack", 2, "--directory-members", 1)
+    restart_with_limit(cluster, "r0h0", f"--data={LIMIT_BYTES}")
+    names = [f"namer{index}" for index in range(4)]
+    for name in names:
+        create_native_vm(cluster, name, "misbehaving", "name-peers")
+    with check_survival(cluster, 10):
+        cluster.create_vm("start", "r0h1")
+        for name in names:
+            wait_for_output(cluster, name, "refused")

@@ -9,6 +9,7 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <cstdlib>
 #include <fstream>
 #include <limits>
 #include <span>
@@ -88,5 +89,13 @@ void LimitThreadMemory(bool should_share_heap) {
 }
 
 uint64_t MeasureReusableHeapBytes() { return is_heap_shared ? mallinfo2().fordblks : 0; }
+
+bool ProbeHeap(uint64_t size_bytes) {
+  // Without volatile, the compiler removes both calls.
+  void* const volatile block = std::malloc(size_bytes);
+  const bool is_allocated = block != nullptr;
+  std::free(block);
+  return is_allocated;
+}
 
 }  // namespace cutover

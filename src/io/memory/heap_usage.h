@@ -6,6 +6,11 @@
 
 namespace cutover {
 
+// What glibc maps beyond an allocation for which a heap must grow. Each step takes the mmap lock,
+// for which the host loop may wait behind a background thread. A step of 2 MiB or more could become
+// a resident huge page for each thread.
+inline constexpr int kHeapStepBytes = 3 << 19;
+
 // The ends of disjoint address ranges, by their starts.
 using AddressRanges = std::map<uintptr_t, uintptr_t>;
 
@@ -24,5 +29,8 @@ void LimitThreadMemory(bool should_share_heap);
 
 // The freed bytes that the kernel still counts and that any thread can reuse. That takes one heap.
 uint64_t MeasureReusableHeapBytes();
+
+// Allocates and frees `size_bytes`. Returns false if the allocation fails.
+bool ProbeHeap(uint64_t size_bytes);
 
 }  // namespace cutover

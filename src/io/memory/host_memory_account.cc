@@ -23,6 +23,8 @@ constexpr int kLifetimeIdleFactor = 50;
 // The most that is granted between two readings of the limits. A limit that is lowered, or memory
 // that another process takes, can therefore cost only this part of the headroom.
 constexpr uint64_t kMaxUnverifiedBytes = 16 * kMiB;
+// What CanAllocate leaves for the allocations of other threads.
+constexpr uint64_t kMinRemainingBytes = kMiB;
 // A guest takes up to three memory maps, and the rest are for the heap and for stacks.
 constexpr uint64_t kMapsPerGuest = 4;
 
@@ -98,6 +100,27 @@ uint64_t HostMemoryAccount::GetAvailableBytes(MemoryUse use) {
   const std::lock_guard lock(mutex_);
   if (SteadyClock().Now() >= expiry_time_) Measure(0);
   return GetAllowedBytes(use).value_or(0);
+}
+
+// Near a limit no measurement is recent enough, since the callers' allocations are not charged.
+bool HostMemoryAccount::CanAllocate(uint64_t size_bytes) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (SteadyClock().Now() >= expiry_time_) Measure(0);
+    if (measurement_.current.free_bytes >= charged_bytes_ + size_bytes + kMaxUnverifiedBytes) {
+      return true;
+    }
+  }
+  const auto limits = ListMemoryLimits(
+      {.reclaimable_bytes = reserve_ != nullptr ? reserve_->GetPopulatedBytes() : 0,
+       .reusable_heap_bytes = MeasureReusableHeapBytes()},
+      root_);
+  const auto has_room = [size_bytes](const MemoryLimit& limit) {
+    return SubtractSaturating(limit.free_bytes, kHeapStepBytes) >=
+           SubtractSaturating(size_bytes + kMinRemainingBytes, limit.reusable_bytes);
+  };
+  // Freed heap may be too fragmented for the allocation.
+  return (!limits.ok() || std::ranges::all_of(*limits, has_room)) && ProbeHeap(size_bytes);
 }
 
 absl::StatusOr<std::vector<MemoryLimit>> HostMemoryAccount::ListLimits(

@@ -30,6 +30,7 @@ class HostMemoryAccount final : public MemoryAccount {
 
   absl::Status Charge(uint64_t size_bytes, MemoryUse use) override;
   uint64_t GetAvailableBytes(MemoryUse use) override;
+  bool CanAllocate(uint64_t size_bytes) override;
 
   // ResourceExhausted unless one more guest of `size_bytes` leaves the headroom, and leaves memory
   // maps for the heap.

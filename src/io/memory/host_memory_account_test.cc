@@ -34,6 +34,14 @@ TEST_F(HostMemoryAccountTest, RefusesBuffersBeforeStateAndStateBeforeEssentials)
   EXPECT_EQ(GetRefusal(20, MemoryUse::kEssential), "");
 }
 
+TEST_F(HostMemoryAccountTest, LastMarginAllowsOnlyWhatIsFreeNow) {
+  WriteAvailableMemory(5);
+  EXPECT_TRUE(account_->CanAllocate(2 * kMiB));
+  EXPECT_FALSE(account_->CanAllocate(3 * kMiB));
+  WriteAvailableMemory(2);
+  EXPECT_FALSE(account_->CanAllocate(kKiB));
+}
+
 TEST_F(HostMemoryAccountTest, LargeChargeSeesMemoryThatWasTakenSinceTheMeasurement) {
   ASSERT_EQ(GetRefusal(1, MemoryUse::kBuffer), "");
   WriteAvailableMemory(64);

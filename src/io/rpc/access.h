@@ -34,6 +34,8 @@ struct CallInfo {
   std::optional<Identity> client;
 
   bool IsFromGuest() const { return client.has_value() && client->role == Role::kGuest; }
+  // True also without an identity, as without TLS.
+  bool IsFromOperator() const { return !client.has_value() || client->role == Role::kOperator; }
   // PermissionDenied if the client is the guest of another VM.
   absl::Status CheckVmAccess(const std::string& vm_name) const;
 };

@@ -10,9 +10,11 @@
 namespace cutover {
 namespace {
 
-// Each of the two kinds of call may hold this much on any host, so that a host that is short of
+// Each kind of call may hold this much on any host, so that a host that is short of
 // memory can still be drained, and can serve one access of the largest size at a time.
 constexpr uint64_t kGuaranteedBytes = 3 * kMiB;
+// Of that, what they may hold even if the host cannot allocate more.
+constexpr uint64_t kMinGuaranteedBytes = 128 * kKiB;
 constexpr uint64_t kMaxSmallCallBytes = 64 * kKiB;
 constexpr uint64_t kMaxSmallClientBytes = 256 * kKiB;
 // Of each kind: more than a full host has connections. More must leave room for the calls that gRPC
@@ -30,34 +32,41 @@ absl::Status CheckLimit(std::string_view holder, uint64_t size_bytes, uint64_t m
 
 }  // namespace
 
+BufferBudget::Kind& BufferBudget::GetKind(const CallInfo& info) {
+  if (info.IsFromGuest() || info.access == Access::kActAsGuest) return guest_calls_;
+  return info.IsFromOperator() ? other_calls_ : reader_calls_;
+}
+
 BufferBudget::Share::Share(std::shared_ptr<BufferBudget> budget, const CallInfo& info)
     : budget_(std::move(budget)),
       guest_name_(info.IsFromGuest() ? info.client->name : ""),
-      is_guest_call_(info.IsFromGuest() || info.access == Access::kActAsGuest) {
-  ++GetKindCallCount();
+      kind_(budget_->GetKind(info)),
+      is_guest_call_(&kind_ == &budget_->guest_calls_) {
+  ++kind_.call_count;
 }
 
 BufferBudget::Share::~Share() {
   Release(size_bytes_);
-  --GetKindCallCount();
+  --kind_.call_count;
 }
 
 // `client_bytes` includes the new charge.
 absl::Status BufferBudget::Share::CheckCharge(uint64_t size_bytes, uint64_t client_bytes) const {
-  const uint64_t kind_bytes =
-      size_bytes + (is_guest_call_ ? budget_->guest_call_bytes_ : budget_->other_call_bytes_);
-  if (kind_bytes <= kGuaranteedBytes) return absl::OkStatus();
+  const uint64_t kind_bytes = size_bytes + kind_.size_bytes;
+  if (kind_bytes <= kMinGuaranteedBytes) return absl::OkStatus();
+  const bool can_allocate = budget_->account_.CanAllocate(size_bytes);
+  if (can_allocate && kind_bytes <= kGuaranteedBytes) return absl::OkStatus();
   CUTOVER_RETURN_IF_ERROR(CheckLimit("this host", kind_bytes, kMaxBufferedBytes));
   if (!guest_name_.empty()) {
     CUTOVER_RETURN_IF_ERROR(CheckLimit("this guest", client_bytes, kMaxBufferedBytesPerGuest));
   }
   MemoryUse use = MemoryUse::kBuffer;
-  if (size_bytes_ + size_bytes <= kMaxSmallCallBytes) {
+  if (can_allocate && size_bytes_ + size_bytes <= kMaxSmallCallBytes) {
     // An operator's guest clients share one name, so their calls count singly too.
     const bool is_counted =
         !is_guest_call_ ||
         (guest_name_.empty() && size_bytes_ + size_bytes <= kMaxEssentialGuestCallBytes);
-    const bool is_essential = (is_counted && GetKindCallCount() <= kMaxEssentialCallCount) ||
+    const bool is_essential = (is_counted && kind_.call_count <= kMaxEssentialCallCount) ||
                               (is_guest_call_ && client_bytes <= kMaxSmallClientBytes);
     use = is_essential ? MemoryUse::kEssential : MemoryUse::kState;
   }
@@ -71,7 +80,7 @@ absl::Status BufferBudget::Share::Charge(uint64_t size_bytes) {
   const bool has_entry = is_guest_call_ && client != budget_->bytes_by_guest_.end();
   CUTOVER_RETURN_IF_ERROR(CheckCharge(size_bytes, size_bytes + (has_entry ? client->second : 0)));
   size_bytes_ += size_bytes;
-  (is_guest_call_ ? budget_->guest_call_bytes_ : budget_->other_call_bytes_) += size_bytes;
+  kind_.size_bytes += size_bytes;
   if (is_guest_call_) budget_->bytes_by_guest_[guest_name_] += size_bytes;
   return absl::OkStatus();
 }
@@ -80,7 +89,7 @@ void BufferBudget::Share::Release(uint64_t size_bytes) {
   if (size_bytes == 0) return;
   const std::lock_guard lock(budget_->mutex_);
   size_bytes_ -= size_bytes;
-  (is_guest_call_ ? budget_->guest_call_bytes_ : budget_->other_call_bytes_) -= size_bytes;
+  kind_.size_bytes -= size_bytes;
   if (!is_guest_call_) return;
   const auto client = budget_->bytes_by_guest_.find(guest_name_);
   client->second -= size_bytes;

@@ -14,8 +14,8 @@
 
 namespace cutover {
 
-// What calls may hold in requests and unread replies: all guest calls, all others, and those of one
-// VM's certificate.
+// What calls may hold in requests and unread replies: all guest calls, all of readers, all others,
+// and those of one VM's certificate.
 inline constexpr uint64_t kMaxBufferedBytes = uint64_t{2} << 30;
 inline constexpr uint64_t kMaxBufferedBytesPerGuest = uint64_t{256} << 20;
 
@@ -23,6 +23,12 @@ inline constexpr uint64_t kMaxBufferedBytesPerGuest = uint64_t{256} << 20;
 // the clients that hold most first, and those that act as guests before the operator's others.
 // Thread-safe.
 class BufferBudget {
+  // Each kind of call has its own guarantees, so that none can lock out another.
+  struct Kind {
+    uint64_t size_bytes = 0;
+    std::atomic<size_t> call_count = 0;
+  };
+
  public:
   // One call's part of the budget. Its destructor releases what remains.
   class Share {
@@ -37,14 +43,12 @@ class BufferBudget {
     void Release(uint64_t size_bytes);
 
    private:
-    std::atomic<size_t>& GetKindCallCount() const {
-      return is_guest_call_ ? budget_->guest_call_count_ : budget_->other_call_count_;
-    }
     absl::Status CheckCharge(uint64_t size_bytes, uint64_t client_bytes) const;
 
     const std::shared_ptr<BufferBudget> budget_;
     // The VM's name for a guest certificate, and otherwise empty.
     const std::string guest_name_;
+    Kind& kind_;
     const bool is_guest_call_;
     uint64_t size_bytes_ = 0;
   };
@@ -53,13 +57,14 @@ class BufferBudget {
   explicit BufferBudget(MemoryAccount& account) : account_(account) {}
 
  private:
+  Kind& GetKind(const CallInfo& info);
+
   MemoryAccount& account_;
   std::mutex mutex_;
-  uint64_t guest_call_bytes_ = 0;
-  uint64_t other_call_bytes_ = 0;
-  std::atomic<size_t> guest_call_count_ = 0;
-  std::atomic<size_t> other_call_count_ = 0;
-  // Sums to `guest_call_bytes_`. Operators who act as guests share the empty name.
+  Kind guest_calls_;
+  Kind reader_calls_;
+  Kind other_calls_;
+  // Sums to the size of `guest_calls_`. Operators who act as guests share the empty name.
   std::map<std::string, uint64_t> bytes_by_guest_;
 };
 

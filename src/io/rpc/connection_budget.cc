@@ -17,7 +17,11 @@ namespace {
 
 // Its TLS and HTTP/2 state, its buffers, and the input that it has not yet been charged for.
 constexpr uint64_t kConnectionBytes = 256 * kKiB;
+// The part of that which it takes before its first call.
+constexpr uint64_t kHandshakeBytes = 128 * kKiB;
+// A host takes the first count without a charge, and the second even if it cannot allocate more.
 constexpr size_t kGuaranteedConnectionCount = 32;
+constexpr size_t kMinConnectionCount = 4;
 constexpr size_t kMaxEssentialConnectionCount = 128;
 // Enough for a handshake and a call. It also bounds the handshakes that evictions cause.
 constexpr Duration kMinConnectionLifetime = 1s;
@@ -146,6 +150,10 @@ absl::Status ConnectionBudget::AdmitConnection(int socket, const SocketAddress& 
     if (connections_.size() >= kGuaranteedConnectionCount) {
       CUTOVER_RETURN_IF_ERROR(ChargeConnection(MemoryUse::kEssential));
     }
+    if (connections_.size() >= kMinConnectionCount &&
+        !account_.CanAllocate((unused_connection_count_ + 1) * kHandshakeBytes)) {
+      return status;
+    }
   }
   evicted_connection_.reset();
   const auto connection = std::make_shared<Connection>(socket);
@@ -243,6 +251,8 @@ void ConnectionBudget::RefuseOversizedRequests(Connection& connection, uint64_t 
 
 bool ConnectionBudget::ChargeInput(const Connection& connection, uint64_t size_bytes) {
   if (account_.Charge(size_bytes, MemoryUse::kState).ok()) return true;
+  // The connection is next checked after as much input again.
+  if (!account_.CanAllocate(2 * size_bytes)) return false;
   const bool is_small = connection.incomplete_bytes <= 2 * kMaxUnreportedBytes;
   if (!is_small && !MayReceiveWithin(connection, kMaxFramedRequestBytes)) return false;
   if (const TimePoint now = SteadyClock().Now(); now >= interval_end_) {

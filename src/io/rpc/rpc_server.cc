@@ -26,6 +26,7 @@
 #include "rpc/method.h"
 #include "rpc/parsed_size.h"
 #include "rpc/server_credentials.h"
+#include "rpc/stream_admission.h"
 #include "socket/endpoint.h"
 #include "socket/socket_address.h"
 
@@ -148,6 +149,7 @@ class GrpcServer final : public RpcServer {
   const Duration max_connection_age_;
   MemoryAccount& memory_;
   std::shared_ptr<BufferBudget> budget_ = std::make_shared<BufferBudget>(memory_);
+  StreamAdmission stream_admission_{memory_};
   grpc::ResourceQuota quota_;
   TimePoint next_quota_time_;
   Interceptor interceptor_;
@@ -159,7 +161,8 @@ class GrpcServer final : public RpcServer {
   std::optional<ClientAuthenticator> authenticator_;
   uint16_t port_ = 0;
   absl::flat_hash_set<GrpcCall*> admitted_calls_;
-  // Of those: the calls of guests, and those of each guest.
+  // Of those: the calls of all but operators, those of guests, and those of each guest.
+  size_t non_operator_call_count_ = 0;
   size_t guest_call_count_ = 0;
   std::map<std::string, size_t> call_counts_by_guest_;
 
@@ -334,6 +337,11 @@ absl::Status GrpcServer::AdmitCall(GrpcCall& call) {
     return absl::ResourceExhaustedError(
         fmt::format("the host has {} calls in progress, which is the limit", kMaxConcurrentCalls));
   }
+  if (!info.IsFromOperator() && non_operator_call_count_ == kMaxNonOperatorCalls) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the host has {} calls of readers and guests in progress, which is the limit",
+                    kMaxNonOperatorCalls));
+  }
   state.buffers = std::make_shared<BufferBudget::Share>(budget_, info);
   CUTOVER_RETURN_IF_ERROR(state.buffers->Charge(kCallBytes));
   if (info.IsFromGuest()) {
@@ -347,6 +355,7 @@ absl::Status GrpcServer::AdmitCall(GrpcCall& call) {
     ++call_counts_by_guest_[info.client->name];
     ++guest_call_count_;
   }
+  if (!info.IsFromOperator()) ++non_operator_call_count_;
   admitted_calls_.insert(&call);
   state.is_streaming = method->second->is_streaming;
   state.start_time = std::chrono::steady_clock::now();
@@ -356,7 +365,9 @@ absl::Status GrpcServer::AdmitCall(GrpcCall& call) {
 void GrpcServer::ReleaseCall(GrpcCall& call) {
   GrpcCall::State& state = call.GetState();
   state.connection_record.reset();
-  if (admitted_calls_.erase(&call) == 0 || !state.info.IsFromGuest()) return;
+  if (admitted_calls_.erase(&call) == 0 || state.info.IsFromOperator()) return;
+  --non_operator_call_count_;
+  if (!state.info.IsFromGuest()) return;
   --guest_call_count_;
   const std::string& name = state.info.client->name;
   if (--call_counts_by_guest_[name] == 0) call_counts_by_guest_.erase(name);

@@ -20,6 +20,8 @@ inline constexpr size_t kMaxConcurrentCalls = 8192;
 // Guest certificates get at most this many of them, and each VM's at most kMaxCallsPerGuest.
 inline constexpr size_t kMaxGuestCalls = kMaxConcurrentCalls / 4 * 3;
 inline constexpr size_t kMaxCallsPerGuest = 1024;
+// All certificates but operators' get at most this many, so that readers cannot take the rest.
+inline constexpr size_t kMaxNonOperatorCalls = kMaxConcurrentCalls / 8 * 7;
 
 // Serves gRPC methods to the clients that CheckMethodAccess admits. One thread does all I/O, TLS
 // and parsing, and passes each handler to an executor.
