@@ -325,7 +325,7 @@ void GrpcServer::AcceptNextCall() {
 }
 
 absl::Status GrpcServer::AdmitCall(GrpcCall& call) {
-  if (!is_started_) return absl::UnavailableError("the host is starting");
+  if (!is_started_) return absl::UnavailableError(kHostStartingMessage);
   GrpcCall::State& state = call.GetState();
   CallInfo& info = state.info;
   info.method = call.GetContext().method();
