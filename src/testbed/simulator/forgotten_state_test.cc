@@ -262,9 +262,12 @@ TEST_P(ForgetfulHostTest, NewPeerNeedsNoDirectory) {
 TEST_P(ForgetfulHostTest, IdsOfGonePeersGrowOnlyWithinTheAccount) {
   const VmId visitor = CreateVm(kSpareHost, 1);
   const uint32_t port = Call(guest_, calls::AllocatePort(visitor)).port();
+  ASSERT_THAT(Call(visitor, calls::Bind(guest_, port)), Succeeded());
+  DestroyVm(kSpareHost, visitor);
+  RunFor(5s);
+  ASSERT_EQ(Call(guest_, calls::AllocatePort(visitor)).error(), "remote_gone");
   ASSERT_THAT(Call(guest_, calls::Close(port)), Succeeded());
   GetHost(kSource).SetChargeFilter([](uint64_t /*size_bytes*/, MemoryUse /*use*/) { return true; });
-  DestroyVm(kSpareHost, visitor);
   RunFor(5s);
   EXPECT_EQ(GetCount(kSource, Counter::kStreamsForgotten), 0);
   GetHost(kSource).SetChargeFilter(nullptr);
