@@ -11,6 +11,7 @@
 
 **Limit.** The new host is still a destination, so VMs may move twice. `drain status` describes only the hosts that it lists.
 
-**Cost.** One more listing of the hosts for each rack. Like every command with `--rack`, it needs an open directory, so the result is unknown if a recovery outlasts it by 20 s.
+**Cost.** One more listing of the hosts. At first that required an open directory, and a second test showed that a dead host of another rack then failed a completed drain.
+A partial list is enough for the drain's VMs: it does not end until a host, which then has a record, has claimed each. A new host that a restore has erased, and that is silent, is missed.
 
-**Test.** `test_drain_fails_if_a_host_has_joined_its_rack`.
+**Tests.** `tests/e2e/test_drain_racks.py`.

@@ -193,11 +193,12 @@ absl::Status CheckAnsweringHostsAreEmpty(ClusterClient& client, const v1::ListHo
 }
 
 // A drain has the hosts that its racks had at its start. A later one may have taken their VMs.
-absl::Status CheckRackHasNoNewHost(ClusterClient& client, uint32_t rack,
-                                   const v1::DrainStatus& status) {
-  const auto hosts = SelectHosts(client, {.racks = {rack}});
-  // Its hosts have been removed.
-  if (absl::IsNotFound(hosts.status())) return absl::OkStatus();
+// A recovering directory lists such a host, since the drain waits until its VMs are claimed.
+absl::Status CheckRacksHaveNoNewHost(ClusterClient& client, const v1::StartDrainRequest& request,
+                                     const v1::DrainStatus& status) {
+  if (request.racks().empty()) return absl::OkStatus();
+  const auto hosts = SelectHosts(client, {.racks = {request.racks().begin(), request.racks().end()},
+                                          .accepts_partial_racks = true});
   if (!hosts.ok()) return DescribeCommandError(hosts.status());
   for (const HostReport& host : *hosts) {
     const v1::HostInfo& info = host.status.info();
@@ -206,7 +207,7 @@ absl::Status CheckRackHasNoNewHost(ClusterClient& client, uint32_t rack,
       continue;
     return absl::AbortedError(fmt::format(
         "host {} joined rack {} during drain {}, and may hold VMs; drain the rack again",
-        info.name(), rack, status.id()));
+        info.name(), info.rack(), status.id()));
   }
   return absl::OkStatus();
 }
@@ -240,8 +241,7 @@ absl::StatusOr<int> DecideExitStatus(ClusterClient& client, const v1::StartDrain
     }
     CUTOVER_RETURN_IF_ERROR(WaitUntilHostsAreSafe(client, status));
     CUTOVER_RETURN_IF_ERROR(CheckAnsweringHostsAreEmpty(client, fleet, status));
-    for (const uint32_t rack : request.racks())
-      CUTOVER_RETURN_IF_ERROR(CheckRackHasNoNewHost(client, rack, status));
+    CUTOVER_RETURN_IF_ERROR(CheckRacksHaveNoNewHost(client, request, status));
     return kExitSuccess;
   }
   return absl::AbortedError(

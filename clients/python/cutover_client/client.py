@@ -336,7 +336,7 @@ class Client:
     def _check_racks_have_no_new_host(self, racks: frozenset[int], drain: Drain) -> None:
         """A drain has the hosts that its racks had at its start. A later one may have their VMs."""
         member_names = {host.name for host in drain.hosts}
-        for host in self.list_hosts(requires_all_hosts=True):
+        for host in self.list_hosts():
             if host.rack in racks and not host.is_fenced and host.name not in member_names:
                 raise CutoverError(
                     "ABORTED",
