@@ -23,6 +23,8 @@ constexpr Duration kHandoffTimeout = 500ms;
 constexpr Duration kEndSessionTimeout = 200ms;
 // If the VM misses the end of a session, another client may get its last ports again.
 constexpr Duration kEndSessionWithPortsTimeout = 5s;
+// Well below the 5 minutes after which a VM may forget a client.
+constexpr Duration kMaxIdleTime = 30s;
 constexpr Duration kWaitReportInterval = 5s;
 // Probes queue behind a call's data, so their silence does not prove that its connection has died.
 // A call gets time to transfer its data at 16 KB/s, and more after each attempt without a reply.
@@ -88,7 +90,11 @@ bool GuestSession::HasCapacity() const {
 
 void GuestSession::AddCall(v1::GuestCall call) {
   CUTOVER_CHECK(HasCapacity());
-  if (calls_.empty()) oldest_call_start_ = GetSteadyTime();
+  if (calls_.empty()) {
+    oldest_call_start_ = GetSteadyTime();
+    first_call_time_ = std::chrono::system_clock::now();
+    is_resuming_ |= std::chrono::abs(first_call_time_ - last_contact_time_) >= kMaxIdleTime;
+  }
   has_requested_ports_ |= call.operation() == v1::GuestCall::TAKE_PENDING;
   data_bytes_ += GetDataBytes(call);
   calls_.push_back(std::move(call));
@@ -113,15 +119,15 @@ void GuestSession::WaitForReplies(const ReplyCallback& on_reply) {
   CUTOVER_CHECK(HasCalls());
   delivered_sequence_ = confirmed_sequence_;
   absl::Status status = RepeatUntilAnswered();
-  if (status.ok() && confirmed_sequence_ == 0) {
-    confirmed_sequence_ = 1;
+  if (status.ok() && std::exchange(is_resuming_, false)) {
+    ++confirmed_sequence_;
     status = RepeatUntilAnswered();
   }
   oldest_call_start_ = GetSteadyTime();
   connection_wait_factor_ = 1;
   if (!status.ok()) {
     do {
-      const bool may_have_run = confirmed_sequence_ > 0 && sent_sequence_ > confirmed_sequence_;
+      const bool may_have_run = !is_resuming_ && sent_sequence_ > confirmed_sequence_;
       if (may_have_run && first_missed_sequence_ == 0)
         first_missed_sequence_ = confirmed_sequence_ + 1;
       on_reply(calls_.front(), ConvertFailure(status, may_have_run));
@@ -129,6 +135,7 @@ void GuestSession::WaitForReplies(const ReplyCallback& on_reply) {
     } while (HasCalls() && IsVmGone(status));
     return;
   }
+  last_contact_time_ = first_call_time_;
   for (v1::GuestReply& reply : *replies_.mutable_replies()) {
     on_reply(calls_.front(), std::move(reply));
     RemoveOldestCall();
@@ -187,8 +194,9 @@ absl::Status GuestSession::RepeatUntilAnswered() {
 }
 
 void GuestSession::CopyCall(size_t index, v1::GuestCall& copy) const {
-  if (confirmed_sequence_ == 0) {
-    // A VM cannot tell call 1 of a forgotten client from that of a new one, so it has no effect.
+  if (is_resuming_) {
+    // A VM cannot tell call 1 of a forgotten client from that of a new one, and runs no repeat of a
+    // forgotten client. So a call without effect comes first, after which the VM knows the client.
     copy.set_operation(v1::GuestCall::GET_PORT);
     copy.set_port(1);
     return;

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -77,7 +78,7 @@ class GuestSession {
   void WriteBatch();
   // The number of calls that may be sent, and the one at `index` among them.
   size_t CountSendableCalls() const {
-    return confirmed_sequence_ == 0 ? 1 : std::min(calls_.size(), max_sent_call_count_);
+    return is_resuming_ ? 1 : std::min(calls_.size(), max_sent_call_count_);
   }
   void CopyCall(size_t index, v1::GuestCall& copy) const;
   void RemoveOldestCall();
@@ -94,7 +95,13 @@ class GuestSession {
   bool is_owner_known_ = false;
   bool does_owner_stream_ = true;
 
-  // Call 1 is the session's own. From then on, `calls_` are those after `confirmed_sequence_`.
+  // While true, the call after `confirmed_sequence_` is the session's own, and none of `calls_` has
+  // been sent. Otherwise `calls_` are those after `confirmed_sequence_`.
+  bool is_resuming_ = true;
+  // When `calls_` last stopped being empty, and that time as of the last reply. They are wall-clock
+  // times, since the steady clock stops while the machine is suspended.
+  std::chrono::system_clock::time_point first_call_time_;
+  std::chrono::system_clock::time_point last_contact_time_;
   uint64_t confirmed_sequence_ = 0;
   // The value of `confirmed_sequence_` when the caller last confirmed the replies.
   uint64_t delivered_sequence_ = 0;

@@ -72,6 +72,22 @@ def report_errors(context):
         context.abort(grpc.StatusCode[error.code], str(error))
 
 
+def end_sessions(cluster, messages, vm_name, client_ids):
+    """Make the VM know each of `client_ids`, and then end its session."""
+    vm = cluster.get_vm(vm_name)
+    with open_channel(cluster, vm["host"]) as channel:
+        def call_host(method, request):
+            return channel.unary_unary(f"/cutover.v1.Cutover/{method}")(
+                request.SerializeToString(), timeout=TIMEOUT_SECONDS)
+
+        vm_id = messages.FindLocalVmReply.FromString(
+            call_host("FindLocalVm", messages.FindLocalVmRequest(name=vm_name))).id
+        for client_id in client_ids:
+            for sequence, operation in enumerate(("GET_PORT", "END_SESSION"), 1000):
+                call_host("CallGuest", messages.CallGuestRequest(id=vm_id, call={
+                    "client_id": client_id, "sequence": sequence, "operation": operation}))
+
+
 class TcpRelay:
     """Forwards TCP connections to `address`."""
 

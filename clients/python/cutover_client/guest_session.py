@@ -31,10 +31,16 @@ MAX_RESEND_DELAY_SECONDS = 4.0
 END_SESSION_TIMEOUT_SECONDS = 0.2
 # If the VM misses the end of a session, another client may get its last ports again.
 END_SESSION_WITH_PORTS_TIMEOUT_SECONDS = 5.0
+# Well below the 5 minutes after which a VM may forget a client.
+MAX_IDLE_SECONDS = 30.0
 
 
 def count_data_bytes(call: Any) -> int:
     return len(call.data) + len(call.remote.encode())
+
+
+def create_call_without_effect() -> Any:
+    return guest_pb2.GuestCall(operation="GET_PORT", port=1)
 
 
 class GuestStream:
@@ -121,8 +127,13 @@ class GuestSession:
         self._max_sent_call_count = MAX_CALL_COUNT
         self._oldest_call_start = 0.0
         self._connection_wait = ConnectionWait(self._count_transfer_bytes)
+        # True if `_resume` must precede `_calls`, none of which has been sent.
+        self._must_resume = False
+        # When `_calls` last stopped being empty, and that time as of the last reply. They are
+        # wall-clock times, since time.monotonic() stops while the machine is suspended.
+        self._first_call_time = self._last_contact_time = time.time()
         # A VM cannot tell call 1 of a forgotten client from that of a new one, so it has no effect.
-        list(self.run_calls([guest_pb2.GuestCall(operation="GET_PORT", port=1)]))
+        list(self.run_calls([create_call_without_effect()]))
 
     def close(self) -> None:
         """Frees the session's state in the VM, best effort.
@@ -147,6 +158,8 @@ class GuestSession:
             while run_number == self._run_count and self._add_calls(remaining_calls):
                 if self._is_closed:
                     raise ValueError("the session is closed")
+                if self._must_resume:
+                    self._resume()
                 replies = self._wait_for_replies()
                 for reply in replies:
                     self._delivered_sequence += 1
@@ -156,6 +169,17 @@ class GuestSession:
                 self._finish_run(replies)
         if run_number != self._run_count and (call := next(remaining_calls, None)) is not None:
             yield from self.run_calls(itertools.chain([call], remaining_calls))
+
+    def _resume(self) -> None:
+        """Makes the VM know this client again, since it runs no repeat of a forgotten client."""
+        unsent_state = self._calls, self._data_bytes, self._oldest_call_start
+        self._calls, self._data_bytes = collections.deque([create_call_without_effect()]), 0
+        try:
+            self._wait_for_replies()
+        finally:
+            self._calls, self._data_bytes, self._oldest_call_start = unsent_state
+        self._delivered_sequence += 1
+        self._must_resume = False
 
     def _finish_run(self, last_replies: Sequence[Any]) -> None:
         # Calls without a reply may or may not run, so no later call may follow them.
@@ -189,7 +213,8 @@ class GuestSession:
 
     def _add_calls(self, calls: Iterator[Any]) -> bool:
         """Fills the window, and returns False if it is empty."""
-        if not self._calls:
+        was_empty = not self._calls
+        if was_empty:
             self._oldest_call_start = time.monotonic()
         while len(self._calls) < MAX_CALL_COUNT and (
             self._data_bytes + MAX_CALL_DATA_BYTES <= MAX_DATA_BYTES
@@ -204,6 +229,10 @@ class GuestSession:
                 self._end_timeout_seconds = END_SESSION_WITH_PORTS_TIMEOUT_SECONDS
             self._data_bytes += size_bytes
             self._calls.append(call)
+        if was_empty:
+            self._first_call_time = time.time()
+            idle_seconds = abs(self._first_call_time - self._last_contact_time)
+            self._must_resume = idle_seconds >= MAX_IDLE_SECONDS
         return bool(self._calls)
 
     def _wait_for_replies(self) -> Sequence[Any]:
@@ -233,6 +262,7 @@ class GuestSession:
         self._oldest_call_start = time.monotonic()
         self._connection_wait = ConnectionWait(self._count_transfer_bytes)
         self._max_sent_call_count = min(self._max_sent_call_count * 17 // 16 + 1, MAX_CALL_COUNT)
+        self._last_contact_time = self._first_call_time
         self._confirmed_sequence += len(replies)
         for _ in replies:
             call = self._calls.popleft()
@@ -249,6 +279,8 @@ class GuestSession:
         if not may_have_run or error.code in ("NOT_FOUND", "DATA_LOSS"):
             raise error
         if error.code != "RESOURCE_EXHAUSTED":
+            if self._must_resume:
+                raise error
             raise CutoverError("UNKNOWN", f"calls may have run, and cannot be repeated: {error}")
 
     def _exchange_with_owner(self) -> Sequence[Any]:
