@@ -14,6 +14,7 @@ import grpc
 
 from cutover_client.credentials import (
     Credentials,
+    describe_load_error,
     has_expired,
     read_credentials,
     reload_credentials,
@@ -259,6 +260,10 @@ class Connection:
             self._channels[address] = (successor, time.monotonic())
         elif code != "DEADLINE_EXCEEDED" or age_seconds >= MIN_SILENT_CHANNEL_AGE_SECONDS:
             self._channels.pop(address, None)
+        credentials = self._credentials
+        if credentials and not credentials.tls_context:
+            if message := describe_load_error(self._directory, credentials):
+                return CutoverError("UNAUTHENTICATED", message, is_answer=False)
         # gRPC reports a refused certificate like a host that is down.
         if code == "UNAVAILABLE" and self._credentials and has_expired(self._directory):
             message = f"{self._directory / 'client.crt'}: a certificate of its chain has expired"

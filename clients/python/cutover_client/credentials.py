@@ -3,11 +3,15 @@
 import contextlib
 import os
 import ssl
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 CERTIFICATE_HAS_EXPIRED = 10  # OpenSSL's X509_V_ERR_CERT_HAS_EXPIRED.
+FILE_NAMES = ("ca.crt", "client.key", "client.crt")
+RENEWAL_TIMEOUT_SECONDS = 5.0
+RENEWAL_POLL_INTERVAL_SECONDS = 0.01
 
 
 @dataclass(frozen=True)
@@ -20,8 +24,7 @@ class Credentials:
 
 
 def read_files(directory: Path) -> Credentials:
-    names = ("ca.crt", "client.key", "client.crt")
-    ca_pem, key_pem, certificate_pem = ((directory / name).read_bytes() for name in names)
+    ca_pem, key_pem, certificate_pem = ((directory / name).read_bytes() for name in FILE_NAMES)
     return Credentials(ca_pem, key_pem, certificate_pem)
 
 
@@ -57,8 +60,44 @@ def add_tls_context(credentials: Credentials) -> Credentials:
     return replace(credentials, tls_context=context)
 
 
+def describe_load_error(directory: Path, credentials: Credentials) -> str:
+    """Says why `credentials` have no `tls_context`. OpenSSL's errors do not name the file."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    for name, pem in (("ca.crt", credentials.ca_pem), ("client.crt", credentials.certificate_pem)):
+        try:
+            with create_memory_file(pem) as path:
+                context.load_verify_locations(path)
+        except OSError as error:
+            return f"{directory / name} is invalid: {error}"
+    try:
+        load_credentials(context, credentials)
+    except OSError as error:
+        return f"{directory / 'client.key'} is invalid, or unusable with client.crt: {error}"
+    return ""
+
+
+def has_changed_recently(directory: Path) -> bool:
+    """The change time of a missing file's directory is no earlier than the file's removal."""
+    for name in FILE_NAMES:
+        try:
+            status = (directory / name).stat()
+        except OSError:
+            status = directory.stat()
+        if time.time() - status.st_ctime < RENEWAL_TIMEOUT_SECONDS:
+            return True
+    return False
+
+
 def read_credentials(directory: Path) -> Credentials:
-    return add_tls_context(read_files(directory))
+    """Waits for the end of a renewal, which replaces one file at a time."""
+    deadline = time.monotonic() + RENEWAL_TIMEOUT_SECONDS
+    while True:
+        with contextlib.suppress(OSError):
+            if (credentials := add_tls_context(read_files(directory))).tls_context:
+                return credentials
+        if time.monotonic() >= deadline or not has_changed_recently(directory):
+            return add_tls_context(read_files(directory))
+        time.sleep(RENEWAL_POLL_INTERVAL_SECONDS)
 
 
 def verify_credentials(credentials: Credentials) -> None:

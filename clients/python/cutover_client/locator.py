@@ -38,6 +38,8 @@ class VmLocator:
         self.epoch = 0
         # The hosts of the last record whose state was UNKNOWN.
         self._unconfirmed_addresses: Sequence[str] = ()
+        # Why the last search could not read the VM's record, or "".
+        self._record_error = ""
 
     def fetch_record(self, timeout_seconds: float | None = None, is_unique: bool = False) -> Any:
         request = api_pb2.GetVmRequest(
@@ -75,7 +77,9 @@ class VmLocator:
         delay_seconds = 0.001
         while not (self._follow_hints(timeout_seconds) or self._search_fleet(timeout_seconds)):
             if time.monotonic() >= deadline:
-                raise CutoverError("UNAVAILABLE", f"no host answers as the owner of VM {self.name}")
+                message = f"no host answers as the owner of VM {self.name}"
+                cause = f": {self._record_error}" if self._record_error else ""
+                raise CutoverError("UNAVAILABLE", message + cause)
             time.sleep(delay_seconds)
             timeout_seconds = min(1.5 * timeout_seconds, MAX_SEARCH_TIMEOUT_SECONDS)
             delay_seconds = min(1.5 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
@@ -139,10 +143,12 @@ class VmLocator:
         return False
 
     def _search_fleet(self, timeout_seconds: float) -> bool:
+        self._record_error = ""
         try:
             record = self.read_record(timeout_seconds)
         except CutoverError as error:
             self._raise_unless_transient(error)
+            self._record_error = str(error)
             addresses = dict.fromkeys([*self._unconfirmed_addresses, *self.connection.endpoints])
             return self._ask_hosts(list(addresses), timeout_seconds)
         if record.vm.state == api_pb2.VmInfo.LOST:

@@ -77,7 +77,8 @@ class RpcClient::Connections {
     const bool has_expired = std::chrono::system_clock::now() >= loaded_->expiry;
     if (!has_expired && ReadFileVersions(*loaded_->files) == loaded_->file_versions)
       return absl::OkStatus();
-    absl::StatusOr<Credentials> renewed = LoadCredentials(*loaded_->files);
+    absl::StatusOr<Credentials> renewed =
+        LoadCredentials(*loaded_->files, ValidateCredentials, /*renewal_timeout=*/0s);
     if (!renewed.ok()) {
       return has_expired ? absl::UnauthenticatedError(renewed.status().message())
                          : absl::OkStatus();

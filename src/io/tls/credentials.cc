@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 #include <utility>
 
 #include "base/atomic_file.h"
@@ -21,6 +22,7 @@ namespace cutover {
 namespace {
 
 constexpr size_t kMaxPemFileBytes = size_t{256} << 10;
+constexpr Duration kRenewalPollInterval = 10ms;
 
 absl::Status AddPath(const std::filesystem::path& path, const absl::Status& status) {
   if (status.ok()) return status;
@@ -244,6 +246,18 @@ std::array<int64_t, 3> ReadFileVersion(const std::filesystem::path& path) {
   return {static_cast<int64_t>(status.st_ino), status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
+// The change time of a missing file's directory is no earlier than the file's removal.
+bool HasChangedWithin(const CredentialFiles& files, Duration max_age) {
+  const std::array paths = {files.ca_file, files.certificate_file, files.key_file};
+  return std::ranges::any_of(paths, [max_age](const std::filesystem::path& path) {
+    std::error_code error;
+    const auto version =
+        ReadFileVersion(std::filesystem::exists(path, error) ? path : path.parent_path() / ".");
+    return std::chrono::system_clock::now() - std::chrono::system_clock::from_time_t(version[1]) <
+           max_age;
+  });
+}
+
 }  // namespace
 
 absl::Status ReadPemFile(const std::filesystem::path& path, std::string& contents) {
@@ -304,10 +318,21 @@ absl::Status ValidateEtcdCredentials(Credentials& candidate, const Credentials* 
 }
 
 absl::StatusOr<Credentials> LoadCredentials(const CredentialFiles& files,
-                                            const CredentialValidator& validator) {
-  absl::StatusOr<Credentials> credentials = ReadCredentials(files);
-  if (credentials.ok()) CUTOVER_RETURN_IF_ERROR(validator(*credentials, nullptr));
-  return credentials;
+                                            const CredentialValidator& validator,
+                                            Duration renewal_timeout) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + renewal_timeout;
+  while (true) {
+    absl::StatusOr<Credentials> credentials = ReadCredentials(files);
+    absl::Status status =
+        credentials.ok() ? validator(*credentials, nullptr) : credentials.status();
+    if (status.ok()) return credentials;
+    if (std::chrono::steady_clock::now() >= deadline ||
+        (credentials.ok() && ParseChain(*credentials).ok()) ||
+        !HasChangedWithin(files, renewal_timeout)) {
+      return status;
+    }
+    std::this_thread::sleep_for(kRenewalPollInterval);
+  }
 }
 
 absl::Status WriteCredentials(const Credentials& credentials, const CredentialFiles& files) {

@@ -11,6 +11,7 @@
 #include <optional>
 #include <string>
 
+#include "base/clock.h"
 #include "tls/identity.h"
 
 namespace cutover {
@@ -61,8 +62,12 @@ absl::Status ValidateCredentials(Credentials& candidate, const Credentials* curr
 // either, which verifies etcd, unless that of `current` does.
 absl::Status ValidateEtcdCredentials(Credentials& candidate, const Credentials* current);
 
+// A renewal replaces one file at a time. So while a file is missing or malformed, or the key is not
+// the certificate's, this reads them again for up to `renewal_timeout`, unless none of them has
+// changed for that long.
 absl::StatusOr<Credentials> LoadCredentials(
-    const CredentialFiles& files, const CredentialValidator& validator = ValidateCredentials);
+    const CredentialFiles& files, const CredentialValidator& validator = ValidateCredentials,
+    Duration renewal_timeout = 5s);
 
 // Creates or replaces the files, each atomically. Only its owner can read the key file.
 absl::Status WriteCredentials(const Credentials& credentials, const CredentialFiles& files);

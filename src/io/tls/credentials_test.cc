@@ -36,7 +36,7 @@ class CredentialsTest : public testing::Test {
 
   std::string GetLoadError(const Credentials& credentials) const {
     directory_.Write(credentials);
-    return LoadCredentials(directory_.GetFiles()).status().ToString();
+    return LoadCredentials(directory_.GetFiles(), ValidateCredentials, 0s).status().ToString();
   }
 
   KeyPair authority_ = CreateCertificateAuthority("test CA").value();
@@ -67,7 +67,7 @@ TEST_F(CredentialsTest, LoadsWhatWasWrittenAndKeepsTheKeyPrivate) {
 }
 
 TEST_F(CredentialsTest, ErrorsNameTheFileAndTheCause) {
-  EXPECT_THAT(LoadCredentials(directory_.GetFiles()).status().ToString(),
+  EXPECT_THAT(LoadCredentials(directory_.GetFiles(), ValidateCredentials, 0s).status().ToString(),
               AllOf(HasSubstr("ca.pem"), HasSubstr("No such file")));
 
   Credentials credentials = Issue();
