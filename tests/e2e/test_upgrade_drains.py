@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from drain_harness import (FAST, SLOW, create_full_vm, finish_drain, get_counts, select_endpoint,
-                           start_drain, wait_for_report)
+from drain_harness import (FAST, SLOW, create_full_vm, finish_drain, get_counts, get_drain,
+                           select_endpoint, start_drain, wait_for_report)
 from harness import BIN_DIRECTORY, Cluster, run_program, wait_until
 from known_issues import assert_promise, expect_violation
 from test_upgrade import RELEASED_BIN_VARIABLES, install_daemon, pytestmark
@@ -159,6 +159,19 @@ def test_resume_through_an_old_host_renews_the_deadline(
             client.resume_drain(1)
     (drain,) = cluster.run_json("drain", "status", 1, *new_client)
     assert resume_unix_ms < drain["settings"]["deadline_unix_ms"] <= time.time() * 1000 + 2000
+
+
+@only_0_4
+@expect_violation("`drain resume` through a 0.4.0 host renews a deadline for too long if that was "
+                  "set or renewed after the drain's start.")
+def test_resume_through_an_old_host_keeps_the_duration_of_a_later_deadline(old_cluster):
+    cluster = old_cluster
+    create_full_vm(cluster, "slow", "r0h0")
+    cluster.run("drain", "r0h0", "--deadline", "5s", *SLOW, expected_status=1)
+    cluster.run("drain", "r0h0", "--deadline", "1s", expected_status=1)
+    cluster.run("drain", "resume")
+    remaining_ms = get_drain(cluster)["settings"]["deadline_unix_ms"] - time.time() * 1000
+    assert_promise(remaining_ms <= 1000, f"the deadline of 1 s is {remaining_ms} ms away")
 
 
 @only_0_4
