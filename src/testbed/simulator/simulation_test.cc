@@ -48,6 +48,24 @@ TEST(SimulationTest, EachDroppedNotificationAndWrongMapCountFailsTheRun) {
   EXPECT_LT(report.migrations.max_copying, report.migrations.max_in_flight);
 }
 
+TEST(SimulationTest, OverlappingRebindsHangNoRing) {
+  constexpr std::string_view kText = R"(
+    name = "rebinds"
+    cluster = {racks = 2, hosts_per_rack = 1, round_trip = "20ms"}
+    guests = [{name = "web", per_host = 3}]
+    [traffic]
+    notifications_per_host = 2000
+    grant_writes_per_host = 200
+    ring_requests_per_host = 200
+    rebinds_per_host = 2000
+  )";
+  Scenario scenario = ParseScenario(kText, "rebinds.toml").value();
+  for (scenario.seed = 1; scenario.seed <= 8; ++scenario.seed) {
+    const Report report = Simulate(scenario, {}).value();
+    EXPECT_EQ(report.violations.GetTotal(), 0) << RenderText(report, false);
+  }
+}
+
 TEST(SimulationTest, BlackoutIncludesTheTimeBehindTheGate) {
   Scenario scenario = LoadExample("smoke");
   scenario.cluster.round_trip = 10ms;

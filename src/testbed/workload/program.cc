@@ -79,6 +79,7 @@ void HandleCompletion(Guest& guest, const Completion& completion) {
   } else if (call.kind <= CallKind::kRebind) {
     CompleteOperation(guest, call, completion.result);
   }
+  if (call.kind == CallKind::kRebind && code == ResultCode::kOk) ServeRingAfterRebind(guest, call);
 }
 
 }  // namespace

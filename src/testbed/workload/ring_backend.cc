@@ -124,6 +124,11 @@ void ServeRing(Guest& guest, uint32_t outbound_index) {
   });
 }
 
+void ServeRingAfterRebind(Guest& guest, const Call& call) {
+  if (call.number < guest.LoadBacklog(guest.GetOutboundEnd(call.channel)).issued_rebind_count)
+    ServeRing(guest, call.channel);
+}
+
 void RetryRingRead(Guest& guest, uint32_t outbound_index) {
   const uint32_t end = guest.GetOutboundEnd(outbound_index);
   const Backlog backlog = guest.LoadBacklog(end);

@@ -17,6 +17,10 @@ void PrefetchRings(const Guest& guest, std::span<const uint32_t> outbound_indexe
 void ServeRing(Guest& guest, uint32_t outbound_index);
 void RetryRingRead(Guest& guest, uint32_t outbound_index);
 
+// A bind sets its port pending in place of the kicks that its close has discarded. If the guest has
+// closed the port again before `call` completed, there is no such interrupt, so it serves the ring.
+void ServeRingAfterRebind(Guest& guest, const Call& call);
+
 void CompleteRingRead(Guest& guest, const Call& call, const Completion& completion);
 
 }  // namespace cutover
