@@ -250,7 +250,8 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
        .measure_admissible_bytes =
            std::bind_front(&HostMemoryAccount::MeasureAdmissibleBytes, memory_account_),
        .get_max_native_guest_count = GetMaxNativeGuestCount,
-       .get_max_native_guest_bytes = GetMaxNativeGuestBytes},
+       .get_max_native_guest_bytes = GetMaxNativeGuestBytes,
+       .get_max_vm_count = std::bind_front(&HostMemoryAccount::GetMaxGuestCount, memory_account_)},
       drain_environment);
 
   HostOptions options;

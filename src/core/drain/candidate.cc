@@ -153,6 +153,9 @@ std::string DescribeWhyNoneFits(std::span<const Candidate> candidates, const v1:
     causes.push_back(
         fmt::format("{} with a VM of anti-affinity group '{}'", count, vm.anti_affinity_group()));
   }
+  if (const size_t count = host_counts[Fit::kTooManyVms]; count > 0) {
+    causes.push_back(fmt::format("{} at the limit of VMs that vm.max_map_count sets", count));
+  }
   if (const size_t count = host_counts[Fit::kWrongPool]; count > 0) {
     causes.push_back(fmt::format("{} in another pool", count));
   }

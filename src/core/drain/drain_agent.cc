@@ -257,7 +257,9 @@ class DrainAgentImpl final : public DrainAgent {
     }
   }
 
-  void AddNativeGuestLimits(const std::vector<LocalVm>& vms, records::HostUsage& usage) const {
+  void AddGuestLimits(const std::vector<LocalVm>& vms, records::HostUsage& usage) const {
+    if (options_.get_max_vm_count)
+      usage.set_vm_slots(std::max<uint64_t>(options_.get_max_vm_count(), vms.size()) - vms.size());
     if (options_.get_max_native_guest_count) {
       const auto is_native = [](const LocalVm& vm) { return vm.spec->has_native(); };
       const uint64_t count = std::ranges::count_if(vms, is_native);
@@ -300,7 +302,7 @@ class DrainAgentImpl final : public DrainAgent {
       update_timer_.StartNoLaterThan(environment_.timers.Now() + kPollInterval);
     }
     usage.set_processor_features(options_.processor_features);
-    AddNativeGuestLimits(vms, usage);
+    AddGuestLimits(vms, usage);
     usage.set_is_stopping(is_stopping_);
     if (const uint64_t bytes = capacity_monitor_->GetCapacityBytes(); bytes < self_.memory_bytes())
       usage.set_limited_capacity_bytes(bytes);

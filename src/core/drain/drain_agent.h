@@ -28,6 +28,8 @@ struct DrainAgentOptions {
   // The number of native guests that the host admits, and the size of the largest. Null: no limit.
   std::function<uint64_t()> get_max_native_guest_count = nullptr;
   std::function<uint64_t()> get_max_native_guest_bytes = nullptr;
+  // The number of VMs of any kind that the host admits. Null: no limit.
+  std::function<uint64_t()> get_max_vm_count = nullptr;
 };
 
 struct MigrateVmRequest {

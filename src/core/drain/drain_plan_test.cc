@@ -73,6 +73,22 @@ TEST_F(DrainPlanTest, PlacesNoNativeGuestOnAHostThatCannotRunIt) {
   EXPECT_EQ(PlanDrain(SelectRack(0)).moves(0).destination(), "r2h0");
 }
 
+TEST_F(DrainPlanTest, CountsTheLimitOfVmsOfADestination) {
+  fleet_.AddRack(0, 1);
+  fleet_.AddRack(1, 1, {.max_vm_count = 3});
+  AddVm("r1h0");
+  for (int index = 0; index < 2; ++index) AddVm("r0h0");
+  EXPECT_TRUE(PlanDrain(SelectRack(0)).fits());
+
+  AddVm("r0h0");
+  const v1::DrainPlan plan = PlanDrain(SelectRack(0));
+  ASSERT_EQ(plan.blockers_size(), 1);
+  EXPECT_THAT(plan.blockers(0).reason(), testing::HasSubstr("vm.max_map_count"));
+
+  fleet_.AddRack(2, 1, {.max_vm_count = 1});
+  EXPECT_TRUE(PlanDrain(SelectRack(0)).fits());
+}
+
 TEST_F(DrainPlanTest, CountsVmsThatTheReportHasNoRoomToList) {
   fleet_.AddRack(0, 1);
   fleet_.AddRack(1, 1, {.capacity_bytes = 8000 * kMiB});

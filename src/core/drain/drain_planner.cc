@@ -77,7 +77,10 @@ std::vector<v1::VmSpec> ReservePlannedMoves(const HostEntry& source,
 }
 
 // Only a plan counts these. A source may still try such a host, whose admission measures again.
-void ApplyLimits(const records::HostUsage& usage, HostCapacity& capacity) {
+void ApplyLimits(const records::HostUsage& usage, size_t moving_vm_count, HostCapacity& capacity) {
+  // Slots that cannot run out would only keep the search from skipping equal hosts.
+  if (usage.has_vm_slots() && usage.vm_slots() < moving_vm_count)
+    capacity.vm_slots = usage.vm_slots();
   if (usage.has_limited_capacity_bytes()) capacity.capacity_bytes = usage.limited_capacity_bytes();
   if (usage.has_native_guest_slots()) capacity.native_guest_slots = usage.native_guest_slots();
   if (usage.has_max_native_guest_bytes())
@@ -125,11 +128,16 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
     }
     if (host.GetPatchLevel().IsNewerThan(newest_level)) newest_level = host.GetPatchLevel();
   }
+  size_t moving_vm_count = 0;
+  for (const PlacementSource& source : sources_) moving_vm_count += source.vms.size();
+  for (const auto& [name, host] : snapshot.hosts) {
+    if (host.IsDraining() && !source_names.contains(name)) moving_vm_count += host.usage.vm_count();
+  }
   std::vector<Candidate> candidates;
   for (const auto& [name, host] : snapshot.hosts) {
     std::optional<Candidate> candidate = host.ToCandidate(newest_level);
     if (!candidate || drained_names.contains(name)) continue;
-    ApplyLimits(host.usage, candidate->capacity);
+    ApplyLimits(host.usage, moving_vm_count, candidate->capacity);
     for (const std::string& source : host.unreachable_sources) {
       for (const v1::VmDrainStatus& vm : snapshot.hosts.at(source).report.vms())
         candidate->capacity.unreachable_vm_ids.insert(vm.id());

@@ -28,6 +28,8 @@ struct FakeHostOptions {
   // equally.
   uint64_t link_bytes_per_second = 0;
   uint64_t processor_features = UINT64_MAX;
+  // Only published: admission ignores it.
+  uint32_t max_vm_count = UINT32_MAX;
 };
 
 // For tests: real agents and a real client on virtual time, over hosts that model a migration as

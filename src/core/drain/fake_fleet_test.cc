@@ -32,9 +32,12 @@ FakeFleet::Host::Host(FakeFleet& fleet, const records::HostRecord& host_record,
              CombineSeeds(fleet.seed_, static_cast<uint64_t>(GetHostId(record.ref().name())))),
       agent(DrainAgent::Create(
           record,
-          {bandwidth_limit, [this](uint64_t limit) { bandwidth_limit = limit; },
-           [this, &fleet] { fleet.GetClient().RecordResults(record.ref().name(), [] {}); },
-           options.processor_features},
+          {.bandwidth_bytes_per_second = bandwidth_limit,
+           .set_bandwidth_limit = [this](uint64_t limit) { bandwidth_limit = limit; },
+           .on_drained = [this,
+                          &fleet] { fleet.GetClient().RecordResults(record.ref().name(), [] {}); },
+           .processor_features = options.processor_features,
+           .get_max_vm_count = [this] { return options.max_vm_count; }},
           {fleet.timers_, client, [&fleet] { return fleet.GetUnixMs(); }})),
       fleet_(fleet) {
   agent->Start(*this, [this] { is_ready = true; });

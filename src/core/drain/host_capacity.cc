@@ -15,6 +15,7 @@ Fit HostCapacity::CheckFit(const v1::VmSpec& vm) const {
   }
   if (vm.memory_bytes() > GetFreeBytes()) return Fit::kInsufficientMemory;
   if (anti_affinity_groups.contains(vm.anti_affinity_group())) return Fit::kAntiAffinityConflict;
+  if (vm_slots && *vm_slots <= 0) return Fit::kTooManyVms;
   return is_reachable && !unreachable_vm_ids.contains(vm.id()) ? Fit::kFits : Fit::kUnreachable;
 }
 
@@ -36,6 +37,8 @@ absl::Status HostCapacity::Admit(const v1::VmSpec& vm, const std::string& host_n
           fmt::format("host {} has {} of {} memory free, and VM {} needs {}", host_name,
                       FormatSize(GetFreeBytes()), FormatSize(capacity_bytes), vm.name(),
                       FormatSize(vm.memory_bytes())));
+    case Fit::kTooManyVms:
+      return absl::ResourceExhaustedError(fmt::format("host {} is at its limit of VMs", host_name));
     case Fit::kUnreachable:
       return absl::UnavailableError(fmt::format("host {} is unreachable", host_name));
     case Fit::kFits:
@@ -47,12 +50,14 @@ absl::Status HostCapacity::Admit(const v1::VmSpec& vm, const std::string& host_n
 void HostCapacity::Add(const v1::VmSpec& vm) {
   used_bytes += vm.memory_bytes();
   if (vm.has_native()) --native_guest_slots;
+  if (vm_slots) --*vm_slots;
   if (!vm.anti_affinity_group().empty()) anti_affinity_groups.insert(vm.anti_affinity_group());
 }
 
 void HostCapacity::Remove(const v1::VmSpec& vm) {
   used_bytes -= vm.memory_bytes();
   if (vm.has_native()) ++native_guest_slots;
+  if (vm_slots) ++*vm_slots;
   anti_affinity_groups.erase(vm.anti_affinity_group());
 }
 

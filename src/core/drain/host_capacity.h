@@ -17,6 +17,7 @@ enum class Fit : uint8_t {
   kUnsupportedGuest,
   kAntiAffinityConflict,
   kInsufficientMemory,
+  kTooManyVms,
   kUnreachable,
 };
 
@@ -35,6 +36,8 @@ struct HostCapacity {
   // How many more native guests it admits, and the size of the largest.
   int64_t native_guest_slots = INT32_MAX;
   uint64_t max_native_guest_bytes = UINT64_MAX;
+  // How many more VMs it admits; nullopt if they are not counted.
+  std::optional<int64_t> vm_slots = std::nullopt;
 
   uint64_t GetFreeBytes() const {
     return used_bytes < capacity_bytes ? capacity_bytes - used_bytes : 0;

@@ -190,14 +190,18 @@ void HostMemoryAccount::Measure(uint64_t required_bytes) {
   expiry_time_ = end + std::clamp(kLifetimeIdleFactor * (end - start), kMinLifetime, kMaxLifetime);
 }
 
+uint64_t HostMemoryAccount::GetMaxGuestCount() const {
+  uint64_t map_count = 0;
+  return std::ifstream(root_ / "proc/sys/vm/max_map_count") >> map_count ? map_count / kMapsPerGuest
+                                                                         : UINT32_MAX;
+}
+
 absl::Status HostMemoryAccount::CheckNewGuest(uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
   const uint64_t guest_count = private_guests_.size() + shared_guests_.size();
-  if (uint64_t map_count = 0; std::ifstream(root_ / "proc/sys/vm/max_map_count") >> map_count &&
-                              guest_count >= map_count / kMapsPerGuest) {
-    return absl::ResourceExhaustedError(
-        fmt::format("the host has {} VMs, which is the limit for a vm.max_map_count of {}",
-                    guest_count, map_count));
+  if (const uint64_t max_count = GetMaxGuestCount(); guest_count >= max_count) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the host has {} VMs, and its vm.max_map_count allows {}", guest_count, max_count));
   }
   const auto check_limits = [&] {
     const auto limits = ListLimits(GetRequiredBytes(size_bytes));

@@ -35,6 +35,8 @@ class HostMemoryAccount final : public MemoryAccount {
   // ResourceExhausted unless one more guest of `size_bytes` leaves the headroom, and leaves memory
   // maps for the heap.
   absl::Status CheckNewGuest(uint64_t size_bytes);
+  // The number of guests that leave memory maps for the heap.
+  uint64_t GetMaxGuestCount() const;
   // How much of `size_bytes` further guests can have under the limits.
   absl::StatusOr<uint64_t> MeasureAdmissibleBytes(uint64_t size_bytes);
 

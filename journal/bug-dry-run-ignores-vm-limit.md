@@ -1,0 +1,8 @@
+# A dry run ignored a destination's limit of VMs
+
+- **Found by** an independent, model-run test of the operator's tools.
+- **Symptom.** The dry run said that the drain fits. The only destination then reached [its limit of VMs](bug-vm-count-exhausts-memory-maps.md), and the drain never ended.
+- **Cause.** Admission enforced that limit, but no host published it.
+- **Fix.** A host's usage has `vm_slots`, and a plan counts them if fewer remain than VMs are to move.
+- **Cost.** One optional field. A changed `vm.max_map_count` counts from the host's next write of its usage.
+- **Test.** `CountsTheLimitOfVmsOfADestination`.
