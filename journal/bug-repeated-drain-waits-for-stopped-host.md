@@ -5,4 +5,4 @@
   A 0.6.0 host that is powered off has the same effect.
 - **Cause.** Each start or join asks every host for a new report, since [a stored one may be a backup's](bug-drain-success-on-full-host.md). Only a 0.6.0 host that exited on SIGTERM is exempt.
 - **Not fixed.** The wait is the cost of that fix. The status names the host, and the command ends once it starts or is fenced.
-- **Test.** `RepeatedDrainNamesADrainedHostThatIsOffUntilItReturns` asserts the wait.
+- **Test.** `RepeatedDrainNamesADrainedHostThatIsOffUntilItReturns` asserts the wait, and `test_repeated_drain_ignores_a_drained_host_that_is_off` is expected to fail.

@@ -1,4 +1,6 @@
 // No API call runs twice, however many clients a VM has.
+#include <gtest/gtest-spi.h>
+
 #include "simulator/transcript_test.h"
 #include "vm/guest_session_table.h"
 
@@ -96,6 +98,18 @@ TEST_F(GuestSessionsTest, RepeatOfCallOneByAForgottenClientDoesNotRun) {
 
   EXPECT_TRUE(AllocatePortAs(kFirstClient, 1)->is_session_forgotten());
   EXPECT_EQ(AllocatePortAs(2'000'000, 1)->port(), port + 1);
+}
+
+// An open bug: the filter of forgotten clients has a fixed size, and is never cleared.
+TEST_F(GuestSessionsTest, NewClientsAreTakenForForgottenOnes) {
+  for (const uint64_t first_client : {kFirstClient, kFirstClient + kMaxGuestSessions}) {
+    FillTable(first_client);
+    RunFor(kGuestSessionRetention);
+  }
+  const auto forgotten_count =
+      std::ranges::count_if(CallAs(1'000'000, kBatchSize, 1, calls::TakePending().call),
+                            [](const auto& reply) { return reply.value().is_session_forgotten(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(forgotten_count, kBatchSize / 100), "forgotten_count");
 }
 
 TEST_F(GuestSessionsTest, LateCallsOfEndedSessionsDoNotRunAfterMoves) {
