@@ -10,9 +10,9 @@ A witness in the rack of a side would likewise fail with that side.
 **Fix.** The source asks each candidate and its destination for their status, and names [the subset whose quorums survive best](../docs/protocol.md#witnesses). It does not simply omit such hosts:
 two witnesses tolerate no loss in a takeover where three tolerate one, and a drained witness is better than none.
 
-**Cost.** While it has attempts, a source exchanges up to four more small messages every 100 ms. A handoff can have one witness where it had two or three, and a winner that reaches neither it nor the other side then waits.
+**Cost.** While it has attempts, a source exchanges up to four more small messages every 100 ms. A handoff can have fewer witnesses than candidates, [within a limit](bug-single-witness-fails-with-rack.md).
 
 **Limit.** The candidates are still the source's three known hosts, and the cut waits for none, since that would let a silent third host delay each migration.
-`test_source_resumes_although_each_candidate_was_drained` and `test_source_resumes_although_no_candidate_answered_before_the_cut` are expected to fail. In a fleet of two racks, no choice survives the failure of either rack.
+`test_source_resumes_although_each_candidate_was_drained` and `test_source_resumes_although_no_candidate_answered_before_the_cut` are expected to fail. In a fleet of two racks, no choice gives a takeover its votes after the failure of either rack.
 
 **Tests.** `test_source_resumes_after_the_reboot_of_a_host_that_was_drained_before_the_handoff` in `tests/e2e/test_takeover_candidates.py`; `WitnessSelectionTest` and `WitnessRackTest` in the simulator.

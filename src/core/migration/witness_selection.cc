@@ -1,7 +1,8 @@
 #include "migration/witness_selection.h"
 
 #include <algorithm>
-#include <tuple>
+
+#include "migration/witness_subset.h"
 
 namespace cutover {
 namespace {
@@ -17,54 +18,21 @@ void QueryStatus(MigrationContext& context, Link& link) {
   link.SendControl(control, Urgency::kBatched);
 }
 
-// Higher is better. Its elements, by priority: a takeover has its quorum without the drained hosts;
-// how many quorums survive the failure of one side's rack; a takeover has its quorum without the
-// cordoned hosts; the number of witnesses.
-using Score = std::tuple<bool, int, bool, size_t>;
-
-Score ScoreWitnesses(const Attempt& attempt, const std::vector<HostRef>& witnesses) {
-  MigrationContext& context = attempt.GetContext();
-  const auto count_survivors = [&](const auto& is_down) -> size_t {
-    return std::ranges::count_if(witnesses, [&](const HostRef& host) {
-      return !is_down(context.peer_witness_statuses[host.id].status);
-    });
-  };
-  const size_t size = witnesses.size();
-  const wire::WitnessStatus& source = context.witness_status;
-  const wire::WitnessStatus& destination =
-      context.peer_witness_statuses[attempt.GetDestination().id].status;
-  int rack_quorum_count = 0;
-  for (const wire::WitnessStatus* side : {&source, &destination}) {
-    // No witness helps if both sides fail.
-    if (source.has_rack() && destination.has_rack() && source.rack() == destination.rack()) break;
-    const size_t count = count_survivors([side](const wire::WitnessStatus& status) {
-      return side->has_rack() && status.has_rack() && status.rack() == side->rack();
-    });
-    // A winner's quorum, and a takeover's.
-    rack_quorum_count += (2 * count >= size ? 1 : 0) + (2 * count > size ? 1 : 0);
-  }
-  return {2 * count_survivors([](const auto& status) { return status.is_drained(); }) > size,
-          rack_quorum_count,
-          2 * count_survivors([](const auto& status) { return status.is_cordoned(); }) > size,
-          size};
-}
-
-// Never empty unless `candidates` is: a witness that may go down is better than none.
 std::vector<HostRef> SelectBestSubset(const Attempt& attempt,
                                       const std::vector<HostRef>& candidates) {
-  std::vector<HostRef> best = candidates;
-  Score best_score = ScoreWitnesses(attempt, best);
-  for (size_t mask = 1; mask < (size_t{1} << candidates.size()); ++mask) {
-    std::vector<HostRef> subset;
-    for (size_t index = 0; index < candidates.size(); ++index) {
-      if (((mask >> index) & 1) != 0) subset.push_back(candidates[index]);
-    }
-    if (const Score score = ScoreWitnesses(attempt, subset); score > best_score) {
-      best_score = score;
-      best = std::move(subset);
-    }
+  MigrationContext& context = attempt.GetContext();
+  std::vector<wire::WitnessStatus> statuses;
+  statuses.reserve(candidates.size());
+  for (const HostRef& host : candidates) {
+    statuses.push_back(context.peer_witness_statuses[host.id].status);
   }
-  return best;
+  const wire::WitnessStatus& destination =
+      context.peer_witness_statuses[attempt.GetDestination().id].status;
+  std::vector<HostRef> witnesses;
+  for (const size_t index : SelectWitnessSubset(context.witness_status, destination, statuses)) {
+    witnesses.push_back(candidates[index]);
+  }
+  return witnesses;
 }
 
 }  // namespace

@@ -61,6 +61,16 @@ TEST_F(WitnessSelectionTest, PrefersACordonedHostWithVmsToADrainedOne) {
   EXPECT_THAT(MigrateAndListWitnesses(), UnorderedElementsAre(kPeerHost));
 }
 
+class TwoRackWitnessTest : public WitnessSelectionTest {
+ protected:
+  TwoRackWitnessTest() : WitnessSelectionTest({0, 1, 1, 0}) {}
+};
+
+TEST_F(TwoRackWitnessTest, KeepsTheOnlyCandidateOutsideTheDestinationsRackAlthoughItIsDrained) {
+  CordonHost(kSpareHost);
+  EXPECT_THAT(MigrateAndListWitnesses(), UnorderedElementsAre(kPeerHost, kSpareHost));
+}
+
 struct RackCase {
   Racks racks;
   std::vector<uint32_t> expected_witnesses;
@@ -72,14 +82,15 @@ class WitnessRackTest : public testing::WithParamInterface<RackCase>, public Wit
 };
 
 INSTANTIATE_TEST_SUITE_P(EachLayout, WitnessRackTest,
-                         testing::Values(RackCase{{0, 1, 0, 2}, {kSpareHost}},
-                                         RackCase{{0, 1, 2, 1}, {kPeerHost}},
+                         // A side whose rack is isolated with etcd needs the witness in that rack.
+                         testing::Values(RackCase{{0, 1, 0, 2}, {kPeerHost, kSpareHost}},
+                                         RackCase{{0, 1, 2, 1}, {kPeerHost, kSpareHost}},
                                          RackCase{{0, 1, 2, 2}, {kPeerHost, kSpareHost}},
                                          // Either side keeps a witness if the other's rack fails.
                                          RackCase{{0, 1, 0, 1}, {kPeerHost, kSpareHost}},
                                          RackCase{{0, 0, 0, 1}, {kPeerHost, kSpareHost}}));
 
-TEST_P(WitnessRackTest, KeepsTheMostQuorumsIfTheRackOfASideFails) {
+TEST_P(WitnessRackTest, KeepsAWinnersQuorumIfTheRackOfASideFails) {
   EXPECT_THAT(MigrateAndListWitnesses(),
               testing::UnorderedElementsAreArray(GetParam().expected_witnesses));
 }
