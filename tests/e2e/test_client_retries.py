@@ -11,6 +11,7 @@ import grpc
 import pytest
 
 from harness import TIMEOUT_SECONDS, Guest, fill_memory, wait_until
+from partition_harness import Handoff, run_in_namespace
 from proxy_harness import CallError
 from test_late_commands import open_channel
 from test_native_guests import GUEST_DIRECTORY
@@ -273,6 +274,23 @@ def test_python_reports_a_suspended_vm(api, cluster):
         for host in ("r0h0", "r0h1"):
             cluster.wait_for_exit(host)
         assert client.get_vm("web").state == cluster.get_vm("web")["state"] == "suspended"
+        assert [vm.name for vm in client.list_vms(states=["suspended"])] == ["web"]
+
+
+@pytest.mark.usefixtures("client_library")
+@run_in_namespace
+def test_python_reports_a_suspended_vm_whose_destination_answers(fleet):
+    api = importlib.import_module("cutover_client")
+    handoff = Handoff(fleet, mebibyte_count=2)
+    # Without etcd, neither side can decide the handoff.
+    handoff.start_precopy("source", "destination")
+    handoff.wait_for_partition()
+    fleet.set_endpoints("other")
+    with api.Client(fleet.directory) as client:
+        assert client.get_vm("web").state == "suspended"
+        fleet.kill("source")
+        assert client.get_vm("web").state == "suspended"
+        assert fleet.describe_vm("web").startswith("suspended")
         assert [vm.name for vm in client.list_vms(states=["suspended"])] == ["web"]
 
 

@@ -31,9 +31,12 @@ def restore_and_drain_other_host(fleet, backup, restarted_hosts):
     return fleet.run_json("drain", "list")[-1]["id"]
 
 
-def reuse_first_drain_id(fleet):
-    """With no data and no process left, the cluster is a new one."""
-    assert restore_and_drain_other_host(fleet, None, ["full", "empty"]) == 1
+def erase_first_drain(fleet, backup):
+    """With no `backup` and no process left, the cluster is a new one, and reuses the drain's id."""
+    if backup is None:
+        assert restore_and_drain_other_host(fleet, None, ["full", "empty"]) == 1
+    else:
+        restore_and_drain_other_host(fleet, backup, [])
 
 
 def create_full_pipe():
@@ -52,31 +55,36 @@ def is_writing_to_stderr(pid):
     return Path(f"/proc/{pid}/syscall").read_text().split()[1:2] == ["0x2"]
 
 
+@pytest.mark.parametrize("has_backup", [False, True])
 @run_in_namespace
-def test_drain_does_not_take_another_drain_for_its_own(fleet):
+def test_drain_does_not_take_another_drain_for_its_own(fleet, has_backup):
     start_fleet(fleet)
+    backup = fleet.save_backup() if has_backup else None
     # The command blocks in its first message, before it reads the first status.
     reader, writer = create_full_pipe()
     drain = subprocess.Popen([CUTOVER, "drain", "full"], stderr=writer, env=fleet.environment)
     os.close(writer)
     wait_until(lambda: is_writing_to_stderr(drain.pid), "the command has started its drain")
-    reuse_first_drain_id(fleet)
+    erase_first_drain(fleet, backup)
     with open(reader) as errors:
         assert "no longer has drain 1" in errors.read()
     assert drain.wait(TIMEOUT_SECONDS) == 1
 
 
 @pytest.mark.usefixtures("client_library")
+@pytest.mark.parametrize("has_backup, message",
+                         [(False, "names another drain"), (True, "no drain has id")])
 @run_in_namespace
-def test_python_does_not_take_another_drain_for_its_own(fleet):
+def test_python_does_not_take_another_drain_for_its_own(fleet, has_backup, message):
     api = importlib.import_module("cutover_client")
     start_fleet(fleet)
+    backup = fleet.save_backup() if has_backup else None
     with api.Client(fleet.directory) as client:
         drain_id = client.start_drain(racks=[0])
-        reuse_first_drain_id(fleet)
+        erase_first_drain(fleet, backup)
         for read_drain in (lambda key: next(client.watch_drain(key)), client.get_drain,
                            client.get_drain_report):
-            with pytest.raises(api.CutoverError, match="names another drain"):
+            with pytest.raises(api.CutoverError, match=message):
                 read_drain(drain_id)
 
 

@@ -8,7 +8,7 @@ from partition_harness import run_in_namespace
 from restore_harness import poll_until, repeat_until_success
 from test_takeover_holds import interrupt_handoff_with_drained_witnesses
 from test_takeover_limits import kill_destination_during_etcd_restart
-from test_takeovers import SIDES, assert_takeover, interrupt_handoff
+from test_takeovers import assert_takeover, interrupt_handoff
 
 
 def assert_witness_outlasts_sigterm(fleet, duration_seconds):
@@ -38,6 +38,7 @@ def test_drained_witness_stays_after_sigterm_until_both_sides_are_fenced(fleet):
     kill_destination_during_etcd_restart(fleet, handoff)
     assert_witness_outlasts_sigterm(fleet, 3)
     fleet.kill("source")
-    for host in SIDES:
-        repeat_until_success(fleet, "host", "fence", host)
+    repeat_until_success(fleet, "host", "fence", "destination")
+    assert not poll_until(lambda: fleet.get_exit_status("spare") is not None, 7)
+    repeat_until_success(fleet, "host", "fence", "source")
     wait_until(lambda: fleet.get_exit_status("spare") == 0, "spare has exited with status 0")
