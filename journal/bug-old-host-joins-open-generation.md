@@ -13,6 +13,6 @@ An old host that joined after both the backup and the last opening has left no t
 An old host that is silent for longer is still missed, and is then exposed if a VM's new owner is silent too.
 
 **Cost.** In a recovery, one listing of the hosts by each host that restarted since the backup, or knows one that did. In every fleet, the record of such a host, and a fence that the backup lacks, return 6 s later.
-Commands for that host wait as long, and a fence that starts in that time [must be repeated](bug-delayed-record-undoes-fence.md). No directory opens that early anyway.
+Commands for that host [wait as long](bug-commands-use-delayed-record.md), and a fence that starts in that time [must be repeated](bug-delayed-record-undoes-fence.md). No directory opens that early anyway.
 
 **Tests.** `test_released_host_that_joined_an_open_directory_does_not_lose_a_live_vm`, and the two cases of `FenceOfABackupsIncarnationWaitsForALegacyHost...`.

@@ -46,10 +46,10 @@ def test_upgraded_host_does_not_make_a_released_peer_lose_a_live_vm(fleet):
     bind_during_restore(fleet, backup, peer, "first")
 
 
-def add_released_host(fleet, host):
+def add_released_host(fleet, host, endpoint_host="owner"):
     fleet.programs[host] = Path(os.environ[RELEASED_BIN_VARIABLES["0.5.0"]], "cutoverd")
     fleet.start_hosts(host)
-    fleet.set_endpoints("owner")
+    fleet.set_endpoints(endpoint_host)
 
 
 def start_fleet_without_released_hosts(fleet):

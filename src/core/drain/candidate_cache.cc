@@ -71,6 +71,7 @@ bool CandidateCache::AdvancePage() {
 }
 
 std::string CandidateCache::QualifyReason(const std::string& no_fit_reason) const {
+  if (!no_fit_reason.empty() && !delay_status_.ok()) return std::string(delay_status_.message());
   if (no_fit_reason.empty() || has_whole_fleet_) return no_fit_reason;
   return (candidates_.empty() ? "no uncordoned host was found that can take it"
                               : no_fit_reason + ", among the hosts that were read last") +
@@ -92,6 +93,7 @@ void CandidateCache::ReserveOutgoing(const LocalVms& vms) {
 
 void CandidateCache::Store(const DrainSnapshot& snapshot, const PatchLevel& source_level) {
   candidates_.clear();
+  delay_status_ = snapshot.CheckNoRecordIsDelayed();
   for (const auto& [name, host] : snapshot.hosts) {
     std::optional<Candidate> candidate = host.ToCandidate(source_level);
     if (!candidate || name == self_name_) continue;

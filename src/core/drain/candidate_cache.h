@@ -37,6 +37,9 @@ class CandidateCache {
   // Turns the reason why no candidate fits into one that is true of the fleet.
   std::string QualifyReason(const std::string& no_fit_reason) const;
 
+  // DrainSnapshot::CheckNoRecordIsDelayed of the last read.
+  const absl::Status& GetDelayStatus() const { return delay_status_; }
+
   // In random order, so that sources break ties differently.
   std::vector<Candidate>& GetCandidates() { return candidates_; }
   Candidate* FindCandidate(const std::string& name);
@@ -51,6 +54,7 @@ class CandidateCache {
   StoreClient& store_;
   std::string self_name_;
   std::vector<Candidate> candidates_;
+  absl::Status delay_status_;
   std::optional<TimePoint> read_time_;
   std::string page_start_;
   // Empty if the current page is the last.

@@ -55,6 +55,7 @@ absl::StatusOr<v1::DrainPlan> CreatePlan(const DrainSnapshot& snapshot,
   if (!names.ok()) return names.status();
   const DrainPlanner planner(snapshot, *names, *names, request);
   v1::DrainPlan plan = planner.DescribePlan();
+  if (!plan.fits()) CUTOVER_RETURN_IF_ERROR(snapshot.CheckNoRecordIsDelayed());
   CheckPlanDeadline(request.settings(), now_unix_ms + static_cast<int64_t>(plan.estimated_ms()),
                     plan);
   for (const std::string& name : *names) {
@@ -162,14 +163,16 @@ std::vector<HostMaintenanceStatus> DescribeHosts(const DrainSnapshot& snapshot) 
   std::vector<HostMaintenanceStatus> hosts;
   hosts.reserve(snapshot.hosts.size());
   for (const auto& [name, host] : snapshot.hosts) {
+    const bool has_usage =
+        host.HasReported() || (host.IsRecordDelayed() && host.IsRecordOutdated());
     hosts.push_back({.name = name,
                      .is_removed = host.IsRemoved(),
                      .directive_generation = host.directive.generation(),
                      .is_cordoned = host.IsCordoned(),
                      .is_draining = host.IsDraining(),
                      .is_safe_to_reboot = host.IsSafeToReboot(),
-                     .vm_count = host.HasReported() ? host.usage.vm_count() : 0,
-                     .used_bytes = host.HasReported() ? host.usage.used_bytes() : 0});
+                     .vm_count = has_usage ? host.usage.vm_count() : 0,
+                     .used_bytes = has_usage ? host.usage.used_bytes() : 0});
   }
   return hosts;
 }

@@ -245,6 +245,18 @@ void LeaveDrains(DrainSnapshot& snapshot, const std::string& host_name, int64_t 
   }
 }
 
+// A drain that a restore has erased may have a higher id than later ones, so it counts as the first
+// id that the present generation skips.
+uint64_t LimitErasedDrainId(const DrainSnapshot& snapshot, uint64_t id) {
+  if (snapshot.drains.contains(id)) return id;
+  uint64_t skipped_id = 1;
+  for (const auto& [recorded_id, drain] : snapshot.drains) {
+    if (drain.record.directory_generation() != snapshot.GetGeneration().id)
+      skipped_id = recorded_id + 1;
+  }
+  return std::min(id, skipped_id);
+}
+
 }  // namespace
 
 absl::Status ValidateHostNames(const std::vector<std::string>& names) {
@@ -431,6 +443,8 @@ absl::Status RestoreDirective(DrainSnapshot& snapshot, const std::string& host_n
     }
   }
   for (const uint64_t id : unrecorded_ids) RemoveFromDirective(host, id);
+  host.directive.set_last_drained_id(
+      LimitErasedDrainId(snapshot, host.directive.last_drained_id()));
   return absl::OkStatus();
 }
 

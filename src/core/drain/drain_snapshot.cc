@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "directory/generation.h"
 
 namespace cutover {
 namespace {
@@ -61,9 +62,16 @@ bool HostEntry::IsRemoved() const {
 bool HostEntry::IsAwaited() const {
   if (generation.id == 0) return false;
   if (view.is_fenced) return !generation.is_open;
-  if (usage.format_version() == 0 && !generation.is_open) return true;
+  if (IsRecordDelayed() || (usage.format_version() == 0 && !generation.is_open)) return true;
   return (view.record.has_reported_generation() || usage.has_directory_generation()) &&
          usage.directory_generation() != generation.id;
+}
+
+// The host writes its usage at once. Another host that knows the successor marks the record.
+bool HostEntry::IsRecordDelayed() const {
+  if (generation.id == 0 || !IsRegistered() || view.is_fenced) return false;
+  return IsRecordOutdated() || (view.record.is_name_requested() && !generation.is_open &&
+                                view.record.reported_generation() != generation.id);
 }
 
 bool HostEntry::HasReported() const {
@@ -137,7 +145,8 @@ v1::DrainProgress SubtractEarlierMoves(v1::DrainProgress progress,
 }
 
 std::optional<Candidate> HostEntry::ToCandidate(const PatchLevel& source_level) const {
-  if (IsCordoned() || !HasReported() || usage.is_stopping()) return std::nullopt;
+  if (IsCordoned() || !HasReported() || usage.is_stopping() || IsRecordDelayed())
+    return std::nullopt;
   return Candidate{.host = view.GetRef(),
                    .capacity = {.pool = view.record.pool(),
                                 .capacity_bytes = view.record.memory_bytes(),
@@ -196,6 +205,15 @@ uint64_t DrainSnapshot::GetNextDrainId() const {
   });
   const std::vector<uint64_t> ids = ListNextDrainIds();
   return may_be_restored ? ids.back() : ids.front();
+}
+
+absl::Status DrainSnapshot::CheckNoRecordIsDelayed() const {
+  for (const auto& [name, host] : hosts) {
+    if (!host.IsRecordDelayed()) continue;
+    return CreateRecoveryError(fmt::format(
+        "host {} has restarted since the backup, and its record has not returned", name));
+  }
+  return absl::OkStatus();
 }
 
 const HostEntry& DrainSnapshot::GetHost(const std::string& name) const {

@@ -56,6 +56,8 @@ struct HostEntry {
   // True if these records may be a backup's, which the host has yet to correct. A backup's fence
   // may be of an earlier incarnation, until the directory opens.
   bool IsAwaited() const;
+  // True if the record is a backup's, and its replacement by a later incarnation's is delayed.
+  bool IsRecordDelayed() const;
   // True if `usage` and `report` are from the incarnation that is running.
   bool HasReported() const;
   bool HasApplied(uint64_t directive_generation) const;
@@ -140,6 +142,9 @@ struct DrainSnapshot {
   std::vector<uint64_t> ListNextDrainIds() const;
   // One of those, for a snapshot of every host.
   uint64_t GetNextDrainId() const;
+
+  // UNAVAILABLE if the record of a host is delayed, since that host may be a destination.
+  absl::Status CheckNoRecordIsDelayed() const;
 
   // An empty entry if the host was not read.
   const HostEntry& GetHost(const std::string& name) const;

@@ -67,6 +67,8 @@ void SingleMigration::StartTowardNamedHost(const absl::StatusOr<DrainSnapshot>& 
   } else if (name == self_name_) {
     Finish(absl::FailedPreconditionError(
         fmt::format("VM {} is already on host {}", spec_.name(), name)));
+  } else if (const absl::Status status = snapshot->CheckNoRecordIsDelayed(); !status.ok()) {
+    Finish(status);
   } else if (snapshot->hosts.at(name).view.is_fenced) {
     Finish(absl::FailedPreconditionError(fmt::format("host {} is fenced", name)));
   } else {
@@ -85,6 +87,7 @@ void SingleMigration::StorePage(const absl::Status& status) {
     return;
   }
   reported_candidates_ = cache_.GetCandidates();
+  delay_status_.Update(cache_.GetDelayStatus());
   draw_seed_ = store_.GetRandom().DrawBits();
   ChooseFromPage();
 }
@@ -119,6 +122,8 @@ void SingleMigration::ChooseFromPage() {
     ReadPage();
   } else if (const std::optional<HostRef> fallback = std::exchange(fallback_, std::nullopt)) {
     StartAttempt(*fallback);
+  } else if (!delay_status_.ok()) {
+    Finish(delay_status_);
   } else {
     Finish(
         absl::ResourceExhaustedError(fmt::format("VM {} cannot move: {}", spec_.name(), reason)));

@@ -48,6 +48,8 @@ class SingleMigration {
   std::optional<v1::AttemptSummary> last_summary_;
   // A host that fits but has already failed, for when no page has a better one.
   std::optional<HostRef> fallback_;
+  // The first error of CandidateCache::GetDelayStatus, on any page.
+  absl::Status delay_status_;
   RequestHandle request_handle_;
 };
 
