@@ -33,15 +33,15 @@ bool KeepsWinnerQuorums(const Status& source, const Status& destination,
 using Score = std::tuple<bool, int, bool, size_t>;
 
 Score ScoreWitnesses(const Status& source, const Status& destination,
-                     const std::vector<Status>& witnesses) {
+                     const std::vector<Status>& witnesses, bool is_each_rack_known) {
   const size_t size = witnesses.size();
   const auto count_survivors = [&](const auto& is_down) -> size_t {
     return size - std::ranges::count_if(witnesses, is_down);
   };
   int rack_quorum_count = 0;
   for (const Status* side : {&source, &destination}) {
-    // No witness helps if both sides fail.
-    if (IsInSameRack(source, destination)) break;
+    // No witness helps if both sides fail. A host of an unknown rack may fail with either side.
+    if (!is_each_rack_known || IsInSameRack(source, destination)) break;
     const size_t count =
         count_survivors([side](const Status& status) { return IsInSameRack(status, *side); });
     // A winner's quorum, and a takeover's.
@@ -55,6 +55,8 @@ Score ScoreWitnesses(const Status& source, const Status& destination,
 
 std::vector<size_t> SelectWitnessSubset(const Status& source, const Status& destination,
                                         const std::vector<Status>& candidates) {
+  const bool is_each_rack_known = source.has_rack() && destination.has_rack() &&
+                                  std::ranges::all_of(candidates, &Status::has_rack);
   std::vector<size_t> best_indexes;
   // Below the score of each non-empty subset.
   Score best_score{};
@@ -67,7 +69,8 @@ std::vector<size_t> SelectWitnessSubset(const Status& source, const Status& dest
       witnesses.push_back(candidates[index]);
     }
     if (!KeepsWinnerQuorums(source, destination, candidates, witnesses)) continue;
-    if (const Score score = ScoreWitnesses(source, destination, witnesses); score > best_score) {
+    const Score score = ScoreWitnesses(source, destination, witnesses, is_each_rack_known);
+    if (score > best_score) {
       best_score = score;
       best_indexes = std::move(indexes);
     }

@@ -62,16 +62,20 @@ std::vector<size_t> ListSingleFaults(const Fleet& fleet) {
   return faults;
 }
 
-bool HasWinnerQuorum(size_t side, size_t fault, const std::vector<size_t>& witnesses) {
+// How many of the quorums of a winner and of a takeover `side` reaches.
+int CountQuorums(size_t side, size_t fault, const std::vector<size_t>& witnesses) {
   const auto is_reachable = [&](size_t host) { return ((fault >> host ^ fault >> side) & 1) == 0; };
+  // The other side's message replaces the votes.
+  if (is_reachable(1 - side)) return 2;
   const size_t vote_count = std::ranges::count_if(
       witnesses, [&](size_t index) { return is_reachable(kSideCount + index); });
-  // The other side's message replaces the votes.
-  return is_reachable(1 - side) || 2 * vote_count >= witnesses.size();
+  // A takeover needs the other side's death, so its host must be among those that have failed.
+  const bool can_take_over = ((fault >> side) & 1) == 0 && 2 * vote_count > witnesses.size();
+  return (2 * vote_count >= witnesses.size() ? 1 : 0) + (can_take_over ? 1 : 0);
 }
 
 // Either side can be the winner, since etcd's majority can be inside an isolated rack.
-testing::AssertionResult CheckWinnerQuorums(const Fleet& fleet) {
+testing::AssertionResult CheckQuorums(const Fleet& fleet) {
   const std::vector candidates(fleet.statuses.begin() + kSideCount, fleet.statuses.end());
   const std::vector<size_t> witnesses =
       SelectWitnessSubset(fleet.statuses[0], fleet.statuses[1], candidates);
@@ -82,9 +86,9 @@ testing::AssertionResult CheckWinnerQuorums(const Fleet& fleet) {
   std::iota(all_indexes.begin(), all_indexes.end(), 0);
   for (const size_t fault : ListSingleFaults(fleet)) {
     for (size_t side = 0; side < kSideCount; ++side) {
-      if (HasWinnerQuorum(side, fault, all_indexes) && !HasWinnerQuorum(side, fault, witnesses)) {
+      if (CountQuorums(side, fault, witnesses) < CountQuorums(side, fault, all_indexes)) {
         return testing::AssertionFailure()
-               << "side " << side << " has no quorum of " << testing::PrintToString(witnesses)
+               << "side " << side << " loses a quorum with " << testing::PrintToString(witnesses)
                << " after the fault with mask " << fault << " in " << fleet.Describe();
       }
     }
@@ -97,14 +101,14 @@ class WitnessSubsetTest : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(EachCandidateCount, WitnessSubsetTest,
                          testing::Range<size_t>(0, kMaxWitnessCount + 1));
 
-TEST_P(WitnessSubsetTest, WinnerSurvivesEachSingleFaultThatItSurvivesWithAllCandidates) {
+TEST_P(WitnessSubsetTest, NoSingleFaultRemovesAQuorumThatAllCandidatesWouldKeep) {
   const size_t host_count = kSideCount + GetParam();
   // By symmetry, the source is in rack 0.
   for (size_t layout = 0; layout < CountCombinations(kRackCount, host_count);
        layout += kRackCount) {
     for (size_t rackless_mask = 0; rackless_mask < size_t{1} << host_count; ++rackless_mask) {
       for (size_t cordons = 0; cordons < CountCombinations(3, GetParam()); ++cordons) {
-        ASSERT_TRUE(CheckWinnerQuorums(CreateFleet(host_count, layout, rackless_mask, cordons)));
+        ASSERT_TRUE(CheckQuorums(CreateFleet(host_count, layout, rackless_mask, cordons)));
       }
     }
   }
