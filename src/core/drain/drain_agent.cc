@@ -31,6 +31,8 @@ constexpr Duration kWriteIntervalWhileMigrating = 500ms;
 // and of the directory that a host with thousands of VMs spends on them.
 constexpr Duration kUpdateIntervalPerVm = 10us;
 constexpr Duration kWriteIntervalPerVm = 200us;
+// A drain of up to this many VMs refills its slots at once.
+constexpr ptrdiff_t kMaxUnthrottledDrainVmCount = 512;
 
 // Keeps a write within a transaction. Admission still refuses a VM of a group that is left out.
 constexpr size_t kMaxPublishedGroupBytes = kMaxTransactionBytes / 8;
@@ -149,9 +151,11 @@ class DrainAgentImpl final : public DrainAgent {
            published_usage_.safe_cordon_generation() == directive_.cordon_generation();
   }
 
-  records::HostReport CreateReport() const override {
+  records::HostReport CreateReport() const override { return CreateReport(vms_->ListVms()); }
+
+  records::HostReport CreateReport(const std::vector<LocalVm>& vms) const {
     records::HostReport report;
-    evacuator_->FillReport(vms_->ListVms(), report);
+    evacuator_->FillReport(vms, report);
     ledger_.FillReport(report);
     if (IsCordoned() && !IsSafeToReboot())
       report.set_witness_hold_reason(vms_->GetWitnessHoldReason());
@@ -231,14 +235,15 @@ class DrainAgentImpl final : public DrainAgent {
   }
 
   void Update() {
-    if (evacuator_->IsInDrain()) UpdateLedger(vms_->ListVms());
+    std::vector<LocalVm> vms = vms_->ListVms();
+    if (evacuator_->IsInDrain()) UpdateLedger(vms);
     // If this host died, nothing else would show that a VM which has left belongs to the drain.
-    const TimePoint next_event_time = evacuator_->Advance(ledger_.IsRecorded());
+    const TimePoint next_event_time = evacuator_->Advance(vms, ledger_.IsRecorded());
     if (!ledger_.IsRecorded()) publisher_.RequestWrite(0s);
-    const std::vector<LocalVm> vms = vms_->ListVms();
     const TimePoint now = environment_.timers.Now();
-    // A drain refills its slots at once.
-    next_update_time_ = IsDraining() ? now : now + std::ssize(vms) * kUpdateIntervalPerVm;
+    const ptrdiff_t exempt_count = IsDraining() ? kMaxUnthrottledDrainVmCount : 0;
+    next_update_time_ =
+        now + std::max<ptrdiff_t>(std::ssize(vms) - exempt_count, 0) * kUpdateIntervalPerVm;
     if (IsSafeToReboot()) {
       publisher_.RequestWrite(0s);
       return;
@@ -247,13 +252,13 @@ class DrainAgentImpl final : public DrainAgent {
     publisher_.RequestWrite(std::max(is_migrating ? kWriteIntervalWhileMigrating : kWriteInterval,
                                      std::ssize(vms) * kWriteIntervalPerVm));
 
-    update_timer_.StartNoLaterThan(next_event_time);
+    update_timer_.StartNoLaterThan(std::max(next_event_time, next_update_time_));
     if (IsCordoned() && vms.empty()) {
       update_timer_.StartNoLaterThan(now + empty_poll_interval_);
       empty_poll_interval_ = std::min(2 * empty_poll_interval_, kPollInterval);
     } else if (is_migrating ||
                std::ranges::count(vms, Residency::kSettling, &LocalVm::residency) > 0) {
-      update_timer_.StartNoLaterThan(now + kPollInterval);
+      update_timer_.StartNoLaterThan(std::max(now + kPollInterval, next_update_time_));
     }
   }
 
@@ -307,7 +312,7 @@ class DrainAgentImpl final : public DrainAgent {
     if (const uint64_t bytes = capacity_monitor_->GetCapacityBytes(); bytes < self_.memory_bytes())
       usage.set_limited_capacity_bytes(bytes);
     collected_usage_ = usage;
-    current.report = CreateReport();
+    current.report = CreateReport(vms);
     current.manifests = ledger_.CollectManifests(current.report);
     return current;
   }

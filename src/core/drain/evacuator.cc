@@ -22,6 +22,9 @@ constexpr Duration kStalledHandoffTime = 2s;
 constexpr Duration kShutdownDrainTimeout = 3s;
 // Ordering more would hold up the host loop for over a millisecond.
 constexpr size_t kMaxOrderedVms = 128;
+// One pass looks for the destinations of the first VMs of the queue, and of a window of the others.
+constexpr size_t kQueueHeadCount = 16;
+constexpr size_t kQueueWindowCount = 1024;
 
 bool IsLeaving(const LocalVm& vm) {
   return vm.residency == Residency::kOutgoing || vm.residency == Residency::kSealed;
@@ -133,6 +136,7 @@ void Evacuator::ResetDrainState() {
     state.failures = {};
     state.no_fit_reason.clear();
   }
+  queue_offset_ = 0;
   moved_bytes_ = 0;
   rate_ = {};
   aborts_ = {};
@@ -163,19 +167,24 @@ void Evacuator::OrderPlannedVms(const records::EvacuationPlan& plan) {
   }
 }
 
-TimePoint Evacuator::Advance(bool may_start_attempts) {
+TimePoint Evacuator::Advance(std::vector<LocalVm>& vms, bool may_start_attempts) {
+  const auto refresh_list = [&] {
+    if (std::exchange(is_list_outdated_, false)) vms = vms_.ListVms();
+  };
   const bool is_active = IsInDrain() && !HasDeadlinePassed(settings_, environment_.get_unix_ms());
   if (!is_active) CancelAttempts();
   SetSuspended(is_active && is_paused_);
   vms_.SetRequiredPageRate(0);
+  refresh_list();
   if (!IsInDrain()) return kNever;
   if (drain_ids_.empty() && !environment_.store.IsAvailable())
     shutdown_start_time_ = start_time_ = environment_.timers.Now() + kShutdownDrainTimeout;
 
-  MonitorAttempts(vms_.ListVms());
-  if (may_start_attempts && GetHoldReason().empty() && !IsStartDelayed())
-    StartAttempts(vms_.ListVms());
-  const v1::DrainProgress progress = MeasureProgress(vms_.ListVms());
+  MonitorAttempts(vms);
+  refresh_list();
+  if (may_start_attempts && GetHoldReason().empty() && !IsStartDelayed()) StartAttempts(vms);
+  refresh_list();
+  const v1::DrainProgress progress = MeasureProgress(vms);
   rate_.AddSample(environment_.timers.Now(), progress.moved_bytes(), progress.remaining_bytes(),
                   progress.in_flight_count() > 0 && !is_suspended_);
   const int64_t remaining_ms = settings_.deadline_unix_ms() - environment_.get_unix_ms();
@@ -191,6 +200,7 @@ TimePoint Evacuator::Advance(bool may_start_attempts) {
 void Evacuator::SetSuspended(bool is_suspended) {
   if (std::exchange(is_suspended_, is_suspended) != is_suspended) {
     vms_.SetMigrationsSuspended(is_suspended);
+    is_list_outdated_ = true;
   }
 }
 
@@ -198,6 +208,7 @@ void Evacuator::CancelAttempts() {
   for (auto& [id, state] : vm_states_) {
     if (!state.destination.empty() && !std::exchange(state.is_cancelled, true)) {
       vms_.CancelMigration(id);
+      is_list_outdated_ = true;
     }
   }
   std::erase_if(vm_states_, [](const auto& entry) { return entry.second.destination.empty(); });
@@ -211,6 +222,7 @@ void Evacuator::MonitorAttempts(const std::vector<LocalVm>& vms) {
   if (!straggler || vm_states_[*straggler].destination.empty()) return;
   vm_states_[*straggler].is_cancelled = true;
   vms_.CancelMigration(*straggler);
+  is_list_outdated_ = true;
 }
 
 // An attempt that waits for an unreachable destination, a frozen guest or a required peer may last
@@ -231,27 +243,50 @@ void Evacuator::StartAttempts(const std::vector<LocalVm>& vms) {
   size_t slot_count = CountUsedSlots(vms);
   is_choice_deferred_ = false;
   if (slot_count >= settings_.max_in_flight()) return;
-  for (const QueuedVm& vm : ListStartableVms(vms)) {
-    if (StartAttempt(vm.spec, *vm.state) && ++slot_count == settings_.max_in_flight()) return;
-    if (is_choice_deferred_) return;
+  const std::vector<QueuedVm> queue = ListStartableVms(vms);
+  bool has_head_started = false;
+  for (const QueuedVm& vm : queue) {
+    if (StartAttempt(vm.spec, *vm.state)) {
+      ++slot_count;
+      // A destination has appeared, and the VMs that this pass skips come first.
+      if (vm.index < kQueueHeadCount && std::exchange(queue_offset_, 0) > 0) return;
+      has_head_started |= vm.index < kQueueHeadCount;
+    }
+    if (slot_count == settings_.max_in_flight() || is_choice_deferred_) return;
   }
+  const bool is_truncated = queue.size() == kQueueHeadCount + kQueueWindowCount;
+  queue_offset_ = is_truncated && !has_head_started ? queue_offset_ + kQueueWindowCount : 0;
 }
 
 // Large VMs go first, while the destinations still have room for them. A VM that keeps failing
-// yields to the others.
+// yields to the others. Returns the head of that queue, and the window at `queue_offset_` after it.
 std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<LocalVm>& vms) {
-  std::vector<QueuedVm> queue;
+  struct Entry {
+    std::tuple<uint32_t, uint64_t, VmId> sort_key;
+    const v1::VmSpec* spec;
+    VmState* state;
+  };
+  const TimePoint now = environment_.timers.Now();
+  std::vector<Entry> entries;
   for (const LocalVm& vm : vms) {
-    if (vm.residency == Residency::kIncoming || IsInFlight(vm)) continue;
-    VmState& state = vm_states_[VmId{vm.spec->id()}];
-    if (state.failures.retry_time <= environment_.timers.Now()) queue.push_back({*vm.spec, &state});
-  }
-  std::ranges::sort(queue, {}, [this](const QueuedVm& vm) {
-    const VmId id{vm.spec.id()};
+    if (vm.residency == Residency::kIncoming || IsLeaving(vm)) continue;
+    const VmId id{vm.spec->id()};
+    VmState& state = vm_states_[id];
+    if (!state.destination.empty() || state.failures.retry_time > now) continue;
     const auto key = sort_keys_.find(id);
-    return std::tuple(vm.state->failures.count, ~vm.spec.memory_bytes(),
-                      key == sort_keys_.end() ? id : key->second);
-  });
+    entries.push_back({{state.failures.count, ~vm.spec->memory_bytes(),
+                        key == sort_keys_.end() ? id : key->second},
+                       vm.spec,
+                       &state});
+  }
+  std::ranges::sort(entries, {}, &Entry::sort_key);
+  if (kQueueHeadCount + queue_offset_ >= entries.size()) queue_offset_ = 0;
+  std::vector<QueuedVm> queue;
+  for (size_t count = 0; count < kQueueHeadCount + kQueueWindowCount; ++count) {
+    const size_t index = count < kQueueHeadCount ? count : count + queue_offset_;
+    if (index >= entries.size()) break;
+    queue.push_back({index, *entries[index].spec, entries[index].state});
+  }
   return queue;
 }
 
@@ -265,6 +300,7 @@ bool Evacuator::StartAttempt(const v1::VmSpec& spec, VmState& state) {
   }
   state.no_fit_reason.clear();
   const VmId vm{spec.id()};
+  is_list_outdated_ = true;
   const absl::Status status = vms_.StartMigration(
       vm, *choice.host, {.require_peers = settings_.require_peers()},
       [this, vm, size_bytes = spec.memory_bytes(), host = *choice.host](const auto& summary) {

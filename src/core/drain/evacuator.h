@@ -26,7 +26,8 @@ class Evacuator {
                     uint64_t bandwidth_bytes_per_second);
 
   // Starts or cancels attempts. Returns when the start delay, a backoff or the deadline next ends.
-  TimePoint Advance(bool may_start_attempts);
+  // `vms` is the host's current list, and is read again after each change to an attempt.
+  TimePoint Advance(std::vector<LocalVm>& vms, bool may_start_attempts);
 
   // From now on it evacuates the host, whatever the directive says.
   void BeginShutdown();
@@ -55,6 +56,8 @@ class Evacuator {
 
   // A copy of the spec, since starting one attempt invalidates the host's list.
   struct QueuedVm {
+    // In the queue of all startable VMs.
+    size_t index = 0;
     v1::VmSpec spec;
     VmState* state = nullptr;
   };
@@ -102,11 +105,15 @@ class Evacuator {
   bool is_paused_ = false;
   bool is_suspended_ = false;
   bool is_choice_deferred_ = false;
+  // An attempt was started, cancelled or suspended since Advance last listed the VMs.
+  bool is_list_outdated_ = false;
   std::string stop_reason_;
 
   std::map<VmId, VmState> vm_states_;
   // VMs of one size start in ascending order of id. An entry gives a VM the turn of another id.
   std::map<VmId, VmId> sort_keys_;
+  // Where the next pass continues in a queue that is too long for one.
+  size_t queue_offset_ = 0;
   // For the rate: the sizes of the VMs that have left.
   uint64_t moved_bytes_ = 0;
   RateEstimator rate_;

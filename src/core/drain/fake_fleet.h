@@ -83,6 +83,7 @@ class FakeFleet {
     v1::Bottleneck bottleneck = v1::BOTTLENECK_UNSPECIFIED;
     // When each source last sent pages here.
     std::map<std::string, TimePoint> receive_times;
+    mutable uint64_t list_count = 0;
     bool is_ready = false;
     bool is_suspended = false;
     bool has_unfenced_peer = false;

@@ -50,6 +50,7 @@ uint64_t FakeFleet::Host::GetUsedBytes() const {
 }
 
 std::vector<LocalVm> FakeFleet::Host::ListVms() const {
+  ++list_count;
   std::vector<LocalVm> list;
   for (const auto& [id, vm] : vms) list.push_back({.spec = &vm.first, .residency = vm.second});
   for (const Attempt& attempt : fleet_.attempts_) {
