@@ -4,5 +4,5 @@
 - **Symptom.** The dry run said that the drain fits. The only destination then reached [its limit of VMs](bug-vm-count-exhausts-memory-maps.md), and the drain never ended.
 - **Cause.** Admission enforced that limit, but no host published it.
 - **Fix.** A host's usage has `vm_slots`, and a plan counts them if fewer remain than VMs are to move.
-- **Cost.** One optional field. A changed `vm.max_map_count` counts from the host's next write of its usage.
-- **Test.** `CountsTheLimitOfVmsOfADestination`.
+- **Cost.** One optional field. A host reads its limits every 5 s: at first it did so only when it wrote its usage, and a second test showed that an idle host then kept an old limit for ever.
+- **Test.** `CountsTheLimitOfVmsOfADestination` and `CountsALimitThatHasChangedOnAnIdleDestination`.

@@ -7,6 +7,7 @@
 **Cause.** A rack is expanded to its hosts once, at the start, and the final checks covered only those.
 
 **Fix.** Before they report success, `drain` and `watch_drain` list the racks again, and fail for an unfenced host that the drain lacks. A repeat drains that host too.
+They also fail for a member that is not cordoned: a third test showed that `watch_drain` missed one that was removed and had joined again.
 `patch_fleet.py` reboots only the hosts that it has drained, and now fails instead of calling such a rack patched.
 
 **Limit.** The new host is still a destination, so VMs may move twice. `drain status` describes only the hosts that it lists.

@@ -26,6 +26,22 @@ def test_drain_fails_if_a_host_has_joined_its_rack(api, cluster):
     assert cluster.get_vm("web")["host"].startswith("r1")
 
 
+def test_drain_fails_if_a_removed_member_has_joined_its_rack_again(api, cluster):
+    cluster.kill("r0h1")
+    cluster.run("host", "fence", "r0h1")
+    cluster.create_vm("web", "r0h0")
+    cluster.run("host", "cordon", "--rack", 1)
+    drain = start_drain(cluster, "--rack", 0)
+    with api.Client(cluster.directory) as client:
+        drain_id = client.start_drain(racks=[0])
+        cluster.run("host", "remove", "r0h1")
+        cluster.run("cluster", "restart", "r0h1")
+        assert drain.wait(TIMEOUT_SECONDS) == 1
+        assert cluster.get_vm("web")["host"] == "r0h1"
+        with pytest.raises(api.CutoverError, match="r0h1 of rack 0 is not cordoned"):
+            list(client.watch_drain(drain_id))
+
+
 def test_drain_of_a_rack_completes_while_the_directory_recovers(api, start_cluster):
     cluster = start_cluster("--racks", "2", "--hosts-per-rack", "2", "--directory-members", "1")
     cluster.create_vm("web", "r0h0")

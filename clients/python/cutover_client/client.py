@@ -287,7 +287,7 @@ class Client:
 
         Its losses count as reported once the loop has run to its end. After a `break`, as after an
         exception, start_drain joins the drain again. Given start_drain's result, it raises ABORTED
-        instead of completing if a host has joined one of the drain's racks.
+        instead of completing if a host has joined one of the drain's racks, or is uncordoned.
         """
         drain_id = drain_id if isinstance(drain_id, DrainId) else DrainId(check_drain_id(drain_id))
         previous: Drain | None = None
@@ -337,12 +337,17 @@ class Client:
         """A drain has the hosts that its racks had at its start. A later one may have their VMs."""
         member_names = {host.name for host in drain.hosts}
         for host in self.list_hosts():
-            if host.rack in racks and not host.is_fenced and host.name not in member_names:
-                raise CutoverError(
-                    "ABORTED",
-                    f"host {host.name} joined rack {host.rack} during drain {drain.id}, and may "
-                    "hold VMs; drain the rack again",
-                )
+            if host.rack not in racks or host.is_fenced:
+                continue
+            if host.name not in member_names:
+                cause = f"joined rack {host.rack} during drain {drain.id}"
+            elif not host.is_cordoned:
+                cause = f"of rack {host.rack} is not cordoned after drain {drain.id}"
+            else:
+                continue
+            raise CutoverError(
+                "ABORTED", f"host {host.name} {cause}, and may hold VMs; drain the rack again"
+            )
 
     def _renew_removed_deadline(self, before: Any) -> None:
         """A host of version 0.4.0 removes a deadline that has passed when it resumes a drain.

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <vector>
 
 #include "base/timer.h"
 #include "drain/local_vms.h"
@@ -11,26 +12,33 @@
 namespace cutover {
 
 // Tracks the sum of VM sizes that a host can hold under its cgroups, its rlimits and the machine's
-// available memory. It belongs to the host's thread.
+// available memory, and notices changes of its other limits. It belongs to the host's thread.
 class CapacityMonitor {
  public:
   // Returns how much of `size_bytes` further VMs can have. Null means all of it.
   using MeasureFunction = std::function<absl::StatusOr<uint64_t>(uint64_t size_bytes)>;
+  // Returns a limit that an operator can change while the host runs. Null means no limit.
+  using LimitFunction = std::function<uint64_t()>;
 
   CapacityMonitor(TimerQueue& timers, const LocalVms& vms, uint64_t configured_bytes,
-                  MeasureFunction measure, std::function<void()> on_change);
+                  MeasureFunction measure, std::vector<LimitFunction> limit_functions,
+                  std::function<void()> on_change);
 
   // At most `configured_bytes`.
   uint64_t GetCapacityBytes() const { return capacity_bytes_; }
 
  private:
-  // Returns true if the capacity has changed.
+  // Each returns true if a value has changed.
+  bool Update();
+  bool UpdateLimits();
   bool UpdateCapacity();
 
   const LocalVms& vms_;
   uint64_t configured_bytes_;
   MeasureFunction measure_;
   uint64_t capacity_bytes_;
+  std::vector<LimitFunction> limit_functions_;
+  std::vector<uint64_t> limits_;
   Timer timer_;
 };
 

@@ -66,8 +66,11 @@ class DrainAgentImpl final : public DrainAgent {
     on_ready_ = std::move(on_ready);
     evacuator_ = std::make_unique<Evacuator>(environment_, vms, ledger_, GetName(),
                                              [this] { NotifyVmsChanged(); });
-    capacity_monitor_.emplace(environment_.timers, vms, self_.memory_bytes(),
-                              options_.measure_admissible_bytes, [this] { NotifyVmsChanged(); });
+    capacity_monitor_.emplace(
+        environment_.timers, vms, self_.memory_bytes(), options_.measure_admissible_bytes,
+        std::vector{options_.get_max_vm_count, options_.get_max_native_guest_count,
+                    options_.get_max_native_guest_bytes},
+        [this] { NotifyVmsChanged(); });
     tracker_ = std::make_unique<DirectiveTracker>(environment_, HostRef::FromProto(self_.ref()),
                                                   [this] { ApplyDirective(); });
   }

@@ -89,6 +89,20 @@ TEST_F(DrainPlanTest, CountsTheLimitOfVmsOfADestination) {
   EXPECT_TRUE(PlanDrain(SelectRack(0)).fits());
 }
 
+TEST_F(DrainPlanTest, CountsALimitThatHasChangedOnAnIdleDestination) {
+  fleet_.AddRack(0, 1);
+  fleet_.AddRack(1, 1, {.max_vm_count = 0});
+  AddVm("r0h0");
+  fleet_.RunFor(60s);
+  EXPECT_FALSE(PlanDrain(SelectRack(0)).fits());
+
+  for (const uint32_t max_vm_count : {1, 0}) {
+    fleet_.GetHost("r1h0").options.max_vm_count = max_vm_count;
+    fleet_.RunFor(10s);
+    EXPECT_EQ(PlanDrain(SelectRack(0)).fits(), max_vm_count > 0);
+  }
+}
+
 TEST_F(DrainPlanTest, CountsVmsThatTheReportHasNoRoomToList) {
   fleet_.AddRack(0, 1);
   fleet_.AddRack(1, 1, {.capacity_bytes = 8000 * kMiB});
