@@ -19,4 +19,5 @@
 - **Cost.** Each call takes a global lock and three more of the account's. Under 16 MiB, each call and each 64 KiB of input also read `/proc` and the cgroups' files. Neither was benchmarked.
   The daemon uses three internal functions of gRPC 1.51, so a version that changes them fails to link or fails the tests.
 - **Not covered.** The host loop, the directory client and those smallest amounts allocate without a check, so a limit that leaves under about 1 MiB can still end a host.
+  `test_host_survives_a_limit_that_leaves_almost_nothing` shows that, and is expected to fail.
 - **Test.** `test_host_in_its_last_margin.py`, `StreamAdmissionTest` and `LastMarginAllowsOnlyWhatIsFreeNow`.

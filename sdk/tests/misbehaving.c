@@ -38,6 +38,15 @@ static void name_peers(void) {
   puts("refused");
 }
 
+// It offers as many ports as its table holds to a VM "start".
+static void fill_ports(void) {
+  const cutover_vm peer = wait_for_vm("start");
+  cutover_port port;
+  while (cutover_allocate_port(peer, &port) == CUTOVER_OK) continue;
+  puts("refused");
+  for (;;) sleep(1000000);
+}
+
 int main(int argument_count, char** arguments) {
   REQUIRE(argument_count == 2);
   const char* mode = arguments[1];
@@ -51,6 +60,7 @@ int main(int argument_count, char** arguments) {
   if (is_equal(mode, "forge-pause")) forge_pause();
   if (is_equal(mode, "flood-calls")) flood_calls();
   if (is_equal(mode, "name-peers")) name_peers();
+  if (is_equal(mode, "fill-ports")) fill_ports();
   if (is_equal(mode, "corrupt-queue")) {
     memset(&CONTROL->calls, 0xab, sizeof(CONTROL->calls));
     signal_doorbell();

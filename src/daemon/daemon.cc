@@ -280,8 +280,8 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
 }
 
 void RealDaemon::StartServices() {
-  const DaemonContext context = {loop_,     *host_,         *drain_agent_,
-                                 *session_, *store_client_, native_platform_};
+  const DaemonContext context = {loop_,          *host_,           *drain_agent_,   *session_,
+                                 *store_client_, native_platform_, *memory_account_};
   challenge_watch_ = AnswerChallenges(*store_client_, session_->GetSelf());
   shutdown_drain_ =
       std::make_unique<ShutdownDrain>(context, *drain_client_, [this] { loop_.Stop(); });

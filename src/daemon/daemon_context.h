@@ -17,6 +17,7 @@ struct DaemonContext {
   HostSession& session;
   StoreClient& store_client;
   LinuxPlatform& native_platform;
+  MemoryAccount& memory;
 };
 
 }  // namespace cutover

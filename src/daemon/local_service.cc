@@ -10,12 +10,15 @@
 #include "native_guest/console.h"
 #include "native_guest/linux_platform.h"
 #include "vm/domain.h"
+#include "vm/reply_memory.h"
 
 namespace cutover {
 namespace {
 
 constexpr size_t kMaxDepartedVms = 4096;
 constexpr size_t kMaxKnownHosts = 1024;
+// An entry of HostStatus.vms, and its encodings.
+constexpr uint64_t kStatusBytesPerVm = 96;
 
 // The request has only the VM's id, and the audit log needs its name.
 void NameVmOfCall(const Host& host, VmId id, ServerCall& call) {
@@ -28,6 +31,7 @@ absl::StatusOr<v1::ListChannelsReply> ListChannels(const Host& host, VmId vm) {
     return absl::UnavailableError(fmt::format("host {} does not run the VM with id {:016x}",
                                               host.GetSelf().name, static_cast<uint64_t>(vm)));
   }
+  CUTOVER_RETURN_IF_ERROR(CheckChannelListMemory(*domain));
   v1::ListChannelsReply reply;
   for (PortNumber port = 0; port < domain->GetPorts().GetSize(); ++port) {
     const PortStatus status = domain->GetPorts().GetStatus(port);
@@ -105,20 +109,25 @@ void LocalService::SendHostStatus(const v1::GetHostStatusRequest& request,
   if (!context_.drain_agent.IsSafeToReboot()) return responder.Send(GetHostStatus(request));
   requests_.Run([&](const auto& done) { return context_.drain_agent.ConfirmSafeToReboot(done); },
                 [this, request, responder](bool is_safe) {
-                  v1::HostStatus status = GetHostStatus(request);
-                  status.set_safe_to_reboot(is_safe);
+                  absl::StatusOr<v1::HostStatus> status = GetHostStatus(request);
+                  if (status.ok()) status->set_safe_to_reboot(is_safe);
                   responder.Send(status);
                 });
 }
 
-v1::HostStatus LocalService::GetHostStatus(const v1::GetHostStatusRequest& request) const {
+absl::StatusOr<v1::HostStatus> LocalService::GetHostStatus(
+    const v1::GetHostStatusRequest& request) const {
+  const std::vector<LocalVm> vms = context_.host.ListVms();
+  if (request.include_vms()) {
+    CUTOVER_RETURN_IF_ERROR(CheckReplyMemory(context_.memory, vms.size() * kStatusBytesPerVm));
+  }
   v1::HostStatus status;
   *status.mutable_info() = ConvertHost(context_.session.GetView());
   status.set_is_cordoned(context_.drain_agent.IsCordoned());
   status.set_is_draining(context_.drain_agent.IsDraining());
   status.set_directive_generation(context_.drain_agent.GetDirectiveGeneration());
   status.set_machine_uptime_ms(GetMachineUptime() / 1ms);
-  for (const LocalVm& vm : context_.host.ListVms()) {
+  for (const LocalVm& vm : vms) {
     if (vm.residency != Residency::kIncoming) status.set_vm_count(status.vm_count() + 1);
     status.set_reserved_bytes(status.reserved_bytes() + vm.spec->memory_bytes());
     if (request.include_vms()) {
@@ -250,9 +259,12 @@ absl::StatusOr<v1::ReadConsoleReply> LocalService::ReadGuestConsole(
     return absl::FailedPreconditionError(
         fmt::format("VM {} has no console, because it was created without an image", spec.name()));
   }
+  const GuestMemory& memory = *domain->GetMemory().GetMemory();
+  CUTOVER_RETURN_IF_ERROR(CheckReplyMemory(
+      context_.memory, kReplyCopyCount * CountConsoleBytes(memory, request.offset())));
   v1::ReadConsoleReply reply;
   if (const auto exit = context_.host.GetGuestExit(id)) *reply.mutable_exit() = *exit;
-  ConsoleOutput output = ReadConsole(*domain->GetMemory().GetMemory(), request.offset());
+  ConsoleOutput output = ReadConsole(memory, request.offset());
   reply.set_offset(output.offset);
   reply.set_data(std::move(output.bytes));
   return reply;

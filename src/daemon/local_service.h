@@ -36,7 +36,7 @@ class LocalService {
 
   void SendHostStatus(const v1::GetHostStatusRequest& request,
                       const Responder<v1::HostStatus>& responder);
-  v1::HostStatus GetHostStatus(const v1::GetHostStatusRequest& request) const;
+  absl::StatusOr<v1::HostStatus> GetHostStatus(const v1::GetHostStatusRequest& request) const;
   v1::FindLocalVmReply FindLocalVm(const v1::FindLocalVmRequest& request) const;
   // Fails unless the VM has the name in `request`, if any, and the caller may locate it.
   absl::StatusOr<v1::FindLocalVmReply> FindPermittedVm(const v1::FindLocalVmRequest& request,

@@ -1,15 +1,17 @@
 """gRPC aborts if an allocation fails, so a host must refuse input before gRPC allocates for it."""
 
 import contextlib
+import re
 import ssl
 import time
 
 import grpc
 import pytest
 
-from harness import TIMEOUT_SECONDS, is_running
-from limits_harness import (LIMIT_BYTES, MEASUREMENT_LIFETIME_SECONDS, limit_memory, open_channels,
-                            restart_with_limit)
+from harness import TIMEOUT_SECONDS, are_all_threads_stopped, is_running, wait_until
+from known_issues import assert_promise, expect_violation
+from limits_harness import (LIMIT_BYTES, MEASUREMENT_LIFETIME_SECONDS, enter_cgroup, limit_memory,
+                            open_channels, restart_with_limit)
 from native_harness import create_native_vm, needs_x86_64, wait_for_output
 from test_call_bursts import FIND_METHOD, encode_calls, open_connection
 from test_concurrent_large_calls import LARGE_REQUEST
@@ -70,6 +72,25 @@ def test_host_survives_large_calls_below_its_last_margin(lone_host, spare_mebiby
         with check_survival(lone_host, spare_mebibytes):
             for call in [method.future(LARGE_REQUEST, TIMEOUT_SECONDS) for _ in range(16)]:
                 call.code()
+
+
+@expect_violation("A memory limit that leaves a host under about 1 MiB can end it, with its VMs.")
+def test_host_survives_a_limit_that_leaves_almost_nothing(lone_host):
+    lone_host.create_vm("web", "r0h0")
+    pid = lone_host.get_pid("r0h0")
+    with contextlib.ExitStack() as stack:
+        # The new cgroup counts only the pages that the host touches after it has entered.
+        with pause_node(lone_host, "r0h0"):
+            wait_until(lambda: are_all_threads_stopped(pid), "r0h0 is stopped")
+            cgroup = stack.enter_context(enter_cgroup(pid, "memory"))
+            (cgroup / "memory.limit_in_bytes").write_text(str(32 * 1024))
+        channels = stack.enter_context(open_channels(lone_host, "r0h0", 4))
+        for call in [channel.unary_unary(FIND_METHOD).future(LARGE_REQUEST, 5)
+                     for channel in channels for _ in range(16)]:
+            call.code()
+        oom_control = (cgroup / "memory.oom_control").read_text()
+    kill_count = int(re.search(r"oom_kill (\d+)", oom_control)[1])
+    assert_promise(kill_count == 0 and is_running(pid), "r0h0 died with 32 KiB left")
 
 
 @needs_x86_64

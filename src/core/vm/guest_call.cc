@@ -72,9 +72,12 @@ GuestCallResult AccessMemory(Domain& domain, const Call& call) {
     return {memory.TryStore(call.address(), AsBytes(call.data()), now) ? Progress::kDone
                                                                        : Progress::kBlocked};
   }
-  std::vector<uint8_t> data(length);
-  if (length > 0) memory.Read(call.address(), data);
-  return {Progress::kDone, MakeGuestReply(call.operation(), {}, data)};
+  GuestCallResult result;
+  if (length == 0) return result;
+  std::string& data = *result.reply.mutable_data();
+  data.resize(length);
+  memory.Read(call.address(), {reinterpret_cast<uint8_t*>(data.data()), data.size()});
+  return result;
 }
 
 // The name of a field that `call` sets and its operation does not read, or null.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "vm/reply_memory.h"
 
 namespace cutover {
 namespace {
@@ -184,6 +185,7 @@ std::optional<absl::StatusOr<v1::GuestReply>> GuestSessions::ExecuteCall(Call& c
     return std::nullopt;
   if (request.operation() == v1::GuestCall::TAKE_PENDING)
     table_.GetUnconfirmedPorts().RestoreExpired(request.client_id(), now);
+  CUTOVER_RETURN_IF_ERROR(CheckGuestReplyMemory(domain_, request));
   if (HasRemoteField(request.operation())) names_[call.remote] = request.remote();
   const Caller caller{{request.client_id(), request.sequence()}, Caller::Kind::kApi};
   GuestCallResult result =

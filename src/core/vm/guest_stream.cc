@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/guest_api_limits.h"
+#include "vm/reply_memory.h"
 
 namespace cutover {
 namespace {
@@ -311,6 +312,10 @@ GuestCallResult GuestStream::ExecuteCall(const Context& context, const Call& cal
   }
   if (call.operation() == Call::TAKE_PENDING)
     context.table.GetUnconfirmedPorts().RestoreExpired(client_id_, context.now);
+  if (const absl::Status status = CheckGuestReplyMemory(context.domain, call); !status.ok()) {
+    End(status);
+    return {Progress::kBlocked};
+  }
   const Caller caller{{client_id_, started_sequence_ + 1}, Caller::Kind::kApi};
   return ExecuteGuestCall(context.domain, call, remote, caller, context.names,
                           next_call_.deadline > context.now);

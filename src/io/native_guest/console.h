@@ -16,5 +16,7 @@ struct ConsoleOutput {
 // A native guest's output from `offset` on, or from the oldest byte that is not yet overwritten.
 // The guest may be running.
 ConsoleOutput ReadConsole(const GuestMemory& memory, uint64_t offset);
+// The most bytes that ReadConsole would return now.
+uint64_t CountConsoleBytes(const GuestMemory& memory, uint64_t offset);
 
 }  // namespace cutover

@@ -74,6 +74,32 @@ TEST_F(HostMemoryTest, DestinationRejectsTheAttemptWhenMemoryRunsShortDuringTheC
   EXPECT_THAT(Migrate(guest_, kDestination), IsCompleted());
 }
 
+TEST_F(HostMemoryTest, RefusedTakePendingLeavesThePortsPending) {
+  constexpr int kPortCount = 1000;
+  Call(guest_, calls::TakePending());
+  for (int index = 0; index < kPortCount; ++index) {
+    Call(guest_, calls::Bind(peer_, Call(peer_, calls::AllocatePort(guest_)).port()));
+  }
+  RefuseCharges(kSource, MemoryUse::kEssential, uint64_t{64} << 10);
+  absl::Status status;
+  GetHost(kSource).GetProcess().Post([&] {
+    v1::GuestCall call = calls::TakePending().call;
+    call.set_client_id(1000);
+    call.set_sequence(1);
+    GetHost(kSource).GetCore().CallGuest(
+        guest_, call, VmId{}, [&status](const auto& reply) { status = reply.status(); }, nullptr);
+  });
+  RunFor(10ms);
+  EXPECT_TRUE(absl::IsUnavailable(status));
+  EXPECT_THAT(status.message(), HasSubstr("too little memory for the reply"));
+
+  GetHost(kSource).SetChargeFilter(nullptr);
+  EXPECT_EQ(Call(guest_, calls::TakePending()).ports_size(), kPortCount);
+  // A short list needs little, however large the table is.
+  RefuseCharges(kSource, MemoryUse::kEssential, uint64_t{64} << 10);
+  EXPECT_THAT(Call(guest_, calls::TakePending()), Succeeded());
+}
+
 TEST_F(HostMemoryTest, AdmissionCountsTheSendLogs) {
   FillSendLog(MapPageOf(peer_));
   RefuseCharges(kDestination, MemoryUse::kArrival, uint64_t{kWriteCount} * kPageSize);

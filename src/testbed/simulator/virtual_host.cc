@@ -102,6 +102,9 @@ class VirtualHost::Adapters final : public MigrationObserver,
     if (!host_.refuses_charge_ || !host_.refuses_charge_(size_bytes, use)) return absl::OkStatus();
     return absl::ResourceExhaustedError("the host is short of memory");
   }
+  bool CanAllocate(uint64_t size_bytes) override {
+    return Charge(size_bytes, MemoryUse::kEssential).ok();
+  }
 
  private:
   VirtualHost& host_;
