@@ -4,5 +4,5 @@
 - **Symptom.** At 7% loss between source and destination, a healthy peer's send waited up to 368 ms.
 - **Cause.** [The fix for slow paths](bug-unread-queues-never-move.md) doubled the least wait after each timeout, whatever had caused it.
 - **Fix.** Only a FINAL above its budget gets that time.
-- **Cost.** A FINAL within its budget that rounds cannot shrink must arrive within 100 ms, which takes up to about 10 Mbit/s.
+- **Cost.** A FINAL within its budget that rounds cannot shrink then had to arrive within 100 ms, which [kept VMs from moving over slow links](bug-small-final-never-arrives.md).
 - **Test.** `HandoffTimeoutTest.EarlierTimeoutsDoNotExtendTheDeadlineOfAFinalWithinItsBudget`.

@@ -23,6 +23,8 @@ constexpr Duration kHeavyReordering = 10ms;
 // A fixed window would bound a stream's rate by the round trip, and a stream above that rate would
 // never end its backlog (journal/incast.md).
 constexpr Duration kRoundTripPerStreamWindow = 5ms;
+// MeasureQueueDelay forgets a probe that is unanswered for this long.
+constexpr Duration kMeasurementTimeout = 10s;
 
 }  // namespace
 
@@ -197,6 +199,16 @@ void Link::ProbeQueue() {
   ScheduleFlush(Urgency::kUrgent);
 }
 
+void Link::MeasureQueueDelay(std::function<void(Duration)> done) {
+  const TimePoint now = table_.context_.timers.Now();
+  auto& measurements = GetQueueProbes().measurements;
+  measurements.erase(measurements.begin(), measurements.lower_bound(now - kMeasurementTimeout));
+  measurements.emplace(now, std::move(done));
+  wire::Control probe;
+  probe.set_urgent_ping(now.time_since_epoch().count());
+  SendControl(probe, Urgency::kUrgent);
+}
+
 void Link::OnQueueProbe(const wire::Control& probe) {
   // Each gets a reply, since the sender takes a missing one for congestion.
   auto& probes = GetQueueProbes().received_probes;
@@ -214,6 +226,9 @@ void Link::OnQueueProbeReply(const wire::Control& reply) {
   // Receive timestamps are on the wall clock, which may have stepped.
   if (network_delay < Duration::zero()) return;
   QueueEstimator& estimator = GetQueueProbes().estimator;
+  if (const auto measurement = queue_probes_->measurements.extract(send_time)) {
+    return measurement.mapped()(network_delay - estimator.GetBaseRoundTrip());
+  }
   estimator.AddSample(send_time, network_delay);
   round_trip_.ApplyLowerBound(estimator.GetBaseRoundTrip());
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -97,6 +98,9 @@ class Link {
 
   // Takes a sample for the estimator.
   void ProbeQueue();
+  // Sends a probe behind all that has been sent, and keeps it from the estimator. If it is
+  // answered, `done` gets its round trip less the base round trip and the time in either host.
+  void MeasureQueueDelay(std::function<void(Duration)> done);
   void OnQueueProbe(const wire::Control& probe);
   void OnQueueProbeReply(const wire::Control& reply);
   const QueueEstimator& GetQueueEstimator() { return GetQueueProbes().estimator; }
@@ -110,6 +114,8 @@ class Link {
     bool is_probe_due = false;
     // Those that await a reply, with their arrival times.
     std::vector<std::pair<int64_t, TimePoint>> received_probes;
+    // The unanswered probes of MeasureQueueDelay, by their send times.
+    std::multimap<TimePoint, std::function<void(Duration)>> measurements;
   };
 
   QueueProbes& GetQueueProbes();

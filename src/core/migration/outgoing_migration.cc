@@ -530,7 +530,8 @@ void OutgoingMigration::Seal() {
   context_.final_bytes_in_flight += final_budget_used_;
   summary_.set_final_bytes(final_budget_used_);
   handoff_.OnSealed(final_budget_used_, /*is_oversized=*/final_budget_used_ > max_final_bytes,
-                    vm_->GetHandoffTimeoutCount(), timeline_.seal - timeline_.precopy);
+                    vm_->GetHandoffTimeoutCount(), timeline_.seal - timeline_.precopy,
+                    vm_->GetLastHandoffPath());
   cut_->OnFinalSent();
 }
 

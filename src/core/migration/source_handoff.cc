@@ -16,6 +16,18 @@ constexpr double kAssumedBytesPerSecond = 16 << 20;
 constexpr uint32_t kMaxDeadlineDoublings = 6;
 // A silent destination may only be frozen, so it gets this fraction of the copy's time in addition.
 constexpr int kCopyTimeDivisor = 10;
+// One delay may be a coincidence.
+constexpr uint32_t kMinSlowHandoffCount = 2;
+// At most 12 times handoff_timeout, in which 128 KiB arrive at 1 Mbit/s.
+constexpr uint32_t kMaxSlowHandoffCount = 5;
+
+// Neither a loss nor a frozen destination adds to the queue delay.
+uint32_t CountSlowHandoffs(const HandoffPath* last_path, const Attempt& attempt) {
+  const bool is_slow = last_path != nullptr &&
+                       last_path->destination == attempt.GetDestination().id &&
+                       last_path->queue_delay >= attempt.GetContext().options.handoff_timeout / 4;
+  return is_slow ? std::min(last_path->slow_handoff_count + 1, kMaxSlowHandoffCount) : 0;
+}
 
 }  // namespace
 
@@ -27,7 +39,7 @@ SourceHandoff::SourceHandoff(Attempt& attempt, SourceHandoffListener& listener)
       timer_(context_.timers, [this] { OnTimer(); }) {}
 
 void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count,
-                             Duration copy_time) {
+                             Duration copy_time, std::shared_ptr<HandoffPath>& last_path) {
   Enter(State::kSealed);
   ballot_.StartHolds();
   seal_generation_ = context_.directory.GetGenerationId();
@@ -41,10 +53,18 @@ void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t t
   const Duration assumed_time =
       FromSeconds(static_cast<double>(final_bytes) / kAssumedBytesPerSecond);
   const int factor = 2 << std::min(timeout_count, kMaxDeadlineDoublings);
-  // On a slow path the pings wait behind FINAL. One within its budget gets no more time, since
-  // losses cause timeouts too, and the bound on sends must hold then.
+  // On a slow path the pings wait behind FINAL. One within its budget gets no time for a timeout
+  // alone, since losses cause timeouts too, and the bound on sends must hold then.
   if (timeout_count > 0 && final_bytes > context_.options.final_budget_bytes) {
     earliest_deadline_ = state_start_ + (assumed_time * factor);
+  }
+  last_path = path_ = std::make_shared<HandoffPath>(
+      HandoffPath{attempt_.GetDestination().id, CountSlowHandoffs(last_path.get(), attempt_)});
+  if (path_->slow_handoff_count >= kMinSlowHandoffCount) {
+    // The first extension still keeps the bound on sends.
+    const uint32_t doubling_count = path_->slow_handoff_count - kMinSlowHandoffCount;
+    const Duration wait_time = context_.options.handoff_timeout * 3 / 2 * (1 << doubling_count);
+    earliest_deadline_ = std::max(earliest_deadline_, state_start_ + wait_time);
   }
   if (is_oversized) {
     // State is slower than pages. A path that is slower still gets more time in the next attempt.
@@ -53,6 +73,8 @@ void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t t
     oversized_deadline_ = state_start_ + context_.options.handoff_timeout +
                           (2 * attempt_.GetLink().GetRoundTrip()) + (expected_time * factor);
   }
+  // A FINAL of one chunk is usually answered before the first check, which then needs no probe.
+  if (final_bytes > kMaxAttemptMessageBytes) ProbePath();
   ScheduleLivenessCheck();
 }
 
@@ -70,7 +92,15 @@ void SourceHandoff::CheckLiveness() {
   const TimePoint now = context_.timers.Now();
   if (now >= GetSealedDeadline()) return StartAborting();
   attempt_.GetLink().SendPing(now);
+  ProbePath();
   ScheduleLivenessCheck();
+}
+
+void SourceHandoff::ProbePath() {
+  if (path_->queue_delay) return;
+  attempt_.GetLink().MeasureQueueDelay([path = path_](Duration delay) {
+    if (!path->queue_delay) path->queue_delay = delay;
+  });
 }
 
 void SourceHandoff::AbortBeforeSeal() {

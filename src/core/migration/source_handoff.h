@@ -5,6 +5,7 @@
 
 #include "migration/attempt.h"
 #include "migration/witness_ballot.h"
+#include "vm/handoff_path.h"
 
 namespace cutover {
 
@@ -41,9 +42,9 @@ class SourceHandoff {
   // Exactly one of these starts it. Rule 1: before the seal, the source aborts by itself.
   // `timeout_count` is how many of the VM's earlier handoffs from this host timed out.
   // `is_oversized` says that FINAL cannot arrive within the usual timeout. `copy_time` is what
-  // an abort would waste.
-  void OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count,
-                Duration copy_time);
+  // an abort would waste. `last_path` is from the VM's previous handoff, and is replaced.
+  void OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count, Duration copy_time,
+                std::shared_ptr<HandoffPath>& last_path);
   void AbortBeforeSeal();
 
   // `message` is from the destination's incarnation.
@@ -77,6 +78,7 @@ class SourceHandoff {
   TimePoint GetSealedDeadline() const;
   void ScheduleLivenessCheck();
   void CheckLiveness();
+  void ProbePath();
   void OnReject(const std::string& reason);
   void OnReady();
   void OnTimer();
@@ -94,6 +96,7 @@ class SourceHandoff {
   Attempt& attempt_;
   MigrationContext& context_;
   SourceHandoffListener& listener_;
+  std::shared_ptr<HandoffPath> path_;
   State state_ = State::kNotStarted;
   // While sealed, progress of an oversized FINAL resets it.
   TimePoint state_start_;

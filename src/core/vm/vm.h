@@ -5,6 +5,7 @@
 #include "cutover/v1/types.pb.h"
 #include "vm/domain.h"
 #include "vm/guest_sessions.h"
+#include "vm/handoff_path.h"
 #include "vm/hypervisor.h"
 
 namespace cutover {
@@ -79,6 +80,8 @@ class Vm final : private HypervisorOwner {
   // The handoffs of this copy that have timed out.
   uint32_t GetHandoffTimeoutCount() const { return handoff_timeout_count_; }
   void AddHandoffTimeout() { ++handoff_timeout_count_; }
+  // Null before this copy's first handoff.
+  std::shared_ptr<HandoffPath>& GetLastHandoffPath() { return last_handoff_path_; }
 
   // Starts FINAL with what only it carries. A Domain's export adds the rest.
   void ExportFinal(wire::VmState& state) const;
@@ -103,6 +106,7 @@ class Vm final : private HypervisorOwner {
   bool is_running_ = false;
   bool is_queued_ = false;
   uint32_t handoff_timeout_count_ = 0;
+  std::shared_ptr<HandoffPath> last_handoff_path_;
   Timer timer_;
   Domain domain_;
   GuestClock clock_;

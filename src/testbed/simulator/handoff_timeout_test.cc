@@ -182,6 +182,69 @@ TEST_F(HandoffTimeoutTest, EarlierTimeoutsDoNotExtendTheDeadlineOfAFinalWithinIt
   }
 }
 
+class SlowLinkTest : public HandoffTimeoutTest {
+ protected:
+  v1::AttemptSummary MigrateWithFinalWithinBudget(uint32_t destination) {
+    OversizeNextFinal(100'000);
+    const v1::AttemptSummary summary = Migrate(guest_, destination);
+    EXPECT_GT(summary.final_bytes(), 90'000);
+    EXPECT_LT(summary.final_bytes(), MigrationOptions().final_budget_bytes);
+    RunFor(3s);
+    return summary;
+  }
+
+  void SetDestinationRate(uint64_t bytes_per_second) {
+    GetWorld().GetMachine(kDestination).link.SetCapacity(bytes_per_second, 64 << 10);
+  }
+
+  // The next handoff toward kDestination then waits for 600 ms.
+  void ExtendDeadline() {
+    SetDestinationRate(200'000);
+    v1::AttemptSummary summary;
+    for (int count = 0; count < 5 && summary.handoff_us() < 300'000; ++count) {
+      summary = MigrateWithFinalWithinBudget(kDestination);
+      ASSERT_THAT(summary, IsAborted());
+    }
+    ASSERT_GE(summary.handoff_us(), 300'000);
+  }
+};
+
+TEST_F(SlowLinkTest, FinalWithinItsBudgetArrivesAfterAFewAttempts) {
+  SetDestinationRate(375'000);
+  v1::AttemptSummary summary;
+  for (int count = 0; count < 6 && summary.outcome() != v1::MIGRATION_OUTCOME_COMPLETED; ++count) {
+    summary = MigrateWithFinalWithinBudget(kDestination);
+  }
+  EXPECT_THAT(summary, IsCompleted());
+}
+
+TEST_F(SlowLinkTest, DeadlineTowardAnotherDestinationIsNotExtended) {
+  ExtendDeadline();
+  KillAtPhase(MigrationPhase::kCut, kSpareHost);
+  EXPECT_LT(MigrateWithFinalWithinBudget(kSpareHost).handoff_us(), 150'000);
+}
+
+TEST_F(SlowLinkTest, ExtensionEndsOnceAHandoffFindsNoQueue) {
+  ExtendDeadline();
+  SetDestinationRate(1'000'000'000);
+  FreezeDestinationAtCut(2s);
+  EXPECT_GT(MigrateWithFinalWithinBudget(kDestination).handoff_us(), 500'000);
+  FreezeDestinationAtCut(2s);
+  EXPECT_LT(MigrateWithFinalWithinBudget(kDestination).handoff_us(), 150'000);
+}
+
+TEST_F(SlowLinkTest, LossesDoNotExtendTheDeadline) {
+  GetFabric().SetOptions({.latency = 10ms});
+  for (int count = 0; count < 7; ++count) {
+    OnNextPhase(MigrationPhase::kCut,
+                [this](const MigrationEvent&) { DropMessages(wire::AttemptMessage::STATE_CHUNK); });
+    const v1::AttemptSummary summary = MigrateWithFinalWithinBudget(kDestination);
+    ASSERT_THAT(summary, IsAborted());
+    EXPECT_LT(summary.handoff_us(), 150'000) << count;
+    Deliver();
+  }
+}
+
 // The parameter is FINAL's size: just below and above the one that counts as oversized.
 class SlowFinalTest : public HandoffTimeoutTest, public testing::WithParamInterface<uint64_t> {};
 
