@@ -218,6 +218,17 @@ TEST_F(SlowLinkTest, FinalWithinItsBudgetArrivesAfterAFewAttempts) {
   EXPECT_THAT(summary, IsCompleted());
 }
 
+// An open bug: FINAL needs 2 s, and the deadline grows to 1.2 s.
+TEST_F(SlowLinkTest, FinalThatOutlastsTheLongestDeadlineNeverArrives) {
+  SetDestinationRate(50'000);
+  bool has_moved = false;
+  for (int count = 0; count < 10 && !has_moved; ++count) {
+    has_moved =
+        MigrateWithFinalWithinBudget(kDestination).outcome() == v1::MIGRATION_OUTCOME_COMPLETED;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_moved), "has_moved");
+}
+
 TEST_F(SlowLinkTest, DeadlineTowardAnotherDestinationIsNotExtended) {
   ExtendDeadline();
   KillAtPhase(MigrationPhase::kCut, kSpareHost);
