@@ -6,9 +6,9 @@ Found by an independent, model-run test of the operator's tools.
 
 **Cause.** A draining host ignored the limit on how often it updates, and polled every 50 ms. Each update listed the VMs five times, copied and sorted their specs, and looked for a destination for each blocked one.
 
-**Fix.** Updates are 10 µs apart for each VM above 512. One lists the VMs once, and again only after it has changed an attempt. It looks for the destinations of the first 16 VMs of the queue,
-and of a window of 1,024 others, which advances while they are blocked. The limit on the interval alone left single updates too long.
+**Fix.** Updates are 10 µs apart for each VM above 512. One lists the VMs once, and again only after it has changed an attempt.
+A first fix also limited each update to a window of the queue, and was undone: a VM behind thousands of blocked ones never moved, since the answer to its probe expired before its next turn.
 
-**Cost.** A host with 16,000 VMs refills its slots about six times a second, so small VMs leave faster with a higher `--max-in-flight`. A VM behind thousands of blocked ones waits up to 3 s for its turn.
+**Cost.** A host with 16,000 VMs refills its slots about six times a second. One update still visits every VM.
 
-**Tests.** `DrainListsItsVmsLessOftenTheMoreItHas` and `OnePassLooksForABoundedNumberOfDestinations` in `src/core/drain/large_host_test.cc`.
+**Test.** `DrainListsItsVmsLessOftenTheMoreItHas` in `src/core/drain/large_host_test.cc`.

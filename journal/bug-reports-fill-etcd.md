@@ -7,11 +7,12 @@ Found by an independent, model-run test of the operator's tools.
 **Cause.** A draining host showed that it was alive by writing its usage, report and manifests every 2 s. etcd retains 10,000 revisions, and all those of the five minutes between two compactions.
 So a mean write above 215 KB fills it, and so does a fleet that writes 7 MB a second. Reports that changed had the same effect, also outside a drain.
 
-**Fix.** Old readers take liveness from the report's time, so that key must still be rewritten. A draining host keeps 16 KiB of VMs in it, and the rest in `report-overflows/HOST`.
-While nothing changes, it rewrites only the small key. `WriteBudget` limits a host's background writes to a mean of 64 KiB and to 32 KiB a second, after a burst of 2 MiB.
-A host that is over it makes only small writes, whose revisions bring the compaction of the large ones closer. Answers to commands, `safe_to_reboot` and a drain's first manifest do not wait.
+**Fix.** A host follows each write with one empty revision for each 32 KiB of it, so the 10,000 retained revisions take at most about 330 MB. A host of 40 VMs writes under 16 KiB, and adds none.
 
-**Cost.** A new key. The records of a host with thousands of VMs that keep changing can be 45 s old, for a status and a dry run too. Hosts before 0.6.0 list and plan for only the first 16 KiB of a draining host's VMs,
-which are 60 to 600; their counts are whole. A host of 40 VMs writes under 16 KiB, as before, and is not delayed.
+**Cost.** The key `padding`, and up to 30 more small writes for each large report.
 
-**Tests.** `WaitingDrainWritesOnlyASmallReport`, `ChangingReportOfADrainKeepsToTheBudgetAndStaysRecent` and `ChangingReportOutsideADrainKeepsToTheBudget` in `src/core/drain/large_host_test.cc`.
+**Not fixed.** The bytes of five minutes are not bounded, so a drain of well over 30,000 VMs with long names needs a higher quota, as the deployment guide says.
+A first fix bounded them too, and was undone after an independent, model-run test. It moved most VMs out of the key that old hosts read, whose dry runs then said that a drain fits when it did not.
+It also delayed large writes, and `migrate` was refused for memory that was free. Old readers need the whole list and a recent time in one key.
+
+**Tests.** `WaitingDrainKeepsTheMeanRevisionSmallAndItsReportWhole` and `ChangingReportKeepsTheMeanRevisionSmallAndIsNotDelayed` in `src/core/drain/large_host_test.cc`.

@@ -22,9 +22,6 @@ constexpr Duration kStalledHandoffTime = 2s;
 constexpr Duration kShutdownDrainTimeout = 3s;
 // Ordering more would hold up the host loop for over a millisecond.
 constexpr size_t kMaxOrderedVms = 128;
-// One pass looks for the destinations of the first VMs of the queue, and of a window of the others.
-constexpr size_t kQueueHeadCount = 16;
-constexpr size_t kQueueWindowCount = 1024;
 
 bool IsLeaving(const LocalVm& vm) {
   return vm.residency == Residency::kOutgoing || vm.residency == Residency::kSealed;
@@ -136,7 +133,6 @@ void Evacuator::ResetDrainState() {
     state.failures = {};
     state.no_fit_reason.clear();
   }
-  queue_offset_ = 0;
   moved_bytes_ = 0;
   rate_ = {};
   aborts_ = {};
@@ -243,23 +239,14 @@ void Evacuator::StartAttempts(const std::vector<LocalVm>& vms) {
   size_t slot_count = CountUsedSlots(vms);
   is_choice_deferred_ = false;
   if (slot_count >= settings_.max_in_flight()) return;
-  const std::vector<QueuedVm> queue = ListStartableVms(vms);
-  bool has_head_started = false;
-  for (const QueuedVm& vm : queue) {
-    if (StartAttempt(vm.spec, *vm.state)) {
-      ++slot_count;
-      // A destination has appeared, and the VMs that this pass skips come first.
-      if (vm.index < kQueueHeadCount && std::exchange(queue_offset_, 0) > 0) return;
-      has_head_started |= vm.index < kQueueHeadCount;
-    }
-    if (slot_count == settings_.max_in_flight() || is_choice_deferred_) return;
+  for (const QueuedVm& vm : ListStartableVms(vms)) {
+    if (StartAttempt(vm.spec, *vm.state) && ++slot_count == settings_.max_in_flight()) return;
+    if (is_choice_deferred_) return;
   }
-  const bool is_truncated = queue.size() == kQueueHeadCount + kQueueWindowCount;
-  queue_offset_ = is_truncated && !has_head_started ? queue_offset_ + kQueueWindowCount : 0;
 }
 
 // Large VMs go first, while the destinations still have room for them. A VM that keeps failing
-// yields to the others. Returns the head of that queue, and the window at `queue_offset_` after it.
+// yields to the others.
 std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<LocalVm>& vms) {
   struct Entry {
     std::tuple<uint32_t, uint64_t, VmId> sort_key;
@@ -280,13 +267,9 @@ std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<L
                        &state});
   }
   std::ranges::sort(entries, {}, &Entry::sort_key);
-  if (kQueueHeadCount + queue_offset_ >= entries.size()) queue_offset_ = 0;
   std::vector<QueuedVm> queue;
-  for (size_t count = 0; count < kQueueHeadCount + kQueueWindowCount; ++count) {
-    const size_t index = count < kQueueHeadCount ? count : count + queue_offset_;
-    if (index >= entries.size()) break;
-    queue.push_back({index, *entries[index].spec, entries[index].state});
-  }
+  queue.reserve(entries.size());
+  for (const Entry& entry : entries) queue.push_back({*entry.spec, entry.state});
   return queue;
 }
 

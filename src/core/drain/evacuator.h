@@ -56,8 +56,6 @@ class Evacuator {
 
   // A copy of the spec, since starting one attempt invalidates the host's list.
   struct QueuedVm {
-    // In the queue of all startable VMs.
-    size_t index = 0;
     v1::VmSpec spec;
     VmState* state = nullptr;
   };
@@ -112,8 +110,6 @@ class Evacuator {
   std::map<VmId, VmState> vm_states_;
   // VMs of one size start in ascending order of id. An entry gives a VM the turn of another id.
   std::map<VmId, VmId> sort_keys_;
-  // Where the next pass continues in a queue that is too long for one.
-  size_t queue_offset_ = 0;
   // For the rate: the sizes of the VMs that have left.
   uint64_t moved_bytes_ = 0;
   RateEstimator rate_;

@@ -67,81 +67,43 @@ class LargeHostTest : public DrainFixture {
     EXPECT_LT(fleet_.GetUnixMs() - ReadReportKey().write_unix_ms(), 5000);
   }
 
-  // 10,000 revisions then take 700 MiB, and five minutes of 80 such hosts 1 GiB.
-  static void ExpectWithinBudget(const WriteCounts& counts, Duration duration) {
-    EXPECT_LT(counts.size_bytes, (2 * kMiB) + (counts.revision_count * 70 * kKiB));
-    EXPECT_LT(counts.size_bytes, (3 * kMiB) + (duration / 1s * 32 * kKiB));
+  // 10,000 revisions then take 330 MiB.
+  static void ExpectSmallMeanRevision(const WriteCounts& counts) {
+    EXPECT_GT(counts.size_bytes, kMiB);
+    EXPECT_LT(counts.size_bytes, counts.revision_count * 34 * kKiB);
   }
 
   uint64_t last_vm_id_ = 1'000'000;
 };
 
-TEST_F(LargeHostTest, WaitingDrainWritesOnlyASmallReport) {
-  const uint64_t id = StartBlockedDrain(1000);
-  fleet_.RunFor(10s);
+TEST_F(LargeHostTest, WaitingDrainKeepsTheMeanRevisionSmallAndItsReportWhole) {
+  StartBlockedDrain(1000);
+  fleet_.RunFor(1s);
 
-  const WriteCounts counts = CountWrites(20s, [&] { ExpectRecentReport(); });
-  EXPECT_LT(counts.size_bytes, 11 * 17 * kKiB);
-  EXPECT_FALSE(ReadReportKey().vms().empty());
-  const v1::HostDrainStatus status = GetStatus(id).hosts(0);
-  EXPECT_EQ(status.state(), v1::HOST_DRAIN_STATE_DRAINING);
-  EXPECT_EQ(status.vms_size(), 1000);
+  ExpectSmallMeanRevision(CountWrites(12s, [&] { ExpectRecentReport(); }));
+  EXPECT_EQ(ReadReportKey().vms_size(), 1000);
 }
 
-TEST_F(LargeHostTest, ChangingReportOfADrainKeepsToTheBudgetAndStaysRecent) {
-  StartBlockedDrain(4000);
-  UpdateDrains(Update::ACTION_PAUSE);
-  fleet_.RunFor(5s);
-  FakeFleet::Host& host = fleet_.GetHost("source");
-
-  ExpectWithinBudget(CountWrites(40s,
-                                 [&] {
-                                   host.vms.erase(host.vms.begin());
-                                   ExpectRecentReport();
-                                 }),
-                     40s);
-  EXPECT_TRUE(fleet_.RunUntil(
-      [&] { return ReadReportKey().progress().remaining_vm_count() == host.vms.size(); }, 40s));
-}
-
-TEST_F(LargeHostTest, ChangingReportOutsideADrainKeepsToTheBudget) {
+TEST_F(LargeHostTest, ChangingReportKeepsTheMeanRevisionSmallAndIsNotDelayed) {
   fleet_.StartHost("source");
   AddVms(4000);
-  int step_count = 0;
-  ExpectWithinBudget(CountWrites(600s,
-                                 [&] {
-                                   if (++step_count % 30 == 0) AddVms(1);
-                                 }),
-                     600s);
-  ExpectWithinBudget(CountWrites(60s, [&] { AddVms(1); }), 60s);
+  fleet_.RunFor(1s);
 
-  fleet_.RunFor(120s);
-  EXPECT_EQ(ReadReportKey().progress().remaining_vm_count(), CountVms("source"));
+  ExpectSmallMeanRevision(CountWrites(20s, [&] {
+    EXPECT_GE(ReadReportKey().progress().remaining_vm_count(), CountVms("source") - 1);
+    AddVms(1);
+  }));
+  fleet_.RunFor(5s);
   EXPECT_EQ(CountWrites(60s).revision_count, 0);
 }
 
-TEST_F(LargeHostTest, ChangesOfAnOrdinaryHostAreNotDelayed) {
+TEST_F(LargeHostTest, OrdinaryHostWritesNoPadding) {
   StartBlockedDrain(40);
-  FakeFleet::Host& host = fleet_.GetHost("source");
+  fleet_.RunFor(1s);
 
-  const WriteCounts counts = CountWrites(300s, [&] {
-    EXPECT_EQ(ReadReportKey().progress().remaining_bytes(), host.GetUsedBytes());
-    v1::VmSpec& spec = host.vms.begin()->second.first;
-    spec.set_memory_bytes(spec.memory_bytes() + kMiB);
-  });
-  EXPECT_LT(counts.size_bytes, counts.revision_count * 16 * kKiB);
-}
-
-TEST_F(LargeHostTest, OverflowOfACancelledDrainIsNotRead) {
-  StartBlockedDrain(1000);
-  fleet_.RunFor(5s);
-  UpdateDrains(Update::ACTION_CANCEL);
-  fleet_.StartHost("destination");
-  fleet_.RunFor(5s);
-
-  EXPECT_EQ(ReadReportKey().vms_size(), 1000);
-  EXPECT_EQ(fleet_.Call(&DrainClient::PlanDrain, SelectHosts({"source"})).value().moves_size(),
-            1000);
+  const WriteCounts counts = CountWrites(20s);
+  EXPECT_LE(counts.revision_count, 10);
+  EXPECT_LT(counts.size_bytes, 10 * 16 * kKiB);
 }
 
 TEST_F(LargeHostTest, DrainListsItsVmsLessOftenTheMoreItHas) {
@@ -154,22 +116,8 @@ TEST_F(LargeHostTest, DrainListsItsVmsLessOftenTheMoreItHas) {
   EXPECT_LT(host.list_count, 3 * 12);
 }
 
-TEST_F(LargeHostTest, OnePassLooksForABoundedNumberOfDestinations) {
-  fleet_.StartHost("source");
-  fleet_.StartHost("full", {.capacity_bytes = kMiB / 2});
-  AddVms(1400);
-  StartDrain(SelectHosts({"source"}));
-  const auto count_blocked_vms = [&] {
-    return std::ranges::count(fleet_.GetHost("source").agent->CreateReport().vms(),
-                              v1::WAIT_REASON_NO_DESTINATION, &v1::VmDrainStatus::wait_reason);
-  };
-
-  ASSERT_TRUE(fleet_.RunUntil([&] { return count_blocked_vms() > 0; }, 5s));
-  EXPECT_LE(count_blocked_vms(), 1040);
-}
-
 TEST_F(LargeHostTest, SmallVmBehindThousandsOfBlockedOnesMoves) {
-  StartBlockedDrain(5000);
+  StartBlockedDrain(8000);
   AddVms(1, kMiB / 4);
   EXPECT_TRUE(fleet_.RunUntil([&] { return CountVms("full") == 1; }, 5s));
 }

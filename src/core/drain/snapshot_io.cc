@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "directory/generation.h"
-#include "drain/report_overflow.h"
 
 namespace cutover {
 namespace {
@@ -38,10 +37,7 @@ class SnapshotRead {
     Transaction transaction;
     for (const StoreOperation& get : query.gets) {
       transaction.on_success.push_back(get);
-      // A report and its overflow must be from one revision.
-      const bool is_full = transaction.on_success.size() >= kMaxGetsPerTransaction &&
-                           !get.key.starts_with(kReportKeyPrefix);
-      if (is_full || &get == &query.gets.back()) {
+      if (transaction.on_success.size() == kMaxGetsPerTransaction || &get == &query.gets.back()) {
         if (query.is_logged) transaction.RequireLog();
         Send(store, std::exchange(transaction, {}), timeout);
       }
@@ -62,11 +58,7 @@ class SnapshotRead {
   }
 
   void AddEntries(const std::vector<KeyValue>& entries) {
-    for (const KeyValue& entry : entries) {
-      status_.Update(entry.key.starts_with(kReportOverflowKeyPrefix)
-                         ? MergeReportOverflow(entry, snapshot_)
-                         : snapshot_.AddEntry(entry));
-    }
+    for (const KeyValue& entry : entries) status_.Update(snapshot_.AddEntry(entry));
   }
 
   // The callback may destroy this object.
@@ -108,7 +100,6 @@ void RequireNoNewDrain(const DrainSnapshot& snapshot, std::vector<ConditionalWri
 
 void SnapshotQuery::AddReport(std::string_view host_name) {
   gets.push_back(StoreOperation::Get(GetReportKey(host_name)));
-  gets.push_back(StoreOperation::Get(GetReportOverflowKey(host_name)));
 }
 
 void SnapshotQuery::AddHistory(VmId vm) {

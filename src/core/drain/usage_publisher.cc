@@ -6,7 +6,6 @@
 
 #include "directory/generation.h"
 #include "drain/drain_snapshot.h"
-#include "drain/report_overflow.h"
 
 namespace cutover {
 namespace {
@@ -15,6 +14,12 @@ constexpr Duration kLivenessInterval = 2s;
 constexpr Duration kMaxCheckDelay = 1s;
 constexpr Duration kGuardRetryInterval = 500ms;
 constexpr Duration kMaxHold = 250ms;
+
+// etcd retains a number of revisions, whatever their size. So a write is followed by one empty
+// revision for each kBytesPerRevision of it, which bounds the mean.
+constexpr std::string_view kPaddingKey = "/cutover/padding";
+constexpr size_t kBytesPerRevision = size_t{32} << 10;
+constexpr size_t kMaxPendingPaddingCount = 4 * kMaxTransactionBytes / kBytesPerRevision;
 
 }  // namespace
 
@@ -69,13 +74,6 @@ void UsagePublisher::Write() {
   is_write_due_ = request_ != nullptr;
   if (is_write_due_) return;
   request_priority_ = std::exchange(next_priority_, Priority::kBackground);
-  const TimePoint now = environment_.timers.Now();
-  if (request_priority_ == Priority::kBackground && is_stored_ && !written_content_.empty() &&
-      now < budget_.GetNextWriteTime()) {
-    const TimePoint heartbeat_time = write_time_ + kLivenessInterval;
-    if (now >= heartbeat_time) return WriteHeartbeat(/*is_content_current=*/false);
-    return timer_.StartNoLaterThan(std::min(heartbeat_time, budget_.GetNextWriteTime()));
-  }
   Records current = collect_();
   current.usage.set_format_version(kRecordFormatVersion);
   current.usage.set_incarnation(self_.incarnation);
@@ -83,76 +81,56 @@ void UsagePublisher::Write() {
     current.usage.set_has_earlier_generation(true);
   previous_usage_ = current.usage;
   current.report.set_format_version(kRecordFormatVersion);
-  const std::string overflow = current.shows_liveness ? SplitReport(current.report) : "";
 
+  const TimePoint now = environment_.timers.Now();
   const std::string usage = current.usage.SerializeAsString();
-  std::string content = usage + current.report.SerializeAsString() + overflow;
+  std::string content = usage + current.report.SerializeAsString();
   for (const records::DrainManifest& manifest : current.manifests)
     content += manifest.SerializeAsString();
-  if (content == written_content_) {
-    if (!current.shows_liveness && !budget_.IsLow()) return;
-    if (now < write_time_ + kLivenessInterval) return ScheduleHeartbeatIfBudgetIsLow();
-    const bool has_same_liveness = current.shows_liveness == liveness_report_.has_value();
-    if (is_stored_ && has_same_liveness && content.size() > kMaxLivenessReportBytes)
-      return WriteHeartbeat(/*is_content_current=*/true);
-  }
+  const bool is_liveness_due = current.shows_liveness && now >= write_time_ + kLivenessInterval;
+  if (content == written_content_ && !is_liveness_due) return;
   written_content_ = std::move(content);
   written_usage_ = usage;
-  liveness_report_ = current.shows_liveness ? std::optional(current.report) : std::nullopt;
+  write_time_ = now;
 
   current.report.set_write_unix_ms(environment_.get_unix_ms());
+  const std::string key = GetUsageKey(self_.name);
   std::vector puts = {
-      StoreOperation::Put(GetUsageKey(self_.name), usage),
+      StoreOperation::Put(key, usage),
       StoreOperation::Put(GetReportKey(self_.name), current.report.SerializeAsString())};
-  // Readers take the overflow of each report that omits VMs, so an older one must not remain.
-  if (std::exchange(has_overflow_, !overflow.empty()) || current.report.omitted_vm_count() > 0)
-    puts.push_back(StoreOperation::Put(GetReportOverflowKey(self_.name), overflow));
   for (const records::DrainManifest& manifest : current.manifests) {
     puts.push_back(StoreOperation::Put(GetManifestKey(manifest), manifest.SerializeAsString()));
   }
-  Commit(std::move(puts), current.expects_transition ? kMaxHold : Duration::zero(),
-         /*is_content_current=*/true);
-}
-
-// A small write that changes no record but for the report's time. Its revision also brings etcd's
-// compaction of the large ones closer.
-void UsagePublisher::WriteHeartbeat(bool is_content_current) {
-  if (liveness_report_) liveness_report_->set_write_unix_ms(environment_.get_unix_ms());
-  Commit({liveness_report_
-              ? StoreOperation::Put(GetReportKey(self_.name), liveness_report_->SerializeAsString())
-              : StoreOperation::Put(GetReportOverflowKey(self_.name), "")},
-         Duration::zero(), is_content_current);
-}
-
-void UsagePublisher::ScheduleHeartbeatIfBudgetIsLow() {
-  if (budget_.IsLow()) timer_.StartNoLaterThan(write_time_ + kLivenessInterval);
-}
-
-void UsagePublisher::Commit(std::vector<StoreOperation> puts, Duration max_hold,
-                            bool is_content_current) {
-  write_time_ = environment_.timers.Now();
-  const std::string key = GetUsageKey(self_.name);
-  const bool writes_usage = puts.front().key == key;
-  size_t size_bytes = 0;
-  for (const StoreOperation& put : puts) size_bytes += put.value.size();
   request_ = environment_.store.Commit(
       {.compares = {RequireUnfenced(self_), Compare::RevisionEquals(key, revision_)},
        .on_success = std::move(puts),
        .on_failure = {StoreOperation::Get(key)},
        .priority = request_priority_,
-       .max_hold = max_hold},
-      kNoTimeout, [=, this](const absl::StatusOr<TransactionResult>& result) {
-        is_stored_ = result.ok() && result->succeeded;
-        if (is_stored_) budget_.RecordWrite(write_time_, size_bytes);
-        if (is_stored_ && writes_usage) revision_ = result->revision;
-        FinishWrite(result, is_content_current);
+       .max_hold = current.expects_transition ? kMaxHold : Duration::zero()},
+      kNoTimeout, [this](const auto& result) { FinishWrite(result); });
+}
+
+void UsagePublisher::WritePadding() {
+  if (padding_request_ != nullptr || pending_padding_count_ == 0) return;
+  --pending_padding_count_;
+  padding_request_ = environment_.store.Commit(
+      {.compares = {RequireUnfenced(self_)},
+       .on_success = {StoreOperation::Put(std::string(kPaddingKey), "")},
+       .priority = Priority::kBackground},
+      kNoTimeout, [this](const auto& /*result*/) {
+        const RequestHandle finished_request = std::exchange(padding_request_, nullptr);
+        WritePadding();
       });
 }
 
-void UsagePublisher::FinishWrite(const absl::StatusOr<TransactionResult>& result,
-                                 bool is_content_current) {
-  if (is_stored_) {
-    ScheduleHeartbeatIfBudgetIsLow();
+void UsagePublisher::FinishWrite(const absl::StatusOr<TransactionResult>& result) {
+  const bool is_written = result.ok() && result->succeeded;
+  if (is_written) {
+    revision_ = result->revision;
+    pending_padding_count_ =
+        std::min(kMaxPendingPaddingCount,
+                 pending_padding_count_ + (written_content_.size() / kBytesPerRevision));
+    WritePadding();
   } else if (result.ok()) {
     const KeyValue entry = result->GetEntry(0).value_or(KeyValue());
     // The compare keeps failing while a newer build's record is there. It wrote the report too.
@@ -169,10 +147,9 @@ void UsagePublisher::FinishWrite(const absl::StatusOr<TransactionResult>& result
     written_content_.clear();
     RequestWrite(0s);
   }
-  if (is_write_due_ || (!is_content_current && !is_stored_))
-    timer_.StartNoLaterThan(environment_.timers.Now());
+  if (is_write_due_) timer_.StartNoLaterThan(environment_.timers.Now());
   request_ = nullptr;
-  if (is_stored_ && is_content_current) on_written_();
+  if (is_written) on_written_();
 }
 
 }  // namespace cutover

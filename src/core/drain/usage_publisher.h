@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,7 +8,6 @@
 #include "cutover/internal/drain_records.pb.h"
 #include "drain/drain_environment.h"
 #include "drain/local_vms.h"
-#include "drain/write_budget.h"
 
 namespace cutover {
 
@@ -23,7 +21,7 @@ class UsagePublisher {
     records::HostUsage usage;
     records::HostReport report;
     std::vector<records::DrainManifest> manifests;
-    // Write even an unchanged report every few seconds, so that operators can tell a blocked host
+    // Write even unchanged records every few seconds, so that operators can tell a blocked host
     // from a dead one. Only a host that is draining does so.
     bool shows_liveness = false;
     // The host is about to record a transition, so the write may wait to share its request.
@@ -34,7 +32,7 @@ class UsagePublisher {
                  std::function<void()> on_written);
 
   // Collects and writes the records once `min_interval` has passed since the last write began.
-  // Unless that is 0, the write has background priority, and waits for the WriteBudget.
+  // Unless that is 0, the write has background priority.
   void RequestWrite(Duration min_interval);
 
   // Reads the usage back after a random delay, and writes it again if it is not this host's last
@@ -44,10 +42,8 @@ class UsagePublisher {
  private:
   void Check();
   void Write();
-  void WriteHeartbeat(bool is_content_current);
-  void ScheduleHeartbeatIfBudgetIsLow();
-  void Commit(std::vector<StoreOperation> puts, Duration max_hold, bool is_content_current);
-  void FinishWrite(const absl::StatusOr<TransactionResult>& result, bool is_content_current);
+  void WritePadding();
+  void FinishWrite(const absl::StatusOr<TransactionResult>& result);
 
   DrainEnvironment environment_;
   HostRef self_;
@@ -57,6 +53,8 @@ class UsagePublisher {
   Timer timer_;
   RequestHandle request_;
   RequestHandle check_;
+  RequestHandle padding_request_;
+  size_t pending_padding_count_ = 0;
   // The timer fired during a write.
   bool is_write_due_ = false;
   Priority next_priority_ = Priority::kBackground;
@@ -65,12 +63,6 @@ class UsagePublisher {
   std::string written_usage_;
   // The records, without the report's time; empty if they must be written again.
   std::string written_content_;
-  // The last write is known to have applied.
-  bool is_stored_ = false;
-  // The report that heartbeats repeat; absent unless the last records had shows_liveness.
-  std::optional<records::HostReport> liveness_report_;
-  bool has_overflow_ = false;
-  WriteBudget budget_;
   // Each write is conditional on it, so that a delayed copy of an old write cannot apply.
   Revision revision_ = 0;
   // The last one collected, with has_earlier_generation also if a stored one has shown that.
