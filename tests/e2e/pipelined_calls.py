@@ -53,7 +53,7 @@ class CallScript:
         writer = threading.Thread(target=write_requests, daemon=True)
         writer.start()
         for index, line in enumerate(process.stdout):
-            assert json.loads(line) == {"ok": True, **expected_replies[index]}
+            assert json.loads(line) == {"ok": True, **expected_replies[index]}, line
             self.checked_count += 1
         writer.join()
         assert self.checked_count == len(expected_replies)
@@ -69,7 +69,7 @@ class CallScript:
             api.GuestCall(operation=request["op"].upper(), **convert_fields(request))
             for request, _ in requests)
         for reply, (_, expected_reply) in zip(replies, expectations, strict=True):
-            assert reply == api.GuestReply(**convert_fields(expected_reply))
+            assert reply == api.GuestReply(**convert_fields(expected_reply)), reply
             self.checked_count += 1
 
 

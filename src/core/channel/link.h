@@ -99,7 +99,8 @@ class Link {
   // Takes a sample for the estimator.
   void ProbeQueue();
   // Sends a probe behind all that has been sent, and keeps it from the estimator. If it is
-  // answered, `done` gets its round trip less the base round trip and the time in either host.
+  // answered, and both hosts have receive timestamps, `done` gets its round trip less the base
+  // round trip and the time in either host.
   void MeasureQueueDelay(std::function<void(Duration)> done);
   void OnQueueProbe(const wire::Control& probe);
   void OnQueueProbeReply(const wire::Control& reply);

@@ -34,6 +34,8 @@ class Network {
   // Within PacketReceiver::OnPacket: how long ago the packet reached this machine, or 0 if that is
   // not known.
   virtual Duration GetReceiveDelay() const { return {}; }
+  // True if that was known for the latest packet.
+  virtual bool HasReceiveTimestamp() const { return false; }
 };
 
 struct ReceivedPacket {

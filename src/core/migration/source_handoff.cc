@@ -20,10 +20,14 @@ constexpr int kCopyTimeDivisor = 10;
 constexpr uint32_t kMinSlowHandoffCount = 2;
 // At most 12 times handoff_timeout, in which 128 KiB arrive at 1 Mbit/s.
 constexpr uint32_t kMaxSlowHandoffCount = 5;
+// From a seal to the start of the next attempt's copy. A drain repeats an attempt within 5 s.
+constexpr Duration kPathLifetime = 20s;
 
 // Neither a loss nor a frozen destination adds to the queue delay.
-uint32_t CountSlowHandoffs(const HandoffPath* last_path, const Attempt& attempt) {
+uint32_t CountSlowHandoffs(const HandoffPath* last_path, const Attempt& attempt,
+                           TimePoint copy_start_time) {
   const bool is_slow = last_path != nullptr &&
+                       copy_start_time < last_path->seal_time + kPathLifetime &&
                        last_path->destination == attempt.GetDestination().id &&
                        last_path->queue_delay >= attempt.GetContext().options.handoff_timeout / 4;
   return is_slow ? std::min(last_path->slow_handoff_count + 1, kMaxSlowHandoffCount) : 0;
@@ -59,7 +63,8 @@ void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t t
     earliest_deadline_ = state_start_ + (assumed_time * factor);
   }
   last_path = path_ = std::make_shared<HandoffPath>(
-      HandoffPath{attempt_.GetDestination().id, CountSlowHandoffs(last_path.get(), attempt_)});
+      HandoffPath{attempt_.GetDestination().id, state_start_,
+                  CountSlowHandoffs(last_path.get(), attempt_, state_start_ - copy_time)});
   if (path_->slow_handoff_count >= kMinSlowHandoffCount) {
     // The first extension still keeps the bound on sends.
     const uint32_t doubling_count = path_->slow_handoff_count - kMinSlowHandoffCount;

@@ -11,6 +11,7 @@ namespace cutover {
 // attempt has ended.
 struct HandoffPath {
   HostId destination{};
+  TimePoint seal_time{};
   // How many handoffs in a row before this one found the path slow.
   uint32_t slow_handoff_count = 0;
   // How long the first answered probe behind FINAL waited in the network's queues.

@@ -167,7 +167,7 @@ bool UdpNetwork::ShouldUseSendThread(size_t packet_bytes) {
 }
 
 Duration UdpNetwork::GetReceiveDelay() const {
-  if (timestamp_ == ReceiveTimestamp()) return {};
+  if (!HasReceiveTimestamp()) return {};
   return std::max(std::chrono::system_clock::now() - timestamp_, Duration::zero());
 }
 

@@ -26,6 +26,7 @@ class UdpNetwork final : public SessionNetwork {
 
   void Flush() override;
   Duration GetReceiveDelay() const override;
+  bool HasReceiveTimestamp() const override { return timestamp_ != ReceiveTimestamp(); }
 
  private:
   class UdpSession;

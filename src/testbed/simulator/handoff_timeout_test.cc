@@ -244,6 +244,24 @@ TEST_F(SlowLinkTest, ExtensionEndsOnceAHandoffFindsNoQueue) {
   EXPECT_LT(MigrateWithFinalWithinBudget(kDestination).handoff_us(), 150'000);
 }
 
+TEST_F(SlowLinkTest, ExtensionExpires) {
+  ExtendDeadline();
+  SetDestinationRate(1'000'000'000);
+  RunFor(20s);
+  FreezeDestinationAtCut(2s);
+  EXPECT_LT(MigrateWithFinalWithinBudget(kDestination).handoff_us(), 150'000);
+}
+
+TEST_F(SlowLinkTest, FreezesOfAHostWithoutReceiveTimestampsDoNotExtendTheDeadline) {
+  GetHost(kDestination).GetNetwork().DisableReceiveTimestamps();
+  for (int count = 0; count < 7; ++count) {
+    FreezeDestinationAtCut(1500ms);
+    const v1::AttemptSummary summary = MigrateWithFinalWithinBudget(kDestination);
+    ASSERT_THAT(summary, IsAborted());
+    EXPECT_LT(summary.handoff_us(), 150'000) << count;
+  }
+}
+
 TEST_F(SlowLinkTest, LossesDoNotExtendTheDeadline) {
   GetFabric().SetOptions({.latency = 10ms});
   for (int count = 0; count < 7; ++count) {

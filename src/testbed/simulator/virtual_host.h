@@ -76,6 +76,7 @@ class VirtualHost {
   const HostRef& GetRef() const { return network_.GetSelf(); }
   Process& GetProcess() { return process_; }
   const VirtualNetwork& GetNetwork() const { return network_; }
+  VirtualNetwork& GetNetwork() { return network_; }
   const VirtualPageTransport& GetPageTransport() const { return pages_; }
   const VirtualStore& GetStore() const { return store_; }
   MemoryAllocator& GetAllocator() { return allocator_; }

@@ -41,7 +41,12 @@ class VirtualNetwork final : public Network {
   void Send(const HostRef& to, ByteSpan packet, bool is_urgent) override;
   void Flush() override;
   bool IsWaitingForSession(HostId host) const override;
-  Duration GetReceiveDelay() const override { return receive_delay_; }
+  Duration GetReceiveDelay() const override {
+    return has_receive_timestamp_ ? receive_delay_ : Duration::zero();
+  }
+  bool HasReceiveTimestamp() const override { return has_receive_timestamp_; }
+  // As with the TCP and io_uring transports.
+  void DisableReceiveTimestamps() { has_receive_timestamp_ = false; }
   void Disconnect(HostId host) override { sessions_.erase(host); }
 
   // How many sessions this process has started, including those since disconnected.
@@ -81,6 +86,7 @@ class VirtualNetwork final : public Network {
 
   Fabric& fabric_;
   Duration receive_delay_{};
+  bool has_receive_timestamp_ = true;
   Process& process_;
   HostRef self_;
   PacketReceiver* receiver_ = nullptr;
