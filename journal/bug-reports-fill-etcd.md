@@ -11,7 +11,8 @@ So a mean write above 215 KB fills it, and so does a fleet that writes 7 MB a se
 
 **Cost.** The key `padding`, and up to 30 more small writes for each large report.
 
-**Not fixed.** The bytes of five minutes are not bounded, so a drain of well over 30,000 VMs with long names needs a higher quota, as the deployment guide says.
+**Not fixed.** The bytes of five minutes are not bounded, so a drain of over 10,000 VMs with long names can need a higher quota, as the deployment guide says.
+A further test showed that hosts omit most of the padding if etcd takes 150 ms to answer. `WaitingDrainRewritesItsWholeReport` is expected to fail.
 A first fix bounded them too, and was undone after an independent, model-run test. It moved most VMs out of the key that old hosts read, whose dry runs then said that a drain fits when it did not.
 It also delayed large writes, and `migrate` was refused for memory that was free. Old readers need the whole list and a recent time in one key.
 

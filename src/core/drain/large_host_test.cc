@@ -1,5 +1,6 @@
 // What a host with thousands of VMs costs the directory and its own loop.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "drain/drain_fixture.h"
 #include "drain/drain_snapshot.h"
@@ -82,6 +83,15 @@ TEST_F(LargeHostTest, WaitingDrainKeepsTheMeanRevisionSmallAndItsReportWhole) {
 
   ExpectSmallMeanRevision(CountWrites(12s, [&] { ExpectRecentReport(); }));
   EXPECT_EQ(ReadReportKey().vms_size(), 1000);
+}
+
+// An open bug: old readers need the whole list and a recent time in one key.
+TEST_F(LargeHostTest, WaitingDrainRewritesItsWholeReport) {
+  StartBlockedDrain(1000);
+  fleet_.RunFor(5s);
+
+  const uint64_t size_bytes = CountWrites(12s).size_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(size_bytes, 128 * kKiB), "size_bytes");
 }
 
 TEST_F(LargeHostTest, ChangingReportKeepsTheMeanRevisionSmallAndIsNotDelayed) {

@@ -81,7 +81,8 @@ class GuestSessions {
  private:
   using Session = GuestSessionTable::Session;
 
-  static constexpr Duration kPipelineDrainTimeout = 1s;
+  // A client that confirms within this time is not silent, and must get its replies.
+  static constexpr Duration kPipelineDrainTimeout = kPortConfirmationTimeout;
 
   struct Call {
     v1::GuestCall request;

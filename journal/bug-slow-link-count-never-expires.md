@@ -1,0 +1,9 @@
+# A repaired link kept its extended deadline
+
+- **Found by** an independent, model-run test of [the fix for slow links](bug-small-final-never-arrives.md), which caused it.
+- **Symptom.** After three aborts at 1.5 Mbit/s, a repair and 30 s, one pause of the destination held a healthy peer's send for 302 ms.
+- **Cause.** Only a further handoff reset the count of slow ones.
+- **Fix.** The count also ends if the next attempt's copy starts over 20 s after the last seal.
+- **Cost.** Attempts that are further apart get no extension. Within those 20 s, a repair followed by a fault of the destination can still exceed 200
+  ms.
+- **Test.** `SlowLinkTest.ExtensionExpires`.
