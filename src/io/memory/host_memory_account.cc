@@ -25,6 +25,9 @@ constexpr int kLifetimeIdleFactor = 50;
 constexpr uint64_t kMaxUnverifiedBytes = 16 * kMiB;
 // What CanAllocate leaves for the allocations of other threads.
 constexpr uint64_t kMinRemainingBytes = kMiB;
+// From this size on, CanAllocate probes the heap even if the measurement has room, since an rlimit
+// may have been lowered after it.
+constexpr uint64_t kMinProbedBytes = kMiB;
 // A guest takes up to three memory maps, and the rest are for the heap and for stacks.
 constexpr uint64_t kMapsPerGuest = 4;
 
@@ -104,6 +107,7 @@ uint64_t HostMemoryAccount::GetAvailableBytes(MemoryUse use) {
 
 // Near a limit no measurement is recent enough, since the callers' allocations are not charged.
 bool HostMemoryAccount::CanAllocate(uint64_t size_bytes) {
+  if (size_bytes >= kMinProbedBytes && !ProbeHeap(size_bytes)) return false;
   {
     const std::lock_guard lock(mutex_);
     if (SteadyClock().Now() >= expiry_time_) Measure(0);

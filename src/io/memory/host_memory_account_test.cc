@@ -1,6 +1,7 @@
 #include "memory/host_memory_account.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <thread>
@@ -40,6 +41,20 @@ TEST_F(HostMemoryAccountTest, LastMarginAllowsOnlyWhatIsFreeNow) {
   EXPECT_FALSE(account_->CanAllocate(3 * kMiB));
   WriteAvailableMemory(2);
   EXPECT_FALSE(account_->CanAllocate(kKiB));
+}
+
+TEST_F(HostMemoryAccountTest, LargeAllocationSeesALimitThatWasLoweredSinceTheMeasurement) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer's shadow memory exceeds RLIMIT_DATA";
+#endif
+  rlimit old_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_DATA, &old_limit), 0);
+  ASSERT_TRUE(account_->CanAllocate(512 * kMiB));
+  const rlimit new_limit{.rlim_cur = 512 * kMiB, .rlim_max = old_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_DATA, &new_limit), 0);
+  const bool can_allocate = account_->CanAllocate(512 * kMiB);
+  ASSERT_EQ(setrlimit(RLIMIT_DATA, &old_limit), 0);
+  EXPECT_FALSE(can_allocate);
 }
 
 TEST_F(HostMemoryAccountTest, LargeChargeSeesMemoryThatWasTakenSinceTheMeasurement) {
