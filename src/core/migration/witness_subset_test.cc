@@ -1,7 +1,7 @@
 // Compares the selected witnesses with all candidates, in each fleet of up to four racks.
 #include "migration/witness_subset.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <numeric>
@@ -112,6 +112,18 @@ TEST_P(WitnessSubsetTest, NoSingleFaultRemovesAQuorumThatAllCandidatesWouldKeep)
       }
     }
   }
+}
+
+// With all three, the destination would have one vote of three after the failure of rack 0.
+TEST(WitnessOmissionTest, OmitsOneOfTwoCandidatesInTheRackOfASide) {
+  const auto create_status = [](uint32_t rack) {
+    wire::WitnessStatus status;
+    status.set_rack(rack);
+    return status;
+  };
+  EXPECT_THAT(SelectWitnessSubset(create_status(0), create_status(1),
+                                  {create_status(0), create_status(0), create_status(2)}),
+              testing::ElementsAre(testing::AnyOf(0U, 1U), 2U));
 }
 
 }  // namespace
