@@ -228,7 +228,7 @@ void Link::OnQueueProbeReply(const wire::Control& reply) {
   QueueEstimator& estimator = GetQueueProbes().estimator;
   if (const auto measurement = queue_probes_->measurements.extract(send_time)) {
     // Without timestamps, a frozen host or a TCP retransmission would count as a queue.
-    if (reply.lacks_receive_timestamp() || !table_.network_.HasReceiveTimestamp()) return;
+    if (!reply.has_receive_timestamp() || !table_.network_.HasReceiveTimestamp()) return;
     return measurement.mapped()(network_delay - estimator.GetBaseRoundTrip());
   }
   estimator.AddSample(send_time, network_delay);
@@ -247,7 +247,7 @@ void Link::AppendQueueProbes() {
     wire::Control reply;
     reply.set_urgent_pong(probe);
     reply.set_reply_delay_us((table_.context_.timers.Now() - arrival_time) / 1us);
-    reply.set_lacks_receive_timestamp(!table_.network_.HasReceiveTimestamp());
+    reply.set_has_receive_timestamp(table_.network_.HasReceiveTimestamp());
     AppendControl(reply);
   }
   queue_probes_->received_probes.clear();

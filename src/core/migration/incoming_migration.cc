@@ -24,6 +24,7 @@ IncomingMigration::IncomingMigration(MigrationContext& context, IncomingOwner& o
       attempt_(context, id, spec, source, context.self),
       state_memory_bytes_(state_memory_bytes),
       state_start_(context.timers.Now()),
+      reservation_id_(state_start_.time_since_epoch().count() | 1),
       start_deadline_(state_start_ + context.options.peer_timeout),
       copy_(std::make_unique<Vm>(context.vms, spec, memory)),
       state_receiver_(attempt_),
@@ -81,6 +82,7 @@ void IncomingMigration::SendAccept() {
   context_.observer.OnReceivingVm();
   Message message;
   message.set_kind(Message::ACCEPT);
+  message.set_reservation_id(reservation_id_);
   message.set_reports_gate(true);
   message.set_writes_claims(true);
   message.set_accepts_replies(true);
@@ -150,6 +152,10 @@ void IncomingMigration::OnStateChunk(const Message& message) {
   if (state.generation() != 0 && state.generation() != context_.directory.GetGenerationId() &&
       !IsMutated(context_.mutation, Mutation::kAcceptOldFinal)) {
     return Reject("the directory's generation changed during the handoff");
+  }
+  // After a restore, a RESERVE can reopen an attempt whose tombstone this host has forgotten.
+  if (state.reservation_id() != 0 && state.reservation_id() != reservation_id_) {
+    return Reject("the destination discarded the pages of an earlier reservation");
   }
   if (RejectOnError(ChargeImport(GetAccount(), *copy_, state))) return;
   // The source seals only when every batch is acknowledged, so no page is still to come.

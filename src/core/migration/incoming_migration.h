@@ -103,6 +103,8 @@ class IncomingMigration {
   State state_ = State::kReceiving;
   // When the state was entered; while receiving, when the source was last heard.
   TimePoint state_start_;
+  // From the time of the reservation, so never 0.
+  uint64_t reservation_id_;
   // For the hypervisor of `copy_`.
   TimePoint start_deadline_;
   TimePoint final_time_;

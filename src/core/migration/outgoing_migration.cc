@@ -188,6 +188,7 @@ void OutgoingMigration::StartCopying(const Message& accept) {
                    timeline_.start);
   peer_convergence_.emplace(vm_->GetDomain().GetPeerThrottle());
   does_destination_report_gate_ = accept.reports_gate();
+  reservation_id_ = accept.reservation_id();
   if (accept.accepts_replies()) {
     precopy_->EnableSessionTransfer();
   } else {
@@ -525,6 +526,7 @@ void OutgoingMigration::Seal() {
   const uint64_t max_final_bytes = context_.options.final_budget_bytes + GetMaxAccessBytes();
   wire::VmState final_state = precopy_->ExportFinal();
   final_state.set_generation(intent_generation_);
+  final_state.set_reservation_id(reservation_id_);
   for (const HostRef& host : attempt_.GetWitnesses()) *final_state.add_witnesses() = host.ToProto();
   final_budget_used_ = state_sender_.Start(final_state);
   context_.final_bytes_in_flight += final_budget_used_;

@@ -163,6 +163,7 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   std::optional<PeerPreparation> preparation_;
   std::optional<PeerConvergence> peer_convergence_;
   bool does_destination_report_gate_ = false;
+  uint64_t reservation_id_ = 0;
   bool was_suspended_ = false;
   bool is_in_inline_round_ = false;
   bool is_destination_connecting_ = false;

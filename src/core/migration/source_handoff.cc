@@ -20,7 +20,7 @@ constexpr int kCopyTimeDivisor = 10;
 constexpr uint32_t kMinSlowHandoffCount = 2;
 // At most 12 times handoff_timeout, in which 128 KiB arrive at 1 Mbit/s.
 constexpr uint32_t kMaxSlowHandoffCount = 5;
-// From a seal to the start of the next attempt's copy. A drain repeats an attempt within 5 s.
+// From a seal to the start of the next attempt's copy. The link may have been repaired since.
 constexpr Duration kPathLifetime = 20s;
 
 // Neither a loss nor a frozen destination adds to the queue delay.

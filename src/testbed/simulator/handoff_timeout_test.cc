@@ -229,6 +229,18 @@ TEST_F(SlowLinkTest, FinalThatOutlastsTheLongestDeadlineNeverArrives) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_moved), "has_moved");
 }
 
+// An open bug: a drain of several VMs can space each one's attempts this far.
+TEST_F(SlowLinkTest, AttemptsThatAreFarApartGetNoExtension) {
+  SetDestinationRate(375'000);
+  bool has_moved = false;
+  for (int count = 0; count < 8 && !has_moved; ++count) {
+    has_moved =
+        MigrateWithFinalWithinBudget(kDestination).outcome() == v1::MIGRATION_OUTCOME_COMPLETED;
+    RunFor(20s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_moved), "has_moved");
+}
+
 TEST_F(SlowLinkTest, DeadlineTowardAnotherDestinationIsNotExtended) {
   ExtendDeadline();
   KillAtPhase(MigrationPhase::kCut, kSpareHost);
