@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/clock.h"
-#include "drain/placement_instances.h"
+#include "drain/scheduler/placement_instances.h"
 
 namespace cutover {
 namespace {

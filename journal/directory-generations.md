@@ -51,8 +51,8 @@ A VM's record gains `owner_generation` and `destination_generation`. One that eq
    own messages decide as before. A destination that abandons an attempt keeps the owner's claim as it is, and a source that records `settled` copies the destination's.
 7. **FINAL carries the generation** in which the source last confirmed its intent. A destination that last attached to another one rejects it. Without this rule, a VM could pass from a host that has not reported to one that has.
 
-If one side is dead before it has claimed, [witnesses](bug-vm-suspended-after-restart-of-etcd.md) decide. Without them the other side keeps its copy, and the VM is `suspended` until `vm destroy`.
-A command to resume it [was not safe](bug-resumed-vm-has-dead-streams.md).
+If one side is dead before it has claimed, [witnesses](bugs/bug-vm-suspended-after-restart-of-etcd.md) decide. Without them the other side keeps its copy, and the VM is `suspended` until `vm destroy`.
+A command to resume it [was not safe](bugs/bug-resumed-vm-has-dead-streams.md).
 
 ### Recovery
 
@@ -64,18 +64,18 @@ A command to resume it [was not safe](bug-resumed-vm-has-dead-streams.md).
 10. **Hosts name each other.** Each knows its 3 successors in the order of the hashes of the names, from an index under `ring/` that fenced hosts leave. It reads them every 10 s, and when a starting host or a fence signals it.
     Before it reports, it restores the record, the higher incarnation or the fence of each of them. For any other host that it has a link to, it writes a *stub* with only the name, address and incarnation; after 5 s if that host may be an old one,
     which needs that long for its own record. A stub is stored as an unfenced predecessor, since an old host replaces no record of its own incarnation. Such a write also rewrites `recovery/restoration`, whose revision the opening compares. Rewriting `generation` would wake every host each time. No generation opens within 8 s, for a host that nobody names.
-11. **A host restores its own directive** if the stored one is older than the one that it enforces, and never applies an [older one](bug-second-restore-undoes-drain.md). It leaves a drain that has no record. Its usage record carries the generation only after that check,
+11. **A host restores its own directive** if the stored one is older than the one that it enforces, and never applies an [older one](bugs/bug-second-restore-undoes-drain.md). It leaves a drain that has no record. Its usage record carries the generation only after that check,
     so the report need not wait for it. `safe_to_reboot`, `drained` and each command for the host need the present generation there. A fenced host, a missing one and a whole rack need an open directory.
 12. **A starting host** attaches like any other. It registers if the directory is open, or once it has been attached to the generation for 8 s, over a predecessor that is missing, fenced or proved dead.
     So a fleet can start with some machines off, and a new host can serve the fences of a fleet that is gone. It then delays its readiness until the opening, for at most 2 s beyond the earliest one.
-    A registration lists the incarnations that it knew to be dead, and [one that it did not know](bug-second-daemon-fences-unnamed-host.md) keeps its VMs and gets the name back.
+    A registration lists the incarnations that it knew to be dead, and [one that it did not know](bugs/bug-second-daemon-fences-unnamed-host.md) keeps its VMs and gets the name back.
     An incarnation is the second of the registration, so two daemons draw the same one only if their clocks differ by the time between them. For that case a host compares `registration_id` too: one that finds
     another's under its own incarnation exits if it holds no VM, and otherwise takes the record back, which makes the other exit. If both hold VMs, both claim them, log an error and go on.
     A host on loopback makes a *cold start* if `LocalIncarnations` shows no running daemon of that cluster, and each recorded host is fenced or proved dead. It waits 0.5 s for a voucher, and nobody waits the 8 s.
 13. **Two copies that meet end in one.** A host reads the record of each VM that it runs when the directory opens, and otherwise of one VM every 10 s. It claims a record that is behind. If it finds another host's claim at the same or a higher
     epoch, it frees its copy and raises `CutoverVmDuplicate`. The design first kept that copy for an operator, but no command could read it, and it would have held up each drain.
 
-Migrations, drains, cordons and `safe_to_reboot` need only the reports of their own hosts, so they continue while a dead host holds up the opening. With rule 9, a host could replace its stale record at once. It waits [6 s for old hosts to appear](bug-old-host-joins-open-generation.md), and [15 s if the fleet has one](bug-upgraded-host-fences-backup-early.md).
+Migrations, drains, cordons and `safe_to_reboot` need only the reports of their own hosts, so they continue while a dead host holds up the opening. With rule 9, a host could replace its stale record at once. It waits [6 s for old hosts to appear](bugs/bug-old-host-joins-open-generation.md), and [15 s if the fleet has one](bugs/bug-upgraded-host-fences-backup-early.md).
 The generations removed the lease that measured the leader's age, and the fence's wait after an outage.
 
 ## Which bug each rule closes

@@ -5,8 +5,8 @@ can come from a request, a peer or a record. This was reading, not proof.
 
 | reachable from | checks | result |
 | --- | --- | --- |
-| A failed allocation | TLS sessions, certificates, cookies, ciphers | [Fixed](bug-openssl-allocation-ends-host.md) |
-| A failed system call | `uring_io.cc`, `splice_pipe.cc` | [Fixed](bug-failed-system-call-aborts-host.md) |
+| A failed allocation | TLS sessions, certificates, cookies, ciphers | [Fixed](bugs/bug-openssl-allocation-ends-host.md) |
+| A failed system call | `uring_io.cc`, `splice_pipe.cc` | [Fixed](bugs/bug-failed-system-call-aborts-host.md) |
 | A failed system call at start only | `EventLoop`'s constructor, `signalfd`, `sched_getaffinity`, OpenSSL's providers | Kept: the host has no VM yet |
 | Nothing but a wrong argument | `epoll_pwait2`, `epoll_ctl` beyond `ENOMEM` and `ENOSPC`, `getentropy`, libgcrypt on an open handle | Kept |
 | An etcd reply with too few results | `TransactionResult::GetEntry` | Not reachable: `transaction_batch.cc` refuses such a reply |
@@ -24,7 +24,7 @@ A second reading covered the attachment, the report, the ring, the opener and th
 
 | reachable from | checks | result |
 | --- | --- | --- |
-| A stray or damaged key that fails an unconditional transaction | `GetEntry`, and unchecked uses of `results` | [Fixed](bug-stray-directory-key.md) |
+| A stray or damaged key that fails an unconditional transaction | `GetEntry`, and unchecked uses of `results` | [Fixed](bugs/bug-stray-directory-key.md) |
 | A request before the attachment has started | `shared_attachment.cc` | Not reachable: the daemon makes none until `CheckEndpoints` has succeeded, which starts it |
 | A peer with incarnation 0 | `EncodeHost`, for a stub | Not reachable: the report skips such a peer, and every other record has passed `DecodeHost` |
 | An unreadable host record | the dereference in `OpenIfReported` | Not reachable: such a record counts as awaited first |
@@ -33,8 +33,8 @@ A second reading covered the attachment, the report, the ring, the opener and th
 
 | uncharged memory | grows with | result |
 | --- | --- | --- |
-| The report's claims, and the audit's checks | the host's VMs: 2.7 KB each, measured with 4,000 | [Bounded](bug-unbounded-report.md) |
+| The report's claims, and the audit's checks | the host's VMs: 2.7 KB each, measured with 4,000 | [Bounded](bugs/bug-unbounded-report.md) |
 | The report's reads of peer hosts | the hosts that it has links to, with one request each | Kept |
-| The host loop's listings: the opener's, a stopping host's, and the loss check of a finished drain | the fleet's hosts or VMs | [Limited](bug-unlimited-loop-listing.md) |
+| The host loop's listings: the opener's, a stopping host's, and the loss check of a finished drain | the fleet's hosts or VMs | [Limited](bugs/bug-unlimited-loop-listing.md) |
 | The listing for a cold start | the fleet's hosts | Kept: the host has no VM yet |
 | The ring, a voucher's round, and a drain's candidates | | Each is read with a limit on its keys |

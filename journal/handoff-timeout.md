@@ -14,7 +14,7 @@ largest recent round trip. While the other is heard from, it waits up to four of
 
 - The source adds FINAL's size over the measured page rate, since a destination says nothing until FINAL has arrived.
 - It adds 50 ms for each earlier handoff of the VM that timed out, so a destination that always needs long for a VM is not retried for ever.
-- It adds a tenth of the time since the copy began, up to 50 ms, since [an abort repeats that copy](bug-frozen-destination-loses-copy.md).
+- It adds a tenth of the time since the copy began, up to 50 ms, since [an abort repeats that copy](bugs/bug-frozen-destination-loses-copy.md).
 - Both sides take a sample of the round trip with each round of pre-copy. The two hosts may share no channel.
 
 ## Options

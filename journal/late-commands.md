@@ -61,7 +61,7 @@ and it compared only the keys that it wrote.
 | **Also compare what the decision rests on, and order the reads for each command** | 0 of 254 races. Closing a member writes its directive, and a start completes any interrupted start of its hosts |
 
 `concurrent_command_test.cc` runs one command between each two transactions of another. Four of its first six cases failed before the change.
-A command of more than about 120 records is still not atomic: another can see, and act on, a part of it. [Its errors say so](bug-partial-command-refused.md).
+A command of more than about 120 records is still not atomic: another can see, and act on, a part of it. [Its errors say so](bugs/bug-partial-command-refused.md).
 
 ## The other changes
 
@@ -85,4 +85,4 @@ One more call, three reads, and a write for a command that changes nothing. On a
 
 ## Commands with an unknown result
 
-Such a command could take effect after a later one, until [each carried its revision](bug-late-uncordon.md).
+Such a command could take effect after a later one, until [each carried its revision](bugs/bug-late-uncordon.md).

@@ -28,7 +28,7 @@ Operations that find a full send log are charged in the same way, so a backlog o
 | 25 ms and 1% loss | 53; 174 |
 | 100 ms and 5% loss | 482; 1,004, with ring requests of 206 s |
 
-Three causes of a lasting backlog are known: a link without spare capacity, [a limit that overshot](bug-shallow-queue-standing-backlog.md), and a stream that needs more than its log of 1 MiB per round trip or repair.
+Three causes of a lasting backlog are known: a link without spare capacity, [a limit that overshot](bugs/bug-shallow-queue-standing-backlog.md), and a stream that needs more than its log of 1 MiB per round trip or repair.
 Which of them gave 26 s on 200 hosts is **not known**. That run was not repeated on real machines. In the simulator, which has no contention for cores, `fleet-wide-full` has a longest
 operation of 4 ms in 23 million, and `fleet-wide-400` of 6 ms.
 

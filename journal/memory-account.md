@@ -11,7 +11,7 @@ Independent, model-run reviews and stress tests killed hosts in six ways with or
 | --- | --- |
 | Reserve each VM's worst case | Over 60 MiB for a 1 MiB VM, and 1 MiB more for each peer. Not built |
 | Charge and release every allocation | It misses what gRPC, OpenSSL and fragmentation take, and one forgotten release is a leak. Not built |
-| Measure, and charge growth against the last measurement | Chosen. Nothing is released. A measurement lasts 100 ms, or until its credit is used up, and [is verified every 16 MiB](bug-stale-memory-measurement.md) |
+| Measure, and charge growth against the last measurement | Chosen. Nothing is released. A measurement lasts 100 ms, or until its credit is used up, and [is verified every 16 MiB](bugs/bug-stale-memory-measurement.md) |
 
 Each `MemoryUse` must leave a different part of the headroom, so work that can wait stops before work that a resident VM needs.
 
@@ -36,7 +36,7 @@ gRPC 1.51 shows no request before it has all of it. The test was a host with 64 
 | Charge what `recvmsg` returns, and `shutdown` a refused connection | Clients hung past their deadlines, apparently blocked in a write |
 | Reset it with `connect(AF_UNSPEC)` | 4 of 4 runs pass, with 7 to 15 MiB left at the peak. Another VM's calls took at most 0.4 s |
 
-Small calls take far more than their bytes, so [reads also wait for the server](bug-call-burst-aborts-host.md).
+Small calls take far more than their bytes, so [reads also wait for the server](bugs/bug-call-burst-aborts-host.md).
 
 Limiting the reads in progress was rejected: each idle stream has one, so idle clients would starve the rest.
 
@@ -49,6 +49,6 @@ Limiting the reads in progress was rejected: each idle stream has one, so idle c
 
 ## Not covered
 
-- A FINAL within its budget of 128 KiB is not charged on the source. [A larger one is](bug-uncharged-final.md).
+- A FINAL within its budget of 128 KiB is not charged on the source. [A larger one is](bugs/bug-uncharged-final.md).
 - The stream that a peer's first frame creates is measured but never refused.
 - With `overcommit_memory`, guests that write their pages can still get the host killed.

@@ -15,7 +15,7 @@
 #include "cli/attempt_output.h"
 #include "cli/output.h"
 #include "daemon/wall_clock.h"
-#include "drain/drain_status.h"
+#include "drain/commands/drain_status.h"
 
 namespace cutover {
 namespace {

@@ -15,7 +15,7 @@
 #include "cli/drain_output.h"
 #include "cli/output.h"
 #include "cli/scenario_options.h"
-#include "drain/drain_report.h"
+#include "drain/commands/drain_report.h"
 #include "report/render.h"
 #include "report/summary.h"
 #include "rpc/enum_names.h"

@@ -18,7 +18,7 @@
 #include "client/host_operations.h"
 #include "client/lost_vms.h"
 #include "daemon/wall_clock.h"
-#include "drain/drain_client.h"
+#include "drain/commands/drain_client.h"
 #include "drain/drain_settings.h"
 
 namespace cutover {

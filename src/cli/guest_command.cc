@@ -9,7 +9,7 @@
 #include "cli/line_reader.h"
 #include "client/guest_json.h"
 #include "client/guest_session.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
 
 namespace cutover {
 namespace {

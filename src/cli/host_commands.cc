@@ -8,8 +8,8 @@
 #include "cli/commands.h"
 #include "client/confirmed_command.h"
 #include "client/host_operations.h"
-#include "directory/names.h"
-#include "drain/drain_client.h"
+#include "directory/records/names.h"
+#include "drain/commands/drain_client.h"
 
 namespace cutover {
 namespace {

@@ -8,7 +8,7 @@
 #include "cli/output.h"
 #include "client/vm_locator.h"
 #include "client/vm_operations.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
 
 namespace cutover {
 namespace {

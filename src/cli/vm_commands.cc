@@ -16,8 +16,8 @@
 #include "cli/vm_channels.h"
 #include "client/host_operations.h"
 #include "client/vm_operations.h"
-#include "directory/generation.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
+#include "directory/recovery/generation.h"
 #include "hypervisor/guest_memory.h"
 #include "rpc/enum_names.h"
 

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "client/cluster_config.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
 
 namespace cutover {
 namespace {

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "cutover/v1/api.pb.h"
-#include "directory/command_log.h"
+#include "directory/records/command_log.h"
 
 namespace cutover {
 namespace {

@@ -1,7 +1,7 @@
 #include "client/console_reader.h"
 
 #include "base/check.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
 
 namespace cutover {
 

@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
 
 namespace cutover {
 namespace {

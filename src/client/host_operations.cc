@@ -13,8 +13,8 @@
 
 #include "base/allowed_cores.h"
 #include "base/check.h"
-#include "directory/generation.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
+#include "directory/recovery/generation.h"
 #include "socket/port_probe.h"
 
 namespace cutover {

@@ -8,8 +8,8 @@
 
 #include "base/check.h"
 #include "client/vm_locator.h"
-#include "directory/generation.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
+#include "directory/recovery/generation.h"
 
 namespace cutover {
 namespace {

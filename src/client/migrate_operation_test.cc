@@ -8,7 +8,7 @@
 
 #include "base/host_port.h"
 #include "client/vm_operations.h"
-#include "directory/generation.h"
+#include "directory/recovery/generation.h"
 #include "rpc/rpc_server.h"
 
 namespace cutover {

@@ -6,7 +6,7 @@
 #include <set>
 #include <thread>
 
-#include "directory/generation.h"
+#include "directory/recovery/generation.h"
 
 namespace cutover {
 namespace {

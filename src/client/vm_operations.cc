@@ -11,8 +11,8 @@
 #include "client/host_operations.h"
 #include "client/random_id.h"
 #include "client/vm_locator.h"
-#include "directory/generation.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
+#include "directory/recovery/generation.h"
 
 namespace cutover {
 namespace {

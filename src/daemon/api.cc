@@ -7,7 +7,7 @@
 #include "daemon/drain_service.h"
 #include "daemon/health.h"
 #include "daemon/wall_clock.h"
-#include "directory/retired_ids.h"
+#include "directory/records/retired_ids.h"
 
 namespace cutover {
 namespace {

@@ -6,7 +6,7 @@
 #include "daemon/fleet_service.h"
 #include "daemon/guest_service.h"
 #include "daemon/local_service.h"
-#include "drain/drain_client.h"
+#include "drain/commands/drain_client.h"
 #include "event_loop/loop_thread.h"
 
 namespace cutover {

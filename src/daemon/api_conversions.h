@@ -1,9 +1,9 @@
 #pragma once
 
 #include "cutover/v1/api.pb.h"
-#include "directory/schema.h"
-#include "directory/vm_directory.h"
-#include "drain/local_vms.h"
+#include "directory/records/schema.h"
+#include "directory/records/vm_directory.h"
+#include "drain/agent/local_vms.h"
 
 namespace cutover {
 

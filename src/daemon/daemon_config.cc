@@ -10,7 +10,7 @@
 #include "base/check.h"
 #include "base/toml_reader.h"
 #include "base/units.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
 #include "memory/memory_reserve.h"
 #include "native_guest/processor_features.h"
 #include "rpc/address.h"

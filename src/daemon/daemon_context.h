@@ -1,7 +1,7 @@
 #pragma once
 
 #include "directory/host_session.h"
-#include "drain/drain_agent.h"
+#include "drain/agent/drain_agent.h"
 #include "event_loop/event_loop.h"
 #include "host/host.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "drain/drain_client.h"
-#include "drain/drain_operation.h"
+#include "drain/commands/drain_client.h"
+#include "drain/commands/drain_operation.h"
 #include "rpc/rpc_server.h"
 
 namespace cutover {

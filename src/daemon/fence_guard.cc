@@ -10,7 +10,7 @@
 
 #include "base/check.h"
 #include "daemon/health.h"
-#include "directory/recovery.h"
+#include "directory/recovery/recovery.h"
 #include "drain/drain_snapshot.h"
 #include "etcd/process_identity.h"
 #include "grpc/health/v1/health.pb.h"

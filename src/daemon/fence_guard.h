@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "directory/liveness_challenge.h"
+#include "directory/records/liveness_challenge.h"
 #include "drain/host_probe.h"
 #include "etcd/blocking_directory.h"
 #include "tls/credentials.h"

@@ -11,12 +11,12 @@
 #include "daemon/drain_service.h"
 #include "daemon/fence_guard.h"
 #include "daemon/wall_clock.h"
-#include "directory/generation.h"
-#include "directory/host_ring.h"
-#include "directory/names.h"
-#include "directory/recovery.h"
-#include "directory/vm_snapshot.h"
-#include "drain/drain_client.h"
+#include "directory/records/names.h"
+#include "directory/records/vm_snapshot.h"
+#include "directory/recovery/generation.h"
+#include "directory/recovery/host_ring.h"
+#include "directory/recovery/recovery.h"
+#include "drain/commands/drain_client.h"
 
 namespace cutover {
 namespace {

@@ -1,6 +1,6 @@
 #include "daemon/guest_service.h"
 
-#include "directory/names.h"
+#include "directory/records/names.h"
 
 namespace cutover {
 namespace {

@@ -6,7 +6,7 @@
 #include "daemon/api_conversions.h"
 #include "daemon/logging.h"
 #include "daemon/wall_clock.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
 #include "native_guest/console.h"
 #include "native_guest/linux_platform.h"
 #include "vm/domain.h"

@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-#include "directory/request_handle.h"
+#include "directory/store/request_handle.h"
 
 namespace cutover {
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "directory/store_client.h"
+#include "directory/store/store_client.h"
 #include "rpc/rpc_server.h"
 
 namespace cutover {

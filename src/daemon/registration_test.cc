@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "directory/attached_store.h"
-#include "directory/generation.h"
-#include "directory/memory_store.h"
+#include "directory/recovery/attached_store.h"
+#include "directory/recovery/generation.h"
+#include "directory/store/memory_store.h"
 
 namespace cutover {
 namespace {

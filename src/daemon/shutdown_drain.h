@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "daemon/daemon_context.h"
-#include "drain/drain_client.h"
+#include "drain/commands/drain_client.h"
 
 namespace cutover {
 

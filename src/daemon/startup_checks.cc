@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
-#include "directory/schema.h"
+#include "directory/records/schema.h"
 #include "socket/port_probe.h"
 #include "socket/socket_address.h"
 

@@ -4,7 +4,7 @@
 
 #include "cutover/internal/records.pb.h"
 #include "daemon/daemon_config.h"
-#include "directory/store_client.h"
+#include "directory/store/store_client.h"
 
 // Checks that a host's configuration can work. `record` is what the host registers. A failed check
 // is InvalidArgument, and names the key and the cause.

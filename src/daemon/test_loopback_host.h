@@ -11,7 +11,7 @@
 
 #include "daemon/host_loop.h"
 #include "directory/host_session.h"
-#include "directory/memory_store.h"
+#include "directory/store/memory_store.h"
 #include "memory/mapped_memory.h"
 #include "native_guest/linux_platform.h"
 #include "transport/test_hosts.h"

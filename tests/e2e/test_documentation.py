@@ -13,7 +13,7 @@ def list_anchors(path):
 
 def test_links_resolve():
     broken_links = []
-    for pattern in ("*.md", "docs/*.md", "journal/*.md"):
+    for pattern in ("*.md", "docs/*.md", "journal/**/*.md"):
         for page in SOURCE_DIRECTORY.glob(pattern):
             for name, anchor in re.findall(r"\]\(([^)#:\s]*)(?:#([^)\s]+))?\)", page.read_text()):
                 target = page.parent / name if name else page

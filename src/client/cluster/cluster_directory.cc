@@ -13,7 +13,7 @@
 #include "base/atomic_file.h"
 #include "base/check.h"
 #include "client/cluster_config.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
 #include "system/system_error.h"
 
 namespace cutover {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
 #include "socket/socket_address.h"
 
 namespace cutover {

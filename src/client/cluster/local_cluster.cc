@@ -11,7 +11,7 @@
 #include "base/check.h"
 #include "client/cluster_config.h"
 #include "cluster/cluster_setup.h"
-#include "directory/schema.h"
+#include "directory/records/schema.h"
 #include "etcd/store_loop.h"
 
 namespace cutover {

@@ -8,7 +8,7 @@
 #include "channel/channel_context.h"
 #include "channel/link.h"
 #include "channel/lookup_queue.h"
-#include "directory/vm_directory.h"
+#include "directory/records/vm_directory.h"
 
 namespace cutover {
 

@@ -1,1 +1,2 @@
-cutover_add_component(directory DEPENDS cutover_base cutover_records_proto)
+cutover_add_component(directory SUBDIRECTORIES store records recovery
+                      DEPENDS cutover_base cutover_records_proto)

@@ -6,12 +6,12 @@
 #include <utility>
 
 #include "base/check.h"
-#include "directory/claim_audit.h"
-#include "directory/directory_opener.h"
-#include "directory/generation.h"
-#include "directory/host_report.h"
-#include "directory/names.h"
-#include "directory/store_vm_directory.h"
+#include "directory/records/names.h"
+#include "directory/records/store_vm_directory.h"
+#include "directory/recovery/claim_audit.h"
+#include "directory/recovery/directory_opener.h"
+#include "directory/recovery/generation.h"
+#include "directory/recovery/host_report.h"
 
 namespace cutover {
 

@@ -7,11 +7,11 @@
 #include <optional>
 
 #include "base/mutation.h"
-#include "directory/fleet_directory.h"
-#include "directory/report_source.h"
-#include "directory/schema.h"
-#include "directory/store_client.h"
-#include "directory/vm_directory.h"
+#include "directory/records/fleet_directory.h"
+#include "directory/records/schema.h"
+#include "directory/records/vm_directory.h"
+#include "directory/recovery/report_source.h"
+#include "directory/store/store_client.h"
 
 namespace cutover {
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "directory/names.h"
+#include "directory/records/names.h"
 #include "directory/test_fleet.h"
 
 namespace cutover {

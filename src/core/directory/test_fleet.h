@@ -10,9 +10,9 @@
 #include <vector>
 
 #include "base/check.h"
-#include "directory/attached_store.h"
 #include "directory/host_session.h"
-#include "directory/memory_store.h"
+#include "directory/recovery/attached_store.h"
+#include "directory/store/memory_store.h"
 
 namespace cutover {
 

@@ -1,1 +1,2 @@
-cutover_add_component(drain DEPENDS cutover_migration cutover_api_proto cutover_drain_proto)
+cutover_add_component(drain SUBDIRECTORIES agent commands scheduler
+                      DEPENDS cutover_migration cutover_api_proto cutover_drain_proto)

@@ -6,8 +6,8 @@
 
 #include "base/mutation.h"
 #include "base/timer.h"
-#include "directory/store_client.h"
-#include "directory/vm_directory.h"
+#include "directory/records/vm_directory.h"
+#include "directory/store/store_client.h"
 #include "drain/host_probe.h"
 
 namespace cutover {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "directory/generation.h"
+#include "directory/recovery/generation.h"
 
 namespace cutover {
 namespace {

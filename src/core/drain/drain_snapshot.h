@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "cutover/internal/drain_records.pb.h"
-#include "directory/schema.h"
-#include "drain/candidate.h"
+#include "directory/records/schema.h"
+#include "drain/scheduler/candidate.h"
 
 namespace cutover {
 

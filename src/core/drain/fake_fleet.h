@@ -10,10 +10,10 @@
 #include <string>
 #include <vector>
 
-#include "directory/memory_store.h"
-#include "drain/candidate.h"
-#include "drain/drain_agent.h"
-#include "drain/drain_client.h"
+#include "directory/store/memory_store.h"
+#include "drain/agent/drain_agent.h"
+#include "drain/commands/drain_client.h"
+#include "drain/scheduler/candidate.h"
 #include "migration/page_rate_meter.h"
 
 namespace cutover {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "directory/schema.h"
+#include "directory/records/schema.h"
 
 namespace cutover {
 namespace {

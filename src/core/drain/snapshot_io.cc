@@ -7,7 +7,7 @@
 #include <memory>
 #include <utility>
 
-#include "directory/generation.h"
+#include "directory/recovery/generation.h"
 
 namespace cutover {
 namespace {

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "directory/command.h"
+#include "directory/records/command.h"
 #include "drain/drain_snapshot.h"
 
 // Reads and writes DrainSnapshots, with StoreClient's rules for threads, handles and callbacks.

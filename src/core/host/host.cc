@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
-#include "directory/names.h"
+#include "directory/records/names.h"
 #include "host/host_prober.h"
 #include "host/vm_prober.h"
 #include "migration/migrator.h"

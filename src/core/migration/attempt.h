@@ -7,7 +7,7 @@
 
 #include "channel/router.h"
 #include "cutover/internal/wire.pb.h"
-#include "directory/vm_directory.h"
+#include "directory/records/vm_directory.h"
 #include "migration/egress_scheduler.h"
 #include "migration/migration_observer.h"
 #include "migration/migration_options.h"

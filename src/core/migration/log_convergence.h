@@ -11,10 +11,10 @@ namespace cutover {
 // Slows a guest that fills its send logs, or its queue of results, faster than rounds can copy
 // them. As in PeerConvergence, progress is judged once in each pass. The limit falls in steps, so
 // that it reaches the streams with small logs only when passes are short
-// (journal/bug-log-limit-blocks-call-queue.md).
+// (journal/bugs/bug-log-limit-blocks-call-queue.md).
 //
 // A slowed stream waits for its next export. So no limit is set while pages make the rounds long,
-// and any limit is lifted when exports stall (journal/bug-paced-streams-wait-for-pages.md).
+// and any limit is lifted when exports stall (journal/bugs/bug-paced-streams-wait-for-pages.md).
 class LogConvergence {
  public:
   LogConvergence(const Attempt& attempt, Domain& domain);

@@ -10,7 +10,7 @@
 namespace cutover {
 
 // Slows the fastest peers while their accesses keep the remainder above what FINAL may carry
-// (journal/bug-peer-writes-grow-final.md).
+// (journal/bugs/bug-peer-writes-grow-final.md).
 //
 // A round carries only a part of a large remainder, so progress is judged once in each pass: the
 // rounds that send as many bytes as remained at its start.

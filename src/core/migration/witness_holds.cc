@@ -6,7 +6,7 @@
 #include <set>
 #include <utility>
 
-#include "directory/names.h"
+#include "directory/records/names.h"
 
 namespace cutover {
 namespace {

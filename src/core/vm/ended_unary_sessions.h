@@ -12,7 +12,7 @@ namespace cutover {
 
 // The last sequence of each ended session that has run a CallGuest. Each stays for the life of the
 // VM, because a late copy of such a call cannot be told from a new client's call
-// (journal/bug-delayed-unary-call-repeats.md).
+// (journal/bugs/bug-delayed-unary-call-repeats.md).
 class EndedUnarySessions {
  public:
   // An upper bound for one session, in both containers.

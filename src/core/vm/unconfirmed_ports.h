@@ -17,7 +17,7 @@ inline constexpr Duration kPortConfirmationTimeout = 5s;
 
 // The ports that TAKE_PENDING has cleared for clients that have not confirmed the reply. Those that
 // may never reach their client become pending again
-// (journal/bug-dead-client-takes-notification.md).
+// (journal/bugs/bug-dead-client-takes-notification.md).
 class UnconfirmedPorts {
  public:
   explicit UnconfirmedPorts(PortTable& ports) : ports_(ports) {}

@@ -8,8 +8,8 @@
 #include <utility>
 #include <vector>
 
-#include "directory/fleet_directory.h"
-#include "directory/store_client.h"
+#include "directory/records/fleet_directory.h"
+#include "directory/store/store_client.h"
 #include "etcd/etcd_client.h"
 
 namespace cutover {

@@ -12,8 +12,8 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "directory/attachment_request.h"
-#include "directory/key_value_store.h"
+#include "directory/recovery/attachment_request.h"
+#include "directory/store/key_value_store.h"
 
 namespace cutover {
 

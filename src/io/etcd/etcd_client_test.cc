@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <set>
 
-#include "directory/store_client.h"
+#include "directory/store/store_client.h"
 #include "etcd/blocking_directory.h"
 #include "etcd/test_cluster.h"
 

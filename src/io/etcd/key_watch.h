@@ -7,7 +7,7 @@
 
 #include "base/random.h"
 #include "base/timer.h"
-#include "directory/key_value_store.h"
+#include "directory/store/key_value_store.h"
 #include "etcd/member_set.h"
 
 namespace cutover {

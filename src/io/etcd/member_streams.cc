@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "directory/schema.h"
+#include "directory/records/schema.h"
 #include "etcd/rpc.pb.h"
 
 namespace cutover {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/timer.h"
-#include "directory/continuity_stream.h"
+#include "directory/store/continuity_stream.h"
 #include "etcd/member_set.h"
 
 namespace cutover {

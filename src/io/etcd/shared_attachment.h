@@ -6,7 +6,7 @@
 #include <mutex>
 #include <optional>
 
-#include "directory/attached_store.h"
+#include "directory/recovery/attached_store.h"
 #include "etcd/etcd_store.h"
 
 namespace cutover {

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "directory/generation.h"
+#include "directory/recovery/generation.h"
 #include "etcd/test_cluster.h"
 
 namespace cutover {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "directory/memory_store.h"
+#include "directory/store/memory_store.h"
 #include "etcd/test_cluster.h"
 
 namespace cutover {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/timer.h"
-#include "directory/key_value_store.h"
+#include "directory/store/key_value_store.h"
 #include "etcd/etcd_client.h"
 
 namespace cutover {

@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "directory/key_value_store.h"
+#include "directory/store/key_value_store.h"
 #include "etcd/rpc.pb.h"
 
 namespace cutover {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/timer.h"
-#include "directory/key_value_store.h"
+#include "directory/store/key_value_store.h"
 #include "etcd/member_set.h"
 
 namespace cutover {

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "directory/names.h"
+#include "directory/records/names.h"
 
 namespace cutover {
 namespace {

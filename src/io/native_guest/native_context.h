@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "directory/request_handle.h"
+#include "directory/store/request_handle.h"
 #include "event_loop/loop_thread.h"
 #include "native_guest/queue_poller.h"
 #include "vm/hypervisor.h"

@@ -18,7 +18,7 @@ namespace cutover {
 
 // Bounds the input that gRPC has read from all API connections and that the server has yet to see.
 // gRPC allocates up to 750 bytes for each byte of a call's header before the server can refuse
-// the call (journal/bug-call-burst-aborts-host.md). Thread-safe.
+// the call (journal/bugs/bug-call-burst-aborts-host.md). Thread-safe.
 class InputThrottle : public std::enable_shared_from_this<InputThrottle> {
  public:
   using Task = std::function<void()>;

@@ -12,7 +12,7 @@ namespace cutover {
 
 // Decides which API connections may receive a large request. gRPC cancels incomplete requests when
 // they exceed its quota, so none would complete if all arrived interleaved
-// (journal/bug-large-requests-livelock.md).
+// (journal/bugs/bug-large-requests-livelock.md).
 class LargeRequestQueue {
  public:
   // What a socket may receive beyond its complete requests before it needs a slot.

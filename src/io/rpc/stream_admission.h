@@ -15,7 +15,7 @@ namespace cutover {
 //
 // gRPC 1.51 allocates the calls of whole TLS records before it shows any, and has no hook before
 // that. So this class defines the function with which it accepts a stream, which takes precedence
-// over the library's (journal/bug-call-headers-abort-host.md).
+// over the library's (journal/bugs/bug-call-headers-abort-host.md).
 class StreamAdmission {
  public:
   // What `account` refuses as essential is still admitted up to these counts in each interval, so

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "directory/memory_store.h"
+#include "directory/store/memory_store.h"
 #include "runner/phase_triggers.h"
 #include "scenario/parser.h"
 

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "base/check.h"
-#include "drain/drain_agent.h"
+#include "drain/agent/drain_agent.h"
 #include "runner/phase_triggers.h"
 #include "runner/status_callbacks.h"
 #include "verify/host_checker.h"

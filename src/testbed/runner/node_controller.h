@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "directory/fleet_directory.h"
+#include "directory/records/fleet_directory.h"
 #include "runner/fleet.h"
 
 namespace cutover {

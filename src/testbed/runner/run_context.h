@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "directory/store_client.h"
+#include "directory/store/store_client.h"
 #include "runner/node_controller.h"
 #include "runner/scenario_runner.h"
 #include "runner/status_callbacks.h"

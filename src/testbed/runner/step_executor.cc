@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "drain/drain_operation.h"
+#include "drain/commands/drain_operation.h"
 #include "drain/drain_settings.h"
 #include "workload/topology.h"
 

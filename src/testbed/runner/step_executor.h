@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "drain/drain_client.h"
+#include "drain/commands/drain_client.h"
 #include "runner/group_migration.h"
 #include "runner/run_context.h"
 

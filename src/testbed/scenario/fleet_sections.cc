@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "directory/names.h"
+#include "directory/records/names.h"
 #include "hypervisor/guest_memory.h"
 #include "hypervisor/vcpu.h"
 #include "scenario/sections.h"

@@ -1,5 +1,5 @@
 // Ways in which a drain can stall or restart by itself.
-#include "drain/drain_client.h"
+#include "drain/commands/drain_client.h"
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {

@@ -1,7 +1,7 @@
 // Operator commands that overlap a restore of the directory.
 #include <gtest/gtest.h>
 
-#include "drain/drain_client.h"
+#include "drain/commands/drain_client.h"
 #include "simulator/testbed.h"
 
 namespace cutover::simulator {

@@ -1,5 +1,5 @@
 // Handoffs that overlap an outage or a restore of the directory.
-#include "directory/transitions.h"
+#include "directory/records/transitions.h"
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {

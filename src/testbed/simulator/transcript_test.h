@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <iostream>
 
-#include "directory/store_vm_directory.h"
+#include "directory/records/store_vm_directory.h"
 #include "simulator/packet_text.h"
 #include "simulator/testbed.h"
 

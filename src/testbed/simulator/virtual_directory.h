@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "directory/memory_database.h"
+#include "directory/store/memory_database.h"
 #include "simulator/fabric.h"
 
 namespace cutover::simulator {

@@ -4,10 +4,10 @@
 #include <memory>
 #include <optional>
 
-#include "directory/attached_store.h"
 #include "directory/host_session.h"
-#include "directory/registration_guard.h"
-#include "drain/drain_agent.h"
+#include "directory/recovery/attached_store.h"
+#include "directory/recovery/registration_guard.h"
+#include "drain/agent/drain_agent.h"
 #include "host/host.h"
 #include "simulator/compact_memory.h"
 #include "simulator/process.h"

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "directory/continuity_stream.h"
-#include "directory/key_value_store.h"
+#include "directory/store/continuity_stream.h"
+#include "directory/store/key_value_store.h"
 #include "simulator/process.h"
 #include "simulator/virtual_directory.h"
 

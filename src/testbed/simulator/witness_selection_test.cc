@@ -1,5 +1,5 @@
 // Which of its candidates a source names as witnesses.
-#include "drain/drain_client.h"
+#include "drain/commands/drain_client.h"
 #include "simulator/transcript_test.h"
 
 namespace cutover::simulator {

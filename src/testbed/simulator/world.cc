@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "directory/generation.h"
-#include "directory/retired_ids.h"
-#include "directory/vm_snapshot.h"
+#include "directory/records/retired_ids.h"
+#include "directory/records/vm_snapshot.h"
+#include "directory/recovery/generation.h"
 
 namespace cutover::simulator {
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "directory/fleet_directory.h"
+#include "directory/records/fleet_directory.h"
 #include "simulator/scheduler_group.h"
 #include "simulator/virtual_host.h"
 

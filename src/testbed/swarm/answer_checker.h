@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cutover/internal/drain_records.pb.h"
-#include "drain/drain_client.h"
+#include "drain/commands/drain_client.h"
 #include "simulator/testbed.h"
 #include "swarm/loss_oracle.h"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "directory/generation.h"
-#include "directory/host_ring.h"
+#include "directory/recovery/generation.h"
+#include "directory/recovery/host_ring.h"
 #include "swarm/draw.h"
 
 namespace cutover::swarm {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "directory/host_session.h"
-#include "directory/registration_guard.h"
+#include "directory/recovery/registration_guard.h"
 #include "simulator/testbed.h"
 
 namespace cutover::swarm {

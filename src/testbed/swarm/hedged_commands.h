@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "drain/drain_client.h"
-#include "drain/drain_operation.h"
+#include "drain/commands/drain_client.h"
+#include "drain/commands/drain_operation.h"
 #include "simulator/testbed.h"
 
 namespace cutover::swarm {

@@ -1,6 +1,6 @@
 #include "swarm/loss_oracle.h"
 
-#include "directory/generation.h"
+#include "directory/recovery/generation.h"
 
 namespace cutover::swarm {
 

@@ -1,6 +1,6 @@
 #include "swarm/random_operator.h"
 
-#include "directory/retired_ids.h"
+#include "directory/records/retired_ids.h"
 #include "swarm/draw.h"
 
 namespace cutover::swarm {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "directory/host_restoration.h"
+#include "directory/recovery/host_restoration.h"
 #include "swarm/draw.h"
 #include "swarm/random_operator.h"
 

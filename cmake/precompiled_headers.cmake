@@ -1,0 +1,33 @@
+# The "dev" preset parses the libraries' headers once. The "release" preset does not, so it finds a
+# missing #include, and clang-tidy can read its commands.
+option(CUTOVER_PRECOMPILED_HEADERS "Precompile the headers of the libraries." OFF)
+
+if(CUTOVER_PRECOMPILED_HEADERS)
+  set(library_headers
+      <algorithm> <array> <atomic> <chrono> <deque> <filesystem> <fstream> <functional> <list> <map>
+      <memory> <mutex> <optional> <random> <set> <span> <string> <thread> <variant> <vector>
+      <absl/container/flat_hash_map.h> <absl/status/statusor.h> <fmt/format.h>
+      <google/protobuf/extension_set.h> <google/protobuf/generated_enum_reflection.h>
+      <google/protobuf/map_entry.h> <google/protobuf/map_field_inl.h> <google/protobuf/message.h>
+      <google/protobuf/repeated_field.h> <google/protobuf/unknown_field_set.h>)
+  set(test_headers ${library_headers} <gmock/gmock.h> <gtest/gtest.h>)
+
+  # g++ accepts a precompiled header only with the options and macros that it was compiled with.
+  add_compile_options(-pthread)
+  foreach(kind library test)
+    file(CONFIGURE OUTPUT ${kind}_header.cc CONTENT "")
+    add_library(cutover_${kind}_header OBJECT ${PROJECT_BINARY_DIR}/${kind}_header.cc)
+    target_link_libraries(cutover_${kind}_header PRIVATE fmt::fmt)
+    target_precompile_headers(cutover_${kind}_header PRIVATE ${${kind}_headers})
+  endforeach()
+  target_link_libraries(cutover_test_header PRIVATE GTest::gmock)
+endif()
+
+# cutover_use_precompiled_header(TARGET library|test)
+function(cutover_use_precompiled_header target kind)
+  if(CUTOVER_PRECOMPILED_HEADERS)
+    target_link_libraries(${target} PRIVATE fmt::fmt)
+    target_precompile_headers(${target} REUSE_FROM cutover_${kind}_header)
+    target_compile_options(${target} PRIVATE -fpch-preprocess)
+  endif()
+endfunction()

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "drain/drain_snapshot.h"
+#include "drain/scheduler/placement.h"
+
+namespace cutover {
+
+// Places the VMs of the hosts that are about to drain on the rest of the fleet.
+class DrainPlanner {
+ public:
+  // `snapshot` holds every host, and the reports of `source_names` and of each draining host, whose
+  // planned moves are reserved first. No host in `drained_names` is a destination.
+  DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::string>& source_names,
+               const std::set<std::string>& drained_names, const v1::StartDrainRequest& request);
+  DrainPlanner(const DrainPlanner&) = delete;
+  DrainPlanner& operator=(const DrainPlanner&) = delete;
+
+  const Placement& GetPlacement() const { return placement_; }
+
+  // The result of a dry run.
+  v1::DrainPlan DescribePlan() const;
+
+  // The time that the link of that source needs.
+  int64_t EstimateSourceMs(const std::string& name) const;
+
+  // Each source's share, by name.
+  std::map<std::string, records::EvacuationPlan> BuildEvacuationPlans() const;
+
+ private:
+  void EstimateTime(v1::DrainPlan& plan) const;
+  void SetStartDelays(std::vector<records::EvacuationPlan>& plans) const;
+
+  // Parallel vectors. placement_ points into sources_.
+  std::vector<std::string> source_names_;
+  std::vector<PlacementSource> sources_;
+  // What a source has yet to copy of the VMs that are in flight, and so need no placement.
+  std::vector<uint64_t> in_flight_bytes_;
+  Placement placement_;
+  // One for each source that has VMs of which its report says nothing.
+  std::vector<v1::PlannedMove> omissions_;
+};
+
+}  // namespace cutover
