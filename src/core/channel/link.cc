@@ -339,6 +339,7 @@ Link& LinkTable::GetLink(const HostRef& host) {
   if (host.incarnation > link.host_.incarnation && host.incarnation > link.reverted_incarnation_ &&
       !link.is_local_) {
     link.host_ = host;
+    link.features_ = {};
     link.OnHeard(context_.timers.Now());
     on_restart_(link);
   }
@@ -350,6 +351,7 @@ void LinkTable::RevertLink(const HostRef& host) {
   if (link == nullptr || link->is_local_ || link->host_.incarnation <= host.incarnation) return;
   network_.Disconnect(host.id);
   link->reverted_incarnation_ = std::exchange(link->host_, host).incarnation;
+  link->features_ = {};
   link->OnHeard(context_.timers.Now());
   on_restart_(*link);
 }
@@ -372,6 +374,7 @@ Link* LinkTable::AcceptPacketFrom(const HostRef& host, TimePoint now) {
   if (link.is_local_ || host.incarnation != link.host_.incarnation) return nullptr;
   active_links_.OnPacket(link.last_heard_, now);
   link.last_heard_ = link.last_used_ = now;
+  link.features_ = network_.GetSenderFeatures();
   link.OnHeard(now);
   return &link;
 }

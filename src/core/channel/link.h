@@ -40,6 +40,9 @@ class Link {
 
   const HostRef& GetHost() const { return host_; }
   bool IsLocal() const { return is_local_; }
+  // Those that both hosts offer. Empty until a packet from this incarnation has arrived, and on the
+  // local link.
+  FeatureSet GetFeatures() const { return features_; }
 
   void SendControl(const wire::Control& control, Urgency urgency);
   // For a stream that is writing its frames: it schedules no flush.
@@ -140,6 +143,7 @@ class Link {
   // In the order in which they get room.
   std::vector<Stream*> streams_;
   TimePoint last_heard_{};
+  FeatureSet features_;
   TimePoint first_unanswered_probe_ = kNever;
   uint64_t received_bytes_ = 0;
   Duration inbound_reorder_window_{};

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/clock.h"
+#include "base/feature_set.h"
 #include "base/ids.h"
 
 namespace cutover {
@@ -31,6 +32,8 @@ class Network {
   // Frees the session to a host that is no longer in use. Either side may start a new one.
   virtual void Disconnect(HostId host) = 0;
 
+  // Within PacketReceiver::OnPacket: the features that both the sender and this host offer.
+  virtual FeatureSet GetSenderFeatures() const = 0;
   // Within PacketReceiver::OnPacket: how long ago the packet reached this machine, or 0 if that is
   // not known.
   virtual Duration GetReceiveDelay() const { return {}; }

@@ -91,6 +91,11 @@ class Attempt {
   // before then. `allowance` is added to the link's failure timeout (journal/handoff-timeout.md).
   TimePoint GetHandoffDeadline(TimePoint start, Duration allowance = {}) const;
 
+  // Fixes the attempt's features, at the first message from the other side.
+  void AdoptLinkFeatures() { features_ = GetLink().GetFeatures(); }
+  // The same on both sides. Empty on the source until ACCEPT.
+  FeatureSet GetFeatures() const { return features_; }
+
   // The VM's epoch on the source, before the attempt.
   void SetSourceEpoch(Epoch epoch) { source_epoch_ = epoch; }
   // See TransitionRequest::has_legacy_peer.
@@ -123,6 +128,7 @@ class Attempt {
   HostRef source_;
   HostRef destination_;
   bool is_source_;
+  FeatureSet features_;
   bool has_legacy_peer_ = false;
   bool is_uncontested_ = false;
   bool has_takeover_failed_ = false;

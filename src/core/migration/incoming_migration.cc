@@ -30,6 +30,7 @@ IncomingMigration::IncomingMigration(MigrationContext& context, IncomingOwner& o
       state_receiver_(attempt_),
       ballot_(attempt_, [this] { OnBallotEnded(); }),
       timer_(context.timers, [this] { OnTimer(); }) {
+  attempt_.AdoptLinkFeatures();
   context_.pages.StartReceiving(id, source.id, std::move(memory));
   SendAccept();
   timer_.StartAfter(context_.options.silence_timeout);

@@ -182,6 +182,7 @@ bool OutgoingMigration::ConfirmIntent() {
 void OutgoingMigration::StartCopying(const Message& accept) {
   phase_ = Phase::kCopying;
   reservation_.OnAccepted();
+  attempt_.AdoptLinkFeatures();
   attempt_.SetLegacyPeer(!accept.writes_claims());
   IntroduceWitnessCandidates(attempt_);
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),

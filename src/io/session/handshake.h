@@ -18,6 +18,8 @@ struct Session {
   HostRef peer;
   Purpose purpose = Purpose::kChannel;
   uint32_t version = 0;
+  // Those that both hosts offer.
+  FeatureSet features;
   std::unique_ptr<TlsSession> tls;
 };
 

@@ -105,7 +105,9 @@ void SessionNetwork::PrefetchFor(std::span<const ReceivedPacket> packets) {
 
 void SessionNetwork::Deliver(ChannelSession& session, ByteSpan packet) {
   ++session.recent_packet_count_;
-  if (receiver_ != nullptr) receiver_->OnPacket(session.GetSession().peer, packet);
+  const Session& state = session.GetSession();
+  sender_features_ = state.features;
+  if (receiver_ != nullptr) receiver_->OnPacket(state.peer, packet);
 }
 
 void SessionNetwork::CloseSessions(Peer& peer) {

@@ -48,6 +48,7 @@ class SessionNetwork : public Network {
   void Send(const HostRef& to, ByteSpan packet, bool is_urgent) final;
   bool IsWaitingForSession(HostId host) const final;
   void Disconnect(HostId host) final;
+  FeatureSet GetSenderFeatures() const final { return sender_features_; }
 
   void SetReceiver(PacketReceiver* receiver) { receiver_ = receiver; }
   size_t GetSessionCount() const;
@@ -96,6 +97,7 @@ class SessionNetwork : public Network {
   const LocalHost& local_;
   Timer sweep_timer_;
   PacketReceiver* receiver_ = nullptr;
+  FeatureSet sender_features_;
   absl::flat_hash_map<HostId, Peer> peers_;
 };
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
+#include "base/feature_set.h"
 #include "base/memory_account.h"
 #include "session/link_faults.h"
 #include "tls/credentials.h"
@@ -43,6 +44,8 @@ struct TransportOptions {
   ChannelProtocol channel_protocol = ChannelProtocol::kUdp;
   // The host protocol versions that this build speaks. Hosts with disjoint ranges get no session.
   VersionRange versions;
+  // Those that this host offers.
+  FeatureSet features = FeatureSet::GetSupported();
   KeyLimits key_limits;
   // Lowers the MTU of channel traffic below that of the route to the peer.
   size_t max_mtu = SIZE_MAX;

@@ -239,6 +239,30 @@ TEST_P(NetworkTest, NeedsOverlappingProtocolVersions) {
   EXPECT_TRUE(cluster_.SendUntilReceived(*bridge, *newer, "version 4"));
 }
 
+TEST_P(NetworkTest, SessionHasTheFeaturesThatBothHostsOffer) {
+  const auto start_host = [&](const std::string& name, uint64_t feature_bits) {
+    TestHostOptions options = cluster_.CreateOptions(name);
+    options.transport.features = FeatureSet(feature_bits);
+    return cluster_.StartHost(options);
+  };
+  const auto get_common_bits = [&](const TestHost& sender, TestHost& receiver) {
+    FeatureSet features;
+    receiver.on_packet = [&](const HostRef& from) {
+      if (from.id == sender.self.id) features = receiver.GetNetwork().GetSenderFeatures();
+    };
+    EXPECT_TRUE(cluster_.SendUntilReceived(sender, receiver, sender.self.name));
+    receiver.on_packet = nullptr;
+    return features.GetBits();
+  };
+  const auto low = start_host("low", 0b011);
+  const auto high = start_host("high", 0b110);
+  const auto released = start_host("released", 0);
+  EXPECT_EQ(get_common_bits(*low, *high), 0b010);
+  EXPECT_EQ(get_common_bits(*high, *low), 0b010);
+  EXPECT_EQ(get_common_bits(*released, *low), 0);
+  EXPECT_EQ(get_common_bits(*low, *released), 0);
+}
+
 TEST_P(NetworkTest, DeliversNothingToAnotherHostAtTheAddress) {
   const HostRef absent = HostRef::Create("absent", 1, second_->self.address);
   first_->Send(absent, "misdirected");

@@ -30,6 +30,7 @@ void VirtualNetwork::Send(const HostRef& to, ByteSpan packet, bool is_urgent) {
   if (session.machine == nullptr) return;
   auto copy = std::make_unique<Packet>(
       Packet{&self_, session.machine, to.incarnation, is_urgent, std::string(AsText(packet))});
+  copy->offered_features = features_;
   if (!handshaker_ || session.is_established) return outbox_.push_back(std::move(copy));
   auto& held = session.held_packets;
   if (held.size() == kMaxHeldPackets) held.erase(held.begin());
@@ -160,6 +161,7 @@ TimePoint VirtualNetwork::DeliverPackets() {
                     DescribePacket(AsBytes(packet->bytes)));
     }
     receive_delay_ = now - packet->arrival_time;
+    sender_features_ = features_ & packet->offered_features;
     receiver_->OnPacket(*packet->from, AsBytes(packet->bytes));
   }
   std::erase(inbox_, nullptr);

@@ -48,6 +48,9 @@ class VirtualNetwork final : public Network {
   // As with the TCP and io_uring transports.
   void DisableReceiveTimestamps() { has_receive_timestamp_ = false; }
   void Disconnect(HostId host) override { sessions_.erase(host); }
+  FeatureSet GetSenderFeatures() const override { return sender_features_; }
+  // Replaces the features that this process offers, which are all by default.
+  void SetFeatures(FeatureSet features) { features_ = features; }
 
   // How many sessions this process has started, including those since disconnected.
   uint64_t GetConnectCount() const { return connect_count_; }
@@ -63,6 +66,7 @@ class VirtualNetwork final : public Network {
     TimePoint arrival_time{};
     // Set for a part of a handshake, which has no bytes.
     std::optional<VirtualHandshaker::Flight> flight{};
+    FeatureSet offered_features{};
   };
 
   struct Session {
@@ -87,6 +91,8 @@ class VirtualNetwork final : public Network {
   Fabric& fabric_;
   Duration receive_delay_{};
   bool has_receive_timestamp_ = true;
+  FeatureSet features_ = FeatureSet::GetSupported();
+  FeatureSet sender_features_;
   Process& process_;
   HostRef self_;
   PacketReceiver* receiver_ = nullptr;

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/feature_set.h"
+
+namespace cutover {
+
+// Each value is the index of a bit in Hello.features. Add a feature at the end, and never reorder
+// or remove one that a release has offered.
+enum class Feature : uint8_t {
+  kCount,
+};
+
+}  // namespace cutover
