@@ -18,6 +18,7 @@
   X(kRetransmissions, "retransmissions", "Timeouts after which a stream sent operations again.")   \
   X(kLinkOutages, "link_outages", "Times that a link to another host fell silent.")                \
   X(kPageRateDecreases, "page_rate_decreases", "Reductions of the page rate because of a queue.")  \
+  X(kPagesCompressed, "pages_compressed", "Pages that were sent in compressed form.")              \
   X(kCongestionEvents, "congestion_events", "Reductions of a link's congestion window.")           \
   X(kFencedFrames, "fenced_frames", "Frames dropped because their sender's epoch was stale.")      \
   X(kRedirects, "redirects", "Routes sent to hosts that asked or used a stale one.")               \

@@ -301,8 +301,10 @@ void EgressScheduler::SendBatch(Flow& flow, bool is_burst, TimePoint now) {
         {.path = std::min(host_rate, path.controller.GetRate()), .host = host_rate});
   }
   const uint64_t page_bytes = batch.pages.size() * kPageSize;
+  const std::optional<uint64_t> wire_bytes = batch.GetWireBytes();
   const SentBatch sent{page_bytes,
-                       static_cast<uint64_t>(static_cast<double>(page_bytes) * flow.wire_fraction)};
+                       wire_bytes.value_or(static_cast<double>(page_bytes) * flow.wire_fraction),
+                       wire_bytes.has_value()};
   if (path.bytes_in_flight == 0) path.last_progress_time = now;
   flow.bytes_in_flight += sent.estimated_bytes;
   path.bytes_in_flight += sent.estimated_bytes;
@@ -327,8 +329,10 @@ void EgressScheduler::OnBatchEnded(Flow& flow, const SentBatch& batch,
     // The estimate falls by steps, since it is too low for a whole window after a run of zeroes.
     // That window is paced at the current rate, so it would hold up slow start.
     const double min_fraction = IsRateDoubling(path) ? 1.0 / 4 : 1.0 / 64;
-    flow.wire_fraction = std::clamp(wire_bytes / static_cast<double>(batch.page_bytes),
-                                    std::max(flow.wire_fraction / 2, min_fraction), 1.0);
+    // A compressed batch had data, and the next raw one will take all of its size.
+    const double fraction =
+        batch.is_compressed ? 1 : wire_bytes / static_cast<double>(batch.page_bytes);
+    flow.wire_fraction = std::clamp(fraction, std::max(flow.wire_fraction / 2, min_fraction), 1.0);
   }
   SetPriority(flow, flow_order_->GetAfterBatch(flow.priority, context_.timers.Now()));
   flow.source->OnBatchEnded(result);  // May remove the flow.

@@ -123,6 +123,7 @@ class EgressScheduler {
   struct SentBatch {
     uint64_t page_bytes;
     uint64_t estimated_bytes;
+    bool is_compressed;
   };
 
   void SetPriority(Flow& flow, FlowPriority priority);

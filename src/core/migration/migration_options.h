@@ -64,6 +64,16 @@ enum class LinkSharing : uint8_t {
   kEqual,
 };
 
+// Which copies of a page may be compressed. Sizes on the wire leak content (docs/security.md).
+enum class CompressionPolicy : uint8_t {
+  kOff,
+  kFirstCopies,
+  // Shrinks the later rounds too. Off, because an observer who can change a guest's input then sees
+  // the effect of each change; use it where nobody can observe the network
+  // (journal/page-compression.md).
+  kAll,
+};
+
 // docs/protocol.md gives the timer budget.
 struct MigrationOptions {
   CutMode cut_mode = CutMode::kUnaligned;
@@ -72,6 +82,7 @@ struct MigrationOptions {
   LateFramePolicy late_frame_policy = LateFramePolicy::kBothApply;
   PageControl page_control = PageControl::kPacedRate;
   LinkSharing link_sharing = LinkSharing::kOldestFirst;
+  CompressionPolicy compression = CompressionPolicy::kFirstCopies;
   // The first round skips the pages that the guest has dirtied since the attempt began.
   bool sends_hot_pages_last = true;
   // Late rounds carry only the bytes that peers wrote, and not their whole pages.

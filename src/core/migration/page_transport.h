@@ -2,9 +2,11 @@
 
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -16,8 +18,44 @@ namespace cutover {
 inline constexpr PageIndex kPagesPerHugePage = 512;
 inline constexpr size_t kMaxBatchPages = kPagesPerHugePage;
 inline constexpr size_t kBasicBatchPages = 256;
+// A compressor's copy of this many pages stays in its core's cache.
+inline constexpr size_t kMaxCompressedPages = 128;
+
+// lz4 saves the most bytes for each second of CPU time, and zstd the most for each page. The values
+// are those on the wire.
+enum class PageCodec : uint8_t { kLz4 = 1, kZstd = 2 };
+
+// Some pages of a batch, which the transport copies and compresses ahead of the batch's Send.
+struct PageCompression {
+  bool IsDone() const { return is_done.load(std::memory_order_acquire); }
+
+  // From Compress until IsDone(), only the transport may access these.
+  AttemptId attempt;
+  std::shared_ptr<const GuestMemory> memory;
+  PageCodec codec = PageCodec::kLz4;
+  // As in PageBatch.
+  std::function<void()> protect_pages;
+  // Ascending, and at most kMaxCompressedPages. The transport removes those that are zero.
+  std::vector<PageIndex> pages;
+  // The other pages of the batch.
+  size_t raw_page_count = 0;
+  // Of the compressed `pages`, with padding; 0 if they did not shrink.
+  uint64_t wire_bytes = 0;
+  // The transport's own. It is valid as long as this object.
+  ByteSpan payload;
+
+  std::atomic<bool> is_done = false;
+  // The result will not be used, so the transport may skip the work.
+  std::atomic<bool> is_cancelled = false;
+};
 
 struct PageBatch {
+  // The size on the wire, if compression has fixed it.
+  std::optional<uint64_t> GetWireBytes() const {
+    if (compression == nullptr) return std::nullopt;
+    return compression->wire_bytes + (compression->raw_page_count * kPageSize);
+  }
+
   AttemptId attempt;
   std::shared_ptr<const GuestMemory> memory;
   // Distinct, and mostly ascending runs.
@@ -30,6 +68,8 @@ struct PageBatch {
   PacingRates rates;
   // From Hypervisor::PrepareProtection. The result of NativePlatform::WrapPageTransport runs it.
   std::function<void()> protect_pages;
+  // Null, or done and with wire_bytes above 0. It then stands for those of `pages` that it lists.
+  std::shared_ptr<PageCompression> compression;
 };
 
 // Copies pages between hosts, off the host's thread. Batches may arrive in any order: the caller
@@ -48,6 +88,11 @@ class PageTransport {
   // Opens the connections to `to` ahead of the first Send.
   virtual void Connect(const HostRef& to) = 0;
   virtual void Send(const HostRef& to, PageBatch batch, Callback done) = 0;
+
+  // True if `to` can decompress, and the host has the memory for one more Compress.
+  virtual bool CanCompress(const HostRef& /*to*/) { return false; }
+  // Uses only idle cores, so the compression may never be done. There is no callback.
+  virtual void Compress(std::shared_ptr<PageCompression> /*compression*/) {}
 
   // Drops the attempt's queued batches. None of its callbacks runs afterwards.
   virtual void CancelSending(AttemptId attempt) = 0;

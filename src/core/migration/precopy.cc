@@ -22,7 +22,9 @@ Precopy::Precopy(const Attempt& attempt, Vm& vm, StateSender& state_sender,
       vm_(vm),
       state_sender_(state_sender),
       listener_(listener),
-      page_count_(vm.GetDomain().GetMemory().GetPageCount()) {
+      page_count_(vm.GetDomain().GetMemory().GetPageCount()),
+      pipeline_(*this, attempt.GetContext().pages, attempt.GetContext().counters,
+                attempt.GetDestination(), attempt.GetContext().options.compression, page_count_) {
   const MigrationContext& context = attempt.GetContext();
   vm.GetDomain().StartTracking(/*logs_peer_writes=*/!IsOneSided(context.options.cut_mode) &&
                                !IsMutated(context.mutation, Mutation::kNoPeerDirtyLog));
@@ -89,8 +91,8 @@ void Precopy::OnStateAcknowledged() {
 uint64_t Precopy::GetRemainingBytes() const {
   const DirtyLog& log = GetDirtyLog();
   const uint64_t unsent_pages = round_count_ == 1 && !is_sweep_done_ ? page_count_ - cursor_ : 0;
-  const uint64_t pages =
-      unsent_pages + log.GetGuestPages().GetCount() + log.GetPeerPages().GetCount();
+  const uint64_t pages = unsent_pages + pipeline_.GetQueuedPageCount() +
+                         log.GetGuestPages().GetCount() + log.GetPeerPages().GetCount();
   return std::min<uint64_t>(pages, page_count_) * kPageSize;
 }
 
@@ -117,7 +119,7 @@ wire::VmState Precopy::ExportFinal() {
 }
 
 bool Precopy::HasPages() const {
-  return !is_sweep_done_ && (!attempt_.GetContext().is_suspended || vm_.IsPaused());
+  return !HasSentAllPages() && (!attempt_.GetContext().is_suspended || vm_.IsPaused());
 }
 
 PageBatch Precopy::TakeBatch(uint32_t max_pages) {
@@ -126,6 +128,21 @@ PageBatch Precopy::TakeBatch(uint32_t max_pages) {
     round_start_ = context.timers.Now();
     if (round_count_ == 1) listener_.OnFirstBatch();
   }
+  PageBatch batch = pipeline_.TakeBatch(max_pages);
+  if (HasSentAllPages() && round_count_ == 1) listener_.OnFirstRoundSent();
+  round_page_bytes_ += batch.pages.size() * kPageSize;
+  ++batches_in_flight_;
+  // Later rounds are too short to show a rate.
+  if (batch.is_first_copy) {
+    metered_batch_bytes_.push_back(batch.GetWireBytes().value_or(batch.pages.size() * kPageSize));
+    attempt_.GetContext().page_rates.OnBatchSent(attempt_.GetDestination().id,
+                                                 metered_batch_bytes_.back(), context.timers.Now());
+  }
+  return batch;
+}
+
+std::optional<PageBatch> Precopy::SweepBatch(uint32_t max_pages) {
+  if (is_sweep_done_) return std::nullopt;
   PageBatch batch{.attempt = attempt_.GetId(),
                   .memory = GetMemory().GetMemory(),
                   .is_first_copy = round_count_ == 1,
@@ -145,19 +162,10 @@ PageBatch Precopy::TakeBatch(uint32_t max_pages) {
     cursor_ = FindNextPage(cursor_ + 1);
   }
   is_sweep_done_ = cursor_ == page_count_;
-  if (is_sweep_done_ && round_count_ == 1) listener_.OnFirstRoundSent();
   // Only this class clears dirty bits, so the page that kept the sweep going is still there.
   CUTOVER_CHECK(!batch.pages.empty());
   mapping_fence_->OnPagesSent(batch.pages);
   batch.protect_pages = vm_.GetHypervisor().PrepareProtection(batch.pages);
-  round_page_bytes_ += batch.pages.size() * kPageSize;
-  ++batches_in_flight_;
-  // Later rounds are too short to show a rate.
-  if (batch.is_first_copy) {
-    attempt_.GetContext().page_rates.OnBatchSent(
-        attempt_.GetDestination().id,
-        metered_batch_bytes_.emplace_back(batch.pages.size() * kPageSize), context.timers.Now());
-  }
   return batch;
 }
 
@@ -209,6 +217,7 @@ ByteSpan Precopy::ExportExtent(const Extent& extent, wire::VmState& state) {
   auto* end = reinterpret_cast<uint8_t*>(output.data() + output.size());
   GetMemory().Read(extent.GetAddress(), {end - extent.length, end});
   mapping_fence_->OnPagesSent({&extent.page, 1});
+  pipeline_.OnPageSentInState(extent.page);
   return {end - extent.length, end};
 }
 
@@ -260,7 +269,7 @@ void Precopy::ExportPeerWrites(uint64_t max_bytes, wire::VmState& state) {
 void Precopy::EndRoundIfAcknowledged() {
   const bool ignores_batches =
       IsMutated(attempt_.GetContext().mutation, Mutation::kPageInFlightTwice);
-  if (!is_in_round_ || !is_sweep_done_ || state_sender_.IsBusy() ||
+  if (!is_in_round_ || !HasSentAllPages() || state_sender_.IsBusy() ||
       (batches_in_flight_ > 0 && !ignores_batches)) {
     return;
   }

@@ -6,6 +6,7 @@
 
 #include "base/bitmap.h"
 #include "migration/attempt.h"
+#include "migration/batch_pipeline.h"
 #include "migration/bottleneck_tracker.h"
 #include "migration/egress_scheduler.h"
 #include "migration/log_convergence.h"
@@ -38,7 +39,7 @@ enum class RoundContent : uint8_t {
 
 // Copies a VM's memory and tables in rounds. A round starts only when the last is acknowledged, and
 // holds each page once, so no copy of a page can overtake another.
-class Precopy final : private PageSource {
+class Precopy final : private PageSource, private BatchPipeline::Source {
  public:
   // Starts the VM's dirty logs. They stay on until the caller stops them.
   Precopy(const Attempt& attempt, Vm& vm, StateSender& state_sender, PrecopyListener& listener,
@@ -57,7 +58,7 @@ class Precopy final : private PageSource {
   bool ClearLinkForHandoff() { return attempt_.GetContext().scheduler.ClearLinkForHandoff(*this); }
 
   bool IsInRound() const { return is_in_round_; }
-  bool HasSentAllPages() const { return is_sweep_done_; }
+  bool HasSentAllPages() const { return is_sweep_done_ && pipeline_.GetQueuedPageCount() == 0; }
   bool HasSentTables() const { return has_sent_tables_; }
   uint32_t GetRoundCount() const { return round_count_; }
   uint64_t GetWireBytes() const { return wire_bytes_; }
@@ -91,6 +92,10 @@ class Precopy final : private PageSource {
   void OnBottleneck(v1::Bottleneck bottleneck, TimePoint now) override {
     bottlenecks_.SetCurrent(bottleneck, now);
   }
+  std::optional<PageBatch> SweepBatch(uint32_t max_pages) override;
+  bool IsWritableByPeer(PageIndex page) const override {
+    return vm_.GetDomain().IsWritableByPeer(page);
+  }
 
   PageIndex FindNextPage(PageIndex start) const;
   void EndMeteredBatch(uint64_t wire_bytes);
@@ -112,6 +117,7 @@ class Precopy final : private PageSource {
   PageIndex page_count_;
   std::unique_ptr<MappingFence> mapping_fence_ = CreateMappingFence(attempt_, vm_);
   LogConvergence log_convergence_{attempt_, vm_.GetDomain()};
+  BatchPipeline pipeline_;
 
   uint32_t round_count_ = 0;
   RoundContent content_ = RoundContent::kEveryPage;

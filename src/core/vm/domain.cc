@@ -216,6 +216,13 @@ void Domain::StartTracking(bool logs_peer_writes) {
   rebinds_.StartTracking();
   endpoint_.ForgetExports();
   peer_throttle_ = std::make_unique<PeerThrottle>(endpoint_);
+  peer_writable_pages_ = Bitmap(memory_.GetPageCount());
+  for (GrantRef ref = 1; ref < grants_.GetSize(); ++ref) {
+    const GrantEntry* const grant = grants_.Find(ref);
+    if (grant != nullptr && grant->access == GrantEntry::Access::kWritable) {
+      peer_writable_pages_.Insert(grant->page);
+    }
+  }
 }
 
 void Domain::StopTracking() {
@@ -227,6 +234,7 @@ void Domain::StopTracking() {
   mappings_.StopTracking();
   rebinds_.StopTracking();
   peer_throttle_ = nullptr;
+  peer_writable_pages_ = Bitmap();
 }
 
 uint64_t Domain::GetUnexportedBytes() const {

@@ -101,6 +101,8 @@ class Domain final : private StreamHandler {
   // Between these calls, exports hold what changed since the one before.
   void StartTracking(bool logs_peer_writes);
   void StopTracking();
+  // While tracking: true if the page has had a writable grant since StartTracking.
+  bool IsWritableByPeer(PageIndex page) const { return peer_writable_pages_.Contains(page); }
   uint64_t GetUnexportedBytes() const;
   // The part of that which peers have added since the last export, and that the PeerThrottle can
   // reduce: the cached results of their reads, and their changes to tables.
@@ -164,6 +166,8 @@ class Domain final : private StreamHandler {
   std::vector<uint8_t> read_buffer_;
   // Null unless changes are tracked.
   std::unique_ptr<PeerThrottle> peer_throttle_;
+  // Of size 0 unless changes are tracked.
+  Bitmap peer_writable_pages_;
   uint64_t read_bytes_since_export_ = 0;
 };
 

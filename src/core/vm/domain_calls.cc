@@ -40,6 +40,7 @@ CallResult Domain::Grant(VmId remote, PageIndex page, bool is_writable) {
   if (page >= memory_.GetPageCount()) return {ResultCode::kOutOfBounds};
   if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
   if (endpoint_.GetStream(remote).GetRoute().is_gone) return {ResultCode::kRemoteGone};
+  if (is_writable && page < peer_writable_pages_.GetSize()) peer_writable_pages_.Insert(page);
   using Access = GrantEntry::Access;
   return ToAllocationResult(
       grants_.Insert({.remote = remote,

@@ -20,19 +20,17 @@ class ProtectingTransport final : public PageTransport {
 
   void Send(const HostRef& to, PageBatch batch, Callback done) override {
     const std::function<void()> protect_pages = std::exchange(batch.protect_pages, nullptr);
-    Worker* const worker = protect_pages ? SelectWorker() : nullptr;
-    if (worker == nullptr) {
-      if (protect_pages) protect_pages();
+    const uint64_t id = ++last_batch_id_;
+    if (!StartProtecting(protect_pages, [this, id] { SendProtectedBatch(id); })) {
       return transport_.Send(to, std::move(batch), std::move(done));
     }
-    const uint64_t id = ++last_batch_id_;
-    ++worker->batch_count;
-    worker->thread.Post([this, worker, id, protect_pages] {
-      protect_pages();
-      --worker->batch_count;
-      mailbox_.Post([this, id] { SendProtectedBatch(id); });
-    });
     pending_batches_[id] = {to, std::move(batch), std::move(done)};
+  }
+
+  void Compress(std::shared_ptr<PageCompression> compression) override {
+    const std::function<void()> protect_pages = std::exchange(compression->protect_pages, nullptr);
+    const auto compress = [this, compression] { transport_.Compress(compression); };
+    if (!StartProtecting(protect_pages, compress)) compress();
   }
 
   void CancelSending(AttemptId attempt) override {
@@ -42,6 +40,7 @@ class ProtectingTransport final : public PageTransport {
   }
 
   void Connect(const HostRef& to) override { transport_.Connect(to); }
+  bool CanCompress(const HostRef& to) override { return transport_.CanCompress(to); }
   void StartReceiving(AttemptId attempt, HostId source,
                       std::shared_ptr<GuestMemory> memory) override {
     transport_.StartReceiving(attempt, source, std::move(memory));
@@ -69,6 +68,22 @@ class ProtectingTransport final : public PageTransport {
     Worker& worker = *std::ranges::min_element(
         workers_, {}, [](const Worker& other) { return other.batch_count.load(); });
     return StartThreadWithinLimits(worker.thread).ok() ? &worker : nullptr;
+  }
+
+  // Returns false if the pages are protected already, and `done` will not run.
+  bool StartProtecting(const std::function<void()>& protect_pages, std::function<void()> done) {
+    Worker* const worker = protect_pages ? SelectWorker() : nullptr;
+    if (worker == nullptr) {
+      if (protect_pages) protect_pages();
+      return false;
+    }
+    ++worker->batch_count;
+    worker->thread.Post([this, worker, protect_pages, done = std::move(done)] {
+      protect_pages();
+      --worker->batch_count;
+      mailbox_.Post(done);
+    });
+    return true;
   }
 
   void SendProtectedBatch(uint64_t id) {
