@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <functional>
+#include <queue>
 #include <string>
 #include <vector>
 
@@ -43,21 +45,20 @@ class TrackedTable {
   // Stores `entry` at the lowest free index, which it returns; 0 if the table is full, or if
   // `account` does not let it grow.
   uint32_t Insert(const Entry& entry, MemoryAccount& account = MemoryAccount::GetUnlimited()) {
-    while (Find(lowest_free_) != nullptr) ++lowest_free_;
-    if (lowest_free_ > MaxIndex) return 0;
-    const MemoryUse use =
-        lowest_free_ < kEssentialEntryCount ? MemoryUse::kEssential : MemoryUse::kState;
-    if (lowest_free_ >= GetSize() && !account.Charge(GetGrowthBytes(lowest_free_), use).ok()) {
-      return 0;
-    }
-    Grow(lowest_free_);
-    Modify(lowest_free_) = entry;
-    return lowest_free_;
+    const uint32_t index = FindLowestFreeIndex();
+    if (index > MaxIndex) return 0;
+    const MemoryUse use = index < kEssentialEntryCount ? MemoryUse::kEssential : MemoryUse::kState;
+    if (index >= GetSize() && !account.Charge(GetGrowthBytes(index), use).ok()) return 0;
+    Grow(index);
+    Modify(index) = entry;
+    // An index that was erased twice is there twice.
+    while (!erased_indexes_.empty() && erased_indexes_.top() == index) erased_indexes_.pop();
+    return index;
   }
 
   void Erase(uint32_t index) {
+    if (index < scan_index_) erased_indexes_.push(index);
     Modify(index) = Entry{};
-    lowest_free_ = std::min(lowest_free_, index);
   }
 
   // Every entry counts as changed. A large table takes several exports, until GetChangedBytes() is
@@ -95,6 +96,8 @@ class TrackedTable {
   // of the input stored, at the first that is not, or that is malformed.
   template <typename Accept>
   bool ImportChanges(ByteSpan input, Accept accept) {
+    scan_index_ = 1;
+    erased_indexes_ = {};
     ByteReader reader(input);
     while (!reader.IsEmpty()) {
       uint32_t index = 0;
@@ -127,6 +130,12 @@ class TrackedTable {
   // A VM gets this many entries as long as its host has any memory to spare.
   static constexpr uint32_t kEssentialEntryCount = 256;
 
+  uint32_t FindLowestFreeIndex() {
+    if (!erased_indexes_.empty()) return erased_indexes_.top();
+    while (Find(scan_index_) != nullptr) ++scan_index_;
+    return scan_index_;
+  }
+
   // For an index that is not below GetSize(). A cgroup counts spare capacity once it is written.
   uint64_t GetGrowthBytes(uint32_t index) const {
     return sizeof(Entry) *
@@ -147,7 +156,9 @@ class TrackedTable {
   }
 
   std::vector<Entry> entries_;
-  uint32_t lowest_free_ = 1;
+  // Each free index below `scan_index_` is in the heap, so no entry is scanned twice.
+  uint32_t scan_index_ = 1;
+  std::priority_queue<uint32_t, std::vector<uint32_t>, std::greater<>> erased_indexes_;
   bool is_tracking_ = false;
   std::vector<uint32_t> changed_;
   std::vector<bool> is_changed_;
