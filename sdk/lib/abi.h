@@ -98,6 +98,11 @@ struct abi_message {
   uint32_t payload_bytes;
 };
 
+// True if the guest waits for the daemon itself to answer `call`.
+static inline int abi_is_synchronous(const struct abi_message* call) {
+  return call->kind < ABI_BIND || call->reports_start != 0;
+}
+
 // A ring of bytes with one producer and one consumer. The indexes wrap at 2^32.
 struct abi_queue {
   uint32_t head __attribute__((aligned(64)));

@@ -38,10 +38,13 @@ static int64_t poll_ns;
 
 void (*cutover_event_observer)(const struct abi_message* event, cutover_request* request);
 
-static void wake_daemon(void) {
-  if (LOAD(CONTROL->is_daemon_waiting) == 0) return;
+static void ring_doorbell(void) {
   STORE(CONTROL->is_daemon_waiting, 0);
   signal_doorbell();
+}
+
+static void wake_daemon(void) {
+  if (LOAD(CONTROL->is_daemon_waiting) != 0) ring_doorbell();
 }
 
 static uint32_t get_contiguous_bytes(uint32_t index, uint32_t size) {
@@ -260,7 +263,12 @@ static cutover_result submit_call(struct abi_message call, cutover_vm old_remote
   if (request != NULL) *request = (cutover_request){.output = output};
   memcpy(call.cookie, &context, sizeof(context));
   push_call(&call, payload);
-  wake_daemon();
+  // A daemon that batches asks for no doorbell, and would find the call only with its next batch.
+  if (abi_is_synchronous(&call)) {
+    ring_doorbell();
+  } else {
+    wake_daemon();
+  }
   drain_event_backlog();
   return CUTOVER_OK;
 }

@@ -202,11 +202,20 @@ static void fill_grant_table(cutover_vm peer) {
   grant_page(peer);
 }
 
+static void grant_and_revoke(cutover_vm peer) {
+  for (int count = 0; count < ROUND_COUNT; ++count) {
+    uint32_t ref;
+    REQUIRE(cutover_grant_page(peer, (void*)page, true, &ref) == CUTOVER_OK);
+    REQUIRE(cutover_revoke_grant(ref) == CUTOVER_OK);
+  }
+}
+
 static const struct {
   const char* name;
   void (*run)(cutover_vm peer);
 } checks[] = {
     {"grant-page", grant_page},
+    {"grant-and-revoke", grant_and_revoke},
     {"write-without-reading", write_without_reading},
     {"write-and-crash", write_and_crash},
     {"wait-for-each-write", wait_for_each_write},

@@ -99,7 +99,7 @@ class HostLoop {
     if (!policy_.IsBatching()) {
       return std::max(acknowledgment_poll_.GetEnd(), loop_.GetSuggestedPollEnd());
     }
-    return polls_between_batches_ ? policy_.GetNextFlushTime() : TimePoint();
+    return polls_between_batches_ ? policy_.GetNextFlushTime() : loop_.GetSuggestedPollEnd();
   }
 
   EventLoop& loop_;

@@ -184,6 +184,31 @@ TEST_F(NativeRaceTest, GuestSurvivesItsDestinationRunnerAtTheGate) {
   ExpectGuestToSurviveDestinationRunner(1, MigrationPhase::kGateOpened);
 }
 
+TEST_F(NativeRaceTest, SynchronousCallsEndABatchedWait) {
+  TestCluster cluster;
+  LoopbackStack stack(fleet_, cluster, "host0", /*program=*/nullptr);
+  Host& host = stack.GetHost();
+  stack.GetPlatform().StartLoading(
+      CreateSpec(kGranter, 3 << 20, /*has_program=*/false), ReadImage("call-checker"),
+      {"vm1", "grant-and-revoke", "vm1"}, [&](const absl::StatusOr<LoadedImage>& image) {
+        host.CreateVm(image.value().spec, image->memory, [](const absl::Status& /*status*/) {});
+      });
+  const auto has_granted = [&] {
+    host.Poll();
+    const std::optional<VmInspection> vm = host.InspectVm(kGranter);
+    return vm.has_value() && !vm->grants.empty();
+  };
+  ASSERT_TRUE(cluster.RunUntil(has_granted, kLoopbackTimeout));
+  EventLoop& loop = cluster.GetLoop();
+  const TimePoint next_batch_time = loop.Now() + kLoopbackTimeout;
+  while (!host.GetGuestExit(kGranter).has_value()) {
+    loop.WaitAndDispatch(host.Poll() ? TimePoint() : next_batch_time, WakeMode::kBatched);
+    ASSERT_LT(loop.Now(), next_batch_time);
+  }
+  EXPECT_EQ(host.GetGuestExit(kGranter)->crash_reason(), "");
+  EXPECT_EQ(host.GetGuestExit(kGranter)->status(), 0);
+}
+
 TEST_F(NativeRaceTest, SealedGuestDoesNotExecute) { ExpectNoStoreWhileSealed("self-checker", "0"); }
 
 TEST_F(NativeRaceTest, SealedGuestThatForgedItsPauseDoesNotExecute) {

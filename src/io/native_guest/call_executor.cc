@@ -40,6 +40,7 @@ absl::StatusOr<TimePoint> CallExecutor::ExecuteCalls(TimePoint now) {
     if (!(is_lookup ? FindVm(call) : ExecuteCall(call))) {
       return now < next_lookup_time_ ? next_lookup_time_ : kNever;
     }
+    if (abi_is_synchronous(&call.message) != 0) ++synchronous_call_count_;
     queues_.PopCall(call);
   }
   return now;

@@ -18,6 +18,8 @@ class CallExecutor {
   // if the owner will be woken. An error says how the guest broke the protocol.
   absl::StatusOr<TimePoint> ExecuteCalls(TimePoint now);
 
+  uint64_t GetSynchronousCallCount() const { return synchronous_call_count_; }
+
   void PushCompletion(const Completion& completion);
   void PushPendingPorts();
 
@@ -37,6 +39,7 @@ class CallExecutor {
   RequestHandle lookup_;
   std::optional<absl::StatusOr<VmId>> lookup_result_;
   TimePoint next_lookup_time_;
+  uint64_t synchronous_call_count_ = 0;
 };
 
 }  // namespace cutover

@@ -188,10 +188,16 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     });
   }
 
-  // A guest that polls expects an event sooner than a sleeping loop would deliver it.
+  // A guest that polls expects an event sooner than a sleeping loop would deliver it. A loop that
+  // batches polls only during a series of synchronous calls, since the others wait for the batch.
   void PollWithGuest(TimePoint now) {
-    loop_.SuggestPollEnd(
-        now + Duration(std::min<uint32_t>(LoadShared(control_.poll_ns), ABI_MAX_POLL_NS)));
+    const TimePoint poll_end =
+        now + Duration(std::min<uint32_t>(LoadShared(control_.poll_ns), ABI_MAX_POLL_NS));
+    const uint64_t call_count = executor_.GetSynchronousCallCount();
+    const bool continues_series =
+        std::exchange(synchronous_call_count_, call_count) != call_count &&
+        now < std::exchange(series_end_, poll_end);
+    if (continues_series || !poller_.IsPolling()) loop_.SuggestPollEnd(poll_end);
   }
 
   // A call that is queued after this is polled for, or rings the doorbell.
@@ -249,6 +255,9 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   CallExecutor executor_;
   Timer prefault_timer_;
   bool is_event_queue_full_ = false;
+  uint64_t synchronous_call_count_ = 0;
+  // A synchronous call before this time continues a series.
+  TimePoint series_end_;
 };
 
 // Holds the memory of a guest for which the daemon has no descriptors left.

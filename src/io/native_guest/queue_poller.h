@@ -7,9 +7,9 @@
 
 namespace cutover {
 
-// While the host loop batches, it reads the guests' queues once a dispatch, and they ring no
-// doorbell. A doorbell would cost a system call on each side, and end the loop's sleep
-// (journal/native-guests.md).
+// While the host loop batches, it reads the guests' queues once a dispatch, and they ring the
+// doorbell only for synchronous calls. It costs a system call on each side, and ends the loop's
+// sleep (journal/native-guests.md).
 class QueuePoller {
  public:
   explicit QueuePoller(EventLoop& loop);
