@@ -102,9 +102,9 @@ void DatagramHandshaker::HandleReply(const DatagramHeader& header, ByteSpan payl
   } else if (client.flight == 0) {
     if (header.fragment_index != 0) client.request_type = DatagramType::kRequestFragment;
     scheduler_.OnReachable(static_cast<uint64_t>(header.sender));
-  } else if (const auto reply = client.reassembler.AddFragment(header, payload)) {
+  } else if (const auto reply = client.reassembler.AddFragment(header, payload, joined_flight_)) {
     scheduler_.OnProgress(static_cast<uint64_t>(header.sender));
-    ContinueClient(client, AsBytes(*reply));
+    ContinueClient(client, *reply);
   }
 }
 
@@ -165,11 +165,12 @@ void DatagramHandshaker::HandleRequest(const DatagramPeer& from, const DatagramH
     timer_.StartNoLaterThan(server.deadline);
   }
   if (header.sequence == server.flight + 1 && server.handshake != nullptr) {
-    const std::optional<std::string> request =
-        header.fragment_count == 1 ? std::string(AsText(payload))
-                                   : server.reassembler.AddFragment(header, payload);
+    const std::optional<ByteSpan> request =
+        header.fragment_count == 1
+            ? payload
+            : server.reassembler.AddFragment(header, payload, joined_flight_);
     if (!request.has_value()) return;
-    ContinueServer(server, from, header.session_id, AsBytes(*request));
+    ContinueServer(server, from, header.session_id, *request);
   } else if (header.sequence != server.flight || header.fragment_index != 0) {
     return;
   }

@@ -96,6 +96,7 @@ class DatagramHandshaker {
   Timer timer_;
   HandshakeScheduler scheduler_;
   std::array<uint64_t, 4> cookie_key_{};
+  ByteQueue joined_flight_;
   std::map<HostId, Client> clients_;
   // By cookie, which covers the client's address and the session id.
   std::map<uint64_t, Server> servers_;

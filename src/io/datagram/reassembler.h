@@ -2,10 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "datagram/datagram.h"
 
 namespace cutover {
@@ -20,15 +22,22 @@ class Reassembler {
   // A further incomplete record replaces the oldest.
   static constexpr size_t kMaxRecordCount = 256;
 
-  // Returns the record once `fragment` completes it.
-  std::optional<std::string> AddFragment(const DatagramHeader& header, ByteSpan fragment);
+  // Returns the record once `fragment` completes it. The result is stored in `buffer`, whose
+  // storage the next record reuses, so fragments that arrive in order cause no allocation.
+  std::optional<ByteSpan> AddFragment(const DatagramHeader& header, ByteSpan fragment,
+                                      ByteQueue& buffer);
 
  private:
   struct Record {
     uint32_t sequence = 0;
-    size_t size = 0;
-    // Empty strings are the missing ones.
-    std::vector<std::string> fragments;
+    uint8_t fragment_count = 0;
+    // The index of the first missing fragment. `prefix` joins those before it.
+    uint8_t next_index = 0;
+    size_t size_bytes = 0;
+    ByteQueue prefix;
+    std::map<uint8_t, std::string> early_fragments;
+
+    void Add(uint8_t index, ByteSpan fragment);
   };
 
   std::vector<Record> records_;

@@ -9,13 +9,24 @@ class ReassemblerTest : public testing::Test {
  protected:
   std::optional<std::string> Add(uint32_t sequence, uint8_t index, uint8_t count,
                                  std::string_view fragment) {
-    return reassembler_.AddFragment(
-        {.fragment_index = index, .fragment_count = count, .sequence = sequence},
-        AsBytes(fragment));
+    const std::optional<ByteSpan> record = reassembler_.AddFragment(
+        {.fragment_index = index, .fragment_count = count, .sequence = sequence}, AsBytes(fragment),
+        buffer_);
+    return record.has_value() ? std::optional<std::string>(AsText(*record)) : std::nullopt;
   }
 
   Reassembler reassembler_;
+  ByteQueue buffer_;
 };
+
+TEST_F(ReassemblerTest, ConsecutiveRecordsShareOneBuffer) {
+  Add(1, 0, 2, "a");
+  EXPECT_EQ(Add(1, 1, 2, "b"), "ab");
+  const uint8_t* const storage = buffer_.GetBytes().data();
+  Add(2, 0, 2, "c");
+  EXPECT_EQ(Add(2, 1, 2, "d"), "cd");
+  EXPECT_EQ(buffer_.GetBytes().data(), storage);
+}
 
 TEST_F(ReassemblerTest, JoinsReorderedAndRepeatedFragments) {
   EXPECT_EQ(Add(1, 2, 3, "c"), std::nullopt);

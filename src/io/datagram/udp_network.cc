@@ -262,12 +262,12 @@ void UdpNetwork::HandleProbeAnswer(const DatagramHeader& header) {
 
 void UdpNetwork::HandleFragment(const std::shared_ptr<UdpSession>& session,
                                 const DatagramHeader& header, ByteSpan fragment) {
-  std::optional<std::string> joined;
-  if (header.fragment_count != 1) {
-    joined = session->GetReassembler().AddFragment(header, fragment);
-    if (!joined.has_value()) return;
-  }
-  session->GetSequencer().Add(header.sequence, joined ? AsBytes(*joined) : fragment, loop_.Now(),
+  const std::optional<ByteSpan> joined =
+      header.fragment_count == 1
+          ? fragment
+          : session->GetReassembler().AddFragment(header, fragment, joined_record_);
+  if (!joined.has_value()) return;
+  session->GetSequencer().Add(header.sequence, *joined, loop_.Now(),
                               [&](ByteSpan record) { HandleRecord(session, record); });
 }
 

@@ -63,6 +63,7 @@ class UdpNetwork final : public SessionNetwork {
   FdWatch wake_watch_;
   DatagramHandshaker handshaker_;
   std::deque<EarlyDatagram> early_datagrams_;
+  ByteQueue joined_record_;
   // The decrypted packets of one batch, their bytes, and the session of each.
   std::vector<ReceivedPacket> packets_;
   ByteQueue packet_bytes_;
