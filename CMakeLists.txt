@@ -11,6 +11,8 @@ include(cmake/dependencies.cmake)
 include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
+option(CUTOVER_OMIT_MUTATIONS "Build cutoverd without the code of the testbed's mutations." ON)
+
 enable_testing()
 add_subdirectory(proto)
 

@@ -17,13 +17,15 @@ function(cutover_add_test_shards name shard_count)
 endfunction()
 
 # cutover_add_component(NAME [SHARD_COUNT count] [SUBDIRECTORIES name...] [DEPENDS target...]
-#                       [TEST_DEPENDS target...])
+#                       [TEST_DEPENDS target...] [PRECOMPILE header...] [TEST_PRECOMPILE header...])
 #
 # Builds the sources of the directory and its SUBDIRECTORIES as cutover_NAME, and their *_test.cc
 # files as NAME_test. Each *_fuzzer.cc is a libFuzzer target. The parent directory is the include
-# root, so a component sees the headers of another layer only if it links to that layer.
+# root, so a component sees the headers of another layer only if it links to that layer. PRECOMPILE
+# names large headers that most of the sources include anyway.
 function(cutover_add_component name)
-  cmake_parse_arguments(ARG "" "SHARD_COUNT" "SUBDIRECTORIES;DEPENDS;TEST_DEPENDS" ${ARGN})
+  cmake_parse_arguments(ARG "" "SHARD_COUNT"
+                        "SUBDIRECTORIES;DEPENDS;TEST_DEPENDS;PRECOMPILE;TEST_PRECOMPILE" ${ARGN})
   list(TRANSFORM ARG_SUBDIRECTORIES APPEND /*.cc OUTPUT_VARIABLE subdirectory_patterns)
   file(GLOB sources CONFIGURE_DEPENDS *.cc ${subdirectory_patterns})
   set(tests ${sources})
@@ -33,7 +35,7 @@ function(cutover_add_component name)
   list(FILTER sources EXCLUDE REGEX "_(test|main|fuzzer)\\.cc$")
   if(sources)
     add_library(cutover_${name} STATIC ${sources})
-    cutover_use_precompiled_header(cutover_${name} library)
+    cutover_use_precompiled_header(cutover_${name} library ${ARG_PRECOMPILE})
     set(scope PUBLIC)
   else()
     add_library(cutover_${name} INTERFACE)
@@ -45,7 +47,7 @@ function(cutover_add_component name)
   target_link_libraries(cutover_${name} ${scope} ${ARG_DEPENDS})
   if(tests)
     add_executable(${name}_test ${tests})
-    cutover_use_precompiled_header(${name}_test test)
+    cutover_use_precompiled_header(${name}_test test ${ARG_TEST_PRECOMPILE})
     target_link_libraries(${name}_test PRIVATE cutover_${name} ${ARG_TEST_DEPENDS} cutover_test_main)
     target_compile_definitions(${name}_test PRIVATE CUTOVER_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
     if(ARG_SHARD_COUNT)

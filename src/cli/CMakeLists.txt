@@ -7,6 +7,7 @@ cutover_add_component(cli
           cutover_client
           cutover_drain
           cutover_swarm
+  PRECOMPILE <CLI/CLI.hpp> <cutover/v1/api.pb.h>
 )
 target_compile_definitions(cutover_cli PRIVATE CUTOVER_VERSION="${PROJECT_VERSION}")
 

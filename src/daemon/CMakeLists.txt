@@ -16,7 +16,9 @@ target_compile_definitions(daemon_test PRIVATE CUTOVER_GUEST_DIRECTORY="${PROJEC
 add_dependencies(daemon_test guests)
 
 cutover_add_program(cutoverd cutoverd_main.cc cutover_daemon)
-cutover_omit_mutations(cutoverd)
+if(CUTOVER_OMIT_MUTATIONS)
+  cutover_omit_mutations(cutoverd)
+endif()
 
 # daemon_test runs this test too, but links gRPC, which ThreadSanitizer cannot check.
 if(CUTOVER_SANITIZERS STREQUAL "thread")

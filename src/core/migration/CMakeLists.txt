@@ -1,1 +1,1 @@
-cutover_add_component(migration DEPENDS cutover_vm)
+cutover_add_component(migration DEPENDS cutover_vm PRECOMPILE <vm/vm.h>)

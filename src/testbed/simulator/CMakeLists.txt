@@ -1,2 +1,3 @@
 cutover_add_component(simulator SHARD_COUNT 6
-                      DEPENDS cutover_runner cutover_scenario absl::any_invocable Threads::Threads)
+                      DEPENDS cutover_runner cutover_scenario absl::any_invocable Threads::Threads
+                      TEST_PRECOMPILE <simulator/transcript_test.h>)

@@ -1,1 +1,1 @@
-cutover_add_component(swarm DEPENDS cutover_simulator)
+cutover_add_component(swarm DEPENDS cutover_simulator PRECOMPILE <simulator/testbed.h>)
