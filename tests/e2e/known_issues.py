@@ -1,4 +1,4 @@
-"""Marks the tests of bugs that are still open. The README's known issues list each of them."""
+"""Marks the tests of bugs that are still open. docs/known-issues.md lists each of them."""
 
 import pytest
 

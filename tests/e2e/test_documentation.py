@@ -28,5 +28,5 @@ def test_known_issues_are_the_tests_that_are_expected_to_fail():
         for path in SOURCE_DIRECTORY.glob("tests/e2e/test_*.py")
         for node in ast.parse(path.read_text()).body if isinstance(node, ast.FunctionDef)
         if any("expect_violation" in ast.unparse(item) for item in node.decorator_list)}
-    readme = (SOURCE_DIRECTORY / "README.md").read_text()
-    assert set(re.findall(r'\[test\]\((tests/\S+) "(\w+)"\)', readme)) == marked_tests
+    page = (SOURCE_DIRECTORY / "docs/known-issues.md").read_text()
+    assert set(re.findall(r'\[test\]\(\.\./(tests/\S+) "(\w+)"\)', page)) == marked_tests
