@@ -16,6 +16,10 @@ void LinkFaults::SetForHost(std::string_view host_name, const LinkFault& fault) 
   });
 }
 
+void LinkFaults::Replace(const LinkFault& common_fault, std::map<HostId, LinkFault> host_faults) {
+  Publish([&](Snapshot& snapshot) { snapshot = {common_fault, std::move(host_faults)}; });
+}
+
 void LinkFaults::Publish(absl::FunctionRef<void(Snapshot&)> modify) {
   const std::lock_guard lock(mutex_);
   Snapshot snapshot = *current_;

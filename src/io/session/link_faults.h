@@ -33,6 +33,8 @@ class LinkFaults {
   // Each call replaces the earlier one for the same scope, so `{}` heals.
   void SetForAllHosts(const LinkFault& fault);
   void SetForHost(std::string_view host_name, const LinkFault& fault);
+  // Sets every scope at once.
+  void Replace(const LinkFault& common_fault, std::map<HostId, LinkFault> host_faults);
 
   // Both scopes combined: either one drops, and delays add up.
   LinkFault GetFault(HostId host) const;

@@ -68,7 +68,7 @@ absl::StatusOr<int> Serve(const BenchHostOptions& options, const DaemonConfig& c
   Ledger ledger((*ledger_file)->GetRegion());
 
   EventLoop loop(clock);
-  HostControl control(loop, topology,
+  HostControl control(loop, topology, host_index,
                       is_on_disk ? std::nullopt : std::optional((*ledger_file)->GetDescriptor()));
   const std::unique_ptr<MemoryAllocator> image_allocator = CreateMappedMemoryAllocator();
   ThreadWorkerPool workers(loop, options.worker_thread_count);

@@ -27,7 +27,7 @@ enum class BenchMode : uint8_t {
 // The scenario as every process of a run must read it.
 struct ScenarioSource {
   std::string text;
-  // For error messages.
+  // For error messages and relative paths.
   std::string file_name;
   std::optional<uint64_t> seed;
   // An operator may move any VM and restart any host, whatever the file's steps say.

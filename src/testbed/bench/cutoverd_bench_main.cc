@@ -9,8 +9,9 @@
 namespace cutover {
 namespace {
 
-absl::StatusOr<int> LoadScenarioAndRun(BenchHostOptions& options) {
-  absl::StatusOr<std::string> text = ReadTomlFile(options.scenario.file_name);
+absl::StatusOr<int> LoadScenarioAndRun(const std::string& scenario_file,
+                                       BenchHostOptions& options) {
+  absl::StatusOr<std::string> text = ReadTomlFile(scenario_file);
   if (!text.ok()) return text.status();
   options.scenario.text = *std::move(text);
   return RunBenchHost(options);
@@ -18,13 +19,18 @@ absl::StatusOr<int> LoadScenarioAndRun(BenchHostOptions& options) {
 
 int RunProgram(int argument_count, char** arguments) {
   BenchHostOptions options;
+  std::string scenario_file;
   std::string cut(kCutModeNames[0]);
   int64_t clock_offset_ns = 0;
   CLI::App program(
       "A host with a scenario's workload and fault hooks, which `cutover bench` starts. Production "
       "hosts run cutoverd.");
   program.add_option("--config", options.config_file, "A cutoverd configuration")->required();
-  program.add_option("--scenario", options.scenario.file_name, "The scenario")->required();
+  program.add_option("--scenario", scenario_file, "A copy of the scenario")->required();
+  program
+      .add_option("--scenario-origin", options.scenario.file_name,
+                  "The file from which the scenario's relative paths start")
+      ->required();
   program.add_option("--seed", options.scenario.seed, "Overrides the scenario's seed");
   program.add_option("--cut", cut, "The kind of cut")
       ->check(CLI::IsMember(std::vector<std::string>(kCutModeNames.begin(), kCutModeNames.end())));
@@ -45,7 +51,7 @@ int RunProgram(int argument_count, char** arguments) {
       static_cast<CutMode>(std::ranges::find(kCutModeNames, cut) - kCutModeNames.begin());
   options.clock_offset = Duration(clock_offset_ns);
 
-  const absl::StatusOr<int> exit_status = LoadScenarioAndRun(options);
+  const absl::StatusOr<int> exit_status = LoadScenarioAndRun(scenario_file, options);
   if (exit_status.ok()) return *exit_status;
   std::cerr << "error: " << exit_status.status().message() << '\n';
   return absl::IsInvalidArgument(exit_status.status()) ? 2 : 1;

@@ -11,25 +11,18 @@
 #include "runner/fault_kinds.h"
 
 namespace cutover {
-namespace {
-
-bool IsDirectory(const FaultTarget& target) {
-  return target.role == FaultRole::kDirectoryLeader || target.role == FaultRole::kDirectoryAll;
-}
-
-}  // namespace
 
 bool HasHostDirectoryLinkFault(const Scenario& scenario) {
   return std::ranges::any_of(scenario.faults, [](const ScenarioFault& fault) {
-    return IsLinkFault(fault) &&
-           (!fault.between.has_value() || IsDirectory(fault.target) != IsDirectory(*fault.between));
+    return IsLinkFault(fault) && (!fault.between.has_value() ||
+                                  fault.target.IsDirectory() != fault.between->IsDirectory());
   });
 }
 
 bool HasMemberLinkFault(const Scenario& scenario) {
   return std::ranges::any_of(scenario.faults, [](const ScenarioFault& fault) {
-    return IsLinkFault(fault) && IsDirectory(fault.target) &&
-           IsDirectory(fault.between.value_or(fault.target));
+    return IsLinkFault(fault) && fault.target.IsDirectory() &&
+           fault.between.value_or(fault.target).IsDirectory();
   });
 }
 

@@ -18,13 +18,17 @@ void AddRule(const LinkFaultRule& rule, LinkFault& fault) {
   fault.drop_inbound |= rule.drops_inbound;
   fault.outbound_delay += rule.delay;
   fault.inbound_delay += rule.delay;
+  fault.loss_probability = 1 - ((1 - fault.loss_probability) * (1 - rule.loss_probability));
 }
 
 }  // namespace
 
-HostControl::HostControl(EventLoop& host_loop, const Topology& topology,
+HostControl::HostControl(EventLoop& host_loop, const Topology& topology, HostIndex host_index,
                          std::optional<int> ledger_descriptor)
-    : host_loop_(host_loop), topology_(topology), ledger_descriptor_(ledger_descriptor) {
+    : host_loop_(host_loop),
+      topology_(topology),
+      host_index_(host_index),
+      ledger_descriptor_(ledger_descriptor) {
   ApplyLinkRules({});
 }
 
@@ -89,20 +93,25 @@ void HostControl::ApplyLinkRules(const bench::LinkRules& rules) {
   const ScenarioCluster& cluster = topology_.GetScenario().cluster;
   LinkFault common_fault{.outbound_delay = cluster.round_trip / 2,
                          .loss_probability = cluster.packet_loss};
-  std::map<uint32_t, LinkFault> remote_faults;
-  for (const uint32_t remote : std::exchange(faulted_remotes_, {})) remote_faults[remote] = {};
+  const std::vector<HostPlan>& hosts = topology_.GetHosts();
+  std::map<HostId, LinkFault> remote_faults;
   for (const LinkFaultRule& rule : DecodeLinkRules(rules)) {
-    if (!rule.remote.has_value()) {
+    const auto covers = [&](HostIndex remote) {
+      if (rule.remote.has_value()) return rule.remote->index == remote;
+      return !rule.excludes_own_rack || hosts[remote].rack != hosts.at(rule.target.index).rack;
+    };
+    if (rule.target.index != host_index_) {
+      if (!covers(host_index_)) continue;
+      AddRule(rule, remote_faults[GetHostId(hosts.at(rule.target.index).name)]);
+    } else if (!rule.remote.has_value() && !rule.excludes_own_rack) {
       AddRule(rule, common_fault);
-    } else if (rule.remote->index < topology_.GetHosts().size()) {
-      AddRule(rule, remote_faults[rule.remote->index]);
-      faulted_remotes_.insert(rule.remote->index);
+    } else {
+      for (HostIndex remote = 0; remote < hosts.size(); ++remote) {
+        if (covers(remote)) AddRule(rule, remote_faults[GetHostId(hosts[remote].name)]);
+      }
     }
   }
-  link_faults_.SetForAllHosts(common_fault);
-  for (const auto& [remote, fault] : remote_faults) {
-    link_faults_.SetForHost(topology_.GetHosts()[remote].name, fault);
-  }
+  link_faults_.Replace(common_fault, std::move(remote_faults));
 }
 
 void HostControl::OnPhaseHit(const runner::PhaseHit& hit) {

@@ -5,7 +5,6 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "bench/rpc_connection.h"
@@ -23,7 +22,8 @@ class HostControl final : public PhaseListener {
   using CommandHandler = std::function<void(const runner::HostCommand&, HostAgent::ReplyCallback)>;
 
   // `ledger_descriptor` is set for a ledger in memory, which the machine must keep open.
-  HostControl(EventLoop& host_loop, const Topology& topology, std::optional<int> ledger_descriptor);
+  HostControl(EventLoop& host_loop, const Topology& topology, HostIndex host_index,
+              std::optional<int> ledger_descriptor);
   ~HostControl() override;
 
   // A new connection replaces the last.
@@ -45,6 +45,7 @@ class HostControl final : public PhaseListener {
 
   EventLoop& host_loop_;
   const Topology& topology_;
+  const HostIndex host_index_;
   const std::optional<int> ledger_descriptor_;
   LinkFaults link_faults_;
 
@@ -56,7 +57,6 @@ class HostControl final : public PhaseListener {
   FileDescriptor listener_;
   std::unique_ptr<FdWatch> listener_watch_;
   std::unique_ptr<RpcConnection> connection_;
-  std::set<uint32_t> faulted_remotes_;
 
   LoopThread thread_{"bench-control", ThreadPriority::kNormal};
 };

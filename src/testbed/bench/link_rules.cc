@@ -23,6 +23,8 @@ bool UpdateLinkRules(const std::vector<LinkFaultRule>& rules, bench::LinkRules& 
     entry.set_drops_outbound(rule.drops_outbound);
     entry.set_drops_inbound(rule.drops_inbound);
     entry.set_delay_ns(rule.delay.count());
+    entry.set_loss_probability(rule.loss_probability);
+    entry.set_excludes_own_rack(rule.excludes_own_rack);
   }
   return true;
 }
@@ -35,7 +37,9 @@ std::vector<LinkFaultRule> DecodeLinkRules(const bench::LinkRules& encoded) {
          .remote = entry.has_remote() ? std::optional(DecodeNode(entry.remote())) : std::nullopt,
          .drops_outbound = entry.drops_outbound(),
          .drops_inbound = entry.drops_inbound(),
-         .delay = Duration(entry.delay_ns())});
+         .delay = Duration(entry.delay_ns()),
+         .loss_probability = entry.loss_probability(),
+         .excludes_own_rack = entry.excludes_own_rack()});
   }
   return rules;
 }
@@ -44,7 +48,7 @@ std::vector<LinkFaultRule> SelectHostRules(const std::vector<LinkFaultRule>& rul
                                            uint32_t host_index) {
   std::vector<LinkFaultRule> selected = rules;
   std::erase_if(selected, [host_index](const LinkFaultRule& rule) {
-    return rule.target != Node::CreateHost(host_index) ||
+    return (rule.target != Node::CreateHost(host_index) && rule.loss_probability == 0) ||
            (rule.remote.has_value() && !rule.remote->IsHost());
   });
   return selected;

@@ -14,7 +14,8 @@ Node DecodeNode(const bench::NodeId& id);
 bool UpdateLinkRules(const std::vector<LinkFaultRule>& rules, bench::LinkRules& encoded);
 std::vector<LinkFaultRule> DecodeLinkRules(const bench::LinkRules& encoded);
 
-// The rules for links between hosts that the host's own transport enforces: those that target it.
+// The rules for links between hosts that the host's own transport enforces: those that target it,
+// and all that lose packets, since only a sender drops them.
 std::vector<LinkFaultRule> SelectHostRules(const std::vector<LinkFaultRule>& rules,
                                            uint32_t host_index);
 

@@ -39,10 +39,11 @@ MemberSpec CreateMemberSpec(const MachineSettings& machines, uint32_t member_ind
 
 HostSpec CreateHostSpec(const ScenarioCluster& cluster, const HostPlan& plan,
                         const MachineSettings& machines, size_t slot) {
-  HostSpec host = CreateLoopbackHost(plan.name, plan.rack, cluster.host_memory_bytes);
+  const RackSettings settings = cluster.GetRackSettings(plan.rack);
+  HostSpec host = CreateLoopbackHost(plan.name, plan.rack, settings.host_memory_bytes);
   DaemonConfig& config = host.config;
   config.pool = plan.pool;
-  config.migration.bytes_per_second = cluster.migration_bandwidth;
+  config.migration.bytes_per_second = settings.migration_bandwidth;
   config.channel_protocol = kChannelProtocols.at(static_cast<size_t>(cluster.channel_transport));
   config.polls_between_batches = cluster.polls_between_batches;
   if (machines.addresses.empty()) return host;
@@ -92,6 +93,7 @@ ClusterSpec CreateMachineSpec(const Topology& topology, const BenchSettings& set
   const std::vector<uint32_t> hosts = ListMachineHosts(topology, machines, machines.index);
   std::vector<std::string> arguments = {
       "--scenario=" + (settings.directory / kScenarioFileName).string(),
+      "--scenario-origin=" + std::filesystem::absolute(settings.scenario.file_name).string(),
       fmt::format("--seed={}", scenario.seed),
       fmt::format("--cut={}", kCutModeNames.at(static_cast<size_t>(settings.cut_mode))),
       fmt::format("--clock-offset-ns={}", clock_offset.count()),

@@ -66,7 +66,8 @@ void ProcessFleet::SetLinkFaults(const std::vector<LinkFaultRule>& rules, Status
   for (uint32_t machine = 0; machine < machines_.GetCount(); ++machine) {
     std::vector<LinkFaultRule> local_rules = rules;
     std::erase_if(local_rules, [&](const LinkFaultRule& rule) {
-      return rule.target.IsHost() && machines_.GetHostMachine(rule.target.index) != machine;
+      return rule.target.IsHost() && rule.loss_probability == 0 &&
+             machines_.GetHostMachine(rule.target.index) != machine;
     });
     if (!UpdateLinkRules(local_rules, *rule_requests_[machine].mutable_set_link_rules())) {
       barrier(absl::OkStatus());

@@ -19,7 +19,8 @@ bool NeedsMigration(const ScenarioFault& fault) {
 }
 
 std::string DescribeTarget(const NodeController& nodes, const FaultTarget& target, Node node) {
-  if (target.role == FaultRole::kNamedHost || target.role == FaultRole::kDirectoryAll) {
+  if (target.role == FaultRole::kNamedHost || target.role == FaultRole::kRack ||
+      target.role == FaultRole::kDirectoryAll) {
     return GetTargetName(target);
   }
   return fmt::format("{} ({})", nodes.GetName(node), GetTargetName(target));
@@ -41,12 +42,17 @@ std::string DescribeFault(const NodeController& nodes, const InjectedFault& inje
 }
 
 void AppendLinkRules(const InjectedFault& injected, std::vector<LinkFaultRule>& rules) {
-  const FaultAction action = injected.fault->action;
+  const ScenarioFault& fault = *injected.fault;
+  const FaultAction action = fault.action;
   for (const Node target : injected.targets) {
-    LinkFaultRule rule{.target = target,
-                       .drops_outbound = action != FaultAction::kDelay,
-                       .drops_inbound = action == FaultAction::kPartition,
-                       .delay = action == FaultAction::kDelay ? injected.fault->delay : 0s};
+    LinkFaultRule rule{
+        .target = target,
+        .drops_outbound =
+            action == FaultAction::kPartition || action == FaultAction::kPartitionOutbound,
+        .drops_inbound = action == FaultAction::kPartition,
+        .delay = action == FaultAction::kDelay ? fault.delay : 0s,
+        .loss_probability = action == FaultAction::kLoss ? fault.loss_fraction : 0,
+        .excludes_own_rack = fault.target.role == FaultRole::kRack && injected.remotes.empty()};
     if (injected.remotes.empty()) rules.push_back(rule);
     for (const Node remote : injected.remotes) {
       rule.remote = remote;
@@ -189,6 +195,10 @@ std::vector<Node> FaultInjector::ResolveRole(const FaultTarget& target, const ru
     case FaultRole::kNamedHost:
       add_host(target.host);
       break;
+    case FaultRole::kRack:
+      std::ranges::for_each(GetStepHosts(context_.scenario.cluster, {.racks = {target.rack}}),
+                            add_host);
+      break;
     case FaultRole::kPeer:
       std::ranges::for_each(hit.peer_hosts(), add_host);
       break;
@@ -216,8 +226,9 @@ void FaultInjector::Inject(InjectedFault& injected, const Fleet::StatusCallback&
     return;
   }
   const bool is_kill = fault.action == FaultAction::kKill;
-  if (is_kill && !fault.duration.has_value() && injected.targets.front().IsHost()) {
-    context_.nodes.FenceAfterDelay(injected.targets.front().index);
+  for (const Node target : injected.targets) {
+    if (is_kill && !fault.duration.has_value() && target.IsHost())
+      context_.nodes.FenceAfterDelay(target.index);
   }
   context_.nodes.Apply(injected.targets, is_kill ? NodeAction::kKill : NodeAction::kPause, done);
 }

@@ -186,6 +186,22 @@ TEST_F(FaultInjectorTest, FencesAHostThatIsKilledForGoodOneSecondLater) {
   EXPECT_THAT(TakeActions(), ElementsAre("kill b0"));
 }
 
+TEST_F(FaultInjectorTest, KillsAndRestartsEveryHostOfARack) {
+  Start("action = 'kill'\ntarget = 'rack:1'\nduration = '1s'");
+  EXPECT_THAT(TakeActions(), ElementsAre("kill r1h0", "kill r1h1"));
+  Advance(1s);
+  EXPECT_THAT(TakeActions(), ElementsAre("start r1h0", "start r1h1"));
+}
+
+TEST_F(FaultInjectorTest, LosesPacketsOnlyBetweenARackAndTheOtherHosts) {
+  Start("action = 'loss'\ntarget = 'rack:1'\nfraction = 0.25");
+  const auto create_rule = [](uint32_t host) {
+    return LinkFaultRule{
+        .target = Node::CreateHost(host), .loss_probability = 0.25, .excludes_own_rack = true};
+  };
+  EXPECT_THAT(rules_, ElementsAre(create_rule(2), create_rule(3)));
+}
+
 TEST_F(FaultInjectorTest, WaitsUntilTheDirectoryHasALeader) {
   leader_ = absl::UnavailableError("election");
   Start("action = 'kill'\ntarget = 'directory_leader'");

@@ -44,6 +44,10 @@ struct LinkFaultRule {
   bool drops_inbound = false;
   // Added to each direction.
   Duration delay{};
+  // Of each direction, and only between hosts.
+  double loss_probability = 0;
+  // If set, the links to the other hosts of the target's rack stay as they are.
+  bool excludes_own_rack = false;
 
   bool operator==(const LinkFaultRule&) const = default;
 };
@@ -53,7 +57,7 @@ struct LinkCondition {
   Duration delay{};
 };
 
-// What `rules` do to the traffic from `sender` to `receiver`.
+// What `rules` do to the traffic from `sender` to `receiver`, of which one is a member.
 LinkCondition GetLinkCondition(const std::vector<LinkFaultRule>& rules, Node sender, Node receiver);
 
 struct FleetUsage {

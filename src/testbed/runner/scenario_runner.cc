@@ -17,22 +17,24 @@ constexpr Duration kFaultOverrun = 30s;
 constexpr Duration kHealTimeout = 60s;
 constexpr Duration kHealPollInterval = 10ms;
 
-std::optional<HostIndex> GetHost(const std::vector<Node>& nodes) {
-  if (nodes.empty() || !nodes.front().IsHost()) return std::nullopt;
-  return nodes.front().index;
-}
-
-FaultFact ConvertToFact(const InjectedFault& injected) {
-  FaultFact fact{.action = injected.fault->action,
-                 .host = GetHost(injected.targets),
-                 .remote_host = GetHost(injected.remotes),
-                 .start = injected.start,
-                 .end = injected.end,
-                 .description = injected.description};
-  if (!fact.host.has_value() || (!injected.remotes.empty() && !fact.remote_host.has_value())) {
-    fact.host = fact.remote_host = std::nullopt;
+// One fact for each host or link that the fault hit. Only the first has the description.
+void AppendFacts(const InjectedFault& injected, std::vector<FaultFact>& facts) {
+  const size_t first_index = facts.size();
+  FaultFact fact{.action = injected.fault->action, .start = injected.start, .end = injected.end};
+  for (const Node target : injected.targets) {
+    if (!target.IsHost()) continue;
+    fact.host = target.index;
+    if (injected.remotes.empty()) facts.push_back(fact);
+    for (const Node remote : injected.remotes) {
+      fact.remote_host = remote.index;
+      if (remote.IsHost() && remote != target) facts.push_back(fact);
+    }
   }
-  return fact;
+  if (facts.size() == first_index) {
+    fact.host = fact.remote_host = std::nullopt;
+    facts.push_back(fact);
+  }
+  facts[first_index].description = injected.description;
 }
 
 class StagedRunner final : public ScenarioRunner {
@@ -178,9 +180,7 @@ class StagedRunner final : public ScenarioRunner {
 
   std::vector<FaultFact> ListFaults() const {
     std::vector<FaultFact> faults;
-    for (const InjectedFault& injected : faults_.GetFaults()) {
-      faults.push_back(ConvertToFact(injected));
-    }
+    for (const InjectedFault& injected : faults_.GetFaults()) AppendFacts(injected, faults);
     for (const HostOutage& outage : context_.nodes.GetOutages()) {
       const bool is_listed = std::ranges::any_of(faults, [&](const FaultFact& fact) {
         return fact.action == FaultAction::kKill && fact.host == outage.host_index &&

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "absl/strings/escaping.h"
 #include "directory/records/names.h"
 #include "hypervisor/guest_memory.h"
 #include "hypervisor/vcpu.h"
@@ -23,19 +24,74 @@ constexpr double kMaxOperationRate = 1e8;
 void ReadVmMemory(const TomlTable& table, const ScenarioCluster& cluster, uint64_t& memory_bytes) {
   table.ReadSize("memory", memory_bytes, kMinVmBytes, kMaxVmMemoryBytes);
   memory_bytes = (memory_bytes + kPageSize - 1) / kPageSize * kPageSize;
-  if (memory_bytes > cluster.host_memory_bytes) {
-    table.Reject("memory",
-                 fmt::format("{} exceeds cluster.host_memory of {}", FormatSize(memory_bytes),
-                             FormatSize(cluster.host_memory_bytes)));
+  uint64_t max_host_bytes = cluster.host_memory_bytes;
+  for (const auto& [rack, settings] : cluster.rack_overrides) {
+    max_host_bytes = std::max(max_host_bytes, settings.host_memory_bytes);
   }
+  if (memory_bytes > max_host_bytes) {
+    table.Reject("memory", fmt::format("{} exceeds the largest host_memory, {}",
+                                       FormatSize(memory_bytes), FormatSize(max_host_bytes)));
+  }
+}
+
+// `Settings` is ScenarioCluster or RackSettings.
+template <typename Settings>
+void ReadRackSettings(const TomlTable& table, Settings& settings) {
+  table.ReadSize("host_memory", settings.host_memory_bytes, kMinVmBytes, 1024 * kTiB);
+  table.ReadBandwidthLimit("migration_bandwidth", settings.migration_bandwidth);
+  table.ReadBandwidthLimit("host_rate", settings.host_rate);
+  table.ReadBandwidthLimit("uplink_rate", settings.uplink_rate);
+}
+
+// A later table overrides the keys that it shares with an earlier one.
+void ReadRackOverrides(const TomlTable& root, ScenarioCluster& cluster) {
+  for (const TomlTable& table : root.ReadTables("racks", kMaxGroups)) {
+    std::vector<uint32_t> racks;
+    ReadRacks(table, cluster, racks);
+    if (racks.empty()) {
+      table.Reject("racks", "expected at least one rack");
+      // Its other keys are still known keys.
+      racks = {0};
+    }
+    for (const uint32_t rack : racks) {
+      RackSettings settings = cluster.GetRackSettings(rack);
+      ReadRackSettings(table, settings);
+      cluster.rack_overrides[rack] = settings;
+    }
+  }
+}
+
+std::vector<std::string> ReadMemoryCorpus(const TomlTable& table,
+                                          const std::filesystem::path& scenario_directory) {
+  std::string name;
+  table.ReadString("memory_corpus", name);
+  if (!table.Contains("memory_corpus")) return {};
+  std::vector<std::string> files;
+  std::error_code error;
+  const std::filesystem::path directory =
+      std::filesystem::absolute(name.empty() ? "" : scenario_directory / name, error);
+  for (std::filesystem::directory_iterator entry(directory, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    // It fails for anything but a regular file.
+    std::error_code size_error;
+    if (entry->file_size(size_error) < kPageSize || size_error) continue;
+    files.push_back(entry->path());
+  }
+  if (error || files.empty()) {
+    table.Reject("memory_corpus",
+                 fmt::format("expected a directory with files of at least {} bytes; \"{}\": {}",
+                             kPageSize, absl::Utf8SafeCEscape(directory.string()),
+                             error ? error.message() : "it has none"));
+  }
+  std::ranges::sort(files);
+  return files;
 }
 
 void ReadCluster(const TomlTable& table, ScenarioCluster& cluster) {
   table.ReadInteger("racks", cluster.racks, 1, 10'000);
   table.ReadInteger("hosts_per_rack", cluster.hosts_per_rack, 1, 1000);
   table.ReadInteger("backend_hosts", cluster.backend_hosts, 0, 10'000);
-  table.ReadSize("host_memory", cluster.host_memory_bytes, kMinVmBytes, 1024 * kTiB);
-  table.ReadBandwidthLimit("migration_bandwidth", cluster.migration_bandwidth);
+  ReadRackSettings(table, cluster);
   table.ReadDuration("round_trip", cluster.round_trip, 0s, 10s);
   table.ReadNumber("packet_loss", cluster.packet_loss, 0, 0.5);
   table.ReadEnum("channel_transport", cluster.channel_transport, kScenarioTransportNames);
@@ -103,7 +159,8 @@ void ReadGroupChannels(const TomlTable& table, const Scenario& scenario, GuestGr
   }
 }
 
-GuestGroup ReadGroup(const TomlTable& table, const Scenario& scenario) {
+GuestGroup ReadGroup(const TomlTable& table, const std::filesystem::path& directory,
+                     const Scenario& scenario) {
   GuestGroup group;
   ReadGroupName(table, scenario, group.name);
   ReadRacks(table, scenario.cluster, group.racks);
@@ -111,12 +168,14 @@ GuestGroup ReadGroup(const TomlTable& table, const Scenario& scenario) {
   table.ReadInteger("per_host", group.per_host, 1, kMaxGuestsPerHost);
   ReadVmMemory(table, scenario.cluster, group.memory_bytes);
   table.ReadNumber("resident_fraction", group.resident_fraction, 0, 1);
+  group.memory_corpus_files = ReadMemoryCorpus(table, directory);
   table.ReadRate("dirty_rate", group.dirty_rate, 100 * kGiB);
   table.ReadInteger("dirty_bytes_per_page", group.dirty_bytes_per_page, 1, kPageSize);
   table.ReadNumber("working_set_fraction", group.working_set_fraction, 0, 1);
   ReadGroupChannels(table, scenario, group);
   table.ReadNumber("traffic_factor", group.traffic_factor, 0, 1000);
   table.ReadEnum("execution", group.execution, kExecutionNames);
+  table.ReadInteger("priority", group.priority, INT32_MIN, INT32_MAX);
   table.ReadInteger("anti_affinity_size", group.anti_affinity_size, 0, kMaxHosts);
   const uint64_t host_count = group.racks.size() * scenario.cluster.hosts_per_rack;
   if (group.anti_affinity_size > 1 && group.anti_affinity_size > host_count) {
@@ -126,19 +185,20 @@ GuestGroup ReadGroup(const TomlTable& table, const Scenario& scenario) {
   return group;
 }
 
-void ReadGuests(const TomlTable& root, Scenario& scenario) {
+void ReadGuests(const TomlTable& root, const std::filesystem::path& directory, Scenario& scenario) {
   const ScenarioCluster& cluster = scenario.cluster;
   std::vector<uint64_t> bytes_per_host_by_rack(cluster.racks);
   uint64_t vm_count = scenario.backends.count;
   uint64_t backend_channel_count = 0;
   for (const TomlTable& table : root.ReadTables("guests", kMaxGroups)) {
-    const GuestGroup& group = scenario.guests.emplace_back(ReadGroup(table, scenario));
+    const GuestGroup& group = scenario.guests.emplace_back(ReadGroup(table, directory, scenario));
     for (const uint32_t rack : group.racks) {
       const uint64_t bytes = bytes_per_host_by_rack[rack] += group.per_host * group.memory_bytes;
-      if (bytes <= cluster.host_memory_bytes) continue;
+      const uint64_t host_bytes = cluster.GetRackSettings(rack).host_memory_bytes;
+      if (bytes <= host_bytes) continue;
       table.Reject("per_host",
-                   fmt::format("guests need {} on each host of rack {}; cluster.host_memory is {}",
-                               FormatSize(bytes), rack, FormatSize(cluster.host_memory_bytes)));
+                   fmt::format("guests need {} on each host of rack {}; its host_memory is {}",
+                               FormatSize(bytes), rack, FormatSize(host_bytes)));
     }
     vm_count += CountGuests(cluster, group);
     if (vm_count > kMaxVms) {
@@ -194,10 +254,11 @@ void ReadRacks(const TomlTable& table, const ScenarioCluster& cluster,
   }
 }
 
-void ReadFleet(const TomlTable& root, Scenario& scenario) {
+void ReadFleet(const TomlTable& root, const std::filesystem::path& directory, Scenario& scenario) {
   ReadCluster(root.ReadTable("cluster"), scenario.cluster);
+  ReadRackOverrides(root, scenario.cluster);
   ReadBackends(root.ReadTable("backends"), scenario.cluster, scenario.backends);
-  ReadGuests(root, scenario);
+  ReadGuests(root, directory, scenario);
   ReadTraffic(root.ReadTable("traffic"), scenario.traffic);
 }
 

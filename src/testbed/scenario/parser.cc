@@ -74,7 +74,7 @@ absl::StatusOr<Scenario> ParseScenario(std::string_view text, std::string_view f
   ReadName(root, scenario.name);
   root.ReadInteger("seed", scenario.seed, 0, INT64_MAX);
   root.ReadDuration("timeout", scenario.timeout, 1ms, kMaxScenarioDuration);
-  ReadFleet(root, scenario);
+  ReadFleet(root, std::filesystem::path(file_name).parent_path(), scenario);
   ReadSchedule(root, scenario);
   const TomlTable targets = root.ReadTable("targets");
   ReadTargets(targets.ReadTable("at_most"), TargetBound::kAtMost, scenario.targets);

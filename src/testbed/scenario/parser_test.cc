@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <filesystem>
+#include <fstream>
 
 namespace cutover {
 namespace {
@@ -64,6 +65,53 @@ TEST(ScenarioParserTest, ReadsStepsAndFaults) {
   EXPECT_FALSE(kill.between || kill.phase || kill.duration);
 }
 
+TEST(ScenarioParserTest, AppliesRackOverridesInOrder) {
+  const absl::StatusOr<Scenario> scenario = ParseAfterPrefix(R"(
+    racks = [1]
+    per_host = 1
+    memory = "512GiB"
+    priority = -3
+    [cluster]
+    racks = 3
+    host_rate = "8Gbit/s"
+    [[racks]]
+    racks = [1, 2]
+    host_memory = "1TiB"
+    [[racks]]
+    racks = [2]
+    migration_bandwidth = "1GiB/s"
+  )");
+  ASSERT_EQ(scenario.status(), absl::OkStatus());
+  const ScenarioCluster& cluster = scenario->cluster;
+  EXPECT_EQ(scenario->guests[0].priority, -3);
+  EXPECT_EQ(cluster.GetRackSettings(0).host_memory_bytes, 256 * kGiB);
+  EXPECT_EQ(cluster.GetRackSettings(1).migration_bandwidth, 0);
+  EXPECT_EQ(cluster.GetRackSettings(2).migration_bandwidth, kGiB);
+  EXPECT_EQ(cluster.GetRackSettings(2).host_memory_bytes, kTiB);
+  EXPECT_EQ(cluster.GetRackSettings(2).host_rate, 1'000'000'000);
+}
+
+TEST(ScenarioParserTest, ListsTheCorpusRelativeToTheScenario) {
+  const std::filesystem::path directory =
+      std::filesystem::path(testing::TempDir()) / ("corpus-" + std::to_string(getpid()));
+  std::filesystem::create_directories(directory / "pages" / "nested");
+  const auto parse = [&] {
+    return ParseScenario(std::string(kPrefix) + "memory_corpus = 'pages'",
+                         (directory / "s.toml").string());
+  };
+  std::ofstream(directory / "pages" / "short.txt") << "less than a page";
+  EXPECT_THAT(std::string(parse().status().message()), testing::EndsWith("it has none"));
+
+  for (const char* name : {"b.raw", "a.raw"}) {
+    std::ofstream(directory / "pages" / name) << std::string(4096, 'x');
+  }
+  const absl::StatusOr<Scenario> scenario = parse();
+  std::filesystem::remove_all(directory);
+  ASSERT_EQ(scenario.status(), absl::OkStatus());
+  EXPECT_THAT(scenario->guests[0].memory_corpus_files,
+              ElementsAre(directory / "pages/a.raw", directory / "pages/b.raw"));
+}
+
 TEST(ScenarioParserTest, ReadsQuotedAndDottedTargetKeys) {
   const absl::StatusOr<Scenario> scenario = ParseAfterPrefix(R"(
     [targets]
@@ -110,6 +158,14 @@ TEST(ScenarioParserTest, NamesTheLineAndKeyOfEachError) {
       {"[[steps]]\naction = \"migrate\"\ngroup = \"db\"", "6: steps[0].group: expected one of"},
       {"[[steps]]\naction = \"migrate\"\ngroup = \"backends\"\ncount = 3", "7: steps[0].count"},
       {"[[faults]]\naction = \"kill\"\ntarget = \"b1\"", "6: faults[0].target: expected one of"},
+      {"[[faults]]\naction = 'kill'\ntarget = 'rack:2'", "6: faults[0].target: expected one of"},
+      {"[[faults]]\naction = 'loss'\ntarget = 'rack:1'", "4: faults[0].fraction: this key is"},
+      {"[[faults]]\naction = 'loss'\ntarget = 'directory_all'\nfraction = 1",
+       "5: faults[0].action"},
+      {"[[racks]]\nhost_memory = '1GiB'", "4: racks[0].racks: expected at least one"},
+      {"[[racks]]\nracks = [0]\nhost_memory = '64MiB'", "2: guests[0].per_host: guests need"},
+      {"memory_corpus = 'absent'", "4: guests[0].memory_corpus: expected a directory"},
+      {"memory_corpus = ''", "4: guests[0].memory_corpus: expected a directory"},
       {"[targets]\nat_most = { \"stall.p99\" = 1 }", "5: targets.at_most.stall.p99: expected the"},
   };
   for (const auto& [text, expected] : cases) {

@@ -7,6 +7,12 @@
 
 namespace cutover {
 
+RackSettings ScenarioCluster::GetRackSettings(std::optional<uint32_t> rack) const {
+  const auto entry = rack.has_value() ? rack_overrides.find(*rack) : rack_overrides.end();
+  if (entry != rack_overrides.end()) return entry->second;
+  return {host_memory_bytes, migration_bandwidth, host_rate, uplink_rate};
+}
+
 std::string GetRackHostName(uint32_t rack, uint32_t index) {
   return fmt::format("r{}h{}", rack, index);
 }
@@ -47,6 +53,7 @@ uint64_t CountGuests(const ScenarioCluster& cluster, const GuestGroup& group) {
 
 std::string GetTargetName(const FaultTarget& target) {
   if (target.role == FaultRole::kNamedHost) return target.host;
+  if (target.role == FaultRole::kRack) return fmt::format("{}{}", kRackTargetPrefix, target.rack);
   return std::string(kFaultRoleNames[static_cast<size_t>(target.role)]);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -21,6 +22,14 @@ enum class ScenarioTransport : uint8_t { kUdp, kTcp, kUdpIoUring };
 inline constexpr std::array<std::string_view, 3> kScenarioTransportNames = {"udp", "tcp",
                                                                             "udp-io-uring"};
 
+// What a [[racks]] table may override. The fields are those of ScenarioCluster.
+struct RackSettings {
+  uint64_t host_memory_bytes = 0;
+  uint64_t migration_bandwidth = 0;
+  uint64_t host_rate = 0;
+  uint64_t uplink_rate = 0;
+};
+
 struct ScenarioCluster {
   uint32_t racks = 2;
   uint32_t hosts_per_rack = 4;
@@ -28,6 +37,10 @@ struct ScenarioCluster {
   uint64_t host_memory_bytes = 256 * kGiB;
   // Bytes per second, for each host and direction. 0 is unlimited.
   uint64_t migration_bandwidth = 0;
+  // The raw rates of a host's link and of a rack's uplink, in bytes per second; 0 is unknown. The
+  // simulator enforces them. For `bench` they describe the network.
+  uint64_t host_rate = 0;
+  uint64_t uplink_rate = 0;
   Duration round_trip{};
   // The fraction of packets between hosts that is dropped, in each direction.
   double packet_loss = 0;
@@ -38,6 +51,10 @@ struct ScenarioCluster {
   std::vector<std::string> hidden_processor_features;
   uint32_t directory_members = 3;
   bool tls = true;
+  std::map<uint32_t, RackSettings> rack_overrides;
+
+  // `rack` is absent for a backend host.
+  RackSettings GetRackSettings(std::optional<uint32_t> rack) const;
 };
 
 enum class BackendAffinity : uint8_t { kNone, kRack };
@@ -71,6 +88,8 @@ struct GuestGroup {
   // A whole number of pages, as is a backend's memory.
   uint64_t memory_bytes = 16 * kMiB;
   double resident_fraction = 1.0;
+  // Absolute and sorted; each file holds at least one page. If empty, pages hold random bytes.
+  std::vector<std::string> memory_corpus_files;
   // Bytes per second: the pages stored to per second, times 4 KiB.
   uint64_t dirty_rate = 0;
   uint32_t dirty_bytes_per_page = 4096;
@@ -82,6 +101,7 @@ struct GuestGroup {
   uint32_t granted_pages_per_channel = 2;
   double traffic_factor = 1.0;
   uint32_t anti_affinity_size = 0;
+  int32_t priority = 0;
   ExecutionMode execution = ExecutionMode::kInLoop;
 };
 
@@ -123,9 +143,9 @@ struct ScenarioStep {
   Duration duration = 1s;
 };
 
-enum class FaultAction : uint8_t { kKill, kPause, kPartition, kPartitionOutbound, kDelay };
-inline constexpr std::array<std::string_view, 5> kFaultActionNames = {
-    "kill", "pause", "partition", "partition_outbound", "delay"};
+enum class FaultAction : uint8_t { kKill, kPause, kPartition, kPartitionOutbound, kDelay, kLoss };
+inline constexpr std::array<std::string_view, 6> kFaultActionNames = {
+    "kill", "pause", "partition", "partition_outbound", "delay", "loss"};
 
 enum class FaultRole : uint8_t {
   kSource,
@@ -134,6 +154,7 @@ enum class FaultRole : uint8_t {
   kDirectoryLeader,
   kDirectoryAll,
   kNamedHost,
+  kRack,
 };
 inline constexpr std::array<std::string_view, 5> kFaultRoleNames = {
     "source", "destination", "peer", "directory_leader", "directory_all"};
@@ -142,7 +163,15 @@ struct FaultTarget {
   FaultRole role = FaultRole::kDestination;
   // Set for kNamedHost.
   std::string host;
+  // Set for kRack.
+  uint32_t rack = 0;
+
+  bool IsDirectory() const {
+    return role == FaultRole::kDirectoryLeader || role == FaultRole::kDirectoryAll;
+  }
 };
+
+inline constexpr std::string_view kRackTargetPrefix = "rack:";
 
 enum class FaultPhase : uint8_t { kPrecopy, kPrepared, kCut, kReady, kReleased, kResumed };
 inline constexpr std::array<std::string_view, 6> kFaultPhaseNames = {
@@ -159,6 +188,8 @@ struct ScenarioFault {
   // Absent: the fault never ends.
   std::optional<Duration> duration;
   Duration delay = 20ms;
+  // For kLoss, in each direction.
+  double loss_fraction = 0;
   uint32_t count = 1;
   Duration interval = 2s;
 };
@@ -207,7 +238,7 @@ std::vector<std::string> GetStepHosts(const ScenarioCluster& cluster, const Scen
 
 uint64_t CountGuests(const ScenarioCluster& cluster, const GuestGroup& group);
 
-// The role or the host's name, as in the file.
+// The role, the rack or the host's name, as in the file.
 std::string GetTargetName(const FaultTarget& target);
 
 }  // namespace cutover

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/escaping.h"
+#include "absl/strings/numbers.h"
 #include "scenario/sections.h"
 
 // A key that a step's or a fault's action does not use is checked and then ignored.
@@ -54,12 +55,22 @@ class ScheduleReader {
     table.ReadDuration("duration", fault.duration.emplace(), 0s, kMaxScenarioDuration);
     if (!table.Contains("duration")) fault.duration.reset();
     table.ReadDuration("delay", fault.delay, 0s, 60s);
+    ReadLossFraction(table, fault);
     table.ReadInteger("count", fault.count, 1, 10'000);
     table.ReadDuration("interval", fault.interval, 0s, kMaxScenarioDuration);
     return fault;
   }
 
  private:
+  static void ReadLossFraction(const TomlTable& table, ScenarioFault& fault) {
+    table.ReadNumber("fraction", fault.loss_fraction, 0, 1);
+    if (fault.action != FaultAction::kLoss) return;
+    table.Require("fraction");
+    if (fault.target.IsDirectory() || fault.between.value_or(fault.target).IsDirectory()) {
+      table.Reject("action", "\"loss\" applies to links between hosts, and not to the directory");
+    }
+  }
+
   bool IsHostName(const std::string& name) const {
     return std::ranges::binary_search(host_names_, name);
   }
@@ -113,13 +124,21 @@ class ScheduleReader {
     table.ReadString(key, name);
     if (!table.Contains(key)) return {};
     if (IsHostName(name)) return FaultTarget{FaultRole::kNamedHost, name};
+    if (uint32_t rack = 0; name.starts_with(kRackTargetPrefix) &&
+                           absl::SimpleAtoi(name.substr(kRackTargetPrefix.size()), &rack) &&
+                           rack < scenario_.cluster.racks) {
+      return FaultTarget{.role = FaultRole::kRack, .rack = rack};
+    }
     const auto* role = std::ranges::find(kFaultRoleNames, name);
     if (role != kFaultRoleNames.end()) {
       return FaultTarget{static_cast<FaultRole>(role - kFaultRoleNames.begin())};
     }
-    table.Reject(key, fmt::format("expected one of \"{}\" or a host from {}, found \"{}\"",
-                                  fmt::join(kFaultRoleNames, "\", \""), DescribeHosts(),
-                                  absl::Utf8SafeCEscape(name)));
+    table.Reject(
+        key,
+        fmt::format(
+            "expected one of \"{}\", \"rack:0\" to \"rack:{}\" or a host from {}, found \"{}\"",
+            fmt::join(kFaultRoleNames, "\", \""), scenario_.cluster.racks - 1, DescribeHosts(),
+            absl::Utf8SafeCEscape(name)));
     return {};
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <vector>
 
 #include "base/toml_reader.h"
@@ -11,8 +12,8 @@ namespace cutover {
 
 inline constexpr Duration kMaxScenarioDuration = std::chrono::hours(24 * 7);
 
-// [cluster], [backends], [[guests]] and [traffic].
-void ReadFleet(const TomlTable& root, Scenario& scenario);
+// [cluster], [[racks]], [backends], [[guests]] and [traffic]. Paths are relative to `directory`.
+void ReadFleet(const TomlTable& root, const std::filesystem::path& directory, Scenario& scenario);
 
 // [[steps]] and [[faults]].
 void ReadSchedule(const TomlTable& root, Scenario& scenario);

@@ -39,6 +39,7 @@ std::optional<Duration> Fabric::DrawDatagramDelay(Machine& from, const Machine& 
   for (const auto& [id, fault] : faults_) {
     if (fault.from != nullptr && fault.from != &from) continue;
     if (fault.to != nullptr && fault.to != &to) continue;
+    if (fault.is_between_racks && from.rack == to.rack) continue;
     if (fault.is_partitioned || DrawEvent(from.random, fault.loss_probability)) return std::nullopt;
     delay += fault.delay;
   }

@@ -43,6 +43,7 @@ struct Machine {
   DuplexLink* uplink = nullptr;
   // Adds to LinkOptions::jitter for what this machine sends.
   Duration jitter{};
+  std::optional<uint32_t> rack;
 };
 
 struct LinkOptions {
@@ -72,6 +73,8 @@ struct LinkFault {
   bool is_partitioned = true;
   Duration delay{};
   double loss_probability = 0;
+  // If set, it does not apply between two machines of one rack.
+  bool is_between_racks = false;
 };
 
 // A packet, or a batch of pages, as a test's filter sees it.

@@ -43,6 +43,20 @@ void ScaleScenario(const SimulationOptions& options, Scenario& scenario) {
   }
   uint64_t& bandwidth = scenario.cluster.migration_bandwidth;
   bandwidth = ScaleValue(bandwidth, options.memory_scale);
+  for (auto& [rack, settings] : scenario.cluster.rack_overrides) {
+    settings.migration_bandwidth = ScaleValue(settings.migration_bandwidth, options.memory_scale);
+  }
+}
+
+// The options' rates take precedence over the scenario's.
+RackSettings GetRackSettings(const Topology& topology, const FabricOptions& options,
+                             const HostPlan& host) {
+  RackSettings settings = topology.GetScenario().cluster.GetRackSettings(host.rack);
+  if (options.host_rate > 0) settings.host_rate = options.host_rate;
+  if (options.uplink_rate > 0) settings.uplink_rate = options.uplink_rate;
+  const auto slow_rate = options.slow_host_rates.find(host.name);
+  if (slow_rate != options.slow_host_rates.end()) settings.host_rate = slow_rate->second;
+  return settings;
 }
 
 absl::Status CheckMemory(const Scenario& scenario) {
@@ -77,7 +91,11 @@ size_t ChooseShardCount(const Topology& topology, const SimulationOptions& optio
   const bool has_phase_fault =
       std::ranges::any_of(topology.GetScenario().faults,
                           [](const ScenarioFault& fault) { return fault.phase.has_value(); });
-  const bool is_serial = has_phase_fault || options.is_tracing || options.fabric.HasQueues();
+  const bool has_queues = std::ranges::any_of(topology.GetHosts(), [&](const HostPlan& host) {
+    const RackSettings settings = GetRackSettings(topology, options.fabric, host);
+    return settings.host_rate > 0 || settings.uplink_rate > 0;
+  });
+  const bool is_serial = has_phase_fault || options.is_tracing || has_queues;
   return is_serial || count < kMinShardCount ? 0 : count;
 }
 
@@ -92,11 +110,12 @@ WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& cor
       .shard_count = ChooseShardCount(topology, options),
       .thread_count = options.thread_count};
   for (const HostPlan& host : topology.GetHosts()) {
+    const RackSettings settings = scenario.cluster.GetRackSettings(host.rack);
     world.hosts.push_back({.name = host.name,
                            .rack = host.rack,
                            .pool = host.pool,
-                           .capacity_bytes = scenario.cluster.host_memory_bytes,
-                           .bandwidth_bytes_per_second = scenario.cluster.migration_bandwidth,
+                           .capacity_bytes = settings.host_memory_bytes,
+                           .bandwidth_bytes_per_second = settings.migration_bandwidth,
                            .core = core,
                            .tick = ChooseTick(topology),
                            .has_drain_agent = true,
@@ -114,14 +133,13 @@ absl::Status SetLinkRates(const Topology& topology, FabricOptions options, World
   for (uint32_t index = 0; index < world.GetHostCount(); ++index) {
     const HostPlan& host = topology.GetHosts()[index];
     Machine& machine = world.GetMachine(index);
-    const auto slow_rate = options.slow_host_rates.extract(host.name);
-    machine.link.SetCapacity(slow_rate ? slow_rate.mapped() : options.host_rate,
-                             options.queue_bytes);
-    if (slow_rate) machine.jitter = options.slow_host_jitter;
-    if (!host.rack || options.uplink_rate == 0) continue;
+    const RackSettings settings = GetRackSettings(topology, options, host);
+    machine.link.SetCapacity(settings.host_rate, options.queue_bytes);
+    if (options.slow_host_rates.erase(host.name) > 0) machine.jitter = options.slow_host_jitter;
+    if (!host.rack || settings.uplink_rate == 0) continue;
     DuplexLink*& uplink = uplinks[*host.rack];
     if (uplink == nullptr) uplink = &world.GetFabric().AddUplink();
-    uplink->SetCapacity(options.uplink_rate, options.queue_bytes);
+    uplink->SetCapacity(settings.uplink_rate, options.queue_bytes);
     machine.uplink = uplink;
   }
   if (options.slow_host_rates.empty()) return absl::OkStatus();

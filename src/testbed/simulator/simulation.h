@@ -15,7 +15,7 @@ namespace cutover::simulator {
 
 // The links of a fleet. Each has a tail-drop queue in each direction.
 struct FabricOptions {
-  // In bytes per second; 0 is unlimited.
+  // In bytes per second; 0 keeps the scenario's.
   uint64_t host_rate = 0;
   uint64_t uplink_rate = 0;
   // By host name.
@@ -23,8 +23,6 @@ struct FabricOptions {
   uint64_t queue_bytes = 4 << 20;
   // The bound of a uniform extra delay for what the hosts in `slow_host_rates` send.
   Duration slow_host_jitter{};
-
-  bool HasQueues() const { return host_rate > 0 || uplink_rate > 0 || !slow_host_rates.empty(); }
 };
 
 struct SimulationOptions {

@@ -81,6 +81,29 @@ TEST(SimulationTest, EveryFaultAtPeakIsInjectedAndTheScaleIsStated) {
   EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("0.02 times")));
 }
 
+TEST(SimulationTest, RackFaultsAffectOnlyTheLinksThatLeaveTheRack) {
+  constexpr std::string_view kText = R"(
+    name = "rack-faults"
+    cluster = {racks = 2, hosts_per_rack = 2, backend_hosts = 0}
+    backends = {count = 0}
+    guests = [{name = "web", racks = [0, 1], per_host = 2}]
+    steps = [{action = "wait"}]
+    faults = [{action = "loss", target = "rack:1", fraction = 0.5, duration = "500ms"}]
+    traffic = {notifications_per_host = 2000, warmup = "200ms", cooldown = "200ms"}
+  )";
+  Scenario scenario = ParseScenario(kText, "rack-faults.toml").value();
+  for (const auto& [action, min_latency_ms] :
+       {std::pair(FaultAction::kLoss, 10), std::pair(FaultAction::kPartition, 490)}) {
+    scenario.faults[0].action = action;
+    scenario.guests[0].sibling_scope = SiblingScope::kRack;
+    EXPECT_LT(Simulate(scenario, {}).value().peer_latency_ms.max, 2);
+    scenario.guests[0].sibling_scope = SiblingScope::kFleet;
+    const Report report = Simulate(scenario, {}).value();
+    EXPECT_GT(report.peer_latency_ms.max, min_latency_ms);
+    EXPECT_EQ(GetExitStatus(report), 0) << RenderText(report, false);
+  }
+}
+
 TEST(SimulationTest, ReportDoesNotDependOnTheThreadCount) {
   Scenario scenario = LoadExample("smoke");
   scenario.cluster.racks = 32;

@@ -82,7 +82,11 @@ VirtualFleet::VirtualFleet(const Topology& topology, WorldOptions options)
       directory_options_(options.directory),
       calls_(options.hosts.size()),
       world_(std::move(options),
-             [this](VirtualHost& host) { return std::make_unique<Extension>(*this, host); }) {}
+             [this](VirtualHost& host) { return std::make_unique<Extension>(*this, host); }) {
+  for (uint32_t index = 0; index < world_.GetHostCount(); ++index) {
+    world_.GetMachine(index).rack = topology.GetHosts()[index].rack;
+  }
+}
 
 void VirtualFleet::SendToOperator(VirtualHost& host, Action action) {
   host.GetProcess().Emit([this, &host, action = std::move(action)]() mutable {
@@ -173,8 +177,10 @@ void VirtualFleet::SetLinkFaults(const std::vector<LinkFaultRule>& rules, Status
 void VirtualFleet::AddHostLinkFault(const LinkFaultRule& rule) {
   const Machine* target = &world_.GetMachine(rule.target.index);
   const Machine* remote = rule.remote ? &world_.GetMachine(rule.remote->index) : nullptr;
-  world_.GetFabric().AddFault({target, remote, rule.drops_outbound, rule.delay});
-  world_.GetFabric().AddFault({remote, target, rule.drops_inbound, rule.delay});
+  world_.GetFabric().AddFault({target, remote, rule.drops_outbound, rule.delay,
+                               rule.loss_probability, rule.excludes_own_rack});
+  world_.GetFabric().AddFault({remote, target, rule.drops_inbound, rule.delay,
+                               rule.loss_probability, rule.excludes_own_rack});
 }
 
 // A host's client uses whichever member it reaches best.

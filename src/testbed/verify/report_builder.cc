@@ -149,6 +149,7 @@ Report BuildReport(const RunRecord& record, const RunFacts& facts) {
       FindHungChannels(input, FromSeconds(report.healthy_latency_ms.max / 1e3).count()), report);
   AddHostSummary(input, report);
   for (const FaultFact& fault : facts.faults) {
+    if (fault.description.empty()) continue;
     report.fault_intervals.push_back(
         {fault.description, ToSeconds(fault.start - facts.steps_start),
          ToSeconds(std::max(fault.start, std::min(fault.end, facts.end)) - facts.steps_start)});

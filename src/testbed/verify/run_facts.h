@@ -22,7 +22,8 @@ struct FaultFact {
   // incarnation was started.
   TimePoint start;
   TimePoint end = kNever;
-  // For the report's page, such as "kill r1h2 (destination) at cut".
+  // For the report's page, such as "kill r1h2 (destination) at cut". A fault of several hosts has
+  // one fact for each, and only the first has this.
   std::string description;
 };
 

@@ -36,7 +36,11 @@ v1::VmSpec Topology::GetVmSpec(VmIndex vm) const {
   spec.set_has_program(true);
   if (IsBackend(vm)) {
     spec.set_pool(std::string(kBackendPool));
-  } else if (const GuestGroup& group = GetGroup(vm); group.anti_affinity_size > 1) {
+    return spec;
+  }
+  const GuestGroup& group = GetGroup(vm);
+  spec.set_priority(group.priority);
+  if (group.anti_affinity_size > 1) {
     const uint32_t set_index = GetStripedPosition(vm) / group.anti_affinity_size;
     spec.set_anti_affinity_group(fmt::format("{}-{}", group.name, set_index));
   }

@@ -269,10 +269,11 @@ absl::Status Topology::CheckHostCapacity() const {
   for (const HostPlan& host : hosts_) {
     uint64_t total_bytes = 0;
     for (const VmIndex vm : host.vms) total_bytes += GetMemoryBytes(vm);
-    if (total_bytes > scenario_.cluster.host_memory_bytes) {
+    const uint64_t host_bytes = scenario_.cluster.GetRackSettings(host.rack).host_memory_bytes;
+    if (total_bytes > host_bytes) {
       return absl::InvalidArgumentError(fmt::format(
           "the {} VMs that start on host {} have {} bytes of memory, but host_memory is {} bytes",
-          host.vms.size(), host.name, total_bytes, scenario_.cluster.host_memory_bytes));
+          host.vms.size(), host.name, total_bytes, host_bytes));
     }
   }
   return absl::OkStatus();
