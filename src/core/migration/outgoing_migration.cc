@@ -221,6 +221,11 @@ void OutgoingMigration::OnRoundEnded(const absl::Status& status) {
     return;
   }
   reservation_.OnDestinationHeard();
+  if (!summary_.has_first_round_us()) {
+    const TimePoint now = context_.timers.Now();
+    summary_.set_first_round_us(ToMicroseconds(now - std::min(timeline_.precopy, now)));
+    summary_.set_first_round_bytes(precopy_->GetWireBytes());
+  }
   const absl::Status& export_status = vm_->GetEndpoint().GetExportStatus();
   if (export_status.ok()) {
     refused_export_count_ = 0;
