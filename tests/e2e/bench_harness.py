@@ -42,7 +42,7 @@ cooldown = "200ms"
 SAFE_STATUSES = (0, 3)
 
 
-def format_table(name, **keys):
+def format_table(name, /, **keys):
     return f"\n[[{name}]]\n" + "".join(f"{key} = {json.dumps(keys[key])}\n" for key in keys)
 
 

@@ -8,7 +8,7 @@ import signal
 import pytest
 
 from bench_harness import (
-    SAFE_STATUSES, assert_no_violation, format_fault, format_step, write_scenario)
+    SAFE_STATUSES, assert_no_violation, format_fault, format_step, format_table, write_scenario)
 from harness import CUTOVER, is_running, run_program, wait_until
 
 DRAIN = format_step("drain", racks=[0])
@@ -100,6 +100,27 @@ def test_drain_cannot_start_while_the_hosts_are_cut_off_from_the_directory(tmp_p
     report = start_bench(scenario).finish([1])
     assert_no_violation(report)
     assert report["steps"] == {"planned": 2, "completed": 1}
+
+
+@pytest.mark.parametrize("action", ["partition", "loss", "kill"])
+def test_drain_outlasts_a_fault_of_the_whole_destination_rack(tmp_path, start_bench, action):
+    scenario = write_scenario(
+        tmp_path, format_step("wait", duration="100ms"), DRAIN,
+        format_fault(action, "rack:1", duration="1s", fraction=1))
+    report = start_bench(scenario).finish()
+    assert_no_violation(report)
+    assert report["migrations"]["completed"] == 8
+    assert [fault["description"] for fault in report["fault_intervals"]] == [f"{action} rack:1"]
+    assert report["drain_seconds"] > 1
+
+
+def test_memory_corpus_is_relative_to_the_scenario(tmp_path, start_bench):
+    (tmp_path / "pages").mkdir()
+    (tmp_path / "pages" / "text.raw").write_bytes(b"0123456789abcdef" * 65536)
+    group = format_table("guests", name="real", per_host=1, memory_corpus="pages", priority=1)
+    report = start_bench(write_scenario(tmp_path, DRAIN, group)).finish()
+    assert_no_violation(report)
+    assert report["migrations"]["completed"] == 10
 
 
 def test_fault_that_never_fires_fails_the_run(tmp_path, start_bench):

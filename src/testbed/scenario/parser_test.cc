@@ -96,7 +96,7 @@ TEST(ScenarioParserTest, ListsTheCorpusRelativeToTheScenario) {
       std::filesystem::path(testing::TempDir()) / ("corpus-" + std::to_string(getpid()));
   std::filesystem::create_directories(directory / "pages" / "nested");
   const auto parse = [&] {
-    return ParseScenario(std::string(kPrefix) + "memory_corpus = 'pages'",
+    return ParseScenario(std::string(kPrefix).append("memory_corpus = 'pages'"),
                          (directory / "s.toml").string());
   };
   std::ofstream(directory / "pages" / "short.txt") << "less than a page";
