@@ -9,6 +9,8 @@ namespace cutover {
 // Each value is the index of a bit in Hello.features. Add a feature at the end, and never reorder
 // or remove one that a release has offered.
 enum class Feature : uint8_t {
+  // The frames of a page connection may have a PageFrameExtension.
+  kEncodedPages,
   kCount,
 };
 

@@ -255,6 +255,7 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
       drain_environment);
 
   HostOptions options;
+  options.migration.compression = config_.migration.compression;
   options.migration.cut_mode = config_.migration.cut_mode;
   if (hooks_.adjust_host_options) hooks_.adjust_host_options(options);
   host_ = Host::Create(session_->GetSelf(), options,

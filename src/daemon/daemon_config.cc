@@ -26,6 +26,7 @@ constexpr int64_t kMaxRack = 1'000'000;
 constexpr uint64_t kMaxHostMemoryBytes = 1024 * kTiB;
 // CutMode::kOneSided has no name here, so no file can select it.
 constexpr std::array<std::string_view, 2> kCutNames = {"unaligned", "aligned"};
+constexpr std::array<std::string_view, 3> kCompressionNames = {"off", "first-copies", "all"};
 constexpr std::array<std::string_view, 3> kChannelProtocolNames = {"udp", "tcp", "udp-io-uring"};
 constexpr std::array<std::string_view, 4> kLogLevelNames = {"debug", "info", "warning", "error"};
 
@@ -149,6 +150,7 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
   RejectMissingUnit(migration, "bandwidth", "Mbit/s");
   migration.ReadBandwidthLimit("bandwidth", config.migration.bytes_per_second);
   migration.ReadInteger("dscp", config.page_dscp, 0, 63);
+  migration.ReadEnum("compression", config.migration.compression, kCompressionNames);
   migration.ReadEnum("cut", config.migration.cut_mode, kCutNames);
   CUTOVER_RETURN_IF_ERROR(document->Finish());
   return config;
@@ -221,6 +223,10 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
   CUTOVER_CHECK(config.migration.cut_mode != CutMode::kOneSided);
   text += "\n[migration]\n" +
           FormatKey("cut", kCutNames.at(static_cast<size_t>(config.migration.cut_mode)));
+  if (config.migration.compression != CompressionPolicy::kFirstCopies) {
+    text += FormatKey("compression",
+                      kCompressionNames.at(static_cast<size_t>(config.migration.compression)));
+  }
   if (config.page_dscp != kDefaultPageDscp) text += FormatKey("dscp", config.page_dscp);
   if (config.migration.bytes_per_second != 0) {
     text += FormatQuantityKey("bandwidth", config.migration.bytes_per_second, "B/s");

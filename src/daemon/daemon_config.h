@@ -49,6 +49,8 @@ struct DaemonConfig {
   struct Migration {
     // `bandwidth`; 0 means unlimited.
     uint64_t bytes_per_second = 0;
+    // `compression`: "off", "first-copies" or "all".
+    CompressionPolicy compression = CompressionPolicy::kFirstCopies;
     // `cut`: "unaligned" or "aligned".
     CutMode cut_mode = CutMode::kUnaligned;
   };

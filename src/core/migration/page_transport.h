@@ -31,7 +31,8 @@ struct PageCompression {
 
   // From Compress until IsDone(), only the transport may access these.
   AttemptId attempt;
-  std::shared_ptr<const GuestMemory> memory;
+  // Weak, so that a compression that gets no core does not keep a departed VM's memory.
+  std::weak_ptr<const GuestMemory> memory;
   PageCodec codec = PageCodec::kLz4;
   // As in PageBatch.
   std::function<void()> protect_pages;

@@ -1,1 +1,4 @@
 cutover_add_component(page_transport DEPENDS cutover_memory cutover_migration cutover_tcp)
+
+pkg_check_modules(CODECS REQUIRED IMPORTED_TARGET liblz4 libzstd)
+target_link_libraries(cutover_page_transport PRIVATE PkgConfig::CODECS)

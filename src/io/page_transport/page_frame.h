@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/status.h>
+
 #include <cstdint>
 #include <span>
 
@@ -8,27 +10,64 @@
 
 namespace cutover {
 
-// A batch on a page connection: this header, the 32-bit indexes of the pages that have data, those
-// of the pages that are zero, and the data.
+// A batch on a page connection is, in this order:
+//
+// 1. A PageFrameHeader.
+// 2. A PageFrameExtension, if the header announces it. That needs Feature::kEncodedPages.
+// 3. The 32-bit indexes of the pages that have raw data, of those that are zero, and of those that
+//    are compressed.
+// 4. The compressed pages as one payload, padded with zeroes to kPayloadPaddingBytes.
+// 5. The raw data.
 struct PageFrameHeader {
   AttemptId attempt;
   uint32_t data_page_count = 0;
   uint16_t zero_page_count = 0;
-  uint16_t is_urgent = 0;
-
-  uint64_t GetPageCount() const { return uint64_t{data_page_count} + zero_page_count; }
-  uint64_t GetFrameBytes() const {
-    return sizeof(*this) + (GetPageCount() * sizeof(PageIndex)) +
-           (uint64_t{data_page_count} * kPageSize);
-  }
+  uint8_t is_urgent = 0;
+  uint8_t has_extension = 0;
 };
 
-// The receiver answers each frame with kStored or kRefused, in order.
+struct PageFrameExtension {
+  uint32_t payload_bytes = 0;
+  uint16_t compressed_page_count = 0;
+  // A PageCodec.
+  uint16_t codec = 0;
+};
+
+// Hides small changes of a payload's size.
+inline constexpr uint64_t kPayloadPaddingBytes = 1024;
+
+constexpr uint64_t GetPaddedBytes(uint64_t payload_bytes) {
+  return (payload_bytes + kPayloadPaddingBytes - 1) / kPayloadPaddingBytes * kPayloadPaddingBytes;
+}
+
+// The sizes of a frame's parts. `extension` is all zeroes if the frame has none.
+struct PageFrameLayout {
+  uint64_t GetPageCount() const {
+    return uint64_t{header.data_page_count} + header.zero_page_count +
+           extension.compressed_page_count;
+  }
+  uint64_t GetFrameBytes() const {
+    return sizeof(header) + (header.has_extension != 0 ? sizeof(extension) : 0) +
+           (GetPageCount() * sizeof(PageIndex)) + GetPaddedBytes(extension.payload_bytes) +
+           (uint64_t{header.data_page_count} * kPageSize);
+  }
+  // Fails if a part exceeds its bound.
+  absl::Status CheckBounds() const;
+
+  PageFrameHeader header;
+  PageFrameExtension extension;
+};
+
+// The receiver answers each frame with one of these but kAlive, in order.
 enum class PageReply : uint8_t {
   kStored = 1,
   kRefused,
   // The receiver is reading a frame, or waiting for bandwidth.
   kAlive,
+  // Both only for a frame with an extension. The receiver has no memory to decode it, or it does
+  // not decode to its pages.
+  kResendRaw,
+  kMalformed,
 };
 
 // The longest time for which a page connection sleeps while it has work.

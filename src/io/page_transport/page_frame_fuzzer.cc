@@ -38,11 +38,13 @@ void ReceivePages(ByteSpan input) {
   LocalHost local(HostRef::Create("destination", 1, ""), {});
   BandwidthLimiter limiter;
   ReceiveTable table;
+  PageDecoder decoder;
   table.Add(AttemptId{}, HostId{}, std::make_shared<HeapMemory>());
   EstablishedStream stream{.socket = FileDescriptor(sockets[1])};
   stream.session.tls = local.CreateSession(TlsProtocol::kTls, TlsSession::Side::kServer);
   std::optional<PageReceiver> receiver;
-  receiver.emplace(loop, std::move(stream), local, limiter, table, [&] { receiver.reset(); });
+  receiver.emplace(loop, std::move(stream), local, limiter, table, decoder,
+                   [&] { receiver.reset(); });
   while (receiver.has_value()) loop.WaitAndDispatch(kNever);
 }
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/uncached_copy.h"
 
 namespace cutover {
 namespace {
@@ -31,17 +32,18 @@ void TouchHugePages(const GuestMemory& memory, std::span<const PageIndex> pages)
 }  // namespace
 
 PageReceiver::PageReceiver(EventLoop& loop, EstablishedStream established, LocalHost& local,
-                           BandwidthLimiter& limiter, ReceiveTable& table,
+                           BandwidthLimiter& limiter, ReceiveTable& table, PageDecoder& decoder,
                            std::function<void()> on_closed)
     : loop_(loop),
       local_(local),
       limiter_(limiter),
       table_(table),
+      decoder_(decoder),
       on_closed_(std::move(on_closed)),
       stream_(loop, std::move(established), local, [this] { Run(); }),
       timer_(loop.GetTimers(), [this] { stream_.ScheduleCallback(); }),
       delayed_replies_(loop.GetTimers()) {
-  unfilled_.Append(GetRecordBytes(header_));
+  unfilled_.Append(GetRecordBytes(layout_.header));
 }
 
 void PageReceiver::Run() {
@@ -74,6 +76,12 @@ absl::Status PageReceiver::ReadFrame() {
     if (!unfilled_.IsEmpty()) return absl::OkStatus();
     switch (state_) {
       case State::kHeader:
+        layout_.extension = {};
+        if (layout_.header.has_extension != 0) unfilled_.Append(GetRecordBytes(layout_.extension));
+        state_ = State::kExtension;
+        reply_time_ = now;
+        break;
+      case State::kExtension:
         CUTOVER_RETURN_IF_ERROR(ExpectIndexes());
         break;
       case State::kIndexes:
@@ -85,7 +93,7 @@ absl::Status PageReceiver::ReadFrame() {
           return absl::OkStatus();
         }
         ticket_ =
-            limiter_.ReserveInQuantum(header_.GetFrameBytes(), IsUrgent(), quantum_bytes_, now);
+            limiter_.ReserveInQuantum(layout_.GetFrameBytes(), IsUrgent(), quantum_bytes_, now);
         state_ = State::kThrottled;
         break;
       case State::kThrottled:
@@ -93,6 +101,10 @@ absl::Status PageReceiver::ReadFrame() {
           timer_.StartAt(now + delay);
           return absl::OkStatus();
         }
+        ExpectPayload();
+        break;
+      case State::kPayload:
+        DecodePayload();
         ExpectData();
         break;
       case State::kData:
@@ -103,20 +115,16 @@ absl::Status PageReceiver::ReadFrame() {
 }
 
 absl::Status PageReceiver::ExpectIndexes() {
-  if (header_.GetPageCount() > kMaxBatchPages) {
-    return absl::InvalidArgumentError(
-        fmt::format("a frame has {} pages, more than {}", header_.GetPageCount(), kMaxBatchPages));
-  }
+  CUTOVER_RETURN_IF_ERROR(layout_.CheckBounds());
   state_ = State::kIndexes;
-  reply_time_ = loop_.Now();
-  unfilled_.Append(GetIndexBytes(std::span(pages_).first(header_.GetPageCount())));
+  unfilled_.Append(GetIndexBytes(GetPages()));
   return local_.CheckTrust(*stream_.GetSession().tls);
 }
 
 void PageReceiver::StartYielding(TimePoint now) {
   state_ = State::kYielding;
-  const bool has_other_leader = table_.RecordFrame(header_.attempt, stream_.GetSession().peer.id,
-                                                   header_.GetPageCount(), now);
+  const bool has_other_leader = table_.RecordFrame(
+      layout_.header.attempt, stream_.GetSession().peer.id, layout_.GetPageCount(), now);
   yield_deadline_ = has_other_leader && !IsUrgent() ? now + kMaxYieldTime : now;
 }
 
@@ -127,23 +135,68 @@ Duration PageReceiver::GetYieldDelay(TimePoint now) {
                   yield_deadline_ - now);
 }
 
-void PageReceiver::ExpectData() {
-  state_ = State::kData;
-  const std::span<const PageIndex> pages = std::span(pages_).first(header_.GetPageCount());
-  memory_ = table_.Find(header_.attempt, stream_.GetSession().peer.id);
+void PageReceiver::ExpectPayload() {
+  state_ = State::kPayload;
+  refusal_ = PageReply::kRefused;
+  memory_ = table_.Find(layout_.header.attempt, stream_.GetSession().peer.id);
   const PageIndex page_count = memory_ != nullptr ? memory_->GetPageCount() : 0;
-  if (std::ranges::any_of(pages, [&](PageIndex page) { return page >= page_count; })) {
+  if (std::ranges::any_of(GetPages(), [&](PageIndex page) { return page >= page_count; })) {
     memory_ = nullptr;
   }
-  for (const PageIndex page : pages.first(header_.data_page_count)) {
+  if (layout_.header.has_extension == 0) return;
+  if (memory_ != nullptr && !PrepareDecoding()) {
+    memory_ = nullptr;
+    refusal_ = PageReply::kResendRaw;
+  }
+  const uint64_t size_bytes = GetPaddedBytes(layout_.extension.payload_bytes);
+  if (memory_ != nullptr) return unfilled_.Append(std::span(*payload_).first(size_bytes));
+  for (uint64_t offset = 0; offset < size_bytes; offset += kPageSize) {
+    unfilled_.Append(discarded_page_.Prepare(kPageSize).first(
+        std::min<uint64_t>(size_bytes - offset, kPageSize)));
+  }
+}
+
+bool PageReceiver::PrepareDecoding() {
+  if (payload_ == nullptr &&
+      local_.GetOptions()
+          .memory->Charge(sizeof(CompressionBuffer) + PageDecoder::kMemoryBytes, MemoryUse::kBuffer)
+          .ok()) {
+    payload_ = std::make_unique_for_overwrite<CompressionBuffer>();
+  }
+  return payload_ != nullptr;
+}
+
+void PageReceiver::DecodePayload() {
+  const PageFrameExtension& extension = layout_.extension;
+  if (memory_ == nullptr || extension.compressed_page_count == 0) return;
+  ByteSpan bytes = decoder_.Decompress(static_cast<PageCodec>(extension.codec),
+                                       std::span(*payload_).first(extension.payload_bytes),
+                                       extension.compressed_page_count);
+  if (bytes.empty()) {
+    memory_ = nullptr;
+    refusal_ = PageReply::kMalformed;
+    return;
+  }
+  for (const PageIndex page : GetPages().last(extension.compressed_page_count)) {
+    CopyUncached(bytes.first(kPageSize), GetPage(*memory_, page).data());
+    bytes = bytes.subspan(kPageSize);
+  }
+  FenceUncachedStores();
+}
+
+void PageReceiver::ExpectData() {
+  state_ = State::kData;
+  const std::span<const PageIndex> pages = GetPages();
+  for (const PageIndex page : pages.first(layout_.header.data_page_count)) {
     unfilled_.Append(memory_ != nullptr ? GetPage(*memory_, page)
                                         : discarded_page_.Prepare(kPageSize));
   }
   if (memory_ == nullptr) return;
   if (stream_.GetSession().tls->IsPlaintext()) {
-    TouchHugePages(*memory_, pages.first(header_.data_page_count));
+    TouchHugePages(*memory_, pages.first(layout_.header.data_page_count));
   }
-  for (const PageIndex page : pages.subspan(header_.data_page_count)) {
+  for (const PageIndex page :
+       pages.subspan(layout_.header.data_page_count, layout_.header.zero_page_count)) {
     // Only a store would allocate a page that has never been touched.
     const MutableByteSpan bytes = GetPage(*memory_, page);
     if (!IsZeroPage(bytes)) std::memset(bytes.data(), 0, bytes.size());
@@ -151,13 +204,13 @@ void PageReceiver::ExpectData() {
 }
 
 void PageReceiver::FinishFrame() {
-  const bool is_stored =
-      memory_ != nullptr && table_.Find(header_.attempt, stream_.GetSession().peer.id) == memory_;
+  const bool is_stored = memory_ != nullptr && table_.Find(layout_.header.attempt,
+                                                           stream_.GetSession().peer.id) == memory_;
   memory_ = nullptr;
   state_ = State::kHeader;
-  unfilled_.Append(GetRecordBytes(header_));
+  unfilled_.Append(GetRecordBytes(layout_.header));
 
-  const PageReply reply = is_stored ? PageReply::kStored : PageReply::kRefused;
+  const PageReply reply = is_stored ? PageReply::kStored : refusal_;
   const LinkFault fault = local_.GetFault(stream_.GetSession().peer.id);
   const Duration delay = fault.inbound_delay + fault.outbound_delay;
   if (delay == Duration::zero() && delayed_replies_.IsEmpty()) {

@@ -1,50 +1,35 @@
 #include "page_transport/page_sender.h"
 
-#include <absl/base/config.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "base/check.h"
+#include "base/feature.h"
 #include "base/prefetch.h"
-
-#ifdef ABSL_HAVE_THREAD_SANITIZER
-extern "C" void AnnotateIgnoreReadsBegin(const char* file, int line);
-extern "C" void AnnotateIgnoreReadsEnd(const char* file, int line);
-#endif
+#include "page_transport/racing_read.h"
 
 namespace cutover {
 namespace {
 
 constexpr size_t kMaxRepliesPerRead = 256;
 
-// Runs `read`, whose reads of guest memory race with the guest on purpose (docs/threading.md).
-template <typename Function>
-auto ReadRacingMemory(Function read) {
-#ifdef ABSL_HAVE_THREAD_SANITIZER
-  AnnotateIgnoreReadsBegin(__FILE__, __LINE__);
-  auto result = read();
-  AnnotateIgnoreReadsEnd(__FILE__, __LINE__);
-  return result;
-#else
-  return read();
-#endif
-}
-
 }  // namespace
 
 PageSender::PageSender(EventLoop& loop, const LocalHost& local, FramePacer& host_pacer,
-                       SplicePipe& pipe, Callbacks callbacks)
+                       std::shared_ptr<PagePath> path, SplicePipe& pipe, Callbacks callbacks)
     : loop_(loop),
       local_(local),
       host_pacer_(host_pacer),
+      path_(std::move(path)),
       pipe_(pipe),
       callbacks_(std::move(callbacks)),
       timer_(loop.GetTimers(), [this] { Run(); }) {}
 
 void PageSender::SetStream(EstablishedStream established) {
   stream_.emplace(loop_, std::move(established), local_, [this] { Run(); });
+  path_->accepts_encoded_pages = stream_->GetSession().features.Has(Feature::kEncodedPages);
   if (stream_->GetSession().purpose == Purpose::kPages) {
     stream_->MarkAsBulk(local_.GetOptions().page_dscp);
   }
@@ -80,20 +65,31 @@ absl::Status PageSender::ReadReplies() {
     const auto reply = static_cast<PageReply>(byte);
     if (reply == PageReply::kAlive) continue;
     const size_t complete_count = unanswered_.size() - (unsent_pages_.IsEmpty() ? 0 : 1);
-    if (complete_count == 0 || (reply != PageReply::kStored && reply != PageReply::kRefused)) {
+    if (complete_count == 0 || reply < PageReply::kStored || reply > PageReply::kMalformed ||
+        (reply > PageReply::kAlive && !unanswered_.front().has_extension)) {
       return absl::DataLossError(fmt::format("the peer sent the unexpected reply {}", byte));
     }
-    const SentBatch& sent = unanswered_.front();
-    absl::StatusOr<uint64_t> result = sent.frame_bytes;
-    if (reply == PageReply::kRefused) {
-      result = absl::FailedPreconditionError(
-          "the destination is not receiving this attempt from this host, or a page is out of "
-          "range");
-    }
-    callbacks_.on_batch_done(sent.batch->id, result);
+    FinishBatch(std::move(unanswered_.front()), reply);
     unanswered_.pop_front();
   }
   return status;
+}
+
+void PageSender::FinishBatch(SentBatch sent, PageReply reply) {
+  if (reply == PageReply::kResendRaw) {
+    path_->accepts_encoded_pages = false;
+    sent.batch->wasted_bytes = sent.frame_bytes;
+    queue_.push_back(std::move(sent.batch));
+    return;
+  }
+  absl::StatusOr<uint64_t> result = sent.batch->wasted_bytes + sent.frame_bytes;
+  if (reply == PageReply::kRefused) {
+    result = absl::FailedPreconditionError(
+        "the destination is not receiving this attempt from this host, or a page is out of range");
+  } else if (reply == PageReply::kMalformed) {
+    result = absl::DataLossError("the destination could not decode a batch");
+  }
+  callbacks_.on_batch_done(sent.batch->id, result);
 }
 
 absl::Status PageSender::CheckPeer() {
@@ -112,7 +108,7 @@ absl::Status PageSender::WriteNextBatch() {
     next_frame_.reset();
   }
   if (unsent_pages_.IsEmpty() && stream_->GetUnsentBytes() == 0 && !queue_.empty()) {
-    if (!next_frame_.has_value()) next_frame_ = BuildFrame(*queue_.front());
+    if (!next_frame_.has_value()) next_frame_ = BuildFrame(queue_.front()->batch);
     const TimePoint now = loop_.Now();
     const Duration delay = next_frame_->start_time - now;
     if (delay > Duration::zero()) {
@@ -130,41 +126,71 @@ absl::Status PageSender::WriteNextBatch() {
   return absl::OkStatus();
 }
 
-PageSender::Frame PageSender::BuildFrame(const OutboundBatch& outbound) {
-  const PageBatch& batch = outbound.batch;
-  Frame frame{.header = {.attempt = batch.attempt}, .pages = batch.pages};
+PageSender::Frame PageSender::BuildFrame(PageBatch& batch) {
+  Frame frame{.layout = {.header = {.attempt = batch.attempt}}, .pages = batch.pages};
+  auto& [header, extension] = frame.layout;
+  if (!path_->accepts_encoded_pages) batch.compression = nullptr;
+  const PageCompression* const compression = batch.compression.get();
+  if (compression != nullptr) {
+    std::erase_if(frame.pages, [&](PageIndex page) {
+      return std::ranges::binary_search(compression->pages, page);
+    });
+  }
   if (batch.is_first_copy) batch.memory->RemoveHoles(frame.pages);
   for (const PageIndex page : frame.pages) Prefetch(GetProbedWord(GetPage(*batch.memory, page)));
   const auto zero_pages = ReadRacingMemory([&] {
     return std::ranges::stable_partition(
         frame.pages, [&](PageIndex page) { return !IsZeroPage(GetPage(*batch.memory, page)); });
   });
-  frame.header.data_page_count = frame.pages.size() - zero_pages.size();
-  frame.header.zero_page_count = batch.is_first_copy ? 0 : zero_pages.size();
-  frame.header.is_urgent = batch.is_urgent ? 1 : 0;
-  frame.pages.resize(frame.header.GetPageCount());
+  header.data_page_count = frame.pages.size() - zero_pages.size();
+  header.zero_page_count = batch.is_first_copy ? 0 : zero_pages.size();
+  header.is_urgent = batch.is_urgent ? 1 : 0;
+  frame.pages.resize(frame.layout.GetPageCount());
+  if (compression != nullptr) {
+    header.has_extension = 1;
+    extension.payload_bytes = compression->payload.size();
+    extension.compressed_page_count = compression->pages.size();
+    extension.codec = static_cast<uint16_t>(compression->codec);
+    frame.pages.insert(frame.pages.end(), compression->pages.begin(), compression->pages.end());
+  }
   if (batch.rates.path > 0) {
-    frame.start_time = ReserveFrame(host_pacer_, *outbound.path_pacer, batch.rates,
-                                    frame.header.GetFrameBytes(), loop_.Now());
+    frame.start_time = ReserveFrame(host_pacer_, path_->pacer, batch.rates,
+                                    frame.layout.GetFrameBytes(), loop_.Now());
   }
   return frame;
 }
 
 absl::Status PageSender::StartFrame() {
   const Frame frame = *std::exchange(next_frame_, std::nullopt);
+  const auto& [header, extension] = frame.layout;
   if (unanswered_.empty()) silence_start_ = loop_.Now();
-  unanswered_.push_back({std::move(queue_.front()), frame.header.GetFrameBytes()});
+  unanswered_.push_back(
+      {std::move(queue_.front()), frame.layout.GetFrameBytes(), header.has_extension != 0});
   queue_.pop_front();
 
-  const PageBatch& batch = unanswered_.back().batch->batch;
+  PageBatch& batch = unanswered_.back().batch->batch;
   stream_->SetPacingRate(static_cast<uint64_t>(batch.rates.path * kPacingGain));
-  for (const PageIndex page : std::span(frame.pages).first(frame.header.data_page_count)) {
+  for (const PageIndex page : std::span(frame.pages).first(header.data_page_count)) {
     unsent_pages_.Append(GetPage(*batch.memory, page));
   }
   ByteQueue prefix;
-  prefix.Append(GetRecordBytes(frame.header));
+  prefix.Append(GetRecordBytes(header));
+  if (header.has_extension != 0) prefix.Append(GetRecordBytes(extension));
   prefix.Append(GetIndexBytes(frame.pages));
-  return stream_->Write(prefix.GetBytes());
+  CUTOVER_RETURN_IF_ERROR(stream_->Write(prefix.GetBytes()));
+  const std::shared_ptr<PageCompression> compression = std::move(batch.compression);
+  if (compression == nullptr) return absl::OkStatus();
+  // A splice could still refer to the payload's buffer after another VM has got it.
+  return WriteBytes({compression->payload.data(), compression->wire_bytes});
+}
+
+absl::Status PageSender::WriteBytes(ByteSpan bytes) {
+  while (!bytes.empty()) {
+    const ByteSpan record = bytes.first(std::min(bytes.size(), kMaxRecordBytes));
+    CUTOVER_RETURN_IF_ERROR(stream_->Write(record));
+    bytes = bytes.subspan(record.size());
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace cutover

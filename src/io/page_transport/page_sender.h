@@ -13,12 +13,20 @@
 
 namespace cutover {
 
+// What the connections to one destination share with each other and with the host thread.
+struct PagePath {
+  FramePacer pacer;
+  // From a handshake that offers it, until the destination is short of memory.
+  std::atomic<bool> accepts_encoded_pages = false;
+};
+
 // A batch that the host thread has handed to a page thread.
 struct OutboundBatch {
   uint64_t id = 0;
+  // Its compression is the page thread's, which drops it once the payload is in the stream.
   PageBatch batch;
-  // That of its destination.
-  std::shared_ptr<FramePacer> path_pacer;
+  // Of a frame that the destination could not decode.
+  uint64_t wasted_bytes = 0;
   // Skips the batch unless its frame has been started.
   std::atomic<bool> is_cancelled = false;
 };
@@ -33,8 +41,8 @@ class PageSender {
     std::function<void(const absl::Status&)> on_failed;
   };
 
-  PageSender(EventLoop& loop, const LocalHost& local, FramePacer& host_pacer, SplicePipe& pipe,
-             Callbacks callbacks);
+  PageSender(EventLoop& loop, const LocalHost& local, FramePacer& host_pacer,
+             std::shared_ptr<PagePath> path, SplicePipe& pipe, Callbacks callbacks);
 
   // Batches wait until there is a stream.
   void SetStream(EstablishedStream established);
@@ -43,8 +51,8 @@ class PageSender {
  private:
   // The frame of the queue's first batch.
   struct Frame {
-    PageFrameHeader header;
-    // Pages with data, and then zero pages.
+    PageFrameLayout layout;
+    // In the order of the frame.
     std::vector<PageIndex> pages;
     TimePoint start_time;
   };
@@ -53,18 +61,22 @@ class PageSender {
     // Keeps the memory mapped while the kernel may refer to it.
     std::shared_ptr<OutboundBatch> batch;
     uint64_t frame_bytes = 0;
+    bool has_extension = false;
   };
 
   void Run();
   absl::Status ReadReplies();
+  void FinishBatch(SentBatch sent, PageReply reply);
   absl::Status WriteNextBatch();
-  Frame BuildFrame(const OutboundBatch& outbound);
+  Frame BuildFrame(PageBatch& batch);
   absl::Status StartFrame();
+  absl::Status WriteBytes(ByteSpan bytes);
   absl::Status CheckPeer();
 
   EventLoop& loop_;
   const LocalHost& local_;
   FramePacer& host_pacer_;
+  std::shared_ptr<PagePath> path_;
   SplicePipe& pipe_;
   Callbacks callbacks_;
   Timer timer_;

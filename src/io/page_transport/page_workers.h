@@ -18,6 +18,7 @@ struct PageWorker {
 
   LoopThread thread;
   SplicePipe pipe;
+  PageDecoder decoder;
   std::map<uint64_t, PageSender> senders;
   std::map<uint64_t, PageReceiver> receivers;
 };

@@ -53,14 +53,17 @@ TcpPageTransport::TcpPageTransport(EventLoop& loop, LocalHost& local, LoopThread
       mailbox_(loop),
       delayed_results_(loop.GetTimers()),
       idle_timer_(loop.GetTimers(), [this] { CloseIdleDestinations(); }),
+      compressor_(loop.GetTimers(), *local.GetOptions().memory),
       workers_(/*uses_tls=*/local.GetOptions().credentials != nullptr) {}
 
 void TcpPageTransport::AddStream(const StreamHandshaker::StreamPtr& stream) {
   PageWorker& worker = workers_.SelectWorker(stream->session.purpose);
   worker.thread.Post([this, &worker, stream, id = workers_.CreateConnectionId()] {
     worker.receivers.try_emplace(id, worker.thread.GetLoop(), std::move(*stream), local_,
-                                 receive_limiter_, receive_table_,
-                                 [&worker, id] { worker.receivers.erase(id); });
+                                 receive_limiter_, receive_table_, worker.decoder, [&worker, id] {
+                                   worker.receivers.erase(id);
+                                   if (worker.receivers.empty()) worker.decoder = {};
+                                 });
   });
 }
 
@@ -86,11 +89,16 @@ void TcpPageTransport::Send(const HostRef& to, PageBatch batch, Callback done) {
   const auto outbound = std::make_shared<OutboundBatch>();
   outbound->id = ++last_batch_id_;
   outbound->batch = std::move(batch);
-  outbound->path_pacer = destination.pacer;
   pending_batches_[outbound->id] = {
       {to.id, to.incarnation}, connection.id, outbound, std::move(done)};
   PostToSender(*connection.worker, connection.id,
                [outbound](PageSender& sender) { sender.Enqueue(outbound); });
+}
+
+bool TcpPageTransport::CanCompress(const HostRef& to) {
+  const auto found = destinations_.find({to.id, to.incarnation});
+  return found != destinations_.end() && found->second.path->accepts_encoded_pages &&
+         compressor_.HasFreeSlot();
 }
 
 void TcpPageTransport::CancelSending(AttemptId attempt) {
@@ -173,8 +181,8 @@ void TcpPageTransport::OpenConnection(Destination& destination, Purpose purpose)
   const uint64_t id = workers_.CreateConnectionId();
   const HostRef& host = destination.host;
   const PageSender::Callbacks callbacks = CreateCallbacks(host, id);
-  worker.thread.Post([this, &worker, id, callbacks] {
-    worker.senders.try_emplace(id, worker.thread.GetLoop(), local_, host_pacer_, worker.pipe,
+  worker.thread.Post([this, &worker, id, callbacks, path = destination.path] {
+    worker.senders.try_emplace(id, worker.thread.GetLoop(), local_, host_pacer_, path, worker.pipe,
                                callbacks);
   });
   const auto done = [this, &worker, id, host, callbacks](const auto& stream) {

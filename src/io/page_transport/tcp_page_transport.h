@@ -7,6 +7,7 @@
 
 #include "event_loop/delay_queue.h"
 #include "event_loop/mailbox.h"
+#include "page_transport/page_compressor.h"
 #include "page_transport/page_workers.h"
 #include "tcp/stream_handshaker.h"
 
@@ -25,6 +26,10 @@ class TcpPageTransport final : public PageTransport {
 
   void Connect(const HostRef& to) override;
   void Send(const HostRef& to, PageBatch batch, Callback done) override;
+  bool CanCompress(const HostRef& to) override;
+  void Compress(std::shared_ptr<PageCompression> compression) override {
+    compressor_.Compress(std::move(compression));
+  }
   void CancelSending(AttemptId attempt) override;
   void StartReceiving(AttemptId attempt, HostId source,
                       std::shared_ptr<GuestMemory> memory) override;
@@ -49,7 +54,7 @@ class TcpPageTransport final : public PageTransport {
   struct Destination {
     HostRef host;
     std::vector<Connection> connections;
-    std::shared_ptr<FramePacer> pacer = std::make_shared<FramePacer>();
+    std::shared_ptr<PagePath> path = std::make_shared<PagePath>();
     uint64_t sent_bytes = 0;
     TimePoint last_use_time;
   };
@@ -83,6 +88,7 @@ class TcpPageTransport final : public PageTransport {
   std::map<uint64_t, PendingBatch> pending_batches_;
   uint64_t last_batch_id_ = 0;
   uint64_t bandwidth_limit_ = 0;
+  PageCompressor compressor_;
 
   // Shared with the page threads, which are last so that they stop first.
   FramePacer host_pacer_;

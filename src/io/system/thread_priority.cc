@@ -53,6 +53,10 @@ void LowerPriority() {
 void SetThreadPriority(ThreadPriority priority) {
   if (priority == ThreadPriority::kPrompt) ShortenSlice();
   if (priority == ThreadPriority::kBackground) LowerPriority();
+  if (priority == ThreadPriority::kIdle) {
+    const sched_param parameters{};
+    sched_setscheduler(0, SCHED_IDLE, &parameters);
+  }
 }
 
 bool SetPromptnessSuspended(bool is_suspended) {

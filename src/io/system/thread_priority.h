@@ -13,6 +13,9 @@ enum class ThreadPriority : uint8_t {
   kPrompt,
   // Gets a smaller share of a busy core, and does not preempt other threads when it wakes.
   kBackground,
+  // Runs on a core that its scheduler group leaves idle, and leaves it as soon as another thread
+  // wakes. It may starve, so nothing may wait for it.
+  kIdle,
 };
 
 // Applies to the calling thread, whose priority must be kNormal.

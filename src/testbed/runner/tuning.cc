@@ -16,10 +16,12 @@
 namespace cutover {
 namespace {
 
-using Field = std::variant<bool*, uint32_t*, uint64_t*, Duration*, DirectMappingPolicy*,
-                           LateFramePolicy*, LinkSharing*, PageControl*, Mutation*>;
+using Field =
+    std::variant<bool*, uint32_t*, uint64_t*, Duration*, CompressionPolicy*, DirectMappingPolicy*,
+                 LateFramePolicy*, LinkSharing*, PageControl*, Mutation*>;
 
 // Each in the order of its enumerators.
+auto GetNames(CompressionPolicy /*type*/) { return std::array{"off", "first-copies", "all"}; }
 auto GetNames(DirectMappingPolicy /*type*/) {
   return std::array{"fence-at-prepare", "resend-at-cut", "hash-at-cut"};
 }
@@ -39,6 +41,7 @@ std::map<std::string_view, Field> ListFields(HostOptions& options) {
       {"window_bytes", &channel.window_bytes},
       {"min_retransmit_timeout", &channel.min_retransmit_timeout},
       {"max_retransmit_timeout", &channel.max_retransmit_timeout},
+      {"compression", &migration.compression},
       {"direct_mappings", &migration.direct_mapping_policy},
       {"late_frames", &migration.late_frame_policy},
       {"page_control", &migration.page_control},

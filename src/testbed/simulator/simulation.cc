@@ -109,6 +109,7 @@ WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& cor
       .directory = {.member_count = scenario.cluster.directory_members},
       .shard_count = ChooseShardCount(topology, options),
       .thread_count = options.thread_count};
+  const CompressionModel compression_model = MeasureCompression(topology);
   for (const HostPlan& host : topology.GetHosts()) {
     const RackSettings settings = scenario.cluster.GetRackSettings(host.rack);
     world.hosts.push_back({.name = host.name,
@@ -120,7 +121,8 @@ WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& cor
                            .tick = ChooseTick(topology),
                            .has_drain_agent = true,
                            .skew = GetDefaultSkew(world.hosts.size()),
-                           .network_costs = kNetworkCosts});
+                           .network_costs = kNetworkCosts,
+                           .compression_model = compression_model});
   }
   if (options.is_tracing && options.log) {
     world.trace_sink = [&options](std::string_view line) { options.log(std::string(line)); };

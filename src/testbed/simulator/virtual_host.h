@@ -36,6 +36,7 @@ struct VirtualHostOptions {
   ClockSkew skew;
   // For all hosts or none. Without it, sessions open at once and packets cost no time.
   std::optional<NetworkCosts> network_costs;
+  CompressionModel compression_model;
 };
 
 // Gives each host another uptime. Whole seconds keep the hosts' ticks aligned.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "page_transport/page_frame.h"
 #include "simulator/compact_memory.h"
 #include "simulator/virtual_network.h"
 
@@ -19,9 +20,13 @@ constexpr uint64_t kSegmentBytes = 64 << 10;
 
 uint64_t CountWireBytes(const PageBatch& batch) {
   const CompactMemory& memory = CompactMemory::Cast(*batch.memory);
-  uint64_t size_bytes = 0;
+  const PageCompression* const compression = batch.compression.get();
+  uint64_t size_bytes = compression != nullptr ? compression->wire_bytes : 0;
   for (const PageIndex page : batch.pages) {
-    size_bytes += kPageHeaderBytes + (memory.GetPage(page).IsZero() ? 0 : kPageSize);
+    const bool is_compressed =
+        compression != nullptr && std::ranges::binary_search(compression->pages, page);
+    size_bytes +=
+        kPageHeaderBytes + (is_compressed || memory.GetPage(page).IsZero() ? 0 : kPageSize);
   }
   return size_bytes;
 }
@@ -32,12 +37,16 @@ void VirtualPageTransport::Transfer::ReadPages() {
   if (!batch.memory) return;
   const CompactMemory& memory = CompactMemory::Cast(*batch.memory);
   contents.reserve(batch.pages.size());
-  for (const PageIndex page : batch.pages) contents.push_back(memory.GetPage(page));
+  for (const PageIndex page : batch.pages) {
+    const auto copy = copies.find(page);
+    contents.push_back(copy != copies.end() ? std::move(copy->second) : memory.GetPage(page));
+  }
   batch.memory.reset();
 }
 
-VirtualPageTransport::VirtualPageTransport(Fabric& fabric, Process& process)
-    : fabric_(fabric), process_(process) {
+VirtualPageTransport::VirtualPageTransport(Fabric& fabric, Process& process,
+                                           CompressionModel compression_model)
+    : fabric_(fabric), process_(process), compression_model_(std::move(compression_model)) {
   process.GetMachine().pages = this;
 }
 
@@ -55,6 +64,12 @@ void VirtualPageTransport::Send(const HostRef& to, PageBatch batch, Callback don
   auto transfer = std::make_unique<Transfer>(
       Transfer{next_transfer_id_++, this, fabric_.FindMachine(to.id), to.incarnation});
   transfer->wire_bytes = CountWireBytes(batch);
+  std::erase_if(copies_, [&](auto& entry) {
+    const std::shared_ptr<PageCompression> compression = entry.first.lock();
+    if (compression == nullptr || compression != batch.compression) return compression == nullptr;
+    transfer->copies = std::move(entry.second);
+    return true;
+  });
   transfer->batch = std::move(batch);
   callbacks_.try_emplace(transfer->id, transfer->batch.attempt, std::move(done));
   if (process_.GetMachine().random.DrawBool(0.5)) transfer->ReadPages();
@@ -70,6 +85,35 @@ void VirtualPageTransport::Send(const HostRef& to, PageBatch batch, Callback don
       });
     });
   });
+}
+
+void VirtualPageTransport::Compress(std::shared_ptr<PageCompression> compression) {
+  const TimePoint now = process_.GetMachine().scheduler.Now();
+  TimePoint& idle_time = *std::ranges::min_element(core_idle_times_);
+  idle_time =
+      std::max(idle_time, now) + GetCompressionTime(compression->codec, compression->pages.size());
+  process_.GetMachine().scheduler.ScheduleAt(
+      idle_time, [this, compression = std::move(compression)] { FinishCompression(compression); });
+}
+
+void VirtualPageTransport::FinishCompression(const std::shared_ptr<PageCompression>& compression) {
+  const std::shared_ptr<const GuestMemory> memory = compression->memory.lock();
+  if (memory == nullptr || compression->is_cancelled) return;
+  PageCopies copies;
+  std::erase_if(compression->pages, [&](PageIndex page) {
+    CompactPage copy = CompactMemory::Cast(*memory).GetPage(page);
+    if (copy.IsZero()) return true;
+    copies[page] = std::move(copy);
+    return false;
+  });
+  const CompressionRatios ratios = compression_model_(compression->attempt.vm);
+  const double ratio = compression->codec == PageCodec::kLz4 ? ratios.lz4 : ratios.zstd;
+  const uint64_t raw_bytes = copies.size() * kPageSize;
+  const uint64_t wire_bytes =
+      GetPaddedBytes(static_cast<uint64_t>(static_cast<double>(raw_bytes) / ratio));
+  if (wire_bytes < raw_bytes) compression->wire_bytes = wire_bytes;
+  compression->is_done = true;
+  copies_.emplace_back(compression, std::move(copies));
 }
 
 void VirtualPageTransport::CancelSending(AttemptId attempt) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <vector>
@@ -7,6 +8,7 @@
 #include "congestion/frame_pacer.h"
 #include "migration/page_transport.h"
 #include "simulator/compact_page.h"
+#include "simulator/compression_model.h"
 #include "simulator/process.h"
 
 namespace cutover::simulator {
@@ -16,10 +18,12 @@ namespace cutover::simulator {
 // runs.
 class VirtualPageTransport final : public PageTransport {
  public:
-  VirtualPageTransport(Fabric& fabric, Process& process);
+  VirtualPageTransport(Fabric& fabric, Process& process, CompressionModel compression_model);
 
   void Connect(const HostRef& /*to*/) override {}
   void Send(const HostRef& to, PageBatch batch, Callback done) override;
+  bool CanCompress(const HostRef& /*to*/) override { return compression_model_ != nullptr; }
+  void Compress(std::shared_ptr<PageCompression> compression) override;
   void CancelSending(AttemptId attempt) override;
   void StartReceiving(AttemptId attempt, HostId source,
                       std::shared_ptr<GuestMemory> memory) override;
@@ -31,6 +35,8 @@ class VirtualPageTransport final : public PageTransport {
   bool IsIdle() const { return callbacks_.empty() && receptions_.empty(); }
 
  private:
+  using PageCopies = std::map<PageIndex, CompactPage>;
+
   struct Transfer {
     uint64_t id = 0;
     VirtualPageTransport* sender = nullptr;
@@ -40,6 +46,8 @@ class VirtualPageTransport final : public PageTransport {
     PageBatch batch;
     std::vector<CompactPage> contents;
     uint64_t wire_bytes = 0;
+    // The pages that a compression has read earlier.
+    PageCopies copies;
 
     void ReadPages();
   };
@@ -49,6 +57,7 @@ class VirtualPageTransport final : public PageTransport {
     std::shared_ptr<GuestMemory> memory;
   };
 
+  void FinishCompression(const std::shared_ptr<PageCompression>& compression);
   Duration GetTransferTime(uint64_t size_bytes) const;
   void Transmit(std::unique_ptr<Transfer> transfer);
   // Passes the rest of a batch through the queues, as TCP would, and then sends `arrival`.
@@ -68,6 +77,11 @@ class VirtualPageTransport final : public PageTransport {
   std::map<HostId, FramePacer> path_pacers_;
   // When the bandwidth limit will have admitted the bytes that have arrived.
   TimePoint ingress_idle_time_{};
+
+  CompressionModel compression_model_;
+  std::array<TimePoint, kCompressionCoreCount> core_idle_times_{};
+  // Of the compressions that are done and have not been sent.
+  std::vector<std::pair<std::weak_ptr<PageCompression>, PageCopies>> copies_;
 
   std::map<AttemptId, Reception> receptions_;
 };

@@ -68,6 +68,10 @@ simulator::WorldOptions DrawWorld(Random& random, const PlanOverrides& overrides
   const bool has_drain_agents = random.DrawBool(0.15);
   const bool has_skew = random.DrawBool(0.5);
   for (simulator::VirtualHostOptions& host : world.hosts) {
+    if (world.seed % 3 == 0) {
+      host.compression_model = [](VmId /*vm*/) { return simulator::CompressionRatios{2, 4}; };
+      if (world.seed % 2 == 0) host.core.migration.compression = CompressionPolicy::kAll;
+    }
     host.has_drain_agent = has_drain_agents;
     host.bandwidth_bytes_per_second = DrawOneOf<uint64_t>(random, {0, 0, 4 << 20, 32 << 20});
     host.tick = DrawOneOf<Duration>(random, {0us, 0us, 100us, 500us});

@@ -119,6 +119,10 @@ class MemoryCheck {
   }
 
   void LoadImagePage(PageModel& model, PageIndex page, PortNumber ring_port) const {
+    if (std::array<uint8_t, kPageSize> bytes;
+        ReadCorpusPage(state_.topology, layout_, memory_, page, ring_port, bytes)) {
+      return model.Write(0, bytes);
+    }
     if (page < layout_.first_resident_page || ring_port != 0) model.Clear();
     FillImagePage(
         layout_, image_seed_, page, ring_port,

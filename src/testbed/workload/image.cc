@@ -1,10 +1,12 @@
 #include "workload/image.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <span>
 
 #include "workload/content.h"
+#include "workload/memory_corpus.h"
 
 namespace cutover {
 namespace {
@@ -100,11 +102,29 @@ void BuildImage(const Topology& topology, VmIndex vm, GuestMemory& memory) {
     const bool is_ring =
         next_ring < layout.inbound.GetCount() && page == layout.GetRingPage(next_ring);
     if (is_ring) ++next_ring;
-    FillImagePage(layout, image_seed, page, is_ring ? next_ring : 0,
+    const PortNumber ring_port = is_ring ? next_ring : 0;
+    if (std::array<uint8_t, kPageSize> bytes;
+        ReadCorpusPage(topology, layout, memory, page, ring_port, bytes)) {
+      memory.Write(uint64_t{page} * kPageSize, bytes);
+      continue;
+    }
+    FillImagePage(layout, image_seed, page, ring_port,
                   [&](uint32_t offset, uint32_t length, uint64_t seed) {
                     memory.Fill((uint64_t{page} * kPageSize) + offset, length, seed);
                   });
   }
+}
+
+bool ReadCorpusPage(const Topology& topology, const VmLayout& layout, const GuestMemory& memory,
+                    PageIndex page, PortNumber ring_port, std::span<uint8_t, kPageSize> output) {
+  const MemoryCorpus* const corpus = topology.GetCorpus(layout.vm);
+  if (corpus == nullptr || ring_port != 0 || page < layout.first_resident_page ||
+      memory.GetData() == nullptr) {
+    return false;
+  }
+  corpus->ReadPage(DeriveSeed(topology.GetScenario().seed, SeedUse::kImage, layout.vm), page,
+                   output);
+  return true;
 }
 
 }  // namespace cutover

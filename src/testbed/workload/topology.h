@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -15,6 +16,8 @@
 #include "workload/vm_layout.h"
 
 namespace cutover {
+
+class MemoryCorpus;
 
 // The index of a host in GetHostNames.
 using HostIndex = uint32_t;
@@ -62,6 +65,10 @@ class Topology {
   HostIndex GetStartHost(VmIndex vm) const { return vms_[vm].start_host; }
   uint64_t GetMemoryBytes(VmIndex vm) const;
   uint64_t GetResidentBytes(VmIndex vm) const;
+  // Null if the VM's image holds random bytes.
+  const MemoryCorpus* GetCorpus(VmIndex vm) const {
+    return IsBackend(vm) ? nullptr : corpora_[vms_[vm].group].get();
+  }
   bool IsNative(VmIndex vm) const;
   bool IsBackend(VmIndex vm) const { return vm < scenario_.backends.count; }
 
@@ -134,6 +141,7 @@ class Topology {
   void AddHosts();
   void AddBackends();
   absl::Status AddGuests(uint32_t group_index);
+  absl::Status OpenCorpora();
   void FormSiblingCircles(uint32_t group_index);
   void AssignBackends();
   void RankChannels();
@@ -162,6 +170,8 @@ class Topology {
   std::vector<VmPlan> vms_;
   // The first VM of each group, and then the VM count.
   std::vector<VmIndex> group_starts_;
+  // By group.
+  std::vector<std::shared_ptr<const MemoryCorpus>> corpora_;
   std::vector<VmIndex> sibling_order_;
   std::vector<std::vector<VmIndex>> backend_guests_;
 };

@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/random.h"
 #include "workload/content.h"
+#include "workload/memory_corpus.h"
 #include "workload/topology.h"
 
 namespace cutover {
@@ -54,6 +55,7 @@ absl::StatusOr<Topology> Topology::Create(Scenario scenario) {
   }
   topology.group_starts_.push_back(topology.GetVmCount());
   CUTOVER_RETURN_IF_ERROR(topology.CheckHostCapacity());
+  CUTOVER_RETURN_IF_ERROR(topology.OpenCorpora());
 
   topology.sibling_order_.resize(topology.GetVmCount());
   for (uint32_t group = 0; group < topology.scenario_.guests.size(); ++group) {
@@ -67,6 +69,20 @@ absl::StatusOr<Topology> Topology::Create(Scenario scenario) {
   }
   topology.RankChannels();
   return topology;
+}
+
+absl::Status Topology::OpenCorpora() {
+  std::map<std::vector<std::string>, std::shared_ptr<const MemoryCorpus>> corpora;
+  for (const GuestGroup& group : scenario_.guests) {
+    const auto [entry, is_new] = corpora.try_emplace(group.memory_corpus_files);
+    if (is_new && !entry->first.empty()) {
+      const auto corpus = MemoryCorpus::Open(entry->first);
+      if (!corpus.ok()) return corpus.status();
+      entry->second = *corpus;
+    }
+    corpora_.push_back(entry->second);
+  }
+  return absl::OkStatus();
 }
 
 void Topology::AddHosts() {

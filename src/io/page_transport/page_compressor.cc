@@ -1,0 +1,120 @@
+#include "page_transport/page_compressor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/allowed_cores.h"
+#include "memory/thread_start.h"
+
+namespace cutover {
+namespace {
+
+constexpr Duration kIdleTimeout = 1s;
+
+}  // namespace
+
+bool PageCompressor::Slot::TryRelease() {
+  if (compression.use_count() == 1 && compression->IsDone()) compression = nullptr;
+  return compression == nullptr;
+}
+
+PageCompressor::PageCompressor(TimerQueue& timers, MemoryAccount& account)
+    : account_(account), free_timer_(timers, [this] { FreeUnusedMemory(); }) {
+  while (workers_.size() < std::min<size_t>(CountAllowedCores(), kMaxThreadCount)) {
+    workers_.push_back(std::make_unique<Worker>());
+  }
+}
+
+PageCompressor::~PageCompressor() {
+  for (const Slot& slot : slots_) {
+    if (slot.compression != nullptr) slot.compression->is_cancelled = true;
+  }
+}
+
+void PageCompressor::Compress(std::shared_ptr<PageCompression> compression) {
+  Slot* const slot = FindFreeSlot();
+  if (slot == nullptr || !PrepareWorker(*workers_.front())) {
+    compression->is_done = true;
+    return;
+  }
+  slot->compression = std::move(compression);
+  queue_[queued_count_ % kSlotCount] = slot;
+  ++queued_count_;
+  WakeWorker();
+}
+
+PageCompressor::Slot* PageCompressor::FindFreeSlot() {
+  free_timer_.StartAfter(kIdleTimeout);
+  const auto slot = std::ranges::find_if(slots_, &Slot::TryRelease);
+  if (slot == slots_.end()) return nullptr;
+  if (slot->output == nullptr) {
+    if (!account_.Charge(sizeof(CompressionBuffer), MemoryUse::kBuffer).ok()) return nullptr;
+    slot->output = std::make_unique_for_overwrite<CompressionBuffer>();
+  }
+  return &*slot;
+}
+
+bool PageCompressor::PrepareWorker(Worker& worker) {
+  if (worker.encoder.has_value()) return true;
+  if (!account_.Charge(PageEncoder::kMemoryBytes, MemoryUse::kBuffer).ok() ||
+      !StartThreadWithinLimits(worker.thread).ok()) {
+    return false;
+  }
+  worker.encoder.emplace();
+  return true;
+}
+
+void PageCompressor::WakeWorker() {
+  for (const std::unique_ptr<Worker>& worker : workers_) {
+    if (worker->is_awake) continue;
+    if (!PrepareWorker(*worker)) return;
+    if (worker->is_awake.exchange(true)) continue;
+    ++worker->task_count;
+    worker->thread.Post([this, &worker = *worker] {
+      RunWorker(worker);
+      --worker.task_count;
+    });
+    return;
+  }
+}
+
+void PageCompressor::FreeUnusedMemory() {
+  bool is_idle = true;
+  for (Slot& slot : slots_) {
+    if (slot.TryRelease()) {
+      slot.output = nullptr;
+    } else {
+      is_idle = false;
+    }
+  }
+  for (const std::unique_ptr<Worker>& worker : workers_) {
+    if (worker->task_count == 0) {
+      worker->encoder.reset();
+    } else {
+      is_idle = false;
+    }
+  }
+  if (!is_idle) free_timer_.StartAfter(kIdleTimeout);
+}
+
+void PageCompressor::RunWorker(Worker& worker) {
+  do {
+    while (Slot* const slot = TakeQueuedSlot()) {
+      PageCompression& compression = *slot->compression;
+      if (!compression.is_cancelled) worker.encoder->Compress(compression, *slot->output);
+      compression.is_done.store(true, std::memory_order_release);
+    }
+    worker.is_awake = false;
+    // A compression that was queued just before woke nobody.
+  } while (taken_count_ != queued_count_ && !worker.is_awake.exchange(true));
+}
+
+PageCompressor::Slot* PageCompressor::TakeQueuedSlot() {
+  for (uint64_t index = taken_count_; index != queued_count_;) {
+    Slot* const slot = queue_[index % kSlotCount];
+    if (taken_count_.compare_exchange_weak(index, index + 1)) return slot;
+  }
+  return nullptr;
+}
+
+}  // namespace cutover
