@@ -113,6 +113,21 @@ def start_writer(cluster, requests_path):
     return start_calls(cluster, "tenant1", requests_path, requests_path.with_suffix(".replies"))
 
 
+def start_writers(cluster, request_paths):
+    """Return once a write of the first writer waits in a send log for the paused host r0h2.
+
+    The others race the load that follows, and the host may refuse each of their writes.
+    """
+    def is_write_waiting():
+        return any(name.startswith("cutover_stalled_send_seconds") and f'"{PEERS[0]}"' in name
+                   for name in cluster.read_metrics("r0h0"))
+
+    assert not is_write_waiting()
+    first_writer = start_writer(cluster, request_paths[0])
+    wait_until(is_write_waiting, "r0h0 has accepted a write")
+    return [first_writer] + [start_writer(cluster, path) for path in request_paths[1:]]
+
+
 def find_last_acknowledged_write(requests_path):
     """Return its index from 1, or 0. A write that the host refuses has no effect."""
     lines = requests_path.with_suffix(".replies").read_text().splitlines()
@@ -151,7 +166,7 @@ def test_full_host_loses_nothing_at_each_limit_and_recovers(api, start_cluster, 
 
         with pause_node(cluster, "r0h2"):
             driver.exceed_tables()
-            writers = [start_writer(cluster, path) for path in request_paths]
+            writers = start_writers(cluster, request_paths)
             with open_channels(cluster, "r0h0", 1) as [channel]:
                 driver.exceed_waiting_calls(channel)
                 driver.exceed_streams(channel)
@@ -170,7 +185,7 @@ def test_full_host_loses_nothing_at_each_limit_and_recovers(api, start_cluster, 
             assert cluster.get_vm(name)["host"] == "r0h0"
             assert read_memory(cluster.open_guest(name), MEBIBYTE) == expected
     last_writes = [find_last_acknowledged_write(path) for path in request_paths]
-    assert any(last_writes)
+    assert last_writes[0] > 0
     for peer, index in zip(PEERS, last_writes):
         assert read_memory(cluster.open_guest(peer), 4096) == index.to_bytes(2, "big") * 2048
     assert {vm["state"] for vm in cluster.run_json("vm", "list")} == {"running"}
