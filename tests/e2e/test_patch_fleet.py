@@ -1,4 +1,4 @@
-"""patch_fleet.py with endpoints that reboot, and with hosts that have no rack."""
+"""patch_fleet.py with endpoints that reboot, hosts that have no rack, bad patches and cordons."""
 
 import argparse
 import importlib
@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from drain_harness import select_endpoint
-from harness import CUTOVER, TIMEOUT_SECONDS, wait_until
+from harness import CUTOVER, TIMEOUT_SECONDS, fill_memory, wait_until
 from test_python_client import CLIENT_DIRECTORY, start_patch
 
 
@@ -66,3 +66,55 @@ def test_hosts_without_a_rack_are_patched(library_directory, start_cluster):
     for name, host in cluster.get_hosts().items():
         assert host["state"] == "ready" and host["incarnation"] > old_hosts[name]["incarnation"]
     assert cluster.get_vm("web")["state"] == "running"
+
+
+def start_faulty_patch(library_directory, cluster, faulty_host, fault):
+    """The shell command `fault` precedes the reboot of `faulty_host`."""
+    return start_patch(library_directory, cluster, "sh", "-c",
+                       f'if [ $0 = {faulty_host} ]; then {fault}; fi; {CUTOVER} cluster restart $0')
+
+
+@pytest.mark.parametrize("fault, expected_error", [
+    (f"{CUTOVER} cluster restart r0h0", "patched host r0h0 has restarted again"),
+    ("kill -KILL $(grep -Po '\"pid\": ?\\K\\d+' $CUTOVER_CLUSTER/nodes/r0h0/process.json)",
+     "patched host r0h0 does not answer"),
+    (f"{CUTOVER} cluster restart r2h0", "1 VMs were lost or crashed during the patch: web"),
+], ids=["restart", "death", "loss"])
+def test_patch_stops_before_the_next_rack(library_directory, start_cluster, fault, expected_error):
+    cluster = start_cluster("--racks", 4, "--hosts-per-rack", 1, "--directory-members", 1)
+    cluster.create_vm("web", "r2h0")
+    old_incarnation = cluster.get_hosts()["r3h0"]["incarnation"]
+
+    patch = start_faulty_patch(library_directory, cluster, "r1h0", fault)
+    assert patch.wait(TIMEOUT_SECONDS) == 1
+    assert expected_error in patch.stderr.read() and "rack 2" not in patch.stdout.read()
+    assert cluster.run_json("host", "list", "r3h0")[0]["incarnation"] == old_incarnation
+
+
+def test_restart_of_a_patched_host_cancels_the_drain(library_directory, start_cluster):
+    cluster = start_cluster("--racks", 2, "--hosts-per-rack", 1, "--directory-members", 1)
+    cluster.limit_bandwidth("r1h0", "64KiB/s")
+    fill_memory(cluster.create_guest("web", "r1h0", "8MiB"), 8)
+    patch = start_patch(library_directory, cluster)
+    wait_until(lambda: cluster.get_vm("web")["state"] == "migrating", "web is migrating")
+    cluster.run("cluster", "restart", "r0h0")
+
+    assert patch.wait(TIMEOUT_SECONDS) == 1
+    assert "patched host r0h0 has restarted again" in patch.stderr.read()
+    assert cluster.run_json("drain", "list")[-1]["state"] == "cancelled"
+    assert cluster.get_vm("web")["host"] == "r1h0"
+
+
+@pytest.mark.parametrize("command", [("host", "cordon"), ("drain",)])
+def test_repeated_patch_removes_only_its_own_cordons(library_directory, cluster, command):
+    cluster.create_vm("web", "r1h0")
+    cluster.run(*command, "r0h1")
+    old_incarnation = cluster.get_hosts()["r0h1"]["incarnation"]
+    assert start_patch(library_directory, cluster, "false").wait(TIMEOUT_SECONDS) == 1
+    assert cluster.get_hosts()["r0h0"]["cordoned"]
+
+    patch = start_patch(library_directory, cluster)
+    assert patch.wait(TIMEOUT_SECONDS) == 0, patch.stderr.read()
+    hosts = cluster.get_hosts()
+    assert [name for name, host in hosts.items() if host["cordoned"]] == ["r0h1"]
+    assert hosts["r0h1"]["incarnation"] > old_incarnation and hosts["r0h1"]["vm_count"] == 0

@@ -1,22 +1,28 @@
 #!/usr/bin/env python3
 """Patches a fleet rack by rack: drain, reboot each host once it is safe, and uncordon.
 
+It stops once a VM is lost or a patched host fails. A host that was cordoned stays so.
+
 Example: patch_fleet.py --cluster /tmp/demo -- cutover cluster restart --cluster /tmp/demo
 """
 
 import argparse
+import contextlib
 import ipaddress
 import subprocess
 import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
 from typing import TypeVar
 
 from cutover_client import Client, CutoverError, Drain, DrainState, Host, HostStatus, Vm
 
 REBOOT_POLL_INTERVAL_SECONDS = 0.2
 HOST_TIMEOUT_SECONDS = 30.0
+# Each check lists the fleet's hosts.
+INCARNATION_CHECK_INTERVAL_SECONDS = 1.0
 
 Result = TypeVar("Result")
 
@@ -67,8 +73,8 @@ def get_safe_host(client: Client, name: str) -> Host:
     return host
 
 
-def reboot_host(name: str, arguments: argparse.Namespace) -> None:
-    """Returns once the host is back from the reboot that it orders.
+def reboot_host(name: str, arguments: argparse.Namespace) -> int:
+    """Returns the host's incarnation once it is back from the reboot that this orders.
 
     A new incarnation is no proof of that, since the daemon may restart before the reboot begins.
     """
@@ -82,33 +88,116 @@ def reboot_host(name: str, arguments: argparse.Namespace) -> None:
             if status := poll_host(client, name):
                 if arguments.restart_only or is_local(status):
                     if host.incarnation != old_host.incarnation:
-                        return
+                        return host.incarnation
                     raise PatchError(f"the command returned before {name} had restarted")
-                if status.machine_uptime is None:
-                    if status.host.incarnation != old_host.incarnation:
-                        raise PatchError(f"{name} is too old to show that its machine has rebooted")
-                elif status.machine_uptime.total_seconds() < elapsed_seconds:
-                    return
+                uptime = status.machine_uptime
+                if uptime is not None and uptime.total_seconds() < elapsed_seconds:
+                    return status.host.incarnation
             time.sleep(REBOOT_POLL_INTERVAL_SECONDS)
     raise PatchError(f"{name} did not return from a reboot in {arguments.reboot_timeout} s")
 
 
+class FleetMonitor:
+    """Detects a bad patch. Placement prefers patched hosts, so each drain puts more VMs at risk."""
+
+    def __init__(self, client: Client, arguments: argparse.Namespace) -> None:
+        self._client = client
+        self._arguments = arguments
+        self._earlier_failure_ids = {vm.id for vm in self._list_failed_vms()}
+        self.patched_incarnations: dict[str, int] = {}
+
+    def check_incarnations(self) -> None:
+        records = retry_during_reboot(self._client.list_hosts, self._arguments)
+        hosts = {host.name: host for host in records}
+        for name in self.patched_incarnations:
+            self._check_host(name, hosts.get(name))
+
+    def check_fleet(self) -> None:
+        """Also asks each patched host, since the directory does not show one that stays down."""
+        failed_names = [
+            vm.name
+            for vm in self._list_failed_vms()
+            if vm.id not in self._earlier_failure_ids
+            and (vm.state != "crashed" or vm.host in self.patched_incarnations)
+        ]
+        if failed_names:
+            raise PatchError(
+                f"{len(failed_names)} VMs were lost or crashed during the patch: "
+                + ", ".join(failed_names)
+            )
+        self.check_incarnations()
+        for name in self.patched_incarnations:
+            if not (status := poll_host(self._client, name)):
+                raise PatchError(f"patched host {name} does not answer")
+            self._check_host(name, status.host)
+
+    def _check_host(self, name: str, host: Host | None) -> None:
+        if host is None or host.is_fenced:
+            raise PatchError(f"patched host {name} was fenced")
+        if host.incarnation > self.patched_incarnations[name]:
+            raise PatchError(f"patched host {name} has restarted again")
+
+    def _list_failed_vms(self) -> list[Vm]:
+        vms = retry_during_reboot(self._client.list_vms, self._arguments)
+        return [vm for vm in vms if vm.state in ("lost", "crashed") or vm.needs_decision]
+
+
+class CordonRecord:
+    """The hosts that this or an interrupted run has cordoned, as one empty file for each."""
+
+    def __init__(self, cluster_directory: str) -> None:
+        self._directory = Path(cluster_directory, "patch-cordons")
+
+    def add_hosts(self, hosts: list[Host]) -> list[str]:
+        """Call it before they are drained. Returns those that no operator has cordoned."""
+        names = [
+            host.name
+            for host in hosts
+            if not host.is_cordoned or (self._directory / host.name).exists()
+        ]
+        try:
+            self._directory.mkdir(exist_ok=True)
+            for name in names:
+                (self._directory / name).touch()
+        except OSError as error:
+            print(f"warning: uncordon the hosts if this is interrupted: {error}", file=sys.stderr)
+        return names
+
+    def remove_hosts(self, names: list[str]) -> None:
+        for name in names:
+            with contextlib.suppress(OSError):
+                (self._directory / name).unlink()
+
+
 def drain_and_reboot(
-    client: Client, hosts: list[Host], arguments: argparse.Namespace, earlier_losses: set[Vm]
+    client: Client, hosts: list[Host], arguments: argparse.Namespace, monitor: FleetMonitor
 ) -> None:
     drain_id = client.start_drain([host.name for host in hosts])
-    reboots: dict[str, Future[None]] = {}
+    reboots: dict[str, Future[int]] = {}
+    next_check_time = 0.0
     with ThreadPoolExecutor(max_workers=len(hosts)) as executor:
 
         def reboot_safe_hosts(drain: Drain) -> None:
-            for host in drain.hosts:
-                if host.safe_to_reboot and host.name not in reboots:
-                    print(f"rebooting {host.name}", flush=True)
-                    reboots[host.name] = executor.submit(reboot_host, host.name, arguments)
+            nonlocal next_check_time
+            safe_names = [
+                host.name
+                for host in drain.hosts
+                if host.safe_to_reboot and host.name not in reboots
+            ]
+            if safe_names or time.monotonic() >= next_check_time:
+                next_check_time = time.monotonic() + INCARNATION_CHECK_INTERVAL_SECONDS
+                try:
+                    monitor.check_incarnations()
+                except PatchError:
+                    client.cancel_drain(drain_id)
+                    raise
+            for name in safe_names:
+                print(f"rebooting {name}", flush=True)
+                reboots[name] = executor.submit(reboot_host, name, arguments)
 
         for drain in client.watch_drain(drain_id):
             reboot_safe_hosts(drain)
-        retry_during_reboot(lambda: check_drain(client, drain, earlier_losses), arguments)
+        check_drain(drain)
         # A host whose daemon has just restarted is safe again with its first report.
         deadline = time.monotonic() + HOST_TIMEOUT_SECONDS
         while pending_names := [host.name for host in hosts if host.name not in reboots]:
@@ -116,28 +205,23 @@ def drain_and_reboot(
                 raise PatchError(f"{', '.join(pending_names)} is no longer safe to reboot")
             time.sleep(REBOOT_POLL_INTERVAL_SECONDS)
             reboot_safe_hosts(retry_during_reboot(lambda: client.get_drain(drain_id), arguments))
-    for reboot in reboots.values():
-        reboot.result()
+    for name, reboot in reboots.items():
+        monitor.patched_incarnations[name] = reboot.result()
 
 
-def list_lost_vms(client: Client) -> set[Vm]:
-    return {vm for vm in client.list_vms() if vm.state in ("lost", "suspended")}
-
-
-def check_drain(client: Client, drain: Drain, earlier_losses: set[Vm]) -> None:
-    if drain.lost_vms is not None:
-        lost_names = [vm.name for vm in drain.lost_vms]
-    else:
-        # A host of version 0.4.0 has answered, so any loss in the fleet counts.
-        lost_names = sorted(vm.name for vm in list_lost_vms(client) - earlier_losses)
-    if lost_names:
+def check_drain(drain: Drain) -> None:
+    if lost_names := [vm.name for vm in drain.lost_vms or ()]:
         raise PatchError(f"drain {drain.id} lost {len(lost_names)} VMs: {', '.join(lost_names)}")
     if drain.state != DrainState.COMPLETED:
         raise PatchError(f"drain {drain.id} ended as {drain.state.name}")
 
 
 def patch_hosts(
-    client: Client, hosts: list[Host], label: str, arguments: argparse.Namespace
+    client: Client,
+    hosts: list[Host],
+    label: str,
+    arguments: argparse.Namespace,
+    monitor: FleetMonitor,
 ) -> None:
     if fenced_names := " ".join(host.name for host in hosts if host.is_fenced):
         raise PatchError(
@@ -153,15 +237,23 @@ def patch_hosts(
             "earlier drain; update or cancel that drain"
         )
     print(f"draining {label}: {len(plan.moves)} VMs, about {plan.estimated_time}", flush=True)
-    # The drain may have begun in an earlier run, and lost VMs since.
-    is_new_drain = not any(host.is_cordoned for host in hosts)
-    drain_and_reboot(client, hosts, arguments, list_lost_vms(client) if is_new_drain else set())
-    client.uncordon_hosts([host.name for host in hosts])
+    cordons = CordonRecord(arguments.cluster)
+    cordoned_names = cordons.add_hosts(hosts)
+    drain_and_reboot(client, hosts, arguments, monitor)
+    monitor.check_fleet()
+    if cordoned_names:
+        client.uncordon_hosts(cordoned_names)
+        cordons.remove_hosts(cordoned_names)
+    for host in hosts:
+        if host.name not in cordoned_names:
+            print(f"{host.name} stays cordoned, as it was before the patch", flush=True)
 
 
-def patch_rack(client: Client, rack: int, arguments: argparse.Namespace) -> None:
+def patch_rack(
+    client: Client, rack: int, arguments: argparse.Namespace, monitor: FleetMonitor
+) -> None:
     hosts = client.list_hosts(racks=[rack])
-    patch_hosts(client, hosts, f"rack {rack}", arguments)
+    patch_hosts(client, hosts, f"rack {rack}", arguments, monitor)
     new_names = {host.name for host in client.list_hosts(racks=[rack])}
     if new_names := new_names.difference(host.name for host in hosts):
         raise PatchError(f"{min(new_names)} has joined rack {rack} since its drain; patch it again")
@@ -196,12 +288,15 @@ def main() -> None:
     try:
         with Client(arguments.cluster) as client:
             hosts = client.list_hosts(requires_all_hosts=True)
+            uncordoned_names = [host.name for host in hosts if not host.is_cordoned]
+            CordonRecord(arguments.cluster).remove_hosts(uncordoned_names)
+            monitor = FleetMonitor(client, arguments)
             all_racks = {host.rack for host in hosts if host.rack is not None}
-            for rack in arguments.racks or sorted(all_racks):
-                patch_rack(client, rack, arguments)
+            for rack in dict.fromkeys(arguments.racks or sorted(all_racks)):
+                patch_rack(client, rack, arguments, monitor)
             rackless_names = [host.name for host in hosts if host.rack is None]
             for name in [] if arguments.racks else rackless_names:
-                patch_hosts(client, client.list_hosts([name]), f"host {name}", arguments)
+                patch_hosts(client, client.list_hosts([name]), f"host {name}", arguments, monitor)
                 print(f"host {name} is patched", flush=True)
     except (CutoverError, PatchError, OSError, subprocess.CalledProcessError) as error:
         sys.exit(f"error: {error}")
