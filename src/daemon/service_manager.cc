@@ -4,6 +4,8 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstdlib>
 
@@ -12,11 +14,26 @@
 namespace cutover {
 namespace {
 
+// Those that request a stop or report a fault of the program, and those that end no process.
+constexpr std::array kUnignoredSignals = {SIGTERM, SIGINT,  SIGKILL, SIGABRT, SIGSEGV, SIGBUS,
+                                          SIGILL,  SIGFPE,  SIGTRAP, SIGSYS,  SIGSTOP, SIGTSTP,
+                                          SIGTTIN, SIGTTOU, SIGCONT, SIGCHLD, SIGURG,  SIGWINCH};
+
+// By default each would end the process, and so its VMs. SIGQUIT is one, since tools send it for a
+// stack dump. Without SIGPIPE and SIGXFSZ, the system call fails with EPIPE or EFBIG instead.
+void IgnoreOtherSignals() {
+  for (int number = 1; number <= SIGRTMAX; ++number) {
+    struct sigaction action{};
+    // A preloaded profiler keeps its handler.
+    if (std::ranges::count(kUnignoredSignals, number) == 0 &&
+        sigaction(number, nullptr, &action) == 0 && action.sa_handler == SIG_DFL) {
+      std::signal(number, SIG_IGN);
+    }
+  }
+}
+
 FileDescriptor OpenStopSignals() {
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGHUP, SIG_IGN);
-  // A memfd or a log that would exceed RLIMIT_FSIZE then fails with EFBIG.
-  std::signal(SIGXFSZ, SIG_IGN);
+  IgnoreOtherSignals();
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);

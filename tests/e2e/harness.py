@@ -21,6 +21,11 @@ CUTOVERD = str(BIN_DIRECTORY / "cutoverd")
 # Bounds every wait, so that a hang fails its test. No test asserts a latency.
 TIMEOUT_SECONDS = 90
 MEBIBYTE = 1 << 20
+# Each ends a process by default, and is neither a request to stop nor the report of a fault.
+STRAY_SIGNALS = [
+    signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2, signal.SIGPIPE, signal.SIGALRM,
+    signal.SIGSTKFLT, signal.SIGXCPU, signal.SIGXFSZ, signal.SIGVTALRM, signal.SIGPROF,
+    signal.SIGIO, signal.SIGPWR, *range(signal.SIGRTMIN, signal.SIGRTMAX + 1)]
 
 
 def wait_until(predicate, description):

@@ -6,8 +6,8 @@ import socket
 
 import pytest
 
-from harness import (CUTOVERD, TIMEOUT_SECONDS, fill_memory, is_running, read_memory, run_program,
-                     wait_until)
+from harness import (CUTOVERD, STRAY_SIGNALS, TIMEOUT_SECONDS, fill_memory, is_running,
+                     read_memory, run_program, wait_until)
 
 CONFIG = """name = "r0h0"
 memory = "64GiB"
@@ -64,6 +64,15 @@ def test_sigterm_moves_the_vms_before_the_host_exits(cluster):
     assert all(line["host"] == "r0h0" and line["time"] and line["level"] for line in lines)
     assert any(line.get("vm") == "web" and line.get("outcome") == "completed" for line in lines)
     assert lines[-1]["message"] == "stopped"
+
+
+def test_only_a_request_to_stop_ends_a_host(cluster):
+    web = cluster.create_guest("web", "r0h0")
+    contents = fill_memory(web, 1)
+    for signal_number in STRAY_SIGNALS:
+        cluster.send_signal("r0h0", signal_number)
+    assert cluster.get_hosts()["r0h0"]["state"] == "ready"
+    assert read_memory(web, len(contents)) == contents
 
 
 def test_sigterm_says_why_a_host_cannot_exit(cluster):

@@ -1,5 +1,6 @@
 """Native guests whose runners are stopped, frozen, killed or cannot start."""
 
+import itertools
 import os
 import random
 import re
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TIMEOUT_SECONDS, wait_until
+from harness import STRAY_SIGNALS, TIMEOUT_SECONDS, wait_until
 from known_issues import assert_promise, expect_violation
 from limits_harness import limit_resource, open_channels
 from native_harness import (HOSTS, create_native_vm, list_runners, needs_x86_64, read_console,
@@ -111,6 +112,20 @@ def test_block_device_survives_pauses_of_whole_hosts_while_it_moves(cluster):
             time.sleep(rng.uniform(0, 0.05))
     wait_for_progress(cluster, "client")
     wait_for_more_output(cluster, "counter")
+
+
+def test_block_device_survives_signals_to_all_processes_of_its_hosts(cluster):
+    create_native_vm(cluster, "disk", "block-backend", "client", 8, memory="12MiB")
+    create_native_vm(cluster, "client", "block-verifier", "disk", 8, memory="12MiB")
+    wait_for_progress(cluster, "client")
+    for destination in ("r0h1", "r0h0"):
+        migrations = [cluster.spawn("migrate", name, "--to", destination)
+                      for name in ("disk", "client")]
+        while any(migration.poll() is None for migration in migrations):
+            for host, signal_number in itertools.product(HOSTS[:2], STRAY_SIGNALS):
+                os.killpg(cluster.get_pid(host), signal_number)
+            time.sleep(0.002)
+        wait_for_progress(cluster, "client")
 
 
 @pytest.mark.parametrize("moved_name", ["mapper", "granter"])
