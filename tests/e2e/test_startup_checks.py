@@ -1,10 +1,12 @@
 """A host whose configuration or directory cannot work names the cause, and is never ready."""
 
+import http.client
 import json
 import os
 import re
 import signal
 import socket
+import ssl
 
 import pytest
 
@@ -236,11 +238,11 @@ def test_full_etcd_is_named_until_it_has_space(cluster):
     assert cluster.read_metrics("r0h0")["cutover_directory_available"] == 1
 
 
-def test_etcd_that_refuses_writes_is_named_until_it_accepts_them(cluster):
-    cluster.create_vm("web", "r0h0")
+def enable_etcd_authentication(cluster, permission):
+    """Give each host `permission` on the directory's prefix, and nothing else."""
     commands = ["user add root --no-password", "role add root", "user grant-role root root",
-                "role add reader", "role grant-permission reader read /cutover/ --prefix"]
-    roles = {cluster.get_node_directory(host) / "node.crt": "reader"
+                "role add host", f"role grant-permission host {permission} /cutover/ --prefix"]
+    roles = {cluster.get_node_directory(host) / "node.crt": "host"
              for host in cluster.get_hosts()} | {cluster.directory / "client.crt": "root"}
     for command in commands:
         run_etcdctl(cluster, "etcd0", *command.split())
@@ -250,6 +252,30 @@ def test_etcd_that_refuses_writes_is_named_until_it_accepts_them(cluster):
         run_etcdctl(cluster, "etcd0", "user", "add", user, "--no-password")
         run_etcdctl(cluster, "etcd0", "user", "grant-role", user, role)
     run_etcdctl(cluster, "etcd0", "auth", "enable")
+
+
+def list_called_etcd_methods(cluster):
+    context = ssl.create_default_context(cafile=cluster.directory / "ca.crt")
+    context.load_cert_chain(cluster.directory / "client.crt", cluster.directory / "client.key")
+    connection = http.client.HTTPSConnection(get_endpoint(cluster), context=context)
+    connection.request("GET", "/metrics")
+    return set(re.findall(r'(?m)^grpc_server_started_total\{grpc_method="(\w+)".* [1-9]',
+                          connection.getresponse().read().decode()))
+
+
+def test_hosts_need_only_the_documented_etcd_role(cluster):
+    """This etcd allows Maintenance/Status to any user, and later versions only to root."""
+    enable_etcd_authentication(cluster, "readwrite")
+    cluster.run("cluster", "restart", "etcd0")
+    cluster.run("cluster", "restart", "r0h0")
+    wait_for_vm_creation(cluster, "web", "r0h0")
+    cluster.run("drain", "r0h0")
+    assert list_called_etcd_methods(cluster) == {"Range", "Txn", "Watch"}
+
+
+def test_etcd_that_refuses_writes_is_named_until_it_accepts_them(cluster):
+    cluster.create_vm("web", "r0h0")
+    enable_etcd_authentication(cluster, "read")
 
     error = cluster.run("migrate", "web", "--to", "r0h1", expected_status=1).stderr
     assert "not yet known" in error and "permission denied" in error

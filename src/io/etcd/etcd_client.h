@@ -75,7 +75,7 @@ class EtcdClient {
   virtual absl::Status CheckEndpoints(Duration timeout) = 0;
 
   // Blocks. Returns the index in `endpoints` of the first member to report that it is the leader,
-  // or Unavailable if none does within `timeout`.
+  // or Unavailable if none does within `timeout`. With authentication it can need the role root.
   virtual absl::StatusOr<size_t> FindLeader(Duration timeout) = 0;
 
   // Blocks. Gives the member at `peer_url` a new identity, so that it may start with an empty disk

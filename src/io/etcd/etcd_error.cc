@@ -35,4 +35,11 @@ absl::Status ConvertEtcdError(const std::string& endpoint, const grpc::Status& s
   return absl::UnavailableError(message);
 }
 
+void RequireLeader(grpc::ClientContext& context) { context.AddMetadata("hasleader", "true"); }
+
+bool IsLeaderlessError(const grpc::Status& status) {
+  return status.error_code() == grpc::UNAVAILABLE &&
+         status.error_message() == "etcdserver: no leader";
+}
+
 }  // namespace cutover

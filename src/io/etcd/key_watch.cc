@@ -3,6 +3,7 @@
 #include <random>
 #include <utility>
 
+#include "etcd/etcd_error.h"
 #include "etcd/rpc.pb.h"
 #include "etcd/transaction_batch.h"
 
@@ -62,7 +63,7 @@ void KeyWatch::ReadKey() {
 
 void KeyWatch::OpenStream(Revision start_revision) {
   // With this, a member that is cut off from its leader ends the stream instead of falling silent.
-  session_->context.AddMetadata("hasleader", "true");
+  RequireLeader(session_->context);
   session_->stream =
       grpc::TemplatedGenericStub<pb::WatchRequest, pb::WatchResponse>(
           members_.GetChannel(session_->member_index))

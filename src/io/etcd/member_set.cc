@@ -10,6 +10,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "directory/records/schema.h"
 #include "etcd/etcd_error.h"
 #include "etcd/rpc.pb.h"
 #include "tls/credentials.h"
@@ -32,8 +33,17 @@ constexpr Duration kLeaderlessTimeout = 1s;
 constexpr Duration kMaxOverloadedSilence = 60s;
 constexpr Duration kTlsReloadInterval = 1s;
 constexpr Duration kMismatchLogInterval = 5s;
-constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
+constexpr const char* kProbeMethod = "/etcdserverpb.KV/Range";
 constexpr int kMaxResponseBytes = 256 << 20;
+
+// A member answers it by itself, even as a learner. Unlike Maintenance/Status, which some versions
+// of etcd reserve for the role root, it needs only the permission on kKeyPrefix.
+etcdserverpb::RangeRequest CreateProbeRequest() {
+  etcdserverpb::RangeRequest request;
+  request.set_key(std::string(kKeyPrefix));
+  request.set_serializable(true);
+  return request;
+}
 
 }  // namespace
 
@@ -126,9 +136,9 @@ void MemberSet::CheckEndpoints(Duration timeout, const std::function<void(absl::
     done(outcome);
   };
   for (size_t index = 0; index < members_.size(); ++index) {
-    StartCall<etcdserverpb::StatusResponse>(
-        index, kStatusMethod, etcdserverpb::StatusRequest(), timeout,
-        [=, this](const grpc::Status& status, const etcdserverpb::StatusResponse& response) {
+    StartCall<etcdserverpb::RangeResponse>(
+        index, kProbeMethod, CreateProbeRequest(), timeout,
+        [=, this](const grpc::Status& status, const etcdserverpb::RangeResponse& response) {
           (*results)[index] = status.ok()
                                   ? identity_.RecordClusterId(index, response.header().cluster_id())
                                   : ConvertEtcdError(options_.endpoints[index], status);
@@ -139,8 +149,8 @@ void MemberSet::CheckEndpoints(Duration timeout, const std::function<void(absl::
 
 void MemberSet::VerifyMember(size_t index, Duration timeout,
                              std::function<void(absl::Status)> done) {
-  CallUnverified<etcdserverpb::StatusResponse>(
-      index, kStatusMethod, etcdserverpb::StatusRequest(), timeout,
+  CallUnverified<etcdserverpb::RangeResponse>(
+      index, kProbeMethod, CreateProbeRequest(), timeout,
       [done = std::move(done)](const auto& response) { done(response.status()); });
 }
 
@@ -225,18 +235,19 @@ void MemberSet::ProbeIfLate() {
   if (now < due_time) return probe_timer_.StartAt(due_time);
   is_probing_ = true;
   const Duration least = IsConnected(index) ? kMinProbeTimeout : kHandshakeProbeTimeout;
-  StartCall<etcdserverpb::StatusResponse>(
-      index, kStatusMethod, etcdserverpb::StatusRequest(),
+  StartCall<etcdserverpb::RangeResponse>(
+      index, kProbeMethod, CreateProbeRequest(),
       std::min(least + 4 * probe_latency_ + call_latency_, options_.request_timeout),
-      [this, index, now](const grpc::Status& status, const etcdserverpb::StatusResponse& response) {
+      [this, index, now](const grpc::Status& status, const etcdserverpb::RangeResponse& response) {
         RecordTerm(response.header().raft_term());
         Member& member = members_[index];
-        if (const uint64_t applied = response.raft_applied_index();
-            status.ok() && applied > std::exchange(member.applied_index, applied)) {
+        if (const int64_t revision = response.header().revision();
+            status.ok() && revision > std::exchange(member.revision, revision)) {
           member.last_progress_time = loop_.GetTimers().Now();
         }
-        EndProbe(index, now, status.ok(), response.leader() != 0);
-      });
+        EndProbe(index, now, status.ok() || IsLeaderlessError(status), status.ok());
+      },
+      /*requires_leader=*/true);
 }
 
 void MemberSet::EndProbe(size_t index, TimePoint send_time, bool is_answered, bool has_leader) {

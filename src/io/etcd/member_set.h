@@ -18,6 +18,7 @@
 #include "etcd/cluster_identity.h"
 #include "etcd/completion_loop.h"
 #include "etcd/etcd_client.h"
+#include "etcd/etcd_error.h"
 #include "etcd/retry_pacer.h"
 
 namespace cutover {
@@ -87,7 +88,7 @@ class MemberSet {
     TimePoint last_answer_time;
     TimePoint last_probe_answer_time;
     // From the last probe, and when one last showed an increase.
-    uint64_t applied_index = UINT64_MAX;
+    int64_t revision = INT64_MAX;
     TimePoint last_progress_time;
   };
 
@@ -111,7 +112,8 @@ class MemberSet {
 
   template <typename Response, typename Request>
   void StartCall(size_t index, const std::string& method, const Request& request, Duration timeout,
-                 std::function<void(const grpc::Status&, Response&)> done) {
+                 std::function<void(const grpc::Status&, Response&)> done,
+                 bool requires_leader = false) {
     struct State {
       grpc::ClientContext context;
       std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> reader;
@@ -119,6 +121,7 @@ class MemberSet {
       grpc::Status status;
     };
     const auto state = std::make_shared<State>();
+    if (requires_leader) RequireLeader(state->context);
     state->context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
                                              gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
     state->reader = grpc::TemplatedGenericStub<Request, Response>(GetChannel(index))
