@@ -18,4 +18,6 @@ The count comes from the daemon's definition of `recvmsg`, which was reviewed fo
 | End TLS in the daemon, and give gRPC a socket pair | Supported, and shows each message's length. But it copies all traffic twice more, and replaces gRPC's authentication |
 | Keep `recvmsg` | Chosen |
 
-The review found that the host loop's own `recvmsg` waited for a mutex that was held while the account read `/proc`. That mutex now covers only a look-up.
+The review found that the host loop's own `recvmsg` waited for a mutex that was held while the account read `/proc`. That mutex then covered only a look-up,
+which includes an `fstat`, and each read of a page still took it. An atomic bitmap of the watched descriptors now precedes it, so only API connections do
+(`ReadOfAnotherSocketDoesNotWaitForTheWatches`). Calling `readv` in the page transport would have done the same for that one caller, and for no later one.

@@ -6,6 +6,8 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <array>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <tuple>
@@ -23,7 +25,32 @@ struct InputWatch {
   uint64_t unreported_bytes = 0;
 };
 
-// The host loop's reads take the mutex too, so no callback runs under it.
+// The descriptors that have a watch, so that other reads, such as those of page threads and of the
+// host loop, take no mutex. One above Linux's default limit (fs.nr_open) always counts.
+class DescriptorSet {
+ public:
+  bool MayContain(size_t descriptor) const {
+    return descriptor >= kDescriptorCount || (words_[descriptor / 64] & GetMask(descriptor)) != 0;
+  }
+  void Insert(size_t descriptor) {
+    if (descriptor < kDescriptorCount) words_[descriptor / 64] |= GetMask(descriptor);
+  }
+  void Erase(size_t descriptor) {
+    if (descriptor < kDescriptorCount) words_[descriptor / 64] &= ~GetMask(descriptor);
+  }
+
+ private:
+  static constexpr size_t kDescriptorCount = size_t{1} << 20;
+  static uint64_t GetMask(size_t descriptor) { return uint64_t{1} << (descriptor % 64); }
+
+  std::array<std::atomic<uint64_t>, kDescriptorCount / 64> words_{};
+};
+
+// It changes only under the table's mutex.
+constinit DescriptorSet watched_descriptors;
+
+// A socket that reuses the descriptor of a closed API connection takes the mutex once, so no
+// callback runs under it.
 struct WatchTable {
   std::mutex mutex;
   std::map<int, InputWatch> watches_by_descriptor;
@@ -50,12 +77,14 @@ void ResetConnection(int descriptor) {
 
 // Null unless `descriptor` is an API connection.
 std::shared_ptr<InputThrottle> FindThrottle(int descriptor) {
+  if (!watched_descriptors.MayContain(descriptor)) return nullptr;
   const std::lock_guard lock(GetTable().mutex);
   auto& watches = GetTable().watches_by_descriptor;
   const auto found = watches.find(descriptor);
   if (found == watches.end()) return nullptr;
   if (found->second.socket.IsOpen()) return found->second.throttle;
   watches.erase(found);
+  watched_descriptors.Erase(descriptor);
   return nullptr;
 }
 
@@ -94,6 +123,7 @@ void BorrowedSocket::Reset() const {
 void BorrowedSocket::WatchInput(std::shared_ptr<InputThrottle> throttle,
                                 std::function<bool(uint64_t)> on_received) const {
   const std::lock_guard lock(GetTable().mutex);
+  watched_descriptors.Insert(descriptor_);
   GetTable().watches_by_descriptor.insert_or_assign(
       descriptor_, InputWatch{*this, std::move(throttle), std::move(on_received)});
 }

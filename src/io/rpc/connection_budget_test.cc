@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstring>
+#include <future>
 #include <list>
 #include <thread>
 
@@ -105,6 +106,27 @@ TEST_F(ConnectionBudgetTest, ClientThatReadsItsLastDataAfterAResetIsToldToReadAg
   int remaining_bytes = 0;
   std::memcpy(&remaining_bytes, &control[CMSG_LEN(0)], sizeof(remaining_bytes));
   EXPECT_GT(remaining_bytes, 0);
+}
+
+TEST_F(ConnectionBudgetTest, ReadOfAnotherSocketDoesNotWaitForTheWatches) {
+  const Connection& connection = Connect();
+  char data = 0;
+  ASSERT_EQ(send(connection.server.Get(), &data, 1, 0), 1);
+  iovec buffer = {&data, 1};
+  msghdr message = {.msg_iov = &buffer, .msg_iovlen = 1};
+  // The first read removes the watch that an earlier test may have left at this descriptor.
+  ASSERT_EQ(recvmsg(connection.client.Get(), &message, MSG_PEEK), 1);
+  std::future<ssize_t> read;
+  const auto read_on_destruction = [&](void* /*null*/) {
+    read = std::async(std::launch::async, recvmsg, connection.client.Get(), &message, 0);
+    EXPECT_EQ(read.wait_for(60s), std::future_status::ready);
+  };
+  // A watch that is replaced is destroyed under the mutex of all watches.
+  const BorrowedSocket socket(connection.server.Get());
+  socket.WatchInput(nullptr, [guard = std::shared_ptr<void>(nullptr, read_on_destruction)](
+                                 uint64_t /*size_bytes*/) { return true; });
+  socket.WatchInput(nullptr, nullptr);
+  EXPECT_EQ(read.get(), 1);
 }
 
 TEST_F(ConnectionBudgetTest, NewConnectionReplacesTheIdlestOfTheClientThatHasMost) {
