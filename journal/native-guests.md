@@ -42,6 +42,16 @@ The page threads could make the call themselves and save two wake-ups a batch; t
 After a move, the runner took a minor fault for each page. The daemon now maps the resident ones with `UFFDIO_CONTINUE`, which fills no hole, and stops at the next
 migration's first protection, which it would undo. In the second after a move, the 2 GiB guest ran at 82 and 93% of its speed before, and at 97 to 102% now.
 
+Linux documents that call for ranges that are registered for minor faults, and guest memory is registered only for write protection. `UFFDIO_REGISTER` indeed omits it from the calls that
+it guarantees. But `mm/userfaultfd.c` requires only that the mapping has some registration, and a probe on Linux 7.3 mapped the page. The call stays, since nothing but speed depends on it: at any error other than a hole
+or a mapped page the prefault ends, and the guest takes its minor faults as before.
+
+| documented alternative | why not |
+| --- | --- |
+| Register for minor faults too | Each first access would raise `SIGBUS` and need an `ioctl`, and keeping a page protected across that needs Linux 6.4 |
+| `MADV_POPULATE_WRITE` | Only the runner can call it, on the guest's own thread, and it fills holes |
+| Register for minor faults until the guest resumes, and map pages during the pre-copy | Sound, and the choice if a kernel ever refuses the call. It needs a second registration in the blackout |
+
 Before Linux 6.4, one call cannot span mappings, and the code divides a guest's memory into three. So on Debian 12's own kernel **every migration ended the guest**, until that
 kernel was booted under QEMU. The race test passed even there, because a crashed granter keeps its grants; it now checks that the granter runs.
 

@@ -160,6 +160,9 @@ bool RunnerProcess::IsPageUnmapped(uint64_t address) const {
   return ioctl(userfault_.Get(), UFFDIO_REGISTER, &request) != 0 && errno == EINVAL;
 }
 
+// Linux guarantees UFFDIO_CONTINUE only for a range that is registered for minor faults, but
+// accepts it for any registered range. Nothing but speed may depend on that
+// (journal/native-guests.md).
 int64_t RunnerProcess::MapResidentPages(uint64_t address, uint64_t size_bytes) {
   const std::scoped_lock lock(mapping_mutex_);
   if (has_protected_pages_) return -ECANCELED;
