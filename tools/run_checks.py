@@ -38,10 +38,11 @@ PRESET_TARGETS = {"release": ["all"], "asan": ["all"], "fuzz": ["fuzzers"],
 # The cores that each of the test suites that run side by side may count on.
 CORES_PER_SUITE = 8
 CORES_PER_E2E_FILE = 4
-# The commits of versions 0.4.0 and 0.5.0, from which the upgrade tests start, by the variable that
-# holds the directory of their programs.
-RELEASED_COMMITS = {"CUTOVER_RELEASED_BIN_DIRECTORY": "f39a3a6",
-                    "CUTOVER_RELEASED_0_5_BIN_DIRECTORY": "37bf44b"}
+# Version 0.6.0, from which the upgrade tests start. If the variable names a directory with its
+# programs, they are not built.
+RELEASED_COMMIT = "ea50159"
+RELEASED_SOURCE = BUILD / f"released-{RELEASED_COMMIT}"
+RELEASED_BIN_VARIABLE = "CUTOVER_RELEASED_BIN_DIRECTORY"
 UPGRADE_TEST_PATTERN = "test_upgrade*.py"
 # With fewer jobs, the costly stages take over an hour, and run only when they are named.
 MIN_JOBS_FOR_COSTLY_STAGES = 4
@@ -76,10 +77,6 @@ def count_test_cases(report_directory: Path) -> Tally:
 def find_files(pattern: str, *directories: str) -> list[Path]:
     return sorted(path.relative_to(ROOT) for directory in directories
                   for path in (ROOT / directory).rglob(pattern))
-
-
-def get_released_source(commit: str) -> Path:
-    return BUILD / f"released-{commit}"
 
 
 def run_command(command: Command, environment: dict[str, str], log: IO[str],
@@ -153,27 +150,25 @@ class Checks:
         output = f"{log_path.read_text(errors='replace')}\nFull output: {log_path}"
         return self.record_result(name, start_time, tally, output)
 
-    def build_released_programs(self, commit: str) -> bool:
-        source = get_released_source(commit)
+    def build_released_programs(self) -> bool:
+        source = RELEASED_SOURCE
         stamp = source / "built"
         if stamp.exists():
             return True
         source.mkdir(parents=True, exist_ok=True)
         archive = source / "source.tar"
         return self.run_commands(
-            f"build-released-{commit}", ["git", "archive", "--output", archive, commit],
+            "build-released", ["git", "archive", "--output", archive, RELEASED_COMMIT],
             ["tar", "--extract", "--file", archive, "--directory", source],
             # Link-time optimization would only slow the build.
-            ["sed", "-i", "s/^if(.*NOT CUTOVER_SANITIZERS)/if(FALSE)/", source / "CMakeLists.txt"],
-            ["cmake", "-S", source, "--preset", "release"],
+            ["cmake", "-S", source, "--preset", "release", "-DCUTOVER_LTO=OFF"],
             ["cmake", "--build", source / "build/release", "--target", "programs"],
             ["touch", stamp], timeout_seconds=BUILD_TIMEOUT_SECONDS)
 
     def build_preset(self, preset: str) -> bool:
         with self._compiler_lock:
             if preset == "released":
-                return all(variable in os.environ or self.build_released_programs(commit)
-                           for variable, commit in RELEASED_COMMITS.items())
+                return RELEASED_BIN_VARIABLE in os.environ or self.build_released_programs()
             if preset not in self._build_results:
                 self._build_results[preset] = self.run_commands(
                     f"build-{preset}", ["cmake", "--preset", preset],
@@ -215,9 +210,9 @@ class Checks:
                              if not path.match(UPGRADE_TEST_PATTERN)])
 
     def check_upgrade(self) -> None:
-        self.run_test_files(find_files(UPGRADE_TEST_PATTERN, "tests/e2e", "tests/history"), *(
-            f"{variable}={get_released_source(commit)}/build/release/bin"
-            for variable, commit in RELEASED_COMMITS.items() if variable not in os.environ))
+        directory = os.environ.get(RELEASED_BIN_VARIABLE, RELEASED_SOURCE / "build/release/bin")
+        self.run_test_files(find_files(UPGRADE_TEST_PATTERN, "tests/e2e", "tests/history"),
+                            f"{RELEASED_BIN_VARIABLE}={directory}")
 
     def check_history(self) -> None:
         self.run_commands("history", [*PYTEST, "tests/history",

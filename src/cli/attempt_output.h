@@ -7,7 +7,7 @@
 
 namespace cutover {
 
-// A 0.4 source records no blackout, so its pause and handoff stand in.
+// A stored attempt of version 0.4.0 has no blackout, so its pause and handoff stand in.
 uint64_t GetBlackoutMicroseconds(const v1::AttemptSummary& attempt);
 
 nlohmann::ordered_json FormatAttempt(const v1::AttemptSummary& attempt);

@@ -12,9 +12,9 @@
 #include "cli/drain_output.h"
 #include "cli/drain_report_output.h"
 #include "cli/drain_run.h"
-#include "cli/drain_update.h"
 #include "cli/option_value.h"
 #include "cli/scenario_options.h"
+#include "client/confirmed_command.h"
 #include "daemon/wall_clock.h"
 #include "drain/drain_settings.h"
 
@@ -87,11 +87,8 @@ void AddSettingsOptions(CLI::App& command, v1::DrainSettings& settings) {
 
 absl::StatusOr<int> RunDryRun(ClusterClient& client, const DrainArguments& arguments,
                               bool is_json) {
-  auto plan = client.CallAnyHost<v1::DrainPlan>(arguments.GetStartRequest());
+  const auto plan = client.CallAnyHost<v1::DrainPlan>(arguments.GetStartRequest());
   if (!plan.ok()) return plan.status();
-  // A host of version 0.4.0 omits this check.
-  CheckPlanDeadline(arguments.settings,
-                    GetUnixMilliseconds() + static_cast<int64_t>(plan->estimated_ms()), *plan);
   if (is_json) {
     PrintJson(ConvertToJson(*plan));
   } else {
@@ -170,7 +167,7 @@ DrainHandler CreateUpdateHandler(v1::UpdateDrainsRequest::Action action, std::st
     request.set_id(arguments.id);
     request.set_action(action);
     *request.mutable_settings() = arguments.settings;
-    const auto reply = SendDrainUpdate(client, request);
+    const auto reply = SendConfirmedCommand<v1::UpdateDrainsResponse>(client, request);
     if (!reply.ok()) return reply.status();
     const std::vector stopping_hosts(reply->stopping_hosts().begin(),
                                      reply->stopping_hosts().end());

@@ -16,7 +16,6 @@
 #include "cli/output.h"
 #include "client/confirmed_command.h"
 #include "client/host_operations.h"
-#include "client/lost_vms.h"
 #include "daemon/wall_clock.h"
 #include "drain/commands/drain_client.h"
 #include "drain/drain_settings.h"
@@ -37,28 +36,16 @@ v1::GetDrainsRequest CreatePollRequest(uint64_t id) {
 
 // After a restore of the directory, another drain may get the id.
 struct DrainIdentity {
-  bool Matches(const v1::DrainStatus& status) const {
-    if (start_unix_ms != 0) return status.start_unix_ms() == start_unix_ms;
-    const auto has_host = [&](const std::string& name) {
-      return std::ranges::count(status.hosts(), name, &v1::HostDrainStatus::name) > 0;
-    };
-    return std::ranges::all_of(host_names, has_host);
-  }
-
   uint64_t id = 0;
-  // If a host before version 0.6.0 has started the drain, 0 until the first status.
   int64_t start_unix_ms = 0;
-  // Some of its hosts.
-  std::vector<std::string> host_names;
 };
 
-DrainIdentity IdentifyDrain(const v1::StartDrainRequest& request,
-                            const v1::StartDrainResponse& started) {
-  return {started.id(), started.start_unix_ms(), {request.hosts().begin(), request.hosts().end()}};
+DrainIdentity IdentifyDrain(const v1::StartDrainResponse& started) {
+  return {started.id(), started.start_unix_ms()};
 }
 
 // Sleeps for `interval` and lengthens it, then reads the drain's status.
-absl::StatusOr<v1::DrainStatus> PollDrain(ClusterClient& client, DrainIdentity& drain,
+absl::StatusOr<v1::DrainStatus> PollDrain(ClusterClient& client, const DrainIdentity& drain,
                                           Duration& interval) {
   std::this_thread::sleep_for(interval);
   interval = std::min(interval * 5 / 4, kMaxPollInterval);
@@ -66,14 +53,14 @@ absl::StatusOr<v1::DrainStatus> PollDrain(ClusterClient& client, DrainIdentity& 
   request.set_keep_losses_unread(true);
   const auto list = client.CallAnyHost<v1::DrainList>(request);
   if (IsOverload(list.status())) return absl::UnavailableError(list.status().message());
-  if (list.ok() ? !drain.Matches(list->drains(0)) : absl::IsNotFound(list.status())) {
+  if (list.ok() ? list->drains(0).start_unix_ms() != drain.start_unix_ms
+                : absl::IsNotFound(list.status())) {
     return absl::AbortedError(fmt::format(
         "the directory no longer has drain {}, as after a restore; drain the hosts again",
         drain.id));
   }
   // The drain is recorded, and goes on.
   if (!list.ok()) return ConvertRefusalToUnknown(list.status());
-  drain.start_unix_ms = list->drains(0).start_unix_ms();
   return list->drains(0);
 }
 
@@ -100,14 +87,6 @@ absl::StatusOr<v1::DrainStatus> WaitForDrain(ClusterClient& client, DrainIdentit
   }
 }
 
-// A host before version 0.6.0 shows only the state, and derives an expired one from its clock.
-bool IsConfirmed(const v1::HostDrainStatus& host) {
-  if (host.has_is_confirmed()) return host.is_confirmed();
-  return host.state() != v1::HOST_DRAIN_STATE_PENDING &&
-         host.state() != v1::HOST_DRAIN_STATE_UNREACHABLE &&
-         host.state() != v1::HOST_DRAIN_STATE_DEADLINE_EXCEEDED;
-}
-
 absl::Status WaitForConfirmation(ClusterClient& client, DrainIdentity drain) {
   const TimePoint deadline = GetSteadyTime() + kHostConfirmationTimeout;
   Duration interval = kFirstPollInterval;
@@ -116,7 +95,7 @@ absl::Status WaitForConfirmation(ClusterClient& client, DrainIdentity drain) {
     if (!status.ok()) return status.status();
     std::vector<std::string> names;
     for (const v1::HostDrainStatus& host : status->hosts()) {
-      if (!IsConfirmed(host)) names.push_back(host.name());
+      if (!host.is_confirmed()) names.push_back(host.name());
     }
     if (names.empty()) return absl::OkStatus();
     if (GetSteadyTime() >= deadline) {
@@ -155,7 +134,7 @@ absl::StatusOr<std::vector<std::string>> ListRestartingHosts(ClusterClient& clie
 absl::Status WaitUntilHostsAreSafe(ClusterClient& client, absl::StatusOr<v1::DrainStatus> status) {
   const TimePoint deadline = GetSteadyTime() + kHostConfirmationTimeout;
   Duration interval = kFirstPollInterval;
-  DrainIdentity drain{.id = status->id(), .start_unix_ms = status->start_unix_ms()};
+  const DrainIdentity drain{.id = status->id(), .start_unix_ms = status->start_unix_ms()};
   for (; status.ok(); status = PollDrain(client, drain, interval)) {
     const absl::StatusOr<std::vector<std::string>> names = ListRestartingHosts(client, *status);
     if (!names.ok() || names->empty()) return names.status();
@@ -230,14 +209,13 @@ absl::Status CreateLossError(const v1::DrainStatus& status) {
 }
 
 absl::StatusOr<int> DecideExitStatus(ClusterClient& client, const v1::StartDrainRequest& request,
-                                     const v1::ListHostsReply& fleet, const v1::DrainStatus& status,
-                                     const absl::Status& loss_check) {
+                                     const v1::ListHostsReply& fleet,
+                                     const v1::DrainStatus& status) {
   if (!status.lost_vms().empty()) return CreateLossError(status);
   if (status.state() == v1::DRAIN_STATE_COMPLETED) {
-    if (!loss_check.ok()) {
+    if (!status.is_loss_checked()) {
       return absl::UnavailableError(
-          fmt::format("drain {} has completed, but whether it lost VMs is unknown: {}", status.id(),
-                      std::string(loss_check.message())));
+          fmt::format("drain {} has completed, but whether it lost VMs is unknown", status.id()));
     }
     CUTOVER_RETURN_IF_ERROR(WaitUntilHostsAreSafe(client, status));
     CUTOVER_RETURN_IF_ERROR(CheckAnsweringHostsAreEmpty(client, fleet, status));
@@ -265,12 +243,8 @@ absl::StatusOr<int> RunDrainToEnd(ClusterClient& client, const v1::StartDrainReq
   if (!started.ok()) return started.status();
   std::cerr << DescribeStart(*started) + "; it continues if this command is interrupted\n";
   absl::StatusOr<v1::DrainStatus> status =
-      WaitForDrain(client, IdentifyDrain(request, *started), request.settings());
+      WaitForDrain(client, IdentifyDrain(*started), request.settings());
   if (!status.ok()) return status.status();
-  const absl::Status loss_check =
-      status->is_loss_checked()
-          ? absl::OkStatus()
-          : AddLostVms(client, *initial_hosts, started->was_joined(), *status);
   if (is_json) {
     PrintJson(ConvertToJson(*status));
   } else {
@@ -279,14 +253,14 @@ absl::StatusOr<int> RunDrainToEnd(ClusterClient& client, const v1::StartDrainReq
   // This marks the losses as read. If it fails, the next `drain` reports them again.
   if (!status->lost_vms().empty() && std::cout.flush())
     client.CallAnyHost<v1::DrainList>(CreatePollRequest(status->id())).IgnoreError();
-  return DecideExitStatus(client, request, *initial_hosts, *status, loss_check);
+  return DecideExitStatus(client, request, *initial_hosts, *status);
 }
 
 absl::StatusOr<int> RunDetachedDrain(ClusterClient& client, const v1::StartDrainRequest& request,
                                      bool is_json) {
   const auto started = client.SendCommand<v1::StartDrainResponse>(request);
   if (!started.ok()) return started.status();
-  if (const absl::Status status = WaitForConfirmation(client, IdentifyDrain(request, *started));
+  if (const absl::Status status = WaitForConfirmation(client, IdentifyDrain(*started));
       !status.ok())
     return DescribeCommandError(status);
   if (is_json) {

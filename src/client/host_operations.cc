@@ -5,10 +5,8 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 #include <mutex>
 #include <set>
-#include <sstream>
 #include <thread>
 
 #include "base/allowed_cores.h"
@@ -24,9 +22,8 @@ constexpr Duration kPortProbeTimeout = 1s;
 // A connection costs the client about 5 ms of CPU time.
 constexpr size_t kHostsPerThread = 16;
 constexpr size_t kMaxThreadCount = 16;
-// The host that serves a fence first probes for up to 21 s.
+// The host that serves a fence first probes for up to 9 s.
 constexpr Duration kFenceTimeout = 30s;
-constexpr Duration kFenceEndpointTimeout = 5s;
 // A fence lasts long enough to be sent to dozens of endpoints, each of which would probe the fleet.
 constexpr size_t kMaxFenceEndpointCount = 3;
 
@@ -57,10 +54,6 @@ void RunOnThreads(ClusterClient& client, size_t thread_count,
 void CompareWithRecord(const v1::HostStatus& record, HostReport& host) {
   host.is_pending = host.status.has_directive_generation() &&
                     host.status.directive_generation() < record.directive_generation();
-  // A host of version 0.4.0 does not check that its cordon is the latest.
-  if (!host.status.has_directive_generation() && (!record.is_cordoned() || record.is_draining())) {
-    host.status.set_safe_to_reboot(false);
-  }
 }
 
 // Returns the hosts whose calls failed.
@@ -80,39 +73,6 @@ std::vector<HostReport*> QueryOnce(RpcClient& rpc, const v1::GetHostStatusReques
     if (host.is_reachable) host.status = *std::move(replies[index]);
   }
   return failed_hosts;
-}
-
-// Each version checks more signs of life than the last, and the first copy of a request to finish
-// decides. So in a mixed fleet, the fence goes to one host of the newest version that answers.
-absl::StatusOr<std::vector<std::string>> SelectFenceEndpoints(ClusterClient& client) {
-  const absl::StatusOr<std::vector<HostReport>> hosts = SelectHosts(client, {});
-  if (!hosts.ok()) return hosts.status();
-  std::map<std::array<int, 3>, std::vector<std::string>, std::greater<>> addresses_by_version;
-  for (const HostReport& host : *hosts) {
-    const v1::HostInfo& info = host.status.info();
-    std::array<int, 3> version{};
-    char dot = 0;
-    std::istringstream(info.version()) >> version[0] >> dot >> version[1] >> dot >> version[2];
-    if (!info.is_fenced()) addresses_by_version[version].push_back(info.api_address());
-  }
-  if (addresses_by_version.size() <= 1) return client.GetEndpoints();
-  absl::Status error;
-  for (const auto& [version, addresses] : addresses_by_version) {
-    const auto replies = client.GetRpc().CallEach<v1::GetLogSegmentReply>(
-        addresses, v1::GetLogSegmentRequest(), kFenceEndpointTimeout,
-        [](const auto& reply) { return reply.ok(); });
-    bool has_answer = false;
-    for (size_t index = 0; index < replies.size(); ++index) {
-      if (replies[index].ok()) return std::vector{addresses[index]};
-      if (has_answer) continue;
-      error = replies[index].status();
-      // A daemon that is starting may be waiting for this fence.
-      has_answer = !IsConnectionError(error) && !IsHostStarting(error);
-    }
-    // A host that refuses for now is no reason for a weaker check.
-    if (has_answer) break;
-  }
-  return error;
 }
 
 absl::Status FenceHost(RpcClient& rpc, std::vector<std::string> endpoints, const HostReport& host,
@@ -222,12 +182,10 @@ std::vector<absl::Status> FenceHosts(ClusterClient& client, const std::vector<Ho
   const absl::StatusOr<v1::GetLogSegmentReply> position = client.GetLogSegment();
   std::vector<absl::Status> results(hosts.size(), position.status());
   if (!position.ok()) return results;
-  const absl::StatusOr<std::vector<std::string>> endpoints = SelectFenceEndpoints(client);
-  if (!endpoints.ok()) return {hosts.size(), endpoints.status()};
   const size_t thread_count = std::min(hosts.size(), kMaxThreadCount);
   RunOnThreads(client, thread_count, [&](RpcClient& rpc, size_t thread_index) {
     for (size_t index = thread_index; index < hosts.size(); index += thread_count) {
-      results[index] = FenceHost(rpc, *endpoints, hosts[index], *position);
+      results[index] = FenceHost(rpc, client.GetEndpoints(), hosts[index], *position);
     }
   });
   return results;

@@ -54,7 +54,6 @@ class MigrateOperation {
   // `cause` says why the result is unknown if `decide` does not give one.
   absl::StatusOr<MigrateResult> PollRecord(
       const std::string& cause, const std::function<Decision(const v1::GetVmReply&)>& decide);
-  absl::StatusOr<MigrateResult> WaitForRecord(const v1::AttemptSummary& attempt);
   absl::StatusOr<MigrateResult> WaitForResultWithoutSource(const absl::Status& error);
   Decision DecideFromRecord(const v1::VmInfo& vm, const std::string& cause) const;
   bool IsAttemptInProgress(const v1::GetVmReply& record);
@@ -80,8 +79,7 @@ absl::StatusOr<MigrateResult> MigrateOperation::Run() {
     }
     if (!found.ok()) return CreateFailure(initial_, std::string(found.message()));
     const absl::StatusOr<v1::MigrateVmReply> reply = CallSource();
-    if (reply.ok() && reply->is_recorded()) return ConvertRecordedAttempt(reply->attempt());
-    if (reply.ok()) return WaitForRecord(reply->attempt());
+    if (reply.ok()) return ConvertRecordedAttempt(reply->attempt());
     const absl::Status& error = reply.status();
     if (IsConnectionError(error)) return WaitForResultWithoutSource(error);
     if (absl::IsUnknown(error)) return absl::UnavailableError(error.message());
@@ -161,21 +159,6 @@ absl::StatusOr<MigrateResult> MigrateOperation::PollRecord(
       locator_.GetName(),
       record.ok() ? cause
                   : fmt::format("{}, and {}", cause, std::string(record.status().message())));
-}
-
-// A 0.4.0 source replies before the directory has recorded the result.
-absl::StatusOr<MigrateResult> MigrateOperation::WaitForRecord(const v1::AttemptSummary& attempt) {
-  const std::string cause = fmt::format(
-      "the directory has not shown the end of the attempt with epoch {}", attempt.epoch());
-  return PollRecord(cause, [&](const v1::GetVmReply& record) -> Decision {
-    const v1::VmInfo& vm = record.vm();
-    MigrateResult result = ConvertRecordedAttempt(attempt);
-    if (vm.epoch() > attempt.epoch() + 1 || (vm.epoch() == result.epoch && IsOwnerFinal(vm))) {
-      return result;
-    }
-    if (vm.state() == v1::VmInfo::LOST) return CreateFailure(vm, DescribeLoss(vm));
-    return std::nullopt;
-  });
 }
 
 absl::StatusOr<MigrateResult> MigrateOperation::WaitForResultWithoutSource(

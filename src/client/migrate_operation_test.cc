@@ -26,13 +26,12 @@ v1::GetVmReply CreateRecord(v1::VmInfo::State state, const std::string& host, ui
   return reply;
 }
 
-// A request to move a VM from a to b, whose source does not wait for the directory.
+// A request to move a VM from a to b.
 class MigrateOperationTest : public testing::Test {
  protected:
-  // The source replies with `outcome`, or breaks the call if that is nullopt. The directory then
+  // The source breaks the call. The directory then
   // answers with each of `records`, and repeats the last.
   absl::StatusOr<MigrateResult> Migrate(
-      std::optional<v1::MigrationOutcome> outcome,
       const std::vector<absl::StatusOr<v1::GetVmReply>>& records) {
     std::atomic<bool> has_attempt_ended = false;
     read_count_ = 0;
@@ -42,16 +41,7 @@ class MigrateOperationTest : public testing::Test {
     server->AddMethod<v1::FindLocalVmRequest, v1::FindLocalVmReply>(
         [](const auto&, const auto& responder) { responder.Send(v1::FindLocalVmReply()); });
     server->AddMethod<v1::MigrateVmRequest, v1::MigrateVmReply>(
-        [&](const auto&, const auto& responder) {
-          has_attempt_ended = true;
-          if (!outcome) return;
-          v1::MigrateVmReply reply;
-          reply.mutable_attempt()->set_source("a");
-          reply.mutable_attempt()->set_destination("b");
-          reply.mutable_attempt()->set_epoch(kAttemptEpoch);
-          reply.mutable_attempt()->set_outcome(*outcome);
-          responder.Send(reply);
-        });
+        [&](const auto&, const auto&) { has_attempt_ended = true; });
     server->AddMethod<v1::GetVmRequest, v1::GetVmReply>([&](const auto&, const auto& responder) {
       if (has_attempt_ended)
         return responder.Send(records[std::min(read_count_++, records.size() - 1)]);
@@ -97,39 +87,28 @@ TEST(CreateVmTest, RetryAfterARecoveryErrorHasANewId) {
   EXPECT_EQ(CreateVm(client, v1::VmSpec(), host, {}).status(), absl::OkStatus());
 }
 
-TEST_F(MigrateOperationTest, WaitsUntilTheRecordShowsTheResult) {
-  std::vector<absl::StatusOr<v1::GetVmReply>> records(120,
-                                                      CreateRecord(v1::VmInfo::MIGRATING, "a", 1));
-  records.emplace_back(CreateRecord(v1::VmInfo::RUNNING, "a", kAttemptEpoch + 1));
-  ExpectResult(Migrate(v1::MIGRATION_OUTCOME_ABORTED, records), false, "a", kAttemptEpoch + 1);
-  EXPECT_EQ(read_count_, records.size());
-}
-
 TEST_F(MigrateOperationTest, ResultIsUnknownIfTheRecordCannotBeRead) {
-  ExpectUnknownResult(Migrate(v1::MIGRATION_OUTCOME_COMPLETED, {absl::NotFoundError("destroyed")}));
-  ExpectUnknownResult(Migrate(std::nullopt, {absl::NotFoundError("destroyed")}));
+  ExpectUnknownResult(Migrate({absl::NotFoundError("destroyed")}));
 }
 
 TEST_F(MigrateOperationTest, LossBeforeTheRecordIsNotAMove) {
-  ExpectResult(Migrate(v1::MIGRATION_OUTCOME_COMPLETED, {CreateRecord(v1::VmInfo::LOST, "a", 1)}),
-               false, "a", 1);
+  ExpectResult(Migrate({CreateRecord(v1::VmInfo::LOST, "a", 1)}), false, "a", 1);
 }
 
 TEST_F(MigrateOperationTest, LossAfterTheRecordIsAMove) {
-  ExpectResult(Migrate(std::nullopt, {CreateRecord(v1::VmInfo::LOST, "b", kAttemptEpoch)}), true,
-               "b", kAttemptEpoch);
+  ExpectResult(Migrate({CreateRecord(v1::VmInfo::LOST, "b", kAttemptEpoch)}), true, "b",
+               kAttemptEpoch);
 }
 
 TEST_F(MigrateOperationTest, CommitThatIsReclaimedIsNotAMove) {
-  ExpectResult(Migrate(std::nullopt, {CreateRecord(v1::VmInfo::MIGRATING, "b", kAttemptEpoch),
-                                      CreateRecord(v1::VmInfo::RUNNING, "a", kAttemptEpoch + 1)}),
+  ExpectResult(Migrate({CreateRecord(v1::VmInfo::MIGRATING, "b", kAttemptEpoch),
+                        CreateRecord(v1::VmInfo::RUNNING, "a", kAttemptEpoch + 1)}),
                false, "a", kAttemptEpoch + 1);
 }
 
 TEST_F(MigrateOperationTest, ResultIsUnknownAfterALaterAttempt) {
   for (const char* host : {"a", "c"}) {
-    ExpectUnknownResult(
-        Migrate(std::nullopt, {CreateRecord(v1::VmInfo::RUNNING, host, kAttemptEpoch + 2)}));
+    ExpectUnknownResult(Migrate({CreateRecord(v1::VmInfo::RUNNING, host, kAttemptEpoch + 2)}));
   }
 }
 

@@ -105,7 +105,7 @@ absl::Status RequestDestruction(ClusterClient& client, VmLocator& locator, bool 
                    .Call<v1::DestroyVmReply>(locator.GetAddress(), request, kDefaultCallTimeout)
                    .status();
       has_unanswered_copy |= IsConnectionError(status);
-      // Before version 0.6.0, a host also says this of an arriving VM. The directory decides.
+      // The VM may have left that host. The directory decides.
       if (absl::IsNotFound(status)) status = absl::UnavailableError(status.message());
     }
     if (!IsRetryable(status) || GetSteadyTime() >= deadline) break;
@@ -183,10 +183,6 @@ absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
   if (host.is_fenced()) {
     return absl::FailedPreconditionError(fmt::format("host {} is fenced", host_name));
   }
-  if (!image.file.empty() && host.version().starts_with("0.4.")) {
-    return absl::FailedPreconditionError(fmt::format(
-        "host {} has version {}, which cannot run an image", host_name, host.version()));
-  }
   if (spec.pool().empty()) spec.set_pool(host.pool());
   v1::CreateVmRequest request;
   *request.mutable_spec() = spec;
@@ -250,10 +246,6 @@ absl::StatusOr<std::vector<v1::VmInfo>> ListVms(ClusterClient& client,
             });
   std::vector<v1::VmInfo> vms(std::make_move_iterator(unsorted.begin()),
                               std::make_move_iterator(unsorted.end()));
-  // A host of version 0.4.0 ignores the filter.
-  std::erase_if(vms, [&](const v1::VmInfo& vm) {
-    return !host_names.empty() && !host_names.contains(vm.host());
-  });
   CUTOVER_RETURN_IF_ERROR(MarkSuspendedVms(client, vms));
   CUTOVER_RETURN_IF_ERROR(MarkEndedVms(client, vms));
   return vms;

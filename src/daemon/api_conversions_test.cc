@@ -49,15 +49,12 @@ TEST(ApiConversionsTest, VmWithoutAClaimIsUnknownUntilTheDirectoryOpens) {
   EXPECT_EQ(ConvertVm(view).state(), v1::VmInfo::RUNNING);
 }
 
-TEST(ApiConversionsTest, OnlyFencesLoseAVmThatALegacyHostMayHold) {
+TEST(ApiConversionsTest, OnlyFencesLoseAVmWhoseRecordsPredateClaims) {
   VmView view{.generation = {.id = 2}};
   view.record.set_state(VmRecord::SETTLED);
   view.record.mutable_owner()->set_name("a");
   EXPECT_EQ(ConvertVm(view).state(), v1::VmInfo::RUNNING);
   view.record.set_owner_generation(1);
-  view.has_legacy_host = true;
-  EXPECT_EQ(ConvertVm(view).state(), v1::VmInfo::RUNNING);
-  view.has_legacy_host = false;
   view.generation.has_legacy_hosts = true;
   EXPECT_EQ(ConvertVm(view).state(), v1::VmInfo::RUNNING);
   view.is_owner_fenced = true;

@@ -14,7 +14,7 @@ void AddMethod(RpcServer& server, DrainClient& client,
       });
 }
 
-// See GetDrainsRequest.keep_losses_unread. Clients before version 0.6.0 poll like this.
+// See GetDrainsRequest.keep_losses_unread.
 bool IsFromWaitingOperator(const v1::GetDrainsRequest& request, const CallInfo& call) {
   return request.id() != 0 && request.include_vms() && request.defer_loss_check() &&
          !request.keep_losses_unread() &&

@@ -27,11 +27,6 @@ constexpr Duration kDirectoryTimeout = 3s;
 // The longest that a host needs to leave a silent etcd member and answer: the interval of its
 // poll, that request's timeout of 5 s, and a retry.
 constexpr Duration kChallengeTimeout = 8s;
-// Version 0.5.0 does not poll, and its watch leaves a silent member after up to 15 s.
-constexpr Duration kWatchOnlyChallengeTimeout = 20s;
-// That version's CLI waits 10 s, and would report a failure before the fence applies. A client that
-// waits less than this gets kChallengeTimeout, which is still longer than its own version's check.
-constexpr Duration kMinClientTimeoutForWatch = 15s;
 // Each round of probes asks a new sample of the other hosts.
 constexpr size_t kWitnessesPerRound = 64;
 
@@ -108,8 +103,7 @@ absl::StatusOr<Challenge> FenceGuard::CheckHostIsSilent(const HostView& host,
   if (!challenge.ok()) return challenge;
   outage_end_ = etcd_.GetLastOutageEnd();
   // The process in a backup's record may have a successor, whose record takes seconds to return.
-  const bool may_be_stale = IsLegacyHost(host) ? !generation.is_open : IsAwaited(host, generation);
-  if (!HasExitedOnThisMachine(host) || may_be_stale) {
+  if (!HasExitedOnThisMachine(host) || IsAwaited(host, generation)) {
     CUTOVER_RETURN_IF_ERROR(ProbeUntilTimeout(host, *challenge));
   }
   return challenge;
@@ -129,11 +123,8 @@ absl::Status FenceGuard::ProbeUntilTimeout(const HostView& host, const Challenge
     return other.is_fenced || other.record.ref().name() == name;
   });
   const std::vector<std::string> addresses = {host.record.api_address(), challenge.host.address};
-  const bool waits_for_watch =
-      host.record.version().starts_with("0.5.") && client_timeout_ >= kMinClientTimeoutForWatch;
-  const Duration timeout = waits_for_watch ? kWatchOnlyChallengeTimeout : kChallengeTimeout;
   // A delay of this host or of etcd does not count as silence.
-  for (Duration silence{}; silence < timeout;) {
+  for (Duration silence{}; silence < kChallengeTimeout;) {
     const TimePoint start_time = GetSteadyTime();
     const Duration port_timeout = silence == Duration::zero() ? kFirstPortTimeout : kProbeTimeout;
     std::vector<std::future<bool>> channel_probes =

@@ -19,12 +19,8 @@ class FenceGuard {
   // `probe` may be called on any thread. `credentials` is null for plaintext. All three references
   // must outlive the guard.
   FenceGuard(EtcdClient& etcd, const BlockingDirectory& directory, const ProbeFunction& probe,
-             const CredentialStore* credentials, Duration client_timeout)
-      : etcd_(etcd),
-        directory_(directory),
-        probe_(probe),
-        credentials_(credentials),
-        client_timeout_(client_timeout) {}
+             const CredentialStore* credentials)
+      : etcd_(etcd), directory_(directory), probe_(probe), credentials_(credentials) {}
 
   // Returns the challenge that the fence's write must be conditional on. FailedPrecondition names
   // a sign of life, and any other error means that the check could not be made.
@@ -45,7 +41,6 @@ class FenceGuard {
   const BlockingDirectory& directory_;
   const ProbeFunction& probe_;
   const CredentialStore* credentials_;
-  Duration client_timeout_;
   TimePoint outage_end_;
 };
 

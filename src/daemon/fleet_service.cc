@@ -45,13 +45,6 @@ FenceCommand DecideFence(const HostView& host, uint64_t incarnation, const Gener
     return {.result = absl::NotFoundError(
                 fmt::format("host '{}' has no incarnation {}", latest.name(), incarnation))};
   }
-  if (IsStoredAsPredecessor(host.record) && !host.is_fenced && incarnation != 0 &&
-      incarnation + 1 == latest.incarnation()) {
-    return {.result = absl::FailedPreconditionError(fmt::format(
-                "host '{}' has the unfenced incarnation {}, which a host before version 0.6.0 "
-                "lists as {}: repeat the command with only later hosts as endpoints",
-                latest.name(), latest.incarnation(), incarnation))};
-  }
   v1::FenceHostReply reply;
   reply.set_incarnation(incarnation != 0 ? incarnation : latest.incarnation());
   if (reply.incarnation() < latest.incarnation() || host.is_fenced) {
@@ -95,10 +88,7 @@ void FleetService::AddMethods(RpcServer& server) {
   AddMethod(server, &FleetService::GetHost);
   AddMethod(server, &FleetService::GetLogSegment);
   AddMethod(server, &FleetService::SetCordon);
-  server.AddMethod<v1::FenceHostRequest, v1::FenceHostReply>(
-      [this](const auto& request, const auto& responder) {
-        responder.Send(FenceHost(request, responder.GetCall()));
-      });
+  AddMethod(server, &FleetService::FenceHost);
   AddMethod(server, &FleetService::ListVms);
   server.AddMethod<v1::GetVmRequest, v1::GetVmReply>(
       [this](const auto& request, const auto& responder) {
@@ -194,14 +184,13 @@ absl::StatusOr<v1::SetCordonReply> FleetService::SetCordon(
 }
 
 // A refusal is recorded too, since a slower copy's probe may find the same host silent.
-absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(const v1::FenceHostRequest& request,
-                                                           const ServerCall& call) const {
+absl::StatusOr<v1::FenceHostReply> FleetService::FenceHost(
+    const v1::FenceHostRequest& request) const {
   const absl::StatusOr<Generation> generation = ReadGeneration();
   if (!generation.ok()) return generation.status();
   const absl::StatusOr<HostView> host = directory_.GetHost(request.host());
   if (!host.ok() && !absl::IsNotFound(host.status())) return host.status();
-  FenceGuard guard(etcd_, directory_, probe_, credentials_,
-                   call.GetDeadline() - std::chrono::system_clock::now());
+  FenceGuard guard(etcd_, directory_, probe_, credentials_);
   FenceCommand command = host.ok() ? DecideFence(*host, request.incarnation(), *generation, guard)
                                    : FenceCommand{.result = host.status()};
   if (absl::IsUnavailable(command.result.status())) return command.result.status();
@@ -252,7 +241,9 @@ absl::StatusOr<GenerationId> FleetService::ReadOpenGeneration() const {
   if (!hosts.ok()) return hosts.status();
   std::set<std::string> awaited_names;
   for (const HostView& host : *hosts) {
-    if (IsAwaited(host, *generation)) awaited_names.insert(host.record.ref().name());
+    if (!IsAwaited(host, *generation)) continue;
+    const std::string& name = host.record.ref().name();
+    awaited_names.insert(HasUnsupportedVersion(host) ? name + " (upgrade it through 0.6.0)" : name);
   }
   return CreateMissingReportsError(awaited_names);
 }

@@ -40,8 +40,7 @@ class FleetService {
   absl::StatusOr<v1::GetLogSegmentReply> GetLogSegment(
       const v1::GetLogSegmentRequest& request) const;
   absl::StatusOr<v1::SetCordonReply> SetCordon(const v1::SetCordonRequest& request) const;
-  absl::StatusOr<v1::FenceHostReply> FenceHost(const v1::FenceHostRequest& request,
-                                               const ServerCall& call) const;
+  absl::StatusOr<v1::FenceHostReply> FenceHost(const v1::FenceHostRequest& request) const;
   absl::StatusOr<v1::ListVmsReply> ListVms(const v1::ListVmsRequest& request) const;
   absl::StatusOr<v1::GetVmReply> GetVm(const v1::GetVmRequest& request, const CallInfo& call) const;
   absl::StatusOr<v1::GetVmHistoryReply> GetVmHistory(const v1::GetVmHistoryRequest& request) const;

@@ -15,7 +15,7 @@ namespace {
 // for a whole interval (journal/stall-tail.md).
 constexpr Duration kRereadAfterGuests = 200us;
 constexpr Duration kRereadAfterFlush = 80us;
-// Above the longest sleep of an idle loop, and below the 4 s in which version 0.5.0 fences a host.
+// Above the longest sleep of an idle loop, and below the silence after which a host can be fenced.
 constexpr Duration kMinStallForFence = 3s;
 
 class HostLoop {

@@ -21,7 +21,7 @@ class LocalIncarnations {
   // 0 if none runs.
   uint64_t FindHighest() const;
 
-  // Whether any host with one of the endpoints runs. Versions before 0.6.0 do not show that.
+  // Whether any host with one of the endpoints runs.
   bool HasRunningHost() const;
 
   // Shows `incarnation` to other processes until this object is destroyed.

@@ -9,9 +9,7 @@
 #include "base/check.h"
 #include "base/host_port.h"
 #include "daemon/wall_clock.h"
-#include "directory/recovery/directory_opener.h"
 #include "directory/recovery/generation.h"
-#include "directory/recovery/recovery.h"
 #include "directory/recovery/registration_guard.h"
 #include "etcd/blocking_directory.h"
 #include "etcd/process_identity.h"
@@ -93,23 +91,10 @@ void DispatchFor(EventLoop& loop, Duration duration) {
 
 // A registration is often the last report that a recovery awaits, as at a cluster's first start.
 // The host would otherwise announce itself just before it can create a VM.
-void WaitForOpening(EventLoop& loop, StoreClient& client, FleetDirectory& fleet) {
-  const auto get_attachment = [&client] { return client.GetStore().GetAttachment(); };
-  if (get_attachment().generation.is_open) return;
-  TimePoint deadline = loop.Now() + kOpeningTimeout;
-  const RequestHandle listing =
-      fleet.ListHosts([&](const absl::StatusOr<std::vector<HostView>>& hosts) {
-        const auto delays_opening = [](const HostView& host) {
-          return !host.is_fenced && IsLegacyHost(host);
-        };
-        const Attachment attachment = get_attachment();
-        if (hosts.ok() && !attachment.generation.is_cold_start &&
-            std::ranges::any_of(*hosts, delays_opening)) {
-          deadline =
-              std::max(deadline, attachment.start_time + kLegacyRecoveryDuration + kOpeningTimeout);
-        }
-      });
-  while (!get_attachment().generation.is_open && loop.Now() < deadline && !loop.IsStopped()) {
+void WaitForOpening(EventLoop& loop, StoreClient& client) {
+  const TimePoint deadline = loop.Now() + kOpeningTimeout;
+  while (!client.GetStore().GetAttachment().generation.is_open && loop.Now() < deadline &&
+         !loop.IsStopped()) {
     loop.WaitAndDispatch(deadline);
   }
 }
@@ -223,7 +208,7 @@ absl::StatusOr<std::unique_ptr<HostSession>> RegisterHost(EventLoop& loop, Store
       CUTOVER_RETURN_IF_ERROR(
           local_incarnations.PublishIncarnation(session->GetSelf().incarnation));
       wait_log.SetNextReason("the directory is recovering");
-      WaitForOpening(loop, client, session->GetFleetDirectory());
+      WaitForOpening(loop, client);
       return session;
     }
     if (!absl::IsFailedPrecondition(*result)) return *result;

@@ -46,7 +46,7 @@ HOST_CONFIG = """\
 name = "{name}"
 rack = 0
 memory = "1GiB"
-{reserve_setting}
+memory_reserve = 0
 loop_cores = []
 ready_file = "{ready_file}"
 [listen]
@@ -215,8 +215,7 @@ class Fleet(Cluster):
     def list_members_of(self, host):
         """Return the members that `host` sends requests to.
 
-        Versions before 0.6.0 keep only that connection. Later ones keep one to each member, and
-        read a key about once a second.
+        A host keeps a connection to each member, and reads a key about once a second.
         """
         before = self.read_sent_bytes(host)
         if len(before) <= 1:
@@ -316,8 +315,6 @@ class Fleet(Cluster):
         (directory / "config.toml").write_text(HOST_CONFIG.format(
             name=name or host, ready_file=directory / "ready.json", address=self.get_address(host),
             peer_port=PEER_PORT, api_port=API_PORT, metrics_port=METRICS_PORT,
-            # Version 0.4.0 lacks this key.
-            reserve_setting="memory_reserve = 0" if program == CUTOVERD else "",
             endpoints=json.dumps(endpoints), settings=self.host_settings.get(host, "")))
         self.start_node(host, [program, "--config", directory / "config.toml"])
 

@@ -58,9 +58,7 @@ def test_vm_channels_follows_a_vm_that_moves_during_the_command(shared_cluster, 
 
 
 @pytest.mark.parametrize("code", REFUSAL_CODES)
-@pytest.mark.parametrize("is_first_copy_answered", [False, True])
-def test_refused_repeat_of_a_command_gives_an_unknown_result(
-        api, proxied_fleet, client, code, is_first_copy_answered):
+def test_refused_repeat_of_a_command_gives_an_unknown_result(api, proxied_fleet, client, code):
     request_ids = set()
 
     def refuse_repeats(host, request, forward):
@@ -69,8 +67,6 @@ def test_refused_repeat_of_a_command_gives_an_unknown_result(
             raise CallError(code)
         request_ids.add(request_id)
         forward(request)
-        if is_first_copy_answered:
-            return proxied_fleet.messages.SetCordonReply(is_confirmed=False).SerializeToString()
         raise CallError("UNAVAILABLE", is_answer=False)
 
     proxied_fleet.hooks["SetCordon"] = refuse_repeats

@@ -11,6 +11,7 @@ import pytest
 from drain_harness import (FAST, SLOW, create_full_vm, finish_drain, get_counts, get_drain,
                            start_drain, wait_for_migration, wait_for_report)
 from harness import wait_until
+from known_issues import assert_promise, expect_violation
 from limits_harness import disable_overcommit, limit_memory
 
 
@@ -113,6 +114,19 @@ def test_repeated_command_reports_the_loss_of_a_drain_that_ended_unread(cluster)
 
     assert get_counts(cluster.run_json("drain", "r0h0", expected_status=1)) == (0, 0, 1)
     assert cluster.run_json("drain", "r0h0")["id"] == 2
+
+
+@pytest.mark.parametrize("signal_name", ["SIGTERM", pytest.param("SIGKILL", marks=expect_violation(
+    "A repeated `drain` waits for a drained host that is off, until it starts or is fenced, unless "
+    "that host exited on SIGTERM."))])
+def test_repeated_drain_ignores_a_drained_host_that_is_off(cluster, signal_name):
+    cluster.create_vm("web", "r0h0")
+    cluster.run("drain", "--rack", 0)
+    cluster.send_signal("r0h0", signal.Signals[signal_name])
+    cluster.wait_for_exit("r0h0")
+
+    result = cluster.run("drain", "--rack", 0, "--deadline", "5s", expected_status=None)
+    assert_promise(result.returncode == 0, result.stderr)
 
 
 def test_detached_drain_of_a_paused_host_is_unconfirmed_after_its_deadline(cluster):

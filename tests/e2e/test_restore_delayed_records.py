@@ -22,7 +22,6 @@ def restore_after_restart(fleet, vm_name=None):
     fleet.create_vm("destroyed", "patched")
     backup = fleet.save_backup()
     fleet.run("vm", "destroy", "destroyed")
-    fleet.programs.pop("patched", None)
     fleet.patch_host("patched")
     if vm_name:
         fill_memory(fleet.create_guest(vm_name, "patched", "2MiB"), 2)

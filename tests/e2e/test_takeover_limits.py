@@ -1,18 +1,10 @@
-"""What witnesses decide when a host restarts, when a side has won, and in a fleet with 0.5.0."""
-
-import os
-from pathlib import Path
-
-import pytest
+"""What witnesses decide when a host restarts, and when a side has won."""
 
 from harness import wait_until
 from known_issues import assert_promise, expect_violation
 from partition_harness import Handoff, run_in_namespace
 from restore_harness import ACKNOWLEDGED_HEX, poll_until, repeat_until_success
 from test_takeovers import assert_takeover, interrupt_handoff
-from test_upgrade import RELEASED_BIN_VARIABLES
-
-RELEASED_BIN_DIRECTORY = os.environ.get(RELEASED_BIN_VARIABLES["0.5.0"])
 
 
 @run_in_namespace
@@ -81,15 +73,3 @@ def test_witness_is_safe_to_reboot_only_once_the_handoff_is_decided(fleet):
     repeat_until_success(fleet, "host", "fence", "destination")
     assert_takeover(fleet, handoff, "source")
     repeat_until_success(fleet, "drain", "spare")
-
-
-@pytest.mark.skipif(not RELEASED_BIN_DIRECTORY, reason="needs the programs of version 0.5.0")
-@pytest.mark.parametrize("released_host", ["other", "source"])
-@run_in_namespace
-def test_destination_waits_for_no_vote_in_a_fleet_with_a_released_host(fleet, released_host):
-    fleet.programs[released_host] = Path(RELEASED_BIN_DIRECTORY, "cutoverd")
-    handoff = Handoff(fleet)
-    handoff.start_precopy("source")
-    handoff.wait_for_partition()
-    wait_until(lambda: fleet.list_running_hosts("destination"), "web runs on destination")
-    handoff.write_from_peer(ACKNOWLEDGED_HEX)

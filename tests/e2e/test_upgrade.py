@@ -1,28 +1,23 @@
-"""A running cluster of each release is upgraded rack by rack, under guest traffic.
+"""A running cluster of the previous release is upgraded rack by rack, under guest traffic."""
 
-CUTOVER_RELEASED_BIN_DIRECTORY holds the programs of 0.4.0, and CUTOVER_RELEASED_0_5_BIN_DIRECTORY
-those of 0.5.0. `./dev test upgrade` builds them.
-"""
-
-import json
 import os
 import platform
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
+from drain_harness import select_endpoint
 from harness import (CUTOVER, CUTOVERD, Cluster, Guest, fill_memory, open_channel, read_memory,
                      run_program, wait_until)
+from native_harness import create_native_vm, needs_x86_64, wait_for_success
 from pipelined_calls import create_vms, run_scripts
 from test_native_guests import wait_for_progress as wait_for_native_progress
+from upgrade_harness import (RELEASED_CUTOVER, RELEASED_IMAGE_DIRECTORY, needs_release,
+                             run_released, upgrade_host)
 
-pytestmark = pytest.mark.skipif("CUTOVER_RELEASED_BIN_DIRECTORY" not in os.environ,
-                                reason="./dev test upgrade runs it")
+pytestmark = needs_release
 
-RELEASED_BIN_VARIABLES = {"0.4.0": "CUTOVER_RELEASED_BIN_DIRECTORY",
-                          "0.5.0": "CUTOVER_RELEASED_0_5_BIN_DIRECTORY"}
 RACKS = (("r0h0", "r0h1"), ("r1h0", "r1h1"))
 SLOT_BYTES = 8
 SLOT_COUNT = 512
@@ -58,36 +53,21 @@ class GuestPair:
         assert read_memory(self.writer, len(self.writer_memory)) == self.writer_memory
 
 
-@pytest.fixture(params=RELEASED_BIN_VARIABLES)
-def released(request):
-    """The `cutover` program of each release."""
-    return Path(os.environ[RELEASED_BIN_VARIABLES[request.param]]).resolve() / "cutover"
-
-
-def create_native_vms(run_released, released):
+def create_native_vms(cluster):
     """Start a disk and its verifier from the release's own images. Return the verifiers."""
-    images = released.parents[1] / "guests"
-    if platform.machine() != "x86_64" or not images.exists():
+    if platform.machine() != "x86_64":
         return []
     for name, host, image, peer in (("disk", "r1h0", "block-backend", "web"),
                                     ("web", "r0h0", "block-verifier", "disk")):
-        run_released("vm", "create", name, "--host", host, "--memory", "16MiB", "--image",
-                     images / image, "--", peer, 8)
+        run_released(cluster, "vm", "create", name, "--host", host, "--memory", "16MiB", "--image",
+                     RELEASED_IMAGE_DIRECTORY / image, "--", peer, 8)
     return ["web"]
-
-
-def install_daemon(cluster, host, program=CUTOVERD):
-    path = cluster.directory / "cluster.json"
-    manifest = json.loads(path.read_text())
-    next(node for node in manifest["nodes"] if node["name"] == host)["arguments"][0] = str(program)
-    path.write_text(json.dumps(manifest))
 
 
 def upgrade_rack(cluster, rack):
     for host in RACKS[rack]:
         assert cluster.get_hosts()[host]["safe_to_reboot"]
-        install_daemon(cluster, host)
-        cluster.run("cluster", "restart", host)
+        upgrade_host(cluster, host)
         assert cluster.get_hosts()[host]["state"] == "cordoned"
     cluster.run("host", "uncordon", *RACKS[rack])
 
@@ -99,30 +79,39 @@ def wait_for_traffic(pairs, futures):
         assert not future.done(), future.exception()
 
 
-def test_cluster_is_upgraded_rack_by_rack_with_nothing_lost(tmp_path, released):
+@pytest.mark.parametrize("program, serving_host", [
+    (CUTOVER, "r0h1"), (CUTOVER, "r1h1"), (RELEASED_CUTOVER, "r0h1")],
+    ids=["new-client-new-host", "new-client-released-host", "released-client-new-host"])
+def test_cluster_is_upgraded_rack_by_rack_with_nothing_lost(tmp_path, tmp_path_factory, program,
+                                                            serving_host):
+    """While the versions are mixed, `program` sends the drains to `serving_host`."""
     with ThreadPoolExecutor() as executor, Cluster(tmp_path) as cluster:
-        def run_released(*arguments):
-            return run_program([released, *arguments], environment=cluster.environment)
-
-        run_released("cluster", "up", "--racks", 2, "--hosts-per-rack", 2)
+        run_released(cluster, "cluster", "up", "--racks", 2, "--hosts-per-rack", 2)
         for host in (*RACKS[0], *RACKS[1]):
-            run_released("vm", "create", f"vm-{host}", "--host", host, "--memory", "4MiB")
-        pairs = [GuestPair(cluster, released, "vm-r0h0", "vm-r1h0"),
+            run_released(cluster, "vm", "create", f"vm-{host}", "--host", host, "--memory", "4MiB")
+        pairs = [GuestPair(cluster, RELEASED_CUTOVER, "vm-r0h0", "vm-r1h0"),
                  GuestPair(cluster, CUTOVER, "vm-r1h1", "vm-r0h1")]
-        verifiers = create_native_vms(run_released, released)
+        verifiers = create_native_vms(cluster)
         stop_event = threading.Event()
         futures = [executor.submit(pair.exchange_until, stop_event) for pair in pairs]
         wait_for_traffic(pairs, futures)
 
-        run_released("drain", "--rack", 0)
+        run_released(cluster, "drain", "--rack", 0)
         history = wait_until(lambda: cluster.run_json("vm", "history", "vm-r0h0"),
                              "the attempt is recorded")
         upgrade_rack(cluster, 0)
         assert len({host["version"] for host in cluster.get_hosts().values()}) == 2
-        for destination in ("r0h0", "r1h1"):
-            cluster.run("migrate", "vm-r0h0", "--to", destination)
+        client = select_endpoint(cluster, cluster.get_addresses(serving_host)["api_address"],
+                                 tmp_path_factory.mktemp("client"))
+        # Every VM moves to this version, back to the release, and to this version again.
+        for rack in (1, 0, 1):
+            cluster.run("host", "uncordon", *RACKS[1 - rack])
+            run_program([program, "drain", "--rack", rack, *client],
+                        environment=cluster.environment)
+            assert {vm["host"] for vm in cluster.run_json("vm", "list")} <= set(RACKS[1 - rack])
             wait_for_traffic(pairs, futures)
-        cluster.run("drain", "--rack", 1)
+            for name in verifiers:
+                wait_for_native_progress(cluster, name)
         upgrade_rack(cluster, 1)
         cluster.run("drain", "--rack", 0)
         wait_for_traffic(pairs, futures)
@@ -141,17 +130,36 @@ def test_cluster_is_upgraded_rack_by_rack_with_nothing_lost(tmp_path, released):
         assert history and all(attempt in final_history for attempt in history)
 
 
-def test_pipelined_calls_continue_on_a_host_of_the_last_release(api, tmp_path, released):
+@pytest.fixture
+def mixed_cluster(tmp_path):
+    """Rack 0 has this version, and rack 1 the release."""
     with Cluster(tmp_path) as cluster:
-        run_program([released, "cluster", "up", "--racks", 2, "--hosts-per-rack", 2],
-                    environment=cluster.environment)
-        for host in ("r0h0", "r0h1"):
-            install_daemon(cluster, host)
-            cluster.run("cluster", "restart", host)
-        create_vms(cluster)
-        cluster.run("migrate", "disk", "--to", "r0h1")
-        with run_scripts(api, cluster) as wait_for_progress:
-            for destination in ("r1h0", "r0h0") * 6:
-                for name in ("command", "library"):
-                    cluster.run("migrate", name, "--to", destination)
-                wait_for_progress()
+        run_released(cluster, "cluster", "up", "--racks", 2, "--hosts-per-rack", 2)
+        for host in RACKS[0]:
+            upgrade_host(cluster, host)
+        yield cluster
+
+
+@needs_x86_64
+def test_native_calls_have_the_same_results_on_both_versions(mixed_cluster):
+    for name in ("resident", "moving"):
+        create_native_vm(mixed_cluster, f"{name}-peer", "call-sequence", name)
+        create_native_vm(mixed_cluster, name, "call-sequence", f"{name}-peer", 2)
+    for host in ("r1h0", "r0h0") * 4:
+        # An attempt may time out on a starved machine.
+        wait_until(lambda: mixed_cluster.run("migrate", "moving", "--to", host,
+                                             expected_status=None).returncode == 0, "it has moved")
+    resident, moving = (wait_for_success(mixed_cluster, name).split()
+                        for name in ("resident", "moving"))
+    assert resident[:-1] == moving[:-1]
+
+
+def test_pipelined_calls_continue_on_both_versions(api, mixed_cluster):
+    cluster = mixed_cluster
+    create_vms(cluster)
+    cluster.run("migrate", "disk", "--to", "r0h1")
+    with run_scripts(api, cluster) as wait_for_progress:
+        for destination in ("r1h0", "r0h0") * 6:
+            for name in ("command", "library"):
+                cluster.run("migrate", name, "--to", destination)
+            wait_for_progress()

@@ -17,7 +17,7 @@ from harness import CUTOVERD, fill_memory, wait_until
 from history import Command, Observation
 from restores import record_restore, save_backup
 from sessions import Session, UnexpectedReply, Vm
-from test_upgrade import install_daemon
+from upgrade_harness import install_daemon
 
 # A mebibyte takes 2 s to leave or enter a probe host.
 PROBE_BANDWIDTH = "512KiB/s"

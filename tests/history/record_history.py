@@ -22,7 +22,7 @@ from harness import Cluster, run_program, wait_until
 from history import FinalState, History, Procedure, Setup
 from listings import observe_vms, watch_vms
 from sessions import Run, Session, UnexpectedReply, Vm
-from test_upgrade import install_daemon
+from upgrade_harness import install_daemon
 
 # On the limited hosts, a pre-copy overlaps the guests' writes.
 BANDWIDTHS = ("16MiB/s", "unlimited")

@@ -5,7 +5,6 @@ import os
 import secrets
 import time
 from collections.abc import Iterator, Sequence
-from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +13,6 @@ from cutover.v1 import api_pb2, drain_pb2, types_pb2
 from cutover_client import conversions, vm_operations, vm_states
 from cutover_client.connection import Connection, CutoverError
 from cutover_client.drain_id import DrainId
-from cutover_client.fence_endpoint import select_fence_endpoint
 from cutover_client.guest import Guest
 from cutover_client.guest_session import GuestSession
 from cutover_client.locator import VmLocator
@@ -35,9 +33,6 @@ from cutover_client.models import (
 POLL_INTERVAL_SECONDS = 0.1
 CONSOLE_POLL_INTERVAL_SECONDS = 0.02
 PROBE_TIMEOUT_SECONDS = 1.0
-# A host of version 0.4.0 never sets is_confirmed. It answers a repeated request as soon as the
-# hosts have confirmed, and otherwise after this time.
-UNCONFIRMED_REPLY_DELAY_SECONDS = 1.0
 PARTIAL_ERROR_PREFIX = "the command has changed only some of its hosts: "
 VM_STATES = ("running", "migrating", "suspended", "lost", "unknown", "exited", "crashed")
 
@@ -84,12 +79,6 @@ class Client:
     def get_host_status(self, name: str) -> HostStatus:
         """Asks the host itself, so it fails if that does not answer."""
         status = self._ask_host(self._get_host_info(name), self._connection.timeout_seconds)
-        # A host of version 0.4.0 does not check that its cordon is the latest.
-        if status.safe_to_reboot and not status.HasField("directive_generation"):
-            status.safe_to_reboot = any(
-                record.info.name == name and record.is_cordoned and not record.is_draining
-                for record in self._list_host_records()
-            )
         return conversions.decode_host_status(status)
 
     def cordon_hosts(self, hosts: Sequence[str] = (), racks: Sequence[int] = ()) -> None:
@@ -107,14 +96,7 @@ class Client:
             message = f"host {name} still answers: drain it or power it off before fencing it"
             raise CutoverError("FAILED_PRECONDITION", message)
         request = api_pb2.FenceHostRequest(host=name, incarnation=info.incarnation)
-        if address := select_fence_endpoint(self._connection, self._list_host_records()):
-            # Only this one copy is sent, and `incarnation` makes a late one harmless.
-            timeout_seconds = self._connection.timeout_seconds
-            self._connection.call_host(
-                address, "Cutover/FenceHost", request, api_pb2.FenceHostReply, timeout_seconds
-            )
-        else:
-            self._send_command("Cutover/FenceHost", request, api_pb2.FenceHostReply)
+        self._send_command("Cutover/FenceHost", request, api_pb2.FenceHostReply)
 
     def remove_hosts(self, hosts: Sequence[str]) -> None:
         """Takes fenced hosts out of the fleet, until they register again."""
@@ -134,8 +116,7 @@ class Client:
         names = {host.name for host in self.list_hosts(hosts, racks)} if hosts or racks else set()
         request = api_pb2.ListVmsRequest(hosts=names, accepts_unknown_state="unknown" in states)
         reply = self._connection.call_method("Cutover/ListVms", request, api_pb2.ListVmsReply)
-        # A host of version 0.4.0 ignores the filter.
-        vms = self._decode_vms([vm for vm in reply.vms if not names or vm.host in names])
+        vms = self._decode_vms(list(reply.vms))
         return [vm for vm in vms if not states or vm.state in states]
 
     def get_vm(self, name: str) -> Vm:
@@ -258,7 +239,7 @@ class Client:
         reply_type = drain_pb2.StartDrainResponse
         reply = self._send_command("DrainService/StartDrain", request, reply_type)
         drain_id = DrainId(reply.id)
-        drain_id.start_unix_ms, drain_id.host_names = reply.start_unix_ms, frozenset(request.hosts)
+        drain_id.start_unix_ms = reply.start_unix_ms
         drain_id.racks = frozenset(request.racks)
         return drain_id
 
@@ -317,14 +298,7 @@ class Client:
 
     def resume_drain(self, drain_id: int) -> None:
         """Also renews a deadline that has passed."""
-        before = self._read_status(drain_id, defer_loss_check=True, keep_losses_unread=True)
-        try:
-            self._update_drain(drain_id, "ACTION_RESUME", DrainSettings())
-        except CutoverError as error:
-            if error.is_retryable:
-                self._renew_removed_deadline(before)
-            raise
-        self._renew_removed_deadline(before)
+        self._update_drain(drain_id, "ACTION_RESUME", DrainSettings())
 
     def cancel_drain(self, drain_id: int) -> None:
         """Aborts the migrations that have not sealed. The hosts stay cordoned."""
@@ -348,20 +322,6 @@ class Client:
             raise CutoverError(
                 "ABORTED", f"host {host.name} {cause}, and may hold VMs; drain the rack again"
             )
-
-    def _renew_removed_deadline(self, before: Any) -> None:
-        """A host of version 0.4.0 removes a deadline that has passed when it resumes a drain.
-
-        `before` is the DrainStatus message from before that. It lacks the deadline's duration, so
-        that counts from the start of the drain.
-        """
-        if not 0 < before.settings.deadline_unix_ms <= time.time() * 1000:
-            return
-        after = self._read_status(before.id, defer_loss_check=True, keep_losses_unread=True)
-        if not after.settings.deadline_unix_ms:
-            duration_ms = before.settings.deadline_unix_ms - before.start_unix_ms
-            deadline = datetime.now(UTC) + timedelta(milliseconds=duration_ms)
-            self.update_drain(before.id, DrainSettings(deadline=deadline))
 
     def _read_status(self, drain_id: int, defer_loss_check: bool, keep_losses_unread: bool) -> Any:
         request = drain_pb2.GetDrainsRequest(
@@ -454,19 +414,7 @@ class Client:
         request.issue_generation = position.generation
         if hasattr(request, "issue_revision"):
             request.issue_revision = position.revision
-        return self._repeat_until_confirmed(method, request, reply_type)
-
-    def _repeat_until_confirmed(self, method: str, request: Any, reply_type: Any) -> Any:
-        deadline = time.monotonic() + self._connection.timeout_seconds
-        reply = self._connection.call_command(method, request, reply_type, is_repeat=False)
-        while not getattr(reply, "is_confirmed", True):
-            if (send_time := time.monotonic()) >= deadline:
-                message = "the command is recorded, but not yet confirmed by every host"
-                raise CutoverError("UNAVAILABLE", message)
-            reply = self._connection.call_command(method, request, reply_type, is_repeat=True)
-            if time.monotonic() < send_time + UNCONFIRMED_REPLY_DELAY_SECONDS:
-                break
-        return reply
+        return self._connection.call_command(method, request, reply_type)
 
 
 def check_sequence(name: str, value: Sequence[Any]) -> Sequence[Any]:

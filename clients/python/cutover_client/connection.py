@@ -166,13 +166,13 @@ class Connection:
             for call in calls.values():
                 call.cancel()
 
-    def call_command(self, method: str, request: Any, reply_type: Any, is_repeat: bool) -> Any:
+    def call_command(self, method: str, request: Any, reply_type: Any) -> Any:
         """As call_method. Once a copy may have run, a refusal of another one raises UNKNOWN."""
         try:
             return self.call_method(method, request, reply_type)
         except CutoverError as error:
             is_refusal = not error.is_retryable and error.code not in COMMAND_RESULT_CODES
-            if is_refusal and (is_repeat or error.has_unanswered_copy or not error.is_answer):
+            if is_refusal and (error.has_unanswered_copy or not error.is_answer):
                 raise CutoverError("UNKNOWN", f"the result is unknown: {error}") from None
             raise
 

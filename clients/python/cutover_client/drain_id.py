@@ -8,16 +8,13 @@ from cutover_client.connection import CutoverError
 class DrainId(int):
     """An id that also holds what is known of its drain."""
 
-    # 0 until the first status, unless a host of version 0.6.0 or later has started the drain.
+    # 0 until the first status, unless start_drain has returned this id.
     start_unix_ms = 0
-    # Some of its hosts.
-    host_names: frozenset[str] = frozenset()
     racks: frozenset[int] = frozenset()
 
     def check_status(self, status: Any) -> None:
         """Raises NOT_FOUND if the DrainStatus message `status` is of another drain."""
-        has_hosts = self.host_names.issubset(host.name for host in status.hosts)
-        if not has_hosts or self.start_unix_ms not in (0, status.start_unix_ms):
+        if self.start_unix_ms not in (0, status.start_unix_ms):
             message = f"the directory was restored, and id {self} now names another drain"
             raise CutoverError("NOT_FOUND", message)
         self.start_unix_ms = status.start_unix_ms

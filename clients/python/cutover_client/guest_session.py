@@ -111,7 +111,6 @@ class GuestSession:
         self._client_id = secrets.randbits(64) or 1
         self._stream: GuestStream | None = None
         self._is_owner_known = False
-        self._does_owner_stream = True
         self._is_closed = False
         # Only the iterator of the latest run_calls owns the calls.
         self._run_count = 0
@@ -287,23 +286,18 @@ class GuestSession:
         if not self._is_owner_known:
             timeout = math.inf if self._locator.vm_id else self._locator.connection.timeout_seconds
             self._locator.wait_for_owner(time.monotonic() + timeout)
-            self._is_owner_known = self._does_owner_stream = True
+            self._is_owner_known = True
         if self._stream is not None and not self._stream.has_current_channel():
             self._close_stream()
         initial_sent_sequence = self._sent_sequence
         try:
-            return self._exchange_on_stream() if self._does_owner_stream else [self._call_unary()]
+            return self._exchange_on_stream()
         except CutoverError as error:
             is_first_request = self._stream is None or self._stream.message_count == 1
             is_refusal = error.is_answer and not error.is_retryable and error.code != "ABORTED"
             if is_first_request and is_refusal:
                 self._sent_sequence = initial_sent_sequence
-            if error.code != "UNIMPLEMENTED" or not self._does_owner_stream:
-                raise
-        # A host of version 0.4.0 takes one call at a time.
-        self._close_stream()
-        self._does_owner_stream = False
-        return self._exchange_with_owner()
+            raise
 
     def _exchange_on_stream(self) -> Sequence[Any]:
         self._stream = self._stream or GuestStream(self._locator, self._confirmed_sequence)
@@ -327,23 +321,6 @@ class GuestSession:
             self._shorten_timeout(batch.calls[0])
         stream.write_batch(batch)
         self._sent_sequence = max(self._sent_sequence, stream.written_sequence)
-
-    def _call_unary(self) -> Any:
-        sequence = self._confirmed_sequence + 1
-        self._sent_sequence = max(self._sent_sequence, sequence)
-        try:
-            return self._locator.connection.call_host_until_cancelled(
-                self._locator.address,
-                "Cutover/CallGuest",
-                self._create_request(self._calls[0], sequence),
-                guest_pb2.GuestReply,
-                DepartureCheck(self._locator, self._connection_wait),
-            )
-        except CutoverError as error:
-            if error.code != "ABORTED" or sequence == self._sent_sequence:
-                raise
-        message = "the call may have run, but the VM's host keeps only the last call's reply"
-        return guest_pb2.GuestReply(error="outcome_unknown", message=message)
 
     def _create_request(self, call: Any, sequence: int) -> Any:
         request = api_pb2.CallGuestRequest(id=self._locator.vm_id, call=call)

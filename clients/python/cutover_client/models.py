@@ -50,7 +50,7 @@ class HostStatus:
     pool: str
     api_address: str
     metrics_url: str
-    # The time since its machine booted; None from a host before version 0.6.0.
+    # The time since its machine booted.
     machine_uptime: timedelta | None = None
 
 
@@ -203,7 +203,7 @@ class Drain:
     remaining_vm_count: int
     estimated_time_left: timedelta | None
     hosts: tuple[HostDrain, ...]
-    # None if unknown: from watch_drain before the end, or from a host of version 0.4.0.
+    # None if unknown: from watch_drain before the end.
     lost_vms: tuple[LostVm, ...] | None = None
     lost_vm_count: int = 0
     will_miss_deadline: bool = False

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from cutover.v1 import api_pb2, types_pb2
+from cutover.v1 import api_pb2
 
 from cutover_client.connection import RETRY_INTERVAL_SECONDS, Connection, CutoverError
 from cutover_client.locator import RECOVERY_ERROR_PREFIX, VmLocator
@@ -35,9 +35,6 @@ def create_vm(
     """`host` is a HostInfo. Returns the VmInfo."""
     if host.is_fenced:
         raise CutoverError("FAILED_PRECONDITION", f"host {host.name} is fenced")
-    if image and host.version.startswith("0.4."):
-        message = f"host {host.name} has version {host.version}, which cannot run an image"
-        raise CutoverError("FAILED_PRECONDITION", message)
     request = api_pb2.CreateVmRequest(spec=spec, host=host.name, image=image, arguments=arguments)
     request.spec.pool = spec.pool or host.pool
     deadline = time.monotonic() + connection.timeout_seconds
@@ -65,7 +62,7 @@ def destroy_on_owner(locator: VmLocator, method: str, request: Any, reply_type: 
             locator.address, method, request, reply_type, connection.timeout_seconds
         )
     except CutoverError as error:
-        # Before version 0.6.0, a host also says this of an arriving VM. The directory decides.
+        # The VM may have left that host. The directory decides.
         if error.code == "NOT_FOUND":
             raise CutoverError("UNAVAILABLE", str(error)) from None
         raise
@@ -152,23 +149,4 @@ def migrate_vm(locator: VmLocator, destination: str, require_peers: bool) -> Any
             if not error.is_retryable or time.monotonic() >= deadline:
                 raise
         time.sleep(RETRY_INTERVAL_SECONDS)
-    if not reply.is_recorded:
-        wait_for_record(locator, reply.attempt)
     return reply.attempt
-
-
-def wait_for_record(locator: VmLocator, attempt: Any) -> None:
-    """A source of version 0.4.0 replies before the directory has recorded `attempt`."""
-    has_moved = attempt.outcome == types_pb2.MIGRATION_OUTCOME_COMPLETED
-    expected_epoch = attempt.epoch if has_moved else attempt.epoch + 1
-    deadline = time.monotonic() + locator.connection.timeout_seconds
-    while time.monotonic() < deadline:
-        try:
-            vm = locator.read_record().vm
-        except CutoverError as error:
-            raise create_unknown_result_error(locator.name, error) from None
-        is_final = vm.source in ("", vm.host)
-        if vm.epoch > attempt.epoch + 1 or (vm.epoch == expected_epoch and is_final):
-            return
-        time.sleep(RETRY_INTERVAL_SECONDS)
-    raise create_unknown_result_error(locator.name, f"epoch {attempt.epoch} is not recorded")

@@ -26,8 +26,8 @@ struct ChannelOptions {
   uint32_t max_gone_streams = 1024;
 
   // Limits of a VM's GuestSessionTable. A session that its client has not ended is kept for at
-  // least `guest_session_retention` after its last use. Version 0.4.0 keeps as many ended ones, so
-  // in the state of either version a full list means that sessions may have been forgotten.
+  // least `guest_session_retention` after its last use. A full list of ended ones means
+  // that sessions may have been forgotten.
   uint32_t max_guest_sessions = 16384;
   uint32_t max_ended_guest_sessions = 256;
   Duration guest_session_retention = std::chrono::minutes(5);

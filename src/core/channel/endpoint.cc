@@ -113,7 +113,7 @@ void Endpoint::ForgetExports() {
   export_position_ = 0;
   export_status_ = absl::OkStatus();
   refusal_monitor_ = {};
-  has_stalled_backlog_ = may_omit_unchanged_results_ = false;
+  has_stalled_backlog_ = false;
   gone_peers_.StartExport();
   for (const auto& stream : streams_) stream->ForgetExports();
 }
@@ -157,15 +157,9 @@ bool Endpoint::ExportStream(Stream& stream, bool is_first,
     stream.Export(create_record(), output);
     return true;
   }
-  const uint64_t operation_bytes = stream.GetUnexportedOperationBytes();
-  const uint64_t result_bytes = stream.GetUnexportedBytes() - operation_bytes;
-  // Results that each export repeats would be a backlog for good.
-  const bool is_finite = may_omit_unchanged_results_ || operation_bytes > result_bytes;
-  has_stalled_backlog_ |= is_finite && (stream.HasTimedOut() || stream.IsSuspended());
+  has_stalled_backlog_ |= stream.HasTimedOut() || stream.IsSuspended();
   if (output.size() >= kMaxUnchargedExportBytes) return false;
-  if (operation_bytes > 0 || may_omit_unchanged_results_) {
-    stream.ExportPrefix(create_record(), kMaxUnchargedExportBytes - output.size(), output);
-  }
+  stream.ExportPrefix(create_record(), kMaxUnchargedExportBytes - output.size(), output);
   const uint64_t remaining_result_bytes =
       stream.GetUnexportedBytes() - stream.GetUnexportedOperationBytes();
   if (is_first && remaining_result_bytes > kMaxUnchargedExportBytes) {

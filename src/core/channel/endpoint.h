@@ -116,9 +116,6 @@ class Endpoint {
   bool HasExportBacklog() const {
     return export_position_ < streams_.size() || has_stalled_backlog_;
   }
-  // For a destination that accepts it. It holds until ForgetExports.
-  void EnableOmissionOfUnchangedResults() { may_omit_unchanged_results_ = true; }
-  bool MayOmitUnchangedResults() const { return may_omit_unchanged_results_; }
 
   // Returns true if the unexported operations are at most `max_bytes`, or each stream's are within
   // its share of that. Until LiftLogLimit, a stream is then slowed while it is at its share.
@@ -169,7 +166,6 @@ class Endpoint {
   // Modulo the number of streams, the index at which the next export starts.
   uint64_t export_position_ = 0;
   bool has_stalled_backlog_ = false;
-  bool may_omit_unchanged_results_ = false;
   bool has_deferred_results_ = false;
   bool is_log_limit_by_pacing_ = false;
   uint64_t unexported_log_limit_ = UINT64_MAX;

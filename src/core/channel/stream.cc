@@ -373,8 +373,7 @@ uint64_t Stream::GetUnexportedOperationBytes() const {
 
 // Only an applied operation adds a result. The sender's next frame drops those that it has seen.
 bool Stream::AreResultsExported() const {
-  return endpoint_.MayOmitUnchangedResults() && applied_ == exported_applied_ &&
-         !results_.GetRecords().empty();
+  return applied_ == exported_applied_ && !results_.GetRecords().empty();
 }
 
 uint64_t Stream::GetUnexportedBytes() const {
@@ -398,7 +397,6 @@ ByteSpan Stream::TakeResultPart(uint64_t max_bytes, StreamRecord& record) {
   // Unless it continues the last one, the record replaces the destination's cache.
   record.result_bytes = 0;
   exported_applied_ = 0;
-  if (!endpoint_.MayOmitUnchangedResults()) return {};
   if (std::exchange(prefix_applied_, applied_) != applied_) prefix_last_result_ = 0;
   if (prefix_last_result_ != 0) record.result_bytes = StreamRecord::kContinuedResults;
   const ResultCache::Part part = results_.GetPart(prefix_last_result_, max_bytes);

@@ -112,7 +112,7 @@ class Stream {
   uint64_t GetUnexportedOperationBytes() const;
   void Export(StreamRecord record, std::string& output);
   // Exports about `max_bytes` of the results and the log. The parts of the results start over when
-  // an operation is applied, and a destination before 0.6.0 gets none.
+  // an operation is applied.
   void ExportPrefix(StreamRecord record, uint64_t max_bytes, std::string& output);
   bool Import(const StreamRecord& record, ByteSpan log_records, ByteSpan results);
 

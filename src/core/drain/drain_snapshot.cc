@@ -23,13 +23,6 @@ absl::Status ParseInto(const KeyValue& entry, Record& record) {
   return absl::OkStatus();
 }
 
-// Version 0.4 runs no native guest, and 0.5 does not report its processor.
-std::optional<uint64_t> GetProcessorFeatures(const HostEntry& host) {
-  if (host.usage.has_processor_features()) return host.usage.processor_features();
-  if (host.view.record.version().starts_with("0.4.")) return std::nullopt;
-  return UINT64_MAX;
-}
-
 }  // namespace
 
 std::string GetDrainKey(uint64_t id) { return fmt::format("{}{:010}", kDrainKeyPrefix, id); }
@@ -147,18 +140,20 @@ v1::DrainProgress SubtractEarlierMoves(v1::DrainProgress progress,
 std::optional<Candidate> HostEntry::ToCandidate(const PatchLevel& source_level) const {
   if (IsCordoned() || !HasReported() || usage.is_stopping() || IsRecordDelayed())
     return std::nullopt;
-  return Candidate{.host = view.GetRef(),
-                   .capacity = {.pool = view.record.pool(),
-                                .capacity_bytes = view.record.memory_bytes(),
-                                .used_bytes = usage.used_bytes(),
-                                .anti_affinity_groups = {usage.anti_affinity_groups().begin(),
-                                                         usage.anti_affinity_groups().end()},
-                                .is_reachable = is_reachable,
-                                .processor_features = GetProcessorFeatures(*this)},
-                   .is_patched = GetPatchLevel().IsNewerThan(source_level),
-                   .last_drained_id = directive.last_drained_id(),
-                   .bandwidth_bytes_per_second = usage.bandwidth_bytes_per_second(),
-                   .inbound_bytes = usage.incoming_bytes()};
+  return Candidate{
+      .host = view.GetRef(),
+      .capacity = {.pool = view.record.pool(),
+                   .capacity_bytes = view.record.memory_bytes(),
+                   .used_bytes = usage.used_bytes(),
+                   .anti_affinity_groups = {usage.anti_affinity_groups().begin(),
+                                            usage.anti_affinity_groups().end()},
+                   .is_reachable = is_reachable,
+                   .processor_features =
+                       usage.has_processor_features() ? usage.processor_features() : UINT64_MAX},
+      .is_patched = GetPatchLevel().IsNewerThan(source_level),
+      .last_drained_id = directive.last_drained_id(),
+      .bandwidth_bytes_per_second = usage.bandwidth_bytes_per_second(),
+      .inbound_bytes = usage.incoming_bytes()};
 }
 
 records::HostDirective& HostEntry::EditDirective() {

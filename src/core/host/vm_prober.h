@@ -17,7 +17,7 @@ class VmProber {
   VmProber(Router& router, std::function<bool(VmId)> is_running_here);
 
   // Calls `done` later: with true once a host has said that it runs `vm`, and otherwise with false
-  // after a second. A host before version 0.6.0 does not answer.
+  // after a second.
   void StartProbe(VmId vm, Callback done);
 
   // Returns true if `control` is a probe or its answer.

@@ -36,10 +36,8 @@ absl::Status ChargeImport(MemoryAccount& account, const Vm& copy, const wire::Vm
   uint64_t size_bytes =
       copy.GetDomain().GetTableGrowthBytes(state) +
       copy.GetHypervisor().GetEventGrowthBytes(state.native().event_backlog().size());
-  for (const auto* sessions : {&state.changed_sessions(), &state.sessions().active()}) {
-    for (const auto& session : *sessions) {
-      size_bytes += kSessionBytes + (session.earlier_size() * kResultBytes);
-    }
+  for (const auto& session : state.changed_sessions()) {
+    size_bytes += kSessionBytes + (session.earlier_size() * kResultBytes);
   }
   return ChargeUnlessSmall(account, size_bytes);
 }

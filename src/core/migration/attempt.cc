@@ -78,8 +78,6 @@ TransitionRequest Attempt::CreateRequest(Transition transition, Urgency urgency)
           .spec = spec_,
           .source = source_,
           .source_epoch = source_epoch_,
-          .has_legacy_peer =
-              has_legacy_peer_ || IsMutated(context_.mutation, Mutation::kDecideWithOneClaim),
           .awaits_witnesses = !witnesses_.empty() && !has_takeover_failed_,
           .is_uncontested = is_uncontested_};
 }
@@ -103,13 +101,12 @@ Attempt::Verdict Attempt::GetVerdict(const VmView& view) const {
   // one.
   switch (record.state()) {
     case records::VmRecord::COMMITTED:
-      return has_legacy_peer_ || view.HasDestinationClaim() ? Verdict::kCommitted
-                                                            : Verdict::kUndecided;
+      return view.HasDestinationClaim() ? Verdict::kCommitted : Verdict::kUndecided;
     case records::VmRecord::SETTLED:
       return Verdict::kSettled;
     case records::VmRecord::ABORTED:
       if (IsMutated(context_.mutation, Mutation::kTrustOldAbort)) return Verdict::kAborted;
-      return has_legacy_peer_ || view.HasOwnerClaim() ? Verdict::kAborted : Verdict::kUndecided;
+      return view.HasOwnerClaim() ? Verdict::kAborted : Verdict::kUndecided;
     default:
       return record.is_abort_decided() && view.HasOwnerClaim() ? Verdict::kAborted
                                                                : Verdict::kUndecided;

@@ -98,9 +98,6 @@ class Attempt {
 
   // The VM's epoch on the source, before the attempt.
   void SetSourceEpoch(Epoch epoch) { source_epoch_ = epoch; }
-  // See TransitionRequest::has_legacy_peer.
-  void SetLegacyPeer(bool is_legacy) { has_legacy_peer_ = is_legacy; }
-  bool HasLegacyPeer() const { return has_legacy_peer_; }
 
   // Both sides have the same list, which FINAL carries.
   void SetWitnesses(std::vector<HostRef> witnesses) { witnesses_ = std::move(witnesses); }
@@ -129,7 +126,6 @@ class Attempt {
   HostRef destination_;
   bool is_source_;
   FeatureSet features_;
-  bool has_legacy_peer_ = false;
   bool is_uncontested_ = false;
   bool has_takeover_failed_ = false;
   Epoch source_epoch_ = 0;

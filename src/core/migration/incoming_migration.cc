@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/unsupported_version.h"
 #include "migration/arrival_memory.h"
 
 namespace cutover {
@@ -84,6 +85,7 @@ void IncomingMigration::SendAccept() {
   Message message;
   message.set_kind(Message::ACCEPT);
   message.set_reservation_id(reservation_id_);
+  // A source of version 0.6.0 reads these.
   message.set_reports_gate(true);
   message.set_writes_claims(true);
   message.set_accepts_replies(true);
@@ -149,6 +151,9 @@ void IncomingMigration::OnStateChunk(const Message& message) {
   if (!encoded || RejectOnError(ChargeParsing(GetAccount(), encoded->size()))) return;
   wire::VmState state;
   const bool is_parsed = state.ParseFromString(*encoded);
+  if (is_parsed && state.is_final() && state.reservation_id() == 0) {
+    return Reject(DescribeUnsupportedHost(attempt_.GetSource().name));
+  }
   // Otherwise a VM could pass from a host that has not reported to one that has.
   if (state.generation() != 0 && state.generation() != context_.directory.GetGenerationId() &&
       !IsMutated(context_.mutation, Mutation::kAcceptOldFinal)) {
@@ -161,14 +166,13 @@ void IncomingMigration::OnStateChunk(const Message& message) {
   if (RejectOnError(ChargeImport(GetAccount(), *copy_, state))) return;
   // The source seals only when every batch is acknowledged, so no page is still to come.
   if (state.is_final()) Enter(State::kReady);
-  if (!is_parsed || !ImportWitnesses(state) || !sessions_.Import(state) || !copy_->Import(state)) {
+  if (!is_parsed || !ImportWitnesses(state) || !copy_->Import(state)) {
     Reject("the VM's state is malformed");
   } else if (state.is_final()) {
     final_time_ = state_start_;
     has_guest_ended_on_source_ = state.native().has_exit();
     source_epoch_ = std::min(state.source_epoch(), attempt_.GetId().epoch - 1);
     attempt_.SetSourceEpoch(source_epoch_);
-    attempt_.SetLegacyPeer(state.generation() == 0);
     attempt_.Send(Message::READY);
   } else {
     for (const v1::HostRef& host : state.hosts())
@@ -298,9 +302,6 @@ void IncomingMigration::OnReadyView(const VmView& view) {
     OnCommitted(view);
   } else if (verdict != Verdict::kUndecided) {
     Reject("the directory says that the attempt was aborted");
-  } else if (attempt_.HasLegacyPeer() && view.IsLost() &&
-             HostRef::FromProto(view.record.owner()).IsSameIncarnation(attempt_.GetSource())) {
-    Reject("a restore erased the attempt, and its source is fenced");
   } else if (attempt_.IsOnlySide(view)) {
     // Rule 12.
     ballot_.Start(WitnessBallot::Purpose::kTakeover);

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "migration/attempt.h"
-#include "migration/reply_transfer.h"
 #include "migration/state_transfer.h"
 #include "migration/witness_ballot.h"
 
@@ -117,7 +116,6 @@ class IncomingMigration {
   bool is_settled_ = false;
   std::unique_ptr<Vm> copy_;
   StateReceiver state_receiver_;
-  ReplyReceiver sessions_;
   std::vector<LoggedFrame> frame_log_;
   uint64_t frame_log_bytes_ = 0;
   std::vector<HostRef> unconnected_hosts_;

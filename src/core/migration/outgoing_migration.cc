@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/unsupported_version.h"
 #include "migration/witness_selection.h"
 
 namespace cutover {
@@ -180,23 +181,18 @@ bool OutgoingMigration::ConfirmIntent() {
 }
 
 void OutgoingMigration::StartCopying(const Message& accept) {
+  if (!accept.writes_claims()) {
+    return Abort(v1::MIGRATION_OUTCOME_REFUSED,
+                 DescribeUnsupportedHost(attempt_.GetDestination().name));
+  }
   phase_ = Phase::kCopying;
   reservation_.OnAccepted();
   attempt_.AdoptLinkFeatures();
-  attempt_.SetLegacyPeer(!accept.writes_claims());
   IntroduceWitnessCandidates(attempt_);
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),
                    timeline_.start);
   peer_convergence_.emplace(vm_->GetDomain().GetPeerThrottle());
-  does_destination_report_gate_ = accept.reports_gate();
   reservation_id_ = accept.reservation_id();
-  if (accept.accepts_replies()) {
-    precopy_->EnableSessionTransfer();
-  } else {
-    vm_->GetSessions().DisablePipelining();
-  }
-  if (accept.accepts_unchanged_results()) vm_->GetEndpoint().EnableOmissionOfUnchangedResults();
-  if (accept.accepts_event_backlog()) precopy_->EnableEventTransfer();
   preparation_.emplace(attempt_, vm_->GetDomain(), request_.require_peers,
                        [this] { tick_timer_.StartAfter(Duration::zero()); });
   precopy_->StartRound(RoundContent::kEveryPage);
@@ -375,8 +371,7 @@ bool OutgoingMigration::FitsHostBudget(uint64_t final_bytes) const {
 
 bool OutgoingMigration::IsCutBlocked() const {
   return !preparation_->IsComplete() || is_destination_connecting_ || IsSuspended() ||
-         vm_->IsFencing() || vm_->GetSessions().IsDrainingPipelines() ||
-         !FitsHostBudget(context_.options.final_budget_bytes);
+         vm_->IsFencing() || !FitsHostBudget(context_.options.final_budget_bytes);
 }
 
 uint64_t OutgoingMigration::GetMaxAccessBytes() const {
@@ -565,7 +560,7 @@ void OutgoingMigration::ResumeOnSource(v1::MigrationOutcome outcome, const std::
   RecordCopyStatistics();
   vm.GetDomain().StopTracking();
   vm.GetEndpoint().LiftLogLimit();
-  vm.GetSessions().EnablePipelining();
+  vm.GetSessions().EndExports();
   vm.Run(attempt_.GetId().epoch + 1);
   if (have_peers_fenced) owner_.AnnounceRoute(vm);
   End(outcome, reason);
@@ -611,7 +606,7 @@ void OutgoingMigration::End(v1::MigrationOutcome outcome, const std::string& rea
   timeline_.Summarize(attempt_, summary_);
   summary_.set_outcome(outcome);
   summary_.set_reason(reason);
-  if (!HasMovedVm() || !does_destination_report_gate_) timeline_.gate = context_.timers.Now();
+  if (!HasMovedVm()) timeline_.gate = context_.timers.Now();
   summary_.set_blackout_us(GetBlackoutMicroseconds());
   owner_.OnAttemptEnded(summary_);
 }
@@ -647,7 +642,6 @@ std::string OutgoingMigration::GetWaitReason() const {
     return "waiting for its peers to connect to the destination";
   }
   if (vm_->IsFencing()) return "waiting for a guest's process on this host to unmap a granted page";
-  if (vm_->GetSessions().IsDrainingPipelines()) return "waiting for its clients' pipelined calls";
   if (!IsSuspended() && intent_ == nullptr) return "waiting for other handoffs of this host";
   return "waiting for the directory before the cut";
 }

@@ -162,7 +162,6 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // From the first round to the seal.
   std::optional<PeerPreparation> preparation_;
   std::optional<PeerConvergence> peer_convergence_;
-  bool does_destination_report_gate_ = false;
   uint64_t reservation_id_ = 0;
   bool was_suspended_ = false;
   bool is_in_inline_round_ = false;

@@ -50,8 +50,8 @@ void Precopy::StartRound(RoundContent content) {
     log_convergence_.OnExportProgress();
     wire::VmState state;
     vm_.GetDomain().ExportChanges(state);
-    if (exports_events_) vm_.GetHypervisor().ExportEvents(state);
-    const bool has_sent_sessions = !sessions_ || sessions_->ExportChanges(vm_.GetSessions(), state);
+    vm_.GetHypervisor().ExportEvents(state);
+    const bool has_sent_sessions = sessions_.ExportChanges(vm_.GetSessions(), state);
     // Busy send logs may never fit one export.
     const bool are_only_logs_left =
         vm_.GetDomain().GetUnexportedBytes() == vm_.GetEndpoint().GetUnexportedLogBytes();
@@ -107,11 +107,7 @@ wire::VmState Precopy::ExportFinal() {
   log_convergence_.OnFinalExported();
   wire::VmState state;
   vm_.ExportFinal(state);
-  if (sessions_) {
-    sessions_->ExportChanges(vm_.GetSessions(), state);
-  } else {
-    vm_.GetSessions().ExportActive(*state.mutable_sessions());
-  }
+  sessions_.ExportChanges(vm_.GetSessions(), state);
   vm_.GetDomain().ExportChanges(state);
   ExportGuestPages(UINT64_MAX, state);
   ExportPeerWrites(UINT64_MAX, state);
@@ -275,7 +271,7 @@ void Precopy::EndRoundIfAcknowledged() {
   }
   is_in_round_ = false;
   round_duration_ = attempt_.GetContext().timers.Now() - round_start_;
-  if (sessions_) sessions_->OnRoundEnded(vm_.GetSessions(), round_page_bytes_, round_duration_);
+  sessions_.OnRoundEnded(vm_.GetSessions(), round_page_bytes_, round_duration_);
   listener_.OnRoundEnded(absl::OkStatus());
 }
 

@@ -75,12 +75,8 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
 
   // All that has changed since the last round. The VM must be paused, and HasSentTables() true.
   wire::VmState ExportFinal();
-  // For a destination that accepts them, makes rounds carry the API clients' sessions.
-  void EnableSessionTransfer() { sessions_.emplace(); }
-  // Likewise for the events that a native guest has not read.
-  void EnableEventTransfer() { exports_events_ = true; }
   uint64_t GetUnexportedSessionBytes() const {
-    return sessions_ ? sessions_->GetUnexportedBytes(vm_.GetSessions()) : 0;
+    return sessions_.GetUnexportedBytes(vm_.GetSessions());
   }
 
  private:
@@ -111,8 +107,7 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   const Attempt& attempt_;
   Vm& vm_;
   StateSender& state_sender_;
-  std::optional<SessionSender> sessions_;
-  bool exports_events_ = false;
+  SessionSender sessions_;
   PrecopyListener& listener_;
   PageIndex page_count_;
   std::unique_ptr<MappingFence> mapping_fence_ = CreateMappingFence(attempt_, vm_);

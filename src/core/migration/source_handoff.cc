@@ -285,7 +285,6 @@ void SourceHandoff::OnView(const VmView& view) {
   } else if (attempt_.IsOnlySide(view) && !attempt_.GetWitnesses().empty()) {
     OnOnlySide(view);
   } else if (state_ != State::kReleased && verdict == Verdict::kUndecided) {
-    // A restore has erased the attempt, and only the legacy destination can rewrite the record.
     timer_.StartAfter(kMaxPollInterval);
   } else if (state_ == State::kAborting) {
     context_.counters.Add(Counter::kAbortsLostToCommit);

@@ -60,7 +60,6 @@ void SendWitnessStatus(const MigrationContext& context, Link& source) {
 
 // As a relayed introduction, which names no VM and whose reply nobody awaits.
 void IntroduceWitnessCandidates(const Attempt& attempt) {
-  if (attempt.HasLegacyPeer()) return;
   for (const HostRef& host : attempt.GetContext().directory.GetWitnessCandidates()) {
     if (host.id == attempt.GetDestination().id) continue;
     wire::Control control;
@@ -73,7 +72,7 @@ std::vector<HostRef> SelectWitnesses(const Attempt& attempt, TimePoint start_tim
   MigrationContext& context = attempt.GetContext();
   std::vector<HostRef> witnesses;
   for (const HostRef& host : context.directory.GetWitnessCandidates()) {
-    if (attempt.HasLegacyPeer() || witnesses.size() == kMaxWitnessCount) break;
+    if (witnesses.size() == kMaxWitnessCount) break;
     const Link* link = context.router.GetLinks().FindLink(host.id);
     if (link != nullptr && !link->IsLocal() && host.id != attempt.GetDestination().id &&
         link->GetHost().IsSameIncarnation(host) && link->GetLastHeard() >= start_time &&

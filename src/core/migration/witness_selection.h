@@ -16,7 +16,7 @@ void SendWitnessStatus(const MigrationContext& context, Link& source);
 // Has the destination connect to each candidate, so that no handshake precedes a vote.
 void IntroduceWitnessCandidates(const Attempt& attempt);
 
-// At most kMaxWitnessCount, and none if the destination is of version 0.5.0 or earlier. They are
+// At most kMaxWitnessCount. They are
 // those that SelectWitnessSubset chooses among the candidates that have answered.
 std::vector<HostRef> SelectWitnesses(const Attempt& attempt, TimePoint start_time);
 

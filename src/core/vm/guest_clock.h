@@ -19,10 +19,8 @@ class GuestClock {
     state.mutable_clock()->set_guest_time_ns(ToGuestTime(now).time_since_epoch().count());
   }
 
-  // Returns `source_deadline`, a time on the source's clock or kNever, on this host's. A source of
-  // version 0.4 sends no clock, so its deadline is due at once.
+  // Returns `source_deadline`, a time on the source's clock or kNever, on this host's.
   TimePoint Import(const wire::VmState& state, TimePoint source_deadline, TimePoint now) {
-    if (!state.has_clock()) return source_deadline == kNever ? kNever : now;
     offset_ = ClampTime(TimePoint(Duration(state.clock().guest_time_ns()))) - now;
     return ShiftTime(source_deadline,
                      now - ClampTime(TimePoint(Duration(state.clock().host_time_ns()))));

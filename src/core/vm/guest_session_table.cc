@@ -174,11 +174,6 @@ void GuestSessionTable::ConfirmReplies(Session& session, uint64_t sequence, Time
   ChangeResults(session, [&](GuestResultLog& results) { results.Release(sequence); });
 }
 
-bool GuestSessionTable::HasEarlierResults() const {
-  return std::ranges::any_of(sessions_,
-                             [](const Session& session) { return session.results.GetCount() > 1; });
-}
-
 GuestSessionTable::Version GuestSessionTable::GetVersion(const Session& session) const {
   return {session.results_version, unconfirmed_ports_.GetVersion(session.client_id)};
 }
@@ -225,7 +220,6 @@ void GuestSessionTable::Import(const wire::VmState& state, TimePoint now) {
   for (const auto& entry : state.changed_sessions()) ImportSession(entry, now);
   ended_unary_sessions_.Import(AsBytes(state.ended_unary_sessions()));
   if (!state.is_final()) return;
-  for (const auto& entry : state.sessions().active()) ImportSession(entry, now);
   for (Session& session : sessions_) session.last_use_time += now.time_since_epoch();
   sessions_.sort([](const Session& first, const Session& second) {
     return first.last_use_time < second.last_use_time;

@@ -75,8 +75,6 @@ class GuestSessionTable {
   void SetReply(Session& session, uint64_t sequence, const v1::GuestReply& reply);
   // The client has the replies of the calls up to `sequence`.
   void ConfirmReplies(Session& session, uint64_t sequence, TimePoint now);
-  // True if a session has more than its last result.
-  bool HasEarlierResults() const;
 
   Version GetVersion(const Session& session) const;
   // An upper bound of the size of ExportSession's result.

@@ -105,8 +105,7 @@ TimePoint GuestSessions::ServeCalls(TimePoint now) {
 
 TimePoint GuestSessions::ServeStreams(TimePoint now) {
   if (streams_.empty()) return kNever;
-  GuestStream::Context context = {domain_,   table_, names_,
-                                  counters_, now,    !pipeline_drain_deadline_.has_value()};
+  GuestStream::Context context = {domain_, table_, names_, counters_, now};
   if (read_throttle_.has_value()) {
     context.max_result_bytes = kMaxMigratingResultBytes / streams_.size();
     context.read_throttle = &*read_throttle_;
@@ -231,11 +230,6 @@ void GuestSessions::Export(wire::GuestSessions& output) const {
     entry.set_vm(static_cast<uint64_t>(vm));
     entry.set_name(name);
   }
-}
-
-void GuestSessions::ExportActive(wire::GuestSessions& output) const {
-  for (const Session& session : table_.GetSessions())
-    *output.add_active() = table_.ExportSession(session, GetTime());
 }
 
 void GuestSessions::Import(const wire::VmState& state) {

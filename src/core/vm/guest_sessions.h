@@ -40,18 +40,6 @@ class GuestSessions {
   bool HasCalls() const { return !calls_.empty() || !streams_.empty(); }
   bool IsFull() const;
 
-  // A host of version 0.4.0 keeps only each client's last reply. So pipelining is disabled during a
-  // migration to one, and the cut waits, for a bounded time, until the earlier ones are confirmed.
-  void DisablePipelining() { pipeline_drain_deadline_ = GetTime() + kPipelineDrainTimeout; }
-  // Also ends the limit that PrepareExport sets.
-  void EnablePipelining() {
-    pipeline_drain_deadline_.reset();
-    read_throttle_.reset();
-  }
-  bool IsDrainingPipelines() const {
-    return pipeline_drain_deadline_ > GetTime() && table_.HasEarlierResults();
-  }
-
   // Ends every call with Unavailable, because this copy of the VM will not run.
   void FailCalls();
 
@@ -68,21 +56,19 @@ class GuestSessions {
   // Call it before each export of sessions. From then on it slows the clients, so that what they
   // change until the next export fits FINAL.
   void PrepareExport();
+  // Ends that limit.
+  void EndExports() { read_throttle_.reset(); }
   // See ReadThrottle::LimitRate.
   void LimitReadRate(double bytes_per_second, Duration duration) {
     if (read_throttle_.has_value())
       read_throttle_->LimitRate(bytes_per_second, GetTime(), duration);
   }
-  // The first omits the active sessions, which rounds can carry instead.
+  // Omits the active sessions, which SessionSender exports.
   void Export(wire::GuestSessions& output) const;
-  void ExportActive(wire::GuestSessions& output) const;
   void Import(const wire::VmState& state);
 
  private:
   using Session = GuestSessionTable::Session;
-
-  // A client that confirms within this time is not silent, and must get its replies.
-  static constexpr Duration kPipelineDrainTimeout = kPortConfirmationTimeout;
 
   struct Call {
     v1::GuestCall request;
@@ -113,8 +99,6 @@ class GuestSessions {
   Counters& counters_;
   std::list<Call> calls_;
   std::vector<std::shared_ptr<GuestStream>> streams_;
-  // Set while pipelining is disabled.
-  std::optional<TimePoint> pipeline_drain_deadline_;
   // Set from a migration's first export of sessions until its end.
   std::optional<ReadThrottle> read_throttle_;
   TimePoint next_touch_time_;

@@ -265,8 +265,7 @@ bool GuestStream::MustWaitForConfirmation(const Context& context, const Session&
       (results.GetEncodedBytes() + results.GetDataBytes() >= context.max_result_bytes ||
        (call.operation() == Call::TAKE_PENDING && confirmed_sequence_ < ports_sequence_));
   const bool must_wait =
-      confirmed_sequence_ < unstored_sequence_ || !context.is_pipelining_enabled ||
-      is_window_full ||
+      confirmed_sequence_ < unstored_sequence_ || is_window_full ||
       (HasReplyData(call.operation()) && results.GetDataBytes() >= kMaxUnconfirmedReplyBytes) ||
       !context.table.HasRoomForPipelining();
   if (must_wait && is_input_closed_ && answered_sequence_ == started_sequence_) {

@@ -40,9 +40,8 @@ class GuestStream : public std::enable_shared_from_this<GuestStream> {
     PeerNames& names;
     Counters& counters;
     TimePoint now;
-    // If false, a call starts only once every earlier reply is confirmed.
-    bool is_pipelining_enabled = true;
-    // The same, while the session's unconfirmed results take more than this when exported.
+    // While the session's unconfirmed results take more than this when exported, a call starts only
+    // once every earlier reply is confirmed.
     size_t max_result_bytes = SIZE_MAX;
     // Null unless the VM's sessions are being exported.
     ReadThrottle* read_throttle = nullptr;

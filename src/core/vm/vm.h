@@ -14,7 +14,6 @@ class VmSet;
 
 // The format of wire::VmState and of the records in it.
 inline constexpr uint32_t kVmStateVersion = 1;
-// Hosts of version 0.4, which cannot run native guests, refuse it.
 inline constexpr uint32_t kNativeVmStateVersion = 2;
 
 inline uint32_t GetStateVersion(const v1::VmSpec& spec) {

@@ -53,10 +53,6 @@ bool IsConnectionError(const absl::Status& status) {
   return absl::StartsWith(status.message(), kConnectionErrorPrefix);
 }
 
-bool IsHostStarting(const absl::Status& status) {
-  return absl::IsUnavailable(status) && status.message() == kHostStartingMessage;
-}
-
 class RpcClient::Connections {
  public:
   explicit Connections(const Credentials* credentials)

@@ -25,9 +25,6 @@ bool IsOverload(const absl::Status& status);
 // True if the error came from the connection, and so no host gave it as an answer.
 bool IsConnectionError(const absl::Status& status);
 
-// True if the answer came from a daemon that does not serve yet.
-bool IsHostStarting(const absl::Status& status);
-
 // Makes gRPC calls from one thread, which blocks. Each calls the method that has the types of
 // its request and reply (see GetMethodPath). A host that cannot be reached gives Unavailable or
 // DeadlineExceeded, and the call may then still take effect.

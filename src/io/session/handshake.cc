@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/check.h"
+#include "base/unsupported_version.h"
 #include "cutover/internal/hello.pb.h"
 
 namespace cutover {
@@ -15,7 +16,7 @@ namespace {
 // A hello is preceded by its size.
 using HelloSize = uint16_t;
 constexpr size_t kMaxHelloBytes = 1024;
-constexpr uint32_t kPaddingVersion = 3;
+constexpr uint32_t kOldestSupportedVersion = VersionRange().min;
 // More than a jumbo frame.
 constexpr std::array<uint8_t, 9500> kPadding{};
 
@@ -126,6 +127,9 @@ absl::Status Handshake::AcceptHello(ByteSpan bytes, ByteQueue& output) {
                     peer.incarnation, peer.name, target_->incarnation, target_->name));
   }
 
+  if (hello.max_version() < kOldestSupportedVersion) {
+    return absl::FailedPreconditionError(DescribeUnsupportedHost(peer.name));
+  }
   const VersionRange& versions = local_.GetOptions().versions;
   session_.version = std::min(versions.max, hello.max_version());
   if (session_.version < std::max(versions.min, hello.min_version())) {
@@ -137,7 +141,7 @@ absl::Status Handshake::AcceptHello(ByteSpan bytes, ByteQueue& output) {
   session_.peer = peer;
   session_.features = local_.GetOptions().features & FeatureSet(hello.features());
   has_accepted_hello_ = true;
-  if (protocol_ == TlsProtocol::kTls && session_.version >= kPaddingVersion) {
+  if (protocol_ == TlsProtocol::kTls) {
     missing_padding_bytes_ = kPadding.size();
     if (target_.has_value()) session_.tls->Encrypt(kPadding, output);
   }

@@ -25,8 +25,7 @@ enum class ChannelProtocol : uint8_t {
 };
 
 struct VersionRange {
-  // That of release 0.4.0.
-  uint32_t min = 2;
+  uint32_t min = 3;
   uint32_t max = 3;
 };
 

@@ -43,12 +43,5 @@ TEST(GuestClockTest, TimerAndClockContinueOnHostsWithLongerAndShorterUptimes) {
   }
 }
 
-TEST(GuestClockTest, TimerFromASourceThatSendsNoClockIsDueAtOnce) {
-  const TimePoint now(5s);
-  GuestClock clock;
-  EXPECT_EQ(clock.Import(wire::VmState(), TimePoint(9000s), now), now);
-  EXPECT_EQ(clock.Import(wire::VmState(), kNever, now), kNever);
-}
-
 }  // namespace
 }  // namespace cutover::simulator

@@ -1,6 +1,4 @@
 // What hosts do when their memory account refuses a charge.
-#include <gtest/gtest-spi.h>
-
 #include "simulator/transcript_test.h"
 #include "vm/domain.h"
 
@@ -42,18 +40,6 @@ class HostMemoryTest : public TranscriptTest {
       calls_.push_back(StartCall(peer_, calls::ReadGrant(handle_, 0, kPageSize)));
     }
     RunFor(50ms);
-  }
-
-  // Gives kSource `accept` as a host before 0.6.0 would send it.
-  void DeliverAsOldAccept(wire::Control accept) {
-    accept.mutable_to_source()->clear_accepts_unchanged_results();
-    std::string packet;
-    AppendRecord(packet,
-                 FramePrefix{FrameKind::kControl, static_cast<uint16_t>(accept.ByteSizeLong())});
-    accept.AppendToString(&packet);
-    GetHost(kSource).GetProcess().Post([this, packet] {
-      GetHost(kSource).GetCore().OnPacket(GetHost(kDestination).GetRef(), AsBytes(packet));
-    });
   }
 
   void ExpectCallsToSucceed() {
@@ -258,25 +244,6 @@ TEST_F(HostMemoryTest, SourceWithoutMemoryMovesAVmThatAPeerKeepsReading) {
   const Future<v1::AttemptSummary> migration = StartMigration(guest_, kDestination);
   for (int count = 0; count < 10'000 && !migration->has_value(); ++count) continue_reads();
   EXPECT_THAT(Await(migration), IsCompleted());
-  ExpectCallsToSucceed();
-}
-
-// An open bug: such a destination takes results only in FINAL. The attempt must not spin.
-TEST_F(HostMemoryTest, ResultsThatAnOldDestinationCannotTakeInPartsEndTheAttempt) {
-  FillResultCache();
-  FilterPackets(FilterAction::kDrop, [this](const auto& transmission, const auto& packet) {
-    for (const wire::Control& control : packet.controls) {
-      if (control.to_source().kind() == wire::AttemptMessage::ACCEPT) DeliverAsOldAccept(control);
-    }
-    return packet.Contains(wire::AttemptMessage::ACCEPT) ||
-           (&transmission.from == &GetWorld().GetMachine(kSource) && !packet.stream_frames.empty());
-  });
-  RefuseCharges(kSource, MemoryUse::kEssential, 64 << 10);
-  const v1::AttemptSummary summary = Await(StartMigration(guest_, kDestination), 7s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summary, IsCompleted()),
-                          "the source has no memory to export");
-  EXPECT_LT(summary.round_count(), 200);
-  EXPECT_EQ(WaitForOwner(guest_), kSource);
   ExpectCallsToSucceed();
 }
 

@@ -123,7 +123,7 @@ TEST_F(IntroductionTest, RelayForASilentHostDoesNotHideTheNext) {
   EXPECT_TRUE(has_probed_peer);
 }
 
-// Hosts of earlier versions recognize only this encoding.
+// Hosts of version 0.6.0 recognize only this encoding.
 TEST_F(IntroductionTest, IntroductionIsAPrepareWithEpochZero) {
   std::vector<uint64_t> epochs;
   FilterPackets(FilterAction::kDeliver, [&](const Transmission& sent, const DecodedPacket& packet) {

@@ -209,7 +209,7 @@ TEST_F(RestoredHandoffTest, PeerThatHasReadAnAbortReachesTheDestinationOnceThatI
   RunFor(3s);
   const records::VmRecord record = GetWorld().ReadVm(guest_)->record;
   ASSERT_TRUE(record.is_abort_decided());
-  // Hosts before version 0.6.0 route by this epoch, and would then ignore the destination's.
+  // A peer that routed by the abort's epoch would ignore the destination's.
   EXPECT_EQ(record.epoch(), 1);
 
   // The source claims its copy first, so the destination's claim commits.
@@ -244,7 +244,7 @@ TEST_F(RestoredHandoffTest, PeerReachesTheOwnerAfterARestoreErasesAnAbortWithWit
   RunFor(3s);
   const records::VmRecord record = GetWorld().ReadVm(guest_)->record;
   ASSERT_TRUE(record.is_abort_decided());
-  // Hosts before version 0.6.0 route by this epoch, and would then ignore the destination's.
+  // A peer that routed by the abort's epoch would ignore the destination's.
   EXPECT_EQ(record.epoch(), 1);
 
   // The source claims its copy first, so the destination's claim commits.

@@ -205,10 +205,6 @@ TEST_F(CommandTest, ConcurrentChallengeHidesNoAnswerAndIsNoAnswer) {
   EXPECT_EQ(RunFence({}, answered, "fenced").status(), CreateFenceRefusal("a", "through etcd"));
 
   CreateChallenge(host);
-  // Version 0.5.0 writes this.
-  ASSERT_TRUE(
-      database_.Execute({.on_success = {StoreOperation::Put("/cutover/challenges/a", "")}}).ok());
-  CreateChallenge(host);
   EXPECT_EQ(RunFence({}, unanswered, "fenced").value(), "fenced");
   EXPECT_TRUE(IsFenced(host));
 }

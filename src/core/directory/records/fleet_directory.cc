@@ -60,7 +60,7 @@ absl::StatusOr<StoreClient::KeyUpdate> PlanFence(const std::string& name, uint64
     return absl::NotFoundError(fmt::format("host '{}' has no incarnation {}", name, incarnation));
   }
   host->is_fenced = true;
-  if (generation != 0 && !IsLegacyHost(*host)) host->record.set_reported_generation(generation);
+  if (generation != 0) host->record.set_reported_generation(generation);
   return StoreClient::KeyUpdate::Put(EncodeHost(*host));
 }
 
@@ -97,12 +97,7 @@ absl::StatusOr<std::vector<VmView>> DecodeVms(const std::vector<HostView>& hosts
                                               const std::vector<KeyValue>& entries,
                                               const Generation& generation) {
   std::unordered_map<std::string_view, const HostView*> hosts_by_name;
-  std::set<std::string_view> legacy_names;
-  for (const HostView& host : hosts) {
-    const v1::HostRef& ref = host.record.ref();
-    hosts_by_name[ref.name()] = &host;
-    if (IsLegacyHost(host)) legacy_names.insert(ref.name());
-  }
+  for (const HostView& host : hosts) hosts_by_name[host.record.ref().name()] = &host;
   const auto is_fenced = [&](const v1::HostRef& ref) {
     const auto host = hosts_by_name.find(ref.name());
     return host != hosts_by_name.end() && host->second->IsFenced(ref.incarnation());
@@ -117,9 +112,6 @@ absl::StatusOr<std::vector<VmView>> DecodeVms(const std::vector<HostView>& hosts
         views.emplace_back(VmView{.record = *std::move(record), .generation = generation});
     view.is_owner_fenced = is_fenced(view.record.owner());
     view.is_destination_fenced = view.IsInHandoff() && is_fenced(view.record.destination());
-    view.has_legacy_host =
-        legacy_names.contains(view.record.owner().name()) ||
-        (view.IsInHandoff() && legacy_names.contains(view.record.destination().name()));
   }
   return views;
 }

@@ -65,9 +65,9 @@ ChallengeState DecodeState(const Challenge& challenge, const TransactionResult& 
   if (IsIncarnationFenced(result.GetEntry(0), challenge.host.incarnation)) {
     return {Verdict::kAlreadyFenced, result.GetEntry(0)};
   }
-  // Another value was written after a deletion, unless it is the empty one of version 0.5.0.
+  // Another value was written after a deletion.
   const std::optional<KeyValue> entry = result.GetEntry(1);
-  if (!entry || (!entry->value.empty() && entry->value != challenge.value) ||
+  if (!entry || entry->value != challenge.value ||
       GetRevision(result.GetEntry(2)) != challenge.activity_revision) {
     return {Verdict::kAnswered};
   }

@@ -122,8 +122,6 @@ class StoreVmDirectory::TransitionCall {
     if (action == Action::kWait) return Poll();
     if (action == Action::kWrite || !view) return StartRound(&*stored);
     if (request_.transition != Transition::kDestroy) return Finish(*view);
-    if (view->record.state() == records::VmRecord::DESTROYED)
-      directory_.RememberDestruction(request_.attempt);
     step_ = RepairNames(directory_.client_, view->record.spec().name(), kNoTimeout,
                         [this, view = *view] { Finish(view); });
   }
@@ -335,13 +333,6 @@ RequestHandle StoreVmDirectory::ReadAndCacheVm(VmId vm, Duration timeout, ReadCa
                           cache_.Store(vm, std::move(snapshot->stored));
                           done(std::move(snapshot->view));
                         });
-}
-
-void StoreVmDirectory::RememberDestruction(AttemptId destruction) {
-  if (std::ranges::count(destructions_, destruction.vm, &AttemptId::vm) > 0) return;
-  if (destructions_.size() == kMaxRememberedDestructions)
-    destructions_.erase(destructions_.begin());
-  destructions_.push_back(destruction);
 }
 
 RequestHandle StoreVmDirectory::ReadFence(const HostRef& host, std::function<void(bool)> done) {

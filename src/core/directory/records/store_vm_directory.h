@@ -17,7 +17,6 @@ namespace cutover {
 
 // The number of attempts in a VM's history.
 inline constexpr uint64_t kHistoryLength = 16;
-inline constexpr size_t kMaxRememberedDestructions = 1000;
 
 // VmDirectory on a KeyValueStore. It must outlive its handles.
 class StoreVmDirectory final : public VmDirectory {
@@ -49,8 +48,6 @@ class StoreVmDirectory final : public VmDirectory {
   RequestHandle ReadFence(const HostRef& host, std::function<void(bool)> done) override;
   const std::vector<HostRef>& GetWitnessCandidates() const override { return witness_candidates_; }
   void SetWitnessCandidates(std::vector<HostRef> hosts) { witness_candidates_ = std::move(hosts); }
-  // The latest kMaxRememberedDestructions VMs that this host has destroyed, with their epochs.
-  const std::vector<AttemptId>& GetDestructions() const { return destructions_; }
   GenerationId GetGenerationId() const override { return client_.GetGenerationId(); }
   bool IsAvailable() const override { return client_.IsAvailable(); }
 
@@ -59,13 +56,11 @@ class StoreVmDirectory final : public VmDirectory {
   class TransitionCall;
 
   RequestHandle ReadAndCacheVm(VmId vm, Duration timeout, ReadCallback done);
-  void RememberDestruction(AttemptId destruction);
 
   StoreClient& client_;
   Options options_;
   RecordCache cache_;
   std::vector<HostRef> witness_candidates_;
-  std::vector<AttemptId> destructions_;
   std::map<uint64_t, RequestHandle> history_writes_;
   uint64_t history_write_count_ = 0;
 };

@@ -107,8 +107,8 @@ TEST_F(VmDirectoryTest, MutationTakesAnUnknownResultForSuccess) {
   Apply(source_, CreateBegin());
   ASSERT_TRUE(ReadVm(mutant, kVm).ok());
   mutant.store.SetFault(Fault::kLoseRequests);
-  EXPECT_EQ(Apply(mutant, {Transition::kAbort, kAttempt}).record.state(), VmRecord::ABORTED);
-  EXPECT_EQ(ReadVm(source_, kVm)->record.state(), VmRecord::MIGRATING);
+  EXPECT_TRUE(Apply(mutant, {Transition::kAbort, kAttempt}).record.is_abort_decided());
+  EXPECT_FALSE(ReadVm(source_, kVm)->record.is_abort_decided());
 }
 
 TEST_F(VmDirectoryTest, BeginWaitsUntilTheLastAttemptIsRecorded) {
@@ -117,7 +117,7 @@ TEST_F(VmDirectoryTest, BeginWaitsUntilTheLastAttemptIsRecorded) {
   const RequestHandle begin = StartApply(source_, CreateBegin({kVm, 4}), view);
   RunFor(1s);
   EXPECT_FALSE(view);
-  Apply(source_, {Transition::kAbort, kAttempt});
+  Apply(source_, {Transition::kRecordAbort, kAttempt});
   RunUntil([&] { return view.has_value(); });
   EXPECT_EQ(view->record.attempt_epoch(), 4);
   EXPECT_EQ(view->record.epoch(), 3);

@@ -37,7 +37,6 @@ class Planner {
         generation_(generation),
         mutation_(mutation),
         epoch_(request.attempt.epoch),
-        has_legacy_peer_(request.has_legacy_peer || generation == 0),
         has_owner_claim_(HasOwnerClaim(record, generation)),
         has_destination_claim_(HasDestinationClaim(record, generation)) {}
 
@@ -135,8 +134,7 @@ class Planner {
   TransitionPlan PlanSettlement() const {
     if (HasLaterAttempt()) return {};
     if (HasOpenAttempt()) {
-      const bool is_claimed =
-          has_legacy_peer_ || IsSameIncarnation(record_.destination(), requester_);
+      const bool is_claimed = IsSameIncarnation(record_.destination(), requester_);
       return PlanEnd(record_, VmRecord::SETTLED,
                      is_claimed ? generation_ : record_.destination_generation());
     }
@@ -145,8 +143,8 @@ class Planner {
         (has_owner_claim_ || (record_.state() == VmRecord::SETTLED && !is_destination))) {
       return {};
     }
-    VmRecord record = CreateIdleRecord(GetSpec(), request_.destination, epoch_,
-                                       is_destination || has_legacy_peer_ ? generation_ : 0);
+    VmRecord record =
+        CreateIdleRecord(GetSpec(), request_.destination, epoch_, is_destination ? generation_ : 0);
     *record.mutable_destination() = request_.destination.ToProto();
     return {Action::kWrite, std::move(record)};
   }
@@ -154,7 +152,6 @@ class Planner {
   // The record with the requester's claim, or nullopt if the attempt has ended or the record cannot
   // be rewritten. A decision of an earlier generation proves nothing, so the claim undoes it.
   std::optional<VmRecord> AddHandoffClaim() const {
-    if (has_legacy_peer_) return AddLegacyClaims();
     const bool is_open = HasOpenAttempt();
     const bool is_end_believed = record_.state() == VmRecord::SETTLED || has_owner_claim_ ||
                                  IsMutated(mutation_, Mutation::kTrustOldAbort);
@@ -177,22 +174,12 @@ class Planner {
     return record;
   }
 
-  // The other side believes each record, and decides without claims.
-  std::optional<VmRecord> AddLegacyClaims() const {
-    const bool is_erased =
-        !HasAttempt() && IsIdleAtRequester() && !requester_.IsSameIncarnation(request_.destination);
-    if (!HasOpenAttempt() && !is_erased) return std::nullopt;
-    VmRecord record = is_erased ? CreateAttemptRecord(requester_) : record_;
-    record.set_owner_generation(generation_);
-    record.set_destination_generation(generation_);
-    return record;
-  }
-
   bool IsDecidedWithOneClaim() const {
     const auto is_mutated = [this](Transition transition, Mutation mutation) {
       return IsMutated(mutation_, mutation) && request_.transition == transition;
     };
-    return is_mutated(Transition::kAbort, Mutation::kAbortWithOneClaim) ||
+    return IsMutated(mutation_, Mutation::kDecideWithOneClaim) ||
+           is_mutated(Transition::kAbort, Mutation::kAbortWithOneClaim) ||
            is_mutated(Transition::kCommit, Mutation::kCommitWithOneClaim) ||
            is_mutated(Transition::kReclaim, Mutation::kReclaimWithOneClaim) ||
            (is_mutated(Transition::kCommit, Mutation::kKeepOldCommit) &&
@@ -228,7 +215,7 @@ class Planner {
         HasBothClaims(*record) || request_.is_uncontested || IsDecidedWithOneClaim();
     const bool is_abort =
         transition == Transition::kAbort && record->state() != VmRecord::COMMITTED;
-    if (is_decidable && (transition == Transition::kReclaim || (is_abort && has_legacy_peer_))) {
+    if (is_decidable && transition == Transition::kReclaim) {
       return PlanEnd(*std::move(record), VmRecord::ABORTED, generation_);
     }
     // A later generation can undo this, so readers must not yet see the abort's epoch, nor a loss
@@ -267,7 +254,6 @@ class Planner {
   GenerationId generation_;
   Mutation mutation_;
   Epoch epoch_;
-  bool has_legacy_peer_;
   bool has_owner_claim_;
   bool has_destination_claim_;
 };

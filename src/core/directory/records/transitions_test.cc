@@ -20,8 +20,7 @@ class TransitionsTest : public testing::Test {
                                     .attempt = {VmId{1}, epoch},
                                     .destination = destination_,
                                     .source = source_,
-                                    .source_epoch = epoch - 1,
-                                    .has_legacy_peer = has_legacy_peer_};
+                                    .source_epoch = epoch - 1};
     return PlanTransition(record, request, requester, generation_);
   }
 
@@ -79,7 +78,6 @@ class TransitionsTest : public testing::Test {
   HostRef destination_ = HostRef::Create("b", 1, "");
   HostRef other_ = HostRef::Create("c", 1, "");
   GenerationId generation_ = 1;
-  bool has_legacy_peer_ = false;
 };
 
 TEST_F(TransitionsTest, OnlyTheOwnerChangesAClaimedIdleRecordAtItsEpoch) {
@@ -210,20 +208,6 @@ TEST_F(TransitionsTest, SettlementIsBelievedInEachGeneration) {
   for (const Transition transition : {kClaimHandoff, kAbort, kReclaim, kSettle}) {
     EXPECT_EQ(DescribePlan(settled, transition, 2, source_), "keep");
   }
-}
-
-TEST_F(TransitionsTest, LegacyPeerCountsAsClaimedOnlyInARecordThatWasNotRebuilt) {
-  const VmRecord idle = BuildRecord({});
-  const VmRecord migrating = BuildRecord({kBegin});
-  const VmRecord committed = BuildRecord({kBegin, kCommit});
-  ++generation_;
-  has_legacy_peer_ = true;
-  EXPECT_EQ(DescribePlan(migrating, kCommit, 2, destination_), "COMMITTED at a 1 [ab]");
-  EXPECT_EQ(DescribePlan(migrating, kAbort, 2, source_), "ABORTED at a 3 [a]");
-  EXPECT_EQ(DescribePlan(committed, kAbort, 2, source_), "COMMITTED at a 1 [ab]");
-  EXPECT_EQ(DescribePlan(idle, kAbort, 2, source_), "ABORTED at a 3 [a]");
-  EXPECT_EQ(DescribePlan(idle, kCommit, 2, destination_), "keep");
-  EXPECT_EQ(DescribePlan({}, kAbort, 2, source_), "keep");
 }
 
 TEST_F(TransitionsTest, RecordIsBehindOnlyAnEpochThatItHasNotPassed) {

@@ -36,17 +36,14 @@ struct VmView {
   // Meaningful only in the states MIGRATING and COMMITTED.
   bool is_destination_fenced = false;
   Generation generation;
-  // One of the two hosts has a record of version 0.5.0 or earlier.
-  bool has_legacy_host = false;
 
   bool IsInHandoff() const { return cutover::IsInHandoff(record); }
   bool HasOwnerClaim() const { return cutover::HasOwnerClaim(record, generation.id); }
   bool HasDestinationClaim() const { return cutover::HasDestinationClaim(record, generation.id); }
 
-  // A host of version 0.5.0 or earlier writes no claim, and may hold a VM whose record names
-  // another host.
+  // A record from before version 0.6.0 has no claim, so only fences show that its VM is lost.
   bool RequiresClaims() const {
-    return record.has_owner_generation() && !has_legacy_host && !generation.has_legacy_hosts;
+    return record.has_owner_generation() && !generation.has_legacy_hosts;
   }
   bool MayOwnerHoldCopy() const {
     return !is_owner_fenced && (HasOwnerClaim() || !RequiresClaims());
@@ -96,7 +93,7 @@ enum class Transition : uint8_t {
   kDestroy,         // -> DESTROYED, which frees the name
   // By a sealed source or a READY destination. The decisions wait until both have a claim.
   kClaimHandoff,  // -> MIGRATING, unless the attempt was decided in this generation
-  kAbort,         // MIGRATING -> is_abort_decided, or with a legacy peer -> ABORTED
+  kAbort,         // MIGRATING -> is_abort_decided
   kCommit,        // MIGRATING -> COMMITTED
   kReclaim,       // MIGRATING | COMMITTED -> ABORTED
   kAbandon,  // The same at once, by a destination that will never run the VM. It needs no record.
@@ -115,8 +112,6 @@ struct TransitionRequest {
   HostRef source;
   // The source's epoch before the attempt; 0 if unknown.
   Epoch source_epoch = 0;
-  // The other side is of version 0.5.0 or earlier, which writes no claim and so counts as claimed.
-  bool has_legacy_peer = false;
   // The requester may yet get the witnesses' votes for a takeover. A decision that would wait for
   // the other side's claim then ends with a view that HasOnlyOneSide.
   bool awaits_witnesses = false;

@@ -10,7 +10,6 @@
 #include "directory/records/retired_ids.h"
 #include "directory/records/schema.h"
 #include "directory/recovery/generation.h"
-#include "directory/recovery/recovery.h"
 
 namespace cutover {
 namespace {
@@ -102,10 +101,7 @@ absl::StatusOr<VmSnapshotQuery::Result> VmSnapshotQuery::Decode(
   const auto read_fence = [&](const v1::HostRef& host, bool& is_fenced) {
     if (host.name().empty()) return true;
     if (std::ranges::count(host_names_, host.name()) == 0) return false;
-    const std::optional<KeyValue> host_entry = GetHostEntry(result, host.name());
-    is_fenced = IsIncarnationFenced(host_entry, host.incarnation());
-    view.has_legacy_host |=
-        host_entry && IsLegacyHost(DecodeHost(*host_entry).value_or(HostView()));
+    is_fenced = IsIncarnationFenced(GetHostEntry(result, host.name()), host.incarnation());
     return true;
   };
   if (read_fence(view.record.owner(), view.is_owner_fenced) &&

@@ -103,20 +103,15 @@ void DirectoryOpener::ScheduleRenewal() {
 
 void DirectoryOpener::OpenIfReported(const std::vector<KeyValue>& hosts, Generation generation,
                                      Revision restoration_revision) {
-  generation.has_legacy_hosts = false;
   for (const KeyValue& entry : hosts) {
     if (IsEntryAwaited(entry, generation) &&
         !IsMutated(mutation_, Mutation::kLostWhileRecovering)) {
       awaited_key_ = entry.key;
       return ScheduleRenewal();
     }
-    const HostView host = *DecodeHost(entry);
-    generation.has_legacy_hosts |= !host.is_fenced && IsLegacyHost(host);
   }
-  if (generation.has_legacy_hosts && !generation.is_cold_start) min_age_ = kLegacyRecoveryDuration;
-  if (GetAge() < min_age_) return ScheduleRenewal();
   generation.is_open = true;
-  generation.has_legacy_hosts |= IsMutated(mutation_, Mutation::kLostOnlyIfFenced);
+  generation.has_legacy_hosts = IsMutated(mutation_, Mutation::kLostOnlyIfFenced);
   step_ = RepairNames(client_, std::nullopt, kNoTimeout, [this, generation, restoration_revision] {
     WriteOpening(generation, restoration_revision);
   });

@@ -10,9 +10,6 @@
 
 namespace cutover {
 
-// A host of version 0.5.0 or earlier counts as reported this long after the generation began.
-inline constexpr Duration kLegacyRecoveryDuration = 15s;
-
 // Opens a recovering directory once each unfenced host has reported. Every host runs one, but only
 // the holder of a key lists the hosts. The others take the key over when it stops changing. Two
 // holders at once would only cost reads.

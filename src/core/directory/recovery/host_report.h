@@ -41,30 +41,16 @@ class HostReporter {
   const NameConflict& GetNameConflict() const { return name_conflict_; }
 
  private:
-  enum class WriteDelay : uint8_t { kNone, kForListing, kForLegacyHosts };
-
   NameConflict::Options CreateConflictOptions();
   void OnAttachmentChange();
   void UpdateWitnessCandidates();
   void StartPass();
   std::optional<HostView> PlanOwnRecord(const std::optional<HostView>& stored);
   bool IsOwnRecord(const HostView& host) const;
-  void OnOwnRecordRestored(bool is_delayed);
+  void OnOwnRecordRestored();
   std::optional<HostView> PlanPeerHost(const HostRef& host, const std::optional<HostView>& stored);
-  // The time since this host attached.
-  Duration GetAge() const;
-  WriteDelay GetWriteDelay(const std::optional<HostView>& stored, const HostView& planned) const;
-  // Applies `plan`, unless its write must wait for legacy hosts. It then only marks a record that a
-  // later incarnation's will replace, and passes true to `done`. `step` holds the request.
-  void RestoreOrDelay(const std::string& host_name, const HostRestorationPlan& plan,
-                      RequestHandle& step, const std::function<void(bool is_delayed)>& done);
-  // Lists the hosts once per generation, for had_legacy_hosts_.
-  void WaitForListing(RequestHandle& step, const std::function<void()>& done);
   // A task that ends once `plan` has nothing to write.
   void RestoreRecord(const std::string& host_name, const HostRestorationPlan& plan, size_t task_id);
-  // A task that repeats the destructions which a restore has undone, if legacy hosts exist.
-  void RestoreDestructions(size_t task_id);
-  void RepeatNextDestruction(size_t task_id);
   void ClaimNextCopy(size_t task_id);
   void ClaimCopy(VmId vm, size_t task_id);
   void FinishTask(size_t task_id);
@@ -77,10 +63,6 @@ class HostReporter {
   HostRing ring_;
   NameConflict name_conflict_;
   GenerationId generation_ = 0;
-  // At the last opening, or in this generation's listing.
-  bool had_legacy_hosts_ = false;
-  bool has_listed_hosts_ = false;
-  RequestHandle listing_;
   // Once per generation, since the other daemon may hold VMs too.
   bool has_taken_record_back_ = false;
   bool is_taking_record_back_ = false;
@@ -90,7 +72,6 @@ class HostReporter {
   std::map<size_t, RequestHandle> tasks_;
   // Copies that the next task to finish a claim takes, from the back.
   std::vector<VmId> pending_vms_;
-  std::vector<AttemptId> undone_destructions_;
   size_t next_task_id_ = 0;
   // Null unless a pass is in progress.
   RequestHandle step_;

@@ -136,13 +136,6 @@ class HostReportTest : public DirectoryTest {
     Migrate({kMoved, 4}, first_.host, second_->host);
   }
 
-  void WriteLegacyRecord() {
-    HostView legacy = GetHost("a");
-    legacy.record.mutable_ref()->set_name("legacy");
-    legacy.record.clear_reported_generation();
-    WriteRecord(GetHostKey("legacy"), EncodeHost(legacy));
-  }
-
   std::set<VmId> ListVmIds(const std::string& name) {
     return Await<absl::StatusOr<std::set<VmId>>>(first_.host.GetFleet(),
                                                  &FleetDirectory::ListVmIdsByName, name)
@@ -340,99 +333,34 @@ TEST_F(HostReportTest, ReportWaitsForACreation) {
   EXPECT_TRUE(FindVm(first_.host, "created")->HasOwnerClaim());
 }
 
-TEST_F(HostReportTest, LegacyHostCountsAsReportedAfterADelay) {
-  HostView legacy = GetHost("b");
-  *legacy.record.mutable_ref() = HostRef::Create("legacy", 1, "").ToProto();
-  legacy.record.clear_reported_generation();
-  WriteRecord(GetHostKey("legacy"), EncodeHost(legacy));
+TEST_F(HostReportTest, HostOfAnUnsupportedVersionIsAwaitedUntilItIsFenced) {
+  HostView old_host = GetHost("b");
+  *old_host.record.mutable_ref() = HostRef::Create("old", 1, "").ToProto();
+  old_host.record.clear_reported_generation();
+  WriteRecord(GetHostKey("old"), EncodeHost(old_host));
   Restore(database_.CreateBackup());
-  RunFor(kLegacyRecoveryDuration);
+  RunFor(60s);
   EXPECT_FALSE(IsOpen());
+  old_host.is_fenced = true;
+  WriteRecord(GetHostKey("old"), EncodeHost(old_host));
   WaitUntilOpen();
-  EXPECT_TRUE(first_.host.client.GetStore().GetAttachment().generation.has_legacy_hosts);
 }
 
-TEST_F(HostReportTest, FenceOfALegacyIncarnationWaitsUntilLegacyHostsHaveRepairedTheirVms) {
-  HostView legacy = GetHost("b");
+TEST_F(HostReportTest, SuccessorReplacesABackupsRecordOfAnUnsupportedVersion) {
+  HostView old_host = GetHost("b");
   KillHost(*second_);
   second_ = &StartHost("b");
   second_->RunVm(kCreated, "created", 1);
-  legacy.record.clear_reported_generation();
+  old_host.record.clear_reported_generation();
   MemoryDatabase backup;
   ASSERT_TRUE(
-      backup.Execute({.on_success = {StoreOperation::Put(GetHostKey("b"), EncodeHost(legacy))}})
+      backup.Execute({.on_success = {StoreOperation::Put(GetHostKey("b"), EncodeHost(old_host))}})
           .ok());
   Restore(backup.CreateBackup());
-  RunFor(kLegacyRecoveryDuration - 1s);
-  EXPECT_FALSE(IsIncarnationFenced(database_.Get(GetHostKey("b")), 1));
-  EXPECT_TRUE(database_.Get(GetVmKey(kCreated)));
-  EXPECT_TRUE(GetHost("b").record.is_name_requested());
-  RunFor(10s);
-  EXPECT_FALSE(GetHost("b").record.is_name_requested());
-  EXPECT_TRUE(IsOpen());
-  EXPECT_EQ(GetHost("b").record.reported_generation(), second_->host.client.GetGenerationId());
-}
-
-TEST_F(HostReportTest, FenceOfABackupsIncarnationWaitsForALegacyHostThatJoinedAfterTheOpening) {
-  WriteLegacyRecord();
-  Restore(DivergeFromBackup());
-  RunFor(kLegacyRecoveryDuration - 1s);
-  EXPECT_FALSE(IsIncarnationFenced(database_.Get(GetHostKey("b")), 1));
-  RunFor(10s);
-  EXPECT_TRUE(IsOpen());
-  EXPECT_EQ(GetHost("b").record.ref().incarnation(), 2);
-}
-
-TEST_F(HostReportTest, FenceOfABackupsIncarnationWaitsForALegacyHostThatTheBackupLacks) {
-  Restore(DivergeFromBackup());
-  RunFor(5s);
-  WriteLegacyRecord();
-  RunFor(kLegacyRecoveryDuration - 6s);
-  EXPECT_FALSE(IsIncarnationFenced(database_.Get(GetHostKey("b")), 1));
   WaitUntilOpen();
-  EXPECT_EQ(GetHost("b").record.ref().incarnation(), 2);
-}
-
-TEST_F(HostReportTest, MarkOfADelayedRecordHasTheProcessOfTheLatestIncarnation) {
-  const auto restart_host = [this](int32_t pid) {
-    KillHost(*second_);
-    HostSessionOptions options = {.is_proved_dead = [](const auto&) { return true; }};
-    options.record.mutable_process()->set_pid(pid);
-    second_ = &StartHost("b", options);
-  };
-  WriteLegacyRecord();
-  const MemoryDatabase::Backup backup = database_.CreateBackup();
-  restart_host(20);
-  first_.SetCutOff(true);
-  restart_host(30);
-  second_->SetCutOff(true);
-  Restore(backup);
-  first_.SetCutOff(false);
-  RunUntil([&] { return GetHost("b").record.is_name_requested(); });
-  EXPECT_EQ(GetHost("b").record.process().pid(), 20);
-  second_->SetCutOff(false);
-  RunUntil([&] { return GetHost("b").record.process().pid() == 30; });
-  EXPECT_EQ(GetHost("b").GetRef().incarnation, 1);
-}
-
-TEST_F(HostReportTest, HostRepeatsItsLatestDestructionsIfALegacyHostExists) {
-  constexpr uint64_t kVmCount = kMaxRememberedDestructions + 1;
-  for (uint64_t id = 1; id <= kVmCount; ++id) {
-    ASSERT_EQ(CreateVm(second_->host, VmId{id}, fmt::format("vm{}", id)), absl::OkStatus());
-  }
-  const MemoryDatabase::Backup backup = database_.CreateBackup();
-  for (uint64_t id = 1; id <= kVmCount; ++id) {
-    Migrate({VmId{id}, 2}, second_->host, first_.host);
-    Apply(first_.host, {Transition::kDestroy, {VmId{id}, 2}});
-  }
-  Restore(backup);
-  RunFor(5s);
-  WriteLegacyRecord();
-  RunUntil([&] { return IsOpen(); });
-  const auto vms =
-      Await<absl::StatusOr<std::vector<VmView>>>(first_.host.GetFleet(), &FleetDirectory::ListVms);
-  ASSERT_EQ(vms.value().size(), 1);
-  EXPECT_EQ(vms->front().record.spec().id(), 1);
+  EXPECT_TRUE(IsIncarnationFenced(database_.Get(GetHostKey("b")), 1));
+  EXPECT_EQ(GetHost("b").record.reported_generation(), second_->host.client.GetGenerationId());
+  EXPECT_TRUE(FindVm(first_.host, "created")->HasOwnerClaim());
 }
 
 TEST_F(HostReportTest, DaemonGivesWayToANamesakeOfItsIncarnationOnlyWithoutVms) {

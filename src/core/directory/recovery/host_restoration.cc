@@ -3,7 +3,6 @@
 #include <memory>
 #include <utility>
 
-#include "directory/recovery/directory_opener.h"
 #include "directory/recovery/generation.h"
 
 namespace cutover {
@@ -72,7 +71,7 @@ class HostRestoration {
 bool HasPendingSuccessor(const HostView& host, const Attachment& attachment, TimePoint now) {
   return host.record.is_name_requested() && !host.is_fenced &&
          host.record.reported_generation() != attachment.generation.id &&
-         now < attachment.start_time + kLegacyRecoveryDuration + kMinRecoveryDuration;
+         now < attachment.start_time + kMaxSuccessorDelay + kMinRecoveryDuration;
 }
 
 RequestHandle RestoreHostRecord(StoreClient& client, const std::string& host_name,

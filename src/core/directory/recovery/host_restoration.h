@@ -17,8 +17,11 @@ inline constexpr std::string_view kHostRestorationKey = "/cutover/recovery/resto
 // A record that a peer has restored from the host's reference alone.
 inline bool IsStub(const records::HostRecord& record) { return record.registration_id() == 0; }
 
-// True while a host is about to replace `host` with the record of a later incarnation, which it
-// withholds for kLegacyRecoveryDuration. The mark expires, since that host may die meanwhile.
+// How long a host of version 0.6.0 may withhold a record that replaces a backup's.
+inline constexpr Duration kMaxSuccessorDelay = 15s;
+
+// True while a host is about to replace `host` with the record of a later incarnation. The mark
+// expires, since that host may die meanwhile.
 bool HasPendingSuccessor(const HostView& host, const Attachment& attachment, TimePoint now);
 
 // Takes the stored record, if any. Returns the one to write, or nullopt to keep it.

@@ -10,7 +10,7 @@
 namespace cutover {
 namespace {
 
-// For a fence whose signal failed, or that a host before version 0.6.0 served.
+// For a fence whose signal failed.
 constexpr Duration kRefreshInterval = 10s;
 
 // The store lists keys only in ascending order, so the index has each host twice. A key's value is

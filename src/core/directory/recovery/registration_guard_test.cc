@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "directory/recovery/directory_opener.h"
 #include "directory/recovery/generation.h"
+#include "directory/recovery/host_restoration.h"
 #include "directory/test_fleet.h"
 
 namespace cutover {
@@ -56,7 +56,7 @@ TEST_F(RegistrationGuardTest, WaitsForAPendingSuccessorUntilItsMarkExpires) {
   HostView host = *DecodeHost(CreateEntry(kDeadIncarnation));
   host.record.set_is_name_requested(true);
   const KeyValue entry{GetHostKey("a"), EncodeHost(host)};
-  const TimePoint expiry_time = kStart + kLegacyRecoveryDuration + kMinRecoveryDuration;
+  const TimePoint expiry_time = kStart + kMaxSuccessorDelay + kMinRecoveryDuration;
   EXPECT_FALSE(Accepts(entry, 0, expiry_time - 1ms));
   EXPECT_TRUE(Accepts(entry, 0, expiry_time));
 }

@@ -58,7 +58,6 @@ class LargeHostTest : public DrainFixture {
     return counts;
   }
 
-  // All that versions 0.4.0 and 0.5.0 read of the report.
   records::HostReport ReadReportKey() {
     const KeyValue entry = fleet_.GetDatabase().Get(GetReportKey("source")).value();
     return ParseRecord<records::HostReport>(entry.key, entry.value).value();

@@ -343,7 +343,7 @@ class DrainClientImpl final : public DrainClient {
         environment_.store, std::move(command), timeout_,
         [done = EndCallBefore<Reply>(call_id, std::move(done))](const CommandResult& result) {
           absl::StatusOr<Reply> reply = DecodeCommandResult<Reply>(result);
-          // It stays out of the command log, from which a host of version 0.4.0 may also reply.
+          // Clients of version 0.6.0 read it.
           if constexpr (requires { reply->is_confirmed(); }) {
             if (reply.ok()) reply->set_is_confirmed(true);
           }

@@ -9,7 +9,6 @@
 #include <string>
 #include <utility>
 
-#include "directory/recovery/recovery.h"
 #include "drain/commands/drain_client.h"
 #include "drain/commands/drain_status.h"
 #include "drain/drain_settings.h"
@@ -46,13 +45,8 @@ VmView CreateView(const DrainSnapshot& snapshot, const records::VmRecord& record
   const auto is_fenced = [&](const v1::HostRef& host) {
     return snapshot.GetHost(host.name()).IsFenced(host.incarnation());
   };
-  const auto is_legacy = [&](const v1::HostRef& host) {
-    return IsLegacyHost(snapshot.GetHost(host.name()).view);
-  };
-  VmView view{
-      record, is_fenced(record.owner()), IsInHandoff(record) && is_fenced(record.destination()),
-      snapshot.GetGeneration(),
-      is_legacy(record.owner()) || (IsInHandoff(record) && is_legacy(record.destination()))};
+  VmView view{record, is_fenced(record.owner()),
+              IsInHandoff(record) && is_fenced(record.destination()), snapshot.GetGeneration()};
   // Version 0.4.0 does not mark a VM that it destroys after its owner's fence.
   if (record.state() == records::VmRecord::DESTROYED && view.is_owner_fenced &&
       snapshot.vm_revisions.at(VmId{record.spec().id()}) >

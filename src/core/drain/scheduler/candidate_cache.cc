@@ -10,8 +10,6 @@ constexpr size_t kPageHostCount = 128;
 
 void CountOtherSources(const records::HostUsage& usage, const std::string& self_name,
                        Candidate& candidate) {
-  // Version 0.4.0 lists no inflows.
-  if (usage.inflows().empty() && usage.incoming_bytes() > 0) candidate.other_source_count = 1;
   for (const records::HostUsage::Inflow& inflow : usage.inflows()) {
     if (inflow.source() == self_name) continue;
     ++candidate.other_source_count;

@@ -8,9 +8,8 @@ namespace cutover {
 
 Fit HostCapacity::CheckFit(const v1::VmSpec& vm) const {
   if (!pool.empty() && pool != vm.pool()) return Fit::kWrongPool;
-  if (vm.has_native() &&
-      (!processor_features || (vm.native().processor_features() & ~*processor_features) != 0 ||
-       native_guest_slots <= 0 || vm.memory_bytes() > max_native_guest_bytes)) {
+  if (vm.has_native() && ((vm.native().processor_features() & ~processor_features) != 0 ||
+                          native_guest_slots <= 0 || vm.memory_bytes() > max_native_guest_bytes)) {
     return Fit::kUnsupportedGuest;
   }
   if (vm.memory_bytes() > GetFreeBytes()) return Fit::kInsufficientMemory;

@@ -31,8 +31,8 @@ struct HostCapacity {
   bool is_reachable = true;
   // The VMs whose own hosts cannot reach it.
   std::set<uint64_t> unreachable_vm_ids;
-  // Those that it offers to native guests; nullopt if it runs none.
-  std::optional<uint64_t> processor_features = UINT64_MAX;
+  // Those that it offers to native guests.
+  uint64_t processor_features = UINT64_MAX;
   // How many more native guests it admits, and the size of the largest.
   int64_t native_guest_slots = INT32_MAX;
   uint64_t max_native_guest_bytes = UINT64_MAX;
