@@ -1,10 +1,15 @@
 """The history check while a cluster of the previous release is upgraded by overlapping drains."""
 
+import os
+
+import pytest
+
 from test_history import PROCEDURE_OPTIONS, check_run, record_run, require_namespaces
-from upgrade_harness import RELEASED_BIN_DIRECTORY, needs_release
+
+RELEASED_BIN_DIRECTORY = os.environ.get("CUTOVER_RELEASED_BIN_DIRECTORY")
 
 
-@needs_release
+@pytest.mark.skipif(not RELEASED_BIN_DIRECTORY, reason="./dev test upgrade runs it")
 def test_promises_hold_during_an_upgrade(tmp_path):
     require_namespaces()
     check_run(record_run(f"--old-bin-directory {RELEASED_BIN_DIRECTORY} {PROCEDURE_OPTIONS} "
