@@ -6,6 +6,7 @@ printed if it fails.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import shutil
@@ -43,6 +44,8 @@ CORES_PER_E2E_FILE = 4
 RELEASED_COMMIT = "ea50159"
 RELEASED_SOURCE = BUILD / f"released-{RELEASED_COMMIT}"
 RELEASED_BIN_VARIABLE = "CUTOVER_RELEASED_BIN_DIRECTORY"
+# What each occurrence of a text adds to the duration of a test file. The longest files start first.
+TYPICAL_TEST_SECONDS = {"\ndef test_": 4, "\n@run_in_namespace": 30}
 UPGRADE_TEST_PATTERN = "test_upgrade*.py"
 # With fewer jobs, the costly stages take over an hour, and run only when they are named.
 MIN_JOBS_FOR_COSTLY_STAGES = 4
@@ -77,6 +80,19 @@ def count_test_cases(report_directory: Path) -> Tally:
 def find_files(pattern: str, *directories: str) -> list[Path]:
     return sorted(path.relative_to(ROOT) for directory in directories
                   for path in (ROOT / directory).rglob(pattern))
+
+
+def get_check_name(test_file: Path) -> str:
+    return "e2e-" + test_file.stem.removeprefix("test_")
+
+
+def estimate_seconds(test_file: Path) -> float:
+    """Returns the duration of the file's last run, or else an estimate from its tests."""
+    with contextlib.suppress(OSError, ElementTree.ParseError):
+        report = ElementTree.parse(LOG_DIRECTORY / get_check_name(test_file) / "pytest.xml")
+        return sum(float(suite.get("time", 0)) for suite in report.iter("testsuite"))
+    source = (ROOT / test_file).read_text()
+    return sum(source.count(text) * seconds for text, seconds in TYPICAL_TEST_SECONDS.items())
 
 
 def run_command(command: Command, environment: dict[str, str], log: IO[str],
@@ -200,10 +216,10 @@ class Checks:
         self.run_ctest("release")
 
     def run_test_files(self, files: list[Path], *variables: str) -> None:
+        files = sorted(files, key=estimate_seconds, reverse=True)
         with ThreadPoolExecutor(max(JOB_COUNT // CORES_PER_E2E_FILE, 1)) as executor:
             list(executor.map(lambda path: self.run_commands(
-                "e2e-" + path.stem.removeprefix("test_"), ["env", *variables, *PYTEST, path]),
-                files))
+                get_check_name(path), ["env", *variables, *PYTEST, path]), files))
 
     def check_end_to_end(self) -> None:
         self.run_test_files([path for path in find_files("test_*.py", "tests/e2e")
