@@ -32,11 +32,9 @@ groups:
         annotations:
           summary: "{{ $value }} VMs are lost. See cutover vm list --state lost."
       - alert: CutoverVmSuspended
-        # The second term is for hosts before version 0.6.0, and the third for a fenced source.
+        # The second term is for a fenced source.
         expr: >-
           cutover_sealed_vm > 0
-          or on (job, instance) (cutover_vms{residency="sealed"} > 0
-            unless ignoring (residency) increase(cutover_migration_handoff_seconds_count[1m]) > 0)
           or max by (job) (cutover_fleet_vms{state="suspended"}) > 0
         for: 1m
         labels: {severity: critical}

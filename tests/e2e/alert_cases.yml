@@ -6,7 +6,6 @@ tests:
     input_series:
       - {series: 'up{job="cutover",instance="ok"}', values: 1x90}
       - {series: 'cutover_host_loop_responsive{instance="ok"}', values: 1x90}
-      - {series: 'cutover_vms{residency="sealed",instance="ok"}', values: 1x90}
       - {series: 'cutover_peers_lost_total{instance="ok"}', values: 3x90}
       - {series: 'cutover_directory_available{instance="ok"}', values: 1x90}
       - {series: 'cutover_migration_attempts_total{outcome="aborted",instance="ok"}', values: 9x90}
@@ -31,7 +30,6 @@ tests:
       - {series: 'cutover_certificate_expiry_timestamp_seconds{instance="bad"}', values: 1200000x90}
       - {series: 'up{job="cutover",instance="bad"}', values: 0x90}
       - {series: 'cutover_host_loop_responsive{instance="bad"}', values: 0x90}
-      - {series: 'cutover_vms{residency="sealed",instance="bad"}', values: 1x90}
       - {series: 'cutover_peers_lost_total{instance="bad"}', values: 0+1x90}
       - {series: 'cutover_directory_available{instance="bad"}', values: 0x90}
       - {series: 'cutover_migration_attempts_total{outcome="aborted",instance="bad"}', values: 0+1x90}
@@ -49,7 +47,6 @@ tests:
       - {series: 'cutover_sealed_vm{vm="web",epoch="5",instance="ok"}', values: _x79 1 stale}
       - {series: 'cutover_sealed_vm{vm="web",epoch="9",instance="ok"}', values: _x80 1 stale}
       - {series: 'cutover_sealed_vm{vm="web",epoch="1",instance="slow"}', values: 1x90}
-      - {series: 'cutover_vms{residency="sealed",instance="slow"}', values: 1x90}
       - {series: 'cutover_fleet_vms{state="suspended",job="bad"}', values: 1x90}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
@@ -65,7 +62,6 @@ tests:
           - {labels: '{alertname="CutoverHostDuplicate",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverDirectoryRefusesWrites",instance="full"}', value: 1}
           - {labels: '{alertname="CutoverCertificateExpiring",instance="bad"}', value: 1}
-          - {labels: '{alertname="CutoverVmSuspended",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverVmSuspended",instance="slow"}', value: 1}
           - {labels: '{alertname="CutoverVmSuspended"}', value: 1}
           - {labels: '{alertname="CutoverPeerVmGone",instance="bad"}', value: 1}

@@ -1,4 +1,4 @@
-"""Commands follow a restore while the record of a host that has restarted since is delayed."""
+"""Commands follow a restore whose backup has the record of a host that has restarted since."""
 
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +18,7 @@ def start_fleet(fleet):
 
 
 def restore_after_restart(fleet, vm_name=None):
-    """Return once "patched" has written its usage, which is at the start of the delay."""
+    """Return once "patched" has written its usage."""
     fleet.create_vm("destroyed", "patched")
     backup = fleet.save_backup()
     fleet.run("vm", "destroy", "destroyed")
