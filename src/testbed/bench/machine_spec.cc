@@ -93,7 +93,8 @@ ClusterSpec CreateMachineSpec(const Topology& topology, const BenchSettings& set
   const std::vector<uint32_t> hosts = ListMachineHosts(topology, machines, machines.index);
   std::vector<std::string> arguments = {
       "--scenario=" + (settings.directory / kScenarioFileName).string(),
-      "--scenario-origin=" + std::filesystem::absolute(settings.scenario.file_name).string(),
+      "--scenario-origin=" +
+          (std::filesystem::current_path() / settings.scenario.file_name).string(),
       fmt::format("--seed={}", scenario.seed),
       fmt::format("--cut={}", kCutModeNames.at(static_cast<size_t>(settings.cut_mode))),
       fmt::format("--clock-offset-ns={}", clock_offset.count()),
