@@ -6,8 +6,11 @@ cutover_add_proto(cutover_records_proto FILES cutover/internal/records.proto
 cutover_add_proto(cutover_runner_proto FILES cutover/internal/runner.proto
                   DEPENDS cutover_types_proto)
 
+cutover_add_proto(cutover_breakdown_proto FILES cutover/v1/time_breakdown.proto)
+
 cutover_add_proto(cutover_drain_proto FILES cutover/v1/drain.proto
-                  cutover/internal/drain_records.proto DEPENDS cutover_types_proto)
+                  cutover/internal/drain_records.proto
+                  DEPENDS cutover_types_proto cutover_breakdown_proto)
 
 cutover_add_proto(cutover_api_proto FILES cutover/v1/api.proto grpc/health/v1/health.proto
                   DEPENDS cutover_types_proto)

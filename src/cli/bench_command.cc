@@ -26,6 +26,7 @@ struct BenchOptions {
   std::string join_timeout = "2m";
   std::string silence_timeout = "15s";
   MachineSettings machines;
+  LinkRates link_rates;
 };
 
 absl::Status ParseTimeout(const std::string& flag, const std::string& text, Duration& timeout) {
@@ -69,7 +70,8 @@ absl::StatusOr<int> RunBenchCommand(const BenchOptions& options, const CommandCo
   const BenchSettings settings{.scenario = {.text = *text,
                                             .file_name = options.scenario.file,
                                             .seed = options.scenario.seed,
-                                            .is_distributed = machines->GetCount() > 1},
+                                            .is_distributed = machines->GetCount() > 1,
+                                            .link_rates = options.link_rates},
                                .cut_mode = options.scenario.cut_mode.value_or(CutMode::kUnaligned),
                                .directory = options.directory,
                                .should_prefault = !options.skips_prefault,
@@ -139,6 +141,8 @@ void AddBenchCommand(CommandTree& tree) {
       ->type_name("DIR");
   command.add_flag("--no-prefault", options->skips_prefault,
                    "Run the hosts with memory_reserve = 0");
+  AddLinkRateOptions(command, "The network's rates (they set the report's limit, and slow nothing)",
+                     options->link_rates);
   AddMachineOptions(command, *options);
 }
 

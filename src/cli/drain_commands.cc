@@ -41,6 +41,7 @@ struct DrainArguments {
   uint64_t id = 0;
   v1::DrainSettings settings;
   std::string html_file;
+  LinkRates link_rates;
 };
 
 void AddSettingsOptions(CLI::App& command, v1::DrainSettings& settings) {
@@ -146,6 +147,8 @@ absl::StatusOr<int> RunReport(ClusterClient& client, const DrainArguments& argum
   CUTOVER_RETURN_IF_ERROR(CheckHtmlFile(arguments.html_file));
   v1::GetDrainReportRequest request;
   request.set_id(arguments.id);
+  request.set_host_bytes_per_second(arguments.link_rates.host_rate);
+  request.set_uplink_bytes_per_second(arguments.link_rates.uplink_rate);
   const auto report = client.CallAnyHost<v1::DrainReport>(request);
   if (!report.ok()) return report.status();
   CUTOVER_RETURN_IF_ERROR(PrintDrainReport(*report, is_json, arguments.html_file));
@@ -222,11 +225,14 @@ void AddDrainCommands(CommandTree& tree) {
   };
   add_command(drain, {"list", "List the active and the recent drains", "cutover drain list"},
               RunList);
-  CLI::App& report = add_command(drain,
-                                 {"report", "Show a drain's duration, losses and guest pauses",
-                                  "cutover drain report 3 --html drain.html"},
-                                 RunReport);
+  CLI::App& report =
+      add_command(drain,
+                  {"report", "Show where a drain's time went, its losses and guest pauses",
+                   "cutover drain report 3 --html drain.html"},
+                  RunReport);
   report.add_option("ID", arguments->id, "The drain")->check(CLI::PositiveNumber)->required();
+  AddLinkRateOptions(report, "The network's rates, for the limit", arguments->link_rates,
+                     /*has_named_rates=*/false);
   report
       .add_option("--html", arguments->html_file,
                   "Also write the report as one self-contained page")

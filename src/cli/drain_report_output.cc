@@ -18,6 +18,7 @@
 #include "drain/commands/drain_report.h"
 #include "report/render.h"
 #include "report/summary.h"
+#include "report/time_tables.h"
 #include "rpc/enum_names.h"
 
 namespace cutover {
@@ -49,7 +50,8 @@ MigrationTimeline ConvertAttempt(const v1::AttemptSummary& attempt, int64_t star
 // Fills in what RenderDrainHtml reads.
 Report SummarizeDrain(const v1::DrainReport& drain) {
   const v1::DrainStatus& status = drain.status();
-  Report report{.scenario = fmt::format("Drain {}", status.id())};
+  Report report{.scenario = fmt::format("Drain {}", status.id()),
+                .time_breakdown = drain.time_breakdown()};
   std::vector<double> pauses_ms;
   std::vector<double> stalls_ms;
   for (const v1::AttemptSummary& attempt : drain.attempts()) {
@@ -162,6 +164,7 @@ void PrintAsJson(const v1::DrainReport& drain, const Report& report) {
   json["wire_bytes"] = report.transfer.wire_bytes;
   json["blackout_ms"] = ConvertDistribution(report.blackout_ms);
   json["peer_stall_ms"] = ConvertDistribution(report.switchover_stall_ms);
+  json.update(ConvertBreakdownToJson(drain.time_breakdown()));
   json["attempts"] = nlohmann::ordered_json::array();
   for (const v1::AttemptSummary& attempt : drain.attempts())
     json["attempts"].push_back(FormatAttempt(attempt));
@@ -176,6 +179,7 @@ void PrintAsText(const v1::DrainReport& drain, const Report& report,
       "\n{} attempts sent {} in {} s\nblackout: {}\npeer stall: {}\n", drain.attempts_size(),
       FormatSize(report.transfer.wire_bytes), FormatFigure(report.drain_seconds),
       DescribeDistribution(report.blackout_ms), DescribeDistribution(report.switchover_stall_ms));
+  std::cout << RenderBreakdownText(drain.time_breakdown());
   for (const TitledTable& table : tables) {
     std::cout << fmt::format("\n{}:\n", table.title);
     PrintTable(table.rows);

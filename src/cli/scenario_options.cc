@@ -1,6 +1,7 @@
 #include "cli/scenario_options.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include <iostream>
 
 #include "base/check.h"
+#include "cli/option_value.h"
 #include "report/render.h"
 #include "report/verdict.h"
 #include "runner/tuning.h"
@@ -50,6 +52,37 @@ CLI::Option* AddScenarioOptions(CLI::App& command, ScenarioOptions& options) {
       ->transform(CLI::IsMember(
           std::vector<std::string>(kCutModeNames.begin(), kCutModeNames.end()), CLI::ignore_case));
   return command.add_option("FILE", options.file, "The scenario, a TOML file");
+}
+
+std::vector<CLI::Option*> AddLinkRateOptions(CLI::App& command, const std::string& group,
+                                             LinkRates& rates, bool has_named_rates) {
+  const auto add_rate = [&](const char* name, uint64_t& rate, const char* description) {
+    const auto set_rate = [name, &rate](const std::string& text) {
+      rate = GetOptionValue(name, ParseBandwidthLimit(text));
+    };
+    return command.add_option_function<std::string>(name, set_rate, description)
+        ->type_name("RATE")
+        ->group(group);
+  };
+  const auto add_named_rates = [&rates](const std::vector<std::string>& entries) {
+    for (const std::string& entry : entries) {
+      const std::pair<std::string, std::string> parts = absl::StrSplit(entry, '=');
+      rates.named_rates[parts.first] = GetOptionValue("--slow", ParseBandwidthLimit(parts.second));
+    }
+  };
+  std::vector<CLI::Option*> options = {
+      add_rate("--host-rate", rates.host_rate, "Each host's link, such as 10Gbit/s"),
+      add_rate("--uplink-rate", rates.uplink_rate, "Each rack's uplink")};
+  if (!has_named_rates) return options;
+  options.push_back(
+      command
+          .add_option_function<std::vector<std::string>>(
+              "--slow", add_named_rates,
+              "Another rate for one host or uplink, such as r1h0=1Gbit/s or rack1=5Gbit/s")
+          ->type_name("NAME=RATE")
+          ->allow_extra_args(false)
+          ->group(group));
+  return options;
 }
 
 absl::Status CheckHtmlFile(const std::string& html_file) {

@@ -5,10 +5,12 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cli/command_tree.h"
 #include "migration/migration_options.h"
 #include "report/report.h"
+#include "scenario/link_rates.h"
 
 namespace cutover {
 
@@ -22,6 +24,10 @@ struct ScenarioOptions {
 
 // Adds FILE, --seed, --html and --cut. Returns FILE, which is not yet required.
 CLI::Option* AddScenarioOptions(CLI::App& command, ScenarioOptions& options);
+
+// Adds --host-rate, --uplink-rate and, with `has_named_rates`, --slow under the heading `group`.
+std::vector<CLI::Option*> AddLinkRateOptions(CLI::App& command, const std::string& group,
+                                             LinkRates& rates, bool has_named_rates = true);
 
 // InvalidArgument if `html_file` is given and cannot be written. Call it before a long run.
 absl::Status CheckHtmlFile(const std::string& html_file);

@@ -1,5 +1,4 @@
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <memory>
@@ -24,6 +23,7 @@ constexpr uint64_t kMaxSeeds = uint64_t{1} << 62;
 struct SimulateArguments {
   ScenarioOptions scenario;
   simulator::SimulationOptions simulation;
+  LinkRates link_rates;
   swarm::SwarmOptions swarm{.seed_count = 1000};
   uint32_t job_count = std::min(CountAllowedCores(), kMaxJobs);
   uint32_t mutation = 0;
@@ -57,6 +57,7 @@ absl::StatusOr<int> SimulateScenario(const SimulateArguments& arguments,
   if (!scenario.ok()) return scenario.status();
   CUTOVER_RETURN_IF_ERROR(CheckHtmlFile(arguments.scenario.html_file));
   scenario->seed = arguments.scenario.seed.value_or(scenario->seed);
+  CUTOVER_RETURN_IF_ERROR(OverrideLinkRates(arguments.link_rates, scenario->cluster));
   simulator::SimulationOptions options = arguments.simulation;
   options.cut_mode = arguments.scenario.cut_mode.value_or(options.cut_mode);
   options.thread_count = arguments.job_count;
@@ -74,29 +75,17 @@ std::string ValidateScale(const std::string& text) {
   return is_valid ? "" : text + " is not a number from 0.0001 to 1";
 }
 
-void AddFabricOptions(CLI::App& command, CLI::Option* swarm, simulator::FabricOptions& fabric) {
-  const auto add_option = [&](const char* name, uint64_t& value, auto parse, const char* help) {
-    const auto set_value = [name, &value, parse](const std::string& text) {
-      value = GetOptionValue(name, parse(text));
-    };
-    command.add_option_function<std::string>(name, set_value, help)->excludes(swarm);
-  };
-  add_option("--host-rate", fabric.host_rate, ParseBandwidthLimit,
-             "Each host's link, such as 10Gbit/s (default: unlimited)");
-  add_option("--uplink-rate", fabric.uplink_rate, ParseBandwidthLimit,
-             "Each rack's uplink (default: unlimited)");
-  add_option("--buffer", fabric.queue_bytes, ParseSize, "Each link's queue (default: 4MiB)");
-  const auto add_slow_hosts = [&fabric](const std::vector<std::string>& entries) {
-    for (const std::string& entry : entries) {
-      const std::pair<std::string, std::string> parts = absl::StrSplit(entry, '=');
-      fabric.slow_host_rates[parts.first] =
-          GetOptionValue("--slow", ParseBandwidthLimit(parts.second));
-    }
-  };
+void AddFabricOptions(CLI::App& command, CLI::Option* swarm, SimulateArguments& arguments) {
+  for (CLI::Option* option : AddLinkRateOptions(command, "Links", arguments.link_rates))
+    option->excludes(swarm);
   command
-      .add_option_function<std::vector<std::string>>("--slow", add_slow_hosts,
-                                                     "Another rate for one host, as NAME=RATE")
-      ->allow_extra_args(false)
+      .add_option_function<std::string>(
+          "--buffer",
+          [&fabric = arguments.simulation.fabric](const std::string& text) {
+            fabric.queue_bytes = GetOptionValue("--buffer", ParseSize(text));
+          },
+          "Each link's queue (default: 4MiB)")
+      ->group("Links")
       ->excludes(swarm);
 }
 
@@ -116,7 +105,7 @@ void AddOptions(CLI::App& command, SimulateArguments& arguments) {
   add_scale("--traffic-scale", arguments.simulation.traffic_scale, "Multiplies the traffic rates");
   add_scale("--memory-scale", arguments.simulation.memory_scale,
             "Multiplies guest memory, dirty rates and migration bandwidth");
-  AddFabricOptions(command, swarm, arguments.simulation.fabric);
+  AddFabricOptions(command, swarm, arguments);
   const auto add_swarm_option = [&]<typename Integer>(const char* name, Integer& value,
                                                       uint64_t min, uint64_t max,
                                                       const char* description) {

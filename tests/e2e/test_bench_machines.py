@@ -32,11 +32,13 @@ def start_machine(tmp_path, start_bench):
 def test_first_machine_prints_the_merged_report(tmp_path, start_machine):
     scenario = write_scenario(
         tmp_path, DRAIN, format_fault("pause", "peer", phase="cut", duration="300ms"), cluster="")
-    runs = [start_machine(scenario, index, 3) for index in (2, 1, 0)]
+    runs = [start_machine(scenario, index, 3, "--host-rate", "1MiB/s") for index in (2, 1, 0)]
     report = runs.pop().finish()
     assert_no_violation(report)
     assert report["migrations"]["completed"] == 8
     assert report["operations"]["acknowledged"] == report["operations"]["scheduled"]
+    assert report["drain_limit_seconds"] == pytest.approx(4)
+    assert 0 < report["time_breakdown"]["shares"]["computing"] <= 1
     for run in runs:
         assert run.finish([0]) is None
         assert not run.has_left_files()

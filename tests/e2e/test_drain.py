@@ -322,3 +322,9 @@ def test_report_has_the_attempts_of_its_own_drain_only(cluster, tmp_path):
     assert report["wire_bytes"] >= sum(map(len, contents.values()))
     for text in ((tmp_path / "report.html").read_text(), cluster.run("drain", "report", 1).stdout):
         assert "3/3 VMs moved" in text and all(name in text for name in contents)
+        assert "The last sources" in text
+    assert report["drain_limit_seconds"] is None
+    assert report["source_finish_seconds"]["max"] == report["drain_seconds"]
+    report = cluster.run_json("drain", "report", 1, "--uplink-rate", "1MB/s")
+    assert "the uplink of rack 0" in report["drain_limit_method"]
+    assert report["drain_limit_seconds"] == pytest.approx(report["wire_bytes"] / 1e6, rel=0.1)

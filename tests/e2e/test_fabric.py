@@ -24,3 +24,4 @@ def test_drain_through_a_slow_shallow_uplink_loses_nothing(tmp_path):
     report = json.loads(result.stdout)
     assert_no_violation(report)
     assert report["migrations"]["completed"] == 8
+    assert report["drain_limit_seconds"] == pytest.approx((8 << 20) / 12.5e6)

@@ -1,6 +1,7 @@
 """The Python client's public methods reach every RPC and every guest operation."""
 
 import importlib
+import os
 import platform
 from datetime import timedelta
 
@@ -86,7 +87,7 @@ def check_native_guest(client):
 
 def check_drain(api, client):
     with client.open_guest("web") as web:
-        web.write_memory(0, b"\x01" * MEBIBYTE)
+        web.write_memory(0, os.urandom(MEBIBYTE))
     assert client.plan_drain(["r0h0"]).fits
     drain_id = client.start_drain(["r0h0"], settings=api.DrainSettings(
         bandwidth_bytes_per_second=64 << 10, max_aborts=5, abort_window=timedelta(minutes=1)))
@@ -97,6 +98,11 @@ def check_drain(api, client):
     assert [drain.id for drain in client.list_drains()] == [drain_id]
     attempt = wait_until(lambda: client.get_vm_history("web"), "the attempt is recorded")[-1]
     assert client.get_drain_report(drain_id).attempts[-1].epoch == attempt.epoch
+    breakdown = client.get_drain_report(drain_id, host_bytes_per_second=MEBIBYTE).time_breakdown
+    assert breakdown.limit.total_seconds() == pytest.approx(1, rel=0.1)
+    assert sum([*breakdown.sending.values(), *breakdown.waiting.values()]) == pytest.approx(1)
+    assert [(host.host, host.finish) for host in breakdown.last_hosts] == [
+        ("r0h0", breakdown.finish.max)]
     assert (attempt.source, attempt.destination) == ("r0h0", client.get_vm("web").host)
     assert client.get_host_status("r0h0").safe_to_reboot
 

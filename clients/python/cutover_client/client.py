@@ -254,14 +254,24 @@ class Client:
         reply = self._connection.call_method("DrainService/ListDrains", request, reply_type)
         return [conversions.decode_drain(drain) for drain in reply.drains]
 
-    def get_drain_report(self, drain_id: int) -> DrainReport:
-        request = drain_pb2.GetDrainReportRequest(id=check_drain_id(drain_id))
+    def get_drain_report(
+        self, drain_id: int, *, host_bytes_per_second: int = 0, uplink_bytes_per_second: int = 0
+    ) -> DrainReport:
+        """The rates are those of each host's link and each rack's uplink, and set the limit."""
+        request = drain_pb2.GetDrainReportRequest(
+            id=check_drain_id(drain_id),
+            host_bytes_per_second=host_bytes_per_second,
+            uplink_bytes_per_second=uplink_bytes_per_second,
+        )
         reply_type = drain_pb2.DrainReport
         report = self._connection.call_method("DrainService/GetDrainReport", request, reply_type)
         if isinstance(drain_id, DrainId):
             drain_id.check_status(report.status)
         attempts = tuple(map(conversions.decode_attempt, report.attempts))
-        return DrainReport(conversions.decode_drain(report.status), attempts)
+        breakdown = None
+        if report.HasField("time_breakdown"):
+            breakdown = conversions.decode_time_breakdown(report.time_breakdown)
+        return DrainReport(conversions.decode_drain(report.status), attempts, breakdown)
 
     def watch_drain(self, drain_id: int) -> Iterator[Drain]:
         """Yields each new status, through any outage. The last one has `has_ended`.

@@ -101,6 +101,34 @@ def decode_attempt(attempt: Any) -> models.Attempt:
     )
 
 
+def decode_seconds(message: Any, name: str) -> timedelta | None:
+    return timedelta(seconds=getattr(message, name)) if message.HasField(name) else None
+
+
+def decode_time_breakdown(breakdown: Any) -> models.TimeBreakdown:
+    def decode_phase(phase: Any) -> models.PhaseTimes:
+        names = ("p50", "p90", "max", "mean")
+        return models.PhaseTimes(*(decode_seconds(phase, name) for name in names))
+
+    return models.TimeBreakdown(
+        limit=decode_seconds(breakdown, "limit_seconds"),
+        limit_method=breakdown.limit_method or None,
+        start=decode_phase(breakdown.start),
+        first_copy=decode_phase(breakdown.first_copy),
+        finish=decode_phase(breakdown.finish),
+        sending={share.name: share.fraction for share in breakdown.sending},
+        waiting={share.name: share.fraction for share in breakdown.waiting},
+        bottlenecks={share.name: share.fraction for share in breakdown.bottlenecks},
+        last_hosts=tuple(
+            models.LastHost(
+                host.host, decode_seconds(host, "finish_seconds"), host.cause, host.detail
+            )
+            for host in breakdown.last_hosts
+        ),
+        message=breakdown,
+    )
+
+
 def decode_vm(info: Any) -> models.Vm:
     return models.Vm(
         name=info.spec.name,

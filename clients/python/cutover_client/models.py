@@ -214,6 +214,47 @@ class Drain:
 
 
 @dataclass(frozen=True)
+class PhaseTimes:
+    """When the sources ended a phase. None if that depends on one that has not."""
+
+    p50: timedelta | None
+    p90: timedelta | None
+    max: timedelta | None
+    mean: timedelta | None
+
+
+@dataclass(frozen=True)
+class LastHost:
+    host: str
+    # None while it holds VMs.
+    finish: timedelta | None
+    # Such as "more_work" or "slow_destination".
+    cause: str
+    detail: str
+
+
+@dataclass(frozen=True)
+class TimeBreakdown:
+    """Where a drain's time went; see docs/drain-time.md."""
+
+    # None if no rate is known.
+    limit: timedelta | None
+    limit_method: str | None
+    start: PhaseTimes
+    first_copy: PhaseTimes
+    finish: PhaseTimes
+    # Shares of the sources' time until finish.p90, by name. The first two add up to 1.
+    sending: dict[str, float]
+    waiting: dict[str, float]
+    bottlenecks: dict[str, float]
+    last_hosts: tuple[LastHost, ...]
+    # The TimeBreakdown message, which also has the series over time.
+    message: Any = field(compare=False, repr=False)
+
+
+@dataclass(frozen=True)
 class DrainReport:
     drain: Drain
     attempts: tuple[Attempt, ...]
+    # None from a host before version 0.7.0.
+    time_breakdown: TimeBreakdown | None = None

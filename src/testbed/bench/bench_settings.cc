@@ -46,6 +46,7 @@ absl::StatusOr<Topology> CreateTopology(const ScenarioSource& source) {
   if (!scenario.ok()) return scenario.status();
   HostOptions options;
   CUTOVER_RETURN_IF_ERROR(ApplyTuning(*scenario, options));
+  CUTOVER_RETURN_IF_ERROR(OverrideLinkRates(source.link_rates, scenario->cluster));
   scenario->seed = source.seed.value_or(scenario->seed);
   scenario->has_unplanned_faults = source.has_operator || source.is_distributed;
   if (source.has_operator) AllowEveryStep(*scenario);

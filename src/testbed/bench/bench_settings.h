@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "base/host_port.h"
 #include "migration/migration_options.h"
+#include "scenario/link_rates.h"
 #include "workload/topology.h"
 
 namespace cutover {
@@ -34,6 +35,8 @@ struct ScenarioSource {
   bool has_operator = false;
   // Machines may fail by themselves.
   bool is_distributed = false;
+  // Only the report depends on them.
+  LinkRates link_rates;
 };
 
 struct MachineSettings {

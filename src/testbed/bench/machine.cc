@@ -185,8 +185,12 @@ void Machine::SetLinkRules(const std::vector<LinkFaultRule>& rules,
 
 bench::Reply Machine::MeasureUsage() {
   bench::Reply reply;
+  const bench::CoreUsage machine_usage = usage_reader_.Read();
   for (const auto& [index, host] : hosts_) {
-    reply.set_cpu_seconds(reply.cpu_seconds() + host->MeasureCpuSeconds());
+    bench::CoreUsage& usage = *reply.add_core_usage() = machine_usage;
+    usage.set_host_index(index);
+    usage.set_daemon_seconds(host->MeasureCpuSeconds());
+    reply.set_cpu_seconds(reply.cpu_seconds() + usage.daemon_seconds());
   }
   reply.set_max_overhead_bytes(max_overhead_bytes_);
   return reply;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "bench/bench_settings.h"
+#include "bench/core_usage.h"
 #include "bench/directory_relay.h"
 #include "bench/host_process.h"
 #include "bench/rpc_connection.h"
@@ -40,6 +41,8 @@ class Machine {
   const Topology& topology_;
   const BenchSettings& settings_;
   const std::atomic<bool>& is_cancelled_;
+  // Before `cores_`, which narrows this thread's affinity.
+  CoreUsageReader usage_reader_;
   CoreReservation cores_;
   DirectoryRelay relay_;
   std::unique_ptr<LocalCluster> cluster_;

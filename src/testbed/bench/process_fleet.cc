@@ -102,14 +102,23 @@ void ProcessFleet::FindDirectoryLeader(std::function<void(const absl::StatusOr<u
 void ProcessFleet::MeasureUsage(std::function<void(const FleetUsage&)> done) {
   bench::Request request;
   request.mutable_measure_usage();
-  const auto add_usage = [this](uint32_t machine, const absl::StatusOr<bench::Reply>& reply) {
+  const auto core_usage = std::make_shared<std::map<HostIndex, CoreUsage>>();
+  const auto add_usage = [this, core_usage](uint32_t machine,
+                                            const absl::StatusOr<bench::Reply>& reply) {
     if (!reply.ok()) return;
     const double previous = std::exchange(machine_cpu_seconds_[machine], reply->cpu_seconds());
     // A restarted machine counts from 0.
     usage_.cpu_seconds += reply->cpu_seconds() - (reply->cpu_seconds() < previous ? 0 : previous);
     usage_.max_overhead_bytes = std::max(usage_.max_overhead_bytes, reply->max_overhead_bytes());
+    for (const bench::CoreUsage& usage : reply->core_usage()) {
+      (*core_usage)[usage.host_index()] = {usage.elapsed_seconds(), usage.daemon_seconds(),
+                                           usage.core_seconds(),    usage.busy_seconds(),
+                                           usage.disk_seconds(),    usage.stolen_seconds()};
+    }
   };
-  CallEachMachine(request, add_usage, [this, done = std::move(done)] { done(usage_); });
+  CallEachMachine(request, add_usage, [this, core_usage, done = std::move(done)] {
+    done({usage_.cpu_seconds, usage_.max_overhead_bytes, std::move(*core_usage)});
+  });
 }
 
 void ProcessFleet::CollectLedgers(LedgerCallback on_ledger, HostListCallback done) {

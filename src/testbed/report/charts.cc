@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 
+#include "base/units.h"
 #include "report/summary.h"
 #include "report/svg.h"
 #include "report/verdict.h"
@@ -140,7 +141,68 @@ void AddMigrations(std::vector<MigrationBar> bars, const Axis& time_axis, SvgIma
   }
 }
 
+// The frame of a chart of the time breakdown: its grid, the faults and the limit.
+SvgImage CreateBreakdownChart(const Report& report, const Axis& value_axis, std::string_view unit,
+                              std::string_view description) {
+  const double bottom = value_axis.start;
+  const Axis time_axis = CreateTimeAxis(report);
+  SvgImage image(kChartWidth, bottom + kBottomMargin, description);
+  image.AddVerticalGrid(time_axis, kTopMargin, bottom, "s");
+  image.AddHorizontalGrid(value_axis, kLeftMargin, kPlotRight, unit);
+  AddFaults(report, time_axis, bottom, image);
+  const v1::TimeBreakdown& breakdown = report.time_breakdown;
+  if (breakdown.has_limit_seconds() && breakdown.limit_seconds() <= time_axis.max) {
+    const double x = time_axis.GetCoordinate(breakdown.limit_seconds());
+    image.AddLine("marker", {{x, kTopMargin - 16}, {x, bottom}});
+    image.AddText("marker-label end", {x - 5, kTopMargin - 10}, "limit");
+  }
+  return image;
+}
+
 }  // namespace
+
+std::string DrawRemainingBytes(const Report& report) {
+  const v1::TimeBreakdown& breakdown = report.time_breakdown;
+  double max_bytes = 1;
+  for (const auto& series : breakdown.remaining_bytes())
+    max_bytes = std::max<double>(max_bytes, series.values(0));
+  const double unit_bytes = max_bytes >= 2 * kGiB ? kGiB : kMiB;
+  const Axis time_axis = CreateTimeAxis(report);
+  const Axis size_axis = {0, max_bytes / unit_bytes, 290, kTopMargin};
+  SvgImage image = CreateBreakdownChart(report, size_axis, unit_bytes == kGiB ? "GiB" : "MiB",
+                                        "Guest memory left to copy, by source");
+  // The last sources are first in the list, and are drawn on top.
+  for (int rank = breakdown.remaining_bytes_size() - 1; rank >= 0; --rank) {
+    const v1::TimeBreakdown::Series& series = breakdown.remaining_bytes(rank);
+    std::vector<Point> points;
+    for (int index = 0; index < series.values_size(); ++index) {
+      points.push_back(
+          {time_axis.GetCoordinate(breakdown.end_seconds() * index / (series.values_size() - 1)),
+           size_axis.GetCoordinate(series.values(index) / unit_bytes)});
+      if (series.values(index) == 0) break;
+    }
+    image.BeginGroup(series.name());
+    image.AddLine(rank < breakdown.last_hosts_size() ? "max" : "copy", points);
+    image.EndGroup();
+  }
+  return image.Finish();
+}
+
+std::string DrawLinkUse(const Report& report) {
+  const auto& uses = report.time_breakdown.tightest_link_series();
+  const Axis time_axis = CreateTimeAxis(report);
+  const Axis use_axis = {0, std::max(100.0, 100.0 * std::ranges::max(uses)), 170, kTopMargin};
+  SvgImage image = CreateBreakdownChart(report, use_axis, "%", "Use of the tightest link");
+  const double interval_seconds = report.time_breakdown.end_seconds() / uses.size();
+  std::vector<Point> points;
+  for (int index = 0; index < uses.size(); ++index) {
+    const double y = use_axis.GetCoordinate(100.0 * uses[index]);
+    points.push_back({time_axis.GetCoordinate(index * interval_seconds), y});
+    points.push_back({time_axis.GetCoordinate((index + 1) * interval_seconds), y});
+  }
+  image.AddLine("p99", points);
+  return image.Finish();
+}
 
 std::string DrawTimeline(const Report& report) {
   constexpr double kRowGap = 6;

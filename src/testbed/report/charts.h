@@ -9,7 +9,9 @@
 
 namespace cutover {
 
-// These two share one time axis. Each needs at least one element in its series.
+// These share one time axis. Each needs at least one element in its series.
+std::string DrawRemainingBytes(const Report& report);
+std::string DrawLinkUse(const Report& report);
 std::string DrawTimeline(const Report& report);
 std::string DrawLatencySeries(const Report& report);
 

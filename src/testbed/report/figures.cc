@@ -1,5 +1,7 @@
 #include "report/figures.h"
 
+#include "report/time_tables.h"
+
 namespace cutover {
 namespace {
 
@@ -27,7 +29,8 @@ Json ToJson(const MigrationCounts& value) {
           {"refused", value.refused},
           {"reclaimed", value.reclaimed},
           {"max_in_flight", value.max_in_flight},
-          {"max_copying", value.max_copying}};
+          {"max_copying", value.max_copying},
+          {"moves_per_vm", value.moves_per_vm}};
 }
 
 Json ToJson(const VmCounts& value) {
@@ -77,7 +80,7 @@ Json ToJson(const HostSummary& value) {
 }  // namespace
 
 Json ConvertFiguresToJson(const Report& report) {
-  return {
+  Json figures = {
       {"switchover_stall_ms", ToJson(report.switchover_stall_ms)},
       {"baseline_stall_ms", ToJson(report.baseline_stall_ms)},
       {"blackout_ms", ToJson(report.blackout_ms)},
@@ -91,6 +94,9 @@ Json ConvertFiguresToJson(const Report& report) {
       {"healthy_latency_ms", ToJson(report.healthy_latency_ms)},
       {"drain_seconds", report.drain_seconds},
       {"migrations", ToJson(report.migrations)},
+      {"placement",
+       {{"colocated_pairs", report.placement.colocated_pairs},
+        {"colocated_pair_ratio", report.placement.colocated_pair_ratio}}},
       {"vms", ToJson(report.vms)},
       {"operations", ToJson(report.operations)},
       {"violations", ToJson(report.violations)},
@@ -99,6 +105,8 @@ Json ConvertFiguresToJson(const Report& report) {
       {"faults", {{"planned", report.faults.planned}, {"injected", report.faults.done}}},
       {"steps", {{"planned", report.steps.planned}, {"completed", report.steps.done}}},
   };
+  figures.update(ConvertBreakdownToJson(report.time_breakdown));
+  return figures;
 }
 
 }  // namespace cutover

@@ -13,6 +13,9 @@ std::string RenderJson(const Report& report);
 // For a terminal: the verdict on each promise, the main figures and the targets.
 std::string RenderText(const Report& report, bool use_color);
 
+// The part of that text that shows where the time of a drain went.
+std::string RenderBreakdownText(const v1::TimeBreakdown& breakdown);
+
 // One page that needs no network and no script.
 std::string RenderHtml(const Report& report);
 
@@ -25,7 +28,8 @@ struct TitledTable {
 };
 
 // The page of an operator's drain, whose `blackout_ms` are the pauses that the sources recorded. It
-// also reads `scenario`, `drain_seconds`, `transfer.wire_bytes`, `errors` and `timelines`.
+// also reads `scenario`, `drain_seconds`, `transfer.wire_bytes`, `errors`, `timelines` and
+// `time_breakdown`.
 std::string RenderDrainHtml(const Report& report, const std::string& outcome,
                             const std::vector<TitledTable>& tables);
 

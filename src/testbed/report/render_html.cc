@@ -6,6 +6,7 @@
 #include "report/style_sheet.h"
 #include "report/summary.h"
 #include "report/svg.h"
+#include "report/time_tables.h"
 #include "report/verdict.h"
 
 // Each function returns markup, and escapes the text that it takes from the report.
@@ -131,6 +132,32 @@ std::string RenderTimeline(const Report& report) {
                        DrawTimeline(report));
 }
 
+std::string RenderTables(const std::vector<TitledTable>& tables) {
+  std::string sections;
+  for (const TitledTable& table : tables) {
+    sections +=
+        RenderSection(table.title, "", RenderTable(table.rows, table.text_column_count, true));
+  }
+  return sections;
+}
+
+std::string RenderBreakdown(const Report& report) {
+  const v1::TimeBreakdown& breakdown = report.time_breakdown;
+  if (breakdown.remaining_bytes().empty()) return "";
+  std::string sections =
+      RenderSection("Memory left to copy, by source",
+                    RenderKey("max", "last sources") + RenderKey("copy", "other sources") +
+                        EscapeHtml(DescribeDrainTime(breakdown)),
+                    DrawRemainingBytes(report));
+  if (!breakdown.tightest_link_series().empty()) {
+    sections += RenderSection(
+        "Use of the tightest link",
+        "Page bytes over its raw rate. The bytes of each round are spread evenly over its time.",
+        DrawLinkUse(report));
+  }
+  return sections + RenderTables(BuildTimeTables(breakdown));
+}
+
 std::string RenderHistograms(const Report& report) {
   std::vector<double> stalls_ms;
   std::vector<double> blackouts_ms;
@@ -175,7 +202,8 @@ std::string RenderHtml(const Report& report) {
   sections += RenderSection("Errors", "", RenderList(ListRunFailures(report)));
   sections += RenderSection("First violations", "", RenderList(report.violation_details));
   sections += RenderSection("Notes", "", RenderList(report.notes));
-  sections += RenderLatencySeries(report) + RenderTimeline(report) + RenderHistograms(report);
+  sections += RenderLatencySeries(report) + RenderBreakdown(report);
+  sections += RenderTimeline(report) + RenderHistograms(report);
   sections += RenderColumns(
       "", RenderSection("Latency", "", RenderTable(BuildLatencyTable(report), 1, true)) +
               RenderTargets(report));
@@ -199,7 +227,8 @@ std::string RenderDrainHtml(const Report& report, const std::string& outcome,
                                  RenderLatencyTile("Guest blackout, p99", report.blackout_ms) +
                                  RenderTile("Drain time", FormatFigure(report.drain_seconds) + " s",
                                             FormatSize(report.transfer.wire_bytes) + " sent"));
-  sections += RenderSection("Errors", "", RenderList(report.errors)) + RenderTimeline(report);
+  sections += RenderSection("Errors", "", RenderList(report.errors));
+  sections += RenderBreakdown(report) + RenderTimeline(report);
   sections += RenderColumns(
       "",
       RenderNonzeroHistogram(report, "Peer stall", "Migrations by the longest wait of any peer.",
@@ -207,10 +236,7 @@ std::string RenderDrainHtml(const Report& report, const std::string& outcome,
           RenderNonzeroHistogram(report, "Guest blackout",
                                  "Migrations by the guest's longest pause.",
                                  &MigrationTimeline::blackout_ms, report.blackout_ms));
-  for (const TitledTable& table : tables) {
-    sections +=
-        RenderSection(table.title, "", RenderTable(table.rows, table.text_column_count, true));
-  }
+  sections += RenderTables(tables);
   return fmt::format(kPage, fmt::arg("name", EscapeHtml(report.scenario)),
                      fmt::arg("style", kStyleSheet), fmt::arg("run", "drain report"),
                      fmt::arg("outcome_style", report.errors.empty() ? "" : "bad"),

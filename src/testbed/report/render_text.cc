@@ -4,6 +4,7 @@
 
 #include "report/render.h"
 #include "report/summary.h"
+#include "report/time_tables.h"
 #include "report/verdict.h"
 
 namespace cutover {
@@ -86,13 +87,28 @@ std::vector<std::string> ListTargets(const Report& report, const TextWriter& wri
   return lines;
 }
 
+void AddBreakdown(const v1::TimeBreakdown& breakdown, TextWriter& writer) {
+  const std::vector<TitledTable> tables = BuildTimeTables(breakdown);
+  if (tables.empty()) return;
+  writer.AddSection("Drain time", {DescribeDrainTime(breakdown)}, "  ");
+  for (const TitledTable& table : tables)
+    writer.AddTable(table.title, table.rows, table.text_column_count);
+}
+
 }  // namespace
+
+std::string RenderBreakdownText(const v1::TimeBreakdown& breakdown) {
+  TextWriter writer(/*use_color=*/false);
+  AddBreakdown(breakdown, writer);
+  return writer.GetText();
+}
 
 std::string RenderText(const Report& report, bool use_color) {
   TextWriter writer(use_color);
   writer.AddLine(
       fmt::format("{} ({})", writer.Colorize(kBold, report.scenario), DescribeRun(report)));
   writer.AddTable("Totals", BuildTotalsTable(report), 2);
+  AddBreakdown(report.time_breakdown, writer);
   writer.AddTable("Latency", BuildLatencyTable(report), 1);
   writer.AddTable("Longest stalls (ms)", BuildWorstMigrationTable(report, Ranking::kByStall), 3);
   writer.AddSection("Notes", report.notes, "  ");

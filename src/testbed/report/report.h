@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/histogram.h"
+#include "cutover/v1/time_breakdown.pb.h"
 
 // The result of one run, as plain data. docs/scenarios.md defines each field. A time in seconds
 // counts from the start of the first step, so it is negative during the warm-up.
@@ -79,6 +80,14 @@ struct MigrationCounts {
   // The most attempts at one time, and the most that had sent a page and so were not queued.
   uint64_t max_in_flight = 0;
   uint64_t max_copying = 0;
+  // Completed moves over the VMs that moved; 0 if none did.
+  double moves_per_vm = 0;
+};
+
+struct PlacementSummary {
+  // The pairs of VMs that shared a host and a channel at the start, and the share that still do.
+  uint64_t colocated_pairs = 0;
+  double colocated_pair_ratio = 1;
 };
 
 struct VmCounts {
@@ -167,7 +176,9 @@ struct Report {
   Distribution healthy_latency_ms;
   WorstBackend worst_backend;
   double drain_seconds = 0;
+  v1::TimeBreakdown time_breakdown;
   MigrationCounts migrations;
+  PlacementSummary placement;
   VmCounts vms;
   OperationCounts operations;
   ViolationCounts violations;

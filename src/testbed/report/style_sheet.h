@@ -43,7 +43,7 @@ ul { margin: 6px 0 0; padding-left: 20px; overflow-wrap: anywhere; }
 svg { display: block; width: 100%; min-width: 420px; }
 rect { fill: var(--fill); shape-rendering: crispEdges; }
 .switchover { pointer-events: none; }
-g:hover > .copy { fill: var(--blue); }
+g:hover > .copy { --fill: var(--blue); }
 polyline { fill: none; stroke: var(--fill); stroke-width: 1.5; stroke-linejoin: round; }
 .grid { stroke: var(--rule); stroke-width: 1; }
 .marker { stroke: var(--text); stroke-width: 1; stroke-dasharray: 4 3; }

@@ -38,6 +38,15 @@ TextRow DescribeVms(const Report& report) {
                       FormatCount(vms.left_on_drained_hosts), report.guest_progress_ratio)};
 }
 
+TextRow DescribePlacement(const Report& report) {
+  return {
+      "placement",
+      fmt::format(
+          "{} moves for each VM that moved; {:.1f}% of {} pairs of peers still share their host",
+          FormatFigure(report.migrations.moves_per_vm), 100 * report.placement.colocated_pair_ratio,
+          FormatCount(report.placement.colocated_pairs))};
+}
+
 TextRow DescribeTransfer(const TransferSummary& transfer) {
   return {"transfer", fmt::format("{} of guest memory, {} on the wire; {} GiB/s, {} CPU s/GiB",
                                   FormatSize(transfer.guest_bytes), FormatSize(transfer.wire_bytes),
@@ -120,6 +129,7 @@ std::vector<TextRow> BuildTotalsTable(const Report& report) {
   std::vector<TextRow> rows = {
       DescribeMigrations(report),
       DescribeVms(report),
+      DescribePlacement(report),
       {"operations",
        fmt::format("{} scheduled, {} acknowledged, {} failed", FormatCount(operations.scheduled),
                    FormatCount(operations.acknowledged), FormatCount(operations.failed))},

@@ -9,7 +9,7 @@ using Json = nlohmann::ordered_json;
 
 struct Figure {
   const Json* parent = nullptr;
-  // Null unless the key names a number.
+  // Null unless the key names a number, whose value is JSON's null if it is unknown.
   const Json* number = nullptr;
 };
 
@@ -18,7 +18,7 @@ Figure FindFigure(const Json& figures, std::string_view key) {
   const auto member = figures.find(key.substr(0, period));
   if (member == figures.end()) return {};
   if (period != std::string_view::npos) return FindFigure(*member, key.substr(period + 1));
-  return member->is_number() ? Figure{&figures, &*member} : Figure{};
+  return member->is_number() || member->is_null() ? Figure{&figures, &*member} : Figure{};
 }
 
 }  // namespace
@@ -33,7 +33,7 @@ std::vector<TargetResult> EvaluateTargets(const Report& report) {
   for (const Target& target : report.targets) {
     TargetResult& result = results.emplace_back(TargetResult{target});
     const Figure figure = FindFigure(figures, target.key);
-    if (figure.number == nullptr) continue;
+    if (figure.number == nullptr || figure.number->is_null()) continue;
     result.actual = figure.number->get<double>();
     result.was_measured =
         target.key.ends_with(".count") || figure.parent->value("count", uint64_t{1}) > 0;

@@ -5,12 +5,14 @@
 #include <compare>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/clock.h"
 #include "cutover/internal/runner.pb.h"
+#include "verify/run_facts.h"
 
 namespace cutover {
 
@@ -65,6 +67,8 @@ struct FleetUsage {
   double cpu_seconds = 0;
   // The highest resident memory beyond guest pages that any host has had.
   uint64_t max_overhead_bytes = 0;
+  // Of each host whose machine has answered. Empty in virtual time.
+  std::map<HostIndex, CoreUsage> core_usage;
 };
 
 // The hosts and the directory of one run, as real processes or in virtual time. All of them are up

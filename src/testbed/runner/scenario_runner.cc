@@ -16,6 +16,9 @@ namespace {
 constexpr Duration kFaultOverrun = 30s;
 constexpr Duration kHealTimeout = 60s;
 constexpr Duration kHealPollInterval = 10ms;
+// The interval between samples of the cores grows with the time since the first step.
+constexpr Duration kMinUsageInterval = 100ms;
+constexpr int kUsageIntervalDivisor = 20;
 
 // One fact for each host or link that the fault hit. Only the first has the description.
 void AppendFacts(const InjectedFault& injected, std::vector<FaultFact>& facts) {
@@ -111,7 +114,20 @@ class StagedRunner final : public ScenarioRunner {
         [&cpu_seconds](const FleetUsage& usage) { cpu_seconds = usage.cpu_seconds; });
   }
 
+  // Repeats while the steps run.
+  void SampleCoreUsage() {
+    const TimePoint now = context_.timers.Now();
+    context_.fleet.MeasureUsage([this, now](const FleetUsage& usage) {
+      for (const auto& [host, sample] : usage.core_usage) facts_.core_usage[host][now] = sample;
+      if (facts_.core_usage.empty() || facts_.steps_end > facts_.steps_start) return;
+      context_.Schedule(
+          std::max(kMinUsageInterval, (now - facts_.steps_start) / kUsageIntervalDivisor),
+          [this] { SampleCoreUsage(); });
+    });
+  }
+
   void RunSteps() {
+    SampleCoreUsage();
     MeasureCpu(steps_start_cpu_seconds_);
     timeout_timer_.StartAfter(context_.scenario.timeout);
     steps_.Start([this] { EndSteps(kFaultOverrun); });
@@ -129,6 +145,7 @@ class StagedRunner final : public ScenarioRunner {
     timeout_timer_.Stop();
     facts_.steps_end = context_.timers.Now();
     MeasureCpu(steps_end_cpu_seconds_);
+    SampleCoreUsage();
     context_.Log("the steps ended after " + FormatDuration(facts_.steps_end - facts_.steps_start));
     WaitUntilHealed(facts_.steps_end + fault_overrun, [this] {
       context_.Schedule(context_.scenario.traffic.cooldown, [this] { HealAndVerify(); });

@@ -13,6 +13,14 @@ RackSettings ScenarioCluster::GetRackSettings(std::optional<uint32_t> rack) cons
   return {host_memory_bytes, migration_bandwidth, host_rate, uplink_rate};
 }
 
+RackSettings ScenarioCluster::GetHostSettings(const std::string& name,
+                                              std::optional<uint32_t> rack) const {
+  RackSettings settings = GetRackSettings(rack);
+  const auto entry = host_rate_overrides.find(name);
+  if (entry != host_rate_overrides.end()) settings.host_rate = entry->second;
+  return settings;
+}
+
 std::string GetRackHostName(uint32_t rack, uint32_t index) {
   return fmt::format("r{}h{}", rack, index);
 }

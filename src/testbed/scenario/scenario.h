@@ -53,8 +53,12 @@ struct ScenarioCluster {
   bool tls = true;
   std::map<uint32_t, RackSettings> rack_overrides;
 
+  // By host name. Only a command line sets them.
+  std::map<std::string, uint64_t> host_rate_overrides;
+
   // `rack` is absent for a backend host.
   RackSettings GetRackSettings(std::optional<uint32_t> rack) const;
+  RackSettings GetHostSettings(const std::string& name, std::optional<uint32_t> rack) const;
 };
 
 enum class BackendAffinity : uint8_t { kNone, kRack };

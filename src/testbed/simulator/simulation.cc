@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "runner/tuning.h"
+#include "scenario/link_rates.h"
 #include "simulator/compact_memory.h"
 #include "simulator/load_sampler.h"
 #include "simulator/virtual_fleet.h"
@@ -48,17 +49,6 @@ void ScaleScenario(const SimulationOptions& options, Scenario& scenario) {
   }
 }
 
-// The options' rates take precedence over the scenario's.
-RackSettings GetRackSettings(const Topology& topology, const FabricOptions& options,
-                             const HostPlan& host) {
-  RackSettings settings = topology.GetScenario().cluster.GetRackSettings(host.rack);
-  if (options.host_rate > 0) settings.host_rate = options.host_rate;
-  if (options.uplink_rate > 0) settings.uplink_rate = options.uplink_rate;
-  const auto slow_rate = options.slow_host_rates.find(host.name);
-  if (slow_rate != options.slow_host_rates.end()) settings.host_rate = slow_rate->second;
-  return settings;
-}
-
 absl::Status CheckMemory(const Scenario& scenario) {
   uint64_t size_bytes =
       scenario.backends.count *
@@ -92,7 +82,8 @@ size_t ChooseShardCount(const Topology& topology, const SimulationOptions& optio
       std::ranges::any_of(topology.GetScenario().faults,
                           [](const ScenarioFault& fault) { return fault.phase.has_value(); });
   const bool has_queues = std::ranges::any_of(topology.GetHosts(), [&](const HostPlan& host) {
-    const RackSettings settings = GetRackSettings(topology, options.fabric, host);
+    const RackSettings settings =
+        topology.GetScenario().cluster.GetHostSettings(host.name, host.rack);
     return settings.host_rate > 0 || settings.uplink_rate > 0;
   });
   const bool is_serial = has_phase_fault || options.is_tracing || has_queues;
@@ -130,23 +121,21 @@ WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& cor
   return world;
 }
 
-absl::Status SetLinkRates(const Topology& topology, FabricOptions options, World& world) {
+void SetLinkRates(const Topology& topology, const FabricOptions& options, World& world) {
+  const ScenarioCluster& cluster = topology.GetScenario().cluster;
   std::map<uint32_t, DuplexLink*> uplinks;
   for (uint32_t index = 0; index < world.GetHostCount(); ++index) {
     const HostPlan& host = topology.GetHosts()[index];
     Machine& machine = world.GetMachine(index);
-    const RackSettings settings = GetRackSettings(topology, options, host);
+    const RackSettings settings = cluster.GetHostSettings(host.name, host.rack);
     machine.link.SetCapacity(settings.host_rate, options.queue_bytes);
-    if (options.slow_host_rates.erase(host.name) > 0) machine.jitter = options.slow_host_jitter;
+    if (options.slow_host_rates.contains(host.name)) machine.jitter = options.slow_host_jitter;
     if (!host.rack || settings.uplink_rate == 0) continue;
     DuplexLink*& uplink = uplinks[*host.rack];
     if (uplink == nullptr) uplink = &world.GetFabric().AddUplink();
     uplink->SetCapacity(settings.uplink_rate, options.queue_bytes);
     machine.uplink = uplink;
   }
-  if (options.slow_host_rates.empty()) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      fmt::format("the scenario has no host named {}", options.slow_host_rates.begin()->first));
 }
 
 absl::StatusOr<Report> RunFleet(const Topology& topology, VirtualFleet& fleet,
@@ -183,13 +172,16 @@ absl::StatusOr<Report> Simulate(Scenario scenario, const SimulationOptions& opti
   core.migration.cut_mode = options.cut_mode;
   core.mutation = options.mutation;
   CUTOVER_RETURN_IF_ERROR(ApplyTuning(scenario, core));
+  const FabricOptions& fabric = options.fabric;
+  CUTOVER_RETURN_IF_ERROR(OverrideLinkRates(
+      {fabric.host_rate, fabric.uplink_rate, fabric.slow_host_rates}, scenario.cluster));
   ScaleScenario(options, scenario);
   CUTOVER_RETURN_IF_ERROR(CheckMemory(scenario));
   const absl::StatusOr<Topology> topology = Topology::Create(std::move(scenario));
   if (!topology.ok()) return topology.status();
 
   VirtualFleet fleet(*topology, CreateFleetOptions(*topology, core, options));
-  CUTOVER_RETURN_IF_ERROR(SetLinkRates(*topology, options.fabric, fleet.GetWorld()));
+  SetLinkRates(*topology, options.fabric, fleet.GetWorld());
   absl::StatusOr<Report> report = RunFleet(*topology, fleet, options);
   if (!report.ok()) return report;
   report->mode = "simulate";

@@ -104,6 +104,46 @@ TEST(SimulationTest, RackFaultsAffectOnlyTheLinksThatLeaveTheRack) {
   }
 }
 
+// r0h0 has 64 MiB that is not zero, and r1h0 has 16 MiB.
+Scenario CreateUnevenScenario() {
+  constexpr std::string_view kText = R"(
+    name = "uneven"
+    cluster = {racks = 4, hosts_per_rack = 1, backend_hosts = 0, host_rate = "64MiB/s"}
+    backends = {count = 0}
+    guests = [{name = "large", per_host = 8, resident_fraction = 0.5, sibling_channels = 2},
+              {name = "small", racks = [1], per_host = 1, sibling_channels = 0}]
+    steps = [{action = "drain", racks = [0, 1]}]
+    traffic = {warmup = "100ms", cooldown = "100ms"}
+  )";
+  return ParseScenario(kText, "uneven.toml").value();
+}
+
+TEST(SimulationTest, ReportNamesTheLimitAndTheLastSource) {
+  const Report report = Simulate(CreateUnevenScenario(), {.traffic_scale = 0.01}).value();
+  const v1::TimeBreakdown& breakdown = report.time_breakdown;
+  EXPECT_DOUBLE_EQ(breakdown.limit_seconds(), 1);
+  EXPECT_NEAR(breakdown.finish().max(), report.drain_seconds, 0.2);
+  EXPECT_NEAR(breakdown.tightest_link_use(), 1 / breakdown.finish().max(), 0.03);
+  ASSERT_EQ(breakdown.last_hosts_size(), 1);
+  EXPECT_EQ(breakdown.last_hosts(0).host(), "r0h0");
+  EXPECT_EQ(report.migrations.moves_per_vm, 1);
+  EXPECT_EQ(report.placement.colocated_pairs, 8);
+}
+
+TEST(SimulationTest, DrainThatTimesOutStillHasItsTable) {
+  Scenario scenario = CreateUnevenScenario();
+  scenario.timeout = 800ms;
+  const Report report = Simulate(scenario, {.traffic_scale = 0.01}).value();
+  const v1::TimeBreakdown& breakdown = report.time_breakdown;
+  EXPECT_EQ(GetExitStatus(report), 1);
+  EXPECT_FALSE(breakdown.finish().has_max());
+  EXPECT_NEAR(breakdown.measured_seconds(), 0.8, 0.01);
+  EXPECT_GT(breakdown.tightest_link_use(), 0.3);
+  EXPECT_EQ(breakdown.last_hosts(0).host(), "r0h0");
+  EXPECT_GT(breakdown.last_hosts(0).remaining_vm_count(), 0);
+  EXPECT_LT(report.placement.colocated_pair_ratio, 1);
+}
+
 TEST(SimulationTest, ReportDoesNotDependOnTheThreadCount) {
   Scenario scenario = LoadExample("smoke");
   scenario.cluster.racks = 32;

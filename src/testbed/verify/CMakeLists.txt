@@ -1,1 +1,1 @@
-cutover_add_component(verify DEPENDS cutover_workload cutover_host cutover_report)
+cutover_add_component(verify DEPENDS cutover_workload cutover_host cutover_drain cutover_report)

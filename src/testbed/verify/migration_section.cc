@@ -27,7 +27,7 @@ std::string_view GetOutcomeName(const AttemptHistory& attempt, const VmHistory& 
   if (attempt.HasOutcome(v1::MIGRATION_OUTCOME_REFUSED)) return "refused";
   if (attempt.HasOutcome(v1::MIGRATION_OUTCOME_RECLAIMED)) return "reclaimed";
   if (attempt.HasOutcome(v1::MIGRATION_OUTCOME_ABORTED)) return "aborted";
-  if (attempt.end || attempt.destination_start_time) return "completed";
+  if (attempt.HasCompleted()) return "completed";
   return history.final_hosts.empty() ? "lost" : "aborted";
 }
 
@@ -131,6 +131,7 @@ void CountOutcome(std::string_view outcome, MigrationCounts& counts) {
 void AddMigrationSection(const ReportInput& input, Report& report) {
   std::vector<double> stalls_ms;
   std::vector<double> blackouts_ms;
+  uint64_t moved_vm_count = 0;
   for (VmIndex vm = 0; vm < input.histories.size(); ++vm) {
     const uint64_t earlier_completed_count = report.migrations.completed;
     for (const AttemptHistory& attempt : input.histories[vm].attempts) {
@@ -144,12 +145,15 @@ void AddMigrationSection(const ReportInput& input, Report& report) {
       if (attempt.end) report.transfer.wire_bytes += attempt.end->wire_bytes;
     }
     if (report.migrations.completed > earlier_completed_count) {
+      ++moved_vm_count;
       report.transfer.guest_bytes += input.topology.GetResidentBytes(vm);
     }
   }
   report.switchover_stall_ms = SummarizeMilliseconds(std::move(stalls_ms));
   report.blackout_ms = SummarizeMilliseconds(std::move(blackouts_ms));
   report.guest_progress_ratio = GetOverallProgress(input.records);
+  report.migrations.moves_per_vm = DivideOrZero(static_cast<double>(report.migrations.completed),
+                                                static_cast<double>(moved_vm_count));
   report.migrations.max_in_flight = GetMaxConcurrency(input.histories, MigrationPhase::kStarted);
   report.migrations.max_copying = GetMaxConcurrency(input.histories, MigrationPhase::kPrecopy);
   const double gib = static_cast<double>(report.transfer.guest_bytes) / kGiB;

@@ -143,6 +143,7 @@ Report BuildReport(const RunRecord& record, const RunFacts& facts) {
   AddVmCounts(input, outcomes, report);
   AddOperationCounts(input, outcomes, report);
   AddMigrationSection(input, report);
+  AddDrainSection(input, report);
   AddLatencySection(input, report);
   AddLostNotifications(CompareNotificationCounts(input), report);
   AddLostNotifications(

@@ -34,6 +34,9 @@ inline double DivideOrZero(double numerator, double denominator) {
 // The timelines, the stall, blackout and progress, the migration counts and the bytes moved.
 void AddMigrationSection(const ReportInput& input, Report& report);
 
+// The limit, the time breakdown and the placement. It reads `drain_seconds`.
+void AddDrainSection(const ReportInput& input, Report& report);
+
 // Every other distribution, the worst backend and the time series.
 void AddLatencySection(const ReportInput& input, Report& report);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,6 +28,18 @@ struct FaultFact {
   std::string description;
 };
 
+// Counters of a host's process and of its machine's cores, of which only differences have a
+// meaning.
+struct CoreUsage {
+  double elapsed_seconds = 0;
+  double daemon_seconds = 0;
+  // The time of all cores, and its parts other than idling.
+  double core_seconds = 0;
+  double busy_seconds = 0;
+  double disk_seconds = 0;
+  double stolen_seconds = 0;
+};
+
 // What the runner knows of a run and the ledgers do not. Times are on the hosts' common clock.
 struct RunFacts {
   TimePoint steps_start;
@@ -42,6 +55,8 @@ struct RunFacts {
   double warmup_cpu_seconds = 0;
   double steps_cpu_seconds = 0;
   uint64_t max_overhead_bytes = 0;
+  // Samples from the first step on.
+  std::map<HostIndex, std::map<TimePoint, CoreUsage>> core_usage;
 };
 
 }  // namespace cutover

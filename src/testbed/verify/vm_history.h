@@ -46,6 +46,9 @@ struct AttemptHistory {
   bool HasOutcome(v1::MigrationOutcome outcome) const {
     return end && end->outcome == static_cast<uint64_t>(outcome);
   }
+  bool HasCompleted() const {
+    return end ? HasOutcome(v1::MIGRATION_OUTCOME_COMPLETED) : destination_start_time.has_value();
+  }
 };
 
 struct VmHistory {

@@ -182,6 +182,11 @@ struct AttemptEnd {
   uint64_t outcome = 0;
   uint64_t longest_throttle_us = 0;
   uint64_t wire_bytes = 0;
+  // Negative if the first round did not end.
+  int64_t first_round_us = -1;
+  uint64_t first_round_bytes = 0;
+  // A v1::Bottleneck.
+  uint64_t bottleneck = 0;
 };
 
 struct VcpuEvent {

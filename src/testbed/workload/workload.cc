@@ -66,8 +66,11 @@ class HostWorkload final : public Workload {
     const std::optional<AttemptKey> attempt = FindAttempt({VmId{summary.vm_id()}, summary.epoch()},
                                                           summary.source(), summary.destination());
     if (!attempt) return;
-    ledger_.Append(AttemptEnd{*attempt, GetClockTime(), static_cast<uint64_t>(summary.outcome()),
-                              summary.longest_throttle_us(), summary.wire_bytes()});
+    ledger_.Append(AttemptEnd{
+        *attempt, GetClockTime(), static_cast<uint64_t>(summary.outcome()),
+        summary.longest_throttle_us(), summary.wire_bytes(),
+        summary.has_first_round_us() ? static_cast<int64_t>(summary.first_round_us()) : -1,
+        summary.first_round_bytes(), static_cast<uint64_t>(summary.bottleneck())});
   }
 
   void OnVcpuStarted(VmId id, Epoch epoch) override {

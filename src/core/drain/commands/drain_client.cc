@@ -224,7 +224,7 @@ class DrainClientImpl final : public DrainClient {
   void GetDrainReport(const v1::GetDrainReportRequest& request,
                       Callback<v1::DrainReport> done) override {
     const uint64_t call_id = next_call_id_++;
-    calls_[call_id] = ReadDrainReport(environment_, request.id(), timeout_,
+    calls_[call_id] = ReadDrainReport(environment_, request, timeout_,
                                       EndCallBefore<v1::DrainReport>(call_id, std::move(done)));
   }
 

@@ -9,6 +9,7 @@
 
 #include "drain/commands/drain_members.h"
 #include "drain/commands/drain_reader.h"
+#include "drain/report/recorded_drain.h"
 
 namespace cutover {
 namespace {
@@ -16,7 +17,9 @@ namespace {
 DrainQuery ReadHistories(uint64_t id) {
   DrainQuery query = ReadDrains(id);
   query.emplace_back([id](const DrainSnapshot& /*snapshot*/) {
-    return SnapshotQuery{.prefixes = {GetManifestPrefix(id)}};
+    SnapshotQuery manifests_and_hosts{.prefixes = {GetManifestPrefix(id)}};
+    manifests_and_hosts.AddAllHosts();
+    return manifests_and_hosts;
   });
   query.emplace_back([id](const DrainSnapshot& snapshot) {
     SnapshotQuery histories;
@@ -30,8 +33,10 @@ DrainQuery ReadHistories(uint64_t id) {
   return query;
 }
 
-absl::StatusOr<v1::DrainReport> CreateReport(const v1::DrainStatus& status,
-                                             const absl::StatusOr<DrainSnapshot>& snapshot) {
+absl::StatusOr<v1::DrainReport> CreateReport(const v1::GetDrainReportRequest& request,
+                                             const v1::DrainStatus& status,
+                                             const absl::StatusOr<DrainSnapshot>& snapshot,
+                                             int64_t now_unix_ms) {
   if (!snapshot.ok()) return snapshot.status();
   const auto drain = snapshot->drains.find(status.id());
   if (drain == snapshot->drains.end()) {
@@ -46,6 +51,8 @@ absl::StatusOr<v1::DrainReport> CreateReport(const v1::DrainStatus& status,
   v1::DrainReport report;
   *report.mutable_status() = status;
   report.mutable_attempts()->Add(attempts.begin(), attempts.end());
+  *report.mutable_time_breakdown() =
+      ComputeRecordedBreakdown(request, report, *snapshot, now_unix_ms);
   return report;
 }
 
@@ -57,25 +64,28 @@ int64_t GetStartUnixMs(const v1::AttemptSummary& attempt) {
   return attempt.end_unix_ms() - static_cast<int64_t>(duration_us / 1000);
 }
 
-RequestHandle ReadDrainReport(const DrainEnvironment& environment, uint64_t id, Duration timeout,
+RequestHandle ReadDrainReport(const DrainEnvironment& environment,
+                              const v1::GetDrainReportRequest& request, Duration timeout,
                               ResultCallback<v1::DrainReport> done) {
   StoreClient& store = environment.store;
+  const uint64_t id = request.id();
   if (id == 0) {
     return store.Schedule(0s, [done = std::move(done)] {
       done(absl::InvalidArgumentError("id is 0; expected the id of a drain"));
     });
   }
   const auto step = std::make_shared<RequestHandle>();
-  *step = ReadDrainList(environment, {.id = id}, timeout,
-                        [&store, &next = *step, id, timeout,
-                         done = std::move(done)](const absl::StatusOr<v1::DrainList>& list) {
-                          if (!list.ok()) return done(list.status());
-                          next =
-                              RunDrainQuery(store, ReadHistories(id), timeout,
-                                            [status = list->drains(0), done](const auto& snapshot) {
-                                              done(CreateReport(status, snapshot));
-                                            });
-                        });
+  *step = ReadDrainList(
+      environment, {.id = id}, timeout,
+      [&store, &next = *step, request, timeout, get_unix_ms = environment.get_unix_ms,
+       done = std::move(done)](const absl::StatusOr<v1::DrainList>& list) {
+        if (!list.ok()) return done(list.status());
+        next = RunDrainQuery(
+            store, ReadHistories(request.id()), timeout,
+            [request, status = list->drains(0), get_unix_ms, done](const auto& snapshot) {
+              done(CreateReport(request, status, snapshot, get_unix_ms()));
+            });
+      });
   return step;
 }
 

@@ -11,7 +11,8 @@ int64_t GetStartUnixMs(const v1::AttemptSummary& attempt);
 
 // GetDrainReport, with StoreClient's rules for threads, handles and callbacks. `timeout` is per
 // transaction.
-[[nodiscard]] RequestHandle ReadDrainReport(const DrainEnvironment& environment, uint64_t id,
+[[nodiscard]] RequestHandle ReadDrainReport(const DrainEnvironment& environment,
+                                            const v1::GetDrainReportRequest& request,
                                             Duration timeout, ResultCallback<v1::DrainReport> done);
 
 }  // namespace cutover
