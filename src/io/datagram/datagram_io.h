@@ -35,8 +35,8 @@ class DatagramIo {
   // Takes up to kDatagramBatchSize messages. One that the kernel refuses is lost.
   virtual void Send(std::span<mmsghdr> messages) = 0;
 
-  // Delivers up to kMaxDatagramsPerDispatch datagrams. `receiver` may call Send. Returns true if
-  // more may be waiting.
+  // Delivers what one system call yields. `receiver` may call Send. Returns true if more may be
+  // waiting.
   virtual bool Receive(Receiver receiver) = 0;
 };
 

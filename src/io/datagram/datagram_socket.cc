@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <string>
 #include <utility>
 
 namespace cutover {
@@ -21,23 +20,34 @@ DatagramSocket::DatagramSocket(EventLoop& loop, int socket, std::unique_ptr<Data
       local_(local),
       receiver_(std::move(receiver)),
       watch_(
-          loop, socket,
-          [this, &loop] {
-            if (io_->Receive(std::bind_front(&DatagramSocket::Deliver, this))) loop.SkipNextSleep();
-          },
-          priority),
+          loop, socket, [this, &loop] { ReceiveBatches(loop); }, priority),
       delay_queue_(loop.GetTimers()),
       writer_(loop.GetTimers(), socket, std::bind_front(&DatagramIo::Send, io_.get()), local) {}
+
+bool DatagramSocket::ReceiveBatch() {
+  return io_->Receive(std::bind_front(&DatagramSocket::Deliver, this));
+}
+
+void DatagramSocket::SetPaused(bool is_paused) {
+  is_paused_ = is_paused;
+  watch_.SetEvents(is_paused ? 0 : uint32_t{EPOLLIN});
+}
+
+void DatagramSocket::ReceiveBatches(EventLoop& loop) {
+  for (size_t count = 0; count < kMaxDatagramsPerDispatch; count += kDatagramBatchSize) {
+    if (is_paused_ || !ReceiveBatch()) return;
+  }
+  loop.SkipNextSleep();
+}
 
 // Returns true if the datagram was dropped or delayed.
 bool DatagramSocket::ApplyInboundFault(const ReceivedDatagram& datagram) {
   const LinkFault fault = local_.GetFault(datagram.from.id);
   if (fault.drop_inbound) return true;
   if (fault.inbound_delay == Duration::zero()) return false;
-  delay_queue_.Schedule(
-      fault.inbound_delay, [this, datagram, payload = std::string(AsText(datagram.payload))] {
-        receiver_(std::array{ReceivedDatagram{datagram.from, datagram.header, AsBytes(payload)}});
-      });
+  const StoredDatagram copy({datagram.from, datagram.header, datagram.payload});
+  delay_queue_.Schedule(fault.inbound_delay,
+                        [this, copy] { receiver_(std::array{copy.GetView()}); });
   return true;
 }
 

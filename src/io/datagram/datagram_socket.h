@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "datagram/datagram.h"
@@ -22,6 +23,21 @@ struct ReceivedDatagram {
   ReceiveTimestamp timestamp;
 };
 
+// A ReceivedDatagram that owns its payload.
+class StoredDatagram {
+ public:
+  explicit StoredDatagram(const ReceivedDatagram& datagram)
+      : datagram_(datagram), payload_(AsText(datagram.payload)) {}
+
+  ReceivedDatagram GetView() const {
+    return {datagram_.from, datagram_.header, AsBytes(payload_), datagram_.timestamp};
+  }
+
+ private:
+  ReceivedDatagram datagram_;
+  std::string payload_;
+};
+
 // A UDP socket that sends and receives in batches, and applies the injected link faults. It belongs
 // to the thread of its loop.
 class DatagramSocket {
@@ -35,13 +51,20 @@ class DatagramSocket {
 
   DatagramWriter& GetWriter() { return writer_; }
 
+  // Reads now. Returns true if more may be waiting.
+  bool ReceiveBatch();
+  // While it is paused, only ReceiveBatch reads.
+  void SetPaused(bool is_paused);
+
  private:
+  void ReceiveBatches(EventLoop& loop);
   bool ApplyInboundFault(const ReceivedDatagram& datagram);
   void Deliver(std::span<const DatagramIo::Message> messages);
 
   std::unique_ptr<DatagramIo> io_;
   const LocalHost& local_;
   Receiver receiver_;
+  bool is_paused_ = false;
   FdWatch watch_;
   DelayQueue delay_queue_;
   DatagramWriter writer_;

@@ -62,14 +62,11 @@ class MmsgIo final : public DatagramIo {
   void Send(std::span<mmsghdr> messages) override { SendDatagrams(socket_, messages); }
 
   bool Receive(Receiver receiver) override {
-    for (size_t total = 0; total < kMaxDatagramsPerDispatch; total += kDatagramBatchSize) {
-      const int count = recvmmsg(socket_, messages_.data(), messages_.size(), 0, nullptr);
-      received_.clear();
-      for (int index = 0; index < count; ++index) SplitMessage(index);
-      if (!received_.empty()) receiver(received_);
-      if (std::cmp_less(count, kDatagramBatchSize)) return false;
-    }
-    return true;
+    const int count = recvmmsg(socket_, messages_.data(), messages_.size(), 0, nullptr);
+    received_.clear();
+    for (int index = 0; index < count; ++index) SplitMessage(index);
+    if (!received_.empty()) receiver(received_);
+    return std::cmp_equal(count, kDatagramBatchSize);
   }
 
  private:

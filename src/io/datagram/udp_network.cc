@@ -1,14 +1,10 @@
 #include "datagram/udp_network.h"
 
 #include <array>
-#include <atomic>
-#include <mutex>
 #include <utility>
 
 #include "base/prefetch.h"
 #include "datagram/path_mtu_prober.h"
-#include "datagram/reassembler.h"
-#include "datagram/record_sequencer.h"
 
 namespace cutover {
 namespace {
@@ -21,80 +17,47 @@ constexpr std::array<uint8_t, kMaxDatagramBytes> kProbePadding{};
 
 }  // namespace
 
-class UdpNetwork::UdpSession final : public ChannelSession,
-                                     public PacketEncoder,
-                                     public std::enable_shared_from_this<UdpSession> {
+// What it adds to its codec belongs to the host loop. An I/O thread may destroy it.
+class UdpNetwork::UdpSession final : public ChannelSession, public SessionCodec {
  public:
-  UdpSession(UdpNetwork& network, EstablishedDatagramSession established)
-      : network_(network),
-        id_(established.id),
-        peer_{established.session.peer.id, established.address},
-        prober_(established.max_datagram_bytes),
-        datagram_bytes_(prober_.GetDatagramBytes()),
-        session_(std::move(established.session)) {}
+  UdpSession(UdpNetwork& network, EstablishedDatagramSession established,
+             const PathMtuProber& prober)
+      : SessionCodec(std::move(established), prober.GetDatagramBytes()),
+        network_(network),
+        prober_(prober) {}
 
-  uint64_t GetId() const { return id_; }
-  const Session& GetSession() const override { return session_; }
-  Reassembler& GetReassembler() { return reassembler_; }
-  RecordSequencer& GetSequencer() { return sequencer_; }
+  const Session& GetSession() const override { return GetState(); }
 
   void Send(ByteSpan packet, bool is_urgent) override {
     if (sizeof(DatagramHeader) + kRecordOverheadBytes + packet.size() > kMinDatagramBytes) {
       ProbePathMtu();
     }
-    if (network_.ShouldUseSendThread(packet.size())) {
-      // What this thread has queued goes first.
-      network_.socket_.GetWriter().Flush();
-      network_.send_thread_.Queue(shared_from_this(), packet, is_urgent);
+    network_.io_threads_.CountPacket(packet.size());
+    if (network_.io_threads_.IsActive()) {
+      network_.io_threads_.Queue(shared_from_this(), packet, is_urgent);
     } else {
-      EncodePacket(packet, is_urgent, network_.socket_.GetWriter());
+      Encode(packet, is_urgent, network_.socket_.GetWriter());
       ReleaseBuffersUnlessBusy();
     }
   }
 
-  void EncodePacket(ByteSpan packet, bool is_urgent, DatagramWriter& writer) override {
-    ByteQueue& record = writer.GetScratchBuffer();
-    record.Clear();
-    DatagramHeader header{.type = DatagramType::kPacket, .session_id = id_};
-    DatagramPeer peer;
-    {
-      const std::scoped_lock lock(mutex_);
-      if (!session_.tls->Encrypt(packet, record)) return;
-      header.sequence = ++packet_count_;
-      peer = peer_;
-    }
-    writer.QueueFragments(peer, header, record.GetBytes(), datagram_bytes_);
-    if (is_urgent) writer.RequestWake(peer);
-  }
-
-  void SetAddress(const SocketAddress& address) {
-    const std::scoped_lock lock(mutex_);
-    peer_.address = address;
-  }
-
-  std::optional<size_t> Decrypt(ByteSpan record, MutableByteSpan packet) {
-    const std::scoped_lock lock(mutex_);
-    return session_.tls->Decrypt(record, packet);
-  }
-
   // The record buffers are 33 of a session's 76 KiB, but allocating them costs 1 us per packet.
   void ReleaseBuffersUnlessBusy() {
-    if (GetRecentPacketCount() >= kBusyPacketCount) return;
-    const std::scoped_lock lock(mutex_);
-    session_.tls->ReleaseBuffers();
+    if (GetRecentPacketCount() < kBusyPacketCount) ReleaseBuffers();
   }
 
   void Close() override {
-    network_.socket_.GetWriter().Queue(peer_, {.type = DatagramType::kReset, .session_id = id_},
-                                       {});
+    network_.io_threads_.RemoveSession(*this);
+    network_.socket_.GetWriter().Queue(GetPeer(),
+                                       {.type = DatagramType::kReset, .session_id = GetId()}, {});
   }
 
   void OnIdle() override { ReleaseBuffersUnlessBusy(); }
 
   // Ignores an id that is not that of a probe.
   void HandleProbeAnswer(uint64_t probe_id) {
-    prober_.OnProbeAnswered(probe_id ^ id_);
-    datagram_bytes_ = prober_.GetDatagramBytes();
+    prober_.OnProbeAnswered(probe_id ^ GetId());
+    SetDatagramBytes(prober_.GetDatagramBytes());
   }
 
  private:
@@ -102,23 +65,13 @@ class UdpNetwork::UdpSession final : public ChannelSession,
   void ProbePathMtu() {
     for (const size_t size : prober_.OnLargeRecord(network_.loop_.Now())) {
       network_.socket_.GetWriter().Queue(
-          peer_, {.type = DatagramType::kPacket, .session_id = id_ ^ size},
+          GetPeer(), {.type = DatagramType::kPacket, .session_id = GetId() ^ size},
           ByteSpan(kProbePadding).first(size - sizeof(DatagramHeader)));
     }
   }
 
   UdpNetwork& network_;
-  uint64_t id_;
-  DatagramPeer peer_;
   PathMtuProber prober_;
-  // The result of prober_, for the send thread.
-  std::atomic<size_t> datagram_bytes_;
-  // Guards changes to peer_, packet_count_ and the TLS state, which the send thread uses too.
-  std::mutex mutex_;
-  uint32_t packet_count_ = 0;
-  Session session_;
-  RecordSequencer sequencer_;
-  Reassembler reassembler_;
 };
 
 UdpNetwork::UdpNetwork(EventLoop& loop, const BoundEndpoint& endpoint,
@@ -130,7 +83,9 @@ UdpNetwork::UdpNetwork(EventLoop& loop, const BoundEndpoint& endpoint,
       mailbox_(loop),
       socket_(loop, endpoint.data_socket.Get(), std::move(io), local,
               FdWatch::Priority::kDeferrable, std::bind_front(&UdpNetwork::HandleDatagrams, this)),
-      send_thread_(endpoint.data_socket.Get(), local),
+      io_threads_(loop, endpoint, socket_, local,
+                  {.list_sessions = std::bind_front(&UdpNetwork::ListCodecs, this),
+                   .receive = std::bind_front(&UdpNetwork::HandleBatch, this)}),
       wake_socket_(endpoint.wake_socket.Get()),
       wake_watch_(loop, wake_socket_, [this] { DiscardWakeDatagrams(); }),
       handshaker_(
@@ -142,7 +97,8 @@ UdpNetwork::UdpNetwork(EventLoop& loop, const BoundEndpoint& endpoint,
            .on_address_resolved =
                [this](HostId peer, uint64_t session_id, const SocketAddress& address) {
                  mailbox_.Post([=, this] {
-                   const auto session = FindSession({.sender = peer, .session_id = session_id});
+                   UdpSession* const session =
+                       FindSession({.sender = peer, .session_id = session_id});
                    if (session != nullptr) session->SetAddress(address);
                  });
                },
@@ -153,17 +109,7 @@ UdpNetwork::UdpNetwork(EventLoop& loop, const BoundEndpoint& endpoint,
 
 void UdpNetwork::Flush() {
   socket_.GetWriter().Flush();
-  send_thread_.Flush();
-}
-
-// A loop that waits for a core looks saturated too. The send thread would then only add a second
-// such wait, unless there is bulk data to encrypt (journal/fleet-scale.md).
-bool UdpNetwork::ShouldUseSendThread(size_t packet_bytes) {
-  if (!send_thread_.IsIdle()) return true;
-  if (!loop_.IsSaturated()) return false;
-  if (packet_bytes >= kMaxPacketBytes / 2) return true;
-  contention_.Update(loop_.Now());
-  return !contention_.IsContended();
+  io_threads_.Flush();
 }
 
 Duration UdpNetwork::GetReceiveDelay() const {
@@ -176,26 +122,37 @@ void UdpNetwork::Connect(const HostRef& target) {
 }
 
 void UdpNetwork::AdoptSession(EstablishedDatagramSession established) {
-  const auto session = std::make_shared<UdpSession>(*this, std::move(established));
+  const PathMtuProber prober(established.max_datagram_bytes);
+  const auto session = std::make_shared<UdpSession>(*this, std::move(established), prober);
+  io_threads_.AddSession(session);
   AddSession(session);
-  for (EarlyDatagram& datagram : std::exchange(early_datagrams_, {})) {
-    if (FindSession(datagram.header) == session) {
-      HandleFragment(session, datagram.header, AsBytes(datagram.payload));
+  for (StoredDatagram& stored : std::exchange(early_datagrams_, {})) {
+    const ReceivedDatagram datagram = stored.GetView();
+    if (FindSession(datagram.header) == session.get()) {
+      std::span datagrams(&datagram, 1);
+      session->Decode(datagrams, loop_.Now(), joined_record_, batch_);
     } else if (IsConnecting(datagram.header.sender)) {
-      early_datagrams_.push_back(std::move(datagram));
+      early_datagrams_.push_back(std::move(stored));
     }
   }
-  DeliverPackets();
+  DeliverPackets(batch_);
+  batch_.Clear();
 }
 
-std::shared_ptr<UdpNetwork::UdpSession> UdpNetwork::FindSession(
-    const DatagramHeader& header) const {
+std::vector<std::shared_ptr<SessionCodec>> UdpNetwork::ListCodecs() const {
+  std::vector<std::shared_ptr<SessionCodec>> codecs;
+  for (const std::shared_ptr<ChannelSession>& session : ListSessions()) {
+    codecs.push_back(std::static_pointer_cast<UdpSession>(session));
+  }
+  return codecs;
+}
+
+UdpNetwork::UdpSession* UdpNetwork::FindSession(const DatagramHeader& header) const {
   const SessionPair* const sessions = FindSessions(header.sender);
   if (sessions == nullptr) return nullptr;
-  for (const std::shared_ptr<ChannelSession>& session : *sessions) {
-    if (session != nullptr && static_cast<UdpSession&>(*session).GetId() == header.session_id) {
-      return std::static_pointer_cast<UdpSession>(session);
-    }
+  for (const std::shared_ptr<ChannelSession>& entry : *sessions) {
+    auto* const session = static_cast<UdpSession*>(entry.get());
+    if (session != nullptr && session->GetId() == header.session_id) return session;
   }
   return nullptr;
 }
@@ -216,39 +173,39 @@ void UdpNetwork::PrefetchSessions(std::span<const ReceivedDatagram> datagrams) c
 
 void UdpNetwork::HandleDatagrams(std::span<const ReceivedDatagram> datagrams) {
   if (datagrams.size() > 1) PrefetchSessions(datagrams);
-  for (const ReceivedDatagram& datagram : datagrams) {
-    timestamp_ = datagram.timestamp;
-    HandleDatagram(datagram.from, datagram.header, datagram.payload);
+  const TimePoint now = loop_.Now();
+  while (!datagrams.empty()) {
+    const ReceivedDatagram& datagram = datagrams.front();
+    const DatagramType type = datagram.header.type;
+    UdpSession* session = FindSession(datagram.header);
+    if (session == nullptr) {
+      mailbox_.RunTasks();
+      session = FindSession(datagram.header);
+    }
+    if (session == nullptr) {
+      if (type == DatagramType::kPacket) HandleUnknownSession(datagram);
+      if (type == DatagramType::kReset) HandleProbeAnswer(datagram.header);
+    } else if (type == DatagramType::kPacket) {
+      session->Decode(datagrams, now, joined_record_, batch_);
+      session->ReleaseBuffersUnlessBusy();
+      continue;
+    } else if (type == DatagramType::kReset) {
+      RemoveSession(*session);
+    }
+    datagrams = datagrams.subspan(1);
   }
-  DeliverPackets();
+  DeliverPackets(batch_);
+  batch_.Clear();
 }
 
-void UdpNetwork::HandleDatagram(const DatagramPeer& from, const DatagramHeader& header,
-                                ByteSpan payload) {
-  std::shared_ptr<UdpSession> session = FindSession(header);
-  if (session == nullptr) {
-    mailbox_.RunTasks();
-    session = FindSession(header);
-  }
-  if (session == nullptr) {
-    if (header.type == DatagramType::kPacket) HandleUnknownSession(from, header, payload);
-    if (header.type == DatagramType::kReset) HandleProbeAnswer(header);
-  } else if (header.type == DatagramType::kPacket) {
-    HandleFragment(session, header, payload);
-  } else if (header.type == DatagramType::kReset) {
-    RemoveSession(*session);
-  }
-}
-
-void UdpNetwork::HandleUnknownSession(const DatagramPeer& from, const DatagramHeader& header,
-                                      ByteSpan payload) {
-  if (IsConnecting(from.id)) {
+void UdpNetwork::HandleUnknownSession(const ReceivedDatagram& datagram) {
+  if (IsConnecting(datagram.from.id)) {
     if (early_datagrams_.size() == kMaxEarlyDatagrams) early_datagrams_.pop_front();
-    early_datagrams_.push_back({header, std::string(AsText(payload))});
+    early_datagrams_.emplace_back(datagram);
     return;
   }
-  socket_.GetWriter().Queue(from, {.type = DatagramType::kReset, .session_id = header.session_id},
-                            {});
+  socket_.GetWriter().Queue(
+      datagram.from, {.type = DatagramType::kReset, .session_id = datagram.header.session_id}, {});
   socket_.GetWriter().Flush();
 }
 
@@ -260,44 +217,34 @@ void UdpNetwork::HandleProbeAnswer(const DatagramHeader& header) {
   }
 }
 
-void UdpNetwork::HandleFragment(const std::shared_ptr<UdpSession>& session,
-                                const DatagramHeader& header, ByteSpan fragment) {
-  const std::optional<ByteSpan> joined =
-      header.fragment_count == 1
-          ? fragment
-          : session->GetReassembler().AddFragment(header, fragment, joined_record_);
-  if (!joined.has_value()) return;
-  session->GetSequencer().Add(header.sequence, *joined, loop_.Now(),
-                              [&](ByteSpan record) { HandleRecord(session, record); });
-}
-
-void UdpNetwork::HandleRecord(const std::shared_ptr<UdpSession>& session, ByteSpan record) {
-  const MutableByteSpan space = packet_bytes_.Prepare(kMaxRecordBytes);
-  const std::optional<size_t> size = session->Decrypt(record, space);
-  session->ReleaseBuffersUnlessBusy();
-  if (!size.has_value()) {
-    RemoveSession(*session);
-  } else if (*size > 0 && *size <= kMaxPacketBytes) {
-    packet_bytes_.Commit(*size);
-    packets_.push_back({session->GetSession().peer.id, space.first(*size)});
-    packet_sessions_.push_back(session);
-    packet_timestamps_.push_back(timestamp_);
+// The first datagrams of a new session may precede the thread's copy of it, so they go first.
+void UdpNetwork::HandleBatch(const PacketBatch& batch) {
+  for (const StoredDatagram& datagram : batch.unmatched) {
+    HandleDatagrams(std::array{datagram.GetView()});
   }
+  for (const PacketBatch::Packet& packet : batch.packets) {
+    static_cast<UdpSession&>(*packet.session).ReleaseBuffersUnlessBusy();
+  }
+  DeliverPackets(batch);
 }
 
-void UdpNetwork::DeliverPackets() {
-  // The buffer may have moved as it grew.
-  ByteReader reader(packet_bytes_.GetBytes());
-  for (ReceivedPacket& packet : packets_) reader.ReadBytes(packet.bytes.size(), packet.bytes);
-  if (packets_.size() > 1) PrefetchFor(packets_);
-  for (size_t index = 0; index < packets_.size(); ++index) {
-    timestamp_ = packet_timestamps_[index];
-    Deliver(*packet_sessions_[index], packets_[index].bytes);
+void UdpNetwork::DeliverPackets(const PacketBatch& batch) {
+  for (const std::shared_ptr<SessionCodec>& session : batch.failed_sessions) {
+    RemoveSession(static_cast<UdpSession&>(*session));
   }
   packets_.clear();
-  packet_sessions_.clear();
-  packet_timestamps_.clear();
-  packet_bytes_.Clear();
+  ByteSpan bytes = batch.bytes.GetBytes();
+  for (const PacketBatch::Packet& packet : batch.packets) {
+    packets_.push_back({packet.session->GetPeerId(), bytes.first(packet.size_bytes)});
+    bytes = bytes.subspan(packet.size_bytes);
+  }
+  if (packets_.size() > 1) PrefetchFor(packets_);
+  for (size_t index = 0; index < packets_.size(); ++index) {
+    const PacketBatch::Packet& packet = batch.packets[index];
+    timestamp_ = packet.timestamp;
+    io_threads_.CountPacket(packet.size_bytes);
+    Deliver(static_cast<UdpSession&>(*packet.session), packets_[index].bytes);
+  }
 }
 
 void UdpNetwork::DiscardWakeDatagrams() {

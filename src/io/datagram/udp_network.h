@@ -2,16 +2,14 @@
 
 #include <deque>
 #include <memory>
-#include <string>
 #include <vector>
 
 #include "datagram/datagram_handshaker.h"
 #include "datagram/datagram_socket.h"
-#include "datagram/send_thread.h"
+#include "datagram/io_thread_pool.h"
 #include "event_loop/mailbox.h"
 #include "session/session_network.h"
 #include "socket/endpoint.h"
-#include "system/contention_monitor.h"
 
 namespace cutover {
 
@@ -27,49 +25,38 @@ class UdpNetwork final : public SessionNetwork {
   void Flush() override;
   Duration GetReceiveDelay() const override;
   bool HasReceiveTimestamp() const override { return timestamp_ != ReceiveTimestamp(); }
+  bool IsUsingIoThreads() const { return io_threads_.IsActive(); }
 
  private:
   class UdpSession;
 
-  // The server of a handshake can send before its last reply has reached this thread.
-  struct EarlyDatagram {
-    DatagramHeader header;
-    std::string payload;
-  };
-
   void Connect(const HostRef& target) override;
-  bool ShouldUseSendThread(size_t packet_bytes);
   void AdoptSession(EstablishedDatagramSession established);
-  void HandleUnknownSession(const DatagramPeer& from, const DatagramHeader& header,
-                            ByteSpan payload);
-  void HandleProbeAnswer(const DatagramHeader& header);
-  void HandleFragment(const std::shared_ptr<UdpSession>& session, const DatagramHeader& header,
-                      ByteSpan fragment);
-  std::shared_ptr<UdpSession> FindSession(const DatagramHeader& header) const;
+  std::vector<std::shared_ptr<SessionCodec>> ListCodecs() const;
+  UdpSession* FindSession(const DatagramHeader& header) const;
   void PrefetchSessions(std::span<const ReceivedDatagram> datagrams) const;
   void HandleDatagrams(std::span<const ReceivedDatagram> datagrams);
-  void HandleDatagram(const DatagramPeer& from, const DatagramHeader& header, ByteSpan payload);
-  void HandleRecord(const std::shared_ptr<UdpSession>& session, ByteSpan record);
-  void DeliverPackets();
+  void HandleUnknownSession(const ReceivedDatagram& datagram);
+  void HandleProbeAnswer(const DatagramHeader& header);
+  void HandleBatch(const PacketBatch& batch);
+  void DeliverPackets(const PacketBatch& batch);
   void DiscardWakeDatagrams();
 
   const EventLoop& loop_;
   LoopThread& handshake_thread_;
   Mailbox mailbox_;
   DatagramSocket socket_;
-  SendThread send_thread_;
-  ContentionMonitor contention_;
+  IoThreadPool io_threads_;
   int wake_socket_;
   FdWatch wake_watch_;
   DatagramHandshaker handshaker_;
-  std::deque<EarlyDatagram> early_datagrams_;
+  // The server of a handshake can send before its last reply has reached this thread.
+  std::deque<StoredDatagram> early_datagrams_;
   ByteQueue joined_record_;
-  // The decrypted packets of one batch, their bytes, and the session of each.
+  // What this thread has decrypted and not yet delivered.
+  PacketBatch batch_;
   std::vector<ReceivedPacket> packets_;
-  ByteQueue packet_bytes_;
-  std::vector<std::shared_ptr<UdpSession>> packet_sessions_;
-  std::vector<ReceiveTimestamp> packet_timestamps_;
-  // Of the datagram or packet that is being handled.
+  // Of the packet that is being delivered.
   ReceiveTimestamp timestamp_;
 };
 

@@ -50,10 +50,12 @@ void EventLoop::WaitAndDispatch(TimePoint deadline, WakeMode mode) {
   if (std::exchange(skips_next_sleep_, false)) deadline = TimePoint();
   std::array<epoll_event, kMaxEventsPerDispatch> events;
   if (mode == WakeMode::kImmediate) deadline = std::min(deadline, timers_.GetNextDeadline());
-  const bool may_sleep = deadline > Now();
+  const TimePoint start_time = Now();
+  const bool may_sleep = deadline > start_time;
   size_t event_count = may_sleep ? PollForEvents(deadline, events) : 0;
   if (event_count == 0) event_count = WaitForEvents(deadline, events);
-  last_wake_time_ = Now();
+  const TimePoint now = Now();
+  busy_time_ += (may_sleep ? start_time : now) - std::exchange(last_wake_time_, now);
   if (may_sleep) last_sleep_end_ = last_wake_time_;
 
   ready_events_.assign(events.begin(), events.begin() + event_count);

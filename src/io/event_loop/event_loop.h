@@ -30,6 +30,13 @@ enum class WakeMode : uint8_t {
 // Timers and watches must not outlive the loop.
 class EventLoop {
  public:
+  struct Usage {
+    // The end of the last wait.
+    TimePoint time;
+    // Until then, outside the waits that were allowed to sleep.
+    Duration busy_time{};
+  };
+
   // `clock` must outlive the loop and advance in real time.
   explicit EventLoop(const Clock& clock);
   EventLoop(const EventLoop&) = delete;
@@ -52,6 +59,8 @@ class EventLoop {
 
   // True if every wait has been only a poll for longer than a batch takes, so there is a backlog.
   bool IsSaturated() const { return last_wake_time_ - last_sleep_end_ >= 10ms; }
+
+  Usage GetUsage() const { return {last_wake_time_, busy_time_}; }
 
   // Makes the next wait only poll, because a deferrable watch may have unread input.
   void SkipNextSleep() { skips_next_sleep_ = true; }
@@ -85,8 +94,9 @@ class EventLoop {
   bool skips_next_sleep_ = false;
   TimePoint poll_end_;
   TimePoint suggested_poll_end_;
-  TimePoint last_wake_time_;
+  TimePoint last_wake_time_ = Now();
   TimePoint last_sleep_end_;
+  Duration busy_time_{};
   std::vector<FdWatch*> deferrable_watches_;
   // Those that the kernel had no memory or quota to add.
   std::vector<FdWatch*> refused_watches_;

@@ -99,6 +99,17 @@ const SessionNetwork::SessionPair* SessionNetwork::FindSessions(HostId host) con
   return found != peers_.end() ? &found->second.sessions : nullptr;
 }
 
+std::vector<std::shared_ptr<ChannelSession>> SessionNetwork::ListSessions() const {
+  std::vector<std::shared_ptr<ChannelSession>> sessions;
+  for (const auto& [id, peer] : peers_) {
+    for (const std::shared_ptr<ChannelSession>& session : peer.sessions) {
+      if (session != nullptr) sessions.push_back(session);
+    }
+  }
+  std::ranges::sort(sessions, std::greater(), &ChannelSession::GetRecentPacketCount);
+  return sessions;
+}
+
 void SessionNetwork::PrefetchFor(std::span<const ReceivedPacket> packets) {
   if (receiver_ != nullptr) receiver_->PrefetchFor(packets);
 }

@@ -71,6 +71,9 @@ class SessionNetwork : public Network {
   // Null for an unknown host. Any other call invalidates the result.
   const SessionPair* FindSessions(HostId host) const;
 
+  // In descending order of GetRecentPacketCount.
+  std::vector<std::shared_ptr<ChannelSession>> ListSessions() const;
+
   void PrefetchFor(std::span<const ReceivedPacket> packets);
   // The caller holds a reference to `session`, because the receiver may disconnect it.
   void Deliver(ChannelSession& session, ByteSpan packet);

@@ -1,7 +1,6 @@
 #include "socket/endpoint.h"
 
 #include <fmt/format.h>
-#include <linux/filter.h>
 
 #include <array>
 
@@ -45,15 +44,12 @@ absl::Status BindDatagramSocket(const SocketAddress& address, int buffer_bytes,
   return absl::OkStatus();
 }
 
-// The program returns the first payload byte, which indexes the sockets in the order of binding.
-absl::Status SteerByFirstByte(const FileDescriptor& socket) {
-  std::array<sock_filter, 2> instructions = {
-      {{.code = BPF_LD | BPF_B | BPF_ABS}, {.code = BPF_RET | BPF_A}}};
-  const sock_fprog program{.len = instructions.size(), .filter = instructions.data()};
-  if (setsockopt(socket.Get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)) !=
-      0) {
-    return MakeSystemError("set SO_ATTACH_REUSEPORT_CBPF");
-  }
+absl::Status BindDataSocket(const SocketAddress& address, FileDescriptor& socket) {
+  CUTOVER_RETURN_IF_ERROR(BindDatagramSocket(address, kDataBufferBytes, socket));
+  // Sessions probe the path MTU, and a probe must not pass as IP fragments. An IPv6 socket also
+  // sends to IPv4 addresses, and an IPv4 socket refuses the second option.
+  SetSocketOption(socket.Get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  SetSocketOption(socket.Get(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
   return absl::OkStatus();
 }
 
@@ -62,18 +58,38 @@ absl::Status BindSockets(const SocketAddress& requested_address, BoundEndpoint& 
   CUTOVER_RETURN_IF_ERROR(BindListener(requested_address, endpoint.listener));
   const SocketAddress address = SocketAddress::GetLocalAddress(endpoint.listener.Get());
   endpoint.port = address.GetPort();
-  CUTOVER_RETURN_IF_ERROR(BindDatagramSocket(address, kDataBufferBytes, endpoint.data_socket));
-  // Sessions probe the path MTU, and a probe must not pass as IP fragments. An IPv6 socket also
-  // sends to IPv4 addresses, and an IPv4 socket refuses the second option.
-  SetSocketOption(endpoint.data_socket.Get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
-  SetSocketOption(endpoint.data_socket.Get(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
+  CUTOVER_RETURN_IF_ERROR(BindDataSocket(address, endpoint.data_socket));
   CUTOVER_RETURN_IF_ERROR(BindDatagramSocket(address, kWakeBufferBytes, endpoint.wake_socket));
   CUTOVER_RETURN_IF_ERROR(
       BindDatagramSocket(address, kHandshakeBufferBytes, endpoint.handshake_socket));
-  return SteerByFirstByte(endpoint.data_socket);
+  for (FileDescriptor& socket : endpoint.io_sockets) {
+    CUTOVER_RETURN_IF_ERROR(BindDataSocket(address, socket));
+  }
+  return SteerByFirstByte(endpoint);
 }
 
 }  // namespace
+
+absl::Status AttachSteeringProgram(const BoundEndpoint& endpoint,
+                                   std::span<const sock_filter> instructions) {
+  const sock_fprog program{.len = static_cast<uint16_t>(instructions.size()),
+                           .filter = const_cast<sock_filter*>(instructions.data())};
+  if (setsockopt(endpoint.data_socket.Get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                 sizeof(program)) != 0) {
+    return MakeSystemError("set SO_ATTACH_REUSEPORT_CBPF");
+  }
+  return absl::OkStatus();
+}
+
+// A value above the handshake socket's index selects the data socket.
+absl::Status SteerByFirstByte(const BoundEndpoint& endpoint) {
+  constexpr std::array<sock_filter, 4> kInstructions = {
+      {{.code = BPF_LD | BPF_B | BPF_ABS},
+       {.code = BPF_JMP | BPF_JGT | BPF_K, .jt = 1, .k = 2},
+       {.code = BPF_RET | BPF_A},
+       {.code = BPF_RET | BPF_K}}};
+  return AttachSteeringProgram(endpoint, kInstructions);
+}
 
 absl::StatusOr<BoundEndpoint> BindEndpoint(std::string_view address) {
   const absl::StatusOr<SocketAddress> resolved =

@@ -68,7 +68,7 @@ TEST_P(NetworkTest, EchoesStayInOrderWhileTheLoopIsSaturatedAndAfterwards) {
   constexpr size_t kMaxUnansweredCount = 4;
   const TimePoint deadline = loop.Now() + 60s;
   size_t sent_count = 0;
-  // A loop that never sleeps is saturated, and decrypts while its send thread encrypts.
+  // A loop that never sleeps is saturated, and moves its sessions to I/O threads.
   for (const bool is_saturated : {true, false, true, false}) {
     while (loop.IsSaturated() != is_saturated) {
       loop.WaitAndDispatch(is_saturated ? TimePoint() : loop.Now() + 1ms);

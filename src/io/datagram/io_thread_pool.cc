@@ -1,0 +1,128 @@
+#include "datagram/io_thread_pool.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "channel/network.h"
+
+namespace cutover {
+namespace {
+
+// In cores. A backlog must be noticed within a few milliseconds, and a lull must not end the
+// threads.
+constexpr double kActivationLoad = 0.85;
+constexpr Duration kActivationWindow = 10ms;
+constexpr double kDeactivationLoad = 0.65;
+constexpr Duration kDeactivationWindow = 100ms;
+constexpr Duration kDeactivationRetryDelay = 1ms;
+
+}  // namespace
+
+IoThreadPool::IoThreadPool(EventLoop& loop, const BoundEndpoint& endpoint,
+                           DatagramSocket& loop_socket, const LocalHost& local, Callbacks callbacks)
+    : loop_(loop),
+      endpoint_(endpoint),
+      loop_socket_(loop_socket),
+      memory_(*local.GetOptions().memory),
+      callbacks_(std::move(callbacks)),
+      window_start_(loop.GetUsage()),
+      move_timer_(loop.GetTimers(), [this] { IsActive() ? Deactivate() : Activate(); }),
+      mailbox_(loop) {
+  // One of the cores is left to the host loop, or to the process's other threads.
+  const size_t spare_core_count = std::max<size_t>(CoreSet::GetCurrent().ListCores().size(), 2) - 1;
+  for (const FileDescriptor& socket : endpoint.io_sockets) {
+    if (threads_.size() == spare_core_count) break;
+    threads_.push_back(
+        std::make_unique<IoThread>(socket.Get(), local, mailbox_, callbacks_.receive));
+  }
+}
+
+void IoThreadPool::CountPacket(size_t size_bytes) {
+  has_bulk_packet_ |= size_bytes >= kMaxPacketBytes / 2;
+  const Duration window = loop_.GetUsage().time - window_start_.time;
+  if (window < (state_ == State::kInactive ? kActivationWindow : kDeactivationWindow)) return;
+  const EventLoop::Usage usage = GetUsage();
+  const double load = ToSeconds(usage.busy_time - window_start_.busy_time) / ToSeconds(window);
+  window_start_ = usage;
+  const bool has_bulk_packet = std::exchange(has_bulk_packet_, false);
+  bool should_move = IsActive() && load < kDeactivationLoad;
+  if (state_ == State::kInactive && load >= kActivationLoad) {
+    // A loop that waits for a core looks busy too. A thread would then only add a second such wait,
+    // unless there is bulk data to encrypt (journal/fleet-scale.md).
+    contention_.Update(usage.time);
+    should_move = has_bulk_packet || !contention_.IsContended();
+  }
+  // The caller may be delivering packets, which a move does too.
+  if (should_move) {
+    move_timer_.StartAfter(Duration::zero());
+  } else {
+    move_timer_.Stop();
+  }
+}
+
+void IoThreadPool::AddSession(const std::shared_ptr<SessionCodec>& session) {
+  if (IsActive()) GetThread(*session).AddSession(session);
+}
+
+void IoThreadPool::RemoveSession(const SessionCodec& session) {
+  if (IsActive()) GetThread(session).RemoveSession(session);
+}
+
+void IoThreadPool::Queue(std::shared_ptr<SessionCodec> session, ByteSpan packet, bool is_urgent) {
+  IoThread& thread = GetThread(*session);
+  thread.Queue(std::move(session), packet, is_urgent);
+}
+
+void IoThreadPool::Flush() {
+  if (!IsActive()) return;
+  for (const auto& thread : threads_) thread->Flush();
+}
+
+IoThread& IoThreadPool::GetThread(const SessionCodec& session) const {
+  return *threads_[steering_.GetThreadIndex(session.GetPeerId())];
+}
+
+EventLoop::Usage IoThreadPool::GetUsage() const {
+  EventLoop::Usage usage = loop_.GetUsage();
+  for (const auto& thread : threads_) usage.busy_time += thread->GetBusyTime();
+  return usage;
+}
+
+// After any failure the host loop keeps the sessions, and the next window may try again.
+void IoThreadPool::Activate() {
+  is_memory_charged_ =
+      is_memory_charged_ ||
+      memory_.Charge(threads_.size() * IoThread::kMemoryBytes, MemoryUse::kBuffer).ok();
+  if (!is_memory_charged_ || !std::ranges::all_of(threads_, &IoThread::TryStart)) return;
+  std::vector<HostId> peers;
+  for (const auto& session : callbacks_.list_sessions()) peers.push_back(session->GetPeerId());
+  steering_ = SenderSteering(threads_.size(), peers);
+  if (!AttachSteeringProgram(endpoint_, steering_.CreateProgram()).ok()) return;
+  loop_socket_.GetWriter().Flush();
+  state_ = State::kActive;
+  for (const auto& session : callbacks_.list_sessions()) AddSession(session);
+  // No more datagrams reach this socket, and those that it holds go first.
+  while (loop_socket_.ReceiveBatch()) {
+  }
+  for (const auto& thread : threads_) thread->StartReceiving();
+}
+
+void IoThreadPool::Deactivate() {
+  if (!std::ranges::all_of(threads_, &IoThread::HasSentAll)) {
+    return move_timer_.StartAfter(kDeactivationRetryDelay);
+  }
+  if (!SteerByFirstByte(endpoint_).ok()) return;
+  state_ = State::kStopping;
+  loop_socket_.SetPaused(true);
+  stopping_thread_count_ = threads_.size();
+  for (const auto& thread : threads_) {
+    thread->StopReceiving([this] {
+      if (--stopping_thread_count_ > 0) return;
+      state_ = State::kInactive;
+      loop_socket_.SetPaused(false);
+      loop_.SkipNextSleep();
+    });
+  }
+}
+
+}  // namespace cutover

@@ -1,0 +1,139 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <string>
+
+#include "datagram/udp_network.h"
+#include "transport/test_hosts.h"
+
+namespace cutover {
+namespace {
+
+// Large enough for the threads to start on a contended machine too.
+constexpr size_t kBulkBytes = kMaxPacketBytes / 2;
+constexpr Duration kTimeout = 120s;
+
+class RefusingAccount final : public MemoryAccount {
+ public:
+  absl::Status Charge(uint64_t size_bytes, MemoryUse /*use*/) override {
+    if (size_bytes < IoThread::kMemoryBytes) return absl::OkStatus();
+    ++refusal_count;
+    return absl::ResourceExhaustedError("no memory for the test");
+  }
+
+  std::atomic<int> refusal_count = 0;
+};
+
+// The server echoes numbered packets to its clients, which check their order.
+class IoThreadsTest : public testing::Test {
+ protected:
+  struct Client {
+    std::unique_ptr<TestHost> host;
+    size_t sent_count = 0;
+    size_t echo_count = 0;
+  };
+
+  void StartServer(MemoryAccount& memory = MemoryAccount::GetUnlimited()) {
+    TestHostOptions options = cluster_.CreateOptions("server");
+    options.transport.memory = &memory;
+    server_ = cluster_.StartHost(options);
+    server_->on_packet = [this](const HostRef& from) {
+      server_->Send(from, server_->packets.back().bytes);
+      server_->packets.clear();
+    };
+  }
+
+  void AddClient() {
+    Client& client = clients_.emplace_back();
+    client.host = cluster_.StartHost("client" + std::to_string(clients_.size()));
+    client.host->on_packet = [&client](const HostRef& /*from*/) {
+      EXPECT_EQ(std::stoul(client.host->packets.back().bytes), client.echo_count++);
+      client.host->packets.clear();
+    };
+  }
+
+  bool IsUsingThreads() const {
+    return static_cast<UdpNetwork&>(server_->GetNetwork()).IsUsingIoThreads();
+  }
+
+  // A loop that never sleeps is saturated. Few packets are unanswered, so no socket overflows.
+  bool ExchangeUntil(bool is_saturated, const std::function<bool()>& condition) {
+    EventLoop& loop = cluster_.GetLoop();
+    for (const TimePoint deadline = loop.Now() + kTimeout; !condition();) {
+      if (loop.Now() >= deadline || HasFailure()) return false;
+      for (Client& client : clients_) {
+        if (client.sent_count - client.echo_count == 4) continue;
+        client.host->Send(server_->self, std::to_string(client.sent_count++) +
+                                             std::string(is_saturated ? kBulkBytes : 0, ' '));
+      }
+      is_saturated ? loop.WaitAndDispatch(TimePoint()) : cluster_.RunFor(5ms);
+    }
+    return true;
+  }
+
+  bool ExchangePackets(size_t packet_count) {
+    const size_t end_count = clients_.back().sent_count + packet_count;
+    return ExchangeUntil(/*is_saturated=*/true,
+                         [&] { return clients_.back().echo_count >= end_count; });
+  }
+
+  bool WaitForEchoes() {
+    return cluster_.RunUntil(
+        [this] {
+          return std::ranges::all_of(clients_, [](const Client& client) {
+            return client.echo_count == client.sent_count;
+          });
+        },
+        kTimeout);
+  }
+
+  RefusingAccount refusing_account_;
+  TestCluster cluster_{/*uses_tls=*/true, {.max_mtu = 1500}};
+  std::unique_ptr<TestHost> server_;
+  std::deque<Client> clients_;
+};
+
+TEST_F(IoThreadsTest, NoPacketIsLostOrReorderedAsSessionsMoveToThreadsAndBack) {
+  StartServer();
+  for (int count = 0; count < 3; ++count) AddClient();
+  ASSERT_TRUE(ExchangePackets(1));
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true, [this] { return IsUsingThreads(); }));
+    ASSERT_TRUE(ExchangePackets(100));
+    ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/false, [this] { return !IsUsingThreads(); }));
+  }
+  EXPECT_TRUE(WaitForEchoes());
+}
+
+TEST_F(IoThreadsTest, SessionOpensAndIsResetWhileTheThreadsAreInUse) {
+  StartServer();
+  AddClient();
+  ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true, [this] { return IsUsingThreads(); }));
+  AddClient();
+  ASSERT_TRUE(ExchangePackets(100));
+  ASSERT_EQ(server_->transport->GetSessionCount(), 2);
+  Client& client = clients_.back();
+  EventLoop& loop = cluster_.GetLoop();
+  const auto poll_until = [&](const std::function<bool()>& condition) {
+    const TimePoint deadline = loop.Now() + kTimeout;
+    while (!condition() && loop.Now() < deadline) loop.WaitAndDispatch(TimePoint());
+    return condition();
+  };
+  ASSERT_TRUE(poll_until([&] { return client.echo_count == client.sent_count; }));
+  client.host->GetNetwork().Disconnect(server_->self.id);
+  client.host->GetNetwork().Flush();
+  EXPECT_TRUE(poll_until([&] { return server_->transport->GetSessionCount() == 1; }));
+  EXPECT_TRUE(IsUsingThreads());
+}
+
+TEST_F(IoThreadsTest, LoopKeepsItsSessionsIfTheHostHasNoMemoryForTheThreads) {
+  StartServer(refusing_account_);
+  AddClient();
+  ASSERT_TRUE(
+      ExchangeUntil(/*is_saturated=*/true, [this] { return refusing_account_.refusal_count > 1; }));
+  EXPECT_FALSE(IsUsingThreads());
+  EXPECT_TRUE(WaitForEchoes());
+}
+
+}  // namespace
+}  // namespace cutover
