@@ -53,6 +53,13 @@ void HandshakeScheduler::OnProgress(Id id) {
   BeginRequest(entry);
 }
 
+void HandshakeScheduler::OnPartialReply(Id id) {
+  Entry& entry = entries_.at(id);
+  entry.has_partial_reply = true;
+  entry.timer.StartNoLaterThan(
+      budget_.GetRetryTime(entry.first_send_time, timers_.Now(), kMinRetryInterval));
+}
+
 void HandshakeScheduler::Remove(Id id) {
   const auto entry = entries_.extract(id);
   if (!entry.empty()) ReleaseSlot(entry.mapped());
@@ -61,6 +68,7 @@ void HandshakeScheduler::Remove(Id id) {
 
 void HandshakeScheduler::BeginRequest(Entry& entry) {
   entry.first_send_time = timers_.Now();
+  entry.has_partial_reply = false;
   ScheduleRetry(entry);
 }
 
@@ -68,14 +76,13 @@ void HandshakeScheduler::ScheduleRetry(Entry& entry) {
   if (!has_backoff_) return entry.timer.StartAfter(kMinRetryInterval);
   const TimePoint now = timers_.Now();
   budget_.SetRequestCount(entries_.size() * kRetryWeight);
+  const bool expects_loss = entry.stage == Stage::kProbing || entry.is_path_lossy;
   // An early repeat of a first request would only reach the end of the queue sooner.
-  const Duration expected_wait = entry.stage == Stage::kProbing
-                                     ? budget_.GetFairInterval() / 2
-                                     : std::min(2 * smoothed_reply_time_, kSlotTimeout);
+  const Duration expected_wait = expects_loss ? budget_.GetFairInterval() / 2
+                                              : std::min(2 * smoothed_reply_time_, kSlotTimeout);
   const Duration silence = now - entry.first_send_time;
   // A peer that has answered the first request is more likely busy with other hosts than cut off.
-  const Duration max_interval =
-      entry.stage == Stage::kProbing ? kMaxRetryInterval : kMaxStartedRetryInterval;
+  const Duration max_interval = expects_loss ? kMaxRetryInterval : kMaxStartedRetryInterval;
   const Duration interval = std::max(
       expected_wait,
       std::clamp(std::max(silence, entry.last_reply_time), kMinRetryInterval, max_interval));
@@ -95,6 +102,7 @@ void HandshakeScheduler::HandleTimer(Id id) {
     return;
   }
   if (silence >= std::max(kSlotTimeout, 4 * smoothed_reply_time_)) ReleaseSlot(entry);
+  entry.is_path_lossy |= entry.has_partial_reply;
   ScheduleRetry(entry);
   callbacks_.repeat_request(id);
 }

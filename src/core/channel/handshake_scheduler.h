@@ -40,6 +40,8 @@ class HandshakeScheduler {
   void OnReachable(Id id);
   // A later request has been answered, and the next one sent.
   void OnProgress(Id id);
+  // A part of the reply has arrived. Unless the rest follows, the path counts as lossy.
+  void OnPartialReply(Id id);
   // Ignores an unknown `id`.
   void Remove(Id id);
 
@@ -57,6 +59,9 @@ class HandshakeScheduler {
         : timer(timers, std::move(on_timer)) {}
 
     Stage stage = Stage::kProbing;
+    bool has_partial_reply = false;
+    // Silence is then more likely loss than a busy peer.
+    bool is_path_lossy = false;
     // Of the current request.
     TimePoint first_send_time{};
     // How long the previous request took. It shows a queue at this peer.

@@ -105,6 +105,8 @@ void DatagramHandshaker::HandleReply(const DatagramHeader& header, ByteSpan payl
   } else if (const auto reply = client.reassembler.AddFragment(header, payload, joined_flight_)) {
     scheduler_.OnProgress(static_cast<uint64_t>(header.sender));
     ContinueClient(client, *reply);
+  } else {
+    scheduler_.OnPartialReply(static_cast<uint64_t>(header.sender));
   }
 }
 
