@@ -1,6 +1,7 @@
 #include "datagram/io_thread_pool.h"
 
 #include <algorithm>
+#include <ctime>
 #include <utility>
 
 #include "channel/network.h"
@@ -25,7 +26,7 @@ IoThreadPool::IoThreadPool(EventLoop& loop, const BoundEndpoint& endpoint,
       loop_socket_(loop_socket),
       memory_(*local.GetOptions().memory),
       callbacks_(std::move(callbacks)),
-      window_start_(loop.GetUsage()),
+      window_start_{loop.GetUsage()},
       move_timer_(loop.GetTimers(), [this] { IsActive() ? Deactivate() : Activate(); }),
       mailbox_(loop) {
   // One of the cores is left to the host loop, or to the process's other threads.
@@ -39,19 +40,17 @@ IoThreadPool::IoThreadPool(EventLoop& loop, const BoundEndpoint& endpoint,
 
 void IoThreadPool::CountPacket(size_t size_bytes) {
   has_bulk_packet_ |= size_bytes >= kMaxPacketBytes / 2;
-  const Duration window = loop_.GetUsage().time - window_start_.time;
-  if (window < (state_ == State::kInactive ? kActivationWindow : kDeactivationWindow)) return;
-  const EventLoop::Usage usage = GetUsage();
-  const double load = ToSeconds(usage.busy_time - window_start_.busy_time) / ToSeconds(window);
-  window_start_ = usage;
-  const bool has_bulk_packet = std::exchange(has_bulk_packet_, false);
-  bool should_move = IsActive() && load < kDeactivationLoad;
-  if (state_ == State::kInactive && load >= kActivationLoad) {
-    // A loop that waits for a core looks busy too. A thread would then only add a second such wait,
-    // unless there is bulk data to encrypt (journal/fleet-scale.md).
-    contention_.Update(usage.time);
-    should_move = has_bulk_packet || !contention_.IsContended();
+  if (loop_.GetUsage().time - window_start_.loop.time <
+      (state_ == State::kInactive ? kActivationWindow : kDeactivationWindow)) {
+    return;
   }
+  const double load = EndWindow();
+  // A loop that waits for a core is saturated at a low load. A thread would then only add a second
+  // such wait, unless there is bulk data to encrypt (journal/fleet-scale.md).
+  const bool has_bulk_backlog = std::exchange(has_bulk_packet_, false) && loop_.IsSaturated();
+  const bool should_move =
+      IsActive() ? load < kDeactivationLoad && !has_bulk_backlog
+                 : state_ == State::kInactive && (load >= kActivationLoad || has_bulk_backlog);
   // The caller may be delivering packets, which a move does too.
   if (should_move) {
     move_timer_.StartAfter(Duration::zero());
@@ -82,10 +81,22 @@ IoThread& IoThreadPool::GetThread(const SessionCodec& session) const {
   return *threads_[steering_.GetThreadIndex(session.GetPeerId())];
 }
 
-EventLoop::Usage IoThreadPool::GetUsage() const {
-  EventLoop::Usage usage = loop_.GetUsage();
-  for (const auto& thread : threads_) usage.busy_time += thread->GetBusyTime();
-  return usage;
+IoThreadPool::Sample IoThreadPool::TakeSample() const {
+  timespec cpu_time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
+  Sample sample{loop_.GetUsage(), (cpu_time.tv_sec * 1s) + Duration(cpu_time.tv_nsec)};
+  for (const auto& thread : threads_) sample.thread_busy_time += thread->GetBusyTime();
+  return sample;
+}
+
+// The loop's busy time includes its waits for a core, and its CPU time includes its polling.
+double IoThreadPool::EndWindow() {
+  const Sample start = std::exchange(window_start_, TakeSample());
+  const Sample& end = window_start_;
+  const Duration loop_time =
+      std::min(end.loop.busy_time - start.loop.busy_time, end.loop_cpu_time - start.loop_cpu_time);
+  return ToSeconds(loop_time + end.thread_busy_time - start.thread_busy_time) /
+         ToSeconds(end.loop.time - start.loop.time);
 }
 
 // After any failure the host loop keeps the sessions, and the next window may try again.

@@ -7,7 +7,6 @@
 #include "datagram/io_thread.h"
 #include "datagram/sender_steering.h"
 #include "socket/endpoint.h"
-#include "system/contention_monitor.h"
 
 namespace cutover {
 
@@ -41,9 +40,16 @@ class IoThreadPool {
  private:
   enum class State : uint8_t { kInactive, kActive, kStopping };
 
+  struct Sample {
+    EventLoop::Usage loop;
+    Duration loop_cpu_time{};
+    Duration thread_busy_time{};
+  };
+
   IoThread& GetThread(const SessionCodec& session) const;
-  // Of the host loop and the threads together.
-  EventLoop::Usage GetUsage() const;
+  Sample TakeSample() const;
+  // Starts the next window. Returns the cores that the loop and the threads used in the last one.
+  double EndWindow();
   void Activate();
   void Deactivate();
 
@@ -55,10 +61,8 @@ class IoThreadPool {
   State state_ = State::kInactive;
   bool is_memory_charged_ = false;
   size_t stopping_thread_count_ = 0;
-  // The measurement that is under way.
-  EventLoop::Usage window_start_;
+  Sample window_start_;
   bool has_bulk_packet_ = false;
-  ContentionMonitor contention_;
   Timer move_timer_;
   SenderSteering steering_{1, {}};
   // The threads end before their mailbox.
