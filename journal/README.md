@@ -61,6 +61,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [incast](incast.md) | One host under the retries of a thousand |
 | [retry-collapse](retry-collapse.md) | A budget for retries |
 | [catch-up](catch-up.md) | Clearing a backlog after a pause |
+| [io-threads](io-threads.md) | A busy loop moves its sessions to I/O threads |
 | [long-waits](long-waits.md) | Waits of tens of seconds with no fault |
 | [path-mtu](path-mtu.md) | Paths that drop large packets |
 | [handshakes](handshakes.md) | The sessions that a drain opens |

@@ -80,6 +80,10 @@ Toward the daemon. 80 guests at 57,000 operations a second per host, loaded, thr
 
 The latency is inside the noise. Each guest sleeps and wakes about once an operation, and the context switch is the largest item in its profile, at 28%.
 
+That left a synchronous call, such as a grant or a bind, waiting for the next batch: 4,800 calls a second at ordinary traffic, against 278,000 on an idle host. The SDK now rings for those,
+and the loop polls while they follow each other within the guest's poll time. A backend that offers 12,000 rebinds a second had a median latency of 8.7 s on four cores, and has 0.5 ms on twelve.
+On four busy cores it still falls behind, at 5.3 s, because the loop waits for a core at each call.
+
 Toward the guest. The block example across hosts at queue depth 32, loaded and real-time, two alternating pairs:
 
 | design | IOPS |

@@ -1,0 +1,67 @@
+# I/O threads
+
+## Problem
+
+One loop made every system call for arriving channel traffic, and decrypted it. A host received 0.55 GB/s of 4 KiB writes, a fifth of a 25 Gbit/s link, and
+sent 0.85, at which its one send thread saturated. A bare probe (send log, AES-GCM, UDP with GSO and GRO, apply, acknowledge) carries 1.5 to 1.7 GB/s
+on a pair of threads, at 0.48 CPU s/GB to send and 0.45 to receive. So 2.5 GB/s needs more than one core even without any logic.
+
+Figures are from a 32-core Xeon VM, with TLS and an MTU of 1,500 on loopback. Unless marked quiet, compilers kept all cores busy meanwhile, so
+latencies are pessimistic, and only CPU times compare well.
+
+## A QUIC library
+
+Debian 12 has ngtcp2 0.12 on GnuTLS. Its example server sent one stream of 2 GiB to its example client, with GSO, three times:
+
+| | GB/s | sender, CPU s/GB | receiver, CPU s/GB |
+| --- | --- | --- | --- |
+| ngtcp2 | 0.24 to 0.26, on shared cores | 2.1 to 2.6 | 2.2 to 2.6 |
+| The bare probe | 1.5 to 1.7 | 0.48 | 0.45 |
+| A host that receives 0.37 GB/s on its loop, and applies the writes | | | 0.93 |
+
+QUIC protects and acknowledges each datagram of 1,472 bytes, where a DTLS record here spans eleven. The examples add HTTP/3 framing and the client does not use GRO,
+so a tuned program would do better, but not five times. The datagram layer stays.
+
+## Options
+
+| option | result |
+| --- | --- |
+| One thread that receives, beside the send thread | Not built. The probe's receiver is at its limit by 2.2 GB/s, and both threads would share each session's `SSL` object |
+| Threads that take turns on one socket | Not built. A sender's burst would be split between threads, which then wait for its session, and must restore the order within OpenSSL's replay window of 64 |
+| Threads that always own the sessions | Not built. Each packet would cross two threads, at about 45 µs a wake-up, which doubles a lone exchange |
+| A socket for each thread, all of which an idle loop reads | Not built. It adds three empty reads to each batch at ordinary traffic |
+| **A socket for each thread, and a steering program that changes with the load** | Chosen. Below the threshold the code and the system calls are those of a host without threads |
+
+The sockets share the host's port by `SO_REUSEPORT`, and a classic BPF program already chose among three of them. It now also reads the sender. The wire is unchanged.
+
+**Order.** A backlog in the loop's socket would be overtaken by more than the replay window. So a move changes the program, the old reader empties its socket,
+and only then does the new one read. Correctness does not depend on the steering: any thread may use any session under its lock, and a thread hands the loop each datagram that it cannot match.
+
+**Balance.** With four busy peers and four threads, a hash gives each its own thread 9% of the time. So the program lists the 16 busiest.
+
+**Wake-ups.** The send thread spun for 1.5 ms after each batch. Four such threads would take four cores from guests, so a thread that had work within the last millisecond looks again every 0.1 ms, and sleeps in between.
+
+## What each change gained
+
+| change | case | before | after |
+| --- | --- | --- | --- |
+| Reassembly in one reused buffer | 245 MB/s into one host, CPU µs a write, all hosts | 18.9 | 18.7, which is noise: those senders put one write in a packet |
+| I/O threads | 1.1 GB/s into one host, p50 / p99 in ms | 145 / 3,590 | 0.4 / 9 |
+| | 1.5 GB/s out of one host | 2,986 / 5,302 | 298 / 357; the loop is then the limit |
+
+## When to move
+
+The first rule took the share of time in which the loop did not wait, and the run queue delay as a veto. In `quarter-rack` on a busy machine, loops at 40% of a core then
+moved, since a preempted loop looks busy, and the threads took 3 CPU s of 113. With the smaller of that time and the loop's CPU time they take 0.06 s, and the veto is gone.
+CPU time alone would count the loop's polling.
+
+## Handshakes under loss
+
+The new sockets shifted the descriptor numbers that seed injected loss, and a test of handshakes at 40% loss then failed. It had always been close: the time of a repeated flight counted
+as the peer's reply time, so after one loss each retry waited 600 ms. Seconds for five handshakes:
+
+| | median | longest | seeds |
+| --- | --- | --- | --- |
+| Before | 10.1 | 22.2, and one failure | 12 |
+| Repeat at once after a part of a reply | 7.5 | 22.3 | 24 |
+| **And then keep the short interval for that handshake** | 2.0 | 12.0 | 24 |
