@@ -12,9 +12,9 @@ std::unique_ptr<Cut> StartCut(const Attempt& attempt, Vm& vm) {
   const MigrationOptions& options = attempt.GetContext().options;
   if (IsOneSided(options.cut_mode)) return std::make_unique<OneSidedCut>();
   if (options.cut_mode == CutMode::kAligned) return std::make_unique<AlignedCut>(attempt, vm);
-  if (options.late_frame_policy == LateFramePolicy::kPeersResend)
+  if (kHasMutations && options.late_frame_policy == LateFramePolicy::kPeersResend)
     return std::make_unique<ResendingCut>(attempt, vm);
-  if (options.late_frame_policy == LateFramePolicy::kSourceForwards)
+  if (kHasMutations && options.late_frame_policy == LateFramePolicy::kSourceForwards)
     return std::make_unique<GatedForwardingCut>(attempt, vm);
   return std::make_unique<ForwardingCut>(attempt, vm);
 }

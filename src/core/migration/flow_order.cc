@@ -16,7 +16,7 @@ class OldestFirst final : public FlowOrder {
 }  // namespace
 
 std::unique_ptr<FlowOrder> CreateFlowOrder(LinkSharing sharing) {
-  if (sharing == LinkSharing::kEqual) return std::make_unique<EqualSharing>();
+  if (kHasMutations && sharing == LinkSharing::kEqual) return std::make_unique<EqualSharing>();
   return std::make_unique<OldestFirst>();
 }
 

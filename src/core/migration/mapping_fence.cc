@@ -23,7 +23,8 @@ class FenceAtPrepare final : public MappingFence {
 std::unique_ptr<MappingFence> CreateMappingFence(const Attempt& attempt, Vm& vm) {
   const DirectMappingPolicy policy = attempt.GetContext().options.direct_mapping_policy;
   // A native guest's fence waits for other processes, which a paused guest must not do.
-  if (policy == DirectMappingPolicy::kFenceAtPrepare || attempt.GetSpec().has_native())
+  if (!kHasMutations || policy == DirectMappingPolicy::kFenceAtPrepare ||
+      attempt.GetSpec().has_native())
     return std::make_unique<FenceAtPrepare>(vm);
   if (policy == DirectMappingPolicy::kResendAtCut)
     return std::make_unique<ResendAtCut>(vm.GetDomain());

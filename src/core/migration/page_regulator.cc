@@ -6,7 +6,7 @@
 namespace cutover {
 
 std::unique_ptr<PageRegulator> CreatePageRegulator(PageControl control) {
-  if (control == PageControl::kDelayWindow) return std::make_unique<DelayWindow>();
+  if (kHasMutations && control == PageControl::kDelayWindow) return std::make_unique<DelayWindow>();
   return std::make_unique<PacedRate>();
 }
 
