@@ -1,4 +1,4 @@
-"""Runs variants of a scenario, for performance_table.py and compare_options.py."""
+"""Runs variants of a scenario, for the tools that compare runs."""
 
 import json
 import os
@@ -34,6 +34,10 @@ def format_toml(value: Any) -> str:
     return json.dumps(value)
 
 
+def format_scenario(scenario: Mapping[str, Any]) -> str:
+    return "".join(f"{key} = {format_toml(value)}\n" for key, value in scenario.items())
+
+
 def create_variant(scenario_name: str, overrides: Overrides) -> str:
     scenario = tomllib.loads((REPOSITORY_ROOT / f"scenarios/{scenario_name}.toml").read_text())
     for path, value in overrides.items():
@@ -42,7 +46,7 @@ def create_variant(scenario_name: str, overrides: Overrides) -> str:
         for parent in parents:
             table = table[int(parent)] if parent.isdigit() else table.setdefault(parent, {})
         table[key] = value
-    return "".join(f"{key} = {format_toml(value)}\n" for key, value in scenario.items())
+    return format_scenario(scenario)
 
 
 def flatten_numbers(document: Mapping[str, Any], prefix: str = "") -> Figures:

@@ -1,6 +1,8 @@
 """The command line of `cutover simulate`."""
 
+import importlib
 import json
+import math
 import shlex
 
 import pytest
@@ -49,3 +51,15 @@ def test_replay_command_of_a_failed_seed_reproduces_the_failure():
 ])
 def test_bad_input_names_its_cause(arguments, cause):
     assert cause in run_simulate(*arguments, expected_status=2).stderr
+
+
+def test_drawn_fleet_has_a_limit_and_a_timeout_counts_as_infinite(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(str(SOURCE_DIRECTORY / "tools"))
+    drawn_fleets = importlib.import_module("drawn_fleets")
+    monkeypatch.setattr(drawn_fleets, "CUTOVER", CUTOVER)
+    # The limit needs no finished drain.
+    monkeypatch.setattr(drawn_fleets, "TIMEOUT", "100ms")
+    result = drawn_fleets.simulate_fleet(2, tmp_path)
+    assert result.ratio == math.inf and result.report["drain_limit_seconds"] > 1
+    assert "uplink" in drawn_fleets.describe_result(result)[-2]
+    assert drawn_fleets.draw_scenario(2) == drawn_fleets.draw_scenario(2)

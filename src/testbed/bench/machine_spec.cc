@@ -39,7 +39,7 @@ MemberSpec CreateMemberSpec(const MachineSettings& machines, uint32_t member_ind
 
 HostSpec CreateHostSpec(const ScenarioCluster& cluster, const HostPlan& plan,
                         const MachineSettings& machines, size_t slot) {
-  const RackSettings settings = cluster.GetRackSettings(plan.rack);
+  const RackSettings settings = cluster.GetHostSettings(plan.name);
   HostSpec host = CreateLoopbackHost(plan.name, plan.rack, settings.host_memory_bytes);
   DaemonConfig& config = host.config;
   config.pool = plan.pool;

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "absl/strings/escaping.h"
@@ -28,6 +29,9 @@ void ReadVmMemory(const TomlTable& table, const ScenarioCluster& cluster, uint64
   for (const auto& [rack, settings] : cluster.rack_overrides) {
     max_host_bytes = std::max(max_host_bytes, settings.host_memory_bytes);
   }
+  for (const auto& [name, settings] : cluster.host_overrides) {
+    max_host_bytes = std::max(max_host_bytes, settings.host_memory_bytes);
+  }
   if (memory_bytes > max_host_bytes) {
     table.Reject("memory", fmt::format("{} exceeds the largest host_memory, {}",
                                        FormatSize(memory_bytes), FormatSize(max_host_bytes)));
@@ -36,11 +40,10 @@ void ReadVmMemory(const TomlTable& table, const ScenarioCluster& cluster, uint64
 
 // `Settings` is ScenarioCluster or RackSettings.
 template <typename Settings>
-void ReadRackSettings(const TomlTable& table, Settings& settings) {
+void ReadHostSettings(const TomlTable& table, Settings& settings) {
   table.ReadSize("host_memory", settings.host_memory_bytes, kMinVmBytes, 1024 * kTiB);
   table.ReadBandwidthLimit("migration_bandwidth", settings.migration_bandwidth);
   table.ReadBandwidthLimit("host_rate", settings.host_rate);
-  table.ReadBandwidthLimit("uplink_rate", settings.uplink_rate);
 }
 
 // A later table overrides the keys that it shares with an earlier one.
@@ -55,8 +58,25 @@ void ReadRackOverrides(const TomlTable& root, ScenarioCluster& cluster) {
     }
     for (const uint32_t rack : racks) {
       RackSettings settings = cluster.GetRackSettings(rack);
-      ReadRackSettings(table, settings);
+      ReadHostSettings(table, settings);
+      table.ReadBandwidthLimit("uplink_rate", settings.uplink_rate);
       cluster.rack_overrides[rack] = settings;
+    }
+  }
+}
+
+void ReadHostOverrides(const TomlTable& root, ScenarioCluster& cluster) {
+  for (const TomlTable& table : root.ReadTables("hosts", kMaxGroups)) {
+    std::vector<std::string> names;
+    ReadHosts(table, cluster, names);
+    if (names.empty()) {
+      table.Reject("hosts", "expected at least one host");
+      names = {GetRackHostName(0, 0)};
+    }
+    for (const std::string& name : names) {
+      RackSettings settings = cluster.GetHostSettings(name);
+      ReadHostSettings(table, settings);
+      cluster.host_overrides[name] = settings;
     }
   }
 }
@@ -91,7 +111,8 @@ void ReadCluster(const TomlTable& table, ScenarioCluster& cluster) {
   table.ReadInteger("racks", cluster.racks, 1, 10'000);
   table.ReadInteger("hosts_per_rack", cluster.hosts_per_rack, 1, 1000);
   table.ReadInteger("backend_hosts", cluster.backend_hosts, 0, 10'000);
-  ReadRackSettings(table, cluster);
+  ReadHostSettings(table, cluster);
+  table.ReadBandwidthLimit("uplink_rate", cluster.uplink_rate);
   table.ReadDuration("round_trip", cluster.round_trip, 0s, 10s);
   table.ReadNumber("packet_loss", cluster.packet_loss, 0, 0.5);
   table.ReadEnum("channel_transport", cluster.channel_transport, kScenarioTransportNames);
@@ -159,12 +180,26 @@ void ReadGroupChannels(const TomlTable& table, const Scenario& scenario, GuestGr
   }
 }
 
+void ReadGroupHosts(const TomlTable& table, const ScenarioCluster& cluster, GuestGroup& group) {
+  ReadRacks(table, cluster, group.racks);
+  if (group.racks.empty()) table.Reject("racks", "expected at least one rack");
+  ReadHosts(table, cluster, group.hosts);
+  if (!table.Contains("hosts")) return;
+  group.racks.clear();
+  const bool are_in_racks = std::ranges::all_of(group.hosts, [&](const std::string& name) {
+    return FindScenarioHost(cluster, name).value_or(ScenarioHost()).rack.has_value();
+  });
+  if (table.Contains("racks") || group.hosts.empty() || !are_in_racks ||
+      GetGroupHosts(cluster, group).size() != group.hosts.size()) {
+    table.Reject("hosts", "expected one or more distinct hosts of racks, and no \"racks\" key");
+  }
+}
+
 GuestGroup ReadGroup(const TomlTable& table, const std::filesystem::path& directory,
                      const Scenario& scenario) {
   GuestGroup group;
   ReadGroupName(table, scenario, group.name);
-  ReadRacks(table, scenario.cluster, group.racks);
-  if (group.racks.empty()) table.Reject("racks", "expected at least one rack");
+  ReadGroupHosts(table, scenario.cluster, group);
   table.ReadInteger("per_host", group.per_host, 1, kMaxGuestsPerHost);
   ReadVmMemory(table, scenario.cluster, group.memory_bytes);
   table.ReadNumber("resident_fraction", group.resident_fraction, 0, 1);
@@ -177,7 +212,7 @@ GuestGroup ReadGroup(const TomlTable& table, const std::filesystem::path& direct
   table.ReadEnum("execution", group.execution, kExecutionNames);
   table.ReadInteger("priority", group.priority, INT32_MIN, INT32_MAX);
   table.ReadInteger("anti_affinity_size", group.anti_affinity_size, 0, kMaxHosts);
-  const uint64_t host_count = group.racks.size() * scenario.cluster.hosts_per_rack;
+  const uint64_t host_count = CountGuests(scenario.cluster, group) / group.per_host;
   if (group.anti_affinity_size > 1 && group.anti_affinity_size > host_count) {
     table.Reject("anti_affinity_size", fmt::format("{} exceeds the group's host count of {}",
                                                    group.anti_affinity_size, host_count));
@@ -187,22 +222,23 @@ GuestGroup ReadGroup(const TomlTable& table, const std::filesystem::path& direct
 
 void ReadGuests(const TomlTable& root, const std::filesystem::path& directory, Scenario& scenario) {
   const ScenarioCluster& cluster = scenario.cluster;
-  std::vector<uint64_t> bytes_per_host_by_rack(cluster.racks);
+  std::map<std::string, uint64_t> bytes_by_host;
   uint64_t vm_count = scenario.backends.count;
   uint64_t backend_channel_count = 0;
   for (const TomlTable& table : root.ReadTables("guests", kMaxGroups)) {
     const GuestGroup& group = scenario.guests.emplace_back(ReadGroup(table, directory, scenario));
-    for (const uint32_t rack : group.racks) {
-      const uint64_t bytes = bytes_per_host_by_rack[rack] += group.per_host * group.memory_bytes;
-      const uint64_t host_bytes = cluster.GetRackSettings(rack).host_memory_bytes;
-      if (bytes <= host_bytes) continue;
-      table.Reject("per_host",
-                   fmt::format("guests need {} on each host of rack {}; its host_memory is {}",
-                               FormatSize(bytes), rack, FormatSize(host_bytes)));
-    }
     vm_count += CountGuests(cluster, group);
     if (vm_count > kMaxVms) {
       table.Reject("per_host", fmt::format("{} VMs exceed the limit of {}", vm_count, kMaxVms));
+      continue;
+    }
+    for (const std::string& host : GetGroupHosts(cluster, group)) {
+      const uint64_t bytes = bytes_by_host[host] += group.per_host * group.memory_bytes;
+      const uint64_t host_bytes = cluster.GetHostSettings(host).host_memory_bytes;
+      if (bytes <= host_bytes) continue;
+      table.Reject("per_host", fmt::format("guests need {} on host {}; its host_memory is {}",
+                                           FormatSize(bytes), host, FormatSize(host_bytes)));
+      break;
     }
     backend_channel_count += CountGuests(cluster, group) * group.backend_channels;
     if (backend_channel_count > uint64_t{kMaxChannels} * scenario.backends.count) {
@@ -254,9 +290,28 @@ void ReadRacks(const TomlTable& table, const ScenarioCluster& cluster,
   }
 }
 
+std::string DescribeHosts(const ScenarioCluster& cluster) {
+  std::string text = "r0h0 to " + GetRackHostName(cluster.racks - 1, cluster.hosts_per_rack - 1);
+  if (cluster.backend_hosts > 0)
+    text += ", or b0 to " + GetBackendHostName(cluster.backend_hosts - 1);
+  return text;
+}
+
+void ReadHosts(const TomlTable& table, const ScenarioCluster& cluster,
+               std::vector<std::string>& hosts) {
+  table.ReadStrings("hosts", hosts);
+  std::erase_if(hosts, [&](const std::string& name) {
+    if (FindScenarioHost(cluster, name).has_value()) return false;
+    table.Reject("hosts", fmt::format("expected hosts from {}, found \"{}\"",
+                                      DescribeHosts(cluster), absl::Utf8SafeCEscape(name)));
+    return true;
+  });
+}
+
 void ReadFleet(const TomlTable& root, const std::filesystem::path& directory, Scenario& scenario) {
   ReadCluster(root.ReadTable("cluster"), scenario.cluster);
   ReadRackOverrides(root, scenario.cluster);
+  ReadHostOverrides(root, scenario.cluster);
   ReadBackends(root.ReadTable("backends"), scenario.cluster, scenario.backends);
   ReadGuests(root, directory, scenario);
   ReadTraffic(root.ReadTable("traffic"), scenario.traffic);

@@ -3,8 +3,6 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
-#include <algorithm>
-
 namespace cutover {
 
 absl::Status OverrideLinkRates(const LinkRates& rates, ScenarioCluster& cluster) {
@@ -15,15 +13,16 @@ absl::Status OverrideLinkRates(const LinkRates& rates, ScenarioCluster& cluster)
   };
   override_rates(cluster);
   for (auto& [rack, settings] : cluster.rack_overrides) override_rates(settings);
-  const std::vector<std::string> host_names = GetHostNames(cluster);
+  for (auto& [name, settings] : cluster.host_overrides) override_rates(settings);
   for (const auto& [name, rate] : rates.named_rates) {
     if (uint32_t rack = 0; name.starts_with(kRackPrefix) &&
                            absl::SimpleAtoi(name.substr(kRackPrefix.size()), &rack) &&
                            rack < cluster.racks) {
       cluster.rack_overrides.try_emplace(rack, cluster.GetRackSettings(rack))
           .first->second.uplink_rate = rate;
-    } else if (std::ranges::count(host_names, name) > 0) {
-      cluster.host_rate_overrides[name] = rate;
+    } else if (FindScenarioHost(cluster, name).has_value()) {
+      cluster.host_overrides.try_emplace(name, cluster.GetHostSettings(name))
+          .first->second.host_rate = rate;
     } else {
       return absl::InvalidArgumentError(
           fmt::format("the scenario has no host or rack named {}", name));

@@ -91,6 +91,40 @@ TEST(ScenarioParserTest, AppliesRackOverridesInOrder) {
   EXPECT_EQ(cluster.GetRackSettings(2).host_rate, 1'000'000'000);
 }
 
+TEST(ScenarioParserTest, PlacesGuestsAndOverridesSettingsByHost) {
+  const absl::StatusOr<Scenario> scenario = ParseAfterPrefix(R"(
+    hosts = ["r1h3", "r0h2"]
+    per_host = 2
+    memory = "200GiB"
+    [[racks]]
+    racks = [1]
+    uplink_rate = "2GB/s"
+    host_rate = "1GB/s"
+    [[hosts]]
+    hosts = ["r0h2", "r1h3"]
+    host_memory = "400GiB"
+  )");
+  ASSERT_EQ(scenario.status(), absl::OkStatus());
+  EXPECT_EQ(CountGuests(scenario->cluster, scenario->guests[0]), 4);
+  const RackSettings settings = scenario->cluster.GetHostSettings("r1h3");
+  EXPECT_EQ(settings.host_memory_bytes, 400 * kGiB);
+  EXPECT_EQ(settings.host_rate, 1'000'000'000);
+  EXPECT_EQ(settings.uplink_rate, 2'000'000'000);
+  EXPECT_EQ(scenario->cluster.GetHostSettings("r1h2").host_memory_bytes, 256 * kGiB);
+}
+
+TEST(ScenarioTest, FindsExactlyTheNamesOfItsHosts) {
+  const ScenarioCluster cluster{.racks = 11, .hosts_per_rack = 12, .backend_hosts = 2};
+  const std::vector<std::string> names = GetHostNames(cluster);
+  for (uint32_t index = 0; index < names.size(); ++index) {
+    EXPECT_EQ(FindScenarioHost(cluster, names[index]).value_or(ScenarioHost{999}).index, index);
+  }
+  for (const char* name :
+       {"", "h", "h0", "b", "b2", "b01", "r11h0", "r0h12", "r0h+1", "x0h0", "r0b0"}) {
+    EXPECT_FALSE(FindScenarioHost(cluster, name).has_value()) << name;
+  }
+}
+
 TEST(ScenarioParserTest, ListsTheCorpusRelativeToTheScenario) {
   const std::filesystem::path directory =
       std::filesystem::path(testing::TempDir()) / ("corpus-" + std::to_string(getpid()));
@@ -164,6 +198,10 @@ TEST(ScenarioParserTest, NamesTheLineAndKeyOfEachError) {
        "5: faults[0].action"},
       {"[[racks]]\nhost_memory = '1GiB'", "4: racks[0].racks: expected at least one"},
       {"[[racks]]\nracks = [0]\nhost_memory = '64MiB'", "2: guests[0].per_host: guests need"},
+      {"hosts = ['r0h0', 'r0h0']", "4: guests[0].hosts: expected one or more distinct"},
+      {"hosts = ['b0']", "4: guests[0].hosts: expected one or more distinct"},
+      {"[[hosts]]\nhosts = ['r9h0']", "5: hosts[0].hosts: expected hosts from"},
+      {"[[hosts]]\nhosts = ['r0h0']\nuplink_rate = 1", "6: hosts[0].uplink_rate: unknown key"},
       {"memory_corpus = 'absent'", "4: guests[0].memory_corpus: expected a directory"},
       {"memory_corpus = ''", "4: guests[0].memory_corpus: expected a directory"},
       {"[targets]\nat_most = { \"stall.p99\" = 1 }", "5: targets.at_most.stall.p99: expected the"},

@@ -1,5 +1,6 @@
 #include "scenario/scenario.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -13,11 +14,13 @@ RackSettings ScenarioCluster::GetRackSettings(std::optional<uint32_t> rack) cons
   return {host_memory_bytes, migration_bandwidth, host_rate, uplink_rate};
 }
 
-RackSettings ScenarioCluster::GetHostSettings(const std::string& name,
-                                              std::optional<uint32_t> rack) const {
-  RackSettings settings = GetRackSettings(rack);
-  const auto entry = host_rate_overrides.find(name);
-  if (entry != host_rate_overrides.end()) settings.host_rate = entry->second;
+RackSettings ScenarioCluster::GetHostSettings(const std::string& name) const {
+  const RackSettings rack =
+      GetRackSettings(FindScenarioHost(*this, name).value_or(ScenarioHost()).rack);
+  const auto entry = host_overrides.find(name);
+  if (entry == host_overrides.end()) return rack;
+  RackSettings settings = entry->second;
+  settings.uplink_rate = rack.uplink_rate;
   return settings;
 }
 
@@ -26,6 +29,24 @@ std::string GetRackHostName(uint32_t rack, uint32_t index) {
 }
 
 std::string GetBackendHostName(uint32_t index) { return fmt::format("b{}", index); }
+
+std::optional<ScenarioHost> FindScenarioHost(const ScenarioCluster& cluster,
+                                             std::string_view name) {
+  const size_t index_start = name.find_first_of("bh") + 1;
+  uint32_t index = 0;
+  if (index_start == 0 || !absl::SimpleAtoi(std::string(name.substr(index_start)), &index))
+    return std::nullopt;
+  if (index < cluster.backend_hosts && name == GetBackendHostName(index)) {
+    return ScenarioHost{(cluster.racks * cluster.hosts_per_rack) + index};
+  }
+  uint32_t rack = 0;
+  if (!absl::SimpleAtoi(std::string(name.substr(1, index_start - 2)), &rack) ||
+      rack >= cluster.racks || index >= cluster.hosts_per_rack ||
+      name != GetRackHostName(rack, index)) {
+    return std::nullopt;
+  }
+  return ScenarioHost{(rack * cluster.hosts_per_rack) + index, rack};
+}
 
 std::vector<std::string> GetHostNames(const ScenarioCluster& cluster) {
   std::vector<std::string> names;
@@ -55,8 +76,12 @@ std::vector<std::string> GetStepHosts(const ScenarioCluster& cluster, const Scen
   return names;
 }
 
+std::vector<std::string> GetGroupHosts(const ScenarioCluster& cluster, const GuestGroup& group) {
+  return GetStepHosts(cluster, {.racks = group.racks, .hosts = group.hosts});
+}
+
 uint64_t CountGuests(const ScenarioCluster& cluster, const GuestGroup& group) {
-  return group.racks.size() * cluster.hosts_per_rack * group.per_host;
+  return ((group.racks.size() * cluster.hosts_per_rack) + group.hosts.size()) * group.per_host;
 }
 
 std::string GetTargetName(const FaultTarget& target) {

@@ -22,7 +22,7 @@ enum class ScenarioTransport : uint8_t { kUdp, kTcp, kUdpIoUring };
 inline constexpr std::array<std::string_view, 3> kScenarioTransportNames = {"udp", "tcp",
                                                                             "udp-io-uring"};
 
-// What a [[racks]] table may override. The fields are those of ScenarioCluster.
+// What a [[racks]] or [[hosts]] table may override. The fields are those of ScenarioCluster.
 struct RackSettings {
   uint64_t host_memory_bytes = 0;
   uint64_t migration_bandwidth = 0;
@@ -53,12 +53,12 @@ struct ScenarioCluster {
   bool tls = true;
   std::map<uint32_t, RackSettings> rack_overrides;
 
-  // By host name. Only a command line sets them.
-  std::map<std::string, uint64_t> host_rate_overrides;
+  // By host name. Their `uplink_rate` is not used.
+  std::map<std::string, RackSettings> host_overrides;
 
   // `rack` is absent for a backend host.
   RackSettings GetRackSettings(std::optional<uint32_t> rack) const;
-  RackSettings GetHostSettings(const std::string& name, std::optional<uint32_t> rack) const;
+  RackSettings GetHostSettings(const std::string& name) const;
 };
 
 enum class BackendAffinity : uint8_t { kNone, kRack };
@@ -87,7 +87,9 @@ inline constexpr std::array<std::string_view, 3> kSiblingScopeNames = {"host", "
 
 struct GuestGroup {
   std::string name;
+  // One of these two is empty.
   std::vector<uint32_t> racks = {0};
+  std::vector<std::string> hosts;
   uint32_t per_host = 40;
   // A whole number of pages, as is a backend's memory.
   uint64_t memory_bytes = 16 * kMiB;
@@ -234,11 +236,23 @@ struct Scenario {
 std::string GetRackHostName(uint32_t rack, uint32_t index);
 std::string GetBackendHostName(uint32_t index);
 
+struct ScenarioHost {
+  // In GetHostNames.
+  uint32_t index = 0;
+  // Absent for a backend host.
+  std::optional<uint32_t> rack;
+};
+
+// Nullopt if the cluster has no host of that name.
+std::optional<ScenarioHost> FindScenarioHost(const ScenarioCluster& cluster, std::string_view name);
+
 // Every host: rack by rack, then the backend hosts.
 std::vector<std::string> GetHostNames(const ScenarioCluster& cluster);
 
 // The hosts of a step's racks, then its named hosts, each once.
 std::vector<std::string> GetStepHosts(const ScenarioCluster& cluster, const ScenarioStep& step);
+
+std::vector<std::string> GetGroupHosts(const ScenarioCluster& cluster, const GuestGroup& group);
 
 uint64_t CountGuests(const ScenarioCluster& cluster, const GuestGroup& group);
 

@@ -16,10 +16,7 @@ constexpr size_t kMaxFaults = 1000;
 
 class ScheduleReader {
  public:
-  explicit ScheduleReader(const Scenario& scenario)
-      : scenario_(scenario), host_names_(GetHostNames(scenario.cluster)) {
-    std::ranges::sort(host_names_);
-  }
+  explicit ScheduleReader(const Scenario& scenario) : scenario_(scenario) {}
 
   ScenarioStep ReadStep(const TomlTable& table) const {
     ScenarioStep step;
@@ -71,27 +68,9 @@ class ScheduleReader {
     }
   }
 
-  bool IsHostName(const std::string& name) const {
-    return std::ranges::binary_search(host_names_, name);
-  }
-
-  std::string DescribeHosts() const {
-    const ScenarioCluster& cluster = scenario_.cluster;
-    std::string text = "r0h0 to " + GetRackHostName(cluster.racks - 1, cluster.hosts_per_rack - 1);
-    if (cluster.backend_hosts > 0) {
-      text += ", or b0 to " + GetBackendHostName(cluster.backend_hosts - 1);
-    }
-    return text;
-  }
-
   void ReadStepHosts(const TomlTable& table, ScenarioStep& step) const {
     ReadRacks(table, scenario_.cluster, step.racks);
-    table.ReadStrings("hosts", step.hosts);
-    for (const std::string& name : step.hosts) {
-      if (IsHostName(name)) continue;
-      table.Reject("hosts", fmt::format("expected hosts from {}, found \"{}\"", DescribeHosts(),
-                                        absl::Utf8SafeCEscape(name)));
-    }
+    ReadHosts(table, scenario_.cluster, step.hosts);
     const bool needs_hosts = step.action == StepAction::kDrain ||
                              step.action == StepAction::kUncordon ||
                              step.action == StepAction::kRestart;
@@ -123,7 +102,7 @@ class ScheduleReader {
     std::string name;
     table.ReadString(key, name);
     if (!table.Contains(key)) return {};
-    if (IsHostName(name)) return FaultTarget{FaultRole::kNamedHost, name};
+    if (FindScenarioHost(scenario_.cluster, name)) return FaultTarget{FaultRole::kNamedHost, name};
     if (uint32_t rack = 0; name.starts_with(kRackTargetPrefix) &&
                            absl::SimpleAtoi(name.substr(kRackTargetPrefix.size()), &rack) &&
                            rack < scenario_.cluster.racks) {
@@ -137,13 +116,12 @@ class ScheduleReader {
         key,
         fmt::format(
             "expected one of \"{}\", \"rack:0\" to \"rack:{}\" or a host from {}, found \"{}\"",
-            fmt::join(kFaultRoleNames, "\", \""), scenario_.cluster.racks - 1, DescribeHosts(),
-            absl::Utf8SafeCEscape(name)));
+            fmt::join(kFaultRoleNames, "\", \""), scenario_.cluster.racks - 1,
+            DescribeHosts(scenario_.cluster), absl::Utf8SafeCEscape(name)));
     return {};
   }
 
   const Scenario& scenario_;
-  std::vector<std::string> host_names_;
 };
 
 }  // namespace

@@ -42,11 +42,12 @@ void ScaleScenario(const SimulationOptions& options, Scenario& scenario) {
         ScaleValue(group.memory_bytes / kPageSize, options.memory_scale) * kPageSize;
     group.dirty_rate = ScaleValue(group.dirty_rate, options.memory_scale);
   }
-  uint64_t& bandwidth = scenario.cluster.migration_bandwidth;
-  bandwidth = ScaleValue(bandwidth, options.memory_scale);
-  for (auto& [rack, settings] : scenario.cluster.rack_overrides) {
+  const auto scale_bandwidth = [&options](auto& settings) {
     settings.migration_bandwidth = ScaleValue(settings.migration_bandwidth, options.memory_scale);
-  }
+  };
+  scale_bandwidth(scenario.cluster);
+  for (auto& [rack, settings] : scenario.cluster.rack_overrides) scale_bandwidth(settings);
+  for (auto& [name, settings] : scenario.cluster.host_overrides) scale_bandwidth(settings);
 }
 
 absl::Status CheckMemory(const Scenario& scenario) {
@@ -82,8 +83,7 @@ size_t ChooseShardCount(const Topology& topology, const SimulationOptions& optio
       std::ranges::any_of(topology.GetScenario().faults,
                           [](const ScenarioFault& fault) { return fault.phase.has_value(); });
   const bool has_queues = std::ranges::any_of(topology.GetHosts(), [&](const HostPlan& host) {
-    const RackSettings settings =
-        topology.GetScenario().cluster.GetHostSettings(host.name, host.rack);
+    const RackSettings settings = topology.GetScenario().cluster.GetHostSettings(host.name);
     return settings.host_rate > 0 || settings.uplink_rate > 0;
   });
   const bool is_serial = has_phase_fault || options.is_tracing || has_queues;
@@ -102,7 +102,7 @@ WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& cor
       .thread_count = options.thread_count};
   const CompressionModel compression_model = MeasureCompression(topology);
   for (const HostPlan& host : topology.GetHosts()) {
-    const RackSettings settings = scenario.cluster.GetRackSettings(host.rack);
+    const RackSettings settings = scenario.cluster.GetHostSettings(host.name);
     world.hosts.push_back({.name = host.name,
                            .rack = host.rack,
                            .pool = host.pool,
@@ -127,7 +127,7 @@ void SetLinkRates(const Topology& topology, const FabricOptions& options, World&
   for (uint32_t index = 0; index < world.GetHostCount(); ++index) {
     const HostPlan& host = topology.GetHosts()[index];
     Machine& machine = world.GetMachine(index);
-    const RackSettings settings = cluster.GetHostSettings(host.name, host.rack);
+    const RackSettings settings = cluster.GetHostSettings(host.name);
     machine.link.SetCapacity(settings.host_rate, options.queue_bytes);
     if (options.slow_host_rates.contains(host.name)) machine.jitter = options.slow_host_jitter;
     if (!host.rack || settings.uplink_rate == 0) continue;

@@ -49,7 +49,7 @@ FleetLinks DescribeLinks(const Topology& topology, const std::vector<VmIndex>& v
   FleetLinks fleet;
   for (HostIndex index = 0; index < topology.GetHosts().size(); ++index) {
     const HostPlan& plan = topology.GetHosts()[index];
-    const RackSettings settings = cluster.GetHostSettings(plan.name, plan.rack);
+    const RackSettings settings = cluster.GetHostSettings(plan.name);
     FleetLinks::Host& host = fleet.hosts.emplace_back(FleetLinks::Host{
         .name = plan.name,
         .rack = plan.rack,

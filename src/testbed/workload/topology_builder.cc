@@ -117,7 +117,9 @@ void Topology::AddBackends() {
 
 absl::Status Topology::AddGuests(uint32_t group_index) {
   const GuestGroup& group = scenario_.guests[group_index];
-  const std::vector<HostIndex> hosts = ListRackHosts(scenario_.cluster, group.racks);
+  std::vector<HostIndex> hosts;
+  for (const std::string& name : GetGroupHosts(scenario_.cluster, group))
+    hosts.push_back(host_indexes_.at(name));
   if (group.anti_affinity_size > hosts.size() && group.per_host > 1) {
     return absl::InvalidArgumentError(fmt::format(
         "guests \"{}\": anti_affinity_size is {}, but the group starts on only {} hosts",
@@ -145,7 +147,8 @@ void Topology::FormSiblingCircles(uint32_t group_index) {
   const VmIndex end = group_starts_[group_index + 1];
   uint32_t size = group.per_host;
   if (size == 1 || group.sibling_scope != SiblingScope::kHost) {
-    size *= scenario_.cluster.hosts_per_rack;
+    size *= group.hosts.empty() ? scenario_.cluster.hosts_per_rack
+                                : static_cast<uint32_t>(group.hosts.size());
   }
   if (size == 1 || group.sibling_scope == SiblingScope::kFleet) size = end - begin;
 
@@ -285,7 +288,7 @@ absl::Status Topology::CheckHostCapacity() const {
   for (const HostPlan& host : hosts_) {
     uint64_t total_bytes = 0;
     for (const VmIndex vm : host.vms) total_bytes += GetMemoryBytes(vm);
-    const uint64_t host_bytes = scenario_.cluster.GetRackSettings(host.rack).host_memory_bytes;
+    const uint64_t host_bytes = scenario_.cluster.GetHostSettings(host.name).host_memory_bytes;
     if (total_bytes > host_bytes) {
       return absl::InvalidArgumentError(fmt::format(
           "the {} VMs that start on host {} have {} bytes of memory, but host_memory is {} bytes",
