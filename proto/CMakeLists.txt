@@ -12,6 +12,9 @@ cutover_add_proto(cutover_drain_proto FILES cutover/v1/drain.proto
                   cutover/internal/drain_records.proto
                   DEPENDS cutover_types_proto cutover_breakdown_proto)
 
+cutover_add_proto(cutover_scheduler_proto FILES cutover/internal/scheduler.proto
+                  DEPENDS cutover_types_proto)
+
 cutover_add_proto(cutover_api_proto FILES cutover/v1/api.proto grpc/health/v1/health.proto
                   DEPENDS cutover_types_proto)
 

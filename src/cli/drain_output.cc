@@ -43,56 +43,83 @@ std::string FormatTime(int64_t unix_ms) {
   return fmt::format("{:%F %T} UTC", fmt::gmtime(static_cast<time_t>(unix_ms / 1000)));
 }
 
-// The rate that a host's estimate rests on; 0 while it is not copying.
-uint64_t GetBytesPerSecond(const v1::HostDrainStatus& host) {
-  const v1::DrainProgress& progress = host.progress();
-  if (host.state() != v1::HOST_DRAIN_STATE_DRAINING || progress.estimated_remaining_ms() == 0)
-    return 0;
-  return progress.remaining_bytes() * 1000 / progress.estimated_remaining_ms();
-}
-
 std::string DescribeBottleneck(const v1::Transfer& transfer) {
   if (transfer.bottleneck() == v1::BOTTLENECK_LIMIT) return "its bandwidth limit";
   if (transfer.bottleneck() == v1::BOTTLENECK_LINK) return "its link";
+  if (transfer.bottleneck() == v1::BOTTLENECK_SOURCE) return "its processors";
   const uint64_t rate = transfer.bytes_per_second();
   return fmt::format("{} {}{}",
                      transfer.bottleneck() == v1::BOTTLENECK_PATH ? "path to" : "destination",
                      transfer.destination(), rate == 0 ? "" : " at " + FormatRate(rate));
 }
 
+// Empty unless the guest makes the transfer send most of its pages again, or is throttled.
+std::string DescribeGuest(const v1::Transfer& transfer) {
+  const uint64_t dirty_rate = transfer.dirty_bytes_per_second();
+  const uint64_t limit = transfer.dirty_limit_bytes_per_second();
+  const uint64_t rate = transfer.bytes_per_second();
+  if (limit == 0 && (rate == 0 || 2 * dirty_rate < rate)) return "";
+  return fmt::format(" ({} dirties {}{})", transfer.vm(), FormatRate(dirty_rate),
+                     limit == 0 ? "" : ", throttled to " + FormatRate(limit));
+}
+
 std::string DescribeBottlenecks(const v1::HostDrainStatus& host) {
   std::set<std::string> descriptions;
   for (const v1::Transfer& transfer : host.transfers())
-    descriptions.insert(DescribeBottleneck(transfer));
+    descriptions.insert(DescribeBottleneck(transfer) + DescribeGuest(transfer));
   return descriptions.empty() ? "-" : absl::StrJoin(descriptions, ", ");
 }
 
-std::string FormatLimits(const std::string& subject, const v1::DrainSettings& settings) {
+std::string FormatStraggler(const v1::HostDrainStatus& host) {
+  const v1::DrainProgress& progress = host.progress();
+  std::string cause = host.detail();
+  if (cause.empty() && !host.transfers().empty()) cause = "limited by " + DescribeBottlenecks(host);
+  for (const v1::VmDrainStatus& vm : host.vms()) {
+    if (cause.empty() || vm.wait_reason() == v1::WAIT_REASON_NO_DESTINATION)
+      cause = fmt::format("{}: {}", vm.name(), vm.wait_detail());
+  }
+  return fmt::format("straggler: {}, with {} left{}", host.name(),
+                     FormatSize(progress.remaining_bytes()), cause.empty() ? "" : "; " + cause);
+}
+
+// A host of version 0.6.0 answers without the limit that is in force.
+std::string FormatBandwidth(const v1::HostDrainStatus& host) {
+  const uint64_t setting = host.settings().bandwidth_bytes_per_second();
+  const uint64_t limit = host.bandwidth_limit_bytes_per_second();
+  if (limit == 0 || limit == setting) return setting == 0 ? "as configured" : FormatRate(setting);
+  return FormatRate(limit) +
+         (setting != 0 && limit > setting ? " (raised to stop in time)" : " (migration.bandwidth)");
+}
+
+std::string FormatLimits(const v1::HostDrainStatus& host) {
+  const v1::DrainSettings& settings = host.settings();
   std::string deadline = "none";
   if (settings.deadline_unix_ms() != 0) {
     const int64_t left_ms = settings.deadline_unix_ms() - GetUnixMilliseconds();
     deadline = fmt::format("{} ({})", FormatTime(settings.deadline_unix_ms()),
                            left_ms > 0 ? "in " + FormatMilliseconds(left_ms) : "passed");
   }
-  const uint64_t bandwidth = settings.bandwidth_bytes_per_second();
-  return fmt::format("limits for {}: {} in flight, bandwidth {}{}\ndeadline: {}", subject,
-                     settings.max_in_flight(),
-                     bandwidth == 0 ? "as configured" : FormatRate(bandwidth),
-                     settings.require_peers() ? ", peers required" : "", deadline);
+  return fmt::format("{} in flight, bandwidth {}{}\ndeadline: {}", settings.max_in_flight(),
+                     FormatBandwidth(host), settings.require_peers() ? ", peers required" : "",
+                     deadline);
 }
 
-// A host that is also in another drain may have other settings.
+// A host may have its own limit, or other settings from another drain.
 void PrintLimits(const v1::DrainStatus& status) {
+  const auto first = std::ranges::min_element(status.hosts(), {}, [](const auto& host) {
+    return std::pair(!host.has_settings(), host.safe_to_reboot());
+  });
   std::string subject = "each host";
   for (const v1::HostDrainStatus& host : status.hosts()) {
     if (!host.has_settings() || host.safe_to_reboot() ||
-        host.settings().SerializeAsString() == status.settings().SerializeAsString()) {
+        (host.settings().SerializeAsString() == first->settings().SerializeAsString() &&
+         FormatBandwidth(host) == FormatBandwidth(*first))) {
       continue;
     }
-    std::cout << FormatLimits(host.name(), host.settings()) << '\n';
+    std::cout << fmt::format("limits for {}: {}\n", host.name(), FormatLimits(host));
     subject = "each other host";
   }
-  std::cout << FormatLimits(subject, status.settings()) << '\n';
+  std::cout << fmt::format("limits for {}: {}\n", subject, FormatLimits(*first));
 }
 
 std::string FormatDeadlineWarning(const v1::DrainStatus& status) {
@@ -142,19 +169,26 @@ Json ConvertHost(const v1::HostDrainStatus& host) {
                    {"wait_reason", GetReasonName(vm.wait_reason())},
                    {"wait_detail", vm.wait_detail()},
                    {"destination", vm.destination()},
-                   {"failure_count", vm.failure_count()}});
+                   {"failure_count", vm.failure_count()},
+                   {"dirty_bytes_per_second", vm.dirty_bytes_per_second()},
+                   {"dirty_limit_bytes_per_second", vm.dirty_limit_bytes_per_second()}});
   }
   Json transfers = Json::array();
   for (const v1::Transfer& transfer : host.transfers()) {
-    transfers.push_back({{"destination", transfer.destination()},
-                         {"bytes_per_second", transfer.bytes_per_second()},
-                         {"bottleneck", GetBottleneckName(transfer.bottleneck())}});
+    transfers.push_back(
+        {{"destination", transfer.destination()},
+         {"bytes_per_second", transfer.bytes_per_second()},
+         {"bottleneck", GetBottleneckName(transfer.bottleneck())},
+         {"vm", transfer.vm()},
+         {"dirty_bytes_per_second", transfer.dirty_bytes_per_second()},
+         {"dirty_limit_bytes_per_second", transfer.dirty_limit_bytes_per_second()}});
   }
   return {{"name", host.name()},
           {"state", cutover::GetStateName(host.state())},
           {"safe_to_reboot", host.safe_to_reboot()},
           {"detail", host.detail()},
-          {"bytes_per_second", GetBytesPerSecond(host)},
+          {"bytes_per_second", host.bytes_per_second()},
+          {"bandwidth_limit_bytes_per_second", host.bandwidth_limit_bytes_per_second()},
           {"transfers", std::move(transfers)},
           {"progress", ConvertProgress(host.progress())},
           {"vms", std::move(vms)}};
@@ -190,6 +224,7 @@ Json ConvertToJson(const v1::DrainStatus& status) {
           {"settings", status.has_settings() ? ConvertSettings(status.settings()) : Json()},
           {"progress", ConvertProgress(status.progress())},
           {"will_miss_deadline", status.will_miss_deadline()},
+          {"straggler", status.straggler().empty() ? Json() : Json(status.straggler())},
           {"hosts", std::move(hosts)},
           {"lost_vms", ConvertLostVms(status)}};
 }
@@ -259,7 +294,7 @@ void PrintStatus(const v1::DrainStatus& status) {
                      fmt::to_string(host.progress().moved_vm_count()),
                      fmt::to_string(host.progress().remaining_vm_count()),
                      fmt::to_string(host.progress().lost_vm_count()),
-                     GetBytesPerSecond(host) == 0 ? "-" : FormatRate(GetBytesPerSecond(host)),
+                     host.bytes_per_second() == 0 ? "-" : FormatRate(host.bytes_per_second()),
                      DescribeBottlenecks(host), host.detail()});
     for (const v1::VmDrainStatus& vm : host.vms()) {
       vms.push_back({vm.name(), host.name(), FormatSize(vm.memory_bytes()),
@@ -271,6 +306,9 @@ void PrintStatus(const v1::DrainStatus& status) {
   for (const v1::LostVm& vm : status.lost_vms()) lost_vms.push_back({vm.name(), vm.host()});
   std::cout << FormatSummary(status) << '\n';
   if (status.has_settings() && !IsFinal(status.state())) PrintLimits(status);
+  for (const v1::HostDrainStatus& host : status.hosts()) {
+    if (host.name() == status.straggler()) std::cout << FormatStraggler(host) << '\n';
+  }
   if (status.will_miss_deadline()) std::cout << FormatDeadlineWarning(status) << '\n';
   if (!status.is_loss_checked())
     std::cout << "whether VMs were lost is unknown; see 'cutover vm list --state lost'\n";

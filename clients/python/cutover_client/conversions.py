@@ -79,7 +79,9 @@ def decode_bottleneck(value: int) -> str | None:
 
 def decode_transfer(transfer: Any) -> models.Transfer:
     bottleneck = decode_bottleneck(transfer.bottleneck)
-    return models.Transfer(transfer.destination, transfer.bytes_per_second, bottleneck)
+    return models.Transfer(transfer.destination, transfer.bytes_per_second, bottleneck,
+                           transfer.vm, transfer.dirty_bytes_per_second,
+                           transfer.dirty_limit_bytes_per_second)
 
 
 def decode_attempt(attempt: Any) -> models.Attempt:
@@ -174,6 +176,8 @@ def decode_host_drain(host: Any) -> models.HostDrain:
         detail=host.detail,
         vms=tuple(map(decode_waiting_vm, host.vms)),
         transfers=tuple(map(decode_transfer, host.transfers)),
+        bytes_per_second=host.bytes_per_second,
+        bandwidth_limit_bytes_per_second=host.bandwidth_limit_bytes_per_second,
     )
 
 
@@ -191,4 +195,5 @@ def decode_drain(status: Any) -> models.Drain:
         lost_vms=lost_vms if status.is_loss_checked else None,
         lost_vm_count=progress.lost_vm_count,
         will_miss_deadline=status.will_miss_deadline,
+        straggler=status.straggler or None,
     )

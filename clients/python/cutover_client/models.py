@@ -121,7 +121,7 @@ class Attempt:
     blackout: timedelta
     # None if the VM did not move, or a peer's host did not report.
     peer_stall: timedelta | None
-    # "limit", "link", "path", "destination" or None.
+    # "limit", "link", "path", "source", "destination" or None.
     bottleneck: str | None
     wire_bytes: int
     end_time: datetime
@@ -177,6 +177,10 @@ class Transfer:
     bytes_per_second: int
     # As in Attempt.
     bottleneck: str | None
+    # The VM that is being copied. Its limit is 0 unless it is throttled.
+    vm: str = ""
+    dirty_bytes_per_second: int = 0
+    dirty_limit_bytes_per_second: int = 0
 
 
 @dataclass(frozen=True)
@@ -187,6 +191,10 @@ class HostDrain:
     detail: str
     vms: tuple[WaitingVm, ...]
     transfers: tuple[Transfer, ...] = ()
+    # On the wire, with the pages that are sent again.
+    bytes_per_second: int = 0
+    # The limit in force; 0 means unlimited.
+    bandwidth_limit_bytes_per_second: int = 0
 
 
 @dataclass(frozen=True)
@@ -207,6 +215,8 @@ class Drain:
     lost_vms: tuple[LostVm, ...] | None = None
     lost_vm_count: int = 0
     will_miss_deadline: bool = False
+    # The host that is expected to finish last, while the drain is running.
+    straggler: str | None = None
 
     @property
     def has_ended(self) -> bool:

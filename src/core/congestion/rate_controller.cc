@@ -14,7 +14,7 @@ constexpr Duration kInitialInterval = 2ms;
 constexpr double kDecreaseFactor = 0.86;
 constexpr double kSafeFraction = 0.92;
 // A round adds at least the geometric mean of this and the rate. Slower senders so gain more in
-// proportion, and all converge to equal shares.
+// proportion, and all converge to their shares.
 constexpr double kIncreaseBytesPerSecond = 5000;
 // A rate counts as used from this share.
 constexpr double kUsedFraction = 0.75;
@@ -86,8 +86,8 @@ void RateController::IncreaseRate() {
   const double distance = rate_ < safe_rate_ ? (safe_rate_ - rate_) / 4 : (rate_ - safe_rate_) / 16;
   // Well beyond the safe rate, the queue that set it is gone or was noise.
   const double surplus = std::max(rate_ - safe_rate_ / kUsedFraction, 0.0) / 4;
-  rate_ +=
-      IsInSlowStart() ? rate_ : distance + surplus + std::sqrt(rate_ * kIncreaseBytesPerSecond);
+  const double step = std::sqrt(rate_ * weight_ * kIncreaseBytesPerSecond);
+  rate_ += IsInSlowStart() ? rate_ : distance + surplus + step;
 }
 
 bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_congested,
@@ -99,8 +99,9 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
   if (!episode_) episode_ = {.start_time = now, .start_rate = rate_};
   const bool is_draining =
       delay < std::exchange(episode_->last_delay, delay) - (now - round_start_) / 16;
-  // The first rate is low enough for a slow link, and is no estimate of the capacity.
-  const double expected_rate = std::max(capacity_, 4 * initial_rate_);
+  // The first rate is low enough for a slow link, and is no estimate of the capacity. At low
+  // rates this rule decides the shares, so a heavier sender leaves the queue to lighter ones.
+  const double expected_rate = std::max(capacity_, 4 * initial_rate_ * weight_);
   const bool is_noise = ++episode_->round_count < 3 * std::log2(expected_rate / rate_) &&
                         now - episode_->start_time < kForeignQueueTime / 4;
   if (is_draining || (is_noise && !IsOverloaded(signal))) return false;

@@ -41,6 +41,9 @@ class RateController {
 
   // The rate that a deadline needs. It yields no further than that to another sender's queue.
   void SetRequiredRate(double rate) { required_rate_ = rate; }
+  // Senders that share a bottleneck converge to rates in proportion to their weights. A sender that
+  // is alone fills it with any weight.
+  void SetWeight(double weight) { weight_ = weight; }
 
   // `are_channels_congested` is true while this host's channels back off, in which case no queue
   // is another sender's. Returns true if it has lowered the rate.
@@ -69,6 +72,7 @@ class RateController {
   // The highest safe rate, which each later one pulls down a little.
   double capacity_ = 0;
   double required_rate_ = 0;
+  double weight_ = 1;
   // The highest safe rate so far.
   double peak_rate_ = 0;
   Duration foreign_delay_{};

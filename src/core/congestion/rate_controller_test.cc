@@ -87,6 +87,16 @@ TEST_F(RateControllerTest, LatecomerGetsAnEqualShare) {
   EXPECT_NEAR(senders_[0].sent_bytes / senders_[1].sent_bytes, 1, 0.3);
 }
 
+TEST_F(RateControllerTest, SharesFollowTheWeightsAndALoneSenderFillsTheLinkWithAny) {
+  senders_[0].controller.SetWeight(0.25);
+  RunFor(1s);
+  EXPECT_GT(RunFor(1s).utilization, 0.85);
+  senders_.emplace_back().controller.SetWeight(1);
+  RunFor(2s);
+  EXPECT_GT(RunFor(2s).utilization, 0.85);
+  EXPECT_NEAR(senders_[1].sent_bytes / senders_[0].sent_bytes, 4, 1.5);
+}
+
 TEST_F(RateControllerTest, JitterIsNotAQueue) {
   jitter_ = 3ms;
   RunFor(2s);

@@ -153,7 +153,8 @@ std::optional<Candidate> HostEntry::ToCandidate(const PatchLevel& source_level) 
       .is_patched = GetPatchLevel().IsNewerThan(source_level),
       .last_drained_id = directive.last_drained_id(),
       .bandwidth_bytes_per_second = usage.bandwidth_bytes_per_second(),
-      .inbound_bytes = usage.incoming_bytes()};
+      .inbound_bytes = usage.incoming_bytes(),
+      .runs_scheduler = usage.runs_scheduler()};
 }
 
 records::HostDirective& HostEntry::EditDirective() {

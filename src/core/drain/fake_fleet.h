@@ -68,6 +68,12 @@ class FakeFleet {
     void RejectIncomingCopies(const std::string& reason) override;
     void SetMigrationsSuspended(bool value) override { is_suspended = value; }
     void SetRequiredPageRate(double rate) override { required_page_rate = rate; }
+    void SetPageWeight(double weight) override { page_weight = weight; }
+    uint64_t GetSentPageBytes() const override { return sent_page_bytes; }
+    void SendSchedulerMessage(const HostRef& receiver, std::string message) override;
+    void SetSchedulerMessageCallback(MessageCallback on_message) override {
+      on_message_ = std::move(on_message);
+    }
 
     uint64_t GetLinkRate() const {
       return GetLowerLimit(bandwidth_limit, options.link_bytes_per_second);
@@ -77,6 +83,12 @@ class FakeFleet {
     FakeHostOptions options;
     uint64_t bandwidth_limit;
     double required_page_rate = 0;
+    double page_weight = 1;
+    uint64_t sent_page_bytes = 0;
+    // Of the guest that is being copied.
+    uint64_t dirty_bytes_per_second = 0;
+    // As version 0.6.0 does.
+    bool ignores_scheduler_messages = false;
     std::map<VmId, std::pair<v1::VmSpec, Residency>> vms;
     std::map<VmId, PeerTraffic> peer_traffic;
     PageRateMeter page_rates;
@@ -99,6 +111,7 @@ class FakeFleet {
 
    private:
     FakeFleet& fleet_;
+    MessageCallback on_message_;
   };
 
   explicit FakeFleet(uint64_t seed = 1);
@@ -173,6 +186,7 @@ class FakeFleet {
   std::vector<v1::AttemptSummary> history_;
   Timer link_timer_{timers_, [this] { AdvanceAttempts(); }};
   std::vector<RequestHandle> probes_;
+  std::vector<RequestHandle> messages_;
   uint64_t next_vm_id_ = 1;
 };
 

@@ -61,12 +61,12 @@ std::vector<LocalVm> FakeFleet::Host::ListVms() const {
     const auto vm = std::ranges::find(list, attempt.vm.id(),
                                       [](const LocalVm& local) { return local.spec->id(); });
     if (vm == list.end()) continue;
-    vm->page_bytes_per_second =
-        fleet_.GetHost(attempt.source).page_rates.GetRate(attempt.destination.id, fleet_.Now());
     if (is_source) {
+      vm->page_bytes_per_second = page_rates.GetRate(attempt.destination.id, fleet_.Now());
       vm->destination = attempt.destination.name;
       vm->remaining_bytes = attempt.remaining_bytes;
       vm->bottleneck = bottleneck;
+      vm->dirty_bytes_per_second = dirty_bytes_per_second;
     } else {
       vm->source = attempt.source;
     }
@@ -85,6 +85,16 @@ absl::Status FakeFleet::Host::StartMigration(VmId vm, const HostRef& destination
                               fleet_.Now(), spec.memory_bytes()});
   fleet_.link_timer_.StartNoLaterThan(fleet_.Now() + kLinkTick);
   return absl::OkStatus();
+}
+
+void FakeFleet::Host::SendSchedulerMessage(const HostRef& receiver, std::string message) {
+  fleet_.messages_.push_back(fleet_.operator_client_.Schedule(
+      kRoundTrip / 2, [&fleet = fleet_, sender = HostRef::FromProto(record.ref()), receiver,
+                       message = std::move(message)] {
+        const Host* host = fleet.FindReachableHost(receiver, sender.name);
+        if (host != nullptr && !host->ignores_scheduler_messages)
+          host->on_message_(sender, message);
+      }));
 }
 
 void FakeFleet::Host::CancelMigration(VmId vm) {
@@ -286,6 +296,8 @@ void FakeFleet::CopyPages(Attempt& attempt, LinkBudgets& outbound, LinkBudgets& 
        {&attempt.remaining_bytes, &source_budget, &destination_budget, &path_budget}) {
     *count -= size_bytes;
   }
+  source.sent_page_bytes += size_bytes;
+  attempt.remaining_bytes += source.dirty_bytes_per_second / (1s / kLinkTick);
   source.page_rates.OnBatchSent(attempt.destination.id, size_bytes,
                                 Now() - FromSeconds(GetTransferSeconds(size_bytes, path_rate)));
   source.page_rates.OnBatchEnded(attempt.destination.id, size_bytes, size_bytes, Now());

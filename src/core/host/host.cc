@@ -51,8 +51,7 @@ LocalVm DescribeIncoming(const IncomingMigration& incoming) {
           .wait_reason =
               vote_reason.empty() ? "arriving from " + attempt.GetSource().name : vote_reason,
           .source = attempt.GetSource().name,
-          .is_ready = incoming.IsReady(),
-          .page_bytes_per_second = incoming.GetPageRate()};
+          .is_ready = incoming.IsReady()};
 }
 
 class ComposedHost final : public Host, private RouterDelegate {
@@ -391,6 +390,16 @@ class ComposedHost final : public Host, private RouterDelegate {
     prober_.StartProbe(probe, std::move(done));
   }
 
+  void SendSchedulerMessage(const HostRef& receiver, std::string message) override {
+    wire::Control control;
+    control.set_scheduler_message(std::move(message));
+    router_.GetLinks().GetLink(receiver).SendControl(control, Urgency::kBatched);
+  }
+
+  void SetSchedulerMessageCallback(MessageCallback on_message) override {
+    on_scheduler_message_ = std::move(on_message);
+  }
+
   absl::Status StartMigration(VmId vm, const HostRef& destination, const MigrationRequest& request,
                               MigrationCallback done) override {
     CUTOVER_RETURN_IF_ERROR(CheckResident(vm));
@@ -412,6 +421,8 @@ class ComposedHost final : public Host, private RouterDelegate {
   }
 
   void SetRequiredPageRate(double rate) override { scheduler_.SetRequiredRate(rate); }
+  void SetPageWeight(double weight) override { scheduler_.SetWeight(weight); }
+  uint64_t GetSentPageBytes() const override { return scheduler_.GetSentBytes(); }
 
   void SetMigrationsSuspended(bool is_suspended) override {
     migration_context_.is_suspended = is_suspended;
@@ -444,7 +455,9 @@ class ComposedHost final : public Host, private RouterDelegate {
 
   void OnControl(Link& from, const wire::Control& control) override {
     if (prober_.OnControl(control) || vm_prober_.OnControl(from, control)) return;
-    if (!control.has_signal()) {
+    if (control.has_scheduler_message()) {
+      if (on_scheduler_message_) on_scheduler_message_(from.GetHost(), control.scheduler_message());
+    } else if (!control.has_signal()) {
       migrator_.OnControl(from, control);
     } else if (Vm* vm = vms_.Find(VmId{control.signal().vm()})) {
       vm->Signal({control.signal().first(), control.signal().second()});
@@ -544,6 +557,7 @@ class ComposedHost final : public Host, private RouterDelegate {
   Migrator migrator_;
   HostProber prober_{environment_.timers, router_.GetLinks()};
   VmProber vm_prober_{router_, [this](VmId id) { return IsRunning(id); }};
+  MessageCallback on_scheduler_message_;
   // The kDestroy requests that have been sent to the directory and have no result yet.
   std::map<VmId, TransitionRequest> destructions_;
   // The VMs whose creation or destruction is being recorded.

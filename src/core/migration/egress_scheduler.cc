@@ -117,6 +117,7 @@ void EgressScheduler::Dispatch() {
   if (now >= next_send_time_) {
     loop_delay_ = std::max(std::min(now - next_send_time_, kMaxBurstTime), loop_delay_ * 7 / 8);
   }
+  ReportLateness(now);
   UpdateRates(now);
   absl::InlinedVector<const Path*, kMaxActivePaths> active_paths;
   TimePoint next_send_time = kNever;
@@ -144,7 +145,21 @@ void EgressScheduler::Dispatch() {
   if (!is_busy) return;
   if (now >= next_probe_time_) SendProbes(now);
   // A probe that is nearly due waits for the batch, which saves a wake-up.
-  dispatch_timer_.StartAt(std::min(next_send_time, next_probe_time_ + kMinBatchTime));
+  due_time_ = std::max(now, std::min(next_send_time, next_probe_time_ + kMinBatchTime));
+  dispatch_timer_.StartAt(due_time_);
+}
+
+// Acknowledgments also lag while this host does not run. So the time since the last Dispatch counts
+// against the source if its loop was late for most of it, and for longer than the pages make up.
+void EgressScheduler::ReportLateness(TimePoint now) {
+  const TimePoint start_time = std::exchange(dispatch_time_, now);
+  const TimePoint due_time = std::exchange(due_time_, kNever);
+  const Duration tolerance = next_send_time_ == kNever ? kBatchTime : kMaxBurstTime;
+  if (due_time >= now || now - due_time <= std::max(due_time - start_time, tolerance)) return;
+  for (const Flow& flow : flows_) {
+    if (flow.source->HasPages() && (flow.bytes_in_flight > 0 || &flow == &flows_.front()))
+      flow.source->OnBottleneck(v1::BOTTLENECK_SOURCE, start_time);
+  }
 }
 
 bool EgressScheduler::ClearLinkForHandoff(const PageSource& source) {
@@ -273,6 +288,7 @@ TimePoint EgressScheduler::ServeFlow(Flow& flow, TimePoint now) {
   const Duration window_time = GetWindowTime(path);
   for (Bottleneck* bottleneck : {&host_, static_cast<Bottleneck*>(&path)}) {
     bottleneck->controller.SetRequiredRate(required_rate_);
+    bottleneck->controller.SetWeight(weight_);
     const Duration idle_time = now - std::exchange(bottleneck->last_use_time, now);
     if (idle_time > window_time + kMaxBurstTime) bottleneck->controller.OnIdleEnded(idle_time, now);
   }
@@ -321,6 +337,7 @@ void EgressScheduler::OnBatchEnded(Flow& flow, const SentBatch& batch,
   path.bytes_in_flight -= batch.estimated_bytes;
   path.last_progress_time = context_.timers.Now();
   if (result.ok()) {
+    sent_bytes_ += *result;
     const auto wire_bytes = static_cast<double>(*result);
     host_.controller.AddDeliveredBytes(wire_bytes);
     path.controller.AddDeliveredBytes(wire_bytes);

@@ -64,6 +64,10 @@ class EgressScheduler {
 
   // The rate that a drain's deadline needs, in bytes per second, or 0.
   void SetRequiredRate(double rate) { required_rate_ = rate; }
+  // See RateController::SetWeight.
+  void SetWeight(double weight) { weight_ = weight; }
+  // The bytes on the wire of all acknowledged batches.
+  uint64_t GetSentBytes() const { return sent_bytes_; }
 
   // Sends what the rates allow. Call it when a source has gained pages.
   void Dispatch();
@@ -138,6 +142,7 @@ class EgressScheduler {
   bool MayTakeQueueForBase(const Path& path);
   TimePoint GetBurstTime(const Path& path) const;
   TimePoint GetHoldEnd() const;
+  void ReportLateness(TimePoint now);
   // `send_time` is the result of ServeFlow.
   v1::Bottleneck FindBottleneck(const Flow& flow, TimePoint send_time);
 
@@ -170,8 +175,13 @@ class EgressScheduler {
   bool has_seen_shared_queue_ = false;
   TimePoint next_hold_time_;
   double required_rate_ = 0;
+  double weight_ = 1;
+  uint64_t sent_bytes_ = 0;
   // How late this host's loop has been lately.
   Duration loop_delay_{};
+  // When Dispatch last ran, and when its timer is due.
+  TimePoint dispatch_time_;
+  TimePoint due_time_ = kNever;
   Timer dispatch_timer_;
 };
 

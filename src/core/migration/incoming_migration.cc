@@ -46,7 +46,6 @@ void IncomingMigration::OnMessage(const Message& message) {
     case Message::RESERVE:
       if (state_ != State::kReceiving || RejectIfGuestCannotRun()) break;
       state_start_ = context_.timers.Now();
-      page_bytes_per_second_ = message.page_bytes_per_second();
       SendAccept();
       break;
     case Message::STATE_CHUNK:

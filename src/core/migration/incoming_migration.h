@@ -54,8 +54,6 @@ class IncomingMigration {
   bool MayNeedVotes() const { return state_ == State::kReceiving || ballot_.IsHolding(); }
   // Empty unless the witnesses' votes are outstanding.
   std::string GetVoteWaitReason() const { return ballot_.GetWaitReason(); }
-  // As the source last reported it.
-  uint64_t GetPageRate() const { return page_bytes_per_second_; }
   bool HasRun() const { return has_run_; }
   bool IsRecorded() const { return is_settled_ || state_ == State::kRejected; }
   bool IsFinished() const { return state_ >= State::kRejected; }
@@ -119,7 +117,6 @@ class IncomingMigration {
   std::vector<LoggedFrame> frame_log_;
   uint64_t frame_log_bytes_ = 0;
   std::vector<HostRef> unconnected_hosts_;
-  uint64_t page_bytes_per_second_ = 0;
   Epoch source_epoch_ = 0;
   uint64_t next_forward_sequence_ = 1;
   WitnessBallot ballot_;

@@ -39,7 +39,6 @@ void Reservation::SendReserve() {
   wire::AttemptMessage message;
   message.set_kind(wire::AttemptMessage::RESERVE);
   *message.mutable_spec() = attempt_.GetSpec();
-  message.set_page_bytes_per_second(attempt_.GetPageRate());
   message.set_state_version(GetStateVersion(attempt_.GetSpec()));
   message.set_record(intent_record_);
   const bool is_accepted = intent_record_.empty();

@@ -87,6 +87,17 @@ TEST_F(LinkSharingTest, AttemptNamesTheDestinationsCapAsItsBottleneck) {
   EXPECT_EQ(Migrate(CreateFullVm(), kSlowHost).bottleneck(), v1::BOTTLENECK_DESTINATION);
 }
 
+TEST_F(LinkSharingTest, AttemptNamesASourceThatRunsATenthOfTheTimeAsItsBottleneck) {
+  const auto migration = StartMigration(CreateFullVm(), kDestination);
+  for (int period = 0; period < 100; ++period) {
+    GetHost(kSource).GetProcess().Pause();
+    GetWorld().RunFor(45ms);
+    GetHost(kSource).GetProcess().Resume();
+    GetWorld().RunFor(5ms);
+  }
+  EXPECT_EQ(Await(migration).bottleneck(), v1::BOTTLENECK_SOURCE);
+}
+
 TEST_F(LinkSharingTest, AttemptNamesASlowPathAsItsBottleneckAndItsSiblingDoesNot) {
   LimitLink(kDestination);
   const auto slow = StartMigration(CreateFullVm(), kDestination);

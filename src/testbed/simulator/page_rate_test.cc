@@ -4,7 +4,7 @@
 namespace cutover::simulator {
 namespace {
 
-TEST(PageRateTest, BothHostsListTheRateThatTheDestinationTakes) {
+TEST(PageRateTest, SourceListsTheRateThatTheDestinationTakes) {
   constexpr uint64_t kBytesPerSecond = uint64_t{16} << 20;
   WorldOptions options = CreateWorldOptions(2);
   options.hosts[kSource].bandwidth_bytes_per_second = 4 * kBytesPerSecond;
@@ -19,10 +19,8 @@ TEST(PageRateTest, BothHostsListTheRateThatTheDestinationTakes) {
   testbed.StartMigration(testbed.CreateVm(kSource, spec, image), kDestination);
   testbed.GetWorld().RunFor(2s);
 
-  for (const uint32_t host : {kSource, kDestination}) {
-    EXPECT_NEAR(testbed.GetHost(host).GetCore().ListVms().at(0).page_bytes_per_second,
-                kBytesPerSecond, 0.2 * kBytesPerSecond);
-  }
+  EXPECT_NEAR(testbed.GetHost(kSource).GetCore().ListVms().at(0).page_bytes_per_second,
+              kBytesPerSecond, 0.2 * kBytesPerSecond);
 }
 
 }  // namespace

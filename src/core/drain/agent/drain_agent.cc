@@ -13,6 +13,7 @@
 #include "drain/agent/single_migration.h"
 #include "drain/agent/usage_publisher.h"
 #include "drain/commands/drain_report.h"
+#include "drain/scheduler/rack_scheduler.h"
 #include "drain/snapshot_io.h"
 
 namespace cutover {
@@ -64,8 +65,10 @@ class DrainAgentImpl final : public DrainAgent {
   void Start(LocalVms& vms, std::function<void()> on_ready) override {
     vms_ = &vms;
     on_ready_ = std::move(on_ready);
-    evacuator_ = std::make_unique<Evacuator>(environment_, vms, ledger_, GetName(),
-                                             [this] { NotifyVmsChanged(); });
+    evacuator_ =
+        std::make_unique<Evacuator>(environment_, vms, ledger_, HostRef::FromProto(self_.ref()),
+                                    [this] { NotifyVmsChanged(); });
+    vms.SetSchedulerMessageCallback(std::bind_front(&DrainAgentImpl::OnSchedulerMessage, this));
     capacity_monitor_.emplace(
         environment_.timers, vms, self_.memory_bytes(), options_.measure_admissible_bytes,
         std::vector{options_.get_max_vm_count, options_.get_max_native_guest_count,
@@ -196,6 +199,19 @@ class DrainAgentImpl final : public DrainAgent {
   const std::string& GetName() const { return self_.ref().name(); }
   PatchLevel GetPatchLevel() const { return {self_.version(), directive_.last_drained_id()}; }
 
+  void OnSchedulerMessage(const HostRef& sender, const std::string& bytes) {
+    records::SchedulerMessage message;
+    if (!message.ParseFromString(bytes)) return;
+    if (message.has_assignment()) {
+      evacuator_->OnAssignment(sender, std::move(*message.mutable_assignment()));
+    } else if (message.has_report()) {
+      records::SchedulerMessage answer;
+      *answer.mutable_assignment() =
+          scheduler_.AnswerReport(sender.name, std::move(*message.mutable_report()));
+      vms_->SendSchedulerMessage(sender, answer.SerializeAsString());
+    }
+  }
+
   void ApplyDirective() {
     // This also runs after each reconnection, when the stored usage may have been lost.
     if (std::exchange(is_directive_known_, true)) publisher_.RequestCheck();
@@ -293,7 +309,7 @@ class DrainAgentImpl final : public DrainAgent {
         usage.set_vm_count(usage.vm_count() + 1);
       }
     }
-    AddInflows(vms, usage);
+    usage.set_runs_scheduler(true);
     usage.set_used_bytes(capacity.used_bytes);
     size_t group_bytes = 0;
     for (const std::string& group : capacity.anti_affinity_groups) {
@@ -339,6 +355,7 @@ class DrainAgentImpl final : public DrainAgent {
   uint64_t bandwidth_bytes_per_second_;
 
   std::unique_ptr<Evacuator> evacuator_;
+  RackScheduler scheduler_{environment_.store};
   std::optional<CapacityMonitor> capacity_monitor_;
   UsagePublisher publisher_;
   // By VM and call.

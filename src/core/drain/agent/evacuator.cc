@@ -20,6 +20,8 @@ constexpr int64_t kMaxDeadlineWaitMs = 60'000;
 constexpr Duration kStalledHandoffTime = 2s;
 // How long a stopping host waits for its drain's record, which brings a plan and counts the moves.
 constexpr Duration kShutdownDrainTimeout = 3s;
+// Several reports long, so that one burst does not show as the rate.
+constexpr Duration kWireRateWindow = 2s;
 // Ordering more would hold up the host loop for over a millisecond.
 constexpr size_t kMaxOrderedVms = 128;
 
@@ -30,13 +32,20 @@ bool IsLeaving(const LocalVm& vm) {
 void AddTransfers(const std::vector<LocalVm>& vms, records::HostReport& report) {
   std::map<std::string_view, const LocalVm*> vms_by_destination;
   for (const LocalVm& vm : vms) {
-    if (vm.bottleneck != v1::BOTTLENECK_UNSPECIFIED) vms_by_destination[vm.destination] = &vm;
+    if (vm.bottleneck == v1::BOTTLENECK_UNSPECIFIED) continue;
+    // Of several, the one that dirties most is the likeliest to keep the link.
+    const LocalVm*& chosen = vms_by_destination[vm.destination];
+    if (chosen == nullptr || vm.dirty_bytes_per_second >= chosen->dirty_bytes_per_second)
+      chosen = &vm;
   }
   for (const auto& [destination, vm] : vms_by_destination) {
     v1::Transfer& transfer = *report.add_transfers();
     transfer.set_destination(vm->destination);
     transfer.set_bytes_per_second(vm->page_bytes_per_second);
     transfer.set_bottleneck(vm->bottleneck);
+    transfer.set_vm(vm->spec->name());
+    transfer.set_dirty_bytes_per_second(vm->dirty_bytes_per_second);
+    transfer.set_dirty_limit_bytes_per_second(vm->dirty_limit_bytes_per_second);
   }
 }
 
@@ -75,12 +84,12 @@ void AddUnlistedVms(std::span<const LocalVm> vms, records::HostReport& report) {
 }  // namespace
 
 Evacuator::Evacuator(const DrainEnvironment& environment, LocalVms& vms, DrainLedger& ledger,
-                     const std::string& self_name, std::function<void()> request_advance)
+                     const HostRef& self, std::function<void()> request_advance)
     : environment_(environment),
       vms_(vms),
       ledger_(ledger),
       request_advance_(std::move(request_advance)),
-      chooser_(environment.store, vms, aborts_, self_name, request_advance_) {}
+      chooser_(environment.store, vms, aborts_, self, request_advance_) {}
 
 void Evacuator::SetDirective(const records::HostDirective& directive, const PatchLevel& patch_level,
                              uint64_t bandwidth_bytes_per_second) {
@@ -89,7 +98,8 @@ void Evacuator::SetDirective(const records::HostDirective& directive, const Patc
       std::ranges::find_first_of(drain_ids_, directive.drain_ids()) != drain_ids_.end();
   if (!is_same_drain) {
     ResetDrainState();
-    chooser_.SetPlan(directive.plan(), patch_level);
+    chooser_.SetPlan(directive, patch_level);
+    vms_.SetPageWeight(1);
     OrderPlannedVms(directive.plan());
     start_time_ =
         environment_.timers.Now() + std::chrono::milliseconds(directive.plan().start_delay_ms());
@@ -99,7 +109,10 @@ void Evacuator::SetDirective(const records::HostDirective& directive, const Patc
     stop_reason_.clear();
     aborts_.ResetAbortCount();
   }
-  if (bandwidth_bytes_per_second != bandwidth_bytes_per_second_) rate_ = {};
+  if (bandwidth_bytes_per_second != bandwidth_bytes_per_second_) {
+    rate_ = {};
+    wire_rate_ = {};
+  }
   drain_ids_.assign(directive.drain_ids().begin(), directive.drain_ids().end());
   settings_ = FillDefaults(directive.settings());
   bandwidth_bytes_per_second_ = bandwidth_bytes_per_second;
@@ -108,6 +121,10 @@ void Evacuator::SetDirective(const records::HostDirective& directive, const Patc
   is_paused_ = directive.is_paused();
   if (shutdown_start_time_) BeginShutdown();
   ApplyPeerRequirement();
+}
+
+void Evacuator::OnAssignment(const HostRef& sender, records::Assignment assignment) {
+  if (chooser_.GetScheduler().OnAssignment(sender, std::move(assignment))) request_advance_();
 }
 
 void Evacuator::BeginShutdown() {
@@ -135,6 +152,7 @@ void Evacuator::ResetDrainState() {
   }
   moved_bytes_ = 0;
   rate_ = {};
+  wire_sample_time_ = kNever;
   aborts_ = {};
   stop_reason_.clear();
 }
@@ -180,9 +198,12 @@ TimePoint Evacuator::Advance(std::vector<LocalVm>& vms, bool may_start_attempts)
   refresh_list();
   if (may_start_attempts && GetHoldReason().empty() && !IsStartDelayed()) StartAttempts(vms);
   refresh_list();
+  if (GetHoldReason().empty()) ReportToScheduler(vms);
   const v1::DrainProgress progress = MeasureProgress(vms);
+  const bool is_copying = progress.in_flight_count() > 0 && !is_suspended_;
   rate_.AddSample(environment_.timers.Now(), progress.moved_bytes(), progress.remaining_bytes(),
-                  progress.in_flight_count() > 0 && !is_suspended_);
+                  is_copying);
+  MeasureWireRate(is_copying);
   const int64_t remaining_ms = settings_.deadline_unix_ms() - environment_.get_unix_ms();
   if (settings_.deadline_unix_ms() != 0 && remaining_ms > 0) {
     required_page_rate_ =
@@ -213,9 +234,8 @@ void Evacuator::CancelAttempts() {
 void Evacuator::MonitorAttempts(const std::vector<LocalVm>& vms) {
   chooser_.MonitorAttempts(vms, bandwidth_bytes_per_second_);
   if (!GetHoldReason().empty() || !environment_.store.IsAvailable()) return;
-  const std::optional<VmId> straggler = chooser_.FindStraggler(vms);
-  // An attempt that an operator started keeps its destination.
-  if (!straggler || vm_states_[*straggler].destination.empty()) return;
+  const std::optional<VmId> straggler = chooser_.GetScheduler().TakeCancellation();
+  if (!straggler || !HasAttempt(*straggler)) return;
   vm_states_[*straggler].is_cancelled = true;
   vms_.CancelMigration(*straggler);
   is_list_outdated_ = true;
@@ -239,10 +259,34 @@ void Evacuator::StartAttempts(const std::vector<LocalVm>& vms) {
   size_t slot_count = CountUsedSlots(vms);
   is_choice_deferred_ = false;
   if (slot_count >= settings_.max_in_flight()) return;
-  for (const QueuedVm& vm : ListStartableVms(vms)) {
-    if (StartAttempt(vm.spec, *vm.state) && ++slot_count == settings_.max_in_flight()) return;
-    if (is_choice_deferred_) return;
+  // Starting one attempt invalidates the host's list.
+  std::vector<std::pair<v1::VmSpec, VmState*>> queue;
+  for (const QueuedVm& vm : ListStartableVms(vms)) queue.emplace_back(*vm.spec, vm.state);
+  // A scheduler may have assigned any of the VMs that the last report listed.
+  const size_t max_deferred_count = chooser_.GetScheduler().IsListedOnly() ? kMaxNextVmCount : 1;
+  size_t deferred_count = 0;
+  for (const auto& [spec, state] : queue) {
+    if (StartAttempt(spec, *state) && ++slot_count == settings_.max_in_flight()) return;
+    if (is_choice_deferred_ && ++deferred_count == max_deferred_count) return;
   }
+}
+
+void Evacuator::ReportToScheduler(const std::vector<LocalVm>& vms) {
+  SchedulerClient& scheduler = chooser_.GetScheduler();
+  const TimePoint now = environment_.timers.Now();
+  if (!scheduler.IsReportDue(now, /*is_empty=*/vms.empty())) return;
+  const size_t slot_count = std::min<size_t>(CountUsedSlots(vms), settings_.max_in_flight());
+  SchedulerClient::SourceState state{
+      .vms = vms,
+      .free_slot_count = static_cast<uint32_t>(settings_.max_in_flight() - slot_count),
+      .bandwidth_limit = bandwidth_bytes_per_second_,
+      .is_cancelling = std::ranges::any_of(
+          vm_states_, [](const auto& entry) { return entry.second.is_cancelled; })};
+  for (const QueuedVm& vm : ListStartableVms(vms)) {
+    if (state.next_vms.size() == kMaxNextVmCount) break;
+    if (vm.state->no_fit_reason.empty()) state.next_vms.push_back(vm.spec);
+  }
+  scheduler.SendReport(state, chooser_.ListExcludedHosts(), now);
 }
 
 // Large VMs go first, while the destinations still have room for them. A VM that keeps failing
@@ -269,7 +313,7 @@ std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<L
   std::ranges::sort(entries, {}, &Entry::sort_key);
   std::vector<QueuedVm> queue;
   queue.reserve(entries.size());
-  for (const Entry& entry : entries) queue.push_back({*entry.spec, entry.state});
+  for (const Entry& entry : entries) queue.push_back({entry.spec, entry.state});
   return queue;
 }
 
@@ -312,10 +356,11 @@ bool Evacuator::HasAttempt(VmId vm) const {
 void Evacuator::FinishAttempt(VmId vm, uint64_t memory_bytes, const HostRef& destination,
                               const v1::AttemptSummary& summary) {
   request_advance_();
+  chooser_.GetScheduler().RecordEnd();
   if (summary.outcome() == v1::MIGRATION_OUTCOME_COMPLETED) {
     vm_states_.erase(vm);
     aborts_.RecordCompletion(destination);
-    chooser_.RecordAttempt(destination, /*is_completed=*/true);
+    chooser_.RecordAttempt(destination, summary.outcome());
     RecordMove(vm, memory_bytes);
     return;
   }
@@ -325,7 +370,7 @@ void Evacuator::FinishAttempt(VmId vm, uint64_t memory_bytes, const HostRef& des
 
   const TimePoint now = environment_.timers.Now();
   ledger_.RecordFailedAttempt();
-  chooser_.RecordAttempt(destination, /*is_completed=*/false);
+  chooser_.RecordAttempt(destination, summary.outcome());
   state.failures.Record(destination, summary.reason(), now, environment_.store.GetRandom());
   // An abort during an outage of the directory says nothing of the destination.
   if (summary.outcome() != v1::MIGRATION_OUTCOME_REFUSED && environment_.store.IsAvailable()) {
@@ -372,6 +417,19 @@ std::string Evacuator::GetHoldReason() const {
   return "";
 }
 
+void Evacuator::MeasureWireRate(bool is_copying) {
+  const TimePoint now = environment_.timers.Now();
+  const uint64_t sent_bytes = vms_.GetSentPageBytes();
+  if (!is_copying || wire_sample_time_ == kNever) {
+    wire_rate_ = {};
+  } else if (const Duration interval = now - wire_sample_time_; interval > Duration::zero()) {
+    wire_rate_.AddSample(static_cast<double>(sent_bytes - wire_sample_bytes_) / ToSeconds(interval),
+                         interval, kWireRateWindow);
+  }
+  wire_sample_time_ = is_copying ? now : kNever;
+  wire_sample_bytes_ = sent_bytes;
+}
+
 v1::DrainProgress Evacuator::MeasureProgress(const std::vector<LocalVm>& vms) const {
   v1::DrainProgress progress;
   progress.set_moved_bytes(IsInDrain() ? moved_bytes_ : 0);
@@ -396,6 +454,8 @@ void Evacuator::DescribeWait(const LocalVm& vm, v1::VmDrainStatus& status) const
   status.set_failure_count(state.failures.count);
   if (IsInFlight(vm)) {
     status.set_destination(IsLeaving(vm) ? vm.destination : state.destination);
+    status.set_dirty_bytes_per_second(vm.dirty_bytes_per_second);
+    status.set_dirty_limit_bytes_per_second(vm.dirty_limit_bytes_per_second);
     set_wait(v1::WAIT_REASON_MIGRATING, is_suspended_ ? GetHoldReason() : vm.wait_reason);
   } else if (vm.residency == Residency::kIncoming) {
     set_wait(v1::WAIT_REASON_INCOMING, vm.wait_reason);
@@ -419,6 +479,10 @@ void Evacuator::DescribeWait(const LocalVm& vm, v1::VmDrainStatus& status) const
 void Evacuator::FillReport(const std::vector<LocalVm>& vms, records::HostReport& report) const {
   report.set_stop_reason(stop_reason_);
   AddTransfers(vms, report);
+  if (IsInDrain()) {
+    report.set_bytes_per_second(vms.empty() ? 0 : static_cast<uint64_t>(wire_rate_.GetRate()));
+    report.set_bandwidth_limit_bytes_per_second(bandwidth_bytes_per_second_);
+  }
   size_t report_bytes = 0;
   bool is_blocked = !IsInDrain() || !GetHoldReason().empty();
   for (const LocalVm& vm : vms) {

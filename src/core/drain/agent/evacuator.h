@@ -11,6 +11,7 @@
 #include "drain/agent/rate_estimator.h"
 #include "drain/drain_environment.h"
 #include "drain/scheduler/destination_chooser.h"
+#include "drain/scheduler/rate_average.h"
 
 namespace cutover {
 
@@ -19,7 +20,7 @@ class Evacuator {
  public:
   // `request_advance` asks the owner to call Advance soon, but not from within the call.
   Evacuator(const DrainEnvironment& environment, LocalVms& vms, DrainLedger& ledger,
-            const std::string& self_name, std::function<void()> request_advance);
+            const HostRef& self, std::function<void()> request_advance);
 
   // `bandwidth_bytes_per_second` is the limit that is in force, for the estimate of the time left.
   void SetDirective(const records::HostDirective& directive, const PatchLevel& patch_level,
@@ -28,6 +29,8 @@ class Evacuator {
   // Starts or cancels attempts. Returns when the start delay, a backoff or the deadline next ends.
   // `vms` is the host's current list, and is read again after each change to an attempt.
   TimePoint Advance(std::vector<LocalVm>& vms, bool may_start_attempts);
+
+  void OnAssignment(const HostRef& sender, records::Assignment assignment);
 
   // From now on it evacuates the host, whatever the directive says.
   void BeginShutdown();
@@ -54,9 +57,8 @@ class Evacuator {
     std::string no_fit_reason;
   };
 
-  // A copy of the spec, since starting one attempt invalidates the host's list.
   struct QueuedVm {
-    v1::VmSpec spec;
+    const v1::VmSpec* spec = nullptr;
     VmState* state = nullptr;
   };
 
@@ -69,6 +71,7 @@ class Evacuator {
   void MonitorAttempts(const std::vector<LocalVm>& vms);
   size_t CountUsedSlots(const std::vector<LocalVm>& vms);
   void StartAttempts(const std::vector<LocalVm>& vms);
+  void ReportToScheduler(const std::vector<LocalVm>& vms);
   std::vector<QueuedVm> ListStartableVms(const std::vector<LocalVm>& vms);
   bool StartAttempt(const v1::VmSpec& spec, VmState& state);
   void FinishAttempt(VmId vm, uint64_t memory_bytes, const HostRef& destination,
@@ -80,6 +83,7 @@ class Evacuator {
   bool IsInFlight(const LocalVm& vm) const;
   // Empty while attempts may start.
   std::string GetHoldReason() const;
+  void MeasureWireRate(bool is_copying);
   v1::DrainProgress MeasureProgress(const std::vector<LocalVm>& vms) const;
   void DescribeWait(const LocalVm& vm, v1::VmDrainStatus& status) const;
 
@@ -113,6 +117,10 @@ class Evacuator {
   // For the rate: the sizes of the VMs that have left.
   uint64_t moved_bytes_ = 0;
   RateEstimator rate_;
+  // Of the bytes on the wire, and the sample that it has last taken.
+  RateAverage wire_rate_;
+  TimePoint wire_sample_time_ = kNever;
+  uint64_t wire_sample_bytes_ = 0;
 };
 
 }  // namespace cutover

@@ -38,9 +38,11 @@ struct LocalVm {
   std::string source;
   // For that: the copy is whole, and waits for the handoff's decision.
   bool is_ready = false;
-  // For that or kOutgoing: the rate of all pages between the two hosts; 0 if it is not yet
-  // measured.
+  // For kOutgoing: the rate of all pages between the two hosts; 0 if it is not yet measured.
   uint64_t page_bytes_per_second = 0;
+  // For kOutgoing: as in v1::VmDrainStatus.
+  uint64_t dirty_bytes_per_second = 0;
+  uint64_t dirty_limit_bytes_per_second = 0;
   // For kOutgoing: what its pages have lately waited on.
   v1::Bottleneck bottleneck = v1::BOTTLENECK_UNSPECIFIED;
   // For kOutgoing: its memory is copied, and it waits for a guest's process or for its peers.
@@ -54,6 +56,7 @@ using PeerTraffic = std::map<HostId, uint64_t>;
 class LocalVms {
  public:
   using MigrationCallback = std::function<void(const v1::AttemptSummary&)>;
+  using MessageCallback = std::function<void(const HostRef& sender, const std::string& message)>;
 
   virtual ~LocalVms() = default;
 
@@ -63,6 +66,8 @@ class LocalVms {
   virtual uint64_t GetUsedBytes() const = 0;
   // Empty for a VM that is not here.
   virtual PeerTraffic CountPeerTraffic(VmId vm) const = 0;
+  // The bytes on the wire of all pages that destinations have acknowledged since the host started.
+  virtual uint64_t GetSentPageBytes() const = 0;
 
   // True if the host holds no VM, sealed copy or reservation, every attempt that it took part in is
   // recorded as settled or aborted, and the reachable peers of each VM that left have fenced.
@@ -74,6 +79,11 @@ class LocalVms {
   virtual void SetWitnessStatus(bool /*is_cordoned*/, std::optional<uint32_t> /*rack*/) {}
 
   virtual void ProbeHost(const HostProbe& probe, ProbeCallback done) = 0;
+
+  // A datagram on the channel network, to another host's agent or to this one's. It may be lost,
+  // duplicated or reordered.
+  virtual void SendSchedulerMessage(const HostRef& receiver, std::string message) = 0;
+  virtual void SetSchedulerMessageCallback(MessageCallback on_message) = 0;
 
   // Starts one attempt for a kResident or kSettling VM: NotFound if it is not here, and
   // FailedPrecondition if it is migrating. The link goes to the oldest attempt first.
@@ -89,6 +99,8 @@ class LocalVms {
   virtual void SetMigrationsSuspended(bool is_suspended) = 0;
   // Pages take this many bytes per second even from other senders that keep a queue full.
   virtual void SetRequiredPageRate(double bytes_per_second) = 0;
+  // Hosts share a full link in proportion to their weights. The default is 1.
+  virtual void SetPageWeight(double weight) = 0;
 };
 
 // Decides whether the host takes a VM, whether new or migrating.

@@ -1,7 +1,6 @@
 #include "drain/agent/usage_publisher.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "directory/recovery/generation.h"
@@ -22,18 +21,6 @@ constexpr size_t kBytesPerRevision = size_t{32} << 10;
 constexpr size_t kMaxPendingPaddingCount = 4 * kMaxTransactionBytes / kBytesPerRevision;
 
 }  // namespace
-
-void AddInflows(const std::vector<LocalVm>& vms, records::HostUsage& usage) {
-  std::map<std::string, uint64_t> rates;
-  for (const LocalVm& vm : vms) {
-    if (!vm.source.empty()) rates[vm.source] = std::max(rates[vm.source], vm.page_bytes_per_second);
-  }
-  for (const auto& [source, rate] : rates) {
-    records::HostUsage::Inflow& inflow = *usage.add_inflows();
-    inflow.set_source(source);
-    inflow.set_bytes_per_second(rate);
-  }
-}
 
 UsagePublisher::UsagePublisher(DrainEnvironment environment, HostRef self,
                                std::function<Records()> collect, std::function<void()> on_written)

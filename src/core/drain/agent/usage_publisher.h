@@ -11,8 +11,6 @@
 
 namespace cutover {
 
-void AddInflows(const std::vector<LocalVm>& vms, records::HostUsage& usage);
-
 // Keeps one host's HostUsage, HostReport and DrainManifests in the directory. It writes only what
 // has changed, and one transaction at a time. It belongs to the host's thread.
 class UsagePublisher {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 #include <utility>
 
 #include "drain/commands/drain_client.h"
@@ -99,6 +100,38 @@ void ClearRemainingWork(v1::HostDrainStatus& status) {
   progress.set_estimated_remaining_ms(0);
 }
 
+// Version 0.6.0 reports only its progress, which omits the pages that it sends again.
+uint64_t GetBytesPerSecond(const records::HostReport& report) {
+  if (report.has_bytes_per_second()) return report.bytes_per_second();
+  uint64_t rate = 0;
+  for (const v1::Transfer& transfer : report.transfers())
+    rate = std::max(rate, transfer.bytes_per_second());
+  return rate;
+}
+
+// A stopping host may exceed the drain's limit, which only its report shows.
+uint64_t GetBandwidthLimit(const HostEntry& host) {
+  if (host.HasAppliedDirective() && host.report.has_bandwidth_limit_bytes_per_second())
+    return host.report.bandwidth_limit_bytes_per_second();
+  return GetLowerLimit(host.usage.bandwidth_bytes_per_second(),
+                       host.directive.settings().bandwidth_bytes_per_second());
+}
+
+// A host without an estimate is blocked or silent, or has not started.
+void SetStraggler(v1::DrainStatus& status) {
+  const auto straggler = std::ranges::max_element(status.hosts(), {}, [](const auto& host) {
+    const v1::DrainProgress& progress = host.progress();
+    const bool has_left = host.safe_to_reboot() || host.state() == v1::HOST_DRAIN_STATE_CANCELLED ||
+                          host.state() == v1::HOST_DRAIN_STATE_DRAINED ||
+                          host.state() == v1::HOST_DRAIN_STATE_FENCED;
+    return std::tuple(
+        !has_left,
+        host.state() != v1::HOST_DRAIN_STATE_DRAINING || !progress.has_estimated_remaining_ms(),
+        progress.estimated_remaining_ms(), progress.remaining_bytes());
+  });
+  if (status.state() == v1::DRAIN_STATE_RUNNING) status.set_straggler(straggler->name());
+}
+
 v1::HostDrainStatus DeriveHostStatus(const records::DrainRecord::Member& member,
                                      const HostEntry& host, const records::DrainRecord& drain,
                                      int64_t now_unix_ms, bool include_vms) {
@@ -125,10 +158,12 @@ v1::HostDrainStatus DeriveHostStatus(const records::DrainRecord::Member& member,
   if (host.IsInDrain(drain.id())) {
     const v1::DrainSettings settings = FillDefaults(host.directive.settings());
     *status.mutable_settings() = host.IsStopping() ? AdaptToShutdown(settings) : settings;
+    status.set_bandwidth_limit_bytes_per_second(GetBandwidthLimit(host));
   }
   *status.mutable_progress() = host.GetProgress(drain.id(), member);
   if (status.state() == v1::HOST_DRAIN_STATE_DRAINING) {
     *status.mutable_transfers() = host.report.transfers();
+    status.set_bytes_per_second(GetBytesPerSecond(host.report));
   }
   if (host.IsSafeToReboot()) {
     ClearRemainingWork(status);
@@ -243,6 +278,7 @@ v1::DrainStatus DeriveDrainStatus(const DrainSnapshot& snapshot, const DrainEntr
   SetSettings(status);
   *status.mutable_progress() = SumProgress(status);
   status.set_state(DeriveDrainState(status));
+  SetStraggler(status);
   MarkUnconfirmedCancellations(snapshot, drain.record, status);
   status.set_will_miss_deadline(status.state() == v1::DRAIN_STATE_RUNNING &&
                                 std::ranges::any_of(status.hosts(), [&](const auto& host) {

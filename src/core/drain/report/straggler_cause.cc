@@ -75,6 +75,7 @@ std::string FindSlowPart(const SourceActivity& source, const std::string& destin
       return "slow_destination";
   }
   if (bottleneck == v1::BOTTLENECK_DESTINATION) return "slow_destination";
+  if (bottleneck == v1::BOTTLENECK_SOURCE) return "slow_source";
   const bool is_own = bottleneck == v1::BOTTLENECK_LIMIT || bottleneck == v1::BOTTLENECK_LINK;
   return is_own || other_count > 0 ? "slow_source" : "slow_path";
 }

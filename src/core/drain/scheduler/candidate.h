@@ -33,9 +33,8 @@ struct Candidate {
   uint64_t bandwidth_bytes_per_second = 0;
   // Memory that its link has yet to receive.
   uint64_t inbound_bytes = 0;
-  // From a CandidateCache: the other sources that send to it, and the sum of their measured rates.
-  uint32_t other_source_count = 0;
-  double other_bytes_per_second = 0;
+  // As in HostUsage.
+  bool runs_scheduler = false;
 
   // The time for inbound_bytes and `extra_bytes`.
   double GetInboundSeconds(uint64_t extra_bytes = 0) const;

@@ -8,15 +8,6 @@ namespace {
 
 constexpr size_t kPageHostCount = 128;
 
-void CountOtherSources(const records::HostUsage& usage, const std::string& self_name,
-                       Candidate& candidate) {
-  for (const records::HostUsage::Inflow& inflow : usage.inflows()) {
-    if (inflow.source() == self_name) continue;
-    ++candidate.other_source_count;
-    candidate.other_bytes_per_second += static_cast<double>(inflow.bytes_per_second());
-  }
-}
-
 }  // namespace
 
 CandidateCache::CandidateCache(StoreClient& store, std::string self_name)
@@ -54,15 +45,6 @@ void CandidateCache::Refresh(const std::set<std::string>& named_hosts,
   request_ = ReadSnapshot(store_, query, {}, timeout, on_page);
 }
 
-void CandidateCache::RefreshNamedHosts(const std::set<std::string>& named_hosts) {
-  SnapshotQuery query;
-  for (const std::string& name : named_hosts) query.AddHost(name);
-  request_ = ReadSnapshot(store_, query, {}, kNoTimeout, [this](const auto& snapshot) {
-    if (snapshot.ok()) Store(*snapshot, {});
-    request_ = nullptr;
-  });
-}
-
 bool CandidateCache::AdvancePage() {
   page_start_ = next_page_start_;
   return page_start_.empty();
@@ -95,7 +77,6 @@ void CandidateCache::Store(const DrainSnapshot& snapshot, const PatchLevel& sour
   for (const auto& [name, host] : snapshot.hosts) {
     std::optional<Candidate> candidate = host.ToCandidate(source_level);
     if (!candidate || name == self_name_) continue;
-    CountOtherSources(host.usage, self_name_, *candidate);
     candidates_.push_back(*std::move(candidate));
     const size_t index = store_.GetRandom().DrawBelow(candidates_.size());
     if (index + 1 < candidates_.size()) std::swap(candidates_[index], candidates_.back());

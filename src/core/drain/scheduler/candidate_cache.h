@@ -24,10 +24,10 @@ class CandidateCache {
   // refresh that is in progress. `done` may destroy the cache.
   void Refresh(const std::set<std::string>& named_hosts, const PatchLevel& source_level,
                Duration timeout, DirectoryStatusCallback done);
-  // The same without a page. A failure keeps the old candidates.
-  void RefreshNamedHosts(const std::set<std::string>& named_hosts);
   bool IsRefreshing() const { return request_ != nullptr; }
 
+  // When the read began from which the candidates come.
+  std::optional<TimePoint> GetReadTime() const { return read_time_; }
   // True if the candidates come from a read that began at or after `time`.
   bool WasReadSince(TimePoint time) const { return read_time_ && *read_time_ >= time; }
 

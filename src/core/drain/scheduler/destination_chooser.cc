@@ -37,31 +37,30 @@ void FailureHistory::Record(const HostRef& destination, std::string reason, Time
 }
 
 DestinationChooser::DestinationChooser(StoreClient& store, LocalVms& vms,
-                                       const AbortTracker& aborts, std::string self_name,
+                                       const AbortTracker& aborts, HostRef self,
                                        std::function<void()> on_refreshed)
     : store_(store),
       vms_(vms),
       aborts_(aborts),
       on_refreshed_(std::move(on_refreshed)),
-      self_name_(std::move(self_name)),
-      cache_(store, self_name_),
+      self_(std::move(self)),
+      cache_(store, self_.name),
       reachability_(store.GetTimers(), vms, on_refreshed_),
       search_timer_(store.GetTimers(), [this] {
         if (cache_.IsRefreshing()) return;
         cache_.AdvancePage();
         Refresh();
-      }) {}
+      }) {
+  scheduler_.emplace(vms_, self_, records::HostDirective(), PatchLevel());
+}
 
-void DestinationChooser::SetPlan(const records::EvacuationPlan& plan, PatchLevel source_level) {
-  planned_hosts_.clear();
+void DestinationChooser::SetPlan(const records::HostDirective& directive, PatchLevel source_level) {
+  const records::EvacuationPlan& plan = directive.plan();
   used_hosts_.clear();
-  balancer_.emplace(store_, reachability_, self_name_, plan);
+  refusing_hosts_.clear();
+  scheduler_.emplace(vms_, self_, directive, source_level);
   named_hosts_ = {plan.spare_hosts().begin(), plan.spare_hosts().end()};
-  for (const records::EvacuationPlan::Target& target : plan.targets()) {
-    const HostRef host = HostRef::FromProto(target.host());
-    named_hosts_.insert(host.name);
-    for (const uint64_t id : target.vm_ids()) planned_hosts_[VmId{id}] = host;
-  }
+  for (const auto& target : plan.targets()) named_hosts_.insert(target.host().name());
   limit_bytes_.clear();
   deviation_times_.clear();
   for (const auto& limit : plan.limits()) limit_bytes_[limit.host()] = limit.size_bytes();
@@ -74,41 +73,59 @@ void DestinationChooser::SetPlan(const records::EvacuationPlan& plan, PatchLevel
   search_timer_.Stop();
 }
 
-void DestinationChooser::RecordAttempt(const HostRef& destination, bool is_completed) {
+void DestinationChooser::RecordAttempt(const HostRef& destination, v1::MigrationOutcome outcome) {
+  const bool is_completed = outcome == v1::MIGRATION_OUTCOME_COMPLETED;
   reachability_.RecordAttempt(destination, is_completed);
   if (!is_completed) failure_time_ = store_.GetTimers().Now();
+  if (is_completed) refusing_hosts_.erase(destination.name);
+  if (outcome == v1::MIGRATION_OUTCOME_REFUSED) refusing_hosts_.insert(destination.name);
 }
 
 void DestinationChooser::MonitorAttempts(const std::vector<LocalVm>& vms,
                                          uint64_t bandwidth_limit) {
-  balancer_->Update(vms, bandwidth_limit);
+  scheduler_->CountInFlightBytes(vms, bandwidth_limit);
   for (const LocalVm& vm : vms) {
     const auto host = used_hosts_.find(vm.destination);
     if (host != used_hosts_.end()) reachability_.CheckHost(host->second);
   }
 }
 
-std::optional<VmId> DestinationChooser::FindStraggler(const std::vector<LocalVm>& vms) {
-  return balancer_->FindStraggler(vms, [this](const Candidate& candidate) {
-    return !aborts_.ShouldAvoid(candidate.host, store_.GetTimers().Now());
-  });
+std::set<std::string> DestinationChooser::ListExcludedHosts() {
+  std::set<std::string> names = refusing_hosts_;
+  for (const auto& [name, host] : used_hosts_) {
+    const Reachability state = reachability_.GetState(host);
+    if (state == Reachability::kUnreachable) reachability_.CheckHost(host);
+    if (state == Reachability::kUnreachable || state == Reachability::kOverdue ||
+        aborts_.ShouldAvoid(host, store_.GetTimers().Now())) {
+      names.insert(name);
+    }
+  }
+  // The scheduler knows only the plans of the sources that report to it.
+  if (is_plan_tight_) {
+    for (const auto& [name, size_bytes] : limit_bytes_) names.insert(name);
+  }
+  return names;
 }
 
 DestinationChooser::Choice DestinationChooser::Choose(const v1::VmSpec& vm,
                                                       const FailureHistory& failures) {
-  Choice choice = ChooseDefaultHost(vm, failures);
-  if (!choice.host) return choice;
-  const std::optional<HostRef> host = balancer_->BindDestination(
-      vm, *choice.host,
-      [&](const Candidate& candidate) { return GetFailureTier(candidate.host, failures) == 0; });
-  if (!host) return {.is_deferred = true};
+  std::optional<HostRef> host = scheduler_->FindAssignedHost(VmId{vm.id()});
+  if (host) {
+    used_hosts_[host->name] = *host;
+    if (reachability_.CheckHost(*host) != Reachability::kReachable) return {.is_deferred = true};
+  } else {
+    Choice choice = ChooseDefaultHost(vm, failures);
+    if (!choice.host) return choice;
+    if (!scheduler_->MayStart(vm, choice.host->name)) return {.is_deferred = true};
+    host = std::move(choice.host);
+  }
+  scheduler_->RecordStart(vm, host->name, store_.GetTimers().Now());
   if (Candidate* candidate = cache_.FindCandidate(host->name)) candidate->Reserve(vm);
   if (named_hosts_.size() < kMaxNamedHosts) named_hosts_.insert(host->name);
   used_hosts_[host->name] = *host;
-  const auto planned = planned_hosts_.find(VmId{vm.id()});
+  const HostRef* planned = scheduler_->FindPlannedHost(VmId{vm.id()});
   if (const auto limit = limit_bytes_.find(host->name);
-      limit != limit_bytes_.end() &&
-      (planned == planned_hosts_.end() || planned->second.name != host->name)) {
+      limit != limit_bytes_.end() && (planned == nullptr || planned->name != host->name)) {
     limit->second -= std::min(limit->second, vm.memory_bytes());
   }
   return {host};
@@ -121,10 +138,10 @@ int DestinationChooser::GetFailureTier(const HostRef& host, const FailureHistory
 
 DestinationChooser::Choice DestinationChooser::ChooseDefaultHost(const v1::VmSpec& vm,
                                                                  const FailureHistory& failures) {
-  const auto planned = planned_hosts_.find(VmId{vm.id()});
-  if (planned != planned_hosts_.end() && !failure_time_ && !cache_.WasReadSince(plan_time_)) {
-    const Reachability state = reachability_.CheckHost(planned->second);
-    if (state == Reachability::kReachable) return {planned->second};
+  const HostRef* planned = scheduler_->FindPlannedHost(VmId{vm.id()});
+  if (planned != nullptr && !failure_time_ && !cache_.WasReadSince(plan_time_)) {
+    const Reachability state = reachability_.CheckHost(*planned);
+    if (state == Reachability::kReachable) return {*planned};
     if (state == Reachability::kProbing) return {};
   }
   if (!refresh_status_.ok()) {
@@ -135,8 +152,7 @@ DestinationChooser::Choice DestinationChooser::ChooseDefaultHost(const v1::VmSpe
     if (!cache_.IsRefreshing()) Refresh();
     return {};
   }
-  Candidate* candidate =
-      planned != planned_hosts_.end() ? FindPlannedHost(planned->second.name, failures) : nullptr;
+  Candidate* candidate = planned != nullptr ? FindPlannedHost(planned->name, failures) : nullptr;
   if (candidate == nullptr) {
     ReachabilityTracker::Selection selection = SelectCandidate(vm, failures);
     if (!selection.index) return {.no_fit_reason = std::move(selection.no_fit_reason)};
@@ -167,14 +183,13 @@ Candidate* DestinationChooser::FindPlannedHost(const std::string& name,
 
 // True while the VM's planned host may still take it.
 bool DestinationChooser::MustKeepToLimits(const v1::VmSpec& vm) {
-  const auto planned = planned_hosts_.find(VmId{vm.id()});
-  if (limit_bytes_.empty() || planned == planned_hosts_.end()) return false;
-  const Candidate* candidate = cache_.FindCandidate(planned->second.name);
+  const HostRef* planned = scheduler_->FindPlannedHost(VmId{vm.id()});
+  if (limit_bytes_.empty() || planned == nullptr) return false;
+  const Candidate* candidate = cache_.FindCandidate(planned->name);
   const TimePoint now = store_.GetTimers().Now();
   // Its usage may not show the room, since it counts aborted reservations, and attempts twice.
   return candidate != nullptr &&
-         now <
-             deviation_times_.try_emplace(planned->first, now).first->second + kPlannedHostTimeout;
+         now < deviation_times_.try_emplace(VmId{vm.id()}, now).first->second + kPlannedHostTimeout;
 }
 
 ReachabilityTracker::Selection DestinationChooser::SelectCandidate(const v1::VmSpec& vm,
@@ -187,7 +202,7 @@ ReachabilityTracker::Selection DestinationChooser::SelectCandidate(const v1::VmS
       const auto limit = limit_bytes_.find(candidate.host.name);
       if (limit == limit_bytes_.end() || limit->second >= vm.memory_bytes() ||
           !candidate.capacity.CanHold(vm) ||
-          candidate.host.name == planned_hosts_.at(VmId{vm.id()}).name) {
+          candidate.host.name == scheduler_->FindPlannedHost(VmId{vm.id()})->name) {
         continue;
       }
       candidate.capacity.used_bytes = candidate.capacity.capacity_bytes - limit->second;

@@ -11,8 +11,8 @@
 #include "drain/agent/local_vms.h"
 #include "drain/scheduler/abort_tracker.h"
 #include "drain/scheduler/candidate_cache.h"
-#include "drain/scheduler/destination_balancer.h"
 #include "drain/scheduler/reachability_tracker.h"
+#include "drain/scheduler/scheduler_client.h"
 
 namespace cutover {
 
@@ -30,31 +30,33 @@ struct FailureHistory {
   }
 };
 
-// Picks the destination of each attempt of one draining host: the planned one while it works, and
-// otherwise one from a CandidateCache, unless the DestinationBalancer finds it slow. It has
-// StoreClient's thread.
+// Picks the destination of each attempt of one draining host: the one that its scheduler assigns,
+// or else the planned one while it works, or else one from a CandidateCache. It has StoreClient's
+// thread.
 class DestinationChooser {
  public:
   struct Choice {
     std::optional<HostRef> host;
     // Without a host: why none fits, or empty while the candidates are being read or probed.
     std::string no_fit_reason;
-    // The balancer chooses later, for this VM and those after it.
+    // The scheduler chooses later.
     bool is_deferred = false;
   };
 
   // `on_refreshed` runs when choices that had no host are worth repeating.
-  DestinationChooser(StoreClient& store, LocalVms& vms, const AbortTracker& aborts,
-                     std::string self_name, std::function<void()> on_refreshed);
+  DestinationChooser(StoreClient& store, LocalVms& vms, const AbortTracker& aborts, HostRef self,
+                     std::function<void()> on_refreshed);
 
-  void SetPlan(const records::EvacuationPlan& plan, PatchLevel source_level);
+  void SetPlan(const records::HostDirective& directive, PatchLevel source_level);
+  SchedulerClient& GetScheduler() { return *scheduler_; }
 
   // Any failure may mean that a host has changed, so later choices wait for a new read.
-  void RecordAttempt(const HostRef& destination, bool is_completed);
+  void RecordAttempt(const HostRef& destination, v1::MigrationOutcome outcome);
 
-  // See DestinationBalancer's Update and FindStraggler.
+  // Call it before each series of choices, and often while attempts are in flight.
   void MonitorAttempts(const std::vector<LocalVm>& vms, uint64_t bandwidth_limit);
-  std::optional<VmId> FindStraggler(const std::vector<LocalVm>& vms);
+  // As in SourceReport.
+  std::set<std::string> ListExcludedHosts();
 
   // The caller starts an attempt toward the host that this returns.
   Choice Choose(const v1::VmSpec& vm, const FailureHistory& failures);
@@ -72,16 +74,15 @@ class DestinationChooser {
   void FinishRefresh(const absl::Status& status);
 
   StoreClient& store_;
-  const LocalVms& vms_;
+  LocalVms& vms_;
   const AbortTracker& aborts_;
   std::function<void()> on_refreshed_;
-  std::string self_name_;
+  HostRef self_;
   CandidateCache cache_;
   ReachabilityTracker reachability_;
-  // Created by SetPlan.
-  std::optional<DestinationBalancer> balancer_;
+  // Replaced by SetPlan.
+  std::optional<SchedulerClient> scheduler_;
 
-  std::map<VmId, HostRef> planned_hosts_;
   // What is left of the plan's limits, by host name.
   std::map<std::string, uint64_t> limit_bytes_;
   // When each VM first had to leave the plan.
@@ -92,8 +93,9 @@ class DestinationChooser {
   PatchLevel source_level_;
   // The plan's hosts, and those that have been chosen since.
   std::set<std::string> named_hosts_;
-  // The latest chosen incarnation of each destination.
+  // The latest chosen or assigned incarnation of each destination.
   std::map<std::string, HostRef> used_hosts_;
+  std::set<std::string> refusing_hosts_;
 
   // Reads further pages while a VM has no good destination.
   Timer search_timer_;

@@ -215,6 +215,7 @@ std::map<std::string, records::EvacuationPlan> DrainPlanner::BuildEvacuationPlan
     if (move.vm->id() != 0) target->add_vm_ids(move.vm->id());
   }
   AddSpareHosts(sources_, placement_, plans);
+  AddSchedulers(placement_, plans);
   AddHostLimits(sources_, placement_, plans);
   SetStartDelays(plans);
   std::map<std::string, records::EvacuationPlan> plans_by_name;

@@ -1,7 +1,6 @@
 #include "drain/scheduler/placement_spares.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
 #include <tuple>
 
@@ -11,6 +10,9 @@ namespace {
 constexpr size_t kSpareHostCount = 8;
 // Keeps a directive small. The fullest hosts come first.
 constexpr int kMaxLimitCount = 64;
+// Each report costs its scheduler time in proportion to the number of sources.
+constexpr size_t kMaxScheduledSourceCount = 128;
+constexpr size_t kSchedulerCount = 3;
 
 std::vector<const Candidate*> RankCandidates(const Placement& placement) {
   std::vector<const Candidate*> ranking;
@@ -41,28 +43,34 @@ void AddSpareHosts(const std::vector<PlacementSource>& sources, const Placement&
   const std::vector<const Candidate*> ranking = RankCandidates(placement);
   const bool requires_patched = placement.goal == PlacementGoal::kFewestMoves &&
                                 std::ranges::any_of(ranking, &Candidate::is_patched);
-  std::map<const Candidate*, std::vector<records::EvacuationPlan::Quota*>> quotas;
   for (size_t index = 0; index < sources.size(); ++index) {
+    plans[index].set_requires_patched_hosts(requires_patched);
     // Sources share as few spares as the number of hosts allows.
     const size_t stride = std::clamp<size_t>(ranking.size() / sources.size(), 1, kSpareHostCount);
-    for (const Candidate* spare : SelectSpares(ranking, index * stride, sources[index].vms)) {
+    for (const Candidate* spare : SelectSpares(ranking, index * stride, sources[index].vms))
       plans[index].add_spare_hosts(spare->host.name);
-      const auto& targets = plans[index].targets();
-      const bool is_only_target =
-          targets.size() == 1 && targets[0].host().name() == spare->host.name;
-      if (is_only_target || (requires_patched && !spare->is_patched)) continue;
-      auto& quota = *quotas[spare].emplace_back(plans[index].add_quotas());
-      quota.set_host(spare->host.name);
-      for (const v1::VmSpec& vm : sources[index].vms) {
-        if (spare->capacity.anti_affinity_groups.contains(vm.anti_affinity_group())) {
-          quota.add_excluded_vm_ids(vm.id());
-        }
-      }
-    }
   }
-  for (const auto& [spare, shares] : quotas) {
-    for (auto* quota : shares)
-      quota->set_size_bytes(spare->capacity.GetFreeBytes() / shares.size());
+}
+
+void AddSchedulers(const Placement& placement, std::vector<records::EvacuationPlan>& plans) {
+  const size_t group_count =
+      (plans.size() + kMaxScheduledSourceCount - 1) / kMaxScheduledSourceCount;
+  const auto get_group = [&](size_t index) { return index * group_count / plans.size(); };
+  // A group's destinations have answered the planner's probes, and its sources connect to them.
+  std::vector<std::set<size_t>> destinations(group_count);
+  for (const Placement::Move& move : placement.moves) {
+    if (move.destination_index && placement.candidates[*move.destination_index].runs_scheduler)
+      destinations[get_group(move.source_index)].insert(*move.destination_index);
+  }
+  for (size_t index = 0; index < plans.size(); ++index) {
+    const std::set<size_t>& hosts = destinations[get_group(index)];
+    const size_t count = std::min(hosts.size(), kSchedulerCount);
+    // Hosts that are far apart by name are the likeliest to be in different racks.
+    for (size_t rank = 0; rank < count; ++rank) {
+      const size_t host =
+          *std::next(hosts.begin(), static_cast<ptrdiff_t>(rank * hosts.size() / count));
+      *plans[index].add_schedulers() = placement.candidates[host].host.ToProto();
+    }
   }
 }
 
@@ -80,7 +88,7 @@ void AddHostLimits(const std::vector<PlacementSource>& sources, const Placement&
     const uint64_t total_bytes = sources[index].GetTotalBytes();
     for (const auto& [free_bytes, candidate_index] : destinations) {
       if (free_bytes >= total_bytes || plans[index].limits_size() == kMaxLimitCount) break;
-      records::EvacuationPlan::Quota& limit = *plans[index].add_limits();
+      records::EvacuationPlan::Limit& limit = *plans[index].add_limits();
       limit.set_host(placement.candidates[candidate_index].host.name);
       limit.set_size_bytes(free_bytes);
     }

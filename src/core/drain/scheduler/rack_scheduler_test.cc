@@ -12,9 +12,9 @@ namespace {
 constexpr uint64_t kGigabit = 105'000'000;
 
 // Rack 0 drains onto rack 1. No host knows the rate of its link, and all times are virtual.
-class DestinationBalancerTest : public DrainFixture, public testing::WithParamInterface<uint32_t> {
+class RackSchedulerTest : public DrainFixture, public testing::WithParamInterface<uint32_t> {
  protected:
-  DestinationBalancerTest() { settings_.set_max_in_flight(GetParam()); }
+  RackSchedulerTest() { settings_.set_max_in_flight(GetParam()); }
 
   void CreateFleet(int source_count, int destination_count, uint64_t rate = 10 * kGigabit,
                    uint64_t capacity_bytes = 256 * kGiB) {
@@ -66,22 +66,22 @@ class DestinationBalancerTest : public DrainFixture, public testing::WithParamIn
   size_t max_in_flight_ = 0;
 };
 
-INSTANTIATE_TEST_SUITE_P(MaxInFlight, DestinationBalancerTest, testing::Values(4, 40));
+INSTANTIATE_TEST_SUITE_P(MaxInFlight, RackSchedulerTest, testing::Values(4, 40));
 
-TEST_P(DestinationBalancerTest, EqualFastLinksKeepOneSenderEach) {
+TEST_P(RackSchedulerTest, EqualFastLinksKeepOneSenderEach) {
   CreateFleet(4, 12);
   EXPECT_LT(RunDrain().back(), 5.4);
   EXPECT_EQ(CountHostPairs(), 4);
 }
 
-TEST_P(DestinationBalancerTest, EqualSlowLinksKeepOneSenderEachAndUseEverySlot) {
+TEST_P(RackSchedulerTest, EqualSlowLinksKeepOneSenderEachAndUseEverySlot) {
   CreateFleet(4, 4, kGigabit);
   EXPECT_LT(RunDrain().back(), 52);
   EXPECT_EQ(CountHostPairs(), 4);
   EXPECT_GE(max_in_flight_, 4 * GetParam() - 4);
 }
 
-TEST_P(DestinationBalancerTest, SlowDestinationCostsNoAbort) {
+TEST_P(RackSchedulerTest, SlowDestinationCostsNoAbort) {
   CreateFleet(4, 4);
   SetLinkRate("r1h0", kGigabit);
   // The links need 6.6 s together.
@@ -89,21 +89,21 @@ TEST_P(DestinationBalancerTest, SlowDestinationCostsNoAbort) {
   EXPECT_EQ(CountAborts(), 0);
 }
 
-TEST_P(DestinationBalancerTest, LoneSourceLeavesASlowDestination) {
+TEST_P(RackSchedulerTest, LoneSourceLeavesASlowDestination) {
   CreateFleet(1, 4);
   SetLinkRate("r1h0", kGigabit);
   EXPECT_LT(RunDrain().back(), 6);
   EXPECT_EQ(CountAborts(), 0);
 }
 
-TEST_P(DestinationBalancerTest, SourceFillsItsLinkFromSeveralDestinations) {
+TEST_P(RackSchedulerTest, SourceFillsItsLinkFromSeveralDestinations) {
   CreateFleet(1, 4, 5 * kGigabit / 2);
   SetLinkRate("r0h0", 10 * kGigabit);
   EXPECT_LT(RunDrain().back(), 7);
   EXPECT_EQ(CountAborts(), 0);
 }
 
-TEST_P(DestinationBalancerTest, SlowSourceLinkCostsNoAbort) {
+TEST_P(RackSchedulerTest, SlowSourceLinkCostsNoAbort) {
   CreateFleet(4, 8);
   SetLinkRate("r0h0", kGigabit);
   const std::vector<double> seconds = RunDrain();
@@ -112,7 +112,7 @@ TEST_P(DestinationBalancerTest, SlowSourceLinkCostsNoAbort) {
   EXPECT_EQ(CountAborts(), 0);
 }
 
-TEST_P(DestinationBalancerTest, SourcesOfAnUnevenRackEndTogether) {
+TEST_P(RackSchedulerTest, SourcesOfAnUnevenRackEndTogether) {
   CreateFleet(40, 40, 3 * kGigabit);
   Random random(1);
   for (int index = 0; index < 40; ++index) {
@@ -126,7 +126,7 @@ TEST_P(DestinationBalancerTest, SourcesOfAnUnevenRackEndTogether) {
   EXPECT_LE(CountAborts(), 4);
 }
 
-TEST_P(DestinationBalancerTest, AttemptsLeaveADestinationThatCollapses) {
+TEST_P(RackSchedulerTest, AttemptsLeaveADestinationThatCollapses) {
   CreateFleet(4, 4);
   StartDrain(SelectRack(0));
   fleet_.RunFor(2s);
@@ -137,7 +137,7 @@ TEST_P(DestinationBalancerTest, AttemptsLeaveADestinationThatCollapses) {
   EXPECT_EQ(GetStatus(1).progress().failed_attempt_count(), 0);
 }
 
-TEST_P(DestinationBalancerTest, SmallerShareOfAnUplinkCostsNoAbort) {
+TEST_P(RackSchedulerTest, SmallerShareOfAnUplinkCostsNoAbort) {
   CreateFleet(1, 4, 5 * kGigabit / 2);
   SetLinkRate("r0h0", 10 * kGigabit);
   StartDrain(SelectRack(0));
@@ -148,7 +148,7 @@ TEST_P(DestinationBalancerTest, SmallerShareOfAnUplinkCostsNoAbort) {
   EXPECT_EQ(CountAborts(), 0);
 }
 
-TEST_P(DestinationBalancerTest, FasterHostKeepsTheMemoryAndGroupsOfItsPlannedVms) {
+TEST_P(RackSchedulerTest, FasterHostKeepsTheMemoryAndGroupsOfItsPlannedVms) {
   CreateFleet(2, 2, 10 * kGigabit, 6 * kGiB);
   for (const std::string& source : sources_) ASSERT_TRUE(fleet_.CreateVm(source, kMiB, "db").ok());
   SetLinkRate("r1h0", kGigabit);
@@ -157,7 +157,54 @@ TEST_P(DestinationBalancerTest, FasterHostKeepsTheMemoryAndGroupsOfItsPlannedVms
   EXPECT_EQ(CountVms("r1h1"), 48);
 }
 
-TEST_P(DestinationBalancerTest, DeadSpareHostsCostNoAttempt) {
+TEST_P(RackSchedulerTest, SourcesOfSlowDestinationsFindRoomOnAllOtherHosts) {
+  // Any eight hosts have less room to spare than one source needs.
+  CreateFleet(24, 24, kGigabit, 5 * kGiB + 512 * kMiB);
+  SetLinkRate("r1h0", kGigabit / 25);
+  // The links need 53.4 s together.
+  EXPECT_LT(RunDrain().back(), 62);
+  EXPECT_LE(CountVms("r1h0"), 2);
+}
+
+TEST_P(RackSchedulerTest, OneTrialShowsThatTheSourcesAreTheLimit) {
+  CreateFleet(10, 30);
+  for (const std::string& source : sources_) SetLinkRate(source, kGigabit);
+  EXPECT_LT(RunDrain().back(), 53);
+  EXPECT_LE(CountHostPairs(), 11);
+  EXPECT_EQ(CountAborts(), 0);
+}
+
+TEST_P(RackSchedulerTest, WeightsFollowTheRemainingBytesAndEndWithTheDrain) {
+  CreateFleet(3, 3);
+  fleet_.CreateVms("r0h0", 40, 128 * kMiB);
+  fleet_.RunFor(1s);
+  const uint64_t id = StartDrain(SelectRack(0));
+  fleet_.RunFor(1s);
+  EXPECT_GT(fleet_.GetHost("r0h0").page_weight, 1.5);
+  EXPECT_LT(fleet_.GetHost("r0h1").page_weight, 0.75);
+  UpdateDrains(Update::ACTION_CANCEL, id);
+  EXPECT_EQ(fleet_.GetHost("r0h0").page_weight, 1);
+}
+
+TEST_P(RackSchedulerTest, EachSilentSchedulerCostsOneReportTimeout) {
+  CreateFleet(4, 8);
+  SetLinkRate("r1h0", kGigabit / 2);
+  for (const auto& [name, host] : fleet_.GetHosts())
+    host->ignores_scheduler_messages = name.starts_with("r1");
+  // Without a scheduler, r1h0 would receive for 102 s.
+  EXPECT_LT(RunDrain().back(), 11);
+}
+
+TEST_P(RackSchedulerTest, NextSchedulerContinuesToAvoidASlowDestination) {
+  CreateFleet(4, 4);
+  SetLinkRate("r1h3", kGigabit / 2);
+  StartDrain(SelectRack(0));
+  fleet_.RunFor(2s);
+  fleet_.GetHost("r1h0").ignores_scheduler_messages = true;
+  EXPECT_LT(RunDrain().back(), 9);
+}
+
+TEST_P(RackSchedulerTest, DeadSpareHostsCostNoAttempt) {
   CreateFleet(1, 6);
   SetLinkRate("r1h0", kGigabit);
   for (const char* host : {"r1h1", "r1h2", "r1h4", "r1h5"}) fleet_.KillHost(host);

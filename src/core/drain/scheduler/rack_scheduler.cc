@@ -1,0 +1,49 @@
+#include "drain/scheduler/rack_scheduler.h"
+
+#include <utility>
+
+namespace cutover {
+namespace {
+
+// A destination publishes a reservation within this time of the attempt's start.
+constexpr Duration kPublicationTime = 600ms;
+// With that, and the time for the read itself, within kMaxUsageAge.
+constexpr Duration kReadInterval = 1s;
+// A drain that is paused for less keeps its measurements.
+constexpr Duration kDrainLifetime = 60s;
+
+}  // namespace
+
+RackScheduler::RackScheduler(StoreClient& store)
+    : store_(store), cleanup_timer_(store.GetTimers(), [this] { RemoveIdleDrains(); }) {}
+
+records::Assignment RackScheduler::AnswerReport(const std::string& source_name,
+                                                records::SourceReport report) {
+  const TimePoint now = store_.GetTimers().Now();
+  Drain& drain = drains_.try_emplace(report.drain_id(), store_).first->second;
+  drain.report_time = now;
+  cleanup_timer_.StartNoLaterThan(now + kDrainLifetime);
+  const PatchLevel source_level{report.version(), report.last_drained_id()};
+  CandidateList candidates{.usage_time =
+                               drain.cache.GetReadTime().value_or(now) - kPublicationTime};
+  if (now - candidates.usage_time <= kMaxUsageAge) candidates.hosts = drain.cache.GetCandidates();
+  records::Assignment assignment =
+      drain.solver.Solve(source_name, std::move(report), candidates, now);
+  if (drain.solver.NeedsCandidates() && now >= drain.next_read_time &&
+      !drain.cache.IsRefreshing()) {
+    drain.next_read_time = now + kReadInterval;
+    if (drain.solver.LacksRoom()) drain.cache.AdvancePage();
+    drain.cache.Refresh(drain.solver.ListNamedHosts(), source_level, kNoTimeout,
+                        [](const absl::Status& /*status*/) {});
+  }
+  return assignment;
+}
+
+void RackScheduler::RemoveIdleDrains() {
+  const TimePoint now = store_.GetTimers().Now();
+  std::erase_if(
+      drains_, [&](const auto& entry) { return now - entry.second.report_time >= kDrainLifetime; });
+  if (!drains_.empty()) cleanup_timer_.StartAfter(kDrainLifetime);
+}
+
+}  // namespace cutover

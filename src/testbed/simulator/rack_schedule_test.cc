@@ -1,0 +1,65 @@
+// The rack scheduler with the real rate control, on links with queues. All times are virtual.
+#include <gtest/gtest.h>
+
+#include "report/render.h"
+#include "report/verdict.h"
+#include "scenario/parser.h"
+#include "simulator/simulation.h"
+
+namespace cutover::simulator {
+namespace {
+
+constexpr uint64_t kGigabit = 125'000'000;
+
+constexpr const char* kQuietDrainOfRackZero = R"(
+name = "schedule"
+backends = { count = 0 }
+steps = [{ action = "drain", racks = [0] }]
+[traffic]
+notifications_per_host = 0
+grant_writes_per_host = 0
+ring_requests_per_host = 0
+rebinds_per_host = 0
+warmup = "100ms"
+cooldown = "100ms"
+)";
+
+Report SimulateDrain(const std::string& fleet, const FabricOptions& fabric) {
+  const Scenario scenario = ParseScenario(fleet + kQuietDrainOfRackZero, "test").value();
+  Report report = Simulate(scenario, {.fabric = fabric}).value();
+  EXPECT_EQ(GetExitStatus(report), 0) << RenderText(report, false);
+  return report;
+}
+
+double GetSeconds(uint64_t size_bytes, uint64_t bytes_per_second) {
+  return static_cast<double>(size_bytes) / static_cast<double>(bytes_per_second);
+}
+
+TEST(RackScheduleTest, LargeSourceEndsWithTheOthersOnTheirSharedLink) {
+  Scenario scenario = ParseScenario(std::string(R"(
+cluster = { racks = 5, hosts_per_rack = 1, backend_hosts = 0 }
+guests = [
+  { name = "large", racks = [0], per_host = 24, memory = "32MiB", sibling_channels = 0 },
+  { name = "small", racks = [1, 2, 3], per_host = 8, memory = "32MiB", sibling_channels = 0 },
+])") + kQuietDrainOfRackZero,
+                                    "test")
+                          .value();
+  scenario.steps.front().racks = {0, 1, 2, 3};
+  const FabricOptions fabric{.host_rate = kGigabit, .slow_host_rates = {{"r4h0", 2 * kGigabit}}};
+  // With equal shares it takes 1.6 times the limit.
+  EXPECT_LT(Simulate(scenario, {.fabric = fabric}).value().drain_seconds,
+            1.25 * GetSeconds(24 * 32 * kMiB, kGigabit));
+}
+
+TEST(RackScheduleTest, SourceOfASlowDestinationSpreadsOverTheOthers) {
+  const Report report =
+      SimulateDrain(R"(
+cluster = { racks = 2, hosts_per_rack = 12, backend_hosts = 0, host_memory = "1536MiB" }
+guests = [{ name = "idle", racks = [0], per_host = 40, memory = "32MiB", sibling_channels = 0 }])",
+                    {.host_rate = kGigabit, .slow_host_rates = {{"r1h0", kGigabit / 25}}});
+  EXPECT_LT(report.drain_seconds, 1.35 * GetSeconds(12 * 1280 * kMiB, 11 * kGigabit));
+  EXPECT_EQ(report.migrations.refused, 0);
+}
+
+}  // namespace
+}  // namespace cutover::simulator
