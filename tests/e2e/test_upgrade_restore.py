@@ -103,3 +103,23 @@ def test_host_replaces_the_stub_that_the_other_version_wrote(fleet, released_hos
     fleet.wait_for_vm("web", "running on late")
     wait_until(lambda: not fleet.read_metric("first", "directory_recovering"), "the opening")
     move_vm(fleet, "web", "first")
+
+
+@run_in_namespace
+def test_fence_ends_the_incarnation_whose_record_the_release_delays(fleet):
+    fleet.programs["released"] = RELEASED_CUTOVERD
+    fleet.start_etcd()
+    fleet.start_hosts("released", "server", "target")
+    backup = fleet.save_backup()
+    upgrade_host(fleet, "target")
+    fleet.set_endpoints("server")
+    repeat_until_success(fleet, "vm", "create", "web", "--host", "released", "--memory", "1MiB")
+    move_vm(fleet, "web", "target")
+    incarnation = fleet.get_hosts()["target"]["incarnation"]
+    fleet.kill("target")
+    fleet.restore_etcd(backup)
+    wait_until(lambda: fleet.read_metric("server", "directory_recovering"), "the recovery starts")
+    repeat_until_success(fleet, "host", "fence", "target")
+    repeat_until_success(fleet, "vm", "list")
+    target = fleet.get_hosts()["target"]
+    assert (target["state"], target["incarnation"]) == ("fenced", incarnation)
