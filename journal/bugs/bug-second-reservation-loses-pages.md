@@ -9,4 +9,4 @@
 - **Fix.** ACCEPT has an id of its reservation, and FINAL repeats the one after which the copy began. A destination rejects a FINAL with another id,
   and the VM resumes on its source.
 - **Cost.** Ten bytes in each of those messages. Both hosts need version 0.6.0.
-- **Test.** `SwarmTest.SecondReservationOfAnAttemptRejectsItsFinal`.
+- **Test.** `SecondReservationTest.RejectsTheFinalOfPagesThatWentToTheFirst`.

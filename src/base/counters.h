@@ -37,7 +37,7 @@
     "Attempts aborted as a peer could not reach the destination.")                                 \
   X(kPrepareTimeouts, "prepare_timeouts",                                                          \
     "Attempts that went on without a reply from every peer.")                                      \
-  X(kThrottleSteps, "throttle_steps", "Reductions of a guest's dirty rate limit.")                 \
+  X(kThrottleSteps, "throttle_steps", "Times that a guest's dirty rate was limited.")              \
   X(kPausesBeforeSeal, "pauses_before_seal", "Pre-copy rounds sent while the guest was paused.")   \
   X(kInlineRounds, "inline_rounds", "Pre-copy rounds sent over the channel transport.")            \
   X(kPauseTimeouts, "pause_timeouts", "Pauses ended because their round took too long.")           \

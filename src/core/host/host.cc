@@ -521,6 +521,9 @@ class ComposedHost final : public Host, private RouterDelegate {
       entry.destination = outgoing->GetAttempt().GetDestination().name;
       entry.remaining_bytes = outgoing->GetRemainingBytes();
       entry.page_bytes_per_second = outgoing->GetAttempt().GetPageRate();
+      entry.dirty_bytes_per_second = outgoing->GetDirtyRate();
+      entry.dirty_limit_bytes_per_second = outgoing->GetDirtyRateLimit();
+      entry.is_sending_hot_pages = outgoing->IsSendingHotPages();
       entry.bottleneck = outgoing->GetRecentBottleneck();
       entry.wait_reason = outgoing->GetWaitReason();
       entry.is_blocked = outgoing->IsBlocked();

@@ -18,6 +18,7 @@ void DirtyLog::MarkPeerExtent(const Extent& extent) {
 }
 
 void DirtyLog::ClearPage(PageIndex page) {
+  copied_pages_.Insert(page);
   guest_pages_.Erase(page);
   if (peer_pages_.Contains(page)) TakePeerExtent(page);
 }

@@ -24,16 +24,20 @@ struct Extent {
 // kept apart, as byte ranges, because throttling or pausing the guest does not slow them.
 class DirtyLog {
  public:
-  explicit DirtyLog(PageIndex page_count) : guest_pages_(page_count), peer_pages_(page_count) {}
+  explicit DirtyLog(PageIndex page_count)
+      : guest_pages_(page_count), peer_pages_(page_count), copied_pages_(page_count) {}
 
   void MarkGuestPage(PageIndex page) {
-    if (guest_pages_.Insert(page)) ++guest_fault_count_;
+    if (!guest_pages_.Insert(page)) return;
+    ++dirtied_page_count_;
+    if (IsCopied(page)) ++redirtied_page_count_;
   }
 
   void MarkPeerExtent(const Extent& extent);
 
   // Call before the whole page is read for copying.
   void ClearPage(PageIndex page);
+  bool IsCopied(PageIndex page) const { return copied_pages_.Contains(page); }
 
   // Clears and returns the range that covers the peer writes to `page`, which must have some.
   Extent TakePeerExtent(PageIndex page);
@@ -43,15 +47,18 @@ class DirtyLog {
   uint64_t GetGuestBytes() const { return uint64_t{guest_pages_.GetCount()} * kPageSize; }
   uint64_t GetPeerBytes() const { return peer_bytes_; }
 
-  // How often a guest store has dirtied a clean page.
-  uint64_t GetGuestFaultCount() const { return guest_fault_count_; }
+  // How often a guest store has dirtied a clean page, and how often that has cost a further copy.
+  uint64_t GetDirtiedPageCount() const { return dirtied_page_count_; }
+  uint64_t GetRedirtiedPageCount() const { return redirtied_page_count_; }
 
  private:
   Bitmap guest_pages_;
   Bitmap peer_pages_;
+  Bitmap copied_pages_;
   absl::flat_hash_map<PageIndex, Extent> peer_extents_;
   uint64_t peer_bytes_ = 0;
-  uint64_t guest_fault_count_ = 0;
+  uint64_t dirtied_page_count_ = 0;
+  uint64_t redirtied_page_count_ = 0;
 };
 
 }  // namespace cutover

@@ -33,14 +33,16 @@ TEST(DirtyLogTest, ClearPageClearsBothLogs) {
   EXPECT_EQ(log.TakePeerExtent(1).offset, 100);
 }
 
-TEST(DirtyLogTest, CountsAFaultOnlyForACleanPage) {
+TEST(DirtyLogTest, CountsAStoreOnlyToACleanPage) {
   DirtyLog log(4);
   log.MarkGuestPage(1);
   log.MarkGuestPage(1);
-  EXPECT_EQ(log.GetGuestFaultCount(), 1);
+  EXPECT_EQ(log.GetDirtiedPageCount(), 1);
+  EXPECT_EQ(log.GetRedirtiedPageCount(), 0);
   log.ClearPage(1);
   log.MarkGuestPage(1);
-  EXPECT_EQ(log.GetGuestFaultCount(), 2);
+  EXPECT_EQ(log.GetDirtiedPageCount(), 2);
+  EXPECT_EQ(log.GetRedirtiedPageCount(), 1);
 }
 
 }  // namespace

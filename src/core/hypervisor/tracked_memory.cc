@@ -56,7 +56,7 @@ void TrackedMemory::StopDirtyLog() {
 
 void TrackedMemory::SetDirtyRateLimit(double pages_per_second, TimePoint now) {
   if (!throttle_) {
-    throttle_ = {.allowed_fault_count = static_cast<double>(GetDirtyLog().GetGuestFaultCount()),
+    throttle_ = {.allowed_fault_count = static_cast<double>(GetDirtyLog().GetRedirtiedPageCount()),
                  .refill_time = now};
   }
   throttle_->pages_per_second = pages_per_second;
@@ -74,30 +74,33 @@ bool TrackedMemory::TryStore(uint64_t address, ByteSpan bytes, TimePoint now) {
   // A client that gave up did not wait beyond `next_time`.
   throttle_->RecordWait(now < next_time, std::clamp(next_time, throttle_->refill_time, now));
   if (now < next_time) return false;
-  const uint64_t first_fault_count = GetDirtyLog().GetGuestFaultCount();
+  const uint64_t first_fault_count = GetDirtyLog().GetRedirtiedPageCount();
   Store(address, bytes);
   const auto page_count = static_cast<double>(std::max<uint64_t>(
-      GetDirtyLog().GetGuestFaultCount() - first_fault_count, bytes.size() / kPageSize));
+      GetDirtyLog().GetRedirtiedPageCount() - first_fault_count, bytes.size() / kPageSize));
   next_time = std::max(next_time, now - FromSeconds(kThrottleBurstSeconds)) +
               FromSeconds(page_count / throttle_->pages_per_second);
   return true;
 }
 
 void TrackedMemory::Throttle::RecordWait(bool is_waiting, TimePoint now) {
-  if (wait_start != kNever) longest_wait = std::max(longest_wait, now - wait_start);
+  if (wait_start != kNever) {
+    longest_wait = std::max(longest_wait, now - wait_start);
+    if (!is_waiting) total_wait += now - wait_start;
+  }
   wait_start = is_waiting ? std::min(wait_start, now) : kNever;
 }
 
 uint32_t TrackedMemory::GetFaultQuota(TimePoint now) {
   if (IsThrottled(now)) return 0;
   return static_cast<uint64_t>(std::ceil(throttle_.value().allowed_fault_count)) -
-         GetDirtyLog().GetGuestFaultCount();
+         GetDirtyLog().GetRedirtiedPageCount();
 }
 
 bool TrackedMemory::IsThrottled(TimePoint now) {
   if (!throttle_ || throttle_->pages_per_second == 0) return false;
   Throttle& throttle = *throttle_;
-  const auto fault_count = static_cast<double>(GetDirtyLog().GetGuestFaultCount());
+  const auto fault_count = static_cast<double>(GetDirtyLog().GetRedirtiedPageCount());
   const double refill = throttle.pages_per_second * ToSeconds(now - throttle.refill_time);
   const double burst = 1 + throttle.pages_per_second * kThrottleBurstSeconds;
   // No debt is carried, so stores that are exempt cannot stop the guest for long.

@@ -49,7 +49,7 @@ class TrackedMemory {
   bool HasDirtyLog() const { return dirty_log_.has_value(); }
   DirtyLog& GetDirtyLog() { return dirty_log_.value(); }
 
-  // Limits how many clean pages the guest may dirty per second, until StopDirtyLog. 0 lifts the
+  // Limits how many copied pages the guest may dirty per second, until StopDirtyLog. 0 lifts the
   // limit.
   void SetDirtyRateLimit(double pages_per_second, TimePoint now);
   bool IsThrottled(TimePoint now);
@@ -67,17 +67,20 @@ class TrackedMemory {
   // For a guest that waits for quota outside the calls above.
   void RecordThrottleWait(Duration wait) {
     throttle_.value().longest_wait = std::max(GetLongestThrottle(), wait);
+    throttle_->total_wait += wait;
   }
   Duration GetLongestThrottle() const { return throttle_ ? throttle_->longest_wait : Duration{}; }
+  Duration GetTotalThrottle() const { return throttle_ ? throttle_->total_wait : Duration{}; }
 
  private:
-  // A token bucket, charged by the dirty log's fault count.
+  // A token bucket, charged by the dirty log's count of redirtied pages.
   struct Throttle {
     double pages_per_second = 0;
     double allowed_fault_count = 0;
     TimePoint refill_time;
     TimePoint wait_start = kNever;
     Duration longest_wait{};
+    Duration total_wait{};
     TimePoint next_store_time = TimePoint::min();
 
     void RecordWait(bool is_waiting, TimePoint now);

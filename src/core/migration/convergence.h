@@ -1,15 +1,19 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <limits>
 
 #include "base/clock.h"
 #include "migration/migration_options.h"
 
+// The rules that end a pre-copy, as pure functions (journal/convergence.md).
 namespace cutover {
 
 // State is encoded on the host's thread, so a round carries only this much of the peers' writes.
 inline constexpr uint64_t kMaxForwardedBytes = uint64_t{2} << 20;
+
+// That thread encodes this much in less time than it takes to wake the page threads.
+inline constexpr uint64_t kMaxEagerlyForwardedBytes = uint64_t{256} << 10;
 
 // The most memory that an inline round carries.
 inline uint64_t GetMaxInlineBytes(const MigrationOptions& options) {
@@ -18,6 +22,8 @@ inline uint64_t GetMaxInlineBytes(const MigrationOptions& options) {
 
 // What is left to send after a round, and how that round went.
 struct RoundResult {
+  uint64_t GetRemainingBytes() const { return guest_bytes + peer_bytes; }
+
   uint64_t guest_bytes = 0;
   // The bytes that peers have written, and the changes to tables, send logs, cached results and
   // queued events.
@@ -25,95 +31,83 @@ struct RoundResult {
   uint64_t sent_page_bytes = 0;
   Duration duration{};
   bool is_guest_paused = false;
+  bool is_guest_throttled = false;
   // The queued events among peer_bytes. No round carries them: a running guest consumes them.
   uint64_t event_bytes = 0;
   // The part of peer_bytes that a PeerThrottle can reduce, and the most of it that FINAL
   // can carry in time.
   uint64_t access_bytes = 0;
   uint64_t max_access_bytes = 0;
-  // How long FINAL may take, and whether an earlier handoff of the VM has timed out.
-  Duration max_final_time = Duration::max();
-  bool has_handoff_timed_out = false;
+  // The most guest_bytes that FINAL can carry in time, and within its budget.
+  uint64_t max_guest_bytes = 0;
+  // The size of the whole pages that peers have written to.
+  uint64_t peer_page_bytes = 0;
 };
 
-// One round without progress may be noise.
-inline constexpr uint32_t kPlateauRounds = 2;
+// What the rounds so far have shown. A round has stalled if it has not shrunk the remainder.
+struct RoundHistory {
+  uint64_t last_remaining_bytes = std::numeric_limits<uint64_t>::max();
+  // The stalled rounds that left more of the guest's pages than FINAL can carry, and the others.
+  uint32_t stalls_before_pause = 0;
+  uint32_t stalls_before_cut = 0;
+  bool has_pause_timed_out = false;
+};
+
+enum class Step : uint8_t {
+  kContinue,
+  // Continue with a round that carries its pages in the state.
+  kContinueInline,
+  // Rounds are as short as they get and FINAL cannot hold the rest: send it with the guest paused.
+  kPause,
+  // The same, for a rest that one inline round can carry.
+  kPauseInline,
+  // Run the paused guest again, so that it consumes events that FINAL cannot hold, and continue.
+  kUnpause,
+  kCut,
+};
+
+struct Decision {
+  Step step;
+  // It includes the round.
+  RoundHistory history;
+};
+
+// Continues while rounds shrink the remainder. Each stalled round raises the size that is accepted
+// for a pause or for the cut, so every sequence of rounds ends, and with a size close to its least.
+Decision ChooseStep(RoundHistory history, const RoundResult& round,
+                    const MigrationOptions& options);
+
+// True if the peers' writes should from now on go as byte ranges with the tables, because rounds of
+// whole pages are slow to catch up with them.
+bool ShouldForwardWrites(const RoundResult& round);
+
+// True if the guest could be paused for another round like `round`.
+bool IsShortRound(const RoundResult& round, const MigrationOptions& options);
+
+// Both in pages per second, over the same interval.
+struct RateSample {
+  // How fast the attempt can send pages that it has sent before.
+  double resend_rate = 0;
+  // How fast the guest dirties such pages.
+  double dirty_rate = 0;
+};
+
+// In pages per second.
+struct DirtyRateLimit {
+  // 0 for no limit.
+  double limit = 0;
+  // What the guest would dirty without it.
+  double demand = 0;
+  double last_resend_rate = std::numeric_limits<double>::infinity();
+};
+
+// A guest runs at full speed until it undoes nearly all that the link does, and is then held to
+// this share of the link. Going slowly for long would cost both more time and more of its work.
+inline constexpr double kThrottledShare = 0.25;
+
+DirtyRateLimit ChooseDirtyRateLimit(const DirtyRateLimit& current, const RateSample& sample);
 
 // Returns `count` plus one, or 0 if a remainder of `bytes` is real progress. Updates `least_bytes`.
 uint32_t CountPlateau(uint32_t count, uint64_t bytes, uint64_t& least_bytes);
-
-// Decides after each round whether to cut, pause, throttle or go on (journal/pre-copy.md).
-class Convergence {
- public:
-  enum class Step : uint8_t {
-    kContinue,
-    // Continue with a round that carries its pages in the state.
-    kContinueInline,
-    // Limit the guest to GetDirtyRateLimit(), and continue.
-    kThrottle,
-    // Rounds are as short as they get and FINAL cannot hold the rest: send it with the guest
-    // paused.
-    kPause,
-    // The same, for a rest that one inline round can carry.
-    kPauseInline,
-    // Run the paused guest again, so that it consumes events that FINAL cannot hold, and continue.
-    kUnpause,
-    kCut,
-  };
-
-  explicit Convergence(const MigrationOptions& options) : options_(options) {}
-
-  Step ChooseStep(const RoundResult& round);
-
-  // True if peer writes should go as byte ranges with the tables, and not as whole pages.
-  bool ShouldForwardWrites(uint64_t peer_bytes) const;
-
-  // True once forwarding and a lower limit on the guest, which delay no peer, have done their part.
-  bool CanOnlyPeersShortenRounds(const RoundResult& round) const;
-
-  // Lowers the limit, because a pause did not end in time.
-  void OnPauseTimeout(const RoundResult& round);
-  // Rounds have stopped for a while, so the next remainder says nothing about their progress.
-  void OnRoundsResumed();
-  double GetDirtyRateLimit() const { return pages_per_second_; }
-
- private:
-  Step ChooseStepForSizes(const RoundResult& round);
-  bool IsFinalTooSlow(const RoundResult& round) const;
-  Step ChooseStepForSlowFinal(const RoundResult& round);
-  bool IsOutlier(const RoundResult& round) const;
-  // Nullopt if neither the last round nor the next is inline.
-  std::optional<Step> ChooseInlineStep(const RoundResult& round);
-  bool IsInlineRoundUseful(const RoundResult& round, bool was_inline) const;
-  double GetMinDirtyRate() const;
-  bool IsFullyThrottled() const {
-    return pages_per_second_ > 0 && pages_per_second_ <= GetMinDirtyRate();
-  }
-  void TightenLimit(const RoundResult& round);
-  void TrackPeers(const RoundResult& round, bool is_guest_small);
-
-  const MigrationOptions& options_;
-  // What FINAL may carry beyond its budget. Each is 0 unless rounds cannot get below that.
-  uint64_t guest_allowance_ = 0;
-  uint64_t peer_allowance_ = 0;
-  // Only rounds on the page threads count for this and for guest_plateau_count_.
-  uint64_t least_guest_bytes_ = UINT64_MAX;
-  uint64_t least_peer_bytes_ = UINT64_MAX;
-  uint64_t last_peer_bytes_ = UINT64_MAX;
-  uint32_t guest_plateau_count_ = 0;
-  uint32_t peer_plateau_count_ = 0;
-  // Rounds of whole pages have not kept up with the peers, and would undo what forwarding gains.
-  bool is_forwarding_ = false;
-  // The inline rounds that did not shrink a remainder that FINAL could hold.
-  uint32_t inline_plateau_count_ = 0;
-  // Those that did not shrink a larger one, and the outliers.
-  uint32_t regression_count_ = 0;
-  // The remainder before the last round, if that was inline.
-  std::optional<uint64_t> bytes_before_inline_;
-  double pages_per_second_ = 0;
-  // Of the rounds that were large enough to show the link's rate.
-  double max_page_rate_ = 0;
-  uint32_t rate_sample_count_ = 0;
-};
 
 }  // namespace cutover

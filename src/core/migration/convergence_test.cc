@@ -2,63 +2,45 @@
 
 #include <gtest/gtest.h>
 
-#include <utility>
 #include <vector>
 
+#include "base/random.h"
 #include "base/units.h"
 #include "hypervisor/guest_memory.h"
 
 namespace cutover {
 namespace {
 
-using Step = Convergence::Step;
-
 class ConvergenceTest : public testing::Test {
  protected:
+  Step AddRound(RoundResult round) {
+    if (round.max_guest_bytes == 0) round.max_guest_bytes = options_.final_budget_bytes;
+    const Decision decision = ChooseStep(history_, round, options_);
+    history_ = decision.history;
+    return decision.step;
+  }
+
   // Repeats `round` until the step does more than continue, or 100 times.
   Step RepeatRound(const RoundResult& round) {
     Step step = Step::kContinue;
-    for (int count = 0; count < 100 && (step == Step::kContinue || step == Step::kContinueInline);
-         ++count) {
-      step = convergence_.ChooseStep(round);
-    }
+    for (int count = 0; count < 100 && IsContinuing(step); ++count) step = AddRound(round);
     return step;
   }
 
-  // Returns the first step that does more than continue or throttle, for a guest that rewrites
-  // `max_page_count` pages as fast as it may.
-  Step CopyWorkingSet(double max_page_count, double link_pages_per_second) {
-    double page_count = max_page_count;
-    Step step = Step::kContinue;
-    for (int count = 0; count < 100 && (step == Step::kContinue || step == Step::kThrottle);
-         ++count) {
-      const double seconds = page_count / link_pages_per_second;
-      const auto sent_bytes = static_cast<uint64_t>(page_count) * kPageSize;
-      if (const double limit = convergence_.GetDirtyRateLimit(); limit > 0)
-        page_count = std::min(max_page_count, limit * seconds);
-      step = convergence_.ChooseStep({.guest_bytes = static_cast<uint64_t>(page_count) * kPageSize,
-                                      .sent_page_bytes = sent_bytes,
-                                      .duration = FromSeconds(seconds),
-                                      .max_final_time = 50ms,
-                                      .has_handoff_timed_out = has_handoff_timed_out_});
-    }
-    final_time_ = FromSeconds(page_count / link_pages_per_second);
-    return step;
+  static bool IsContinuing(Step step) {
+    return step == Step::kContinue || step == Step::kContinueInline;
   }
 
   const MigrationOptions options_;
-  Convergence convergence_{options_};
-  bool has_handoff_timed_out_ = false;
-  // What the remainder of CopyWorkingSet would take.
-  Duration final_time_{};
+  RoundHistory history_;
 };
 
-TEST_F(ConvergenceTest, ShrinkingRemainderReachesTheCutWithoutThrottleOrPause) {
+TEST_F(ConvergenceTest, ShrinkingRemainderReachesTheCutWithoutAPause) {
   Step step = Step::kContinue;
   uint64_t guest_bytes = kGiB;
   while (step == Step::kContinue) {
     guest_bytes /= 2;
-    step = convergence_.ChooseStep({guest_bytes, 0, 2 * guest_bytes, 100ms});
+    step = AddRound({guest_bytes, 0, 2 * guest_bytes, 100ms});
   }
   EXPECT_EQ(step, Step::kCut);
   EXPECT_LE(guest_bytes, options_.final_budget_bytes);
@@ -68,12 +50,22 @@ TEST_F(ConvergenceTest, PlateauOfShortRoundsPausesTheGuest) {
   EXPECT_EQ(RepeatRound({kMiB, 0, kMiB, 1ms}), Step::kPause);
 }
 
+TEST_F(ConvergenceTest, PlateauOfLongRoundsIsLeftToTheThrottle) {
+  EXPECT_EQ(RepeatRound({kMiB, 0, kMiB, 100ms}), Step::kContinue);
+}
+
+TEST_F(ConvergenceTest, StoresThatNoThrottleSlowsArePausedForAndThenCut) {
+  const RoundResult round{kMiB, 0, kMiB, 100ms, false, /*is_guest_throttled=*/true};
+  EXPECT_EQ(RepeatRound(round), Step::kPause);
+  history_.has_pause_timed_out = true;
+  EXPECT_EQ(RepeatRound(round), Step::kCut);
+}
+
 TEST_F(ConvergenceTest, ShortRoundsGoInlineWhileTheyShrinkTheRemainder) {
   for (const uint64_t page_count : {60, 110, 80, 50, 20, 10}) {
-    EXPECT_EQ(convergence_.ChooseStep({page_count * kPageSize, 0, 0, 500us}),
-              Step::kContinueInline);
+    EXPECT_EQ(AddRound({page_count * kPageSize, 0, 0, 500us}), Step::kContinueInline);
   }
-  EXPECT_EQ(convergence_.ChooseStep({kPageSize, 0, 0, 500us}), Step::kCut);
+  EXPECT_EQ(AddRound({kPageSize, 0, 0, 500us}), Step::kCut);
 }
 
 TEST_F(ConvergenceTest, InlineRoundsThatGainNothingEndInTheCut) {
@@ -81,82 +73,40 @@ TEST_F(ConvergenceTest, InlineRoundsThatGainNothingEndInTheCut) {
 }
 
 TEST_F(ConvergenceTest, LongRoundOrPausedGuestGetsNoInlineRound) {
-  EXPECT_EQ(convergence_.ChooseStep({30 * kPageSize, 0, 0, 10ms}), Step::kContinue);
-  EXPECT_EQ(convergence_.ChooseStep({0, 20 * kPageSize, 0, 500us, /*is_guest_paused=*/true}),
-            Step::kContinue);
+  EXPECT_EQ(AddRound({30 * kPageSize, 0, 0, 10ms}), Step::kContinue);
+  EXPECT_EQ(AddRound({0, 20 * kPageSize, 0, 500us, /*is_guest_paused=*/true}), Step::kContinue);
 }
 
 TEST_F(ConvergenceTest, LongPausedRoundIsNotRepeatedForPeerWritesThatFinalHolds) {
-  EXPECT_EQ(convergence_.ChooseStep({0, 20 * kPageSize, 0, 60ms, /*is_guest_paused=*/true}),
-            Step::kCut);
+  EXPECT_EQ(AddRound({0, 20 * kPageSize, 0, 60ms, /*is_guest_paused=*/true}), Step::kCut);
 }
 
 TEST_F(ConvergenceTest, PausedGuestIsCutOnceHalfOfFinalHoldsThePeersWrites) {
-  EXPECT_EQ(convergence_.ChooseStep({0, 10 * kPageSize, 0, 500us, /*is_guest_paused=*/true}),
-            Step::kCut);
+  EXPECT_EQ(AddRound({0, 10 * kPageSize, 0, 500us, /*is_guest_paused=*/true}), Step::kCut);
 }
 
 TEST_F(ConvergenceTest, BacklogOfAnInlineRoundGoesToThePageThreadsBeforeAnyPause) {
-  EXPECT_EQ(convergence_.ChooseStep({60 * kPageSize, 0, 0, 500us}), Step::kContinueInline);
-  EXPECT_EQ(convergence_.ChooseStep({300 * kPageSize, 0, 0, 500us}), Step::kContinue);
+  EXPECT_EQ(AddRound({60 * kPageSize, 0, 0, 500us}), Step::kContinueInline);
+  EXPECT_EQ(AddRound({300 * kPageSize, 0, 0, 500us}), Step::kContinue);
 }
 
 TEST_F(ConvergenceTest, ColdInlineRoundsAndLateWakeUpsCauseNoPause) {
-  const std::vector<std::pair<uint64_t, Step>> rounds = {
-      {190, Step::kContinueInline}, {740, Step::kContinue},
-      {1440, Step::kContinue},      {370, Step::kContinueInline},
-      {700, Step::kContinue},       {300, Step::kContinueInline},
-      {320, Step::kContinueInline}, {250, Step::kContinueInline},
-      {260, Step::kContinueInline}, {160, Step::kContinueInline},
-      {190, Step::kContinueInline}, {140, Step::kContinueInline},
-      {100, Step::kContinueInline}, {12, Step::kCut}};
-  for (const auto& [kibibytes, expected_step] : rounds) {
-    EXPECT_EQ(convergence_.ChooseStep({kibibytes * kKiB, 0, 0, 3ms}), expected_step) << kibibytes;
+  for (const uint64_t kibibytes : {190, 740, 1440, 370, 700, 300, 320, 250, 260, 160, 190, 140}) {
+    EXPECT_TRUE(IsContinuing(AddRound({kibibytes * kKiB, 0, 0, 3ms}))) << kibibytes;
   }
+  EXPECT_EQ(AddRound({100 * kKiB, 0, 0, 3ms}), Step::kContinueInline);
+  EXPECT_EQ(AddRound({12 * kKiB, 0, 0, 3ms}), Step::kCut);
 }
 
 TEST_F(ConvergenceTest, RemainderThatStaysJustAboveTheBudgetEndsInAPausedInlineRound) {
   EXPECT_EQ(RepeatRound({options_.final_budget_bytes * 3 / 2, 0, 0, 500us}), Step::kPauseInline);
-  EXPECT_EQ(convergence_.ChooseStep({0, 0, 0, 500us, /*is_guest_paused=*/true}), Step::kCut);
+  EXPECT_EQ(AddRound({0, 0, 0, 500us, /*is_guest_paused=*/true}), Step::kCut);
 }
 
-TEST_F(ConvergenceTest, GuestThatStaysFasterThanItWasIsPausedOrThrottled) {
-  EXPECT_EQ(convergence_.ChooseStep({60 * kPageSize, 0, 0, 500us}), Step::kContinueInline);
-  EXPECT_EQ(RepeatRound({4 * kMiB, 0, 4 * kMiB, 4ms}), Step::kPause);
-  EXPECT_EQ(RepeatRound({64 * kMiB, 0, 64 * kMiB, 50ms}), Step::kThrottle);
-}
-
-TEST_F(ConvergenceTest, PlateauOfLongRoundsHalvesTheDirtyRateUntilAPause) {
-  const RoundResult round{1000 * kPageSize, 0, 1000 * kPageSize, 100ms};
-  EXPECT_EQ(RepeatRound(round), Step::kThrottle);
-  EXPECT_DOUBLE_EQ(convergence_.GetDirtyRateLimit(), 5000);
-  EXPECT_EQ(RepeatRound(round), Step::kThrottle);
-  EXPECT_DOUBLE_EQ(convergence_.GetDirtyRateLimit(), 2500);
-
-  Step step = Step::kThrottle;
-  for (int count = 0; count < 20 && step == Step::kThrottle; ++count) step = RepeatRound(round);
-  EXPECT_EQ(step, Step::kPause);
-}
-
-TEST_F(ConvergenceTest, ThrottleConvergesOnTheSlowestLinkWithoutAPause) {
-  EXPECT_EQ(CopyWorkingSet(1024, /*link_pages_per_second=*/256), Step::kCut);
-}
-
-TEST_F(ConvergenceTest, ThrottleConvergesOnASlowLinkForASmallWorkingSet) {
-  EXPECT_EQ(CopyWorkingSet(120, /*link_pages_per_second=*/180), Step::kCut);
-  EXPECT_LT(final_time_, 60ms);
-}
-
-TEST_F(ConvergenceTest, WorkingSetWithinTheBudgetIsThrottledOnceItsHandoffHasTimedOut) {
-  has_handoff_timed_out_ = true;
-  EXPECT_EQ(CopyWorkingSet(30, /*link_pages_per_second=*/180), Step::kCut);
-  EXPECT_LT(final_time_, 60ms);
-}
-
-TEST_F(ConvergenceTest, RoundsThatAFaultDelaysDoNotPassForASlowLink) {
-  convergence_.ChooseStep({64 * kPageSize, 0, 4 * kMiB, 2s});
-  for (int count = 0; count < 10; ++count) convergence_.OnPauseTimeout({0, 0, kPageSize, 1s});
-  EXPECT_DOUBLE_EQ(convergence_.GetDirtyRateLimit(), 250);
+TEST_F(ConvergenceTest, RemainderWithinTheBudgetIsNotCutIfThePathIsTooSlowForIt) {
+  RoundResult round{30 * kPageSize, 0, 30 * kPageSize, 170ms};
+  round.max_guest_bytes = 9 * kPageSize;
+  EXPECT_EQ(RepeatRound(round), Step::kContinue);
 }
 
 TEST_F(ConvergenceTest, AccessesThatFinalCannotCarryInTimeAreNeverCut) {
@@ -168,12 +118,55 @@ TEST_F(ConvergenceTest, AccessesThatFinalCannotCarryInTimeAreNeverCut) {
   EXPECT_EQ(RepeatRound(round), Step::kCut);
 }
 
-TEST_F(ConvergenceTest, PeerWritesAboveTheBudgetGrowItAndNeverThrottleTheGuest) {
-  const RoundResult round{0, 4 * kMiB, 4 * kMiB, 100ms};
-  EXPECT_FALSE(convergence_.ShouldForwardWrites(round.peer_bytes));
-  EXPECT_EQ(RepeatRound(round), Step::kCut);
-  EXPECT_TRUE(convergence_.ShouldForwardWrites(round.peer_bytes));
-  EXPECT_EQ(convergence_.GetDirtyRateLimit(), 0);
+TEST_F(ConvergenceTest, StateThatRoundsDoNotShrinkIsCutAboveTheBudget) {
+  EXPECT_EQ(RepeatRound({0, 4 * kMiB, 4 * kMiB, 100ms}), Step::kCut);
+}
+
+TEST(ForwardingTest, StartsWhenWholePagesLeaveMuchOfWhatTheySent) {
+  EXPECT_FALSE(ShouldForwardWrites({.sent_page_bytes = kGiB, .peer_page_bytes = 64 * kMiB}));
+  EXPECT_TRUE(ShouldForwardWrites({.sent_page_bytes = 256 * kMiB, .peer_page_bytes = 64 * kMiB}));
+}
+
+TEST_F(ConvergenceTest, EveryBoundedSequenceOfShortRoundsEnds) {
+  Random random(1);
+  for (int sequence = 0; sequence < 1000; ++sequence) {
+    history_ = {};
+    const uint64_t max_bytes = kPageSize << random.DrawBelow(13);
+    int round_count = 1;
+    while (IsContinuing(AddRound({(max_bytes / 2) + random.DrawBelow(max_bytes / 2),
+                                  random.DrawBelow(max_bytes), 0, 1ms}))) {
+      ASSERT_LT(++round_count, 80) << max_bytes;
+    }
+  }
+}
+
+DirtyRateLimit AddSamples(const std::vector<RateSample>& samples) {
+  DirtyRateLimit limit;
+  for (const RateSample& sample : samples) limit = ChooseDirtyRateLimit(limit, sample);
+  return limit;
+}
+
+TEST(DirtyRateLimitTest, GuestThatConvergesByItselfIsNotLimited) {
+  EXPECT_EQ(AddSamples({{8000, 5900}, {8000, 5900}, {8000, 5900}}).limit, 0);
+}
+
+TEST(DirtyRateLimitTest, GuestThatNearlyFillsTheLinkGetsAQuarterOfIt) {
+  EXPECT_EQ(AddSamples({{8000, 3000}, {8000, 6100}}).limit, 2000);
+}
+
+TEST(DirtyRateLimitTest, SampleThatAFaultDelaysDoesNotPassForASlowLink) {
+  EXPECT_EQ(AddSamples({{10, 3000}}).limit, 0);
+  EXPECT_EQ(AddSamples({{8000, 3000}, {10, 3000}}).limit, 0);
+  EXPECT_EQ(AddSamples({{8000, 9000}, {8000, 9000}, {10, 2000}}).limit, 2000);
+}
+
+TEST(DirtyRateLimitTest, LimitEndsWithAFasterLinkAndNotWithItsOwnEffect) {
+  EXPECT_EQ(AddSamples({{8000, 9000}, {8000, 9000}, {8000, 2000}, {8000, 0}}).limit, 2000);
+  EXPECT_EQ(AddSamples({{8000, 9000}, {8000, 9000}, {13000, 2000}}).limit, 0);
+}
+
+TEST(DirtyRateLimitTest, LimitIsBelowTheSlowestLink) {
+  EXPECT_EQ(AddSamples({{180, 500}, {180, 500}}).limit, 64);
 }
 
 }  // namespace

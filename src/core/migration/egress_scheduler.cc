@@ -186,11 +186,27 @@ TimePoint EgressScheduler::GetStateSendTime(const HostRef& destination) {
   return GetBurstTime(path);
 }
 
+void EgressScheduler::OnStateDelayed(const HostRef& destination) {
+  const TimePoint now = context_.timers.Now();
+  host_.last_use_time = GetPath(destination).last_use_time = now;
+  UpdateRates(now);
+  if (now >= next_probe_time_) SendProbes(now);
+}
+
 void EgressScheduler::OnStateSent(const HostRef& destination, uint64_t size_bytes) {
   Path& path = GetPath(destination);
-  AdvanceBuckets(path, context_.timers.Now());
-  host_.AddSentBytes(static_cast<double>(size_bytes), /*is_burst=*/true);
+  const TimePoint now = context_.timers.Now();
+  AdvanceBuckets(path, now);
+  // Pages could never repay the writes of peers that are faster than an operator's cap.
+  if (GetHostRate() < host_.controller.GetRate() &&
+      host_.all_bytes.GetIdleTime() > now + kMaxBurstTime) {
+    host_.burst_bytes.AddBytes(static_cast<double>(size_bytes));
+  } else {
+    host_.AddSentBytes(static_cast<double>(size_bytes), /*is_burst=*/true);
+  }
   path.AddSentBytes(static_cast<double>(size_bytes), /*is_burst=*/true);
+  host_.controller.AddDeliveredBytes(static_cast<double>(size_bytes));
+  path.controller.AddDeliveredBytes(static_cast<double>(size_bytes));
 }
 
 EgressScheduler::Path& EgressScheduler::GetPath(const HostRef& destination) {
@@ -318,7 +334,7 @@ void EgressScheduler::SendBatch(Flow& flow, bool is_burst, TimePoint now) {
   }
   const uint64_t page_bytes = batch.pages.size() * kPageSize;
   const std::optional<uint64_t> wire_bytes = batch.GetWireBytes();
-  const SentBatch sent{page_bytes,
+  const SentBatch sent{batch.pages.front(), page_bytes,
                        wire_bytes.value_or(static_cast<double>(page_bytes) * flow.wire_fraction),
                        wire_bytes.has_value()};
   if (path.bytes_in_flight == 0) path.last_progress_time = now;
@@ -352,7 +368,7 @@ void EgressScheduler::OnBatchEnded(Flow& flow, const SentBatch& batch,
     flow.wire_fraction = std::clamp(fraction, std::max(flow.wire_fraction / 2, min_fraction), 1.0);
   }
   SetPriority(flow, flow_order_->GetAfterBatch(flow.priority, context_.timers.Now()));
-  flow.source->OnBatchEnded(result);  // May remove the flow.
+  flow.source->OnBatchEnded(batch.first_page, result);  // May remove the flow.
   Dispatch();
 }
 

@@ -29,7 +29,8 @@ class PageSource {
   virtual bool IsUrgent() const = 0;
   virtual bool IsGuestPaused() const = 0;
   virtual PageBatch TakeBatch(uint32_t max_pages) = 0;
-  virtual void OnBatchEnded(const absl::StatusOr<uint64_t>& wire_bytes) = 0;
+  // Batches end in any order. `first_page` says which one has.
+  virtual void OnBatchEnded(PageIndex first_page, const absl::StatusOr<uint64_t>& wire_bytes) = 0;
   // For operators: what the next batch waits on from now on.
   virtual void OnBottleneck(v1::Bottleneck bottleneck, TimePoint now) = 0;
 };
@@ -78,6 +79,8 @@ class EgressScheduler {
 
   // The earliest time for further state of a running guest.
   TimePoint GetStateSendTime(const HostRef& destination);
+  // State waits for that time. The rates then follow the path, as they do for pages.
+  void OnStateDelayed(const HostRef& destination);
   void OnStateSent(const HostRef& destination, uint64_t size_bytes);
 
  private:
@@ -125,6 +128,7 @@ class EgressScheduler {
   };
 
   struct SentBatch {
+    PageIndex first_page;
     uint64_t page_bytes;
     uint64_t estimated_bytes;
     bool is_compressed;

@@ -11,7 +11,6 @@ namespace cutover {
 namespace {
 
 using Message = wire::AttemptMessage;
-using Step = Convergence::Step;
 
 // How many rounds may be spent only on naming new peer hosts to the destination.
 constexpr uint32_t kMaxHostRounds = 3;
@@ -26,6 +25,12 @@ constexpr uint64_t kMemoryBytesPerFinalByte = 3;
 // An attempt waits about 5 s for the memory that an export needs.
 constexpr Duration kExportRetryInterval = 50ms;
 constexpr uint32_t kMaxRefusedExportCount = 100;
+// One measurement of the path may meet a loss or a frozen host. This much padding shows its rate.
+constexpr uint32_t kPaddedRoundCount = 2;
+constexpr uint64_t kMinPaddingBytes = uint64_t{32} << 10;
+constexpr uint64_t kMaxPaddingBytes = uint64_t{1} << 20;
+// A silent destination may only be frozen, and is worth this fraction of the copy's time.
+constexpr int kCopyTimeDivisor = 10;
 
 bool PausesGuest(Step step) {
   return step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
@@ -33,7 +38,7 @@ bool PausesGuest(Step step) {
 
 // A charge may wait for a measurement, so a FINAL within its budget makes none.
 absl::Status ChargeFinal(const MigrationContext& context, const RoundResult& round) {
-  const uint64_t size_bytes = round.guest_bytes + round.peer_bytes;
+  const uint64_t size_bytes = round.GetRemainingBytes();
   if (size_bytes <= context.options.final_budget_bytes) return absl::OkStatus();
   const absl::Status status = context.router.GetContext().memory.Charge(
       kMemoryBytesPerFinalByte * size_bytes, MemoryUse::kEssential);
@@ -59,7 +64,6 @@ OutgoingMigration::OutgoingMigration(MigrationContext& context, OutgoingOwner& o
       request_(request),
       reservation_(attempt_),
       state_sender_(attempt_),
-      convergence_(context.options),
       handoff_(attempt_, *this),
       tick_timer_(context.timers, [this] { OnTick(); }),
       pause_timer_(context.timers, [this] { OnPauseTimeout(); }),
@@ -82,7 +86,6 @@ void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
   reservation_.OnDestinationHeard();
   if (message.kind() == Message::STATE_ACK) {
     if (!state_sender_.OnAcknowledgment(message)) return;
-    handoff_.OnProgress();
     is_destination_connecting_ = message.is_connecting();
     if (precopy_) precopy_->OnStateAcknowledged();
   } else if (phase_ >= Phase::kSealed) {
@@ -133,7 +136,10 @@ void OutgoingMigration::OnTick() {
     return;
   }
   if (reservation_.IsReserveDue() || is_destination_connecting_) reservation_.SendReserve();
-  CheckSuspension();
+  if (precopy_) {
+    precopy_->GetThrottle().MeasureDirtyRate();
+    CheckSuspension();
+  }
   ProbeWitnessCandidates(attempt_, timeline_.start);
   if (phase_ == Phase::kCutting) {
     SealIfReady();
@@ -279,11 +285,11 @@ void OutgoingMigration::Advance() {
 
   vm_->GetHypervisor().CollectDirtyPages();
   const RoundResult round = MeasureRound();
+  forwards_writes_ = forwards_writes_ || ShouldForwardWrites(round);
   const bool has_backlog = !precopy_->HasSentTables() || vm_->GetEndpoint().HasExportBacklog();
-  if (phase_ == Phase::kCopying && (has_backlog || IsCutBlocked())) {
+  if (phase_ == Phase::kCopying && (has_backlog || GetCutBlocker() != CutBlocker::kNone)) {
     // While the cut must wait, rounds only keep the remainder small and slowed streams going.
-    const bool is_large =
-        round.guest_bytes + round.peer_bytes > context_.options.final_budget_bytes;
+    const bool is_large = round.GetRemainingBytes() > context_.options.final_budget_bytes;
     const bool is_round_due = is_large || vm_->GetEndpoint().HasStreamAtLogLimit();
     if (has_backlog || (is_round_due && !IsSuspended())) StartRound();
     return;
@@ -301,7 +307,12 @@ void OutgoingMigration::Advance() {
 }
 
 void OutgoingMigration::Converge(const RoundResult& round) {
-  if (convergence_.CanOnlyPeersShortenRounds(round)) {
+  // A limit on the guest delays no peer, so it comes first.
+  const bool are_peers_the_limit = round.peer_bytes >= round.guest_bytes;
+  if (!are_peers_the_limit || round.GetRemainingBytes() >= history_.last_remaining_bytes) {
+    precopy_->GetThrottle().OnRoundEnded(round);
+  }
+  if (are_peers_the_limit) {
     const absl::Status status = peer_convergence_->OnRoundEnded(round, precopy_->GetWireBytes());
     if (!status.ok()) {
       Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(status.message()));
@@ -309,18 +320,18 @@ void OutgoingMigration::Converge(const RoundResult& round) {
     }
   }
   precopy_->LimitResults(round);
-  const Step step = convergence_.ChooseStep(round);
+  const auto [step, history] = ChooseStep(history_, round, context_.options);
+  history_ = history;
   const bool must_wait =
-      step == Step::kCut && (!FitsHostBudget(round.guest_bytes + round.peer_bytes) ||
+      step == Step::kCut && (!FitsHostBudget(round.GetRemainingBytes()) ||
                              !vm_->GetEndpoint().LimitUnexportedLogs(round.max_access_bytes));
   TakeStep(must_wait ? Step::kContinue : step);
 }
 
 bool OutgoingMigration::PrepareForPause(const RoundResult& round) {
-  const bool fits_final =
-      round.guest_bytes + round.peer_bytes <= context_.options.final_budget_bytes;
-  // The copy of `convergence_` keeps a round that is measured again from counting twice.
-  if (!fits_final && !PausesGuest(Convergence(convergence_).ChooseStep(round))) return true;
+  const bool fits_final = round.GetRemainingBytes() <= context_.options.final_budget_bytes;
+  if (!fits_final && !PausesGuest(ChooseStep(history_, round, context_.options).step)) return true;
+  if (StartPaddedRound(round)) return false;
   if (!ConfirmIntent()) {
     if (vm_->GetEndpoint().HasStreamAtLogLimit()) StartRound();
     return false;
@@ -329,6 +340,22 @@ bool OutgoingMigration::PrepareForPause(const RoundResult& round) {
   if (!fits_final || precopy_->ClearLinkForHandoff()) return true;
   tick_timer_.StartAfter(context_.options.reply_poll_time / 2);
   return false;
+}
+
+// A timeout does not say whether the path is slow or lossy, or the destination frozen. A state of
+// FINAL's size shows that while the guest still runs.
+bool OutgoingMigration::StartPaddedRound(const RoundResult& round) {
+  const bool is_oversized =
+      round.GetRemainingBytes() > context_.options.final_budget_bytes + round.max_access_bytes &&
+      round.guest_bytes <= round.max_guest_bytes;
+  const uint64_t size_bytes =
+      std::max(vm_->GetTimedOutFinalBytes(), is_oversized ? round.GetRemainingBytes() : 0);
+  if (size_bytes == 0 || padded_round_count_ == kPaddedRoundCount || precopy_->IsInRound())
+    return false;
+  ++padded_round_count_;
+  precopy_->StartRound(RoundContent::kTables,
+                       std::clamp(size_bytes, kMinPaddingBytes, kMaxPaddingBytes));
+  return true;
 }
 
 void OutgoingMigration::TakeStep(Step step) {
@@ -348,9 +375,6 @@ void OutgoingMigration::TakeStep(Step step) {
     case Step::kUnpause:
       Unpause();
       break;
-    case Step::kThrottle:
-      Throttle();
-      break;
     case Step::kContinueInline:
       if (StartInlineRound()) return;
       break;
@@ -369,9 +393,20 @@ bool OutgoingMigration::FitsHostBudget(uint64_t final_bytes) const {
          context_.final_bytes_in_flight + final_bytes <= context_.options.host_final_budget_bytes;
 }
 
-bool OutgoingMigration::IsCutBlocked() const {
-  return !preparation_->IsComplete() || is_destination_connecting_ || IsSuspended() ||
-         vm_->IsFencing() || !FitsHostBudget(context_.options.final_budget_bytes);
+OutgoingMigration::CutBlocker OutgoingMigration::GetCutBlocker() const {
+  if (!preparation_->IsComplete()) return CutBlocker::kPeers;
+  if (vm_->IsFencing()) return CutBlocker::kMappingFence;
+  if (is_destination_connecting_) return CutBlocker::kDestinationLinks;
+  if (IsSuspended()) return CutBlocker::kSuspension;
+  if (!FitsHostBudget(context_.options.final_budget_bytes)) return CutBlocker::kOtherHandoffs;
+  return CutBlocker::kNone;
+}
+
+// A round that shares the link is slow, and FINAL does not share it. So the fastest round counts.
+uint64_t OutgoingMigration::GetMaxGuestBytes() const {
+  const double rate = std::min(precopy_->GetPeakRate(), state_sender_.GetFinalRate());
+  return std::min(context_.options.final_budget_bytes,
+                  static_cast<uint64_t>(rate * ToSeconds(GetMaxFinalTime(attempt_))));
 }
 
 uint64_t OutgoingMigration::GetMaxAccessBytes() const {
@@ -389,19 +424,21 @@ RoundResult OutgoingMigration::MeasureRound() const {
           .sent_page_bytes = precopy_->GetRoundPageBytes(),
           .duration = precopy_->GetRoundDuration(),
           .is_guest_paused = phase_ == Phase::kPaused,
+          .is_guest_throttled = precopy_->GetThrottle().IsThrottling(),
           .event_bytes = event_bytes,
           .access_bytes = log.GetPeerBytes() + domain.GetUnexportedAccessBytes(),
           .max_access_bytes = GetMaxAccessBytes(),
-          .max_final_time = GetMaxFinalTime(attempt_),
-          .has_handoff_timed_out = vm_->GetHandoffTimeoutCount() > 0};
+          .max_guest_bytes = GetMaxGuestBytes(),
+          .peer_page_bytes = uint64_t{log.GetPeerPages().GetCount()} * kPageSize};
 }
 
 void OutgoingMigration::StartRound() {
   if (precopy_->IsInRound()) return;
   const uint64_t peer_bytes = vm_->GetDomain().GetMemory().GetDirtyLog().GetPeerBytes();
-  precopy_->StartRound(convergence_.ShouldForwardWrites(peer_bytes)
-                           ? RoundContent::kWritesAndTables
-                           : RoundContent::kPagesAndTables);
+  const bool forwards_writes = context_.options.sends_peer_writes_as_ranges &&
+                               (forwards_writes_ || peer_bytes <= kMaxEagerlyForwardedBytes);
+  precopy_->StartRound(forwards_writes ? RoundContent::kWritesAndTables
+                                       : RoundContent::kPagesAndTables);
 }
 
 bool OutgoingMigration::StartInlineRound() {
@@ -416,8 +453,7 @@ bool OutgoingMigration::StartInlineRound() {
 bool OutgoingMigration::Pause(Step step) {
   phase_ = Phase::kPausing;
   timeline_.pause = context_.timers.Now();
-  const RoundResult round = MeasureRound();
-  const uint64_t size_bytes = round.guest_bytes + round.peer_bytes;
+  const uint64_t size_bytes = MeasureRound().GetRemainingBytes();
   const bool is_paused = vm_->Pause([this, step, size_bytes] { OnLatePause(step, size_bytes); });
   if (is_paused) OnPaused();
   return is_paused;
@@ -428,8 +464,7 @@ void OutgoingMigration::OnLatePause(Step step, uint64_t expected_bytes) {
   OnPaused();
   // A frozen guest pauses at any later time. Advance continues once the intent is confirmed.
   if (!ConfirmIntent()) return;
-  const RoundResult round = MeasureRound();
-  const uint64_t size_bytes = round.guest_bytes + round.peer_bytes;
+  const uint64_t size_bytes = MeasureRound().GetRemainingBytes();
   const bool fits_final =
       FitsHostBudget(size_bytes) &&
       size_bytes <= std::max(expected_bytes, context_.options.final_budget_bytes);
@@ -454,21 +489,16 @@ void OutgoingMigration::Unpause() {
 // A paused guest's own sends wait too, so a slow or dead destination must not hold it for long.
 void OutgoingMigration::OnPauseTimeout() {
   context_.counters.Add(Counter::kPauseTimeouts);
-  convergence_.OnPauseTimeout(MeasureRound());
-  Throttle();
+  history_.stalls_before_pause = 0;
+  history_.has_pause_timed_out = true;
   Unpause();
-}
-
-void OutgoingMigration::Throttle() {
-  context_.counters.Add(Counter::kThrottleSteps);
-  ApplyDirtyRateLimit();
 }
 
 void OutgoingMigration::CheckSuspension() {
   // Only a request can find an outage, and a pre-copy makes none.
   const TimePoint now = context_.timers.Now();
-  const bool is_throttling = convergence_.GetDirtyRateLimit() > 0 ||
-                             (peer_convergence_ && peer_convergence_->IsThrottling());
+  const bool is_throttling =
+      precopy_->GetThrottle().IsThrottling() || peer_convergence_->IsThrottling();
   if (is_throttling && !IsSuspended() && now >= next_directory_check_) {
     next_directory_check_ = now + kDirectoryCheckInterval;
     directory_check_ = context_.directory.ReadVm(attempt_.GetId().vm, [](const auto&) {});
@@ -476,13 +506,8 @@ void OutgoingMigration::CheckSuspension() {
   if (was_suspended_ == IsSuspended()) return;
   was_suspended_ = !was_suspended_;
   vm_->GetEndpoint().LiftLogLimit();
-  if (!was_suspended_) convergence_.OnRoundsResumed();
-  if (peer_convergence_) peer_convergence_->SetSuspended(was_suspended_);
-  if (convergence_.GetDirtyRateLimit() > 0) ApplyDirtyRateLimit();
-}
-
-void OutgoingMigration::ApplyDirtyRateLimit() {
-  vm_->SetDirtyRateLimit(was_suspended_ ? 0 : convergence_.GetDirtyRateLimit());
+  peer_convergence_->SetSuspended(was_suspended_);
+  precopy_->GetThrottle().SetSuspended(was_suspended_);
 }
 
 void OutgoingMigration::BeginCut(bool was_running) {
@@ -524,7 +549,6 @@ void OutgoingMigration::Seal() {
   attempt_.SetWitnesses(SelectWitnesses(attempt_, timeline_.start));
   attempt_.Report(MigrationPhase::kCut);
 
-  const uint64_t max_final_bytes = context_.options.final_budget_bytes + GetMaxAccessBytes();
   wire::VmState final_state = precopy_->ExportFinal();
   final_state.set_generation(intent_generation_);
   final_state.set_reservation_id(reservation_id_);
@@ -532,10 +556,20 @@ void OutgoingMigration::Seal() {
   final_budget_used_ = state_sender_.Start(final_state);
   context_.final_bytes_in_flight += final_budget_used_;
   summary_.set_final_bytes(final_budget_used_);
-  handoff_.OnSealed(final_budget_used_, /*is_oversized=*/final_budget_used_ > max_final_bytes,
-                    vm_->GetHandoffTimeoutCount(), timeline_.seal - timeline_.precopy,
-                    vm_->GetLastHandoffPath());
+  handoff_.OnSealed(
+      FromSeconds(static_cast<double>(final_budget_used_) / state_sender_.GetFinalRate()),
+      GetTimeoutExtension());
   cut_->OnFinalSent();
+}
+
+// It grows with what an abort would waste, and with each one that this VM has had.
+Duration OutgoingMigration::GetTimeoutExtension() const {
+  const Duration step = context_.options.handoff_timeout / 2;
+  const uint64_t page_rate = attempt_.GetPageRate();
+  const double queue_seconds =
+      page_rate > 0 ? static_cast<double>(final_budget_used_) / static_cast<double>(page_rate) : 0;
+  return std::min((timeline_.seal - timeline_.precopy) / kCopyTimeDivisor, step) +
+         (vm_->GetHandoffTimeoutCount() * step) + FromSeconds(queue_seconds);
 }
 
 void OutgoingMigration::OnFinalEnded() {
@@ -583,8 +617,10 @@ void OutgoingMigration::DiscardSealedCopy() {
 
 void OutgoingMigration::RecordCopyStatistics() {
   if (!precopy_) return;
-  summary_.set_longest_throttle_us(
-      ToMicroseconds(vm_->GetDomain().GetMemory().GetLongestThrottle()));
+  const TrackedMemory& memory = vm_->GetDomain().GetMemory();
+  summary_.set_longest_throttle_us(ToMicroseconds(memory.GetLongestThrottle()));
+  summary_.set_throttled_us(ToMicroseconds(memory.GetTotalThrottle()));
+  summary_.set_dirty_bytes_per_second(GetDirtyRate());
   summary_.set_wire_bytes(precopy_->GetWireBytes() + summary_.final_bytes());
   summary_.set_bottleneck(precopy_->GetBottlenecks().GetOverall());
   summary_.set_round_count(precopy_->GetRoundCount());
@@ -624,7 +660,7 @@ uint64_t OutgoingMigration::GetRemainingBytes() const {
 bool OutgoingMigration::IsBlocked() const {
   if (phase_ != Phase::kCopying) return phase_ == Phase::kPausing;
   if (timeline_.precopy == kNever || !preparation_->IsFirstRoundSent()) return false;
-  return !preparation_->IsComplete() || vm_->IsFencing();
+  return GetCutBlocker() <= CutBlocker::kMappingFence;
 }
 
 std::string OutgoingMigration::GetWaitReason() const {
@@ -635,14 +671,21 @@ std::string OutgoingMigration::GetWaitReason() const {
   if (phase_ != Phase::kCopying) return "paused for the cut";
   if (context_.is_suspended) return "the drain is paused";
   if (timeline_.precopy == kNever) return "waiting for the link";
-  if (!preparation_->IsFirstRoundSent() ||
-      (preparation_->IsComplete() && !IsCutBlocked() && intent_ == nullptr))
-    return "copying memory";
-  if (!preparation_->IsComplete() || is_destination_connecting_) {
-    return "waiting for its peers to connect to the destination";
+  if (!preparation_->IsFirstRoundSent()) return "copying memory";
+  switch (GetCutBlocker()) {
+    case CutBlocker::kPeers:
+    case CutBlocker::kDestinationLinks:
+      return "waiting for its peers to connect to the destination";
+    case CutBlocker::kMappingFence:
+      return "waiting for a guest's process on this host to unmap a granted page";
+    case CutBlocker::kOtherHandoffs:
+      return "waiting for other handoffs of this host";
+    case CutBlocker::kNone:
+      if (intent_ == nullptr) return "copying memory";
+      break;
+    case CutBlocker::kSuspension:
+      break;
   }
-  if (vm_->IsFencing()) return "waiting for a guest's process on this host to unmap a granted page";
-  if (!IsSuspended() && intent_ == nullptr) return "waiting for other handoffs of this host";
   return "waiting for the directory before the cut";
 }
 

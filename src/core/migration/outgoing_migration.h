@@ -60,6 +60,10 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Complete once the attempt is no longer active.
   const v1::AttemptSummary& GetSummary() const { return summary_; }
   uint64_t GetRemainingBytes() const;
+  // In bytes per second. The rate is 0 until it is measured, and the limit unless one applies.
+  uint64_t GetDirtyRate() const { return precopy_ ? precopy_->GetThrottle().GetDirtyRate() : 0; }
+  uint64_t GetDirtyRateLimit() const { return precopy_ ? precopy_->GetThrottle().GetLimit() : 0; }
+  bool IsSendingHotPages() const { return precopy_ && precopy_->HasSentColdPages(); }
   std::string GetWaitReason() const;
   // As LocalVm::is_blocked.
   bool IsBlocked() const;
@@ -78,6 +82,16 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
     kCutting,  // Until the Cut is ready for the seal.
     kSealed,
     kEnded,
+  };
+
+  // What the cut waits for in kCopying, however small the remainder is. The first that applies.
+  enum class CutBlocker : uint8_t {
+    kPeers,
+    kMappingFence,
+    kDestinationLinks,
+    kSuspension,
+    kOtherHandoffs,
+    kNone,
   };
 
   // Checks the timeouts of the phases before the seal, and repeats RESERVE.
@@ -100,32 +114,34 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   // Returns false if the next step may pause the guest, and must wait for the directory or the
   // link.
   bool PrepareForPause(const RoundResult& round);
+  // Returns true if it has started a round that measures the path for FINAL.
+  bool StartPaddedRound(const RoundResult& round);
   void Converge(const RoundResult& round);
-  void TakeStep(Convergence::Step step);
+  void TakeStep(Step step);
   // The drain is paused or the directory is down, so nothing is copied, for an unknown time.
   bool IsSuspended() const;
   bool FitsHostBudget(uint64_t final_bytes) const;
-  bool IsCutBlocked() const;
+  CutBlocker GetCutBlocker() const;
+  uint64_t GetMaxGuestBytes() const;
   uint64_t GetMaxAccessBytes() const;
   RoundResult MeasureRound() const;
   void StartRound();
   // Returns false if this attempt is in a round, or the host is at its limit of inline ones.
   bool StartInlineRound();
   // Returns false if the vCPU stops later. OnLatePause then continues with `step`.
-  bool Pause(Convergence::Step step);
-  void OnLatePause(Convergence::Step step, uint64_t expected_bytes);
+  bool Pause(Step step);
+  void OnLatePause(Step step, uint64_t expected_bytes);
   void OnPaused();
   void Unpause();
   void OnPauseTimeout();
-  void Throttle();
   // Lifts the rate limits while the attempt is suspended, and restores them afterwards.
   void CheckSuspension();
-  void ApplyDirtyRateLimit();
   void BeginCut(bool was_running);
   void SealIfReady();
   void Seal();
+  Duration GetTimeoutExtension() const;
   void OnFinalEnded() override;
-  void OnHandoffTimeout() override { vm_->AddHandoffTimeout(); }
+  void OnHandoffTimeout() override { vm_->AddHandoffTimeout(summary_.final_bytes()); }
   void ReleaseInlineRound();
 
   void Abort(v1::MigrationOutcome outcome, const std::string& reason);
@@ -158,15 +174,17 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
 
   StateSender state_sender_;
   std::optional<Precopy> precopy_;
-  Convergence convergence_;
+  RoundHistory history_;
   // From the first round to the seal.
   std::optional<PeerPreparation> preparation_;
   std::optional<PeerConvergence> peer_convergence_;
   uint64_t reservation_id_ = 0;
+  bool forwards_writes_ = false;
   bool was_suspended_ = false;
   bool is_in_inline_round_ = false;
   bool is_destination_connecting_ = false;
   uint32_t host_round_count_ = 0;
+  uint32_t padded_round_count_ = 0;
   // Consecutive rounds whose export lacked memory.
   uint32_t refused_export_count_ = 0;
   uint64_t final_budget_used_ = 0;

@@ -11,6 +11,8 @@ namespace {
 
 // A write of a whole page then waits at most 167 ms for the one before it.
 constexpr double kMinBytesPerSecond = 6 * kPageSize;
+// One pass without progress may be noise.
+constexpr uint32_t kPlateauPasses = 2;
 
 }  // namespace
 
@@ -24,7 +26,7 @@ absl::Status PeerConvergence::OnRoundEnded(const RoundResult& round, uint64_t to
   pass_end_bytes_ = total_sent_bytes + round.access_bytes;
   const double highest_rate = throttle_.TakeHighestRate();
   plateau_count_ = CountPlateau(plateau_count_, round.access_bytes, least_access_bytes_);
-  if (plateau_count_ < kPlateauRounds) return absl::OkStatus();
+  if (plateau_count_ < kPlateauPasses) return absl::OkStatus();
   if (bytes_per_second_ == kMinBytesPerSecond) {
     return absl::ResourceExhaustedError(fmt::format(
         "the VM's peers access its memory faster than it can be copied: at {} bytes per second "

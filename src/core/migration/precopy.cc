@@ -1,6 +1,7 @@
 #include "migration/precopy.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/prefetch.h"
@@ -13,6 +14,8 @@ namespace {
 // less time than waking its threads (journal/blackout.md).
 constexpr uint32_t kUrgentRoundBatchCount = 12;
 constexpr uint32_t kMinUrgentBatchPages = 64;
+// A smaller round shows only the latency.
+constexpr uint64_t kMinRateSampleBytes = 4 * kPageSize;
 
 }  // namespace
 
@@ -33,16 +36,16 @@ Precopy::Precopy(const Attempt& attempt, Vm& vm, StateSender& state_sender,
 }
 
 Precopy::~Precopy() {
-  while (!metered_batch_bytes_.empty()) EndMeteredBatch(0);
+  for (const auto& [first_page, batch] : batches_in_flight_) EndMetering(batch, 0);
   attempt_.GetContext().scheduler.Remove(*this);
 }
 
-void Precopy::StartRound(RoundContent content) {
+void Precopy::StartRound(RoundContent content, uint64_t padding_bytes) {
   content_ = content;
   if (++round_count_ == 2) attempt_.GetContext().scheduler.OnFirstRoundEnded(*this);
   round_page_bytes_ = 0;
   round_start_ = attempt_.GetContext().timers.Now();
-  if (pages_in_state_.GetCount() > 0) pages_in_state_ = Bitmap();
+  wire_bytes_before_round_ = wire_bytes_;
   if (content != RoundContent::kEveryPage) {
     // While the attempt is suspended, no later round would let a slowed stream continue.
     if (!attempt_.GetContext().is_suspended && attempt_.GetContext().directory.IsAvailable())
@@ -66,12 +69,10 @@ void Precopy::StartRound(RoundContent content) {
       round_page_bytes_ = state.memory().size();
     }
     if (content == RoundContent::kMappedPages) ExportMappedPages(state);
+    if (padding_bytes > 0) state.set_padding(std::string(padding_bytes, 0));
     wire_bytes_ += state_sender_.Start(state, vm_.IsPaused());
   }
-  cursor_ = 0;
-  is_sweep_done_ =
-      round_count_ > 1 && (!has_sent_tables_ || content == RoundContent::kInlinePages ||
-                           FindNextPage(0) == page_count_);
+  sweep_.StartPass(ChoosePass());
   is_in_round_ = true;
   is_urgent_ = round_count_ > 1 &&
                (vm_.IsPaused() ||
@@ -79,20 +80,30 @@ void Precopy::StartRound(RoundContent content) {
                     attempt_.GetContext().scheduler.GetMaxUrgentBytes(attempt_.GetDestination()));
   urgent_batch_pages_ = std::max<uint32_t>(
       kMinUrgentBatchPages, (GetRemainingBytes() / kPageSize / kUrgentRoundBatchCount) + 1);
-  if (!is_sweep_done_) attempt_.GetContext().scheduler.Dispatch();
+  if (!HasSentAllPages()) attempt_.GetContext().scheduler.Dispatch();
+}
+
+PageSweep::Pass Precopy::ChoosePass() const {
+  using Pass = PageSweep::Pass;
+  if (content_ == RoundContent::kEveryPage) return Pass::kColdPages;
+  if (!has_sent_tables_ || content_ == RoundContent::kInlinePages ||
+      content_ == RoundContent::kTables)
+    return Pass::kDone;
+  if (content_ != RoundContent::kWritesAndTables) return Pass::kGuestAndPeerPages;
+  // A backlog of writes takes further rounds, in which the guest would dirty its pages again.
+  return GetDirtyLog().GetPeerBytes() > GetDirtyLog().GetGuestBytes() ? Pass::kDone
+                                                                      : Pass::kGuestPages;
 }
 
 void Precopy::OnStateAcknowledged() {
   // FINAL is not a round.
   if (is_in_round_) log_convergence_.OnExportProgress();
+  if (!state_sender_.IsBusy()) sweep_.OnAcknowledged(std::exchange(pages_in_state_, {}));
   EndRoundIfAcknowledged();
 }
 
 uint64_t Precopy::GetRemainingBytes() const {
-  const DirtyLog& log = GetDirtyLog();
-  const uint64_t unsent_pages = round_count_ == 1 && !is_sweep_done_ ? page_count_ - cursor_ : 0;
-  const uint64_t pages = unsent_pages + pipeline_.GetQueuedPageCount() +
-                         log.GetGuestPages().GetCount() + log.GetPeerPages().GetCount();
+  const uint64_t pages = sweep_.EstimateRemainingPageCount() + pipeline_.GetQueuedPageCount();
   return std::min<uint64_t>(pages, page_count_) * kPageSize;
 }
 
@@ -122,88 +133,63 @@ PageBatch Precopy::TakeBatch(uint32_t max_pages) {
   const MigrationContext& context = attempt_.GetContext();
   if (round_page_bytes_ == 0) {
     round_start_ = context.timers.Now();
+    throttle_.OnRoundStarted(GetRemainingBytes() / kPageSize);
     if (round_count_ == 1) listener_.OnFirstBatch();
   }
   PageBatch batch = pipeline_.TakeBatch(max_pages);
-  if (HasSentAllPages() && round_count_ == 1) listener_.OnFirstRoundSent();
+  if (sweep_.GetPass() != PageSweep::Pass::kColdPages &&
+      !std::exchange(has_sent_cold_pages_, true)) {
+    listener_.OnFirstRoundSent();
+  }
   round_page_bytes_ += batch.pages.size() * kPageSize;
-  ++batches_in_flight_;
+  SentBatch sent{batch.pages};
   // Later rounds are too short to show a rate.
   if (batch.is_first_copy) {
-    metered_batch_bytes_.push_back(batch.GetWireBytes().value_or(batch.pages.size() * kPageSize));
-    attempt_.GetContext().page_rates.OnBatchSent(attempt_.GetDestination().id,
-                                                 metered_batch_bytes_.back(), context.timers.Now());
+    sent.metered_bytes = batch.GetWireBytes().value_or(batch.pages.size() * kPageSize);
+    attempt_.GetContext().page_rates.OnBatchSent(attempt_.GetDestination().id, *sent.metered_bytes,
+                                                 context.timers.Now());
   }
+  if (IsMutated(context.mutation, Mutation::kPageInFlightTwice)) sweep_.OnAcknowledged(sent.pages);
+  batches_in_flight_.emplace(batch.pages.front(), std::move(sent));
   return batch;
 }
 
 std::optional<PageBatch> Precopy::SweepBatch(uint32_t max_pages) {
-  if (is_sweep_done_) return std::nullopt;
-  PageBatch batch{.attempt = attempt_.GetId(),
-                  .memory = GetMemory().GetMemory(),
-                  .is_first_copy = round_count_ == 1,
-                  .is_urgent = is_urgent_};
+  if (sweep_.GetPass() == PageSweep::Pass::kDone) return std::nullopt;
+  PageBatch batch{
+      .attempt = attempt_.GetId(), .memory = GetMemory().GetMemory(), .is_urgent = is_urgent_};
   if (is_urgent_) max_pages = std::min(max_pages, urgent_batch_pages_);
-  batch.pages.reserve(max_pages);
-  cursor_ = FindNextPage(cursor_);
-  // The transport keeps a first copy of one huge page on one connection. Batches that straddled
-  // huge pages would chain them all to it.
-  const PageIndex end =
-      batch.is_first_copy
-          ? std::min(page_count_, (cursor_ / kPagesPerHugePage + 1) * kPagesPerHugePage)
-          : page_count_;
-  while (cursor_ < end && batch.pages.size() < max_pages) {
-    GetDirtyLog().ClearPage(cursor_);
-    batch.pages.push_back(cursor_);
-    cursor_ = FindNextPage(cursor_ + 1);
+  if (throttle_.TakeProbeRequest() && sweep_.IsFirstCopy()) {
+    batch.pages = sweep_.TakeRedirtiedPages(max_pages);
   }
-  is_sweep_done_ = cursor_ == page_count_;
-  // Only this class clears dirty bits, so the page that kept the sweep going is still there.
-  CUTOVER_CHECK(!batch.pages.empty());
+  if (batch.pages.empty()) {
+    batch.is_first_copy = sweep_.IsFirstCopy();
+    batch.pages = sweep_.TakePages(max_pages);
+  }
   mapping_fence_->OnPagesSent(batch.pages);
   batch.protect_pages = vm_.GetHypervisor().PrepareProtection(batch.pages);
   return batch;
 }
 
-void Precopy::OnBatchEnded(const absl::StatusOr<uint64_t>& wire_bytes) {
-  --batches_in_flight_;
-  if (!metered_batch_bytes_.empty()) EndMeteredBatch(wire_bytes.value_or(0));
+void Precopy::OnBatchEnded(PageIndex first_page, const absl::StatusOr<uint64_t>& wire_bytes) {
+  const SentBatch batch = std::move(batches_in_flight_.extract(first_page).mapped());
+  EndMetering(batch, wire_bytes.value_or(0));
   if (!wire_bytes.ok()) {
     listener_.OnRoundEnded(wire_bytes.status());
     return;
   }
   wire_bytes_ += *wire_bytes;
+  sweep_.OnAcknowledged(batch.pages);
+  throttle_.OnBatchEnded(batch.pages.size(), *wire_bytes, batch.metered_bytes.has_value(),
+                         GetRemainingBytes() / kPageSize, sweep_.GetUnsweptPageCount());
   EndRoundIfAcknowledged();
 }
 
-// Batches may end out of order, but adjacent ones have about the same size.
-void Precopy::EndMeteredBatch(uint64_t wire_bytes) {
+void Precopy::EndMetering(const SentBatch& batch, uint64_t wire_bytes) {
+  if (!batch.metered_bytes) return;
   MigrationContext& context = attempt_.GetContext();
-  context.page_rates.OnBatchEnded(attempt_.GetDestination().id, metered_batch_bytes_.front(),
-                                  wire_bytes, context.timers.Now());
-  metered_batch_bytes_.pop_front();
-}
-
-PageIndex Precopy::FindNextPage(PageIndex start) const {
-  const DirtyLog& log = GetDirtyLog();
-  PageIndex page = start;
-  if (round_count_ == 1) {
-    // The last page is never skipped, so a sweep that has pages left always has a batch left.
-    while (attempt_.GetContext().options.sends_hot_pages_last && page + 1 < page_count_ &&
-           log.GetGuestPages().Contains(page))
-      ++page;
-    return page;
-  }
-  while (page < page_count_) {
-    page = content_ == RoundContent::kWritesAndTables
-               ? log.GetGuestPages().FindNext(page)
-               : log.GetGuestPages().FindNextInUnion(log.GetPeerPages(), page);
-    if (page == page_count_ || pages_in_state_.GetCount() == 0 || !pages_in_state_.Contains(page)) {
-      break;
-    }
-    ++page;
-  }
-  return page;
+  context.page_rates.OnBatchEnded(attempt_.GetDestination().id, *batch.metered_bytes, wire_bytes,
+                                  context.timers.Now());
 }
 
 ByteSpan Precopy::ExportExtent(const Extent& extent, wire::VmState& state) {
@@ -214,6 +200,7 @@ ByteSpan Precopy::ExportExtent(const Extent& extent, wire::VmState& state) {
   GetMemory().Read(extent.GetAddress(), {end - extent.length, end});
   mapping_fence_->OnPagesSent({&extent.page, 1});
   pipeline_.OnPageSentInState(extent.page);
+  sweep_.MarkInFlight(pages_in_state_.emplace_back(extent.page));
   return {end - extent.length, end};
 }
 
@@ -241,10 +228,8 @@ void Precopy::ExportGuestPages(uint64_t max_bytes, wire::VmState& state) {
 }
 
 void Precopy::ExportMappedPages(wire::VmState& state) {
-  pages_in_state_ = Bitmap(page_count_);
   mapping_fence_->ExportPages(kMaxForwardedBytes, [&](PageIndex page) {
     GetDirtyLog().ClearPage(page);
-    pages_in_state_.Insert(page);
     return ExportExtent({page, 0, kPageSize}, state);
   });
 }
@@ -252,12 +237,9 @@ void Precopy::ExportMappedPages(wire::VmState& state) {
 void Precopy::ExportPeerWrites(uint64_t max_bytes, wire::VmState& state) {
   DirtyLog& log = GetDirtyLog();
   const Bitmap& pages = log.GetPeerPages();
-  const bool has_batches = !state.is_final() && content_ != RoundContent::kInlinePages;
-  if (pages.GetCount() > 0 && has_batches) pages_in_state_ = Bitmap(page_count_);
   for (PageIndex page = pages.FindNext(0); page < page_count_ && state.memory().size() < max_bytes;
        page = pages.FindNext(page + 1)) {
     if (log.GetGuestPages().Contains(page)) continue;  // The whole page is about to be sent.
-    if (has_batches) pages_in_state_.Insert(page);
     ExportExtent(log.TakePeerExtent(page), state);
   }
 }
@@ -266,11 +248,16 @@ void Precopy::EndRoundIfAcknowledged() {
   const bool ignores_batches =
       IsMutated(attempt_.GetContext().mutation, Mutation::kPageInFlightTwice);
   if (!is_in_round_ || !HasSentAllPages() || state_sender_.IsBusy() ||
-      (batches_in_flight_ > 0 && !ignores_batches)) {
+      (!batches_in_flight_.empty() && !ignores_batches)) {
     return;
   }
   is_in_round_ = false;
   round_duration_ = attempt_.GetContext().timers.Now() - round_start_;
+  if (const uint64_t size_bytes = wire_bytes_ - wire_bytes_before_round_;
+      size_bytes >= kMinRateSampleBytes) {
+    peak_rate_ = std::max(peak_rate_, static_cast<double>(size_bytes) /
+                                          ToSeconds(std::max<Duration>(round_duration_, 1us)));
+  }
   sessions_.OnRoundEnded(vm_.GetSessions(), round_page_bytes_, round_duration_);
   listener_.OnRoundEnded(absl::OkStatus());
 }

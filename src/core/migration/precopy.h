@@ -1,16 +1,19 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
+#include <limits>
+#include <map>
 #include <optional>
+#include <vector>
 
-#include "base/bitmap.h"
 #include "migration/attempt.h"
 #include "migration/batch_pipeline.h"
 #include "migration/bottleneck_tracker.h"
 #include "migration/egress_scheduler.h"
+#include "migration/guest_throttle.h"
 #include "migration/log_convergence.h"
 #include "migration/mapping_fence.h"
+#include "migration/page_sweep.h"
 #include "migration/session_transfer.h"
 #include "migration/state_transfer.h"
 
@@ -22,6 +25,7 @@ class PrecopyListener {
 
   // Neither of these may start a round or destroy the Precopy.
   virtual void OnFirstBatch() = 0;
+  // Its cold pages, that is.
   virtual void OnFirstRoundSent() = 0;
 
   // The destination has acknowledged the whole round, or a batch has failed.
@@ -34,11 +38,11 @@ enum class RoundContent : uint8_t {
   kPagesAndTables,   // The pages that peers have written to, and changes to tables and streams.
   kWritesAndTables,  // Those changes, and only the bytes that peers have written.
   kInlinePages,      // Like kWritesAndTables, with no batch: some guest pages are in the state.
+  kTables,           // Only those changes.
   kMappedPages,      // Like kPagesAndTables, and the pages that the MappingFence exports.
 };
 
-// Copies a VM's memory and tables in rounds. A round starts only when the last is acknowledged, and
-// holds each page once, so no copy of a page can overtake another.
+// Copies a VM's memory and tables in rounds. A round starts only when the last is acknowledged.
 class Precopy final : private PageSource, private BatchPipeline::Source {
  public:
   // Starts the VM's dirty logs. They stay on until the caller stops them.
@@ -48,22 +52,29 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   Precopy& operator=(const Precopy&) = delete;
   ~Precopy() override;
 
-  // The first round sends every page but those that the guest has already dirtied again: hot pages
-  // would only be sent twice. Tables that take several exports then go first, in rounds without
-  // memory.
-  void StartRound(RoundContent content);
+  // Tables that take several exports follow the first round, in rounds without memory.
+  void StartRound(RoundContent content, uint64_t padding_bytes = 0);
   void OnStateAcknowledged();
   void LimitResults(const RoundResult& round) { log_convergence_.LimitResults(round); }
 
   bool ClearLinkForHandoff() { return attempt_.GetContext().scheduler.ClearLinkForHandoff(*this); }
 
   bool IsInRound() const { return is_in_round_; }
-  bool HasSentAllPages() const { return is_sweep_done_ && pipeline_.GetQueuedPageCount() == 0; }
+  bool HasSentAllPages() const {
+    return sweep_.GetPass() == PageSweep::Pass::kDone && pipeline_.GetQueuedPageCount() == 0;
+  }
+  bool HasSentColdPages() const { return has_sent_cold_pages_; }
   bool HasSentTables() const { return has_sent_tables_; }
   uint32_t GetRoundCount() const { return round_count_; }
   uint64_t GetWireBytes() const { return wire_bytes_; }
   const BottleneckTracker& GetBottlenecks() const { return bottlenecks_; }
   uint64_t GetRemainingBytes() const;
+  GuestThrottle& GetThrottle() { return throttle_; }
+  const GuestThrottle& GetThrottle() const { return throttle_; }
+  // The bytes per second on the wire of the fastest round; infinite if none was large enough.
+  double GetPeakRate() const {
+    return peak_rate_ > 0 ? peak_rate_ : std::numeric_limits<double>::infinity();
+  }
 
   // The pages in the last round, and the time from its first batch to its end.
   uint64_t GetRoundPageBytes() const { return round_page_bytes_; }
@@ -80,11 +91,17 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   }
 
  private:
+  struct SentBatch {
+    std::vector<PageIndex> pages;
+    // What the PageRateMeter has been told, if these are first copies.
+    std::optional<uint64_t> metered_bytes;
+  };
+
   bool HasPages() const override;
   bool IsUrgent() const override { return is_urgent_; }
   bool IsGuestPaused() const override { return vm_.IsPaused(); }
   PageBatch TakeBatch(uint32_t max_pages) override;
-  void OnBatchEnded(const absl::StatusOr<uint64_t>& wire_bytes) override;
+  void OnBatchEnded(PageIndex first_page, const absl::StatusOr<uint64_t>& wire_bytes) override;
   void OnBottleneck(v1::Bottleneck bottleneck, TimePoint now) override {
     bottlenecks_.SetCurrent(bottleneck, now);
   }
@@ -93,8 +110,8 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
     return vm_.GetDomain().IsWritableByPeer(page);
   }
 
-  PageIndex FindNextPage(PageIndex start) const;
-  void EndMeteredBatch(uint64_t wire_bytes);
+  PageSweep::Pass ChoosePass() const;
+  void EndMetering(const SentBatch& batch, uint64_t wire_bytes);
   // Returns the exported bytes.
   ByteSpan ExportExtent(const Extent& extent, wire::VmState& state);
   void ExportGuestPages(uint64_t max_bytes, wire::VmState& state);
@@ -112,25 +129,27 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   PageIndex page_count_;
   std::unique_ptr<MappingFence> mapping_fence_ = CreateMappingFence(attempt_, vm_);
   LogConvergence log_convergence_{attempt_, vm_.GetDomain()};
+  PageSweep sweep_{vm_.GetDomain(), attempt_.GetContext().options.sends_hot_pages_last};
   BatchPipeline pipeline_;
+  GuestThrottle throttle_{attempt_.GetContext(), vm_};
 
   uint32_t round_count_ = 0;
   RoundContent content_ = RoundContent::kEveryPage;
   bool is_in_round_ = false;
-  bool is_sweep_done_ = true;
+  bool has_sent_cold_pages_ = false;
   bool is_urgent_ = false;
   bool has_sent_tables_ = false;
   uint32_t urgent_batch_pages_ = 0;
-  PageIndex cursor_ = 0;
-  uint32_t batches_in_flight_ = 0;
-  // The sizes of the first round's batches in flight.
-  std::deque<uint64_t> metered_batch_bytes_;
-  // Pages with bytes in this round's state, which could arrive after a newer copy of the page.
-  Bitmap pages_in_state_;
+  // By their first pages.
+  std::multimap<PageIndex, SentBatch> batches_in_flight_;
+  // Those with bytes in the state that is in flight.
+  std::vector<PageIndex> pages_in_state_;
 
   uint64_t wire_bytes_ = 0;
   BottleneckTracker bottlenecks_;
   uint64_t round_page_bytes_ = 0;
+  uint64_t wire_bytes_before_round_ = 0;
+  double peak_rate_ = 0;
   TimePoint round_start_;
   Duration round_duration_{};
 };

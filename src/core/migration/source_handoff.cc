@@ -11,27 +11,8 @@ using Verdict = Attempt::Verdict;
 constexpr Duration kMaxPollInterval = 100ms;
 // A pong tells a lossy path, which drops FINAL's large packets more often, from a dead destination.
 constexpr int kPingsPerTimeout = 4;
-// For a path whose pages were copied too briefly to measure their rate.
-constexpr double kAssumedBytesPerSecond = 16 << 20;
-constexpr uint32_t kMaxDeadlineDoublings = 6;
-// A silent destination may only be frozen, so it gets this fraction of the copy's time in addition.
-constexpr int kCopyTimeDivisor = 10;
-// One delay may be a coincidence.
-constexpr uint32_t kMinSlowHandoffCount = 2;
-// At most 12 times handoff_timeout, in which 128 KiB arrive at 1 Mbit/s.
-constexpr uint32_t kMaxSlowHandoffCount = 5;
-// From a seal to the start of the next attempt's copy. The link may have been repaired since.
-constexpr Duration kPathLifetime = 20s;
-
-// Neither a loss nor a frozen destination adds to the queue delay.
-uint32_t CountSlowHandoffs(const HandoffPath* last_path, const Attempt& attempt,
-                           TimePoint copy_start_time) {
-  const bool is_slow = last_path != nullptr &&
-                       copy_start_time < last_path->seal_time + kPathLifetime &&
-                       last_path->destination == attempt.GetDestination().id &&
-                       last_path->queue_delay >= attempt.GetContext().options.handoff_timeout / 4;
-  return is_slow ? std::min(last_path->slow_handoff_count + 1, kMaxSlowHandoffCount) : 0;
-}
+// FINAL gets this many times its expected transfer time, since rates vary.
+constexpr int kTransferMargin = 2;
 
 }  // namespace
 
@@ -42,50 +23,20 @@ SourceHandoff::SourceHandoff(Attempt& attempt, SourceHandoffListener& listener)
       ballot_(attempt, [this] { OnBallotEnded(); }),
       timer_(context_.timers, [this] { OnTimer(); }) {}
 
-void SourceHandoff::OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count,
-                             Duration copy_time, std::shared_ptr<HandoffPath>& last_path) {
+void SourceHandoff::OnSealed(Duration transfer_time, Duration extension) {
   Enter(State::kSealed);
   ballot_.StartHolds();
   seal_generation_ = context_.directory.GetGenerationId();
-  // A destination is silent until FINAL has arrived, and may always need longer to import it.
-  const auto rate = static_cast<double>(attempt_.GetPageRate());
-  const std::chrono::duration<double> transfer_time(static_cast<double>(final_bytes) /
-                                                    (rate > 0 ? rate : kAssumedBytesPerSecond));
-  allowance_ = std::chrono::duration_cast<Duration>(transfer_time) +
-               timeout_count * context_.options.handoff_timeout / 2 +
-               std::min(copy_time / kCopyTimeDivisor, context_.options.handoff_timeout / 2);
-  const Duration assumed_time =
-      FromSeconds(static_cast<double>(final_bytes) / kAssumedBytesPerSecond);
-  const int factor = 2 << std::min(timeout_count, kMaxDeadlineDoublings);
-  // On a slow path the pings wait behind FINAL. One within its budget gets no time for a timeout
-  // alone, since losses cause timeouts too, and the bound on sends must hold then.
-  if (timeout_count > 0 && final_bytes > context_.options.final_budget_bytes) {
-    earliest_deadline_ = state_start_ + (assumed_time * factor);
-  }
-  last_path = path_ = std::make_shared<HandoffPath>(
-      HandoffPath{attempt_.GetDestination().id, state_start_,
-                  CountSlowHandoffs(last_path.get(), attempt_, state_start_ - copy_time)});
-  if (path_->slow_handoff_count >= kMinSlowHandoffCount) {
-    // The first extension still keeps the bound on sends.
-    const uint32_t doubling_count = path_->slow_handoff_count - kMinSlowHandoffCount;
-    const Duration wait_time = context_.options.handoff_timeout * 3 / 2 * (1 << doubling_count);
-    earliest_deadline_ = std::max(earliest_deadline_, state_start_ + wait_time);
-  }
-  if (is_oversized) {
-    // State is slower than pages. A path that is slower still gets more time in the next attempt.
-    const Duration expected_time =
-        std::max(std::chrono::duration_cast<Duration>(transfer_time), assumed_time);
-    oversized_deadline_ = state_start_ + context_.options.handoff_timeout +
-                          (2 * attempt_.GetLink().GetRoundTrip()) + (expected_time * factor);
-  }
-  // A FINAL of one chunk is usually answered before the first check, which then needs no probe.
-  if (final_bytes > kMaxAttemptMessageBytes) ProbePath();
+  transfer_time_ = transfer_time;
+  timeout_extension_ = extension;
   ScheduleLivenessCheck();
 }
 
+// Pings wait behind FINAL, so silence proves nothing until it has had the time to arrive.
 TimePoint SourceHandoff::GetSealedDeadline() const {
-  return std::max(earliest_deadline_, std::min(oversized_deadline_, attempt_.GetHandoffDeadline(
-                                                                        state_start_, allowance_)));
+  return std::max(
+      attempt_.GetHandoffDeadline(state_start_, timeout_extension_),
+      state_start_ + attempt_.GetLink().GetRoundTrip() + (kTransferMargin * transfer_time_));
 }
 
 void SourceHandoff::ScheduleLivenessCheck() {
@@ -97,26 +48,13 @@ void SourceHandoff::CheckLiveness() {
   const TimePoint now = context_.timers.Now();
   if (now >= GetSealedDeadline()) return StartAborting();
   attempt_.GetLink().SendPing(now);
-  ProbePath();
   ScheduleLivenessCheck();
-}
-
-void SourceHandoff::ProbePath() {
-  if (path_->queue_delay) return;
-  attempt_.GetLink().MeasureQueueDelay([path = path_](Duration delay) {
-    if (!path->queue_delay) path->queue_delay = delay;
-  });
 }
 
 void SourceHandoff::AbortBeforeSeal() {
   Enter(State::kRecordingAbort);
   attempt_.Send(Message::ABORT);
   Request(Transition::kRecordAbort);
-}
-
-void SourceHandoff::OnProgress() {
-  if (state_ == State::kSealed && oversized_deadline_ != kNever)
-    state_start_ = context_.timers.Now();
 }
 
 void SourceHandoff::OnLaterAttempt() {

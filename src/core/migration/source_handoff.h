@@ -5,7 +5,6 @@
 
 #include "migration/attempt.h"
 #include "migration/witness_ballot.h"
-#include "vm/handoff_path.h"
 
 namespace cutover {
 
@@ -40,18 +39,14 @@ class SourceHandoff {
   SourceHandoff(Attempt& attempt, SourceHandoffListener& listener);
 
   // Exactly one of these starts it. Rule 1: before the seal, the source aborts by itself.
-  // `timeout_count` is how many of the VM's earlier handoffs from this host timed out.
-  // `is_oversized` says that FINAL cannot arrive within the usual timeout. `copy_time` is what
-  // an abort would waste. `last_path` is from the VM's previous handoff, and is replaced.
-  void OnSealed(uint64_t final_bytes, bool is_oversized, uint32_t timeout_count, Duration copy_time,
-                std::shared_ptr<HandoffPath>& last_path);
+  // `transfer_time` is what FINAL needs on its path. `extension` lengthens the silence that the
+  // source tolerates, but not the longest wait (journal/handoff-timeout.md).
+  void OnSealed(Duration transfer_time, Duration extension);
   void AbortBeforeSeal();
 
   // `message` is from the destination's incarnation.
   void OnMessage(const wire::AttemptMessage& message);
   void OnVote(const HostRef& from, const wire::Vote& reply) { ballot_.OnReply(from, reply); }
-  // Part of FINAL has arrived, so the destination is alive.
-  void OnProgress();
   // Another host is moving the VM here, which it can only do if this attempt settled.
   void OnLaterAttempt();
 
@@ -78,7 +73,6 @@ class SourceHandoff {
   TimePoint GetSealedDeadline() const;
   void ScheduleLivenessCheck();
   void CheckLiveness();
-  void ProbePath();
   void OnReject(const std::string& reason);
   void OnReady();
   void OnTimer();
@@ -96,15 +90,10 @@ class SourceHandoff {
   Attempt& attempt_;
   MigrationContext& context_;
   SourceHandoffListener& listener_;
-  std::shared_ptr<HandoffPath> path_;
   State state_ = State::kNotStarted;
-  // While sealed, progress of an oversized FINAL resets it.
   TimePoint state_start_;
-  // For an oversized FINAL, and otherwise kNever. No progress extends it.
-  TimePoint oversized_deadline_ = kNever;
-  // Neither silence nor a limit ends the wait for READY before this.
-  TimePoint earliest_deadline_{};
-  Duration allowance_{};
+  Duration transfer_time_{};
+  Duration timeout_extension_{};
   GenerationId seal_generation_ = 0;
   bool is_recording_reject_ = false;
   bool has_sent_release_ = false;

@@ -23,6 +23,8 @@ constexpr uint32_t kMaxStateBytes = 1 << 30;
 constexpr size_t kMaxRetainedBytes = 1 << 20;
 // A small state passes within the burst of a slow link, so it says little about a larger one.
 constexpr double kMaxExtrapolation = 2;
+// Any datacenter's path carries more, and a FINAL within its budget then takes under 10 ms.
+constexpr double kAssumedBytesPerSecond = 16 << 20;
 
 uint32_t GetChunkCount(size_t size_bytes) {
   return static_cast<uint32_t>((size_bytes + kChunkBytes - 1) / kChunkBytes);
@@ -52,7 +54,8 @@ size_t StateSender::Start(const wire::VmState& state, bool is_guest_paused) {
   state.SerializeToString(&encoded_);
   encoded_bytes_ = encoded_.size();
   ++sequence_;
-  is_guest_paused_ = is_guest_paused;
+  has_padding_ = !state.padding().empty();
+  is_guest_paused_ = is_guest_paused || has_padding_;
   chunk_count_ = GetChunkCount(encoded_.size());
   acknowledged_count_ = sent_count_ = repeat_count_ = 0;
   // The handoff's timeout needs samples of the round trip.
@@ -76,6 +79,12 @@ bool StateSender::OnAcknowledgment(const wire::AttemptMessage& message) {
     repeat_timer_.Stop();
     transfer_time_ = attempt_.GetContext().timers.Now() - start_time_;
     if (chunk_count_ > kWindowChunks) chunk_time_ = transfer_time_ / chunk_count_;
+    if (has_padding_) {
+      const Duration round_trip = attempt_.GetLink().GetQueueEstimator().GetBaseRoundTrip();
+      const Duration duration = std::max<Duration>(transfer_time_ - round_trip, 1us);
+      measured_rate_ = std::max(measured_rate_.value_or(0),
+                                static_cast<double>(encoded_bytes_) / ToSeconds(duration));
+    }
     if (encoded_.capacity() > kMaxRetainedBytes) std::string().swap(encoded_);
   }
   return true;
@@ -98,6 +107,12 @@ uint64_t StateSender::GetMaxBytesWithin(Duration duration) const {
                                std::min(ratio, kMaxExtrapolation));
 }
 
+double StateSender::GetFinalRate() const {
+  const Duration round_trip = attempt_.GetLink().GetQueueEstimator().GetBaseRoundTrip();
+  return std::min({measured_rate_.value_or(kAssumedBytesPerSecond), kAssumedBytesPerSecond,
+                   kWindowChunks * kChunkBytes / ToSeconds(std::max<Duration>(round_trip, 1us))});
+}
+
 void StateSender::SendChunks() {
   EgressScheduler& scheduler = attempt_.GetContext().scheduler;
   const HostRef& destination = attempt_.GetDestination();
@@ -108,6 +123,7 @@ void StateSender::SendChunks() {
     const TimePoint send_time = scheduler.GetStateSendTime(destination);
     if (send_time > now && (!is_guest_paused_ || repeat_count_ > 1)) {
       is_waiting_for_link_ = true;
+      if (repeat_count_ == 0) scheduler.OnStateDelayed(destination);
       repeat_timer_.StartAt(send_time);
       return;
     }

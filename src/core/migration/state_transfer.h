@@ -24,6 +24,9 @@ class StateSender {
   bool IsBusy() const { return acknowledged_count_ < chunk_count_; }
   // The size of a state that would be acknowledged within `duration`, judging by the last one.
   uint64_t GetMaxBytesWithin(Duration duration) const;
+  // The bytes per second at which FINAL will arrive: those of the fastest state with padding, or a
+  // cautious assumption. Other states are paced, and may only have met a loss or a frozen host.
+  double GetFinalRate() const;
 
   // Fails if chunks have been repeated for long without progress. Keepalives do not show that,
   // since a path may drop only large packets.
@@ -45,6 +48,8 @@ class StateSender {
   Duration transfer_time_{};
   // For each chunk of the last state that was larger than the window.
   Duration chunk_time_{};
+  bool has_padding_ = false;
+  std::optional<double> measured_rate_;
   uint64_t sequence_ = 0;
   uint32_t chunk_count_ = 0;
   uint32_t acknowledged_count_ = 0;

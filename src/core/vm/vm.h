@@ -5,7 +5,6 @@
 #include "cutover/v1/types.pb.h"
 #include "vm/domain.h"
 #include "vm/guest_sessions.h"
-#include "vm/handoff_path.h"
 #include "vm/hypervisor.h"
 
 namespace cutover {
@@ -76,11 +75,13 @@ class Vm final : private HypervisorOwner {
   // Bounds what the VM keeps of peers that are lost or destroyed. Does nothing while it migrates.
   void ForgetGonePeers();
 
-  // The handoffs of this copy that have timed out.
+  // The handoffs of this copy that have timed out, and the size of the last one's FINAL.
   uint32_t GetHandoffTimeoutCount() const { return handoff_timeout_count_; }
-  void AddHandoffTimeout() { ++handoff_timeout_count_; }
-  // Null before this copy's first handoff.
-  std::shared_ptr<HandoffPath>& GetLastHandoffPath() { return last_handoff_path_; }
+  uint64_t GetTimedOutFinalBytes() const { return timed_out_final_bytes_; }
+  void AddHandoffTimeout(uint64_t final_bytes) {
+    ++handoff_timeout_count_;
+    timed_out_final_bytes_ = final_bytes;
+  }
 
   // Starts FINAL with what only it carries. A Domain's export adds the rest.
   void ExportFinal(wire::VmState& state) const;
@@ -105,7 +106,7 @@ class Vm final : private HypervisorOwner {
   bool is_running_ = false;
   bool is_queued_ = false;
   uint32_t handoff_timeout_count_ = 0;
-  std::shared_ptr<HandoffPath> last_handoff_path_;
+  uint64_t timed_out_final_bytes_ = 0;
   Timer timer_;
   Domain domain_;
   GuestClock clock_;

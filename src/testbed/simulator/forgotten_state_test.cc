@@ -130,6 +130,39 @@ TEST_P(RestoredAttemptTest, DestinationDoesNotRejectAnAttemptThatItRanAndTheBack
   EXPECT_EQ(WaitForOwner(guest_), kSpareHost);
 }
 
+class SecondReservationTest : public TranscriptTest {
+ protected:
+  SecondReservationTest() : TranscriptTest(kPeerHost, CreateOptionsWithLongSourceTimeout()) {}
+
+  static WorldOptions CreateOptionsWithLongSourceTimeout() {
+    WorldOptions options = CreateOptions();
+    for (VirtualHostOptions& host : options.hosts) host.has_attachment = true;
+    options.hosts[kSource].core.migration.silence_timeout = 80s;
+    options.hosts[kDestination].core.migration.silence_timeout = 15s;
+    options.hosts[kDestination].core.migration.max_tombstones = 0;
+    return options;
+  }
+};
+
+// A destination forgets an expired reservation, a restore reopens it, and its source continues.
+TEST_F(SecondReservationTest, RejectsTheFinalOfPagesThatWentToTheFirst) {
+  WritePage(kPrivatePage, "old");
+  const auto migration = StartStalledMigration();
+  const MemoryDatabase::Backup backup = GetWorld().GetDirectory().GetDatabase().CreateBackup();
+  PartitionOneWay(kSource, kDestination);
+  PartitionOneWay(kDestination, kSource);
+  CutOffFromDirectory(kSource);
+  RunFor(25s);
+  ASSERT_GT(GetHost(kDestination).GetCounters().Get(Counter::kTombstonesForgotten), 0);
+  RestartDirectoryFrom(backup);
+  RunFor(10s);
+  GetFabric().RemoveAllFaults();
+  RunFor(20s);
+  Deliver();
+  EXPECT_THAT(Await(migration, 30s).reason(), testing::HasSubstr("an earlier reservation"));
+  EXPECT_EQ(ReadPage(kPrivatePage), "old");
+}
+
 class ForgottenDestinationTest : public ForgottenStateTest {
  protected:
   void RestoreAfterDestinationHasForgottenItsRun() {

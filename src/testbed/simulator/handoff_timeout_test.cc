@@ -197,71 +197,55 @@ class SlowLinkTest : public HandoffTimeoutTest {
     GetWorld().GetMachine(kDestination).link.SetCapacity(bytes_per_second, 64 << 10);
   }
 
-  // The next handoff toward kDestination then waits for 600 ms.
-  void ExtendDeadline() {
+  // FINAL needs 500 ms there.
+  void TimeOutOnSlowLink() {
     SetDestinationRate(200'000);
-    v1::AttemptSummary summary;
-    for (int count = 0; count < 5 && summary.handoff_us() < 300'000; ++count) {
-      summary = MigrateWithFinalWithinBudget(kDestination);
-      ASSERT_THAT(summary, IsAborted());
-    }
-    ASSERT_GE(summary.handoff_us(), 300'000);
+    ASSERT_THAT(MigrateWithFinalWithinBudget(kDestination), IsAborted());
   }
 };
 
-TEST_F(SlowLinkTest, FinalWithinItsBudgetArrivesAfterAFewAttempts) {
-  SetDestinationRate(375'000);
-  v1::AttemptSummary summary;
-  for (int count = 0; count < 6 && summary.outcome() != v1::MIGRATION_OUTCOME_COMPLETED; ++count) {
-    summary = MigrateWithFinalWithinBudget(kDestination);
-  }
-  EXPECT_THAT(summary, IsCompleted());
+// The parameters are the link's rate, and the time between the attempts.
+class SlowLinkRetryTest : public SlowLinkTest,
+                          public testing::WithParamInterface<std::tuple<uint64_t, Duration>> {};
+
+TEST_P(SlowLinkRetryTest, FinalWithinItsBudgetArrivesInTheSecondAttempt) {
+  SetDestinationRate(std::get<uint64_t>(GetParam()));
+  EXPECT_THAT(MigrateWithFinalWithinBudget(kDestination), IsAborted());
+  RunFor(std::get<Duration>(GetParam()));
+  EXPECT_THAT(MigrateWithFinalWithinBudget(kDestination), IsCompleted());
 }
 
-// An open bug: FINAL needs 2 s, and the deadline grows to 1.2 s.
-TEST_F(SlowLinkTest, FinalThatOutlastsTheLongestDeadlineNeverArrives) {
-  SetDestinationRate(50'000);
-  bool has_moved = false;
-  for (int count = 0; count < 10 && !has_moved; ++count) {
-    has_moved =
-        MigrateWithFinalWithinBudget(kDestination).outcome() == v1::MIGRATION_OUTCOME_COMPLETED;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_moved), "has_moved");
-}
-
-// An open bug: a drain of several VMs can space each one's attempts this far.
-TEST_F(SlowLinkTest, AttemptsThatAreFarApartGetNoExtension) {
-  SetDestinationRate(375'000);
-  bool has_moved = false;
-  for (int count = 0; count < 8 && !has_moved; ++count) {
-    has_moved =
-        MigrateWithFinalWithinBudget(kDestination).outcome() == v1::MIGRATION_OUTCOME_COMPLETED;
-    RunFor(20s);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_moved), "has_moved");
-}
+INSTANTIATE_TEST_SUITE_P(Links, SlowLinkRetryTest,
+                         testing::Combine(testing::Values(50'000, 375'000),
+                                          testing::Values<Duration>(0s, 20s)));
 
 TEST_F(SlowLinkTest, DeadlineTowardAnotherDestinationIsNotExtended) {
-  ExtendDeadline();
+  TimeOutOnSlowLink();
   KillAtPhase(MigrationPhase::kCut, kSpareHost);
   EXPECT_LT(MigrateWithFinalWithinBudget(kSpareHost).handoff_us(), 150'000);
 }
 
-TEST_F(SlowLinkTest, ExtensionEndsOnceAHandoffFindsNoQueue) {
-  ExtendDeadline();
+TEST_F(SlowLinkTest, DeadlineOverARepairedLinkIsNotExtended) {
+  TimeOutOnSlowLink();
   SetDestinationRate(1'000'000'000);
-  FreezeDestinationAtCut(2s);
-  EXPECT_GT(MigrateWithFinalWithinBudget(kDestination).handoff_us(), 500'000);
   FreezeDestinationAtCut(2s);
   EXPECT_LT(MigrateWithFinalWithinBudget(kDestination).handoff_us(), 150'000);
 }
 
-TEST_F(SlowLinkTest, ExtensionExpires) {
-  ExtendDeadline();
+TEST_F(SlowLinkTest, FreezeDuringOneMeasurementDoesNotExtendTheDeadline) {
+  TimeOutOnSlowLink();
   SetDestinationRate(1'000'000'000);
-  RunFor(20s);
+  FilterPackets(FilterAction::kHold, [](const auto& transmission, const auto&) {
+    return transmission.packet.size() > kPageSize;
+  });
+  OversizeNextFinal(100'000);
   FreezeDestinationAtCut(2s);
-  EXPECT_LT(MigrateWithFinalWithinBudget(kDestination).handoff_us(), 150'000);
+  const auto migration = StartMigration(guest_, kDestination);
+  RunFor(1s);
+  ASSERT_GT(GetFabric().GetHeldCount(), 0);
+  Deliver();
+  EXPECT_THAT(Await(migration), IsAborted());
+  EXPECT_LT(Await(migration).handoff_us(), 150'000);
 }
 
 TEST_F(SlowLinkTest, FreezesOfAHostWithoutReceiveTimestampsDoNotExtendTheDeadline) {

@@ -17,16 +17,6 @@ SwarmResult RunSeeds(uint64_t seed_count, const PlanOverrides& overrides = {}) {
       .value();
 }
 
-// A destination forgets an expired reservation, a restore reopens it, and its source continues.
-TEST(SwarmTest, SecondReservationOfAnAttemptRejectsItsFinal) {
-  bool has_rejected = false;
-  const SeedResult result = RunSeed(608'193, {}, [&](std::string_view line) {
-    has_rejected |= line.find("the pages of an earlier reservation") != std::string_view::npos;
-  });
-  EXPECT_EQ(result.violation, "");
-  EXPECT_TRUE(has_rejected);
-}
-
 TEST(SwarmTest, SeedsPassAndReachEveryRareBranch) {
   const SwarmResult result = RunSeeds(6000);
   for (const auto& [seed, reason] : result.failures) {

@@ -43,6 +43,8 @@ struct LocalVm {
   // For kOutgoing: as in v1::VmDrainStatus.
   uint64_t dirty_bytes_per_second = 0;
   uint64_t dirty_limit_bytes_per_second = 0;
+  // For kOutgoing: its cold pages have left, so only its working set remains.
+  bool is_sending_hot_pages = false;
   // For kOutgoing: what its pages have lately waited on.
   v1::Bottleneck bottleneck = v1::BOTTLENECK_UNSPECIFIED;
   // For kOutgoing: its memory is copied, and it waits for a guest's process or for its peers.
