@@ -38,14 +38,6 @@ void CongestionWindow::Reopen(TimePoint now) {
   queue_detector_.ResetBaseRoundTrip();
 }
 
-void CongestionWindow::LimitToSustainedRate(TimePoint now, Duration round_trip) {
-  const double sustained_bytes =
-      queue_detector_.GetSustainedBytesPerSecond() * ToSeconds(round_trip);
-  limit_bytes_ =
-      std::min(limit_bytes_, GetMinLimitBytes() + static_cast<uint64_t>(sustained_bytes));
-  last_blocked_ = now;
-}
-
 void CongestionWindow::AdvancePacing(TimePoint now, Duration round_trip) {
   if (!IsLimited() || limit_bytes_ == 0 || is_reopening_ || round_trip == Duration::zero()) {
     return pacing_bucket_.reset();

@@ -43,6 +43,7 @@ class CongestionWindow {
     return !IsFull() && IsAheadOfPacingRate() ? pacing_bucket_->GetIdleTime() : kNever;
   }
   uint64_t GetSentBytes() const { return sent_bytes_; }
+  double GetSustainedBytesPerSecond() const { return queue_detector_.GetSustainedBytesPerSecond(); }
   // How many bytes may be sent between two pings.
   uint64_t GetSegmentBytes() const { return std::min(limit_bytes_ / 8, max_segment_bytes_); }
 
@@ -59,10 +60,6 @@ class CongestionWindow {
   // was paused must first empty its socket buffer.
   void Close() { limit_bytes_ = 0; }
   void Reopen(TimePoint now);
-
-  // Precedes a backlog that moves here from another link. Limits the link to the rate that it has
-  // sustained, from which the limit grows.
-  void LimitToSustainedRate(TimePoint now, Duration round_trip);
 
   // `pong` answers the latest ping so far, and `path` has seen it. Returns true if the link is
   // congested.

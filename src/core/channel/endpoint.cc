@@ -58,7 +58,7 @@ void Endpoint::StartTap(FrameTap tap) {
 // An acknowledgment that leaves now spares its operation the handoff.
 void Endpoint::WriteDueFrames() {
   const TimePoint now = context_.timers.Now();
-  for (const auto& stream : streams_) stream->WriteFrames(now);
+  for (const auto& stream : streams_) stream->WriteFrames(UINT32_MAX, now);
 }
 
 const Stream* Endpoint::FindStream(VmId remote) const {

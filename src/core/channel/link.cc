@@ -1,9 +1,12 @@
 #include "channel/link.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "base/prefetch.h"
+#include "channel/backlog_window.h"
 #include "channel/stream.h"
 #include "cutover/internal/wire.pb.h"
 
@@ -23,6 +26,9 @@ constexpr Duration kHeavyReordering = 10ms;
 // A fixed window would bound a stream's rate by the round trip, and a stream above that rate would
 // never end its backlog (journal/incast.md).
 constexpr Duration kRoundTripPerStreamWindow = 5ms;
+// A stream is late once it is behind by this and two retransmission timeouts, or 50 ms at least.
+constexpr Duration kLateDelay = 30ms;
+constexpr Duration kBacklogWindowLifetime = 1s;
 // MeasureQueueDelay forgets a probe that is unanswered for this long.
 constexpr Duration kMeasurementTimeout = 10s;
 
@@ -36,6 +42,8 @@ Link::Link(LinkTable& table, HostRef host, TimePoint now)
       host_(std::move(host)),
       pacing_timer_(table.context_.timers, [this] { table_.scheduled_.push_back(this); }),
       room_timer_(table.context_.timers, [this] { ScheduleFlush(Urgency::kUrgent); }) {}
+
+Link::~Link() = default;
 
 void Link::SendControl(const wire::Control& control, Urgency urgency) {
   ScheduleFlush(urgency);
@@ -132,9 +140,33 @@ uint32_t Link::GetStreamWindowBytes() const {
       std::clamp<int64_t>(scaled_bytes, options.window_bytes, options.GetMaxWindowBytes()));
 }
 
-void Link::OnFrameWritten(size_t size_bytes, bool has_content, TimePoint now) {
+bool Link::IsLate(TimePoint time, TimePoint now) const {
+  return now - time > kLateDelay + 2 * GetRetransmitTimeout() && !is_local_;
+}
+
+void Link::OnLateStream(TimePoint now) {
+  last_late_time_ = now;
+  if (backlog_window_ != nullptr) return;
+  backlog_window_ = std::make_unique<BacklogWindow>(
+      window_.GetSustainedBytesPerSecond() * ToSeconds(GetRoundTrip()),
+      round_trip_.GetRecentMinRoundTrip(), now);
+}
+
+bool Link::HasBacklogRoom() const {
+  return backlog_window_ == nullptr || backlog_window_->HasRoom();
+}
+
+void Link::AddBacklogBytes(uint64_t size_bytes, bool is_late) {
+  backlog_window_->AddSentBytes(size_bytes, is_late);
+  if (!backlog_window_->IsProbeDue()) return;
+  backlog_window_->OnProbeSent(AppendQueueProbe());
+}
+
+void Link::OnFrameWritten(size_t size_bytes, bool has_content, bool is_late, TimePoint now) {
   if (is_local_) return;
   window_.AddSentBytes(size_bytes);
+  if (backlog_window_ != nullptr && now - last_late_time_ <= kLateDelay)
+    AddBacklogBytes(size_bytes, is_late);
   uint64_t segment_bytes = window_.GetSegmentBytes();
   Duration interval = table_.context_.options.min_retransmit_timeout / 2;
   if (now < dense_ping_end_) {
@@ -179,13 +211,15 @@ void Link::OnPong(const wire::Control& pong, TimePoint now) {
     return MeasureReordering(now);
   }
   if (!round_trip_.AddPong(ping_time, now)) return MeasureReordering(now);
-  const bool had_room = HasRoom();
+  const bool had_room = HasRoom() && HasBacklogRoom();
+  // It stands in for lost probes.
+  if (backlog_window_ != nullptr) backlog_window_->ConfirmBytes(ping_time - GetRoundTrip());
   if (window_.OnPong({ping_time, now, pong.sent_bytes(), pong.received_bytes()}, round_trip_)) {
     table_.context_.counters.Add(Counter::kCongestionEvents);
     table_.congestion_end_ = now + CongestionWindow::kLimitLifetime;
   }
   window_.AdvancePacing(now, GetRoundTrip());
-  if (!had_room && HasRoom()) ScheduleFlush(Urgency::kUrgent);
+  ResumeStreams(had_room);
   if (!streams_.empty()) StartRoomTimer();
 }
 
@@ -233,16 +267,31 @@ void Link::OnQueueProbeReply(const wire::Control& reply) {
   }
   estimator.AddSample(send_time, network_delay);
   round_trip_.ApplyLowerBound(estimator.GetBaseRoundTrip());
+  if (backlog_window_ == nullptr) return;
+  const bool had_room = HasRoom() && HasBacklogRoom();
+  backlog_window_->OnProbeReply(send_time, network_delay, estimator, table_.context_.timers.Now());
+  ResumeStreams(had_room);
+}
+
+void Link::ResumeStreams(bool had_room) {
+  if (!had_room && HasRoom() && !streams_.empty()) ScheduleFlush(Urgency::kUrgent);
+}
+
+TimePoint Link::AppendQueueProbe() {
+  QueueProbes& probes = GetQueueProbes();
+  // The probes of one flush need distinct times.
+  probes.last_send_time =
+      std::max(table_.context_.timers.Now(), probes.last_send_time + Duration(1));
+  probes.estimator.OnProbeSent(probes.last_send_time);
+  wire::Control probe;
+  probe.set_urgent_ping(probes.last_send_time.time_since_epoch().count());
+  AppendControl(probe);
+  has_probe_ = true;
+  return probes.last_send_time;
 }
 
 void Link::AppendQueueProbes() {
-  if (std::exchange(queue_probes_->is_probe_due, false)) {
-    wire::Control probe;
-    const TimePoint now = table_.context_.timers.Now();
-    queue_probes_->estimator.OnProbeSent(now);
-    probe.set_urgent_ping(now.time_since_epoch().count());
-    AppendControl(probe);
-  }
+  if (std::exchange(queue_probes_->is_probe_due, false)) AppendQueueProbe();
   for (const auto& [probe, arrival_time] : queue_probes_->received_probes) {
     wire::Control reply;
     reply.set_urgent_pong(probe);
@@ -272,22 +321,39 @@ bool Link::PostponeFlush(TimePoint now) {
   return true;
 }
 
-void Link::WriteStreams(TimePoint now) {
-  for (const Stream* stream : streams_) Prefetch(stream);
-  for (const Stream* stream : streams_) stream->GetLog().PrefetchUntransmitted();
-  window_.AdvancePacing(now, GetRoundTrip());
-  // The stream that fills the window goes to the end of the queue.
-  Stream* served = nullptr;
+// Returns true if a stream has used its turn, and has more to send.
+bool Link::WriteTurns(uint32_t turn_bytes, TimePoint now) {
+  absl::InlinedVector<Stream*, 16> served;
   size_t waiting_count = 0;
   for (Stream* stream : streams_) {
-    const bool had_room = HasRoom();
-    if (stream->WriteQueuedFrames(now)) continue;
-    (had_room ? served : streams_[waiting_count++]) = stream;
+    const bool had_room = stream->HasRoom(*this);
+    if (stream->WriteQueuedFrames(turn_bytes, now)) continue;
+    (had_room ? served.emplace_back() : streams_[waiting_count++]) = stream;
   }
   streams_.resize(waiting_count);
-  if (served != nullptr) streams_.push_back(served);
-  if (streams_.empty()) return;
-  window_.OnBlocked(now);
+  streams_.insert(streams_.end(), served.begin(), served.end());
+  return !served.empty();
+}
+
+// While room is short, streams take equal turns and light ones go first, so that a flood delays
+// only itself.
+void Link::WriteStreams(TimePoint now) {
+  window_.AdvancePacing(now, GetRoundTrip());
+  if (has_waiting_streams_) {
+    std::ranges::stable_partition(streams_, &Stream::IsLight);
+    while (WriteTurns(kMaxPacketBytes / 2, now)) continue;
+  } else {
+    for (const Stream* stream : streams_) Prefetch(stream);
+    for (const Stream* stream : streams_) stream->GetLog().PrefetchUntransmitted();
+    WriteTurns(UINT32_MAX, now);
+  }
+  has_waiting_streams_ = !streams_.empty();
+  if (streams_.empty()) {
+    if (backlog_window_ != nullptr && now - last_late_time_ > kBacklogWindowLifetime)
+      backlog_window_ = nullptr;
+    return;
+  }
+  if (!HasRoom()) window_.OnBlocked(now);
   StartRoomTimer();
 }
 
@@ -313,7 +379,7 @@ void Link::SendPacket() {
   if (is_local_) {
     table_.local_packets_.emplace_back(AsText(packet_.GetBytes()));
   } else {
-    table_.network_.Send(host_, packet_.GetBytes(), is_urgent_);
+    table_.network_.Send(host_, packet_.GetBytes(), std::exchange(has_probe_, false) || is_urgent_);
     table_.has_unflushed_packets_ = true;
     table_.context_.counters.Add(Counter::kPacketsSent);
   }

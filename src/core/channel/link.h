@@ -26,6 +26,7 @@ namespace wire {
 class Control;
 }
 
+class BacklogWindow;
 class LinkTable;
 class Stream;
 
@@ -37,6 +38,7 @@ enum class Urgency : uint8_t { kBatched, kUrgent };
 class Link {
  public:
   Link(LinkTable& table, HostRef host, TimePoint now);
+  ~Link();
 
   const HostRef& GetHost() const { return host_; }
   bool IsLocal() const { return is_local_; }
@@ -59,12 +61,15 @@ class Link {
   // False while the congestion window is full. Streams then send no operation and no large result.
   // Acknowledgments and control messages never wait.
   bool HasRoom() const { return window_.HasRoom(); }
-  // See CongestionWindow::LimitToSustainedRate.
-  void LimitToSustainedRate(TimePoint now) {
-    if (!is_local_) window_.LimitToSustainedRate(now, GetRoundTrip());
-  }
+  // True if a stream that has been behind since `time` is late. It must then call OnLateStream
+  // before it writes, and its operations also wait for HasBacklogRoom.
+  bool IsLate(TimePoint time, TimePoint now) const;
+  void OnLateStream(TimePoint now);
+  bool HasBacklogRoom() const;
+  // For what the link sends, and for the results that a late stream's reads will bring.
+  void AddBacklogBytes(uint64_t size_bytes, bool is_late);
   // Follows each stream frame in the packet. Its content is operations or large results.
-  void OnFrameWritten(size_t size_bytes, bool has_content, TimePoint now);
+  void OnFrameWritten(size_t size_bytes, bool has_content, bool is_late, TimePoint now);
   void OnFrameReceived(size_t size_bytes) { received_bytes_ += size_bytes; }
   // Adds a ping to each packet of operations for a while.
   void MeasureReordering(TimePoint now);
@@ -116,6 +121,7 @@ class Link {
   struct QueueProbes {
     QueueEstimator estimator;
     bool is_probe_due = false;
+    TimePoint last_send_time{};
     // Those that await a reply, with their arrival times.
     std::vector<std::pair<int64_t, TimePoint>> received_probes;
     // The unanswered probes of MeasureQueueDelay, by their send times.
@@ -124,10 +130,15 @@ class Link {
 
   QueueProbes& GetQueueProbes();
   void AppendQueueProbes();
+  // Returns its send time.
+  TimePoint AppendQueueProbe();
   void AppendPing(TimePoint now);
   void OnHeard(TimePoint now);
+  // Schedules a flush if a reply has made room for the waiting streams.
+  void ResumeStreams(bool had_room);
   // Returns true if the pacer postpones the batched flush.
   bool PostponeFlush(TimePoint now);
+  bool WriteTurns(uint32_t turn_bytes, TimePoint now);
   void WriteStreams(TimePoint now);
   void StartRoomTimer();
   void Flush(TimePoint now);
@@ -137,6 +148,10 @@ class Link {
   bool is_local_;
   bool is_scheduled_ = false;
   bool is_urgent_ = false;
+  // The packet being filled holds a queue probe, and so must wake the other host.
+  bool has_probe_ = false;
+  // The last flush left some for lack of room.
+  bool has_waiting_streams_ = false;
   uint32_t peer_link_count_ = 0;
   PacketPacer pacer_;
   ByteQueue packet_;
@@ -156,7 +171,10 @@ class Link {
   // one.
   TimePoint outage_end_{};
   TimePoint last_probe_{};
-  // Null unless a migration has used the link.
+  // Null unless a stream has been late recently.
+  std::unique_ptr<BacklogWindow> backlog_window_;
+  TimePoint last_late_time_{};
+  // Null unless a migration or a backlog has used the link.
   std::unique_ptr<QueueProbes> queue_probes_;
   TimePoint last_used_;
   HostRef host_;

@@ -8,6 +8,8 @@ namespace {
 
 // The peak round trip and the reorder window halve in this time, unless a sample renews them.
 constexpr Duration kHalfLife = 1s;
+// Longer than a queue can stand before the streams in it are late.
+constexpr Duration kMinRoundTripPeriod = 100ms;
 
 }  // namespace
 
@@ -51,6 +53,11 @@ bool RoundTripEstimator::AddPong(TimePoint ping_time, TimePoint now) {
     latest_ping_time_ = ping_time;
     latest_ = now - ping_time;
   }
+  if (now >= period_end_) {
+    earlier_min_ = std::exchange(recent_min_, Duration::max());
+    period_end_ = now + kMinRoundTripPeriod;
+  }
+  recent_min_ = std::min(recent_min_, now - ping_time);
   const Duration reordering = now - ping_time - latest_;
   if (now >= next_decay_) max_reordering_ /= 2;
   if (now >= next_decay_ || reordering >= max_reordering_ / 2) next_decay_ = now + kHalfLife;

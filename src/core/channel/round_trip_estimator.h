@@ -28,6 +28,9 @@ class RoundTripEstimator {
   // That of the latest ping that has been answered. It follows a sudden rise at once.
   Duration GetLatestRoundTrip() const { return latest_; }
 
+  // The least of the pings that were answered shortly before it, or Duration::max().
+  Duration GetRecentMinRoundTrip() const { return std::min(recent_min_, earlier_min_); }
+
   void AddSample(Duration sample, TimePoint now, const ChannelOptions& options);
   // For the least round trip that the network has shown, which capped samples reach only slowly.
   void ApplyLowerBound(Duration round_trip) { smoothed_ = std::max(smoothed_, round_trip); }
@@ -46,6 +49,10 @@ class RoundTripEstimator {
   TimePoint next_outlier_{};
   TimePoint latest_ping_time_{};
   Duration latest_{};
+  // Those of the current period of pongs, and of the one before.
+  Duration recent_min_ = Duration::max();
+  Duration earlier_min_ = Duration::max();
+  TimePoint period_end_{};
   Duration max_reordering_{};
   TimePoint next_decay_{};
 };

@@ -18,21 +18,6 @@ constexpr uint64_t kHeartbeatsPerRouteCheck = 4;
 constexpr int kMaxCheckedRoutes = 1000;
 // Makes the packets of an idle host independent of its number of links.
 constexpr size_t kMaxLinksPerHeartbeat = 16;
-// The bound on a send's delay.
-constexpr Duration kOverdueAge = 200ms;
-// A smaller backlog passes a link of 1 MiB/s in a third of that.
-constexpr uint64_t kMinBacklogBytes = 64 << 10;
-
-// True if the logs toward the VM are large and have missed the bound already, as those of throttled
-// peers have. Sent at once, they could fill a queue that the other peers' frames must pass.
-bool HasOverdueBacklog(const Route& route, TimePoint now) {
-  uint64_t size_bytes = 0;
-  for (const Stream* stream : route.streams) {
-    if (stream->GetOldestSendTime() > now - kOverdueAge) continue;
-    size_bytes += stream->GetLog().GetSizeBytes() + stream->GetLog().GetReadBytes();
-  }
-  return size_bytes >= kMinBacklogBytes;
-}
 // Bounds the delay that a peer's link count can cause.
 constexpr size_t kMaxHeartbeatsPerCheck = 256;
 // The host's other transactions queue behind no more look-ups than this.
@@ -107,16 +92,13 @@ Route& RouteTable::GetRoute(VmId vm) {
 void RouteTable::Update(Route& route, Epoch epoch, Link& link) {
   if (route.is_gone || epoch == route.epoch) return;
   if (epoch < route.epoch && !IsMutated(context_.mutation, Mutation::kAcceptStaleRoute)) return;
-  const bool is_new_link = route.link != nullptr && route.link != &link;
-  if (is_new_link) route.alternate = route.link;
+  if (route.link != nullptr && route.link != &link) route.alternate = route.link;
   route.TrackMove(epoch);
   route.epoch = epoch;
   route.link = &link;
   route.needs_lookup = route.is_waiting_for_lookup_slot = false;
   route.next_lookup = {};
   route.lookup_backoff = {};
-  if (is_new_link && HasOverdueBacklog(route, context_.timers.Now()))
-    link.LimitToSustainedRate(context_.timers.Now());
   for (Stream* stream : route.streams) stream->OnRouteChanged();
 }
 

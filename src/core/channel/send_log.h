@@ -47,6 +47,13 @@ class SendLog {
   uint32_t GetUntransmittedBytes() const { return GetSizeBytes() - transmitted_.GetSizeBytes(); }
   // The data that the results of its reads will have.
   uint32_t GetReadBytes() const { return read_bytes_; }
+  // What the transmitted operations take of the stream's window.
+  uint32_t GetWindowUsedBytes() const { return window_used_bytes_; }
+  // The part of that for their results.
+  uint32_t GetTransmittedReadBytes() const {
+    return window_used_bytes_ - (transmitted_.count * uint32_t{sizeof(Operation)}) -
+           transmitted_.payload_offset;
+  }
   Sequence GetAcknowledged() const { return acknowledged_; }
   Sequence GetLastTransmitted() const { return acknowledged_ + transmitted_.count; }
   Sequence GetLastAppended() const { return acknowledged_ + GetCount(); }

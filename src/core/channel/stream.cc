@@ -110,7 +110,7 @@ void Stream::Receive(const StreamFrame& frame, TimePoint now) {
 }
 
 void Stream::SkipBatch() {
-  if (queued_link_ != nullptr && (queued_link_->HasRoom() || is_acknowledgment_due_)) {
+  if (queued_link_ != nullptr && (HasRoom(*queued_link_) || is_acknowledgment_due_)) {
     queued_link_->ScheduleFlush(Urgency::kUrgent);
   }
 }
@@ -256,27 +256,21 @@ void Stream::ResumeTransmission() {
   QueueOnLink();
 }
 
-bool Stream::WriteQueuedFrames(TimePoint now) {
-  if (!WriteFrames(now)) return false;
+bool Stream::WriteQueuedFrames(uint32_t turn_bytes, TimePoint now) {
+  // Thousands may wait, and most flushes have room for few.
+  if (is_watched_ && !HasRoom(*queued_link_) && !HasReplyDue() && log_.CanTransmit(UINT32_MAX))
+    return false;
+  if (!WriteFrames(turn_bytes, now)) return false;
   queued_link_ = nullptr;
   return true;
 }
 
-bool Stream::WriteFrames(TimePoint now) {
+bool Stream::WriteFrames(uint32_t turn_bytes, TimePoint now) {
   if (!endpoint_.IsOpen() || route_.link == nullptr) return true;
-  const Link& link = *route_.link;
+  Link& link = *route_.link;
   const uint32_t window_bytes = GetWindowBytes();
   const bool has_gap_report = held_frames_ != nullptr && is_acknowledgment_due_;
-  if (!lost_ranges_.empty()) WriteRetransmissions(now);
-  while (link.HasRoom() && log_.CanTransmit(window_bytes)) {
-    if (!log_.HasTransmitted()) {
-      timer_start_ = now;
-      // Karn's rule: an acknowledgment after a retransmission could be for either copy.
-      sampled_sequence_ = unanswered_since_ == kNever ? log_.GetAcknowledged() + 1 : 0;
-      WatchForTimeout(now);
-    }
-    WriteNextFrame(endpoint_.GetEpoch(), window_bytes, now);
-  }
+  if (HasOperationsDue(window_bytes)) WriteOperations(link, window_bytes, turn_bytes, now);
   while (is_acknowledgment_due_ || (link.HasRoom() && results_.HasUntransmitted())) {
     WriteNextFrame(endpoint_.GetEpoch(), /*window_bytes=*/0, now);
   }
@@ -286,6 +280,29 @@ bool Stream::WriteFrames(TimePoint now) {
   if (unanswered_since_ == kNever) timer_start_ = now;
   WatchForTimeout(now);
   return false;
+}
+
+void Stream::WriteOperations(Link& link, uint32_t window_bytes, uint32_t turn_bytes,
+                             TimePoint now) {
+  behind_since_ = std::min(behind_since_, send_times_.GetOldest());
+  is_late_ = link.IsLate(behind_since_, now);
+  if (is_late_) link.OnLateStream(now);
+  if (!lost_ranges_.empty()) WriteRetransmissions(now);
+  const uint32_t start_bytes = log_.GetWindowUsedBytes();
+  while (HasRoom(link) && log_.CanTransmit(window_bytes) &&
+         log_.GetWindowUsedBytes() - start_bytes < turn_bytes) {
+    if (!log_.HasTransmitted()) {
+      timer_start_ = now;
+      // Karn's rule: an acknowledgment after a retransmission could be for either copy.
+      sampled_sequence_ = unanswered_since_ == kNever ? log_.GetAcknowledged() + 1 : 0;
+      WatchForTimeout(now);
+    }
+    const uint32_t read_bytes = log_.GetTransmittedReadBytes();
+    WriteNextFrame(endpoint_.GetEpoch(), window_bytes, now);
+    if (is_late_)
+      link.AddBacklogBytes(log_.GetTransmittedReadBytes() - read_bytes, /*is_late=*/true);
+  }
+  if (!is_blocked_ && !HasOperationsDue(UINT32_MAX)) OnCaughtUp();
 }
 
 void Stream::WriteAcknowledgment(Epoch epoch) {
@@ -330,7 +347,8 @@ void Stream::WriteFrame(Epoch epoch, Sequence first_sequence, TimePoint now,
   std::memcpy(frame, &prefix, sizeof(prefix));
   std::memcpy(frame + sizeof(prefix), &header, sizeof(header));
   const bool has_content = header.operation_count > 0 || header.result_bytes > kMaxSmallResultBytes;
-  route_.link->OnFrameWritten(prefix.body_bytes, has_content, now);
+  route_.link->OnFrameWritten(prefix.body_bytes, has_content,
+                              is_late_ && header.operation_count > 0, now);
 }
 
 void Stream::OnRouteChanged() {

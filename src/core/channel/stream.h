@@ -79,10 +79,17 @@ class Stream {
   // What counts toward that limit.
   uint64_t GetPacedBytes() const;
 
+  // True if it is on time, and has no more to send than part of a packet.
+  bool IsLight() const { return !is_late_ && log_.GetUntransmittedBytes() <= kMaxPacketBytes / 2; }
+  // Whether `link`, which is that of its route, has room for its operations.
+  bool HasRoom(const Link& link) const {
+    return link.HasRoom() && (!is_late_ || link.HasBacklogRoom());
+  }
+
   // Each writes what is due into the packet of the route's link, and returns false if operations
-  // or results still wait for room in its window.
-  bool WriteQueuedFrames(TimePoint now);
-  bool WriteFrames(TimePoint now);
+  // or results still wait. It starts no frame of operations once they have taken `turn_bytes`.
+  bool WriteQueuedFrames(uint32_t turn_bytes, TimePoint now);
+  bool WriteFrames(uint32_t turn_bytes, TimePoint now);
 
   // Acknowledges what has been applied, at once and as the owner at `epoch` would, although the
   // endpoint is not open.
@@ -136,6 +143,11 @@ class Stream {
   void RetransmitOldest(Sequence last);
   // For a stream whose timeout has passed.
   bool IsLossLikely(const Link& link, TimePoint now) const;
+  void WriteOperations(Link& link, uint32_t window_bytes, uint32_t turn_bytes, TimePoint now);
+  void OnCaughtUp() {
+    behind_since_ = kNever;
+    is_late_ = false;
+  }
   void WriteRetransmissions(TimePoint now);
   // Writes one frame from the start of `range`, and returns the last operation in it.
   Sequence WriteRange(SendLog::Cursor& cursor, SequenceRange range, TimePoint now);
@@ -179,6 +191,8 @@ class Stream {
   bool has_gap_ = false;
   bool is_watched_ = false;
   bool is_blocked_ = false;
+  // From when it has fallen far behind until it has caught up (journal/late-streams.md).
+  bool is_late_ = false;
   // Each holds until ForgetExports, since the limit itself changes the log's size and latency.
   bool is_paced_ = false;
   bool has_fast_receiver_ = false;
@@ -189,6 +203,9 @@ class Stream {
   // When the oldest unacknowledged operation was last transmitted, or the last progress since.
   TimePoint timer_start_{};
   TimePoint unanswered_since_ = kNever;
+  // When the oldest operation was issued, of those since the stream last had none waiting here or
+  // in its guest. A log's own operations stay young while it is refilled from a backlog.
+  TimePoint behind_since_ = kNever;
   // The operation whose round trip is being measured from timer_start_; 0 if none.
   Sequence sampled_sequence_ = 0;
   // The highest operation that has been sent again since the last timeout.

@@ -147,7 +147,7 @@ void Stream::WriteRetransmissions(TimePoint now) {
     range.first = std::max({range.first, last_retransmitted_ + 1, log_.GetAcknowledged() + 1});
     range.last = std::min(range.last, log_.GetLastTransmitted());
     for (; range.first <= range.last; range.first = last_retransmitted_ + 1) {
-      if (!route_.link->HasRoom()) return;
+      if (!HasRoom(*route_.link)) return;
       last_retransmitted_ = WriteRange(cursor, range, now);
     }
   }
@@ -171,7 +171,7 @@ Sequence Stream::WriteRange(SendLog::Cursor& cursor, SequenceRange range, TimePo
 }
 
 bool Stream::IsLossLikely(const Link& link, TimePoint now) const {
-  if (!log_.HasTransmitted() || (!lost_ranges_.empty() && !link.HasRoom())) return false;
+  if (!log_.HasTransmitted() || (!lost_ranges_.empty() && !HasRoom(link))) return false;
   // Toward a silent host, one probe per link stands in for the logs of all its streams.
   if (timeout_count_ > 0 && link.GetLastHeard() <= timer_start_) return false;
   // Frames that have waited no longer than the latest ping did are only late.
@@ -183,6 +183,7 @@ bool Stream::CheckTimeout(TimePoint now) {
   if (log_.IsEmpty() || !endpoint_.IsOpen()) {
     is_watched_ = false;
     unanswered_since_ = kNever;
+    OnCaughtUp();
     return false;
   }
   if (unanswered_since_ == kNever) return true;

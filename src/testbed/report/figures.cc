@@ -92,6 +92,7 @@ Json ConvertFiguresToJson(const Report& report) {
       {"bystander_latency_ms", ToJson(report.bystander_latency_ms)},
       {"worst_backend", ToJson(report.worst_backend)},
       {"healthy_latency_ms", ToJson(report.healthy_latency_ms)},
+      {"untouched_latency_ms", ToJson(report.untouched_latency_ms)},
       {"drain_seconds", report.drain_seconds},
       {"migrations", ToJson(report.migrations)},
       {"placement",

@@ -174,6 +174,8 @@ struct Report {
   Distribution peer_latency_ms;
   Distribution bystander_latency_ms;
   Distribution healthy_latency_ms;
+  // As that, but a fault also exempts the later operations of the hosts or the link that it hit.
+  Distribution untouched_latency_ms;
   WorstBackend worst_backend;
   double drain_seconds = 0;
   v1::TimeBreakdown time_breakdown;

@@ -88,13 +88,14 @@ std::vector<const MigrationTimeline*> FindWorstMigrations(const Report& report, 
 }
 
 std::vector<TextRow> BuildLatencyTable(const Report& report) {
-  const std::array<std::pair<const char*, const Distribution*>, 9> distributions = {{
+  const std::array<std::pair<const char*, const Distribution*>, 10> distributions = {{
       {"switchover stall", &report.switchover_stall_ms},
       {"stall with no migration", &report.baseline_stall_ms},
       {"guest blackout", &report.blackout_ms},
       {"peer operations", &report.peer_latency_ms},
       {"peer operations, warm-up", &report.baseline_latency_ms},
       {"peer operations, healthy", &report.healthy_latency_ms},
+      {"peer operations, untouched", &report.untouched_latency_ms},
       {"peer operations, bystanders", &report.bystander_latency_ms},
       {"notification delivery", &report.delivery_latency_ms},
       {"ring round trip", &report.ring_latency_ms},

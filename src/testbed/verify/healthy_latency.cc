@@ -81,7 +81,8 @@ bool IsExempt(const std::vector<Ownership>& senders, const std::vector<Ownership
 }  // namespace
 
 std::vector<SlowOperations> ListNonExemptOperations(const std::vector<SlowOperations>& groups,
-                                                    const RunRecord& record, const RunFacts& facts,
+                                                    const RunRecord& record,
+                                                    const std::vector<FaultFact>& faults,
                                                     const std::vector<VmHistory>& histories) {
   std::vector<std::vector<Ownership>> owners;
   for (VmIndex vm = 0; vm < histories.size(); ++vm) {
@@ -91,7 +92,7 @@ std::vector<SlowOperations> ListNonExemptOperations(const std::vector<SlowOperat
   std::vector<SlowOperations> non_exempt;
   for (const SlowOperations& group : groups) {
     const Interval operation{origin + group.latest_start, origin + group.earliest_end};
-    if (std::ranges::none_of(facts.faults, [&](const FaultFact& fault) {
+    if (std::ranges::none_of(faults, [&](const FaultFact& fault) {
           return IsExempt(owners.at(group.sender), owners.at(group.target), fault, operation);
         })) {
       non_exempt.push_back(group);

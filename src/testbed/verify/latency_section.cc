@@ -30,19 +30,30 @@ Distribution SummarizeBaselineStalls(const MergedRecords& records) {
   return SummarizeMilliseconds(std::move(stalls_ms));
 }
 
-void AddHealthyLatency(const ReportInput& input, Report& report) {
-  if (input.records.slow_operations.empty()) {
-    report.healthy_latency_ms = report.peer_latency_ms;
-    return;
-  }
-  Histogram healthy = GetHistogram(input.records.histograms, LatencyClass::kUnlogged);
-  SlowOperations slowest;
+// Summarizes the operations that none of `faults` exempts, and sets `slowest` to the slowest group.
+Distribution SummarizeNonExempt(const ReportInput& input, const std::vector<FaultFact>& faults,
+                                SlowOperations& slowest) {
+  Histogram latency = GetHistogram(input.records.histograms, LatencyClass::kUnlogged);
+  slowest = {};
   for (const SlowOperations& group : ListNonExemptOperations(
-           input.records.slow_operations, input.record, input.facts, input.histories)) {
-    healthy.Record(group.max_latency, group.count);
+           input.records.slow_operations, input.record, faults, input.histories)) {
+    latency.Record(group.max_latency, group.count);
     if (group.max_latency > slowest.max_latency) slowest = group;
   }
-  report.healthy_latency_ms = SummarizeNanoseconds(healthy);
+  return SummarizeNanoseconds(latency);
+}
+
+void AddHealthyLatency(const ReportInput& input, Report& report) {
+  if (input.records.slow_operations.empty()) {
+    report.healthy_latency_ms = report.untouched_latency_ms = report.peer_latency_ms;
+    return;
+  }
+  SlowOperations slowest;
+  // A fault's backlog outlasts it, and later operations of the same streams wait behind that.
+  std::vector<FaultFact> endless_faults = input.facts.faults;
+  for (FaultFact& fault : endless_faults) fault.end = kNever;
+  report.untouched_latency_ms = SummarizeNonExempt(input, endless_faults, slowest);
+  report.healthy_latency_ms = SummarizeNonExempt(input, input.facts.faults, slowest);
   if (ToMilliseconds(slowest.max_latency) < kMaxHealthyLatencyMs / 2) return;
   report.notes.push_back(fmt::format(
       "the slowest operation that no fault exempts, from {} to {}, took {:.1f} ms and ended at "

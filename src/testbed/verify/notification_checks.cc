@@ -63,7 +63,7 @@ std::vector<Violation> CompareNotificationCounts(const ReportInput& input) {
 
 std::vector<Violation> FindHungChannels(const ReportInput& input, int64_t max_healthy_latency) {
   const std::vector<SlowOperations> intervals = ListNonExemptOperations(
-      input.records.slow_intervals, input.record, input.facts, input.histories);
+      input.records.slow_intervals, input.record, input.facts.faults, input.histories);
   std::map<std::pair<VmIndex, VmIndex>, std::vector<SlowOperations>> calls_by_pair;
   for (const SlowOperations& interval : intervals) calls_by_pair[GetVmPair(interval)];
   for (SlowOperations calls : input.records.slow_operations) {

@@ -164,6 +164,16 @@ TEST_F(OwnershipTest, ASourceKilledAfterReadyExemptsNothing) {
   EXPECT_DOUBLE_EQ(Check().healthy_latency_ms.max, 302);
 }
 
+TEST_F(OwnershipTest, AnEarlierFaultOfAnOwnerExemptsOnlyFromTheUntouchedLatency) {
+  AddSlowOperation(100, 400);
+  AddFault(FaultAction::kPartition, kDestination, 10, 90);
+  AddFault(FaultAction::kPartition, kBackendHost, 410, 500);
+  EXPECT_EQ(Check().untouched_latency_ms.count, 1);
+  AddFault(FaultAction::kPartition, kBackendHost, 10, 90);
+  EXPECT_EQ(Check().untouched_latency_ms.count, 0);
+  EXPECT_EQ(Check().healthy_latency_ms.count, 1);
+}
+
 TEST_F(OwnershipTest, ALinkFaultExemptsOnlyTheOperationsBetweenItsEnds) {
   AddSlowOperation(100, 400);
   AddFault(FaultAction::kPartition, kSource, 100, 390, kDestination);

@@ -1,0 +1,83 @@
+#include "channel/backlog_window.h"
+
+#include <algorithm>
+
+#include "channel/network.h"
+
+namespace cutover {
+namespace {
+
+// Above that of pages, which therefore yield to a backlog, and well below a switch's buffer.
+constexpr Duration kTargetDelay = 500us;
+constexpr double kMinLimitBytes = 2 * kMaxPacketBytes;
+// For each round trip. It lets links that share a bottleneck converge to equal shares.
+constexpr double kIncreaseBytes = kMinLimitBytes / 8;
+constexpr double kProbesPerWindow = 8;
+// The bytes between two probes make their delays differ, which would count as noise.
+constexpr double kMaxBytesPerProbe = 4 * kMaxPacketBytes;
+constexpr Duration kForeignQueueTime = 100ms;
+constexpr int kForeignTrackingProbes = 64;
+
+}  // namespace
+
+BacklogWindow::BacklogWindow(double sustained_bytes, Duration round_trip, TimePoint now)
+    : limit_bytes_(kMinLimitBytes + sustained_bytes),
+      last_decrease_time_(now),
+      base_round_trip_(round_trip) {}
+
+bool BacklogWindow::HasRoom() const {
+  return sent_.late - confirmed_.late < limit_bytes_ + sent_.timely - confirmed_.timely;
+}
+
+bool BacklogWindow::IsProbeDue() const {
+  return sent_.late - probed_.late + sent_.timely - probed_.timely >=
+         std::clamp(limit_bytes_ / kProbesPerWindow, kMinLimitBytes / 4, kMaxBytesPerProbe);
+}
+
+void BacklogWindow::OnProbeSent(TimePoint send_time) {
+  probed_ = sent_;
+  probes_.push_back({send_time, sent_});
+  if (sent_.late - confirmed_.late >= limit_bytes_ / 2) last_use_time_ = send_time;
+}
+
+void BacklogWindow::ConfirmBytes(TimePoint send_time) {
+  for (; !probes_.empty() && probes_.front().send_time <= send_time; probes_.pop_front())
+    confirmed_ = probes_.front().sent;
+}
+
+void BacklogWindow::OnProbeReply(TimePoint send_time, Duration round_trip,
+                                 const QueueEstimator& estimator, TimePoint now) {
+  const double start_bytes = confirmed_.late;
+  ConfirmBytes(send_time);
+  base_round_trip_ = std::min(base_round_trip_, round_trip);
+  const QueueSignal signal = estimator.GetSignal();
+  const Duration standing_delay =
+      signal.queue_delay + estimator.GetBaseRoundTrip() - base_round_trip_;
+  foreign_delay_ -=
+      (foreign_delay_ - std::min(foreign_delay_, standing_delay)) / kForeignTrackingProbes;
+  const Duration margin = kTargetDelay + signal.noise;
+  const Duration target = margin + foreign_delay_;
+  // One delayed probe stops the growth, and only several lower the limit.
+  const Duration delay = round_trip - base_round_trip_;
+  if (delay < target) {
+    starved_since_ = kNever;
+    if (last_use_time_ < send_time) return;
+    const double headroom = std::min(ToSeconds(target - delay) / ToSeconds(margin), 1.0);
+    limit_bytes_ += (confirmed_.late - start_bytes) * (headroom + kIncreaseBytes / limit_bytes_);
+  } else if (standing_delay > target && signal.start_time >= last_decrease_time_) {
+    LowerLimit(standing_delay, target, now - send_time, now);
+  }
+}
+
+void BacklogWindow::LowerLimit(Duration queue_delay, Duration target, Duration round_trip,
+                               TimePoint now) {
+  // It removes the bytes that queue beyond half of the target.
+  const double excess = ToSeconds(queue_delay - target / 2) / ToSeconds(round_trip);
+  limit_bytes_ = std::max(limit_bytes_ * std::max(1 - excess, 0.5), kMinLimitBytes);
+  last_decrease_time_ = now;
+  if (limit_bytes_ > kMinLimitBytes) return;
+  starved_since_ = std::min(starved_since_, now);
+  if (now - starved_since_ >= kForeignQueueTime) foreign_delay_ = queue_delay;
+}
+
+}  // namespace cutover

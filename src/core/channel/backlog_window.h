@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "base/clock.h"
+#include "congestion/queue_estimator.h"
+
+namespace cutover {
+
+// Bounds the bytes that a link's late streams have in flight, so that their backlog builds no queue
+// for other streams to wait in (journal/late-streams.md).
+//
+// Queue probes confirm the bytes. The limit grows while they show less than a target delay, and
+// shrinks while they show more. Links that share a bottleneck all see its queue, whichever hosts
+// they belong to. A queue that outlasts the least limit is another sender's, and raises the target.
+// The link's timely streams add what they have in flight to the limit, so they starve no late one.
+class BacklogWindow {
+ public:
+  // The link has recently had `sustained_bytes` in flight, and no round trip below `round_trip`.
+  BacklogWindow(double sustained_bytes, Duration round_trip, TimePoint now);
+
+  bool HasRoom() const;
+  void AddSentBytes(uint64_t size_bytes, bool is_late) {
+    (is_late ? sent_.late : sent_.timely) += static_cast<double>(size_bytes);
+  }
+
+  bool IsProbeDue() const;
+  void OnProbeSent(TimePoint send_time);
+  // All that was sent until `send_time` has left the network.
+  void ConfirmBytes(TimePoint send_time);
+  // `round_trip` leaves out the time in both hosts, and `estimator` has seen it.
+  void OnProbeReply(TimePoint send_time, Duration round_trip, const QueueEstimator& estimator,
+                    TimePoint now);
+
+ private:
+  struct ByteCounts {
+    double late = 0;
+    double timely = 0;
+  };
+  struct Probe {
+    TimePoint send_time;
+    ByteCounts sent;
+  };
+
+  void LowerLimit(Duration queue_delay, Duration target, Duration round_trip, TimePoint now);
+
+  double limit_bytes_;
+  ByteCounts sent_;
+  ByteCounts probed_;
+  ByteCounts confirmed_;
+  std::deque<Probe> probes_;
+  // When half of the limit was last in use.
+  TimePoint last_use_time_{};
+  TimePoint last_decrease_time_;
+  // Since when the limit has been the least, with a queue above the target; or kNever.
+  TimePoint starved_since_ = kNever;
+  // The estimator's own may be from an earlier path, or from behind other links' backlogs.
+  Duration base_round_trip_;
+  Duration foreign_delay_{};
+};
+
+}  // namespace cutover
