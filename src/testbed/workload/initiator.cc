@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstddef>
 
 #include "workload/backlog.h"
 
@@ -41,25 +42,27 @@ bool TryNotify(Guest& guest, const Outbound& outbound, int64_t time, uint32_t st
 
 bool TryWrite(Guest& guest, const Outbound& outbound, int64_t time) {
   const OutboundChannel& channel = outbound.channel;
-  ResultCode code{};
-  guest.ModifyProgress(outbound.index, [&](ChannelProgress& progress) {
-    const uint64_t seed = guest.GetChannelSeed(channel);
-    const PatternWrite write = channel.is_probe != 0
-                                   ? GetProbeWrite(seed, progress.write_count)
-                                   : GetGrantWrite(guest.host.scenario.traffic, seed,
-                                                   channel.data_page_count, progress.write_count);
-    alignas(64) std::array<uint8_t, kPageSize> buffer;
-    const MutableByteSpan bytes = std::span(buffer).first(write.length);
-    GeneratePattern(write.seed, bytes);
-    const uint32_t number = progress.write_count + 1;
-    // Claimed first: a direct write lands within the call, and the host may be killed just after.
-    OpenClaim(guest, outbound).issued_write_count = number;
-    const Cookie cookie = MakeCookie(CallKind::kWrite, outbound, number, time);
-    code = guest.CountCall(
-        channel.target,
-        guest.vcpu.WriteGrant(channel.first_handle + 1 + write.page, write.offset, bytes, cookie));
-    if (code == ResultCode::kOk) progress.write_count = number;
-  });
+  // Only this field is read and stored. A load of the whole record after a store to the field would
+  // wait for the cache misses of the payload's copy.
+  const uint64_t count_address =
+      guest.layout.GetProgressAddress(outbound.index) + offsetof(ChannelProgress, write_count);
+  const auto write_count = guest.Load<uint32_t>(count_address);
+  const uint64_t seed = guest.GetChannelSeed(channel);
+  const PatternWrite write =
+      channel.is_probe != 0
+          ? GetProbeWrite(seed, write_count)
+          : GetGrantWrite(guest.host.scenario.traffic, seed, channel.data_page_count, write_count);
+  alignas(64) std::array<uint8_t, kPageSize> buffer;
+  const MutableByteSpan bytes = std::span(buffer).first(write.length);
+  GeneratePattern(write.seed, bytes);
+  const uint32_t number = write_count + 1;
+  // Claimed first: a direct write lands within the call, and the host may be killed just after.
+  OpenClaim(guest, outbound).issued_write_count = number;
+  const Cookie cookie = MakeCookie(CallKind::kWrite, outbound, number, time);
+  const ResultCode code = guest.CountCall(
+      channel.target,
+      guest.vcpu.WriteGrant(channel.first_handle + 1 + write.page, write.offset, bytes, cookie));
+  if (code == ResultCode::kOk) guest.UpdateTable(count_address, write_count, number);
   return code != ResultCode::kWouldBlock;
 }
 
