@@ -377,13 +377,16 @@ void Link::Flush(TimePoint now) {
 void Link::SendPacket() {
   if (packet_.IsEmpty()) return;
   if (is_local_) {
+    FillHoles(packet_.GetMutableBytes(), packet_holes_);
     table_.local_packets_.emplace_back(AsText(packet_.GetBytes()));
   } else {
-    table_.network_.Send(host_, packet_.GetBytes(), std::exchange(has_probe_, false) || is_urgent_);
+    table_.network_.SendWithHoles(host_, packet_.GetMutableBytes(), packet_holes_,
+                                  std::exchange(has_probe_, false) || is_urgent_);
     table_.has_unflushed_packets_ = true;
     table_.context_.counters.Add(Counter::kPacketsSent);
   }
   packet_.Clear();
+  packet_holes_.clear();
 }
 
 LinkTable::LinkTable(const ChannelContext& context, Network& network, const HostRef& self,

@@ -78,6 +78,7 @@ class Link {
 
   // The packet being filled, with room for at least `size_bytes` more.
   ByteQueue& ReservePacketSpace(size_t size_bytes);
+  std::vector<PacketHole>& GetPacketHoles() { return packet_holes_; }
 
   // Pings the host, at a bounded rate.
   void Probe(TimePoint now);
@@ -155,6 +156,7 @@ class Link {
   uint32_t peer_link_count_ = 0;
   PacketPacer pacer_;
   ByteQueue packet_;
+  std::vector<PacketHole> packet_holes_;
   // In the order in which they get room.
   std::vector<Stream*> streams_;
   TimePoint last_heard_{};

@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/feature_set.h"
 #include "base/ids.h"
+#include "channel/packet_hole.h"
 
 namespace cutover {
 
@@ -22,6 +23,12 @@ class Network {
   // number of packets until it is up. A higher incarnation replaces the address and the session.
   // An urgent packet wakes a receiver that would otherwise wait for its next batch.
   virtual void Send(const HostRef& to, ByteSpan packet, bool is_urgent) = 0;
+  // The same for a packet with holes. It may move their contents away.
+  virtual void SendWithHoles(const HostRef& to, MutableByteSpan packet, std::span<PacketHole> holes,
+                             bool is_urgent) {
+    FillHoles(packet, holes);
+    Send(to, packet, is_urgent);
+  }
 
   // Transmits what Send has queued.
   virtual void Flush() = 0;

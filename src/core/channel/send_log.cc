@@ -29,15 +29,29 @@ void SendLog::Append(const Caller& caller, const Operation& operation, ByteSpan 
   records_.AppendFields<LoggedOperation>(caller.cookie[0], caller.cookie[1], caller.kind,
                                          operation.kind, operation.length, operation.target,
                                          operation.argument, operation.generation);
-  payloads_.Append(payload);
+  if (payload.size() < kMinSharedPayloadBytes) {
+    payloads_.Append(payload);
+  } else {
+    AppendSharedPayload(payload);
+  }
   read_bytes_ += GetResultBytes(operation);
 }
 
-uint16_t SendLog::Transmit(ByteQueue& packet, size_t max_packet_bytes, uint32_t window_bytes) {
+// Out of line, so that Append is small enough to be inlined.
+[[gnu::noinline]] void SendLog::AppendSharedPayload(ByteSpan payload) {
+  counted_shared_bytes_ =
+      std::max<uint32_t>(counted_shared_bytes_, GetSharedGrowthBytes(payload.size()));
+  if (shared_payloads_ == nullptr) shared_payloads_ = std::make_unique<std::deque<SharedPayload>>();
+  shared_payloads_->emplace_back(payload);
+  shared_bytes_ += payload.size();
+}
+
+uint16_t SendLog::Transmit(ByteQueue& packet, std::vector<PacketHole>& holes,
+                           size_t max_packet_bytes, uint32_t window_bytes) {
   if (!CanTransmit(window_bytes)) return 0;
   const uint32_t first = transmitted_.count;
   window_used_bytes_ += CopyOperations(transmitted_, GetCount(), window_bytes - window_used_bytes_,
-                                       packet, max_packet_bytes);
+                                       packet, &holes, max_packet_bytes);
   return static_cast<uint16_t>(transmitted_.count - first);
 }
 
@@ -46,7 +60,7 @@ uint16_t SendLog::Retransmit(Cursor& cursor, SequenceRange range, ByteQueue& pac
   SeekPast(cursor, range.first - 1);
   const uint32_t first = cursor.count;
   CopyOperations(cursor, static_cast<uint32_t>(range.last - acknowledged_), UINT32_MAX, packet,
-                 max_packet_bytes);
+                 /*holes=*/nullptr, max_packet_bytes);
   return static_cast<uint16_t>(cursor.count - first);
 }
 
@@ -60,15 +74,18 @@ Sequence SendLog::FindLastWithin(uint32_t size_bytes) const {
 }
 
 void SendLog::RemoveOldest(uint32_t count) {
-  uint32_t payload_bytes = 0;
+  Cursor removed;
   uint32_t window_cost = 0;
   for (const LoggedOperation& logged : GetOperations().first(count)) {
-    payload_bytes += logged.operation.GetPayloadBytes();
+    removed.Advance(logged.operation);
     window_cost += GetWindowCost(logged.operation);
     read_bytes_ -= GetResultBytes(logged.operation);
   }
   records_.ConsumeAndShrink(count * sizeof(LoggedOperation));
-  payloads_.ConsumeAndShrink(payload_bytes);
+  payloads_.ConsumeAndShrink(removed.payload_offset - removed.shared_bytes);
+  for (uint32_t index = 0; index < removed.shared_count; ++index) shared_payloads_->pop_front();
+  shared_bytes_ -= removed.shared_bytes;
+  if (shared_bytes_ == 0) counted_shared_bytes_ = 0;
   acknowledged_ += count;
   // After a rewind, an earlier copy can be acknowledged ahead of the cursor.
   if (count >= transmitted_.count) {
@@ -76,7 +93,9 @@ void SendLog::RemoveOldest(uint32_t count) {
     return;
   }
   transmitted_.count -= count;
-  transmitted_.payload_offset -= payload_bytes;
+  transmitted_.payload_offset -= removed.payload_offset;
+  transmitted_.shared_count -= removed.shared_count;
+  transmitted_.shared_bytes -= removed.shared_bytes;
   window_used_bytes_ -= window_cost;
 }
 
@@ -84,7 +103,8 @@ void SendLog::PrefetchOldest() const { PrefetchStart(records_.GetBytes()); }
 
 void SendLog::PrefetchUntransmitted() const {
   PrefetchStart(records_.GetBytes().subspan(transmitted_.count * sizeof(LoggedOperation)));
-  PrefetchStart(payloads_.GetBytes().subspan(transmitted_.payload_offset));
+  PrefetchStart(
+      payloads_.GetBytes().subspan(transmitted_.payload_offset - transmitted_.shared_bytes));
 }
 
 uint32_t SendLog::GetExportBytes(Sequence sequence) const {
@@ -100,8 +120,8 @@ Sequence SendLog::Export(Sequence sequence, std::string& output, uint64_t max_by
   while (cursor.count < GetCount() && output.size() - start < max_bytes) {
     const Operation& operation = GetOperationAt(cursor);
     AppendRecord(output, GetOperations()[cursor.count]);
-    output +=
-        AsText(payloads_.GetBytes().subspan(cursor.payload_offset, operation.GetPayloadBytes()));
+    const size_t payload_bytes = operation.GetPayloadBytes();
+    output += AsText({GetPayloadAt(cursor, payload_bytes), payload_bytes});
     cursor.Advance(operation);
   }
   return acknowledged_ + cursor.count;
@@ -126,10 +146,10 @@ void SendLog::SeekPast(Cursor& cursor, Sequence sequence) const {
 
 // The loop works on local variables, since each byte that it stores could alias any member.
 uint32_t SendLog::CopyOperations(Cursor& cursor, uint32_t end_count, uint32_t window_bytes,
-                                 ByteQueue& packet, size_t max_packet_bytes) const {
+                                 ByteQueue& packet, std::vector<PacketHole>* holes,
+                                 size_t max_packet_bytes) const {
   const MutableByteSpan space = packet.Prepare(max_packet_bytes - packet.GetSize());
   const LoggedOperation* const operations = GetOperations().data();
-  const uint8_t* const payloads = payloads_.GetBytes().data();
   Cursor next = cursor;
   size_t size_bytes = 0;
   uint32_t window_cost = 0;
@@ -139,8 +159,13 @@ uint32_t SendLog::CopyOperations(Cursor& cursor, uint32_t end_count, uint32_t wi
     if (size_bytes + sizeof(operation) + payload_bytes > space.size()) break;
     std::memcpy(&space[size_bytes], &operations[next.count].operation, sizeof(operation));
     size_bytes += sizeof(operation);
-    if (payload_bytes > 0)
-      std::memcpy(&space[size_bytes], payloads + next.payload_offset, payload_bytes);
+    if (payload_bytes >= kMinSharedPayloadBytes && holes != nullptr) {
+      holes->push_back({static_cast<uint32_t>(packet.GetSize() + size_bytes),
+                        static_cast<uint32_t>(payload_bytes),
+                        (*shared_payloads_)[next.shared_count]});
+    } else if (payload_bytes > 0) {
+      std::memcpy(&space[size_bytes], GetPayloadAt(next, payload_bytes), payload_bytes);
+    }
     size_bytes += payload_bytes;
     window_cost += GetWindowCost(operation);
     next.Advance(operation);

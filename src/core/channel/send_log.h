@@ -1,11 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
+#include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "channel/frame.h"
+#include "channel/packet_hole.h"
 #include "hypervisor/vcpu.h"
 
 namespace cutover {
@@ -25,25 +29,35 @@ struct LoggedOperation {
 
 // The operations of one stream that are not yet acknowledged, with a cursor between those that have
 // been transmitted and those that have not. Payloads are kept apart, so that an acknowledgment
-// reads only adjacent records.
+// reads only adjacent records. A large one has a buffer of its own, which packets share, so the log
+// copies it only once.
 class SendLog {
  public:
+  static constexpr size_t kMinSharedPayloadBytes = 2048;
+
   // A position, counted from the oldest operation and from its payload.
   struct Cursor {
     uint32_t count = 0;
     uint32_t payload_offset = 0;
+    // The shared payloads among those before it.
+    uint32_t shared_count = 0;
+    uint32_t shared_bytes = 0;
 
     uint32_t GetSizeBytes() const {
       return (count * uint32_t{sizeof(LoggedOperation)}) + payload_offset;
     }
     void Advance(const Operation& operation) {
       ++count;
-      payload_offset += static_cast<uint32_t>(operation.GetPayloadBytes());
+      const auto payload_bytes = static_cast<uint32_t>(operation.GetPayloadBytes());
+      payload_offset += payload_bytes;
+      if (payload_bytes < kMinSharedPayloadBytes) return;
+      ++shared_count;
+      shared_bytes += payload_bytes;
     }
   };
 
   bool IsEmpty() const { return records_.IsEmpty(); }
-  uint32_t GetSizeBytes() const { return records_.GetSize() + payloads_.GetSize(); }
+  uint32_t GetSizeBytes() const { return records_.GetSize() + payloads_.GetSize() + shared_bytes_; }
   uint32_t GetUntransmittedBytes() const { return GetSizeBytes() - transmitted_.GetSizeBytes(); }
   // The data that the results of its reads will have.
   uint32_t GetReadBytes() const { return read_bytes_; }
@@ -68,20 +82,26 @@ class SendLog {
     return transmitted_.count < GetCount() && window_used_bytes_ < window_bytes;
   }
 
-  uint64_t GetMemoryBytes() const { return records_.GetCapacity() + payloads_.GetCapacity(); }
-  // What appending an operation with `payload_bytes` would allocate.
+  uint64_t GetMemoryBytes() const {
+    return records_.GetCapacity() + payloads_.GetCapacity() +
+           (shared_payloads_ == nullptr ? 0 : shared_payloads_->size() * kPageSize);
+  }
+  // What appending an operation with `payload_bytes` would allocate. Shared payloads are counted
+  // ahead, in steps that double, as a queue's storage is.
   size_t GetGrowthBytes(size_t payload_bytes) const {
     return records_.GetGrowthBytes(sizeof(LoggedOperation)) +
-           payloads_.GetGrowthBytes(payload_bytes);
+           (payload_bytes < kMinSharedPayloadBytes ? payloads_.GetGrowthBytes(payload_bytes)
+                                                   : GetSharedGrowthBytes(payload_bytes));
   }
   void Append(const Caller& caller, const Operation& operation, ByteSpan payload);
 
   // Appends the next operations to `packet` while they fit the window and `max_packet_bytes`.
-  // Returns how many.
-  uint16_t Transmit(ByteQueue& packet, size_t max_packet_bytes, uint32_t window_bytes);
+  // Returns how many. Each shared payload is left as a hole, which is appended to `holes`.
+  uint16_t Transmit(ByteQueue& packet, std::vector<PacketHole>& holes, size_t max_packet_bytes,
+                    uint32_t window_bytes);
 
-  // As Transmit, for the transmitted operations in `range`. `cursor` must not be past the range's
-  // start, and is left after the last operation that was appended.
+  // As Transmit, with no holes, for the transmitted operations in `range`. `cursor` must not be
+  // past the range's start, and is left after the last operation that was appended.
   uint16_t Retransmit(Cursor& cursor, SequenceRange range, ByteQueue& packet,
                       size_t max_packet_bytes) const;
 
@@ -115,19 +135,36 @@ class SendLog {
   const Operation& GetOperationAt(const Cursor& cursor) const {
     return GetOperations()[cursor.count].operation;
   }
+  const uint8_t* GetPayloadAt(const Cursor& cursor, size_t size_bytes) const {
+    return size_bytes < kMinSharedPayloadBytes
+               ? payloads_.GetBytes().data() + cursor.payload_offset - cursor.shared_bytes
+               : (*shared_payloads_)[cursor.shared_count].GetData();
+  }
+  size_t GetSharedGrowthBytes(size_t payload_bytes) const {
+    const size_t size_bytes = shared_bytes_ + payload_bytes;
+    return size_bytes <= counted_shared_bytes_ ? 0 : 2 * size_bytes;
+  }
+  void AppendSharedPayload(ByteSpan payload);
   // Moves `cursor` forward until it is past the operations up to `sequence`.
   void SeekPast(Cursor& cursor, Sequence sequence) const;
   // Appends operations from `cursor` to `packet` and advances it, while they are among the first
   // `end_count`, fit the packet, and have used less than `window_bytes`. Returns what they used.
+  // `holes` may be null.
   uint32_t CopyOperations(Cursor& cursor, uint32_t end_count, uint32_t window_bytes,
-                          ByteQueue& packet, size_t max_packet_bytes) const;
+                          ByteQueue& packet, std::vector<PacketHole>* holes,
+                          size_t max_packet_bytes) const;
 
   ByteQueue records_;
+  // Those that are not shared.
   ByteQueue payloads_;
+  uint32_t shared_bytes_ = 0;
+  uint32_t counted_shared_bytes_ = 0;
   Sequence acknowledged_ = 0;
   Cursor transmitted_;
   uint32_t window_used_bytes_ = 0;
   uint32_t read_bytes_ = 0;
+  // Null until the first, since even an empty deque allocates.
+  std::unique_ptr<std::deque<SharedPayload>> shared_payloads_;
 };
 
 }  // namespace cutover

@@ -11,8 +11,9 @@
 namespace cutover {
 namespace {
 
-constexpr uint32_t kWindowBytes = 600;
-constexpr size_t kPacketBytes = 400;
+// Payloads are up to twice the size from which they are shared.
+constexpr uint32_t kWindowBytes = 3 * kPageSize;
+constexpr size_t kPacketBytes = 2 * kPageSize;
 
 std::string ExportLog(const SendLog& log, Sequence after) {
   std::string bytes;
@@ -27,7 +28,7 @@ class SendLogTest : public testing::Test {
   void Append() {
     const auto sequence = static_cast<uint32_t>(acknowledged_ + payloads_.size() + 1);
     const std::string& payload =
-        payloads_.emplace_back(random_.DrawBelow(200), static_cast<char>(sequence));
+        payloads_.emplace_back(random_.DrawBelow(kPageSize), static_cast<char>(sequence));
     log_.Append({.cookie = {sequence, 0}},
                 {OperationKind::kWrite, static_cast<uint16_t>(payload.size()), sequence},
                 AsBytes(payload));
@@ -64,7 +65,9 @@ class SendLogTest : public testing::Test {
       expected += EncodeOperation(transmitted_count_++);
     }
     ByteQueue packet;
-    log_.Transmit(packet, kPacketBytes, kWindowBytes);
+    std::vector<PacketHole> holes;
+    log_.Transmit(packet, holes, kPacketBytes, kWindowBytes);
+    FillHoles(packet.GetMutableBytes(), holes);
     EXPECT_EQ(AsText(packet.GetBytes()), expected);
   }
 
@@ -120,7 +123,37 @@ TEST_F(SendLogTest, ImportRefusesATruncatedRecordAndALowerAcknowledgment) {
 TEST_F(SendLogTest, ReadIsChargedToTheWindowForItsResult) {
   for (int index = 0; index < 3; ++index) log_.Append({}, {OperationKind::kRead, kPageSize}, {});
   ByteQueue packet;
-  EXPECT_EQ(log_.Transmit(packet, kPacketBytes, 2 * kPageSize), 2);
+  std::vector<PacketHole> holes;
+  EXPECT_EQ(log_.Transmit(packet, holes, kPacketBytes, 2 * kPageSize), 2);
+}
+
+TEST_F(SendLogTest, HoleOutlivesItsOperationAndRetransmissionHasNone) {
+  const std::string payload(kPageSize, 'a');
+  log_.Append({}, {OperationKind::kWrite, kPageSize}, AsBytes(payload));
+  ByteQueue packet;
+  std::vector<PacketHole> holes;
+  ASSERT_EQ(log_.Transmit(packet, holes, kPacketBytes, kWindowBytes), 1);
+  ASSERT_EQ(holes.size(), 1);
+  ByteQueue repeated_packet;
+  SendLog::Cursor cursor;
+  ASSERT_EQ(log_.Retransmit(cursor, {1, 1}, repeated_packet, kPacketBytes), 1);
+  log_.RemoveOldest(1);
+  FillHoles(packet.GetMutableBytes(), holes);
+  EXPECT_EQ(AsText(packet.GetBytes().last(kPageSize)), payload);
+  EXPECT_EQ(AsText(repeated_packet.GetBytes()), AsText(packet.GetBytes()));
+}
+
+TEST_F(SendLogTest, GrowthCoversEverySharedPayloadInFewSteps) {
+  size_t counted_bytes = 0;
+  int step_count = 0;
+  for (int count = 0; count < 256; ++count) {
+    const size_t growth_bytes = log_.GetGrowthBytes(kPageSize);
+    counted_bytes += growth_bytes;
+    step_count += growth_bytes > 0 ? 1 : 0;
+    log_.Append({}, {OperationKind::kWrite, kPageSize}, AsBytes(std::string(kPageSize, 'a')));
+    ASSERT_GE(counted_bytes, log_.GetSizeBytes());
+  }
+  EXPECT_LT(step_count, 20);
 }
 
 }  // namespace

@@ -314,11 +314,12 @@ void Stream::WriteAcknowledgment(Epoch epoch) {
 
 void Stream::WriteNextFrame(Epoch epoch, uint32_t window_bytes, TimePoint now) {
   is_acknowledgment_due_ = false;
-  WriteFrame(epoch, log_.GetLastTransmitted() + 1, now,
-             [&](ByteQueue& packet, StreamHeader& header) {
-               WriteResults(packet, header);
-               header.operation_count = log_.Transmit(packet, kMaxPacketBytes, window_bytes);
-             });
+  WriteFrame(
+      epoch, log_.GetLastTransmitted() + 1, now, [&](ByteQueue& packet, StreamHeader& header) {
+        WriteResults(packet, header);
+        header.operation_count =
+            log_.Transmit(packet, route_.link->GetPacketHoles(), kMaxPacketBytes, window_bytes);
+      });
 }
 
 void Stream::WriteResults(ByteQueue& packet, StreamHeader& header) {

@@ -24,11 +24,16 @@ class BatchRing {
   PacketBatch& GetOpenBatch() { return slots_[published_count_ % SlotCount].batch; }
   void WaitWhileFull() const { popped_count_.wait(published_count_ - (SlotCount - 1)); }
   void Publish() { ++published_count_; }
+  // Unless the consumer clears each batch, the producer calls this before each Publish.
+  void ClearPoppedBatches() {
+    for (const uint32_t end_count = popped_count_; cleared_count_ != end_count; ++cleared_count_) {
+      slots_[cleared_count_ % SlotCount].batch.Clear();
+    }
+  }
 
   // For the consumer. Both need a ring that is not empty.
   PacketBatch& GetOldestBatch() { return slots_[popped_count_ % SlotCount].batch; }
   void Pop() {
-    GetOldestBatch().Clear();
     ++popped_count_;
     popped_count_.notify_one();
   }
@@ -42,6 +47,7 @@ class BatchRing {
 
   std::array<Slot, SlotCount> slots_;
   alignas(kCacheLineBytes) std::atomic<uint32_t> published_count_ = 0;
+  uint32_t cleared_count_ = 0;
   alignas(kCacheLineBytes) std::atomic<uint32_t> popped_count_ = 0;
 };
 

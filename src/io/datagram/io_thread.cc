@@ -42,25 +42,37 @@ void IoThread::StartReceiving() {
 }
 
 void IoThread::StopReceiving(std::function<void()> done) {
+  outbound_.ClearPoppedBatches();
   thread_.Post([this, done = std::move(done)] {
     on_stopped_ = done;
     Poll();
   });
 }
 
-void IoThread::Queue(std::shared_ptr<SessionCodec> session, ByteSpan packet, bool is_urgent) {
-  if (outbound_.GetOpenBatch().bytes.GetSize() + packet.size() > kOutboundBatchBytes) Flush();
+void IoThread::Queue(std::shared_ptr<SessionCodec> session, ByteSpan packet,
+                     std::span<PacketHole> holes, bool is_urgent) {
+  if (queued_bytes_ + packet.size() > kOutboundBatchBytes) Flush();
   PacketBatch& batch = outbound_.GetOpenBatch();
-  if (batch.IsEmpty()) batch.bytes.Prepare(kOutboundBatchBytes);
-  batch.bytes.Append(packet);
-  batch.packets.push_back({std::move(session), static_cast<uint32_t>(packet.size()), is_urgent});
+  size_t offset = 0;
+  for (PacketHole& hole : holes) {
+    batch.bytes.Append(packet.subspan(offset, hole.offset - offset));
+    offset = hole.offset + hole.size_bytes;
+    batch.holes.push_back(std::move(hole));
+  }
+  batch.bytes.Append(packet.subspan(offset));
+  batch.packets.push_back({std::move(session), static_cast<uint32_t>(packet.size()),
+                           static_cast<uint16_t>(holes.size()), is_urgent});
+  queued_bytes_ += packet.size();
   has_urgent_packet_ |= is_urgent;
 }
 
 void IoThread::Flush() {
   if (outbound_.GetOpenBatch().IsEmpty()) return;
   outbound_.WaitWhileFull();
+  // The references of the holes belong to this thread.
+  outbound_.ClearPoppedBatches();
   outbound_.Publish();
+  queued_bytes_ = 0;
   // Poll clears the flag and then reads the ring, so one side sees the other.
   if (std::exchange(has_urgent_packet_, false) || !is_polling_ ||
       outbound_.GetSize() == kBatchCountForWake) {
@@ -71,6 +83,7 @@ void IoThread::Flush() {
 // Each published batch has its own task, so a flood cannot hold the host loop here.
 void IoThread::DeliverBatch() {
   receiver_(inbound_.GetOldestBatch());
+  inbound_.GetOldestBatch().Clear();
   inbound_.Pop();
 }
 
@@ -110,16 +123,31 @@ void IoThread::Poll() {
 bool IoThread::SendBatches() {
   const uint32_t count = std::min(outbound_.GetSize(), kBatchCountForWake);
   for (uint32_t index = 0; index < count; ++index) {
-    const PacketBatch& batch = outbound_.GetOldestBatch();
-    ByteSpan bytes = batch.bytes.GetBytes();
-    for (const PacketBatch::Packet& packet : batch.packets) {
-      packet.session->Encode(bytes.first(packet.size_bytes), packet.is_urgent, socket_.GetWriter());
-      bytes = bytes.subspan(packet.size_bytes);
-    }
-    socket_.GetWriter().Flush();
+    SendBatch(outbound_.GetOldestBatch());
     outbound_.Pop();
   }
   return count > 0;
+}
+
+void IoThread::SendBatch(const PacketBatch& batch) {
+  ByteSpan bytes = batch.bytes.GetBytes();
+  std::span<const PacketHole> holes = batch.holes;
+  const auto copy_bytes_until = [&](size_t offset) {
+    const size_t size_bytes = offset - filled_packet_.GetSize();
+    filled_packet_.Append(bytes.first(size_bytes));
+    bytes = bytes.subspan(size_bytes);
+  };
+  for (const PacketBatch::Packet& packet : batch.packets) {
+    filled_packet_.Clear();
+    for (const PacketHole& hole : holes.first(packet.hole_count)) {
+      copy_bytes_until(hole.offset);
+      filled_packet_.Append(ByteSpan(hole.contents.GetData(), hole.size_bytes));
+    }
+    holes = holes.subspan(packet.hole_count);
+    copy_bytes_until(packet.size_bytes);
+    packet.session->Encode(filled_packet_.GetBytes(), packet.is_urgent, socket_.GetWriter());
+  }
+  socket_.GetWriter().Flush();
 }
 
 // Returns true if more may be read at once.

@@ -42,8 +42,10 @@ class IoThread {
   void StartReceiving();
   void StopReceiving(std::function<void()> done);
 
-  // Copies the packet. Both wait only if the thread is a whole ring of batches behind.
-  void Queue(std::shared_ptr<SessionCodec> session, ByteSpan packet, bool is_urgent);
+  // Copies the packet, and moves its holes. Both wait only if the thread is a whole ring of batches
+  // behind.
+  void Queue(std::shared_ptr<SessionCodec> session, ByteSpan packet, std::span<PacketHole> holes,
+             bool is_urgent);
   void Flush();
   // True once every packet has been sent, so that one that is sent another way overtakes none.
   bool HasSentAll() { return outbound_.GetSize() == 0 && outbound_.GetOpenBatch().IsEmpty(); }
@@ -59,11 +61,14 @@ class IoThread {
   // These run on the thread.
   void Poll();
   bool SendBatches();
+  void SendBatch(const PacketBatch& batch);
   bool ReceiveBatch();
   void HandleDatagrams(std::span<const ReceivedDatagram> datagrams);
 
   Mailbox& host_mailbox_;
   Receiver receiver_;
+  // Of the open batch, holes included.
+  size_t queued_bytes_ = 0;
   bool has_urgent_packet_ = false;
 
   BatchRing<16> outbound_;
@@ -73,7 +78,7 @@ class IoThread {
   std::atomic<Duration> busy_time_{};
 
   // The members below belong to the thread.
-  LoopThread thread_{"channel-io", ThreadPriority::kNormal};
+  LoopThread thread_{"channel-io", ThreadPriority::kPrompt};
   DatagramSocket socket_;
   Timer poll_timer_;
   TimePoint last_work_time_;
@@ -81,6 +86,7 @@ class IoThread {
   std::function<void()> on_stopped_;
   size_t unmatched_bytes_ = 0;
   ByteQueue joined_record_;
+  ByteQueue filled_packet_;
   absl::flat_hash_map<SessionKey, std::shared_ptr<SessionCodec>> sessions_;
 };
 

@@ -67,11 +67,6 @@ void IoThreadPool::RemoveSession(const SessionCodec& session) {
   if (IsActive()) GetThread(session).RemoveSession(session);
 }
 
-void IoThreadPool::Queue(std::shared_ptr<SessionCodec> session, ByteSpan packet, bool is_urgent) {
-  IoThread& thread = GetThread(*session);
-  thread.Queue(std::move(session), packet, is_urgent);
-}
-
 void IoThreadPool::Flush() {
   if (!IsActive()) return;
   for (const auto& thread : threads_) thread->Flush();

@@ -34,7 +34,7 @@ class IoThreadPool {
   void RemoveSession(const SessionCodec& session);
 
   // Only while IsActive.
-  void Queue(std::shared_ptr<SessionCodec> session, ByteSpan packet, bool is_urgent);
+  IoThread& GetThread(const SessionCodec& session) const;
   void Flush();
 
  private:
@@ -46,7 +46,6 @@ class IoThreadPool {
     Duration thread_busy_time{};
   };
 
-  IoThread& GetThread(const SessionCodec& session) const;
   Sample TakeSample() const;
   // Starts the next window. Returns the cores that the loop and the threads used in the last one.
   double EndWindow();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "channel/packet_hole.h"
 #include "datagram/datagram_socket.h"
 
 namespace cutover {
@@ -17,6 +18,7 @@ struct PacketBatch {
     std::shared_ptr<SessionCodec> session;
     uint32_t size_bytes = 0;
     // Of a packet to send.
+    uint16_t hole_count = 0;
     bool is_urgent = false;
     // Of a received packet.
     ReceiveTimestamp timestamp;
@@ -28,13 +30,15 @@ struct PacketBatch {
   void Clear() {
     packets.clear();
     bytes.Clear();
+    holes.clear();
     failed_sessions.clear();
     unmatched.clear();
   }
 
   std::vector<Packet> packets;
-  // Those of `packets`, in order.
+  // Those of `packets`, in order. The bytes leave out the holes.
   ByteQueue bytes;
+  std::vector<PacketHole> holes;
   std::vector<std::shared_ptr<SessionCodec>> failed_sessions;
   // Received datagrams that are not packets of a session that the reading thread has.
   std::vector<StoredDatagram> unmatched;

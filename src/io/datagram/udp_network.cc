@@ -29,16 +29,15 @@ class UdpNetwork::UdpSession final : public ChannelSession, public SessionCodec 
   const Session& GetSession() const override { return GetState(); }
 
   void Send(ByteSpan packet, bool is_urgent) override {
-    if (sizeof(DatagramHeader) + kRecordOverheadBytes + packet.size() > kMinDatagramBytes) {
-      ProbePathMtu();
-    }
-    network_.io_threads_.CountPacket(packet.size());
-    if (network_.io_threads_.IsActive()) {
-      network_.io_threads_.Queue(shared_from_this(), packet, is_urgent);
-    } else {
-      Encode(packet, is_urgent, network_.socket_.GetWriter());
-      ReleaseBuffersUnlessBusy();
-    }
+    if (network_.io_threads_.IsActive()) return QueueForThread(packet, {}, is_urgent);
+    CountSentPacket(packet.size());
+    Encode(packet, is_urgent, network_.socket_.GetWriter());
+    ReleaseBuffersUnlessBusy();
+  }
+
+  void SendWithHoles(MutableByteSpan packet, std::span<PacketHole> holes, bool is_urgent) override {
+    if (network_.io_threads_.IsActive()) return QueueForThread(packet, holes, is_urgent);
+    ChannelSession::SendWithHoles(packet, holes, is_urgent);
   }
 
   // The record buffers are 33 of a session's 76 KiB, but allocating them costs 1 us per packet.
@@ -61,6 +60,18 @@ class UdpNetwork::UdpSession final : public ChannelSession, public SessionCodec 
   }
 
  private:
+  void QueueForThread(ByteSpan packet, std::span<PacketHole> holes, bool is_urgent) {
+    CountSentPacket(packet.size());
+    network_.io_threads_.GetThread(*this).Queue(shared_from_this(), packet, holes, is_urgent);
+  }
+
+  void CountSentPacket(size_t size_bytes) {
+    if (sizeof(DatagramHeader) + kRecordOverheadBytes + size_bytes > kMinDatagramBytes) {
+      ProbePathMtu();
+    }
+    network_.io_threads_.CountPacket(size_bytes);
+  }
+
   // A probe is a packet of a session that does not exist, so every version answers it with a reset.
   void ProbePathMtu() {
     for (const size_t size : prober_.OnLargeRecord(network_.loop_.Now())) {

@@ -31,6 +31,16 @@ void SessionNetwork::Send(const HostRef& to, ByteSpan packet, bool is_urgent) {
   }
 }
 
+void SessionNetwork::SendWithHoles(const HostRef& to, MutableByteSpan packet,
+                                   std::span<PacketHole> holes, bool is_urgent) {
+  const Peer* const peer = holes.empty() ? nullptr : GetPeer(to);
+  if (peer == nullptr || peer->sessions[0] == nullptr) {
+    return Network::SendWithHoles(to, packet, holes, is_urgent);
+  }
+  ++peer->sessions[0]->recent_packet_count_;
+  peer->sessions[0]->SendWithHoles(packet, holes, is_urgent);
+}
+
 void SessionNetwork::Disconnect(HostId host) {
   auto entry = peers_.extract(host);
   if (!entry.empty()) CloseSessions(entry.mapped());

@@ -24,6 +24,10 @@ class ChannelSession {
 
   virtual const Session& GetSession() const = 0;
   virtual void Send(ByteSpan packet, bool is_urgent) = 0;
+  virtual void SendWithHoles(MutableByteSpan packet, std::span<PacketHole> holes, bool is_urgent) {
+    FillHoles(packet, holes);
+    Send(packet, is_urgent);
+  }
   // Called once, when the session leaves the table.
   virtual void Close() = 0;
   // Called after a sweep interval without packets, to free memory.
@@ -46,6 +50,8 @@ class ChannelSession {
 class SessionNetwork : public Network {
  public:
   void Send(const HostRef& to, ByteSpan packet, bool is_urgent) final;
+  void SendWithHoles(const HostRef& to, MutableByteSpan packet, std::span<PacketHole> holes,
+                     bool is_urgent) final;
   bool IsWaitingForSession(HostId host) const final;
   void Disconnect(HostId host) final;
   FeatureSet GetSenderFeatures() const final { return sender_features_; }

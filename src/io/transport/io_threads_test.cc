@@ -126,6 +126,28 @@ TEST_F(IoThreadsTest, SessionOpensAndIsResetWhileTheThreadsAreInUse) {
   EXPECT_TRUE(IsUsingThreads());
 }
 
+TEST_F(IoThreadsTest, HolesAreFilledWithAndWithoutTheThreads) {
+  StartServer();
+  AddClient();
+  const std::unique_ptr<TestHost> receiver = cluster_.StartHost("receiver");
+  const SharedPayload contents(AsBytes("xx"));
+  // The first round has no session yet.
+  for (const bool uses_threads : {false, false, true}) {
+    ASSERT_TRUE(ExchangeUntil(uses_threads, [&] { return IsUsingThreads() == uses_threads; }));
+    for (const uint32_t first_offset : {0, 1}) {
+      std::vector<uint8_t> packet = {'a', 'b', 'c', 'd', 'e', 'f'};
+      std::vector<PacketHole> holes = {{first_offset, 2, contents},
+                                       {5 - first_offset, 1, contents}};
+      server_->GetNetwork().SendWithHoles(receiver->self, packet, holes, /*is_urgent=*/false);
+    }
+    server_->GetNetwork().Flush();
+    ASSERT_TRUE(cluster_.RunUntil([&] { return receiver->packets.size() == 2; }, kTimeout));
+    EXPECT_EQ(receiver->packets[0].bytes, "xxcdex");
+    EXPECT_EQ(receiver->packets[1].bytes, "axxdxf");
+    receiver->packets.clear();
+  }
+}
+
 TEST_F(IoThreadsTest, LoopKeepsItsSessionsIfTheHostHasNoMemoryForTheThreads) {
   StartServer(refusing_account_);
   AddClient();
