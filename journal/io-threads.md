@@ -49,6 +49,34 @@ and only then does the new one read. Correctness does not depend on the steering
 | I/O threads | 1.1 GB/s into one host, p50 / p99 in ms | 145 / 3,590 | 0.4 / 9 |
 | | 1.5 GB/s out of one host | 2,986 / 5,302 | 298 / 357; the loop is then the limit |
 
+## The sender's loop
+
+At 2.5 GB/s the loop has 1.64 µs for a write. It spent 43% of its time in copies: into the send log, within it as it grew, into a packet, and into a thread's batch.
+A payload of 2 KiB or more now has a buffer of its own. A packet leaves a hole for it, which the thread that encrypts fills, so the loop copies a write once.
+
+Each row is its own comparison, of two alternating pairs of runs that offered 2.5 GB/s. Every run was overloaded, with cold logs.
+
+| change | the loop's CPU µs a write, before | after |
+| --- | --- | --- |
+| Holes, with `std::shared_ptr` | 2.03, 1.96 | 1.64, 1.70 |
+| A plain count and a pool of 2 MiB; the workload's pattern with AVX2 (126 ns a page against 231, timed alone); its counter stored by itself | 1.68, 1.81 | 1.53, 1.68 |
+
+With `shared_ptr`, `malloc`, `free` and the functions that hold its locked instructions had over a quarter of the samples. The pool removes the first two only while acknowledgments free less
+than it holds at a time. Behind a backlog they still take a sixth.
+
+A profile had blamed the workload's `TryWrite` for 13%. That was one load, which could not be forwarded from a narrower store and so waited for the payload's copy to leave the store buffer.
+
+**What gained nothing.** A batch crosses from one core's cache to another's. To resolve small differences on a noisy machine, one process switched among the variants every 20 ms and divided the loop's busy time by its bytes:
+
+| variant | receiving writes, ns a write | receiving notifications, µs per 4 KiB of packets | sending writes, before the holes, ns |
+| --- | --- | --- | --- |
+| None | 1,155 | 17.7 | 3,781 |
+| The loop prefetches the whole batch, into L2; into L1 | 1,169; 1,143 | 17.6; 17.6 | 3,471; 3,590, on acknowledgments alone, so that is the noise |
+| The thread evicts the batch with `CLDEMOTE` | 1,228 | 17.7 | 3,642 |
+| The loop prefetches the next packet's space for writing | 1,250 | 17.0 | 3,750 |
+
+**Notifications** have a flat profile. Drawing arrivals takes a fifth of a sender's loop, of which the logarithm is 6%, and recording latencies a tenth. A cheaper distribution would change every seed's traffic, and was not tried.
+
 ## When to move
 
 The first rule took the share of time in which the loop did not wait, and the run queue delay as a veto. In `quarter-rack` on a busy machine, loops at 40% of a core then
