@@ -14,7 +14,9 @@ namespace {
 
 // A source that takes at most this many times the median's time is no straggler.
 constexpr double kStragglerFactor = 1.1;
-// A destination is the slow part if the same source sent this many times faster to another.
+// A destination is the slow part if the same source sent this many times faster to another, and so
+// did the median source. A source that outlasts the others on a shared uplink shows only the
+// former.
 constexpr double kSlowDestinationFactor = 2;
 
 struct Term {
@@ -53,6 +55,15 @@ double GetCopyRate(const SourceActivity& source) {
   return GetRate(source.guest_bytes, source.GetSeconds(Activity::kFirstCopy));
 }
 
+double GetWireRate(const SourceActivity& source) {
+  SourceActivity::Transfer total;
+  for (const auto& [name, transfer] : source.destinations) {
+    total.seconds += transfer.seconds;
+    total.wire_bytes += transfer.wire_bytes;
+  }
+  return GetRate(total);
+}
+
 double FindMedian(const std::vector<SourceActivity>& sources,
                   absl::FunctionRef<double(const SourceActivity&)> get_value) {
   std::vector<double> values(sources.size());
@@ -63,16 +74,16 @@ double FindMedian(const std::vector<SourceActivity>& sources,
 }
 
 // A lone transfer cannot tell its source's link from the rest of its path.
-std::string FindSlowPart(const SourceActivity& source, const std::string& destination) {
+std::string FindSlowPart(const SourceActivity& source, const MedianSource& median,
+                         const std::string& destination) {
   const auto& times = source.bottleneck_seconds;
   const auto bottleneck = std::ranges::max_element(times) - times.begin();
-  const auto main = source.destinations.find(destination);
+  const double threshold = kSlowDestinationFactor * GetRate(source.destinations.at(destination));
   size_t other_count = 0;
   for (const auto& [name, transfer] : source.destinations) {
     if (name == destination || transfer.wire_bytes == 0) continue;
     ++other_count;
-    if (GetRate(transfer) > kSlowDestinationFactor * GetRate(main->second))
-      return "slow_destination";
+    if (std::min(GetRate(transfer), median.wire_rate) > threshold) return "slow_destination";
   }
   if (bottleneck == v1::BOTTLENECK_DESTINATION) return "slow_destination";
   if (bottleneck == v1::BOTTLENECK_SOURCE) return "slow_source";
@@ -98,7 +109,7 @@ std::vector<Term> ListTerms(const SourceActivity& source, const MedianSource& me
   const SourceActivity::Transfer& transfer = source.destinations.at(destination);
   terms.push_back(
       {source.GetSeconds(Activity::kFirstCopy) - (source.guest_bytes / median.copy_rate),
-       FindSlowPart(source, destination),
+       FindSlowPart(source, median, destination),
        fmt::format("copied at {}, against {}; it sent to {} for {:.2f} s at {}",
                    FormatRate(std::llround(GetCopyRate(source))),
                    FormatRate(std::llround(median.copy_rate)), destination, transfer.seconds,
@@ -111,7 +122,8 @@ std::vector<Term> ListTerms(const SourceActivity& source, const MedianSource& me
 MedianSource::MedianSource(const std::vector<SourceActivity>& activities)
     : total_seconds(
           FindMedian(activities, [](const auto& source) { return GetTotalSeconds(source); })),
-      copy_rate(FindMedian(activities, [](const auto& source) { return GetCopyRate(source); })) {
+      copy_rate(FindMedian(activities, [](const auto& source) { return GetCopyRate(source); })),
+      wire_rate(FindMedian(activities, [](const auto& source) { return GetWireRate(source); })) {
   activity.guest_bytes =
       FindMedian(activities, [](const auto& source) { return source.guest_bytes; });
   for (size_t index = 0; index < activity.seconds.size(); ++index) {

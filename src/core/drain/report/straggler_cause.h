@@ -16,6 +16,8 @@ struct MedianSource {
   double total_seconds = 0;
   // Guest bytes per second of the first copy; 0 if no source copied any.
   double copy_rate = 0;
+  // Bytes on the wire per second of sending.
+  double wire_rate = 0;
 };
 
 // Reads `finish_seconds`, and sets `cause`, `detail` and `destination`. The cause is the largest of

@@ -82,6 +82,7 @@ TEST(TimeBreakdownTest, NamesWhyTheLastSourceWasLast) {
   EXPECT_EQ(FindCause({CreateCopy(0, 40, 10)}), "slow_path");
   EXPECT_EQ(FindCause({CreateCopy(0, 5, 5, "fast"), CreateCopy(5, 40, 5)}), "slow_destination");
   EXPECT_EQ(FindCause({CreateCopy(0, 20, 5, "d1"), CreateCopy(20, 40, 5)}), "slow_source");
+  EXPECT_EQ(FindCause({CreateCopy(0, 12, 8), CreateCopy(12, 13, 2, "fast")}), "slow_source");
   EXPECT_EQ(FindCause({CreateCopy(30, 40, 10)}), "late_start");
   EXPECT_EQ(FindCause({CreateCopy(0, 5, 5), CreateCopy(35, 40, 5)}), "no_attempt");
   TimedAttempt attempt = CreateCopy(0, 10, 10);
