@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/check.h"
 #include "drain/agent/drain_agent.h"
@@ -25,8 +26,7 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
         topology_(environment.topology),
         workload_(Workload::Create(
             topology_, environment.host_index, environment.clock, environment.ledger,
-            [this](VmId vm, Cookie value) { host_->SignalVm(vm, value); },
-            environment.clock_offset)),
+            [this](VmId vm, Cookie value) { SignalVm(vm, value); }, environment.clock_offset)),
         triggers_(topology_.GetScenario().faults, environment.timers, environment.clock_offset,
                   environment.listener, [this](VmId vm) { return LocatePeers(vm); }) {}
 
@@ -37,6 +37,7 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
     host_ = &host;
     allocator_ = &allocator;
     drain_agent_ = &drain_agent;
+    for (const auto& [vm, value] : std::exchange(early_signals_, {})) host.SignalVm(vm, value);
   }
 
   void EnableNativeVms(NativePlatform& platform, std::string_view image) override {
@@ -62,6 +63,15 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
   }
 
  private:
+  // A VM may arrive at a restarted host before that is ready and calls Attach.
+  void SignalVm(VmId vm, Cookie value) {
+    if (host_ == nullptr) {
+      early_signals_.emplace_back(vm, value);
+    } else {
+      host_->SignalVm(vm, value);
+    }
+  }
+
   void OnMigrationEvent(const MigrationEvent& event) override {
     // The ledger first: a trigger may end this process.
     workload_->OnMigrationEvent(event);
@@ -256,6 +266,7 @@ class WorkloadHostAgent final : public HostAgent, private MigrationObserver {
   std::unique_ptr<Workload> workload_;
   PhaseTriggers triggers_;
   Host* host_ = nullptr;
+  std::vector<std::pair<VmId, Cookie>> early_signals_;
   MemoryAllocator* allocator_ = nullptr;
   DrainAgent* drain_agent_ = nullptr;
   NativePlatform* native_platform_ = nullptr;
