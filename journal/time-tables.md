@@ -24,3 +24,40 @@ The machines were not busy, and the tail was longer than the rest. So the schedu
 
 With room on demand, does the last source end within 1.5 times the limit, when some machines are slow and the network jitters? One machine cannot answer that: its hosts share
 their cores, so none is slow by itself, and it cannot carry 40 copies beside the full traffic. The 94 machines are the fewest that give each host of the rack its own.
+
+## The first scheduler, compression and I/O threads
+
+`scenarios/rack-8gib.toml` at commit c63697e, built without LTO, and 0.6.0 with LTO. The three runs used the same machines in the order of the columns, one run each, so the first may also have paid
+for memory that its machines had never touched. The corpus is a sixth of `tools/make_memory_corpus.py`'s output. No checker found a violation, and each run exceeded the 200 ms bound, also before its drain.
+
+| | random bytes | 0.6.0, random bytes | real memory |
+| --- | --- | --- | --- |
+| The drain, s | 206 | Stopped at 240, with 6 VMs left | 105 |
+| The limit, s; bare MiB/s | 49; 6,640 | 45; 7,277 | 46; 7,127 |
+| The drain over its limit | **4.2** | over 5.3 | **2.3** |
+| The slowest pair's 8 GiB at its own bare rate, s | 311 | 183 | 138 |
+| First attempt started: half / 90% / last, s | 0.2 / 0.2 / 1.1 | | 0.1 / 0.2 / 0.3 |
+| Every page sent once | 95 / 129 / 205 | | 53 / 65 / 105 |
+| Source empty | 95 / 134 / 205 | 71 / 135 / not ended | 53 / 65 / 105 |
+| Sources' time up to the 90%: first copies, later rounds, failed attempts | 72%, 2.1%, 0.4% | | 79%, 2.7%, 0.1% |
+| The same: waiting for other sources; for anything else | 25%; 0.2% | | 17%; 0.4% |
+| Sending time that the path's rate controller limited | 91% | | 93% |
+| Sources' cores: page threads, the rest of the daemon, tunnel and kernel, stolen, idle | 4, 10, 29, 13, 45% | 6, 9, 29, 13, 43% | 3, 22, 28, 10, 37% |
+| Disk | none | none | none |
+| The median source's wire rate over its bare copy's | 0.54 | 0.61 | 0.45 |
+| Wire bytes over guest bytes | 1.01 | 1.01 | 0.48 |
+| An operation: p50 / p99 / longest, ms | 13 / 187 / 3,610 | 11 / 112 / 1,091 | 11 / 136 / 1,334 |
+| The same before the drain | 10 / 106 / 611 | 10 / 85 / 763 | 11 / 81 / 452 |
+| Stall p50 / p99, ms; its baseline | 58 / 458; 36 / 299 | 52 / 312; 34 / 273 | 49 / 593; 36 / 203 |
+| Pairs of VMs that stayed on one host | 69% | | 81% |
+| Why the last was last | A slower machine: 52% of its CPU time was stolen, and it still beat its bare copy | It sent at a third of its bare rate, over 8 destinations | A slower machine: 42% stolen |
+
+The answer to the question is no. What the table shows:
+
+1. **The tail has changed its cause.** The last source is now itself the sick machine, which no choice of destination repairs. The limit above ignores that. A source's own cut needs its bare rate toward
+   several destinations, which was not measured.
+2. **The sources mostly wait for their own rate controller.** They send at half of the bare rate with over 40% of their cores idle. A bare ping takes about 6 ms at p50 and 50 at p99, so a controller
+   that backs off on delay probably takes that jitter for its own queue. This is the largest gap: the median source needs 1.9 times the limit.
+3. **The median got worse than in 0.6.0,** 95 s against 71. The simulator shows a like regression with three sources and no fault.
+4. **The latency tail got worse too.** The I/O threads ran on every kind of host, although a backend's loop used only 40% of a core, and 0.6.0's send thread never started. That is a suspicion, not a trace.
+5. Compression halves the bytes and the time, for 27 CPU seconds a source.
