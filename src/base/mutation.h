@@ -73,6 +73,8 @@ enum class Mutation : uint8_t {
   // Rare faults that later traffic hides. A scenario sets them with the tuning key `mutation`.
   kDropNotifications,
   kWrongMapCount,
+  // Pages that are sent in part.
+  kKeepBlockHashes,
   kCount,
   // It breaks no safety rule, so the swarm does not draw it. Retries keep their shortest intervals
   // and all handshakes start at once, which collapses an overloaded fleet.

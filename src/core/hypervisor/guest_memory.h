@@ -22,7 +22,8 @@ void GeneratePageUncached(uint64_t seed, uint8_t* page);
 
 // The bytes of one VM, initially zero. It keeps no dirty log, and callers check bounds.
 //
-// The host's thread makes every call. Page threads use only GetData() and RemoveHoles().
+// The host's thread makes every call. Page threads use only GetData(), MarkTouched() and
+// RemoveHoles().
 class GuestMemory {
  public:
   virtual ~GuestMemory() = default;
@@ -34,8 +35,14 @@ class GuestMemory {
   // Writes GeneratePattern(seed) to a range within one page. Compact memory keeps only the seed.
   virtual void Fill(uint64_t address, uint32_t length, uint64_t seed) = 0;
 
-  // The contiguous bytes, or null for memory that is stored compactly.
+  // The contiguous bytes, or null for memory that is stored compactly. A store to them must follow
+  // MarkTouched for its page.
   virtual uint8_t* GetData() const = 0;
+  virtual void MarkTouched(PageIndex /*page*/) {}
+
+  // Returns `start` or a later page, up to GetPageCount(). The pages in between are zero. It reads
+  // none of them.
+  virtual PageIndex SkipUntouchedPages(PageIndex start) const { return start; }
 
   // Removes from `pages`, in ascending order, those that a read would allocate. They are zero.
   virtual void RemoveHoles(std::vector<PageIndex>& /*pages*/) const {}

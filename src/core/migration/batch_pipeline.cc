@@ -7,6 +7,10 @@ namespace cutover {
 namespace {
 
 constexpr uint32_t kMaxSampleInterval = 16;
+// A guest that dirties pages at less than this part of the rate of their copy has short later
+// rounds anyway. Fewer pages than the count say nothing of its rate.
+constexpr uint64_t kHotGuestDivisor = 8;
+constexpr uint64_t kMinHotPageCount = 16;
 
 bool IsReady(const PageBatch& batch) {
   return batch.compression == nullptr || batch.compression->IsDone();
@@ -15,13 +19,16 @@ bool IsReady(const PageBatch& batch) {
 }  // namespace
 
 BatchPipeline::BatchPipeline(Source& source, PageTransport& transport, Counters& counters,
-                             HostRef destination, CompressionPolicy policy, PageIndex page_count)
+                             HostRef destination, CompressionPolicy policy, PageIndex page_count,
+                             Mutation mutation)
     : source_(source),
       transport_(transport),
       counters_(counters),
       destination_(std::move(destination)),
       policy_(policy),
-      sent_pages_(page_count) {}
+      sent_pages_(page_count),
+      stale_hash_pages_(page_count),
+      mutation_(mutation) {}
 
 BatchPipeline::~BatchPipeline() {
   for (const PageBatch& batch : queue_) {
@@ -30,13 +37,32 @@ BatchPipeline::~BatchPipeline() {
 }
 
 PageBatch BatchPipeline::TakeBatch(uint32_t max_pages) {
+  if (taken_page_count_ == 0) initial_dirtied_page_count_ = source_.GetDirtiedPageCount();
   PageBatch batch = SelectBatch(max_pages);
+  batch.records_hashes = ShouldRecordHashes();
+  taken_page_count_ += batch.pages.size();
+  for (const PageIndex page : batch.pages) {
+    if (stale_hash_pages_.Erase(page)) batch.stale_hash_pages.push_back(page);
+  }
   if (batches_until_sample_ > 0) {
     --batches_until_sample_;
   } else if (policy_ != CompressionPolicy::kOff && !batch.is_urgent) {
     FillQueue(max_pages);
   }
   return batch;
+}
+
+// Otherwise: a batch sends A, a state sends a peer's B, the guest restores A, and B stays.
+void BatchPipeline::OnPageSentInState(PageIndex page) {
+  sent_pages_.Insert(page);
+  if (!IsMutated(mutation_, Mutation::kKeepBlockHashes)) stale_hash_pages_.Insert(page);
+}
+
+bool BatchPipeline::ShouldRecordHashes() const {
+  const uint64_t dirtied_count = source_.GetDirtiedPageCount() - initial_dirtied_page_count_;
+  return policy_ != CompressionPolicy::kOff &&
+         dirtied_count > std::min(kMinHotPageCount, sent_pages_.GetSize() / kMinHotPageCount) &&
+         dirtied_count * kHotGuestDivisor >= taken_page_count_;
 }
 
 PageBatch BatchPipeline::SelectBatch(uint32_t max_pages) {
@@ -69,6 +95,7 @@ PageBatch BatchPipeline::Dequeue(const std::deque<PageBatch>::iterator& position
     return batch;
   }
   counters_.Add(Counter::kPagesCompressed, compression->pages.size());
+  saved_bytes_ += (compression->pages.size() * kPageSize) - compression->wire_bytes;
   batch.compression = compression;
   return batch;
 }
@@ -123,6 +150,7 @@ void BatchPipeline::StartCompression(PageBatch& batch) {
   compression.memory = batch.memory;
   compression.codec = 2 * ready_count >= queue_.size() ? PageCodec::kZstd : PageCodec::kLz4;
   compression.protect_pages = batch.protect_pages;
+  compression.records_hashes = ShouldRecordHashes();
   compression.raw_page_count = batch.pages.size() - pages.size();
   compression.pages = std::move(pages);
   transport_.Compress(batch.compression);

@@ -15,6 +15,9 @@ namespace cutover {
 // Takes one attempt's batches ahead of their turn on the link, and has the transport compress them
 // meanwhile. It never waits: if no compressed batch is ready, a raw one leaves. So the link and the
 // idle cores are both used in full, whichever is the limit (journal/page-compression.md).
+//
+// It also decides which batches record block hashes, and which hashes are stale
+// (journal/changed-blocks.md).
 class BatchPipeline {
  public:
   // How many batches it takes ahead at most.
@@ -29,22 +32,27 @@ class BatchPipeline {
     // end.
     virtual std::optional<PageBatch> SweepBatch(uint32_t max_pages) = 0;
     virtual bool IsWritableByPeer(PageIndex page) const = 0;
+    // How often the guest has dirtied a clean page.
+    virtual uint64_t GetDirtiedPageCount() const = 0;
   };
 
   BatchPipeline(Source& source, PageTransport& transport, Counters& counters, HostRef destination,
-                CompressionPolicy policy, PageIndex page_count);
+                CompressionPolicy policy, PageIndex page_count,
+                Mutation mutation = Mutation::kNone);
   BatchPipeline(const BatchPipeline&) = delete;
   BatchPipeline& operator=(const BatchPipeline&) = delete;
   ~BatchPipeline();
 
   // The pages that it has taken from the source and not yet returned.
   uint64_t GetQueuedPageCount() const { return queued_page_count_; }
+  // By compression, in the batches that it has returned.
+  uint64_t GetSavedBytes() const { return saved_bytes_; }
 
   // The source or the queue must have a page. The batch takes about `max_pages` on the wire.
   PageBatch TakeBatch(uint32_t max_pages);
 
   // Must be called for each page whose bytes reach the destination other than in a batch.
-  void OnPageSentInState(PageIndex page) { sent_pages_.Insert(page); }
+  void OnPageSentInState(PageIndex page);
 
  private:
   PageBatch SelectBatch(uint32_t max_pages);
@@ -52,6 +60,7 @@ class BatchPipeline {
   void RecordResult(const PageCompression& compression);
   void FillQueue(uint32_t max_pages);
   void StartCompression(PageBatch& batch);
+  bool ShouldRecordHashes() const;
   void MarkSent(const PageBatch& batch);
 
   Source& source_;
@@ -61,6 +70,13 @@ class BatchPipeline {
   CompressionPolicy policy_;
   // Those that have been taken from the source or sent in state.
   Bitmap sent_pages_;
+  // Those that have been sent in state since their last batch.
+  Bitmap stale_hash_pages_;
+  Mutation mutation_;
+  // Since the first batch.
+  uint64_t taken_page_count_ = 0;
+  uint64_t initial_dirtied_page_count_ = 0;
+  uint64_t saved_bytes_ = 0;
 
   std::deque<PageBatch> queue_;
   uint64_t queued_page_count_ = 0;

@@ -55,6 +55,7 @@ class BatchPipelineTest : public testing::Test,
   }
 
   std::set<PageIndex> writable_pages_;
+  uint64_t dirtied_page_count_ = 0;
   bool shrinks_ = true;
   PageIndex cursor_ = 0;
   std::deque<std::shared_ptr<PageCompression>> unfinished_;
@@ -70,6 +71,7 @@ class BatchPipelineTest : public testing::Test,
     return batch;
   }
   bool IsWritableByPeer(PageIndex page) const override { return writable_pages_.contains(page); }
+  uint64_t GetDirtiedPageCount() const override { return dirtied_page_count_; }
 
   bool CanCompress(const HostRef& /*to*/) override { return true; }
   void Compress(std::shared_ptr<PageCompression> compression) override {
@@ -144,6 +146,22 @@ TEST_F(BatchPipelineTest, NeverCompressesAPageThatAPeerCanWrite) {
   });
   for (const PageIndex page : writable_pages_) EXPECT_FALSE(pages.contains(page));
   EXPECT_TRUE(pages.contains(101));
+}
+
+TEST_F(BatchPipelineTest, RecordsHashesOnlyForAGuestThatDirtiesPagesFast) {
+  // What it dirtied while it waited for the link says nothing of its rate.
+  dirtied_page_count_ = kPageCount;
+  for (const auto& [policy, dirtied_per_batch, expected] :
+       {std::tuple(CompressionPolicy::kFirstCopies, 0U, false),
+        std::tuple(CompressionPolicy::kFirstCopies, kBatchPages / 2, true),
+        std::tuple(CompressionPolicy::kOff, kBatchPages / 2, false)}) {
+    Start(policy);
+    for (int index = 0; index < 10; ++index) {
+      pipeline_->TakeBatch(kBatchPages);
+      dirtied_page_count_ += dirtied_per_batch;
+    }
+    EXPECT_EQ(pipeline_->TakeBatch(kBatchPages).records_hashes, expected);
+  }
 }
 
 }  // namespace

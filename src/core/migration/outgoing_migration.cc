@@ -227,6 +227,7 @@ void OutgoingMigration::OnRoundEnded(const absl::Status& status) {
     const TimePoint now = context_.timers.Now();
     summary_.set_first_round_us(ToMicroseconds(now - std::min(timeline_.precopy, now)));
     summary_.set_first_round_bytes(precopy_->GetWireBytes());
+    summary_.set_first_round_guest_bytes(precopy_->GetUncompressedBytes());
   }
   const absl::Status& export_status = vm_->GetEndpoint().GetExportStatus();
   if (export_status.ok()) {

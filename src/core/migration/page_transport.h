@@ -34,16 +34,18 @@ struct PageCompression {
   // Weak, so that a compression that gets no core does not keep a departed VM's memory.
   std::weak_ptr<const GuestMemory> memory;
   PageCodec codec = PageCodec::kLz4;
-  // As in PageBatch.
+  // Both as in PageBatch.
   std::function<void()> protect_pages;
+  bool records_hashes = false;
   // Ascending, and at most kMaxCompressedPages. The transport removes those that are zero.
   std::vector<PageIndex> pages;
   // The other pages of the batch.
   size_t raw_page_count = 0;
   // Of the compressed `pages`, with padding; 0 if they did not shrink.
   uint64_t wire_bytes = 0;
-  // The transport's own. It is valid as long as this object.
+  // The transport's own. They are valid as long as this object.
   ByteSpan payload;
+  ByteSpan hashes;
 
   std::atomic<bool> is_done = false;
   // The result will not be used, so the transport may skip the work.
@@ -71,6 +73,12 @@ struct PageBatch {
   std::function<void()> protect_pages;
   // Null, or done and with wire_bytes above 0. It then stands for those of `pages` that it lists.
   std::shared_ptr<PageCompression> compression;
+  // The transport may keep hashes of the blocks that it sends, until CancelSending. Of the next
+  // copy of such a page it then sends only the blocks that differ, whatever that batch has here.
+  bool records_hashes = false;
+  // Those of `pages` whose bytes have reached the destination by other means since their last
+  // batch.
+  std::vector<PageIndex> stale_hash_pages;
 };
 
 // Copies pages between hosts, off the host's thread. Batches may arrive in any order: the caller

@@ -27,7 +27,8 @@ Precopy::Precopy(const Attempt& attempt, Vm& vm, StateSender& state_sender,
       listener_(listener),
       page_count_(vm.GetDomain().GetMemory().GetPageCount()),
       pipeline_(*this, attempt.GetContext().pages, attempt.GetContext().counters,
-                attempt.GetDestination(), attempt.GetContext().options.compression, page_count_) {
+                attempt.GetDestination(), attempt.GetContext().options.compression, page_count_,
+                attempt.GetContext().mutation) {
   const MigrationContext& context = attempt.GetContext();
   vm.GetDomain().StartTracking(/*logs_peer_writes=*/!IsOneSided(context.options.cut_mode) &&
                                !IsMutated(context.mutation, Mutation::kNoPeerDirtyLog));

@@ -67,6 +67,7 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   bool HasSentTables() const { return has_sent_tables_; }
   uint32_t GetRoundCount() const { return round_count_; }
   uint64_t GetWireBytes() const { return wire_bytes_; }
+  uint64_t GetUncompressedBytes() const { return wire_bytes_ + pipeline_.GetSavedBytes(); }
   const BottleneckTracker& GetBottlenecks() const { return bottlenecks_; }
   uint64_t GetRemainingBytes() const;
   GuestThrottle& GetThrottle() { return throttle_; }
@@ -109,6 +110,7 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   bool IsWritableByPeer(PageIndex page) const override {
     return vm_.GetDomain().IsWritableByPeer(page);
   }
+  uint64_t GetDirtiedPageCount() const override { return GetDirtyLog().GetGuestFaultCount(); }
 
   PageSweep::Pass ChoosePass() const;
   void EndMetering(const SentBatch& batch, uint64_t wire_bytes);

@@ -4,8 +4,10 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <utility>
+#include <vector>
 
 #include "base/check.h"
 #include "event_loop/loop_thread.h"
@@ -18,20 +20,6 @@ namespace {
 
 constexpr size_t kReleaseStepBytes = 4 * kHugePageSize;
 
-// munmap would free the pages under a lock that blocks other threads' calls to mmap, and their page
-// faults on older kernels. MADV_DONTNEED shares that lock, and releases it after each step.
-void ReleasePages(MutableByteSpan mapping) {
-  const size_t misalignment = reinterpret_cast<uintptr_t>(mapping.data()) % kHugePageSize;
-  ContentionMonitor contention;
-  size_t step_bytes = kReleaseStepBytes - misalignment;
-  for (MutableByteSpan rest = mapping; !rest.empty(); step_bytes = kReleaseStepBytes) {
-    const size_t length = std::min(step_bytes, rest.size());
-    madvise(rest.data(), length, MADV_DONTNEED);
-    rest = rest.subspan(length);
-    contention.YieldUnlessContended();
-  }
-}
-
 // What an allocator shares with its memory.
 struct Reclaimer {
   std::shared_ptr<HostMemoryAccount> account;
@@ -41,7 +29,10 @@ struct Reclaimer {
 class MappedMemory final : public GuestMemory {
  public:
   MappedMemory(MutableByteSpan mapping, MutableByteSpan bytes, std::shared_ptr<Reclaimer> reclaimer)
-      : mapping_(mapping), bytes_(bytes), reclaimer_(std::move(reclaimer)) {
+      : mapping_(mapping),
+        bytes_(bytes),
+        is_touched_((bytes.size() + kHugePageSize - 1) / kHugePageSize),
+        reclaimer_(std::move(reclaimer)) {
     reclaimer_->account->AddPrivateGuest(bytes_);
   }
   MappedMemory(const MappedMemory&) = delete;
@@ -56,18 +47,28 @@ class MappedMemory final : public GuestMemory {
 
   uint64_t GetSizeBytes() const override { return bytes_.size(); }
   uint8_t* GetData() const override { return bytes_.data(); }
+  void MarkTouched(PageIndex page) override { MarkRange(uint64_t{page} * kPageSize, kPageSize); }
+
+  PageIndex SkipUntouchedPages(PageIndex start) const override {
+    constexpr uint64_t kRegionPages = kHugePageSize / kPageSize;
+    uint64_t region = start / kRegionPages;
+    while (region < is_touched_.size() && !is_touched_[region]) ++region;
+    return std::clamp<uint64_t>(region * kRegionPages, start, GetPageCount());
+  }
 
   void Read(uint64_t address, MutableByteSpan output) const override {
     std::copy_n(bytes_.data() + address, output.size(), output.data());
   }
 
   void Write(uint64_t address, ByteSpan bytes) override {
+    MarkRange(address, bytes.size());
     std::copy_n(bytes.data(), bytes.size(), bytes_.data() + address);
   }
 
   // A simulated guest's stores run on the host loop, which would wait for DRAM to deliver each line
   // that they overwrite (journal/copy-interference.md).
   void Fill(uint64_t address, uint32_t length, uint64_t seed) override {
+    MarkRange(address, length);
     if (length == kPageSize) {
       GeneratePageUncached(seed, bytes_.data() + address);
     } else {
@@ -76,9 +77,18 @@ class MappedMemory final : public GuestMemory {
   }
 
  private:
+  void MarkRange(uint64_t address, uint64_t length) {
+    for (uint64_t region = address / kHugePageSize; region * kHugePageSize < address + length;
+         ++region) {
+      if (!is_touched_[region].load(std::memory_order_relaxed)) is_touched_[region] = true;
+    }
+  }
+
   MutableByteSpan mapping_;
   // The part of the mapping that starts on a huge page boundary.
   MutableByteSpan bytes_;
+  // By huge page. The kernel cannot say, since a reserve's pages are resident before any store.
+  std::vector<std::atomic<bool>> is_touched_;
   std::shared_ptr<Reclaimer> reclaimer_;
 };
 
@@ -128,6 +138,20 @@ class MappedMemoryAllocator final : public MemoryAllocator {
 };
 
 }  // namespace
+
+// munmap would free the pages under a lock that blocks other threads' calls to mmap, and their page
+// faults on older kernels. MADV_DONTNEED shares that lock, and releases it after each step.
+void ReleasePages(MutableByteSpan mapping) {
+  const size_t misalignment = reinterpret_cast<uintptr_t>(mapping.data()) % kHugePageSize;
+  ContentionMonitor contention;
+  size_t step_bytes = kReleaseStepBytes - misalignment;
+  for (MutableByteSpan rest = mapping; !rest.empty(); step_bytes = kReleaseStepBytes) {
+    const size_t length = std::min(step_bytes, rest.size());
+    madvise(rest.data(), length, MADV_DONTNEED);
+    rest = rest.subspan(length);
+    contention.YieldUnlessContended();
+  }
+}
 
 void MarkAsGuestMemory(MutableByteSpan range) {
   madvise(range.data(), range.size(), MADV_HUGEPAGE);

@@ -11,6 +11,9 @@ class MemoryReserve;
 
 inline constexpr size_t kHugePageSize = size_t{2} << 20;
 
+// Frees the pages of an anonymous mapping ahead of its munmap. For a background thread.
+void ReleasePages(MutableByteSpan mapping);
+
 // Asks for huge pages, and keeps the range out of core dumps.
 void MarkAsGuestMemory(MutableByteSpan range);
 

@@ -99,6 +99,11 @@ SharedMemory::~SharedMemory() {
   });
 }
 
+PageIndex SharedMemory::SkipUntouchedPages(PageIndex start) const {
+  if (is_populated_) return start;
+  return std::min<uint64_t>(FindData(uint64_t{start} * kPageSize) / kPageSize, GetPageCount());
+}
+
 // SEEK_HOLE would scan the whole file, and mincore alone would take a swapped page for a hole.
 void SharedMemory::RemoveHoles(std::vector<PageIndex>& pages) const {
   if (is_populated_ || pages.empty()) return;

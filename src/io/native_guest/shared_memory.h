@@ -46,6 +46,7 @@ class SharedMemory final : public GuestMemory {
   void Write(uint64_t address, ByteSpan bytes) override;
   void Fill(uint64_t address, uint32_t length, uint64_t seed) override;
 
+  PageIndex SkipUntouchedPages(PageIndex start) const override;
   void RemoveHoles(std::vector<PageIndex>& pages) const override;
   void PopulateFrom(PageIndex first_page) override;
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/bytes.h"
 #include "base/prefetch.h"
 #include "page_transport/page_frame.h"
 #include "page_transport/racing_read.h"
@@ -44,17 +45,25 @@ PageEncoder::PageEncoder()
     : copy_(std::make_unique_for_overwrite<CompressionBuffer>()),
       zstd_context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {}
 
-void PageEncoder::Compress(PageCompression& compression, CompressionBuffer& output) {
+void PageEncoder::Compress(PageCompression& compression, CompressionOutput& output,
+                           const std::optional<BlockHashKey>& hash_key) {
   const ByteSpan input = ReadRacingMemory([&] { return CopyPages(compression); });
   if (input.empty()) return;
   const size_t max_bytes = (input.size() - (input.size() / kMinSavingDivisor)) /
                            kPayloadPaddingBytes * kPayloadPaddingBytes;
   const size_t size_bytes =
-      CompressBytes(compression.codec, input, std::span(output).first(max_bytes));
-  compression.payload = std::span(output).first(size_bytes);
+      CompressBytes(compression.codec, input, std::span(output.payload).first(max_bytes));
+  compression.payload = std::span(output.payload).first(size_bytes);
   compression.wire_bytes = GetPaddedBytes(size_bytes);
   // The buffer may hold another VM's bytes.
-  std::memset(output.data() + size_bytes, 0, compression.wire_bytes - size_bytes);
+  std::memset(output.payload.data() + size_bytes, 0, compression.wire_bytes - size_bytes);
+  if (size_bytes == 0 || !hash_key.has_value()) return;
+  BlockHasher hasher(*hash_key);
+  if (!hasher.IsValid()) return;
+  for (size_t index = 0; index < compression.pages.size(); ++index) {
+    output.hashes[index] = hasher.HashPage(input.subspan(index * kPageSize, kPageSize));
+  }
+  compression.hashes = GetRecordBytes(output.hashes);
 }
 
 // A codec reads a byte several times. If the guest changed it in between, the output could refer to
@@ -77,7 +86,8 @@ ByteSpan PageEncoder::CopyPages(PageCompression& compression) {
 
 size_t PageEncoder::CompressBytes(PageCodec codec, ByteSpan input, MutableByteSpan output) {
   if (codec == PageCodec::kLz4) {
-    return LZ4_compress_default(AsText(input).data(), reinterpret_cast<char*>(output.data()),
+    return LZ4_compress_default(reinterpret_cast<const char*>(input.data()),
+                                reinterpret_cast<char*>(output.data()),
                                 static_cast<int>(input.size()), static_cast<int>(output.size()));
   }
   if (zstd_context_ == nullptr) return 0;
@@ -94,9 +104,9 @@ ByteSpan PageDecoder::Decompress(PageCodec codec, ByteSpan payload, size_t page_
   const MutableByteSpan output = std::span(*pages_).first(page_count * kPageSize);
   size_t size_bytes = 0;
   if (codec == PageCodec::kLz4) {
-    size_bytes =
-        LZ4_decompress_safe(AsText(payload).data(), reinterpret_cast<char*>(output.data()),
-                            static_cast<int>(payload.size()), static_cast<int>(output.size()));
+    size_bytes = LZ4_decompress_safe(
+        reinterpret_cast<const char*>(payload.data()), reinterpret_cast<char*>(output.data()),
+        static_cast<int>(payload.size()), static_cast<int>(output.size()));
   } else if (codec == PageCodec::kZstd) {
     if (zstd_context_ == nullptr) zstd_context_.reset(ZSTD_createDCtx());
     if (zstd_context_ == nullptr) return {};

@@ -3,8 +3,9 @@
 #include <array>
 #include <cstddef>
 #include <memory>
+#include <optional>
 
-#include "migration/page_transport.h"
+#include "page_transport/block_hashes.h"
 
 struct ZSTD_CCtx_s;
 struct ZSTD_DCtx_s;
@@ -14,6 +15,12 @@ namespace cutover {
 // Holds the pages of one compression, or their compressed form.
 using CompressionBuffer = std::array<uint8_t, kMaxCompressedPages * kPageSize>;
 
+// What the results of one PageCompression refer to.
+struct CompressionOutput {
+  CompressionBuffer payload;
+  std::array<PageHashes, kMaxCompressedPages> hashes;
+};
+
 // One thread's state for compressing pages.
 class PageEncoder {
  public:
@@ -22,9 +29,10 @@ class PageEncoder {
 
   PageEncoder();
 
-  // Sets the results of `compression`, but not is_done. The payload and its padding are in
-  // `output`.
-  void Compress(PageCompression& compression, CompressionBuffer& output);
+  // Sets the results of `compression`, but not is_done. It has hashes only if there is a
+  // `hash_key`.
+  void Compress(PageCompression& compression, CompressionOutput& output,
+                const std::optional<BlockHashKey>& hash_key = std::nullopt);
 
  private:
   ByteSpan CopyPages(PageCompression& compression);

@@ -31,13 +31,15 @@ PageCompressor::~PageCompressor() {
   }
 }
 
-void PageCompressor::Compress(std::shared_ptr<PageCompression> compression) {
+void PageCompressor::Compress(std::shared_ptr<PageCompression> compression,
+                              const std::optional<BlockHashKey>& hash_key) {
   Slot* const slot = FindFreeSlot();
   if (slot == nullptr || !PrepareWorker(*workers_.front())) {
     compression->is_done = true;
     return;
   }
   slot->compression = std::move(compression);
+  slot->hash_key = hash_key;
   queue_[queued_count_ % kSlotCount] = slot;
   ++queued_count_;
   WakeWorker();
@@ -48,8 +50,8 @@ PageCompressor::Slot* PageCompressor::FindFreeSlot() {
   const auto slot = std::ranges::find_if(slots_, &Slot::TryRelease);
   if (slot == slots_.end()) return nullptr;
   if (slot->output == nullptr) {
-    if (!account_.Charge(sizeof(CompressionBuffer), MemoryUse::kBuffer).ok()) return nullptr;
-    slot->output = std::make_unique_for_overwrite<CompressionBuffer>();
+    if (!account_.Charge(sizeof(CompressionOutput), MemoryUse::kBuffer).ok()) return nullptr;
+    slot->output = std::make_unique_for_overwrite<CompressionOutput>();
   }
   return &*slot;
 }
@@ -101,7 +103,9 @@ void PageCompressor::RunWorker(Worker& worker) {
   do {
     while (Slot* const slot = TakeQueuedSlot()) {
       PageCompression& compression = *slot->compression;
-      if (!compression.is_cancelled) worker.encoder->Compress(compression, *slot->output);
+      if (!compression.is_cancelled) {
+        worker.encoder->Compress(compression, *slot->output, slot->hash_key);
+      }
       compression.is_done.store(true, std::memory_order_release);
     }
     worker.is_awake = false;

@@ -27,7 +27,8 @@ class PageCompressor {
 
   bool HasFreeSlot() { return FindFreeSlot() != nullptr; }
   // Without memory or a thread, `compression` is done at once and has no payload.
-  void Compress(std::shared_ptr<PageCompression> compression);
+  void Compress(std::shared_ptr<PageCompression> compression,
+                const std::optional<BlockHashKey>& hash_key);
 
  private:
   struct Slot {
@@ -35,7 +36,8 @@ class PageCompressor {
     bool TryRelease();
 
     std::shared_ptr<PageCompression> compression;
-    std::unique_ptr<CompressionBuffer> output;
+    std::optional<BlockHashKey> hash_key;
+    std::unique_ptr<CompressionOutput> output;
   };
 
   struct Worker {

@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include <bit>
 #include <cstdint>
 #include <span>
 
@@ -14,10 +15,12 @@ namespace cutover {
 //
 // 1. A PageFrameHeader.
 // 2. A PageFrameExtension, if the header announces it. That needs Feature::kEncodedPages.
-// 3. The 32-bit indexes of the pages that have raw data, of those that are zero, and of those that
-//    are compressed.
-// 4. The compressed pages as one payload, padded with zeroes to kPayloadPaddingBytes.
-// 5. The raw data.
+// 3. The 32-bit indexes of the pages that have raw data, and of those that are zero, compressed and
+//    partial.
+// 4. A BlockMask for each partial page. The receiver keeps that page's other blocks.
+// 5. The compressed pages as one payload, padded with zeroes to kPayloadPaddingBytes.
+// 6. The blocks of the partial pages.
+// 7. The raw data.
 struct PageFrameHeader {
   AttemptId attempt;
   uint32_t data_page_count = 0;
@@ -31,7 +34,23 @@ struct PageFrameExtension {
   uint16_t compressed_page_count = 0;
   // A PageCodec.
   uint16_t codec = 0;
+  uint16_t partial_page_count = 0;
+  uint16_t block_count = 0;
 };
+
+// Bit n stands for a page's block n.
+using BlockMask = uint16_t;
+inline constexpr size_t kBlocksPerPage = 16;
+inline constexpr size_t kBlockBytes = kPageSize / kBlocksPerPage;
+inline constexpr BlockMask kAllBlocks = UINT16_MAX;
+
+// Calls `visit` with each block of `page` that `mask` has.
+template <typename Span, typename Function>
+void ForEachBlock(BlockMask mask, Span page, const Function& visit) {
+  for (; mask != 0; mask &= mask - 1) {
+    visit(page.subspan(std::countr_zero(mask) * kBlockBytes, kBlockBytes));
+  }
+}
 
 // Hides small changes of a payload's size.
 inline constexpr uint64_t kPayloadPaddingBytes = 1024;
@@ -44,11 +63,13 @@ constexpr uint64_t GetPaddedBytes(uint64_t payload_bytes) {
 struct PageFrameLayout {
   uint64_t GetPageCount() const {
     return uint64_t{header.data_page_count} + header.zero_page_count +
-           extension.compressed_page_count;
+           extension.compressed_page_count + extension.partial_page_count;
   }
   uint64_t GetFrameBytes() const {
     return sizeof(header) + (header.has_extension != 0 ? sizeof(extension) : 0) +
-           (GetPageCount() * sizeof(PageIndex)) + GetPaddedBytes(extension.payload_bytes) +
+           (GetPageCount() * sizeof(PageIndex)) +
+           (extension.partial_page_count * sizeof(BlockMask)) +
+           GetPaddedBytes(extension.payload_bytes) + (extension.block_count * kBlockBytes) +
            (uint64_t{header.data_page_count} * kPageSize);
   }
   // Fails if a part exceeds its bound.
@@ -73,7 +94,12 @@ enum class PageReply : uint8_t {
 // The longest time for which a page connection sleeps while it has work.
 inline constexpr Duration kPagePollInterval = 100ms;
 
-inline MutableByteSpan GetPage(const GuestMemory& memory, PageIndex page) {
+inline ByteSpan GetPage(const GuestMemory& memory, PageIndex page) {
+  return {memory.GetData() + (uint64_t{page} * kPageSize), kPageSize};
+}
+
+inline MutableByteSpan GetWritablePage(GuestMemory& memory, PageIndex page) {
+  memory.MarkTouched(page);
   return {memory.GetData() + (uint64_t{page} * kPageSize), kPageSize};
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstring>
 #include <optional>
 #include <utility>
 
@@ -20,12 +19,14 @@ constexpr Duration kMaxYieldTime = 50ms;
 // Plaintext is received directly into guest memory. A page fault inside that system call holds the
 // process's mmap lock while it clears a huge page, and the host loop's next mmap or brk would wait
 // for milliseconds. From Linux 6.4, a fault in user mode locks only its own mapping. The caller is
-// about to overwrite `pages`.
-void TouchHugePages(const GuestMemory& memory, std::span<const PageIndex> pages) {
+// about to overwrite all of `pages`, so none may be a partial page.
+void TouchHugePages(GuestMemory& memory, std::span<const PageIndex> pages) {
   std::optional<PageIndex> last_huge_page;
   for (const PageIndex page : pages) {
     const PageIndex huge_page = page / kPagesPerHugePage;
-    if (std::exchange(last_huge_page, huge_page) != huge_page) GetPage(memory, page).front() = 0;
+    if (std::exchange(last_huge_page, huge_page) != huge_page) {
+      GetWritablePage(memory, page).front() = 0;
+    }
   }
 }
 
@@ -85,6 +86,7 @@ absl::Status PageReceiver::ReadFrame() {
         CUTOVER_RETURN_IF_ERROR(ExpectIndexes());
         break;
       case State::kIndexes:
+        CUTOVER_RETURN_IF_ERROR(CheckBlockCount());
         StartYielding(now);
         break;
       case State::kYielding:
@@ -118,7 +120,17 @@ absl::Status PageReceiver::ExpectIndexes() {
   CUTOVER_RETURN_IF_ERROR(layout_.CheckBounds());
   state_ = State::kIndexes;
   unfilled_.Append(GetIndexBytes(GetPages()));
+  unfilled_.Append(
+      {reinterpret_cast<const uint8_t*>(block_masks_.data()), GetBlockMasks().size_bytes()});
   return local_.CheckTrust(*stream_.GetSession().tls);
+}
+
+absl::Status PageReceiver::CheckBlockCount() const {
+  size_t block_count = 0;
+  for (const BlockMask mask : GetBlockMasks()) block_count += std::popcount(mask);
+  if (block_count == layout_.extension.block_count) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("a frame has {} blocks, and its masks name {}",
+                                                layout_.extension.block_count, block_count));
 }
 
 void PageReceiver::StartYielding(TimePoint now) {
@@ -143,7 +155,7 @@ void PageReceiver::ExpectPayload() {
   if (std::ranges::any_of(GetPages(), [&](PageIndex page) { return page >= page_count; })) {
     memory_ = nullptr;
   }
-  if (layout_.header.has_extension == 0) return;
+  if (layout_.extension.compressed_page_count == 0) return;
   if (memory_ != nullptr && !PrepareDecoding()) {
     memory_ = nullptr;
     refusal_ = PageReply::kResendRaw;
@@ -177,8 +189,9 @@ void PageReceiver::DecodePayload() {
     refusal_ = PageReply::kMalformed;
     return;
   }
-  for (const PageIndex page : GetPages().last(extension.compressed_page_count)) {
-    CopyUncached(bytes.first(kPageSize), GetPage(*memory_, page).data());
+  const size_t first_index = layout_.header.data_page_count + layout_.header.zero_page_count;
+  for (const PageIndex page : GetPages().subspan(first_index, extension.compressed_page_count)) {
+    CopyUncached(bytes.first(kPageSize), GetWritablePage(*memory_, page).data());
     bytes = bytes.subspan(kPageSize);
   }
   FenceUncachedStores();
@@ -187,9 +200,13 @@ void PageReceiver::DecodePayload() {
 void PageReceiver::ExpectData() {
   state_ = State::kData;
   const std::span<const PageIndex> pages = GetPages();
+  const std::span<const PageIndex> partial_pages = pages.last(GetBlockMasks().size());
+  for (size_t index = 0; index < partial_pages.size(); ++index) {
+    ForEachBlock(block_masks_[index], GetTargetPage(partial_pages[index]),
+                 [this](ByteSpan block) { unfilled_.Append(block); });
+  }
   for (const PageIndex page : pages.first(layout_.header.data_page_count)) {
-    unfilled_.Append(memory_ != nullptr ? GetPage(*memory_, page)
-                                        : discarded_page_.Prepare(kPageSize));
+    unfilled_.Append(GetTargetPage(page));
   }
   if (memory_ == nullptr) return;
   if (stream_.GetSession().tls->IsPlaintext()) {
@@ -198,9 +215,13 @@ void PageReceiver::ExpectData() {
   for (const PageIndex page :
        pages.subspan(layout_.header.data_page_count, layout_.header.zero_page_count)) {
     // Only a store would allocate a page that has never been touched.
-    const MutableByteSpan bytes = GetPage(*memory_, page);
-    if (!IsZeroPage(bytes)) std::memset(bytes.data(), 0, bytes.size());
+    if (IsZeroPage(GetPage(*memory_, page))) continue;
+    std::ranges::fill(GetWritablePage(*memory_, page), 0);
   }
+}
+
+MutableByteSpan PageReceiver::GetTargetPage(PageIndex page) {
+  return memory_ != nullptr ? GetWritablePage(*memory_, page) : discarded_page_.Prepare(kPageSize);
 }
 
 void PageReceiver::FinishFrame() {

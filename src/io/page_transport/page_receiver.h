@@ -39,10 +39,14 @@ class PageReceiver {
   std::span<const PageIndex> GetPages() const {
     return std::span(pages_).first(layout_.GetPageCount());
   }
+  std::span<const BlockMask> GetBlockMasks() const {
+    return std::span(block_masks_).first(layout_.extension.partial_page_count);
+  }
 
   void Run();
   absl::Status ReadFrame();
   absl::Status ExpectIndexes();
+  absl::Status CheckBlockCount() const;
   void StartYielding(TimePoint now);
   Duration GetYieldDelay(TimePoint now);
   void ExpectPayload();
@@ -50,6 +54,7 @@ class PageReceiver {
   bool PrepareDecoding();
   void DecodePayload();
   void ExpectData();
+  MutableByteSpan GetTargetPage(PageIndex page);
   void FinishFrame();
   void Reply(PageReply reply);
   absl::Status CheckProgress();
@@ -69,6 +74,7 @@ class PageReceiver {
   SegmentList unfilled_;
   PageFrameLayout layout_;
   std::array<PageIndex, kMaxBatchPages> pages_{};
+  std::array<BlockMask, kMaxBatchPages> block_masks_{};
   TimePoint yield_deadline_;
   BandwidthLimiter::Ticket ticket_;
   uint64_t quantum_bytes_ = 0;

@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "base/feature.h"
-#include "base/prefetch.h"
 #include "page_transport/racing_read.h"
 
 namespace cutover {
@@ -25,7 +24,8 @@ PageSender::PageSender(EventLoop& loop, const LocalHost& local, FramePacer& host
       path_(std::move(path)),
       pipe_(pipe),
       callbacks_(std::move(callbacks)),
-      timer_(loop.GetTimers(), [this] { Run(); }) {}
+      timer_(loop.GetTimers(), [this] { Run(); }),
+      builder_(*local.GetOptions().memory) {}
 
 void PageSender::SetStream(EstablishedStream established) {
   stream_.emplace(loop_, std::move(established), local_, [this] { Run(); });
@@ -52,9 +52,10 @@ void PageSender::Run() {
     callbacks_.on_failed(status);
     return;
   }
-  stream_->Wait(/*wants_input=*/true, !unsent_pages_.IsEmpty());
+  stream_->Wait(/*wants_input=*/true, !frame_.body.IsEmpty());
   if (!unanswered_.empty()) timer_.StartNoLaterThan(loop_.Now() + kPagePollInterval);
   if (unanswered_.empty()) stream_->ReleaseBuffers();
+  if (unanswered_.empty() && !next_frame_.has_value()) builder_.ReleaseBuffers();
 }
 
 absl::Status PageSender::ReadReplies() {
@@ -64,7 +65,7 @@ absl::Status PageSender::ReadReplies() {
   for (const uint8_t byte : replies_.GetBytes()) {
     const auto reply = static_cast<PageReply>(byte);
     if (reply == PageReply::kAlive) continue;
-    const size_t complete_count = unanswered_.size() - (unsent_pages_.IsEmpty() ? 0 : 1);
+    const size_t complete_count = unanswered_.size() - (frame_.body.IsEmpty() ? 0 : 1);
     if (complete_count == 0 || reply < PageReply::kStored || reply > PageReply::kMalformed ||
         (reply > PageReply::kAlive && !unanswered_.front().has_extension)) {
       return absl::DataLossError(fmt::format("the peer sent the unexpected reply {}", byte));
@@ -107,10 +108,10 @@ absl::Status PageSender::WriteNextBatch() {
     queue_.pop_front();
     next_frame_.reset();
   }
-  if (unsent_pages_.IsEmpty() && stream_->GetUnsentBytes() == 0 && !queue_.empty()) {
-    if (!next_frame_.has_value()) next_frame_ = BuildFrame(queue_.front()->batch);
+  if (frame_.body.IsEmpty() && stream_->GetUnsentBytes() == 0 && !queue_.empty()) {
+    if (!next_frame_.has_value()) BuildFrame();
     const TimePoint now = loop_.Now();
-    const Duration delay = next_frame_->start_time - now;
+    const Duration delay = next_start_time_ - now;
     if (delay > Duration::zero()) {
       timer_.StartAt(now + std::min(delay, kPagePollInterval));
       return absl::OkStatus();
@@ -118,79 +119,34 @@ absl::Status PageSender::WriteNextBatch() {
     CUTOVER_RETURN_IF_ERROR(StartFrame());
   }
   CUTOVER_RETURN_IF_ERROR(ReadRacingMemory([&] {
-    return unsent_pages_.IsEmpty() ? stream_->Flush() : stream_->WritePages(unsent_pages_, pipe_);
+    return frame_.body.IsEmpty()
+               ? stream_->Flush()
+               : stream_->WritePages(frame_.body, frame_.may_splice ? &pipe_ : nullptr);
   }));
-  if (unsent_pages_.IsEmpty() && stream_->GetUnsentBytes() == 0 && !queue_.empty()) {
+  if (frame_.body.IsEmpty()) frame_.compression = nullptr;
+  if (frame_.body.IsEmpty() && stream_->GetUnsentBytes() == 0 && !queue_.empty()) {
     timer_.StartAt(loop_.Now());
   }
   return absl::OkStatus();
 }
 
-PageSender::Frame PageSender::BuildFrame(PageBatch& batch) {
-  Frame frame{.layout = {.header = {.attempt = batch.attempt}}, .pages = batch.pages};
-  auto& [header, extension] = frame.layout;
-  if (!path_->accepts_encoded_pages) batch.compression = nullptr;
-  const PageCompression* const compression = batch.compression.get();
-  if (compression != nullptr) {
-    std::erase_if(frame.pages, [&](PageIndex page) {
-      return std::ranges::binary_search(compression->pages, page);
-    });
-  }
-  if (batch.is_first_copy) batch.memory->RemoveHoles(frame.pages);
-  for (const PageIndex page : frame.pages) Prefetch(GetProbedWord(GetPage(*batch.memory, page)));
-  const auto zero_pages = ReadRacingMemory([&] {
-    return std::ranges::stable_partition(
-        frame.pages, [&](PageIndex page) { return !IsZeroPage(GetPage(*batch.memory, page)); });
-  });
-  header.data_page_count = frame.pages.size() - zero_pages.size();
-  header.zero_page_count = batch.is_first_copy ? 0 : zero_pages.size();
-  header.is_urgent = batch.is_urgent ? 1 : 0;
-  frame.pages.resize(frame.layout.GetPageCount());
-  if (compression != nullptr) {
-    header.has_extension = 1;
-    extension.payload_bytes = compression->payload.size();
-    extension.compressed_page_count = compression->pages.size();
-    extension.codec = static_cast<uint16_t>(compression->codec);
-    frame.pages.insert(frame.pages.end(), compression->pages.begin(), compression->pages.end());
-  }
-  if (batch.rates.path > 0) {
-    frame.start_time = ReserveFrame(host_pacer_, path_->pacer, batch.rates,
-                                    frame.layout.GetFrameBytes(), loop_.Now());
-  }
-  return frame;
+void PageSender::BuildFrame() {
+  OutboundBatch& outbound = *queue_.front();
+  next_frame_ = builder_.BuildFrame(outbound, path_->accepts_encoded_pages);
+  next_start_time_ = outbound.batch.rates.path == 0
+                         ? TimePoint()
+                         : ReserveFrame(host_pacer_, path_->pacer, outbound.batch.rates,
+                                        next_frame_->layout.GetFrameBytes(), loop_.Now());
 }
 
 absl::Status PageSender::StartFrame() {
-  const Frame frame = *std::exchange(next_frame_, std::nullopt);
-  const auto& [header, extension] = frame.layout;
+  frame_ = *std::exchange(next_frame_, std::nullopt);
   if (unanswered_.empty()) silence_start_ = loop_.Now();
-  unanswered_.push_back(
-      {std::move(queue_.front()), frame.layout.GetFrameBytes(), header.has_extension != 0});
+  stream_->SetPacingRate(static_cast<uint64_t>(queue_.front()->batch.rates.path * kPacingGain));
+  unanswered_.push_back({std::move(queue_.front()), frame_.layout.GetFrameBytes(),
+                         frame_.layout.header.has_extension != 0});
   queue_.pop_front();
-
-  PageBatch& batch = unanswered_.back().batch->batch;
-  stream_->SetPacingRate(static_cast<uint64_t>(batch.rates.path * kPacingGain));
-  for (const PageIndex page : std::span(frame.pages).first(header.data_page_count)) {
-    unsent_pages_.Append(GetPage(*batch.memory, page));
-  }
-  ByteQueue prefix;
-  prefix.Append(GetRecordBytes(header));
-  if (header.has_extension != 0) prefix.Append(GetRecordBytes(extension));
-  prefix.Append(GetIndexBytes(frame.pages));
-  CUTOVER_RETURN_IF_ERROR(stream_->Write(prefix.GetBytes()));
-  const std::shared_ptr<PageCompression> compression = std::move(batch.compression);
-  if (compression == nullptr) return absl::OkStatus();
-  // A splice could still refer to the payload's buffer after another VM has got it.
-  return WriteBytes({compression->payload.data(), compression->wire_bytes});
-}
-
-absl::Status PageSender::WriteBytes(ByteSpan bytes) {
-  while (!bytes.empty()) {
-    const ByteSpan record = bytes.first(std::min(bytes.size(), kMaxRecordBytes));
-    CUTOVER_RETURN_IF_ERROR(stream_->Write(record));
-    bytes = bytes.subspan(record.size());
-  }
-  return absl::OkStatus();
+  return stream_->Write(frame_.prefix.GetBytes());
 }
 
 }  // namespace cutover

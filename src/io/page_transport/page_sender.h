@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "congestion/frame_pacer.h"
-#include "page_transport/page_frame.h"
+#include "page_transport/frame_builder.h"
 #include "tcp/secure_stream.h"
 
 namespace cutover {
@@ -18,17 +18,6 @@ struct PagePath {
   FramePacer pacer;
   // From a handshake that offers it, until the destination is short of memory.
   std::atomic<bool> accepts_encoded_pages = false;
-};
-
-// A batch that the host thread has handed to a page thread.
-struct OutboundBatch {
-  uint64_t id = 0;
-  // Its compression is the page thread's, which drops it once the payload is in the stream.
-  PageBatch batch;
-  // Of a frame that the destination could not decode.
-  uint64_t wasted_bytes = 0;
-  // Skips the batch unless its frame has been started.
-  std::atomic<bool> is_cancelled = false;
 };
 
 // The sending side of one page connection. It belongs to a page thread.
@@ -49,14 +38,6 @@ class PageSender {
   void Enqueue(std::shared_ptr<OutboundBatch> batch);
 
  private:
-  // The frame of the queue's first batch.
-  struct Frame {
-    PageFrameLayout layout;
-    // In the order of the frame.
-    std::vector<PageIndex> pages;
-    TimePoint start_time;
-  };
-
   struct SentBatch {
     // Keeps the memory mapped while the kernel may refer to it.
     std::shared_ptr<OutboundBatch> batch;
@@ -68,9 +49,8 @@ class PageSender {
   absl::Status ReadReplies();
   void FinishBatch(SentBatch sent, PageReply reply);
   absl::Status WriteNextBatch();
-  Frame BuildFrame(PageBatch& batch);
+  void BuildFrame();
   absl::Status StartFrame();
-  absl::Status WriteBytes(ByteSpan bytes);
   absl::Status CheckPeer();
 
   EventLoop& loop_;
@@ -83,8 +63,12 @@ class PageSender {
   std::optional<SecureStream> stream_;
 
   std::deque<std::shared_ptr<OutboundBatch>> queue_;
-  std::optional<Frame> next_frame_;
-  SegmentList unsent_pages_;
+  FrameBuilder builder_;
+  // That of the queue's first batch, which is built once the body of `frame_` has left.
+  std::optional<PageFrame> next_frame_;
+  TimePoint next_start_time_;
+  // Its body has what remains to be sent.
+  PageFrame frame_;
   std::deque<SentBatch> unanswered_;
   ByteQueue replies_;
   TimePoint silence_start_;

@@ -88,6 +88,7 @@ void TcpPageTransport::Send(const HostRef& to, PageBatch batch, Callback done) {
 
   const auto outbound = std::make_shared<OutboundBatch>();
   outbound->id = ++last_batch_id_;
+  outbound->hashes = PrepareHashes(destination, batch);
   outbound->batch = std::move(batch);
   pending_batches_[outbound->id] = {
       {to.id, to.incarnation}, connection.id, outbound, std::move(done)};
@@ -101,7 +102,30 @@ bool TcpPageTransport::CanCompress(const HostRef& to) {
          compressor_.HasFreeSlot();
 }
 
+void TcpPageTransport::Compress(std::shared_ptr<PageCompression> compression) {
+  const auto table = hash_tables_.find(compression->attempt);
+  std::optional<BlockHashKey> hash_key;
+  if (compression->records_hashes && table != hash_tables_.end())
+    hash_key = table->second->GetKey();
+  compressor_.Compress(std::move(compression), hash_key);
+}
+
+std::shared_ptr<BlockHashTable> TcpPageTransport::PrepareHashes(const Destination& destination,
+                                                                PageBatch& batch) {
+  const auto found = hash_tables_.find(batch.attempt);
+  std::shared_ptr<BlockHashTable> table = found != hash_tables_.end() ? found->second : nullptr;
+  if (!batch.records_hashes) return table;
+  if (table == nullptr && destination.path->accepts_encoded_pages) {
+    table = BlockHashTable::Create(batch.memory->GetPageCount(), reclaim_thread_);
+    if (table != nullptr) hash_tables_[batch.attempt] = table;
+  }
+  batch.records_hashes =
+      table != nullptr && table->ChargeEntries(batch.pages, *local_.GetOptions().memory);
+  return table;
+}
+
 void TcpPageTransport::CancelSending(AttemptId attempt) {
+  hash_tables_.erase(attempt);
   for (auto& [id, pending] : pending_batches_) {
     if (pending.outbound->batch.attempt != attempt) continue;
     pending.outbound->is_cancelled = true;

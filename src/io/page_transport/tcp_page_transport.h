@@ -27,9 +27,7 @@ class TcpPageTransport final : public PageTransport {
   void Connect(const HostRef& to) override;
   void Send(const HostRef& to, PageBatch batch, Callback done) override;
   bool CanCompress(const HostRef& to) override;
-  void Compress(std::shared_ptr<PageCompression> compression) override {
-    compressor_.Compress(std::move(compression));
-  }
+  void Compress(std::shared_ptr<PageCompression> compression) override;
   void CancelSending(AttemptId attempt) override;
   void StartReceiving(AttemptId attempt, HostId source,
                       std::shared_ptr<GuestMemory> memory) override;
@@ -71,6 +69,8 @@ class TcpPageTransport final : public PageTransport {
   Connection* FindConnection(const HostRef& host, uint64_t connection_id);
   Connection& SelectConnection(Destination& destination, const PageBatch& batch) const;
   bool NeedsAnotherConnection(const Destination& destination, const PageBatch& batch) const;
+  // Clears `batch.records_hashes` if the destination or the host's memory does not allow it.
+  std::shared_ptr<BlockHashTable> PrepareHashes(const Destination& destination, PageBatch& batch);
   void OpenConnection(Destination& destination, Purpose purpose);
   PageSender::Callbacks CreateCallbacks(const HostRef& host, uint64_t connection_id);
   void FinishBatch(uint64_t batch_id, const absl::StatusOr<uint64_t>& result);
@@ -89,6 +89,9 @@ class TcpPageTransport final : public PageTransport {
   uint64_t last_batch_id_ = 0;
   uint64_t bandwidth_limit_ = 0;
   PageCompressor compressor_;
+  std::map<AttemptId, std::shared_ptr<BlockHashTable>> hash_tables_;
+  std::shared_ptr<LoopThread> reclaim_thread_ =
+      std::make_shared<LoopThread>("reclaim", ThreadPriority::kBackground);
 
   // Shared with the page threads, which are last so that they stop first.
   FramePacer host_pacer_;

@@ -83,7 +83,7 @@ absl::Status SecureStream::Write(ByteSpan bytes) {
   return session_.tls->Encrypt(bytes, output_) ? absl::OkStatus() : MakeTlsError();
 }
 
-absl::Status SecureStream::WritePages(SegmentList& pages, SplicePipe& pipe) {
+absl::Status SecureStream::WritePages(SegmentList& pages, SplicePipe* pipe) {
   if (pages.GetRemainingBytes() > kChunkBytes) socket_.SetCorked(true);
   absl::Status status = SendPages(pages, pipe);
   if (pages.IsEmpty()) socket_.SetCorked(false);
@@ -92,11 +92,12 @@ absl::Status SecureStream::WritePages(SegmentList& pages, SplicePipe& pipe) {
 
 // OpenSSL copies a record's plaintext before it encrypts it, so a concurrent store cannot make the
 // ciphertext and its tag disagree.
-absl::Status SecureStream::SendPages(SegmentList& pages, SplicePipe& pipe) {
-  if (session_.tls->IsPlaintext() && pages.GetRemainingBytes() >= kMinSpliceBytes) {
+absl::Status SecureStream::SendPages(SegmentList& pages, SplicePipe* pipe) {
+  if (pipe != nullptr && session_.tls->IsPlaintext() &&
+      pages.GetRemainingBytes() >= kMinSpliceBytes) {
     YieldUnlessUrgent();
     CUTOVER_RETURN_IF_ERROR(socket_.Send(output_, /*has_more=*/true));
-    return output_.IsEmpty() ? socket_.Splice(pages, pipe) : absl::OkStatus();
+    return output_.IsEmpty() ? socket_.Splice(pages, *pipe) : absl::OkStatus();
   }
   if (output_.GetSize() >= kMaxRecordBytes) {
     CUTOVER_RETURN_IF_ERROR(Flush());

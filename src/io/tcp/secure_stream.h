@@ -43,8 +43,9 @@ class SecureStream {
   absl::Status Write(ByteSpan bytes);
   absl::Status Flush() { return socket_.Send(output_); }
 
-  // Sends a prefix of `pages` and removes it. They are guest memory, which may change meanwhile.
-  absl::Status WritePages(SegmentList& pages, SplicePipe& pipe);
+  // Sends a prefix of `pages` and removes it. They may change meanwhile. Unless `pipe` is null, the
+  // kernel may refer to them until the peer has received them.
+  absl::Status WritePages(SegmentList& pages, SplicePipe* pipe);
 
   // Runs `on_ready` when there is input, if it is wanted, or when unsent bytes can move.
   void Wait(bool wants_input, bool has_unsent_pages = false);
@@ -60,7 +61,7 @@ class SecureStream {
 
  private:
   absl::Status FillSegments(SegmentList& segments, bool is_uncached);
-  absl::Status SendPages(SegmentList& pages, SplicePipe& pipe);
+  absl::Status SendPages(SegmentList& pages, SplicePipe* pipe);
   void YieldUnlessUrgent();
 
   Session session_;

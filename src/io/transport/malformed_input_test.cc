@@ -148,6 +148,21 @@ TEST_P(MalformedInputTest, ClosesPageConnectionWhoseFrameHasTooManyPages) {
   }
 }
 
+TEST_P(MalformedInputTest, PageFrameWithAnImpossibleExtensionClosesItsConnection) {
+  for (const PageFrameExtension& extension :
+       {PageFrameExtension{.compressed_page_count = kMaxCompressedPages + 1},
+        PageFrameExtension{.payload_bytes = kPageSize + 1, .compressed_page_count = 1},
+        PageFrameExtension{.partial_page_count = kMaxBatchPages + 1},
+        PageFrameExtension{.block_count = 1}}) {
+    std::string frame;
+    AppendRecord(frame, PageFrameHeader{.attempt = kAttempt, .has_extension = 1});
+    AppendRecord(frame, extension);
+    RawSocket socket(*host_, SOCK_STREAM);
+    SendPageFrame(socket, AsBytes(frame));
+    socket.ExpectClose();
+  }
+}
+
 TEST_P(MalformedInputTest, TruncatedPageFrameReleasesTheMemory) {
   const auto memory = CreateMappedMemoryAllocator()->Allocate(kPageSize).value();
   host_->GetPages().StartReceiving(kAttempt, GetHostId("source"), memory);

@@ -40,6 +40,7 @@ class PageCompressionTest : protected AccountOwner, public PageTransportTest {
 
   void RestartHost(std::unique_ptr<TestHost>& host, const TransportOptions& transport) {
     TestHostOptions options = cluster_.CreateOptions(host->self.name);
+    options.incarnation = host->self.incarnation + 1;
     options.transport = transport;
     host = cluster_.StartHost(options);
     destination_->GetPages().StartReceiving(kAttempt, source_->self.id, copy_);
@@ -52,8 +53,11 @@ class PageCompressionTest : protected AccountOwner, public PageTransportTest {
   }
 
   std::shared_ptr<PageCompression> Compress(std::vector<PageIndex> pages,
-                                            PageCodec codec = PageCodec::kZstd) {
-    const auto compression = std::make_shared<PageCompression>();
+                                            PageCodec codec = PageCodec::kZstd,
+                                            bool records_hashes = false) {
+    auto compression = std::make_shared<PageCompression>();
+    compression->attempt = kAttempt;
+    compression->records_hashes = records_hashes;
     compression->memory = original_;
     compression->codec = codec;
     compression->pages = std::move(pages);
@@ -61,6 +65,18 @@ class PageCompressionTest : protected AccountOwner, public PageTransportTest {
     // Its thread gets almost no time on a busy machine.
     EXPECT_TRUE(cluster_.RunUntil([&] { return compression->IsDone(); }, 120s));
     return compression;
+  }
+
+  // Stores to each cache line of the first pages, and leaves idle time for a compression.
+  std::jthread StartTogglingBytes(PageIndex page_count) {
+    return std::jthread([data = original_->GetData(), page_count](const std::stop_token& token) {
+      while (!token.stop_requested()) {
+        for (uint32_t offset = 0; offset < 64 * page_count * kPageSize; offset += 64) {
+          std::atomic_ref(data[offset % (page_count * kPageSize)]) ^= offset % 5 == 0 ? 1 : 0;
+        }
+        std::this_thread::sleep_for(1us);
+      }
+    });
   }
 
   // Sends the first `page_count` pages in compressed form, and the others raw.
@@ -118,14 +134,7 @@ TEST_P(PageCompressionTest, StoresDuringACompressionCorruptNoOtherPage) {
   constexpr PageIndex kBatchPageCount = 2 * kStoredPageCount;
   ASSERT_TRUE(CanCompress());
   for (PageIndex page = 0; page < kBatchPageCount; ++page) WriteText(page, page % kStoredPageCount);
-  const std::jthread guest([&](const std::stop_token& token) {
-    for (uint8_t* const data = original_->GetData(); !token.stop_requested();) {
-      for (int index = 0; index < 64 * 1024; index += 64) {
-        std::atomic_ref(data[index % (kStoredPageCount * kPageSize)]) ^= 1;
-      }
-      std::this_thread::sleep_for(1us);
-    }
-  });
+  const std::jthread guest = StartTogglingBytes(kStoredPageCount);
   const uint64_t offset = uint64_t{kStoredPageCount} * kPageSize;
   for (int index = 0; index < 20; ++index) {
     const std::vector<PageIndex> pages = ListPages(0, kBatchPageCount);
@@ -180,6 +189,116 @@ TEST_P(PageCompressionTest, PayloadOfAnotherSizeStoresNothingAndKeepsTheConnecti
   ExpectEqualMemories();
 }
 
+// Each round sends pages 0 to 7.
+class ChangedBlocksTest : public PageCompressionTest {
+ protected:
+  static constexpr PageIndex kRoundPageCount = 8;
+  static constexpr uint64_t kRoundBytes = uint64_t{kRoundPageCount} * kPageSize;
+
+  void SetUp() override { ASSERT_TRUE(CanCompress()); }
+
+  // Returns the size on the wire.
+  uint64_t SendRound(PageBatch batch = {.records_hashes = true}) {
+    batch.pages = ListPages(0, kRoundPageCount);
+    destination_->GetPages().StartReceiving(kAttempt, source_->self.id, copy_);
+    SendBatch(std::move(batch));
+    const absl::StatusOr<uint64_t> result = WaitForLastResult();
+    EXPECT_TRUE(result.ok()) << result.status();
+    destination_->GetPages().StopReceiving(kAttempt);
+    return result.value_or(0);
+  }
+
+  std::shared_ptr<PageCompression> CompressWithHashes() {
+    return Compress(ListPages(0, kRoundPageCount / 2), PageCodec::kLz4, /*records_hashes=*/true);
+  }
+
+  bool AreEqual() const {
+    return std::memcmp(original_->GetData(), copy_->GetData(), kRoundBytes) == 0;
+  }
+};
+
+TEST_P(ChangedBlocksTest, LaterCopyHasOnlyTheBlocksThatChanged) {
+  EXPECT_GT(SendRound(), kRoundBytes);
+  EXPECT_LT(SendRound(), kBlockBytes);
+  // The first block of a page, two adjacent blocks, and a whole page.
+  original_->Write(1, AsBytes("x"));
+  original_->Write((3 * kPageSize) + kBlockBytes - 1, AsBytes("xy"));
+  original_->Fill(5 * kPageSize, kPageSize, 1);
+  EXPECT_EQ(SendRound({}) / kBlockBytes, 3 + kBlocksPerPage);
+  EXPECT_TRUE(AreEqual());
+}
+
+TEST_P(ChangedBlocksTest, CompressedCopyRecordsItsHashesOrDiscardsTheOldOnes) {
+  SendRound();
+  original_->Write(0, AsBytes("A"));
+  SendRound({.compression = CompressWithHashes(), .records_hashes = true});
+  EXPECT_LT(SendRound(), kBlockBytes);
+  original_->Write(0, AsBytes("B"));
+  SendRound({.compression = Compress({0})});
+  original_->Write(0, AsBytes("A"));
+  SendRound();
+  EXPECT_TRUE(AreEqual());
+}
+
+TEST_P(ChangedBlocksTest, PageThatWasZeroMeanwhileIsSentWhole) {
+  SendRound();
+  ZeroPage(2);
+  SendRound();
+  WriteText(2, 2);
+  SendRound();
+  EXPECT_TRUE(AreEqual());
+}
+
+TEST_P(ChangedBlocksTest, PageWithStaleHashesIsSentWhole) {
+  SendRound();
+  copy_->Write(2 * kPageSize, AsBytes("from a state"));
+  SendRound();
+  EXPECT_FALSE(AreEqual());
+  SendRound({.stale_hash_pages = {2}});
+  EXPECT_TRUE(AreEqual());
+}
+
+TEST_P(ChangedBlocksTest, CancellationDiscardsTheHashes) {
+  SendRound();
+  source_->GetPages().CancelSending(kAttempt);
+  EXPECT_GT(SendRound(), kRoundBytes);
+}
+
+TEST_P(ChangedBlocksTest, FrameThatIsSentAgainRawHasItsChangedBlocks) {
+  RestartHost(destination_, {.memory = &account});
+  ASSERT_TRUE(CanCompress());
+  SendRound();
+  account.is_short = true;
+  for (const PageIndex page : {0, 7}) original_->Write(uint64_t{page} * kPageSize, AsBytes("x"));
+  SendRound({.compression = CompressWithHashes(), .records_hashes = true});
+  EXPECT_TRUE(AreEqual());
+}
+
+TEST_P(ChangedBlocksTest, HostWithoutTheFeatureOrTheMemorySendsWholePages) {
+  RestartHost(source_, {.memory = &account});
+  account.is_short = true;
+  for (int index = 0; index < 3; ++index) EXPECT_GT(SendRound(), kRoundBytes);
+  account.is_short = false;
+  RestartHost(destination_, {.features = {}});
+  for (int index = 0; index < 3; ++index) EXPECT_GT(SendRound(), kRoundBytes);
+}
+
+// A byte alternates between two values, so a hash of other bytes than those sent would soon match.
+TEST_P(ChangedBlocksTest, StoresDuringEachRoundLeaveNoStaleBlock) {
+  SendRound();
+  for (int index = 0; index < 30; ++index) {
+    {
+      const std::jthread guest = StartTogglingBytes(kRoundPageCount);
+      SendRound(
+          {.compression = index % 3 == 0 ? CompressWithHashes() : nullptr, .records_hashes = true});
+    }
+    SendRound();
+    ASSERT_TRUE(AreEqual());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutTls, ChangedBlocksTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Tls" : "Plain"; });
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutTls, PageCompressionTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Tls" : "Plain"; });
 

@@ -107,6 +107,13 @@ TEST_P(PageTransportTest, ZeroesPageThatBecameZeroWithoutSendingItsBytes) {
   ExpectEqualMemories();
 }
 
+TEST_P(PageTransportTest, PagesThatArriveCountAsTouched) {
+  EXPECT_EQ(copy_->SkipUntouchedPages(0), kPageCount);
+  SendBatch({.pages = {kPagesPerHugePage + 1}});
+  ASSERT_TRUE(WaitForLastResult().ok());
+  EXPECT_EQ(copy_->SkipUntouchedPages(1), kPagesPerHugePage);
+}
+
 TEST_P(PageTransportTest, SendsPageWhoseOnlyDataIsItsLastByte) {
   ZeroPage(0);
   original_->Write(kPageSize - 1, AsBytes("x"));

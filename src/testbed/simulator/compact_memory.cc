@@ -46,6 +46,15 @@ size_t CompactMemory::CountExpandedPages() const {
   return count;
 }
 
+PageIndex CompactMemory::SkipUntouchedPages(PageIndex start) const {
+  uint64_t index = start / kChunkPageCount;
+  while (index < chunks_.size() && chunks_[index].pages == nullptr &&
+         chunks_[index].begin == chunks_[index].end) {
+    ++index;
+  }
+  return std::clamp<uint64_t>(index * kChunkPageCount, start, page_count_);
+}
+
 CompactPage& CompactMemory::ExpandPage(PageIndex page) {
   Chunk& chunk = chunks_[page / kChunkPageCount];
   if (chunk.pages == nullptr) {

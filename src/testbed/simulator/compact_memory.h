@@ -30,6 +30,7 @@ class CompactMemory final : public GuestMemory {
   void Write(uint64_t address, ByteSpan bytes) override;
   void Fill(uint64_t address, uint32_t length, uint64_t seed) override;
   uint8_t* GetData() const override { return nullptr; }
+  PageIndex SkipUntouchedPages(PageIndex start) const override;
 
   CompactPage GetPage(PageIndex page) const;
   void SetPage(PageIndex page, CompactPage content);

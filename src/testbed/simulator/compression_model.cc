@@ -21,7 +21,7 @@ constexpr double kZstdSecondsPerGib = 5.8;
 double MeasureRatio(const MemoryCorpus& corpus, PageCodec codec) {
   const std::shared_ptr<GuestMemory> memory =
       CreateMappedMemoryAllocator()->Allocate(sizeof(CompressionBuffer)).value();
-  const auto output = std::make_unique<CompressionBuffer>();
+  const auto output = std::make_unique<CompressionOutput>();
   PageEncoder encoder;
   uint64_t data_bytes = 0;
   uint64_t wire_bytes = 0;

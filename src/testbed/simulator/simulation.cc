@@ -113,7 +113,8 @@ WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& cor
                            .has_drain_agent = true,
                            .skew = GetDefaultSkew(world.hosts.size()),
                            .network_costs = kNetworkCosts,
-                           .compression_model = compression_model});
+                           .compression_model = compression_model,
+                           .has_block_hashes = true});
   }
   if (options.is_tracing && options.log) {
     world.trace_sink = [&options](std::string_view line) { options.log(std::string(line)); };

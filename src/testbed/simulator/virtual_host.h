@@ -37,6 +37,8 @@ struct VirtualHostOptions {
   // For all hosts or none. Without it, sessions open at once and packets cost no time.
   std::optional<NetworkCosts> network_costs;
   CompressionModel compression_model;
+  // Without them, as toward a host of 0.6.0, each copy of a page is whole.
+  bool has_block_hashes = false;
 };
 
 // Gives each host another uptime. Whole seconds keep the hosts' ticks aligned.

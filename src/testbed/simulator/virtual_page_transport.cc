@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/check.h"
 #include "page_transport/page_frame.h"
@@ -18,17 +19,33 @@ constexpr uint64_t kPageHeaderBytes = 4;
 // What segmentation offload sends at once.
 constexpr uint64_t kSegmentBytes = 64 << 10;
 
-uint64_t CountWireBytes(const PageBatch& batch) {
-  const CompactMemory& memory = CompactMemory::Cast(*batch.memory);
-  const PageCompression* const compression = batch.compression.get();
-  uint64_t size_bytes = compression != nullptr ? compression->wire_bytes : 0;
-  for (const PageIndex page : batch.pages) {
-    const bool is_compressed =
-        compression != nullptr && std::ranges::binary_search(compression->pages, page);
-    size_bytes +=
-        kPageHeaderBytes + (is_compressed || memory.GetPage(page).IsZero() ? 0 : kPageSize);
+using PageBytes = std::array<uint8_t, kPageSize>;
+
+PageBytes ReadBytes(const CompactPage& page) {
+  PageBytes bytes;
+  page.Read(0, bytes);
+  return bytes;
+}
+
+BlockMask FindChangedBlocks(const CompactPage& base, const CompactPage& page) {
+  const PageBytes old_bytes = ReadBytes(base);
+  const PageBytes new_bytes = ReadBytes(page);
+  BlockMask mask = 0;
+  for (size_t offset = 0; offset < kPageSize; offset += kBlockBytes) {
+    if (std::memcmp(&old_bytes[offset], &new_bytes[offset], kBlockBytes) != 0) {
+      mask |= 1U << (offset / kBlockBytes);
+    }
   }
-  return size_bytes;
+  return mask;
+}
+
+// What `stored` becomes with the blocks in which `page` differs from `base`.
+CompactPage ApplyChangedBlocks(CompactPage stored, const CompactPage& base, CompactPage page) {
+  if (stored.HasSameBytes(base)) return page;
+  const PageBytes bytes = ReadBytes(page);
+  ForEachBlock(FindChangedBlocks(base, page), ByteSpan(bytes),
+               [&](ByteSpan block) { stored.Write(block.data() - bytes.data(), block); });
+  return stored;
 }
 
 }  // namespace
@@ -45,8 +62,12 @@ void VirtualPageTransport::Transfer::ReadPages() {
 }
 
 VirtualPageTransport::VirtualPageTransport(Fabric& fabric, Process& process,
-                                           CompressionModel compression_model)
-    : fabric_(fabric), process_(process), compression_model_(std::move(compression_model)) {
+                                           CompressionModel compression_model,
+                                           bool has_block_hashes)
+    : fabric_(fabric),
+      process_(process),
+      compression_model_(std::move(compression_model)),
+      has_block_hashes_(has_block_hashes) {
   process.GetMachine().pages = this;
 }
 
@@ -63,7 +84,6 @@ void VirtualPageTransport::Send(const HostRef& to, PageBatch batch, Callback don
   CUTOVER_CHECK(!batch.pages.empty() && batch.pages.size() <= kMaxBatchPages);
   auto transfer = std::make_unique<Transfer>(
       Transfer{next_transfer_id_++, this, fabric_.FindMachine(to.id), to.incarnation});
-  transfer->wire_bytes = CountWireBytes(batch);
   std::erase_if(copies_, [&](auto& entry) {
     const std::shared_ptr<PageCompression> compression = entry.first.lock();
     if (compression == nullptr || compression != batch.compression) return compression == nullptr;
@@ -71,6 +91,7 @@ void VirtualPageTransport::Send(const HostRef& to, PageBatch batch, Callback don
     return true;
   });
   transfer->batch = std::move(batch);
+  transfer->wire_bytes = EncodePages(*transfer);
   callbacks_.try_emplace(transfer->id, transfer->batch.attempt, std::move(done));
   if (process_.GetMachine().random.DrawBool(0.5)) transfer->ReadPages();
   process_.Emit([this, host = to.id, transfer = std::move(transfer)]() mutable {
@@ -85,6 +106,29 @@ void VirtualPageTransport::Send(const HostRef& to, PageBatch batch, Callback don
       });
     });
   });
+}
+
+uint64_t VirtualPageTransport::EncodePages(Transfer& transfer) {
+  const PageBatch& batch = transfer.batch;
+  PageCopies& hashed_pages = hashed_pages_[batch.attempt];
+  for (const PageIndex page : batch.stale_hash_pages) hashed_pages.erase(page);
+  uint64_t size_bytes = (batch.pages.size() * kPageHeaderBytes) +
+                        (batch.compression != nullptr ? batch.compression->wire_bytes : 0);
+  for (const PageIndex page : batch.pages) {
+    auto base = hashed_pages.extract(page);
+    const bool is_hashed = has_block_hashes_ && (batch.records_hashes || base);
+    if (const auto compressed = transfer.copies.find(page); compressed != transfer.copies.end()) {
+      if (is_hashed) hashed_pages[page] = compressed->second;
+      continue;
+    }
+    const CompactPage copy = CompactMemory::Cast(*batch.memory).GetPage(page);
+    if (copy.IsZero()) continue;
+    if (is_hashed) hashed_pages[page] = transfer.copies[page] = copy;
+    size_bytes +=
+        base ? std::popcount(FindChangedBlocks(base.mapped(), copy)) * kBlockBytes : kPageSize;
+    if (base) transfer.bases[page] = std::move(base.mapped());
+  }
+  return size_bytes;
 }
 
 void VirtualPageTransport::Compress(std::shared_ptr<PageCompression> compression) {
@@ -117,6 +161,7 @@ void VirtualPageTransport::FinishCompression(const std::shared_ptr<PageCompressi
 }
 
 void VirtualPageTransport::CancelSending(AttemptId attempt) {
+  hashed_pages_.erase(attempt);
   std::erase_if(callbacks_, [&](const auto& entry) { return entry.second.first == attempt; });
 }
 
@@ -204,7 +249,12 @@ bool VirtualPageTransport::StorePages(Transfer& transfer) {
   CompactMemory& memory = CompactMemory::Cast(*reception->second.memory);
   for (size_t index = 0; index < transfer.contents.size(); ++index) {
     if (transfer.batch.is_first_copy && transfer.contents[index].IsZero()) continue;
-    memory.SetPage(transfer.batch.pages[index], std::move(transfer.contents[index]));
+    const PageIndex page = transfer.batch.pages[index];
+    CompactPage& content = transfer.contents[index];
+    if (const auto base = transfer.bases.find(page); base != transfer.bases.end()) {
+      content = ApplyChangedBlocks(memory.GetPage(page), base->second, std::move(content));
+    }
+    memory.SetPage(page, std::move(content));
   }
   return true;
 }

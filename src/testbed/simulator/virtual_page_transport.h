@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <map>
 #include <memory>
@@ -18,7 +20,8 @@ namespace cutover::simulator {
 // runs.
 class VirtualPageTransport final : public PageTransport {
  public:
-  VirtualPageTransport(Fabric& fabric, Process& process, CompressionModel compression_model);
+  VirtualPageTransport(Fabric& fabric, Process& process, CompressionModel compression_model,
+                       bool has_block_hashes);
 
   void Connect(const HostRef& /*to*/) override {}
   void Send(const HostRef& to, PageBatch batch, Callback done) override;
@@ -35,7 +38,7 @@ class VirtualPageTransport final : public PageTransport {
   bool IsIdle() const { return callbacks_.empty() && receptions_.empty(); }
 
  private:
-  using PageCopies = std::map<PageIndex, CompactPage>;
+  using PageCopies = absl::flat_hash_map<PageIndex, CompactPage>;
 
   struct Transfer {
     uint64_t id = 0;
@@ -46,8 +49,10 @@ class VirtualPageTransport final : public PageTransport {
     PageBatch batch;
     std::vector<CompactPage> contents;
     uint64_t wire_bytes = 0;
-    // The pages that a compression has read earlier.
+    // The pages that have been read earlier, to be compressed or compared.
     PageCopies copies;
+    // The last copies of the pages that are sent in part.
+    PageCopies bases;
 
     void ReadPages();
   };
@@ -57,6 +62,8 @@ class VirtualPageTransport final : public PageTransport {
     std::shared_ptr<GuestMemory> memory;
   };
 
+  // Returns the size on the wire.
+  uint64_t EncodePages(Transfer& transfer);
   void FinishCompression(const std::shared_ptr<PageCompression>& compression);
   Duration GetTransferTime(uint64_t size_bytes) const;
   void Transmit(std::unique_ptr<Transfer> transfer);
@@ -82,6 +89,9 @@ class VirtualPageTransport final : public PageTransport {
   std::array<TimePoint, kCompressionCoreCount> core_idle_times_{};
   // Of the compressions that are done and have not been sent.
   std::vector<std::pair<std::weak_ptr<PageCompression>, PageCopies>> copies_;
+  bool has_block_hashes_;
+  // A page's last copy stands for its block hashes.
+  std::map<AttemptId, PageCopies> hashed_pages_;
 
   std::map<AttemptId, Reception> receptions_;
 };

@@ -68,6 +68,7 @@ simulator::WorldOptions DrawWorld(Random& random, const PlanOverrides& overrides
   const bool has_drain_agents = random.DrawBool(0.15);
   const bool has_skew = random.DrawBool(0.5);
   for (simulator::VirtualHostOptions& host : world.hosts) {
+    host.has_block_hashes = world.seed % 5 < 3;
     if (world.seed % 3 == 0) {
       host.compression_model = [](VmId /*vm*/) { return simulator::CompressionRatios{2, 4}; };
       if (world.seed % 2 == 0) host.core.migration.compression = CompressionPolicy::kAll;

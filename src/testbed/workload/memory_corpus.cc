@@ -15,7 +15,7 @@ namespace cutover {
 
 absl::StatusOr<std::shared_ptr<const MemoryCorpus>> MemoryCorpus::Open(
     const std::vector<std::string>& paths) {
-  const auto corpus = std::make_shared<MemoryCorpus>();
+  auto corpus = std::make_shared<MemoryCorpus>();
   for (const std::string& path : paths) {
     const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) {
