@@ -1,6 +1,7 @@
 #include "migration/page_sweep.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "migration/page_transport.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 // This many dirty pages mark a huge page as part of the working set, and not as scattered stores.
 constexpr PageIndex kMinHotRegionPages = kPagesPerHugePage / 32;
+// Protecting this many takes about a millisecond, for which the guest's page faults may wait.
+constexpr uint64_t kMaxSkippedPages = 1 << 16;
 
 }  // namespace
 
@@ -30,6 +33,28 @@ PageIndex PageSweep::EstimateRemainingPageCount() const {
   return std::min<uint64_t>(
       page_count_,
       GetUnsweptPageCount() + std::max<uint64_t>(dirty_count, deferred_pages_.GetCount()));
+}
+
+std::vector<PageIndex> PageSweep::SkipUntouchedPages() {
+  if (pass_ != Pass::kColdPages) return {};
+  const uint64_t count = std::min<uint64_t>(
+      domain_.GetMemory().GetMemory()->SkipUntouchedPages(cursor_) - cursor_, kMaxSkippedPages);
+  if (count <= kPagesPerHugePage) return {};
+  std::vector<PageIndex> pages;
+  TakePage(cursor_, pages);
+  pages.resize(count);
+  std::iota(pages.begin(), pages.end(), cursor_);
+  cursor_ += count;
+  SeekPage();
+  return pages;
+}
+
+void PageSweep::MarkTouchedPagesDirty(PageIndex start, PageIndex end) {
+  const GuestMemory& memory = *domain_.GetMemory().GetMemory();
+  for (PageIndex page = memory.SkipUntouchedPages(start); page < end;
+       page = memory.SkipUntouchedPages(page + 1)) {
+    GetDirtyLog().MarkGuestPage(page);
+  }
 }
 
 std::vector<PageIndex> PageSweep::TakePages(uint32_t max_pages) {

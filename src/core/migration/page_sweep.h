@@ -33,6 +33,13 @@ class PageSweep {
   // Those, and all that are deferred or dirty.
   PageIndex EstimateRemainingPageCount() const;
 
+  // If the cold pass has reached a long run of untouched pages, passes over it and returns it. Only
+  // its first page is then in flight: the others are zero at the destination already.
+  std::vector<PageIndex> SkipUntouchedPages();
+  // A guest whose stores are logged only once its pages are protected may have stored in between.
+  // Call it after the protection, with the run's first page and the page after its last.
+  void MarkTouchedPagesDirty(PageIndex start, PageIndex end);
+
   // Returns 1 to `max_pages` ascending pages, which are now clean and in flight. The pass must not
   // be kDone.
   std::vector<PageIndex> TakePages(uint32_t max_pages);

@@ -16,6 +16,9 @@ constexpr uint32_t kUrgentRoundBatchCount = 12;
 constexpr uint32_t kMinUrgentBatchPages = 64;
 // A smaller round shows only the latency.
 constexpr uint64_t kMinRateSampleBytes = 4 * kPageSize;
+// Skipped runs take no bytes, so no window bounds them. More would delay other attempts'
+// protection.
+constexpr int kMaxRunsInFlight = 2;
 
 }  // namespace
 
@@ -127,6 +130,10 @@ wire::VmState Precopy::ExportFinal() {
 }
 
 bool Precopy::HasPages() const {
+  const auto is_in_flight = [this](const auto& run) {
+    return batches_in_flight_.contains(run.first);
+  };
+  if (std::ranges::count_if(unprotected_run_ends_, is_in_flight) >= kMaxRunsInFlight) return false;
   return !HasSentAllPages() && (!attempt_.GetContext().is_suspended || vm_.IsPaused());
 }
 
@@ -165,10 +172,17 @@ std::optional<PageBatch> Precopy::SweepBatch(uint32_t max_pages) {
   }
   if (batch.pages.empty()) {
     batch.is_first_copy = sweep_.IsFirstCopy();
-    batch.pages = sweep_.TakePages(max_pages);
+    if (const std::vector<PageIndex> skipped = sweep_.SkipUntouchedPages(); !skipped.empty()) {
+      batch.pages = {skipped.front()};
+      batch.protect_pages = vm_.GetHypervisor().PrepareProtection(skipped);
+      if (batch.protect_pages) unprotected_run_ends_[skipped.front()] = skipped.back() + 1;
+    } else {
+      batch.pages = sweep_.TakePages(max_pages);
+    }
   }
   mapping_fence_->OnPagesSent(batch.pages);
-  batch.protect_pages = vm_.GetHypervisor().PrepareProtection(batch.pages);
+  if (!batch.protect_pages)
+    batch.protect_pages = vm_.GetHypervisor().PrepareProtection(batch.pages);
   return batch;
 }
 
@@ -181,6 +195,9 @@ void Precopy::OnBatchEnded(PageIndex first_page, const absl::StatusOr<uint64_t>&
   }
   wire_bytes_ += *wire_bytes;
   sweep_.OnAcknowledged(batch.pages);
+  if (const auto run = unprotected_run_ends_.extract(first_page)) {
+    sweep_.MarkTouchedPagesDirty(first_page + 1, run.mapped());
+  }
   throttle_.OnBatchEnded(batch.pages.size(), *wire_bytes, batch.metered_bytes.has_value(),
                          GetRemainingBytes() / kPageSize, sweep_.GetUnsweptPageCount());
   EndRoundIfAcknowledged();

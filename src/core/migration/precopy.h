@@ -110,7 +110,7 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   bool IsWritableByPeer(PageIndex page) const override {
     return vm_.GetDomain().IsWritableByPeer(page);
   }
-  uint64_t GetDirtiedPageCount() const override { return GetDirtyLog().GetGuestFaultCount(); }
+  uint64_t GetDirtiedPageCount() const override { return GetDirtyLog().GetDirtiedPageCount(); }
 
   PageSweep::Pass ChoosePass() const;
   void EndMetering(const SentBatch& batch, uint64_t wire_bytes);
@@ -133,6 +133,8 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   LogConvergence log_convergence_{attempt_, vm_.GetDomain()};
   PageSweep sweep_{vm_.GetDomain(), attempt_.GetContext().options.sends_hot_pages_last};
   BatchPipeline pipeline_;
+  // By their first page, the skipped runs whose batch has yet to protect them.
+  std::map<PageIndex, PageIndex> unprotected_run_ends_;
   GuestThrottle throttle_{attempt_.GetContext(), vm_};
 
   uint32_t round_count_ = 0;
