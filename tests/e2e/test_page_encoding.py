@@ -25,8 +25,7 @@ def test_hot_guest_with_a_corpus_arrives_intact(tmp_path, start_bench, execution
 
 
 @needs_x86_64
-def test_native_guest_that_touches_new_pages_loses_no_store(start_cluster):
-    cluster = start_cluster()
+def test_native_guest_that_touches_new_pages_loses_no_store(cluster):
     create_native_vm(cluster, "sparse", "sparse-checker", 16_000, memory="16GiB")
     for host in ("r0h1", "r0h0", "r0h1"):
         cluster.run("migrate", "sparse", "--to", host)

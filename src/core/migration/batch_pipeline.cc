@@ -37,9 +37,9 @@ BatchPipeline::~BatchPipeline() {
 }
 
 PageBatch BatchPipeline::TakeBatch(uint32_t max_pages) {
-  if (taken_page_count_ == 0) initial_dirtied_page_count_ = source_.GetDirtiedPageCount();
+  records_hashes_ = policy_ != CompressionPolicy::kOff && IsGuestHot();
   PageBatch batch = SelectBatch(max_pages);
-  batch.records_hashes = ShouldRecordHashes();
+  batch.records_hashes = records_hashes_;
   taken_page_count_ += batch.pages.size();
   for (const PageIndex page : batch.pages) {
     if (stale_hash_pages_.Erase(page)) batch.stale_hash_pages.push_back(page);
@@ -58,11 +58,15 @@ void BatchPipeline::OnPageSentInState(PageIndex page) {
   if (!IsMutated(mutation_, Mutation::kKeepBlockHashes)) stale_hash_pages_.Insert(page);
 }
 
-bool BatchPipeline::ShouldRecordHashes() const {
-  const uint64_t dirtied_count = source_.GetDirtiedPageCount() - initial_dirtied_page_count_;
-  return policy_ != CompressionPolicy::kOff &&
-         dirtied_count > std::min(kMinHotPageCount, sent_pages_.GetSize() / kMinHotPageCount) &&
-         dirtied_count * kHotGuestDivisor >= taken_page_count_;
+bool BatchPipeline::IsGuestHot() {
+  const DirtyLog& log = source_.CollectDirtyPages();
+  if (taken_page_count_ == 0) initial_dirtied_page_count_ = log.GetDirtiedPageCount();
+  const uint64_t page_count = sent_pages_.GetSize();
+  const uint64_t dirtied_count = log.GetDirtiedPageCount() - initial_dirtied_page_count_;
+  if (dirtied_count <= std::min(kMinHotPageCount, page_count / kMinHotPageCount)) return false;
+  // A native guest's log has only the pages that have been taken, which stand for the others.
+  const uint64_t estimated_count = log.GetRedirtiedPageCount() * page_count / taken_page_count_;
+  return std::max(dirtied_count, estimated_count) * kHotGuestDivisor >= taken_page_count_;
 }
 
 PageBatch BatchPipeline::SelectBatch(uint32_t max_pages) {
@@ -150,7 +154,7 @@ void BatchPipeline::StartCompression(PageBatch& batch) {
   compression.memory = batch.memory;
   compression.codec = 2 * ready_count >= queue_.size() ? PageCodec::kZstd : PageCodec::kLz4;
   compression.protect_pages = batch.protect_pages;
-  compression.records_hashes = ShouldRecordHashes();
+  compression.records_hashes = records_hashes_;
   compression.raw_page_count = batch.pages.size() - pages.size();
   compression.pages = std::move(pages);
   transport_.Compress(batch.compression);

@@ -7,6 +7,7 @@
 
 #include "base/bitmap.h"
 #include "base/counters.h"
+#include "hypervisor/dirty_log.h"
 #include "migration/migration_options.h"
 #include "migration/page_transport.h"
 
@@ -32,8 +33,8 @@ class BatchPipeline {
     // end.
     virtual std::optional<PageBatch> SweepBatch(uint32_t max_pages) = 0;
     virtual bool IsWritableByPeer(PageIndex page) const = 0;
-    // How often the guest has dirtied a clean page.
-    virtual uint64_t GetDirtiedPageCount() const = 0;
+    // Makes the log current, and returns it.
+    virtual const DirtyLog& CollectDirtyPages() = 0;
   };
 
   BatchPipeline(Source& source, PageTransport& transport, Counters& counters, HostRef destination,
@@ -60,7 +61,7 @@ class BatchPipeline {
   void RecordResult(const PageCompression& compression);
   void FillQueue(uint32_t max_pages);
   void StartCompression(PageBatch& batch);
-  bool ShouldRecordHashes() const;
+  bool IsGuestHot();
   void MarkSent(const PageBatch& batch);
 
   Source& source_;
@@ -76,6 +77,7 @@ class BatchPipeline {
   // Since the first batch.
   uint64_t taken_page_count_ = 0;
   uint64_t initial_dirtied_page_count_ = 0;
+  bool records_hashes_ = false;
   uint64_t saved_bytes_ = 0;
 
   std::deque<PageBatch> queue_;

@@ -55,7 +55,7 @@ class BatchPipelineTest : public testing::Test,
   }
 
   std::set<PageIndex> writable_pages_;
-  uint64_t dirtied_page_count_ = 0;
+  DirtyLog log_{kPageCount};
   bool shrinks_ = true;
   PageIndex cursor_ = 0;
   std::deque<std::shared_ptr<PageCompression>> unfinished_;
@@ -71,7 +71,7 @@ class BatchPipelineTest : public testing::Test,
     return batch;
   }
   bool IsWritableByPeer(PageIndex page) const override { return writable_pages_.contains(page); }
-  uint64_t GetDirtiedPageCount() const override { return dirtied_page_count_; }
+  const DirtyLog& CollectDirtyPages() override { return log_; }
 
   bool CanCompress(const HostRef& /*to*/) override { return true; }
   void Compress(std::shared_ptr<PageCompression> compression) override {
@@ -150,7 +150,8 @@ TEST_F(BatchPipelineTest, NeverCompressesAPageThatAPeerCanWrite) {
 
 TEST_F(BatchPipelineTest, RecordsHashesOnlyForAGuestThatDirtiesPagesFast) {
   // What it dirtied while it waited for the link says nothing of its rate.
-  dirtied_page_count_ = kPageCount;
+  PageIndex dirty_page = kPageCount;
+  while (dirty_page > kPageCount / 2) log_.MarkGuestPage(--dirty_page);
   for (const auto& [policy, dirtied_per_batch, expected] :
        {std::tuple(CompressionPolicy::kFirstCopies, 0U, false),
         std::tuple(CompressionPolicy::kFirstCopies, kBatchPages / 2, true),
@@ -158,7 +159,7 @@ TEST_F(BatchPipelineTest, RecordsHashesOnlyForAGuestThatDirtiesPagesFast) {
     Start(policy);
     for (int index = 0; index < 10; ++index) {
       pipeline_->TakeBatch(kBatchPages);
-      dirtied_page_count_ += dirtied_per_batch;
+      for (uint32_t count = 0; count < dirtied_per_batch; ++count) log_.MarkGuestPage(--dirty_page);
     }
     EXPECT_EQ(pipeline_->TakeBatch(kBatchPages).records_hashes, expected);
   }

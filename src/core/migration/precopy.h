@@ -110,7 +110,10 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   bool IsWritableByPeer(PageIndex page) const override {
     return vm_.GetDomain().IsWritableByPeer(page);
   }
-  uint64_t GetDirtiedPageCount() const override { return GetDirtyLog().GetDirtiedPageCount(); }
+  const DirtyLog& CollectDirtyPages() override {
+    vm_.GetHypervisor().CollectDirtyPages();
+    return GetDirtyLog();
+  }
 
   PageSweep::Pass ChoosePass() const;
   void EndMetering(const SentBatch& batch, uint64_t wire_bytes);
