@@ -31,6 +31,8 @@ One file for each design decision: the problem, each option with its numbers, an
 | --- | --- |
 | [pre-copy](pre-copy.md) | Guests that dirty memory faster than the link carries it |
 | [page-transfer](page-transfer.md) | Threads, system calls and frames of the page transport |
+| [page-compression](page-compression.md) | First copies are compressed on idle cores, and untouched memory is skipped |
+| [changed-blocks](changed-blocks.md) | Later copies carry only the blocks whose hash has changed |
 | [page-pacing](page-pacing.md) | Pages are paced so that they build no queue |
 | [first-touch](first-touch.md) | The cost of a destination's first store to a page |
 | [copy-interference](copy-interference.md) | How a copy delays the host loop |

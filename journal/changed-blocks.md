@@ -14,7 +14,7 @@ QEMU's XBZRLE, with a cache as large as the guest, takes 2.06 times the link's l
 | A hash of each 512 bytes | 129 | 774 | no |
 | A delta against a cached copy | 4,096 | about 265 | no |
 
-The first three columns are arithmetic. A cache that holds less than the working set misses on every page of a guest that sweeps it, and a host that is 86% full has no room for one that holds it all.
+The sizes are arithmetic. A cache that holds less than the working set misses on every page of a guest that sweeps it, and a host that is 86% full has no room for one that holds it all.
 Deltas are therefore not built, and so not compared on pages that real programs dirty. That comparison is open.
 
 The hash has to resist a peer that chooses the bytes. One core of a Xeon, in blocks of 256 bytes that are in the cache:
@@ -47,3 +47,19 @@ My first version counted the dirty log's pages. A native guest's log has only th
 | --- | --- | --- | --- |
 | native, the log collected between rounds | 9.3 | 2.07 | 1.00 |
 | native, collected 16 times a round | 6.3 | 1.33 | 0.92 |
+| native, collected for each batch, and the sent pages' rate scaled to the whole guest | 5.8 | 1.18 | 1.00 |
+
+## Result
+
+A guest of 2 GiB that dirties twice its limit of 2.5 Gbit/s, 256 bytes a page, in 90% of its memory. The limit is 6.9 s. Three runs on an idle machine, with the predictive throttle:
+
+| | seconds | wire over guest bytes | progress | blackout, ms |
+| --- | --- | --- | --- | --- |
+| 0.6.0, on another machine | 30.7 | 4.45 | 0.79 | up to 2.7 |
+| in-loop | 7.74, 7.74, 7.74 | 1.11 | 1.000 | 1.3 to 1.6 |
+| native | 8.26, 8.16, 8.19 | 1.16 | 0.949 to 0.957 | 1.2 to 1.7 |
+
+That is 1.13 and 1.19 times the limit, where the aim was 1.5. The hashes do this by themselves: with the old throttle the simulator took 7.89 s. The native guest misses the aim of 98% of its speed, and I have not traced whether
+its write faults or the throttle cost that.
+
+A guest that rewrites whole pages is hashed for no gain. Stopping once nearly all compared blocks differ is not built.

@@ -28,7 +28,7 @@ TimedAttempt ConvertAttempt(const v1::AttemptSummary& summary, int64_t start_uni
   attempt.first_round_end =
       has_round ? attempt.first_page + ConvertToSeconds(summary.first_round_us()) : attempt.pause;
   attempt.first_round_bytes = has_round ? summary.first_round_bytes() : summary.wire_bytes();
-  attempt.guest_bytes = attempt.first_round_bytes;
+  attempt.guest_bytes = std::max(attempt.first_round_bytes, summary.first_round_guest_bytes());
   return attempt;
 }
 
