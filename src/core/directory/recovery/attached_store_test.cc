@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "directory/records/liveness_challenge.h"
 #include "directory/recovery/generation.h"
 #include "directory/test_fleet.h"
@@ -113,6 +115,21 @@ TEST_F(AttachedStoreTest, LargeFleetOnASlowStoreJoinsOneGeneration) {
     ASSERT_TRUE(GetAttachment(*host).is_attached);
     ASSERT_EQ(EncodeGenerationId(host->client.GetGenerationId()), id);
   }
+}
+
+TEST_F(AttachedStoreTest, RequestBacksOffWhileAVoucherAnswersOthers) {
+  first_.store.SetFault(MemoryStore::Fault::kLoseRequests);
+  MemoryStore store(database_, timers_);
+  StoreClient client(store, timers_, /*seed=*/1);
+  const AttachmentOptions options{.host_name = "queued"};
+  const AttachmentRequest request(client, options, {}, [](auto...) { ADD_FAILURE(); });
+  std::set<Revision> poll_revisions;
+  for (int step = 0; step < 600; ++step) {
+    ASSERT_TRUE(database_.Execute(CreatePut("/cutover/attachments/progress")).ok());
+    RunFor(100ms);
+    poll_revisions.insert(database_.Get("/cutover/attachments/signal").value().revision);
+  }
+  EXPECT_LE(poll_revisions.size(), 20);
 }
 
 TEST_F(AttachedStoreTest, RetriedWriteDoesNotCrossARestore) {

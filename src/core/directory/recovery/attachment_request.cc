@@ -21,8 +21,9 @@ constexpr const char* kBroadcastKey = "/cutover/attachments/broadcast";
 constexpr const char* kProgressKey = "/cutover/attachments/progress";
 
 constexpr Duration kPollInterval = 250ms;
-// While a voucher answers other requests. The answer's watch ends the wait.
-constexpr Duration kQueuedPollInterval = 1s;
+// While a voucher answers other requests, the interval doubles up to this, so that the polls of a
+// large fleet leave the store to the answers. The answer's watch ends the wait.
+constexpr Duration kMaxQueuedPollInterval = 8s;
 // Even a cold start polls this often, since another host may be starting at the same moment.
 constexpr int kColdStartPollCount = 3;
 constexpr Duration kMaxFallbackDelay = 300ms;
@@ -128,7 +129,10 @@ void AttachmentRequest::OnPollResult(const TransactionResult& result) {
   }
   if (is_due) return StartGeneration(id_revision, {.id = nonce_, .is_open = false});
   if (!is_queued) return SchedulePoll();
-  step_ = client_.Schedule(kQueuedPollInterval, [this] { Poll(); });
+  queued_interval_ =
+      std::clamp<Duration>(2 * queued_interval_, 4 * kPollInterval, kMaxQueuedPollInterval);
+  const Duration jitter(client_.GetRandom().DrawBelow(queued_interval_.count()));
+  step_ = client_.Schedule((queued_interval_ / 2) + jitter, [this] { Poll(); });
 }
 
 bool AttachmentRequest::AcceptAnswer(const std::optional<KeyValue>& entry) {

@@ -72,6 +72,8 @@ class AttachmentRequest {
   // The polls that have shown `stored_generation_` and `progress_revision_`.
   int poll_count_ = 0;
   Revision progress_revision_ = 0;
+  // The mean of the last wait behind other requests.
+  Duration queued_interval_{};
   bool is_broadcast_pending_ = false;
   absl::Status format_error_;
   RequestHandle answer_watch_;
