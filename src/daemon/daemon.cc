@@ -227,12 +227,14 @@ absl::Status RealDaemon::Register(uint16_t peer_port) {
 
 absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
   CUTOVER_RETURN_IF_ERROR(
-      Assign(transport_, Transport::Create(loop_, std::move(endpoint), session_->GetSelf(),
-                                           {.credentials = credentials_.GetHostStore(),
-                                            .faults = hooks_.link_faults,
-                                            .memory = memory_account_.get(),
-                                            .channel_protocol = config_.channel_protocol,
-                                            .page_dscp = config_.page_dscp})));
+      Assign(transport_,
+             Transport::Create(loop_, std::move(endpoint), session_->GetSelf(),
+                               {.credentials = credentials_.GetHostStore(),
+                                .faults = hooks_.link_faults,
+                                .memory = memory_account_.get(),
+                                .channel_protocol = config_.channel_protocol,
+                                .process = session_->GetView().record.process().SerializeAsString(),
+                                .page_dscp = config_.page_dscp})));
   PageTransport& pages = transport_->GetPageTransport();
   pages.SetBandwidthLimit(config_.migration.bytes_per_second);
   DrainEnvironment drain_environment = {loop_.GetTimers(), *store_client_, GetUnixMilliseconds,
@@ -271,7 +273,8 @@ absl::Status RealDaemon::StartHost(BoundEndpoint endpoint) {
                         .memory = *memory_account_});
 
   // The agent's first write needs the host's record, which a restore may already have erased.
-  host_report_ = session_->EnableReports(*host_);
+  host_report_ = session_->EnableReports(
+      *host_, std::bind_front(&Transport::FindPeerProcess, transport_.get()));
   bool is_ready = false;
   drain_agent_->Start(*host_, [&is_ready] { is_ready = true; });
   while (!is_ready && !loop_.IsStopped()) loop_.WaitAndDispatch(kNever);

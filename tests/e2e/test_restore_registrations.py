@@ -6,9 +6,13 @@ several owners repairs after a random delay, so the write is likely to precede o
 
 import time
 
+import pytest
+
+from harness import open_channel, wait_until
 from known_issues import assert_promise
 from partition_harness import SMALL_QUOTA_FLAG, run_in_namespace
-from restore_harness import assert_success, list_lost_vms, move_vm, poll_until
+from restore_harness import (assert_success, list_lost_vms, move_vm, poll_until,
+                             repeat_until_success)
 
 OWNERS = {f"web{index}": f"new{index}" for index in range(3)}
 HOSTS = ("other", "old", *OWNERS.values())
@@ -78,3 +82,24 @@ def test_loopback_host_does_not_register_before_the_repair(fleet):
     fleet.restore_etcd(empty_old_host(fleet))
     fleet.start_hosts("old")
     assert_no_vm_is_lost(fleet, 10)
+
+
+@pytest.mark.parametrize("transport", ["udp", "tcp"])
+@run_in_namespace
+def test_host_replaces_the_stub_of_its_dead_predecessor(fleet, transport):
+    """The survivor has a link to each host of the rack, and the records of only three."""
+    rack = [f"rack{index}" for index in range(4)]
+    fleet.host_settings = dict.fromkeys(["survivor", *rack],
+                                        f'[channel]\ntransport = "{transport}"')
+    fleet.start_etcd()
+    fleet.start_hosts("survivor", *rack)
+    disk = fleet.create_guest("disk", "survivor")
+    for host in rack:
+        open_channel(disk, "disk", fleet.create_guest(f"web-{host}", host), f"web-{host}")
+    for host in rack:
+        fleet.kill(host)
+    fleet.restore_etcd(None)
+    wait_until(lambda: len(fleet.read_etcd_values("/cutover/hosts/")) == 5, "each has a record")
+
+    fleet.start_hosts(*rack)
+    repeat_until_success(fleet, "vm", "list")

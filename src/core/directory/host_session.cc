@@ -51,7 +51,8 @@ FleetDirectory& HostSession::GetFleetDirectory() {
   return *fleet_directory_;
 }
 
-RequestHandle HostSession::EnableReports(ReportSource& source) {
+RequestHandle HostSession::EnableReports(
+    ReportSource& source, std::function<std::string(const HostRef&)> find_peer_process) {
   if (client_.GetGenerationId() == 0 || IsMutated(options_.mutation, Mutation::kNoRecordRepair))
     return nullptr;
   const NameConflict::Options name_conflict = {
@@ -65,7 +66,7 @@ RequestHandle HostSession::EnableReports(ReportSource& source) {
   const auto report = std::make_shared<HostReporter>(
       client_, *vm_directory_, source,
       HostReporter::Options{view_, [this](bool must_stop) { OnDuplicateDaemon(must_stop); },
-                            name_conflict, options_.mutation});
+                            name_conflict, options_.mutation, std::move(find_peer_process)});
   report_ = report;
   if (own_entry_) report->OnOwnEntry(own_entry_);
   return std::make_shared<std::pair<RequestHandle, RequestHandle>>(

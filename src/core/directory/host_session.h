@@ -65,8 +65,9 @@ class HostSession {
 
   // Once registered. Until the handle is dropped, the session reports `source` in each generation,
   // and checks the records of the VMs that it runs. A store that does not attach has no
-  // generations.
-  [[nodiscard]] RequestHandle EnableReports(ReportSource& source);
+  // generations. `find_peer_process` is as in HostReporter::Options.
+  [[nodiscard]] RequestHandle EnableReports(
+      ReportSource& source, std::function<std::string(const HostRef&)> find_peer_process = nullptr);
 
   // Returns true, and schedules on_fenced, if the host must stop because of `entry` at its key.
   bool CheckFence(const std::optional<KeyValue>& entry);

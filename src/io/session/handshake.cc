@@ -80,6 +80,7 @@ void Handshake::WriteHello(ByteQueue& output) {
   hello.set_min_version(local_.GetOptions().versions.min);
   hello.set_max_version(local_.GetOptions().versions.max);
   hello.set_features(local_.GetOptions().features.GetBits());
+  hello.set_process(local_.GetOptions().process);
   hello.set_purpose(static_cast<internal::Hello::Purpose>(session_.purpose));
   std::string bytes(AsText(GetRecordBytes(static_cast<HelloSize>(hello.ByteSizeLong()))));
   hello.AppendToString(&bytes);
@@ -139,6 +140,7 @@ absl::Status Handshake::AcceptHello(ByteSpan bytes, ByteQueue& output) {
         peer.name, hello.min_version(), hello.max_version(), versions.min, versions.max));
   }
   session_.peer = peer;
+  session_.peer_process = hello.process();
   session_.features = local_.GetOptions().features & FeatureSet(hello.features());
   has_accepted_hello_ = true;
   if (protocol_ == TlsProtocol::kTls) {

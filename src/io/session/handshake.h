@@ -16,6 +16,8 @@ enum class Purpose : uint8_t { kChannel = 1, kPages = 2, kUrgentPages = 3 };
 // The result of a handshake.
 struct Session {
   HostRef peer;
+  // Its TransportOptions::process.
+  std::string peer_process;
   Purpose purpose = Purpose::kChannel;
   uint32_t version = 0;
   // Those that both hosts offer.

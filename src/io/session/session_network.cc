@@ -41,7 +41,14 @@ void SessionNetwork::SendWithHoles(const HostRef& to, MutableByteSpan packet,
   peer->sessions[0]->SendWithHoles(packet, holes, is_urgent);
 }
 
+std::string SessionNetwork::FindPeerProcess(const HostRef& host) const {
+  const auto found = peer_processes_.find(host.id);
+  if (found == peer_processes_.end() || found->second.first != host.incarnation) return "";
+  return found->second.second;
+}
+
 void SessionNetwork::Disconnect(HostId host) {
+  peer_processes_.erase(host);
   auto entry = peers_.extract(host);
   if (!entry.empty()) CloseSessions(entry.mapped());
 }
@@ -57,6 +64,8 @@ void SessionNetwork::AddSession(const std::shared_ptr<ChannelSession>& session) 
     session->Close();
     return;
   }
+  const Session& state = session->GetSession();
+  peer_processes_[state.peer.id] = {state.peer.incarnation, state.peer_process};
   CloseSession(*peer, 1);
   peer->sessions[1] = std::exchange(peer->sessions[0], session);
   if (const auto& older = peer->sessions[1])

@@ -58,6 +58,8 @@ class SessionNetwork : public Network {
 
   void SetReceiver(PacketReceiver* receiver) { receiver_ = receiver; }
   size_t GetSessionCount() const;
+  // See Transport::FindPeerProcess.
+  std::string FindPeerProcess(const HostRef& host) const;
 
  protected:
   // Newest first. Packets are sent on the first. The second still receives, since both hosts may
@@ -108,6 +110,8 @@ class SessionNetwork : public Network {
   PacketReceiver* receiver_ = nullptr;
   FeatureSet sender_features_;
   absl::flat_hash_map<HostId, Peer> peers_;
+  // The incarnation and process of each host's latest session, which they outlast until Disconnect.
+  absl::flat_hash_map<HostId, std::pair<uint64_t, std::string>> peer_processes_;
 };
 
 }  // namespace cutover

@@ -45,6 +45,8 @@ struct TransportOptions {
   VersionRange versions;
   // Those that this host offers.
   FeatureSet features = FeatureSet::GetSupported();
+  // Identifies this host's process to its peers, in at most 512 bytes.
+  std::string process = {};
   KeyLimits key_limits;
   // Lowers the MTU of channel traffic below that of the route to the peer.
   size_t max_mtu = SIZE_MAX;

@@ -56,6 +56,9 @@ class SocketTransport final : public Transport {
   PageTransport& GetPageTransport() override { return pages_; }
   void SetReceiver(PacketReceiver* receiver) override { network_->SetReceiver(receiver); }
   size_t GetSessionCount() const override { return network_->GetSessionCount(); }
+  std::string FindPeerProcess(const HostRef& host) const override {
+    return network_->FindPeerProcess(host);
+  }
 
  private:
   void CheckCredentials() {

@@ -32,6 +32,10 @@ class Transport {
 
   // The number of hosts to which a channel session is established.
   virtual size_t GetSessionCount() const = 0;
+
+  // The TransportOptions::process of that incarnation, even if it has died. Empty unless it has had
+  // a channel session since the last Network::Disconnect.
+  virtual std::string FindPeerProcess(const HostRef& host) const = 0;
 };
 
 }  // namespace cutover

@@ -23,11 +23,12 @@ std::optional<HostView> PlanSuccessor(const HostView& known,
 }
 
 // The predecessor's addresses probably still hold, but nothing else of its process does.
-HostView CreateStub(const HostRef& host, const std::optional<HostView>& predecessor) {
+HostView CreateStub(const HostRef& host, const records::ProcessIdentity& process,
+                    const std::optional<HostView>& predecessor) {
   HostView stub{.record = predecessor ? predecessor->record : records::HostRecord()};
   stub.record.set_format_version(kRecordFormatVersion);
   *stub.record.mutable_ref() = host.ToProto();
-  stub.record.clear_process();
+  *stub.record.mutable_process() = process;
   stub.record.clear_registration_id();
   stub.record.clear_dead_incarnations();
   stub.record.clear_is_name_requested();
@@ -138,13 +139,21 @@ void HostReporter::OnOwnRecordRestored() {
 
 std::optional<HostView> HostReporter::PlanPeerHost(const HostRef& host,
                                                    const std::optional<HostView>& stored) {
-  if (!stored) return CreateStub(host, stored);
+  records::ProcessIdentity process;
+  if (options_.find_peer_process && !process.ParseFromString(options_.find_peer_process(host)))
+    process.Clear();
+  if (!stored) return CreateStub(host, process, stored);
+  // The host that wrote the stub may have had a route to it, and no session.
+  if (GetIncarnation(*stored) == host.incarnation && IsStub(stored->record) && !stored->is_fenced &&
+      stored->record.process().pid() == 0 && process.pid() != 0) {
+    return CreateStub(host, process, stored);
+  }
   if (GetIncarnation(*stored) >= host.incarnation) return std::nullopt;
   if (stored->IsFenced(host.incarnation)) {
     source_.RevertPeerHost(stored->GetRef());
     return std::nullopt;
   }
-  return CreateStub(host, stored);
+  return CreateStub(host, process, stored);
 }
 
 void HostReporter::RestoreRecord(const std::string& host_name, const HostRestorationPlan& plan,

@@ -31,6 +31,9 @@ class HostReporter {
     // The reporter sets its on_name_released.
     NameConflict::Options name_conflict;
     Mutation mutation = Mutation::kNone;
+    // Optional. The serialized ProcessIdentity that a peer host has given of itself, or else empty.
+    // With it in a stub, that host's successor can prove it dead.
+    std::function<std::string(const HostRef&)> find_peer_process = nullptr;
   };
 
   HostReporter(StoreClient& client, StoreVmDirectory& vms, ReportSource& source, Options options);

@@ -284,6 +284,24 @@ TEST_F(HostReportTest, HostOfALinkIsAwaitedAsAStub) {
   WaitUntilOpen();
 }
 
+TEST_F(HostReportTest, SuccessorProvesAStubDeadByTheProcessThatAnyPeerKnows) {
+  records::ProcessIdentity process;
+  process.set_pid(1234);
+  first_.peers = second_->peers = {HostRef::Create("linked", 7, "")};
+  second_->report = nullptr;
+  Restore({});
+  RunFor(20s);
+  ASSERT_EQ(GetHost("linked").record.process().pid(), 0);
+  second_->report = second_->host.session->EnableReports(
+      *second_, [&](const HostRef& /*host*/) { return process.SerializeAsString(); });
+  RunFor(1s);
+  StartHost("linked", {.is_proved_dead = [](const records::HostRecord& predecessor) {
+              return predecessor.process().pid() == 1234;
+            }});
+  EXPECT_EQ(GetHost("linked").record.ref().incarnation(), 8);
+  WaitUntilOpen();
+}
+
 TEST_F(HostReportTest, UnnamedHostReopensTheDirectoryAndItsLowerEpochStops) {
   ReportingHost& third = reporting_hosts_.emplace_back(RegisterAttachedHost("c"));
   third.RunVm(kMoved, "moved", 3);
