@@ -83,6 +83,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [etcd-failover](etcd-failover.md) | Retries after a member fails |
 | [etcd-overload](etcd-overload.md) | Admission of a fleet's requests |
 | [late-commands](late-commands.md) | Late copies of an operator's command |
+| [joining-backoff](joining-backoff.md) | How 10,000 hosts join a generation |
 | [drain-answers](drain-answers.md) | What a cordon or a drain may report |
 | [recorded-answers](recorded-answers.md) | When `migrate` may answer |
 | [host-list](host-list.md) | Listing hosts and VMs |

@@ -9,6 +9,6 @@ may lack a host of a rack, so `drain --rack` waits for that too.
 The history check then found the same in `host list`, which showed a live host as `fenced`, and `host fence` confirmed that. A fence now notes its generation in the host's record, and while the
 directory recovers, an earlier one is neither shown nor confirmed.
 
-Cost: after all members of etcd have restarted, a drain with a host that is off cannot be paused, changed or completed until that host starts or is fenced.
+Cost: after all members of etcd have restarted, a drain with a host that is off cannot complete until that host starts or is fenced. It [can be paused and changed](bug-off-host-blocks-drain-commands.md).
 
 Tests: `tests/e2e/test_restore_drained_hosts.py` and `test_restore_recovery.py`.

@@ -68,6 +68,8 @@ def assert_drain_omits_an_earlier_vm(fleet):
 
 def assert_drain_reports_its_loss(fleet):
     restore_after_restart(fleet, "web")
+    # Its first usage may precede the check of its directive, and then is no report.
+    run_until_decided(fleet, "drain", "patched", "--dry-run")
     fleet.send_signal("patched", signal.SIGSTOP)
     drains = []
 

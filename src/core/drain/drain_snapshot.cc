@@ -87,8 +87,8 @@ bool HostEntry::IsInDrain(uint64_t id) const {
   return std::ranges::count(directive.drain_ids(), id) != 0;
 }
 
-bool HostEntry::HasReportedSafe() const {
-  return IsCordoned() && !IsAwaited() && usage.incarnation() == view.record.ref().incarnation() &&
+bool HostEntry::HadReportedSafe() const {
+  return IsCordoned() && usage.incarnation() == view.record.ref().incarnation() &&
          usage.safe_cordon_generation() == directive.cordon_generation();
 }
 

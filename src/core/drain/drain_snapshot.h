@@ -68,7 +68,9 @@ struct HostEntry {
   bool IsCordoned() const { return directive.cordon_generation() != 0; }
   bool IsInDrain(uint64_t id) const;
   // It stays true after a fence.
-  bool HasReportedSafe() const;
+  bool HasReportedSafe() const { return !IsAwaited() && HadReportedSafe(); }
+  // The same, by a report that may be a backup's.
+  bool HadReportedSafe() const;
   // True if `usage` is from a later incarnation than the record, as just after a restore.
   bool IsRecordOutdated() const { return usage.incarnation() > view.record.ref().incarnation(); }
   bool IsDead() const { return view.is_fenced && !IsRecordOutdated() && !IsAwaited(); }

@@ -70,13 +70,17 @@ class CommandRun {
     } else if (!result_.ok()) {
       guards.push_back(log_.RequireNoPartialMark());
     }
-    unsent_transactions_ = PackWrites(std::move(plan.writes), guards, log_.BuildAppend(result_),
-                                      log_.BuildPartialMark());
+    incompleteness_ = std::move(plan.incompleteness);
+    const StoreOperation partial_mark = log_.BuildPartialMark();
+    unsent_transactions_ = PackWrites(
+        std::move(plan.writes), guards,
+        incompleteness_.ok() ? log_.BuildAppend(result_) : std::vector{partial_mark}, partial_mark);
     SendNextTransaction();
   }
 
   void SendNextTransaction() {
-    if (unsent_transactions_.empty()) return Finish(CommandOutcome{result_});
+    if (unsent_transactions_.empty())
+      return incompleteness_.ok() ? Finish(CommandOutcome{result_}) : Finish(incompleteness_);
     step_ = store_.Commit(std::move(unsent_transactions_.back()), timeout_,
                           [this](const absl::StatusOr<TransactionResult>& result) {
                             if (!result.ok()) return Finish(result.status());
@@ -108,6 +112,7 @@ class CommandRun {
   TimePoint start_time_;
   CommandLogView log_;
   CommandResult result_;
+  absl::Status incompleteness_;
   // The next one is last.
   std::vector<Transaction> unsent_transactions_;
   RequestHandle step_;

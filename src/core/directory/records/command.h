@@ -21,6 +21,8 @@ struct CommandPlan {
   // possible. A later plan must be able to complete any prefix of them, and an error that follows
   // one is as from MarkAsPartlyApplied.
   std::vector<ConditionalWrite> writes;
+  // Unless OK, the writes are such a prefix. They record no result, and the run ends with this.
+  absl::Status incompleteness = absl::OkStatus();
 };
 
 struct Command {

@@ -95,10 +95,12 @@ std::set<std::string> ListHostsBehindUpdate(const DrainSnapshot& snapshot,
   std::set<std::string> names;
   for (const auto& [id, drain] : snapshot.drains) {
     if (request.id() != 0 && request.id() != id) continue;
+    if (!is_cancel && HasValidResult(snapshot, drain)) continue;
     for (const auto& member : drain.record.members()) {
       const HostEntry& host = snapshot.GetHost(member.host());
-      const bool is_behind =
-          host.IsInDrain(id) && host.IsDraining() && host.IsBehind(host.directive.generation());
+      const bool is_behind = host.IsInDrain(id) && host.IsDraining() &&
+                             !(host.IsAwaited() && HasFinished(host, member)) &&
+                             host.IsBehind(host.directive.generation());
       if (is_cancel ? IsCancellationPending(snapshot, member) : is_behind)
         names.insert(member.host());
     }
@@ -145,10 +147,7 @@ absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
   if (!ids.ok()) return ids.status();
   v1::UpdateDrainsResponse response;
   for (const uint64_t id : *ids) {
-    if (IsFinal(DeriveDrainStatus(snapshot, snapshot.drains.at(id), now_unix_ms, false).state())) {
-      continue;
-    }
-    CUTOVER_RETURN_IF_ERROR(CheckMembersHaveReported(snapshot, snapshot.drains.at(id)));
+    if (!IsActive(snapshot, snapshot.drains.at(id), now_unix_ms)) continue;
     if (request.action() != v1::UpdateDrainsRequest::ACTION_CANCEL)
       CUTOVER_RETURN_IF_ERROR(CheckMembersAreInDrain(snapshot, snapshot.drains.at(id)));
     response.add_ids(id);
@@ -157,6 +156,17 @@ absl::StatusOr<v1::UpdateDrainsResponse> ApplyUpdate(DrainSnapshot& snapshot,
   for (const uint64_t id : response.ids()) UpdateDrain(snapshot, id, request, now_unix_ms);
   snapshot.is_interruption_written = InterruptsAllDrains(request);
   return response;
+}
+
+// A host that the directory awaits may overwrite its directive with the one that it enforces. It
+// keeps a cancel, which is in the drain's record too, and after which no member is left to check.
+absl::Status CheckUpdateIsDurable(const DrainSnapshot& snapshot,
+                                  const v1::UpdateDrainsRequest& request) {
+  for (const auto& [id, drain] : snapshot.drains) {
+    if ((request.id() == 0 || request.id() == id) && !HasValidResult(snapshot, drain))
+      CUTOVER_RETURN_IF_ERROR(CheckMembersHaveReported(snapshot, drain));
+  }
+  return absl::OkStatus();
 }
 
 std::vector<HostMaintenanceStatus> DescribeHosts(const DrainSnapshot& snapshot) {
@@ -238,6 +248,10 @@ class DrainClientImpl final : public DrainClient {
          .list_pending_hosts =
              [request](const DrainSnapshot& snapshot) {
                return ListHostsBehindUpdate(snapshot, request);
+             },
+         .check_is_durable =
+             [request](const DrainSnapshot& snapshot) {
+               return CheckUpdateIsDurable(snapshot, request);
              }},
         [this, request](DrainSnapshot& snapshot) {
           return ApplyUpdate(snapshot, request, environment_.get_unix_ms());

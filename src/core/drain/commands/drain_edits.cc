@@ -84,8 +84,8 @@ void Restart(const DrainSnapshot& snapshot, HostEntry& host, int64_t now_unix_ms
 
 v1::HostDrainState GetFinalState(const HostEntry& host,
                                  const records::DrainRecord::Member& member) {
-  if (IsDrained(host, member)) return v1::HOST_DRAIN_STATE_DRAINED;
-  return host.IsDead() ? v1::HOST_DRAIN_STATE_FENCED : v1::HOST_DRAIN_STATE_CANCELLED;
+  if (WasDrained(host, member)) return v1::HOST_DRAIN_STATE_DRAINED;
+  return HasFinished(host, member) ? v1::HOST_DRAIN_STATE_FENCED : v1::HOST_DRAIN_STATE_CANCELLED;
 }
 
 void RemoveFromDirective(HostEntry& host, uint64_t id) {
@@ -163,6 +163,15 @@ void AddStartVms(const HostEntry& host, records::DrainRecord::Member& member, in
   }
 }
 
+// A fence overwrites the generation in the host's record, and not that in its usage.
+GenerationId GetClaimGeneration(const HostEntry& host) {
+  const records::HostRecord& record = host.view.record;
+  if (!host.view.is_fenced)
+    return record.reported_generation() == host.generation.id ? host.generation.id : 0;
+  return host.usage.incarnation() == record.ref().incarnation() ? host.usage.directory_generation()
+                                                                : 0;
+}
+
 // A record is deleted only after a newer one is written, so the highest id never falls.
 absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::string>& names,
                                   int64_t now_unix_ms) {
@@ -181,6 +190,7 @@ absl::StatusOr<uint64_t> AddDrain(DrainSnapshot& snapshot, const std::set<std::s
     records::DrainRecord::Member& member = *record.add_members();
     member.set_host(name);
     member.set_start_incarnation(snapshot.hosts.at(name).view.record.ref().incarnation());
+    member.set_claim_generation(GetClaimGeneration(snapshot.hosts.at(name)));
     AddStartVms(snapshot.hosts.at(name), member, vm_count);
   }
   return id;
@@ -270,8 +280,10 @@ absl::Status ValidateHostNames(const std::vector<std::string>& names) {
 
 absl::Status CheckMembersHaveReported(const DrainSnapshot& snapshot, const DrainEntry& drain) {
   for (const records::DrainRecord::Member& member : drain.record.members()) {
-    if (member.final_state() == v1::HOST_DRAIN_STATE_UNSPECIFIED)
+    if (member.final_state() == v1::HOST_DRAIN_STATE_UNSPECIFIED &&
+        !HasFinished(snapshot.GetHost(member.host()), member)) {
       CUTOVER_RETURN_IF_ERROR(CheckHostHasReported(snapshot, member.host()));
+    }
   }
   return absl::OkStatus();
 }
@@ -362,7 +374,9 @@ void UpdateDrain(DrainSnapshot& snapshot, uint64_t id, const v1::UpdateDrainsReq
       CloseMember(drain, member, host, now_unix_ms);
       RemoveFromDirective(host, id);
     }
-    if (!host.IsInDrain(id)) continue;
+    const bool was_written =
+        request.request_id() != 0 && host.directive.request_id() == request.request_id();
+    if (!host.IsInDrain(id) || was_written) continue;
     if (request.action() == v1::UpdateDrainsRequest::ACTION_PAUSE) {
       Pause(host);
     } else if (request.action() == v1::UpdateDrainsRequest::ACTION_RESUME) {

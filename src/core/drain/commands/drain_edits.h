@@ -18,8 +18,8 @@ inline constexpr size_t kMaxHostsPerDrain = 4096;
 
 absl::Status ValidateHostNames(const std::vector<std::string>& names);
 
-// Unavailable while the directory awaits the report of an open member, which could undo an edit.
-// The edits that name hosts check the same.
+// Unavailable while the directory awaits the report of a member that has not finished, which could
+// undo an edit. The edits that name hosts check that for each host.
 absl::Status CheckMembersHaveReported(const DrainSnapshot& snapshot, const DrainEntry& drain);
 
 // Unavailable if the directive of an open member lacks the drain, so that an update would miss that

@@ -64,8 +64,27 @@ std::string DescribeUndecidedVm(const VmView& vm) {
   const std::string& name = vm.record.spec().name();
   if (vm.IsUnknown())
     return fmt::format("VM {} is unknown until the directory has recovered", name);
-  return fmt::format("VM {} is suspended until host {} answers or is fenced", name,
-                     vm.record.destination().name());
+  const std::string& destination = vm.record.destination().name();
+  if (vm.NeedsDecision()) {
+    return fmt::format(
+        "VM {0} stays suspended on host {1}, since nobody knows whether its dead source ran it "
+        "again; 'cutover vm destroy {0}' ends it",
+        name, destination);
+  }
+  if (vm.HasOnlyOneSide()) {
+    return fmt::format(
+        "VM {} is suspended on host {} until the witnesses of its handoff vote; restart or fence "
+        "each host that 'cutover host list' shows as unreachable",
+        name, destination);
+  }
+  return fmt::format("VM {} is suspended until host {} answers or is fenced", name, destination);
+}
+
+// True if the host may have run a VM that it had only reserved, and died before it recorded that.
+bool MayHaveDiedOnArrival(const VmView& vm, const DrainSource& source, const std::string& host) {
+  if (vm.is_destination_fenced && vm.record.destination().name() == host) return true;
+  // A backup may predate the attempt's record. Its live owner then does not claim the VM.
+  return source.is_fenced && !vm.is_owner_fenced && !vm.HasOwnerClaim();
 }
 
 // The VM's record is newer than `state`, which is from the host's last write.
@@ -80,11 +99,13 @@ Outcome DecideOutcome(Manifest::VmState state, const std::optional<VmView>& vm,
   const records::VmRecord& record = vm->record;
   const bool is_owner = record.owner().name() == host.name();
   if (state == Manifest::INCOMING && !is_owner) {
-    // The host may have run the VM, and died before it could record that.
-    const bool has_died_here =
-        vm->is_destination_fenced && record.destination().name() == host.name();
-    return has_died_here && vm->IsLost() ? Outcome::kLost : Outcome::kNone;
+    if (!MayHaveDiedOnArrival(*vm, source, host.name())) return Outcome::kNone;
+    if (vm->IsUnknown()) return Outcome::kRemaining;
+    return WasLost(*vm) ? Outcome::kLost : Outcome::kNone;
   }
+  // The host outlived the VM outside any handoff, so a restore has undone its destruction.
+  if (state == Manifest::DESTROYED && is_owner && !vm->IsInHandoff() && !record.was_lost())
+    return Outcome::kNone;
   const bool has_moved = state == Manifest::MOVED || !is_owner;
   if (WasLost(*vm)) return has_moved ? Outcome::kLostAfterMove : Outcome::kLost;
   if (IsUndecided(*vm)) return Outcome::kRemaining;

@@ -52,6 +52,14 @@ void AddEarlyMoves(const DrainSnapshot& snapshot, const records::DrainRecord& dr
   }
 }
 
+// False for a record that a restore has brought back after the host had destroyed or moved the VM.
+bool MayHaveHeldAtStart(const DrainSnapshot& snapshot, const records::DrainRecord::Member& member,
+                        const records::VmRecord& vm) {
+  return member.claim_generation() == 0 || !vm.has_owner_generation() ||
+         vm.owner_generation() == member.claim_generation() ||
+         vm.owner_generation() == snapshot.GetGeneration().id;
+}
+
 DrainSource DescribeSource(const DrainSnapshot& snapshot, const DrainEntry& drain,
                            const records::DrainRecord::Member& member) {
   const HostEntry& host = snapshot.GetHost(member.host());
@@ -88,27 +96,28 @@ std::vector<DrainSource> DescribeSources(const DrainSnapshot& snapshot, uint64_t
   const DrainEntry& drain = snapshot.drains.at(drain_id);
   std::vector<DrainSource> sources;
   sources.reserve(drain.record.members_size());
-  std::map<std::string_view, DrainSource*> incomplete_sources;
+  // The indexes of the members that have no manifest.
+  std::map<std::string_view, int> incomplete_indexes;
   for (const records::DrainRecord::Member& member : drain.record.members()) {
-    DrainSource& source = sources.emplace_back(DescribeSource(snapshot, drain, member));
-    if (source.manifest == nullptr) incomplete_sources[member.host()] = &source;
+    if (sources.emplace_back(DescribeSource(snapshot, drain, member)).manifest == nullptr)
+      incomplete_indexes[member.host()] = static_cast<int>(sources.size()) - 1;
   }
   for (const auto& [id, record] : snapshot.vms) {
     const v1::HostRef& owner = record.owner();
-    const auto source = incomplete_sources.find(owner.name());
-    if (source == incomplete_sources.end() || record.state() == records::VmRecord::DESTROYED)
+    const auto found = incomplete_indexes.find(owner.name());
+    if (found == incomplete_indexes.end() || record.state() == records::VmRecord::DESTROYED)
       continue;
-    const uint64_t incarnation = source->second->incarnation;
-    if (source->second->is_fenced && snapshot.GetHost(owner.name()).IsFenced(owner.incarnation()) &&
-        (incarnation == 0 || incarnation == owner.incarnation())) {
-      source->second->vms.try_emplace(id);
+    DrainSource& source = sources[found->second];
+    if (source.is_fenced && snapshot.GetHost(owner.name()).IsFenced(owner.incarnation()) &&
+        (source.incarnation == 0 || source.incarnation == owner.incarnation()) &&
+        MayHaveHeldAtStart(snapshot, drain.record.members(found->second), record)) {
+      source.vms.try_emplace(id);
     }
   }
   for (const v1::AttemptSummary& attempt : snapshot.attempts) {
-    const auto source = incomplete_sources.find(attempt.source());
-    if (source != incomplete_sources.end() && IsMoveOf(drain.record, attempt)) {
-      source->second->vms[VmId{attempt.vm_id()}] = Manifest::MOVED;
-    }
+    const auto found = incomplete_indexes.find(attempt.source());
+    if (found != incomplete_indexes.end() && IsMoveOf(drain.record, attempt))
+      sources[found->second].vms[VmId{attempt.vm_id()}] = Manifest::MOVED;
   }
   return sources;
 }

@@ -98,9 +98,14 @@ class DrainCommandRun {
     if (!plan.result.ok()) return plan;
     if (absl::Status status = ClaimDirectives(command_, snapshot); !status.ok())
       return CommandPlan{status};
+    if (command_.check_is_durable) plan.incompleteness = command_.check_is_durable(snapshot);
     if (command_.list_pending_hosts) pending_hosts_ = command_.list_pending_hosts(snapshot);
     has_changed_directive_ = std::ranges::any_of(
         snapshot.hosts, [](const auto& entry) { return entry.second.is_directive_changed; });
+    if (!plan.incompleteness.ok()) {
+      if (!has_changed_directive_) return plan.incompleteness;
+      snapshot.is_interruption_written = false;
+    }
     plan.writes = ListConditions(snapshot, command_.depends_on_unchanged_hosts);
     std::ranges::move(ListChanges(snapshot), std::back_inserter(plan.writes));
     return plan;

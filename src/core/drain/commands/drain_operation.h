@@ -30,6 +30,9 @@ struct DrainCommand {
   // Unless null, it names the hosts in a result of `query` that do not yet enforce the command.
   // The command succeeds once there is none, and is unconfirmed if that takes over a second.
   std::function<std::set<std::string>(const DrainSnapshot&)> list_pending_hosts;
+  // Unless null, it runs on the edited snapshot. If it fails, the directives are written but the
+  // command is not recorded, so that a later copy writes those that their hosts have replaced.
+  std::function<absl::Status(const DrainSnapshot&)> check_is_durable = nullptr;
   SnapshotSurvey survey = nullptr;
   // As in Command.
   std::vector<Compare> guards = {};

@@ -204,6 +204,12 @@ void SetSettings(v1::DrainStatus& status) {
   }
 }
 
+// As HostEntry::HasConfirmed, but the report may be of an earlier generation of the directory.
+bool HadConfirmed(const HostEntry& host, const records::DrainRecord::Member& member) {
+  return host.usage.directive_generation() >= member.start_generation() ||
+         (host.usage.is_stopping() && host.HadReportedSafe());
+}
+
 template <typename Predicate>
 bool HasCompletedWithHost(const DrainSnapshot& snapshot, const DrainEntry& drain,
                           const Predicate& predicate) {
@@ -220,9 +226,17 @@ bool IsDrained(const HostEntry& host, const records::DrainRecord::Member& member
   return host.HasReportedSafe() && host.HasConfirmed(member.start_generation());
 }
 
+bool WasDrained(const HostEntry& host, const records::DrainRecord::Member& member) {
+  return host.HadReportedSafe() && (host.view.is_fenced || HadConfirmed(host, member));
+}
+
+bool HasFinished(const HostEntry& host, const records::DrainRecord::Member& member) {
+  return WasDrained(host, member) || (host.view.is_fenced && !host.IsRecordOutdated());
+}
+
 bool IsResultUnconfirmed(const DrainSnapshot& snapshot, const DrainEntry& drain) {
   return HasCompletedWithHost(snapshot, drain, [](const HostEntry& host, const auto& member) {
-    return !host.HasConfirmed(member.start_generation());
+    return host.IsRegistered() && !HadConfirmed(host, member) && !HasFinished(host, member);
   });
 }
 
@@ -287,16 +301,23 @@ v1::DrainStatus DeriveDrainStatus(const DrainSnapshot& snapshot, const DrainEntr
   return status;
 }
 
+bool HasValidResult(const DrainSnapshot& snapshot, const DrainEntry& drain) {
+  return drain.record.has_result() && !IsResultUnconfirmed(snapshot, drain) &&
+         !IsResultOutdated(snapshot, drain);
+}
+
+bool IsActive(const DrainSnapshot& snapshot, const DrainEntry& drain, int64_t now_unix_ms) {
+  return !HasValidResult(snapshot, drain) &&
+         !IsFinal(DeriveDrainStatus(snapshot, drain, now_unix_ms, false).state());
+}
+
 absl::StatusOr<std::vector<uint64_t>> SelectDrains(const DrainSnapshot& snapshot, uint64_t id,
                                                    int64_t now_unix_ms) {
   if (snapshot.drains.contains(id)) return std::vector{id};
   if (id != 0) return absl::NotFoundError(fmt::format("no drain has id {}", id));
   std::vector<uint64_t> ids;
   for (const auto& [drain_id, drain] : snapshot.drains) {
-    if (drain.IsOpen() &&
-        !IsFinal(DeriveDrainStatus(snapshot, drain, now_unix_ms, false).state())) {
-      ids.push_back(drain_id);
-    }
+    if (drain.IsOpen() && IsActive(snapshot, drain, now_unix_ms)) ids.push_back(drain_id);
   }
   return ids;
 }
