@@ -83,6 +83,10 @@ The first rule took the share of time in which the loop did not wait, and the ru
 moved, since a preempted loop looks busy, and the threads took 3 CPU s of 113. With the smaller of that time and the loop's CPU time they take 0.06 s, and the veto is gone.
 CPU time alone would count the loop's polling.
 
+That rule still acted on one window of 10 ms. On 94 machines of 4 cores with 13% of their time stolen, the threads ran in 40% of the seconds in which a loop used 20 to 40% of its core, and the
+99th percentile of an operation was 187 ms against 112 for 0.6.0, one run each. One stall of 10 ms looks like a backlog, and each then cost at least 100 ms with two more wake-ups a packet.
+A backlog must now last three windows, and a high load without one 25. That run has not been repeated, so it is not shown that the threads caused the difference.
+
 ## Handshakes under loss
 
 The new sockets shifted the descriptor numbers that seed injected loss, and a test of handshakes at 40% loss then failed. It had always been close: the time of a repeated flight counted

@@ -9,10 +9,12 @@
 namespace cutover {
 namespace {
 
-// In cores. A backlog must be noticed within a few milliseconds, and a lull must not end the
-// threads.
+// The loads are in cores. A burst, or one stall of the loop's core, must not start the threads, and
+// a lull must not end them.
 constexpr double kActivationLoad = 0.85;
 constexpr Duration kActivationWindow = 10ms;
+constexpr uint32_t kMinLoadedWindowCount = 25;
+constexpr uint32_t kMinBacklogWindowCount = 3;
 constexpr double kDeactivationLoad = 0.65;
 constexpr Duration kDeactivationWindow = 100ms;
 constexpr Duration kDeactivationRetryDelay = 1ms;
@@ -45,12 +47,17 @@ void IoThreadPool::CountPacket(size_t size_bytes) {
     return;
   }
   const double load = EndWindow();
+  const bool is_loaded = load >= kActivationLoad;
   // A loop that waits for a core is saturated at a low load. A thread would then only add a second
   // such wait, unless there is bulk data to encrypt (journal/fleet-scale.md).
-  const bool has_bulk_backlog = std::exchange(has_bulk_packet_, false) && loop_.IsSaturated();
-  const bool should_move =
-      IsActive() ? load < kDeactivationLoad && !has_bulk_backlog
-                 : state_ == State::kInactive && (load >= kActivationLoad || has_bulk_backlog);
+  const bool has_bulk_packet = std::exchange(has_bulk_packet_, false);
+  const bool has_backlog = loop_.IsSaturated() && (is_loaded || has_bulk_packet);
+  const bool is_inactive = state_ == State::kInactive;
+  loaded_window_count_ = is_inactive && is_loaded ? loaded_window_count_ + 1 : 0;
+  backlog_window_count_ = is_inactive && has_backlog ? backlog_window_count_ + 1 : 0;
+  const bool should_move = IsActive() ? load < kDeactivationLoad && !has_backlog
+                                      : loaded_window_count_ >= kMinLoadedWindowCount ||
+                                            backlog_window_count_ >= kMinBacklogWindowCount;
   // The caller may be delivering packets, which a move does too.
   if (should_move) {
     move_timer_.StartAfter(Duration::zero());

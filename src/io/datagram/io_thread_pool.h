@@ -61,6 +61,9 @@ class IoThreadPool {
   bool is_memory_charged_ = false;
   size_t stopping_thread_count_ = 0;
   Sample window_start_;
+  // Consecutive ones.
+  uint32_t loaded_window_count_ = 0;
+  uint32_t backlog_window_count_ = 0;
   bool has_bulk_packet_ = false;
   Timer move_timer_;
   SenderSteering steering_{1, {}};

@@ -148,6 +148,29 @@ TEST_F(IoThreadsTest, HolesAreFilledWithAndWithoutTheThreads) {
   }
 }
 
+// The loop has its own clock, so that a busy machine cannot turn the stall into a backlog.
+TEST(IoThreadPoolTest, OneStallDoesNotStartTheThreadsButABacklogDoes) {
+  ManualClock clock;
+  EventLoop loop(clock);
+  const BoundEndpoint endpoint = BindEndpoint("127.0.0.1:0").value();
+  const LocalHost local(HostRef{.id = HostId{1}}, TransportOptions{});
+  DatagramSocket socket(loop, endpoint.data_socket.Get(), CreateMmsgIo(endpoint.data_socket.Get()),
+                        local, FdWatch::Priority::kDeferrable, [](auto /*datagrams*/) {});
+  IoThreadPool pool(loop, endpoint, socket, local,
+                    {.list_sessions = [] { return std::vector<std::shared_ptr<SessionCodec>>(); }});
+  const auto run_without_sleep = [&](Duration duration) {
+    clock.Advance(duration);
+    loop.WaitAndDispatch(TimePoint());
+    pool.CountPacket(kBulkBytes);
+    loop.WaitAndDispatch(TimePoint());
+  };
+  run_without_sleep(50ms);
+  EXPECT_FALSE(pool.IsActive());
+  run_without_sleep(10ms);
+  run_without_sleep(10ms);
+  EXPECT_TRUE(pool.IsActive());
+}
+
 TEST_F(IoThreadsTest, LoopKeepsItsSessionsIfTheHostHasNoMemoryForTheThreads) {
   StartServer(refusing_account_);
   AddClient();
