@@ -1,0 +1,85 @@
+# Compressing pages
+
+## Problem
+
+A rack's uplink sets a drain's time, and each non-zero page crossed it whole. The workload's random bytes hid that: real programs' memory shrinks 2.5 times, and QEMU with zstd moved it
+at 2.06 times a raw link of 2.5 Gbit/s. The same QEMU fell to 0.57 at 10 Gbit/s, where its cores were the limit. So no fixed codec is right.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Compress in the page thread, as the frame is built | Not built. A batch of 2 ms takes zstd 9 ms, which the link would wait for, and which the rate controller would take for a full window |
+| Issue each batch a fixed time before it leaves | Not built. Each change of the rate would apply that much later, to a controller whose target delay is 0.1 ms |
+| **Take up to 24 batches ahead, compress them on idle cores, and send a raw one if none is ready** | Chosen. The scheduler paces a ready batch by its exact size, so rate control is unchanged |
+
+With cores that compress `c` bytes a second by a ratio `r`, a link carries its own rate plus `c (1 - 1/r)`, up to `r` times its rate. On the reference corpus, in batches of 256 KiB:
+
+| codec | ratio | CPU s/GiB to compress | GiB saved for each CPU second | used |
+| --- | --- | --- | --- | --- |
+| lz4 | 1.86 | 3.2 | 0.144 | While fewer than half of the batches ahead are ready |
+| zstd -1 | 2.2 | 5.1 | 0.107 | No: it saves no more for each second than level 1 |
+| zstd 1 | 2.55 | 5.8 | 0.105 | Otherwise |
+| zstd 3 | 2.7 | 10.1 | 0.062 | No |
+
+The queue's fill replaces a model of rates: it mixes the two codecs by itself. In the simulator, with four idle cores, the result is within 5% of zstd's ratio at 1 Gbit/s, and within 10% of that formula at 10 (`compression_test.cc`).
+
+- **Idle cores.** The threads run under `SCHED_IDLE`, so any compression may never end. Nothing waits for one: at the end of a round the unfinished batches leave raw. The threads take no lock of the host loop's,
+  and hold a guest's memory only while they copy from it. A native guest's pages are write-protected first, on a thread of normal priority.
+- **Random bytes.** The codecs take 1 to 2 CPU s/GiB to give up, which is the whole cost of a raw copy. So a thread first counts equal bytes in 64 of each page, and after a batch that did not shrink only one in up to 16 is tried.
+- **A destination that is short of memory** answers that it needs the batch raw. Refusing it would fail an attempt that 0.6.0 completes.
+
+## Result
+
+An idle machine with 32 AMD EPYC cores, TLS and default settings, in three runs each, alternating with 0.6.0. The other hosts of the machine's provider were busy during some of the second and third runs.
+The "reference" corpus has 1.4 GiB of PostgreSQL, Redis, a JVM and files, and is the one that QEMU was measured with, on another machine. The "own" corpus is that of `tools/make_memory_corpus.py`, and nothing was tuned to it.
+
+One guest of 2 GiB, on one link of `tools/fabric.py` with four cores a side:
+
+| link and memory | seconds | wire over guest bytes | CPU s/GiB | the raw link's time over the median | QEMU's best |
+| --- | --- | --- | --- | --- | --- |
+| 2.5 Gbit/s, reference | 3.88, 3.85, 3.85 | 0.40 to 0.41 | 5.8 to 6.3 | 1.78 | 2.06 |
+| The same, native | 3.96, 3.99, 3.83 | 0.40 to 0.41 | 6.1 to 6.9 | 1.74 | |
+| The same, own corpus | 3.73, 3.56, 3.85 | 0.39 to 0.40 | 6.2 to 7.2 | 1.84 | |
+| 10 Gbit/s, reference | 1.69, 1.89, 1.61 | 0.67 to 0.79 | 3.8 to 4.4 | 1.02 | 0.87 |
+| 10 Gbit/s, random | 2.32, 2.32, 2.26 | 1.00 | 3.2 to 3.3 | 0.74 | 0.87 |
+| The same in 0.6.0 | 2.50, 2.34, 2.45 | 1.00 | 2.9, 3.7, 3.0 | 0.70 | |
+
+`fabric-rack` with 16 guests a host, and about three cores for each host:
+
+| uplink and memory | seconds | wire over guest bytes | CPU s/GiB | stall p99, ms |
+| --- | --- | --- | --- | --- |
+| 5 Gbit/s, random, 0.6.0 | 16.5, 16.7, 17.5 | 1.00 | 12.9, 12.7, 14.1 | 2.2, 2.9, 10.1 |
+| 5 Gbit/s, random | 16.6, 16.9, 18.8 | 1.00 | 13.2, 13.9, 15.0 | 2.9, 6.1, 15.3 |
+| 5 Gbit/s, reference | 7.9, 8.1, 7.9 | 0.44 | 10.4, 10.7, 9.8 | 6.4, 7.9, 3.2 |
+| 10 Gbit/s, random | 9.1, 11.0, 8.7 | 1.00 | 8.1, 10.3, 7.9 | 3.5, 72, 3.2 |
+| 10 Gbit/s, reference | 5.1, 6.5, 5.0 | 0.51 to 0.58 | 8.3, 10.0, 8.1 | 2.8, 53, 6.2 |
+
+| aim | measured | |
+| --- | --- | --- |
+| The rack 2.2 and 1.8 times as fast as with random bytes | 2.13 and 1.78 | missed |
+| Its stall's p99 within 5 ms | 2 runs of 6 | missed |
+| At most 10% slower than QEMU at 2.5 Gbit/s; 1.3 times as fast at 10 | 16% slower; 1.17 times | missed |
+| Random bytes cost at most 3% more time and 10% more CPU | Medians: time +1% on the rack and -5% on one link; CPU +8% and +9%. The commit has other changes too | met, within a wide noise |
+
+What stands in the way:
+
+- **The link is not full.** At 2.5 Gbit/s the ratio is the codec's, but the wire bytes use 72% of the link over the drain, as random bytes use 74% at 10. Pacing leaves about 15%, and a drain of an empty guest takes 0.3 s. QEMU fills the queue.
+- **Cores.** Through 5 Gbit/s the rack sends 0.44 of its bytes, where zstd alone would send 0.40. Each VM also starts with an empty pipeline; keeping the depth from one attempt to the next is untried.
+- **No link limit.** `single-vm` on loopback takes the same time with the corpus (0.29 to 0.41 s against 0.29 to 0.38), and 2.6 to 3.1 CPU s/GiB against 1.9 to 2.2. The idle cores work for no gain there.
+- Hosts on one machine are in separate scheduler groups, and `SCHED_IDLE` yields only within its own. I have not traced whether that causes the longer stalls.
+
+## Untouched memory
+
+An unwritten guest of 64 GiB took 16 s: the first round listed each page, and a page thread compared each with zero. The sweep now passes over runs of more than 2 MiB that the memory knows to be untouched.
+Anonymous memory keeps a flag for each huge page, since a reserve's pages are resident before any store. A native guest's memory asks `SEEK_DATA`.
+
+A native guest's store is logged only once its page is protected, which happens later and on another thread. So the run is protected, and then searched for data again.
+Without that search, `test_page_encoding.py`'s sparse guest failed in three runs of three.
+
+| case, three runs | before | after |
+| --- | --- | --- |
+| An in-loop guest of 64 GiB with 7 MiB written | 16 s | 0.32, 0.31, 0.23 s |
+| Six native guests of 2 GiB, an eighth written, at 10 Gbit/s; the limit is 1.29 s | 1.7 to 3.5 s | 1.48, 1.42, 1.46 s |
+
+The figures before are from another machine. Zero pages that have been written, holes of up to 2 MiB, and a native guest that was cut from a reserve are still read.
