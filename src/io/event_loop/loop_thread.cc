@@ -1,11 +1,9 @@
 #include "event_loop/loop_thread.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <pthread.h>
-
-#include <csignal>
 #include <system_error>
 #include <utility>
+
+#include "event_loop/create_thread.h"
 
 namespace cutover {
 
@@ -39,21 +37,7 @@ bool LoopThread::TryStart() {
 void LoopThread::Start() {
   const std::lock_guard lock(start_mutex_);
   if (is_started_) return;
-  sigset_t all_signals;
-  sigset_t old_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &old_signals);
-  const bool was_suspended = SetPromptnessSuspended(false);
-  const absl::Cleanup restore_caller = [&] {
-    if (was_suspended) SetPromptnessSuspended(true);
-    pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);
-  };
-  thread_ = std::thread([this] {
-    pthread_setname_np(pthread_self(), name_.c_str());
-    SetThreadPriority(priority_);
-    loop_.Run();
-  });
-  cores_.ApplyToThread(thread_.native_handle());
+  thread_ = CreateThread(name_, priority_, cores_, [this] { loop_.Run(); });
   is_started_ = true;
 }
 

@@ -1,10 +1,12 @@
 #include "page_transport/page_compressor.h"
 
 #include <algorithm>
+#include <system_error>
 #include <utility>
 
 #include "base/allowed_cores.h"
-#include "memory/thread_start.h"
+#include "event_loop/create_thread.h"
+#include "memory/memory_limits.h"
 
 namespace cutover {
 namespace {
@@ -28,6 +30,13 @@ PageCompressor::PageCompressor(TimerQueue& timers, MemoryAccount& account)
 PageCompressor::~PageCompressor() {
   for (const Slot& slot : slots_) {
     if (slot.compression != nullptr) slot.compression->is_cancelled = true;
+  }
+  is_stopping_ = true;
+  for (const std::unique_ptr<Worker>& worker : workers_) {
+    if (!worker->thread.joinable()) continue;
+    ++worker->task_count;
+    worker->task_count.notify_one();
+    worker->thread.join();
   }
 }
 
@@ -59,11 +68,23 @@ PageCompressor::Slot* PageCompressor::FindFreeSlot() {
 bool PageCompressor::PrepareWorker(Worker& worker) {
   if (worker.encoder.has_value()) return true;
   if (!account_.Charge(PageEncoder::kMemoryBytes, MemoryUse::kBuffer).ok() ||
-      !StartThreadWithinLimits(worker.thread).ok()) {
+      !StartThread(worker)) {
     return false;
   }
   worker.encoder.emplace();
   return true;
+}
+
+bool PageCompressor::StartThread(Worker& worker) {
+  if (worker.thread.joinable()) return true;
+  if (!CheckAddressSpaceForThread().ok()) return false;
+  try {
+    worker.thread = CreateThread("compress", ThreadPriority::kIdle, cores_,
+                                 [this, &worker] { RunThread(worker); });
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
 }
 
 void PageCompressor::WakeWorker() {
@@ -72,10 +93,7 @@ void PageCompressor::WakeWorker() {
     if (!PrepareWorker(*worker)) return;
     if (worker->is_awake.exchange(true)) continue;
     ++worker->task_count;
-    worker->thread.Post([this, &worker = *worker] {
-      RunWorker(worker);
-      --worker.task_count;
-    });
+    worker->task_count.notify_one();
     return;
   }
 }
@@ -97,6 +115,13 @@ void PageCompressor::FreeUnusedMemory() {
     }
   }
   if (!is_idle) free_timer_.StartAfter(kIdleTimeout);
+}
+
+void PageCompressor::RunThread(Worker& worker) {
+  for (worker.task_count.wait(0); !is_stopping_; worker.task_count.wait(0)) {
+    RunWorker(worker);
+    --worker.task_count;
+  }
 }
 
 void PageCompressor::RunWorker(Worker& worker) {

@@ -4,11 +4,13 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <thread>
 #include <vector>
 
 #include "base/memory_account.h"
-#include "event_loop/loop_thread.h"
+#include "base/timer.h"
 #include "page_transport/page_codec.h"
+#include "system/core_set.h"
 
 namespace cutover {
 
@@ -40,25 +42,30 @@ class PageCompressor {
     std::unique_ptr<CompressionOutput> output;
   };
 
+  // Its thread waits on `task_count`. An event loop would hold two descriptors even if never used.
   struct Worker {
     // It is the thread's while `task_count` is above 0.
     std::optional<PageEncoder> encoder;
     std::atomic<uint32_t> task_count = 0;
     std::atomic<bool> is_awake = false;
-    LoopThread thread{"compress", ThreadPriority::kIdle};
+    std::thread thread;
   };
 
   Slot* FindFreeSlot();
   // Returns false if the account or the system refuses it what it needs.
   bool PrepareWorker(Worker& worker);
+  bool StartThread(Worker& worker);
   void WakeWorker();
   void FreeUnusedMemory();
 
   // On the workers' threads.
+  void RunThread(Worker& worker);
   void RunWorker(Worker& worker);
   Slot* TakeQueuedSlot();
 
   MemoryAccount& account_;
+  CoreSet cores_ = CoreSet::GetCurrent();
+  std::atomic<bool> is_stopping_ = false;
   Timer free_timer_;
   std::array<Slot, kSlotCount> slots_;
   // A ring. It cannot overflow, since a slot is in it at most once.
