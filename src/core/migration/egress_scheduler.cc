@@ -41,6 +41,23 @@ constexpr Duration kPathLifetime = 10s;
 // Only for reports: a queue this long shows that TCP has filled the path.
 constexpr Duration kFullPathDelay = 2ms;
 
+// Data may follow a run of zero pages. A window then holds at most this many times its size.
+constexpr uint64_t kMaxWindowOverrun = 4;
+
+template <typename SentBatch>
+uint64_t GetWindowCharge(const SentBatch& batch) {
+  return std::max(batch.estimated_bytes,
+                  batch.is_compressed ? 0 : batch.page_bytes / kMaxWindowOverrun);
+}
+
+// Bytes beyond the estimate have already left the network. If they lowered the rate, repaying them
+// all would idle the path for seconds, in which the rate cannot grow.
+double LimitDebt(const TokenBucket& bucket, double error_bytes, TimePoint now) {
+  const double room_bytes =
+      bucket.GetRate() * ToSeconds(now + kMaxBurstTime - bucket.GetIdleTime());
+  return std::min(error_bytes, std::max(room_bytes, 0.0));
+}
+
 }  // namespace
 
 void EgressScheduler::Bottleneck::Advance(TimePoint now, double max_rate, Duration lateness) {
@@ -338,8 +355,9 @@ void EgressScheduler::SendBatch(Flow& flow, bool is_burst, TimePoint now) {
                        wire_bytes.value_or(static_cast<double>(page_bytes) * flow.wire_fraction),
                        wire_bytes.has_value()};
   if (path.bytes_in_flight == 0) path.last_progress_time = now;
-  flow.bytes_in_flight += sent.estimated_bytes;
-  path.bytes_in_flight += sent.estimated_bytes;
+  const uint64_t window_bytes = GetWindowCharge(sent);
+  flow.bytes_in_flight += window_bytes;
+  path.bytes_in_flight += window_bytes;
   host_.AddSentBytes(static_cast<double>(sent.estimated_bytes), is_burst);
   path.AddSentBytes(static_cast<double>(sent.estimated_bytes), is_burst);
   transport_.Send(flow.destination, std::move(batch),
@@ -349,16 +367,19 @@ void EgressScheduler::SendBatch(Flow& flow, bool is_burst, TimePoint now) {
 void EgressScheduler::OnBatchEnded(Flow& flow, const SentBatch& batch,
                                    const absl::StatusOr<uint64_t>& result) {
   Path& path = *flow.path;
-  flow.bytes_in_flight -= batch.estimated_bytes;
-  path.bytes_in_flight -= batch.estimated_bytes;
+  flow.bytes_in_flight -= GetWindowCharge(batch);
+  path.bytes_in_flight -= GetWindowCharge(batch);
   path.last_progress_time = context_.timers.Now();
   if (result.ok()) {
     sent_bytes_ += *result;
     const auto wire_bytes = static_cast<double>(*result);
     host_.controller.AddDeliveredBytes(wire_bytes);
     path.controller.AddDeliveredBytes(wire_bytes);
-    host_.all_bytes.AddBytes(wire_bytes - static_cast<double>(batch.estimated_bytes));
-    path.all_bytes.AddBytes(wire_bytes - static_cast<double>(batch.estimated_bytes));
+    const double error_bytes = wire_bytes - static_cast<double>(batch.estimated_bytes);
+    const bool is_capped = GetHostRate() < host_.controller.GetRate();
+    host_.all_bytes.AddBytes(
+        is_capped ? error_bytes : LimitDebt(host_.all_bytes, error_bytes, path.last_progress_time));
+    path.all_bytes.AddBytes(LimitDebt(path.all_bytes, error_bytes, path.last_progress_time));
     // The estimate falls by steps, since it is too low for a whole window after a run of zeroes.
     // That window is paced at the current rate, so it would hold up slow start.
     const double min_fraction = IsRateDoubling(path) ? 1.0 / 4 : 1.0 / 64;

@@ -51,6 +51,16 @@ guests = [
             1.25 * GetSeconds(24 * 32 * kMiB, kGigabit));
 }
 
+TEST(RackScheduleTest, RunsOfZeroPagesNeverIdleALink) {
+  const Report report = SimulateDrain(R"(
+cluster = { racks = 2, hosts_per_rack = 4, backend_hosts = 0 }
+guests = [
+  { name = "sparse", racks = [0], per_host = 6, memory = "256MiB", resident_fraction = 0.5 },
+])",
+                                      {.host_rate = 5 * kGigabit / 2, .uplink_rate = 8 * kGigabit});
+  EXPECT_LT(report.drain_seconds, 1.5 * GetSeconds(4 * 6 * 128 * kMiB, 8 * kGigabit));
+}
+
 TEST(RackScheduleTest, SourceOfASlowDestinationSpreadsOverTheOthers) {
   const Report report =
       SimulateDrain(R"(

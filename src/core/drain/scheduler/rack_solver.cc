@@ -302,6 +302,22 @@ DestinationTable RackSolver::BuildTable(const Source& source, const CandidateLis
   return table;
 }
 
+std::optional<Row*> RackSolver::ChooseRow(const Source& source, const DestinationTable::Vm& vm,
+                                          DestinationTable& table) {
+  Row* planned = table.FindRow(vm.destination());
+  if (!source.is_rebalanced) {
+    if (planned != nullptr && !planned->NeedsAttempt(vm.spec())) return std::nullopt;
+    return planned;
+  }
+  const bool has_alternative = table.FindEarliestFinish(vm.spec(), [&](const Row& row) {
+    return &row != planned;
+  }) != nullptr;
+  lacks_room_ |= !has_alternative;
+  Row* row = table.SelectDestination(vm, source.used_hosts);
+  if (row == nullptr && (planned != nullptr || has_alternative)) return std::nullopt;
+  return row;
+}
+
 void RackSolver::AssignMoves(Source& source, DestinationTable& table,
                              records::Assignment& assignment) {
   const records::SourceReport& report = source.report;
@@ -322,22 +338,10 @@ void RackSolver::AssignMoves(Source& source, DestinationTable& table,
          !IsQueueShort(in_flight_bytes, 0, source.rate.GetRate()))) {
       break;
     }
-    Row* planned = table.FindRow(vm.destination());
-    Row* row = planned;
-    if (is_for_trial) {
-      row = trial_row;
-    } else if (source.is_rebalanced) {
-      row = table.SelectDestination(vm, source.used_hosts);
-    } else if (planned != nullptr && !planned->NeedsAttempt(vm.spec())) {
-      row = nullptr;
-    }
-    const bool has_alternative =
-        source.is_rebalanced && table.FindEarliestFinish(vm.spec(), [&](const Row& other) {
-          return &other != planned;
-        }) != nullptr;
-    lacks_room_ |= source.is_rebalanced && !has_alternative;
-    // Without a planned host or an alternative, the source searches by itself.
-    if (row == nullptr && (planned != nullptr || has_alternative)) continue;
+    const Row* planned = table.FindRow(vm.destination());
+    const std::optional<Row*> choice = is_for_trial ? trial_row : ChooseRow(source, vm, table);
+    if (!choice) continue;
+    Row* row = *choice;
     records::Assignment::Move& move = *assignment.add_moves();
     move.set_vm_id(vm.spec().id());
     ++attempt_count;

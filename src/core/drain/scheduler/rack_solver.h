@@ -86,6 +86,10 @@ class RackSolver {
 
   DestinationTable BuildTable(const Source& source, const CandidateList& candidates,
                               double idle_rate) const;
+  // Nullopt if `vm` should wait, and null if the source must find a host for it.
+  std::optional<DestinationTable::Row*> ChooseRow(const Source& source,
+                                                  const DestinationTable::Vm& vm,
+                                                  DestinationTable& table);
   void AssignMoves(Source& source, DestinationTable& table, records::Assignment& assignment);
   void CancelStraggler(Source& source, DestinationTable& table, records::Assignment& assignment);
   bool IsStraggler(const Source& source, const records::SourceReport::Path& path,

@@ -31,6 +31,16 @@ void CopyRequirements(const v1::VmSpec& vm, v1::VmSpec& copy) {
     copy.mutable_native()->set_processor_features(vm.native().processor_features());
 }
 
+void AddPathsInUseFirst(const std::map<std::string, Path>& paths, records::SourceReport& report) {
+  for (const bool is_in_use : {true, false}) {
+    for (const auto& [name, path] : paths) {
+      if (std::cmp_equal(report.paths_size(), kMaxPathCount)) return;
+      if ((path.attempt_count() > 0) == is_in_use)
+        (*report.add_paths() = path).set_destination(name);
+    }
+  }
+}
+
 }  // namespace
 
 SchedulerClient::SchedulerClient(LocalVms& vms, HostRef self,
@@ -158,16 +168,7 @@ void SchedulerClient::AddPaths(std::span<const LocalVm> vms, TimePoint now,
     path.set_started_bytes(index, path.started_bytes(index) + start.memory_bytes);
     add_group(path, start.anti_affinity_group);
   }
-  for (const bool is_in_use : {true, false}) {
-    for (auto& [name, path] : paths) {
-      if ((path.attempt_count() > 0) != is_in_use ||
-          std::cmp_equal(report.paths_size(), kMaxPathCount)) {
-        continue;
-      }
-      path.set_destination(name);
-      *report.add_paths() = path;
-    }
-  }
+  AddPathsInUseFirst(paths, report);
 }
 
 bool SchedulerClient::OnAssignment(const HostRef& sender, records::Assignment assignment) {
