@@ -24,6 +24,8 @@ constexpr int kForeignDecayRounds = 512;
 // The foreign delay is this multiple of the queue, and follows a shorter queue within a few rounds.
 constexpr double kForeignDelayMargin = 1.5;
 constexpr int kForeignTrackingRounds = 16;
+// Senders that share a link cause this much noise by their batches alone.
+constexpr Duration kMaxQuietNoise = 1ms;
 constexpr Duration kIdleHalfLife = 200ms;
 
 Duration GetForeignTolerance(Duration queue_delay) {
@@ -67,7 +69,7 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
     episode_.reset();
     if (!was_window_full_ &&
         round_bytes_ >= kUsedFraction * rate_ * ToSeconds(now - round_start_)) {
-      IncreaseRate();
+      IncreaseRate(GetWeight(signal));
     }
   }
   if (has_loss || has_decreased) last_response_time_ = now;
@@ -82,11 +84,17 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
   return has_decreased;
 }
 
-void RateController::IncreaseRate() {
+// On a noisy path a sender yields to the noise and not to other senders. A low weight would only
+// leave capacity unused, and a high one would lengthen its own queue.
+double RateController::GetWeight(const QueueSignal& signal) const {
+  return signal.noise > kMaxQuietNoise ? 1 : weight_;
+}
+
+void RateController::IncreaseRate(double weight) {
   const double distance = rate_ < safe_rate_ ? (safe_rate_ - rate_) / 4 : (rate_ - safe_rate_) / 16;
   // Well beyond the safe rate, the queue that set it is gone or was noise.
   const double surplus = std::max(rate_ - safe_rate_ / kUsedFraction, 0.0) / 4;
-  const double step = std::sqrt(rate_ * weight_ * kIncreaseBytesPerSecond);
+  const double step = std::sqrt(rate_ * weight * kIncreaseBytesPerSecond);
   rate_ += IsInSlowStart() ? rate_ : distance + surplus + step;
 }
 
@@ -101,10 +109,16 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
       delay < std::exchange(episode_->last_delay, delay) - (now - round_start_) / 16;
   // The first rate is low enough for a slow link, and is no estimate of the capacity. At low
   // rates this rule decides the shares, so a heavier sender leaves the queue to lighter ones.
-  const double expected_rate = std::max(capacity_, 4 * initial_rate_ * weight_);
+  const double expected_rate = std::max(capacity_, 4 * initial_rate_ * GetWeight(signal));
+  // The first rate may be far too high, so the time until the next signal counts too.
+  const Duration next_round = IsInSlowStart() ? now - signal.start_time : Duration::zero();
   const bool is_noise = ++episode_->round_count < 3 * std::log2(expected_rate / rate_) &&
-                        now - episode_->start_time < kForeignQueueTime / 4;
-  if (is_draining || (is_noise && !IsOverloaded(signal))) return false;
+                        now + next_round - episode_->start_time < kForeignQueueTime / 4;
+  // On a noisy path a host may have been descheduled, which delays a whole round of probes at any
+  // rate. So a queue must show twice.
+  const bool may_be_pause =
+      signal.noise > kMaxQuietNoise && episode_->round_count == 1 && !IsInSlowStart();
+  if (is_draining || may_be_pause || (is_noise && !IsOverloaded(signal))) return false;
   // A path that does not even deliver the rate proves nothing about whose queue it has.
   if (was_window_full_) episode_->start_rate = rate_;
   if (rate_ > std::max(episode_->start_rate / kForeignRateDivisor, kMinBytesPerSecond)) {

@@ -42,7 +42,7 @@ class RateController {
   // The rate that a deadline needs. It yields no further than that to another sender's queue.
   void SetRequiredRate(double rate) { required_rate_ = rate; }
   // Senders that share a bottleneck converge to rates in proportion to their weights. A sender that
-  // is alone fills it with any weight.
+  // is alone fills it with any weight. It does not apply on a noisy path.
   void SetWeight(double weight) { weight_ = weight; }
 
   // `are_channels_congested` is true while this host's channels back off, in which case no queue
@@ -58,7 +58,8 @@ class RateController {
     int round_count = 0;
   };
 
-  void IncreaseRate();
+  double GetWeight(const QueueSignal& signal) const;
+  void IncreaseRate(double weight);
   bool OnQueue(const QueueSignal& signal, bool are_channels_congested, TimePoint now);
   void DecreaseRate(const QueueSignal& signal, TimePoint now);
   bool IsOverloaded(const QueueSignal& signal) const;

@@ -103,6 +103,25 @@ TEST_F(RateControllerTest, JitterIsNotAQueue) {
   EXPECT_GT(RunFor(2s).utilization, 0.7);
 }
 
+TEST_F(RateControllerTest, PausesOfANoisyPathAreNotAQueueAtAnyWeight) {
+  capacity_ = 170e6;
+  jitter_ = 8ms;
+  probe_interval_ = 2ms;
+  for (const double weight : {1.0, 0.25}) {
+    senders_ = std::vector<Sender>(1);
+    senders_[0].controller.SetWeight(weight);
+    RunFor(10s);
+    double utilization = 0;
+    for (int period = 0; period < 200; ++period) {
+      foreign_delay_ = 20ms;
+      RunFor(30ms);
+      foreign_delay_ = {};
+      utilization += RunFor(170ms).utilization / 200;
+    }
+    EXPECT_GT(utilization, 0.8) << weight;
+  }
+}
+
 TEST_F(RateControllerTest, RareLossCostsLittle) {
   loss_probability_ = 0.001;
   RunFor(2s);

@@ -44,6 +44,9 @@ constexpr Duration kFullPathDelay = 2ms;
 // Data may follow a run of zero pages. A window then holds at most this many times its size.
 constexpr uint64_t kMaxWindowOverrun = 4;
 
+// Long enough to empty the queue that such a window may have left.
+constexpr Duration kMaxDebtTime = 250ms;
+
 template <typename SentBatch>
 uint64_t GetWindowCharge(const SentBatch& batch) {
   return std::max(batch.estimated_bytes,
@@ -53,8 +56,7 @@ uint64_t GetWindowCharge(const SentBatch& batch) {
 // Bytes beyond the estimate have already left the network. If they lowered the rate, repaying them
 // all would idle the path for seconds, in which the rate cannot grow.
 double LimitDebt(const TokenBucket& bucket, double error_bytes, TimePoint now) {
-  const double room_bytes =
-      bucket.GetRate() * ToSeconds(now + kMaxBurstTime - bucket.GetIdleTime());
+  const double room_bytes = bucket.GetRate() * ToSeconds(now + kMaxDebtTime - bucket.GetIdleTime());
   return std::min(error_bytes, std::max(room_bytes, 0.0));
 }
 
@@ -227,8 +229,10 @@ void EgressScheduler::OnStateSent(const HostRef& destination, uint64_t size_byte
 }
 
 EgressScheduler::Path& EgressScheduler::GetPath(const HostRef& destination) {
-  return paths_.try_emplace(destination.id, destination, links_.GetLink(destination).GetRoundTrip())
-      .first->second;
+  // The mean of a new link's first samples may be far below its round trip.
+  const Link& link = links_.GetLink(destination);
+  const Duration round_trip = std::max(link.GetRoundTrip(), link.GetLatestRoundTrip());
+  return paths_.try_emplace(destination.id, destination, round_trip).first->second;
 }
 
 const QueueEstimator& EgressScheduler::GetEstimator(const Path& path) {
