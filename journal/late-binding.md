@@ -1,5 +1,7 @@
 # Binding destinations late
 
+Version 0.7.0 replaced this design by the [rack scheduler](rack-scheduler.md).
+
 ## Problem
 
 The plan gave each source one destination for the whole drain. With `tools/fabric.py --slow r1h0=1gbit`, one source needed 48 s while three

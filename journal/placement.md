@@ -15,7 +15,7 @@ this with work that grows with the fleet.
 | Each source takes the destination with its own index | Not built. It pairs perfectly for equal racks, and knows nothing of memory, groups or a second drain |
 | **The client that starts the drain plans it once** | Chosen. It reads three small records per host. Each source gets its share and eight spare hosts in its own key, and needs no read before its first attempt |
 
-Sources [leave the plan](late-binding.md) where a link is slow. The plan is a hint, and admission decides, so there is still no master: the planner can die as soon
+Sources [leave the plan](rack-scheduler.md) where a link is slow. The plan is a hint, and admission decides, so there is still no master: the planner can die as soon
 as it has written. A source whose planned destination fails reads one page of 128 hosts and its
 spares. Blocked in a fleet of 601 hosts, it makes at most three requests a second
 (`BlockedHostReadsAtABoundedRateAndFindsALateHostInALargeFleet`).

@@ -166,6 +166,7 @@ Json ConvertHost(const v1::HostDrainStatus& host) {
   for (const v1::VmDrainStatus& vm : host.vms()) {
     vms.push_back({{"name", vm.name()},
                    {"memory_bytes", vm.memory_bytes()},
+                   {"priority", vm.priority()},
                    {"wait_reason", GetReasonName(vm.wait_reason())},
                    {"wait_detail", vm.wait_detail()},
                    {"destination", vm.destination()},

@@ -31,6 +31,7 @@ struct CreateArguments {
   std::string host;
   std::string memory;
   std::string anti_affinity_group;
+  int32_t priority = 0;
   std::string pool;
   std::optional<std::string> image_path;
   std::vector<std::string> program_arguments;
@@ -60,6 +61,7 @@ ordered_json FormatVm(const v1::VmInfo& vm) {
         std::pair("pool", &vm.spec().pool())}) {
     if (!value->empty()) object[key] = *value;
   }
+  if (vm.spec().priority() != 0) object["priority"] = vm.spec().priority();
   if (vm.needs_decision()) object["needs_decision"] = true;
   if (vm.state() == v1::VmInfo::EXITED) object["exit_status"] = vm.exit().status();
   if (vm.state() == v1::VmInfo::CRASHED) object["crash_reason"] = vm.exit().crash_reason();
@@ -100,6 +102,7 @@ absl::StatusOr<int> RunCreate(ClusterClient& client, const CreateArguments& argu
   spec.set_name(arguments.name);
   spec.set_memory_bytes((*size_bytes + kPageSize - 1) / kPageSize * kPageSize);
   spec.set_anti_affinity_group(arguments.anti_affinity_group);
+  spec.set_priority(arguments.priority);
   spec.set_pool(arguments.pool);
   const auto file = arguments.image_path ? ReadImageFile(*arguments.image_path) : std::string();
   if (!file.ok()) return file.status();
@@ -204,6 +207,10 @@ void AddCreateCommand(CommandTree& tree, CLI::App& group) {
       .add_option("--anti-affinity-group", arguments->anti_affinity_group,
                   "VMs of one group never share a host")
       ->type_name("NAME");
+  command
+      .add_option("--priority", arguments->priority,
+                  "A drain moves VMs of a higher priority first (default: 0)")
+      ->type_name("N");
   command
       .add_option("--pool", arguments->pool,
                   "It may use hosts of this pool or of none (default: the pool of --host)")

@@ -132,16 +132,19 @@ class Client:
         arguments: Sequence[str | bytes] = (),
         anti_affinity_group: str = "",
         pool: str = "",
+        priority: int = 0,
     ) -> Vm:
         """Creates a VM that runs the file `image`, or else one that open_guest drives.
 
-        `memory_bytes` must be a multiple of 4,096. The default of `pool` is the host's.
+        `memory_bytes` must be a multiple of 4,096. The default of `pool` is the host's. A drain
+        moves VMs of a higher `priority` first.
         """
         image_bytes = b"" if image is None else vm_operations.read_image(Path(image))
         if not image_bytes and (image is not None or arguments):
             raise ValueError(f"image is {image}; expected a file that is not empty")
         spec = types_pb2.VmSpec(
-            name=name, memory_bytes=memory_bytes, anti_affinity_group=anti_affinity_group, pool=pool
+            name=name, memory_bytes=memory_bytes, anti_affinity_group=anti_affinity_group,
+            pool=pool, priority=priority,
         )
         info = vm_operations.create_vm(
             self._connection,

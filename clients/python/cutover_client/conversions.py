@@ -145,6 +145,7 @@ def decode_vm(info: Any) -> models.Vm:
         destination=info.destination,
         exit=decode_exit(info),
         needs_decision=info.needs_decision,
+        priority=info.spec.priority,
     )
 
 

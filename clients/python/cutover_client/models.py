@@ -78,6 +78,7 @@ class Vm:
     exit: GuestExit | None = None
     # It stays suspended until `destroy_vm`.
     needs_decision: bool = False
+    priority: int = 0
 
 
 @dataclass(frozen=True)

@@ -110,10 +110,8 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
   // The first rate is low enough for a slow link, and is no estimate of the capacity. At low
   // rates this rule decides the shares, so a heavier sender leaves the queue to lighter ones.
   const double expected_rate = std::max(capacity_, 4 * initial_rate_ * GetWeight(signal));
-  // The first rate may be far too high, so the time until the next signal counts too.
-  const Duration next_round = IsInSlowStart() ? now - signal.start_time : Duration::zero();
   const bool is_noise = ++episode_->round_count < 3 * std::log2(expected_rate / rate_) &&
-                        now + next_round - episode_->start_time < kForeignQueueTime / 4;
+                        now - episode_->start_time < kForeignQueueTime / 4;
   // On a noisy path a host may have been descheduled, which delays a whole round of probes at any
   // rate. So a queue must show twice.
   const bool may_be_pause =

@@ -154,7 +154,8 @@ std::optional<Candidate> HostEntry::ToCandidate(const PatchLevel& source_level) 
       .last_drained_id = directive.last_drained_id(),
       .bandwidth_bytes_per_second = usage.bandwidth_bytes_per_second(),
       .inbound_bytes = usage.incoming_bytes(),
-      .runs_scheduler = usage.runs_scheduler()};
+      .runs_scheduler = usage.runs_scheduler(),
+      .rack = GetRack()};
 }
 
 records::HostDirective& HostEntry::EditDirective() {

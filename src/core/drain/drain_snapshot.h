@@ -85,6 +85,9 @@ struct HostEntry {
   }
   bool IsDraining() const { return !directive.drain_ids().empty() && !IsSafeToReboot(); }
   PatchLevel GetPatchLevel() const;
+  std::optional<uint32_t> GetRack() const {
+    return view.record.has_rack() ? std::optional(view.record.rack()) : std::nullopt;
+  }
   // Null if the host has not reported under that drain, or its version does not count by drain.
   const v1::DrainProgress* FindProgress(uint64_t drain_id) const;
   // The VMs in its plan, if that is from the drain `drain_id`.

@@ -22,6 +22,11 @@ constexpr Duration kStalledHandoffTime = 2s;
 constexpr Duration kShutdownDrainTimeout = 3s;
 // Several reports long, so that one burst does not show as the rate.
 constexpr Duration kWireRateWindow = 2s;
+// A write-heavy guest costs up to this many copies of its memory, and nothing shows that before its
+// attempt starts.
+constexpr int64_t kMaxCopyCount = 3;
+// How long a copy that was admitted before the drain may take to arrive.
+constexpr Duration kArrivalTimeout = 5s;
 // Ordering more would hold up the host loop for over a millisecond.
 constexpr size_t kMaxOrderedVms = 128;
 
@@ -194,8 +199,10 @@ TimePoint Evacuator::Advance(std::vector<LocalVm>& vms, bool may_start_attempts)
   if (drain_ids_.empty() && !environment_.store.IsAvailable())
     shutdown_start_time_ = start_time_ = environment_.timers.Now() + kShutdownDrainTimeout;
 
+  if (GetHoldReason().empty()) RejectLateArrivals(vms);
   MonitorAttempts(vms);
   refresh_list();
+  is_deadline_at_risk_ = IsDeadlineAtRisk(vms);
   if (may_start_attempts && GetHoldReason().empty() && !IsStartDelayed()) StartAttempts(vms);
   refresh_list();
   if (GetHoldReason().empty()) ReportToScheduler(vms);
@@ -214,11 +221,32 @@ TimePoint Evacuator::Advance(std::vector<LocalVm>& vms, bool may_start_attempts)
   return is_active && may_start_attempts ? GetNextEventTime() : kNever;
 }
 
+bool Evacuator::IsDeadlineAtRisk(const std::vector<LocalVm>& vms) const {
+  if (settings_.deadline_unix_ms() == 0) return false;
+  const uint64_t size_bytes = MeasureProgress(vms).remaining_bytes();
+  const Duration copy_time =
+      rate_.EstimateTime(size_bytes, bandwidth_bytes_per_second_)
+          .value_or(FromSeconds(GetTransferSeconds(size_bytes, /*bandwidth_bytes_per_second=*/0)));
+  return HasDeadlinePassed(settings_,
+                           environment_.get_unix_ms() + kMaxCopyCount * (copy_time / 1ms));
+}
+
 void Evacuator::SetSuspended(bool is_suspended) {
   if (std::exchange(is_suspended_, is_suspended) != is_suspended) {
     vms_.SetMigrationsSuspended(is_suspended);
     is_list_outdated_ = true;
   }
+}
+
+// Such a VM would have to move again, and its source may be paused for any time.
+void Evacuator::RejectLateArrivals(const std::vector<LocalVm>& vms) {
+  const auto is_copying_in = [](const LocalVm& vm) { return !vm.source.empty() && !vm.is_ready; };
+  if (environment_.timers.Now() < start_time_ + kArrivalTimeout ||
+      std::ranges::none_of(vms, is_copying_in)) {
+    return;
+  }
+  vms_.RejectIncomingCopies("the destination is being drained");
+  is_list_outdated_ = true;
 }
 
 void Evacuator::CancelAttempts() {
@@ -289,11 +317,11 @@ void Evacuator::ReportToScheduler(const std::vector<LocalVm>& vms) {
   scheduler.SendReport(state, chooser_.ListExcludedHosts(), now);
 }
 
-// Large VMs go first, while the destinations still have room for them. A VM that keeps failing
-// yields to the others.
+// Higher priorities go first. Among equals large VMs do, while the destinations still have room for
+// them, unless the deadline is at risk. A VM that keeps failing yields to the others.
 std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<LocalVm>& vms) {
   struct Entry {
-    std::tuple<uint32_t, uint64_t, VmId> sort_key;
+    std::tuple<uint32_t, int64_t, uint64_t, VmId> sort_key;
     const v1::VmSpec* spec;
     VmState* state;
   };
@@ -305,7 +333,9 @@ std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<L
     VmState& state = vm_states_[id];
     if (!state.destination.empty() || state.failures.retry_time > now) continue;
     const auto key = sort_keys_.find(id);
-    entries.push_back({{state.failures.count, ~vm.spec->memory_bytes(),
+    const uint64_t size_bytes = vm.spec->memory_bytes();
+    entries.push_back({{state.failures.count, -int64_t{vm.spec->priority()},
+                        is_deadline_at_risk_ ? size_bytes : ~size_bytes,
                         key == sort_keys_.end() ? id : key->second},
                        vm.spec,
                        &state});
@@ -490,6 +520,7 @@ void Evacuator::FillReport(const std::vector<LocalVm>& vms, records::HostReport&
     v1::VmDrainStatus& status = *report.add_vms() = DescribeRequirements(*vm.spec);
     status.set_id(vm.spec->id());
     status.set_name(vm.spec->name());
+    status.set_priority(vm.spec->priority());
     DescribeWait(vm, status);
     is_blocked |= status.wait_reason() == v1::WAIT_REASON_NO_DESTINATION;
     report_bytes += status.ByteSizeLong();

@@ -65,7 +65,9 @@ class Evacuator {
   bool IsStartDelayed() const { return environment_.timers.Now() < start_time_; }
   void ResetDrainState();
   void OrderPlannedVms(const records::EvacuationPlan& plan);
+  bool IsDeadlineAtRisk(const std::vector<LocalVm>& vms) const;
   void SetSuspended(bool is_suspended);
+  void RejectLateArrivals(const std::vector<LocalVm>& vms);
   void CancelAttempts();
   void ApplyPeerRequirement();
   void MonitorAttempts(const std::vector<LocalVm>& vms);
@@ -106,6 +108,7 @@ class Evacuator {
   uint64_t resume_generation_ = 0;
   bool is_paused_ = false;
   bool is_suspended_ = false;
+  bool is_deadline_at_risk_ = false;
   bool is_choice_deferred_ = false;
   // An attempt was started, cancelled or suspended since Advance last listed the VMs.
   bool is_list_outdated_ = false;

@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 
+#include <array>
+#include <map>
+
 #include "drain/drain_fixture.h"
 
 namespace cutover {
@@ -341,6 +344,56 @@ TEST_F(EvacuatorTest, DeadSourceIsUnreachableUntilFencedOrRestarted) {
   EXPECT_EQ(status.state(), v1::DRAIN_STATE_COMPLETED);
   EXPECT_EQ(status.hosts(0).state(), v1::HOST_DRAIN_STATE_FENCED);
   EXPECT_EQ(status.hosts(1).state(), v1::HOST_DRAIN_STATE_DRAINED);
+}
+
+TEST_F(EvacuatorTest, PausedDrainDoesNotBlockTheDrainOfItsDestination) {
+  const uint64_t first_id = StartLongDrain(2);
+  UpdateDrains(Update::ACTION_PAUSE, first_id);
+  const TimePoint start_time = fleet_.Now();
+  const uint64_t second_id = StartDrain(SelectHosts({GetFirstDestination()}));
+
+  EXPECT_TRUE(WaitForDrain(second_id).hosts(0).safe_to_reboot());
+  EXPECT_LT(fleet_.Now() - start_time, 7s);
+  UpdateDrains(Update::ACTION_RESUME, first_id);
+  EXPECT_TRUE(WaitForDrain(first_id).hosts(0).safe_to_reboot());
+}
+
+TEST_F(EvacuatorTest, DrainThatDoesNotFitEmptiesWholeHosts) {
+  fleet_.AddRack(0, 3);
+  fleet_.AddRack(1, 1, {.capacity_bytes = 1300 * kMiB});
+  for (const char* host : {"r0h0", "r0h1", "r0h2"}) fleet_.CreateVms(host, 12, 50 * kMiB);
+  StartDrain(SelectRack(0));
+  fleet_.RunFor(60s);
+
+  EXPECT_THAT((std::array{CountVms("r0h0"), CountVms("r0h1"), CountVms("r0h2")}),
+              testing::UnorderedElementsAre(0, 0, 10));
+}
+
+class EvacuationOrderTest : public DrainFixture {
+ protected:
+  // Returns the sizes of VMs of 1, 2 and 3 times 64 MiB, which need 6 s, in the order of moving.
+  std::vector<uint64_t> RunDrain(int32_t middle_priority, Duration deadline) {
+    fleet_.AddRack(0, 2);
+    std::map<uint64_t, uint64_t> sizes;
+    for (const uint64_t size : {1, 2, 3}) {
+      const VmId vm = fleet_.CreateVm("r0h0", size * 64 * kMiB).value();
+      sizes[static_cast<uint64_t>(vm)] = size;
+      if (size == 2) fleet_.GetHost("r0h0").vms.at(vm).first.set_priority(middle_priority);
+    }
+    settings_.set_deadline_unix_ms(fleet_.GetUnixMs() + deadline / 1ms);
+    WaitForDrain(StartDrain(SelectHosts({"r0h0"})));
+    std::vector<uint64_t> order;
+    for (const auto& attempt : fleet_.GetHistory()) order.push_back(sizes.at(attempt.vm_id()));
+    return order;
+  }
+};
+
+TEST_F(EvacuationOrderTest, HigherPriorityGoesFirstAndThenLargerVms) {
+  EXPECT_THAT(RunDrain(/*middle_priority=*/1, /*deadline=*/60s), testing::ElementsAre(2, 3, 1));
+}
+
+TEST_F(EvacuationOrderTest, SmallVmsGoFirstIfTheDeadlineIsAtRisk) {
+  EXPECT_THAT(RunDrain(/*middle_priority=*/0, /*deadline=*/10s), testing::ElementsAre(1, 2, 3));
 }
 
 TEST_F(EvacuatorTest, DrainOfTheDestinationMovesItsIncomingVmsOn) {

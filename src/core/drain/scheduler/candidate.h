@@ -35,6 +35,7 @@ struct Candidate {
   uint64_t inbound_bytes = 0;
   // As in HostUsage.
   bool runs_scheduler = false;
+  std::optional<uint32_t> rack = std::nullopt;
 
   // The time for inbound_bytes and `extra_bytes`.
   double GetInboundSeconds(uint64_t extra_bytes = 0) const;

@@ -181,10 +181,11 @@ Candidate* DestinationChooser::FindPlannedHost(const std::string& name,
   return has_failed ? nullptr : candidate;
 }
 
-// True while the VM's planned host may still take it.
+// True while the VM's planned host may still take it, or if it has none, while planned VMs wait.
 bool DestinationChooser::MustKeepToLimits(const v1::VmSpec& vm) {
   const HostRef* planned = scheduler_->FindPlannedHost(VmId{vm.id()});
-  if (limit_bytes_.empty() || planned == nullptr) return false;
+  if (limit_bytes_.empty()) return false;
+  if (planned == nullptr) return !scheduler_->ArePlannedVmsStarted();
   const Candidate* candidate = cache_.FindCandidate(planned->name);
   const TimePoint now = store_.GetTimers().Now();
   // Its usage may not show the room, since it counts aborted reservations, and attempts twice.
@@ -198,11 +199,12 @@ ReachabilityTracker::Selection DestinationChooser::SelectCandidate(const v1::VmS
   bool is_limited = false;
   if (MustKeepToLimits(vm)) {
     limited_candidates = cache_.GetCandidates();
+    const HostRef* planned = scheduler_->FindPlannedHost(VmId{vm.id()});
     for (Candidate& candidate : limited_candidates) {
       const auto limit = limit_bytes_.find(candidate.host.name);
       if (limit == limit_bytes_.end() || limit->second >= vm.memory_bytes() ||
           !candidate.capacity.CanHold(vm) ||
-          candidate.host.name == scheduler_->FindPlannedHost(VmId{vm.id()})->name) {
+          (planned != nullptr && candidate.host.name == planned->name)) {
         continue;
       }
       candidate.capacity.used_bytes = candidate.capacity.capacity_bytes - limit->second;

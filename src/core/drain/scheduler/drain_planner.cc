@@ -111,9 +111,10 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
     const HostEntry& host = snapshot.hosts.at(name);
     v1::DrainSettings settings = host.directive.settings();
     settings.MergeFrom(request.settings());
-    sources_.push_back(
-        {ListWaitingVms(host), GetLowerLimit(host.usage.bandwidth_bytes_per_second(),
-                                             settings.bandwidth_bytes_per_second())});
+    sources_.push_back({ListWaitingVms(host),
+                        GetLowerLimit(host.usage.bandwidth_bytes_per_second(),
+                                      settings.bandwidth_bytes_per_second()),
+                        host.GetRack()});
     const uint64_t waiting_bytes = sources_.back().GetTotalBytes();
     const uint64_t remaining_bytes =
         host.HasReported() ? host.report.progress().remaining_bytes() : 0;

@@ -1,6 +1,7 @@
 #include "drain/scheduler/placement.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 #include <tuple>
@@ -52,6 +53,72 @@ bool CanReceiveWithin(const Candidate& candidate, const v1::VmSpec& vm, double l
          candidate.capacity.CanHold(vm);
 }
 
+// What each destination rack may have to receive through its downlink. Links' rates are unknown, so
+// a downlink is taken to carry what the busiest source rack's uplink does.
+class DownlinkLoads {
+ public:
+  explicit DownlinkLoads(const std::vector<PlacementSource>& sources) : sources_(sources) {
+    std::map<uint32_t, uint64_t> uplink_bytes;
+    for (const PlacementSource& source : sources) {
+      source_bytes_.push_back(source.GetTotalBytes());
+      if (!source.rack) continue;
+      uplink_bytes_ = std::max(uplink_bytes_, uplink_bytes[*source.rack] += source_bytes_.back());
+    }
+  }
+
+  // How many times that uplink's bytes the candidate's rack would get, with this source's; at
+  // least 1.
+  uint64_t GetOverload(size_t source_index, const Candidate& candidate) const {
+    if (!AddsLoad(source_index, candidate)) return 1;
+    const auto load = load_bytes_.find(*candidate.rack);
+    const uint64_t size_bytes =
+        source_bytes_[source_index] + (load == load_bytes_.end() ? 0 : load->second);
+    return (size_bytes + uplink_bytes_ - 1) / uplink_bytes_;
+  }
+
+  // A source counts in full, since it may send at its whole rate whenever the others do.
+  void Add(size_t source_index, const Candidate& candidate) {
+    if (!AddsLoad(source_index, candidate)) return;
+    pairs_.emplace(source_index, *candidate.rack);
+    load_bytes_[*candidate.rack] += source_bytes_[source_index];
+  }
+
+ private:
+  bool AddsLoad(size_t source_index, const Candidate& candidate) const {
+    const std::optional<uint32_t>& rack = sources_[source_index].rack;
+    return rack && candidate.rack && rack != candidate.rack &&
+           !pairs_.contains({source_index, *candidate.rack});
+  }
+
+  const std::vector<PlacementSource>& sources_;
+  std::vector<uint64_t> source_bytes_;
+  uint64_t uplink_bytes_ = 1;
+  std::map<uint32_t, uint64_t> load_bytes_;
+  std::set<std::pair<size_t, uint32_t>> pairs_;
+};
+
+// The least loaded host, or one that is as good and behind a less loaded downlink.
+std::optional<size_t> FindPartner(const Placement& placement, const Placement::Move& move,
+                                  double patched_limit_seconds, const DownlinkLoads& downlinks) {
+  const std::vector<Candidate>& candidates = placement.candidates;
+  std::optional<size_t> best = FindLeastLoaded(candidates, *move.vm, patched_limit_seconds);
+  while (best && placement.goal == PlacementGoal::kShortestDrain) {
+    const Candidate& chosen = candidates[*best];
+    const uint64_t overload = downlinks.GetOverload(move.source_index, chosen);
+    if (overload == 1) break;
+    const std::optional<size_t> other = FindLeastLoaded(
+        candidates, *move.vm, patched_limit_seconds, [&](const Candidate& candidate) {
+          return candidate.capacity.pool == chosen.capacity.pool &&
+                 candidate.GetInboundSeconds(move.vm->memory_bytes()) <=
+                     chosen.GetInboundSeconds(move.vm->memory_bytes()) &&
+                 downlinks.GetOverload(move.source_index, candidate) < overload;
+        });
+    if (!other) break;
+    best = other;
+  }
+  return best;
+}
+
 // A source keeps to the destinations that it already uses while their links finish in the floor.
 void PairMoves(const std::vector<PlacementSource>& sources, PlacementGoal goal,
                Placement& placement) {
@@ -59,17 +126,19 @@ void PairMoves(const std::vector<PlacementSource>& sources, PlacementGoal goal,
   std::vector<std::vector<size_t>> partners_by_source(sources.size());
   const double patched_limit_seconds =
       goal == PlacementGoal::kFewestMoves ? floor_seconds * kPatchedSlowdownLimit : 0;
+  DownlinkLoads downlinks(sources);
   for (Placement::Move& move : placement.moves) {
     std::vector<size_t>& partners = partners_by_source[move.source_index];
     const auto partner = std::ranges::find_if(partners, [&](size_t index) {
       return CanReceiveWithin(placement.candidates[index], *move.vm, floor_seconds);
     });
     const std::optional<size_t> index =
-        partner != partners.end()
-            ? *partner
-            : FindLeastLoaded(placement.candidates, *move.vm, patched_limit_seconds);
+        partner != partners.end() ? *partner
+                                  : FindPartner(placement, move, patched_limit_seconds, downlinks);
     Assign(move, index, placement);
-    if (index && std::ranges::count(partners, *index) == 0) partners.push_back(*index);
+    if (!index || std::ranges::count(partners, *index) > 0) continue;
+    partners.push_back(*index);
+    downlinks.Add(move.source_index, placement.candidates[*index]);
   }
 }
 
@@ -117,6 +186,46 @@ void PackMoves(Placement& placement) {
   }
 }
 
+size_t CountUnfinishedSources(const Placement& placement) {
+  std::set<size_t> indexes;
+  for (const Placement::Move& move : placement.moves) {
+    if (!move.destination_index) indexes.insert(move.source_index);
+  }
+  return indexes.size();
+}
+
+void Unassign(Placement::Move& move, Placement& placement) {
+  if (move.destination_index) placement.candidates[*move.destination_index].Unreserve(*move.vm);
+  move.destination_index.reset();
+}
+
+// A host that is half empty cannot be patched. So this packs each source that fits whole, the
+// smallest first, and then what fits of the others. Returns `partial` unless that empties more.
+Placement PreferWholeSources(const std::vector<PlacementSource>& sources, Placement partial) {
+  Placement whole = partial;
+  whole.strategy = PlacementStrategy::kBestFitWithSwaps;
+  std::map<std::pair<uint64_t, size_t>, std::vector<Placement::Move*>> moves_by_source;
+  std::vector<uint64_t> source_bytes;
+  for (const PlacementSource& source : sources) source_bytes.push_back(source.GetTotalBytes());
+  for (Placement::Move& move : whole.moves) {
+    Unassign(move, whole);
+    moves_by_source[{source_bytes[move.source_index], move.source_index}].push_back(&move);
+  }
+  const auto pack = [&](Placement::Move* move) {
+    Assign(*move, FindBestFit(whole.candidates, *move->vm), whole);
+    return move->destination_index.has_value();
+  };
+  for (const auto& [key, moves] : moves_by_source) {
+    if (std::ranges::all_of(moves, pack)) continue;
+    for (Placement::Move* move : moves) Unassign(*move, whole);
+  }
+  if (CountUnfinishedSources(whole) >= CountUnfinishedSources(partial)) return partial;
+  for (Placement::Move& move : whole.moves) {
+    if (!move.destination_index) pack(&move);
+  }
+  return whole;
+}
+
 }  // namespace
 
 uint64_t PlacementSource::GetTotalBytes() const {
@@ -150,7 +259,10 @@ Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Cand
   }
   Placement packed = PlaceVms(sources, std::move(candidates), PlacementStrategy::kBestFitWithSwaps);
   if (packed.CountUnplaced() > 0 && PlaceAllBySearch(packed)) return packed;
-  return packed.CountUnplaced() < spread.CountUnplaced() ? std::move(packed) : std::move(spread);
+  if (packed.CountUnplaced() == 0) return packed;
+  return PreferWholeSources(sources, packed.CountUnplaced() < spread.CountUnplaced()
+                                         ? std::move(packed)
+                                         : std::move(spread));
 }
 
 }  // namespace cutover

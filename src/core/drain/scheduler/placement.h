@@ -13,6 +13,7 @@ struct PlacementSource {
   std::vector<v1::VmSpec> vms;
   // 0 means unlimited.
   uint64_t bandwidth_bytes_per_second = 0;
+  std::optional<uint32_t> rack = std::nullopt;
 
   uint64_t GetTotalBytes() const;
 };
@@ -60,7 +61,7 @@ Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Cand
                    PlacementStrategy strategy, PlacementGoal goal = PlacementGoal::kShortestDrain);
 
 // kPair, rearranged if sources must share destination links, unless kBestFitWithSwaps places
-// more VMs, or a search places them all.
+// more VMs, or a search places them all. If not all fit, it places as many whole sources as it can.
 Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Candidate> candidates,
                    PlacementGoal goal = PlacementGoal::kShortestDrain);
 

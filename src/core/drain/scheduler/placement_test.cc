@@ -49,6 +49,17 @@ TEST(PlacementTest, PairsEachSourceWithItsOwnDestination) {
   EXPECT_EQ(destinations.size(), 40);
 }
 
+TEST(PlacementTest, NoDownlinkGetsMoreThanOneUplinkSends) {
+  PlacementInstance instance = CreateUniformInstance(6, 40, 18);
+  for (uint32_t index = 0; index < 6; ++index) instance.sources[index].rack = index / 2;
+  for (uint32_t index = 0; index < 18; ++index) instance.candidates[index].rack = 3 + index / 6;
+
+  std::vector<size_t> rack_counts(3);
+  const std::vector<size_t> counts = CountVmsPerCandidate(instance);
+  for (size_t index = 0; index < counts.size(); ++index) rack_counts[index / 6] += counts[index];
+  EXPECT_THAT(rack_counts, Each(80));
+}
+
 TEST(PlacementTest, BalancesFewerDestinationsThanSources) {
   const PlacementInstance instance = CreateUniformInstance(3, 40, 2);
   EXPECT_THAT(CountVmsPerCandidate(instance), Each(60));

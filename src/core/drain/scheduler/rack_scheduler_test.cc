@@ -204,6 +204,19 @@ TEST_P(RackSchedulerTest, NextSchedulerContinuesToAvoidASlowDestination) {
   EXPECT_LT(RunDrain().back(), 9);
 }
 
+TEST_P(RackSchedulerTest, CancelledVmsReturnToAPlannedHostThatHasRecovered) {
+  CreateFleet(1, 2, kGigabit);
+  SetLinkRate("r1h1", kGigabit / 50);
+  StartDrain(SelectRack(0));
+  fleet_.RunFor(1s);
+  fleet_.GetHost("r1h0").is_partitioned = true;
+  fleet_.RunFor(4s);
+  fleet_.GetHost("r1h0").is_partitioned = false;
+  // The link needs 51 s, and one VM needs 64 s on r1h1.
+  EXPECT_LT(RunDrain().back(), 70);
+  EXPECT_LE(CountVms("r1h1"), 1);
+}
+
 TEST_P(RackSchedulerTest, DeadSpareHostsCostNoAttempt) {
   CreateFleet(1, 6);
   SetLinkRate("r1h0", kGigabit);

@@ -16,6 +16,8 @@ using Row = DestinationTable::Row;
 constexpr double kSlowFraction = 0.75;
 // A trial must raise the rate by this factor, which is over half of the way back from slow.
 constexpr double kTrialGain = 1.2;
+// A trial takes about this long to find a host and measure it, so it must gain more.
+constexpr Duration kMinTrialTime = 1s;
 // What pages get of 10 Gbit/s. It stands in for the typical rate where no source can show that.
 constexpr double kAssumedRate = 1e9;
 
@@ -62,6 +64,15 @@ double GetPathShare(const records::SourceReport& report, const Path& path) {
          std::min(1.0, GetSourceRate(report) / std::max(sum, 1.0));
 }
 
+// A small VM may arrive before its path has a rate. A jump that no noise explains then stands in.
+bool ShowsTrial(const records::SourceReport& report, const std::string& destination,
+                double base_rate) {
+  const Path& path = FindPath(report, destination);
+  return path.bytes_per_second() > 0 ||
+         (!path.started_bytes().empty() &&
+          static_cast<double>(report.bytes_per_second()) > 4 * base_rate);
+}
+
 double ApplyBandwidthLimit(const records::SourceReport& report, double rate) {
   const uint64_t limit = report.bandwidth_limit_bytes_per_second();
   return limit == 0 ? rate : std::min(rate, static_cast<double>(limit));
@@ -79,6 +90,7 @@ double GetQuantile(std::vector<double> values, double fraction) {
 records::Assignment RackSolver::Solve(const std::string& source_name, records::SourceReport report,
                                       const CandidateList& candidates, TimePoint now) {
   now_ = now;
+  start_time_ = std::min(start_time_, now);
   needs_candidates_ = lacks_room_ = false;
   Source& source = sources_[source_name];
   if (report.bandwidth_limit_bytes_per_second() != source.report.bandwidth_limit_bytes_per_second())
@@ -88,6 +100,7 @@ records::Assignment RackSolver::Solve(const std::string& source_name, records::S
   RecordRates(source, std::min(now - std::exchange(source.report_time, now), 2 * kReportInterval));
 
   records::Assignment assignment;
+  assignment.set_are_planned_vms_started(ArePlannedVmsStarted());
   assignment.set_sequence_number(source.report.sequence_number());
   assignment.set_weight(GetWeight(source));
   if (!IsActive(source) || source.rate.GetRate() == 0) return assignment;
@@ -139,8 +152,11 @@ void RackSolver::RecordRates(Source& source, Duration interval) {
       kMinWindow, kMaxWindow);
   source.rate.AddSample(rate, interval, source.window);
   if (source.IsMeasured()) source.peak_rate = std::max(source.peak_rate, source.rate.GetRate());
-  if (source.trial && FindPath(report, source.trial->destination).bytes_per_second() > 0)
+  if (source.trial && ShowsTrial(report, source.trial->destination, source.trial->base_rate))
     source.trial->rate.AddSample(rate, interval, source.window);
+  // The rate may still be falling while the trial waits for a slot.
+  if (source.trial && FindPath(report, source.trial->destination).started_bytes().empty())
+    source.trial->base_rate = std::min(source.trial->base_rate, source.rate.GetRate());
   UpdateTypicalRate();
 
   const bool is_at_limit =
@@ -168,6 +184,12 @@ void RackSolver::UpdateTypicalRate() {
   }
   measured_count_ = rates.size();
   typical_rate_ = rates.empty() ? 0 : GetQuantile(std::move(rates), 0.5);
+}
+
+// What the source itself has reached, unless a trial has since found a lower limit.
+double RackSolver::GetProvenRate(const Source& source) const {
+  return now_ < source.limit_expiry_time ? std::min(source.peak_rate, source.limit_rate)
+                                         : source.peak_rate;
 }
 
 // What the source would get from a typical destination.
@@ -204,6 +226,18 @@ double RackSolver::GetWeight(const Source& source) const {
   return std::clamp(ratio * ratio, 1 / kMaxWeight, kMaxWeight);
 }
 
+bool RackSolver::ArePlannedVmsStarted() const {
+  const auto has_planned_vms = [&](const Source& source) {
+    const auto& paths = source.report.paths();
+    return IsActive(source) && std::ranges::any_of(paths, &Path::planned_bytes) &&
+           std::ranges::any_of(paths, [](const Path& path) {
+             return path.attempt_count() > 0 || !path.started_bytes().empty();
+           });
+  };
+  return now_ - start_time_ >= kReportTimeout &&
+         std::ranges::none_of(std::views::values(sources_), has_planned_vms);
+}
+
 // True if no source is likely to leave the plan.
 bool RackSolver::AreRatesEven() const {
   return std::ranges::all_of(std::views::values(sources_), [&](const Source& source) {
@@ -218,9 +252,15 @@ double RackSolver::GetTrialRate(const Source& source) const {
   const double rate = source.rate.GetRate();
   const auto is_worth_trial = [&](double trial_rate, double goal_seconds) {
     return rate < kSlowFraction * trial_rate &&
-           kSlowFraction * source.GetSeconds(rate) > goal_seconds + ToSeconds(source.window);
+           kSlowFraction * source.GetSeconds(rate) >
+               goal_seconds + ToSeconds(std::max(source.window, kMinTrialTime));
   };
   const double expected_rate = GetExpectedRate(source);
+  // Several paths show where their queue is, unless the rate is still far from any limit.
+  if (source.report.is_limited_at_source() && 4 * rate > expected_rate &&
+      std::ranges::count_if(source.report.paths(), &Path::bytes_per_second) > 1) {
+    return 0;
+  }
   if (rate < kSlowFraction * expected_rate && is_worth_trial(expected_rate, GetGoalSeconds(source)))
     return expected_rate;
   // All destinations may be equally slow. One source at a time finds that out for all.
@@ -280,7 +320,6 @@ void RackSolver::JudgeTrial(Source& source) {
     source.limit_rate = rate;
     source.limit_expiry_time = now_ + std::max(now_ - source.first_report_time, 4 * source.window);
   }
-  source.peak_rate = rate;
   source.rate = {};
   source.rate.AddSample(rate, source.window, source.window);
   source.next_trial_time = now_ + source.window / 2;
@@ -348,9 +387,8 @@ void RackSolver::AssignMoves(Source& source, DestinationTable& table,
     in_flight_bytes += vm.spec().memory_bytes();
     if (row == nullptr) continue;
     table.AddAttempt(vm, *row);
-    if (row == planned) continue;
     *move.mutable_destination() = row->candidate->host.ToProto();
-    if (!is_for_trial) source.used_hosts.insert(row->GetName());
+    if (row != planned && !is_for_trial) source.used_hosts.insert(row->GetName());
   }
   // The trial ends if its host has failed or is full.
   const bool could_start = !report.next_vms().empty() && report.free_slot_count() > 0;
@@ -381,16 +419,17 @@ bool RackSolver::IsStraggler(const Source& source, const Path& path,
   // trial that has no other VM or slot, and only if little is lost should the trial fail.
   const bool was_left = source.is_rebalanced && !source.used_hosts.contains(path.destination()) &&
                         !report.is_limited_at_source();
-  const double other_rate =
-      std::max(static_cast<double>(report.bytes_per_second()), was_left ? source.peak_rate : 0);
-  if (other_rate < 2 * path_rate) {
+  const double other_rate = std::max(static_cast<double>(report.bytes_per_second()),
+                                     was_left ? GetProvenRate(source) : 0);
+  if (!source.is_rebalanced || other_rate < 2 * path_rate) {
     const uint64_t copied_bytes = vm.memory_bytes() - path.last_attempt().remaining_bytes();
     if (!source.trial || FindPath(report, source.trial->destination).attempt_count() > 0 ||
         (!report.next_vms().empty() && report.free_slot_count() > 0) ||
-        (4 * copied_bytes > report.remaining_bytes() && 2 * path_rate >= source.peak_rate)) {
+        (4 * copied_bytes > report.remaining_bytes() && 2 * path_rate >= GetProvenRate(source))) {
       return false;
     }
-    margin = source.trial->is_speculative || report.is_limited_at_source()
+    margin = source.trial->is_speculative || report.is_limited_at_source() ||
+                     (source.limit_rate > 0 && 2 * path_rate >= source.limit_rate)
                  ? kSpeculativeCancelMargin
                  : kCancelMargin;
   }

@@ -74,10 +74,12 @@ class RackSolver {
   bool IsActive(const Source& source) const;
   void RecordRates(Source& source, Duration interval);
   void UpdateTypicalRate();
+  double GetProvenRate(const Source& source) const;
   double GetExpectedRate(const Source& source) const;
   double GetGoalSeconds(const Source& source) const;
   double GetWeight(const Source& source) const;
   bool AreRatesEven() const;
+  bool ArePlannedVmsStarted() const;
 
   // The rate that a trial should reach, or 0 if the source needs none.
   double GetTrialRate(const Source& source) const;
@@ -96,6 +98,7 @@ class RackSolver {
                    DestinationTable& table) const;
 
   TimePoint now_;
+  TimePoint start_time_ = kNever;
   std::map<std::string, Source> sources_;
   // What each destination has received from all sources together.
   std::map<std::string, RateAverage> destination_rates_;

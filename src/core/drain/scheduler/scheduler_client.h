@@ -46,11 +46,11 @@ class SchedulerClient {
   // Returns true if the source may have an attempt to start or cancel.
   bool OnAssignment(const HostRef& sender, records::Assignment assignment);
 
-  // The host other than its planned one that `vm` is assigned to.
   std::optional<HostRef> FindAssignedHost(VmId vm) const;
   // False while `vm` must wait, although its default destination could take it.
   bool MayStart(const v1::VmSpec& vm, const std::string& destination) const;
   bool IsListedOnly() const { return assignment_.mode() == records::Assignment::LISTED_ONLY; }
+  bool ArePlannedVmsStarted() const { return assignment_.are_planned_vms_started(); }
   // No VM is returned twice.
   std::optional<VmId> TakeCancellation();
 
