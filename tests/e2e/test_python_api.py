@@ -1,7 +1,6 @@
 """The Python client's public methods reach every RPC and every guest operation."""
 
 import importlib
-import os
 import platform
 from datetime import timedelta
 
@@ -87,7 +86,7 @@ def check_native_guest(client):
 
 def check_drain(api, client):
     with client.open_guest("web") as web:
-        web.write_memory(0, os.urandom(MEBIBYTE))
+        web.write_memory(0, b"\x01" * MEBIBYTE)
     assert client.plan_drain(["r0h0"]).fits
     drain_id = client.start_drain(["r0h0"], settings=api.DrainSettings(
         bandwidth_bytes_per_second=64 << 10, max_aborts=5, abort_window=timedelta(minutes=1)))
