@@ -61,6 +61,8 @@ Each row is its own comparison, of two alternating pairs of runs that offered 2.
 | Holes, with `std::shared_ptr` | 2.03, 1.96 | 1.64, 1.70 |
 | A plain count and a pool of 2 MiB; the workload's pattern with AVX2 (126 ns a page against 231, timed alone); its counter stored by itself | 1.68, 1.81 | 1.53, 1.68 |
 
+The AVX2 pattern was then removed: `__builtin_cpu_supports` leaves `__cpu_model` undefined under link-time optimization with gold, which only the release build uses.
+
 With `shared_ptr`, `malloc`, `free` and the functions that hold its locked instructions had over a quarter of the samples. The pool removes the first two only while acknowledgments free less
 than it holds at a time. Behind a backlog they still take a sixth.
 
@@ -97,3 +99,20 @@ as the peer's reply time, so after one loss each retry waited 600 ms. Seconds fo
 | Before | 10.1 | 22.2, and one failure | 12 |
 | Repeat at once after a part of a reply | 7.5 | 22.3 | 24 |
 | **And then keep the short interval for that handshake** | 2.0 | 12.0 | 24 |
+
+## Where it stands
+
+No run was on a quiet machine: the load average was 60 to 110 on 32 cores, and the new code had no link-time optimization. One or two runs each.
+
+| case | target p99, ms | p50 / p99, ms | the loop's CPU time |
+| --- | --- | --- | --- |
+| 1.1 GB/s into one host | 5 | 0.3 / 7.4 | |
+| 2.5 GB/s in | 5 | 20 / 281 | 1.15 to 1.43 µs a write, of the 1.64 that it may take |
+| 1.5 GB/s out | 5 | 0.6 / 12 to 7.8 / 18 | |
+| 2.5 GB/s out | 5 | over 1,000 | 1.5 to 1.7 µs a write |
+| 8 million notifications a second in, from four hosts | 10 | 14 / 44 and 15 / 54 | 126 ns each, so it is saturated |
+| 6 million out | 10 | 1,661 / 2,248 | 257 ns each |
+| 80,000 rebinds a second among 130,000 ports, on four cores | 10 | 8 / 15; 315 / 1,032 with the scan | all hosts: 4.6 µs each, against 15.3 |
+
+A native backend carries 330 MB/s of writes at 0.5 / 6 to 10 ms. Offered 740 MB/s it falls to about 170, with its loop and its runner both mostly idle. I guessed that its call queue of 256 KiB was read only once
+a batch, but a doorbell at each quarter of the queue changed nothing. The cause is not known.

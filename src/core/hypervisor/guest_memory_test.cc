@@ -8,7 +8,6 @@
 namespace cutover {
 namespace {
 
-// The two functions use vectors of different widths where the processor has both.
 TEST(GeneratePatternTest, EveryLengthIsAPrefixOfTheUncachedPage) {
   alignas(64) std::array<uint8_t, kPageSize> page{};
   GeneratePageUncached(/*seed=*/7, page.data());
