@@ -36,3 +36,19 @@ The interrupted handoffs had blackouts of 19 to 24 ms in the first two.
 With 15 s withheld, one of `backend-storm` did, and 250 of a `rack-drain` with 411 s withheld. Their reasons were not recorded.
 
 A partition in one direction only, which leaves one side heard from, still costs about 45 ms.
+
+## One deadline from FINAL's size
+
+Three further rules had grown for slow paths: a deadline for oversized FINALs that progress renewed, a doubling after timeouts, and a count of handoffs whose probes found a queue, which expired after 20 s.
+Each tried to learn from a timeout whether the path was slow, lossy or frozen. A VM never moved if its FINAL needed over 1.2 s, or if its attempts were far apart.
+
+Now the source waits at least a round trip and twice FINAL's size over the path's rate. The rate is 16 MiB/s unless it is measured to be lower. If FINAL will be oversized, or an earlier handoff timed out, the source first sends two states
+that are padded to FINAL's size, unpaced as FINAL is, while the guest runs. The faster one counts, so a single loss or freeze extends nothing, and no measurement outlives its attempt. That rate also bounds the guest's pages in FINAL.
+
+| a FINAL of 100 KB, simulated | before | now |
+| --- | --- | --- |
+| 3 Mbit/s | Moves after two to five aborts, or never if they are 20 s apart | Moves after one |
+| 0.4 Mbit/s | Never moves | Moves after one |
+| A repaired link, and then a frozen destination | Sealed for over 500 ms | Under 150 ms |
+
+**The cost** is up to 2 MiB for each attempt of a VM that has had a timeout. A destination that dies during an oversized FINAL is given up only at its deadline. A FINAL that needs over 200 ms still holds sends that long.

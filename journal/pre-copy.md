@@ -121,3 +121,5 @@ A trace of every handoff message and every turn of the host loops, in shortened 
 - Single migrations that start together choose their destinations independently. One run of `heavy-precopy` in three took 16 s instead of 10,
   and in a shortened run that was as slow, six of the seven guests that the report lists had drawn the same host.
 - At 10 Gbit/s the window settles at 10 to 30 ms of the link, and not at the 4 ms that it aims for. The cause was not traced.
+
+[Ending a pre-copy](convergence.md) and [peers' writes](peer-writes.md) have the rules that replaced the throttle and the order described here.

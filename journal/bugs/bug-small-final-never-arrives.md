@@ -9,4 +9,5 @@
   A destination of 0.4.0 does not report its own delay, so its freeze counts as a queue.
 - **Limit.** A stall of whatever forwards the packets looks like a queue. On heavily overloaded cores the lossy case missed the bound, also in attempts too early for an extension.
 - **Not covered.** A FINAL that needs over 1.2 s, or a slow link whose queue holds under 25 ms. A full queue can drop every probe of a handoff, which costs further attempts.
-- **Test.** `SlowLinkTest`, whose `FinalThatOutlastsTheLongestDeadlineNeverArrives` is expected to fail.
+- **Later** [a measurement in each attempt](../handoff-timeout.md#one-deadline-from-finals-size) replaced this fix, and covers both.
+- **Test.** `SlowLinkTest` and `SlowLinkRetryTest`.

@@ -13,10 +13,10 @@ constexpr uint64_t kNegligibleDivisor = 8;
 constexpr int kPauseMargin = 8;
 // The page threads remove a backlog of more inline rounds than this faster.
 constexpr uint64_t kMaxInlineBacklogRounds = 4;
-// A native guest also waits for each page that it dirties in answer to a peer: 16 ms at this rate.
-constexpr double kMinPagesPerSecond = 64;
-// A remainder that shrinks by less than this share in each pass takes too many of them.
-constexpr uint64_t kPlateauDivisor = 10;
+// A native guest also waits for each page that it dirties in answer to a peer: 4 ms at the first
+// rate, and 16 ms at the second, which is only for a link that has never been faster.
+constexpr double kMinPagesPerSecond = 250;
+constexpr double kMinPagesPerSecondOnSlowLink = 64;
 
 // It doubles with every second stall, since one may be only a late wake-up.
 uint64_t GetAcceptedBytes(uint64_t negligible_bytes, uint32_t stall_count) {
@@ -96,16 +96,13 @@ DirtyRateLimit ChooseDirtyRateLimit(const DirtyRateLimit& current, const RateSam
   const double resend_rate = std::max(sample.resend_rate, current.last_resend_rate);
   const double demand = std::max(sample.dirty_rate, current.limit > 0 ? current.demand : 0);
   const bool converges = demand <= (1 - kThrottledShare) * resend_rate;
-  return {.limit = converges ? 0 : std::max(kThrottledShare * resend_rate, kMinPagesPerSecond),
+  const double peak_rate = std::max(sample.resend_rate, current.peak_resend_rate);
+  const double min_limit =
+      std::clamp(kThrottledShare * peak_rate, kMinPagesPerSecondOnSlowLink, kMinPagesPerSecond);
+  return {.limit = converges ? 0 : std::max(kThrottledShare * resend_rate, min_limit),
           .demand = demand,
-          .last_resend_rate = sample.resend_rate};
-}
-
-uint32_t CountPlateau(uint32_t count, uint64_t bytes, uint64_t& least_bytes) {
-  // Against the lowest so far, so that a remainder that only fluctuates is a plateau too.
-  const bool has_shrunk = bytes < least_bytes - (least_bytes / kPlateauDivisor);
-  least_bytes = std::min(least_bytes, bytes);
-  return has_shrunk ? 0 : count + 1;
+          .last_resend_rate = sample.resend_rate,
+          .peak_resend_rate = peak_rate};
 }
 
 }  // namespace cutover

@@ -99,6 +99,7 @@ struct DirtyRateLimit {
   // What the guest would dirty without it.
   double demand = 0;
   double last_resend_rate = std::numeric_limits<double>::infinity();
+  double peak_resend_rate = 0;
 };
 
 // A guest runs at full speed until it undoes nearly all that the link does, and is then held to
@@ -107,7 +108,9 @@ inline constexpr double kThrottledShare = 0.25;
 
 DirtyRateLimit ChooseDirtyRateLimit(const DirtyRateLimit& current, const RateSample& sample);
 
-// Returns `count` plus one, or 0 if a remainder of `bytes` is real progress. Updates `least_bytes`.
-uint32_t CountPlateau(uint32_t count, uint64_t bytes, uint64_t& least_bytes);
+// True if a backlog has fallen far enough below `reference_bytes` to count as progress.
+inline bool HasShrunk(uint64_t size_bytes, uint64_t reference_bytes) {
+  return size_bytes < reference_bytes - (reference_bytes / 10);
+}
 
 }  // namespace cutover

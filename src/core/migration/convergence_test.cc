@@ -165,6 +165,10 @@ TEST(DirtyRateLimitTest, LimitEndsWithAFasterLinkAndNotWithItsOwnEffect) {
   EXPECT_EQ(AddSamples({{8000, 9000}, {8000, 9000}, {13000, 2000}}).limit, 0);
 }
 
+TEST(DirtyRateLimitTest, GuestOnAFastLinkNeverWaitsLongForAPage) {
+  EXPECT_EQ(AddSamples({{8000, 9000}, {10, 2000}, {10, 2000}}).limit, 250);
+}
+
 TEST(DirtyRateLimitTest, LimitIsBelowTheSlowestLink) {
   EXPECT_EQ(AddSamples({{180, 500}, {180, 500}}).limit, 64);
 }

@@ -344,8 +344,10 @@ TimePoint EgressScheduler::ServeFlow(Flow& flow, TimePoint now) {
 
 void EgressScheduler::SendBatch(Flow& flow, bool is_burst, TimePoint now) {
   Path& path = *flow.path;
-  const auto page_count = static_cast<uint64_t>(static_cast<double>(GetBatchBytes(path)) /
-                                                flow.wire_fraction / kPageSize);
+  double& wire_fraction =
+      flow.source->HasSentColdPages() ? flow.hot_wire_fraction : flow.cold_wire_fraction;
+  const auto page_count =
+      static_cast<uint64_t>(static_cast<double>(GetBatchBytes(path)) / wire_fraction / kPageSize);
   PageBatch batch = flow.source->TakeBatch(static_cast<uint32_t>(std::min<uint64_t>(
       {is_burst ? kMaxBatchPages : page_count, max_batch_pages_, kMaxBatchPages})));
   if (!is_burst) {
@@ -356,8 +358,8 @@ void EgressScheduler::SendBatch(Flow& flow, bool is_burst, TimePoint now) {
   const uint64_t page_bytes = batch.pages.size() * kPageSize;
   const std::optional<uint64_t> wire_bytes = batch.GetWireBytes();
   const SentBatch sent{batch.pages.front(), page_bytes,
-                       wire_bytes.value_or(static_cast<double>(page_bytes) * flow.wire_fraction),
-                       wire_bytes.has_value()};
+                       wire_bytes.value_or(static_cast<double>(page_bytes) * wire_fraction),
+                       wire_bytes.has_value(), &wire_fraction};
   if (path.bytes_in_flight == 0) path.last_progress_time = now;
   const uint64_t window_bytes = GetWindowCharge(sent);
   flow.bytes_in_flight += window_bytes;
@@ -390,7 +392,8 @@ void EgressScheduler::OnBatchEnded(Flow& flow, const SentBatch& batch,
     // A compressed batch had data, and the next raw one will take all of its size.
     const double fraction =
         batch.is_compressed ? 1 : wire_bytes / static_cast<double>(batch.page_bytes);
-    flow.wire_fraction = std::clamp(fraction, std::max(flow.wire_fraction / 2, min_fraction), 1.0);
+    *batch.wire_fraction =
+        std::clamp(fraction, std::max(*batch.wire_fraction / 2, min_fraction), 1.0);
   }
   SetPriority(flow, flow_order_->GetAfterBatch(flow.priority, context_.timers.Now()));
   flow.source->OnBatchEnded(batch.first_page, result);  // May remove the flow.

@@ -28,6 +28,8 @@ class PageSource {
   // True if the next batch is part of a short round, which is sent like VM state.
   virtual bool IsUrgent() const = 0;
   virtual bool IsGuestPaused() const = 0;
+  // After that, only pages that are being written follow, of which few are zero.
+  virtual bool HasSentColdPages() const = 0;
   virtual PageBatch TakeBatch(uint32_t max_pages) = 0;
   // Batches end in any order. `first_page` says which one has.
   virtual void OnBatchEnded(PageIndex first_page, const absl::StatusOr<uint64_t>& wire_bytes) = 0;
@@ -119,7 +121,8 @@ class EgressScheduler {
     FlowPriority priority;
     // Estimates of the size on the wire, where a zero page takes almost none.
     uint64_t bytes_in_flight = 0;
-    double wire_fraction = 1;
+    double cold_wire_fraction = 1;
+    double hot_wire_fraction = 1;
     // The interval for which its handoff holds back the host's paced pages.
     TimePoint hold_start = kNever;
     TimePoint hold_end = TimePoint::min();
@@ -132,6 +135,8 @@ class EgressScheduler {
     uint64_t page_bytes;
     uint64_t estimated_bytes;
     bool is_compressed;
+    // The flow's estimate that it was sized by.
+    double* wire_fraction;
   };
 
   void SetPriority(Flow& flow, FlowPriority priority);

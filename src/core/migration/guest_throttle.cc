@@ -41,17 +41,15 @@ void GuestThrottle::OnBatchEnded(uint64_t page_count, uint64_t wire_bytes, bool 
       uint64_t{dirty_count} * kPageSize > context_.options.final_budget_bytes &&
       dirty_count > 2 * kThrottledShare * static_cast<double>(unswept_page_count);
   is_probe_due_ = is_first_copy && sample.dirty_rate > kThrottledShare * sample.resend_rate;
-  if (IsThrottling() || (is_useful && wire_bytes_per_resent_page_)) {
-    SetLimit(ChooseDirtyRateLimit(limit_, sample));
-  } else {
-    limit_.last_resend_rate = sample.resend_rate;
-  }
+  DirtyRateLimit limit = ChooseDirtyRateLimit(limit_, sample);
+  if (!IsThrottling() && !(is_useful && wire_bytes_per_resent_page_)) limit.limit = 0;
+  SetLimit(limit);
 }
 
 void GuestThrottle::OnRoundEnded(const RoundResult& round) {
   if (round.sent_page_bytes == 0 || round.guest_bytes <= round.max_guest_bytes ||
       IsShortRound(round, context_.options)) {
-    if (!IsThrottling()) limit_ = {};
+    if (!IsThrottling()) limit_ = {.peak_resend_rate = limit_.peak_resend_rate};
   } else if (totals_.resent_page_count > round_start_.resent_page_count) {
     SetLimit(ChooseDirtyRateLimit(limit_, TakeSample(round_start_)));
   }

@@ -28,8 +28,10 @@ void LogConvergence::LimitLogs(uint64_t total_sent_bytes) {
   const uint64_t size_bytes = domain_.GetEndpoint().GetUnexportedLogBytes();
   if (size_bytes <= kMaxUnlimitedLogBytes || HasPageBacklog()) return ResetPass();
   pass_end_bytes_ = total_sent_bytes + size_bytes;
-  if (CountPlateau(0, size_bytes, least_bytes_) > 0)
+  if (!HasShrunk(size_bytes, least_bytes_)) {
     domain_.GetEndpoint().LimitUnexportedLogs(size_bytes / kReductionFactor);
+  }
+  least_bytes_ = std::min(least_bytes_, size_bytes);
 }
 
 void LogConvergence::LimitResults(const RoundResult& round) {

@@ -25,11 +25,15 @@ class PeerConvergence {
   bool IsThrottling() const { return bytes_per_second_ > 0; }
 
  private:
+  void StartPlateau(uint64_t access_bytes);
+
   PeerThrottle& throttle_;
   // The pass ends when `total_sent_bytes` reaches this.
   uint64_t pass_end_bytes_ = 0;
-  uint64_t least_access_bytes_ = UINT64_MAX;
+  // The remainder at the last progress, and the passes and time since then.
+  uint64_t reference_bytes_ = UINT64_MAX;
   uint32_t plateau_count_ = 0;
+  Duration plateau_duration_{};
   double bytes_per_second_ = 0;
 };
 

@@ -63,7 +63,7 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   bool HasSentAllPages() const {
     return sweep_.GetPass() == PageSweep::Pass::kDone && pipeline_.GetQueuedPageCount() == 0;
   }
-  bool HasSentColdPages() const { return has_sent_cold_pages_; }
+  bool HasSentColdPages() const override { return has_sent_cold_pages_; }
   bool HasSentTables() const { return has_sent_tables_; }
   uint32_t GetRoundCount() const { return round_count_; }
   uint64_t GetWireBytes() const { return wire_bytes_; }
