@@ -56,9 +56,11 @@ a source that outlasts the others has the uplink to itself for its last VM. The 
 | --- | --- | --- | --- | --- |
 | Fixed quotas, as in 0.6.0 | 3.62 | 10.58 | 0.13 to 0.62 | `slow_destination` in 19 of 20 |
 | The first rack scheduler | 3.88 | 13.87 | 0.51 to 1.00 | often `slow_path`, to a healthy destination |
+| A development build with the fix below and placement by downlinks | 1.15 | 1.81 | 0.62 to 1.00 | `more_work` in the six worst |
 
 The second row was a surprise, since that scheduler had taken the case of two slow destinations from 83 s to 11. Seed 104 has no slow host, and went from 1.41 to 6.59. Its chart showed the source's link 90% full for 23 s,
 and then under 15% for three minutes with no queue. After a run of zero pages a window had held 64 times its size in data, and the excess was repaid at the minimum rate.
+These seeds thus led to the fix, so the third row is not of unseen fleets. Eight that were unseen, seeds 200 to 207, took 1.06 to 1.85 with the same build, and 1.20 at the median.
 
 | scenario | fixed quotas | the first rack scheduler |
 | --- | --- | --- |
