@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "channel/load_monitor.h"
 #include "daemon/acknowledgment_poll.h"
 #include "daemon/batch_policy.h"
 #include "system/contention_monitor.h"
@@ -69,6 +70,7 @@ class HostLoop {
     const WakeMode mode = policy_.IsBatching() ? WakeMode::kBatched : WakeMode::kImmediate;
     loop_.WaitAndDispatch(has_more_work ? TimePoint() : deadline, mode);
     core_.Update(contention_.IsContended(), mode, loop_.Now());
+    SampleLoad();
   }
 
  private:
@@ -86,6 +88,14 @@ class HostLoop {
     if (MayReread() && end - now > kRereadAfterFlush) loop_.SkipNextSleep();
     acknowledgment_poll_.OnFlush(now, round_trip,
                                  host_.GetCounters().Get(Counter::kPacketsReceived));
+  }
+
+  void SampleLoad() {
+    const EventLoop::Usage usage = loop_.GetUsage();
+    const Duration elapsed = usage.time - sampled_usage_.time;
+    if (elapsed < LoadMonitor::kSampleInterval) return;
+    host_.AddLoadSample(ToSeconds(usage.busy_time - sampled_usage_.busy_time) / ToSeconds(elapsed));
+    sampled_usage_ = usage;
   }
 
   bool MayReread() const { return policy_.IsBatching() && !policy_.IsIntervalLong(); }
@@ -109,6 +119,7 @@ class HostLoop {
   const std::function<bool()>& is_fenced_;
   TimePoint last_check_time_ = loop_.Now();
   bool has_found_fence_ = false;
+  EventLoop::Usage sampled_usage_ = loop_.GetUsage();
   BatchPolicy policy_;
   ContentionMonitor contention_;
   AcknowledgmentPoll acknowledgment_poll_;

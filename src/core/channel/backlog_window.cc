@@ -45,20 +45,20 @@ void BacklogWindow::ConfirmBytes(TimePoint send_time) {
     confirmed_ = probes_.front().sent;
 }
 
-void BacklogWindow::OnProbeReply(TimePoint send_time, Duration round_trip,
+void BacklogWindow::OnProbeReply(TimePoint send_time, Duration round_trip, Duration input_delay,
                                  const QueueEstimator& estimator, TimePoint now) {
   const double start_bytes = confirmed_.late;
   ConfirmBytes(send_time);
   base_round_trip_ = std::min(base_round_trip_, round_trip);
   const QueueSignal signal = estimator.GetSignal();
   const Duration standing_delay =
-      signal.queue_delay + estimator.GetBaseRoundTrip() - base_round_trip_;
+      signal.queue_delay + estimator.GetBaseRoundTrip() - base_round_trip_ + input_delay;
   foreign_delay_ -=
       (foreign_delay_ - std::min(foreign_delay_, standing_delay)) / kForeignTrackingProbes;
   const Duration margin = kTargetDelay + signal.noise;
   const Duration target = margin + foreign_delay_;
   // One delayed probe stops the growth, and only several lower the limit.
-  const Duration delay = round_trip - base_round_trip_;
+  const Duration delay = round_trip - base_round_trip_ + input_delay;
   if (delay < target) {
     starved_since_ = kNever;
     if (last_use_time_ < send_time) return;

@@ -29,9 +29,10 @@ class BacklogWindow {
   void OnProbeSent(TimePoint send_time);
   // All that was sent until `send_time` has left the network.
   void ConfirmBytes(TimePoint send_time);
-  // `round_trip` leaves out the time in both hosts, and `estimator` has seen it.
-  void OnProbeReply(TimePoint send_time, Duration round_trip, const QueueEstimator& estimator,
-                    TimePoint now);
+  // `round_trip` leaves out the time in both hosts, and `estimator` has seen it. The other host's
+  // `input_delay` counts as a further queue.
+  void OnProbeReply(TimePoint send_time, Duration round_trip, Duration input_delay,
+                    const QueueEstimator& estimator, TimePoint now);
 
  private:
   struct ByteCounts {

@@ -44,6 +44,10 @@ class CongestionWindow {
   }
   uint64_t GetSentBytes() const { return sent_bytes_; }
   double GetSustainedBytesPerSecond() const { return queue_detector_.GetSustainedBytesPerSecond(); }
+  // The delivery rate of the last round, if that is higher.
+  double GetRecentBytesPerSecond() const {
+    return std::max(GetSustainedBytesPerSecond(), delivered_bytes_per_second_);
+  }
   // How many bytes may be sent between two pings.
   uint64_t GetSegmentBytes() const { return std::min(limit_bytes_ / 8, max_segment_bytes_); }
 

@@ -23,14 +23,11 @@ constexpr int kOutageTimeoutCount = 5;
 constexpr Duration kDensePingDuration = 1s;
 constexpr Duration kHeavyReordering = 10ms;
 
-// A fixed window would bound a stream's rate by the round trip, and a stream above that rate would
-// never end its backlog (journal/incast.md).
-constexpr Duration kRoundTripPerStreamWindow = 5ms;
+// A stream's window must also cover its receiver's batch and the repair of a loss.
+constexpr double kRoundTripsPerStreamWindow = 4;
 // A stream is late once it is behind by this and two retransmission timeouts, or 50 ms at least.
 constexpr Duration kLateDelay = 30ms;
 constexpr Duration kBacklogWindowLifetime = 1s;
-// MeasureQueueDelay forgets a probe that is unanswered for this long.
-constexpr Duration kMeasurementTimeout = 10s;
 
 }  // namespace
 
@@ -135,9 +132,10 @@ void Link::OnHeard(TimePoint now) {
 uint32_t Link::GetStreamWindowBytes() const {
   const ChannelOptions& options = table_.context_.options;
   if (window_.IsLimited()) return options.GetMaxWindowBytes();
-  const int64_t scaled_bytes = options.window_bytes * GetRoundTrip() / kRoundTripPerStreamWindow;
-  return static_cast<uint32_t>(
-      std::clamp<int64_t>(scaled_bytes, options.window_bytes, options.GetMaxWindowBytes()));
+  const double size_bytes = options.window_bytes + kRoundTripsPerStreamWindow *
+                                                       window_.GetRecentBytesPerSecond() *
+                                                       ToSeconds(GetRoundTrip());
+  return static_cast<uint32_t>(std::min<double>(size_bytes, options.GetMaxWindowBytes()));
 }
 
 bool Link::IsLate(TimePoint time, TimePoint now) const {
@@ -187,16 +185,25 @@ void Link::OnPing(wire::Control& ping) {
   ping.set_pong(ping.ping());
   ping.set_received_bytes(received_bytes_);
   ping.set_link_count(static_cast<uint32_t>(table_.GetRemoteCount()));
+  ping.set_batch_interval_us(static_cast<uint32_t>(table_.load_.GetBatchInterval() / 1us));
+  ping.set_input_delay_us(static_cast<uint32_t>(table_.load_.GetInputDelay() / 1us));
   ping.clear_reorder_window_us();
   SendControl(ping, Urgency::kBatched);
+}
+
+Duration Link::ReadInputDelay(const wire::Control& pong, TimePoint now) {
+  if (pong.input_delay_us() > 0) overload_end_ = now + kLateDelay;
+  return pong.input_delay_us() * 1us;
 }
 
 void Link::OnPong(const wire::Control& pong, TimePoint now) {
   const TimePoint ping_time{Duration(pong.pong())};
   if (ping_time > last_ping_time_) return;
   peer_link_count_ = pong.link_count();
+  ReadInputDelay(pong, now);
   // A queue that is long enough looks like a series of outages, so the pacer takes every pong.
-  pacer_.OnPong(now - ping_time, now, table_.context_.options);
+  pacer_.OnPong(now - ping_time, now, table_.context_.options,
+                std::min<Duration>(pong.batch_interval_us() * 1us, LoadMonitor::kMaxBatchInterval));
   if (pacing_timer_.IsActive()) pacing_timer_.StartAt(pacer_.GetNextSendTime());
   if (ping_time < outage_end_) return;
   // The typical round trip sets the batch interval. The pings of one busy link would dominate it,
@@ -233,16 +240,6 @@ void Link::ProbeQueue() {
   ScheduleFlush(Urgency::kUrgent);
 }
 
-void Link::MeasureQueueDelay(std::function<void(Duration)> done) {
-  const TimePoint now = table_.context_.timers.Now();
-  auto& measurements = GetQueueProbes().measurements;
-  measurements.erase(measurements.begin(), measurements.lower_bound(now - kMeasurementTimeout));
-  measurements.emplace(now, std::move(done));
-  wire::Control probe;
-  probe.set_urgent_ping(now.time_since_epoch().count());
-  SendControl(probe, Urgency::kUrgent);
-}
-
 void Link::OnQueueProbe(const wire::Control& probe) {
   // Each gets a reply, since the sender takes a missing one for congestion.
   auto& probes = GetQueueProbes().received_probes;
@@ -260,16 +257,13 @@ void Link::OnQueueProbeReply(const wire::Control& reply) {
   // Receive timestamps are on the wall clock, which may have stepped.
   if (network_delay < Duration::zero()) return;
   QueueEstimator& estimator = GetQueueProbes().estimator;
-  if (const auto measurement = queue_probes_->measurements.extract(send_time)) {
-    // Without timestamps, a frozen host or a TCP retransmission would count as a queue.
-    if (!reply.has_receive_timestamp() || !table_.network_.HasReceiveTimestamp()) return;
-    return measurement.mapped()(network_delay - estimator.GetBaseRoundTrip());
-  }
   estimator.AddSample(send_time, network_delay);
   round_trip_.ApplyLowerBound(estimator.GetBaseRoundTrip());
   if (backlog_window_ == nullptr) return;
   const bool had_room = HasRoom() && HasBacklogRoom();
-  backlog_window_->OnProbeReply(send_time, network_delay, estimator, table_.context_.timers.Now());
+  const TimePoint now = table_.context_.timers.Now();
+  backlog_window_->OnProbeReply(send_time, network_delay, ReadInputDelay(reply, now), estimator,
+                                now);
   ResumeStreams(had_room);
 }
 
@@ -296,6 +290,7 @@ void Link::AppendQueueProbes() {
     wire::Control reply;
     reply.set_urgent_pong(probe);
     reply.set_reply_delay_us((table_.context_.timers.Now() - arrival_time) / 1us);
+    reply.set_input_delay_us(static_cast<uint32_t>(table_.load_.GetInputDelay() / 1us));
     reply.set_has_receive_timestamp(table_.network_.HasReceiveTimestamp());
     AppendControl(reply);
   }
@@ -442,6 +437,7 @@ Link* LinkTable::AcceptPacketFrom(const HostRef& host, TimePoint now) {
   Link& link = GetLink(host);
   if (link.is_local_ || host.incarnation != link.host_.incarnation) return nullptr;
   active_links_.OnPacket(link.last_heard_, now);
+  if (load_.IsSaturated()) load_.AddReceiveDelay(network_.GetReceiveDelay());
   link.last_heard_ = link.last_used_ = now;
   link.features_ = network_.GetSenderFeatures();
   link.OnHeard(now);

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,6 +13,7 @@
 #include "channel/channel_context.h"
 #include "channel/congestion_window.h"
 #include "channel/frame.h"
+#include "channel/load_monitor.h"
 #include "channel/network.h"
 #include "channel/packet_pacer.h"
 #include "channel/retry_budget.h"
@@ -55,8 +55,8 @@ class Link {
   void ForgetStream(const Stream& stream) { std::erase(streams_, &stream); }
   void ScheduleFlush(Urgency urgency);
 
-  // The bound of one stream's operations in flight. It grows with the round trip up to the whole
-  // log, and is the whole log while the link has a limit of its own.
+  // The bound of one stream's operations in flight. It grows with the link's bandwidth-delay
+  // product up to the whole log, and is the whole log while the link has a limit of its own.
   uint32_t GetStreamWindowBytes() const;
   // False while the congestion window is full. Streams then send no operation and no large result.
   // Acknowledgments and control messages never wait.
@@ -64,6 +64,9 @@ class Link {
   // True if a stream that has been behind since `time` is late. It must then call OnLateStream
   // before it writes, and its operations also wait for HasBacklogRoom.
   bool IsLate(TimePoint time, TimePoint now) const;
+  // True for a short time after the other host has reported that its input queues. A heavy stream
+  // then counts as late.
+  bool IsPeerOverloaded(TimePoint now) const { return now < overload_end_; }
   void OnLateStream(TimePoint now);
   bool HasBacklogRoom() const;
   // For what the link sends, and for the results that a late stream's reads will bring.
@@ -107,10 +110,6 @@ class Link {
 
   // Takes a sample for the estimator.
   void ProbeQueue();
-  // Sends a probe behind all that has been sent, and keeps it from the estimator. If it is
-  // answered, and both hosts have receive timestamps, `done` gets its round trip less the base
-  // round trip and the time in either host.
-  void MeasureQueueDelay(std::function<void(Duration)> done);
   void OnQueueProbe(const wire::Control& probe);
   void OnQueueProbeReply(const wire::Control& reply);
   const QueueEstimator& GetQueueEstimator() { return GetQueueProbes().estimator; }
@@ -125,8 +124,6 @@ class Link {
     TimePoint last_send_time{};
     // Those that await a reply, with their arrival times.
     std::vector<std::pair<int64_t, TimePoint>> received_probes;
-    // The unanswered probes of MeasureQueueDelay, by their send times.
-    std::multimap<TimePoint, std::function<void(Duration)>> measurements;
   };
 
   QueueProbes& GetQueueProbes();
@@ -135,6 +132,8 @@ class Link {
   TimePoint AppendQueueProbe();
   void AppendPing(TimePoint now);
   void OnHeard(TimePoint now);
+  // Returns the input delay in either kind of pong.
+  Duration ReadInputDelay(const wire::Control& pong, TimePoint now);
   // Schedules a flush if a reply has made room for the waiting streams.
   void ResumeStreams(bool had_room);
   // Returns true if the pacer postpones the batched flush.
@@ -176,6 +175,7 @@ class Link {
   // Null unless a stream has been late recently.
   std::unique_ptr<BacklogWindow> backlog_window_;
   TimePoint last_late_time_{};
+  TimePoint overload_end_{};
   // Null unless a migration or a backlog has used the link.
   std::unique_ptr<QueueProbes> queue_probes_;
   TimePoint last_used_;
@@ -202,6 +202,9 @@ class LinkTable {
 
   // How many links were heard from within a few milliseconds.
   uint32_t GetActiveCount() const { return active_links_.GetCount(context_.timers.Now()); }
+
+  // See LoadMonitor::AddSample.
+  void AddLoadSample(double utilization) { load_.AddSample(utilization, GetActiveCount()); }
 
   // About the median of the latest round trips on all links; 0 before the first.
   Duration GetTypicalRoundTrip() const { return typical_round_trip_; }
@@ -258,6 +261,7 @@ class LinkTable {
   Duration typical_round_trip_{};
   TimePoint congestion_end_{};
   ActiveLinkCounter active_links_;
+  LoadMonitor load_;
   bool has_unflushed_packets_ = false;
 };
 

@@ -8,19 +8,20 @@
 
 namespace cutover {
 
-// Spaces a link's packets while its pongs show a queue. A host with a thousand peers can be
-// overloaded by packets that are too small to fill any congestion window, and no sender's own
-// budget bounds their sum. Fewer packets carry the same operations (journal/retry-collapse.md).
+// Spaces a link's packets while its pongs show a queue or ask for it. A host with a thousand peers
+// can be overloaded by packets that are too small to fill any congestion window, and no sender's
+// own budget bounds their sum. Fewer packets carry the same operations (journal/retry-collapse.md).
 class PacketPacer {
  public:
-  void OnPong(Duration round_trip, TimePoint now, const ChannelOptions& options) {
+  void OnPong(Duration round_trip, TimePoint now, const ChannelOptions& options,
+              Duration requested_interval = {}) {
     // A pong that waited out a pause of either host says nothing of the next round trip.
     expiry_time_ = now + std::min(round_trip, CongestionWindow::kLimitLifetime) +
                    CongestionWindow::kLimitLifetime;
     base_round_trip_ = std::min(base_round_trip_, round_trip);
     const Duration excess = round_trip - base_round_trip_ - QueueDetector::kMaxQueueDelay;
-    interval_ = std::clamp(excess / kPacketsPerQueueDelay, Duration::zero(),
-                           kMaxIntervalTimeouts * options.max_retransmit_timeout);
+    interval_ = std::min(std::max(excess / kPacketsPerQueueDelay, requested_interval),
+                         kMaxIntervalTimeouts * options.max_retransmit_timeout);
   }
   void OnPacketSent(TimePoint now) {
     last_send_time_ = now;

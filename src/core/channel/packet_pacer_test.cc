@@ -17,5 +17,15 @@ TEST(PacketPacerTest, PongThatWaitedOutALongPauseSpacesPacketsOnlyBriefly) {
   EXPECT_FALSE(pacer.IsPacing());
 }
 
+TEST(PacketPacerTest, RequestedIntervalLastsUntilTheNextPong) {
+  const TimePoint now = TimePoint() + 100s;
+  PacketPacer pacer;
+  pacer.OnPong(100us, now, {}, /*requested_interval=*/120us);
+  pacer.OnPacketSent(now);
+  EXPECT_EQ(pacer.GetNextSendTime(), now + 120us);
+  pacer.OnPong(100us, now + 5ms, {});
+  EXPECT_FALSE(pacer.IsPacing());
+}
+
 }  // namespace
 }  // namespace cutover

@@ -285,7 +285,8 @@ bool Stream::WriteFrames(uint32_t turn_bytes, TimePoint now) {
 void Stream::WriteOperations(Link& link, uint32_t window_bytes, uint32_t turn_bytes,
                              TimePoint now) {
   behind_since_ = std::min(behind_since_, send_times_.GetOldest());
-  is_late_ = link.IsLate(behind_since_, now);
+  is_late_ = link.IsLate(behind_since_, now) ||
+             (link.IsPeerOverloaded(now) && log_.GetSizeBytes() > kMaxLightBytes);
   if (is_late_) link.OnLateStream(now);
   if (!lost_ranges_.empty()) WriteRetransmissions(now);
   const uint32_t start_bytes = log_.GetWindowUsedBytes();

@@ -80,7 +80,7 @@ class Stream {
   uint64_t GetPacedBytes() const;
 
   // True if it is on time, and has no more to send than part of a packet.
-  bool IsLight() const { return !is_late_ && log_.GetUntransmittedBytes() <= kMaxPacketBytes / 2; }
+  bool IsLight() const { return !is_late_ && log_.GetUntransmittedBytes() <= kMaxLightBytes; }
   // Whether `link`, which is that of its route, has room for its operations.
   bool HasRoom(const Link& link) const {
     return link.HasRoom() && (!is_late_ || link.HasBacklogRoom());
@@ -124,6 +124,8 @@ class Stream {
   bool Import(const StreamRecord& record, ByteSpan log_records, ByteSpan results);
 
  private:
+  static constexpr uint32_t kMaxLightBytes = kMaxPacketBytes / 2;
+
   void ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now);
   void EndAcknowledgedOperations(Sequence acknowledged, ByteSpan results, TimePoint now);
   // Reports and removes the operations up to `last`.

@@ -1,6 +1,7 @@
 #include "channel/timeout_monitor.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "channel/stream.h"

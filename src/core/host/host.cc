@@ -118,6 +118,7 @@ class ComposedHost final : public Host, private RouterDelegate {
   bool HasUnsentFrames() const override { return router_.GetLinks().HasUnsentFrames(); }
   Duration GetTypicalRoundTrip() const override { return router_.GetLinks().GetTypicalRoundTrip(); }
   uint32_t GetActiveLinkCount() const override { return router_.GetLinks().GetActiveCount(); }
+  void AddLoadSample(double utilization) override { router_.GetLinks().AddLoadSample(utilization); }
   TimePoint GetReplyPollEnd() const override { return migration_context_.reply_poll_end; }
 
   void CreateVm(const v1::VmSpec& spec, std::shared_ptr<GuestMemory> image,

@@ -98,6 +98,9 @@ class Host : public PacketReceiver, public LocalVms, public ReportSource {
   virtual Duration GetTypicalRoundTrip() const = 0;
   // How many hosts were heard from within a few milliseconds.
   virtual uint32_t GetActiveLinkCount() const = 0;
+  // The fraction of the time for which the host's loop has been busy, over a few milliseconds. A
+  // busy host asks its senders for larger batches, and an overloaded one slows their heavy streams.
+  virtual void AddLoadSample(double utilization) = 0;
 
   // Until this time, the reply to a handoff message is so likely that sleeping would only delay it.
   virtual TimePoint GetReplyPollEnd() const = 0;
