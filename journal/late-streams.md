@@ -20,7 +20,7 @@ So reports have a second figure, `untouched_latency_ms`, which also exempts the 
 
 ## Design
 
-A stream is late once it has had operations waiting, in its log or in its guest, for 30 ms and two retransmission timeouts. The age of its log is no measure: a log of 1 MiB that is refilled from a backlog stays 10 ms old.
+A stream is late once it has had operations waiting, in its log or in its guest, for 30 ms and the time to repair two losses. The age of its log is no measure: a log of 1 MiB that is refilled from a backlog stays 10 ms old.
 Each link has a `BacklogWindow` for its late streams, which queue probes confirm and keep at 0.5 ms of queue. Version 0.6.0 answers such probes, so nothing is negotiated.
 It replaces the rule that limited a link when an overdue backlog moved to it.
 
@@ -42,6 +42,7 @@ I had wanted to reuse the pages' controller. It took 20 to 30 ms to answer a sud
 | The base round trip is that of the last 200 ms of pings, not the least ever | The backlog of a pause, after the path has changed from 3 to 20 ms | 298 to 1,630 | under 200 |
 | The link's timely bytes in flight add to the limit, and only light streams go first | Twelve closed loops fill a link, and one of them never becomes late | 717 | 215 |
 | Turns of one frame, in place of whatever room there is | The same | 215 | under 200 |
+| The target and the time until a stream is late cover the link's reorder window | A source of 140 Mbit/s with 60 ms of jitter: the worst p99 of 16 and of 24 seeds | 174 | 89 |
 | Not kept: a stream stays late until it has not waited for 20 ms | The same | 215 | 222 |
 
 `rack_fault_test.cc` has a small case at 1 Gbit/s. Untouched operations took up to 453 ms there, and now none takes over 10.3 ms, below which the workload logs nothing.

@@ -45,8 +45,9 @@ void BacklogWindow::ConfirmBytes(TimePoint send_time) {
     confirmed_ = probes_.front().sent;
 }
 
-void BacklogWindow::OnProbeReply(TimePoint send_time, Duration round_trip, Duration input_delay,
-                                 const QueueEstimator& estimator, TimePoint now) {
+void BacklogWindow::OnProbeReply(const Reply& reply, const QueueEstimator& estimator,
+                                 TimePoint now) {
+  const auto [send_time, round_trip, input_delay, reorder_window] = reply;
   const double start_bytes = confirmed_.late;
   ConfirmBytes(send_time);
   base_round_trip_ = std::min(base_round_trip_, round_trip);
@@ -55,7 +56,7 @@ void BacklogWindow::OnProbeReply(TimePoint send_time, Duration round_trip, Durat
       signal.queue_delay + estimator.GetBaseRoundTrip() - base_round_trip_ + input_delay;
   foreign_delay_ -=
       (foreign_delay_ - std::min(foreign_delay_, standing_delay)) / kForeignTrackingProbes;
-  const Duration margin = kTargetDelay + signal.noise;
+  const Duration margin = kTargetDelay + std::max(signal.noise, reorder_window);
   const Duration target = margin + foreign_delay_;
   // One delayed probe stops the growth, and only several lower the limit.
   const Duration delay = round_trip - base_round_trip_ + input_delay;

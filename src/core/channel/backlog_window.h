@@ -17,6 +17,16 @@ namespace cutover {
 // The link's timely streams add what they have in flight to the limit, so they starve no late one.
 class BacklogWindow {
  public:
+  struct Reply {
+    TimePoint send_time;
+    // Without the time in either host.
+    Duration round_trip{};
+    // The other host's, which counts as a further queue.
+    Duration input_delay{};
+    // The link's. Delays that differ by this much are jitter.
+    Duration reorder_window{};
+  };
+
   // The link has recently had `sustained_bytes` in flight, and no round trip below `round_trip`.
   BacklogWindow(double sustained_bytes, Duration round_trip, TimePoint now);
 
@@ -29,10 +39,8 @@ class BacklogWindow {
   void OnProbeSent(TimePoint send_time);
   // All that was sent until `send_time` has left the network.
   void ConfirmBytes(TimePoint send_time);
-  // `round_trip` leaves out the time in both hosts, and `estimator` has seen it. The other host's
-  // `input_delay` counts as a further queue.
-  void OnProbeReply(TimePoint send_time, Duration round_trip, Duration input_delay,
-                    const QueueEstimator& estimator, TimePoint now);
+  // `estimator` has seen the reply's round trip.
+  void OnProbeReply(const Reply& reply, const QueueEstimator& estimator, TimePoint now);
 
  private:
   struct ByteCounts {

@@ -29,7 +29,8 @@ class BacklogWindowTest : public testing::Test {
       for (; !probes_.empty() && probes_.front().second <= now_; probes_.pop_front()) {
         const TimePoint send_time = probes_.front().first;
         estimator_.AddSample(send_time, now_ - send_time);
-        window_.OnProbeReply(send_time, now_ - send_time, /*input_delay=*/{}, estimator_, now_);
+        window_.OnProbeReply({.send_time = send_time, .round_trip = now_ - send_time}, estimator_,
+                             now_);
       }
       while (window_.HasRoom()) {
         window_.AddSentBytes(kMaxPacketBytes, /*is_late=*/true);

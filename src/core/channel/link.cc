@@ -25,7 +25,7 @@ constexpr Duration kHeavyReordering = 10ms;
 
 // A stream's window must also cover its receiver's batch and the repair of a loss.
 constexpr double kRoundTripsPerStreamWindow = 4;
-// A stream is late once it is behind by this and two retransmission timeouts, or 50 ms at least.
+// A stream is late once it is behind by this and the time to repair two losses: 50 ms at least.
 constexpr Duration kLateDelay = 30ms;
 constexpr Duration kBacklogWindowLifetime = 1s;
 
@@ -139,7 +139,7 @@ uint32_t Link::GetStreamWindowBytes() const {
 }
 
 bool Link::IsLate(TimePoint time, TimePoint now) const {
-  return now - time > kLateDelay + 2 * GetRetransmitTimeout() && !is_local_;
+  return now - time > kLateDelay + 2 * (GetRetransmitTimeout() + GetReorderWindow()) && !is_local_;
 }
 
 void Link::OnLateStream(TimePoint now) {
@@ -262,8 +262,8 @@ void Link::OnQueueProbeReply(const wire::Control& reply) {
   if (backlog_window_ == nullptr) return;
   const bool had_room = HasRoom() && HasBacklogRoom();
   const TimePoint now = table_.context_.timers.Now();
-  backlog_window_->OnProbeReply(send_time, network_delay, ReadInputDelay(reply, now), estimator,
-                                now);
+  backlog_window_->OnProbeReply(
+      {send_time, network_delay, ReadInputDelay(reply, now), GetReorderWindow()}, estimator, now);
   ResumeStreams(had_room);
 }
 
