@@ -6,11 +6,9 @@ cutover_add_proto(cutover_records_proto FILES cutover/internal/records.proto
 cutover_add_proto(cutover_runner_proto FILES cutover/internal/runner.proto
                   DEPENDS cutover_types_proto)
 
-cutover_add_proto(cutover_breakdown_proto FILES cutover/v1/time_breakdown.proto)
-
 cutover_add_proto(cutover_drain_proto FILES cutover/v1/drain.proto
                   cutover/internal/drain_records.proto
-                  DEPENDS cutover_types_proto cutover_breakdown_proto)
+                  DEPENDS cutover_types_proto)
 
 cutover_add_proto(cutover_scheduler_proto FILES cutover/internal/scheduler.proto
                   DEPENDS cutover_types_proto)

@@ -1,1 +1,1 @@
-cutover_add_component(report DEPENDS cutover_base cutover_breakdown_proto nlohmann_json::nlohmann_json)
+cutover_add_component(report DEPENDS cutover_base cutover_drain_proto nlohmann_json::nlohmann_json)

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/histogram.h"
-#include "cutover/v1/time_breakdown.pb.h"
+#include "cutover/v1/drain.pb.h"
 
 // The result of one run, as plain data. docs/scenarios.md defines each field. A time in seconds
 // counts from the start of the first step, so it is negative during the warm-up.

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cutover/v1/time_breakdown.pb.h"
+#include "cutover/v1/drain.pb.h"
 #include "report/render.h"
 
 // A time breakdown as `bench`, `simulate` and `drain report` print it.

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "cutover/v1/time_breakdown.pb.h"
+#include "cutover/v1/drain.pb.h"
 #include "drain/report/source_activity.h"
 
 namespace cutover {

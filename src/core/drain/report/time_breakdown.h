@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "cutover/v1/time_breakdown.pb.h"
+#include "cutover/v1/drain.pb.h"
 #include "drain/report/drain_history.h"
 #include "drain/report/drain_limit.h"
 
