@@ -13,6 +13,11 @@ if(CUTOVER_PRECOMPILED_HEADERS)
       <google/protobuf/repeated_field.h> <google/protobuf/unknown_field_set.h>)
   set(test_headers ${library_headers} <gmock/gmock.h> <gtest/gtest.h>)
 
+  # Without CCACHE_DEPEND, ccache derives a precompiled header's key from its previous version, and
+  # can return a stale one.
+  if(CCACHE_PROGRAM)
+    list(INSERT CMAKE_CXX_COMPILER_LAUNCHER 1 CCACHE_DEPEND=1 CCACHE_SLOPPINESS=pch_defines,time_macros)
+  endif()
   # g++ accepts a precompiled header only with the options and macros that it was compiled with.
   add_compile_options(-pthread)
   # With one, g++ 12 reports false positives for these in std::string.

@@ -31,3 +31,6 @@ clang's time trace gave 7 of 10 s to headers, spread over dozens of the project'
 
 With a precompiled header g++ 12 reports false `-Warray-bounds` errors in `std::string`, so `dev` turns that warning off and `release` keeps it.
 `ccache` finds every object from another checkout, given `pch_defines,time_macros` and `-fpch-preprocess`.
+
+My first version miscompiled the CLI, which crashed in 15% of its calls. To find the key of a precompiled header, `ccache` ran the preprocessor, and that read the previous precompiled header instead of the
+changed sources. Two objects then disagreed on a message's size. In depend mode it runs no preprocessor. The other presets precompile nothing, and were not affected.
