@@ -8,6 +8,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | entry | subject |
 | --- | --- |
 | [time-tables](time-tables.md) | The main job at full size, beside its limit, and the question behind each run on real machines |
+| [drain-time](drain-time.md) | How the product measures a drain's limit and time |
 | [real-machines](real-machines.md) | What broke on real machines in 0.3.0 to 0.5.0 |
 | [baseline](baseline.md) | The first working version, and what each later change gained |
 | [fleet-scale](fleet-scale.md) | What one host pays for the size of the fleet |
@@ -29,7 +30,9 @@ One file for each design decision: the problem, each option with its numbers, an
 
 | entry | subject |
 | --- | --- |
-| [pre-copy](pre-copy.md) | Guests that dirty memory faster than the link carries it |
+| [convergence](convergence.md) | Throttling and the cut follow measured rates |
+| [peer-writes](peer-writes.md) | When to copy the pages that peers write |
+| [pre-copy](pre-copy.md) | Guests that dirty memory faster than the link carries it. Its throttle is **superseded** by [convergence](convergence.md) |
 | [page-transfer](page-transfer.md) | Threads, system calls and frames of the page transport |
 | [page-compression](page-compression.md) | First copies are compressed on idle cores, and untouched memory is skipped |
 | [changed-blocks](changed-blocks.md) | Later copies carry only the blocks whose hash has changed |
@@ -42,8 +45,9 @@ One file for each design decision: the problem, each option with its numbers, an
 
 | entry | subject |
 | --- | --- |
+| [rack-scheduler](rack-scheduler.md) | A drain's sources are scheduled from one view |
 | [placement](placement.md) | Packing, pairing and patched hosts |
-| [late-binding](late-binding.md) | Leaving a slow destination |
+| [late-binding](late-binding.md) | Fixed quotas on spare hosts. **Superseded** by [rack-scheduler](rack-scheduler.md) |
 | [destination-liveness](destination-liveness.md) | Placement probes the hosts that it depends on |
 | [drain-concurrency](drain-concurrency.md) | How many attempts a source runs at once |
 | [migration-order](migration-order.md) | The order in which a host's VMs move |
@@ -60,6 +64,8 @@ One file for each design decision: the problem, each option with its numbers, an
 | [loss-recovery](loss-recovery.md) | Selective repeats |
 | [congestion](congestion.md) | Reordering, and a window for each link |
 | [backlog](backlog.md) | Backlogs on a link with spare capacity |
+| [late-streams](late-streams.md) | Backlogs yield to streams that are on time |
+| [receiver-feedback](receiver-feedback.md) | A busy host asks for batches, and slows floods |
 | [incast](incast.md) | One host under the retries of a thousand |
 | [retry-collapse](retry-collapse.md) | A budget for retries |
 | [catch-up](catch-up.md) | Clearing a backlog after a pause |
@@ -116,4 +122,5 @@ One file for each design decision: the problem, each option with its numbers, an
 | [answers-under-test](answers-under-test.md) | Answers and restores in the model and the swarm |
 | [design-review](design-review.md) | A reading of the code against the protocol |
 | [fatal-check-audit](fatal-check-audit.md) | Which fatal checks input can reach |
+| [supported-versions](supported-versions.md) | Feature bits, and the end of support for hosts before 0.6.0 |
 | [build-time](build-time.md) | The loop of edit and test |

@@ -61,3 +61,8 @@ The answer to the question is no. What the table shows:
 3. **The median got worse than in 0.6.0,** 95 s against 71. The simulator shows a like regression with three sources and no fault.
 4. **The latency tail got worse too.** The I/O threads ran on every kind of host, although a backend's loop used only 40% of a core, and 0.6.0's send thread never started. That is a suspicion, not a trace.
 5. Compression halves the bytes and the time, for 27 CPU seconds a source.
+
+## The question for the third run
+
+Since then the [scheduler](rack-scheduler.md) drops its weights on noisy paths and tells a descheduled host from a queue, and the [I/O threads](io-threads.md) start only for a lasting backlog.
+Do the median source and the latency tail return to 0.6.0's, or beat them? The simulator has no stolen CPU time, so only the same 94 machines can say.
