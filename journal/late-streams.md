@@ -49,8 +49,10 @@ I had wanted to reuse the pages' controller. It took 20 to 30 ms to answer a sud
 
 ## Cost
 
-Yielding lengthens the backlog's own wait: `healthy_latency_ms.max` with the drain rose from 309 ms to between 450 and 620.
+Yielding lengthens the backlog's own wait: `healthy_latency_ms.max` with the drain rose from 309 ms to between 435 and 754 in seeds 1 to 6.
 
 ## Open
 
 When the backends' traffic triples while pages fill a downlink, pages take about 15 ms to yield, and the queue overflows after 6. Each such burst delays 5,000 to 25,000 operations by 20 to 55 ms, with or without a fault.
+
+With the drain, seeds 1 to 6 have an `untouched_latency_ms` of at most 19 to 46 ms. Its p99.9 is 5.8 to 8.1 ms in five of them, and 15.1 in one.

@@ -33,3 +33,21 @@ In the simulator, 16 VMs on four hosts write pages as fast as they can to a host
 | --- | --- | --- |
 | A quiet VM's longest notification, ms | 55.1 | 4.2 |
 | Writes a second | 30,939 | 28,638 |
+
+On real processes, one run each on a machine with a load average of 65 to 105, so the tails are the machine's. The second column also has the I/O threads, and the two changes were not measured apart.
+
+| p50 and p99, ms | 0.6.0 | after |
+| --- | --- | --- |
+| Four hosts send a million notifications a second to one | 12.2, 56.1 | 0.32, 8.5 |
+| Quiet guests beside a tenant that receives 1.3 million | 0.66, 46.7 | 0.27, 4.9 |
+| One stream of 300 MB/s over 1 ms | 4.8, 3,188 | 1.1, 9.6 |
+| Four hosts write 1.1 GB/s to one | 1.2, 32.8 | 0.28, 0.51 |
+| 50,000 notifications a second for each of three hosts | 0.34, 1.36 | 0.31, 0.51 |
+| A backend with 2,500 guests, past its capacity in both | 273, 373 | 466, 981 |
+
+A backend that was paused for 3 s cleared its backlog in 156 to 227 ms, in four runs. It took 155 to 192 with late streams and feedback switched off, and 142 to 210 in version 0.6.0.
+
+## Open
+
+- The last row of the table may be a regression, and was not profiled.
+- A send log still holds 1 MiB, whatever the round trip.
