@@ -24,13 +24,13 @@ the drain fits, and is what a source follows without an answer. So a scheduler's
 
 | case | limit | 0.6.0 | now |
 | --- | --- | --- | --- |
-| 40 to 40 at 10 Gbit/s, two destinations at 400 Mbit/s, 5 GiB to spare on each | 7.2 | 83.3; 8.4 with no slow host | 10.4, with 94% of the pairs together |
+| 40 to 40 at 10 Gbit/s, two destinations at 400 Mbit/s, 5 GiB to spare on each | 7.2 | 83.3; 8.4 with no slow host | 10.3, with 91% of the pairs together |
 | 20 to 20, links from 0.8 to 1.6 Gbit/s, two destinations at 60 Mbit/s | 20.7 | 174.5 | 23.8 |
 | Six sources on one downlink, one with four times the memory | 14.5 | 22.0 | 15.7 |
 | Ten sources behind a full uplink | 137.4 | 146.9, with 14% of the pairs together | 145.0, with all |
 | Ten sources in five racks, and one empty rack beside eight that have room | 74.2 | 99, with 10 aborts | 85.4, with none |
 | Three drains at once in a fleet that is 80% full | 46.4 | 50, with 226 refused attempts | 49.9, with 112 |
-| Three sources whose guests each dirty a third of their uplink | 6.4 | 13.3 | 10.8, from the new throttle; see below |
+| Three sources whose guests each dirty a third of their uplink | 6.4 | 13.3 | 8.0, from the new throttle and block resends, and not from scheduling |
 
 On 94 machines the first version of this design ended in 206 s on a limit of 49, where 0.6.0 had not ended at 240. The last source had lost half of its own CPU time. But the median source took 95 s against 71,
 and the first 72 against 46. The two rules for noisy paths below followed from that, and have not run on those machines.
@@ -73,7 +73,7 @@ The chosen rule is the one that gains most without a longer queue on a path that
 - **Cancelling for a trial without waiting 2 s.** A slow source with jitter then wasted an attempt (`SlowSourceTest`).
 - **Blaming the scheduler for the drawn fleets.** Three of them took 3 times their limit or more, and the report said `slow_path`. A trace showed sources that sent nothing for 80 s. After a run of zero pages, batches are estimated at 1/64 of their size,
   so a window held 64 times its size once data followed. That overloaded the path, the rate fell to 1 MB/s, and the 80 MB that had already arrived were then repaid at that rate. A window now holds at most 4 times its size, and the debt is at most 250 ms.
-- **Turns for hot guests by weight** ([patch](rack-scheduler-turns.patch), for the commit that added it). Sources whose guest dirtied over a third of their rate queued for a weight of 4, and had 1/4 meanwhile. It took 11.5 s against 10.8.
+- **Turns for hot guests by weight** ([patch](rack-scheduler-turns.patch), for the commit that added it). Sources whose guest dirtied over a third of their rate queued for a weight of 4, and had 1/4 meanwhile. Before block resends it took 11.5 s against 10.8.
   I did not trace why. A source that waits still sends its hot pages, only more slowly, so a turn probably has to stop that flow and give its link to cold pages.
 - **A move without a destination meant "as planned".** After a failure there, the source chose by itself, and restarted a cancelled VM on the slow host. Moves now always name the host.
 - **A failed trial lowered the source's peak rate for good.** If its planned host was down during that trial, a lone source never looked again: 239 s against 60.
@@ -81,7 +81,7 @@ The chosen rule is the one that gains most without a longer queue on a path that
 
 ## Not solved
 
-- Two slow destinations cost 1.45 times the limit on a drain of 7 s. About 1 s passes before the trial has a result, and a new path beside a running one takes several hundred ms to get its share.
+- Two slow destinations cost 1.43 times the limit on a drain of 7 s. About 1 s passes before the trial has a result, and a new path beside a running one takes several hundred ms to get its share.
 - Remaining bytes count zero pages and ignore compression, so weights and goals are wrong for sources whose memory differs in that.
 - The solver moves single VMs in the source's order. It does not know which VMs talk to each other, so a source that must split separates them at random. On the real machines 69% of the pairs stayed together.
 - It sees only the next eight VMs of a source, and does not exchange planned VMs to free a hole for a large one. It never moves a VM off a host that is not draining.
