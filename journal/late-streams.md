@@ -47,12 +47,42 @@ I had wanted to reuse the pages' controller. It took 20 to 30 ms to answer a sud
 
 `rack_fault_test.cc` has a small case at 1 Gbit/s. Untouched operations took up to 453 ms there, and now none takes over 10.3 ms, below which the workload logs nothing.
 
-## Cost
+## Shares of the bottleneck
 
-Yielding lengthens the backlog's own wait: `healthy_latency_ms.max` with the drain rose from 309 ms to between 435 and 754 in seeds 1 to 6.
+With the rules above, `healthy_latency_ms.max` with the drain rose from 309 ms to 510 in seed 1. I suspected the workload's retry queue, idle capacity or the drain's pages. Traces of each log's age and each link's bytes showed another cause.
+
+The backends' eight links to the rack carried about 1.1 GB/s together, which fills its uplink. But one had up to 690 MB/s, while three stayed at their least limit of 32 MB/s for 400 ms, with 21 streams each. Operations spent up to 544 ms in those streams' logs.
+
+The links had different targets. One whose first probes already waited in the queue had a base of 970 us in its `QueueEstimator`, in place of 310, and half of that base counts as noise. Its window's own base was 90 us too high as well.
+It therefore grew at a queue from which the others retreated. Two rules correct that:
+
+- The noise follows the window's base round trip.
+- The target rises by up to 1 ms, with the square root of the waiting streams over the limit. An error in the base then changes a link's share, but does not starve it.
+
+| `healthy_latency_ms.max`; one run each | seed 1 | seed 2 |
+| --- | --- | --- |
+| Neither rule | 510 | 433 |
+| Not kept: the workload's retries take turns, of 32 calls and of 4 | 504, 483 | 399, 405 |
+| The noise alone | 421 | 463 |
+| The rising target alone, by up to 0.5, 1 and 2 ms | 480, 461, 287 | 313 at 1 ms |
+| **Both, at 1 ms** | 198 | 225 |
+| Not kept: both, without the square root, from 3,000 bytes a stream | 228 | 216 |
+| Not kept: the same, by the limit alone and not by its streams | 223 | |
+| Not kept: both, and turns of 32 calls in the workload | 235 | |
+
+| seeds 1 to 6, in ms | 0.6.0 | neither rule | both |
+| --- | --- | --- | --- |
+| `healthy_latency_ms.max` | 295 to 339 | 413 to 559 | 198, 225, 208, 192, 235, 211 |
+| Its p99.9 | 91 to 191 | 195 to 323 | 100 to 127 |
+| Its p99 | 5.4 to 14 (seeds 2 to 6) | 2.0 to 3.7 | 4.7 to 12 |
+| `untouched_latency_ms.max` | | 18 to 39 | 19 to 39 |
+| Its p99.9 | | 4.5 to 7.4 | 6.9 to 8.2 |
+
+The higher target lengthens the queue, and equal shares keep more streams late for longer. That probably explains the rise of the last row and of the p99.
 
 ## Open
 
 When the backends' traffic triples while pages fill a downlink, pages take about 15 ms to yield, and the queue overflows after 6. Each such burst delays 5,000 to 25,000 operations by 20 to 55 ms, with or without a fault.
 
-With the drain, seeds 1 to 6 have an `untouched_latency_ms` of at most 19 to 46 ms. Its p99.9 is 5.8 to 8.1 ms in five of them, and 15.1 in one.
+Four of six seeds still break P5. In five, the slowest operation starts within 50 ms of the partition's end, when about 170 streams have a backlog and the links reach only 0.8 GB/s.
+Full logs of 1 MiB for all of them would take 160 ms of the uplink. A smaller log for a late stream was not tried.

@@ -1,6 +1,7 @@
 #include "channel/backlog_window.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "channel/network.h"
 
@@ -9,6 +10,9 @@ namespace {
 
 // Above that of pages, which therefore yield to a backlog, and well below a switch's buffer.
 constexpr Duration kTargetDelay = 500us;
+// The target rises by this much if the limit is at most kSmallShareBytes for each waiting stream.
+constexpr Duration kMaxShareDelay = 1ms;
+constexpr double kSmallShareBytes = 1500;
 constexpr double kMinLimitBytes = 2 * kMaxPacketBytes;
 // For each round trip. It lets links that share a bottleneck converge to equal shares.
 constexpr double kIncreaseBytes = kMinLimitBytes / 8;
@@ -51,12 +55,11 @@ void BacklogWindow::OnProbeReply(const Reply& reply, const QueueEstimator& estim
   const double start_bytes = confirmed_.late;
   ConfirmBytes(send_time);
   base_round_trip_ = std::min(base_round_trip_, round_trip);
-  const QueueSignal signal = estimator.GetSignal();
-  const Duration standing_delay =
-      signal.queue_delay + estimator.GetBaseRoundTrip() - base_round_trip_ + input_delay;
+  const QueueSignal signal = estimator.GetSignal(base_round_trip_);
+  const Duration standing_delay = signal.queue_delay + input_delay;
   foreign_delay_ -=
       (foreign_delay_ - std::min(foreign_delay_, standing_delay)) / kForeignTrackingProbes;
-  const Duration margin = kTargetDelay + std::max(signal.noise, reorder_window);
+  const Duration margin = kTargetDelay + GetShareDelay() + std::max(signal.noise, reorder_window);
   const Duration target = margin + foreign_delay_;
   // One delayed probe stops the growth, and only several lower the limit.
   const Duration delay = round_trip - base_round_trip_ + input_delay;
@@ -68,6 +71,13 @@ void BacklogWindow::OnProbeReply(const Reply& reply, const QueueEstimator& estim
   } else if (standing_delay > target && signal.start_time >= last_decrease_time_) {
     LowerLimit(standing_delay, target, now - send_time, now);
   }
+}
+
+// Links measure their base round trips with different errors. With equal targets, the one that
+// underestimates the queue would hold all others at kMinLimitBytes.
+Duration BacklogWindow::GetShareDelay() const {
+  const double ratio = kSmallShareBytes * static_cast<double>(waiting_stream_count_) / limit_bytes_;
+  return FromSeconds(ToSeconds(kMaxShareDelay) * std::sqrt(std::min(ratio, 1.0)));
 }
 
 void BacklogWindow::LowerLimit(Duration queue_delay, Duration target, Duration round_trip,

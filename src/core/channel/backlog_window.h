@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <deque>
 
@@ -14,6 +15,7 @@ namespace cutover {
 // Queue probes confirm the bytes. The limit grows while they show less than a target delay, and
 // shrinks while they show more. Links that share a bottleneck all see its queue, whichever hosts
 // they belong to. A queue that outlasts the least limit is another sender's, and raises the target.
+// The target rises as the limit for each waiting stream falls, so no link's streams starve.
 // The link's timely streams add what they have in flight to the limit, so they starve no late one.
 class BacklogWindow {
  public:
@@ -35,6 +37,9 @@ class BacklogWindow {
     (is_late ? sent_.late : sent_.timely) += static_cast<double>(size_bytes);
   }
 
+  // `count` streams still wait for room after a flush.
+  void SetWaitingStreamCount(size_t count) { waiting_stream_count_ = count; }
+
   bool IsProbeDue() const;
   void OnProbeSent(TimePoint send_time);
   // All that was sent until `send_time` has left the network.
@@ -52,9 +57,11 @@ class BacklogWindow {
     ByteCounts sent;
   };
 
+  Duration GetShareDelay() const;
   void LowerLimit(Duration queue_delay, Duration target, Duration round_trip, TimePoint now);
 
   double limit_bytes_;
+  size_t waiting_stream_count_ = 0;
   ByteCounts sent_;
   ByteCounts probed_;
   ByteCounts confirmed_;

@@ -14,7 +14,7 @@ constexpr Duration kRoundTrip = 300us;
 constexpr Duration kStep = 10us;
 constexpr double kBytesPerSecond = 1.25e9;
 
-// A link with an endless backlog, and one bottleneck.
+// Links with endless backlogs, and one bottleneck.
 class BacklogWindowTest : public testing::Test {
  protected:
   struct Measurement {
@@ -22,37 +22,61 @@ class BacklogWindowTest : public testing::Test {
     Duration max_queue_delay{};
   };
 
+  struct Sender {
+    BacklogWindow window;
+    QueueEstimator estimator{};
+    // Each has its send time and the arrival time of its reply.
+    std::deque<std::pair<TimePoint, TimePoint>> probes{};
+    uint64_t packet_count = 0;
+  };
+
+  Sender& AddSender(Duration base_round_trip) {
+    return senders_.emplace_back(BacklogWindow(0, base_round_trip, now_));
+  }
+
   Measurement RunFor(Duration duration) {
-    const Duration packet_time = FromSeconds(kMaxPacketBytes / kBytesPerSecond);
     Measurement measurement;
     for (const TimePoint end = now_ + duration; now_ < end; now_ += kStep) {
-      for (; !probes_.empty() && probes_.front().second <= now_; probes_.pop_front()) {
-        const TimePoint send_time = probes_.front().first;
-        estimator_.AddSample(send_time, now_ - send_time);
-        window_.OnProbeReply({.send_time = send_time, .round_trip = now_ - send_time}, estimator_,
-                             now_);
-      }
-      while (window_.HasRoom()) {
-        window_.AddSentBytes(kMaxPacketBytes, /*is_late=*/true);
-        idle_time_ = std::max(idle_time_, now_) + packet_time;
-        measurement.utilization += ToSeconds(packet_time) / ToSeconds(duration);
-        if (!window_.IsProbeDue()) continue;
-        // Each probe has a distinct time.
-        window_.OnProbeSent(now_ += Duration(1));
-        probes_.emplace_back(now_, idle_time_ + kRoundTrip + foreign_delay_);
+      for (Sender& sender : senders_) {
+        ReceiveReplies(sender);
+        measurement.utilization += ToSeconds(SendPackets(sender)) / ToSeconds(duration);
       }
       measurement.max_queue_delay = std::max(measurement.max_queue_delay, idle_time_ - now_);
     }
     return measurement;
   }
 
+  void ReceiveReplies(Sender& sender) const {
+    auto& probes = sender.probes;
+    for (; !probes.empty() && probes.front().second <= now_; probes.pop_front()) {
+      const TimePoint send_time = probes.front().first;
+      sender.estimator.AddSample(send_time, now_ - send_time);
+      sender.window.OnProbeReply({.send_time = send_time, .round_trip = now_ - send_time},
+                                 sender.estimator, now_);
+    }
+  }
+
+  // Returns the time that the bottleneck needs for them.
+  Duration SendPackets(Sender& sender) {
+    const Duration packet_time = FromSeconds(kMaxPacketBytes / kBytesPerSecond);
+    Duration busy_time{};
+    for (; sender.window.HasRoom(); ++sender.packet_count) {
+      sender.window.AddSentBytes(kMaxPacketBytes, /*is_late=*/true);
+      idle_time_ = std::max(idle_time_, now_) + packet_time;
+      busy_time += packet_time;
+      if (!sender.window.IsProbeDue()) continue;
+      // Each probe has a distinct time.
+      sender.window.OnProbeSent(now_ += Duration(1));
+      sender.probes.emplace_back(now_, idle_time_ + kRoundTrip + foreign_delay_);
+    }
+    return busy_time;
+  }
+
   TimePoint now_{1s};
   TimePoint idle_time_{};
   Duration foreign_delay_{};
-  // Each has its send time and the arrival time of its reply.
-  std::deque<std::pair<TimePoint, TimePoint>> probes_;
-  QueueEstimator estimator_;
-  BacklogWindow window_{0, kRoundTrip, now_};
+  std::deque<Sender> senders_;
+  BacklogWindow& window_ = AddSender(kRoundTrip).window;
 };
 
 TEST_F(BacklogWindowTest, FillsTheBottleneckWithAShortQueue) {
@@ -68,6 +92,21 @@ TEST_F(BacklogWindowTest, YieldsToAnotherSendersQueueOnlyForAWhile) {
   EXPECT_LT(RunFor(50ms).utilization, 0.05);
   RunFor(200ms);
   EXPECT_GT(RunFor(200ms).utilization, 0.6);
+}
+
+TEST_F(BacklogWindowTest, LinkWhoseProbesAllQueuedStarvesNoOther) {
+  constexpr size_t kStreamCount = 20;
+  window_.SetWaitingStreamCount(kStreamCount);
+  RunFor(50ms);
+  Sender& first = senders_.front();
+  first.packet_count = 0;
+  Sender& second = AddSender(kRoundTrip + 100us);
+  second.window.SetWaitingStreamCount(kStreamCount);
+  const Measurement measurement = RunFor(300ms);
+  EXPECT_GT(measurement.utilization, 0.9);
+  EXPECT_LT(measurement.max_queue_delay, 2500us);
+  EXPECT_LT(second.packet_count, 5 * first.packet_count);
+  EXPECT_LT(first.packet_count, 5 * second.packet_count);
 }
 
 TEST_F(BacklogWindowTest, TimelyBytesInFlightAddToTheLimit) {

@@ -343,6 +343,7 @@ void Link::WriteStreams(TimePoint now) {
     WriteTurns(UINT32_MAX, now);
   }
   has_waiting_streams_ = !streams_.empty();
+  if (backlog_window_ != nullptr) backlog_window_->SetWaitingStreamCount(streams_.size());
   if (streams_.empty()) {
     if (backlog_window_ != nullptr && now - last_late_time_ > kBacklogWindowLifetime)
       backlog_window_ = nullptr;

@@ -41,15 +41,15 @@ void QueueEstimator::AddSample(TimePoint send_time, Duration round_trip) {
   recent_.front() = {send_time, round_trip};
 }
 
-QueueSignal QueueEstimator::GetSignal() const {
+QueueSignal QueueEstimator::GetSignal(Duration base_round_trip) const {
   // The more a path jitters, the more probes it takes until one of them is not delayed.
   const auto samples = std::span(recent_).first(
       std::min<size_t>(kMinSampleCount + least_jitter_ / kJitterPerSample, recent_.size()));
   const Duration delay = std::ranges::min(samples, {}, &Sample::delay).delay;
   return {.start_time = std::ranges::min(samples, {}, &Sample::send_time).send_time,
-          .queue_delay = std::max(delay - base_, Duration::zero()),
+          .queue_delay = std::max(delay - base_round_trip, Duration::zero()),
           .noise = std::min({2 * jitter_, 4 * least_jitter_, jitter_ / 2 + kMaxNoiseMargin}) +
-                   std::min(base_ / 2, kMaxNoiseMargin),
+                   std::min(base_round_trip / 2, kMaxNoiseMargin),
           .loss_time = loss_time_};
 }
 

@@ -30,7 +30,9 @@ class QueueEstimator {
   // The least round trip so far, or 0 before the first sample.
   Duration GetBaseRoundTrip() const { return base_; }
   TimePoint GetLatestSendTime() const { return recent_.front().send_time; }
-  QueueSignal GetSignal() const;
+  QueueSignal GetSignal() const { return GetSignal(base_); }
+  // For a caller that has another measurement of the path's round trip without a queue.
+  QueueSignal GetSignal(Duration base_round_trip) const;
 
  private:
   struct Sample {
