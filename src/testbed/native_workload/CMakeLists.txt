@@ -4,7 +4,7 @@ set(workload_sources backlog boot guest initiator probes program ring_backend ri
 list(TRANSFORM workload_sources REPLACE ".+" "../workload/\\0.cc")
 cutover_add_guest(native-workload main.cc sdk_vcpu.cc trace_writer.cc ${workload_sources}
   ../../base/check.cc ../../core/hypervisor/guest_memory.cc ../../core/hypervisor/result.cc)
-add_dependencies(native-workload cutover_types_proto)
+add_dependencies(native-workload cutover_drain_proto cutover_types_proto)
 target_include_directories(native-workload PRIVATE
   $<TARGET_PROPERTY:cutover_workload,INTERFACE_INCLUDE_DIRECTORIES> ${PROJECT_SOURCE_DIR}/sdk/lib)
 target_include_directories(native-workload SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/proto)
