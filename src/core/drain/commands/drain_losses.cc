@@ -87,6 +87,13 @@ bool MayHaveDiedOnArrival(const VmView& vm, const DrainSource& source, const std
   return source.is_fenced && !vm.is_owner_fenced && !vm.HasOwnerClaim();
 }
 
+Outcome DecideIncomingOutcome(const VmView& vm, const DrainSource& source,
+                              const std::string& host) {
+  if (!MayHaveDiedOnArrival(vm, source, host)) return Outcome::kNone;
+  if (vm.IsUnknown()) return Outcome::kRemaining;
+  return WasLost(vm) ? Outcome::kLost : Outcome::kNone;
+}
+
 // The VM's record is newer than `state`, which is from the host's last write.
 Outcome DecideOutcome(Manifest::VmState state, const std::optional<VmView>& vm,
                       const DrainSource& source, const v1::HostDrainStatus& host) {
@@ -98,11 +105,8 @@ Outcome DecideOutcome(Manifest::VmState state, const std::optional<VmView>& vm,
   }
   const records::VmRecord& record = vm->record;
   const bool is_owner = record.owner().name() == host.name();
-  if (state == Manifest::INCOMING && !is_owner) {
-    if (!MayHaveDiedOnArrival(*vm, source, host.name())) return Outcome::kNone;
-    if (vm->IsUnknown()) return Outcome::kRemaining;
-    return WasLost(*vm) ? Outcome::kLost : Outcome::kNone;
-  }
+  if (state == Manifest::INCOMING && !is_owner)
+    return DecideIncomingOutcome(*vm, source, host.name());
   // The host outlived the VM outside any handoff, so a restore has undone its destruction.
   if (state == Manifest::DESTROYED && is_owner && !vm->IsInHandoff() && !record.was_lost())
     return Outcome::kNone;
