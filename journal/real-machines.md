@@ -269,3 +269,21 @@ The partitions exit 3 because the runner does not know of them, and so counts th
 
 Hosts of version 0.5.0 took 54 s to start there, and 11 s with as many namespaces on one machine. Their logs showed the delay growing with the machine's index.
 The wait before registration mixed the machine's monotonic clock with the host loop's, which `cutoverd-bench` sets to the coordinator's. It now uses the loop's, and a whole run on 34 machines takes 31 s.
+
+## The rack in 0.5.0
+
+`rack-untuned` drains 1,600 guests of 64 and 384 MiB. The runs used the same machines, in this order, and each exits 3 for its longest operation.
+
+| version | stall | its baseline | blackout | longest operation | aborted attempts | drain, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 47 / 172 | 40 / 123 | 12 / 74 | 542 | 6 | 169 |
+| 0.4.0 | 39 / 301 | 31 / 83 | 12 / 52 | 1,550 | 4 | 140 |
+| 0.5.0 | 33 / 115 | 24 / 145 | 12 / 58 | 312 | 2 | 65 |
+| 0.5.0 | 36 / 149 | 26 / 74 | 12 / 68 | 477 | 2 | 107 |
+| 0.5.0, with 5% loss on one destination and 40 ms of delay on another | 37 / 144 | 24 / 66 | 12 / 108 | 656 | 6 | 69 |
+
+The stall's p99 is 1.4 times its baseline in the median run, against a target of 1.3. The network sets these tails: with no migration, the longest operation takes 125 to 176 ms.
+In the first run a bare UDP ping took 5.1 / 47 before the drain and 5.2 / 42 during it, and up to 249. An operation before the drain takes 9 to 13 ms at p50, or about two such round trips, against a target of 1.5.
+
+Half of the VMs move in about 25 s, and one source then sets the drain's time, in both versions. That misses the target of 1.5 times the median source.
+While it finished alone in the first run, one pair of machines had a bare ping of 21 ms at p50; its bare copy rate was not measured.

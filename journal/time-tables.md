@@ -66,3 +66,34 @@ The answer to the question is no. What the table shows:
 
 Since then the [scheduler](rack-scheduler.md) drops its weights on noisy paths and tells a descheduled host from a queue, and the [I/O threads](io-threads.md) start only for a lasting backlog.
 Do the median source and the latency tail return to 0.6.0's, or beat them? The simulator has no stolen CPU time, so only the same 94 machines can say.
+
+## Noisy paths, the predictive throttle and late streams
+
+Commit a3971ea and 0.6.0, both with LTO, on 94 other machines, in the order of the columns, one run each. No checker found a violation, and each run exceeded the 200 ms bound during its drain.
+
+| | 0.6.0, random bytes | random bytes | real memory |
+| --- | --- | --- | --- |
+| The drain, s | 130 | Stopped at 240, with 23 VMs on one source | 108 |
+| The limit, s; bare MiB/s | 34; 9,646 | 35; 9,414 | 38; 8,529 |
+| The drain over its limit | 3.8 | **over 6.9** | **2.8** |
+| Source empty: first / half / 90% / last, s | 32 / 53 / 73 / 130 | 48 / 64 / 74 / not ended; the 39th at 97 | 29 / 35 / 53 / 108 |
+| First attempt started, last source, s | | 0.4 | 0.3 |
+| Sources' time up to the 90%: first copies; waiting for other sources; all else | | 84%; 15%; 1% | 70%; 29%; 1% |
+| Sending time that the path's rate controller limited | | 98% | 98% |
+| Sources' cores: page threads, the rest of the daemon, tunnel and kernel, stolen, idle | 5, 9, 32, 6, 48% | 4, 9, 32, 8, 48% | 3, 25, 29, 8, 35% |
+| The median source's wire rate over its bare copy's | 0.65 | 0.57 | 0.50 |
+| Most attempts that copied at once | 156 | 67 | 87 |
+| An operation: p50 / p99 / longest, ms | 9 / 57 / 413 | 9 / 67 / 436 | 10 / 68 / 512 |
+| The same before the drain | 8 / 32 / 197 | 9 / 37 / 132 | 9 / 59 / 203 |
+| Stall p50 / p99, ms; its baseline | 31 / 165; 21 / 68 | 38 / 181; 23 / 75 | 41 / 170; 30 / 118 |
+| Pairs of VMs that stayed on one host | | 82% | 87% |
+| Why the last was last | 21% of its CPU time was stolen, and its bare copy had 78 MiB/s | A slower machine: 52% stolen during the drain. It sent 22 MiB/s over ten destinations; its bare copy had 218 beforehand | The same machine, with 38% stolen |
+
+- **The latency tail is back at 0.6.0's.** That fits the suspicion of the I/O threads, but other changes came with it.
+- **The median source is still slower than in 0.6.0,** 64 s against 53, and the first 48 against 32. The fluid model had promised 0.77 of the bare rate. Both series show this, in either order, so cold memory
+  was a wrong guess. The 90% is the same, so the fast sources lost and the slow ones gained. Under half as many attempts copy at once; whether that is the cause was not traced.
+- **A source that loses 38 to 52% of its CPU time sets the drain's time,** in four of the six runs. Its bare rate while it is that sick was not measured, so it is unknown how much of that is the rate controller's doing.
+- With real memory the median source ends within the limit of the raw bytes.
+
+What stands in the way is the page rate controller, which limits 98% of the sending time while half of the cores idle. The next step is to record its decreases with their delay samples on a few such machines,
+beside a bare copy that runs during the drain.
