@@ -11,6 +11,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [drain-time](drain-time.md) | How the product measures a drain's limit and time |
 | [real-machines](real-machines.md) | What broke on real machines in 0.3.0 to 0.5.0 |
 | [baseline](baseline.md) | The first working version, and what each later change gained |
+| [first-comparison-with-060](first-comparison-with-060.md) | Five drains and eight channel loads in 0.7.0 and 0.6.0, and a regression of `rack-drain` |
 | [fleet-scale](fleet-scale.md) | What one host pays for the size of the fleet |
 
 ## The cut and the handoff

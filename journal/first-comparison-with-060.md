@@ -1,0 +1,137 @@
+# The first comparison of 0.7.0 with 0.6.0
+
+The question: what do the changes of 0.7.0 gain and cost together, on a machine that runs nothing else?
+
+Six of eight channel loads now meet their targets by the median, against none in 0.6.0. Four drains take about the same time as before. **`rack-drain` has regressed past the 200 ms bound.**
+
+## Method
+
+Runs of `cutover bench FILE --json` at commit a3971ea alternate with 0.6.0 on a VM with 32 AMD EPYC cores, 128 GiB and Linux 6.18; `fabric-rack` runs under `tools/fabric.py`.
+The VM waited for its host for 3, 4 and 28 s in the passes of 0.7.0, and 76, 2 and 10 s in those of 0.6.0. No run had a violation. Bold marks a median that misses its target.
+
+Both are release builds, and 0.6.0 is commit ea50159. The measured tree also has the build fix below. A pass runs each of 13 cases once, with the scenario's own seed, and each version has three passes.
+Cells give the median, with the worst in parentheses, in ms. The wait for the host is the sum over all cores and the whole pass, so it cannot be assigned to a case.
+
+## Drains
+
+| scenario | stall p50 | stall p99 | blackout p99 | longest healthy operation | drain, s |
+| --- | --- | --- | --- | --- | --- |
+| `rack-drain` | 430 (3,163) | **1,857** (4,873) | **97** (170) | **1,924** (4,950) | **16.1** (24.3) |
+| the same in 0.6.0 | 27 (41) | **64** (108) | **37** (57) | **112** (158) | **17.2** (19.3) |
+| its targets | | 20 | 20 | 50 | 12 |
+| `fabric-rack` | 1.5 (2.0) | 4.7 (5.0) | 1.7 (2.9) | 6.2 (7.4) | 6.0 (6.0) |
+| the same in 0.6.0 | 1.5 (1.5) | 4.2 (5.2) | 1.3 (2.0) | 6.1 (7.0) | 6.0 (6.4) |
+| its targets | | 5 | 2 | | 6.5 |
+| `heavy-precopy` | 1.5 (1.8) | 3.7 (4.1) | 3.5 (5.4) | 5.6 (11) | 8.0 (8.1) |
+| the same in 0.6.0 | 1.4 (1.4) | **6.1** (6.3) | 7.4 (10) | 7.9 (10) | 8.1 (8.1) |
+| its targets | | 5 | 10 | | |
+| `backend-storm` | 2.4 (5.0) | 4.0 (9.5) | 2.5 (4.9) | 5.5 (11) | 0.33 (0.35) |
+| the same in 0.6.0 | 1.6 (2.6) | **5.4** (6.6) | 1.3 (3.0) | 6.5 (8.3) | 0.33 (0.33) |
+| its targets | | 5 | | | |
+| `single-vm` | 0.40 (0.69) | 0.40 (0.69) | 0.32 (0.54) | 2.2 (2.4) | 0.30 (0.35) |
+| the same in 0.6.0 | 0.28 (1.0) | 0.28 (1.0) | 0.17 (0.19) | 1.0 (3.7) | 0.26 (0.36) |
+
+`fabric-rack`'s targets are those of the `fabric` row in `tools/fabric_rows.py`. `heavy-precopy`'s are on the longest stall and blackout, and `rack-drain`'s 50 ms is on `peer_latency_ms.max`; each equalled its column in every run.
+`single-vm` has no target, and one switchover a run.
+
+| other target | 0.7.0 | 0.6.0 |
+| --- | --- | --- |
+| `rack-drain`: 1,600 attempts in flight; guest progress of 0.99 | 1,600; 1.000 in each run | the same |
+| `heavy-precopy`: guest progress of 0.95 | 0.998 (0.997) | 1.000 (0.999) |
+| `backend-storm`: a bystander waits at most 5 | **5.5** (7.5) | 2.6 (3.2) |
+
+| scenario | baseline p50 | baseline p99 | longest stall | longest blackout | GB sent |
+| --- | --- | --- | --- | --- | --- |
+| `rack-drain` | 7.9 (9.4) | 13 (16) | 1,894 (4,947) | 178 (283) | 27.3 (28.5) |
+| the same in 0.6.0 | 7.4 (10) | 12 (16) | 101 (131) | 74 (124) | 27.2 (27.3) |
+| `fabric-rack` | 1.00 (1.0) | 1.3 (4.4) | 5.6 (5.7) | 1.8 (3.4) | 21.5 (21.5) |
+| the same in 0.6.0 | 1.0 (1.1) | 1.5 (4.6) | 4.5 (6.0) | 1.3 (2.1) | 21.5 (21.5) |
+| `heavy-precopy` | 0.49 (0.75) | 0.86 (1.1) | 3.7 (4.1) | 3.5 (5.4) | 19.4 (19.4) |
+| the same in 0.6.0 | 0.47 (0.70) | 0.80 (0.95) | 6.1 (6.3) | 7.4 (10) | 19.6 (19.6) |
+| `backend-storm` | 1.1 (1.1) | 1.7 (2.1) | 4.4 (11) | 2.9 (7.6) | 0.53 (0.53) |
+| the same in 0.6.0 | 1.0 (1.1) | 1.8 (3.4) | 6.3 (7.9) | 4.4 (7.2) | 0.53 (0.53) |
+| `single-vm` | 0.22 (0.28) | 0.54 (0.66) | 0.40 (0.69) | 0.32 (0.54) | 2.2 (2.2) |
+| the same in 0.6.0 | 0.20 (0.24) | 0.43 (0.57) | 0.28 (1.0) | 0.17 (0.19) | 2.2 (2.2) |
+
+### `rack-drain`
+
+| run, in order | wait for the host, s | exit status | stall p50 | stall p99 | blackout p99 | longest healthy operation | aborted attempts | drain, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 76 | 0 | 41 | 108 | 57 | 158 | 0 | 19.3 |
+| 0.7.0 | 3 | 3 | 55 | 575 | 58 | 626 | 1 | 14.0 |
+| 0.6.0 | 2 | 0 | 15 | 24 | 15 | 43 | 0 | 11.3 |
+| 0.7.0 | 4 | 3 | 430 | 1,857 | 97 | 1,924 | 2 | 16.1 |
+| 0.6.0 | 10 | 0 | 27 | 64 | 37 | 112 | 0 | 17.2 |
+| 0.7.0 | 28 | 3 | 3,163 | 4,873 | 170 | 4,950 | 8 | 24.3 |
+
+Every other drain exited with 0 and aborted no attempt.
+
+The cause is not traced. What the figures show:
+
+- The wait for the host does not explain it: 0.7.0 failed with 3 s of it, and 0.6.0 kept the bound with 76 s.
+- The baseline is about the same in both versions, so the delay comes with the drain.
+- The stall p99 is 10 to 29 times the blackout p99, against under 2 in 0.6.0. So most of a send's wait lies outside the guest's pause.
+- The bytes sent are within 5% of 0.6.0's.
+
+### The others
+
+`heavy-precopy` halves its blackout, and now meets its targets in every run. `backend-storm` has a higher median for stall p50, blackout p99 and the bystanders' wait, and a lower one for stall p99;
+the versions' ranges overlap in each. `single-vm`'s blackout is longer in every run: 0.21 to 0.54 against 0.15 to 0.19. `fabric-rack` shows no difference beyond the ranges.
+
+## Channels
+
+These loads last 1 to 3 s after a warm-up of 1 s, on loopback with an MTU of 1500 in a network namespace (`unshare -n`, `ip link set lo up mtu 1500`).
+The figures are `peer_latency_ms`, or `bystander_latency_ms` for the bystanders. Only that row moves VMs. A run over 200 ms exits with status 3.
+
+| load | p50 | p99 | target for p99 | runs over 200 ms | p50 in 0.6.0 | p99 in 0.6.0 | its runs over 200 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| One backend sends 2 million notifications/s to 2,500 guests | 17 (59) | **95** (195) | 10 | 0 | 13 (763) | **95** (965) | 1 |
+| Four backend hosts write 1.1 GB/s to one host | 0.47 (0.47) | 0.97 (6.8) | 5 | 0 | 123 (199) | **2,449** (4,765) | 3 |
+| Four backend hosts send 1 million notifications/s to one host | 0.47 (0.51) | 1.5 (1.5) | 2 | 0 | 1.2 (3.2) | **7.4** (52) | 0 |
+| Bystanders of a tenant that receives 1.3 million notifications/s | 0.36 (0.41) | 1.6 (1.7) | 2 | 0 | 0.88 (1.1) | **38** (49) | 0 |
+| One stream carries 300 MB/s over a round trip of 1 ms | 5.0 (2,449) | **3,188** (3,859) | 5 | 3 | 2,718 (3,322) | **4,631** (5,436) | 3 |
+| A backend with 130,000 channels makes 80,000 rebinds/s | 0.41 (0.48) | 0.76 (0.93) | 10 | 0 | 1.4 (4.3) | **42** (50) | 0 |
+| One backend writes 1.5 GB/s in 4 KiB writes | 0.70 (0.70) | 1.2 (1.3) | 5 | 0 | 1,124 (2,248) | **1,963** (3,926) | 3 |
+| A native backend makes 12,000 rebinds/s and 50,000 notifications/s | 0.29 (0.30) | 0.52 (0.57) | 10 | 0 | 8,120 (8,120) | **8,993** (8,993) | 3 |
+
+| load | longest operation | in 0.6.0 |
+| --- | --- | --- |
+| One backend sends 2 million notifications/s to 2,500 guests | 99 (200) | 100 (980) |
+| Four backend hosts write 1.1 GB/s to one host | 5.1 (29) | 3,858 (4,958) |
+| Four backend hosts send 1 million notifications/s to one host | 2.9 (4.7) | 9.2 (63) |
+| All guests, with a tenant that receives 1.3 million notifications/s | 3.9 (4.2) | 81 (97) |
+| One stream carries 300 MB/s over a round trip of 1 ms | 3,233 (3,880) | 4,665 (5,517) |
+| A backend with 130,000 channels makes 80,000 rebinds/s | 1.3 (2.7) | 54 (61) |
+| One backend writes 1.5 GB/s in 4 KiB writes | 6.9 (10) | 1,969 (3,946) |
+| A native backend makes 12,000 rebinds/s and 50,000 notifications/s | 0.74 (0.93) | 9,001 (9,034) |
+
+- **2,500 guests** was suspected of a regression. The p99s were 95, 195 and 49, against 28, 965 and 95 in 0.6.0, so three runs neither show nor exclude one. Both versions miss the target, and one run of 0.7.0 reached 199.7 ms.
+- **One stream** still falls seconds behind in every run. Its p50 was 5 ms in two runs and 2.4 s in the third.
+- **1.1 GB/s to one host** missed its target in one run.
+
+## A clean build failed
+
+The first attempt measured nothing: `./dev build` of a3971ea failed in an empty directory, although incremental builds passed. The compiler's message was not kept.
+`ninja -t missingdeps` showed 12 objects of `native-workload` that include `drain.pb.h` with no dependency on its generation. With that dependency, the next clean build passed.
+
+## Version 0.6.0 against 0.5.0
+
+This earlier series used the same method.
+
+Runs of `cutover bench` at commit dbdc99f alternate with 0.5.0 on a VM with 32 AMD EPYC cores; `fabric-rack` runs under `tools/fabric.py`. The VM waited for its host for 85, 8 and 23 s in the passes of 0.6.0,
+and 4, 46 and 6 s in those of 0.5.0. The pass with the longest wait gave most of each version's worst figures. Every run exited with 0.
+
+| scenario | stall p50 | stall p99 | blackout p99 | longest healthy operation | drain, s |
+| --- | --- | --- | --- | --- | --- |
+| `rack-drain` | 21 (33) | 38 (88) | 26 (44) | 97 (129) | 13.0 (18.3) |
+| the same in 0.5.0 | 17 (22) | 29 (62) | 16 (28) | 48 (116) | 11.7 (16.4) |
+| `fabric-rack` | 1.5 (2.1) | 4.8 (5.1) | 1.4 (2.1) | 7.1 (10) | 6.0 (6.3) |
+| the same in 0.5.0 | 1.4 (1.4) | 4.8 (4.9) | 1.5 (1.7) | 7.5 (12) | 6.0 (6.2) |
+| `heavy-precopy` | 1.7 (1.8) | 3.8 (7.0) | 7.2 (8.5) | 9.4 (11) | 8.1 (8.3) |
+| the same in 0.5.0 | 1.4 (1.6) | 3.1 (6.7) | 4.7 (6.0) | 5.0 (7.0) | 8.1 (8.1) |
+| `backend-storm` | 1.8 (4.4) | 4.4 (7.9) | 1.6 (3.0) | 5.1 (8.4) | 0.33 (0.35) |
+| the same in 0.5.0 | 1.6 (2.2) | 3.0 (6.2) | 1.2 (1.6) | 5.7 (6.4) | 0.33 (0.33) |
+| `faults-at-peak`, whose stall includes its faults | | | 18 (19) | 141 (141) | 23.4 (24.2) |
+| the same in 0.5.0 | | | 16 (16) | 115 (139) | 22.9 (24.0) |
+
+The longer blackouts of `rack-drain` and `heavy-precopy` are not traced. Both versions miss `rack-drain`'s targets on this machine.
