@@ -75,6 +75,8 @@ The chosen rule is the one that gains most without a longer queue on a path that
   so a window held 64 times its size once data followed. That overloaded the path, the rate fell to 1 MB/s, and the 80 MB that had already arrived were then repaid at that rate. A window now holds at most 4 times its size, and the debt is at most 250 ms.
 - **Turns for hot guests by weight** ([patch](rack-scheduler-turns.patch), for the commit that added it). Sources whose guest dirtied over a third of their rate queued for a weight of 4, and had 1/4 meanwhile. Before block resends it took 11.5 s against 10.8.
   I did not trace why. A source that waits still sends its hot pages, only more slowly, so a turn probably has to stop that flow and give its link to cold pages.
+- **Rejecting every copy toward a draining host that was incomplete after 5 s.** That freed the host from a paused drain, and also failed a slow `migrate --to` that 0.6.0 completes. A source's keepalive now says
+  that its drain is paused, so there is no timeout.
 - **A move without a destination meant "as planned".** After a failure there, the source chose by itself, and restarted a cancelled VM on the slow host. Moves now always name the host.
 - **A failed trial lowered the source's peak rate for good.** If its planned host was down during that trial, a lone source never looked again: 239 s against 60.
 - **Ending slow start sooner on long rounds.** It helped one seed of a slow, jittery source, and held a fast guest's writes for 241 ms (`LogPacingTest`).

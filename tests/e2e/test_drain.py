@@ -328,3 +328,27 @@ def test_report_has_the_attempts_of_its_own_drain_only(cluster, tmp_path):
     report = cluster.run_json("drain", "report", 1, "--uplink-rate", "1MB/s")
     assert "the uplink of rack 0" in report["drain_limit_method"]
     assert report["drain_limit_seconds"] == pytest.approx(report["wire_bytes"] / 1e6, rel=0.1)
+
+
+def test_paused_drain_does_not_block_the_drain_of_its_destination(cluster):
+    create_filled_vms(cluster, "r0h0", 1)
+    cluster.run("drain", "r0h0", *SLOW, "--detach")
+    destination = wait_for_copy(cluster)["destination"]
+    cluster.run("drain", "pause")
+
+    cluster.run("drain", destination)
+
+    assert cluster.get_vm("r0h0-vm0")["host"] == "r0h0"
+
+
+def test_slow_copy_toward_a_draining_host_completes(cluster):
+    create_filled_vms(cluster, "r0h0", 1)
+    cluster.limit_bandwidth("r0h0", "128KiB/s")
+    migration = cluster.spawn("migrate", "r0h0-vm0", "--to", "r0h1")
+    wait_until(lambda: cluster.get_hosts()["r0h1"]["reserved_bytes"], "r0h1 has admitted the VM")
+
+    cluster.run("drain", "r0h1")
+
+    assert migration.wait(TIMEOUT_SECONDS) == 0
+    assert [attempt["outcome"] for attempt in cluster.run_json("vm", "history", "r0h0-vm0")] == [
+        "completed", "completed"]

@@ -66,6 +66,7 @@ class FakeFleet {
                                 const MigrationRequest& request, MigrationCallback done) override;
     void CancelMigration(VmId vm) override;
     void RejectIncomingCopies(const std::string& reason) override;
+    void RejectPausedCopies(const std::string& reason) override;
     void SetMigrationsSuspended(bool value) override { is_suspended = value; }
     void SetRequiredPageRate(double rate) override { required_page_rate = rate; }
     void SetPageWeight(double weight) override { page_weight = weight; }

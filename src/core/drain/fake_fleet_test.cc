@@ -69,6 +69,7 @@ std::vector<LocalVm> FakeFleet::Host::ListVms() const {
       vm->dirty_bytes_per_second = dirty_bytes_per_second;
     } else {
       vm->source = attempt.source;
+      vm->is_source_paused = fleet_.GetHost(attempt.source).is_suspended;
     }
   }
   return list;
@@ -106,6 +107,14 @@ void FakeFleet::Host::CancelMigration(VmId vm) {
 void FakeFleet::Host::RejectIncomingCopies(const std::string& /*reason*/) {
   for (Attempt& attempt : fleet_.attempts_)
     attempt.is_cancelled |= attempt.destination.name == record.ref().name();
+}
+
+void FakeFleet::Host::RejectPausedCopies(const std::string& /*reason*/) {
+  for (Attempt& attempt : fleet_.attempts_) {
+    attempt.is_cancelled |= !attempt.source.empty() &&
+                            attempt.destination.name == record.ref().name() &&
+                            fleet_.GetHost(attempt.source).is_suspended;
+  }
 }
 
 FakeFleet::FakeFleet(uint64_t seed)

@@ -51,7 +51,8 @@ LocalVm DescribeIncoming(const IncomingMigration& incoming) {
           .wait_reason =
               vote_reason.empty() ? "arriving from " + attempt.GetSource().name : vote_reason,
           .source = attempt.GetSource().name,
-          .is_ready = incoming.IsReady()};
+          .is_ready = incoming.IsReady(),
+          .is_source_paused = incoming.IsPaused()};
 }
 
 class ComposedHost final : public Host, private RouterDelegate {
@@ -418,6 +419,12 @@ class ComposedHost final : public Host, private RouterDelegate {
   void RejectIncomingCopies(const std::string& reason) override {
     for (const auto& [id, incoming] : migrator_.GetIncoming()) {
       if (!incoming->IsReady()) incoming->Reject(reason);
+    }
+  }
+
+  void RejectPausedCopies(const std::string& reason) override {
+    for (const auto& [id, incoming] : migrator_.GetIncoming()) {
+      if (incoming->IsPaused()) incoming->Reject(reason);
     }
   }
 

@@ -46,6 +46,7 @@ void IncomingMigration::OnMessage(const Message& message) {
     case Message::RESERVE:
       if (state_ != State::kReceiving || RejectIfGuestCannotRun()) break;
       state_start_ = context_.timers.Now();
+      is_source_paused_ = message.is_paused();
       SendAccept();
       break;
     case Message::STATE_CHUNK:

@@ -48,6 +48,8 @@ class IncomingMigration {
   // It holds a reservation or a copy that has not yet run.
   bool IsReceiving() const { return state_ <= State::kReady; }
   bool IsReady() const { return state_ == State::kReady; }
+  // It is still copying, and its source's drain is paused.
+  bool IsPaused() const { return state_ == State::kReceiving && is_source_paused_; }
   bool IsGated() const { return state_ == State::kGated; }
   // Rule 11: the guest has run here, and no takeover by the source can follow.
   bool MaySettle() const { return may_settle_; }
@@ -108,6 +110,7 @@ class IncomingMigration {
   // From final_time_ until the gate opened.
   Duration gate_delay_{};
   bool has_guest_ended_on_source_ = false;
+  bool is_source_paused_ = false;
   bool has_run_ = false;
   bool has_timed_out_ = false;
   bool may_settle_ = false;

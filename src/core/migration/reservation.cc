@@ -41,6 +41,7 @@ void Reservation::SendReserve() {
   *message.mutable_spec() = attempt_.GetSpec();
   message.set_state_version(GetStateVersion(attempt_.GetSpec()));
   message.set_record(intent_record_);
+  message.set_is_paused(attempt_.GetContext().is_suspended);
   const bool is_accepted = intent_record_.empty();
   if (!is_accepted) {
     message.set_state_memory_bytes(

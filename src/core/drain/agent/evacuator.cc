@@ -25,8 +25,6 @@ constexpr Duration kWireRateWindow = 2s;
 // A write-heavy guest costs up to this many copies of its memory, and nothing shows that before its
 // attempt starts.
 constexpr int64_t kMaxCopyCount = 3;
-// How long a copy that was admitted before the drain may take to arrive.
-constexpr Duration kArrivalTimeout = 5s;
 // Ordering more would hold up the host loop for over a millisecond.
 constexpr size_t kMaxOrderedVms = 128;
 
@@ -199,7 +197,7 @@ TimePoint Evacuator::Advance(std::vector<LocalVm>& vms, bool may_start_attempts)
   if (drain_ids_.empty() && !environment_.store.IsAvailable())
     shutdown_start_time_ = start_time_ = environment_.timers.Now() + kShutdownDrainTimeout;
 
-  if (GetHoldReason().empty()) RejectLateArrivals(vms);
+  if (GetHoldReason().empty()) RejectPausedArrivals(vms);
   MonitorAttempts(vms);
   refresh_list();
   is_deadline_at_risk_ = IsDeadlineAtRisk(vms);
@@ -238,14 +236,10 @@ void Evacuator::SetSuspended(bool is_suspended) {
   }
 }
 
-// Such a VM would have to move again, and its source may be paused for any time.
-void Evacuator::RejectLateArrivals(const std::vector<LocalVm>& vms) {
-  const auto is_copying_in = [](const LocalVm& vm) { return !vm.source.empty() && !vm.is_ready; };
-  if (environment_.timers.Now() < start_time_ + kArrivalTimeout ||
-      std::ranges::none_of(vms, is_copying_in)) {
-    return;
-  }
-  vms_.RejectIncomingCopies("the destination is being drained");
+// Such a copy would hold this host for as long as the other drain is paused.
+void Evacuator::RejectPausedArrivals(const std::vector<LocalVm>& vms) {
+  if (std::ranges::none_of(vms, &LocalVm::is_source_paused)) return;
+  vms_.RejectPausedCopies("the destination is being drained");
   is_list_outdated_ = true;
 }
 

@@ -67,7 +67,7 @@ class Evacuator {
   void OrderPlannedVms(const records::EvacuationPlan& plan);
   bool IsDeadlineAtRisk(const std::vector<LocalVm>& vms) const;
   void SetSuspended(bool is_suspended);
-  void RejectLateArrivals(const std::vector<LocalVm>& vms);
+  void RejectPausedArrivals(const std::vector<LocalVm>& vms);
   void CancelAttempts();
   void ApplyPeerRequirement();
   void MonitorAttempts(const std::vector<LocalVm>& vms);

@@ -38,6 +38,8 @@ struct LocalVm {
   std::string source;
   // For that: the copy is whole, and waits for the handoff's decision.
   bool is_ready = false;
+  // For that: it is still copying, and its source's drain is paused.
+  bool is_source_paused = false;
   // For kOutgoing: the rate of all pages between the two hosts; 0 if it is not yet measured.
   uint64_t page_bytes_per_second = 0;
   // For kOutgoing: as in v1::VmDrainStatus.
@@ -96,6 +98,8 @@ class LocalVms {
   virtual void CancelMigration(VmId vm) = 0;
   // Rejects each attempt toward this host that is still copying.
   virtual void RejectIncomingCopies(const std::string& reason) = 0;
+  // The same for those whose source's drain is paused.
+  virtual void RejectPausedCopies(const std::string& reason) = 0;
 
   // While true, attempts that have not paused their guest send no pages and do not cut.
   virtual void SetMigrationsSuspended(bool is_suspended) = 0;
