@@ -342,8 +342,8 @@ def test_paused_drain_does_not_block_the_drain_of_its_destination(cluster):
 
 
 def test_slow_copy_toward_a_draining_host_completes(cluster):
-    create_filled_vms(cluster, "r0h0", 1)
     cluster.limit_bandwidth("r0h0", "128KiB/s")
+    create_filled_vms(cluster, "r0h0", 1)
     migration = cluster.spawn("migrate", "r0h0-vm0", "--to", "r0h1")
     wait_until(lambda: cluster.get_hosts()["r0h1"]["reserved_bytes"], "r0h1 has admitted the VM")
 
