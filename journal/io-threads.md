@@ -116,3 +116,19 @@ No run was on a quiet machine: the load average was 60 to 110 on 32 cores, and t
 
 A native backend carries 330 MB/s of writes at 0.5 / 6 to 10 ms. Offered 740 MB/s it falls to about 170, with its loop and its runner both mostly idle. I guessed that its call queue of 256 KiB was read only once
 a batch, but a doorbell at each quarter of the queue changed nothing. The cause is not known.
+
+## On saturated cores
+
+`rack-drain` puts 93 hosts on one machine. On 32 EPYC cores [its longest operation took 0.6 to 5 s](first-comparison-with-060.md), against 0.6.0's 43 to 158 ms. On 32 Xeon cores it took 33 ms, so I confined it to 18 of them.
+Other tests ran beside the first four rows. Times are in ms, and each figure is one run.
+
+| variant | stall p99 | longest operation |
+| --- | --- | --- |
+| With the threads | 5,495 | 5,630 |
+| The same, with no late streams and no input delay | 3,972 | 4,010 |
+| The threads never start | 92 | 166 |
+| 0.6.0 | 57, 167 | 186, 274 |
+| **No threads while the loop is contended** | 117, 230, 84, 440 | 241, 370, 127, 698 |
+
+I had expected the backlog window. The trigger was the cause: a loop that waits for a core counts as saturated, and its long batches count as bulk packets. The threads' waits for a core then count as load, which keeps them on.
+Now the host loop's one signal of contention stops them. Why they cost seconds and not milliseconds was not traced. Nor was what remains of the gap to 0.6.0; the scheduler cancels about ten attempts in these runs.

@@ -189,6 +189,8 @@ class Checks:
                 self._build_results[preset] = self.run_commands(
                     f"build-{preset}", ["cmake", "--preset", preset],
                     ["cmake", "--build", BUILD / preset, "--target", *PRESET_TARGETS[preset]],
+                    # A missing dependency on a generated header fails a clean build only by chance.
+                    ["ninja", "-C", BUILD / preset, "-t", "missingdeps"],
                     timeout_seconds=BUILD_TIMEOUT_SECONDS)
             return self._build_results[preset]
 

@@ -48,14 +48,15 @@ void IoThreadPool::CountPacket(size_t size_bytes) {
   }
   const double load = EndWindow();
   const bool is_loaded = load >= kActivationLoad;
-  // A loop that waits for a core is saturated at a low load. A thread would then only add a second
-  // such wait, unless there is bulk data to encrypt (journal/fleet-scale.md).
   const bool has_bulk_packet = std::exchange(has_bulk_packet_, false);
   const bool has_backlog = loop_.IsSaturated() && (is_loaded || has_bulk_packet);
-  const bool is_inactive = state_ == State::kInactive;
-  loaded_window_count_ = is_inactive && is_loaded ? loaded_window_count_ + 1 : 0;
-  backlog_window_count_ = is_inactive && has_backlog ? backlog_window_count_ + 1 : 0;
-  const bool should_move = IsActive() ? load < kDeactivationLoad && !has_backlog
+  // A loop that waits for a core is saturated too. No core is then idle, and threads would add two
+  // such waits to each packet (journal/io-threads.md).
+  const bool may_start = state_ == State::kInactive && !loop_.IsContended();
+  loaded_window_count_ = may_start && is_loaded ? loaded_window_count_ + 1 : 0;
+  backlog_window_count_ = may_start && has_backlog ? backlog_window_count_ + 1 : 0;
+  const bool should_stop = loop_.IsContended() || (load < kDeactivationLoad && !has_backlog);
+  const bool should_move = IsActive() ? should_stop
                                       : loaded_window_count_ >= kMinLoadedWindowCount ||
                                             backlog_window_count_ >= kMinBacklogWindowCount;
   // The caller may be delivering packets, which a move does too.

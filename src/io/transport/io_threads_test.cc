@@ -171,6 +171,21 @@ TEST(IoThreadPoolTest, OneStallDoesNotStartTheThreadsButABacklogDoes) {
   EXPECT_TRUE(pool.IsActive());
 }
 
+TEST_F(IoThreadsTest, LoopThatWaitsForACoreTakesItsSessionsBackAndKeepsThem) {
+  StartServer();
+  AddClient();
+  ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true, [this] { return IsUsingThreads(); }));
+
+  EventLoop& loop = cluster_.GetLoop();
+  loop.SetContended(true);
+  ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true, [this] { return !IsUsingThreads(); }));
+  const TimePoint end_time = loop.Now() + 500ms;
+  ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true,
+                            [&] { return IsUsingThreads() || loop.Now() >= end_time; }));
+  EXPECT_FALSE(IsUsingThreads());
+  EXPECT_TRUE(WaitForEchoes());
+}
+
 TEST_F(IoThreadsTest, LoopKeepsItsSessionsIfTheHostHasNoMemoryForTheThreads) {
   StartServer(refusing_account_);
   AddClient();
