@@ -2,7 +2,7 @@
 
 The question: what do the changes of 0.7.0 gain and cost together, on a machine that runs nothing else?
 
-Six of eight channel loads now meet their targets by the median, against none in 0.6.0. Four drains take about the same time as before. **`rack-drain` has regressed past the 200 ms bound.**
+Six of eight channel loads now meet their targets by the median, against none in 0.6.0. Four drains take about the same time as before. **`rack-drain` has regressed past the 200 ms bound.** [Its cause](io-threads.md#on-saturated-cores) was found and fixed afterwards.
 
 ## Method
 

@@ -132,3 +132,12 @@ Other tests ran beside the first four rows. Times are in ms, and each figure is 
 
 I had expected the backlog window. The trigger was the cause: a loop that waits for a core counts as saturated, and its long batches count as bulk packets. The threads' waits for a core then count as load, which keeps them on.
 Now the host loop's one signal of contention stops them. Why they cost seconds and not milliseconds was not traced. Nor was what remains of the gap to 0.6.0; the scheduler cancels about ten attempts in these runs.
+
+With that rule, four alternating runs on the 32 EPYC cores:
+
+| ms | now | 0.6.0 |
+| --- | --- | --- |
+| `rack-drain`: stall p99 | 43, 52, 55, 35 | 33, 42, 54, 38 |
+| its longest operation | 67, 91, 91, 59 | 61, 65, 81, 62 |
+| 1.1 GB/s into one host: p99 | 0.78, 0.83, 0.79, 0.78 | 1,426, 2,517, 1,292, 2,651 |
+| 1.5 GB/s out of one host: p99 | 1.2, 14, 1.5, 1.3 | 1,661, 1,527, 1,225, 1,594 |

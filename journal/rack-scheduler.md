@@ -35,6 +35,9 @@ the drain fits, and is what a source follows without an answer. So a scheduler's
 On 94 machines the first version of this design ended in 206 s on a limit of 49, where 0.6.0 had not ended at 240. The last source had lost half of its own CPU time. But the median source took 95 s against 71,
 and the first 72 against 46. The two rules for noisy paths below followed from that, and have not run on those machines.
 
+Twenty fleets that nothing was tuned to (`tools/drawn_fleets.py --first-seed 300`, commit 5568d0a) have a median of 1.09 times the limit, and 17 are within 1.25. The others take 1.77 (seed 317), 2.11 (319) and 2.82 (314).
+The report names `more_work`, `more_work` and `slow_destination` for them, and they were not traced. Between 64 and 97% of the pairs stay together.
+
 ## What each change gained
 
 | change | case | before | after |
