@@ -91,6 +91,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [etcd-overload](etcd-overload.md) | Admission of a fleet's requests |
 | [late-commands](late-commands.md) | Late copies of an operator's command |
 | [joining-backoff](joining-backoff.md) | How 10,000 hosts join a generation |
+| [repeated-starts](repeated-starts.md) | A lease for planning a drain, which is only a patch |
 | [drain-answers](drain-answers.md) | What a cordon or a drain may report |
 | [recorded-answers](recorded-answers.md) | When `migrate` may answer |
 | [host-list](host-list.md) | Listing hosts and VMs |

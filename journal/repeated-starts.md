@@ -1,0 +1,36 @@
+# One host at a time plans the start of a drain
+
+## The problem
+
+A client cannot tell a slow host from one that hangs, so it sends a slow command to four more hosts each second. Each copy of `drain` read the whole fleet and probed the destinations, which made every copy slower.
+A drain of 200 hosts in a fleet of 280 then overloaded etcd, and ended with an unknown result.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| At most three copies | [Tried before](bugs/bug-command-stops-at-three-hung-hosts.md): a rack that hangs fails the command |
+| Send no copy while the host answers probes | Not built. A host can answer probes and hang on the command, and it does nothing for clients of 0.6.0 |
+| A claim for each request | Not built. Starts of different drains conflict too, and its keys would need a collector |
+| One lease for all starts | Chosen |
+
+The holder renews `drain-planner` every 0.5 s, and deletes it in the command's last transaction. The others watch it, and read the command log again when it is released or has not changed for 2 s.
+Safety does not depend on it, and hosts of 0.6.0 ignore it. It costs a start one more round trip, and 2 s if the last planner has died.
+
+The first version took and released the lease around the whole command. The swarm refused it at once: a late copy wrote the lease after its command had returned, and P6 forbids any such write.
+Each write of the lease now has the command log's guards, which also saved the separate release.
+
+## Result
+
+`drain --detach` of five racks of 40 hosts with one VM each, among 280 daemons and three etcd members on four shared cores. Three alternating runs, with that first version:
+
+| | exit status | seconds | hosts that received a copy |
+| --- | --- | --- | --- |
+| 0.6.0 | 1, 1, 1 | 11, 11, 11 | 46, 39, 42 |
+| with the lease | 0, 0, 0 | 6, 7, 7 | 10, 15, 11 |
+
+Copies still arrive, and each costs a handshake and a read of the log. In `OneHostPlansASlowStartAndAllAnswer`, one host of 40 plans. Dozens of different starts still take turns, and can outlast their timeout.
+
+## State
+
+The lease is not in the product. It is [a patch](repeated-starts.patch) for commit d27e557. With it, four cases of `SlowSourceTest.PagesYieldToChannels` with 60 ms of jitter each abort one attempt, which has not been traced.
