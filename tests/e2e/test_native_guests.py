@@ -136,7 +136,7 @@ def test_misbehaving_guests_harm_no_other_and_cannot_delay_a_drain(cluster):
     cluster.limit_bandwidth("r0h0", "32MiB/s")
     create_native_vm(cluster, "checker", "self-checker", 0)
     for mode in (*CRASH_REASONS, "exit", "spin", "flood-calls"):
-        # A forged log of a few MiB can fit one paused round, which sets no limit to bypass.
+        # A guest of a few MiB can fit one paused round, which sets no limit to bypass.
         memory = "256MiB" if mode == "forge-dirty-log" else "4MiB"
         create_native_vm(cluster, mode, "misbehaving", mode, memory=memory)
         wait_until(lambda: read_console(cluster, mode) == "ready\n", f"{mode} has started")
