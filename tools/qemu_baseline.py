@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Measure QEMU pre-copy live migration over loopback TCP and print JSON.
+"""Measure QEMU pre-copy live migration over loopback TCP or a slower link, and print JSON.
 
 Each VM runs a tiny multiboot guest under TCG. The guest fills its RAM with
-pseudo-random data, then dirties a working set from a 1 kHz timer and halts
+pseudo-random data, unless a corpus is loaded, then dirties a working set from a 1 kHz timer and halts
 between ticks, so an idle guest uses no CPU. Needs Linux, qemu-system-x86_64
 and x86 GNU binutils (as, ld).
 
@@ -12,7 +12,9 @@ The exit status is 0 if every migration completed and 1 otherwise.
 from __future__ import annotations
 
 import argparse
+import itertools
 import json
+import os
 import secrets
 import signal
 import socket
@@ -25,6 +27,8 @@ from contextlib import ExitStack
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
+
+import fabric
 
 JsonObject = dict[str, Any]
 
@@ -57,6 +61,9 @@ _start: lgdt gdt_pointer
 
         # Fill RAM with xorshift32 output, leaving ZERO_PER_MILLE of pages zero.
         mov $DATA_ADDRESS, %edi
+        .if HAS_CORPUS
+        jmp start_timer
+        .endif
         mov $0x9E3779B9, %eax
         xor %ebx, %ebx
 fill_page:
@@ -82,6 +89,7 @@ next_page:
         jb fill_page
 
         # Disable the local APIC and route the PIT through the PIC to vector 32.
+start_timer:
         mov $0x1B, %ecx                         # IA32_APIC_BASE.
         rdmsr
         btr $11, %eax
@@ -159,12 +167,21 @@ class Options:
     memory_backend: str
     preallocate: bool
     zero_fraction: float
+    corpus: str | None
     dirty_mib_per_second: float
     working_set_mib: int
     multifd_channels: int
+    zstd_level: int | None
+    host_rate: str | None
     downtime_limit_ms: int
     tls: bool
     timeout: float
+
+
+@dataclass(frozen=True)
+class Host:
+    address: str = "127.0.0.1"
+    command_prefix: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -260,6 +277,7 @@ def build_guest(options: Options, output_directory: Path) -> Path:
         "DATA_END": data_end,
         "WORKING_SET_END": min(DATA_ADDRESS + options.working_set_mib * MIB, data_end),
         "ZERO_PER_MILLE": round(options.zero_fraction * 1000),
+        "HAS_CORPUS": int(options.corpus is not None),
         "TICKS_PER_SECOND": TICKS_PER_SECOND,
         "PAGES_PER_SECOND": round(options.dirty_mib_per_second * MIB / PAGE_SIZE),
     }
@@ -273,11 +291,45 @@ def build_guest(options: Options, output_directory: Path) -> Path:
     return kernel_path
 
 
-def start_qemu(options: Options, kernel_path: Path, is_source: bool,
+def create_hosts(host_rate: str | None) -> tuple[Host, Host]:
+    """Return the source and the destination. Across a link, each has half of the allowed cores."""
+    if host_rate is None:
+        return Host(), Host()
+    fabric.isolate_process()
+    addresses = fabric.Fabric(argparse.Namespace(
+        host_rate=host_rate, uplink_rate=None, slow=[], buffer="4mb", mtu=1500, congestion_control="cubic",
+    )).build_topology({"hosts_per_rack": 1, "backend_hosts": 0})
+    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
+    source, destination = (
+        Host(addresses[name], ("ip", "netns", "exec", name, "taskset", "-c", ",".join(share)))
+        for name, share in (("r0h0", cores[:len(cores) // 2]), ("r1h0", cores[len(cores) // 2:])))
+    return source, destination
+
+
+def list_loader_arguments(options: Options, output_directory: Path) -> list[str]:
+    """Write an image that has the same share of each of the corpus's files, and load it into RAM."""
+    if options.corpus is None:
+        return []
+    paths = sorted(Path(options.corpus).iterdir())
+    image_bytes = options.memory_mib * MIB - FIRMWARE_RESERVED_BYTES - DATA_ADDRESS
+    scale = image_bytes / sum(path.stat().st_size for path in paths)
+    arguments = []
+    address = DATA_ADDRESS
+    for path in paths:
+        contents = path.read_bytes()
+        pages = (contents[offset:offset + PAGE_SIZE] for offset in range(0, len(contents), PAGE_SIZE))
+        with (output_directory / path.name).open("wb") as image:
+            image.writelines(itertools.islice(itertools.cycle(pages), int(len(contents) * scale) // PAGE_SIZE))
+            arguments += ["-device", f"loader,file={image.name},addr={address},force-raw=on"]
+            address += image.tell()
+    return arguments
+
+
+def start_qemu(options: Options, host: Host, kernel_path: Path, is_source: bool,
                cleanup: ExitStack) -> QemuProcess:
     preallocate = "on" if options.preallocate and not is_source else "off"
     command = [
-        options.qemu, "-accel", "tcg", "-nodefaults", "-no-user-config", "-no-reboot",
+        *host.command_prefix, options.qemu, "-accel", "tcg", "-nodefaults", "-no-user-config", "-no-reboot",
         "-display", "none", "-kernel", str(kernel_path),
         "-machine", f"{options.machine},memory-backend=ram",
         "-object", f"memory-backend-{options.memory_backend},id=ram,"
@@ -286,11 +338,15 @@ def start_qemu(options: Options, kernel_path: Path, is_source: bool,
     capabilities = ["events"]
     parameters: JsonObject = {"max-bandwidth": UNLIMITED_BANDWIDTH,
                               "downtime-limit": options.downtime_limit_ms}
-    if not is_source:
+    if is_source:
+        command += list_loader_arguments(options, kernel_path.parent)
+    else:
         command += ["-incoming", "defer"]
     if options.multifd_channels:
         capabilities.append("multifd")
         parameters["multifd-channels"] = options.multifd_channels
+    if options.zstd_level is not None:
+        parameters |= {"multifd-compression": "zstd", "multifd-zstd-level": options.zstd_level}
     if options.tls:
         endpoint = "client,username=qemu" if is_source else "server"
         command += ["-object", f"tls-creds-psk,id=tls,endpoint={endpoint},"
@@ -322,8 +378,8 @@ def measure_dirty_rate(source: QemuProcess) -> float:
     return compute_dirty_rate(page_count, time.monotonic() - start_time)
 
 
-def migrate_vm(source: QemuProcess, destination: QemuProcess, timeout: float) -> MigrationResult:
-    destination.execute_command("migrate-incoming", {"uri": "tcp:127.0.0.1:0"})
+def migrate_vm(source: QemuProcess, destination: QemuProcess, address: str, timeout: float) -> MigrationResult:
+    destination.execute_command("migrate-incoming", {"uri": f"tcp:{address}:0"})
     port = destination.execute_command("query-migrate")["socket-address"][0]["port"]
     rate_before = measure_dirty_rate(source)
 
@@ -331,7 +387,7 @@ def migrate_vm(source: QemuProcess, destination: QemuProcess, timeout: float) ->
     source_cpu_start = source.read_cpu_seconds()
     destination_cpu_start = destination.read_cpu_seconds()
     start_time = time.time()
-    source.execute_command("migrate", {"uri": f"tcp:127.0.0.1:{port}"})
+    source.execute_command("migrate", {"uri": f"tcp:{address}:{port}"})
     try:
         source.wait_for_event("MIGRATION", timeout, statuses=("completed", "failed"))
     except TimeoutError:
@@ -388,19 +444,20 @@ def summarize_results(results: list[MigrationResult]) -> JsonObject:
 
 
 def run_benchmark(options: Options) -> JsonObject:
+    source_host, destination_host = create_hosts(options.host_rate)
     # The stack unwinds first, so on an error the workers see QEMU exit and return.
     with ThreadPoolExecutor(options.vm_count) as executor, ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="qemu-")))
         kernel_path = build_guest(options, directory)
         if options.tls:
             (directory / "keys.psk").write_text(f"qemu:{secrets.token_hex(32)}\n")
-        pairs = [(start_qemu(options, kernel_path, is_source=True, cleanup=cleanup),
-                  start_qemu(options, kernel_path, is_source=False, cleanup=cleanup))
+        pairs = [(start_qemu(options, source_host, kernel_path, is_source=True, cleanup=cleanup),
+                  start_qemu(options, destination_host, kernel_path, is_source=False, cleanup=cleanup))
                  for _ in range(options.vm_count)]
         for source, _ in pairs:
             wait_for_guest(source)
         version = pairs[0][0].execute_command("query-version")["qemu"]
-        futures = [executor.submit(migrate_vm, source, destination, options.timeout)
+        futures = [executor.submit(migrate_vm, source, destination, destination_host.address, options.timeout)
                    for source, destination in pairs]
         results = [future.result() for future in futures]
     return {"qemu_version": "{major}.{minor}.{micro}".format(**version),
@@ -420,9 +477,12 @@ def parse_options() -> Options:
     add_option("--preallocate", action="store_true",
                help="fault in the destination's RAM before timing starts")
     add_option("--zero-fraction", type=float, default=0.0, help="fraction of pages left zero")
+    add_option("--corpus", help="directory of raw pages to fill RAM with, from make_memory_corpus.py")
     add_option("--dirty-mib-per-second", type=float, default=0.0, help="target guest dirty rate")
     add_option("--working-set-mib", type=int, default=512, help="region that the guest dirties")
     add_option("--multifd-channels", type=int, default=0, help="0 uses a single stream")
+    add_option("--zstd-level", type=int, help="compress pages; needs --multifd-channels")
+    add_option("--host-rate", help="migrate across fabric.py's network, with links of this rate; needs root")
     add_option("--downtime-limit-ms", type=int, default=300, help="QEMU's downtime-limit")
     add_option("--tls", action="store_true", help="TLS with a pre-shared key and AES-128-GCM")
     add_option("--timeout", type=float, default=60.0, help="seconds allowed for each migration")
