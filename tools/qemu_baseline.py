@@ -2,9 +2,9 @@
 """Measure QEMU pre-copy live migration over loopback TCP or a slower link, and print JSON.
 
 Each VM runs a tiny multiboot guest under TCG. The guest fills its RAM with
-pseudo-random data, unless a corpus is loaded, then dirties a working set from a 1 kHz timer and halts
-between ticks, so an idle guest uses no CPU. Needs Linux, qemu-system-x86_64
-and x86 GNU binutils (as, ld).
+pseudo-random data, unless a corpus is loaded, then dirties a working set from
+a 1 kHz timer and halts between ticks, so an idle guest uses no CPU. Needs
+Linux, qemu-system-x86_64 and x86 GNU binutils (as, ld).
 
 The exit status is 0 if every migration completed and 1 otherwise.
 """
@@ -292,12 +292,13 @@ def build_guest(options: Options, output_directory: Path) -> Path:
 
 
 def create_hosts(host_rate: str | None) -> tuple[Host, Host]:
-    """Return the source and the destination. Across a link, each has half of the allowed cores."""
+    """Return the source and the destination. Across a link, each has half of the cores."""
     if host_rate is None:
         return Host(), Host()
     fabric.isolate_process()
     addresses = fabric.Fabric(argparse.Namespace(
-        host_rate=host_rate, uplink_rate=None, slow=[], buffer="4mb", mtu=1500, congestion_control="cubic",
+        host_rate=host_rate, uplink_rate=None, slow=[], buffer="4mb", mtu=1500,
+        congestion_control="cubic",
     )).build_topology({"hosts_per_rack": 1, "backend_hosts": 0})
     cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
     source, destination = (
@@ -307,7 +308,7 @@ def create_hosts(host_rate: str | None) -> tuple[Host, Host]:
 
 
 def list_loader_arguments(options: Options, output_directory: Path) -> list[str]:
-    """Write an image that has the same share of each of the corpus's files, and load it into RAM."""
+    """Repeat or cut each of the corpus's files by the same factor, so that they fill RAM."""
     if options.corpus is None:
         return []
     paths = sorted(Path(options.corpus).iterdir())
@@ -317,9 +318,10 @@ def list_loader_arguments(options: Options, output_directory: Path) -> list[str]
     address = DATA_ADDRESS
     for path in paths:
         contents = path.read_bytes()
-        pages = (contents[offset:offset + PAGE_SIZE] for offset in range(0, len(contents), PAGE_SIZE))
+        pages = itertools.cycle(contents[offset:offset + PAGE_SIZE]
+                                for offset in range(0, len(contents), PAGE_SIZE))
         with (output_directory / path.name).open("wb") as image:
-            image.writelines(itertools.islice(itertools.cycle(pages), int(len(contents) * scale) // PAGE_SIZE))
+            image.writelines(itertools.islice(pages, int(len(contents) * scale) // PAGE_SIZE))
             arguments += ["-device", f"loader,file={image.name},addr={address},force-raw=on"]
             address += image.tell()
     return arguments
@@ -329,8 +331,8 @@ def start_qemu(options: Options, host: Host, kernel_path: Path, is_source: bool,
                cleanup: ExitStack) -> QemuProcess:
     preallocate = "on" if options.preallocate and not is_source else "off"
     command = [
-        *host.command_prefix, options.qemu, "-accel", "tcg", "-nodefaults", "-no-user-config", "-no-reboot",
-        "-display", "none", "-kernel", str(kernel_path),
+        *host.command_prefix, options.qemu, "-accel", "tcg", "-nodefaults", "-no-user-config",
+        "-no-reboot", "-display", "none", "-kernel", str(kernel_path),
         "-machine", f"{options.machine},memory-backend=ram",
         "-object", f"memory-backend-{options.memory_backend},id=ram,"
                    f"size={options.memory_mib}M,prealloc={preallocate}",
@@ -378,7 +380,8 @@ def measure_dirty_rate(source: QemuProcess) -> float:
     return compute_dirty_rate(page_count, time.monotonic() - start_time)
 
 
-def migrate_vm(source: QemuProcess, destination: QemuProcess, address: str, timeout: float) -> MigrationResult:
+def migrate_vm(source: QemuProcess, destination: QemuProcess, address: str,
+               timeout: float) -> MigrationResult:
     destination.execute_command("migrate-incoming", {"uri": f"tcp:{address}:0"})
     port = destination.execute_command("query-migrate")["socket-address"][0]["port"]
     rate_before = measure_dirty_rate(source)
@@ -452,12 +455,14 @@ def run_benchmark(options: Options) -> JsonObject:
         if options.tls:
             (directory / "keys.psk").write_text(f"qemu:{secrets.token_hex(32)}\n")
         pairs = [(start_qemu(options, source_host, kernel_path, is_source=True, cleanup=cleanup),
-                  start_qemu(options, destination_host, kernel_path, is_source=False, cleanup=cleanup))
+                  start_qemu(options, destination_host, kernel_path, is_source=False,
+                             cleanup=cleanup))
                  for _ in range(options.vm_count)]
         for source, _ in pairs:
             wait_for_guest(source)
         version = pairs[0][0].execute_command("query-version")["qemu"]
-        futures = [executor.submit(migrate_vm, source, destination, destination_host.address, options.timeout)
+        futures = [executor.submit(migrate_vm, source, destination, destination_host.address,
+                                   options.timeout)
                    for source, destination in pairs]
         results = [future.result() for future in futures]
     return {"qemu_version": "{major}.{minor}.{micro}".format(**version),
@@ -477,12 +482,12 @@ def parse_options() -> Options:
     add_option("--preallocate", action="store_true",
                help="fault in the destination's RAM before timing starts")
     add_option("--zero-fraction", type=float, default=0.0, help="fraction of pages left zero")
-    add_option("--corpus", help="directory of raw pages to fill RAM with, from make_memory_corpus.py")
+    add_option("--corpus", help="directory of raw pages to fill RAM with")
     add_option("--dirty-mib-per-second", type=float, default=0.0, help="target guest dirty rate")
     add_option("--working-set-mib", type=int, default=512, help="region that the guest dirties")
     add_option("--multifd-channels", type=int, default=0, help="0 uses a single stream")
     add_option("--zstd-level", type=int, help="compress pages; needs --multifd-channels")
-    add_option("--host-rate", help="migrate across fabric.py's network, with links of this rate; needs root")
+    add_option("--host-rate", help="use fabric.py's network with links of this rate; needs root")
     add_option("--downtime-limit-ms", type=int, default=300, help="QEMU's downtime-limit")
     add_option("--tls", action="store_true", help="TLS with a pre-shared key and AES-128-GCM")
     add_option("--timeout", type=float, default=60.0, help="seconds allowed for each migration")

@@ -7,10 +7,6 @@ namespace cutover {
 namespace {
 
 constexpr uint32_t kMaxSampleInterval = 16;
-// A guest that dirties pages at less than this part of the rate of their copy has short later
-// rounds anyway. Fewer pages than the count say nothing of its rate.
-constexpr uint64_t kHotGuestDivisor = 8;
-constexpr uint64_t kMinHotPageCount = 16;
 
 bool IsReady(const PageBatch& batch) {
   return batch.compression == nullptr || batch.compression->IsDone();
@@ -27,8 +23,7 @@ BatchPipeline::BatchPipeline(Source& source, PageTransport& transport, Counters&
       destination_(std::move(destination)),
       policy_(policy),
       sent_pages_(page_count),
-      stale_hash_pages_(page_count),
-      mutation_(mutation) {}
+      hash_policy_(page_count, mutation) {}
 
 BatchPipeline::~BatchPipeline() {
   for (const PageBatch& batch : queue_) {
@@ -37,36 +32,21 @@ BatchPipeline::~BatchPipeline() {
 }
 
 PageBatch BatchPipeline::TakeBatch(uint32_t max_pages) {
-  records_hashes_ = policy_ != CompressionPolicy::kOff && IsGuestHot();
+  const bool may_encode = policy_ != CompressionPolicy::kOff;
+  if (may_encode) hash_policy_.MeasureDirtyRate(source_.CollectDirtyPages());
   PageBatch batch = SelectBatch(max_pages);
-  batch.records_hashes = records_hashes_;
-  taken_page_count_ += batch.pages.size();
-  for (const PageIndex page : batch.pages) {
-    if (stale_hash_pages_.Erase(page)) batch.stale_hash_pages.push_back(page);
-  }
+  hash_policy_.PrepareBatch(batch);
   if (batches_until_sample_ > 0) {
     --batches_until_sample_;
-  } else if (policy_ != CompressionPolicy::kOff && !batch.is_urgent) {
+  } else if (may_encode && !batch.is_urgent && source_.MayNetworkBeTheLimit()) {
     FillQueue(max_pages);
   }
   return batch;
 }
 
-// Otherwise: a batch sends A, a state sends a peer's B, the guest restores A, and B stays.
 void BatchPipeline::OnPageSentInState(PageIndex page) {
   sent_pages_.Insert(page);
-  if (!IsMutated(mutation_, Mutation::kKeepBlockHashes)) stale_hash_pages_.Insert(page);
-}
-
-bool BatchPipeline::IsGuestHot() {
-  const DirtyLog& log = source_.CollectDirtyPages();
-  if (taken_page_count_ == 0) initial_dirtied_page_count_ = log.GetDirtiedPageCount();
-  const uint64_t page_count = sent_pages_.GetSize();
-  const uint64_t dirtied_count = log.GetDirtiedPageCount() - initial_dirtied_page_count_;
-  if (dirtied_count <= std::min(kMinHotPageCount, page_count / kMinHotPageCount)) return false;
-  // A native guest's log has only the pages that have been taken, which stand for the others.
-  const uint64_t estimated_count = log.GetRedirtiedPageCount() * page_count / taken_page_count_;
-  return std::max(dirtied_count, estimated_count) * kHotGuestDivisor >= taken_page_count_;
+  hash_policy_.OnPageSentInState(page);
 }
 
 PageBatch BatchPipeline::SelectBatch(uint32_t max_pages) {
@@ -106,10 +86,9 @@ PageBatch BatchPipeline::Dequeue(const std::deque<PageBatch>::iterator& position
 
 void BatchPipeline::RecordResult(const PageCompression& compression) {
   if (compression.wire_bytes == 0) {
-    depth_ = 1;
     ratio_ = 1;
-    batches_until_sample_ = sample_interval_ - 1;
-    sample_interval_ = std::min(2 * sample_interval_, kMaxSampleInterval);
+    if (depth_ == 1) return DelayNextSample();
+    --depth_;
     return;
   }
   depth_ = std::min(depth_ + 2, kMaxDepth);
@@ -117,6 +96,11 @@ void BatchPipeline::RecordResult(const PageCompression& compression) {
            static_cast<double>(compression.wire_bytes);
   batches_until_sample_ = 0;
   sample_interval_ = 1;
+}
+
+void BatchPipeline::DelayNextSample() {
+  batches_until_sample_ = sample_interval_ - 1;
+  sample_interval_ = std::min(2 * sample_interval_, kMaxSampleInterval);
 }
 
 void BatchPipeline::FillQueue(uint32_t max_pages) {
@@ -130,34 +114,38 @@ void BatchPipeline::FillQueue(uint32_t max_pages) {
     queued_page_count_ += batch->pages.size();
     queue_.push_back(*std::move(batch));
     // A round of later copies would only be read earlier, and so dirtied again sooner.
-    if (queue_.back().compression == nullptr) {
-      batches_until_sample_ = sample_interval_;
-      sample_interval_ = std::min(2 * sample_interval_, kMaxSampleInterval);
-      return;
-    }
+    if (queue_.back().compression == nullptr) return DelayNextSample();
   }
 }
 
 // docs/security.md says why these pages stay raw.
 void BatchPipeline::StartCompression(PageBatch& batch) {
   std::vector<PageIndex> pages = batch.pages;
-  std::erase_if(pages, [this](PageIndex page) {
+  const bool records_hashes = hash_policy_.ShouldRecordHashes(batch);
+  // Changed blocks are smaller than compressed pages.
+  const bool compresses_later_copies = policy_ == CompressionPolicy::kAll && !records_hashes;
+  std::erase_if(pages, [&](PageIndex page) {
     return source_.IsWritableByPeer(page) ||
-           (policy_ == CompressionPolicy::kFirstCopies && sent_pages_.Contains(page));
+           (!compresses_later_copies && sent_pages_.Contains(page));
   });
   if (pages.empty()) return;
-  // Ready batches accumulate while the link is the limit, and unfinished ones while the cores are.
-  const size_t ready_count = std::ranges::count_if(queue_, IsReady);
   batch.compression = std::make_shared<PageCompression>();
   PageCompression& compression = *batch.compression;
   compression.attempt = batch.attempt;
   compression.memory = batch.memory;
-  compression.codec = 2 * ready_count >= queue_.size() ? PageCodec::kZstd : PageCodec::kLz4;
+  compression.level = ChooseLevel();
   compression.protect_pages = batch.protect_pages;
-  compression.records_hashes = records_hashes_;
+  compression.records_hashes = records_hashes;
   compression.raw_page_count = batch.pages.size() - pages.size();
   compression.pages = std::move(pages);
   transport_.Compress(batch.compression);
+}
+
+// Ready batches accumulate while the link is the limit, and unfinished ones while the cores are.
+CompressionLevel BatchPipeline::ChooseLevel() const {
+  const size_t ready_count = std::ranges::count_if(queue_, IsReady);
+  if (3 * ready_count >= 2 * kMaxDepth) return CompressionLevel::kHigh;
+  return ready_count >= queue_.size() / 3 ? CompressionLevel::kMedium : CompressionLevel::kLow;
 }
 
 void BatchPipeline::MarkSent(const PageBatch& batch) {

@@ -8,6 +8,7 @@
 #include "base/bitmap.h"
 #include "base/counters.h"
 #include "hypervisor/dirty_log.h"
+#include "migration/block_hash_policy.h"
 #include "migration/migration_options.h"
 #include "migration/page_transport.h"
 
@@ -16,9 +17,6 @@ namespace cutover {
 // Takes one attempt's batches ahead of their turn on the link, and has the transport compress them
 // meanwhile. It never waits: if no compressed batch is ready, a raw one leaves. So the link and the
 // idle cores are both used in full, whichever is the limit (journal/page-compression.md).
-//
-// It also decides which batches record block hashes, and which hashes are stale
-// (journal/changed-blocks.md).
 class BatchPipeline {
  public:
   // How many batches it takes ahead at most.
@@ -33,6 +31,8 @@ class BatchPipeline {
     // end.
     virtual std::optional<PageBatch> SweepBatch(uint32_t max_pages) = 0;
     virtual bool IsWritableByPeer(PageIndex page) const = 0;
+    // False while the hosts' page threads are the limit, to which compression would only add work.
+    virtual bool MayNetworkBeTheLimit() const = 0;
     // Makes the log current, and returns it.
     virtual const DirtyLog& CollectDirtyPages() = 0;
   };
@@ -52,6 +52,9 @@ class BatchPipeline {
   // The source or the queue must have a page. The batch takes about `max_pages` on the wire.
   PageBatch TakeBatch(uint32_t max_pages);
 
+  void OnBatchEnded(PageIndex first_page, uint64_t wire_bytes) {
+    hash_policy_.OnBatchEnded(first_page, wire_bytes);
+  }
   // Must be called for each page whose bytes reach the destination other than in a batch.
   void OnPageSentInState(PageIndex page);
 
@@ -61,7 +64,8 @@ class BatchPipeline {
   void RecordResult(const PageCompression& compression);
   void FillQueue(uint32_t max_pages);
   void StartCompression(PageBatch& batch);
-  bool IsGuestHot();
+  CompressionLevel ChooseLevel() const;
+  void DelayNextSample();
   void MarkSent(const PageBatch& batch);
 
   Source& source_;
@@ -71,18 +75,12 @@ class BatchPipeline {
   CompressionPolicy policy_;
   // Those that have been taken from the source or sent in state.
   Bitmap sent_pages_;
-  // Those that have been sent in state since their last batch.
-  Bitmap stale_hash_pages_;
-  Mutation mutation_;
-  // Since the first batch.
-  uint64_t taken_page_count_ = 0;
-  uint64_t initial_dirtied_page_count_ = 0;
-  bool records_hashes_ = false;
+  BlockHashPolicy hash_policy_;
   uint64_t saved_bytes_ = 0;
 
   std::deque<PageBatch> queue_;
   uint64_t queued_page_count_ = 0;
-  // It grows while batches shrink. After one that does not, it is 1.
+  // It grows with each batch that shrinks, and falls with each that does not.
   size_t depth_ = 1;
   // Of the last compressed batch.
   double ratio_ = 1;

@@ -24,7 +24,10 @@ class BatchPipelineTest : public testing::Test,
   void FinishCompressions(size_t count) {
     for (; count > 0 && !unfinished_.empty(); --count) {
       PageCompression& compression = *unfinished_.front();
-      compression.wire_bytes = shrinks_ ? compression.pages.size() * kPageSize / 2 : 0;
+      const PageIndex page = compression.pages.front();
+      const bool shrinks =
+          page < incompressible_range_.first || page >= incompressible_range_.second;
+      compression.wire_bytes = shrinks ? compression.pages.size() * kPageSize / 2 : 0;
       compression.is_done = true;
       unfinished_.pop_front();
     }
@@ -56,10 +59,12 @@ class BatchPipelineTest : public testing::Test,
 
   std::set<PageIndex> writable_pages_;
   DirtyLog log_{kPageCount};
-  bool shrinks_ = true;
+  // The pages from the first to before the second do not shrink.
+  std::pair<PageIndex, PageIndex> incompressible_range_;
+  bool may_network_be_the_limit_ = true;
   PageIndex cursor_ = 0;
   std::deque<std::shared_ptr<PageCompression>> unfinished_;
-  std::vector<PageCodec> codecs_;
+  std::vector<CompressionLevel> levels_;
   Counters counters_;
   std::optional<BatchPipeline> pipeline_;
 
@@ -71,11 +76,12 @@ class BatchPipelineTest : public testing::Test,
     return batch;
   }
   bool IsWritableByPeer(PageIndex page) const override { return writable_pages_.contains(page); }
+  bool MayNetworkBeTheLimit() const override { return may_network_be_the_limit_; }
   const DirtyLog& CollectDirtyPages() override { return log_; }
 
   bool CanCompress(const HostRef& /*to*/) override { return true; }
   void Compress(std::shared_ptr<PageCompression> compression) override {
-    codecs_.push_back(compression->codec);
+    levels_.push_back(compression->level);
     unfinished_.push_back(std::move(compression));
   }
   void Connect(const HostRef& /*to*/) override {}
@@ -92,7 +98,9 @@ TEST_F(BatchPipelineTest, CompressesAllButTheFirstBatchWhileTheLinkIsTheLimit) {
   Start();
   EXPECT_EQ(RunRoundWithIdleCores().size(), kPageCount - kBatchPages);
   EXPECT_EQ(counters_.Get(Counter::kPagesCompressed), kPageCount - kBatchPages);
-  EXPECT_GT(std::ranges::count(codecs_, PageCodec::kZstd), 0.95 * codecs_.size());
+  EXPECT_EQ(std::ranges::count(levels_, CompressionLevel::kLow), 0);
+  levels_.erase(levels_.begin(), levels_.begin() + (2 * BatchPipeline::kMaxDepth));
+  EXPECT_THAT(levels_, testing::Each(CompressionLevel::kHigh));
 }
 
 TEST_F(BatchPipelineTest, UsesLz4AndSendsTheRestRawWhileTheCoresAreTheLimit) {
@@ -101,7 +109,7 @@ TEST_F(BatchPipelineTest, UsesLz4AndSendsTheRestRawWhileTheCoresAreTheLimit) {
       RunRound([this](size_t batch_count) { FinishCompressions(batch_count % 2); }).size();
   EXPECT_GT(count, kPageCount / 2);
   EXPECT_LT(count, 3 * kPageCount / 4);
-  EXPECT_GT(std::ranges::count(codecs_, PageCodec::kLz4), 0.9 * codecs_.size());
+  EXPECT_GT(std::ranges::count(levels_, CompressionLevel::kLow), 0.9 * levels_.size());
 }
 
 TEST_F(BatchPipelineTest, RoundEndsThoughNoCompressionDoes) {
@@ -112,10 +120,25 @@ TEST_F(BatchPipelineTest, RoundEndsThoughNoCompressionDoes) {
 }
 
 TEST_F(BatchPipelineTest, OnlySamplesIncompressibleMemory) {
-  shrinks_ = false;
+  incompressible_range_ = {0, kPageCount};
   Start();
   EXPECT_THAT(RunRoundWithIdleCores(), testing::IsEmpty());
-  EXPECT_LT(codecs_.size(), kPageCount / kBatchPages / 12);
+  EXPECT_LT(levels_.size(), kPageCount / kBatchPages / 12);
+}
+
+TEST_F(BatchPipelineTest, CompressesEveryPageAfterAShortIncompressibleRun) {
+  incompressible_range_ = {1000, 1200};
+  Start();
+  const std::set<PageIndex> pages = RunRoundWithIdleCores();
+  EXPECT_EQ(std::distance(pages.lower_bound(1200 + (2 * kBatchPages)), pages.end()),
+            kPageCount - 1200 - (2 * kBatchPages));
+}
+
+TEST_F(BatchPipelineTest, CompressesNothingWhileTheHostsAreTheLimit) {
+  may_network_be_the_limit_ = false;
+  Start();
+  EXPECT_THAT(RunRoundWithIdleCores(), testing::IsEmpty());
+  EXPECT_THAT(levels_, testing::IsEmpty());
 }
 
 TEST_F(BatchPipelineTest, PolicyDecidesWhichCopiesAreCompressed) {

@@ -21,9 +21,12 @@ inline constexpr size_t kBasicBatchPages = 256;
 // A compressor's copy of this many pages stays in its core's cache.
 inline constexpr size_t kMaxCompressedPages = 128;
 
-// lz4 saves the most bytes for each second of CPU time, and zstd the most for each page. The values
-// are those on the wire.
-enum class PageCodec : uint8_t { kLz4 = 1, kZstd = 2 };
+// The unit in which a changed page is sent again.
+inline constexpr size_t kBlocksPerPage = 16;
+inline constexpr size_t kBlockBytes = kPageSize / kBlocksPerPage;
+
+// The first saves the most bytes for each second of CPU time, and the last the most for each page.
+enum class CompressionLevel : uint8_t { kLow, kMedium, kHigh };
 
 // Some pages of a batch, which the transport copies and compresses ahead of the batch's Send.
 struct PageCompression {
@@ -33,7 +36,7 @@ struct PageCompression {
   AttemptId attempt;
   // Weak, so that a compression that gets no core does not keep a departed VM's memory.
   std::weak_ptr<const GuestMemory> memory;
-  PageCodec codec = PageCodec::kLz4;
+  CompressionLevel level = CompressionLevel::kLow;
   // Both as in PageBatch.
   std::function<void()> protect_pages;
   bool records_hashes = false;

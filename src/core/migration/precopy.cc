@@ -19,6 +19,9 @@ constexpr uint64_t kMinRateSampleBytes = 4 * kPageSize;
 // Skipped runs take no bytes, so no window bounds them. More would delay other attempts'
 // protection.
 constexpr int kMaxRunsInFlight = 2;
+// A lossy path and a destination's cap also fill the window without a queue. Above this rate, idle
+// cores would gain too little for that to matter.
+constexpr double kMinHostLimitedBytesPerSecond = 1.5e9;
 
 }  // namespace
 
@@ -186,6 +189,13 @@ std::optional<PageBatch> Precopy::SweepBatch(uint32_t max_pages) {
   return batch;
 }
 
+bool Precopy::MayNetworkBeTheLimit() const {
+  const Duration elapsed = attempt_.GetContext().timers.Now() - round_start_;
+  return bottlenecks_.GetRecent() != v1::BOTTLENECK_DESTINATION ||
+         static_cast<double>(wire_bytes_ - wire_bytes_before_round_) <=
+             kMinHostLimitedBytesPerSecond * ToSeconds(elapsed);
+}
+
 void Precopy::OnBatchEnded(PageIndex first_page, const absl::StatusOr<uint64_t>& wire_bytes) {
   const SentBatch batch = std::move(batches_in_flight_.extract(first_page).mapped());
   EndMetering(batch, wire_bytes.value_or(0));
@@ -194,6 +204,7 @@ void Precopy::OnBatchEnded(PageIndex first_page, const absl::StatusOr<uint64_t>&
     return;
   }
   wire_bytes_ += *wire_bytes;
+  pipeline_.OnBatchEnded(first_page, *wire_bytes);
   sweep_.OnAcknowledged(batch.pages);
   if (const auto run = unprotected_run_ends_.extract(first_page)) {
     sweep_.MarkTouchedPagesDirty(first_page + 1, run.mapped());

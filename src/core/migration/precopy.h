@@ -110,6 +110,7 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   bool IsWritableByPeer(PageIndex page) const override {
     return vm_.GetDomain().IsWritableByPeer(page);
   }
+  bool MayNetworkBeTheLimit() const override;
   const DirtyLog& CollectDirtyPages() override {
     vm_.GetHypervisor().CollectDirtyPages();
     return GetDirtyLog();

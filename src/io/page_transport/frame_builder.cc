@@ -78,7 +78,7 @@ PageFrame FrameBuilder::BuildFrame(OutboundBatch& outbound, bool may_encode) {
   if (compression != nullptr) {
     extension.payload_bytes = compression->payload.size();
     extension.compressed_page_count = compressed_pages.size();
-    extension.codec = static_cast<uint16_t>(compression->codec);
+    extension.codec = static_cast<uint16_t>(GetCodec(compression->level));
     frame.body.Append({compression->payload.data(), compression->wire_bytes});
   }
   extension.partial_page_count = partial_pages_.size();

@@ -14,8 +14,10 @@
 namespace cutover {
 namespace {
 
-// Level 3 saves 6% more bytes for 75% more CPU time (journal/page-compression.md).
-constexpr int kZstdLevel = 1;
+// Higher levels double the CPU time to save 3% of the bytes (journal/page-compression.md).
+constexpr int kLz4Acceleration = 4;
+constexpr int kMediumZstdLevel = 1;
+constexpr int kHighZstdLevel = 3;
 // A smaller saving than this part is not worth the destination's CPU time.
 constexpr size_t kMinSavingDivisor = 16;
 constexpr size_t kSampleBytes = 64;
@@ -52,7 +54,7 @@ void PageEncoder::Compress(PageCompression& compression, CompressionOutput& outp
   const size_t max_bytes = (input.size() - (input.size() / kMinSavingDivisor)) /
                            kPayloadPaddingBytes * kPayloadPaddingBytes;
   const size_t size_bytes =
-      CompressBytes(compression.codec, input, std::span(output.payload).first(max_bytes));
+      CompressBytes(compression.level, input, std::span(output.payload).first(max_bytes));
   compression.payload = std::span(output.payload).first(size_bytes);
   compression.wire_bytes = GetPaddedBytes(size_bytes);
   // The buffer may hold another VM's bytes.
@@ -84,15 +86,16 @@ ByteSpan PageEncoder::CopyPages(PageCompression& compression) {
   return std::span(*copy_).first(size_bytes);
 }
 
-size_t PageEncoder::CompressBytes(PageCodec codec, ByteSpan input, MutableByteSpan output) {
-  if (codec == PageCodec::kLz4) {
-    return LZ4_compress_default(reinterpret_cast<const char*>(input.data()),
-                                reinterpret_cast<char*>(output.data()),
-                                static_cast<int>(input.size()), static_cast<int>(output.size()));
+size_t PageEncoder::CompressBytes(CompressionLevel level, ByteSpan input, MutableByteSpan output) {
+  if (GetCodec(level) == PageCodec::kLz4) {
+    return LZ4_compress_fast(reinterpret_cast<const char*>(input.data()),
+                             reinterpret_cast<char*>(output.data()), static_cast<int>(input.size()),
+                             static_cast<int>(output.size()), kLz4Acceleration);
   }
   if (zstd_context_ == nullptr) return 0;
-  const size_t result = ZSTD_compressCCtx(zstd_context_.get(), output.data(), output.size(),
-                                          input.data(), input.size(), kZstdLevel);
+  const size_t result = ZSTD_compressCCtx(
+      zstd_context_.get(), output.data(), output.size(), input.data(), input.size(),
+      level == CompressionLevel::kHigh ? kHighZstdLevel : kMediumZstdLevel);
   return ZSTD_isError(result) != 0 ? 0 : result;
 }
 

@@ -25,7 +25,7 @@ struct CompressionOutput {
 class PageEncoder {
  public:
   // With zstd's tables.
-  static constexpr size_t kMemoryBytes = sizeof(CompressionBuffer) + (size_t{640} << 10);
+  static constexpr size_t kMemoryBytes = sizeof(CompressionBuffer) + (size_t{1280} << 10);
 
   PageEncoder();
 
@@ -37,7 +37,7 @@ class PageEncoder {
  private:
   ByteSpan CopyPages(PageCompression& compression);
   // Returns 0 if `output` is too small.
-  size_t CompressBytes(PageCodec codec, ByteSpan input, MutableByteSpan output);
+  size_t CompressBytes(CompressionLevel level, ByteSpan input, MutableByteSpan output);
 
   std::unique_ptr<CompressionBuffer> copy_;
   std::unique_ptr<ZSTD_CCtx_s, size_t (*)(ZSTD_CCtx_s*)> zstd_context_;

@@ -29,6 +29,12 @@ struct PageFrameHeader {
   uint8_t has_extension = 0;
 };
 
+enum class PageCodec : uint8_t { kLz4 = 1, kZstd = 2 };
+
+constexpr PageCodec GetCodec(CompressionLevel level) {
+  return level == CompressionLevel::kLow ? PageCodec::kLz4 : PageCodec::kZstd;
+}
+
 struct PageFrameExtension {
   uint32_t payload_bytes = 0;
   uint16_t compressed_page_count = 0;
@@ -40,8 +46,6 @@ struct PageFrameExtension {
 
 // Bit n stands for a page's block n.
 using BlockMask = uint16_t;
-inline constexpr size_t kBlocksPerPage = 16;
-inline constexpr size_t kBlockBytes = kPageSize / kBlocksPerPage;
 inline constexpr BlockMask kAllBlocks = UINT16_MAX;
 
 // Calls `visit` with each block of `page` that `mask` has.

@@ -53,13 +53,13 @@ class PageCompressionTest : protected AccountOwner, public PageTransportTest {
   }
 
   std::shared_ptr<PageCompression> Compress(std::vector<PageIndex> pages,
-                                            PageCodec codec = PageCodec::kZstd,
+                                            CompressionLevel level = CompressionLevel::kMedium,
                                             bool records_hashes = false) {
     auto compression = std::make_shared<PageCompression>();
     compression->attempt = kAttempt;
     compression->records_hashes = records_hashes;
     compression->memory = original_;
-    compression->codec = codec;
+    compression->level = level;
     compression->pages = std::move(pages);
     source_->GetPages().Compress(compression);
     // Its thread gets almost no time on a busy machine.
@@ -80,20 +80,22 @@ class PageCompressionTest : protected AccountOwner, public PageTransportTest {
   }
 
   // Sends the first `page_count` pages in compressed form, and the others raw.
-  void SendAllPagesCompressing(size_t page_count, PageCodec codec = PageCodec::kZstd) {
+  void SendAllPagesCompressing(size_t page_count,
+                               CompressionLevel level = CompressionLevel::kMedium) {
     SendBatch({.pages = ListPages(kMaxBatchPages, kPageCount - kMaxBatchPages)});
     SendBatch({.pages = ListPages(0, kMaxBatchPages),
-               .compression = Compress(ListPages(0, page_count), codec)});
+               .compression = Compress(ListPages(0, page_count), level)});
   }
 };
 
 TEST_P(PageCompressionTest, EachCodecShrinksItsPartOfABatch) {
   ASSERT_TRUE(CanCompress());
-  for (const PageCodec codec : {PageCodec::kLz4, PageCodec::kZstd}) {
+  for (const CompressionLevel level :
+       {CompressionLevel::kLow, CompressionLevel::kMedium, CompressionLevel::kHigh}) {
     for (PageIndex page = 0; page < kMaxCompressedPages; ++page)
       WriteText(page, page + sent_count_);
     destination_->GetPages().StartReceiving(kAttempt, source_->self.id, copy_);
-    SendAllPagesCompressing(kMaxCompressedPages, codec);
+    SendAllPagesCompressing(kMaxCompressedPages, level);
     ASSERT_TRUE(WaitForLastResult().ok());
     EXPECT_LT(std::min(*results_.back(), *results_[results_.size() - 2]),
               (kMaxBatchPages - (kMaxCompressedPages / 2)) * kPageSize);
@@ -139,7 +141,7 @@ TEST_P(PageCompressionTest, StoresDuringACompressionCorruptNoOtherPage) {
   for (int index = 0; index < 20; ++index) {
     const std::vector<PageIndex> pages = ListPages(0, kBatchPageCount);
     destination_->GetPages().StartReceiving(kAttempt, source_->self.id, copy_);
-    SendBatch({.pages = pages, .compression = Compress(pages, PageCodec::kLz4)});
+    SendBatch({.pages = pages, .compression = Compress(pages, CompressionLevel::kLow)});
     ASSERT_TRUE(WaitForLastResult().ok());
     destination_->GetPages().StopReceiving(kAttempt);
     ASSERT_EQ(std::memcmp(original_->GetData() + offset, copy_->GetData() + offset, offset), 0);
@@ -173,9 +175,10 @@ TEST_P(PageCompressionTest, SourceThatIsShortOfMemoryDoesNotCompress) {
 
 TEST_P(PageCompressionTest, PayloadOfAnotherSizeStoresNothingAndKeepsTheConnection) {
   ASSERT_TRUE(CanCompress());
-  for (const PageCodec codec : {PageCodec::kLz4, PageCodec::kZstd}) {
+  for (const CompressionLevel level :
+       {CompressionLevel::kLow, CompressionLevel::kMedium, CompressionLevel::kHigh}) {
     for (const size_t claimed_page_count : {7, 9}) {
-      const auto compression = Compress(ListPages(0, 8), codec);
+      const auto compression = Compress(ListPages(0, 8), level);
       compression->pages = ListPages(0, claimed_page_count);
       SendBatch({.pages = compression->pages, .compression = compression});
       EXPECT_TRUE(absl::IsDataLoss(WaitForLastResult().status()));
@@ -209,7 +212,8 @@ class ChangedBlocksTest : public PageCompressionTest {
   }
 
   std::shared_ptr<PageCompression> CompressWithHashes() {
-    return Compress(ListPages(0, kRoundPageCount / 2), PageCodec::kLz4, /*records_hashes=*/true);
+    return Compress(ListPages(0, kRoundPageCount / 2), CompressionLevel::kLow,
+                    /*records_hashes=*/true);
   }
 
   bool AreEqual() const {

@@ -15,10 +15,10 @@ namespace cutover::simulator {
 namespace {
 
 constexpr PageIndex kSampleBatchCount = 55;
-constexpr double kLz4SecondsPerGib = 3.2;
-constexpr double kZstdSecondsPerGib = 5.8;
+// By CompressionLevel.
+constexpr std::array kSecondsPerGib = {2.7, 5.8, 10.1};
 
-double MeasureRatio(const MemoryCorpus& corpus, PageCodec codec) {
+double MeasureRatio(const MemoryCorpus& corpus, CompressionLevel level) {
   const std::shared_ptr<GuestMemory> memory =
       CreateMappedMemoryAllocator()->Allocate(sizeof(CompressionBuffer)).value();
   const auto output = std::make_unique<CompressionOutput>();
@@ -26,7 +26,7 @@ double MeasureRatio(const MemoryCorpus& corpus, PageCodec codec) {
   uint64_t data_bytes = 0;
   uint64_t wire_bytes = 0;
   for (PageIndex batch = 0; batch < kSampleBatchCount; ++batch) {
-    PageCompression compression{.memory = memory, .codec = codec};
+    PageCompression compression{.memory = memory, .level = level};
     for (PageIndex page = 0; page < kMaxCompressedPages; ++page) {
       std::array<uint8_t, kPageSize> bytes;
       corpus.ReadPage(/*image_seed=*/0, (batch * MemoryCorpus::kRunPageCount) + page, bytes);
@@ -49,8 +49,9 @@ CompressionModel MeasureCompression(const Topology& topology) {
   for (VmIndex vm = 0; vm < topology.GetVmCount(); ++vm) {
     const MemoryCorpus* const corpus = topology.GetCorpus(vm);
     if (corpus == nullptr || ratios.contains(corpus)) continue;
-    ratios[corpus] = {MeasureRatio(*corpus, PageCodec::kLz4),
-                      MeasureRatio(*corpus, PageCodec::kZstd)};
+    ratios[corpus] = {MeasureRatio(*corpus, CompressionLevel::kLow),
+                      MeasureRatio(*corpus, CompressionLevel::kMedium),
+                      MeasureRatio(*corpus, CompressionLevel::kHigh)};
   }
   if (ratios.empty()) return nullptr;
   ratios[nullptr] = {};
@@ -60,8 +61,8 @@ CompressionModel MeasureCompression(const Topology& topology) {
   };
 }
 
-Duration GetCompressionTime(PageCodec codec, size_t page_count) {
-  return FromSeconds((codec == PageCodec::kLz4 ? kLz4SecondsPerGib : kZstdSecondsPerGib) *
+Duration GetCompressionTime(CompressionLevel level, size_t page_count) {
+  return FromSeconds(kSecondsPerGib.at(static_cast<size_t>(level)) *
                      static_cast<double>(page_count * kPageSize) / kGiB);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -16,8 +17,13 @@ namespace simulator {
 // A VM's non-zero bytes over their compressed size. The simulator's pages hold only patterns, so it
 // takes this in place of running the codecs.
 struct CompressionRatios {
-  double lz4 = 1;
-  double zstd = 1;
+  double GetRatio(CompressionLevel level) const {
+    return std::array{low, medium, high}.at(static_cast<size_t>(level));
+  }
+
+  double low = 1;
+  double medium = 1;
+  double high = 1;
 };
 
 // Null if no VM's memory shrinks. Any thread may call it.
@@ -31,7 +37,7 @@ inline constexpr size_t kCompressionCoreCount = 4;
 
 // As measured on real programs' pages (journal/page-compression.md). Measuring it for each run
 // would make runs differ.
-Duration GetCompressionTime(PageCodec codec, size_t page_count);
+Duration GetCompressionTime(CompressionLevel level, size_t page_count);
 
 }  // namespace simulator
 }  // namespace cutover

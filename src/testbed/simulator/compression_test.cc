@@ -5,7 +5,7 @@ namespace cutover::simulator {
 namespace {
 
 constexpr uint64_t kMemoryBytes = uint64_t{1} << 30;
-constexpr CompressionRatios kRatios = {.lz4 = 1.9, .zstd = 2.5};
+constexpr CompressionRatios kRatios = {.low = 1.8, .medium = 2.5, .high = 2.7};
 
 // How many times faster than the raw link a guest moves.
 double MeasureSpeedup(uint64_t bytes_per_second) {
@@ -29,17 +29,17 @@ double MeasureSpeedup(uint64_t bytes_per_second) {
          ToSeconds(testbed.GetWorld().Now() - start);
 }
 
-TEST(CompressionTest, SlowLinkGainsTheRatioOfZstd) {
+TEST(CompressionTest, SlowLinkGainsTheHighestRatio) {
   const double speedup = MeasureSpeedup(125'000'000);
-  EXPECT_GT(speedup, 0.95 * kRatios.zstd);
-  EXPECT_LT(speedup, kRatios.zstd);
+  EXPECT_GT(speedup, 0.95 * kRatios.high);
+  EXPECT_LT(speedup, kRatios.high);
 }
 
 TEST(CompressionTest, FastLinkGainsWhatTheCoresSaveWithLz4) {
   constexpr double kBytesPerSecond = 1.25e9;
   const double compressed_bytes_per_second =
-      kCompressionCoreCount * kPageSize / ToSeconds(GetCompressionTime(PageCodec::kLz4, 1));
-  const double limit = 1 + (compressed_bytes_per_second * (1 - 1 / kRatios.lz4) / kBytesPerSecond);
+      kCompressionCoreCount * kPageSize / ToSeconds(GetCompressionTime(CompressionLevel::kLow, 1));
+  const double limit = 1 + (compressed_bytes_per_second * (1 - 1 / kRatios.low) / kBytesPerSecond);
   const double speedup = MeasureSpeedup(kBytesPerSecond);
   EXPECT_GT(speedup, 0.9 * limit);
   EXPECT_LT(speedup, limit);

@@ -135,7 +135,7 @@ void VirtualPageTransport::Compress(std::shared_ptr<PageCompression> compression
   const TimePoint now = process_.GetMachine().scheduler.Now();
   TimePoint& idle_time = *std::ranges::min_element(core_idle_times_);
   idle_time =
-      std::max(idle_time, now) + GetCompressionTime(compression->codec, compression->pages.size());
+      std::max(idle_time, now) + GetCompressionTime(compression->level, compression->pages.size());
   process_.GetMachine().scheduler.ScheduleAt(
       idle_time, [this, compression = std::move(compression)] { FinishCompression(compression); });
 }
@@ -150,8 +150,7 @@ void VirtualPageTransport::FinishCompression(const std::shared_ptr<PageCompressi
     copies[page] = std::move(copy);
     return false;
   });
-  const CompressionRatios ratios = compression_model_(compression->attempt.vm);
-  const double ratio = compression->codec == PageCodec::kLz4 ? ratios.lz4 : ratios.zstd;
+  const double ratio = compression_model_(compression->attempt.vm).GetRatio(compression->level);
   const uint64_t raw_bytes = copies.size() * kPageSize;
   const uint64_t wire_bytes =
       GetPaddedBytes(static_cast<uint64_t>(static_cast<double>(raw_bytes) / ratio));

@@ -70,7 +70,7 @@ simulator::WorldOptions DrawWorld(Random& random, const PlanOverrides& overrides
   for (simulator::VirtualHostOptions& host : world.hosts) {
     host.has_block_hashes = world.seed % 5 < 3;
     if (world.seed % 3 == 0) {
-      host.compression_model = [](VmId /*vm*/) { return simulator::CompressionRatios{2, 4}; };
+      host.compression_model = [](VmId /*vm*/) { return simulator::CompressionRatios{2, 4, 5}; };
       if (world.seed % 2 == 0) host.core.migration.compression = CompressionPolicy::kAll;
     }
     host.has_drain_agent = has_drain_agents;
