@@ -6,6 +6,7 @@ cutover_add_component(daemon
           cutover_etcd
           cutover_host
           cutover_native_guest
+          cutover_process
           cutover_rpc
           cutover_transport
           nlohmann_json::nlohmann_json

@@ -106,12 +106,35 @@ void ReadIdentity(const TomlTable& root, DaemonConfig& config) {
   if (!config.pool.empty()) RejectIfError(root, "pool", ValidateName("pool", config.pool));
 }
 
+// No PATH is searched, since that of a service is not the operator's.
+void ReadCommand(const TomlTable& table, std::string_view key, std::vector<std::string>& command) {
+  table.ReadStrings(key, command);
+  if (table.Contains(key) && (command.empty() || !command.front().starts_with('/')))
+    table.Reject(key, "expected a list that begins with the absolute path of a program");
+}
+
+void ReadMaintenance(const TomlTable& table, const path& base,
+                     DaemonConfig::Maintenance& maintenance) {
+  ReadCommand(table, "command", maintenance.command);
+  ReadCommand(table, "health_command", maintenance.health_command);
+  if (table.Contains("boot_id_file"))
+    ReadPath(table, "boot_id_file", base, maintenance.boot_id_file);
+}
+
+absl::Status LoadMaintenanceFile(const path& base, DaemonConfig::Maintenance& maintenance) {
+  const path file = base / kMaintenanceFileName;
+  if (std::error_code error; !std::filesystem::exists(file, error)) return absl::OkStatus();
+  const absl::StatusOr<TomlDocument> document = TomlDocument::Load(file);
+  if (!document.ok()) return document.status();
+  ReadMaintenance(document->GetRoot().ReadTable("maintenance"), base, maintenance);
+  return document->Finish();
+}
+
 absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& document,
-                                        const path& file) {
+                                        const path& file, DaemonConfig config = {}) {
   if (!document.ok()) return document.status();
   const path base = file.parent_path();
   const TomlTable root = document->GetRoot();
-  DaemonConfig config;
   ReadIdentity(root, config);
   root.Require("memory");
   RejectMissingUnit(root, "memory", "MiB");
@@ -152,6 +175,7 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
   migration.ReadInteger("dscp", config.page_dscp, 0, 63);
   migration.ReadEnum("compression", config.migration.compression, kCompressionNames);
   migration.ReadEnum("cut", config.migration.cut_mode, kCutNames);
+  ReadMaintenance(root.ReadTable("maintenance"), base, config.maintenance);
   CUTOVER_RETURN_IF_ERROR(document->Finish());
   return config;
 }
@@ -183,11 +207,24 @@ MemoryPolicy GetMemoryPolicy(const DaemonConfig& config) {
 }
 
 absl::StatusOr<DaemonConfig> LoadDaemonConfig(const std::string& path) {
-  return ReadConfig(TomlDocument::Load(path), path);
+  DaemonConfig defaults;
+  CUTOVER_RETURN_IF_ERROR(
+      LoadMaintenanceFile(std::filesystem::path(path).parent_path(), defaults.maintenance));
+  return ReadConfig(TomlDocument::Load(path), path, std::move(defaults));
 }
 
 absl::StatusOr<DaemonConfig> ParseDaemonConfig(std::string_view text, const std::string& path) {
   return ReadConfig(TomlDocument::Parse(text, path), path);
+}
+
+std::string FormatMaintenanceTable(const DaemonConfig::Maintenance& maintenance) {
+  std::string text;
+  if (!maintenance.command.empty()) text += FormatKey("command", maintenance.command);
+  if (!maintenance.health_command.empty())
+    text += FormatKey("health_command", maintenance.health_command);
+  if (!maintenance.boot_id_file.empty())
+    text += FormatKey("boot_id_file", maintenance.boot_id_file);
+  return text.empty() ? text : "\n[maintenance]\n" + text;
 }
 
 std::string FormatDaemonConfig(const DaemonConfig& config) {
@@ -216,6 +253,7 @@ std::string FormatDaemonConfig(const DaemonConfig& config) {
   }
   text += "\n[directory]\n" + FormatKey("endpoints", config.directory.endpoints) +
           FormatPemPaths(config.directory);
+  text += FormatMaintenanceTable(config.maintenance);
   text += "\n[channel]\n" +
           FormatKey("transport",
                     kChannelProtocolNames.at(static_cast<size_t>(config.channel_protocol)));

@@ -55,6 +55,15 @@ struct DaemonConfig {
     CutMode cut_mode = CutMode::kUnaligned;
   };
 
+  struct Maintenance {
+    // Argument lists, or empty. The first patches and reboots the host in a rollout, and the second
+    // says whether it is healthy afterwards.
+    std::vector<std::string> command;
+    std::vector<std::string> health_command;
+    // Its first line differs after each reboot. Empty means the kernel's boot id.
+    std::string boot_id_file;
+  };
+
   std::string name;
   // Absent for a host outside every rack.
   std::optional<uint32_t> rack;
@@ -96,10 +105,15 @@ struct DaemonConfig {
   Tls tls;
   Directory directory;
   Migration migration;
+  Maintenance maintenance;
 };
 
 // By default only a host on a free loopback port, as in a local cluster, overcommits.
 MemoryPolicy GetMemoryPolicy(const DaemonConfig& config);
+
+// If this file lies beside the configuration, its [maintenance] table supplies the defaults of that
+// table. A fleet can install it before its daemons know those keys.
+inline constexpr std::string_view kMaintenanceFileName = "maintenance.toml";
 
 // Errors are InvalidArgument, and give the file, the line and the key.
 absl::StatusOr<DaemonConfig> LoadDaemonConfig(const std::string& path);
@@ -107,5 +121,6 @@ absl::StatusOr<DaemonConfig> ParseDaemonConfig(std::string_view text, const std:
 
 // The TOML text that parses to `config`.
 std::string FormatDaemonConfig(const DaemonConfig& config);
+std::string FormatMaintenanceTable(const DaemonConfig::Maintenance& maintenance);
 
 }  // namespace cutover

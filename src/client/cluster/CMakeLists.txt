@@ -1,1 +1,1 @@
-cutover_add_component(cluster DEPENDS cutover_client cutover_daemon cutover_etcd)
+cutover_add_component(cluster DEPENDS cutover_client cutover_daemon cutover_etcd cutover_process)

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/process.h"
+#include "process/process.h"
 #include "system/file_descriptor.h"
 #include "tls/credentials.h"
 

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "cluster/process.h"
 #include "daemon/daemon_config.h"
+#include "process/process.h"
 #include "tls/certificates.h"
 
 namespace cutover {

@@ -10,8 +10,8 @@
 
 #include "cluster/cluster_directory.h"
 #include "cluster/cluster_spec.h"
-#include "cluster/process.h"
 #include "etcd/etcd_client.h"
+#include "process/process.h"
 
 namespace cutover {
 

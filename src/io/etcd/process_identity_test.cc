@@ -6,8 +6,8 @@
 
 #include <csignal>
 
-#include "cluster/process.h"
 #include "etcd/test_cluster.h"
+#include "process/process.h"
 
 namespace cutover {
 namespace {

@@ -40,10 +40,13 @@ absl::Status CheckHostExists(const DrainSnapshot& snapshot, const std::string& n
   return absl::NotFoundError(fmt::format("no host is named {}", name));
 }
 
-void Cordon(HostEntry& host) {
+void Cordon(HostEntry& host, bool is_for_rollout = false) {
+  if (!is_for_rollout && host.directive.rollout_cordon_generation() != 0)
+    host.EditDirective().clear_rollout_cordon_generation();
   if (host.IsCordoned()) return;
   records::HostDirective& directive = host.EditDirective();
   directive.set_cordon_generation(directive.generation());
+  if (is_for_rollout) directive.set_rollout_cordon_generation(directive.generation());
 }
 
 void MergeSettings(HostEntry& host, const v1::DrainSettings& settings, int64_t now_unix_ms) {
@@ -344,7 +347,7 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
   for (const std::string& name : *names) {
     HostEntry& host = snapshot.hosts.at(name);
     CUTOVER_RETURN_IF_ERROR(CheckPlanGoal(host, request));
-    Cordon(host);
+    Cordon(host, request.is_for_rollout());
     Restart(snapshot, host, now_unix_ms);
     MergeSettings(host, request.settings(), now_unix_ms);
   }

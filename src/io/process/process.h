@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "system/core_set.h"
 
 namespace cutover {
 
@@ -26,6 +27,8 @@ struct ProcessCommand {
   // Standard output and standard error are appended here.
   std::filesystem::path log_file;
   ProcessLifetime lifetime = ProcessLifetime::kTiedToThread;
+  // Absent means those of the calling thread.
+  std::optional<CoreSet> cores = std::nullopt;
 };
 
 // Names one process for all time, so a reused pid is never signalled.

@@ -1,4 +1,4 @@
-#include "cluster/process.h"
+#include "process/process.h"
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
@@ -137,7 +137,10 @@ absl::StatusOr<ProcessId> StartProcess(const ProcessCommand& command) {
                    .output = output.Get(),
                    .is_tied = command.lifetime == ProcessLifetime::kTiedToThread,
                    .parent_pid = getpid()};
+  const CoreSet own_cores = CoreSet::GetCurrent();
+  if (command.cores) command.cores->ApplyToThread();
   const pid_t pid = Spawn(setup);
+  if (command.cores) own_cores.ApplyToThread();
   if (setup.error_number != 0) {
     if (pid > 0) waitpid(pid, nullptr, 0);
     return MakeSystemError("start " + arguments.front(), setup.error_number);

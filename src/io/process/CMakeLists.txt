@@ -1,0 +1,1 @@
+cutover_add_component(process DEPENDS cutover_etcd cutover_system)
