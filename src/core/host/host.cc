@@ -431,6 +431,8 @@ class ComposedHost final : public Host, private RouterDelegate {
   void SetRequiredPageRate(double rate) override { scheduler_.SetRequiredRate(rate); }
   void SetPageWeight(double weight) override { scheduler_.SetWeight(weight); }
   uint64_t GetSentPageBytes() const override { return scheduler_.GetSentBytes(); }
+  double GetCompressedFraction() const override { return scheduler_.GetCompressedFraction(); }
+  void SetMigrationsUrgent(bool is_urgent) override { migration_context_.is_urgent = is_urgent; }
 
   void SetMigrationsSuspended(bool is_suspended) override {
     migration_context_.is_suspended = is_suspended;
@@ -524,6 +526,7 @@ class ComposedHost final : public Host, private RouterDelegate {
 
   LocalVm DescribeVm(const Vm& vm) const {
     LocalVm entry{.spec = &vm.GetSpec(), .residency = Residency::kResident, .epoch = vm.GetEpoch()};
+    entry.memory = vm.GetDomain().GetMemory().GetMemory().get();
     if (const OutgoingMigration* outgoing = migrator_.FindOutgoing(vm.GetId())) {
       entry.residency = outgoing->IsSealed() ? Residency::kSealed : Residency::kOutgoing;
       entry.destination = outgoing->GetAttempt().GetDestination().name;
@@ -532,7 +535,7 @@ class ComposedHost final : public Host, private RouterDelegate {
       entry.dirty_bytes_per_second = outgoing->GetDirtyRate();
       entry.dirty_limit_bytes_per_second = outgoing->GetDirtyRateLimit();
       entry.is_sending_hot_pages = outgoing->IsSendingHotPages();
-      entry.bottleneck = outgoing->GetRecentBottleneck();
+      entry.bottleneck = scheduler_.GetRecentBottleneck(outgoing->GetAttempt().GetId());
       entry.wait_reason = outgoing->GetWaitReason();
       entry.is_blocked = outgoing->IsBlocked();
     } else if (changes_.contains(vm.GetId())) {

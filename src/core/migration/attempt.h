@@ -40,6 +40,8 @@ struct MigrationContext {
 
   // The operator has paused this host's drain.
   bool is_suspended = false;
+  // The drain is urgent, so guests are throttled while they are copied.
+  bool is_urgent = false;
   // The size of the FINALs that are still being sent.
   uint64_t final_bytes_in_flight = 0;
   // Those that are not yet acknowledged.

@@ -44,6 +44,9 @@ constexpr Duration kFullPathDelay = 2ms;
 // Data may follow a run of zero pages. A window then holds at most this many times its size.
 constexpr uint64_t kMaxWindowOverrun = 4;
 
+// Many batches, since compressed and raw ones alternate.
+constexpr double kCompressionWindowBytes = 64 << 20;
+
 // Long enough to empty the queue that such a window may have left.
 constexpr Duration kMaxDebtTime = 250ms;
 
@@ -136,7 +139,9 @@ void EgressScheduler::Dispatch() {
   if (now >= next_send_time_) {
     loop_delay_ = std::max(std::min(now - next_send_time_, kMaxBurstTime), loop_delay_ * 7 / 8);
   }
-  ReportLateness(now);
+  ReportLocalDelays(now);
+  for (const Flow& flow : flows_)
+    flow.path->bottlenecks.SetCurrent(v1::BOTTLENECK_UNSPECIFIED, now);
   UpdateRates(now);
   absl::InlinedVector<const Path*, kMaxActivePaths> active_paths;
   TimePoint next_send_time = kNever;
@@ -146,13 +151,15 @@ void EgressScheduler::Dispatch() {
     flow.source->OnBottleneck(v1::BOTTLENECK_UNSPECIFIED, now);
     if (!flow.source->HasPages()) continue;
     is_busy = true;
-    const Path& path = *flow.path;
+    Path& path = *flow.path;
     const bool has_turn = active_paths.size() < kMaxActivePaths &&
                           std::ranges::count(active_paths, &path) == 0 &&
                           !MayTakeQueueForBase(path);
     if (!has_turn && !flow.source->IsGuestPaused()) continue;
     const TimePoint send_time = ServeFlow(flow, now);
-    flow.source->OnBottleneck(FindBottleneck(flow, send_time), now);
+    const v1::Bottleneck bottleneck = FindBottleneck(flow, send_time);
+    flow.source->OnBottleneck(bottleneck, now);
+    path.bottlenecks.SetCurrent(bottleneck, now);
     next_send_time = std::min(next_send_time, send_time);
     const bool is_stalled = path.bytes_in_flight > 0 &&
                             now - path.last_progress_time > kStallTime + GetWindowTime(path);
@@ -169,16 +176,31 @@ void EgressScheduler::Dispatch() {
 }
 
 // Acknowledgments also lag while this host does not run. So the time since the last Dispatch counts
-// against the source if its loop was late for most of it, and for longer than the pages make up.
-void EgressScheduler::ReportLateness(TimePoint now) {
+// as the source's if the loop is later than the pages make up for, or a page thread still holds a
+// batch of a full window.
+void EgressScheduler::ReportLocalDelays(TimePoint now) {
   const TimePoint start_time = std::exchange(dispatch_time_, now);
   const TimePoint due_time = std::exchange(due_time_, kNever);
   const Duration tolerance = next_send_time_ == kNever ? kBatchTime : kMaxBurstTime;
-  if (due_time >= now || now - due_time <= std::max(due_time - start_time, tolerance)) return;
+  const bool is_late = due_time < now && now - due_time > tolerance;
   for (const Flow& flow : flows_) {
-    if (flow.source->HasPages() && (flow.bytes_in_flight > 0 || &flow == &flows_.front()))
-      flow.source->OnBottleneck(v1::BOTTLENECK_SOURCE, start_time);
+    BottleneckTracker& bottlenecks = flow.path->bottlenecks;
+    if (bottlenecks.GetCurrent() == v1::BOTTLENECK_UNSPECIFIED || !flow.source->HasPages())
+      continue;
+    if (!is_late && (bottlenecks.GetCurrent() != v1::BOTTLENECK_DESTINATION ||
+                     !transport_.HasUnsentBatch(flow.destination))) {
+      continue;
+    }
+    flow.source->OnBottleneck(v1::BOTTLENECK_SOURCE, start_time);
+    bottlenecks.SetCurrent(v1::BOTTLENECK_SOURCE, start_time);
+    bottlenecks.SetCurrent(v1::BOTTLENECK_UNSPECIFIED, now);
   }
+}
+
+v1::Bottleneck EgressScheduler::GetRecentBottleneck(AttemptId attempt) const {
+  const auto flow = std::ranges::find(flows_, attempt, &Flow::attempt);
+  return flow != flows_.end() && flow->has_sent_batch ? flow->path->bottlenecks.GetRecent()
+                                                      : v1::BOTTLENECK_UNSPECIFIED;
 }
 
 bool EgressScheduler::ClearLinkForHandoff(const PageSource& source) {
@@ -309,15 +331,17 @@ TimePoint EgressScheduler::GetBatchTime(Path& path, Duration window_time) {
 
 v1::Bottleneck EgressScheduler::FindBottleneck(const Flow& flow, TimePoint send_time) {
   if (!flow.source->HasPages()) return v1::BOTTLENECK_UNSPECIFIED;
+  const bool is_alone = probed_paths_.size() == 1;
+  const v1::Bottleneck network =
+      is_alone && queue_locator_.IsQueueShared() ? v1::BOTTLENECK_LINK : v1::BOTTLENECK_PATH;
   if (send_time == kNever) {
     // The window is full. Only the probes show whether its pages wait in the network.
     const Duration queue_delay = GetEstimator(*flow.path).GetSignal().queue_delay;
-    return queue_delay > kFullPathDelay ? v1::BOTTLENECK_PATH : v1::BOTTLENECK_DESTINATION;
+    return queue_delay > kFullPathDelay ? network : v1::BOTTLENECK_DESTINATION;
   }
-  if (flow.path->all_bytes.GetIdleTime() >= host_.all_bytes.GetIdleTime())
-    return v1::BOTTLENECK_PATH;
+  if (flow.path->all_bytes.GetIdleTime() >= host_.all_bytes.GetIdleTime()) return network;
   if (GetHostRate() < host_.controller.GetRate()) return v1::BOTTLENECK_LIMIT;
-  return has_seen_shared_queue_ ? v1::BOTTLENECK_LINK : v1::BOTTLENECK_PATH;
+  return has_seen_shared_queue_ && !is_alone ? v1::BOTTLENECK_LINK : network;
 }
 
 TimePoint EgressScheduler::ServeFlow(Flow& flow, TimePoint now) {
@@ -360,6 +384,17 @@ void EgressScheduler::SendBatch(Flow& flow, bool is_burst, TimePoint now) {
   const SentBatch sent{batch.pages.front(), page_bytes,
                        wire_bytes.value_or(static_cast<double>(page_bytes) * wire_fraction),
                        wire_bytes.has_value(), &wire_fraction};
+  if (batch.is_first_copy) {
+    const double saved_bytes =
+        wire_bytes ? static_cast<double>(batch.compression->pages.size() * kPageSize) -
+                         static_cast<double>(batch.compression->wire_bytes)
+                   : 0;
+    const double data_bytes =
+        std::max(static_cast<double>(sent.estimated_bytes) + saved_bytes, 1.0);
+    compressed_fraction_ += (1 - saved_bytes / data_bytes - compressed_fraction_) * data_bytes /
+                            kCompressionWindowBytes;
+  }
+  flow.has_sent_batch = true;
   if (path.bytes_in_flight == 0) path.last_progress_time = now;
   const uint64_t window_bytes = GetWindowCharge(sent);
   flow.bytes_in_flight += window_bytes;
@@ -415,6 +450,7 @@ void EgressScheduler::SendProbes(TimePoint now) {
     probed_paths_.push_back(path);
   }
   const Path& first = *probed_paths_.front();
+  if (probed_paths_.size() == 1) queue_locator_.OnProbeSent(first.destination, now);
   // Each doubling waits for several probes.
   const Duration interval =
       IsRateDoubling(first)

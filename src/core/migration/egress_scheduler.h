@@ -11,10 +11,12 @@
 #include "congestion/rate_controller.h"
 #include "congestion/token_bucket.h"
 #include "cutover/v1/types.pb.h"
+#include "migration/bottleneck_tracker.h"
 #include "migration/flow_order.h"
 #include "migration/migration_options.h"
 #include "migration/page_regulator.h"
 #include "migration/page_transport.h"
+#include "migration/queue_locator.h"
 
 namespace cutover {
 
@@ -71,6 +73,11 @@ class EgressScheduler {
   void SetWeight(double weight) { weight_ = weight; }
   // The bytes on the wire of all acknowledged batches.
   uint64_t GetSentBytes() const { return sent_bytes_; }
+  // The bytes on the wire for each byte of the non-zero pages that were lately sent a first time.
+  double GetCompressedFraction() const { return compressed_fraction_; }
+  // That of the attempt's path, since a short attempt shows little by itself.
+  // BOTTLENECK_UNSPECIFIED until the attempt has sent a batch.
+  v1::Bottleneck GetRecentBottleneck(AttemptId attempt) const;
 
   // Sends what the rates allow. Call it when a source has gained pages.
   void Dispatch();
@@ -111,6 +118,7 @@ class EgressScheduler {
     TimePoint first_probe_time;
     // Of the latest probe whose result has been used.
     TimePoint last_result_time;
+    BottleneckTracker bottlenecks;
   };
 
   struct Flow {
@@ -126,6 +134,7 @@ class EgressScheduler {
     // The interval for which its handoff holds back the host's paced pages.
     TimePoint hold_start = kNever;
     TimePoint hold_end = TimePoint::min();
+    bool has_sent_batch = false;
 
     bool Precedes(const Flow& other) const { return priority < other.priority; }
   };
@@ -151,7 +160,7 @@ class EgressScheduler {
   bool MayTakeQueueForBase(const Path& path);
   TimePoint GetBurstTime(const Path& path) const;
   TimePoint GetHoldEnd() const;
-  void ReportLateness(TimePoint now);
+  void ReportLocalDelays(TimePoint now);
   // `send_time` is the result of ServeFlow.
   v1::Bottleneck FindBottleneck(const Flow& flow, TimePoint send_time);
 
@@ -182,10 +191,12 @@ class EgressScheduler {
   // True once several paths have shown the same queue. Until then the host's rate may be one
   // path's.
   bool has_seen_shared_queue_ = false;
+  QueueLocator queue_locator_{links_};
   TimePoint next_hold_time_;
   double required_rate_ = 0;
   double weight_ = 1;
   uint64_t sent_bytes_ = 0;
+  double compressed_fraction_ = 1;
   // How late this host's loop has been lately.
   Duration loop_delay_{};
   // When Dispatch last ran, and when its timer is due.

@@ -67,9 +67,6 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   std::string GetWaitReason() const;
   // As LocalVm::is_blocked.
   bool IsBlocked() const;
-  v1::Bottleneck GetRecentBottleneck() const {
-    return precopy_ ? precopy_->GetBottlenecks().GetRecent() : v1::BOTTLENECK_UNSPECIFIED;
-  }
 
  private:
   enum class Phase : uint8_t {

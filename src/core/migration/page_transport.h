@@ -100,6 +100,8 @@ class PageTransport {
   // Opens the connections to `to` ahead of the first Send.
   virtual void Connect(const HostRef& to) = 0;
   virtual void Send(const HostRef& to, PageBatch batch, Callback done) = 0;
+  // True if a batch for `to` waits for this host's threads, and not for the network or the peer.
+  virtual bool HasUnsentBatch(const HostRef& /*to*/) const { return false; }
 
   // True if `to` can decompress, and the host has the memory for one more Compress.
   virtual bool CanCompress(const HostRef& /*to*/) { return false; }

@@ -39,6 +39,11 @@ class ProtectingTransport final : public PageTransport {
     transport_.CancelSending(attempt);
   }
 
+  bool HasUnsentBatch(const HostRef& to) const override {
+    const auto is_for_host = [&](const auto& entry) { return entry.second.to.id == to.id; };
+    return std::ranges::any_of(pending_batches_, is_for_host) || transport_.HasUnsentBatch(to);
+  }
+
   void Connect(const HostRef& to) override { transport_.Connect(to); }
   bool CanCompress(const HostRef& to) override { return transport_.CanCompress(to); }
   void StartReceiving(AttemptId attempt, HostId source,

@@ -22,6 +22,8 @@ struct OutboundBatch {
   uint64_t wasted_bytes = 0;
   // Skips the batch unless its frame has been started.
   std::atomic<bool> is_cancelled = false;
+  // It has been written, or its connection takes no more bytes.
+  std::atomic<bool> awaits_peer = false;
 };
 
 struct PageFrame {

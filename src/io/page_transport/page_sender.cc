@@ -36,6 +36,7 @@ void PageSender::SetStream(EstablishedStream established) {
 }
 
 void PageSender::Enqueue(std::shared_ptr<OutboundBatch> batch) {
+  batch->awaits_peer = !stream_.has_value() || (!queue_.empty() && queue_.back()->awaits_peer);
   queue_.push_back(std::move(batch));
   if (queue_.size() == 1) timer_.StartNoLaterThan(loop_.Now());
 }
@@ -53,6 +54,9 @@ void PageSender::Run() {
     return;
   }
   stream_->Wait(/*wants_input=*/true, !frame_.body.IsEmpty());
+  const bool is_socket_full = !frame_.body.IsEmpty() || stream_->GetUnsentBytes() > 0;
+  for (const std::shared_ptr<OutboundBatch>& batch : queue_) batch->awaits_peer = is_socket_full;
+  if (!unanswered_.empty()) unanswered_.back().batch->awaits_peer = true;
   if (!unanswered_.empty()) timer_.StartNoLaterThan(loop_.Now() + kPagePollInterval);
   if (unanswered_.empty()) stream_->ReleaseBuffers();
   if (unanswered_.empty() && !next_frame_.has_value()) builder_.ReleaseBuffers();

@@ -96,6 +96,12 @@ void TcpPageTransport::Send(const HostRef& to, PageBatch batch, Callback done) {
                [outbound](PageSender& sender) { sender.Enqueue(outbound); });
 }
 
+bool TcpPageTransport::HasUnsentBatch(const HostRef& to) const {
+  return std::ranges::any_of(pending_batches_, [&](const auto& entry) {
+    return entry.second.destination.first == to.id && !entry.second.outbound->awaits_peer;
+  });
+}
+
 bool TcpPageTransport::CanCompress(const HostRef& to) {
   const auto found = destinations_.find({to.id, to.incarnation});
   return found != destinations_.end() && found->second.path->accepts_encoded_pages &&

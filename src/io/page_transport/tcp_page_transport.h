@@ -26,6 +26,7 @@ class TcpPageTransport final : public PageTransport {
 
   void Connect(const HostRef& to) override;
   void Send(const HostRef& to, PageBatch batch, Callback done) override;
+  bool HasUnsentBatch(const HostRef& to) const override;
   bool CanCompress(const HostRef& to) override;
   void Compress(std::shared_ptr<PageCompression> compression) override;
   void CancelSending(AttemptId attempt) override;

@@ -1,6 +1,4 @@
 // How a source divides its bandwidth cap among its attempts. All times are virtual.
-#include <gtest/gtest-spi.h>
-
 #include "simulator/compact_memory.h"
 #include "simulator/transcript_test.h"
 
@@ -112,11 +110,16 @@ TEST_F(LinkSharingTest, AttemptsOnOneSlowPathNeverNameTheSourcesLink) {
   }
 }
 
-// An open bug: one path's probes cannot show where its queue is.
-TEST_F(LinkSharingTest, LoneAttemptTakesItsSourcesLinkForThePath) {
+TEST_F(LinkSharingTest, LoneAttemptNamesItsSourcesLinkAsItsBottleneck) {
+  Migrate(CreateFullVm(), kSpareHost);
   LimitLink(kSource);
-  const v1::Bottleneck bottleneck = Migrate(CreateFullVm(), kDestination).bottleneck();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bottleneck, v1::BOTTLENECK_LINK), "bottleneck");
+  EXPECT_EQ(Migrate(CreateFullVm(), kDestination).bottleneck(), v1::BOTTLENECK_LINK);
+}
+
+TEST_F(LinkSharingTest, LoneAttemptOnASlowPathNeverNamesTheSourcesLink) {
+  Migrate(CreateFullVm(), kSpareHost);
+  LimitLink(kDestination);
+  EXPECT_EQ(Migrate(CreateFullVm(), kDestination).bottleneck(), v1::BOTTLENECK_PATH);
 }
 
 TEST_F(LinkSharingTest, OneOfTwoAttemptsNamesTheLinkThatTheyShareAsItsBottleneck) {

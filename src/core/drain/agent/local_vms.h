@@ -16,6 +16,8 @@
 
 namespace cutover {
 
+class GuestMemory;
+
 enum class Residency : uint8_t {
   kResident,  // Owned here, and can start a migration.
   kSettling,  // Owned here, while its last attempt is still being recorded.
@@ -29,6 +31,8 @@ struct LocalVm {
   const v1::VmSpec* spec = nullptr;
   Residency residency{};
   Epoch epoch = 0;
+  // Valid as long as `spec`. Null for a VM that is being received.
+  const GuestMemory* memory = nullptr;
   // For kOutgoing and kSealed.
   std::string destination;
   uint64_t remaining_bytes = 0;
@@ -72,6 +76,8 @@ class LocalVms {
   virtual PeerTraffic CountPeerTraffic(VmId vm) const = 0;
   // The bytes on the wire of all pages that destinations have acknowledged since the host started.
   virtual uint64_t GetSentPageBytes() const = 0;
+  // The bytes on the wire for each byte of the non-zero pages that it has lately sent.
+  virtual double GetCompressedFraction() const { return 1; }
 
   // True if the host holds no VM, sealed copy or reservation, every attempt that it took part in is
   // recorded as settled or aborted, and the reachable peers of each VM that left have fenced.
@@ -103,6 +109,8 @@ class LocalVms {
 
   // While true, attempts that have not paused their guest send no pages and do not cut.
   virtual void SetMigrationsSuspended(bool is_suspended) = 0;
+  // While true, a guest is throttled from the first page of its copy.
+  virtual void SetMigrationsUrgent(bool /*is_urgent*/) {}
   // Pages take this many bytes per second even from other senders that keep a queue full.
   virtual void SetRequiredPageRate(double bytes_per_second) = 0;
   // Hosts share a full link in proportion to their weights. The default is 1.

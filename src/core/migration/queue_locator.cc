@@ -1,0 +1,48 @@
+#include "migration/queue_locator.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace cutover {
+namespace {
+
+// A measurement covers a few of the rate controller's cycles, and adds a quarter to the probes.
+constexpr Duration kMeasurementTime = 250ms;
+constexpr Duration kMeasurementInterval = 1s;
+
+Duration GetStandingDelay(const QueueSignal& signal) {
+  return std::max(signal.queue_delay - signal.noise, Duration::zero());
+}
+
+}  // namespace
+
+void QueueLocator::OnProbeSent(const HostRef& destination, TimePoint now) {
+  if (reference_ == destination.id || now >= start_time_ + kMeasurementInterval) {
+    reference_ = SelectReference(destination);
+    start_time_ = now;
+    path_delay_ /= 2;
+    shared_delay_ /= 2;
+  }
+  Link* const reference = reference_ ? links_.FindLink(*reference_) : nullptr;
+  if (reference == nullptr || now - start_time_ >= kMeasurementTime) return;
+  reference->ProbeQueue();
+  const QueueSignal signal = reference->GetQueueEstimator().GetSignal();
+  if (signal.start_time < start_time_) return;
+  const QueueSignal path_signal = links_.GetLink(destination).GetQueueEstimator().GetSignal();
+  const Duration delay = GetStandingDelay(path_signal);
+  path_delay_ += delay;
+  shared_delay_ += std::min(delay, signal.queue_delay);
+}
+
+// The host that was heard last is the likeliest to answer.
+std::optional<HostId> QueueLocator::SelectReference(const HostRef& destination) const {
+  std::vector<HostRef> hosts = links_.ListRemoteHosts();
+  std::erase_if(hosts, [&](const HostRef& host) { return host.id == destination.id; });
+  if (hosts.empty()) return std::nullopt;
+  return std::ranges::max(
+             hosts, {},
+             [&](const HostRef& host) { return links_.FindLink(host.id)->GetLastHeard(); })
+      .id;
+}
+
+}  // namespace cutover
