@@ -173,6 +173,23 @@ TEST_P(PageTransportTest, UrgentBatchOvertakesBatchesThatTheDestinationsLimitHol
   EXPECT_TRUE(WaitForLastResult().ok());
 }
 
+TEST_P(PageTransportTest, BatchesThatTheDestinationHoldsBackAreNotUnsent) {
+  destination_->GetPages().SetBandwidthLimit(4096);
+  SendAllPages();
+  ASSERT_TRUE(cluster_.RunUntil([&] { return !results_.empty(); }));
+  EXPECT_TRUE(
+      cluster_.RunUntil([&] { return !source_->GetPages().HasUnsentBatch(destination_->self); }));
+  EXPECT_LT(results_.size(), sent_count_);
+}
+
+TEST_P(PageTransportTest, BatchesThatAPageThreadHoldsAreUnsent) {
+  SendAllPages({.path = 4096, .host = 4096});
+  ASSERT_TRUE(cluster_.RunUntil([&] { return !results_.empty(); }));
+  EXPECT_TRUE(
+      cluster_.RunUntil([&] { return source_->GetPages().HasUnsentBatch(destination_->self); }));
+  EXPECT_FALSE(source_->GetPages().HasUnsentBatch(source_->self));
+}
+
 TEST_P(PageTransportTest, UrgentBatchOvertakesPacedBatches) {
   // No page may be in flight twice, so these leave out the urgent one.
   for (PageIndex page = kBasicBatchPages; page < kPageCount; page += kBasicBatchPages) {
