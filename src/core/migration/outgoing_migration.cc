@@ -12,29 +12,10 @@ namespace {
 
 using Message = wire::AttemptMessage;
 
-// How many rounds may be spent only on naming new peer hosts to the destination.
-constexpr uint32_t kMaxHostRounds = 3;
-// Inline rounds bypass the bandwidth limit, and share their socket with the peers' frames.
-constexpr uint32_t kMaxInlineRoundsPerHost = 2;
-// Longer than a read lasts, since the next one cancels it.
-constexpr Duration kDirectoryCheckInterval = 2s;
-// A cut needs an intent that the directory has shown this recently.
-constexpr Duration kMaxIntentAge = 1s;
 // FINAL's message, whose strings may reserve twice their size, and its encoding.
 constexpr uint64_t kMemoryBytesPerFinalByte = 3;
-// An attempt waits about 5 s for the memory that an export needs.
-constexpr Duration kExportRetryInterval = 50ms;
-constexpr uint32_t kMaxRefusedExportCount = 100;
-// One measurement of the path may meet a loss or a frozen host. This much padding shows its rate.
-constexpr uint32_t kPaddedRoundCount = 2;
-constexpr uint64_t kMinPaddingBytes = uint64_t{32} << 10;
-constexpr uint64_t kMaxPaddingBytes = uint64_t{1} << 20;
 // A silent destination may only be frozen, and is worth this fraction of the copy's time.
 constexpr int kCopyTimeDivisor = 10;
-
-bool PausesGuest(Step step) {
-  return step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
-}
 
 // A charge may wait for a measurement, so a FINAL within its budget makes none.
 absl::Status ChargeFinal(const MigrationContext& context, const RoundResult& round) {
@@ -47,11 +28,6 @@ absl::Status ChargeFinal(const MigrationContext& context, const RoundResult& rou
                                       std::string(status.message()));
 }
 
-// The other half of the handoff's timeout is a margin.
-Duration GetMaxFinalTime(const Attempt& attempt) {
-  return (attempt.GetContext().options.handoff_timeout / 2) + attempt.GetLink().GetRoundTrip();
-}
-
 }  // namespace
 
 OutgoingMigration::OutgoingMigration(MigrationContext& context, OutgoingOwner& owner, Vm& vm,
@@ -62,12 +38,11 @@ OutgoingMigration::OutgoingMigration(MigrationContext& context, OutgoingOwner& o
       vm_(&vm),
       attempt_(context, id, vm.GetSpec(), context.self, destination),
       request_(request),
+      intent_(attempt_, [this](const auto& view) { OnIntentResult(view); }),
       reservation_(attempt_),
       state_sender_(attempt_),
       handoff_(attempt_, *this),
       tick_timer_(context.timers, [this] { OnTick(); }),
-      pause_timer_(context.timers, [this] { OnPauseTimeout(); }),
-      export_retry_timer_(context.timers, [this] { Advance(); }),
       timeline_{.start = context.timers.Now()} {
   attempt_.SetSourceEpoch(vm.GetEpoch());
   attempt_.Report(MigrationPhase::kStarted);
@@ -86,7 +61,7 @@ void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
   reservation_.OnDestinationHeard();
   if (message.kind() == Message::STATE_ACK) {
     if (!state_sender_.OnAcknowledgment(message)) return;
-    is_destination_connecting_ = message.is_connecting();
+    if (rounds_) rounds_->SetDestinationConnecting(message.is_connecting());
     if (precopy_) precopy_->OnStateAcknowledged();
   } else if (phase_ >= Phase::kSealed) {
     if (message.has_peer_stall_us()) summary_.set_peer_stall_us(message.peer_stall_us());
@@ -103,9 +78,9 @@ void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
         message.reason());
   } else if (message.kind() == Message::ACCEPT && phase_ == Phase::kReserving) {
     StartCopying(message);
-  } else if (message.kind() == Message::ACCEPT && is_destination_connecting_) {
-    is_destination_connecting_ = message.is_connecting();
-    Advance();
+  } else if (message.kind() == Message::ACCEPT && rounds_ && rounds_->IsDestinationConnecting()) {
+    rounds_->SetDestinationConnecting(message.is_connecting());
+    rounds_->Advance();
   }
 }
 
@@ -119,7 +94,7 @@ void OutgoingMigration::OnTick() {
   if (phase_ == Phase::kWaiting && !owner_.HasUnrecordedAttempt(attempt_.GetId()) &&
       !vm_->GetHypervisor().IsStarting()) {
     phase_ = Phase::kRecordingIntent;
-    RecordIntent();
+    intent_.Record();
     return;
   }
   const bool is_prepare_sent = preparation_ && preparation_->IsPrepareSent();
@@ -135,11 +110,9 @@ void OutgoingMigration::OnTick() {
     Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(status.message()));
     return;
   }
-  if (reservation_.IsReserveDue() || is_destination_connecting_) reservation_.SendReserve();
-  if (precopy_) {
-    precopy_->GetThrottle().MeasureDirtyRate();
-    CheckSuspension();
-  }
+  if (reservation_.IsReserveDue() || (rounds_ && rounds_->IsDestinationConnecting()))
+    reservation_.SendReserve();
+  if (rounds_) rounds_->OnTick();
   ProbeWitnessCandidates(attempt_, timeline_.start);
   if (phase_ == Phase::kCutting) {
     SealIfReady();
@@ -148,42 +121,17 @@ void OutgoingMigration::OnTick() {
   }
 }
 
-void OutgoingMigration::RecordIntent() {
-  intent_ = attempt_.Request(Transition::kBegin, Urgency::kBatched, [this](const VmView& view) {
-    const RequestHandle finished = std::exchange(intent_, nullptr);
-    OnIntentView(view);
-  });
-}
-
-void OutgoingMigration::OnIntentView(const VmView& view) {
+void OutgoingMigration::OnIntentResult(const absl::StatusOr<VmView>& view) {
   const bool is_first = phase_ == Phase::kRecordingIntent;
-  const auto outcome = is_first ? v1::MIGRATION_OUTCOME_REFUSED : v1::MIGRATION_OUTCOME_ABORTED;
-  if (view.record.attempt_epoch() != attempt_.GetId().epoch ||
-      view.record.state() != records::VmRecord::MIGRATING) {
-    return Abort(outcome, is_first ? "the VM's record does not allow a new attempt"
-                                   : "the VM's record no longer holds the attempt");
+  if (!view.ok()) {
+    return Abort(is_first ? v1::MIGRATION_OUTCOME_REFUSED : v1::MIGRATION_OUTCOME_ABORTED,
+                 std::string(view.status().message()));
   }
-  if (view.is_destination_fenced) {
-    return Abort(outcome, fmt::format("{} is fenced", attempt_.GetDestination().name));
-  }
-  intent_confirmation_time_ = context_.timers.Now();
-  intent_generation_ = view.generation.id;
   if (is_first) {
     phase_ = Phase::kReserving;
-    reservation_.Start(view.record);
+    reservation_.Start(view->record);
   }
   OnTick();
-}
-
-// Only the record can decide a handoff whose source dies. Since the attempt began, the directory
-// may have stopped, or a restore may have erased the intent.
-bool OutgoingMigration::ConfirmIntent() {
-  if (context_.timers.Now() - intent_confirmation_time_ <= kMaxIntentAge &&
-      intent_generation_ == context_.directory.GetGenerationId()) {
-    return true;
-  }
-  if (intent_ == nullptr) RecordIntent();
-  return false;
 }
 
 void OutgoingMigration::StartCopying(const Message& accept) {
@@ -197,10 +145,12 @@ void OutgoingMigration::StartCopying(const Message& accept) {
   IntroduceWitnessCandidates(attempt_);
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),
                    timeline_.start);
-  peer_convergence_.emplace(vm_->GetDomain().GetPeerThrottle());
   reservation_id_ = accept.reservation_id();
   preparation_.emplace(attempt_, vm_->GetDomain(), request_.require_peers,
                        [this] { tick_timer_.StartAfter(Duration::zero()); });
+  rounds_.emplace(attempt_, *vm_,
+                  RoundDriver::Parts{*precopy_, state_sender_, *preparation_, intent_, timeline_},
+                  static_cast<RoundDriver::Listener&>(*this));
   precopy_->StartRound(RoundContent::kEveryPage);
 }
 
@@ -216,7 +166,6 @@ void OutgoingMigration::OnFirstRoundSent() {
 }
 
 void OutgoingMigration::OnRoundEnded(const absl::Status& status) {
-  ReleaseInlineRound();
   if (!status.ok()) {
     Abort(v1::MIGRATION_OUTCOME_ABORTED,
           fmt::format("page transfer failed: {}", status.ToString()));
@@ -229,23 +178,7 @@ void OutgoingMigration::OnRoundEnded(const absl::Status& status) {
     summary_.set_first_round_bytes(precopy_->GetWireBytes());
     summary_.set_first_round_guest_bytes(precopy_->GetUncompressedBytes());
   }
-  const absl::Status& export_status = vm_->GetEndpoint().GetExportStatus();
-  if (export_status.ok()) {
-    refused_export_count_ = 0;
-  } else if (phase_ == Phase::kCopying) {
-    return OnExportRefused(export_status);
-  }
-  Advance();
-}
-
-void OutgoingMigration::OnExportRefused(const absl::Status& status) {
-  if (++refused_export_count_ < kMaxRefusedExportCount) {
-    export_retry_timer_.StartAfter(kExportRetryInterval);
-    return;
-  }
-  Abort(v1::MIGRATION_OUTCOME_ABORTED,
-        "the source has no memory to export the results of a peer's reads: " +
-            std::string(status.message()));
+  if (rounds_) rounds_->OnRoundEnded();
 }
 
 void OutgoingMigration::OnPrepareReply(const HostRef& from, const wire::PeerReply& reply) {
@@ -269,255 +202,10 @@ void OutgoingMigration::CheckPrepare() {
     timeline_.prepared = context_.timers.Now();
     attempt_.Report(MigrationPhase::kPrepared);
   }
-  Advance();
+  rounds_->Advance();
 }
 
-void OutgoingMigration::Advance() {
-  if (phase_ != Phase::kCopying && (phase_ != Phase::kPaused || intent_ != nullptr)) return;
-  if (export_retry_timer_.IsActive()) return;
-  const bool skips_batches = IsMutated(context_.mutation, Mutation::kSealWithPagesInFlight) &&
-                             precopy_->HasSentAllPages() && !state_sender_.IsBusy();
-  if (precopy_->IsInRound() &&
-      !(skips_batches && precopy_->HasSentTables() && preparation_->IsComplete()))
-    return;
-
-  // The tables name the peers' hosts, and the destination would connect to all of them at once.
-  if (context_.options.spreads_handshakes && !preparation_->IsPrepareSent()) return;
-
-  vm_->GetHypervisor().CollectDirtyPages();
-  const RoundResult round = MeasureRound();
-  forwards_writes_ = forwards_writes_ || ShouldForwardWrites(round);
-  const bool has_backlog = !precopy_->HasSentTables() || vm_->GetEndpoint().HasExportBacklog();
-  if (phase_ == Phase::kCopying && (has_backlog || GetCutBlocker() != CutBlocker::kNone)) {
-    // While the cut must wait, rounds only keep the remainder small and slowed streams going.
-    const bool is_large = round.GetRemainingBytes() > context_.options.final_budget_bytes;
-    const bool is_round_due = is_large || vm_->GetEndpoint().HasStreamAtLogLimit();
-    if (has_backlog || (is_round_due && !IsSuspended())) StartRound();
-    return;
-  }
-  // Bounded, because the peers of a backend never stop moving during a drain.
-  if (phase_ == Phase::kCopying && host_round_count_ < kMaxHostRounds &&
-      vm_->GetEndpoint().HasUnexportedHosts()) {
-    ++host_round_count_;
-    StartRound();
-    return;
-  }
-  if (precopy_->StartMappingRound(/*is_pause_due=*/false)) return;
-  if (phase_ == Phase::kCopying && !PrepareForPause(round)) return;
-  Converge(round);
-}
-
-void OutgoingMigration::Converge(const RoundResult& round) {
-  // A limit on the guest delays no peer, so it comes first.
-  const bool are_peers_the_limit = round.peer_bytes >= round.guest_bytes;
-  if (!are_peers_the_limit || round.GetRemainingBytes() >= history_.last_remaining_bytes) {
-    precopy_->GetThrottle().OnRoundEnded(round);
-  }
-  if (are_peers_the_limit) {
-    const absl::Status status = peer_convergence_->OnRoundEnded(round, precopy_->GetWireBytes());
-    if (!status.ok()) {
-      Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(status.message()));
-      return;
-    }
-  }
-  precopy_->LimitResults(round);
-  const auto [step, history] = ChooseStep(history_, round, context_.options);
-  history_ = history;
-  const bool must_wait =
-      step == Step::kCut && (!FitsHostBudget(round.GetRemainingBytes()) ||
-                             !vm_->GetEndpoint().LimitUnexportedLogs(round.max_access_bytes));
-  TakeStep(must_wait ? Step::kContinue : step);
-}
-
-bool OutgoingMigration::PrepareForPause(const RoundResult& round) {
-  const bool fits_final = round.GetRemainingBytes() <= context_.options.final_budget_bytes;
-  if (!fits_final && !PausesGuest(ChooseStep(history_, round, context_.options).step)) return true;
-  if (StartPaddedRound(round)) return false;
-  if (!ConfirmIntent()) {
-    if (vm_->GetEndpoint().HasStreamAtLogLimit()) StartRound();
-    return false;
-  }
-  // A guest with a larger remainder would dirty more during the wait than its handoff can gain.
-  if (!fits_final || precopy_->ClearLinkForHandoff()) return true;
-  tick_timer_.StartAfter(context_.options.reply_poll_time / 2);
-  return false;
-}
-
-// A timeout does not say whether the path is slow or lossy, or the destination frozen. A state of
-// FINAL's size shows that while the guest still runs.
-bool OutgoingMigration::StartPaddedRound(const RoundResult& round) {
-  const bool is_oversized =
-      round.GetRemainingBytes() > context_.options.final_budget_bytes + round.max_access_bytes &&
-      round.guest_bytes <= round.max_guest_bytes;
-  const uint64_t size_bytes =
-      std::max(vm_->GetTimedOutFinalBytes(), is_oversized ? round.GetRemainingBytes() : 0);
-  if (size_bytes == 0 || padded_round_count_ == kPaddedRoundCount || precopy_->IsInRound())
-    return false;
-  ++padded_round_count_;
-  precopy_->StartRound(RoundContent::kTables,
-                       std::clamp(size_bytes, kMinPaddingBytes, kMaxPaddingBytes));
-  return true;
-}
-
-void OutgoingMigration::TakeStep(Step step) {
-  const bool pauses = PausesGuest(step);
-  if (pauses && precopy_->StartMappingRound(/*is_pause_due=*/true)) return;
-  const bool was_running = phase_ == Phase::kCopying;
-  if (pauses && was_running && !Pause(step)) return;
-  switch (step) {
-    case Step::kCut:
-      BeginCut(was_running);
-      return;
-    case Step::kPause:
-    case Step::kPauseInline:
-      context_.counters.Add(Counter::kPausesBeforeSeal);
-      if (step == Step::kPauseInline && StartInlineRound()) return;
-      break;
-    case Step::kUnpause:
-      Unpause();
-      break;
-    case Step::kContinueInline:
-      if (StartInlineRound()) return;
-      break;
-    case Step::kContinue:
-      break;
-  }
-  StartRound();
-}
-
-bool OutgoingMigration::IsSuspended() const {
-  return context_.is_suspended || !context_.directory.IsAvailable();
-}
-
-bool OutgoingMigration::FitsHostBudget(uint64_t final_bytes) const {
-  return context_.final_bytes_in_flight == 0 ||
-         context_.final_bytes_in_flight + final_bytes <= context_.options.host_final_budget_bytes;
-}
-
-OutgoingMigration::CutBlocker OutgoingMigration::GetCutBlocker() const {
-  if (!preparation_->IsComplete()) return CutBlocker::kPeers;
-  if (vm_->IsFencing()) return CutBlocker::kMappingFence;
-  if (is_destination_connecting_) return CutBlocker::kDestinationLinks;
-  if (IsSuspended()) return CutBlocker::kSuspension;
-  if (!FitsHostBudget(context_.options.final_budget_bytes)) return CutBlocker::kOtherHandoffs;
-  return CutBlocker::kNone;
-}
-
-// A round that shares the link is slow, and FINAL does not share it. So the fastest round counts.
-uint64_t OutgoingMigration::GetMaxGuestBytes() const {
-  const double rate = std::min(precopy_->GetPeakRate(), state_sender_.GetFinalRate());
-  return std::min(context_.options.final_budget_bytes,
-                  static_cast<uint64_t>(rate * ToSeconds(GetMaxFinalTime(attempt_))));
-}
-
-uint64_t OutgoingMigration::GetMaxAccessBytes() const {
-  return std::max(context_.options.final_budget_bytes,
-                  state_sender_.GetMaxBytesWithin(GetMaxFinalTime(attempt_)));
-}
-
-RoundResult OutgoingMigration::MeasureRound() const {
-  Domain& domain = vm_->GetDomain();
-  const DirtyLog& log = domain.GetMemory().GetDirtyLog();
-  const uint64_t event_bytes = domain.GetEvents().GetSize() + vm_->GetHypervisor().GetQueuedBytes();
-  return {.guest_bytes = log.GetGuestBytes(),
-          .peer_bytes = log.GetPeerBytes() + domain.GetUnexportedBytes() +
-                        precopy_->GetUnexportedSessionBytes() + event_bytes,
-          .sent_page_bytes = precopy_->GetRoundPageBytes(),
-          .duration = precopy_->GetRoundDuration(),
-          .is_guest_paused = phase_ == Phase::kPaused,
-          .is_guest_throttled = precopy_->GetThrottle().IsThrottling(),
-          .event_bytes = event_bytes,
-          .access_bytes = log.GetPeerBytes() + domain.GetUnexportedAccessBytes(),
-          .max_access_bytes = GetMaxAccessBytes(),
-          .max_guest_bytes = GetMaxGuestBytes(),
-          .peer_page_bytes = uint64_t{log.GetPeerPages().GetCount()} * kPageSize};
-}
-
-void OutgoingMigration::StartRound() {
-  if (precopy_->IsInRound()) return;
-  const uint64_t peer_bytes = vm_->GetDomain().GetMemory().GetDirtyLog().GetPeerBytes();
-  const bool forwards_writes = context_.options.sends_peer_writes_as_ranges &&
-                               (forwards_writes_ || peer_bytes <= kMaxEagerlyForwardedBytes);
-  precopy_->StartRound(forwards_writes ? RoundContent::kWritesAndTables
-                                       : RoundContent::kPagesAndTables);
-}
-
-bool OutgoingMigration::StartInlineRound() {
-  if (precopy_->IsInRound() || context_.inline_round_count == kMaxInlineRoundsPerHost) return false;
-  ++context_.inline_round_count;
-  is_in_inline_round_ = true;
-  context_.counters.Add(Counter::kInlineRounds);
-  precopy_->StartRound(RoundContent::kInlinePages);
-  return true;
-}
-
-bool OutgoingMigration::Pause(Step step) {
-  phase_ = Phase::kPausing;
-  timeline_.pause = context_.timers.Now();
-  const uint64_t size_bytes = MeasureRound().GetRemainingBytes();
-  const bool is_paused = vm_->Pause([this, step, size_bytes] { OnLatePause(step, size_bytes); });
-  if (is_paused) OnPaused();
-  return is_paused;
-}
-
-// The guest and its peers have written on since the step was chosen.
-void OutgoingMigration::OnLatePause(Step step, uint64_t expected_bytes) {
-  OnPaused();
-  // A frozen guest pauses at any later time. Advance continues once the intent is confirmed.
-  if (!ConfirmIntent()) return;
-  const uint64_t size_bytes = MeasureRound().GetRemainingBytes();
-  const bool fits_final =
-      FitsHostBudget(size_bytes) &&
-      size_bytes <= std::max(expected_bytes, context_.options.final_budget_bytes);
-  TakeStep(step == Step::kCut && !fits_final ? Step::kPause : step);
-}
-
-void OutgoingMigration::OnPaused() {
-  phase_ = Phase::kPaused;
-  vm_->GetHypervisor().CollectDirtyPages();
-  attempt_.Report(MigrationPhase::kPaused);
-  precopy_->GetMappingFence().OnPaused();
-  pause_timer_.StartAfter(context_.options.pause_timeout + 2 * attempt_.GetLink().GetRoundTrip());
-}
-
-void OutgoingMigration::Unpause() {
-  phase_ = Phase::kCopying;
-  timeline_.EndPause(context_.timers.Now());
-  pause_timer_.Stop();
-  vm_->Unpause();
-}
-
-// A paused guest's own sends wait too, so a slow or dead destination must not hold it for long.
-void OutgoingMigration::OnPauseTimeout() {
-  context_.counters.Add(Counter::kPauseTimeouts);
-  history_.stalls_before_pause = 0;
-  history_.has_pause_timed_out = true;
-  Unpause();
-}
-
-void OutgoingMigration::CheckSuspension() {
-  // Only a request can find an outage, and a pre-copy makes none.
-  const TimePoint now = context_.timers.Now();
-  const bool is_throttling =
-      precopy_->GetThrottle().IsThrottling() || peer_convergence_->IsThrottling();
-  if (is_throttling && !IsSuspended() && now >= next_directory_check_) {
-    next_directory_check_ = now + kDirectoryCheckInterval;
-    directory_check_ = context_.directory.ReadVm(attempt_.GetId().vm, [](const auto&) {});
-  }
-  if (was_suspended_ == IsSuspended()) return;
-  was_suspended_ = !was_suspended_;
-  vm_->GetEndpoint().LiftLogLimit();
-  peer_convergence_->SetSuspended(was_suspended_);
-  precopy_->GetThrottle().SetSuspended(was_suspended_);
-}
-
-void OutgoingMigration::BeginCut(bool was_running) {
-  if (was_running && precopy_->GetMappingFence().DirtiesPagesAtPause() &&
-      MeasureRound().guest_bytes > context_.options.final_budget_bytes) {
-    StartRound();
-    return;
-  }
-  pause_timer_.Stop();
+void OutgoingMigration::OnCutDue() {
   phase_ = Phase::kCutting;
   cut_ = StartCut(attempt_, *vm_);
   SealIfReady();
@@ -535,7 +223,7 @@ void OutgoingMigration::SealIfReady() {
   if (!is_ready.ok()) {
     Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(is_ready.status().message()));
   } else if (*is_ready) {
-    const absl::Status status = ChargeFinal(context_, MeasureRound());
+    const absl::Status status = ChargeFinal(context_, rounds_->MeasureRound());
     status.ok() ? Seal() : Abort(v1::MIGRATION_OUTCOME_ABORTED, std::string(status.message()));
   }
 }
@@ -544,14 +232,15 @@ void OutgoingMigration::Seal() {
   phase_ = Phase::kSealed;
   timeline_.seal = context_.timers.Now();
   tick_timer_.Stop();
+  rounds_.reset();
   preparation_.reset();
-  intent_ = nullptr;
+  intent_.CancelRecording();
   if (!IsMutated(context_.mutation, Mutation::kApplyAfterSeal)) cut_->Seal();
   attempt_.SetWitnesses(SelectWitnesses(attempt_, timeline_.start));
   attempt_.Report(MigrationPhase::kCut);
 
   wire::VmState final_state = precopy_->ExportFinal();
-  final_state.set_generation(intent_generation_);
+  final_state.set_generation(intent_.GetGenerationId());
   final_state.set_reservation_id(reservation_id_);
   for (const HostRef& host : attempt_.GetWitnesses()) *final_state.add_witnesses() = host.ToProto();
   final_budget_used_ = state_sender_.Start(final_state);
@@ -579,12 +268,8 @@ void OutgoingMigration::OnFinalEnded() {
   context_.final_bytes_in_flight -= std::exchange(final_budget_used_, 0);
 }
 
-void OutgoingMigration::ReleaseInlineRound() {
-  if (std::exchange(is_in_inline_round_, false)) --context_.inline_round_count;
-}
-
 void OutgoingMigration::Abort(v1::MigrationOutcome outcome, const std::string& reason) {
-  intent_ = nullptr;
+  intent_.CancelRecording();
   handoff_.AbortBeforeSeal();
   ResumeOnSource(outcome, reason);
 }
@@ -631,14 +316,11 @@ void OutgoingMigration::End(v1::MigrationOutcome outcome, const std::string& rea
   phase_ = Phase::kEnded;
   vm_ = nullptr;
   tick_timer_.Stop();
-  pause_timer_.Stop();
-  export_retry_timer_.Stop();
   OnFinalEnded();
+  rounds_.reset();
   precopy_.reset();
-  peer_convergence_.reset();
   preparation_.reset();
   cut_.reset();
-  ReleaseInlineRound();
 
   timeline_.Summarize(attempt_, summary_);
   summary_.set_outcome(outcome);
@@ -659,21 +341,24 @@ uint64_t OutgoingMigration::GetRemainingBytes() const {
 }
 
 bool OutgoingMigration::IsBlocked() const {
-  if (phase_ != Phase::kCopying) return phase_ == Phase::kPausing;
+  if (phase_ != Phase::kCopying) return false;
+  const RoundDriver::State state = rounds_->GetState();
+  if (state != RoundDriver::State::kRunning) return state == RoundDriver::State::kPausing;
   if (timeline_.precopy == kNever || !preparation_->IsFirstRoundSent()) return false;
-  return GetCutBlocker() <= CutBlocker::kMappingFence;
+  return rounds_->GetCutBlocker() <= CutBlocker::kMappingFence;
 }
 
 std::string OutgoingMigration::GetWaitReason() const {
   if (phase_ >= Phase::kSealed) return handoff_.GetWaitReason();
   if (phase_ <= Phase::kRecordingIntent) return "waiting for the directory to record the attempt";
   if (phase_ == Phase::kReserving) return "waiting for the destination to admit it";
-  if (phase_ == Phase::kPausing) return "waiting for the guest's process to pause";
-  if (phase_ != Phase::kCopying) return "paused for the cut";
+  const RoundDriver::State state = rounds_->GetState();
+  if (state == RoundDriver::State::kPausing) return "waiting for the guest's process to pause";
+  if (state != RoundDriver::State::kRunning) return "paused for the cut";
   if (context_.is_suspended) return "the drain is paused";
   if (timeline_.precopy == kNever) return "waiting for the link";
   if (!preparation_->IsFirstRoundSent()) return "copying memory";
-  switch (GetCutBlocker()) {
+  switch (rounds_->GetCutBlocker()) {
     case CutBlocker::kPeers:
     case CutBlocker::kDestinationLinks:
       return "waiting for its peers to connect to the destination";
@@ -682,7 +367,7 @@ std::string OutgoingMigration::GetWaitReason() const {
     case CutBlocker::kOtherHandoffs:
       return "waiting for other handoffs of this host";
     case CutBlocker::kNone:
-      if (intent_ == nullptr) return "copying memory";
+      if (!intent_.IsRecording()) return "copying memory";
       break;
     case CutBlocker::kSuspension:
       break;

@@ -3,13 +3,9 @@
 #include <optional>
 #include <string>
 
-#include "migration/attempt_timeline.h"
-#include "migration/convergence.h"
 #include "migration/cut.h"
-#include "migration/peer_convergence.h"
-#include "migration/peer_preparation.h"
-#include "migration/precopy.h"
 #include "migration/reservation.h"
+#include "migration/round_driver.h"
 #include "migration/source_handoff.h"
 
 namespace cutover {
@@ -28,9 +24,11 @@ class OutgoingOwner {
   virtual void OnAttemptRecorded() = 0;
 };
 
-// The source's side of one attempt: intent, reservation, pre-copy, prepare, pause and seal. From
-// the seal on, its SourceHandoff decides.
-class OutgoingMigration final : private PrecopyListener, private SourceHandoffListener {
+// The source's side of one attempt: intent, reservation, prepare, cut and seal. Its RoundDriver
+// runs the pre-copy, and from the seal on its SourceHandoff decides.
+class OutgoingMigration final : private PrecopyListener,
+                                private RoundDriver::Listener,
+                                private SourceHandoffListener {
  public:
   OutgoingMigration(MigrationContext& context, OutgoingOwner& owner, Vm& vm, AttemptId id,
                     const HostRef& destination, const MigrationRequest& request);
@@ -74,72 +72,31 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
     kRecordingIntent,
     kReserving,
     kCopying,
-    kPausing,  // The vCPU has been asked to stop.
-    kPaused,
     kCutting,  // Until the Cut is ready for the seal.
     kSealed,
     kEnded,
   };
 
-  // What the cut waits for in kCopying, however small the remainder is. The first that applies.
-  enum class CutBlocker : uint8_t {
-    kPeers,
-    kMappingFence,
-    kDestinationLinks,
-    kSuspension,
-    kOtherHandoffs,
-    kNone,
-  };
-
   // Checks the timeouts of the phases before the seal, and repeats RESERVE.
   void OnTick();
-  void RecordIntent();
-  void OnIntentView(const VmView& view);
-  // Returns true if the directory has just shown the intent, and otherwise records it again.
-  bool ConfirmIntent();
+  void OnIntentResult(const absl::StatusOr<VmView>& view);
   void StartCopying(const wire::AttemptMessage& accept);
 
   void OnFirstBatch() override;
   void OnFirstRoundSent() override;
   void OnRoundEnded(const absl::Status& status) override;
-  // Delays the next step after a round whose export lacked memory, or aborts after many.
-  void OnExportRefused(const absl::Status& status);
   void CheckPrepare();
 
-  // Takes the next step, if no round is in flight.
-  void Advance();
-  // Returns false if the next step may pause the guest, and must wait for the directory or the
-  // link.
-  bool PrepareForPause(const RoundResult& round);
-  // Returns true if it has started a round that measures the path for FINAL.
-  bool StartPaddedRound(const RoundResult& round);
-  void Converge(const RoundResult& round);
-  void TakeStep(Step step);
-  // The drain is paused or the directory is down, so nothing is copied, for an unknown time.
-  bool IsSuspended() const;
-  bool FitsHostBudget(uint64_t final_bytes) const;
-  CutBlocker GetCutBlocker() const;
-  uint64_t GetMaxGuestBytes() const;
-  uint64_t GetMaxAccessBytes() const;
-  RoundResult MeasureRound() const;
-  void StartRound();
-  // Returns false if this attempt is in a round, or the host is at its limit of inline ones.
-  bool StartInlineRound();
-  // Returns false if the vCPU stops later. OnLatePause then continues with `step`.
-  bool Pause(Step step);
-  void OnLatePause(Step step, uint64_t expected_bytes);
-  void OnPaused();
-  void Unpause();
-  void OnPauseTimeout();
-  // Lifts the rate limits while the attempt is suspended, and restores them afterwards.
-  void CheckSuspension();
-  void BeginCut(bool was_running);
+  void OnCutDue() override;
+  void OnRoundsFailed(const std::string& reason) override {
+    Abort(v1::MIGRATION_OUTCOME_ABORTED, reason);
+  }
+  void ScheduleTick(Duration delay) override { tick_timer_.StartAfter(delay); }
   void SealIfReady();
   void Seal();
   Duration GetTimeoutExtension() const;
   void OnFinalEnded() override;
   void OnHandoffTimeout() override { vm_->AddHandoffTimeout(summary_.final_bytes()); }
-  void ReleaseInlineRound();
 
   void Abort(v1::MigrationOutcome outcome, const std::string& reason);
   void ResumeOnSource(v1::MigrationOutcome outcome, const std::string& reason) override;
@@ -161,37 +118,21 @@ class OutgoingMigration final : private PrecopyListener, private SourceHandoffLi
   Attempt attempt_;
   MigrationRequest request_;
   Phase phase_ = Phase::kWaiting;
-  // Null unless the request is in progress.
-  RequestHandle intent_;
-  TimePoint intent_confirmation_time_;
-  GenerationId intent_generation_ = 0;
-  RequestHandle directory_check_;
-  TimePoint next_directory_check_;
+  AttemptIntent intent_;
   Reservation reservation_;
 
   StateSender state_sender_;
   std::optional<Precopy> precopy_;
-  RoundHistory history_;
   // From the first round to the seal.
   std::optional<PeerPreparation> preparation_;
-  std::optional<PeerConvergence> peer_convergence_;
+  std::optional<RoundDriver> rounds_;
   uint64_t reservation_id_ = 0;
-  bool forwards_writes_ = false;
-  bool was_suspended_ = false;
-  bool is_in_inline_round_ = false;
-  bool is_destination_connecting_ = false;
-  uint32_t host_round_count_ = 0;
-  uint32_t padded_round_count_ = 0;
-  // Consecutive rounds whose export lacked memory.
-  uint32_t refused_export_count_ = 0;
   uint64_t final_budget_used_ = 0;
 
   std::unique_ptr<Cut> cut_;
 
   SourceHandoff handoff_;
   Timer tick_timer_;
-  Timer pause_timer_;
-  Timer export_retry_timer_;
 
   AttemptTimeline timeline_;
   v1::AttemptSummary summary_;

@@ -1,0 +1,317 @@
+#include "migration/round_driver.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace cutover {
+namespace {
+
+// How many rounds may be spent only on naming new peer hosts to the destination.
+constexpr uint32_t kMaxHostRounds = 3;
+// Inline rounds bypass the bandwidth limit, and share their socket with the peers' frames.
+constexpr uint32_t kMaxInlineRoundsPerHost = 2;
+// An attempt waits about 5 s for the memory that an export needs.
+constexpr Duration kExportRetryInterval = 50ms;
+constexpr uint32_t kMaxRefusedExportCount = 100;
+// One measurement of the path may meet a loss or a frozen host. This much padding shows its rate.
+constexpr uint32_t kPaddedRoundCount = 2;
+constexpr uint64_t kMinPaddingBytes = uint64_t{32} << 10;
+constexpr uint64_t kMaxPaddingBytes = uint64_t{1} << 20;
+
+bool PausesGuest(Step step) {
+  return step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
+}
+
+// The other half of the handoff's timeout is a margin.
+Duration GetMaxFinalTime(const Attempt& attempt) {
+  return (attempt.GetContext().options.handoff_timeout / 2) + attempt.GetLink().GetRoundTrip();
+}
+
+}  // namespace
+
+RoundDriver::RoundDriver(const Attempt& attempt, Vm& vm, const Parts& parts, Listener& listener)
+    : attempt_(attempt),
+      context_(attempt.GetContext()),
+      vm_(vm),
+      precopy_(parts.precopy),
+      state_sender_(parts.state_sender),
+      preparation_(parts.preparation),
+      intent_(parts.intent),
+      timeline_(parts.timeline),
+      listener_(listener),
+      peer_convergence_(vm.GetDomain().GetPeerThrottle()),
+      pause_timer_(context_.timers, [this] { OnPauseTimeout(); }),
+      export_retry_timer_(context_.timers, [this] { Advance(); }) {}
+
+void RoundDriver::OnRoundEnded() {
+  ReleaseInlineRound();
+  const absl::Status& export_status = vm_.GetEndpoint().GetExportStatus();
+  if (export_status.ok()) {
+    refused_export_count_ = 0;
+  } else if (state_ == State::kRunning) {
+    return OnExportRefused(export_status);
+  }
+  Advance();
+}
+
+void RoundDriver::OnTick() {
+  GuestThrottle& throttle = precopy_.GetThrottle();
+  throttle.MeasureDirtyRate();
+  if ((throttle.IsThrottling() || peer_convergence_.IsThrottling()) && !IsSuspended()) {
+    intent_.ProbeDirectory();
+  }
+  if (was_suspended_ == IsSuspended()) return;
+  was_suspended_ = !was_suspended_;
+  vm_.GetEndpoint().LiftLogLimit();
+  peer_convergence_.SetSuspended(was_suspended_);
+  throttle.SetSuspended(was_suspended_);
+}
+
+void RoundDriver::OnExportRefused(const absl::Status& status) {
+  if (++refused_export_count_ < kMaxRefusedExportCount) {
+    export_retry_timer_.StartAfter(kExportRetryInterval);
+    return;
+  }
+  listener_.OnRoundsFailed("the source has no memory to export the results of a peer's reads: " +
+                           std::string(status.message()));
+}
+
+void RoundDriver::Advance() {
+  if (state_ != State::kRunning && (state_ != State::kPaused || intent_.IsRecording())) return;
+  if (export_retry_timer_.IsActive()) return;
+  const bool skips_batches = IsMutated(context_.mutation, Mutation::kSealWithPagesInFlight) &&
+                             precopy_.HasSentAllPages() && !state_sender_.IsBusy();
+  if (precopy_.IsInRound() &&
+      !(skips_batches && precopy_.HasSentTables() && preparation_.IsComplete()))
+    return;
+
+  // The tables name the peers' hosts, and the destination would connect to all of them at once.
+  if (context_.options.spreads_handshakes && !preparation_.IsPrepareSent()) return;
+
+  vm_.GetHypervisor().CollectDirtyPages();
+  const RoundResult round = MeasureRound();
+  forwards_writes_ = forwards_writes_ || ShouldForwardWrites(round);
+  const bool has_backlog = !precopy_.HasSentTables() || vm_.GetEndpoint().HasExportBacklog();
+  if (state_ == State::kRunning && (has_backlog || GetCutBlocker() != CutBlocker::kNone)) {
+    // While the cut must wait, rounds only keep the remainder small and slowed streams going.
+    const bool is_large = round.GetRemainingBytes() > context_.options.final_budget_bytes;
+    const bool is_round_due = is_large || vm_.GetEndpoint().HasStreamAtLogLimit();
+    if (has_backlog || (is_round_due && !IsSuspended())) StartRound();
+    return;
+  }
+  // Bounded, because the peers of a backend never stop moving during a drain.
+  if (state_ == State::kRunning && host_round_count_ < kMaxHostRounds &&
+      vm_.GetEndpoint().HasUnexportedHosts()) {
+    ++host_round_count_;
+    StartRound();
+    return;
+  }
+  if (precopy_.StartMappingRound(/*is_pause_due=*/false)) return;
+  if (state_ == State::kRunning && !PrepareForPause(round)) return;
+  Converge(round);
+}
+
+void RoundDriver::Converge(const RoundResult& round) {
+  // A limit on the guest delays no peer, so it comes first.
+  const bool are_peers_the_limit = round.peer_bytes >= round.guest_bytes;
+  if (!are_peers_the_limit || round.GetRemainingBytes() >= history_.last_remaining_bytes) {
+    precopy_.GetThrottle().OnRoundEnded(round);
+  }
+  if (are_peers_the_limit) {
+    const absl::Status status = peer_convergence_.OnRoundEnded(round, precopy_.GetWireBytes());
+    if (!status.ok()) {
+      listener_.OnRoundsFailed(std::string(status.message()));
+      return;
+    }
+  }
+  precopy_.LimitResults(round);
+  const auto [step, history] = ChooseStep(history_, round, context_.options);
+  history_ = history;
+  const bool must_wait =
+      step == Step::kCut && (!FitsHostBudget(round.GetRemainingBytes()) ||
+                             !vm_.GetEndpoint().LimitUnexportedLogs(round.max_access_bytes));
+  TakeStep(must_wait ? Step::kContinue : step);
+}
+
+bool RoundDriver::PrepareForPause(const RoundResult& round) {
+  const bool fits_final = round.GetRemainingBytes() <= context_.options.final_budget_bytes;
+  if (!fits_final && !PausesGuest(ChooseStep(history_, round, context_.options).step)) return true;
+  if (StartPaddedRound(round)) return false;
+  if (!intent_.Confirm()) {
+    if (vm_.GetEndpoint().HasStreamAtLogLimit()) StartRound();
+    return false;
+  }
+  // A guest with a larger remainder would dirty more during the wait than its handoff can gain.
+  if (!fits_final || precopy_.ClearLinkForHandoff()) return true;
+  listener_.ScheduleTick(context_.options.reply_poll_time / 2);
+  return false;
+}
+
+// A timeout does not say whether the path is slow or lossy, or the destination frozen. A state of
+// FINAL's size shows that while the guest still runs.
+bool RoundDriver::StartPaddedRound(const RoundResult& round) {
+  const bool is_oversized =
+      round.GetRemainingBytes() > context_.options.final_budget_bytes + round.max_access_bytes &&
+      round.guest_bytes <= round.max_guest_bytes;
+  const uint64_t size_bytes =
+      std::max(vm_.GetTimedOutFinalBytes(), is_oversized ? round.GetRemainingBytes() : 0);
+  if (size_bytes == 0 || padded_round_count_ == kPaddedRoundCount || precopy_.IsInRound())
+    return false;
+  ++padded_round_count_;
+  precopy_.StartRound(RoundContent::kTables,
+                      std::clamp(size_bytes, kMinPaddingBytes, kMaxPaddingBytes));
+  return true;
+}
+
+void RoundDriver::TakeStep(Step step) {
+  const bool pauses = PausesGuest(step);
+  if (pauses && precopy_.StartMappingRound(/*is_pause_due=*/true)) return;
+  const bool was_running = state_ == State::kRunning;
+  if (pauses && was_running && !Pause(step)) return;
+  switch (step) {
+    case Step::kCut:
+      Finish(was_running);
+      return;
+    case Step::kPause:
+    case Step::kPauseInline:
+      context_.counters.Add(Counter::kPausesBeforeSeal);
+      if (step == Step::kPauseInline && StartInlineRound()) return;
+      break;
+    case Step::kUnpause:
+      Unpause();
+      break;
+    case Step::kContinueInline:
+      if (StartInlineRound()) return;
+      break;
+    case Step::kContinue:
+      break;
+  }
+  StartRound();
+}
+
+bool RoundDriver::IsSuspended() const {
+  return context_.is_suspended || !context_.directory.IsAvailable();
+}
+
+bool RoundDriver::FitsHostBudget(uint64_t final_bytes) const {
+  return context_.final_bytes_in_flight == 0 ||
+         context_.final_bytes_in_flight + final_bytes <= context_.options.host_final_budget_bytes;
+}
+
+CutBlocker RoundDriver::GetCutBlocker() const {
+  if (!preparation_.IsComplete()) return CutBlocker::kPeers;
+  if (vm_.IsFencing()) return CutBlocker::kMappingFence;
+  if (is_destination_connecting_) return CutBlocker::kDestinationLinks;
+  if (IsSuspended()) return CutBlocker::kSuspension;
+  if (!FitsHostBudget(context_.options.final_budget_bytes)) return CutBlocker::kOtherHandoffs;
+  return CutBlocker::kNone;
+}
+
+// A round that shares the link is slow, and FINAL does not share it. So the fastest round counts.
+uint64_t RoundDriver::GetMaxGuestBytes() const {
+  const double rate = std::min(precopy_.GetPeakRate(), state_sender_.GetFinalRate());
+  return std::min(context_.options.final_budget_bytes,
+                  static_cast<uint64_t>(rate * ToSeconds(GetMaxFinalTime(attempt_))));
+}
+
+uint64_t RoundDriver::GetMaxAccessBytes() const {
+  return std::max(context_.options.final_budget_bytes,
+                  state_sender_.GetMaxBytesWithin(GetMaxFinalTime(attempt_)));
+}
+
+RoundResult RoundDriver::MeasureRound() const {
+  Domain& domain = vm_.GetDomain();
+  const DirtyLog& log = domain.GetMemory().GetDirtyLog();
+  const uint64_t event_bytes = domain.GetEvents().GetSize() + vm_.GetHypervisor().GetQueuedBytes();
+  return {.guest_bytes = log.GetGuestBytes(),
+          .peer_bytes = log.GetPeerBytes() + domain.GetUnexportedBytes() +
+                        precopy_.GetUnexportedSessionBytes() + event_bytes,
+          .sent_page_bytes = precopy_.GetRoundPageBytes(),
+          .duration = precopy_.GetRoundDuration(),
+          .is_guest_paused = state_ == State::kPaused,
+          .is_guest_throttled = precopy_.GetThrottle().IsThrottling(),
+          .event_bytes = event_bytes,
+          .access_bytes = log.GetPeerBytes() + domain.GetUnexportedAccessBytes(),
+          .max_access_bytes = GetMaxAccessBytes(),
+          .max_guest_bytes = GetMaxGuestBytes(),
+          .peer_page_bytes = uint64_t{log.GetPeerPages().GetCount()} * kPageSize};
+}
+
+void RoundDriver::StartRound() {
+  if (precopy_.IsInRound()) return;
+  const uint64_t peer_bytes = vm_.GetDomain().GetMemory().GetDirtyLog().GetPeerBytes();
+  const bool forwards_writes = context_.options.sends_peer_writes_as_ranges &&
+                               (forwards_writes_ || peer_bytes <= kMaxEagerlyForwardedBytes);
+  precopy_.StartRound(forwards_writes ? RoundContent::kWritesAndTables
+                                      : RoundContent::kPagesAndTables);
+}
+
+bool RoundDriver::StartInlineRound() {
+  if (precopy_.IsInRound() || context_.inline_round_count == kMaxInlineRoundsPerHost) return false;
+  ++context_.inline_round_count;
+  is_in_inline_round_ = true;
+  context_.counters.Add(Counter::kInlineRounds);
+  precopy_.StartRound(RoundContent::kInlinePages);
+  return true;
+}
+
+bool RoundDriver::Pause(Step step) {
+  state_ = State::kPausing;
+  timeline_.pause = context_.timers.Now();
+  const uint64_t size_bytes = MeasureRound().GetRemainingBytes();
+  const bool is_paused = vm_.Pause([this, step, size_bytes] { OnLatePause(step, size_bytes); });
+  if (is_paused) OnPaused();
+  return is_paused;
+}
+
+// The guest and its peers have written on since the step was chosen.
+void RoundDriver::OnLatePause(Step step, uint64_t expected_bytes) {
+  OnPaused();
+  // A frozen guest pauses at any later time. Advance continues once the intent is confirmed.
+  if (!intent_.Confirm()) return;
+  const uint64_t size_bytes = MeasureRound().GetRemainingBytes();
+  const bool fits_final =
+      FitsHostBudget(size_bytes) &&
+      size_bytes <= std::max(expected_bytes, context_.options.final_budget_bytes);
+  TakeStep(step == Step::kCut && !fits_final ? Step::kPause : step);
+}
+
+void RoundDriver::OnPaused() {
+  state_ = State::kPaused;
+  vm_.GetHypervisor().CollectDirtyPages();
+  attempt_.Report(MigrationPhase::kPaused);
+  precopy_.GetMappingFence().OnPaused();
+  pause_timer_.StartAfter(context_.options.pause_timeout + 2 * attempt_.GetLink().GetRoundTrip());
+}
+
+void RoundDriver::Unpause() {
+  state_ = State::kRunning;
+  timeline_.EndPause(context_.timers.Now());
+  pause_timer_.Stop();
+  vm_.Unpause();
+}
+
+// A paused guest's own sends wait too, so a slow or dead destination must not hold it for long.
+void RoundDriver::OnPauseTimeout() {
+  context_.counters.Add(Counter::kPauseTimeouts);
+  history_.stalls_before_pause = 0;
+  history_.has_pause_timed_out = true;
+  Unpause();
+}
+
+void RoundDriver::ReleaseInlineRound() {
+  if (std::exchange(is_in_inline_round_, false)) --context_.inline_round_count;
+}
+
+void RoundDriver::Finish(bool was_running) {
+  if (was_running && precopy_.GetMappingFence().DirtiesPagesAtPause() &&
+      MeasureRound().guest_bytes > context_.options.final_budget_bytes) {
+    StartRound();
+    return;
+  }
+  pause_timer_.Stop();
+  state_ = State::kFinished;
+  listener_.OnCutDue();
+}
+
+}  // namespace cutover
