@@ -25,6 +25,7 @@ namespace {
 
 constexpr Duration kFirstPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 200ms;
+constexpr Duration kMaxSlowPollInterval = 1s;
 
 v1::GetDrainsRequest CreatePollRequest(uint64_t id) {
   v1::GetDrainsRequest request;
@@ -44,14 +45,18 @@ DrainIdentity IdentifyDrain(const v1::StartDrainResponse& started) {
   return {started.id(), started.start_unix_ms()};
 }
 
-// Sleeps for `interval` and lengthens it, then reads the drain's status.
+// Sleeps for `interval`, reads the drain's status, and sets the next interval.
 absl::StatusOr<v1::DrainStatus> PollDrain(ClusterClient& client, const DrainIdentity& drain,
-                                          Duration& interval) {
+                                          Duration& interval, bool includes_vms = false) {
   std::this_thread::sleep_for(interval);
-  interval = std::min(interval * 5 / 4, kMaxPollInterval);
   v1::GetDrainsRequest request = CreatePollRequest(drain.id);
   request.set_keep_losses_unread(true);
+  request.set_include_vms(includes_vms);
+  const TimePoint start_time = GetSteadyTime();
   const auto list = client.CallAnyHost<v1::DrainList>(request);
+  // A large drain's status is costly, and a slow answer may mean that etcd is overloaded.
+  interval = std::max(std::min(interval * 5 / 4, kMaxPollInterval),
+                      std::min(GetSteadyTime() - start_time, kMaxSlowPollInterval));
   if (IsOverload(list.status())) return absl::UnavailableError(list.status().message());
   if (list.ok() ? list->drains(0).start_unix_ms() != drain.start_unix_ms
                 : absl::IsNotFound(list.status())) {
@@ -70,7 +75,8 @@ absl::StatusOr<v1::DrainStatus> WaitForDrain(ClusterClient& client, DrainIdentit
   DrainProgressDisplay display;
   Duration interval = kFirstPollInterval;
   while (true) {
-    absl::StatusOr<v1::DrainStatus> status = PollDrain(client, drain, interval);
+    absl::StatusOr<v1::DrainStatus> status =
+        PollDrain(client, drain, interval, /*includes_vms=*/true);
     if (!status.ok()) {
       if (!IsRetryable(status.status()) || HasDeadlinePassed(settings, GetUnixMilliseconds())) {
         return DescribeCommandError(status.status());

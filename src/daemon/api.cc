@@ -69,7 +69,7 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
   fleet_service_.AddMethods(server);
 
   server.SetExecutor(CreateExecutor(control_thread));
-  AddDrainMethods(server, *control_drain_client_);
+  AddDrainMethods(server, *control_drain_client_, control_store_client_);
 
   server.SetExecutor(CreateExecutor(context.loop));
   AddHealthMethod(server, context.host.GetSelf());

@@ -3,15 +3,24 @@
 namespace cutover {
 namespace {
 
+// Until the callback is destroyed, an answer of the directory acknowledges the call.
+template <typename Reply>
+DrainClient::Callback<Reply> CreateReplyCallback(StoreClient& store,
+                                                 const Responder<Reply>& responder) {
+  const RequestHandle watch = store.WatchAnswers(
+      [responder](const Transaction&, Duration) { responder.GetCall().Acknowledge(); });
+  return [responder, watch](const absl::StatusOr<Reply>& reply) { responder.Send(reply); };
+}
+
 template <typename Request, typename Reply>
-void AddMethod(RpcServer& server, DrainClient& client,
+void AddMethod(RpcServer& server, DrainClient& client, StoreClient& store,
                void (DrainClient::*method)(const Request&, DrainClient::Callback<Reply>),
                bool may_end_drains = false) {
-  server.AddMethod<Request, Reply>(
-      [&client, method, may_end_drains](const Request& request, const Responder<Reply>& responder) {
-        const auto send = [responder](const auto& reply) { responder.Send(reply); };
-        (client.*method)(request, may_end_drains ? RecordResultsBefore<Reply>(client, send) : send);
-      });
+  server.AddMethod<Request, Reply>([&client, &store, method, may_end_drains](
+                                       const Request& request, const Responder<Reply>& responder) {
+    const auto send = CreateReplyCallback(store, responder);
+    (client.*method)(request, may_end_drains ? RecordResultsBefore<Reply>(client, send) : send);
+  });
 }
 
 // See GetDrainsRequest.keep_losses_unread.
@@ -23,20 +32,21 @@ bool IsFromWaitingOperator(const v1::GetDrainsRequest& request, const CallInfo& 
 
 }  // namespace
 
-void AddDrainMethods(RpcServer& server, DrainClient& client) {
-  AddMethod(server, client, &DrainClient::PlanDrain);
-  AddMethod(server, client, &DrainClient::StartDrain);
+void AddDrainMethods(RpcServer& server, DrainClient& client, StoreClient& store) {
+  AddMethod(server, client, store, &DrainClient::PlanDrain);
+  AddMethod(server, client, store, &DrainClient::StartDrain);
   server.AddMethod<v1::GetDrainsRequest, v1::DrainList>(
-      [&client](const v1::GetDrainsRequest& request, const Responder<v1::DrainList>& responder) {
-        const auto send = [responder](const auto& reply) { responder.Send(reply); };
+      [&client, &store](const v1::GetDrainsRequest& request,
+                        const Responder<v1::DrainList>& responder) {
+        const auto send = CreateReplyCallback(store, responder);
         IsFromWaitingOperator(request, responder.GetCall().GetInfo())
             ? client.ReportDrain(request, send)
             : client.GetDrains(request, send);
       });
-  AddMethod(server, client, &DrainClient::ListDrains);
-  AddMethod(server, client, &DrainClient::UpdateDrains, /*may_end_drains=*/true);
-  AddMethod(server, client, &DrainClient::GetDrainReport);
-  AddMethod(server, client, &DrainClient::RemoveHosts, /*may_end_drains=*/true);
+  AddMethod(server, client, store, &DrainClient::ListDrains);
+  AddMethod(server, client, store, &DrainClient::UpdateDrains, /*may_end_drains=*/true);
+  AddMethod(server, client, store, &DrainClient::GetDrainReport);
+  AddMethod(server, client, store, &DrainClient::RemoveHosts, /*may_end_drains=*/true);
 }
 
 }  // namespace cutover

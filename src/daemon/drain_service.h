@@ -16,7 +16,8 @@ DrainClient::Callback<Reply> RecordResultsBefore(DrainClient& client,
   };
 }
 
-// Serves v1::DrainService. `client` belongs to the server's loop and must outlive its dispatches.
-void AddDrainMethods(RpcServer& server, DrainClient& client);
+// Serves v1::DrainService. `client` and its `store` belong to the server's loop, and must outlive
+// its dispatches.
+void AddDrainMethods(RpcServer& server, DrainClient& client, StoreClient& store);
 
 }  // namespace cutover

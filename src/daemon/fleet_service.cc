@@ -79,6 +79,10 @@ template <typename Request, typename Reply>
 void FleetService::AddMethod(RpcServer& server,
                              absl::StatusOr<Reply> (FleetService::*method)(const Request&) const) {
   server.AddMethod<Request, Reply>([this, method](const Request& request, const auto& responder) {
+    // Each copy of a fence probes from another host.
+    const BlockingDirectory::ProgressObserver observer([&] {
+      if (!std::is_same_v<Request, v1::FenceHostRequest>) responder.GetCall().Acknowledge();
+    });
     responder.Send((this->*method)(request));
   });
 }

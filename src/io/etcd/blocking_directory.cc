@@ -5,6 +5,17 @@
 #include "etcd/store_loop.h"
 
 namespace cutover {
+namespace {
+
+thread_local std::function<void()> on_progress;
+
+}  // namespace
+
+BlockingDirectory::ProgressObserver::ProgressObserver(std::function<void()> on_answer) {
+  on_progress = std::move(on_answer);
+}
+
+BlockingDirectory::ProgressObserver::~ProgressObserver() { on_progress = nullptr; }
 
 absl::StatusOr<HostView> BlockingDirectory::GetHost(const std::string& name) const {
   return CallFleet<absl::StatusOr<HostView>>(&FleetDirectory::GetHost, name);
@@ -41,6 +52,9 @@ void BlockingDirectory::RunLoop(
   StoreLoop loop(etcd_);
   StoreClient client(loop.GetStore(), loop.GetTimers(), std::random_device()());
   client.SetListingBudget(etcd_.GetListingBudget());
+  const RequestHandle watch = client.WatchAnswers([](const Transaction&, Duration) {
+    if (on_progress) on_progress();
+  });
   FleetDirectory fleet(client, requester_, timeout_);
   const RequestHandle request = start(client, fleet);
   loop.RunUntil(is_done);

@@ -18,6 +18,15 @@ namespace cutover {
 // own on the calling thread, so parsing never delays the host loop. Thread-safe.
 class BlockingDirectory {
  public:
+  // While it exists, `on_answer` runs whenever etcd answers a call of its thread.
+  class ProgressObserver {
+   public:
+    explicit ProgressObserver(std::function<void()> on_answer);
+    ProgressObserver(const ProgressObserver&) = delete;
+    ProgressObserver& operator=(const ProgressObserver&) = delete;
+    ~ProgressObserver();
+  };
+
   // `etcd` must outlive this object. `requester` and `timeout` are as in FleetDirectory.
   explicit BlockingDirectory(EtcdClient& etcd, std::optional<HostRef> requester = std::nullopt,
                              Duration timeout = 10s)

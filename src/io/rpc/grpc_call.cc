@@ -48,6 +48,7 @@ class CallHandle final : public ServerCall {
     on_finished_ = std::move(callback);
   }
 
+  void Acknowledge() override { call_->Acknowledge(); }
   void Write(const Message& reply) override { call_->Write(reply); }
 
   void Finish(const absl::Status& status, const Message* reply) override {
@@ -154,6 +155,14 @@ bool GrpcCall::ChargeReply(const Message& reply) {
   }
   output_charge_bytes_ += 2 * size_bytes;
   return true;
+}
+
+void GrpcCall::Acknowledge() {
+  const std::lock_guard lock(mutex_);
+  if (is_closed_ || final_status_ || std::exchange(is_acknowledged_, true)) return;
+  ++pending_count_;
+  stream_->context.AddInitialMetadata(kProgressMetadataKey, "1");
+  stream_->stream.SendInitialMetadata(&acknowledged_);
 }
 
 // The server's thread encrypts and sends, so that the caller's thread does neither.

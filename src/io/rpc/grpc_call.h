@@ -22,7 +22,7 @@ class GrpcCall {
  public:
   // The tag of an operation in the completion queue.
   struct Event {
-    enum class Kind : uint8_t { kAccepted, kRead, kWritable, kFinished, kClosed };
+    enum class Kind : uint8_t { kAccepted, kRead, kAcknowledged, kWritable, kFinished, kClosed };
 
     GrpcCall* call;
     Kind kind;
@@ -70,6 +70,7 @@ class GrpcCall {
   std::string GetClientAddress();
   std::chrono::system_clock::time_point GetDeadline();
   void OnRequestHandled();
+  void Acknowledge();
   void Write(const google::protobuf::Message& reply);
   void Finish(const absl::Status& status, const google::protobuf::Message* reply);
   // Ends a call whose handler may have run, with Unavailable. Clients do not take it for an answer.
@@ -100,6 +101,7 @@ class GrpcCall {
   State state_;
   Event accepted_{this, Event::Kind::kAccepted};
   Event read_{this, Event::Kind::kRead};
+  Event acknowledged_{this, Event::Kind::kAcknowledged};
   Event writable_{this, Event::Kind::kWritable};
   Event finished_{this, Event::Kind::kFinished};
   Event closed_{this, Event::Kind::kClosed};
@@ -110,6 +112,7 @@ class GrpcCall {
   int queued_request_count_ = 0;
   bool is_reading_ = false;
   bool has_read_request_ = false;
+  bool is_acknowledged_ = false;
   // While true, OnWritable will be called, and sends `output_` and then `final_status_`.
   bool is_writing_ = false;
   std::string output_;

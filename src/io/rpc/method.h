@@ -18,6 +18,8 @@ inline constexpr Duration kMaxConnectionAge = 100s;
 
 // Trailing metadata of each error that a host answers with, which gRPC's own errors lack.
 inline constexpr const char* kAnswerMetadataKey = "cutover-answer";
+// Initial metadata of a call that its host is working on; see ServerCall::Acknowledge.
+inline constexpr const char* kProgressMetadataKey = "cutover-progress";
 
 // The gRPC path, such as "/cutover.v1.Cutover/GetVm", of the method with these types. Exactly one
 // method in the request's .proto file must have them.

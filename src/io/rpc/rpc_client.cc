@@ -24,6 +24,13 @@ namespace cutover {
 namespace {
 
 constexpr Duration kHedgeDelay = 250ms;
+// For each host that has acknowledged its call. Another copy would only add to the directory's
+// load.
+constexpr Duration kAcknowledgedHedgeDelay = 2s;
+// Hosts share one directory, so after a few that reach it have answered with an error, the others
+// probably would too.
+constexpr size_t kMaxUnpacedErrorCount = 3;
+constexpr Duration kErrorDelay = 100ms;
 constexpr size_t kMaxCachedChannels = 64;
 // A server's limit varies by a tenth. Leaving earlier keeps a call from crossing its GOAWAY.
 constexpr Duration kMaxChannelAge = kMaxConnectionAge * 3 / 4;
@@ -129,6 +136,7 @@ class RpcClient::CallSet {
   struct Result {
     size_t index;
     absl::Status status;
+    bool is_acknowledged;
   };
 
   CallSet(const Message& request, Message& reply)
@@ -149,6 +157,18 @@ class RpcClient::CallSet {
 
   size_t GetSize() const { return calls_.size(); }
 
+  // Until when the hosts that have acknowledged their calls need no further copy.
+  TimePoint GetHedgeTime() const {
+    TimePoint latest_time;
+    int acknowledged_count = 0;
+    for (const PendingCall& call : calls_) {
+      if (!call.acknowledgment_time) continue;
+      latest_time = std::max(latest_time, *call.acknowledgment_time);
+      ++acknowledged_count;
+    }
+    return latest_time + acknowledged_count * kAcknowledgedHedgeDelay;
+  }
+
   void Start(size_t index, const std::string& address, std::shared_ptr<grpc::Channel> channel,
              Duration timeout) {
     PendingCall& call = calls_.emplace_back();
@@ -159,22 +179,31 @@ class RpcClient::CallSet {
     call.reader =
         grpc::GenericStub(call.channel).PrepareUnaryCall(&call.context, path_, request_, &queue_);
     call.reader->StartCall();
+    call.reader->ReadInitialMetadata(&call.acknowledgment_time);
     call.reader->Finish(&call.reply, &call.status, &call);
   }
 
-  std::optional<Result> WaitForResult(Duration timeout) {
+  std::optional<Result> WaitForResult(TimePoint deadline) {
     void* tag = nullptr;
     bool is_ok = false;
-    const gpr_timespec deadline = ConvertToDeadline(timeout);
-    if (queue_.AsyncNext(&tag, &is_ok, deadline) != grpc::CompletionQueue::GOT_EVENT) {
-      return std::nullopt;
+    while (queue_.AsyncNext(&tag, &is_ok, ConvertToDeadline(deadline - GetSteadyTime())) ==
+           grpc::CompletionQueue::GOT_EVENT) {
+      const auto call = std::ranges::find_if(calls_, [tag](const PendingCall& other) {
+        return tag == &other || tag == &other.acknowledgment_time;
+      });
+      if (tag != &*call && is_ok &&
+          call->context.GetServerInitialMetadata().contains(kProgressMetadataKey)) {
+        call->acknowledgment_time = GetSteadyTime();
+      }
+      if (--call->pending_count > 0) continue;
+      Result result = {
+          call->index,
+          ConvertCallResult(*call->address, call->context, call->status, call->reply, reply_),
+          call->acknowledgment_time.has_value()};
+      calls_.erase(call);
+      return result;
     }
-    const auto call =
-        std::ranges::find_if(calls_, [tag](const PendingCall& other) { return &other == tag; });
-    Result result = {call->index, ConvertCallResult(*call->address, call->context, call->status,
-                                                    call->reply, reply_)};
-    calls_.erase(call);
-    return result;
+    return std::nullopt;
   }
 
  private:
@@ -186,6 +215,10 @@ class RpcClient::CallSet {
     std::unique_ptr<grpc::GenericClientAsyncResponseReader> reader;
     grpc::ByteBuffer reply;
     grpc::Status status;
+    // Its address is the tag of the initial metadata.
+    std::optional<TimePoint> acknowledgment_time;
+    // That metadata, and the result.
+    int pending_count = 2;
   };
 
   const std::string path_;
@@ -253,7 +286,7 @@ absl::Status RpcClient::CallInOrder(std::vector<std::string>& addresses, const M
                                      {.call_timeout = timeout,
                                       .deadline = GetSteadyTime() + timeout,
                                       .window_interval = std::min(kHedgeDelay, timeout / 4),
-                                      .repeats_failed_calls = true},
+                                      .is_hedged = true},
                                      on_result);
   if (may_have_run != nullptr && call_count > refused_count) *may_have_run = true;
   if (answered_index != 0) std::swap(addresses.front(), addresses[answered_index]);
@@ -284,18 +317,27 @@ size_t RpcClient::RunCalls(const std::vector<std::string>& addresses, const Mess
   std::deque<size_t> queued_indexes(addresses.size());
   std::iota(queued_indexes.begin(), queued_indexes.end(), 0);
   std::vector<size_t> failed_indexes;
+  size_t error_count = 0;
+  TimePoint start_time;
+  TimePoint growth_time = GetSteadyTime() + schedule.window_interval;
+  const auto has_room = [&] { return !queued_indexes.empty() && calls.GetSize() < window; };
   while (true) {
-    for (; !queued_indexes.empty() && calls.GetSize() < window; queued_indexes.pop_front()) {
+    const bool is_paused = GetSteadyTime() < start_time;
+    for (; has_room() && !is_paused; queued_indexes.pop_front()) {
       const Duration timeout = std::min(schedule.call_timeout, schedule.deadline - GetSteadyTime());
       if (timeout <= Duration::zero()) break;
       const std::string& address = addresses[queued_indexes.front()];
       calls.Start(queued_indexes.front(), address, connections_->GetChannel(address), timeout);
       ++call_count;
     }
-    if (calls.GetSize() == 0) return call_count;
-    const auto result = calls.WaitForResult(schedule.window_interval);
+    const bool is_start_due = is_paused && has_room();
+    if (calls.GetSize() == 0 && !is_start_due) return call_count;
+    const auto result = calls.WaitForResult(is_start_due ? start_time : growth_time);
+    if (!result && is_start_due) continue;
+    growth_time = GetSteadyTime() + schedule.window_interval;
     if (!result) {
       if (schedule.should_cancel && schedule.should_cancel()) return call_count;
+      if (schedule.is_hedged && GetSteadyTime() < calls.GetHedgeTime()) continue;
       queued_indexes.insert(queued_indexes.end(), failed_indexes.begin(), failed_indexes.end());
       failed_indexes.clear();
       window = std::min(window + schedule.window, kMaxWindow);
@@ -303,9 +345,11 @@ size_t RpcClient::RunCalls(const std::vector<std::string>& addresses, const Mess
     }
     connections_->RecordResult(addresses[result->index], result->status);
     if (on_result(result->index, result->status)) return call_count;
-    if (schedule.repeats_failed_calls &&
-        (IsRetryable(result->status) || IsOverload(result->status)))
+    if (!schedule.is_hedged) continue;
+    if (IsRetryable(result->status) || IsOverload(result->status))
       failed_indexes.push_back(result->index);
+    if (result->is_acknowledged && ++error_count > kMaxUnpacedErrorCount)
+      start_time = GetSteadyTime() + kErrorDelay;
   }
 }
 

@@ -99,8 +99,9 @@ class RpcClient {
     Duration window_interval{};
     // Called after each such interval; true ends the calls.
     std::function<bool()> should_cancel;
-    // Whether the calls that gave a retryable error are queued again after each such interval.
-    bool repeats_failed_calls = false;
+    // The addresses are alternatives. The calls that gave a retryable error are queued again after
+    // each such interval, and the window waits for a host that has acknowledged its call.
+    bool is_hedged = false;
   };
 
   absl::StatusOr<std::unique_ptr<RpcStream>> OpenUntypedStream(const std::string& address,

@@ -31,6 +31,9 @@ class ServerCall {
   // Called once: by Finish, or with Cancelled if the call is dropped.
   virtual void SetFinishCallback(FinishCallback callback) = 0;
 
+  // Tells the client of a unary call that this host is making progress, so that it sends fewer
+  // copies to other hosts.
+  virtual void Acknowledge() = 0;
   // For a streaming method. Replies that queue up are merged into one, as protobuf merges messages.
   virtual void Write(const google::protobuf::Message& reply) = 0;
   // `reply` is null unless the method is unary and `status` is OK. Only the first call has an

@@ -113,7 +113,7 @@ class StoreClient::Call {
           fmt::format("the directory is damaged: key '{}' does not match '{}'", kGenerationIdKey,
                       kGenerationKey));
     }
-    if (result.ok()) client_.RecordAnswer(send_time);
+    if (result.ok()) client_.RecordAnswer(transaction_, send_time);
     // A range's latency follows its size, and the probe has no ticket.
     if (result.ok() && !transaction_.ReadsRange() && this != client_.probe_.get()) {
       ticket_.RecordAnswer();
@@ -314,6 +314,13 @@ RequestHandle StoreClient::Schedule(Duration delay, std::function<void()> callba
   return timer;
 }
 
+RequestHandle StoreClient::WatchAnswers(AnswerCallback on_answer) {
+  std::erase_if(answer_watchers_, [](const auto& watcher) { return watcher.expired(); });
+  const auto watcher = std::make_shared<AnswerCallback>(std::move(on_answer));
+  answer_watchers_.push_back(watcher);
+  return watcher;
+}
+
 Duration StoreClient::GetLatencyBound() const {
   return smoothed_latency_ + std::max(smoothed_latency_, 4 * latency_deviation_);
 }
@@ -338,8 +345,12 @@ bool StoreClient::AdmitCopy(TimePoint last_send_time, TimePoint interval_end) {
   return true;
 }
 
-void StoreClient::RecordAnswer(TimePoint send_time) {
+void StoreClient::RecordAnswer(const Transaction& transaction, TimePoint send_time) {
   const Duration latency = timers_.Now() - send_time;
+  for (const std::weak_ptr<AnswerCallback>& watcher : answer_watchers_) {
+    if (const std::shared_ptr<AnswerCallback> on_answer = watcher.lock())
+      (*on_answer)(transaction, latency);
+  }
   latest_answered_send_time_ = std::max(latest_answered_send_time_, send_time);
   // The cap keeps one copy that waited out an election from slowing the next failover.
   const Duration sample = std::min(latency, 2 * smoothed_latency_ + kUrgentRetryInterval);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -45,6 +46,7 @@ class StoreClient {
     std::string value;
   };
   using Updater = std::function<absl::StatusOr<KeyUpdate>(const std::optional<KeyValue>&)>;
+  using AnswerCallback = std::function<void(const Transaction&, Duration latency)>;
 
   // `seed` drives the jitter, and should differ between clients.
   StoreClient(KeyValueStore& store, TimerQueue& timers, uint64_t seed);
@@ -77,6 +79,10 @@ class StoreClient {
   // Runs `callback` from the timer queue after `delay`, unless the handle is dropped.
   [[nodiscard]] RequestHandle Schedule(Duration delay, std::function<void()> callback);
 
+  // Runs `on_answer` before the callback of each transaction that the store answers, with the time
+  // since that copy was sent. It may drop its handle, and must start no transaction.
+  [[nodiscard]] RequestHandle WatchAnswers(AnswerCallback on_answer);
+
   // False while a request has gone unanswered for a while, or the store refuses writes. A probe
   // then runs until that ends. Also false while the store is detached.
   bool IsAvailable() const {
@@ -103,7 +109,7 @@ class StoreClient {
   Duration GetLatencyBound() const;
   Duration DrawRetryDelay(const Transaction& transaction, Duration age);
   bool AdmitCopy(TimePoint last_send_time, TimePoint interval_end);
-  void RecordAnswer(TimePoint send_time);
+  void RecordAnswer(const Transaction& transaction, TimePoint send_time);
   void RecordSilence(TimePoint since);
   void RecordRefusal(const absl::Status& error);
 
@@ -122,6 +128,7 @@ class StoreClient {
   absl::Status refusal_;
   absl::Status refusal_cause_;
   RequestHandle write_probe_;
+  std::vector<std::weak_ptr<AnswerCallback>> answer_watchers_;
 };
 
 }  // namespace cutover
