@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "directory/recovery/generation.h"
+#include "drain/vm_list.h"
 
 namespace cutover {
 namespace {
@@ -252,7 +253,14 @@ absl::Status DrainSnapshot::AddEntry(const KeyValue& entry) {
     attempts.push_back(record.summary());
     return absl::OkStatus();
   }
-  HostEntry& host = hosts[std::string(key.substr(key.rfind('/') + 1))];
+  const std::string_view suffix = key.substr(key.rfind('/') + 1);
+  const size_t separator_index = suffix.find(kSegmentSeparator);
+  if (key.starts_with(kReportKeyPrefix) && separator_index != std::string_view::npos) {
+    HostEntry& host = hosts[std::string(suffix.substr(0, separator_index))];
+    return host.report.has_vm_list() ? ParseInto(entry, host.vm_list_segments.emplace_back())
+                                     : absl::OkStatus();
+  }
+  HostEntry& host = hosts[std::string(suffix)];
   if (key.starts_with(kUsageKeyPrefix)) return ParseInto(entry, host.usage);
   if (key.starts_with(kReportKeyPrefix)) return ParseInto(entry, host.report);
   if (key.starts_with(kDirectiveKeyPrefix)) {

@@ -41,7 +41,10 @@ struct HostEntry {
   // The directive is written even if it is unchanged, which supersedes earlier commands.
   bool is_directive_reasserted = false;
   records::HostUsage usage;
+  // It lists all the host's VMs only after SnapshotQuery::AddReportWithVms.
   records::HostReport report;
+  // Those of the read in progress.
+  std::vector<records::VmListSegment> vm_list_segments = {};
   // Cleared by the destination survey for a host that has not answered.
   bool is_reachable = true;
   // The sources whose probes it has not answered.
@@ -139,6 +142,8 @@ struct DrainSnapshot {
   bool is_interruption_written = false;
   // That of all the reads, by CombineGenerations; nullopt before the first.
   std::optional<Generation> generation;
+  // The highest revision that a read has seen, from the first one through the log on; 0 before.
+  Revision logged_revision = 0;
 
   Generation GetGeneration() const { return generation.value_or(Generation()); }
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "directory/recovery/generation.h"
+#include "drain/vm_list.h"
 
 namespace cutover {
 namespace {
@@ -15,46 +16,75 @@ namespace {
 constexpr std::array kHostRecordPrefixes = {kHostKeyPrefix, kDirectiveKeyPrefix, kUsageKeyPrefix};
 
 // Bounds the size of one reply, since a report may be large.
-constexpr size_t kMaxGetsPerTransaction = 64;
+constexpr size_t kMaxGetsPerTransaction = 120;
 
 class SnapshotRead {
  public:
-  SnapshotRead(const KeyValueStore& store, DrainSnapshot snapshot,
+  SnapshotRead(StoreClient& store, DrainSnapshot snapshot, Duration timeout,
                ResultCallback<DrainSnapshot> done)
-      : store_(store), snapshot_(std::move(snapshot)), done_(std::move(done)) {
-    if (!snapshot_.generation) snapshot_.generation = store_.GetAttachment().generation;
+      : store_(store), snapshot_(std::move(snapshot)), timeout_(timeout), done_(std::move(done)) {
+    if (!snapshot_.generation) snapshot_.generation = store.GetStore().GetAttachment().generation;
   }
 
-  void Start(StoreClient& store, const SnapshotQuery& query, Duration timeout) {
-    for (const std::string& prefix : query.prefixes) {
-      const auto add_entries = [this](const absl::StatusOr<std::vector<KeyValue>>& entries) {
-        if (entries.ok()) AddEntries(*entries);
-        FinishRequest(entries.status());
-      };
-      requests_.push_back(query.is_logged ? store.ReadPrefixThroughLog(prefix, timeout, add_entries)
-                                          : store.ReadPrefix(prefix, timeout, add_entries));
+  void Start(const SnapshotQuery& query) {
+    if (!query.is_logged || snapshot_.logged_revision != 0 ||
+        query.gets.size() <= kMaxGetsPerTransaction) {
+      return SendQuery(query);
     }
-    Transaction transaction;
-    for (const StoreOperation& get : query.gets) {
-      transaction.on_success.push_back(get);
-      if (transaction.on_success.size() == kMaxGetsPerTransaction || &get == &query.gets.back()) {
-        if (query.is_logged) transaction.RequireLog();
-        Send(store, std::exchange(transaction, {}), timeout);
-      }
-    }
-    if (requests_.empty()) {
-      requests_.push_back(store.Schedule(0s, [this] { FinishRequest(absl::OkStatus()); }));
-    }
+    Transaction barrier;
+    barrier.RequireLog();
+    requests_.push_back(
+        store_.Commit(std::move(barrier), timeout_,
+                      [this, query](const absl::StatusOr<TransactionResult>& result) {
+                        if (!result.ok()) return FinishRequest(result.status());
+                        ++finished_count_;
+                        snapshot_.logged_revision = result->revision;
+                        SendQuery(query);
+                      }));
   }
 
  private:
-  void Send(StoreClient& store, Transaction transaction, Duration timeout) {
-    requests_.push_back(store.Commit(std::move(transaction), timeout, [this](const auto& result) {
-      if (result.ok()) {
-        for (const StoreOperationResult& get : result->results) AddEntries(get.entries);
+  void SendQuery(const SnapshotQuery& query) {
+    for (const std::string& prefix : query.prefixes) {
+      const auto add_entries = [this](const absl::StatusOr<std::vector<KeyValue>>& entries) {
+        if (entries.ok()) AddEntries(*entries);
+        has_read_prefix_ = true;
+        FinishRequest(entries.status());
+      };
+      requests_.push_back(query.is_logged
+                              ? store_.ReadPrefixThroughLog(prefix, timeout_, add_entries)
+                              : store_.ReadPrefix(prefix, timeout_, add_entries));
+    }
+    Transaction transaction;
+    const Revision min_revision = query.is_logged ? snapshot_.logged_revision : 0;
+    for (const StoreOperation& get : query.gets) {
+      transaction.on_success.push_back(get);
+      if (transaction.on_success.size() == kMaxGetsPerTransaction || &get == &query.gets.back()) {
+        if (query.is_logged && min_revision == 0) transaction.RequireLog();
+        Send(std::exchange(transaction, {}), min_revision);
       }
-      FinishRequest(result.status());
-    }));
+    }
+    if (requests_.empty()) {
+      requests_.push_back(store_.Schedule(0s, [this] { FinishRequest(absl::OkStatus()); }));
+    }
+  }
+
+  // Every member executes a read through the log, and delays all writes meanwhile. A plain one is
+  // as good if its member has reached `min_revision`.
+  void Send(Transaction transaction, Revision min_revision) {
+    auto on_result = [=, this](const absl::StatusOr<TransactionResult>& result) mutable {
+      if (!result.ok()) return FinishRequest(result.status());
+      if (result->revision < min_revision) {
+        ++finished_count_;
+        transaction.RequireLog();
+        return Send(std::move(transaction), 0);
+      }
+      for (const StoreOperationResult& get : result->results) AddEntries(get.entries);
+      if (!transaction.IsPlainRead() || snapshot_.logged_revision != 0)
+        snapshot_.logged_revision = std::max(snapshot_.logged_revision, result->revision);
+      FinishRequest(absl::OkStatus());
+    };
+    requests_.push_back(store_.Commit(std::move(transaction), timeout_, std::move(on_result)));
   }
 
   void AddEntries(const std::vector<KeyValue>& entries) {
@@ -67,18 +97,26 @@ class SnapshotRead {
     if (++finished_count_ < requests_.size()) return;
     std::erase_if(snapshot_.hosts, [](const auto& entry) { return !entry.second.IsRegistered(); });
     const Generation generation =
-        CombineGenerations(snapshot_.GetGeneration(), store_.GetAttachment().generation);
+        CombineGenerations(snapshot_.GetGeneration(), store_.GetStore().GetAttachment().generation);
+    // A listing does not say at which revision it was read.
+    if (has_read_prefix_ || generation != snapshot_.generation) snapshot_.logged_revision = 0;
     snapshot_.generation = generation;
-    for (auto& [name, host] : snapshot_.hosts) host.generation = generation;
+    for (auto& [name, host] : snapshot_.hosts) {
+      host.generation = generation;
+      if (!host.vm_list_segments.empty())
+        RestoreVms(std::exchange(host.vm_list_segments, {}), host.report);
+    }
     const ResultCallback<DrainSnapshot> done = std::move(done_);
     done(status_.ok() ? absl::StatusOr<DrainSnapshot>(std::move(snapshot_)) : status_);
   }
 
-  const KeyValueStore& store_;
+  StoreClient& store_;
   DrainSnapshot snapshot_;
+  Duration timeout_;
   ResultCallback<DrainSnapshot> done_;
   std::vector<RequestHandle> requests_;
   size_t finished_count_ = 0;
+  bool has_read_prefix_ = false;
   absl::Status status_;
 };
 
@@ -100,6 +138,11 @@ void RequireNoNewDrain(const DrainSnapshot& snapshot, std::vector<ConditionalWri
 
 void SnapshotQuery::AddReport(std::string_view host_name) {
   gets.push_back(StoreOperation::Get(GetReportKey(host_name)));
+}
+
+void SnapshotQuery::AddReportWithVms(std::string_view host_name) {
+  const std::string key = GetReportKey(host_name);
+  gets.push_back(StoreOperation::GetRange(key, GetPrefixEnd(key + kSegmentSeparator)));
 }
 
 void SnapshotQuery::AddHistory(VmId vm) {
@@ -128,9 +171,8 @@ void SnapshotQuery::AddHostPage(std::string_view first_name, size_t host_count) 
 
 RequestHandle ReadSnapshot(StoreClient& store, const SnapshotQuery& query, DrainSnapshot snapshot,
                            Duration timeout, ResultCallback<DrainSnapshot> done) {
-  auto read =
-      std::make_shared<SnapshotRead>(store.GetStore(), std::move(snapshot), std::move(done));
-  read->Start(store, query, timeout);
+  auto read = std::make_shared<SnapshotRead>(store, std::move(snapshot), timeout, std::move(done));
+  read->Start(query);
   return read;
 }
 

@@ -19,6 +19,7 @@ struct SnapshotQuery {
 
   void AddDrains() { prefixes.emplace_back(kDrainKeyPrefix); }
   void AddReport(std::string_view host_name);
+  void AddReportWithVms(std::string_view host_name);
   void AddHistory(VmId vm);
 
   // These read a host's record, directive and usage.

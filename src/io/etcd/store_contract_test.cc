@@ -153,6 +153,7 @@ TYPED_TEST(StoreContractTest, AcceptsTransactionsAtTheLimitsAndRefusesOthers) {
   this->CommitAll({longest, largest, longest, largest});
 
   longest.on_success.push_back(Operation::Get("k"));
+  longest.compares.resize(kMaxBulkCompares + 1, Compare::RevisionEquals("missing", 0));
   for (const Transaction& invalid : std::vector<Transaction>{
            longest,
            {.on_success = {Operation::Put("k", std::string(kMaxStoreBytes, 'x'))}},
@@ -162,6 +163,43 @@ TYPED_TEST(StoreContractTest, AcceptsTransactionsAtTheLimitsAndRefusesOthers) {
            {.on_failure = {Operation::Put("k", ""), Operation::DeleteRange("j", "l")}}}) {
     EXPECT_TRUE(absl::IsInvalidArgument(this->TryCommit(invalid).status()));
   }
+}
+
+TYPED_TEST(StoreContractTest, WritesABulkTransactionInOneRevision) {
+  for (const size_t count : {kMaxStoreOperations + 1, size_t{401}, kMaxBulkOperations}) {
+    Transaction bulk{.on_failure = {Operation::Get("0")}};
+    bulk.compares.resize(kMaxBulkCompares, Compare::RevisionEquals("missing", 0));
+    for (size_t index = 1; index < count; ++index)
+      bulk.on_success.push_back(Operation::Put(std::to_string(index), std::string(120, 'x')));
+    bulk.on_success.push_back(Operation::GetRange("0", "a"));
+    const Transaction small{.on_success = {Operation::Put("small", "")}};
+    const TransactionResult result = this->CommitAll({small, bulk, small})[1];
+    ASSERT_EQ(result.results.size(), count);
+    EXPECT_EQ(
+        std::ranges::count(result.results.back().entries, result.revision, &KeyValue::revision),
+        count - 1);
+
+    bulk.compares.back() = Compare::RevisionEquals("small", 0);
+    EXPECT_EQ(this->TryCommit(bulk).value().results.size(), 1);
+    bulk.on_success.resize(kMaxBulkOperations + 1, Operation::Get("0"));
+    EXPECT_TRUE(absl::IsInvalidArgument(this->TryCommit(bulk).status()));
+  }
+}
+
+TYPED_TEST(StoreContractTest, ComparesTheRevisionsOfARange) {
+  const auto put = [this](const std::string& key) {
+    return this->TryCommit({.on_success = {Operation::Put(key, "")}}).value().revision;
+  };
+  const auto is_unchanged = [this](Revision revision) {
+    return this->TryCommit({.compares = {Compare::NoPutAfter("b", "d", revision)}})->succeeded;
+  };
+  EXPECT_TRUE(is_unchanged(put("a")));
+  const Revision revision = put("b");
+  put("d");
+  EXPECT_TRUE(is_unchanged(revision));
+  EXPECT_FALSE(is_unchanged(revision - 1));
+  put("c");
+  EXPECT_FALSE(is_unchanged(revision));
 }
 
 TYPED_TEST(StoreContractTest, GivesConcurrentTransactionsTheirOwnResults) {

@@ -1,6 +1,7 @@
 #include "etcd/transaction_batch.h"
 
 #include <algorithm>
+#include <span>
 
 namespace cutover {
 namespace {
@@ -9,6 +10,11 @@ namespace pb = etcdserverpb;
 
 // etcd's default --max-txn-ops. The outer list and the longest nested one count toward it together.
 constexpr size_t kEtcdMaxOperations = 128;
+// A bulk transaction's operations are the leaves of a tree of nested transactions, since etcd's
+// limit holds for the sum of the lists along one path. Three levels of this size hold them all.
+constexpr size_t kBulkListSize = 20;
+static_assert(kBulkListSize * kBulkListSize * kBulkListSize >= kMaxBulkOperations);
+static_assert(1 + kMaxBulkCompares + (2 * kBulkListSize) <= kEtcdMaxOperations);
 
 void EncodeCompare(const Compare& compare, pb::Compare& encoded) {
   encoded.set_key(compare.key);
@@ -18,6 +24,11 @@ void EncodeCompare(const Compare& compare, pb::Compare& encoded) {
     encoded.set_result(pb::Compare::GREATER);
     encoded.set_target(pb::Compare::MOD);
     encoded.set_mod_revision(-1);
+  } else if (compare.kind == Compare::Kind::kNoPutAfter) {
+    encoded.set_range_end(compare.range_end);
+    encoded.set_result(pb::Compare::LESS);
+    encoded.set_target(pb::Compare::MOD);
+    encoded.set_mod_revision(compare.revision + 1);
   } else if (compare.kind == Compare::Kind::kRevisionEquals) {
     encoded.set_target(pb::Compare::MOD);
     encoded.set_mod_revision(compare.revision);
@@ -45,6 +56,21 @@ void EncodeOperation(const StoreOperation& operation, pb::RequestOp& encoded) {
   }
 }
 
+void EncodeTree(std::span<const StoreOperation> operations, size_t list_size,
+                pb::TxnRequest& encoded) {
+  if (operations.size() <= list_size) {
+    for (const StoreOperation& operation : operations)
+      EncodeOperation(operation, *encoded.add_success());
+    return;
+  }
+  size_t subtree_size = list_size;
+  while (subtree_size * list_size < operations.size()) subtree_size *= list_size;
+  for (size_t index = 0; index < operations.size(); index += subtree_size) {
+    EncodeTree(operations.subspan(index, std::min(subtree_size, operations.size() - index)),
+               list_size, *encoded.add_success()->mutable_request_txn());
+  }
+}
+
 // etcd 3.4 checks its quota and the user's permissions only for the operations of the outer
 // transaction, in both branches. So if `transaction` has a put, the branch of `outer` that never
 // runs gets one too, on an unused key with the same prefix.
@@ -68,10 +94,20 @@ StoreOperationResult DecodeOperation(pb::ResponseOp& response) {
   return result;
 }
 
+void DecodeTree(pb::TxnResponse& response, std::vector<StoreOperationResult>& results) {
+  for (pb::ResponseOp& operation : *response.mutable_responses()) {
+    if (operation.has_response_txn()) {
+      DecodeTree(*operation.mutable_response_txn(), results);
+    } else {
+      results.push_back(DecodeOperation(operation));
+    }
+  }
+}
+
 // Calls `visit(key, range_end, is_write)` for everything that the transaction may access.
 template <typename Visitor>
 void VisitAccesses(const Transaction& transaction, const Visitor& visit) {
-  for (const Compare& compare : transaction.compares) visit(compare.key, std::string(), false);
+  for (const Compare& compare : transaction.compares) visit(compare.key, compare.range_end, false);
   for (const auto* operations : {&transaction.on_success, &transaction.on_failure}) {
     for (const StoreOperation& operation : *operations) {
       visit(operation.key, operation.range_end, operation.kind != StoreOperation::Kind::kGet);
@@ -109,9 +145,9 @@ TransactionBatch::AddResult TransactionBatch::Add(const Transaction& transaction
       request_.success_size() +
       (is_plain_read_ ? transaction.on_success.size() : 1 + longest_list_size);
   const size_t size_bytes = size_bytes_ + transaction.CountBytes();
-  if (operation_count > kEtcdMaxOperations || size_bytes > kMaxStoreBytes) {
+  // A bulk transaction exceeds the count, so it shares its request with no other.
+  if (!list_sizes_.empty() && (operation_count > kEtcdMaxOperations || size_bytes > kMaxStoreBytes))
     return AddResult::kFull;
-  }
   if (is_plain_read_) {
     for (const StoreOperation& get : transaction.on_success) {
       EncodeOperation(get, *request_.add_success());
@@ -145,9 +181,8 @@ void TransactionBatch::AddNested(const Transaction& transaction) {
                 });
   pb::TxnRequest& nested = *request_.add_success()->mutable_request_txn();
   for (const Compare& compare : transaction.compares) EncodeCompare(compare, *nested.add_compare());
-  for (const StoreOperation& operation : transaction.on_success) {
-    EncodeOperation(operation, *nested.add_success());
-  }
+  EncodeTree(transaction.on_success, transaction.IsBulk() ? kBulkListSize : kMaxStoreOperations,
+             nested);
   for (const StoreOperation& operation : transaction.on_failure) {
     EncodeOperation(operation, *nested.add_failure());
   }
@@ -174,9 +209,7 @@ absl::StatusOr<std::vector<TransactionResult>> TransactionBatch::Decode(
       if (next == end || !next->has_response_txn()) return create_error();
       pb::TxnResponse& nested = *(next++)->mutable_response_txn();
       result.succeeded = nested.succeeded();
-      for (pb::ResponseOp& operation : *nested.mutable_responses()) {
-        result.results.push_back(DecodeOperation(operation));
-      }
+      DecodeTree(nested, result.results);
     }
     if (result.results.size() != (result.succeeded ? sizes.on_success : sizes.on_failure)) {
       return create_error();

@@ -3,34 +3,46 @@
 #include <fmt/format.h>
 
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <utility>
+
+#include "directory/records/planning_lease.h"
 
 namespace cutover {
 namespace {
 
 constexpr Duration kMaxConflictDelay = 20ms;
 
-// Returns the transactions in reverse order. The first one therefore has the append.
-std::vector<Transaction> PackWrites(std::vector<ConditionalWrite> writes,
+// For the keys in a transaction's compares.
+constexpr size_t kMaxCompareBytes = size_t{16} << 10;
+
+// The writes of one transaction.
+struct CommandPart {
+  Transaction transaction;
+  std::vector<ConditionalWrite> writes;
+};
+
+// Returns the parts in reverse order. The first one therefore has the append.
+std::vector<CommandPart> PackWrites(std::vector<ConditionalWrite> writes,
                                     const std::vector<Compare>& guards,
                                     std::vector<StoreOperation> append,
                                     const StoreOperation& partial_mark) {
-  std::vector<Transaction> transactions = {{.compares = guards, .on_success = std::move(append)}};
-  size_t size_bytes = transactions.back().CountBytes();
-  for (auto& [operation, expected_revision] : std::views::reverse(writes)) {
-    const size_t write_bytes = (2 * operation.key.size()) + operation.value.size();
-    if (transactions.back().GetLongestListSize() == kMaxTransactionOperations ||
-        size_bytes + write_bytes > kMaxTransactionBytes) {
-      transactions.push_back({.compares = guards, .on_success = {partial_mark}});
-      size_bytes = transactions.back().CountBytes();
+  std::vector<CommandPart> parts = {{{.compares = guards, .on_success = std::move(append)}}};
+  size_t size_bytes = parts.back().transaction.CountBytes();
+  for (ConditionalWrite& write : std::views::reverse(writes)) {
+    const StoreOperation& operation = write.operation;
+    const size_t write_bytes =
+        operation.key.size() + operation.range_end.size() + operation.value.size();
+    if (parts.back().writes.size() == kMaxBulkOperations - kMaxTransactionOperations ||
+        size_bytes + write_bytes > kMaxTransactionBytes - kMaxCompareBytes) {
+      parts.push_back({{.compares = guards, .on_success = {partial_mark}}});
+      size_bytes = parts.back().transaction.CountBytes();
     }
     size_bytes += write_bytes;
-    transactions.back().compares.push_back(
-        Compare::RevisionEquals(operation.key, expected_revision));
-    transactions.back().on_success.push_back(std::move(operation));
+    parts.back().writes.push_back(std::move(write));
   }
-  return transactions;
+  return parts;
 }
 
 class CommandRun {
@@ -44,6 +56,7 @@ class CommandRun {
         start_time_(store.GetTimers().Now()) {
     // StoreClient repeats transactions, so even a single copy must recognize its own write.
     if (command_.id.request_id == 0) command_.id.request_id = store.GetRandom().DrawBits();
+    if (command_.needs_lease) lease_.emplace(store);
     ReadLog();
   }
 
@@ -54,10 +67,23 @@ class CommandRun {
           if (!log.ok()) return Finish(log.status());
           log_ = *std::move(log);
           if (log_.recorded_result) return Finish(CommandOutcome{*log_.recorded_result, true});
-          step_ = command_.create_plan([this](absl::StatusOr<CommandPlan> plan) {
-            plan.ok() ? WritePlan(*std::move(plan)) : Finish(plan.status());
-          });
+          lease_ && !lease_->IsHeld() ? AcquireLease() : CreatePlan();
         });
+  }
+
+  // The last holder may have run another copy of this command, so a wait ends with a new read.
+  void AcquireLease() {
+    lease_->Acquire({.compares = log_.GetGuards(), .generation = log_.generation},
+                    start_time_ + timeout_, [this](const absl::StatusOr<bool>& is_held) {
+                      if (!is_held.ok()) return Finish(is_held.status());
+                      *is_held ? CreatePlan() : ReadLog();
+                    });
+  }
+
+  void CreatePlan() {
+    step_ = command_.create_plan([this](absl::StatusOr<CommandPlan> plan) {
+      plan.ok() ? WritePlan(*std::move(plan)) : Finish(plan.status());
+    });
   }
 
   void WritePlan(CommandPlan plan) {
@@ -72,22 +98,24 @@ class CommandRun {
     }
     incompleteness_ = std::move(plan.incompleteness);
     const StoreOperation partial_mark = log_.BuildPartialMark();
-    unsent_transactions_ = PackWrites(
-        std::move(plan.writes), guards,
-        incompleteness_.ok() ? log_.BuildAppend(result_) : std::vector{partial_mark}, partial_mark);
-    SendNextTransaction();
+    std::vector<StoreOperation> append =
+        incompleteness_.ok() ? log_.BuildAppend(result_) : std::vector{partial_mark};
+    if (lease_) append.push_back(PlanningLease::BuildRelease());
+    unsent_parts_ = PackWrites(std::move(plan.writes), guards, std::move(append), partial_mark);
+    SendNextPart();
   }
 
-  void SendNextTransaction() {
-    if (unsent_transactions_.empty())
+  void SendNextPart() {
+    if (unsent_parts_.empty())
       return incompleteness_.ok() ? Finish(CommandOutcome{result_}) : Finish(incompleteness_);
-    step_ = store_.Commit(std::move(unsent_transactions_.back()), timeout_,
-                          [this](const absl::StatusOr<TransactionResult>& result) {
-                            if (!result.ok()) return Finish(result.status());
-                            log_.is_partly_applied |= result->succeeded;
-                            result->succeeded ? SendNextTransaction() : RetryAfterConflict();
-                          });
-    unsent_transactions_.pop_back();
+    CommandPart& part = unsent_parts_.back();
+    step_ = CommitConditionally(store_, std::move(part.transaction), std::move(part.writes),
+                                timeout_, [this](const absl::StatusOr<bool>& is_written) {
+                                  if (!is_written.ok()) return Finish(is_written.status());
+                                  log_.is_partly_applied |= *is_written;
+                                  *is_written ? SendNextPart() : RetryAfterConflict();
+                                });
+    unsent_parts_.pop_back();
   }
 
   void RetryAfterConflict() {
@@ -101,6 +129,9 @@ class CommandRun {
 
   // The callback may destroy this object.
   void Finish(absl::StatusOr<CommandOutcome> outcome) {
+    if (lease_ && lease_->IsHeld() && absl::IsUnavailable(outcome.status()))
+      return lease_->Release([this, outcome] { Finish(outcome); });
+    lease_.reset();
     if (!outcome.ok() && log_.is_partly_applied) outcome = MarkAsPartlyApplied(outcome.status());
     std::exchange(done_, nullptr)(std::move(outcome));
   }
@@ -111,10 +142,11 @@ class CommandRun {
   ResultCallback<CommandOutcome> done_;
   TimePoint start_time_;
   CommandLogView log_;
+  std::optional<PlanningLease> lease_;
   CommandResult result_;
   absl::Status incompleteness_;
   // The next one is last.
-  std::vector<Transaction> unsent_transactions_;
+  std::vector<CommandPart> unsent_parts_;
   RequestHandle step_;
 };
 

@@ -4,22 +4,16 @@
 #include <vector>
 
 #include "directory/records/command_log.h"
+#include "directory/records/conditional_commit.h"
 
 namespace cutover {
-
-// A write on the condition that its key still has `expected_revision`. With a get, it is only the
-// condition.
-struct ConditionalWrite {
-  StoreOperation operation;
-  Revision expected_revision = 0;
-};
 
 // What a command does to the state that it has read.
 struct CommandPlan {
   CommandResult result;
-  // More than about 120 take several transactions, in order, of which the last is as full as
-  // possible. A later plan must be able to complete any prefix of them, and an error that follows
-  // one is as from MarkAsPartlyApplied.
+  // They are atomic up to kMaxTransactionBytes. More take several transactions, in order, of which
+  // the last is as full as possible. A later plan must be able to complete any prefix of them, and
+  // an error that follows one is as from MarkAsPartlyApplied.
   std::vector<ConditionalWrite> writes;
   // Unless OK, the writes are such a prefix. They record no result, and the run ends with this.
   absl::Status incompleteness = absl::OkStatus();
@@ -32,6 +26,8 @@ struct Command {
   std::function<RequestHandle(ResultCallback<CommandPlan>)> create_plan;
   // Further conditions of each transaction.
   std::vector<Compare> guards;
+  // It is planned only under the PlanningLease.
+  bool needs_lease = false;
 };
 
 struct CommandOutcome {

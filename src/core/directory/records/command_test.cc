@@ -12,13 +12,14 @@ constexpr int64_t kLogCapacity = kCommandsPerLogSegment * kRetainedLogSegmentCou
 class CommandTest : public DirectoryTest {
  protected:
   // Puts `key_count` keys, and replies with the number of plans that the test has made.
-  Command CreateCommand(const CommandId& id, int key_count = 1) {
-    return {id, [this, key_count](const ResultCallback<CommandPlan>& done) {
+  Command CreateCommand(const CommandId& id, int key_count = 1, size_t padding_bytes = 0) {
+    return {id, [=, this](const ResultCallback<CommandPlan>& done) {
               CommandPlan plan{std::to_string(++plan_count_)};
               for (int index = 0; index < key_count; ++index) {
                 const std::string key = fmt::format("key{}", index);
-                plan.writes.push_back({StoreOperation::Put(key, *plan.result),
-                                       database_.Get(key).value_or(KeyValue()).revision});
+                plan.writes.push_back(
+                    {StoreOperation::Put(key, *plan.result + std::string(padding_bytes, ' ')),
+                     database_.Get(key).value_or(KeyValue()).revision});
               }
               return host_.client.Schedule(0s, [done, plan] { done(plan); });
             }};
@@ -93,8 +94,8 @@ TEST_F(CommandTest, RefusalAfterAPartOfTheCommandSaysSo) {
   const RequestHandle slow_copy =
       RunCommand(host_.client, {id, refuse}, 10s,
                  [&](const auto& outcome) { result = outcome.value().result.status(); });
-  RequestHandle interrupted_copy =
-      RunCommand(host_.client, CreateCommand(id, 200), 10s, [](const auto&) {});
+  RequestHandle interrupted_copy = RunCommand(
+      host_.client, CreateCommand(id, 200, kMaxTransactionBytes / 128), 10s, [](const auto&) {});
   RunUntil([&] { return database_.Get("key0").has_value(); });
   interrupted_copy = nullptr;
   RunUntil([&] { return result.has_value(); });
@@ -102,6 +103,32 @@ TEST_F(CommandTest, RefusalAfterAPartOfTheCommandSaysSo) {
   ASSERT_FALSE(database_.Get("key199").has_value());
   EXPECT_EQ(result, absl::AbortedError("the command has changed only some of its hosts: no host"));
   EXPECT_EQ(result, RunToEnd(CreateCommand(id)).status());
+}
+
+TEST_F(CommandTest, WritesThousandsOfKeysAtOnce) {
+  ASSERT_TRUE(RunToEnd(CreateCommand({}, 5000)).ok());
+  for (int index = 0; index < 5000; ++index)
+    ASSERT_EQ(database_.Get(fmt::format("key{}", index))->revision, database_.GetRevision());
+}
+
+// Another write follows the plan after each number of steps, up to the command's own write.
+TEST_F(CommandTest, LargeCommandConflictsOnlyWithAWriteOfItsOwnKeys) {
+  for (const std::string key : {"key0", "key99", "key299", "key1-unrelated"}) {
+    for (Duration delay = 0s; delay < 5ms; delay += 250us) {
+      Timer other_write(timers_, [&] {
+        EXPECT_TRUE(database_.Execute({.on_success = {StoreOperation::Put(key, "other")}}).ok());
+      });
+      Command command = CreateCommand({}, 300);
+      plan_count_ = 0;
+      command.create_plan = [&, create_plan = command.create_plan](auto done) {
+        if (plan_count_ == 0) other_write.StartAfter(delay);
+        return create_plan(std::move(done));
+      };
+      ASSERT_TRUE(RunToEnd(command).ok());
+      const bool has_conflicted = !other_write.IsActive() && database_.Get(key)->value != "other";
+      EXPECT_EQ(plan_count_, has_conflicted ? 2 : 1) << key << " after " << delay / 1us << " us";
+    }
+  }
 }
 
 TEST_F(CommandTest, RefusesASegmentThatARestoredLogHasNotReached) {

@@ -12,14 +12,17 @@
 namespace cutover {
 namespace {
 
+absl::Status CreateEmptyRangeError(const std::string& key, const std::string& range_end) {
+  return absl::InvalidArgumentError(
+      fmt::format("range_end '{}' is not above key '{}'", range_end, key));
+}
+
 absl::Status ValidateOperations(const std::vector<StoreOperation>& operations) {
   std::set<std::string_view> put_keys;
   for (const StoreOperation& operation : operations) {
     if (operation.key.empty()) return absl::InvalidArgumentError("an operation has an empty key");
-    if (!operation.range_end.empty() && operation.range_end <= operation.key) {
-      return absl::InvalidArgumentError(
-          fmt::format("range_end '{}' is not above key '{}'", operation.range_end, operation.key));
-    }
+    if (!operation.range_end.empty() && operation.range_end <= operation.key)
+      return CreateEmptyRangeError(operation.key, operation.range_end);
     if (operation.kind == StoreOperation::Kind::kPut && !put_keys.insert(operation.key).second) {
       return absl::InvalidArgumentError(fmt::format("key '{}' is put twice", operation.key));
     }
@@ -47,6 +50,13 @@ Compare Compare::ValueEquals(std::string key, std::string value) {
 
 Compare Compare::ValueLess(std::string key, std::string value) {
   return {.kind = Kind::kValueLess, .key = std::move(key), .value = std::move(value)};
+}
+
+Compare Compare::NoPutAfter(std::string key, std::string range_end, Revision revision) {
+  return {.kind = Kind::kNoPutAfter,
+          .key = std::move(key),
+          .revision = revision,
+          .range_end = std::move(range_end)};
 }
 
 StoreOperation StoreOperation::Get(std::string key) { return GetRange(std::move(key), ""); }
@@ -96,7 +106,8 @@ size_t Transaction::GetLongestListSize() const {
 
 size_t Transaction::CountBytes() const {
   size_t size_bytes = 0;
-  for (const Compare& compare : compares) size_bytes += compare.key.size() + compare.value.size();
+  for (const Compare& compare : compares)
+    size_bytes += compare.key.size() + compare.range_end.size() + compare.value.size();
   for (const auto* operations : {&on_success, &on_failure}) {
     for (const StoreOperation& operation : *operations) {
       size_bytes += operation.key.size() + operation.range_end.size() + operation.value.size();
@@ -112,10 +123,14 @@ std::optional<KeyValue> TransactionResult::GetEntry(size_t index) const {
 }
 
 absl::Status ValidateTransaction(const Transaction& transaction) {
-  if (transaction.GetLongestListSize() > kMaxStoreOperations) {
+  const bool may_be_bulk =
+      !transaction.IsPlainRead() &&
+      std::max(transaction.compares.size(), transaction.on_failure.size()) <= kMaxBulkCompares;
+  const size_t max_count = may_be_bulk ? kMaxBulkOperations : kMaxStoreOperations;
+  if (transaction.GetLongestListSize() > max_count) {
     return absl::InvalidArgumentError(
         fmt::format("a transaction has {} operations; the limit is {}",
-                    transaction.GetLongestListSize(), kMaxStoreOperations));
+                    transaction.GetLongestListSize(), max_count));
   }
   if (transaction.CountBytes() > kMaxStoreBytes) {
     return absl::InvalidArgumentError(fmt::format("a transaction has {} bytes; the limit is {}",
@@ -123,6 +138,8 @@ absl::Status ValidateTransaction(const Transaction& transaction) {
   }
   for (const Compare& compare : transaction.compares) {
     if (compare.key.empty()) return absl::InvalidArgumentError("a compare has an empty key");
+    if (compare.kind == Compare::Kind::kNoPutAfter && compare.range_end <= compare.key)
+      return CreateEmptyRangeError(compare.key, compare.range_end);
   }
   CUTOVER_RETURN_IF_ERROR(ValidateOperations(transaction.on_success));
   return ValidateOperations(transaction.on_failure);

@@ -40,6 +40,9 @@ inline constexpr size_t kMaxStoreBytes = size_t{1} << 20;
 // What those leave to a caller, beside the check of the generation.
 inline constexpr size_t kMaxTransactionOperations = kMaxStoreOperations - 1;
 inline constexpr size_t kMaxTransactionBytes = kMaxStoreBytes - 256;
+// If the other two lists have at most kMaxBulkCompares entries, `on_success` may have this many.
+inline constexpr size_t kMaxBulkOperations = 8000;
+inline constexpr size_t kMaxBulkCompares = 80;
 
 struct KeyValue {
   std::string key;
@@ -51,18 +54,27 @@ struct KeyValue {
 };
 
 struct Compare {
-  enum class Kind : uint8_t { kRevisionEquals, kValueEquals, kValueLess, kAlwaysTrue };
+  enum class Kind : uint8_t {
+    kRevisionEquals,
+    kValueEquals,
+    kValueLess,
+    kAlwaysTrue,
+    kNoPutAfter,
+  };
 
   // A missing key has revision 0.
   static Compare RevisionEquals(std::string key, Revision revision);
   // Value comparisons are bytewise, and false for a missing key.
   static Compare ValueEquals(std::string key, std::string value);
   static Compare ValueLess(std::string key, std::string value);
+  // No key in [key, range_end) has a revision above `revision`. It does not see a deletion.
+  static Compare NoPutAfter(std::string key, std::string range_end, Revision revision);
 
   Kind kind{};
   std::string key;
   std::string value;
   Revision revision = 0;
+  std::string range_end = {};
 };
 
 struct StoreOperation {
@@ -101,6 +113,7 @@ struct Transaction {
   bool ReadsRange() const;
   bool HasWrite() const;
   bool IsUrgent() const { return priority == Priority::kUrgent; }
+  bool IsBulk() const { return on_success.size() > kMaxStoreOperations; }
   size_t GetLongestListSize() const;
   size_t CountBytes() const;
 

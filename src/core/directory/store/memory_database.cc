@@ -64,6 +64,10 @@ bool MemoryDatabase::Evaluate(const Compare& compare) const {
       return exists && entry->second.value == compare.value;
     case Compare::Kind::kValueLess:
       return exists && entry->second.value < compare.value;
+    case Compare::Kind::kNoPutAfter:
+      return std::all_of(
+          entries_.lower_bound(compare.key), entries_.lower_bound(compare.range_end),
+          [&](const auto& stored) { return stored.second.revision <= compare.revision; });
   }
   return false;
 }

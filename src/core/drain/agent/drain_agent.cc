@@ -58,7 +58,8 @@ class DrainAgentImpl final : public DrainAgent {
         environment_(environment),
         bandwidth_bytes_per_second_(options_.bandwidth_bytes_per_second),
         publisher_(
-            environment, HostRef::FromProto(self.ref()), [this] { return CollectRecords(); },
+            environment, HostRef::FromProto(self.ref()),
+            [this](bool is_complete) { return CollectRecords(is_complete); },
             [this] { OnRecordsWritten(); }),
         update_timer_(environment.timers, [this] { Update(); }) {}
 
@@ -261,8 +262,9 @@ class DrainAgentImpl final : public DrainAgent {
     if (!ledger_.IsRecorded()) publisher_.RequestWrite(0s);
     const TimePoint now = environment_.timers.Now();
     const ptrdiff_t exempt_count = IsDraining() ? kMaxUnthrottledDrainVmCount : 0;
-    next_update_time_ =
-        now + std::max<ptrdiff_t>(std::ssize(vms) - exempt_count, 0) * kUpdateIntervalPerVm;
+    // The update of an uncordoned host only leads to a write.
+    next_update_time_ = now + std::max<ptrdiff_t>(std::ssize(vms) - exempt_count, 0) *
+                                  (IsCordoned() ? kUpdateIntervalPerVm : kWriteIntervalPerVm);
     if (IsSafeToReboot()) {
       publisher_.RequestWrite(0s);
       return;
@@ -293,7 +295,7 @@ class DrainAgentImpl final : public DrainAgent {
       usage.set_max_native_guest_bytes(options_.get_max_native_guest_bytes());
   }
 
-  UsagePublisher::Records CollectRecords() {
+  UsagePublisher::Records CollectRecords(bool is_complete) {
     const std::vector<LocalVm> vms = vms_->ListVms();
     UpdateLedger(vms);
     UsagePublisher::Records current{.shows_liveness = IsDraining()};
@@ -332,7 +334,7 @@ class DrainAgentImpl final : public DrainAgent {
       usage.set_limited_capacity_bytes(bytes);
     collected_usage_ = usage;
     current.report = CreateReport(vms);
-    current.manifests = ledger_.CollectManifests(current.report);
+    current.manifests = ledger_.CollectManifests(current.report, is_complete);
     return current;
   }
 

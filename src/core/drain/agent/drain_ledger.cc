@@ -14,6 +14,12 @@ constexpr size_t kMaxManifestsPerWrite = 4;
 constexpr size_t kMaxManifestBytesPerWrite = kMaxTransactionBytes / 4;
 // More than `migrate` moves from one host in the seconds by which a watch can be late.
 constexpr size_t kMaxDepartureCount = 256;
+// A manifest is written once for each attempt and this many VMs, which take 9 bytes each.
+constexpr size_t kVmsPerAttempt = 16;
+
+uint32_t CountAttempts(const v1::DrainProgress& progress) {
+  return progress.moved_vm_count() + progress.failed_attempt_count();
+}
 
 }  // namespace
 
@@ -32,7 +38,9 @@ void DrainLedger::Update(const std::vector<LocalVm>& vms,
   if (drains_.empty()) return;
   bool has_vm_arrived = false;
   for (const LocalVm& vm : vms) {
-    VmEntry& entry = vms_[VmId{vm.spec->id()}];
+    const auto [position, is_new] = vms_.try_emplace(VmId{vm.spec->id()});
+    VmEntry& entry = position->second;
+    change_count_ += is_new ? 1 : 0;
     // A sealed copy may outlast the result of its attempt.
     if (vm.residency == Residency::kSealed && entry.state == Manifest::MOVED) continue;
     entry.memory_bytes = vm.spec->memory_bytes();
@@ -44,12 +52,13 @@ void DrainLedger::Update(const std::vector<LocalVm>& vms,
     return std::ranges::binary_search(vms, id, {},
                                       [](const LocalVm& vm) { return VmId{vm.spec->id()}; });
   };
-  std::erase_if(vms_, [&](const auto& vm) {
+  change_count_ += std::erase_if(vms_, [&](const auto& vm) {
     return vm.second.state == Manifest::INCOMING && !is_listed(vm.first);
   });
   for (auto& [id, vm] : vms_) {
-    if (vm.state == Manifest::REMAINING && !is_listed(id) && !is_result_pending(id))
-      vm.state = Manifest::DESTROYED;
+    if (vm.state != Manifest::REMAINING || is_listed(id) || is_result_pending(id)) continue;
+    vm.state = Manifest::DESTROYED;
+    ++change_count_;
   }
   if (!has_vm_arrived) return;
   for (auto& [id, drain] : drains_) drain.is_collected = drain.is_recorded = false;
@@ -121,19 +130,30 @@ records::DrainManifest DrainLedger::CreateManifest(
   return manifest;
 }
 
-std::vector<records::DrainManifest> DrainLedger::CollectManifests(
-    const records::HostReport& report) {
+bool DrainLedger::IsManifestDue(const records::HostReport::Drain& reported) const {
+  const Drain& drain = drains_.at(reported.id());
+  if (!drain.is_recorded || drain.collected_change_count != change_count_) return true;
+  const uint32_t attempt_count = CountAttempts(reported.progress()) - drain.collected_attempt_count;
+  return attempt_count > 0 && (attempt_count * kVmsPerAttempt >= vms_.size() ||
+                               reported.progress().remaining_vm_count() == 0);
+}
+
+std::vector<records::DrainManifest> DrainLedger::CollectManifests(const records::HostReport& report,
+                                                                  bool is_complete) {
+  change_count_ += is_complete ? 1 : 0;
   std::vector<Manifest> manifests;
   size_t size_bytes = 0;
   for (auto& [id, drain] : drains_) drain.is_collected = false;
   for (const bool is_recorded : {false, true}) {
     for (const records::HostReport::Drain& reported : std::views::reverse(report.drains())) {
       Drain& drain = drains_.at(reported.id());
-      if (drain.is_recorded != is_recorded) continue;
+      if (drain.is_recorded != is_recorded || !IsManifestDue(reported)) continue;
       Manifest manifest = CreateManifest(reported);
       size_bytes += manifest.ByteSizeLong();
       if (!manifests.empty() && size_bytes > kMaxManifestBytesPerWrite) return manifests;
       drain.is_collected = true;
+      drain.collected_attempt_count = CountAttempts(reported.progress());
+      drain.collected_change_count = change_count_;
       manifests.push_back(std::move(manifest));
       if (manifests.size() == kMaxManifestsPerWrite) return manifests;
     }

@@ -33,8 +33,10 @@ class DrainLedger {
   // Corrects the counts of `report.progress()`, and adds those of each drain.
   void FillReport(records::HostReport& report) const;
 
-  // The manifests for the write of `report`: as many as fit, the unrecorded ones first.
-  std::vector<records::DrainManifest> CollectManifests(const records::HostReport& report);
+  // The manifests for the write of `report`: as many as fit, the unrecorded ones first. Unless
+  // `is_complete`, a large one waits for several moves, since the VMs' own records show those.
+  std::vector<records::DrainManifest> CollectManifests(const records::HostReport& report,
+                                                       bool is_complete);
   // The write of the last collected manifests has applied.
   void MarkRecorded();
   // True if the directory has each drain's set of VMs.
@@ -56,9 +58,13 @@ class DrainLedger {
     uint32_t failed_attempt_count = 0;
     bool is_collected = false;
     bool is_recorded = false;
+    // Of the last manifest that was collected.
+    uint32_t collected_attempt_count = 0;
+    uint64_t collected_change_count = 0;
   };
 
   v1::DrainProgress CountVms(const Drain& drain, v1::DrainProgress progress) const;
+  bool IsManifestDue(const records::HostReport::Drain& reported) const;
   Manifest CreateManifest(const records::HostReport::Drain& reported) const;
 
   HostRef self_;
@@ -66,6 +72,8 @@ class DrainLedger {
   std::map<VmId, VmEntry> vms_;
   std::deque<Manifest::Departure> departures_;
   uint64_t last_sequence_ = 0;
+  // Counts the changes that a manifest must show at once, such as reservations and destructions.
+  uint64_t change_count_ = 0;
 };
 
 }  // namespace cutover

@@ -1,6 +1,5 @@
 // What a host with thousands of VMs costs the directory and its own loop.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "drain/drain_fixture.h"
 #include "drain/drain_snapshot.h"
@@ -76,21 +75,30 @@ class LargeHostTest : public DrainFixture {
   uint64_t last_vm_id_ = 1'000'000;
 };
 
-TEST_F(LargeHostTest, WaitingDrainKeepsTheMeanRevisionSmallAndItsReportWhole) {
-  StartBlockedDrain(1000);
-  fleet_.RunFor(1s);
-
-  ExpectSmallMeanRevision(CountWrites(12s, [&] { ExpectRecentReport(); }));
-  EXPECT_EQ(ReadReportKey().vms_size(), 1000);
-}
-
-// An open bug: old readers need the whole list and a recent time in one key.
-TEST_F(LargeHostTest, WaitingDrainRewritesItsWholeReport) {
-  StartBlockedDrain(1000);
+TEST_F(LargeHostTest, WaitingDrainWritesLittleAndShowsEveryVm) {
+  const uint64_t id = StartBlockedDrain(1000);
   fleet_.RunFor(5s);
 
-  const uint64_t size_bytes = CountWrites(12s).size_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(size_bytes, 128 * kKiB), "size_bytes");
+  EXPECT_LT(CountWrites(12s, [&] { ExpectRecentReport(); }).size_bytes, 32 * kKiB);
+  const v1::DrainStatus status = GetStatus(id);
+  EXPECT_EQ(std::ranges::count(status.hosts(0).vms(), v1::WAIT_REASON_NO_DESTINATION,
+                               &v1::VmDrainStatus::wait_reason),
+            1000);
+}
+
+TEST_F(LargeHostTest, MoveWritesLittleHoweverManyVmsItsHostsHave) {
+  for (const std::string name : {"source", "destination"}) {
+    fleet_.StartHost(name, {.capacity_bytes = 128 * kGiB});
+    fleet_.CreateVms(name, 1280, 32 * kMiB);
+  }
+  fleet_.RunFor(5s);
+  StartDrain(SelectHosts({"source"}));
+  fleet_.RunFor(5s);
+
+  const size_t first_count = CountVms("source");
+  const uint64_t size_bytes = CountWrites(30s).size_bytes;
+  ASSERT_GT(first_count - CountVms("source"), 20);
+  EXPECT_LT(size_bytes / (first_count - CountVms("source")), 1200);
 }
 
 TEST_F(LargeHostTest, ChangingReportKeepsTheMeanRevisionSmallAndIsNotDelayed) {

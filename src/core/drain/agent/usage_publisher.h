@@ -8,6 +8,7 @@
 #include "cutover/internal/drain_records.pb.h"
 #include "drain/agent/local_vms.h"
 #include "drain/drain_environment.h"
+#include "drain/vm_list.h"
 
 namespace cutover {
 
@@ -18,6 +19,7 @@ class UsagePublisher {
   struct Records {
     records::HostUsage usage;
     records::HostReport report;
+    // Those that are to be written.
     std::vector<records::DrainManifest> manifests;
     // Write even unchanged records every few seconds, so that operators can tell a blocked host
     // from a dead one. Only a host that is draining does so.
@@ -26,7 +28,10 @@ class UsagePublisher {
     bool expects_transition = false;
   };
 
-  UsagePublisher(DrainEnvironment environment, HostRef self, std::function<Records()> collect,
+  // Unless `is_complete`, the directory has all manifests of the earlier calls.
+  using CollectFunction = std::function<Records(bool is_complete)>;
+
+  UsagePublisher(DrainEnvironment environment, HostRef self, CollectFunction collect,
                  std::function<void()> on_written);
 
   // Collects and writes the records once `min_interval` has passed since the last write began.
@@ -40,12 +45,13 @@ class UsagePublisher {
  private:
   void Check();
   void Write();
+  void ForgetWrittenRecords();
   void WritePadding();
   void FinishWrite(const absl::StatusOr<TransactionResult>& result);
 
   DrainEnvironment environment_;
   HostRef self_;
-  std::function<Records()> collect_;
+  CollectFunction collect_;
   std::function<void()> on_written_;
 
   Timer timer_;
@@ -58,11 +64,16 @@ class UsagePublisher {
   Priority next_priority_ = Priority::kBackground;
   Priority request_priority_ = Priority::kBackground;
   TimePoint write_time_ = TimePoint::min();
+  VmListWriter vm_list_;
   std::string written_usage_;
-  // The records, without the report's time; empty if they must be written again.
+  // Of the write in progress.
+  size_t write_bytes_ = 0;
+  bool is_usage_in_write_ = false;
+  // The usage and the report, without its time; empty if they must be written again.
   std::string written_content_;
-  // Each write is conditional on it, so that a delayed copy of an old write cannot apply.
-  Revision revision_ = 0;
+  // Each write is conditional on these, so that a delayed copy of an old write cannot apply.
+  Revision usage_revision_ = 0;
+  Revision report_revision_ = 0;
   // The last one collected, with has_earlier_generation also if a stored one has shown that.
   records::HostUsage previous_usage_;
 };

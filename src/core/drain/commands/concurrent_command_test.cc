@@ -184,7 +184,52 @@ TEST(ConcurrentCommandTest, CordonDuringAnUncordonLeavesBothHostsAlike) {
                        }});
 }
 
-// An open bug: the starts conflict on the next id, and each loser reads the whole fleet again.
+// Each client's plan probes the destinations, so the probes count the plans.
+class StartCopyTest : public DrainFixture {
+ protected:
+  StartCopyTest() {
+    fleet_.AddRack(0, 2);
+    fleet_.AddRack(1, 40);
+    fleet_.CreateVms("r0h0", 4, kGiB);
+    fleet_.RunFor(1s);
+    request_.set_request_id(7);
+  }
+
+  void SendCopy(const std::string& name, Duration probe_duration) {
+    StoreClient& store = fleet_.GetHost(name).client;
+    const auto probe = [=, this, &store](const HostProbe& /*probe*/, const ProbeCallback& done) {
+      planners_.insert(name);
+      probes_.push_back(store.Schedule(probe_duration, [done] { done(true); }));
+    };
+    clients_[name] = DrainClient::Create(
+        {store.GetTimers(), store, [this] { return fleet_.GetUnixMs(); }, probe}, 10s);
+    clients_[name]->StartDrain(request_,
+                               [this](const auto& reply) { ids_.push_back(reply.value().id()); });
+    fleet_.RunFor(100ms);
+  }
+
+  v1::StartDrainRequest request_ = SelectRack(0);
+  std::vector<RequestHandle> probes_;
+  std::map<std::string, std::unique_ptr<DrainClient>> clients_;
+  std::set<std::string> planners_;
+  std::vector<uint64_t> ids_;
+};
+
+TEST_F(StartCopyTest, OneHostPlansASlowStartAndAllAnswer) {
+  for (int index = 0; index < 40; ++index) SendCopy(fmt::format("r1h{}", index), 3s);
+  ASSERT_TRUE(fleet_.RunUntil([&] { return ids_.size() == 40; }));
+  EXPECT_THAT(ids_, testing::Each(1));
+  EXPECT_THAT(planners_, testing::ElementsAre("r1h0"));
+}
+
+TEST_F(StartCopyTest, OneOtherHostTakesOverFromAPlannerThatDies) {
+  for (int index = 0; index < 8; ++index) SendCopy(fmt::format("r1h{}", index), 1s);
+  clients_.erase("r1h0");
+  ASSERT_TRUE(fleet_.RunUntil([&] { return ids_.size() == 7; }, 5s));
+  EXPECT_EQ(planners_.size(), 2);
+}
+
+// An open bug: the starts take turns, and each needs several round trips.
 TEST(ConcurrentStartTest, ManyStartsOutlastTheTimeoutOnASlowDirectory) {
   constexpr int kHostCount = 100;
   FakeFleet fleet;

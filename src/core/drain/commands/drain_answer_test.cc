@@ -1,6 +1,4 @@
 // What drain commands answer after a late request, a restore or a signal to stop.
-#include <gtest/gtest-spi.h>
-
 #include "drain/drain_fixture.h"
 #include "drain/drain_snapshot.h"
 
@@ -43,6 +41,21 @@ class DrainAnswerTest : public DrainFixture {
         DrainClient::Create({timers, store_client, [this] { return fleet_.GetUnixMs(); }}, 10s);
     (*client.*method)(request, [](const auto& /*reply*/) {});
     ASSERT_TRUE(fleet_.RunUntil([&] { return get_revision() != revision; }));
+  }
+
+  // A command for the hosts of that rack then takes two transactions.
+  void AddRackWithLargeDirectives() {
+    fleet_.AddRack(1, 200);
+    records::HostDirective directive;
+    directive.set_format_version(kRecordFormatVersion);
+    records::HostDirective::GetReflection()
+        ->MutableUnknownFields(&directive)
+        ->AddLengthDelimited(1000, std::string(kMaxTransactionBytes / 128, ' '));
+    for (int index = 0; index < 200; ++index) {
+      const auto put = StoreOperation::Put(GetDirectiveKey("r1h" + std::to_string(index)),
+                                           directive.SerializeAsString());
+      ASSERT_TRUE(fleet_.GetDatabase().Execute({.on_success = {put}}).ok());
+    }
   }
 
   DrainAgent& GetAgent() { return *fleet_.GetHost("r0h0").agent; }
@@ -107,7 +120,7 @@ TEST_F(DrainAnswerTest, FencedHostRecordsNoCommand) {
 }
 
 TEST_F(DrainAnswerTest, UncordonThatIsRefusedHalfwayGivesNoDefiniteError) {
-  fleet_.AddRack(1, 200);
+  AddRackWithLargeDirectives();
   std::vector<std::string> names;
   for (int index = 0; index < 200; ++index) names.push_back("r1h" + std::to_string(index));
   ASSERT_TRUE(fleet_.SetCordon(names, true).ok());
@@ -127,27 +140,27 @@ TEST_F(DrainAnswerTest, UncordonThatIsRefusedHalfwayGivesNoDefiniteError) {
   EXPECT_TRUE(fleet_.GetHost("r1h99").agent->IsCordoned());
 }
 
-// An open bug: etcd limits a transaction to 128 operations.
-TEST_F(DrainAnswerTest, InterruptedCordonOfManyHostsIsNotAtomic) {
-  fleet_.AddRack(1, 200);
-  std::vector<std::string> names(200);
+TEST_F(DrainAnswerTest, InterruptedCommandsForManyHostsAreAtomic) {
+  constexpr int kHostCount = 400;
+  fleet_.AddRack(1, kHostCount);
+  std::vector<std::string> names(kHostCount);
   for (size_t index = 0; index < names.size(); ++index)
     names[index] = "r1h" + std::to_string(index);
-  const auto count_cordons = [&] {
-    fleet_.RunFor(5s);
+  const auto count_hosts = [&](bool (DrainAgent::*is_counted)() const) {
+    fleet_.RunFor(1s);
     return std::ranges::count_if(
-        names, [&](const auto& name) { return fleet_.GetHost(name).agent->IsCordoned(); });
+        names, [&](const auto& name) { return (*fleet_.GetHost(name).agent.*is_counted)(); });
   };
   InterruptCommand(&DrainClient::SetCordon, Issue(CreateCordonRequest(names, true)));
-  const int64_t cordon_count = count_cordons();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cordon_count, 200), "cordon_count");
-
-  ASSERT_TRUE(fleet_.SetCordon(names, true).ok());
-  EXPECT_EQ(count_cordons(), 200);
+  EXPECT_EQ(count_hosts(&DrainAgent::IsCordoned), kHostCount);
+  InterruptCommand(&DrainClient::SetCordon, Issue(CreateCordonRequest(names, false)));
+  EXPECT_EQ(count_hosts(&DrainAgent::IsCordoned), 0);
+  InterruptCommand(&DrainClient::StartDrain, Issue(SelectRack(1)));
+  EXPECT_EQ(count_hosts(&DrainAgent::IsSafeToReboot), kHostCount);
 }
 
 TEST_F(DrainAnswerTest, PauseDoesNotSucceedForAPartOfADrain) {
-  fleet_.AddRack(1, 200);
+  AddRackWithLargeDirectives();
   fleet_.CreateVms("r1h99", 1, kGiB);
   InterruptCommand(&DrainClient::StartDrain, Issue(SelectRack(1)));
   Update pause;

@@ -72,7 +72,7 @@ DrainQuery ReadFleet(const v1::StartDrainRequest& request) {
     const auto names = ResolveHosts(snapshot, request).value_or(std::set<std::string>());
     SnapshotQuery query;
     for (const auto& [name, host] : snapshot.hosts) {
-      if (host.IsDraining() || names.contains(name)) query.AddReport(name);
+      if (host.IsDraining() || names.contains(name)) query.AddReportWithVms(name);
     }
     return query;
   };
@@ -207,7 +207,8 @@ class DrainClientImpl final : public DrainClient {
         {.id = CommandId::FromRequest(request),
          .issue_revision = request.issue_revision(),
          .query = ReadFleet(request),
-         .survey = CreateDestinationSurvey(environment_, request, /*is_dry_run=*/false)},
+         .survey = CreateDestinationSurvey(environment_, request, /*is_dry_run=*/false),
+         .needs_lease = true},
         [this, request](DrainSnapshot& snapshot) -> absl::StatusOr<v1::StartDrainResponse> {
           CUTOVER_RETURN_IF_ERROR(ValidateSettings(request.settings()));
           return StartOrJoinDrain(snapshot, request, environment_.get_unix_ms());

@@ -79,7 +79,7 @@ class DrainCommandRun {
     step_ = RunCommand(
         store_,
         {command_.id, [this](auto on_plan) { return CreatePlan(std::move(on_plan)); },
-         command_.guards},
+         command_.guards, command_.needs_lease},
         timeout_, [this](const absl::StatusOr<CommandOutcome>& outcome) { WaitForHosts(outcome); });
   }
 

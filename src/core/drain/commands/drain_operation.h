@@ -34,7 +34,8 @@ struct DrainCommand {
   // command is not recorded, so that a later copy writes those that their hosts have replaced.
   std::function<absl::Status(const DrainSnapshot&)> check_is_durable = nullptr;
   SnapshotSurvey survey = nullptr;
-  // As in Command.
+  // These are as in Command.
+  bool needs_lease = false;
   std::vector<Compare> guards = {};
 };
 

@@ -182,11 +182,11 @@ SnapshotQuery QueryDrains(const DrainSnapshot& /*snapshot*/) {
   return query;
 }
 
-SnapshotQuery QueryHostsWithReports(const std::set<std::string>& names) {
+SnapshotQuery QueryHostsWithReports(const std::set<std::string>& names, bool includes_vms) {
   SnapshotQuery query;
   for (const std::string& name : names) {
     query.AddHost(name);
-    query.AddReport(name);
+    includes_vms ? query.AddReportWithVms(name) : query.AddReport(name);
   }
   return query;
 }
@@ -196,7 +196,7 @@ DrainQuery ReadHosts(const std::set<std::string>& names) {
           QueryDrains};
 }
 
-DrainQuery ReadDrains(uint64_t id, bool includes_ended) {
+DrainQuery ReadDrains(uint64_t id, bool includes_ended, bool includes_vms) {
   const auto query_members = [=](const DrainSnapshot& snapshot) {
     std::set<std::string> names;
     for (const auto& [drain_id, drain] : snapshot.drains) {
@@ -208,16 +208,17 @@ DrainQuery ReadDrains(uint64_t id, bool includes_ended) {
           names.insert(member.host());
       }
     }
-    return QueryHostsWithReports(names);
+    return QueryHostsWithReports(names, includes_vms);
   };
   return {QueryDrains, query_members};
 }
 
 RequestHandle ReadDrainList(const DrainEnvironment& environment, const DrainSelection& selection,
                             Duration timeout, ResultCallback<v1::DrainList> done) {
-  DrainListRead::Source source{.query = ReadDrains(selection.id, selection.includes_ended),
-                               .defers_loss_check = selection.defers_loss_check,
-                               .marks_losses_as_read = selection.marks_losses_as_read};
+  DrainListRead::Source source{
+      .query = ReadDrains(selection.id, selection.includes_ended, selection.includes_vms),
+      .defers_loss_check = selection.defers_loss_check,
+      .marks_losses_as_read = selection.marks_losses_as_read};
   source.derive = [selection](const DrainSnapshot& snapshot, int64_t now_unix_ms) {
     return DeriveDrainList(snapshot, selection, now_unix_ms);
   };

@@ -23,14 +23,14 @@ struct DrainSelection {
 };
 
 SnapshotQuery QueryDrains(const DrainSnapshot& snapshot);
-SnapshotQuery QueryHostsWithReports(const std::set<std::string>& names);
+SnapshotQuery QueryHostsWithReports(const std::set<std::string>& names, bool includes_vms = false);
 
 // Reads the hosts, then the drains. Those therefore include each drain that a directive names.
 DrainQuery ReadHosts(const std::set<std::string>& names);
 
 // Reads the drains, then the hosts of the drain `id`. For 0, it reads those of the open drains and
 // the newest, and those that a cancellation took out of any drain.
-DrainQuery ReadDrains(uint64_t id, bool includes_ended = false);
+DrainQuery ReadDrains(uint64_t id, bool includes_ended = false, bool includes_vms = false);
 
 // GetDrains. It records the result of each completed or cancelled drain that has none,
 // so that every later call reports the same losses.
