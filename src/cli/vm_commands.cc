@@ -13,10 +13,13 @@
 #include "cli/commands.h"
 #include "cli/memory_option.h"
 #include "cli/native_guest_commands.h"
+#include "cli/vm_attribute_options.h"
 #include "cli/vm_channels.h"
 #include "client/host_operations.h"
+#include "client/vm_changes.h"
 #include "client/vm_operations.h"
 #include "directory/records/names.h"
+#include "directory/records/vm_attributes.h"
 #include "directory/recovery/generation.h"
 #include "hypervisor/guest_memory.h"
 #include "rpc/enum_names.h"
@@ -30,11 +33,18 @@ struct CreateArguments {
   std::string name;
   std::string host;
   std::string memory;
-  std::string anti_affinity_group;
-  int32_t priority = 0;
+  VmAttributeOptions attributes;
   std::string pool;
   std::optional<std::string> image_path;
   std::vector<std::string> program_arguments;
+};
+
+struct UpdateArguments {
+  std::string name;
+  VmAttributeOptions attributes;
+  bool clears_affinity_group = false;
+  bool clears_anti_affinity_group = false;
+  std::vector<std::string> removed_label_keys;
 };
 
 // An empty list selects every VM.
@@ -57,11 +67,10 @@ ordered_json FormatVm(const v1::VmInfo& vm) {
   object["memory_bytes"] = vm.spec().memory_bytes();
   for (const auto& [key, value] :
        {std::pair("source", &vm.source()), std::pair("destination", &vm.destination()),
-        std::pair("anti_affinity_group", &vm.spec().anti_affinity_group()),
         std::pair("pool", &vm.spec().pool())}) {
     if (!value->empty()) object[key] = *value;
   }
-  if (vm.spec().priority() != 0) object["priority"] = vm.spec().priority();
+  AddAttributesToJson(vm.spec(), object);
   if (vm.needs_decision()) object["needs_decision"] = true;
   if (vm.state() == v1::VmInfo::EXITED) object["exit_status"] = vm.exit().status();
   if (vm.state() == v1::VmInfo::CRASHED) object["crash_reason"] = vm.exit().crash_reason();
@@ -85,6 +94,7 @@ absl::StatusOr<int> PrintVm(const absl::StatusOr<v1::VmInfo>& vm, bool is_json) 
     PrintJson(FormatVm(*vm));
   } else {
     PrintVmTable({*vm});
+    PrintAttributes(vm->spec());
     if (vm->has_exit()) fmt::print("{}\n", DescribeExit(vm->spec().name(), vm->exit()));
   }
   return kExitSuccess;
@@ -98,16 +108,32 @@ absl::StatusOr<int> RunCreate(ClusterClient& client, const CreateArguments& argu
     return absl::InvalidArgumentError(fmt::format("--memory: {} is not above 0 and at most {}",
                                                   arguments.memory, FormatSize(kMaxVmMemoryBytes)));
   }
-  v1::VmSpec spec;
-  spec.set_name(arguments.name);
-  spec.set_memory_bytes((*size_bytes + kPageSize - 1) / kPageSize * kPageSize);
-  spec.set_anti_affinity_group(arguments.anti_affinity_group);
-  spec.set_priority(arguments.priority);
-  spec.set_pool(arguments.pool);
+  absl::StatusOr<v1::VmSpec> spec = arguments.attributes.CreateSpec();
+  if (!spec.ok()) return spec.status();
+  spec->set_name(arguments.name);
+  spec->set_memory_bytes((*size_bytes + kPageSize - 1) / kPageSize * kPageSize);
+  spec->set_pool(arguments.pool);
   const auto file = arguments.image_path ? ReadImageFile(*arguments.image_path) : std::string();
   if (!file.ok()) return file.status();
-  return PrintVm(CreateVm(client, spec, arguments.host, {*file, arguments.program_arguments}),
+  return PrintVm(CreateVm(client, *spec, arguments.host, {*file, arguments.program_arguments}),
                  is_json);
+}
+
+absl::StatusOr<int> RunUpdate(ClusterClient& client, const UpdateArguments& arguments,
+                              bool is_json) {
+  absl::StatusOr<v1::UpdateVmRequest> request = arguments.attributes.CreateUpdateRequest();
+  if (!request.ok()) return request.status();
+  if (arguments.clears_affinity_group) request->set_affinity_group("");
+  if (arguments.clears_anti_affinity_group) request->set_anti_affinity_group("");
+  for (const std::string& key : arguments.removed_label_keys) {
+    CUTOVER_RETURN_IF_ERROR(ValidateLabelKey(key));
+    request->add_removed_label_keys(key);
+  }
+  if (request->ByteSizeLong() == 0) {
+    return absl::InvalidArgumentError(
+        "no attribute is given; 'cutover vm update --help' lists the options");
+  }
+  return PrintVm(UpdateVm(client, arguments.name, *std::move(request)), is_json);
 }
 
 absl::StatusOr<std::vector<v1::VmInfo>> SelectVms(ClusterClient& client, const VmFilter& filter,
@@ -203,14 +229,7 @@ void AddCreateCommand(CommandTree& tree, CLI::App& group) {
   command.add_option("--memory", arguments->memory, "Its memory, rounded up to 4 KiB pages")
       ->type_name("SIZE")
       ->required();
-  command
-      .add_option("--anti-affinity-group", arguments->anti_affinity_group,
-                  "VMs of one group never share a host")
-      ->type_name("NAME");
-  command
-      .add_option("--priority", arguments->priority,
-                  "A drain moves VMs of a higher priority first (default: 0)")
-      ->type_name("N");
+  arguments->attributes.AddTo(command);
   command
       .add_option("--pool", arguments->pool,
                   "It may use hosts of this pool or of none (default: the pool of --host)")
@@ -220,6 +239,32 @@ void AddCreateCommand(CommandTree& tree, CLI::App& group) {
       "A program that is linked with the guest SDK");
   command.add_option("ARGUMENT", arguments->program_arguments, "The program's arguments, after --")
       ->needs(image->type_name("FILE"));
+}
+
+void AddUpdateCommand(CommandTree& tree, CLI::App& group) {
+  auto arguments = std::make_shared<UpdateArguments>();
+  CLI::App& command = tree.AddCommand(
+      group,
+      {"update", "Change a VM's priority, groups or labels; the others stay, and it does not move",
+       "cutover vm update web --priority 10 --affinity-group shop --label team=payments"},
+      WithCluster([arguments](ClusterClient& client, bool is_json) {
+        return RunUpdate(client, *arguments, is_json);
+      }));
+  command.add_option("NAME", arguments->name, "Name of the VM")->required();
+  arguments->attributes.AddTo(command);
+  command
+      .add_flag("--clear-affinity-group", arguments->clears_affinity_group,
+                "Removes it from its affinity group")
+      ->excludes("--affinity-group");
+  command
+      .add_flag("--clear-anti-affinity-group", arguments->clears_anti_affinity_group,
+                "Removes it from its anti-affinity group")
+      ->excludes("--anti-affinity-group");
+  command
+      .add_option("--remove-label", arguments->removed_label_keys,
+                  "Removes a label, and may be repeated")
+      ->type_name("KEY")
+      ->allow_extra_args(false);
 }
 
 void AddConsoleCommand(CommandTree& tree, CLI::App& group) {
@@ -279,9 +324,10 @@ void AddNamedCommand(CommandTree& tree, CLI::App& group, const CommandSpec& spec
 }  // namespace
 
 void AddVmCommands(CommandTree& tree) {
-  CLI::App& group =
-      tree.AddCommand(tree.GetRoot(), {"vm", "Create, inspect and destroy VMs", "cutover vm list"});
+  CLI::App& group = tree.AddCommand(
+      tree.GetRoot(), {"vm", "Create, inspect, update and destroy VMs", "cutover vm list"});
   AddCreateCommand(tree, group);
+  AddUpdateCommand(tree, group);
   AddListCommand(tree, group);
   AddConsoleCommand(tree, group);
   AddNamedCommand(tree, group, {"show", "Show a VM's host, epoch and state", "cutover vm show web"},

@@ -62,6 +62,7 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
       local_service_(
           context, [this](VmId vm, const auto& responder) { DestroyLostVm(vm, responder); },
           [this](VmId vm) { OnVmDestroyed(vm); }),
+      vm_change_service_(context),
       guest_service_(context),
       workers_(kMaxWorkerCount) {
   control_store_client_.SetListingBudget(etcd.GetListingBudget());
@@ -74,6 +75,7 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
   server.SetExecutor(CreateExecutor(context.loop));
   AddHealthMethod(server, context.host.GetSelf());
   local_service_.AddMethods(server);
+  vm_change_service_.AddMethods(server);
   guest_service_.AddMethods(server);
 }
 

@@ -6,6 +6,7 @@
 #include "daemon/fleet_service.h"
 #include "daemon/guest_service.h"
 #include "daemon/local_service.h"
+#include "daemon/vm_change_service.h"
 #include "drain/commands/drain_client.h"
 #include "event_loop/loop_thread.h"
 
@@ -36,6 +37,7 @@ class Api {
   RequestHandle retirement_;
   FleetService fleet_service_;
   LocalService local_service_;
+  VmChangeService vm_change_service_;
   GuestService guest_service_;
   ElasticThreadPool workers_;
 };

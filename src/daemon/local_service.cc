@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kMaxDepartedVms = 4096;
 constexpr size_t kMaxKnownHosts = 1024;
+constexpr Duration kAdmissionPollInterval = 5ms;
 // An entry of HostStatus.vms, and its encodings.
 constexpr uint64_t kStatusBytesPerVm = 96;
 
@@ -196,6 +197,7 @@ absl::Status LocalService::ValidateCreation(const v1::CreateVmRequest& request) 
   if (request.image().empty() && !request.arguments().empty()) {
     return absl::InvalidArgumentError("arguments must be empty unless there is an image");
   }
+  if (request.spec().revision() != 0) return absl::InvalidArgumentError("spec.revision must be 0");
   if (request.spec().has_program()) {
     return absl::InvalidArgumentError("spec.has_program must be false");
   }
@@ -207,18 +209,21 @@ void LocalService::CreateVm(const v1::CreateVmRequest& request,
   if (const absl::Status status = ValidateCreation(request); !status.ok()) {
     return responder.Send(status);
   }
-  if (request.image().empty()) return StartVm(request.spec(), nullptr, responder);
+  const uint64_t max_bytes =
+      request.has_max_reserved_bytes() ? request.max_reserved_bytes() : UINT64_MAX;
+  if (request.image().empty()) return StartVm(request.spec(), nullptr, max_bytes, responder);
   std::vector<std::string> arguments = {request.spec().name()};
   arguments.insert(arguments.end(), request.arguments().begin(), request.arguments().end());
   context_.native_platform.StartLoading(
       request.spec(), request.image(), std::move(arguments),
-      [this, responder](const absl::StatusOr<LoadedImage>& image) {
+      [this, max_bytes, responder](const absl::StatusOr<LoadedImage>& image) {
         if (!image.ok()) return responder.Send(image.status());
-        StartVm(image->spec, image->memory, responder);
+        StartVm(image->spec, image->memory, max_bytes, responder);
       });
 }
 
-void LocalService::StartVm(const v1::VmSpec& spec, std::shared_ptr<GuestMemory> memory,
+void LocalService::StartVm(const v1::VmSpec& spec, const std::shared_ptr<GuestMemory>& memory,
+                           uint64_t max_reserved_bytes,
                            const Responder<v1::CreateVmReply>& responder) {
   v1::CreateVmReply reply;
   v1::VmInfo& info = *reply.mutable_vm();
@@ -238,16 +243,27 @@ void LocalService::StartVm(const v1::VmSpec& spec, std::shared_ptr<GuestMemory> 
     return responder.Send(
         absl::UnavailableError(fmt::format("VM {} is still being recorded", spec.name())));
   }
+  if (const uint64_t size_bytes = context_.host.GetUsedBytes(); size_bytes > max_reserved_bytes) {
+    return responder.Send(
+        absl::AbortedError(fmt::format("host {} has reserved {} bytes, above max_reserved_bytes {}",
+                                       info.host(), size_bytes, max_reserved_bytes)));
+  }
   refusal_reporter_.AddCall(responder);
-  context_.host.CreateVm(
-      spec, std::move(memory), [this, reply, responder](const absl::Status& status) {
-        context_.drain_agent.NotifyVmsChanged();
-        if (!status.ok()) return responder.Send(status);
-        const v1::VmSpec& created = reply.vm().spec();
-        LogEvent(spdlog::level::info, "VM created",
-                 {{"vm", created.name()}, {"memory_bytes", created.memory_bytes()}});
-        responder.Send(reply);
-      });
+  context_.host.CreateVm(spec, memory, [=, this](const absl::Status& status) {
+    if (absl::IsAborted(status) && !responder.IsCancelled()) {
+      return requests_.Run(
+          [&](auto done) {
+            return context_.store_client.Schedule(kAdmissionPollInterval, [done] { done(true); });
+          },
+          [=, this](bool) { StartVm(reply.vm().spec(), memory, max_reserved_bytes, responder); });
+    }
+    context_.drain_agent.NotifyVmsChanged();
+    if (!status.ok()) return responder.Send(status);
+    const v1::VmSpec& created = reply.vm().spec();
+    LogEvent(spdlog::level::info, "VM created",
+             {{"vm", created.name()}, {"memory_bytes", created.memory_bytes()}});
+    responder.Send(reply);
+  });
 }
 
 absl::StatusOr<v1::ReadConsoleReply> LocalService::ReadGuestConsole(

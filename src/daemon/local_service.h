@@ -43,8 +43,8 @@ class LocalService {
                                                        const CallInfo& call) const;
   absl::Status ValidateCreation(const v1::CreateVmRequest& request) const;
   void CreateVm(const v1::CreateVmRequest& request, const Responder<v1::CreateVmReply>& responder);
-  void StartVm(const v1::VmSpec& spec, std::shared_ptr<GuestMemory> memory,
-               const Responder<v1::CreateVmReply>& responder);
+  void StartVm(const v1::VmSpec& spec, const std::shared_ptr<GuestMemory>& memory,
+               uint64_t max_reserved_bytes, const Responder<v1::CreateVmReply>& responder);
   absl::StatusOr<v1::ReadConsoleReply> ReadGuestConsole(
       const v1::ReadConsoleRequest& request) const;
   void DestroyVm(VmId vm, const Responder<v1::DestroyVmReply>& responder);

@@ -129,6 +129,8 @@ def test_client_covers_every_rpc_and_guest_operation(api, api_methods, used_name
         assert client.create_vm("web", "r0h0", MEBIBYTE) == client.get_vm("web")
         client.create_vm("disk", "r1h0", MEBIBYTE)
         assert [vm.name for vm in client.list_vms(racks=[1])] == ["disk"]
+        assert client.update_vm("web", labels={"tier": "1"}).labels == {"tier": "1"}
+        assert not client.cancel_migration("web")
         check_guests(api, client)
         check_native_guest(client)
         check_drain(api, client)

@@ -4,13 +4,13 @@ import contextlib
 import os
 import secrets
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from cutover.v1 import api_pb2, drain_pb2, types_pb2
 
-from cutover_client import conversions, vm_operations, vm_states
+from cutover_client import conversions, vm_changes, vm_operations, vm_states
 from cutover_client.connection import Connection, CutoverError
 from cutover_client.drain_id import DrainId
 from cutover_client.guest import Guest
@@ -133,18 +133,23 @@ class Client:
         anti_affinity_group: str = "",
         pool: str = "",
         priority: int = 0,
+        affinity_group: str = "",
+        anti_affinity_scope: str = "host",
+        labels: Mapping[str, str] | None = None,
     ) -> Vm:
         """Creates a VM that runs the file `image`, or else one that open_guest drives.
 
-        `memory_bytes` must be a multiple of 4,096. The default of `pool` is the host's. A drain
-        moves VMs of a higher `priority` first.
+        `memory_bytes` must be a multiple of 4,096. The default of `pool` is the host's. See
+        update_vm for the other attributes.
         """
         image_bytes = b"" if image is None else vm_operations.read_image(Path(image))
         if not image_bytes and (image is not None or arguments):
             raise ValueError(f"image is {image}; expected a file that is not empty")
         spec = types_pb2.VmSpec(
             name=name, memory_bytes=memory_bytes, anti_affinity_group=anti_affinity_group,
-            pool=pool, priority=priority,
+            pool=pool, priority=priority, affinity_group=affinity_group,
+            anti_affinity_scope=vm_changes.encode_scope(anti_affinity_scope),
+            labels=vm_changes.encode_labels(labels),
         )
         info = vm_operations.create_vm(
             self._connection,
@@ -155,6 +160,34 @@ class Client:
         )
         return conversions.decode_vm(info)
 
+    def update_vm(
+        self,
+        name: str,
+        *,
+        priority: int | None = None,
+        affinity_group: str | None = None,
+        anti_affinity_group: str | None = None,
+        anti_affinity_scope: str | None = None,
+        labels: Mapping[str, str] | None = None,
+        remove_labels: Sequence[str] = (),
+    ) -> Vm:
+        """Changes the attributes that are not None. The group "" removes the VM from its group.
+
+        A drain moves VMs of a higher `priority` first, and puts an `affinity_group` on one host.
+        `anti_affinity_scope` is "host" or "rack". `labels` are added to those that the VM has.
+        """
+        request = api_pb2.UpdateVmRequest(
+            priority=priority,
+            affinity_group=affinity_group,
+            anti_affinity_group=anti_affinity_group,
+            labels=vm_changes.encode_labels(labels),
+            removed_label_keys=check_sequence("remove_labels", remove_labels),
+        )
+        if anti_affinity_scope is not None:
+            request.anti_affinity_scope = vm_changes.encode_scope(anti_affinity_scope)
+        locator = VmLocator(self._connection, name)
+        return conversions.decode_vm(vm_changes.update_vm(locator, request))
+
     def destroy_vm(self, name: str, vm_id: int = 0) -> None:
         """`vm_id` selects one of several VMs that a restore of the directory has left."""
         vm_operations.destroy_vm(VmLocator(self._connection, name, vm_id))
@@ -164,6 +197,13 @@ class Client:
         locator = VmLocator(self._connection, name)
         attempt = vm_operations.migrate_vm(locator, destination, require_peers)
         return conversions.decode_attempt(attempt)
+
+    def cancel_migration(self, name: str) -> bool:
+        """Aborts the VM's attempt. Returns False if it has none.
+
+        Raises FAILED_PRECONDITION if the attempt has sealed.
+        """
+        return vm_changes.cancel_migration(VmLocator(self._connection, name))
 
     def get_vm_history(self, name: str) -> list[Attempt]:
         request = api_pb2.GetVmHistoryRequest(name=name)

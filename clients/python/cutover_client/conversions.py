@@ -146,6 +146,9 @@ def decode_vm(info: Any) -> models.Vm:
         exit=decode_exit(info),
         needs_decision=info.needs_decision,
         priority=info.spec.priority,
+        affinity_group=info.spec.affinity_group,
+        anti_affinity_scope="rack" if info.spec.anti_affinity_scope else "host",
+        labels={label.key: label.value for label in info.spec.labels},
     )
 
 

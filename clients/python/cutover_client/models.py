@@ -79,6 +79,10 @@ class Vm:
     # It stays suspended until `destroy_vm`.
     needs_decision: bool = False
     priority: int = 0
+    affinity_group: str = ""
+    # "host" or "rack".
+    anti_affinity_scope: str = "host"
+    labels: dict[str, str] = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True)

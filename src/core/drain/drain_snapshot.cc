@@ -156,7 +156,8 @@ std::optional<Candidate> HostEntry::ToCandidate(const PatchLevel& source_level) 
       .bandwidth_bytes_per_second = usage.bandwidth_bytes_per_second(),
       .inbound_bytes = usage.incoming_bytes(),
       .runs_scheduler = usage.runs_scheduler(),
-      .rack = GetRack()};
+      .rack = GetRack(),
+      .affinity_groups = {usage.affinity_groups().begin(), usage.affinity_groups().end()}};
 }
 
 records::HostDirective& HostEntry::EditDirective() {

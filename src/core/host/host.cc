@@ -9,7 +9,9 @@
 #include "base/check.h"
 #include "base/units.h"
 #include "directory/records/names.h"
+#include "directory/records/vm_attributes.h"
 #include "host/host_prober.h"
+#include "host/local_peers.h"
 #include "host/vm_prober.h"
 #include "migration/migrator.h"
 #include "vm/start_waiter.h"
@@ -24,9 +26,7 @@ constexpr Duration kAttemptRecordPollInterval = 5ms;
 // The names come first, since the other errors quote them and must fit a REJECT.
 absl::Status ValidateSpec(const v1::VmSpec& spec, bool has_program) {
   CUTOVER_RETURN_IF_ERROR(ValidateName("VM", spec.name()));
-  if (!spec.anti_affinity_group().empty()) {
-    CUTOVER_RETURN_IF_ERROR(ValidateName("anti-affinity group", spec.anti_affinity_group()));
-  }
+  CUTOVER_RETURN_IF_ERROR(ValidateAttributes(spec));
   if (!spec.pool().empty()) CUTOVER_RETURN_IF_ERROR(ValidateName("pool", spec.pool()));
   if (spec.id() == 0) return absl::InvalidArgumentError("spec.id must not be 0");
   if (spec.memory_bytes() == 0 || spec.memory_bytes() % kPageSize != 0 ||
@@ -179,6 +179,23 @@ class ComposedHost final : public Host, private RouterDelegate {
           vms_.Remove(id);
           router_.GetRoutes().MarkGone(id);
           done(absl::OkStatus());
+        });
+  }
+
+  RequestHandle UpdateVm(const v1::VmSpec& spec, StatusCallback done) override {
+    const VmId id{spec.id()};
+    if (!IsRunning(id)) {
+      Defer([done = std::move(done)] { done(absl::UnavailableError("the VM does not run here")); });
+      return nullptr;
+    }
+    Vm& vm = *vms_.Find(id);
+    vm.UpdateSpec(spec);
+    return environment_.directory.Apply(
+        {.transition = Transition::kUpdateSpec, .attempt = {id, 0}, .spec = vm.GetSpec()},
+        [revision = vm.GetSpec().revision(), done = std::move(done)](const VmView& view) {
+          done(view.record.spec().revision() >= revision
+                   ? absl::OkStatus()
+                   : absl::UnavailableError("the directory has not recorded the update"));
         });
   }
 
@@ -379,6 +396,8 @@ class ComposedHost final : public Host, private RouterDelegate {
     }
     return traffic;
   }
+
+  LocalPeerList ListLocalPeers() const override { return FindLocalPeers(vms_); }
 
   bool IsEmpty() const override { return vms_.GetAll().empty() && migrator_.IsIdle(); }
   std::string GetWitnessHoldReason() const override { return migrator_.GetWitnessHoldReason(); }

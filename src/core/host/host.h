@@ -113,6 +113,10 @@ class Host : public PacketReceiver, public LocalVms, public ReportSource {
   // NotFound if the VM is not here, and FailedPrecondition while it migrates.
   virtual void DestroyVm(VmId vm, StatusCallback done) = 0;
 
+  // Gives a VM that runs here `spec`, unless its revision is not higher, and records the VM's spec.
+  // Unavailable if the VM is not here or is sealed, or if the directory has no record of it.
+  [[nodiscard]] virtual RequestHandle UpdateVm(const v1::VmSpec& spec, StatusCallback done) = 0;
+
   // Acts as the VM's program, waiting while it is paused or gated. `remote` is the id of the VM
   // that call.remote() names. Unavailable means that the VM is not here or has left: repeat the
   // call on its owner. A call that is repeated here ends the earlier copy with Aborted.

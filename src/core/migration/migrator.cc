@@ -257,7 +257,8 @@ void Migrator::OnInactiveAttemptMessage(Link& from, AttemptId id, const Message&
     const absl::Status status = message.kind() == Message::RESERVE
                                     ? Reserve(from, id, message)
                                     : absl::AbortedError("the destination has no reservation");
-    if (status.ok()) return;
+    // The source repeats RESERVE, by when admission may have decided.
+    if (status.ok() || (message.kind() == Message::RESERVE && absl::IsAborted(status))) return;
     tombstone = {id.epoch, false, std::string(status.message())};
     tombstones_.Add(id.vm, tombstone);
   }
@@ -301,16 +302,22 @@ absl::Status Migrator::Reserve(const Link& from, AttemptId id, const Message& me
   if (context_.vms.Find(id.vm) != nullptr || FindReceiving(id.vm) != nullptr) {
     return absl::AlreadyExistsError(fmt::format("{} already holds the VM", context_.self.name));
   }
-  absl::StatusOr<std::shared_ptr<GuestMemory>> memory = reserve_(message.spec());
+  // A source of version 0.6.0 has missed an update if that overlapped the VM's move to it.
+  records::VmRecord record;
+  const bool is_record_newer = record.ParseFromString(message.record()) &&
+                               record.spec().id() == message.spec().id() &&
+                               record.spec().revision() > message.spec().revision();
+  const v1::VmSpec& spec = is_record_newer ? record.spec() : message.spec();
+  absl::StatusOr<std::shared_ptr<GuestMemory>> memory = reserve_(spec);
   if (!memory.ok()) return memory.status();
   const uint64_t state_bytes = std::min(message.state_memory_bytes(), kMaxVmMemoryBytes);
   uint64_t expected_bytes = state_bytes;
   for (const auto& [other_id, other] : incoming_) expected_bytes += other->GetExpectedStateBytes();
   CUTOVER_RETURN_IF_ERROR(ChargeArrival(context_.router.GetContext().memory, expected_bytes));
   context_.directory.OfferRecord(id.vm, message.record());
-  incoming_[id] = std::make_unique<IncomingMigration>(context_, static_cast<IncomingOwner&>(*this),
-                                                      id, message.spec(), from.GetHost(),
-                                                      *std::move(memory), state_bytes);
+  incoming_[id] =
+      std::make_unique<IncomingMigration>(context_, static_cast<IncomingOwner&>(*this), id, spec,
+                                          from.GetHost(), *std::move(memory), state_bytes);
   cleanup_timer_.StartNoLaterThan(context_.timers.Now() + kCleanupInterval);
   return absl::OkStatus();
 }

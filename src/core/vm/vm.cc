@@ -154,9 +154,16 @@ void Vm::ForgetGonePeers() {
   for (const VmId peer : GetEndpoint().ForgetGoneStreams(port_remotes)) sessions_.ForgetPeer(peer);
 }
 
+void Vm::UpdateSpec(const v1::VmSpec& spec) {
+  if (spec.revision() <= spec_.revision()) return;
+  spec_ = spec;
+  is_spec_updated_ = true;
+}
+
 void Vm::ExportFinal(wire::VmState& state) const {
   state.set_is_final(true);
   state.set_source_epoch(GetEpoch());
+  if (is_spec_updated_) *state.mutable_spec() = spec_;
   hypervisor_->Export(state);
   clock_.Export(GetHostTime(), state);
   state.set_events(std::string(AsText(domain_.GetEvents().GetBytes())));
@@ -174,6 +181,13 @@ bool Vm::Import(const wire::VmState& state) {
     return false;
   }
   domain_.GetEvents().Append(AsBytes(state.events()));
+  if (state.has_spec()) {
+    if (state.spec().id() != spec_.id() || state.spec().memory_bytes() != spec_.memory_bytes() ||
+        state.spec().has_native() != spec_.has_native()) {
+      return false;
+    }
+    UpdateSpec(state.spec());
+  }
   // The source may have refused a call, and its streams' record of that does not migrate.
   domain_.SetWritable();
   return true;

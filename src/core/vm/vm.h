@@ -30,6 +30,8 @@ class Vm final : private HypervisorOwner {
   VmId GetId() const { return GetEndpoint().GetVmId(); }
   Epoch GetEpoch() const { return GetEndpoint().GetEpoch(); }
   const v1::VmSpec& GetSpec() const { return spec_; }
+  // Ignores a spec whose revision is not higher.
+  void UpdateSpec(const v1::VmSpec& spec);
   Domain& GetDomain() { return domain_; }
   const Domain& GetDomain() const { return domain_; }
   Endpoint& GetEndpoint() { return domain_.GetEndpoint(); }
@@ -105,6 +107,7 @@ class Vm final : private HypervisorOwner {
   VmSet& set_;
   bool is_running_ = false;
   bool is_queued_ = false;
+  bool is_spec_updated_ = false;
   uint32_t handoff_timeout_count_ = 0;
   uint64_t timed_out_final_bytes_ = 0;
   Timer timer_;

@@ -108,7 +108,8 @@ class StoreVmDirectory::TransitionCall {
     const auto& [stored, view] = *snapshot;
     if (!stored && !std::exchange(is_record_missing_, true)) return StartRound(nullptr);
     if (!stored &&
-        (request_.transition == Transition::kNone || request_.transition == Transition::kAbandon)) {
+        (request_.transition == Transition::kNone || request_.transition == Transition::kAbandon ||
+         request_.transition == Transition::kUpdateSpec)) {
       return Finish({});
     }
     if (!own_entry || !DecodeHost(*own_entry).ok()) {

@@ -60,6 +60,7 @@ class Planner {
         return PlanAbandonment();
       case Transition::kDestroy:
         return PlanDestruction();
+      case Transition::kUpdateSpec:
       case Transition::kNone:
         break;
     }
@@ -282,7 +283,14 @@ bool IsRecordBehind(const VmRecord& record, Epoch epoch) {
 TransitionPlan PlanTransition(const VmRecord& record, const TransitionRequest& request,
                               const HostRef& requester, GenerationId generation,
                               Mutation mutation) {
-  return Planner(record, request, requester, generation, mutation).CreatePlan();
+  TransitionPlan plan = Planner(record, request, requester, generation, mutation).CreatePlan();
+  if (request.spec.revision() <= record.spec().revision() || !record.has_spec() ||
+      record.state() == VmRecord::DESTROYED || plan.action == Action::kWait) {
+    return plan;
+  }
+  if (plan.action != Action::kWrite) plan = {Action::kWrite, record};
+  *plan.record.mutable_spec() = request.spec;
+  return plan;
 }
 
 }  // namespace cutover

@@ -81,7 +81,7 @@ struct VmView {
   bool IsGone() const { return IsLost() || record.state() == records::VmRecord::DESTROYED; }
 };
 
-// A change to a VM's record. It does nothing unless its condition holds. Each but the last two
+// A change to a VM's record. It does nothing unless its condition holds. Each but the last three
 // writes the requester's claim, and so also replaces a record that a restore has made stale or
 // erased; journal/directory-generations.md has the rules.
 enum class Transition : uint8_t {
@@ -97,7 +97,8 @@ enum class Transition : uint8_t {
   kCommit,        // MIGRATING -> COMMITTED
   kReclaim,       // MIGRATING | COMMITTED -> ABORTED
   kAbandon,  // The same at once, by a destination that will never run the VM. It needs no record.
-  kNone,     // No change. Its view is never stale, and is empty if the VM has no record.
+  kUpdateSpec,  // Only what every transition does: it replaces a spec of a lower revision.
+  kNone,        // No change. Its view is never stale, and is empty if the VM has no record.
 };
 
 struct TransitionRequest {

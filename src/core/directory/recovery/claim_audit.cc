@@ -56,7 +56,11 @@ void ClaimAudit::CheckVm(VmId vm) {
   if (!IsRunning(vm)) return;
   checks_[vm] = vms_.LookUpVm(vm, [this, vm](const absl::StatusOr<VmView>& view) {
     const auto finished = checks_.extract(vm);
-    if (!IsRunning(vm) || (view.ok() && IsOwner(*view))) return CheckPendingVms();
+    if (!IsRunning(vm) ||
+        (view.ok() && IsOwner(*view) &&
+         view->record.spec().revision() >= source_.GetClaim(vm)->spec.revision())) {
+      return CheckPendingVms();
+    }
     checks_[vm] = vms_.ApplyLatest(
         [this, vm] {
           return IsRunning(vm) ? *source_.GetClaim(vm)

@@ -5,11 +5,16 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
+#include "directory/records/vm_attributes.h"
 #include "drain/agent/directive_tracker.h"
 #include "drain/agent/evacuator.h"
+#include "drain/agent/peer_monitor.h"
+#include "drain/agent/rack_admission.h"
+#include "drain/agent/relocator.h"
 #include "drain/agent/single_migration.h"
 #include "drain/agent/usage_publisher.h"
 #include "drain/commands/drain_report.h"
@@ -69,6 +74,8 @@ class DrainAgentImpl final : public DrainAgent {
     evacuator_ =
         std::make_unique<Evacuator>(environment_, vms, ledger_, HostRef::FromProto(self_.ref()),
                                     [this] { NotifyVmsChanged(); });
+    relocator_.emplace(environment_, vms, *this, [this] { return evacuator_->IsRunning(); });
+    peer_monitor_.emplace(environment_.timers, vms, [this] { NotifyVmsChanged(); });
     vms.SetSchedulerMessageCallback(std::bind_front(&DrainAgentImpl::OnSchedulerMessage, this));
     capacity_monitor_.emplace(
         environment_.timers, vms, self_.memory_bytes(), options_.measure_admissible_bytes,
@@ -98,7 +105,11 @@ class DrainAgentImpl final : public DrainAgent {
       }
     }
     NotifyVmsChanged();
-    return capacity.Admit(spec, GetName());
+    CUTOVER_RETURN_IF_ERROR(capacity.Admit(spec, GetName()));
+    const auto has_vm = [&](const records::HostUsage& usage) {
+      return std::ranges::count(usage.anti_affinity_vm_ids(), spec.id()) > 0;
+    };
+    return rack_admission_.Admit(spec, has_vm(published_usage_) && has_vm(collected_usage_));
   }
 
   void MigrateVm(const MigrateVmRequest& request, MigrateCallback done) override {
@@ -124,13 +135,29 @@ class DrainAgentImpl final : public DrainAgent {
     if (evacuator_->IsSuspended()) {
       const absl::Status error = absl::FailedPreconditionError(
           fmt::format("the drain of host {} is paused; resume or cancel it first", GetName()));
-      migrations_[{request.vm, id}] = environment_.store.Schedule(
+      migrations_[{request.vm, id}].rejection = environment_.store.Schedule(
           0s, [=] { finish(absl::StatusOr<v1::AttemptSummary>(error)); });
       return;
     }
-    migrations_[{request.vm, id}] = std::make_shared<SingleMigration>(
+    migrations_[{request.vm, id}].migration = std::make_unique<SingleMigration>(
         environment_.store, *vms_, GetName(), GetPatchLevel(), request,
         [this, attempt_unix_ms] { *attempt_unix_ms = environment_.get_unix_ms(); }, finish);
+  }
+
+  bool CancelMigration(VmId vm) override {
+    bool is_cancelled = std::ranges::any_of(vms_->ListVms(), [&](const LocalVm& local) {
+      return VmId{local.spec->id()} == vm && local.residency == Residency::kOutgoing;
+    });
+    for (auto& [key, call] : migrations_) {
+      if (key.first == vm && call.migration != nullptr) is_cancelled |= call.migration->Cancel();
+    }
+    vms_->CancelMigration(vm);
+    return is_cancelled;
+  }
+
+  void RunRelocations(const std::vector<Relocation>& relocations,
+                      std::function<bool()> is_abandoned, RelocationCallback done) override {
+    relocator_->Run(relocations, std::move(is_abandoned), std::move(done));
   }
 
   void NotifyVmsChanged() override {
@@ -164,6 +191,7 @@ class DrainAgentImpl final : public DrainAgent {
     records::HostReport report;
     evacuator_->FillReport(vms, report);
     ledger_.FillReport(report);
+    peer_monitor_->FillReport(report);
     if (IsCordoned() && !IsSafeToReboot())
       report.set_witness_hold_reason(vms_->GetWitnessHoldReason());
     return report;
@@ -197,6 +225,12 @@ class DrainAgentImpl final : public DrainAgent {
   }
 
  private:
+  // It has one of the two.
+  struct MigrateCall {
+    std::unique_ptr<SingleMigration> migration;
+    RequestHandle rejection;
+  };
+
   const std::string& GetName() const { return self_.ref().name(); }
   PatchLevel GetPatchLevel() const { return {self_.version(), directive_.last_drained_id()}; }
 
@@ -205,6 +239,10 @@ class DrainAgentImpl final : public DrainAgent {
     if (!message.ParseFromString(bytes)) return;
     if (message.has_assignment()) {
       evacuator_->OnAssignment(sender, std::move(*message.mutable_assignment()));
+    } else if (message.has_relocation_request()) {
+      relocator_->OnRequest(sender, message.relocation_request());
+    } else if (message.has_relocation_reply()) {
+      relocator_->OnReply(message.relocation_reply());
     } else if (message.has_report()) {
       records::SchedulerMessage answer;
       *answer.mutable_assignment() =
@@ -231,6 +269,7 @@ class DrainAgentImpl final : public DrainAgent {
       options_.set_bandwidth_limit(limit);
     }
     evacuator_->SetDirective(directive_, GetPatchLevel(), limit);
+    relocator_->SetPlan(directive_.plan());
     Update();
     publisher_.RequestWrite(0s);
   }
@@ -257,6 +296,8 @@ class DrainAgentImpl final : public DrainAgent {
   void Update() {
     std::vector<LocalVm> vms = vms_->ListVms();
     if (evacuator_->IsInDrain()) UpdateLedger(vms);
+    peer_monitor_->SetVmCount(vms.size());
+    evacuator_->SetHeldVms(relocator_->ListHeldVms());
     // If this host died, nothing else would show that a VM which has left belongs to the drain.
     const TimePoint next_event_time = evacuator_->Advance(vms, ledger_.IsRecorded());
     if (!ledger_.IsRecorded()) publisher_.RequestWrite(0s);
@@ -295,14 +336,42 @@ class DrainAgentImpl final : public DrainAgent {
       usage.set_max_native_guest_bytes(options_.get_max_native_guest_bytes());
   }
 
+  // Those that other hosts' admissions depend on come first.
+  void AddGroups(const std::vector<LocalVm>& vms, records::HostUsage& usage) const {
+    std::set<std::pair<std::string, uint64_t>> rack_members;
+    std::set<std::pair<std::string, uint64_t>> host_members;
+    std::set<std::string> affinity_groups;
+    rack_admission_.AddPendingGroups(rack_members);
+    for (const LocalVm& vm : vms) {
+      const v1::VmSpec& spec = *vm.spec;
+      if (!spec.affinity_group().empty()) affinity_groups.insert(spec.affinity_group());
+      if (spec.anti_affinity_group().empty()) continue;
+      (HasRackScope(spec) ? rack_members : host_members)
+          .emplace(spec.anti_affinity_group(), spec.id());
+    }
+    size_t size_bytes = 0;
+    for (const auto* members : {&rack_members, &host_members}) {
+      for (const auto& [group, id] : *members) {
+        size_bytes += group.size() + sizeof(id);
+        if (size_bytes > kMaxPublishedGroupBytes) return;
+        usage.add_anti_affinity_groups(group);
+        usage.add_anti_affinity_vm_ids(id);
+      }
+    }
+    for (const std::string& group : affinity_groups) {
+      size_bytes += group.size();
+      if (size_bytes > kMaxPublishedGroupBytes) return;
+      usage.add_affinity_groups(group);
+    }
+  }
+
   UsagePublisher::Records CollectRecords(bool is_complete) {
     const std::vector<LocalVm> vms = vms_->ListVms();
     UpdateLedger(vms);
     UsagePublisher::Records current{.shows_liveness = IsDraining()};
     records::HostUsage& usage = current.usage;
-    HostCapacity capacity;
     for (const LocalVm& vm : vms) {
-      capacity.Add(*vm.spec);
+      usage.set_used_bytes(usage.used_bytes() + vm.spec->memory_bytes());
       if (vm.residency == Residency::kIncoming) {
         usage.set_incoming_bytes(usage.incoming_bytes() + vm.spec->memory_bytes());
         // A VM that is being created has no epoch yet.
@@ -312,13 +381,7 @@ class DrainAgentImpl final : public DrainAgent {
       }
     }
     usage.set_runs_scheduler(true);
-    usage.set_used_bytes(capacity.used_bytes);
-    size_t group_bytes = 0;
-    for (const std::string& group : capacity.anti_affinity_groups) {
-      group_bytes += group.size();
-      if (group_bytes > kMaxPublishedGroupBytes) break;
-      usage.add_anti_affinity_groups(group);
-    }
+    AddGroups(vms, usage);
     usage.set_bandwidth_bytes_per_second(options_.bandwidth_bytes_per_second);
     usage.set_directive_generation(directive_.generation());
     usage.set_directory_generation(tracker_->GetCheckedGeneration());
@@ -357,11 +420,14 @@ class DrainAgentImpl final : public DrainAgent {
   uint64_t bandwidth_bytes_per_second_;
 
   std::unique_ptr<Evacuator> evacuator_;
+  std::optional<Relocator> relocator_;
+  std::optional<PeerMonitor> peer_monitor_;
+  RackAdmission rack_admission_{environment_.store, self_, [this] { publisher_.RequestWrite(0s); }};
   RackScheduler scheduler_{environment_.store};
   std::optional<CapacityMonitor> capacity_monitor_;
   UsagePublisher publisher_;
   // By VM and call.
-  std::map<std::pair<VmId, uint64_t>, RequestHandle> migrations_;
+  std::map<std::pair<VmId, uint64_t>, MigrateCall> migrations_;
   uint64_t next_migration_id_ = 0;
   Timer update_timer_;
   TimePoint next_update_time_;

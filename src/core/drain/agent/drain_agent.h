@@ -6,11 +6,13 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "cutover/internal/drain_records.pb.h"
 #include "cutover/internal/records.pb.h"
 #include "drain/agent/capacity_monitor.h"
 #include "drain/agent/local_vms.h"
+#include "drain/agent/relocation.h"
 #include "drain/drain_environment.h"
 
 namespace cutover {
@@ -67,7 +69,16 @@ class DrainAgent : public Admission {
   // or Unavailable (the VM is not here or is past max_epoch, or the directory is down).
   virtual void MigrateVm(const MigrateVmRequest& request, MigrateCallback done) = 0;
 
-  // Call it after a VM is destroyed, or moved other than through this agent.
+  // Aborts the VM's attempt unless that has sealed, and ends each MigrateVm of the VM. A drain
+  // tries again. Returns false if there was neither an attempt nor such a call.
+  virtual bool CancelMigration(VmId vm) = 0;
+
+  // Has the VMs' hosts move them. Once `is_abandoned` returns true, no further move starts, and
+  // `done` runs without waiting for the others.
+  virtual void RunRelocations(const std::vector<Relocation>& relocations,
+                              std::function<bool()> is_abandoned, RelocationCallback done) = 0;
+
+  // Call it after a VM is updated, destroyed, or moved other than through this agent.
   virtual void NotifyVmsChanged() = 0;
 
   // From now on the host admits no VM and evacuates itself, whatever its directive says.

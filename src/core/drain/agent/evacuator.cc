@@ -56,6 +56,8 @@ v1::VmDrainStatus DescribeRequirements(const v1::VmSpec& spec) {
   v1::VmDrainStatus status;
   status.set_memory_bytes(spec.memory_bytes());
   status.set_anti_affinity_group(spec.anti_affinity_group());
+  status.set_anti_affinity_scope(spec.anti_affinity_scope());
+  status.set_affinity_group(spec.affinity_group());
   status.set_pool(spec.pool());
   if (spec.has_native()) status.set_processor_features(spec.native().processor_features());
   return status;
@@ -326,6 +328,7 @@ std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<L
     const VmId id{vm.spec->id()};
     VmState& state = vm_states_[id];
     if (!state.destination.empty() || state.failures.retry_time > now) continue;
+    if (held_vms_.contains(id)) continue;
     const auto key = sort_keys_.find(id);
     const uint64_t size_bytes = vm.spec->memory_bytes();
     entries.push_back({{state.failures.count, -int64_t{vm.spec->priority()},
@@ -487,6 +490,8 @@ void Evacuator::DescribeWait(const LocalVm& vm, v1::VmDrainStatus& status) const
     set_wait(v1::WAIT_REASON_NOT_DRAINING, "");
   } else if (!GetHoldReason().empty()) {
     set_wait(v1::WAIT_REASON_NOT_DRAINING, GetHoldReason());
+  } else if (held_vms_.contains(VmId{vm.spec->id()})) {
+    set_wait(v1::WAIT_REASON_QUEUED, "smaller VMs are leaving its destination to make room");
   } else if (!state.no_fit_reason.empty()) {
     set_wait(v1::WAIT_REASON_NO_DESTINATION, state.no_fit_reason);
   } else if (state.failures.retry_time > environment_.timers.Now()) {

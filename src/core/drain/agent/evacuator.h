@@ -4,7 +4,9 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "drain/agent/drain_ledger.h"
@@ -31,6 +33,11 @@ class Evacuator {
   TimePoint Advance(std::vector<LocalVm>& vms, bool may_start_attempts);
 
   void OnAssignment(const HostRef& sender, records::Assignment assignment);
+
+  // These VMs start no attempt, since others must first leave their planned hosts.
+  void SetHeldVms(std::set<VmId> vms) { held_vms_ = std::move(vms); }
+  // True if attempts may start.
+  bool IsRunning() const { return IsInDrain() && GetHoldReason().empty(); }
 
   // From now on it evacuates the host, whatever the directive says.
   void BeginShutdown();
@@ -115,6 +122,7 @@ class Evacuator {
   std::string stop_reason_;
 
   std::map<VmId, VmState> vm_states_;
+  std::set<VmId> held_vms_;
   // VMs of one size start in ascending order of id. An entry gives a VM the turn of another id.
   std::map<VmId, VmId> sort_keys_;
   // For the rate: the sizes of the VMs that have left.

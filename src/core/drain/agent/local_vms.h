@@ -60,6 +60,22 @@ struct LocalVm {
 // How many operations a VM has exchanged with the VMs that are now on each other host.
 using PeerTraffic = std::map<HostId, uint64_t>;
 
+// Two VMs of one host that exchange operations. `first` has the lower id.
+struct LocalPeers {
+  VmId first{};
+  VmId second{};
+  uint64_t operation_count = 0;
+  // One maps the other's memory.
+  bool has_mapping = false;
+};
+
+struct LocalPeerList {
+  // In ascending order of ids.
+  std::vector<LocalPeers> pairs;
+  // The number of table entries that were read for the list.
+  uint64_t scanned_count = 0;
+};
+
 // What admission and evacuation need from their host. Callbacks never run from within a call.
 class LocalVms {
  public:
@@ -74,6 +90,7 @@ class LocalVms {
   virtual uint64_t GetUsedBytes() const = 0;
   // Empty for a VM that is not here.
   virtual PeerTraffic CountPeerTraffic(VmId vm) const = 0;
+  virtual LocalPeerList ListLocalPeers() const { return {}; }
   // The bytes on the wire of all pages that destinations have acknowledged since the host started.
   virtual uint64_t GetSentPageBytes() const = 0;
   // The bytes on the wire for each byte of the non-zero pages that it has lately sent.
@@ -121,6 +138,7 @@ class LocalVms {
 class Admission {
  public:
   virtual ~Admission() = default;
+  // Aborted means that the decision needs the directory, and that the caller must ask again.
   virtual absl::Status Admit(const v1::VmSpec& spec) = 0;
 };
 

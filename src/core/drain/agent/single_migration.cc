@@ -28,6 +28,15 @@ SingleMigration::SingleMigration(StoreClient& store, LocalVms& vms, const std::s
       cache_(store, self_name),
       request_handle_(store.Schedule(0s, [this] { Begin(); })) {}
 
+bool SingleMigration::Cancel() {
+  is_cancelled_ = true;
+  if (has_attempt_) return false;
+  reported_candidates_.reset();
+  last_summary_.reset();
+  request_handle_ = store_.Schedule(0s, [this] { Finish(absl::AbortedError("cancelled")); });
+  return true;
+}
+
 std::optional<LocalVm> SingleMigration::FindVm() const {
   const std::vector<LocalVm> vms = vms_.ListVms();
   const auto vm = std::ranges::find(vms, request_.vm,
@@ -82,6 +91,7 @@ void SingleMigration::ReadPage() {
 }
 
 void SingleMigration::StorePage(const absl::Status& status) {
+  if (is_cancelled_) return;
   if (!status.ok()) {
     Finish(status);
     return;
@@ -143,6 +153,7 @@ void SingleMigration::StartAttempt(const HostRef& destination) {
                           [this, destination](const v1::AttemptSummary& summary) {
                             FinishAttempt(destination, summary);
                           });
+  has_attempt_ = status.ok();
   if (!status.ok()) Finish(absl::IsNotFound(status) ? CreateAbsenceError() : status);
 }
 
@@ -154,8 +165,10 @@ absl::Status SingleMigration::CreateAbsenceError() const {
 
 void SingleMigration::FinishAttempt(const HostRef& destination, const v1::AttemptSummary& summary) {
   const TimePoint now = store_.GetTimers().Now();
+  has_attempt_ = false;
   if (summary.outcome() == v1::MIGRATION_OUTCOME_COMPLETED || summary.was_cancelled() ||
-      !request_.destination.empty() || failures_.count + 1 >= request_.max_attempts) {
+      is_cancelled_ || !request_.destination.empty() ||
+      failures_.count + 1 >= request_.max_attempts) {
     Finish(summary);
     return;
   }

@@ -16,6 +16,9 @@ class SingleMigration {
                   PatchLevel patch_level, MigrateVmRequest request,
                   std::function<void()> on_attempt, DrainAgent::MigrateCallback done);
 
+  // Starts no further attempt. Returns false if one is in flight, which the caller must cancel.
+  bool Cancel();
+
  private:
   std::optional<LocalVm> FindVm() const;
   void Begin();
@@ -38,6 +41,8 @@ class SingleMigration {
   DrainAgent::MigrateCallback done_;
 
   v1::VmSpec spec_;
+  bool has_attempt_ = false;
+  bool is_cancelled_ = false;
   CandidateCache cache_;
   // While a choice is being made: the page without this host's own attempts.
   std::optional<std::vector<Candidate>> reported_candidates_;

@@ -7,9 +7,11 @@
 #include <cstring>
 #include <map>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/units.h"
+#include "directory/records/vm_attributes.h"
 
 namespace cutover {
 namespace {
@@ -27,11 +29,13 @@ template <typename KeyFunction>
 std::optional<size_t> FindMinimum(std::span<const Candidate> candidates, const v1::VmSpec& vm,
                                   const CandidateFilter& filter, const KeyFunction& get_key) {
   std::optional<size_t> best_index;
-  decltype(get_key(candidates.front())) best_key{};
+  std::pair<bool, decltype(get_key(candidates.front()))> best_key{};
   for (size_t index = 0; index < candidates.size(); ++index) {
-    if (!IsEligible(candidates[index], vm, filter)) continue;
-    const auto key = get_key(candidates[index]);
-    if (!best_index || key < best_key) {
+    const Candidate& candidate = candidates[index];
+    if (!candidate.capacity.CanHold(vm)) continue;
+    const std::pair key(!candidate.HasAffinityWith(vm), get_key(candidate));
+    // The filter may cost far more than the key.
+    if ((!best_index || key < best_key) && (!filter || filter(candidate))) {
       best_index = index;
       best_key = key;
     }
@@ -80,11 +84,13 @@ double Candidate::GetInboundSeconds(uint64_t extra_bytes) const {
 void Candidate::Reserve(const v1::VmSpec& vm) {
   capacity.Add(vm);
   inbound_bytes += vm.memory_bytes();
+  if (!vm.affinity_group().empty()) affinity_groups.insert(vm.affinity_group());
 }
 
 void Candidate::Unreserve(const v1::VmSpec& vm) {
   capacity.Remove(vm);
   inbound_bytes -= vm.memory_bytes();
+  if (HasAffinityWith(vm)) affinity_groups.erase(affinity_groups.find(vm.affinity_group()));
 }
 
 double GetTransferSeconds(uint64_t size_bytes, uint64_t bandwidth_bytes_per_second) {
@@ -152,6 +158,12 @@ std::string DescribeWhyNoneFits(std::span<const Candidate> candidates, const v1:
   if (const size_t count = host_counts[Fit::kAntiAffinityConflict]; count > 0) {
     causes.push_back(
         fmt::format("{} with a VM of anti-affinity group '{}'", count, vm.anti_affinity_group()));
+  }
+  // One that fits is in a rack to which the same plan sends another VM of the group.
+  if (const size_t count = host_counts[Fit::kRackConflict] + host_counts[Fit::kFits];
+      count > 0 && HasRackScope(vm)) {
+    causes.push_back(fmt::format("{} in a rack with a VM of anti-affinity group '{}'", count,
+                                 vm.anti_affinity_group()));
   }
   if (const size_t count = host_counts[Fit::kTooManyVms]; count > 0) {
     causes.push_back(fmt::format("{} at the limit of VMs that vm.max_map_count sets", count));

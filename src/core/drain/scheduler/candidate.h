@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
@@ -36,6 +37,12 @@ struct Candidate {
   // As in HostUsage.
   bool runs_scheduler = false;
   std::optional<uint32_t> rack = std::nullopt;
+  // Those of its VMs, and of the reserved ones.
+  std::multiset<std::string> affinity_groups = {};
+
+  bool HasAffinityWith(const v1::VmSpec& vm) const {
+    return !vm.affinity_group().empty() && affinity_groups.contains(vm.affinity_group());
+  }
 
   // The time for inbound_bytes and `extra_bytes`.
   double GetInboundSeconds(uint64_t extra_bytes = 0) const;
@@ -52,6 +59,8 @@ double GetTransferSeconds(uint64_t size_bytes, uint64_t bandwidth_bytes_per_seco
 
 // The lower of two limits, where 0 means unlimited.
 uint64_t GetLowerLimit(uint64_t first, uint64_t second);
+
+// The three functions below prefer a host with the affinity group of `vm` to all others.
 
 // The index of the candidate that can hold `vm` and whose link finishes first. A patched host
 // wins a tie, and outranks the others while its link finishes within `patched_limit_seconds`.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "drain/scheduler/candidate_racks.h"
+
 namespace cutover {
 namespace {
 
@@ -81,6 +83,7 @@ void CandidateCache::Store(const DrainSnapshot& snapshot, const PatchLevel& sour
     const size_t index = store_.GetRandom().DrawBelow(candidates_.size());
     if (index + 1 < candidates_.size()) std::swap(candidates_[index], candidates_.back());
   }
+  SetRackGroups(snapshot, candidates_);
 }
 
 }  // namespace cutover

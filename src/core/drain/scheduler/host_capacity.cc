@@ -2,9 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/units.h"
+#include "directory/records/vm_attributes.h"
 
 namespace cutover {
+
+bool HasOtherMember(const RackGroups& groups, const v1::VmSpec& vm) {
+  const auto [begin, end] = groups.equal_range(vm.anti_affinity_group());
+  return std::any_of(begin, end, [&](const auto& member) { return member.second != vm.id(); });
+}
 
 Fit HostCapacity::CheckFit(const v1::VmSpec& vm) const {
   if (!pool.empty() && pool != vm.pool()) return Fit::kWrongPool;
@@ -14,6 +22,8 @@ Fit HostCapacity::CheckFit(const v1::VmSpec& vm) const {
   }
   if (vm.memory_bytes() > GetFreeBytes()) return Fit::kInsufficientMemory;
   if (anti_affinity_groups.contains(vm.anti_affinity_group())) return Fit::kAntiAffinityConflict;
+  if (rack_groups != nullptr && HasRackScope(vm) && HasOtherMember(*rack_groups, vm))
+    return Fit::kRackConflict;
   if (vm_slots && *vm_slots <= 0) return Fit::kTooManyVms;
   return is_reachable && !unreachable_vm_ids.contains(vm.id()) ? Fit::kFits : Fit::kUnreachable;
 }
@@ -30,6 +40,11 @@ absl::Status HostCapacity::Admit(const v1::VmSpec& vm, const std::string& host_n
     case Fit::kAntiAffinityConflict:
       return absl::FailedPreconditionError(
           fmt::format("host {} already holds a VM of anti-affinity group '{}', the group of VM {}",
+                      host_name, vm.anti_affinity_group(), vm.name()));
+    case Fit::kRackConflict:
+      return absl::FailedPreconditionError(
+          fmt::format("the rack of host {} already holds a VM of anti-affinity group '{}', and VM "
+                      "{} has that group with the scope rack",
                       host_name, vm.anti_affinity_group(), vm.name()));
     case Fit::kInsufficientMemory:
       return absl::ResourceExhaustedError(

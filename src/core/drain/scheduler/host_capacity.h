@@ -3,6 +3,8 @@
 #include <absl/status/status.h>
 
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -16,10 +18,17 @@ enum class Fit : uint8_t {
   kWrongPool,
   kUnsupportedGuest,
   kAntiAffinityConflict,
+  kRackConflict,
   kInsufficientMemory,
   kTooManyVms,
   kUnreachable,
 };
+
+// The id of each VM of a rack by its anti-affinity group, or 0 if its host does not publish the id.
+using RackGroups = std::multimap<std::string, uint64_t>;
+
+// True if `groups` has another VM of the group of `vm`.
+bool HasOtherMember(const RackGroups& groups, const v1::VmSpec& vm);
 
 // What a host holds and can hold: the one rule that admission and placement share.
 struct HostCapacity {
@@ -38,6 +47,8 @@ struct HostCapacity {
   uint64_t max_native_guest_bytes = UINT64_MAX;
   // How many more VMs it admits; nullopt if they are not counted.
   std::optional<int64_t> vm_slots = std::nullopt;
+  // As they were read: Add and Remove leave them. Null if they are unknown, or it has no rack.
+  std::shared_ptr<const RackGroups> rack_groups = nullptr;
 
   uint64_t GetFreeBytes() const {
     return used_bytes < capacity_bytes ? capacity_bytes - used_bytes : 0;
