@@ -195,6 +195,17 @@ class ActionRunner {
     const PageIndex page = DrawSharedPage();
     vcpu_.Store(GetSlotAddress(page, guest_.index), AsConstBytes({&now_, 1}));
     model_.own_slots[page] = now_;
+    ClearPeerSlots(page);
+  }
+
+  // This restores bytes that an earlier copy of the page had.
+  void ClearPeerSlots(PageIndex page) {
+    static constexpr std::array<uint8_t, kSlotBytes - sizeof(Stamp)> kZeroes{};
+    for (size_t peer = 0; peer < guest_.GetGuestCount(); ++peer) {
+      if (peer == guest_.index) continue;
+      vcpu_.Store(GetSlotAddress(page, peer) + sizeof(Stamp), kZeroes);
+      model_.peers[peer].cleared_writes[page] = model_.peers[peer].seen_writes[page];
+    }
   }
 
   void FillPage() { SetPrivatePage(now_); }

@@ -21,7 +21,8 @@ inline constexpr PortNumber kPortCount = 4;
 inline constexpr GrantRef kGrantCount = 4;
 inline constexpr size_t kMaxMappings = 4;
 
-// A guest grants only its first pages. In each of them, each guest writes only its own slot.
+// A guest grants only its first pages. In each of them, each guest writes only its own slot,
+// but the owner also clears what it has read of the others.
 inline constexpr PageIndex kSharedPageCount = 3;
 inline constexpr PageIndex kMaxPrivatePages = 12;
 inline constexpr uint32_t kSlotBytes = kPageSize / kMaxGuests;
@@ -108,6 +109,8 @@ struct PeerModel {
   PerSharedPage acknowledged_writes{};
   // The peer's slots in this guest's pages.
   PerSharedPage seen_writes{};
+  // The latest of them when the guest last cleared all but the first word of the slot.
+  PerSharedPage cleared_writes{};
   // These three are indexed by the peer's port.
   PerPort<AcknowledgedNotify> notifies{};
   PerPort<uint32_t> acknowledged_bind_counts{};

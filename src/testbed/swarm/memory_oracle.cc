@@ -1,6 +1,7 @@
 #include "swarm/memory_oracle.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "base/random.h"
@@ -23,6 +24,16 @@ void CheckWholeWrite(const GuestContext& guest, PageIndex page, size_t slot, Sta
   std::vector<Stamp> actual(expected.size());
   guest.vcpu.Load(GetSlotAddress(page, slot), AsWritableBytes(actual));
   if (actual != expected) guest.Report("P2: page {} holds a part of write {}", page, stamp);
+}
+
+void CheckClearedSlot(const GuestContext& guest, PageIndex page, size_t peer) {
+  const Stamp cleared = guest.model.peers[peer].cleared_writes[page];
+  std::array<Stamp, (kSlotBytes / sizeof(Stamp)) - 1> words;
+  guest.vcpu.Load(GetSlotAddress(page, peer) + sizeof(Stamp), AsWritableBytes(words));
+  if (std::ranges::any_of(words, [&](Stamp word) { return word != 0 && word <= cleared; })) {
+    guest.Report("page {} holds bytes that it cleared after vm {}'s write {}", page,
+                 GetGuestId(peer), cleared);
+  }
 }
 
 void CheckPeerSlots(const GuestContext& guest, size_t peer) {
@@ -73,7 +84,10 @@ void CheckSharedPages(const GuestContext& guest) {
   }
 }
 
-void CheckPrivatePages(const GuestContext& guest) {
+void CheckOwnStores(const GuestContext& guest) {
+  for (PageIndex page = 0; page < kSharedPageCount; ++page) {
+    for (size_t peer = 0; peer < guest.GetGuestCount(); ++peer) CheckClearedSlot(guest, page, peer);
+  }
   for (size_t index = 0; index < guest.model.page_seeds.size(); ++index) {
     std::array<uint8_t, kPageSize> expected{};
     std::array<uint8_t, kPageSize> actual;

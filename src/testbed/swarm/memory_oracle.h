@@ -16,7 +16,8 @@ inline uint64_t GetSlotAddress(PageIndex page, size_t slot) {
 
 // Each slot holds a write no older than the last acknowledged one, and writes appear in order.
 void CheckSharedPages(const GuestContext& guest);
-void CheckPrivatePages(const GuestContext& guest);
+// The private pages and the cleared parts of slots hold what the guest last stored.
+void CheckOwnStores(const GuestContext& guest);
 
 void CheckRevokeResult(const GuestContext& guest, GrantRef ref, ResultCode code);
 

@@ -117,8 +117,7 @@ GuestContext RandomGuests::EnterGuest(Vcpu& vcpu) {
                    guest.model.last_callback);
   }
   last_callback = guest.model.last_callback = ++stamp_;
-  if (std::exchange(guest.model.epoch, vcpu.GetEpoch()) != vcpu.GetEpoch())
-    CheckPrivatePages(context);
+  if (std::exchange(guest.model.epoch, vcpu.GetEpoch()) != vcpu.GetEpoch()) CheckOwnStores(context);
   if (const TimePoint last = std::exchange(guest.model.time, vcpu.GetTime());
       last > vcpu.GetTime()) {
     context.Report("its clock went back by {} s", ToSeconds(last - vcpu.GetTime()));
@@ -226,7 +225,7 @@ void RandomGuests::OnSignal(Vcpu& vcpu, Cookie value) {
       }
       break;
     case GuestSignal::kCheck:
-      CheckPrivatePages(guest);
+      CheckOwnStores(guest);
       break;
     case GuestSignal::kRelease:
       for (GrantRef count = 0; count < kGrantCount; ++count) {

@@ -59,8 +59,6 @@ std::vector<int> ListSwarmMutations() {
   std::erase(numbers, static_cast<int>(Mutation::kKeepOldCommit));
   std::erase(numbers, static_cast<int>(Mutation::kAcceptOldFinal));
   std::erase(numbers, static_cast<int>(Mutation::kReportBeforeClaim));
-  // simulator/changed_blocks_test.cc catches this.
-  std::erase(numbers, static_cast<int>(Mutation::kKeepBlockHashes));
   // simulator/forgotten_state_test.cc catches this.
   std::erase(numbers, static_cast<int>(Mutation::kTrustForgottenPeers));
   // simulator/simulation_test.cc catches these.
