@@ -191,7 +191,8 @@ std::optional<PageBatch> Precopy::SweepBatch(uint32_t max_pages) {
 
 bool Precopy::MayNetworkBeTheLimit() const {
   const Duration elapsed = attempt_.GetContext().timers.Now() - round_start_;
-  return bottlenecks_.GetRecent() != v1::BOTTLENECK_DESTINATION ||
+  const v1::Bottleneck bottleneck = bottlenecks_.GetOverall();
+  return (bottleneck != v1::BOTTLENECK_SOURCE && bottleneck != v1::BOTTLENECK_DESTINATION) ||
          static_cast<double>(wire_bytes_ - wire_bytes_before_round_) <=
              kMinHostLimitedBytesPerSecond * ToSeconds(elapsed);
 }

@@ -57,14 +57,27 @@ void RoundDriver::OnRoundEnded() {
 void RoundDriver::OnTick() {
   GuestThrottle& throttle = precopy_.GetThrottle();
   throttle.MeasureDirtyRate();
-  if ((throttle.IsThrottling() || peer_convergence_.IsThrottling()) && !IsSuspended()) {
-    intent_.ProbeDirectory();
-  }
-  if (was_suspended_ == IsSuspended()) return;
-  was_suspended_ = !was_suspended_;
+  const bool is_throttling = throttle.IsThrottling() || peer_convergence_.IsThrottling();
+  if (is_throttling && !IsSuspended()) intent_.ProbeDirectory();
+  const bool lifts_limits = HasBlockOutlastedLimits(is_throttling) || IsSuspended();
+  if (std::exchange(are_limits_lifted_, lifts_limits) == lifts_limits) return;
   vm_.GetEndpoint().LiftLogLimit();
-  peer_convergence_.SetSuspended(was_suspended_);
-  throttle.SetSuspended(was_suspended_);
+  peer_convergence_.SetSuspended(lifts_limits);
+  throttle.SetSuspended(lifts_limits);
+}
+
+bool RoundDriver::HasBlockOutlastedLimits(bool is_throttling) {
+  if (state_ != State::kRunning || GetCutBlocker() > CutBlocker::kDestinationLinks) {
+    block_start_.reset();
+    return false;
+  }
+  const TimePoint now = context_.timers.Now();
+  const Duration total_throttle = vm_.GetDomain().GetMemory().GetTotalThrottle();
+  if (!block_start_ && is_throttling && precopy_.GetRoundCount() > 1) {
+    block_start_ = {now, total_throttle};
+  }
+  return block_start_ && now - block_start_->time > context_.options.prepare_timeout &&
+         total_throttle >= 2 * block_start_->total_throttle;
 }
 
 void RoundDriver::OnExportRefused(const absl::Status& status) {
@@ -95,7 +108,8 @@ void RoundDriver::Advance() {
   if (state_ == State::kRunning && (has_backlog || GetCutBlocker() != CutBlocker::kNone)) {
     // While the cut must wait, rounds only keep the remainder small and slowed streams going.
     const bool is_large = round.GetRemainingBytes() > context_.options.final_budget_bytes;
-    const bool is_round_due = is_large || vm_.GetEndpoint().HasStreamAtLogLimit();
+    const bool is_round_due =
+        (is_large && !are_limits_lifted_) || vm_.GetEndpoint().HasStreamAtLogLimit();
     if (has_backlog || (is_round_due && !IsSuspended())) StartRound();
     return;
   }

@@ -63,7 +63,8 @@ class RoundDriver {
   void OnRoundEnded();
   // Takes the next step, if no round is in flight.
   void Advance();
-  // Lifts the rate limits while the attempt is suspended, and restores them afterwards.
+  // Lifts the rate limits while the attempt is suspended or its cut is long blocked, and restores
+  // them afterwards.
   void OnTick();
   // The destination has yet to connect to some of the VM's peers.
   void SetDestinationConnecting(bool is_connecting) { is_destination_connecting_ = is_connecting; }
@@ -74,6 +75,13 @@ class RoundDriver {
   RoundResult MeasureRound() const;
 
  private:
+  struct BlockStart {
+    TimePoint time;
+    Duration total_throttle;
+  };
+
+  // True once a blocked cut has cost the guest as much as converging again would.
+  bool HasBlockOutlastedLimits(bool is_throttling);
   // Delays the next step after a round whose export lacked memory, or fails after many.
   void OnExportRefused(const absl::Status& status);
   // Returns false if the next step may pause the guest, and must wait for the directory or the
@@ -114,7 +122,9 @@ class RoundDriver {
   RoundHistory history_;
   PeerConvergence peer_convergence_;
   bool forwards_writes_ = false;
-  bool was_suspended_ = false;
+  bool are_limits_lifted_ = false;
+  // Since the cut has waited for others with a limit in force.
+  std::optional<BlockStart> block_start_;
   bool is_in_inline_round_ = false;
   bool is_destination_connecting_ = false;
   uint32_t host_round_count_ = 0;

@@ -13,7 +13,8 @@ namespace {
 // 64 MiB over 64 MiB/s.
 constexpr double kLimitSeconds = 1;
 
-Report Drain(std::string_view guest_keys, std::string_view traffic_keys = "") {
+Report Drain(std::string_view guest_keys, std::string_view traffic_keys = "",
+             std::string_view step_keys = "") {
   constexpr std::string_view kScenario = R"(
     name = "write-heavy"
     [cluster]
@@ -36,9 +37,10 @@ Report Drain(std::string_view guest_keys, std::string_view traffic_keys = "") {
     [[steps]]
     action = "drain"
     racks = [0]
+    {}
   )";
   const Scenario scenario =
-      ParseScenario(fmt::format(kScenario, guest_keys, traffic_keys), "test").value();
+      ParseScenario(fmt::format(kScenario, guest_keys, traffic_keys, step_keys), "test").value();
   const Report report = Simulate(scenario, {}).value();
   EXPECT_EQ(GetExitStatus(report), 0) << RenderText(report, false);
   EXPECT_EQ(report.migrations.completed, 1);
@@ -58,6 +60,20 @@ TEST(WriteHeavyTest, GuestThatOutrunsItsLinkMovesInTwiceTheLimit) {
     EXPECT_LT((1 - report.guest_progress_ratio) * report.drain_seconds, 1.2 * kLimitSeconds);
     EXPECT_LT(report.blackout_ms.max, 10);
   }
+}
+
+TEST(WriteHeavyTest, GuestIsNotSlowedThroughoutAWaitForARequiredPeer) {
+  const Report report = Drain("dirty_rate = '128MiB/s'\nworking_set_fraction = 0.9", "", R"(
+    require_peers = true
+    [[faults]]
+    action = "pause"
+    target = "b0"
+    at = "10ms"
+    duration = "4500ms"
+  )");
+  EXPECT_GT(report.drain_seconds, 4.5);
+  // Three times the loss without the wait. A limit throughout would cost 4 s.
+  EXPECT_LT((1 - report.guest_progress_ratio) * report.drain_seconds, 3 * kLimitSeconds);
 }
 
 TEST(WriteHeavyTest, GuestThatConvergesByItselfIsNotSlowed) {
