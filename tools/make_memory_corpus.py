@@ -6,6 +6,9 @@ and dumps each process's resident writable pages. Two more files stand for a pag
 installed programs and text, and the other compressed files. A ticket's text comes from the
 descriptions of the installed packages, and its identifiers are random.
 
+With --changes it instead records which pages change as each program serves further updates, for
+benchmarks/resend_benchmark.cc.
+
 It needs Debian's postgresql, redis-tools and sqlite3, and opens no network port. The default
 writes about 1 GiB.
 """
@@ -17,6 +20,7 @@ import os
 import random
 import re
 import shutil
+import struct
 import subprocess
 import sys
 import tempfile
@@ -24,7 +28,7 @@ import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import BinaryIO, ContextManager
+from typing import BinaryIO, ContextManager, NamedTuple
 
 PAGE_BYTES = 4096
 MIB = 1 << 20
@@ -46,11 +50,27 @@ for ticket_id, fields in tickets.items():
     for word in fields[3].split():
         by_word[word].append(ticket_id)
 print("ready", flush=True)
-sys.stdin.read()
+for line in sys.stdin:
+    for ticket_id in map(int, line.split()):
+        fields = tickets[ticket_id]
+        fields[5] = str(int(fields[5]) + 1)
+        fields[4] = fields[4][:300] + f" Seen at {fields[5]}."
+        by_word[fields[2]].append(ticket_id)
+    print("ready", flush=True)
 """
+UPDATE_TICKET = """UPDATE tickets SET opened = opened + 1,
+    body = substr(body, 1, 300) || ' Seen at ' || opened WHERE id = {};\n"""
+# Between snapshots. Like the rounds of a pre-copy, each interval is shorter than the last.
+UPDATE_COUNTS = (64_000, 16_000, 4_000, 1_000)
 
-# Starts a program that holds the tickets of a file, and yields its process id.
-Service = Callable[[Path], ContextManager[int]]
+
+class Server(NamedTuple):
+    pid: int
+    update_tickets: Callable[[list[int]], None]
+
+
+# Starts a program that holds the tickets of a file.
+Service = Callable[[Path], ContextManager[Server]]
 
 
 def write_tickets(path: Path, ticket_count: int, seed: int) -> None:
@@ -107,7 +127,7 @@ def wait_for_ready_line(process: subprocess.Popen[bytes], script: str = "") -> N
 
 
 @contextlib.contextmanager
-def run_postgres(tickets: Path) -> Iterator[int]:
+def run_postgres(tickets: Path) -> Iterator[Server]:
     programs = sorted(Path("/usr/lib/postgresql").glob("*/bin"))[-1]
     directory = tickets.parent / "postgres"
     directory.mkdir(mode=0o700)
@@ -124,11 +144,12 @@ def run_postgres(tickets: Path) -> Iterator[int]:
                      directory, user) as server:
         wait_for_server(client)
         run_client(client, f"{CREATE_TABLE}\n\\copy tickets FROM '{tickets}'\n{INDEX_AND_UPDATE}")
-        yield server.pid
+        yield Server(server.pid,
+                     lambda ids: run_client(client, "".join(map(UPDATE_TICKET.format, ids))))
 
 
 @contextlib.contextmanager
-def run_redis(tickets: Path) -> Iterator[int]:
+def run_redis(tickets: Path) -> Iterator[Server]:
     socket_path = tickets.with_name("redis.socket")
     client = ["redis-cli", "-s", socket_path]
     # redis-tools has the server under this name, and installs no service.
@@ -143,26 +164,30 @@ def run_redis(tickets: Path) -> Iterator[int]:
                          f"body {json.dumps(body)}", f"ZADD open:{product} {opened} {ticket_id}",
                          f"SET session:{session} {account} EX 86400"]
         run_client([*client, "--pipe"], "\r\n".join(commands) + "\r\n")
-        yield server.pid
+        yield Server(server.pid, lambda ids: run_client([*client, "--pipe"], "".join(
+            f"HINCRBY ticket:{ticket_id} views 1\r\nZINCRBY viewed 1 {ticket_id}\r\n"
+            f"SET session:{uuid.uuid4().hex} {ticket_id} EX 86400\r\n" for ticket_id in ids)))
 
 
 @contextlib.contextmanager
-def run_sqlite(tickets: Path) -> Iterator[int]:
+def run_sqlite(tickets: Path) -> Iterator[Server]:
     with run_process(["sqlite3", "-bail", ":memory:"], tickets.parent) as shell:
         wait_for_ready_line(shell, f"{CREATE_TABLE}\n.mode tabs\n.import {tickets.name} tickets\n"
                                    f"{INDEX_AND_UPDATE}\nSELECT 'ready';\n")
-        yield shell.pid
+        yield Server(shell.pid, lambda ids: wait_for_ready_line(
+            shell, "".join(map(UPDATE_TICKET.format, ids)) + "SELECT 'ready';\n"))
 
 
 @contextlib.contextmanager
-def run_python(tickets: Path) -> Iterator[int]:
+def run_python(tickets: Path) -> Iterator[Server]:
     with run_process([sys.executable, "-c", PYTHON_SERVICE, tickets], tickets.parent) as service:
         wait_for_ready_line(service)
-        yield service.pid
+        yield Server(service.pid,
+                     lambda ids: wait_for_ready_line(service, " ".join(map(str, ids)) + "\n"))
 
 
-def dump_process(pid: int, output: BinaryIO) -> None:
-    """Writes the resident pages of private mappings, and the non-zero pages of shared ones."""
+def read_pages(pid: int) -> Iterator[tuple[int, bytes]]:
+    """Yields the resident pages of private mappings, and the non-zero pages of shared ones."""
     process = Path("/proc", str(pid))
     with (process / "mem").open("rb", 0) as memory, (process / "pagemap").open("rb", 0) as page_map:
         for match in re.finditer(r"^(\w+)-(\w+) rw.([ps])", (process / "maps").read_text(), re.M):
@@ -173,7 +198,25 @@ def dump_process(pid: int, output: BinaryIO) -> None:
                 if is_shared or entry & PRESENT_BIT:
                     data = os.pread(memory.fileno(), PAGE_BYTES, page * PAGE_BYTES)
                     if not is_shared or any(data):
-                        output.write(data)
+                        yield page, data
+
+
+def record_changes(server: Server, ticket_count: int, seed: int, output: BinaryIO) -> None:
+    """Writes every page, and then those that differ in each later snapshot.
+
+    A record has the snapshot's number and the page's index, as 32-bit integers, and the page.
+    """
+    generator = random.Random(seed)
+    pages: dict[int, tuple[int, bytes]] = {}
+    for snapshot, update_count in enumerate((0, *UPDATE_COUNTS)):
+        # Half of the updates go to an eighth of the tickets, which are scattered.
+        server.update_tickets([int(ticket_count * generator.random() ** 3) * 7919 % ticket_count
+                               for _ in range(update_count)])
+        for page, data in read_pages(server.pid):
+            index, old_data = pages.get(page, (len(pages), b""))
+            if data != old_data:
+                pages[page] = index, data
+                output.write(struct.pack("=II", snapshot, index) + data)
 
 
 def dump_files(paths: Sequence[Path], size_bytes: int, output: BinaryIO) -> None:
@@ -200,6 +243,7 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--tickets", type=int, default=250_000, help="scales every file")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--changes", action="store_true", help="record changing pages instead")
     arguments = parser.parse_args()
     if not 1 <= arguments.tickets <= 10**7:
         parser.error(f"--tickets is {arguments.tickets}; expected 1 to 10000000")
@@ -211,7 +255,8 @@ def main() -> None:
 
     @contextlib.contextmanager
     def create_file(name: str) -> Iterator[BinaryIO]:
-        with (arguments.output_directory / f"{name}.pages").open("wb") as output:
+        suffix = "changes" if arguments.changes else "pages"
+        with (arguments.output_directory / f"{name}.{suffix}").open("wb") as output:
             yield output
             print(f"{output.name}: {output.tell() // MIB} MiB", flush=True)
 
@@ -222,8 +267,13 @@ def main() -> None:
         tickets = Path(directory, "tickets.tsv")
         write_tickets(tickets, arguments.tickets, arguments.seed)
         for name, run_service in services.items():
-            with run_service(tickets) as pid, create_file(name) as output:
-                dump_process(pid, output)
+            with run_service(tickets) as server, create_file(name) as output:
+                if arguments.changes:
+                    record_changes(server, arguments.tickets, arguments.seed, output)
+                else:
+                    output.writelines(data for _, data in read_pages(server.pid))
+    if arguments.changes:
+        return
     paths = list_installed_files(arguments.seed)
     for name, is_compressed, bytes_per_ticket in (("files", False, 1024), ("archives", True, 400)):
         selected = [path for path in paths if (path.suffix in COMPRESSED_SUFFIXES) == is_compressed]
