@@ -14,8 +14,8 @@ TWO_HOSTS = ("--racks", 1, "--hosts-per-rack", 2, "--directory-members", 1)
 
 @needs_x86_64
 @pytest.mark.parametrize("kind, limit, expected_move_count", [
-    # A host keeps 64 descriptors, and counts 12 for each native guest.
-    (resource.RLIMIT_NOFILE, 64 + 4 * 12, 4),
+    # A host keeps 128 descriptors, and counts 12 for each native guest.
+    (resource.RLIMIT_NOFILE, 128 + 4 * 12, 4),
     (resource.RLIMIT_FSIZE, 3 << 20, 0),
 ], ids=["descriptors", "file_size"])
 def test_dry_run_counts_the_limits_on_native_guests(

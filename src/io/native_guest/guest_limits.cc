@@ -16,9 +16,9 @@ namespace cutover {
 namespace {
 
 // A guest keeps six descriptors, and leaves as many to peers and to the API, through which an
-// operator can remove it. The first few are the host's own.
+// operator can remove it. A host with its I/O threads holds about 90 itself.
 constexpr uint64_t kDescriptorsPerGuest = 12;
-constexpr uint64_t kHostDescriptorCount = 64;
+constexpr uint64_t kHostDescriptorCount = 128;
 
 bool CanProtectSharedMemory() {
   const FileDescriptor file(

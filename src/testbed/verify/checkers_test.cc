@@ -51,6 +51,17 @@ TEST_F(CheckersTest, CorrectMigrationsBreakNoPromise) {
   }
 }
 
+TEST_F(CheckersTest, LedgerThatOutgrewItsRegionFailsTheRunAndReportsNoLoss) {
+  fleet_.world.RunFor(200ms);
+  fleet_.StopTraffic();
+  RunRecord record(fleet_.topology);
+  const Report report = fleet_.Check(record, fleet_.topology.GetStartHost(0));
+  EXPECT_THAT(report.errors, Contains(HasSubstr("no promise was checked")));
+  EXPECT_EQ(GetExitStatus(report), 1);
+  EXPECT_EQ(report.violations.GetTotal(), 0);
+  EXPECT_EQ(report.vms.lost, 0);
+}
+
 TEST_F(CheckersTest, LaterMigrationsDoNotHideANotificationLostAtTheCut) {
   DropOneCall([&](const RemoteCall& call) {
     return call.type == CallType::kNotify && call.port == cut_probe_port_;

@@ -134,6 +134,12 @@ Report BuildReport(const RunRecord& record, const RunFacts& facts) {
   const Scenario& scenario = input.topology.GetScenario();
   Report report{.scenario = scenario.name, .seed = scenario.seed, .targets = scenario.targets};
   report.drain_seconds = ToSeconds(facts.steps_end - facts.steps_start);
+  // Its VMs would count as lost, and all that their peers took from them as never sent.
+  if (const uint32_t count = input.records.unreadable_ledger_count; count > 0) {
+    report.errors.push_back(
+        fmt::format("no promise was checked, because {} of the ledgers cannot be read", count));
+    return report;
+  }
 
   std::vector<VmOutcome> outcomes;
   for (VmIndex vm = 0; vm < input.histories.size(); ++vm) {

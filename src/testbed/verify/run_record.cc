@@ -51,7 +51,10 @@ RunRecord::RunRecord(const Topology& topology) : topology_(topology) {
 
 absl::Status RunRecord::AddLedger(std::string_view exported) {
   const absl::StatusOr<LedgerReader> reader = LedgerReader::Parse(exported);
-  if (!reader.ok()) return reader.status();
+  if (!reader.ok()) {
+    ++records_.unreadable_ledger_count;
+    return reader.status();
+  }
   bool did_host_survive = false;
   reader->VisitRecords<HostTotals>([&](const HostTotals& totals) {
     did_host_survive = totals.is_closed != 0;

@@ -27,6 +27,8 @@ struct MergedRecords {
   // The sums; `origin` is the common one.
   HostTotals totals;
   std::vector<bool> is_ledger_missing;
+  // Those that AddLedger refused.
+  uint32_t unreadable_ledger_count = 0;
   std::vector<SurvivingVm> surviving_vms;
   std::vector<CheckedVm> checked_vms;
   std::vector<Sourced<Execution>> executions;

@@ -133,10 +133,13 @@ class TestFleet {
     return Check(record);
   }
 
-  Report Check(RunRecord& record) {
+  // The ledger of `truncated_host` is marked as having outgrown its region.
+  Report Check(RunRecord& record, std::optional<HostIndex> truncated_host = std::nullopt) {
     for (HostIndex host = 0; host < workloads.size(); ++host) {
       if (!is_killed_[host]) workloads[host]->CloseLedger();
-      CUTOVER_CHECK(record.AddLedger(ledgers_[host].Export()).ok());
+      std::string ledger = ledgers_[host].Export();
+      if (host == truncated_host) ledger[0] = 1;
+      CUTOVER_CHECK(record.AddLedger(ledger).ok() == (host != truncated_host));
     }
     for (HostIndex host = 0; host < workloads.size(); ++host) {
       const HostChecker checker = *HostChecker::Create(topology, record.ExportClaims(host));

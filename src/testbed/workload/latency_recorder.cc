@@ -233,22 +233,31 @@ void LatencyRecorder::RecordBaseline(const AcknowledgedCall& call) {
 
   // An operation counts in every window in which it was outstanding.
   const uint32_t latency_us = GetLatencyMicroseconds(call);
-  BaselineWindow& open = GetTarget(call.target).track->baseline;
+  Target& target = GetTarget(call.target);
+  BaselineWindow& open = target.track->baseline;
   const int64_t first =
       std::max<int64_t>(call.scheduled_time - baseline_start_, 0) / kSliceNanoseconds;
   const int64_t last = std::min<int64_t>((call.end_time - baseline_start_) / kSliceNanoseconds,
                                          baseline_window_count_ - 1);
   for (auto window = static_cast<uint32_t>(first); window <= last; ++window) {
     if (window < open.window) {
-      ledger_.Append(BaselineWindow{call.target, window, latency_us});
+      RecordClosedWindow(target, {call.target, window, latency_us});
       continue;
     }
     if (window > open.window) {
-      if (open.latency_us > 0) ledger_.Append(open);
+      if (open.latency_us > 0) RecordClosedWindow(target, open);
       open = {call.target, window, 0};
     }
     open.latency_us = std::max({open.latency_us, latency_us, 1U});
   }
+}
+
+// Behind a backlog, each operation spans windows that have closed, so a window has one record.
+void LatencyRecorder::RecordClosedWindow(Target& target, const BaselineWindow& window) {
+  target.closed_windows.resize(std::max<size_t>(target.closed_windows.size(), window.window + 1));
+  BaselineWindow*& record = target.closed_windows[window.window];
+  if (record == nullptr) record = &ledger_.Append(window);
+  record->latency_us = std::max(record->latency_us, window.latency_us);
 }
 
 void LatencyRecorder::RecordBystanders(CallRun calls) {

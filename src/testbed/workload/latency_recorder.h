@@ -44,6 +44,8 @@ class LatencyRecorder {
     // The latest prefix maximum, and the latency up to which it also stands for later ones.
     StallSample* prefix_sample = nullptr;
     uint32_t sample_limit_us = 0;
+    // By index. Null for a window that has no operation, or is the track's open one.
+    std::vector<BaselineWindow*> closed_windows;
   };
 
   struct Backend {
@@ -60,6 +62,7 @@ class LatencyRecorder {
   Target& GetTarget(VmIndex vm);
   Backend& GetBackend(VmIndex vm);
   void RecordBaseline(const AcknowledgedCall& call);
+  void RecordClosedWindow(Target& target, const BaselineWindow& window);
   void RecordBystanders(CallRun calls);
   void RecordStallCandidate(const AcknowledgedCall& call);
   void RecordExemptibleCalls(CallRun calls);

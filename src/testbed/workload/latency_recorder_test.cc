@@ -50,6 +50,26 @@ TEST(LatencyRecorderTest, AFewSamplesGiveTheLongestOperationOfAnyWindowAroundAnE
   }
 }
 
+TEST(LatencyRecorderTest, BacklogInTheWarmupTakesOneRecordForEachWindow) {
+  Scenario scenario{.guests = {{.name = "web"}}, .steps = {{.racks = {0}}}};
+  const Topology topology = *Topology::Create(scenario);
+  const int64_t warmup = scenario.traffic.warmup.count();
+  Ledger ledger;
+  LatencyRecorder recorder(topology, ledger);
+  // Each is outstanding in every window, and the last is the longest.
+  for (int64_t index = 1; index <= 10'000; ++index) {
+    recorder.RecordCall({0, kTarget, 1, 0, warmup + (index * 1000)});
+  }
+  recorder.AggregateRecentCalls();
+  std::vector<BaselineWindow> windows;
+  LedgerReader::Parse(ledger.Export())->CopyRecords(windows);
+  // The last window is still open.
+  ASSERT_EQ(windows.size(), (scenario.traffic.warmup / 2 / kSliceDuration) - 1);
+  for (const BaselineWindow& window : windows) {
+    EXPECT_EQ(window.latency_us, (warmup / 1000) + 10'000);
+  }
+}
+
 TEST(LatencyRecorderTest, ABatchOfCompletionsDoesNotCarryAnOldMaximumForward) {
   Scenario scenario{.guests = {{.name = "web"}}, .steps = {{.racks = {0}}}};
   const Topology topology = *Topology::Create(scenario);
