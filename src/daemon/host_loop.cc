@@ -80,7 +80,6 @@ class HostLoop {
     const TimePoint end = loop_.Now();
     // An idle host takes no samples.
     if (round_trip > Duration::zero() || policy_.IsBatching()) contention_.Update(end);
-    loop_.SetContended(contention_.IsContended());
     policy_.OnFlush(end, {.active_link_count = host_.GetActiveLinkCount(),
                           .round_trip = round_trip,
                           .run_queue_delay = contention_.GetRunQueueDelay(),

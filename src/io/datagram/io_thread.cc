@@ -36,6 +36,10 @@ void IoThread::RemoveSession(const SessionCodec& session) {
 
 void IoThread::StartReceiving() {
   thread_.Post([this] {
+    if (!has_cpu_clock_) {
+      cpu_clock_ = ThreadCpuClock();
+      has_cpu_clock_ = true;
+    }
     is_receiving_ = true;
     Poll();
   });

@@ -12,6 +12,7 @@
 #include "datagram/session_codec.h"
 #include "event_loop/loop_thread.h"
 #include "event_loop/mailbox.h"
+#include "system/thread_cpu_clock.h"
 
 namespace cutover {
 
@@ -52,6 +53,10 @@ class IoThread {
 
   // The total for which the thread has sent and received.
   Duration GetBusyTime() const { return busy_time_; }
+  // Zero until the thread has started to receive.
+  Duration GetCpuTime() const {
+    return has_cpu_clock_ ? cpu_clock_.Now().time_since_epoch() : Duration();
+  }
 
  private:
   using SessionKey = std::pair<HostId, uint64_t>;
@@ -76,6 +81,9 @@ class IoThread {
   // While it is set, the thread will look at `outbound_` without being woken.
   std::atomic<bool> is_polling_ = false;
   std::atomic<Duration> busy_time_{};
+  // The thread assigns the clock once, and then sets the flag.
+  ThreadCpuClock cpu_clock_;
+  std::atomic<bool> has_cpu_clock_ = false;
 
   // The members below belong to the thread.
   LoopThread thread_{"channel-io", ThreadPriority::kPrompt};

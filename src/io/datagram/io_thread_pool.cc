@@ -1,22 +1,19 @@
 #include "datagram/io_thread_pool.h"
 
 #include <algorithm>
-#include <ctime>
 #include <utility>
-
-#include "channel/network.h"
 
 namespace cutover {
 namespace {
 
-// The loads are in cores. A burst, or one stall of the loop's core, must not start the threads, and
-// a lull must not end them.
-constexpr double kActivationLoad = 0.85;
-constexpr Duration kActivationWindow = 10ms;
-constexpr uint32_t kMinLoadedWindowCount = 25;
-constexpr uint32_t kMinBacklogWindowCount = 3;
-constexpr double kDeactivationLoad = 0.65;
-constexpr Duration kDeactivationWindow = 100ms;
+// The threads are in use only while the work takes this much CPU time, in cores. Elapsed time would
+// count waits for a core, which threads only add to (journal/io-threads.md).
+constexpr double kMinLoad = 0.6;
+// They start once the loop also has little idle time left.
+constexpr double kMinUtilization = 0.85;
+// A burst must not start the threads, and a lull must not end them.
+constexpr Duration kActivationWindow = 30ms;
+constexpr Duration kDeactivationWindow = 200ms;
 constexpr Duration kDeactivationRetryDelay = 1ms;
 
 }  // namespace
@@ -28,7 +25,7 @@ IoThreadPool::IoThreadPool(EventLoop& loop, const BoundEndpoint& endpoint,
       loop_socket_(loop_socket),
       memory_(*local.GetOptions().memory),
       callbacks_(std::move(callbacks)),
-      window_start_{loop.GetUsage()},
+      window_start_{loop.GetUsage().time},
       move_timer_(loop.GetTimers(), [this] { IsActive() ? Deactivate() : Activate(); }),
       mailbox_(loop) {
   // One of the cores is left to the host loop, or to the process's other threads.
@@ -40,25 +37,20 @@ IoThreadPool::IoThreadPool(EventLoop& loop, const BoundEndpoint& endpoint,
   }
 }
 
-void IoThreadPool::CountPacket(size_t size_bytes) {
-  has_bulk_packet_ |= size_bytes >= kMaxPacketBytes / 2;
-  if (loop_.GetUsage().time - window_start_.loop.time <
+void IoThreadPool::CountPacket() {
+  if (loop_.GetUsage().time - window_start_.time <
       (state_ == State::kInactive ? kActivationWindow : kDeactivationWindow)) {
     return;
   }
-  const double load = EndWindow();
-  const bool is_loaded = load >= kActivationLoad;
-  const bool has_bulk_packet = std::exchange(has_bulk_packet_, false);
-  const bool has_backlog = loop_.IsSaturated() && (is_loaded || has_bulk_packet);
-  // A loop that waits for a core is saturated too. No core is then idle, and threads would add two
-  // such waits to each packet (journal/io-threads.md).
-  const bool may_start = state_ == State::kInactive && !loop_.IsContended();
-  loaded_window_count_ = may_start && is_loaded ? loaded_window_count_ + 1 : 0;
-  backlog_window_count_ = may_start && has_backlog ? backlog_window_count_ + 1 : 0;
-  const bool should_stop = loop_.IsContended() || (load < kDeactivationLoad && !has_backlog);
-  const bool should_move = IsActive() ? should_stop
-                                      : loaded_window_count_ >= kMinLoadedWindowCount ||
-                                            backlog_window_count_ >= kMinBacklogWindowCount;
+  const Sample start = std::exchange(window_start_, TakeSample());
+  const Sample& end = window_start_;
+  const Duration elapsed = end.time - start.time;
+  const bool has_load =
+      end.loop.GetWorkSince(start.loop) + end.threads.GetWorkSince(start.threads) >=
+      kMinLoad * elapsed;
+  const bool is_loop_busy = end.loop.busy_time - start.loop.busy_time >= kMinUtilization * elapsed;
+  const bool should_move =
+      IsActive() ? !has_load : state_ == State::kInactive && has_load && is_loop_busy;
   // The caller may be delivering packets, which a move does too.
   if (should_move) {
     move_timer_.StartAfter(Duration::zero());
@@ -85,21 +77,13 @@ IoThread& IoThreadPool::GetThread(const SessionCodec& session) const {
 }
 
 IoThreadPool::Sample IoThreadPool::TakeSample() const {
-  timespec cpu_time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
-  Sample sample{loop_.GetUsage(), (cpu_time.tv_sec * 1s) + Duration(cpu_time.tv_nsec)};
-  for (const auto& thread : threads_) sample.thread_busy_time += thread->GetBusyTime();
+  const EventLoop::Usage usage = loop_.GetUsage();
+  Sample sample{usage.time, {usage.busy_time, get_loop_cpu_time_()}};
+  for (const auto& thread : threads_) {
+    sample.threads.busy_time += thread->GetBusyTime();
+    sample.threads.cpu_time += thread->GetCpuTime();
+  }
   return sample;
-}
-
-// The loop's busy time includes its waits for a core, and its CPU time includes its polling.
-double IoThreadPool::EndWindow() {
-  const Sample start = std::exchange(window_start_, TakeSample());
-  const Sample& end = window_start_;
-  const Duration loop_time =
-      std::min(end.loop.busy_time - start.loop.busy_time, end.loop_cpu_time - start.loop_cpu_time);
-  return ToSeconds(loop_time + end.thread_busy_time - start.thread_busy_time) /
-         ToSeconds(end.loop.time - start.loop.time);
 }
 
 // After any failure the host loop keeps the sessions, and the next window may try again.

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "datagram/io_thread.h"
@@ -28,7 +30,12 @@ class IoThreadPool {
   bool IsActive() const { return state_ == State::kActive; }
 
   // For each packet in either direction. It may schedule a move.
-  void CountPacket(size_t size_bytes);
+  void CountPacket();
+  // For tests, which cannot choose how much of a core their thread gets.
+  void SetLoopCpuTimeSource(std::function<Duration()> source) {
+    get_loop_cpu_time_ = std::move(source);
+    window_start_ = TakeSample();
+  }
 
   void AddSession(const std::shared_ptr<SessionCodec>& session);
   void RemoveSession(const SessionCodec& session);
@@ -40,15 +47,23 @@ class IoThreadPool {
  private:
   enum class State : uint8_t { kInactive, kActive, kStopping };
 
+  struct Usage {
+    // The first includes waits for a core, and the second includes polling.
+    Duration busy_time{};
+    Duration cpu_time{};
+
+    Duration GetWorkSince(const Usage& start) const {
+      return std::min(busy_time - start.busy_time, cpu_time - start.cpu_time);
+    }
+  };
+
   struct Sample {
-    EventLoop::Usage loop;
-    Duration loop_cpu_time{};
-    Duration thread_busy_time{};
+    TimePoint time;
+    Usage loop;
+    Usage threads;
   };
 
   Sample TakeSample() const;
-  // Starts the next window. Returns the cores that the loop and the threads used in the last one.
-  double EndWindow();
   void Activate();
   void Deactivate();
 
@@ -61,10 +76,9 @@ class IoThreadPool {
   bool is_memory_charged_ = false;
   size_t stopping_thread_count_ = 0;
   Sample window_start_;
-  // Consecutive ones.
-  uint32_t loaded_window_count_ = 0;
-  uint32_t backlog_window_count_ = 0;
-  bool has_bulk_packet_ = false;
+  std::function<Duration()> get_loop_cpu_time_ = [] {
+    return ThreadCpuClock().Now().time_since_epoch();
+  };
   Timer move_timer_;
   SenderSteering steering_{1, {}};
   // The threads end before their mailbox.

@@ -25,7 +25,7 @@ class UdpNetwork final : public SessionNetwork {
   void Flush() override;
   Duration GetReceiveDelay() const override;
   bool HasReceiveTimestamp() const override { return timestamp_ != ReceiveTimestamp(); }
-  bool IsUsingIoThreads() const { return io_threads_.IsActive(); }
+  IoThreadPool& GetIoThreads() { return io_threads_; }
 
  private:
   class UdpSession;

@@ -59,9 +59,6 @@ class EventLoop {
 
   // True if every wait has been only a poll for longer than a batch takes, so there is a backlog.
   bool IsSaturated() const { return last_wake_time_ - last_sleep_end_ >= 10ms; }
-  // Whether its thread has lately waited for a core, as the loop's owner measures that.
-  bool IsContended() const { return is_contended_; }
-  void SetContended(bool is_contended) { is_contended_ = is_contended; }
 
   Usage GetUsage() const { return {last_wake_time_, busy_time_}; }
 
@@ -94,7 +91,6 @@ class EventLoop {
   FileDescriptor wake_event_;
   WakeMode mode_ = WakeMode::kImmediate;
   bool has_timer_slack_ = false;
-  bool is_contended_ = false;
   bool skips_next_sleep_ = false;
   TimePoint poll_end_;
   TimePoint suggested_poll_end_;

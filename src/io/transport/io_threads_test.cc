@@ -9,7 +9,6 @@
 namespace cutover {
 namespace {
 
-// Large enough for the threads to start on a contended machine too.
 constexpr size_t kBulkBytes = kMaxPacketBytes / 2;
 constexpr Duration kTimeout = 120s;
 
@@ -37,6 +36,7 @@ class IoThreadsTest : public testing::Test {
     TestHostOptions options = cluster_.CreateOptions("server");
     options.transport.memory = &memory;
     server_ = cluster_.StartHost(options);
+    SetLoopCoreShare(1);
     server_->on_packet = [this](const HostRef& from) {
       server_->Send(from, server_->packets.back().bytes);
       server_->packets.clear();
@@ -52,8 +52,15 @@ class IoThreadsTest : public testing::Test {
     };
   }
 
-  bool IsUsingThreads() const {
-    return static_cast<UdpNetwork&>(server_->GetNetwork()).IsUsingIoThreads();
+  IoThreadPool& GetPool() const {
+    return static_cast<UdpNetwork&>(server_->GetNetwork()).GetIoThreads();
+  }
+  bool IsUsingThreads() const { return GetPool().IsActive(); }
+
+  // The server's loop then reports this share of the elapsed time as its CPU time.
+  void SetLoopCoreShare(double share) {
+    GetPool().SetLoopCpuTimeSource(
+        [share] { return FromSeconds(share * ToSeconds(SteadyClock().Now().time_since_epoch())); });
   }
 
   // A loop that never sleeps is saturated. Few packets are unanswered, so no socket overflows.
@@ -148,7 +155,7 @@ TEST_F(IoThreadsTest, HolesAreFilledWithAndWithoutTheThreads) {
   }
 }
 
-// The loop has its own clock, so that a busy machine cannot turn the stall into a backlog.
+// The loop has its own clocks, so that a busy machine changes nothing.
 TEST(IoThreadPoolTest, OneStallDoesNotStartTheThreadsButABacklogDoes) {
   ManualClock clock;
   EventLoop loop(clock);
@@ -158,16 +165,20 @@ TEST(IoThreadPoolTest, OneStallDoesNotStartTheThreadsButABacklogDoes) {
                         local, FdWatch::Priority::kDeferrable, [](auto /*datagrams*/) {});
   IoThreadPool pool(loop, endpoint, socket, local,
                     {.list_sessions = [] { return std::vector<std::shared_ptr<SessionCodec>>(); }});
-  const auto run_without_sleep = [&](Duration duration) {
+  Duration cpu_time{};
+  pool.SetLoopCpuTimeSource([&] { return cpu_time; });
+  const auto run_without_sleep = [&](Duration duration, Duration used_cpu_time) {
     clock.Advance(duration);
+    cpu_time += used_cpu_time;
     loop.WaitAndDispatch(TimePoint());
-    pool.CountPacket(kBulkBytes);
+    pool.CountPacket();
     loop.WaitAndDispatch(TimePoint());
   };
-  run_without_sleep(50ms);
+  run_without_sleep(50ms, 5ms);
   EXPECT_FALSE(pool.IsActive());
-  run_without_sleep(10ms);
-  run_without_sleep(10ms);
+  run_without_sleep(10ms, 10ms);
+  EXPECT_FALSE(pool.IsActive());
+  run_without_sleep(20ms, 20ms);
   EXPECT_TRUE(pool.IsActive());
 }
 
@@ -177,7 +188,7 @@ TEST_F(IoThreadsTest, LoopThatWaitsForACoreTakesItsSessionsBackAndKeepsThem) {
   ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true, [this] { return IsUsingThreads(); }));
 
   EventLoop& loop = cluster_.GetLoop();
-  loop.SetContended(true);
+  SetLoopCoreShare(0.05);
   ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true, [this] { return !IsUsingThreads(); }));
   const TimePoint end_time = loop.Now() + 500ms;
   ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true,
