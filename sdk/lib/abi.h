@@ -24,6 +24,8 @@
 #define ABI_MAX_ORDERED_BYTES 512
 
 #define ABI_QUEUE_BYTES (256U << 10)
+// The guest rings the doorbell when this much of its calls is unread, even if the daemon batches.
+#define ABI_DOORBELL_BYTES (ABI_QUEUE_BYTES / 4)
 #define ABI_CONSOLE_BYTES (ABI_IMAGE_ADDRESS - ABI_CONSOLE_ADDRESS - 16)
 #define ABI_DIRTY_WORDS (ABI_MAX_MEMORY_BYTES / ABI_PAGE_SIZE / 64)
 #define ABI_MAX_FAULT_PAGES 16

@@ -137,8 +137,12 @@ static void process_events(void) {
   if (LOAD(CONTROL->has_event_backlog) != 0) wake_daemon();
 }
 
+static uint32_t get_unread_call_bytes(void) {
+  return CONTROL->calls.tail - LOAD(CONTROL->calls.head);
+}
+
 static bool has_call_space(uint32_t size) {
-  return ABI_QUEUE_BYTES - (CONTROL->calls.tail - LOAD(CONTROL->calls.head)) >= size;
+  return ABI_QUEUE_BYTES - get_unread_call_bytes() >= size;
 }
 
 static bool must_wait(uint32_t call_bytes) {
@@ -228,6 +232,8 @@ static void push_call(const struct abi_message* call, const void* payload) {
   write_call_bytes(tail, call, sizeof(*call));
   if (call->payload_bytes > 0) write_call_bytes(tail + sizeof(*call), payload, call->payload_bytes);
   STORE(CONTROL->calls.tail, tail + size);
+  // A daemon that batches would otherwise read one queue of calls a batch.
+  if (get_unread_call_bytes() - ABI_DOORBELL_BYTES < size) ring_doorbell();
 }
 
 void cutover_submit_trace(const void* payload, uint32_t size, bool is_urgent) {

@@ -68,8 +68,13 @@ absl::StatusOr<bool> GuestQueues::PeekCall(QueuedCall& call) {
         fmt::format("its call queue of {} bytes is corrupt: kind is {} and payload_bytes is {}",
                     size, message.kind, message.payload_bytes));
   }
-  CopyFromRing(calls_.bytes, call_head_ + sizeof(message), call.buffer.data(),
-               message.payload_bytes);
+  const uint32_t offset = (call_head_ + sizeof(message)) % ABI_QUEUE_BYTES;
+  if (offset + message.payload_bytes <= ABI_QUEUE_BYTES) {
+    call.payload = &calls_.bytes[offset];
+  } else {
+    CopyFromRing(calls_.bytes, offset, call.wrapped_payload.data(), message.payload_bytes);
+    call.payload = call.wrapped_payload.data();
+  }
   return true;
 }
 

@@ -11,12 +11,14 @@
 
 namespace cutover {
 
-// A private copy, which the guest cannot change after it is checked.
 struct QueuedCall {
+  // A private copy, which the guest cannot change after it is checked.
   abi_message message;
-  std::array<uint8_t, ABI_PAGE_SIZE> buffer;
+  // In the queue unless it wraps around, so a reader must copy the bytes before it checks them.
+  const uint8_t* payload;
+  std::array<uint8_t, ABI_PAGE_SIZE> wrapped_payload;
 
-  ByteSpan GetPayload() const { return ByteSpan(buffer).first(message.payload_bytes); }
+  ByteSpan GetPayload() const { return {payload, message.payload_bytes}; }
 };
 
 // The daemon's end of a guest's call and event queues. It keeps its own indexes, and is safe
@@ -26,10 +28,12 @@ class GuestQueues {
   GuestQueues(abi_queue& calls, abi_queue& events) : calls_(calls), events_(events) {}
 
   bool HasCalls() const;
-  // Copies the oldest call. Returns false if there is none or LimitCalls holds it, and an error if
+  // Reads the oldest call. Returns false if there is none or LimitCalls holds it, and an error if
   // a queue is corrupt.
   absl::StatusOr<bool> PeekCall(QueuedCall& call);
   void PopCall(const QueuedCall& call);
+  // The size of all calls that were popped. It wraps at 2^32.
+  uint32_t GetCallHead() const { return call_head_; }
   // While the backlog is full, PeekCall returns only the calls that were queued when this function
   // first found it so. The guest must have been told of the backlog by then. It is full at
   // `extra_bytes` above a fixed size.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "hypervisor/guest_memory.h"
 #include "native_guest/byte_ring.h"
 
 namespace cutover {
@@ -142,6 +143,24 @@ TEST(GuestQueuesTest, NextAttemptCopiesBothQueuesAgain) {
   ASSERT_TRUE(destination.GetQueues().Import(state));
   destination.ReadEvents(0, 50);
   destination.PopCalls(0, 50);
+}
+
+TEST(GuestQueuesTest, PayloadIsWholeWhetherOrNotItWrapsAround) {
+  const auto calls = std::make_unique<abi_queue>();
+  const auto events = std::make_unique<abi_queue>();
+  GuestQueues queues(*calls, *events);
+  const abi_message message{.kind = ABI_WRITE, .payload_bytes = ABI_PAGE_SIZE};
+  std::array<uint8_t, ABI_PAGE_SIZE> payload{};
+  while (calls->tail < 3 * ABI_QUEUE_BYTES) {
+    GeneratePattern(calls->tail, payload);
+    WriteRing(calls->bytes, calls->tail, GetRecordBytes(message));
+    WriteRing(calls->bytes, calls->tail + sizeof(message), payload);
+    calls->tail += sizeof(message) + payload.size();
+    QueuedCall call;
+    ASSERT_TRUE(queues.PeekCall(call).value());
+    ASSERT_EQ(AsText(call.GetPayload()), AsText(payload));
+    queues.PopCall(call);
+  }
 }
 
 }  // namespace

@@ -21,6 +21,10 @@ constexpr uint64_t kFsgsbaseCapability = 2;
 // The most that the SDK's unfinished calls to one VM can leave unread.
 constexpr uint64_t kMaxUnreadBytesPerPeer = (512 << 10) + (2 * ABI_PAGE_SIZE);
 
+// A guest that makes calls at full speed rings the doorbell again within this time, and would fill
+// its queue before a sleeping loop has woken.
+constexpr Duration kRefillTime = 50us;
+
 abi_control& InitializeControl(const SharedMemory& memory, const HypervisorContext& vm) {
   const v1::VmSpec& spec = vm.spec;
   auto& control = *reinterpret_cast<abi_control*>(memory.GetData());
@@ -99,10 +103,14 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     if (CanPushPendingPorts()) executor_.PushPendingPorts();
     bool has_published = PublishEvents();
     queues_.LimitCalls(has_calls ? GetExtraBacklogBytes() : 0);
+    const uint32_t call_head = queues_.GetCallHead();
     TimePoint deadline = std::min(tracker_.UpdateThrottle(now), ExecuteCalls(now));
     has_published |= PublishEvents();
     if (CanPushPendingPorts()) deadline = now;
     if (has_calls || has_published) PollWithGuest(now);
+    if (queues_.GetCallHead() - call_head >= ABI_DOORBELL_BYTES) {
+      loop_.SuggestPollEnd(loop_.Now() + kRefillTime);
+    }
     if (has_published && TakeShared(control_.is_guest_waiting) != 0) {
       WakeFutex(control_.is_guest_waiting);
     }
