@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <vector>
 
 #include "base/check.h"
 
@@ -16,17 +17,27 @@ class SharedPayload::BlockPool {
   }
 
   std::unique_ptr<Block> Take() {
-    return count_ == 0 ? std::make_unique_for_overwrite<Block>() : std::move(blocks_[--count_]);
+    ++used_count_;
+    if (blocks_.empty()) return std::make_unique_for_overwrite<Block>();
+    std::unique_ptr<Block> block = std::move(blocks_.back());
+    blocks_.pop_back();
+    return block;
   }
 
   void Put(std::unique_ptr<Block> block) {
-    if (count_ < blocks_.size()) blocks_[count_++] = std::move(block);
+    // Another thread may have taken the block.
+    used_count_ -= std::min<size_t>(used_count_, 1);
+    blocks_.push_back(std::move(block));
+    blocks_.resize(std::min(blocks_.size(), kIdleBlockCount + used_count_));
   }
 
  private:
-  // What the acknowledgments of a millisecond free, at 2 GB/s.
-  std::array<std::unique_ptr<Block>, 512> blocks_;
-  size_t count_ = 0;
+  // What the acknowledgments of a millisecond free, at 2 GB/s. Behind a backlog they free more at a
+  // time, so the pool also keeps as many blocks as are in use.
+  static constexpr size_t kIdleBlockCount = 512;
+
+  std::vector<std::unique_ptr<Block>> blocks_;
+  size_t used_count_ = 0;
 };
 
 SharedPayload::SharedPayload(ByteSpan bytes) : block_(BlockPool::GetForThread().Take().release()) {

@@ -84,7 +84,7 @@ uint64_t PortTable::TakePending(std::vector<PortNumber>& ports,
 }
 
 void PortTable::RestorePending(PortNumber port) {
-  if (Find(port) != nullptr) SetPending(port, 0);
+  if (Find(port) != nullptr) SetPending(port, /*is_notification=*/false);
 }
 
 ResultCode PortTable::AcceptBind(const Binding& binding, PortNumber remote_port) {
@@ -101,12 +101,12 @@ ResultCode PortTable::AcceptBind(const Binding& binding, PortNumber remote_port)
   return ResultCode::kOk;
 }
 
-ResultCode PortTable::AcceptNotify(const Binding& binding) {
+[[gnu::flatten]] ResultCode PortTable::AcceptNotify(const Binding& binding) {
   if (!IsCurrent(binding)) return ResultCode::kPortNotBound;
   // The notify proves that the bind was accepted. If its result never came, because the other VM is
   // lost, a port that is still binding would be freed with this pending bit.
   if (Find(binding.port)->state == Port::State::kBinding) CompleteBinding(binding.port);
-  SetPending(binding.port, 1);
+  SetPending(binding.port, /*is_notification=*/true);
   return ResultCode::kOk;
 }
 
@@ -151,7 +151,7 @@ void PortTable::CompleteBinding(PortNumber port) {
   Port& entry = ports_.Modify(port);
   entry.state = Port::State::kBound;
   ++entry.bind_count;
-  SetPending(port, 0);
+  SetPending(port, /*is_notification=*/false);
 }
 
 void PortTable::Unbind(PortNumber port) {
@@ -160,14 +160,16 @@ void PortTable::Unbind(PortNumber port) {
   if (IsMutated(mutation_, Mutation::kCloseClearsPending)) entry.pending = 0;
 }
 
-void PortTable::SetPending(PortNumber port, uint32_t notify_count) {
+void PortTable::SetPending(PortNumber port, bool is_notification) {
   Port& entry = ports_.Modify(port);
-  const bool was_pending = entry.pending != 0;
-  const auto count =
-      std::min<uint64_t>(uint64_t{GetNotifyCount(entry)} + notify_count, kMaxNotifyCount);
-  entry.pending = static_cast<uint8_t>(1 + (count % kNotifyCountBase));
-  entry.notify_count_high = static_cast<uint8_t>(count / kNotifyCountBase);
-  if (!was_pending && entry.is_masked == 0) QueueInterrupt(port);
+  if (entry.pending == 0) {
+    entry.pending = is_notification ? 2 : 1;
+    entry.notify_count_high = 0;
+    if (entry.is_masked == 0) QueueInterrupt(port);
+  } else if (is_notification && entry.notify_count_high < UINT8_MAX && ++entry.pending == 0) {
+    entry.pending = 1;
+    ++entry.notify_count_high;
+  }
 }
 
 void PortTable::QueueInterrupt(PortNumber port) {

@@ -89,7 +89,7 @@ class PortTable {
   bool IsCurrent(const Binding& binding) const;
   void CompleteBinding(PortNumber port);
   void Unbind(PortNumber port);
-  void SetPending(PortNumber port, uint32_t notify_count);
+  void SetPending(PortNumber port, bool is_notification);
   void QueueInterrupt(PortNumber port);
 
   VmId owner_;

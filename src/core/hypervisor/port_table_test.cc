@@ -63,6 +63,19 @@ TEST_F(PortTableTest, NotificationsCoalesceAndAMaskedPortStaysPending) {
   EXPECT_THAT(TakePending(table_), IsEmpty());
 }
 
+TEST_F(PortTableTest, CountOfCoalescedNotificationsIsExactUntilItSaturates) {
+  constexpr uint32_t kMaxCount = 255 * 255;
+  const Binding binding = AcceptBinding();
+  for (int round = 0; round < 2; ++round) {
+    for (uint32_t count = 1; count < kMaxCount + 300; ++count) {
+      table_.AcceptNotify(binding);
+      ASSERT_EQ(table_.GetStatus(binding.port).notify_count,
+                count < kMaxCount ? count : UINT32_MAX);
+    }
+    EXPECT_THAT(TakePending(table_), ElementsAre(binding.port));
+  }
+}
+
 TEST_F(PortTableTest, CloseByTheOtherEndKeepsThePendingBit) {
   const Binding binding = AcceptBinding();
   table_.AcceptNotify(binding);
