@@ -50,7 +50,8 @@ UPGRADE_TEST_PATTERN = "test_upgrade*.py"
 # With fewer jobs, the costly stages take over an hour, and run only when they are named.
 MIN_JOBS_FOR_COSTLY_STAGES = 4
 SHELL_SCRIPTS = ("dev", ".ci/run", "packaging/build-packages", "packaging/debian/postinst",
-                 "packaging/debian/prerm", "packaging/debian/postrm")
+                 "packaging/debian/prerm", "packaging/debian/postrm", "packaging/run-patch",
+                 "packaging/start-patch")
 PYTEST = (sys.executable, "-m", "pytest", "--durations=10", "--tb=short")
 
 Command = Sequence[str | Path]

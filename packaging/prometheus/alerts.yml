@@ -3,7 +3,10 @@ groups:
   - name: cutover
     rules:
       - alert: CutoverHostDown
-        expr: up{job="cutover"} == 0
+        # A rollout has its own timeout for a host that it has emptied.
+        expr: >-
+          up{job="cutover"} == 0
+          unless on (instance) last_over_time(cutover_rollout_host_state{state=~"ready|patching"}[30m]) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -96,3 +99,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has been draining for 30 minutes. See cutover drain status."
+      - alert: CutoverRolloutStopped
+        expr: max by (job) (cutover_rollout_state{state="stopped"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The rollout has stopped itself, and the patch may be bad. See cutover rollout status."
+      - alert: CutoverRolloutHostFailed
+        expr: cutover_rollout_host_state{state="failed"} == 1 and on (instance) cutover_host_cordoned == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The patch of {{ $labels.instance }} has failed, and it is out of service. See cutover rollout status."

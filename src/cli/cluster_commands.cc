@@ -1,6 +1,8 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <iostream>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -15,6 +17,7 @@
 #include "cli/scenario_options.h"
 #include "cluster/core_reservation.h"
 #include "cluster/local_cluster.h"
+#include "cluster/local_maintenance.h"
 
 namespace cutover {
 namespace {
@@ -25,6 +28,7 @@ struct UpOptions {
   uint32_t member_count = 3;
   std::string host_memory = "256GiB";
   std::string scenario_file;
+  std::string maintenance_program;
   // For telling a flag that was given from its default.
   const CLI::App* command = nullptr;
 };
@@ -109,15 +113,33 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> LaunchWithScenario(const UpOptions
   return LocalCluster::Open(spec.directory);
 }
 
+// Empty without --maintenance-command.
+absl::StatusOr<std::filesystem::path> FindMaintenanceProgram(const std::string& name) {
+  if (name.empty()) return std::filesystem::path();
+  absl::StatusOr<std::filesystem::path> program = FindProgram(name);
+  if (std::error_code error; program.ok() && std::filesystem::is_regular_file(*program, error) &&
+                             access(program->c_str(), X_OK) == 0) {
+    return program;
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "--maintenance-command: '{}' is not an executable file or a program on PATH", name));
+}
+
 absl::StatusOr<int> StartCluster(const UpOptions& options, const CommandContext& context) {
   absl::StatusOr<ClusterSpec> spec = BuildSpec(options, context.cluster_directory);
   if (!spec.ok()) return spec.status();
+  const auto program = FindMaintenanceProgram(options.maintenance_program);
+  if (!program.ok()) return program.status();
   const TerminationBlocker blocker;
   const absl::StatusOr<std::unique_ptr<LocalCluster>> cluster =
       options.scenario_file.empty() ? LaunchEmptyHosts(*std::move(spec))
                                     : LaunchWithScenario(options, *spec);
   if (!cluster.ok()) return cluster.status();
   const std::vector<std::string> hosts = (*cluster)->GetHostNames();
+  for (const std::string& host : program->empty() ? std::vector<std::string>() : hosts) {
+    CUTOVER_RETURN_IF_ERROR(
+        SetMaintenanceProgram(ClusterDirectory(context.cluster_directory), host, *program));
+  }
   const std::vector<std::string> endpoints = (*cluster)->GetEtcdOptions().endpoints;
   PrintResult(
       context,
@@ -135,6 +157,14 @@ absl::StatusOr<int> RestartNode(const std::string& name, const CommandContext& c
   const int pid = (*cluster)->FindProcess(name).value_or(ProcessId()).pid;
   PrintResult(context, {{"name", name}, {"pid", pid}},
               fmt::format("Restarted {} (pid {}).", name, pid));
+  return kExitSuccess;
+}
+
+absl::StatusOr<int> PatchHost(const std::string& name, const CommandContext& context) {
+  const char* is_restart_only = std::getenv("CUTOVER_RESTART_ONLY");
+  CUTOVER_RETURN_IF_ERROR(PatchLocalHost(context.cluster_directory, name,
+                                         is_restart_only != nullptr && *is_restart_only == '1'));
+  PrintResult(context, {{"name", name}}, fmt::format("Patched {}.", name));
   return kExitSuccess;
 }
 
@@ -161,6 +191,10 @@ void AddUpCommand(CommandTree& tree, CLI::App& parent) {
       .add_option("--scenario", options->scenario_file,
                   "Start this scenario's hosts, VMs and traffic. The flags below override it")
       ->type_name("FILE");
+  command
+      .add_option("--maintenance-command", options->maintenance_program,
+                  "In a rollout, each host runs `PROGRAM HOST` before it restarts")
+      ->type_name("PROGRAM");
   const CLI::Range host_range(size_t{1}, kMaxLocalHosts);
   command.add_option("--racks", options->rack_count, "The number of racks")
       ->check(host_range)
@@ -210,6 +244,14 @@ void AddClusterCommands(CommandTree& tree) {
                    .example = "cutover cluster restart r0h0\ncutover cluster restart etcd1"},
                   [name](const CommandContext& context) { return RestartNode(*name, context); })
       .add_option("HOST", *name, "A host, or an etcd member, which keeps its data")
+      ->required();
+  tree.AddCommand(cluster,
+                  {.name = "patch",
+                   .description = "A local host's maintenance.command: run the program of "
+                                  "--maintenance-command, then restart the host with a new boot id",
+                   .example = "cutover cluster patch r0h0"},
+                  [name](const CommandContext& context) { return PatchHost(*name, context); })
+      .add_option("HOST", *name, "A host that has been drained")
       ->required();
   tree.AddCommand(cluster,
                   {.name = "down",

@@ -22,6 +22,9 @@ class Api {
   Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd, LoopThread& control_thread,
       const CredentialStore* credentials);
 
+  // For other users of the control thread.
+  const DrainEnvironment& GetControlEnvironment() const { return control_environment_; }
+
   void OnMigrationStarted(const MigrationEvent& event) { local_service_.OnMigrationStarted(event); }
 
  private:
@@ -32,6 +35,7 @@ class Api {
   LoopThread& control_thread_;
   std::unique_ptr<KeyValueStore> control_store_;
   StoreClient control_store_client_;
+  DrainEnvironment control_environment_;
   std::unique_ptr<DrainClient> control_drain_client_;
   // Belongs to the control thread.
   RequestHandle retirement_;

@@ -15,6 +15,7 @@
 #include "daemon/logging.h"
 #include "daemon/metrics.h"
 #include "daemon/registration.h"
+#include "daemon/rollout_service.h"
 #include "daemon/shutdown_drain.h"
 #include "daemon/stall_logger.h"
 #include "daemon/startup_checks.h"
@@ -86,7 +87,10 @@ class RealDaemon final : public Daemon, private MigrationObserver {
 
   absl::Status Start();
   absl::Status Run() override;
-  void StartShutdown() override { shutdown_drain_->Start(); }
+  void StartShutdown() override {
+    rollout_service_->NotifyShutdown();
+    shutdown_drain_->Start();
+  }
 
   Host& GetHost() override { return *host_; }
   const MemoryReserve& GetMemoryReserve() const override { return memory_reserve_; }
@@ -121,6 +125,7 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   DelayQueue delayed_logs_{loop_.GetTimers()};
 
   // Each member may use those before it.
+  const CoreSet initial_cores_ = CoreSet::GetCurrent();
   LoopCore loop_core_{config_.loop_cores.has_value()
                           ? *config_.loop_cores
                           : ChooseDefaultLoopCores(CoreSet::GetCurrent())};
@@ -154,6 +159,7 @@ class RealDaemon final : public Daemon, private MigrationObserver {
   std::unique_ptr<ShutdownDrain> shutdown_drain_;
   std::optional<StallLogger> stall_logger_;
   std::unique_ptr<Api> api_;
+  std::unique_ptr<RolloutService> rollout_service_;
   std::unique_ptr<MetricsServer> metrics_;
   std::unique_ptr<RpcServer> server_;
 };
@@ -291,7 +297,11 @@ void RealDaemon::StartServices() {
       std::make_unique<ShutdownDrain>(context, *drain_client_, [this] { loop_.Stop(); });
   api_ = std::make_unique<Api>(*server_, context, *etcd_, control_thread_,
                                credentials_.GetHostStore());
-  if (metrics_ != nullptr) metrics_->Start(context, *etcd_, credentials_.GetHostStore());
+  rollout_service_ = std::make_unique<RolloutService>(
+      context, control_thread_, api_->GetControlEnvironment(), config_.maintenance, initial_cores_);
+  rollout_service_->AddMethods(*server_);
+  if (metrics_ != nullptr)
+    metrics_->Start(context, *etcd_, credentials_.GetHostStore(), *rollout_service_);
   stall_logger_.emplace(loop_.GetTimers(), *host_);
   control_thread_.Start();
 }

@@ -13,6 +13,7 @@
 #include "daemon/host_metrics.h"
 #include "daemon/metrics_listener.h"
 #include "daemon/pending_requests.h"
+#include "daemon/rollout_service.h"
 #include "rpc/enum_names.h"
 #include "socket/endpoint.h"
 #include "socket/socket_address.h"
@@ -94,12 +95,15 @@ class PrometheusServer final : public MetricsServer {
 
   uint16_t GetPort() const override { return port_; }
 
-  void Start(const DaemonContext& context, EtcdClient& etcd,
-             const CredentialStore* credentials) override {
+  void Start(const DaemonContext& context, EtcdClient& etcd, const CredentialStore* credentials,
+             const RolloutService& rollouts) override {
     collector_.emplace(context, etcd, credentials);
-    listener_.emplace(std::move(socket_), [this] {
+    listener_.emplace(std::move(socket_), [this, &rollouts] {
       const prometheus::TextSerializer serializer;
+      MetricFamilies rollout_families;
+      rollouts.CollectMetrics(rollout_families);
       return serializer.Serialize(collector_->Collect()) +
+             serializer.Serialize(std::move(rollout_families).Release()) +
              serializer.Serialize(registry_->Collect());
     });
   }

@@ -12,6 +12,8 @@
 
 namespace cutover {
 
+class RolloutService;
+
 // Serves /metrics over HTTP from a thread of its own. A scrape reads the host through a task on its
 // loop, so the data path keeps only plain counters. It is destroyed after the loop's last dispatch.
 class MetricsServer {
@@ -24,7 +26,7 @@ class MetricsServer {
 
   // The arguments must outlive the server. `credentials` is null without TLS.
   virtual void Start(const DaemonContext& context, EtcdClient& etcd,
-                     const CredentialStore* credentials) = 0;
+                     const CredentialStore* credentials, const RolloutService& rollouts) = 0;
 
   virtual void RecordAttempt(const v1::AttemptSummary& attempt) = 0;
 };

@@ -1,10 +1,12 @@
 #include "daemon/registration.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/check.h"
 #include "base/host_port.h"
@@ -23,6 +25,7 @@ constexpr Duration kEndpointTimeout = 2s;
 constexpr Duration kEndpointRetryInterval = 20ms;
 constexpr Duration kOpeningTimeout = 2s;
 constexpr Duration kLogInterval = 5s;
+constexpr size_t kMaxBootIdBytes = 256;
 
 // True if `bound` is one address of this machine and `advertised` is another of the same kind, as
 // with a separate migration network. An address of no interface may be translated to `bound`.
@@ -151,6 +154,18 @@ absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
   record.set_memory_bytes(config.memory_bytes);
   record.set_channel_transport(config.channel_protocol == ChannelProtocol::kTcp ? "tcp" : "udp");
   record.set_peer_listen_address(listen.peer);
+  record.set_has_maintenance_command(!config.maintenance.command.empty());
+  record.set_has_health_command(!config.maintenance.health_command.empty());
+  if (const std::string& path = config.maintenance.boot_id_file; !path.empty()) {
+    std::string line(kMaxBootIdBytes + 1, '\0');
+    std::ifstream(path).get(line.data(), std::ssize(line));
+    line.resize(line.find('\0'));
+    if (line.empty() || !std::ranges::all_of(line, absl::ascii_isprint)) {
+      return absl::InvalidArgumentError(
+          fmt::format("maintenance.boot_id_file: cannot read a line of ASCII text from {}", path));
+    }
+    record.set_maintenance_boot_id(line);
+  }
   return record;
 }
 

@@ -48,6 +48,12 @@ tests:
       - {series: 'cutover_sealed_vm{vm="web",epoch="9",instance="ok"}', values: _x80 1 stale}
       - {series: 'cutover_sealed_vm{vm="web",epoch="1",instance="slow"}', values: 1x90}
       - {series: 'cutover_fleet_vms{state="suspended",job="bad"}', values: 1x90}
+      - {series: 'up{job="cutover",instance="rebooting"}', values: 1x60 0x29}
+      - {series: 'cutover_rollout_host_state{state="patching",instance="rebooting"}', values: 0x59 1 stale}
+      - {series: 'cutover_rollout_host_state{state="failed",instance="full"}', values: 1x90}
+      - {series: 'cutover_host_cordoned{instance="full"}', values: 1x90}
+      - {series: 'cutover_rollout_state{state="stopped",job="ok"}', values: 0x90}
+      - {series: 'cutover_rollout_state{state="stopped",job="bad"}', values: 1x90}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 40m
@@ -69,3 +75,5 @@ tests:
           - {labels: '{alertname="CutoverMigrationsFailing",instance="bad"}', value: 1}
           - {labels: '{alertname="CutoverSlowHandoff",instance="slow"}', value: 1}
           - {labels: '{alertname="CutoverDrainStuck",instance="bad"}', value: 1}
+          - {labels: '{alertname="CutoverRolloutStopped"}', value: 1}
+          - {labels: '{alertname="CutoverRolloutHostFailed",instance="full"}', value: 1}

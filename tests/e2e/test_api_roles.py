@@ -14,7 +14,8 @@ LOCATING_METHODS = {"GetVm", "FindLocalVm"}
 ALLOWED_METHODS = {
     "reader": LOCATING_METHODS | {
         "ListHosts", "GetHost", "GetHostStatus", "GetLogSegment", "ListVms", "GetVmHistory",
-        "ListChannels", "PlanDrain", "GetDrains", "ListDrains", "GetDrainReport"},
+        "ListChannels", "PlanDrain", "GetDrains", "ListDrains", "GetDrainReport",
+        "PlanRollout", "GetRollout", "GetRolloutReport"},
     "guest": LOCATING_METHODS | {"CallGuest", "StreamGuest"},
 }
 

@@ -106,6 +106,22 @@ def check_drain(api, client):
     assert client.get_host_status("r0h0").safe_to_reboot
 
 
+def check_rollout(api, client):
+    client.create_vm("cache", "r1h0", MEBIBYTE)
+    settings = api.RolloutSettings(canary_count=0)
+    plan = client.plan_rollout(racks=[1], settings=settings)
+    assert (plan.fits, sorted(plan.hosts)) == (True, ["r1h0", "r1h1"])
+    rollout_id = client.start_rollout(racks=[1], settings=settings)
+    client.pause_rollout()
+    assert client.get_rollout().state == "paused"
+    client.resume_rollout()
+    assert list(client.watch_rollout(rollout_id))[-1].has_succeeded
+    assert client.get_rollout_report().vms["cache"].move_count > 0
+    assert client.start_rollout(["r1h0"]) == rollout_id + 1
+    client.cancel_rollout()
+    assert client.get_rollout().state == "cancelled"
+
+
 def check_hosts(api, client, cluster):
     client.cordon_hosts(racks=[1])
     assert [host.is_cordoned for host in client.list_hosts(["r0h1"], [1])] == [False, True, True]
@@ -135,6 +151,7 @@ def test_client_covers_every_rpc_and_guest_operation(api, api_methods, used_name
         check_native_guest(client)
         check_drain(api, client)
         check_hosts(api, client, cluster)
+        check_rollout(api, client)
     operations = set(api.GuestCall.Operation.values()) - {api.GuestCall.OPERATION_UNSPECIFIED}
     assert (set(api_methods) | operations) - used_names == set(), "add these to the client"
 

@@ -29,6 +29,14 @@ from cutover_client.models import (
     Vm,
     WaitingVm,
 )
+from cutover_client.rollouts import (
+    Rollout,
+    RolloutCost,
+    RolloutHost,
+    RolloutPlan,
+    RolloutReport,
+    RolloutSettings,
+)
 
 __all__ = [
     "Attempt",
@@ -55,6 +63,12 @@ __all__ = [
     "PhaseTimes",
     "PlannedMove",
     "Port",
+    "Rollout",
+    "RolloutCost",
+    "RolloutHost",
+    "RolloutPlan",
+    "RolloutReport",
+    "RolloutSettings",
     "TimeBreakdown",
     "Transfer",
     "Vm",

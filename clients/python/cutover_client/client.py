@@ -1,4 +1,4 @@
-"""Every call of the API: hosts, VMs, guests and drains."""
+"""Every call of the API: hosts, VMs, guests and drains, and by inheritance rollouts."""
 
 import contextlib
 import os
@@ -12,6 +12,7 @@ from cutover.v1 import api_pb2, drain_pb2, types_pb2
 
 from cutover_client import conversions, vm_changes, vm_operations, vm_states
 from cutover_client.connection import Connection, CutoverError
+from cutover_client.conversions import check_sequence
 from cutover_client.drain_id import DrainId
 from cutover_client.guest import Guest
 from cutover_client.guest_session import GuestSession
@@ -29,6 +30,7 @@ from cutover_client.models import (
     HostStatus,
     Vm,
 )
+from cutover_client.rollouts import RolloutCalls
 
 POLL_INTERVAL_SECONDS = 0.1
 CONSOLE_POLL_INTERVAL_SECONDS = 0.02
@@ -37,7 +39,7 @@ PARTIAL_ERROR_PREFIX = "the command has changed only some of its hosts: "
 VM_STATES = ("running", "migrating", "suspended", "lost", "unknown", "exited", "crashed")
 
 
-class Client:
+class Client(RolloutCalls):
     """A connection to one cluster. Not thread-safe.
 
     `cluster_directory` is the value of the CLI's --cluster. Each call is retried across the hosts
@@ -468,13 +470,6 @@ class Client:
         if hasattr(request, "issue_revision"):
             request.issue_revision = position.revision
         return self._connection.call_command(method, request, reply_type)
-
-
-def check_sequence(name: str, value: Sequence[Any]) -> Sequence[Any]:
-    """Returns `value`. A string would count as a sequence of its letters."""
-    if isinstance(value, (str, bytes)):
-        raise TypeError(f"{name} is {value!r}; expected a sequence, such as [{value!r}]")
-    return value
 
 
 def check_drain_id(drain_id: int) -> int:

@@ -1,11 +1,19 @@
 """Converts between the protobuf messages and the values of cutover_client.models."""
 
+from collections.abc import Sequence
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
 from cutover.v1 import api_pb2, drain_pb2, types_pb2
 
 from cutover_client import models
+
+
+def check_sequence(name: str, value: Sequence[Any]) -> Sequence[Any]:
+    """Returns `value`. A string would count as a sequence of its letters."""
+    if isinstance(value, (str, bytes)):
+        raise TypeError(f"{name} is {value!r}; expected a sequence, such as [{value!r}]")
+    return value
 
 
 def get_enum_name(enum_type: Any, value: int, prefix: str) -> str:

@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "base/host_port.h"
 #include "client/cluster_config.h"
+#include "cluster/local_maintenance.h"
 #include "system/system_error.h"
 
 namespace cutover {
@@ -143,6 +144,10 @@ absl::Status WriteOneHost(const ClusterSpec& spec, DaemonConfig config,
     config.tls.certificate_file = files.certificate_file;
     config.tls.key_file = files.key_file;
   }
+  const absl::StatusOr<std::filesystem::path> program = FindProgram(spec.host_program);
+  if (!program.ok()) return program.status();
+  CUTOVER_RETURN_IF_ERROR(
+      WriteMaintenanceFiles(directory, config.name, program->parent_path() / "cutover"));
   config.ready_file = directory.GetReadyFile(config.name);
   if (config.directory.endpoints.empty()) {
     for (const MemberSpec& member : spec.members) {

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "client/cluster_config.h"
 #include "cluster/cluster_setup.h"
+#include "cluster/local_maintenance.h"
 #include "directory/records/schema.h"
 #include "etcd/store_loop.h"
 
@@ -106,22 +107,11 @@ class ProcessCluster final : public LocalCluster {
     return process ? WaitForProcessExit(*process, kExitTimeout) : absl::OkStatus();
   }
 
-  // The lock is released while waiting, since a host may be waiting for a member's restart.
   absl::Status RestartNode(const std::string& name) override {
-    const absl::StatusOr<const NodeManifest*> node = FindNode(name);
-    if (!node.ok()) return node.status();
-    CUTOVER_RETURN_IF_ERROR(RunLocked([&] {
-      if (directory_.IsMarkedStopped()) {
-        return absl::FailedPreconditionError(
-            fmt::format("the cluster in {} is not running: run `cutover cluster up`",
-                        directory_.GetRoot().string()));
-      }
-      CUTOVER_RETURN_IF_ERROR(KillNode(name));
-      return StartNode(name);
-    }));
-    if (!(*node)->IsHost()) return CanHaveQuorum() ? WaitForMember(**node) : absl::OkStatus();
-    CUTOVER_RETURN_IF_ERROR(WaitForHost(name));
-    return RunLocked([&] { return WriteClientConfig(); });
+    return Restart(name, /*is_reboot=*/false);
+  }
+  absl::Status RebootHost(const std::string& name) override {
+    return Restart(name, /*is_reboot=*/true);
   }
 
   absl::Status Stop() override {
@@ -155,6 +145,25 @@ class ProcessCluster final : public LocalCluster {
   }
 
  private:
+  // The lock is released while waiting, since a host may be waiting for a member's restart.
+  absl::Status Restart(const std::string& name, bool is_reboot) {
+    const absl::StatusOr<const NodeManifest*> node = FindNode(name);
+    if (!node.ok()) return node.status();
+    CUTOVER_RETURN_IF_ERROR(RunLocked([&] {
+      if (directory_.IsMarkedStopped()) {
+        return absl::FailedPreconditionError(
+            fmt::format("the cluster in {} is not running: run `cutover cluster up`",
+                        directory_.GetRoot().string()));
+      }
+      CUTOVER_RETURN_IF_ERROR(KillNode(name));
+      if (is_reboot) CUTOVER_RETURN_IF_ERROR(WriteNewBootId(directory_, name));
+      return StartNode(name);
+    }));
+    if (!(*node)->IsHost()) return CanHaveQuorum() ? WaitForMember(**node) : absl::OkStatus();
+    CUTOVER_RETURN_IF_ERROR(WaitForHost(name));
+    return RunLocked([&] { return WriteClientConfig(); });
+  }
+
   absl::Status StartAllNodes() {
     CUTOVER_RETURN_IF_ERROR(directory_.WriteManifest(manifest_));
     CUTOVER_RETURN_IF_ERROR(WriteMemberFiles(spec_, directory_));

@@ -41,6 +41,8 @@ class LocalCluster {
   virtual absl::Status KillNode(const std::string& name) = 0;
   // Kills, starts, waits until the node serves, and updates the client configuration.
   virtual absl::Status RestartNode(const std::string& name) = 0;
+  // The same for a host, which also gets a new boot id.
+  virtual absl::Status RebootHost(const std::string& name) = 0;
   // Kills every node. The directory stays.
   virtual absl::Status Stop() = 0;
 

@@ -33,4 +33,15 @@ struct TitledTable {
 std::string RenderDrainHtml(const Report& report, const std::string& outcome,
                             const std::vector<TitledTable>& tables);
 
+struct RolloutPage {
+  std::string name;
+  std::string outcome;
+  std::vector<std::string> errors;
+  // From DrawRolloutTimeline.
+  std::string timeline_svg;
+  std::vector<TitledTable> tables;
+};
+
+std::string RenderRolloutHtml(const RolloutPage& page);
+
 }  // namespace cutover

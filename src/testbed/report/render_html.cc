@@ -243,4 +243,18 @@ std::string RenderDrainHtml(const Report& report, const std::string& outcome,
                      fmt::arg("outcome", EscapeHtml(outcome)), fmt::arg("sections", sections));
 }
 
+std::string RenderRolloutHtml(const RolloutPage& page) {
+  const std::string keys = RenderKey("copy", "draining") + RenderKey("p50", "ready") +
+                           RenderKey("bin", "patching") + RenderKey("aborted", "failed") +
+                           RenderKey("steps", "soak");
+  const std::string sections =
+      RenderSection("Errors", "", RenderList(page.errors)) +
+      RenderSection("Timeline by host", keys + "Point at a bar for its host.", page.timeline_svg) +
+      RenderTables(page.tables);
+  return fmt::format(kPage, fmt::arg("name", EscapeHtml(page.name)), fmt::arg("style", kStyleSheet),
+                     fmt::arg("run", "rollout report"),
+                     fmt::arg("outcome_style", page.errors.empty() ? "" : "bad"),
+                     fmt::arg("outcome", EscapeHtml(page.outcome)), fmt::arg("sections", sections));
+}
+
 }  // namespace cutover

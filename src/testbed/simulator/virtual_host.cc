@@ -156,13 +156,14 @@ void VirtualHost::StartSession(uint64_t min_incarnation) {
     CUTOVER_CHECK(absl::IsFailedPrecondition(status));
     process_.Post([this] { session_->RetryRegistration(); }, kRegistrationRetryInterval);
   };
-  session_ = std::make_unique<HostSession>(*store_client_,
-                                           HostSessionOptions{.record = std::move(record),
-                                                              .is_proved_dead = IsProvedDead,
-                                                              .check_entry = check_entry,
-                                                              .mutation = options_.core.mutation,
-                                                              .on_registered = on_registered,
-                                                              .on_fenced = [this] { Kill(); }});
+  HostSessionOptions session{.record = std::move(record),
+                             .is_proved_dead = IsProvedDead,
+                             .check_entry = check_entry,
+                             .mutation = options_.core.mutation,
+                             .on_registered = on_registered,
+                             .on_fenced = [this] { Kill(); }};
+  if (options_.edit_session) options_.edit_session(*this, session);
+  session_ = std::make_unique<HostSession>(*store_client_, std::move(session));
 }
 
 VirtualHost::~VirtualHost() {

@@ -39,6 +39,8 @@ struct VirtualHostOptions {
   CompressionModel compression_model;
   // Without them, as toward a host of 0.6.0, each copy of a page is whole.
   bool has_block_hashes = false;
+  // Unless null, it completes the record and the session of each incarnation.
+  std::function<void(VirtualHost&, HostSessionOptions&)> edit_session = nullptr;
 };
 
 // Gives each host another uptime. Whole seconds keep the hosts' ticks aligned.

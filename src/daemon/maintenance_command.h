@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "directory/store/store_client.h"
+#include "system/core_set.h"
+
+namespace cutover {
+
+struct MaintenanceCommand {
+  std::vector<std::string> arguments;
+  // NAME=VALUE entries added to the daemon's environment.
+  std::vector<std::string> environment;
+  // Those of the daemon before it pinned its threads.
+  CoreSet cores;
+  // Its whole process group is killed after this long.
+  Duration timeout{};
+};
+
+// Runs `command` in a session of its own. An error continues the sentence "The command ...", and
+// ends with the last of its output. Dropping the handle leaves it running, since it may be what
+// restarts the daemon. `done` runs later, on the thread of `timers`, and may drop the handle.
+[[nodiscard]] RequestHandle RunMaintenanceCommand(TimerQueue& timers,
+                                                  const MaintenanceCommand& command,
+                                                  DirectoryStatusCallback done);
+
+}  // namespace cutover

@@ -1,0 +1,121 @@
+#include "daemon/rollout_service.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "daemon/logging.h"
+#include "daemon/maintenance_command.h"
+#include "drain/rollout/rollout_agent.h"
+#include "drain/rollout/rollout_client.h"
+#include "rpc/enum_names.h"
+
+namespace cutover {
+namespace {
+
+constexpr Duration kCallTimeout = 3s;
+
+template <typename Request, typename Reply>
+void AddMethod(RpcServer& server, RolloutClient& client,
+               void (RolloutClient::*method)(const Request&, ResultCallback<Reply>)) {
+  server.AddMethod<Request, Reply>(
+      [&client, method](const Request& request, const Responder<Reply>& responder) {
+        (client.*method)(request, [responder](const auto& reply) { responder.Send(reply); });
+      });
+}
+
+}  // namespace
+
+RolloutService::RolloutService(const DaemonContext& context, LoopThread& control_thread,
+                               const DrainEnvironment& environment,
+                               DaemonConfig::Maintenance config, const CoreSet& command_cores)
+    : context_(context),
+      control_thread_(control_thread),
+      config_(std::move(config)),
+      command_cores_(command_cores),
+      host_name_(context.host.GetSelf().name),
+      client_(std::make_unique<RolloutClient>(environment, kCallTimeout)) {
+  control_thread_.Post([this, self = context.session.GetView().record, environment] {
+    StartAgent(self, environment);
+  });
+}
+
+RolloutService::~RolloutService() = default;
+
+void RolloutService::AddMethods(RpcServer& server) {
+  server.SetExecutor([this](std::function<void()> task) { control_thread_.Post(std::move(task)); });
+  AddMethod(server, *client_, &RolloutClient::PlanRollout);
+  AddMethod(server, *client_, &RolloutClient::StartRollout);
+  AddMethod(server, *client_, &RolloutClient::GetRollout);
+  AddMethod(server, *client_, &RolloutClient::UpdateRollout);
+  AddMethod(server, *client_, &RolloutClient::GetRolloutReport);
+  server.SetExecutor(
+      [&loop = context_.loop](std::function<void()> task) { loop.Post(std::move(task)); });
+}
+
+void RolloutService::StartAgent(const records::HostRecord& self,
+                                const DrainEnvironment& environment) {
+  const auto load_canary = [context = context_](const std::string& canary) {
+    context.loop.Post([context, canary] { LoadCanary(context.host, context.drain_agent, canary); });
+  };
+  const auto on_change = [this, self](const records::RolloutRecord& rollout,
+                                      const records::RolloutMember& member) {
+    rollout_state_ = rollout.state();
+    const bool has_record = member.rollout_id() == rollout.id();
+    const int state = has_record                  ? member.state()
+                      : IsSelected(rollout, self) ? v1::ROLLOUT_HOST_STATE_WAITING
+                                                  : -1;
+    if (host_state_.exchange(state) == state || !has_record) return;
+    const bool has_failed = member.state() == v1::ROLLOUT_HOST_STATE_FAILED;
+    LogEvent(has_failed ? spdlog::level::err : spdlog::level::info, "rollout state",
+             {{"rollout", rollout.id()},
+              {"state", GetEnumName(member.state())},
+              {"detail", member.detail()}});
+  };
+  agent_ = std::make_unique<RolloutAgent>(
+      self, environment,
+      RolloutAgentOptions{.run_command = std::bind_front(&RolloutService::RunCommand, this),
+                          .close_admission = std::bind_front(&RolloutService::CloseAdmission, this),
+                          .load_canary = load_canary,
+                          .on_change = on_change});
+}
+
+RequestHandle RolloutService::RunCommand(const MaintenanceRequest& request,
+                                         const DirectoryStatusCallback& done) {
+  const bool is_patch = request.command == MaintenanceRequest::Command::kPatch;
+  return RunMaintenanceCommand(
+      control_thread_.GetLoop().GetTimers(),
+      {.arguments = is_patch ? config_.command : config_.health_command,
+       .environment = {"CUTOVER_HOST=" + host_name_,
+                       fmt::format("CUTOVER_ROLLOUT={}", request.rollout_id),
+                       fmt::format("CUTOVER_RESTART_ONLY={:d}", request.is_restart_only)},
+       .cores = command_cores_,
+       .timeout = request.timeout},
+      [this, done](const absl::Status& status) {
+        if (!is_stopping_) done(status);
+      });
+}
+
+void RolloutService::CloseAdmission(const std::function<void(bool)>& done) {
+  context_.loop.Post([&agent = context_.drain_agent, &control_thread = control_thread_, done] {
+    const bool is_safe = agent.IsSafeToReboot();
+    if (is_safe) agent.BeginShutdown();
+    control_thread.Post([done, is_safe] { done(is_safe); });
+  });
+}
+
+void RolloutService::CollectMetrics(MetricFamilies& families) const {
+  for (int state = v1::ROLLOUT_STATE_RUNNING; state <= v1::RolloutState_MAX; ++state) {
+    families.AddGauge("rollout_state", "1 for the state of the latest rollout.",
+                      state == rollout_state_,
+                      {{"state", GetEnumName(static_cast<v1::RolloutState>(state))}});
+  }
+  for (int state = v1::RolloutHostState_MIN; state <= v1::RolloutHostState_MAX; ++state) {
+    families.AddGauge("rollout_host_state", "1 for this host's state in the latest rollout.",
+                      state == host_state_,
+                      {{"state", GetEnumName(static_cast<v1::RolloutHostState>(state))}});
+  }
+}
+
+}  // namespace cutover

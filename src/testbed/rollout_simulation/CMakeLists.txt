@@ -1,0 +1,1 @@
+cutover_add_component(rollout_simulation DEPENDS cutover_simulator)
