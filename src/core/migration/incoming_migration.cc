@@ -143,7 +143,7 @@ uint64_t IncomingMigration::GetExpectedStateBytes() const {
 void IncomingMigration::OnStateChunk(const Message& message) {
   if (RejectIfGuestCannotRun()) return;
   state_start_ = context_.timers.Now();
-  if (const uint64_t growth_bytes = state_receiver_.GetGrowthBytes();
+  if (const uint64_t growth_bytes = state_receiver_.GetGrowthBytes(message);
       growth_bytes > 0 && RejectOnError(ChargeArrival(GetAccount(), growth_bytes))) {
     return;
   }

@@ -6,12 +6,16 @@
 #include <utility>
 
 #include "base/check.h"
+#include "migration/convergence.h"
 
 namespace cutover {
 namespace {
 
 constexpr size_t kChunkBytes = kMaxAttemptMessageBytes - 64;
+// Every receiver accepts this many beyond those that it has acknowledged.
 constexpr uint32_t kWindowChunks = 24;
+// Its acknowledgments may offer more. This holds a round's forwarded writes.
+constexpr size_t kMaxWindowBytes = kMaxForwardedBytes;
 constexpr uint32_t kChunksPerAcknowledgment = 12;
 // A running guest's state repeats more chunks than this only on evidence of a loss.
 constexpr uint32_t kMaxBlindRepeatChunks = 1;
@@ -70,6 +74,7 @@ bool StateSender::OnAcknowledgment(const wire::AttemptMessage& message) {
     return false;
   }
   acknowledged_count_ = message.chunk_index();
+  offered_window_bytes_ = message.state_bytes();
   sent_count_ = std::max(sent_count_, acknowledged_count_);
   repeat_count_ = 0;
   last_progress_time_ = attempt_.GetContext().timers.Now();
@@ -113,12 +118,23 @@ double StateSender::GetFinalRate() const {
                    kWindowChunks * kChunkBytes / ToSeconds(std::max<Duration>(round_trip, 1us))});
 }
 
+// Only a running guest's state is paced, so only its window follows the path's rate.
+uint32_t StateSender::GetWindowChunks() const {
+  if (is_guest_paused_ || repeat_count_ > 0) return kWindowChunks;
+  const double path_bytes =
+      attempt_.GetContext().scheduler.GetUncappedRate(attempt_.GetDestination()) *
+      ToSeconds(attempt_.GetLink().GetQueueEstimator().GetBaseRoundTrip());
+  const double window_bytes = std::min<double>(
+      path_bytes + (kChunksPerAcknowledgment * kChunkBytes), offered_window_bytes_);
+  return std::max(kWindowChunks, static_cast<uint32_t>(window_bytes / kChunkBytes));
+}
+
 void StateSender::SendChunks() {
   EgressScheduler& scheduler = attempt_.GetContext().scheduler;
   const HostRef& destination = attempt_.GetDestination();
   const TimePoint now = attempt_.GetContext().timers.Now();
   is_waiting_for_link_ = false;
-  for (const uint32_t end = std::min(chunk_count_, acknowledged_count_ + kWindowChunks);
+  for (const uint32_t end = std::min(chunk_count_, acknowledged_count_ + GetWindowChunks());
        sent_count_ < end; ++sent_count_) {
     const TimePoint send_time = scheduler.GetStateSendTime(destination);
     if (send_time > now && (!is_guest_paused_ || repeat_count_ > 1)) {
@@ -159,7 +175,7 @@ std::optional<std::string> StateReceiver::OnChunk(const wire::AttemptMessage& me
   const uint32_t index = message.chunk_index();
   const size_t offset = index * kChunkBytes;
   if (message.state_sequence() != sequence_ || index >= has_chunk_.size() ||
-      index >= contiguous_count_ + kWindowChunks ||
+      offset >= (contiguous_count_ * kChunkBytes) + kMaxWindowBytes ||
       message.data().size() != std::min(kChunkBytes, state_bytes_ - offset)) {
     return std::nullopt;
   }
@@ -182,10 +198,12 @@ std::optional<std::string> StateReceiver::OnChunk(const wire::AttemptMessage& me
   return std::nullopt;
 }
 
-uint64_t StateReceiver::GetGrowthBytes() const {
-  const size_t max_bytes =
-      std::min(state_bytes_, (contiguous_count_ + kWindowChunks) * kChunkBytes);
-  return encoded_.empty() || max_bytes <= encoded_.capacity() ? 0 : 2 * encoded_.capacity();
+uint64_t StateReceiver::GetGrowthBytes(const wire::AttemptMessage& message) const {
+  const size_t end =
+      std::min({(size_t{message.chunk_index()} + 1) * kChunkBytes, size_t{message.state_bytes()},
+                (contiguous_count_ * kChunkBytes) + kMaxWindowBytes + kChunkBytes});
+  const size_t capacity = std::max(encoded_.capacity(), kWindowChunks * kChunkBytes);
+  return end <= capacity ? 0 : std::max(end, 2 * capacity);
 }
 
 void StateReceiver::Acknowledge(bool is_connecting) const {
@@ -193,6 +211,7 @@ void StateReceiver::Acknowledge(bool is_connecting) const {
   message.set_kind(wire::AttemptMessage::STATE_ACK);
   message.set_state_sequence(sequence_);
   message.set_chunk_index(contiguous_count_);
+  message.set_state_bytes(kMaxWindowBytes);
   message.set_is_connecting(is_connecting);
   attempt_.Send(std::move(message), Urgency::kUrgent);
 }

@@ -37,6 +37,7 @@ class StateSender {
 
  private:
   void OnRepeatTimer();
+  uint32_t GetWindowChunks() const;
   void SendChunks();
 
   const Attempt& attempt_;
@@ -55,6 +56,8 @@ class StateSender {
   uint32_t acknowledged_count_ = 0;
   uint32_t sent_count_ = 0;
   uint32_t repeat_count_ = 0;
+  // 0 from a destination that accepts only the least window.
+  uint32_t offered_window_bytes_ = 0;
   bool is_guest_paused_ = false;
   // While it is true, the timer resumes sending and repeats nothing.
   bool is_waiting_for_link_ = false;
@@ -68,8 +71,8 @@ class StateReceiver {
   // Returns the encoded state when its last chunk arrives, once. The caller then answers with
   // Acknowledge or with READY. Other chunks are acknowledged here.
   std::optional<std::string> OnChunk(const wire::AttemptMessage& message);
-  // What the next call of OnChunk may allocate.
-  uint64_t GetGrowthBytes() const;
+  // What OnChunk(message) may allocate.
+  uint64_t GetGrowthBytes(const wire::AttemptMessage& message) const;
   void Acknowledge(bool is_connecting = false) const;
 
  private:

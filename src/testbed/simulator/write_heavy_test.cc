@@ -99,5 +99,40 @@ TEST(WriteHeavyTest, PeersThatOutrunTheBandwidthLimitAreNotSlowed) {
   }
 }
 
+TEST(WriteHeavyTest, FastPeersAreNotSlowedOnAPathWithALongRoundTrip) {
+  const Scenario scenario = ParseScenario(R"(
+    name = "long-path"
+    [cluster]
+    racks = 2
+    hosts_per_rack = 1
+    round_trip = "5ms"
+    [[guests]]
+    name = "guest"
+    racks = [0]
+    per_host = 1
+    memory = "64MiB"
+    sibling_channels = 0
+    granted_pages_per_channel = 256
+    [traffic]
+    grant_writes_per_host = 25000
+    grant_write_bytes = [4096, 4096]
+    notifications_per_host = 1000
+    ring_requests_per_host = 50
+    zipf_exponent = 0.0
+    warmup = "100ms"
+    cooldown = "100ms"
+    [[steps]]
+    action = "drain"
+    racks = [0]
+  )",
+                                          "test")
+                                .value();
+  const Report report =
+      Simulate(scenario, {.fabric = FabricOptions{.host_rate = 312'500'000}}).value();
+  EXPECT_EQ(GetExitStatus(report), 0) << RenderText(report, false);
+  EXPECT_EQ(report.migrations.completed, 1);
+  EXPECT_LT(report.peer_latency_ms.max, 100);
+}
+
 }  // namespace
 }  // namespace cutover::simulator
