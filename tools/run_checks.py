@@ -281,6 +281,7 @@ class Checks:
                           [sys.executable, "tools/check_handoff_model.py", "--operations=1"])
         self.run_commands("gate-window", [sys.executable, "tools/check_gate_window.py"])
         self.run_commands("restore-model", [sys.executable, "tools/check_restore_model.py"])
+        self.run_commands("staged-writes", [sys.executable, "tools/check_staged_writes_model.py"])
 
 
 def parse_object_path(compile_command: str) -> str:
