@@ -1,14 +1,17 @@
-// Prints the tables of journal/placement.md.
+// Prints the tables of journal/placement.md and journal/placement-groups.md.
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <set>
+#include <string>
 #include <string_view>
 #include <utility>
 
 #include "base/clock.h"
+#include "drain/scheduler/placement_balance.h"
 #include "drain/scheduler/placement_instances.h"
+#include "drain/scheduler/placement_room.h"
 
 namespace cutover {
 namespace {
@@ -53,6 +56,58 @@ void PrintLinkLoads(size_t source_count, size_t candidate_count) {
   }
 }
 
+std::string DescribeRelocations(const Placement& placement) {
+  uint64_t size_bytes = 0;
+  for (const auto& relocation : placement.relocations) size_bytes += relocation.vm->memory_bytes();
+  return fmt::format("{} relocations of {}", placement.relocations.size(), FormatSize(size_bytes));
+}
+
+void PrintRoomMaking(size_t source_count, size_t candidate_count, double fill) {
+  const auto instance =
+      CreateFleetInstance(1, source_count, candidate_count, fill - 0.02, fill + 0.02);
+  const TimePoint start_time = SteadyClock().Now();
+  const Placement partial = PlaceVms(instance.sources, instance.candidates);
+  const TimePoint partial_time = SteadyClock().Now();
+  const Placement placement =
+      PlaceVmsByMakingRoom(instance.sources, instance.candidates, instance.residents, partial)
+          .value_or(partial);
+  uint64_t total_bytes = 0;
+  for (const PlacementSource& source : instance.sources) total_bytes += source.GetTotalBytes();
+  fmt::print("{} to {} hosts at {}%, {} VMs of {}: {} unplaced in {}; {} after {}, in {}\n",
+             source_count, candidate_count, 100 * fill, partial.moves.size(),
+             FormatSize(total_bytes), partial.CountUnplaced(),
+             FormatDuration(partial_time - start_time), placement.CountUnplaced(),
+             DescribeRelocations(placement), FormatDuration(SteadyClock().Now() - partial_time));
+}
+
+void PrintPeerPlacement(size_t source_count, size_t candidate_count, size_t group_size) {
+  PlacementInstance instance = CreateFleetInstance(1, 0, candidate_count, 0.76, 0.96);
+  for (size_t index = 0; index < source_count * (40 / group_size); ++index)
+    instance.AddRing(index % source_count, group_size, 10 * kGiB);
+  const TimePoint start_time = SteadyClock().Now();
+  const Placement placement = PlaceVms(instance.sources, instance.candidates);
+  const Duration elapsed = SteadyClock().Now() - start_time;
+  std::set<uint32_t> group_ids;
+  for (const Placement::Move& move : placement.moves) group_ids.insert(move.group_id);
+  fmt::print("{} to {} hosts, {} groups of {} peers: {} parts, {}\n", source_count, candidate_count,
+             source_count * (40 / group_size), group_size, group_ids.size(),
+             FormatDuration(elapsed));
+}
+
+void PrintBalance(size_t host_count) {
+  const PlacementInstance instance = CreateFleetInstance(1, 0, host_count, 0.5, 1);
+  const TimePoint start_time = SteadyClock().Now();
+  const Placement placement = BalanceHosts(instance.candidates, instance.residents);
+  const Duration elapsed = SteadyClock().Now() - start_time;
+  size_t vm_count = 0;
+  for (const PlacementSource& host : instance.residents) vm_count += host.vms.size();
+  const auto get_used_bytes = [](const Candidate& host) { return host.capacity.used_bytes; };
+  const auto [emptiest, fullest] = std::ranges::minmax(placement.candidates, {}, get_used_bytes);
+  fmt::print("rebalance of {} hosts with {} VMs: {} to {} after {}, {}\n", host_count, vm_count,
+             FormatSize(get_used_bytes(emptiest)), FormatSize(get_used_bytes(fullest)),
+             DescribeRelocations(placement), FormatDuration(elapsed));
+}
+
 }  // namespace
 }  // namespace cutover
 
@@ -65,4 +120,10 @@ int main() {
   cutover::PrintLinkLoads(40, 40);
   cutover::PrintLinkLoads(40, 1960);
   cutover::PrintLinkLoads(400, 9600);
+  for (const size_t group_size : {4, 40}) cutover::PrintPeerPlacement(40, 1960, group_size);
+  cutover::PrintPeerPlacement(400, 9600, 40);
+  cutover::PrintRoomMaking(1, 19, 0.9);
+  for (const double fill : {0.86, 0.92, 0.96}) cutover::PrintRoomMaking(40, 1960, fill);
+  cutover::PrintRoomMaking(120, 1880, 0.86);
+  for (const size_t host_count : {20, 2000, 10000}) cutover::PrintBalance(host_count);
 }

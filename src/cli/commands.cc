@@ -20,6 +20,7 @@ int RunCli(int argument_count, const char* const* arguments) {
   AddVmCommands(tree);
   AddMigrateCommand(tree);
   AddDrainCommands(tree);
+  AddRebalanceCommand(tree);
   AddRolloutCommands(tree);
   AddGuestCommand(tree);
   AddCertificateCommand(tree);

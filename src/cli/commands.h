@@ -14,6 +14,7 @@ void AddDrainCommands(CommandTree& tree);
 void AddGuestCommand(CommandTree& tree);
 void AddHostCommands(CommandTree& tree);
 void AddMigrateCommand(CommandTree& tree);
+void AddRebalanceCommand(CommandTree& tree);
 void AddRolloutCommands(CommandTree& tree);
 void AddVmCommands(CommandTree& tree);
 void AddSimulateCommand(CommandTree& tree);

@@ -205,6 +205,7 @@ Json ConvertMoves(const google::protobuf::RepeatedPtrField<v1::PlannedMove>& mov
     } else {
       entry["destination"] = move.destination();
     }
+    if (!move.makes_room_for().empty()) entry["makes_room_for"] = move.makes_room_for();
     list.push_back(std::move(entry));
   }
   return list;
@@ -336,9 +337,13 @@ void PrintDrainTable(const v1::DrainList& list) {
 
 void PrintPlan(const v1::DrainPlan& plan) {
   Table moves = {{"VM", "MEMORY", "FROM", "TO"}};
+  int vm_count = plan.moves_size() + plan.blockers_size();
   for (const v1::PlannedMove& move : plan.moves()) {
     moves.push_back(
         {move.vm(), FormatSize(move.memory_bytes()), move.source(), move.destination()});
+    if (move.makes_room_for().empty()) continue;
+    moves.back().back() += fmt::format(" (makes room for {})", move.makes_room_for());
+    --vm_count;
   }
   for (const v1::PlannedMove& move : plan.blockers()) {
     moves.push_back({move.vm(), FormatSize(move.memory_bytes()), move.source(), move.reason()});
@@ -349,11 +354,11 @@ void PrintPlan(const v1::DrainPlan& plan) {
   }
   if (!plan.blockers().empty()) {
     std::cout << fmt::format("The drain does not fit: {} of {} VMs have no destination.\n",
-                             plan.blockers_size(), moves.size() - 1);
+                             plan.blockers_size(), vm_count);
     return;
   }
   std::cout << fmt::format("The drain {}: {} VMs ({}) leave {} hosts in about {}{}.\n",
-                           plan.fits() ? "fits" : "does not fit its deadline", plan.moves_size(),
+                           plan.fits() ? "fits" : "does not fit its deadline", vm_count,
                            FormatSize(plan.total_bytes()), plan.hosts_size(),
                            FormatMilliseconds(plan.estimated_ms()),
                            plan.is_bandwidth_assumed() ? ", assuming 10 Gbit/s links" : "");

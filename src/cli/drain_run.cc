@@ -239,6 +239,16 @@ std::string DescribeStart(const v1::StartDrainResponse& started) {
   return fmt::format("{} drain {}", started.was_joined() ? "joined" : "started", started.id());
 }
 
+void WarnOfBlockers(const v1::StartDrainResponse& started) {
+  if (started.blocked_vm_count() == 0) return;
+  const v1::PlannedMove& blocker = started.first_blocker();
+  std::cerr << fmt::format(
+      "warning: the drain does not fit: {} VMs on {} hosts have no destination, and wait until "
+      "there is room. VM {} on {}: {}\n",
+      started.blocked_vm_count(), started.blocked_host_count(), blocker.vm(), blocker.source(),
+      blocker.reason());
+}
+
 }  // namespace
 
 absl::StatusOr<int> RunDrainToEnd(ClusterClient& client, const v1::StartDrainRequest& request,
@@ -248,6 +258,7 @@ absl::StatusOr<int> RunDrainToEnd(ClusterClient& client, const v1::StartDrainReq
   const auto started = client.SendCommand<v1::StartDrainResponse>(request);
   if (!started.ok()) return started.status();
   std::cerr << DescribeStart(*started) + "; it continues if this command is interrupted\n";
+  WarnOfBlockers(*started);
   absl::StatusOr<v1::DrainStatus> status =
       WaitForDrain(client, IdentifyDrain(*started), request.settings());
   if (!status.ok()) return status.status();
@@ -266,11 +277,14 @@ absl::StatusOr<int> RunDetachedDrain(ClusterClient& client, const v1::StartDrain
                                      bool is_json) {
   const auto started = client.SendCommand<v1::StartDrainResponse>(request);
   if (!started.ok()) return started.status();
+  WarnOfBlockers(*started);
   if (const absl::Status status = WaitForConfirmation(client, IdentifyDrain(*started));
       !status.ok())
     return DescribeCommandError(status);
   if (is_json) {
-    PrintJson({{"id", started->id()}, {"was_joined", started->was_joined()}});
+    PrintJson({{"id", started->id()},
+               {"was_joined", started->was_joined()},
+               {"blocked_vm_count", started->blocked_vm_count()}});
   } else {
     std::cout << DescribeStart(*started) << '\n';
   }

@@ -217,15 +217,17 @@ absl::StatusOr<int> RunHistory(ClusterClient& client, const std::string& name, b
 
 void AddCreateCommand(CommandTree& tree, CLI::App& group) {
   auto arguments = std::make_shared<CreateArguments>();
-  CLI::App& command =
-      tree.AddCommand(group,
-                      {"create", "Create a VM that runs an image, or that `cutover guest` drives",
-                       "cutover vm create web --host r0h0 --memory 64MiB"},
-                      WithCluster([arguments](ClusterClient& client, bool is_json) {
-                        return RunCreate(client, *arguments, is_json);
-                      }));
+  CLI::App& command = tree.AddCommand(
+      group,
+      {"create", "Create a VM that runs an image, or that `cutover guest` drives",
+       "cutover vm create web --host r0h0 --memory 64MiB\n"
+       "cutover vm create db --memory 1GiB --anti-affinity-group db --anti-affinity-scope rack"},
+      WithCluster([arguments](ClusterClient& client, bool is_json) {
+        return RunCreate(client, *arguments, is_json);
+      }));
   command.add_option("NAME", arguments->name, "Name of the VM")->required();
-  command.add_option("--host", arguments->host, "Its first host")->type_name("HOST")->required();
+  command.add_option("--host", arguments->host, "Its first host (default: placement chooses)")
+      ->type_name("HOST");
   command.add_option("--memory", arguments->memory, "Its memory, rounded up to 4 KiB pages")
       ->type_name("SIZE")
       ->required();

@@ -90,7 +90,7 @@ absl::StatusOr<v1::CancelMigrationReply> CancelMigration(ClusterClient& client,
   v1::CancelMigrationRequest request;
   request.set_id(locator.GetId());
   request.set_max_epoch(local->epoch());
-  const auto reply =
+  auto reply =
       client.GetRpc().Call<v1::CancelMigrationReply>(address, request, kDefaultCallTimeout);
   if (IsConnectionError(reply.status())) {
     return CreateUnknownResultError(name, fmt::format("host {} did not answer ({})", vm.host(),

@@ -11,6 +11,7 @@
 #include "client/host_operations.h"
 #include "client/random_id.h"
 #include "client/vm_locator.h"
+#include "cutover/v1/placement.pb.h"
 #include "directory/records/names.h"
 #include "directory/recovery/generation.h"
 
@@ -22,6 +23,9 @@ constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kRecoveryTimeout = 20s;
 constexpr Duration kRecoveryPollInterval = 250ms;
 constexpr Duration kListTimeout = 60s;
+// By then the slack of PlaceVm exceeds any host's memory.
+constexpr uint32_t kMaxConflictCount = 128;
+constexpr int kMaxRefusalCount = 64;
 constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kFirstProbeTimeout = 1s;
 // A handoff that lasts longer than the bound on a peer's delay counts as interrupted.
@@ -84,6 +88,47 @@ absl::StatusOr<v1::CreateVmReply> RequestCreation(ClusterClient& client, const s
     auto reply = client.GetRpc().Call<v1::CreateVmReply>(address, request, kDefaultCallTimeout);
     if (!IsRecoveryError(reply.status()) || GetSteadyTime() >= deadline) return reply;
     std::this_thread::sleep_for(kRecoveryPollInterval);
+  }
+}
+
+absl::StatusOr<v1::VmInfo> CreateOnHost(ClusterClient& client, const v1::VmSpec& spec,
+                                        const v1::PlaceVmReply& host, const GuestImage& image) {
+  v1::CreateVmRequest request;
+  *request.mutable_spec() = spec;
+  request.set_host(host.host());
+  if (host.has_max_reserved_bytes()) request.set_max_reserved_bytes(host.max_reserved_bytes());
+  request.set_image(image.file);
+  request.mutable_arguments()->Assign(image.arguments.begin(), image.arguments.end());
+  const auto reply = RequestCreation(client, host.api_address(), std::move(request));
+  if (reply.ok()) return reply->vm();
+  if (!IsConnectionError(reply.status())) return reply.status();
+  return CreateUnknownResultError(
+      spec.name(), fmt::format("host {} did not confirm VM {} ({})", host.host(), spec.name(),
+                               std::string(reply.status().message())));
+}
+
+// Only a refusal leads to another host, so at most one creates the VM.
+absl::StatusOr<v1::VmInfo> PlaceAndCreate(ClusterClient& client, const v1::VmSpec& spec,
+                                          const GuestImage& image) {
+  v1::PlaceVmRequest request;
+  *request.mutable_spec() = spec;
+  request.set_has_image(!image.file.empty());
+  absl::Status refusal;
+  while (true) {
+    const auto host = client.CallAnyHost<v1::PlaceVmReply>(request, kRecoveryTimeout);
+    if (!host.ok()) return refusal.ok() || IsRetryable(host.status()) ? host.status() : refusal;
+    absl::StatusOr<v1::VmInfo> vm = CreateOnHost(client, spec, *host, image);
+    if (absl::IsAborted(vm.status()) && request.conflict_count() < kMaxConflictCount) {
+      request.set_conflict_count(request.conflict_count() + 1);
+      std::this_thread::sleep_for(kRetryDelay);
+    } else if ((absl::IsResourceExhausted(vm.status()) ||
+                absl::IsFailedPrecondition(vm.status())) &&
+               request.excluded_hosts_size() < kMaxRefusalCount) {
+      request.add_excluded_hosts(host->host());
+      refusal = vm.status();
+    } else {
+      return vm;
+    }
   }
 }
 
@@ -172,6 +217,7 @@ absl::Status MarkEndedVms(ClusterClient& client, std::vector<v1::VmInfo>& vms) {
 absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
                                     const std::string& host_name, const GuestImage& image) {
   CUTOVER_RETURN_IF_ERROR(ValidateName("VM", spec.name()));
+  if (host_name.empty()) return PlaceAndCreate(client, spec, image);
   const absl::StatusOr<v1::HostInfo> host = GetHost(client, host_name);
   if (!host.ok()) return host.status();
   return CreateVm(client, std::move(spec), *host, image);
@@ -184,17 +230,10 @@ absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
     return absl::FailedPreconditionError(fmt::format("host {} is fenced", host_name));
   }
   if (spec.pool().empty()) spec.set_pool(host.pool());
-  v1::CreateVmRequest request;
-  *request.mutable_spec() = spec;
-  request.set_host(host_name);
-  request.set_image(image.file);
-  request.mutable_arguments()->Assign(image.arguments.begin(), image.arguments.end());
-  const auto reply = RequestCreation(client, host.api_address(), std::move(request));
-  if (reply.ok()) return reply->vm();
-  if (!IsConnectionError(reply.status())) return reply.status();
-  return CreateUnknownResultError(
-      spec.name(), fmt::format("host {} did not confirm VM {} ({})", host_name, spec.name(),
-                               std::string(reply.status().message())));
+  v1::PlaceVmReply target;
+  target.set_host(host_name);
+  target.set_api_address(host.api_address());
+  return CreateOnHost(client, spec, target, image);
 }
 
 absl::Status DestroyVm(ClusterClient& client, const std::string& name, uint64_t id) {

@@ -17,7 +17,7 @@ struct GuestImage {
   std::vector<std::string> arguments;
 };
 
-// Draws the id. A VM with no pool takes its host's.
+// Draws the id. A VM with no pool takes its host's. With no `host_name`, placement chooses.
 absl::StatusOr<v1::VmInfo> CreateVm(ClusterClient& client, v1::VmSpec spec,
                                     const std::string& host_name, const GuestImage& image = {});
 // The same without the look-up of the host, for callers that create many VMs.

@@ -6,6 +6,7 @@
 
 #include "daemon/drain_service.h"
 #include "daemon/health.h"
+#include "daemon/placement_service.h"
 #include "daemon/wall_clock.h"
 #include "directory/records/retired_ids.h"
 
@@ -56,6 +57,7 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
                            .on_orphaned_vm = CreateViewSink(context),
                            .requester = context.host.GetSelf()},
       control_drain_client_(DrainClient::Create(control_environment_, kDrainCallTimeout)),
+      placement_client_(control_environment_, kDrainCallTimeout),
       fleet_service_(etcd, context.host.GetSelf(), credentials, CreateViewSink(context),
                      CreateProbeFunction(context, control_thread)),
       local_service_(
@@ -70,6 +72,7 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
 
   server.SetExecutor(CreateExecutor(control_thread));
   AddDrainMethods(server, *control_drain_client_, control_store_client_);
+  AddPlacementMethods(server, placement_client_, context);
 
   server.SetExecutor(CreateExecutor(context.loop));
   AddHealthMethod(server, context.host.GetSelf());

@@ -8,6 +8,7 @@
 #include "daemon/local_service.h"
 #include "daemon/vm_change_service.h"
 #include "drain/commands/drain_client.h"
+#include "drain/commands/placement_client.h"
 #include "event_loop/loop_thread.h"
 
 namespace cutover {
@@ -37,6 +38,7 @@ class Api {
   StoreClient control_store_client_;
   DrainEnvironment control_environment_;
   std::unique_ptr<DrainClient> control_drain_client_;
+  PlacementClient placement_client_;
   // Belongs to the control thread.
   RequestHandle retirement_;
   FleetService fleet_service_;

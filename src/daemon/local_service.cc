@@ -252,7 +252,7 @@ void LocalService::StartVm(const v1::VmSpec& spec, const std::shared_ptr<GuestMe
   context_.host.CreateVm(spec, memory, [=, this](const absl::Status& status) {
     if (absl::IsAborted(status) && !responder.IsCancelled()) {
       return requests_.Run(
-          [&](auto done) {
+          [&](const auto& done) {
             return context_.store_client.Schedule(kAdmissionPollInterval, [done] { done(true); });
           },
           [=, this](bool) { StartVm(reply.vm().spec(), memory, max_reserved_bytes, responder); });

@@ -111,7 +111,7 @@ void VmChangeService::UpdateVm(const v1::UpdateVmRequest& request,
     spec = *vm->spec;
   }
   refusal_reporter_.AddCall(responder);
-  requests_.Run([&](auto done) { return context_.host.UpdateVm(*spec, done); },
+  requests_.Run([&](const auto& done) { return context_.host.UpdateVm(*spec, done); },
                 [reply, responder](const absl::Status& status) {
                   responder.Send(status.ok() ? reply : status);
                 });

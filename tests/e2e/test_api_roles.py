@@ -15,7 +15,7 @@ ALLOWED_METHODS = {
     "reader": LOCATING_METHODS | {
         "ListHosts", "GetHost", "GetHostStatus", "GetLogSegment", "ListVms", "GetVmHistory",
         "ListChannels", "PlanDrain", "GetDrains", "ListDrains", "GetDrainReport",
-        "PlanRollout", "GetRollout", "GetRolloutReport"},
+        "PlanRollout", "GetRollout", "GetRolloutReport", "PlaceVm", "PlanRebalance"},
     "guest": LOCATING_METHODS | {"CallGuest", "StreamGuest"},
 }
 

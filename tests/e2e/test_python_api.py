@@ -147,6 +147,9 @@ def test_client_covers_every_rpc_and_guest_operation(api, api_methods, used_name
         assert [vm.name for vm in client.list_vms(racks=[1])] == ["disk"]
         assert client.update_vm("web", labels={"tier": "1"}).labels == {"tier": "1"}
         assert not client.cancel_migration("web")
+        assert client.rebalance(dry_run=True).moves == client.rebalance().moves == ()
+        assert client.create_vm("placed", memory_bytes=MEBIBYTE).host in ("r0h1", "r1h1")
+        client.destroy_vm("placed")
         check_guests(api, client)
         check_native_guest(client)
         check_drain(api, client)

@@ -29,6 +29,7 @@ from cutover_client.models import (
     Vm,
     WaitingVm,
 )
+from cutover_client.placement import MemoryUse, Rebalance, RebalanceMove
 from cutover_client.rollouts import (
     Rollout,
     RolloutCost,
@@ -60,9 +61,12 @@ __all__ = [
     "HostStatus",
     "LastHost",
     "LostVm",
+    "MemoryUse",
     "PhaseTimes",
     "PlannedMove",
     "Port",
+    "Rebalance",
+    "RebalanceMove",
     "Rollout",
     "RolloutCost",
     "RolloutHost",

@@ -8,9 +8,9 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from cutover.v1 import api_pb2, drain_pb2, types_pb2
+from cutover.v1 import api_pb2, drain_pb2, placement_pb2, types_pb2
 
-from cutover_client import conversions, vm_changes, vm_operations, vm_states
+from cutover_client import conversions, placement, vm_changes, vm_operations, vm_states
 from cutover_client.connection import Connection, CutoverError
 from cutover_client.conversions import check_sequence
 from cutover_client.drain_id import DrainId
@@ -127,8 +127,8 @@ class Client(RolloutCalls):
     def create_vm(
         self,
         name: str,
-        host: str,
-        memory_bytes: int,
+        host: str | None = None,
+        memory_bytes: int = 0,
         *,
         image: str | Path | None = None,
         arguments: Sequence[str | bytes] = (),
@@ -141,8 +141,8 @@ class Client(RolloutCalls):
     ) -> Vm:
         """Creates a VM that runs the file `image`, or else one that open_guest drives.
 
-        `memory_bytes` must be a multiple of 4,096. The default of `pool` is the host's. See
-        update_vm for the other attributes.
+        Without a `host`, placement chooses. `memory_bytes` must be a multiple of 4,096, above 0.
+        The default of `pool` is that of `host`. See update_vm for the other attributes.
         """
         image_bytes = b"" if image is None else vm_operations.read_image(Path(image))
         if not image_bytes and (image is not None or arguments):
@@ -153,13 +153,12 @@ class Client(RolloutCalls):
             anti_affinity_scope=vm_changes.encode_scope(anti_affinity_scope),
             labels=vm_changes.encode_labels(labels),
         )
-        info = vm_operations.create_vm(
-            self._connection,
-            spec,
-            self._get_host_info(host),
-            image_bytes,
-            [os.fsencode(argument) for argument in check_sequence("arguments", arguments)],
-        )
+        encoded = [os.fsencode(argument) for argument in check_sequence("arguments", arguments)]
+        if host:
+            host_info = self._get_host_info(host)
+            info = vm_operations.create_vm(self._connection, spec, host_info, image_bytes, encoded)
+        else:
+            info = placement.place_and_create_vm(self._connection, spec, image_bytes, encoded)
         return conversions.decode_vm(info)
 
     def update_vm(
@@ -255,6 +254,14 @@ class Client(RolloutCalls):
         `allow_reordering` lets pipelined calls to different VMs overtake each other.
         """
         return Guest(GuestSession(VmLocator(self._connection, name), allow_reordering))
+
+    def rebalance(self, dry_run: bool = False) -> placement.Rebalance:
+        """Evens out the hosts' memory with few moves, and waits. Check each move's `state`."""
+        if not dry_run:
+            return placement.decode_rebalance(placement.run_rebalance(self._connection))
+        request, reply_type = placement_pb2.PlanRebalanceRequest(), placement_pb2.RebalanceReply
+        reply = self._connection.call_method("PlacementService/PlanRebalance", request, reply_type)
+        return placement.decode_rebalance(reply)
 
     def plan_drain(
         self,

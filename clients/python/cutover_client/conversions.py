@@ -161,7 +161,9 @@ def decode_vm(info: Any) -> models.Vm:
 
 
 def decode_move(move: Any) -> models.PlannedMove:
-    return models.PlannedMove(move.vm, move.source, move.destination, move.reason)
+    return models.PlannedMove(
+        move.vm, move.source, move.destination, move.reason, move.makes_room_for
+    )
 
 
 def decode_plan(plan: Any) -> models.DrainPlan:

@@ -157,6 +157,8 @@ class PlannedMove:
     # Empty for a blocker.
     destination: str
     reason: str
+    # For a VM on a host that is not draining: the larger VM that takes its memory there.
+    makes_room_for: str = ""
 
 
 @dataclass(frozen=True)

@@ -30,12 +30,20 @@ def read_image(path: Path) -> bytes:
 
 
 def create_vm(
-    connection: Connection, spec: Any, host: Any, image: bytes, arguments: Sequence[bytes]
+    connection: Connection,
+    spec: Any,
+    host: Any,
+    image: bytes,
+    arguments: Sequence[bytes],
+    max_reserved_bytes: int | None = None,
 ) -> Any:
     """`host` is a HostInfo. Returns the VmInfo."""
     if host.is_fenced:
         raise CutoverError("FAILED_PRECONDITION", f"host {host.name} is fenced")
-    request = api_pb2.CreateVmRequest(spec=spec, host=host.name, image=image, arguments=arguments)
+    request = api_pb2.CreateVmRequest(
+        spec=spec, host=host.name, image=image, arguments=arguments,
+        max_reserved_bytes=max_reserved_bytes,
+    )
     request.spec.pool = spec.pool or host.pool
     deadline = time.monotonic() + connection.timeout_seconds
     while True:

@@ -58,6 +58,7 @@ class FakeFleet {
     PeerTraffic CountPeerTraffic(VmId vm) const override {
       return peer_traffic.contains(vm) ? peer_traffic.at(vm) : PeerTraffic();
     }
+    LocalPeerList ListLocalPeers() const override { return local_peers; }
     bool IsEmpty() const override { return vms.empty() && !has_unfenced_peer; }
     void ProbeHost(const HostProbe& probe, ProbeCallback done) override {
       fleet_.ProbeHost({probe.host, HostRef::FromProto(record.ref())}, std::move(done));
@@ -92,6 +93,7 @@ class FakeFleet {
     bool ignores_scheduler_messages = false;
     std::map<VmId, std::pair<v1::VmSpec, Residency>> vms;
     std::map<VmId, PeerTraffic> peer_traffic;
+    LocalPeerList local_peers;
     PageRateMeter page_rates;
     v1::Bottleneck bottleneck = v1::BOTTLENECK_UNSPECIFIED;
     // When each source last sent pages here.

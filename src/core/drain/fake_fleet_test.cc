@@ -266,6 +266,7 @@ bool FakeFleet::AdvanceAttempt(Attempt& attempt, LinkBudgets& outbound, LinkBudg
   attempt.contact_time = Now();
   if (!attempt.is_admitted) {
     const absl::Status status = destination->agent->Admit(attempt.vm);
+    if (absl::IsAborted(status)) return false;
     if (!status.ok()) return end(v1::MIGRATION_OUTCOME_REFUSED, std::string(status.message()));
     destination->vms[VmId{attempt.vm.id()}] = {attempt.vm, Residency::kIncoming};
     attempt.is_admitted = true;

@@ -38,6 +38,8 @@ Access GetMethodAccess(std::string_view path) {
       {"/cutover.v1.DrainService/GetDrains", Access::kRead},
       {"/cutover.v1.DrainService/ListDrains", Access::kRead},
       {"/cutover.v1.DrainService/PlanDrain", Access::kRead},
+      {"/cutover.v1.PlacementService/PlaceVm", Access::kRead},
+      {"/cutover.v1.PlacementService/PlanRebalance", Access::kRead},
       {"/cutover.v1.RolloutService/GetRollout", Access::kRead},
       {"/cutover.v1.RolloutService/GetRolloutReport", Access::kRead},
       {"/cutover.v1.RolloutService/PlanRollout", Access::kRead},

@@ -269,7 +269,7 @@ class DrainAgentImpl final : public DrainAgent {
       options_.set_bandwidth_limit(limit);
     }
     evacuator_->SetDirective(directive_, GetPatchLevel(), limit);
-    relocator_->SetPlan(directive_.plan());
+    relocator_->SetDirective(directive_);
     Update();
     publisher_.RequestWrite(0s);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 #include <vector>
@@ -13,6 +14,8 @@ struct Relocation {
   VmId vm{};
   HostRef source;
   std::string destination;
+  // That of RelocationRequest; 0 draws one.
+  uint64_t id = 0;
 };
 
 // For each relocation, in order: why the VM did not move, or empty if it did.

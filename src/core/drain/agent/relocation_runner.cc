@@ -31,7 +31,7 @@ RelocationRunner::RelocationRunner(TimerQueue& timers, Random& random, LocalVms&
       on_end_(std::move(on_end)),
       has_new_end_(relocations.empty()) {
   for (const Relocation& relocation : relocations)
-    tasks_.push_back({relocation, random.DrawBits()});
+    tasks_.push_back({relocation, relocation.id != 0 ? relocation.id : random.DrawBits()});
   timer_.StartAfter(0s);
 }
 

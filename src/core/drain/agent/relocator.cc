@@ -10,6 +10,15 @@ namespace {
 constexpr size_t kMaxEndedCount = 4096;
 // Keeps a reply within one packet.
 constexpr size_t kMaxReasonBytes = 1024;
+constexpr Duration kDirectoryTimeout = 10s;
+// The interval about doubles with each search, with jitter, since others may need the same room.
+constexpr Duration kMinSearchInterval = 2s;
+constexpr Duration kMaxSearchInterval = 30s;
+
+DrainEnvironment AddProbes(DrainEnvironment environment, LocalVms& vms) {
+  environment.probe_host = std::bind_front(&LocalVms::ProbeHost, &vms);
+  return environment;
+}
 
 std::string GetFailureReason(const absl::StatusOr<v1::AttemptSummary>& result) {
   if (!result.ok()) return std::string(result.status().message());
@@ -24,7 +33,8 @@ Relocator::Relocator(const DrainEnvironment& environment, LocalVms& vms, DrainAg
     : environment_(environment),
       vms_(vms),
       agent_(agent),
-      is_drain_running_(std::move(is_drain_running)) {}
+      is_drain_running_(std::move(is_drain_running)),
+      placement_client_(AddProbes(environment, vms), kDirectoryTimeout) {}
 
 void Relocator::OnRequest(const HostRef& sender, const records::RelocationRequest& request) {
   const uint64_t id = request.id();
@@ -57,18 +67,24 @@ void Relocator::OnReply(const records::RelocationReply& reply) {
   for (const Batch& batch : batches_) batch.runner->OnReply(reply);
 }
 
-void Relocator::SetPlan(const records::EvacuationPlan& plan) {
-  if (plan.relocations().empty()) {
+void Relocator::SetDirective(const records::HostDirective& directive) {
+  const records::EvacuationPlan& plan = directive.plan();
+  is_in_drain_ = !directive.drain_ids().empty();
+  search_interval_ = kMinSearchInterval;
+  ScheduleRoomSearch();
+  if (plan.relocations().empty() || directive.drain_ids().empty()) {
     plan_.Clear();
     plan_runner_.reset();
     return;
   }
-  if (plan.SerializeAsString() == plan_.SerializeAsString()) return;
+  if (plan_runner_ && std::ranges::count(directive.drain_ids(), plan_drain_id_) > 0) return;
+  plan_drain_id_ = directive.drain_ids(0);
   plan_ = plan;
   std::vector<Relocation> relocations;
   for (const records::EvacuationPlan::Relocation& relocation : plan.relocations()) {
+    // Each source with VMs for that host asks for the same move, under the same id.
     relocations.push_back({VmId{relocation.vm_id()}, HostRef::FromProto(relocation.source()),
-                           relocation.destination()});
+                           relocation.destination(), MixBits(plan_drain_id_) ^ relocation.vm_id()});
   }
   plan_runner_.emplace(environment_.timers, environment_.store.GetRandom(), vms_, relocations,
                        is_drain_running_, [this] { agent_.NotifyVmsChanged(); });
@@ -98,6 +114,38 @@ void Relocator::Run(const std::vector<Relocation>& relocations, std::function<bo
                           environment_.timers, environment_.store.GetRandom(), vms_, relocations,
                           may_start, [this] { batch_timer_.StartAfter(0s); }),
                       std::move(is_abandoned), std::move(done)});
+}
+
+void Relocator::ScheduleRoomSearch() {
+  if (!is_in_drain_ || vms_.IsEmpty()) return search_timer_.Stop();
+  search_timer_.StartAfter(search_interval_);
+}
+
+void Relocator::SearchRoom() {
+  ScheduleRoomSearch();
+  if (is_making_room_ || !is_drain_running_()) return;
+  const records::HostReport report = agent_.CreateReport();
+  std::set<uint64_t> blocked_ids;
+  for (const v1::VmDrainStatus& vm : report.vms()) {
+    if (vm.wait_reason() == v1::WAIT_REASON_NO_DESTINATION) blocked_ids.insert(vm.id());
+  }
+  if (blocked_ids.empty()) {
+    search_interval_ = kMinSearchInterval;
+    return;
+  }
+  std::vector<v1::VmSpec> blocked_vms;
+  for (const LocalVm& vm : vms_.ListVms()) {
+    if (blocked_ids.contains(vm.spec->id())) blocked_vms.push_back(*vm.spec);
+  }
+  const double factor = 1.5 + environment_.store.GetRandom().DrawFraction();
+  search_interval_ =
+      std::min(FromSeconds(factor * ToSeconds(search_interval_)), kMaxSearchInterval);
+  is_making_room_ = true;
+  placement_client_.PlanRoom(
+      std::move(blocked_vms), [this](const absl::StatusOr<std::vector<Relocation>>& relocations) {
+        Run(relocations.value_or(std::vector<Relocation>()), std::not_fn(is_drain_running_),
+            [this](const auto& /*failure_reasons*/) { is_making_room_ = false; });
+      });
 }
 
 void Relocator::FinishBatches() {

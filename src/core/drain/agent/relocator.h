@@ -12,11 +12,13 @@
 
 #include "drain/agent/drain_agent.h"
 #include "drain/agent/relocation_runner.h"
+#include "drain/commands/placement_client.h"
 
 namespace cutover {
 
 // One host's part in relocations: it moves its VMs when another host asks, and asks other hosts for
-// the relocations of its drain's plan or of a rebalance. It belongs to the host's thread.
+// the relocations of a rebalance or of its drain's plan. If a VM of its drain still has no
+// destination, it plans further ones. It belongs to the host's thread.
 class Relocator {
  public:
   // The plan's relocations start only while `is_drain_running` returns true.
@@ -26,7 +28,7 @@ class Relocator {
   void OnRequest(const HostRef& sender, const records::RelocationRequest& request);
   void OnReply(const records::RelocationReply& reply);
 
-  void SetPlan(const records::EvacuationPlan& plan);
+  void SetDirective(const records::HostDirective& directive);
   // The plan's VMs whose target still has a relocation that has not ended.
   std::set<VmId> ListHeldVms() const;
 
@@ -43,6 +45,8 @@ class Relocator {
 
   void SendReply(const HostRef& receiver, uint64_t id);
   void FinishBatches();
+  void ScheduleRoomSearch();
+  void SearchRoom();
 
   DrainEnvironment environment_;
   LocalVms& vms_;
@@ -55,8 +59,15 @@ class Relocator {
 
   // Empty unless the plan has relocations.
   records::EvacuationPlan plan_;
+  uint64_t plan_drain_id_ = 0;
   std::optional<RelocationRunner> plan_runner_;
   std::vector<Batch> batches_;
+  PlacementClient placement_client_;
+  bool is_in_drain_ = false;
+  // From the read of the fleet until the relocations have ended.
+  bool is_making_room_ = false;
+  Duration search_interval_{};
+  Timer search_timer_{environment_.timers, [this] { SearchRoom(); }};
   Timer batch_timer_{environment_.timers, [this] { FinishBatches(); }};
 };
 

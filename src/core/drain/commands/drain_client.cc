@@ -14,6 +14,7 @@
 #include "drain/commands/drain_status.h"
 #include "drain/commands/drain_waiter.h"
 #include "drain/drain_settings.h"
+#include "drain/scheduler/candidate_fleet.h"
 #include "drain/scheduler/destination_survey.h"
 #include "drain/scheduler/drain_planner.h"
 
@@ -76,7 +77,15 @@ DrainQuery ReadFleet(const v1::StartDrainRequest& request) {
     }
     return query;
   };
-  return {QueryDrainsAndInterruption, QueryAllHosts, query_reports};
+  const auto query_residents = [request](const DrainSnapshot& snapshot) {
+    const auto names = ResolveHosts(snapshot, request).value_or(std::set<std::string>());
+    const DrainPlanner planner(snapshot, names, names, request);
+    SnapshotQuery query;
+    for (const std::string& name : ListHostsToMakeRoomOn(snapshot, planner.GetPlacement()))
+      query.AddReportWithVms(name);
+    return query;
+  };
+  return {QueryDrainsAndInterruption, QueryAllHosts, query_reports, query_residents};
 }
 
 std::set<std::string> ListHostsBehind(const DrainSnapshot& snapshot) {

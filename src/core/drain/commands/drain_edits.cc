@@ -223,14 +223,15 @@ void EnterOpenDrains(DrainSnapshot& snapshot, const std::set<std::string>& names
 
 // A host that is already in a drain keeps its plan.
 void PlanNewSources(DrainSnapshot& snapshot, const std::set<std::string>& names,
-                    const v1::StartDrainRequest& request) {
+                    const v1::StartDrainRequest& request, v1::StartDrainResponse& response) {
   std::set<std::string> new_names = names;
   std::erase_if(new_names, [&](const std::string& name) {
     return !snapshot.hosts.at(name).directive.drain_ids().empty();
   });
   if (new_names.empty()) return;
-  for (auto& [name, plan] :
-       DrainPlanner(snapshot, new_names, names, request).BuildEvacuationPlans()) {
+  const DrainPlanner planner(snapshot, new_names, names, request);
+  planner.DescribeBlockers(response);
+  for (auto& [name, plan] : planner.BuildEvacuationPlans()) {
     records::HostDirective& directive = snapshot.hosts.at(name).EditDirective();
     *directive.mutable_plan() = std::move(plan);
     directive.set_minimizes_moves(request.minimize_moves());
@@ -343,7 +344,8 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
       joined != nullptr ? joined->record.id() : AddDrain(snapshot, *names, now_unix_ms);
   if (!id.ok()) return id.status();
 
-  PlanNewSources(snapshot, *names, request);
+  v1::StartDrainResponse response;
+  PlanNewSources(snapshot, *names, request, response);
   for (const std::string& name : *names) {
     HostEntry& host = snapshot.hosts.at(name);
     CUTOVER_RETURN_IF_ERROR(CheckPlanGoal(host, request));
@@ -353,7 +355,6 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
   }
   EnterOpenDrains(snapshot, *names);
   RequireNewReports(snapshot, snapshot.drains.at(*id), now_unix_ms);
-  v1::StartDrainResponse response;
   response.set_id(*id);
   response.set_was_joined(joined != nullptr);
   response.set_start_unix_ms(snapshot.drains.at(*id).record.start_unix_ms());

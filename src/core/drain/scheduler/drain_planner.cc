@@ -7,6 +7,10 @@
 #include <tuple>
 #include <utility>
 
+#include "directory/records/vm_attributes.h"
+#include "drain/scheduler/candidate_fleet.h"
+#include "drain/scheduler/candidate_racks.h"
+#include "drain/scheduler/placement_room.h"
 #include "drain/scheduler/placement_spares.h"
 
 namespace cutover {
@@ -19,31 +23,31 @@ constexpr double kMaxDelayPerVmTime = 0.9;
 constexpr double kMaxDelayPerSourceTime = 0.03;
 constexpr double kMaxDelaySecondsPerSource = 0.05;
 
-// The name of a VM that its host's report has no room to list.
-constexpr const char* kUnlistedName = "(unlisted)";
-
-v1::VmSpec CreateSpec(const v1::VmDrainStatus& vm) {
-  v1::VmSpec spec;
-  spec.set_id(vm.id());
-  spec.set_name(vm.name().empty() ? kUnlistedName : vm.name());
-  spec.set_memory_bytes(vm.memory_bytes());
-  spec.set_anti_affinity_group(vm.anti_affinity_group());
-  spec.set_pool(vm.pool());
-  if (vm.has_processor_features())
-    spec.mutable_native()->set_processor_features(vm.processor_features());
-  return spec;
+// Each names the largest VM that is planned for its source.
+void DescribeRelocations(const Placement& placement, v1::DrainPlan& plan) {
+  std::map<size_t, const v1::VmSpec*> largest_vms;
+  for (const Placement::Move& move : placement.moves) {
+    if (move.destination_index) largest_vms.try_emplace(*move.destination_index, move.vm);
+  }
+  for (const Placement::Relocation& relocation : placement.relocations) {
+    v1::PlannedMove& planned = *plan.add_moves();
+    planned.set_vm(relocation.vm->name());
+    planned.set_memory_bytes(relocation.vm->memory_bytes());
+    planned.set_source(placement.candidates[relocation.source_index].host.name);
+    planned.set_destination(placement.candidates[relocation.destination_index].host.name);
+    planned.set_makes_room_for(largest_vms.at(relocation.source_index)->name());
+  }
 }
 
-// A VM that is migrating already has a reservation.
-std::vector<v1::VmSpec> ListWaitingVms(const HostEntry& host) {
-  std::vector<v1::VmSpec> vms;
-  if (!host.HasReported()) return vms;
-  for (const v1::VmDrainStatus& vm : host.report.vms()) {
-    if (vm.wait_reason() != v1::WAIT_REASON_MIGRATING) vms.push_back(CreateSpec(vm));
+void AddRelocations(const Placement& placement, size_t host_index, records::EvacuationPlan& plan) {
+  for (const Placement::Relocation& relocation : placement.relocations) {
+    if (relocation.source_index != host_index) continue;
+    records::EvacuationPlan::Relocation& entry = *plan.add_relocations();
+    entry.set_vm_id(relocation.vm->id());
+    entry.set_memory_bytes(relocation.vm->memory_bytes());
+    *entry.mutable_source() = placement.candidates[host_index].host.ToProto();
+    entry.set_destination(placement.candidates[relocation.destination_index].host.name);
   }
-  for (const records::HostReport::VmClass& vm_class : host.report.unlisted_vms())
-    vms.insert(vms.end(), vm_class.vm_count(), CreateSpec(vm_class.vm()));
-  return vms;
 }
 
 uint32_t CountOmittedVms(const HostEntry& host) {
@@ -51,53 +55,6 @@ uint32_t CountOmittedVms(const HostEntry& host) {
   if (host.report.has_omitted_vm_count()) return host.report.omitted_vm_count();
   const uint32_t listed_count = host.report.vms_size();
   return std::max(host.report.progress().remaining_vm_count(), listed_count) - listed_count;
-}
-
-// Returns the VMs that have no planned host with room. `candidates` is in ascending order of name.
-std::vector<v1::VmSpec> ReservePlannedMoves(const HostEntry& source,
-                                            std::vector<Candidate>& candidates) {
-  std::map<uint64_t, Candidate*> planned_hosts;
-  for (const records::EvacuationPlan::Target& target : source.directive.plan().targets()) {
-    const auto candidate =
-        std::ranges::lower_bound(candidates, target.host().name(), {},
-                                 [](const Candidate& entry) -> auto& { return entry.host.name; });
-    if (candidate == candidates.end() || candidate->host.name != target.host().name()) continue;
-    for (const uint64_t id : target.vm_ids()) planned_hosts[id] = &*candidate;
-  }
-  std::vector<v1::VmSpec> unplanned_vms;
-  for (v1::VmSpec& vm : ListWaitingVms(source)) {
-    Candidate* candidate = planned_hosts[vm.id()];
-    if (candidate != nullptr && candidate->capacity.CanHold(vm)) {
-      candidate->Reserve(vm);
-    } else {
-      unplanned_vms.push_back(std::move(vm));
-    }
-  }
-  return unplanned_vms;
-}
-
-// Only a plan counts these. A source may still try such a host, whose admission measures again.
-void ApplyLimits(const records::HostUsage& usage, size_t moving_vm_count, HostCapacity& capacity) {
-  // Slots that cannot run out would only keep the search from skipping equal hosts.
-  if (usage.has_vm_slots() && usage.vm_slots() < moving_vm_count)
-    capacity.vm_slots = usage.vm_slots();
-  if (usage.has_limited_capacity_bytes()) capacity.capacity_bytes = usage.limited_capacity_bytes();
-  if (usage.has_native_guest_slots()) capacity.native_guest_slots = usage.native_guest_slots();
-  if (usage.has_max_native_guest_bytes())
-    capacity.max_native_guest_bytes = usage.max_native_guest_bytes();
-}
-
-// The running drains take their room first, also where they must leave their plans.
-std::vector<Candidate> ReserveRunningDrains(const DrainSnapshot& snapshot,
-                                            const std::set<std::string>& source_names,
-                                            std::vector<Candidate> candidates) {
-  std::vector<PlacementSource> sources;
-  for (const auto& [name, host] : snapshot.hosts) {
-    if (!host.IsDraining() || source_names.contains(name)) continue;
-    std::vector<v1::VmSpec> vms = ReservePlannedMoves(host, candidates);
-    if (!vms.empty()) sources.push_back({std::move(vms), host.usage.bandwidth_bytes_per_second()});
-  }
-  return PlaceVms(sources, std::move(candidates), PlacementStrategy::kPair).candidates;
 }
 
 }  // namespace
@@ -111,10 +68,8 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
     const HostEntry& host = snapshot.hosts.at(name);
     v1::DrainSettings settings = host.directive.settings();
     settings.MergeFrom(request.settings());
-    sources_.push_back({ListWaitingVms(host),
-                        GetLowerLimit(host.usage.bandwidth_bytes_per_second(),
-                                      settings.bandwidth_bytes_per_second()),
-                        host.GetRack()});
+    sources_.emplace_back(ListWaitingVms(host)).bandwidth_bytes_per_second = GetLowerLimit(
+        host.usage.bandwidth_bytes_per_second(), settings.bandwidth_bytes_per_second());
     const uint64_t waiting_bytes = sources_.back().GetTotalBytes();
     const uint64_t remaining_bytes =
         host.HasReported() ? host.report.progress().remaining_bytes() : 0;
@@ -129,44 +84,62 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
     }
     if (host.GetPatchLevel().IsNewerThan(newest_level)) newest_level = host.GetPatchLevel();
   }
-  size_t moving_vm_count = 0;
-  for (const PlacementSource& source : sources_) moving_vm_count += source.vms.size();
-  for (const auto& [name, host] : snapshot.hosts) {
-    if (host.IsDraining() && !source_names.contains(name)) moving_vm_count += host.usage.vm_count();
-  }
-  std::vector<Candidate> candidates;
-  for (const auto& [name, host] : snapshot.hosts) {
-    std::optional<Candidate> candidate = host.ToCandidate(newest_level);
-    if (!candidate || drained_names.contains(name)) continue;
-    ApplyLimits(host.usage, moving_vm_count, candidate->capacity);
-    for (const std::string& source : host.unreachable_sources) {
-      for (const v1::VmDrainStatus& vm : snapshot.hosts.at(source).report.vms())
-        candidate->capacity.unreachable_vm_ids.insert(vm.id());
-    }
-    candidates.push_back(*std::move(candidate));
-  }
+  std::vector<Candidate> candidates =
+      ListCandidates(snapshot, source_names, drained_names, newest_level);
+  const auto has_rack_scope = [](const PlacementSource& source) {
+    return std::ranges::any_of(source.vms, HasRackScope);
+  };
+  if (std::ranges::any_of(sources_, has_rack_scope)) SetRackGroups(snapshot, candidates);
   placement_ = PlaceVms(
-      sources_, ReserveRunningDrains(snapshot, source_names, std::move(candidates)),
+      sources_, candidates,
       request.minimize_moves() ? PlacementGoal::kFewestMoves : PlacementGoal::kShortestDrain);
+  if (placement_.CountUnplaced() > 0) MakeRoom(snapshot, std::move(candidates));
+}
+
+void DrainPlanner::MakeRoom(const DrainSnapshot& snapshot, std::vector<Candidate> candidates) {
+  residents_ = ListResidents(snapshot, candidates);
+  if (std::ranges::all_of(residents_, [](const auto& host) { return host.vms.empty(); })) return;
+  // The survey has probed only the hosts of earlier plans, and will probe those of this one.
+  for (Candidate& candidate : candidates) {
+    candidate.capacity.is_reachable |=
+        snapshot.hosts.at(candidate.host.name).unreachable_sources.empty();
+  }
+  if (auto placement = PlaceVmsByMakingRoom(sources_, candidates, residents_, placement_))
+    placement_ = *std::move(placement);
+}
+
+void DrainPlanner::DescribeBlockers(v1::StartDrainResponse& response) const {
+  const auto move = std::ranges::find_if(
+      placement_.moves, [](const Placement::Move& other) { return !other.destination_index; });
+  if (move == placement_.moves.end()) return;
+  response.set_blocked_vm_count(placement_.CountUnplaced());
+  response.set_blocked_host_count(placement_.CountUnfinishedSources());
+  *response.mutable_first_blocker() = DescribeMove(*move);
+}
+
+v1::PlannedMove DrainPlanner::DescribeMove(const Placement::Move& move) const {
+  v1::PlannedMove planned;
+  planned.set_vm(move.vm->name());
+  planned.set_memory_bytes(move.vm->memory_bytes());
+  planned.set_source(source_names_[move.source_index]);
+  if (move.destination_index) {
+    planned.set_destination(placement_.candidates[*move.destination_index].host.name);
+  } else {
+    planned.set_reason(DescribeWhyNoneFits(placement_.candidates, *move.vm));
+  }
+  return planned;
 }
 
 v1::DrainPlan DrainPlanner::DescribePlan() const {
   v1::DrainPlan plan;
   for (const std::string& name : source_names_) plan.add_hosts(name);
+  DescribeRelocations(placement_, plan);
   std::vector<Placement::Move> moves = placement_.moves;
   std::ranges::sort(moves, {}, [](const Placement::Move& move) {
     return std::tie(move.source_index, move.vm->name());
   });
   for (const Placement::Move& move : moves) {
-    v1::PlannedMove& planned = move.destination_index ? *plan.add_moves() : *plan.add_blockers();
-    planned.set_vm(move.vm->name());
-    planned.set_memory_bytes(move.vm->memory_bytes());
-    planned.set_source(source_names_[move.source_index]);
-    if (move.destination_index) {
-      planned.set_destination(placement_.candidates[*move.destination_index].host.name);
-    } else {
-      planned.set_reason(DescribeWhyNoneFits(placement_.candidates, *move.vm));
-    }
+    *(move.destination_index ? plan.add_moves() : plan.add_blockers()) = DescribeMove(move);
     plan.set_total_bytes(plan.total_bytes() + move.vm->memory_bytes());
   }
   plan.mutable_blockers()->Add(omissions_.begin(), omissions_.end());
@@ -212,8 +185,13 @@ std::map<std::string, records::EvacuationPlan> DrainPlanner::BuildEvacuationPlan
     if (target == nullptr) {
       target = plan.add_targets();
       *target->mutable_host() = placement_.candidates[*move.destination_index].host.ToProto();
+      AddRelocations(placement_, *move.destination_index, plan);
     }
-    if (move.vm->id() != 0) target->add_vm_ids(move.vm->id());
+    if (move.vm->id() == 0) continue;
+    target->add_vm_ids(move.vm->id());
+    if (move.group_id == 0 && target->group_ids().empty()) continue;
+    target->mutable_group_ids()->Resize(target->vm_ids_size() - 1, 0);
+    target->add_group_ids(move.group_id);
   }
   AddSpareHosts(sources_, placement_, plans);
   AddSchedulers(placement_, plans);

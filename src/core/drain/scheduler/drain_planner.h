@@ -15,13 +15,16 @@ namespace cutover {
 class DrainPlanner {
  public:
   // `snapshot` holds every host, and the reports of `source_names` and of each draining host, whose
-  // planned moves are reserved first. No host in `drained_names` is a destination.
+  // planned moves are reserved first. No host in `drained_names` is a destination. It makes room on
+  // the hosts of ListHostsToMakeRoomOn whose reports `snapshot` holds.
   DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::string>& source_names,
                const std::set<std::string>& drained_names, const v1::StartDrainRequest& request);
   DrainPlanner(const DrainPlanner&) = delete;
   DrainPlanner& operator=(const DrainPlanner&) = delete;
 
   const Placement& GetPlacement() const { return placement_; }
+
+  void DescribeBlockers(v1::StartDrainResponse& response) const;
 
   // The result of a dry run.
   v1::DrainPlan DescribePlan() const;
@@ -33,6 +36,8 @@ class DrainPlanner {
   std::map<std::string, records::EvacuationPlan> BuildEvacuationPlans() const;
 
  private:
+  v1::PlannedMove DescribeMove(const Placement::Move& move) const;
+  void MakeRoom(const DrainSnapshot& snapshot, std::vector<Candidate> candidates);
   void EstimateTime(v1::DrainPlan& plan) const;
   void SetStartDelays(std::vector<records::EvacuationPlan>& plans) const;
 
@@ -41,6 +46,8 @@ class DrainPlanner {
   std::vector<PlacementSource> sources_;
   // What a source has yet to copy of the VMs that are in flight, and so need no placement.
   std::vector<uint64_t> in_flight_bytes_;
+  // One for each candidate, if room is needed. placement_ points into them too.
+  std::vector<PlacementSource> residents_;
   Placement placement_;
   // One for each source that has VMs of which its report says nothing.
   std::vector<v1::PlannedMove> omissions_;

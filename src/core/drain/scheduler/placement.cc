@@ -2,22 +2,17 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
-#include <set>
+#include <string_view>
 #include <tuple>
-#include <utility>
 
+#include "directory/records/vm_attributes.h"
+#include "drain/scheduler/peer_graph.h"
+#include "drain/scheduler/placement_pairing.h"
 #include "drain/scheduler/placement_search.h"
 #include "drain/scheduler/placement_swaps.h"
 
 namespace cutover {
 namespace {
-
-// With PlacementGoal::kFewestMoves, a drain may take this many times its floor. Without a limit,
-// one patched canary would receive a whole rack over its one link.
-constexpr double kPatchedSlowdownLimit = 4;
-// Below what wrapping around gained in journal/placement.md.
-constexpr double kWrapImbalanceLimit = 1.1;
 
 // Largest first; among equals the constrained VMs first, and the sources in turn so that each
 // claims a destination before any claims a second.
@@ -33,172 +28,6 @@ std::vector<Placement::Move> ListMoves(const std::vector<PlacementSource>& sourc
   return moves;
 }
 
-// No drain is faster than its slowest source.
-double GetFloorSeconds(const std::vector<PlacementSource>& sources) {
-  double seconds = 0;
-  for (const PlacementSource& source : sources) {
-    seconds = std::max(
-        seconds, GetTransferSeconds(source.GetTotalBytes(), source.bandwidth_bytes_per_second));
-  }
-  return seconds;
-}
-
-void Assign(Placement::Move& move, std::optional<size_t> destination_index, Placement& placement) {
-  move.destination_index = destination_index;
-  if (destination_index) placement.candidates[*destination_index].Reserve(*move.vm);
-}
-
-bool CanReceiveWithin(const Candidate& candidate, const v1::VmSpec& vm, double limit_seconds) {
-  return candidate.GetInboundSeconds(vm.memory_bytes()) <= limit_seconds &&
-         candidate.capacity.CanHold(vm);
-}
-
-// What each destination rack may have to receive through its downlink. Links' rates are unknown, so
-// a downlink is taken to carry what the busiest source rack's uplink does.
-class DownlinkLoads {
- public:
-  explicit DownlinkLoads(const std::vector<PlacementSource>& sources) : sources_(sources) {
-    std::map<uint32_t, uint64_t> uplink_bytes;
-    for (const PlacementSource& source : sources) {
-      source_bytes_.push_back(source.GetTotalBytes());
-      if (!source.rack) continue;
-      uplink_bytes_ = std::max(uplink_bytes_, uplink_bytes[*source.rack] += source_bytes_.back());
-    }
-  }
-
-  // How many times that uplink's bytes the candidate's rack would get, with this source's; at
-  // least 1.
-  uint64_t GetOverload(size_t source_index, const Candidate& candidate) const {
-    if (!AddsLoad(source_index, candidate)) return 1;
-    const auto load = load_bytes_.find(*candidate.rack);
-    const uint64_t size_bytes =
-        source_bytes_[source_index] + (load == load_bytes_.end() ? 0 : load->second);
-    return (size_bytes + uplink_bytes_ - 1) / uplink_bytes_;
-  }
-
-  // A source counts in full, since it may send at its whole rate whenever the others do.
-  void Add(size_t source_index, const Candidate& candidate) {
-    if (!AddsLoad(source_index, candidate)) return;
-    pairs_.emplace(source_index, *candidate.rack);
-    load_bytes_[*candidate.rack] += source_bytes_[source_index];
-  }
-
- private:
-  bool AddsLoad(size_t source_index, const Candidate& candidate) const {
-    const std::optional<uint32_t>& rack = sources_[source_index].rack;
-    return rack && candidate.rack && rack != candidate.rack &&
-           !pairs_.contains({source_index, *candidate.rack});
-  }
-
-  const std::vector<PlacementSource>& sources_;
-  std::vector<uint64_t> source_bytes_;
-  uint64_t uplink_bytes_ = 1;
-  std::map<uint32_t, uint64_t> load_bytes_;
-  std::set<std::pair<size_t, uint32_t>> pairs_;
-};
-
-// The least loaded host, or one that is as good and behind a less loaded downlink.
-std::optional<size_t> FindPartner(const Placement& placement, const Placement::Move& move,
-                                  double patched_limit_seconds, const DownlinkLoads& downlinks) {
-  const std::vector<Candidate>& candidates = placement.candidates;
-  std::optional<size_t> best = FindLeastLoaded(candidates, *move.vm, patched_limit_seconds);
-  while (best && placement.goal == PlacementGoal::kShortestDrain) {
-    const Candidate& chosen = candidates[*best];
-    const uint64_t overload = downlinks.GetOverload(move.source_index, chosen);
-    if (overload == 1) break;
-    const std::optional<size_t> other = FindLeastLoaded(
-        candidates, *move.vm, patched_limit_seconds, [&](const Candidate& candidate) {
-          return candidate.capacity.pool == chosen.capacity.pool &&
-                 candidate.GetInboundSeconds(move.vm->memory_bytes()) <=
-                     chosen.GetInboundSeconds(move.vm->memory_bytes()) &&
-                 downlinks.GetOverload(move.source_index, candidate) < overload;
-        });
-    if (!other) break;
-    best = other;
-  }
-  return best;
-}
-
-// A source keeps to the destinations that it already uses while their links finish in the floor.
-void PairMoves(const std::vector<PlacementSource>& sources, PlacementGoal goal,
-               Placement& placement) {
-  const double floor_seconds = GetFloorSeconds(sources);
-  std::vector<std::vector<size_t>> partners_by_source(sources.size());
-  const double patched_limit_seconds =
-      goal == PlacementGoal::kFewestMoves ? floor_seconds * kPatchedSlowdownLimit : 0;
-  DownlinkLoads downlinks(sources);
-  for (Placement::Move& move : placement.moves) {
-    std::vector<size_t>& partners = partners_by_source[move.source_index];
-    const auto partner = std::ranges::find_if(partners, [&](size_t index) {
-      return CanReceiveWithin(placement.candidates[index], *move.vm, floor_seconds);
-    });
-    const std::optional<size_t> index =
-        partner != partners.end() ? *partner
-                                  : FindPartner(placement, move, patched_limit_seconds, downlinks);
-    Assign(move, index, placement);
-    if (!index || std::ranges::count(partners, *index) > 0) continue;
-    partners.push_back(*index);
-    downlinks.Add(move.source_index, placement.candidates[*index]);
-  }
-}
-
-// The time for which the busiest of the placement's destinations receives.
-double GetBusiestLinkSeconds(const Placement& placement) {
-  double seconds = 0;
-  for (const Placement::Move& move : placement.moves) {
-    seconds = std::max(seconds, placement.candidates[*move.destination_index].GetInboundSeconds());
-  }
-  return seconds;
-}
-
-// Where sources must share destinations, pairing leaves some links idle early and others late. This
-// keeps each destination's share, and fills the destinations one after another, source by source
-// (McNaughton's wrap-around rule). A source that spans two must start with the second, so its VMs
-// are taken in reverse. Returns `paired` if the result does not fit or is unbalanced.
-Placement WrapAround(Placement paired) {
-  Placement wrapped = paired;
-  std::set<size_t> destinations;
-  std::vector<Placement::Move*> moves;
-  for (Placement::Move& move : std::views::reverse(wrapped.moves)) {
-    destinations.insert(*move.destination_index);
-    wrapped.candidates[*move.destination_index].Unreserve(*move.vm);
-    moves.push_back(&move);
-  }
-  std::ranges::stable_sort(moves, {}, &Placement::Move::source_index);
-  for (Placement::Move* move : moves) {
-    const std::string& pool = paired.candidates[*move->destination_index].capacity.pool;
-    const auto destination = std::ranges::find_if(destinations, [&](size_t index) {
-      const Candidate& candidate = wrapped.candidates[index];
-      return candidate.inbound_bytes < paired.candidates[index].inbound_bytes &&
-             candidate.capacity.pool == pool && candidate.capacity.CanHold(*move->vm);
-    });
-    if (destination == destinations.end()) return paired;
-    Assign(*move, *destination, wrapped);
-  }
-  const bool is_balanced =
-      GetBusiestLinkSeconds(wrapped) <= GetBusiestLinkSeconds(paired) * kWrapImbalanceLimit;
-  return is_balanced ? std::move(wrapped) : std::move(paired);
-}
-
-void PackMoves(Placement& placement) {
-  for (Placement::Move& move : placement.moves) {
-    Assign(move, FindBestFit(placement.candidates, *move.vm), placement);
-  }
-}
-
-size_t CountUnfinishedSources(const Placement& placement) {
-  std::set<size_t> indexes;
-  for (const Placement::Move& move : placement.moves) {
-    if (!move.destination_index) indexes.insert(move.source_index);
-  }
-  return indexes.size();
-}
-
-void Unassign(Placement::Move& move, Placement& placement) {
-  if (move.destination_index) placement.candidates[*move.destination_index].Unreserve(*move.vm);
-  move.destination_index.reset();
-}
-
 // A host that is half empty cannot be patched. So this packs each source that fits whole, the
 // smallest first, and then what fits of the others. Returns `partial` unless that empties more.
 Placement PreferWholeSources(const std::vector<PlacementSource>& sources, Placement partial) {
@@ -208,22 +37,52 @@ Placement PreferWholeSources(const std::vector<PlacementSource>& sources, Placem
   std::vector<uint64_t> source_bytes;
   for (const PlacementSource& source : sources) source_bytes.push_back(source.GetTotalBytes());
   for (Placement::Move& move : whole.moves) {
-    Unassign(move, whole);
+    whole.Assign(move, std::nullopt);
     moves_by_source[{source_bytes[move.source_index], move.source_index}].push_back(&move);
   }
   const auto pack = [&](Placement::Move* move) {
-    Assign(*move, FindBestFit(whole.candidates, *move->vm), whole);
+    whole.Assign(*move, whole.FindBestFit(*move->vm));
     return move->destination_index.has_value();
   };
   for (const auto& [key, moves] : moves_by_source) {
     if (std::ranges::all_of(moves, pack)) continue;
-    for (Placement::Move* move : moves) Unassign(*move, whole);
+    for (Placement::Move* move : moves) whole.Assign(*move, std::nullopt);
   }
-  if (CountUnfinishedSources(whole) >= CountUnfinishedSources(partial)) return partial;
+  if (whole.CountUnfinishedSources() >= partial.CountUnfinishedSources()) return partial;
   for (Placement::Move& move : whole.moves) {
     if (!move.destination_index) pack(&move);
   }
   return whole;
+}
+
+Placement FindPlacement(const std::vector<PlacementSource>& sources, const PeerGraph& graph,
+                        std::vector<Candidate> candidates, PlacementGoal goal) {
+  Placement spread;
+  for (const GroupOrder order : {GroupOrder::kByTotalSize, GroupOrder::kByLargestVm}) {
+    spread = CreatePlacement(sources, candidates, PlacementStrategy::kPair);
+    spread.goal = goal;
+    PairMoves(sources, graph, order, spread);
+    if (spread.CountUnplaced() == 0) return BalanceSharedLinks(sources, graph, std::move(spread));
+    if (graph.ListGroups().size() == graph.GetNodeCount()) break;
+  }
+  Placement packed = PlaceVms(sources, std::move(candidates), PlacementStrategy::kBestFitWithSwaps);
+  if (packed.CountUnplaced() == 0 || PlaceAllBySearch(packed)) return packed;
+  return PreferWholeSources(sources, packed.CountUnplaced() < spread.CountUnplaced()
+                                         ? std::move(packed)
+                                         : std::move(spread));
+}
+
+void SetGroupIds(const PeerGraph& graph, Placement& placement) {
+  const std::vector<Placement::Move*> moves = graph.ListMovesByNode(placement);
+  const auto are_together = [&](size_t first_node, size_t second_node) {
+    return moves[first_node]->destination_index == moves[second_node]->destination_index;
+  };
+  uint32_t group_count = 0;
+  for (const PeerGraph::Group& group : graph.ListGroups(are_together)) {
+    if (group.size() == 1) continue;
+    ++group_count;
+    for (const size_t node : group) moves[node]->group_id = group_count;
+  }
 }
 
 }  // namespace
@@ -238,13 +97,76 @@ size_t Placement::CountUnplaced() const {
   return std::ranges::count_if(moves, [](const Move& move) { return !move.destination_index; });
 }
 
+size_t Placement::CountUnfinishedSources() const {
+  std::set<size_t> indexes;
+  for (const Move& move : moves) {
+    if (!move.destination_index) indexes.insert(move.source_index);
+  }
+  return indexes.size();
+}
+
+bool Placement::IsRackFree(const Candidate& candidate, const v1::VmSpec& vm) const {
+  return !candidate.rack || !HasRackScope(vm) ||
+         !reserved_rack_groups.contains({*candidate.rack, vm.anti_affinity_group()});
+}
+
+bool Placement::CanHoldAll(const Candidate& candidate,
+                           std::span<const v1::VmSpec* const> vms) const {
+  uint64_t size_bytes = 0;
+  int64_t native_count = 0;
+  std::set<std::string_view> groups;
+  const HostCapacity& capacity = candidate.capacity;
+  for (const v1::VmSpec* vm : vms) {
+    size_bytes += vm->memory_bytes();
+    if (vm->has_native()) ++native_count;
+    if (size_bytes > capacity.GetFreeBytes() || !CanHold(candidate, *vm) ||
+        (!vm->anti_affinity_group().empty() && !groups.insert(vm->anti_affinity_group()).second)) {
+      return false;
+    }
+  }
+  return (native_count == 0 || native_count <= capacity.native_guest_slots) &&
+         std::ssize(vms) <= capacity.vm_slots.value_or(INT64_MAX);
+}
+
+std::optional<size_t> Placement::FindBestFit(const v1::VmSpec& vm) const {
+  return cutover::FindBestFit(
+      candidates, vm, [&](const Candidate& candidate) { return IsRackFree(candidate, vm); });
+}
+
+void Placement::Reserve(size_t candidate_index, const v1::VmSpec& vm) {
+  Candidate& candidate = candidates[candidate_index];
+  candidate.Reserve(vm);
+  if (candidate.rack && HasRackScope(vm))
+    reserved_rack_groups.emplace(*candidate.rack, vm.anti_affinity_group());
+}
+
+void Placement::Unreserve(size_t candidate_index, const v1::VmSpec& vm) {
+  Candidate& candidate = candidates[candidate_index];
+  candidate.Unreserve(vm);
+  if (candidate.rack && HasRackScope(vm))
+    reserved_rack_groups.extract({*candidate.rack, vm.anti_affinity_group()});
+}
+
+void Placement::Assign(Move& move, std::optional<size_t> destination_index) {
+  if (move.destination_index) Unreserve(*move.destination_index, *move.vm);
+  move.destination_index = destination_index;
+  if (destination_index) Reserve(*destination_index, *move.vm);
+}
+
+Placement CreatePlacement(const std::vector<PlacementSource>& sources,
+                          std::vector<Candidate> candidates, PlacementStrategy strategy) {
+  return {strategy, ListMoves(sources), std::move(candidates)};
+}
+
 Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Candidate> candidates,
                    PlacementStrategy strategy, PlacementGoal goal) {
-  Placement placement{strategy, ListMoves(sources), std::move(candidates), goal};
+  Placement placement = CreatePlacement(sources, std::move(candidates), strategy);
+  placement.goal = goal;
   if (strategy == PlacementStrategy::kPair) {
-    PairMoves(sources, goal, placement);
+    PairMoves(sources, PeerGraph(sources), GroupOrder::kByLargestVm, placement);
   } else {
-    PackMoves(placement);
+    for (Placement::Move& move : placement.moves)
+      placement.Assign(move, placement.FindBestFit(*move.vm));
   }
   if (strategy == PlacementStrategy::kBestFitWithSwaps) PlaceRestBySwapping(placement);
   return placement;
@@ -252,17 +174,10 @@ Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Cand
 
 Placement PlaceVms(const std::vector<PlacementSource>& sources, std::vector<Candidate> candidates,
                    PlacementGoal goal) {
-  Placement spread = PlaceVms(sources, candidates, PlacementStrategy::kPair, goal);
-  if (spread.CountUnplaced() == 0) {
-    if (GetBusiestLinkSeconds(spread) <= GetFloorSeconds(sources)) return spread;
-    return WrapAround(std::move(spread));
-  }
-  Placement packed = PlaceVms(sources, std::move(candidates), PlacementStrategy::kBestFitWithSwaps);
-  if (packed.CountUnplaced() > 0 && PlaceAllBySearch(packed)) return packed;
-  if (packed.CountUnplaced() == 0) return packed;
-  return PreferWholeSources(sources, packed.CountUnplaced() < spread.CountUnplaced()
-                                         ? std::move(packed)
-                                         : std::move(spread));
+  const PeerGraph graph(sources);
+  Placement placement = FindPlacement(sources, graph, std::move(candidates), goal);
+  SetGroupIds(graph, placement);
+  return placement;
 }
 
 }  // namespace cutover

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "directory/records/vm_attributes.h"
+
 namespace cutover {
 namespace {
 
@@ -22,9 +24,9 @@ class PlacementSearch {
     Placement::Move& move = placement_.moves[move_index];
     for (const size_t index : ListChoices(*move.vm, size_bytes)) {
       move.destination_index = index;
-      placement_.candidates[index].Reserve(*move.vm);
+      placement_.Reserve(index, *move.vm);
       if (PlaceFrom(move_index + 1, size_bytes - move.vm->memory_bytes())) return true;
-      placement_.candidates[index].Unreserve(*move.vm);
+      placement_.Unreserve(index, *move.vm);
       if (step_count_ > kMaxStepCount) break;
     }
     return false;
@@ -42,17 +44,24 @@ class PlacementSearch {
       const HostCapacity& capacity = get_capacity(index);
       if (capacity.is_reachable && capacity.GetFreeBytes() >= min_vm_bytes_)
         usable_bytes += std::min(capacity.GetFreeBytes(), size_bytes);
-      if (capacity.CanHold(vm)) indexes.push_back(index);
+      if (placement_.CanHold(placement_.candidates[index], vm)) indexes.push_back(index);
     }
     if (usable_bytes < size_bytes) return {};
     std::ranges::stable_sort(indexes, {},
                              [&](size_t index) { return get_capacity(index).GetFreeBytes(); });
-    indexes.erase(std::ranges::unique(indexes, {}, get_capacity).begin(), indexes.end());
+    const auto are_equal = [&](size_t first, size_t second) {
+      return get_capacity(first) == get_capacity(second) &&
+             (!has_rack_scope_ ||
+              placement_.candidates[first].rack == placement_.candidates[second].rack);
+    };
+    indexes.erase(std::ranges::unique(indexes, are_equal).begin(), indexes.end());
     return indexes;
   }
 
   Placement& placement_;
   uint64_t min_vm_bytes_;
+  bool has_rack_scope_ = std::ranges::any_of(
+      placement_.moves, [](const Placement::Move& move) { return HasRackScope(*move.vm); });
   int64_t step_count_ = 0;
 };
 
@@ -64,7 +73,7 @@ bool PlaceAllBySearch(Placement& placement) {
   uint64_t size_bytes = 0;
   for (const Placement::Move& move : found.moves) {
     size_bytes += move.vm->memory_bytes();
-    if (move.destination_index) found.candidates[*move.destination_index].Unreserve(*move.vm);
+    if (move.destination_index) found.Unreserve(*move.destination_index, *move.vm);
   }
   if (!PlacementSearch(found).PlaceFrom(0, size_bytes)) return false;
   placement = std::move(found);

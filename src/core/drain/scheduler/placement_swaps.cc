@@ -19,7 +19,9 @@ bool ShareGroup(const v1::VmSpec& first, const v1::VmSpec& second) {
 class SwapSearch {
  public:
   explicit SwapSearch(Placement& placement)
-      : candidates_(placement.candidates), moves_by_host_(candidates_.size()) {
+      : placement_(placement),
+        candidates_(placement.candidates),
+        moves_by_host_(candidates_.size()) {
     for (Move& move : placement.moves) {
       if (move.destination_index) moves_by_host_[*move.destination_index].push_back(&move);
     }
@@ -30,7 +32,9 @@ class SwapSearch {
     remaining_steps_ -= std::ssize(candidates_);
     if (GetTotalFreeBytes() < move.vm->memory_bytes()) return;
     for (const size_t host : ListHostsByFreeBytes()) {
-      if (CouldHoldAlone(host, *move.vm) && MakeRoom(host, *move.vm)) {
+      // Making room may move another VM of its group into the rack.
+      if (placement_.IsRackFree(candidates_[host], *move.vm) && CouldHoldAlone(host, *move.vm) &&
+          MakeRoom(host, *move.vm) && placement_.IsRackFree(candidates_[host], *move.vm)) {
         Assign(move, host);
         return;
       }
@@ -81,7 +85,7 @@ class SwapSearch {
     const bool may_swap_equal_size = ShareGroup(*resident.vm, vm);
     for (size_t other = 0; other < candidates_.size() && --remaining_steps_ > 0; ++other) {
       if (other == host) continue;
-      if (GetCapacity(other).CanHold(*resident.vm)) {
+      if (placement_.CanHold(candidates_[other], *resident.vm)) {
         Unassign(resident, host);
         Assign(resident, other);
         return true;
@@ -102,7 +106,7 @@ class SwapSearch {
   bool CanReplace(size_t host, const v1::VmSpec& leaving, const v1::VmSpec& arriving) {
     HostCapacity& capacity = candidates_[host].capacity;
     capacity.Remove(leaving);
-    const bool can_hold = capacity.CanHold(arriving);
+    const bool can_hold = placement_.CanHold(candidates_[host], arriving);
     capacity.Add(leaving);
     return can_hold;
   }
@@ -120,16 +124,17 @@ class SwapSearch {
   }
 
   void Assign(Move& move, size_t host) {
-    candidates_[host].Reserve(*move.vm);
+    placement_.Reserve(host, *move.vm);
     moves_by_host_[host].push_back(&move);
     move.destination_index = host;
   }
 
   void Unassign(Move& move, size_t host) {
-    candidates_[host].Unreserve(*move.vm);
+    placement_.Unreserve(host, *move.vm);
     std::erase(moves_by_host_[host], &move);
   }
 
+  Placement& placement_;
   std::vector<Candidate>& candidates_;
   std::vector<std::vector<Move*>> moves_by_host_;
   int64_t remaining_steps_ = kStepLimit;
