@@ -5,7 +5,6 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "base/check.h"
 #include "base/units.h"
 #include "cli/cluster_handler.h"
 #include "cli/commands.h"
@@ -21,10 +20,13 @@ constexpr Duration kPlanTimeout = 60s;
 constexpr Duration kCallTimeout = std::chrono::hours(24 * 7);
 constexpr Duration kProbeInterval = 1s;
 
-// One host runs it, for as long as that answers probes.
+absl::StatusOr<v1::RebalanceReply> RequestPlan(ClusterClient& client) {
+  return client.CallAnyHost<v1::RebalanceReply>(v1::PlanRebalanceRequest(), kPlanTimeout);
+}
+
+// The host that has answered the plan runs it, for as long as it answers probes.
 absl::StatusOr<v1::RebalanceReply> RequestRebalance(ClusterClient& client) {
-  const v1::GetLogSegmentRequest directory_probe;
-  CUTOVER_RETURN_IF_ERROR(client.CallAnyHost<v1::GetLogSegmentReply>(directory_probe).status());
+  if (auto plan = RequestPlan(client); !plan.ok() || plan->moves().empty()) return plan;
   const std::string address = client.GetEndpoints().front();
   const auto is_silent = [&] {
     return IsConnectionError(
@@ -89,8 +91,7 @@ void PrintReply(const v1::RebalanceReply& reply, bool is_dry_run) {
 
 absl::StatusOr<int> RunRebalance(ClusterClient& client, bool is_dry_run, bool is_json) {
   const absl::StatusOr<v1::RebalanceReply> reply =
-      is_dry_run ? client.CallAnyHost<v1::RebalanceReply>(v1::PlanRebalanceRequest(), kPlanTimeout)
-                 : RequestRebalance(client);
+      is_dry_run ? RequestPlan(client) : RequestRebalance(client);
   if (!reply.ok()) return reply.status();
   is_json ? PrintJson(FormatReply(*reply, is_dry_run)) : PrintReply(*reply, is_dry_run);
   const auto failed_count =

@@ -39,7 +39,7 @@ def test_programs_print_the_same_version():
     (["vm"], "subcommand"),
     (["teleport"], "teleport"),
     (["vm", "list", "--colour"], "--colour"),
-    (["vm", "create", "web", "--memory", "1MiB"], "--host"),
+    (["vm", "create", "web", "--host", "r0h0"], "--memory"),
     (["host", "cordon"], "HOST"),
     (["migrate"], "VM"),
     (["migrate", "web", "--to", ""], "--to"),

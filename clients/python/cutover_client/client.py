@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from cutover.v1 import api_pb2, drain_pb2, placement_pb2, types_pb2
+from cutover.v1 import api_pb2, drain_pb2, types_pb2
 
 from cutover_client import conversions, placement, vm_changes, vm_operations, vm_states
 from cutover_client.connection import Connection, CutoverError
@@ -257,11 +257,8 @@ class Client(RolloutCalls):
 
     def rebalance(self, dry_run: bool = False) -> placement.Rebalance:
         """Evens out the hosts' memory with few moves, and waits. Check each move's `state`."""
-        if not dry_run:
-            return placement.decode_rebalance(placement.run_rebalance(self._connection))
-        request, reply_type = placement_pb2.PlanRebalanceRequest(), placement_pb2.RebalanceReply
-        reply = self._connection.call_method("PlacementService/PlanRebalance", request, reply_type)
-        return placement.decode_rebalance(reply)
+        run = placement.plan_rebalance if dry_run else placement.run_rebalance
+        return placement.decode_rebalance(run(self._connection))
 
     def plan_drain(
         self,

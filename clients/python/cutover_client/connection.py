@@ -166,6 +166,10 @@ class Connection:
             for call in calls.values():
                 call.cancel()
 
+    def get_last_endpoint(self) -> str:
+        """The one that has answered the last call_method."""
+        return self.endpoints[self._endpoint_index % len(self.endpoints)]
+
     def call_command(self, method: str, request: Any, reply_type: Any) -> Any:
         """As call_method. Once a copy may have run, a refusal of another one raises UNKNOWN."""
         try:

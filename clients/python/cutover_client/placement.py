@@ -106,12 +106,17 @@ def create_silence_check(connection: Connection, address: str) -> Callable[[], b
     return is_silent
 
 
-def run_rebalance(connection: Connection) -> Any:
-    """One host runs it, for as long as that answers probes. Returns the RebalanceReply."""
-    status = connection.call_method(
-        "Cutover/GetHostStatus", api_pb2.GetHostStatusRequest(), api_pb2.HostStatus
+def plan_rebalance(connection: Connection) -> Any:
+    request = placement_pb2.PlanRebalanceRequest()
+    return connection.call_method(
+        "PlacementService/PlanRebalance", request, placement_pb2.RebalanceReply
     )
-    address = status.info.api_address
+
+
+def run_rebalance(connection: Connection) -> Any:
+    """The host that has answered the plan runs it. Returns the RebalanceReply."""
+    plan_rebalance(connection)
+    address = connection.get_last_endpoint()
     try:
         return connection.call_host_until_cancelled(
             address, "PlacementService/Rebalance", placement_pb2.RebalanceRequest(),

@@ -11,6 +11,8 @@ constexpr size_t kMaxEndedCount = 4096;
 // Keeps a reply within one packet.
 constexpr size_t kMaxReasonBytes = 1024;
 constexpr Duration kDirectoryTimeout = 10s;
+// The evacuator finds a host that has returned much sooner.
+constexpr Duration kSilenceLifetime = 120s;
 // The interval about doubles with each search, with jitter, since others may need the same room.
 constexpr Duration kMinSearchInterval = 2s;
 constexpr Duration kMaxSearchInterval = 30s;
@@ -34,7 +36,7 @@ Relocator::Relocator(const DrainEnvironment& environment, LocalVms& vms, DrainAg
       vms_(vms),
       agent_(agent),
       is_drain_running_(std::move(is_drain_running)),
-      placement_client_(AddProbes(environment, vms), kDirectoryTimeout) {}
+      placement_client_(AddProbes(environment, vms), kDirectoryTimeout, kSilenceLifetime) {}
 
 void Relocator::OnRequest(const HostRef& sender, const records::RelocationRequest& request) {
   const uint64_t id = request.id();

@@ -17,7 +17,6 @@ namespace {
 
 // Half a second for 2,000 hosts, so that a burst of creations costs the directory few reads.
 constexpr Duration kSnapshotLifetimePerHost = 250us;
-constexpr Duration kSilenceLifetime = 10s;
 constexpr size_t kMaxProbeCount = 64;
 constexpr size_t kRoomPageHostCount = 128;
 
@@ -75,8 +74,11 @@ struct PlacementClient::Survey {
   bool has_silent_host = false;
 };
 
-PlacementClient::PlacementClient(DrainEnvironment environment, Duration retry_timeout)
-    : environment_(std::move(environment)), timeout_(retry_timeout) {}
+PlacementClient::PlacementClient(DrainEnvironment environment, Duration retry_timeout,
+                                 Duration silence_lifetime)
+    : environment_(std::move(environment)),
+      timeout_(retry_timeout),
+      silence_lifetime_(silence_lifetime) {}
 
 void PlacementClient::PlaceVm(const v1::PlaceVmRequest& request,
                               ResultCallback<v1::PlaceVmReply> done) {
@@ -245,7 +247,8 @@ void PlacementClient::SendProbes(const std::shared_ptr<Survey>& survey) {
       if (!is_reachable) {
         current->has_silent_host = true;
         current->snapshot->hosts.at(host.name).is_reachable = false;
-        silent_hosts_[{host.name, host.incarnation}] = environment_.timers.Now() + kSilenceLifetime;
+        silent_hosts_[{host.name, host.incarnation}] =
+            environment_.timers.Now() + silence_lifetime_;
       }
       SendProbes(current);
     });

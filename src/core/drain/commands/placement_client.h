@@ -20,7 +20,9 @@ namespace cutover {
 // environment.requester.
 class PlacementClient {
  public:
-  PlacementClient(DrainEnvironment environment, Duration retry_timeout);
+  // A host that has not answered a probe is left out for `silence_lifetime`.
+  PlacementClient(DrainEnvironment environment, Duration retry_timeout,
+                  Duration silence_lifetime = 10s);
 
   void PlaceVm(const v1::PlaceVmRequest& request, ResultCallback<v1::PlaceVmReply> done);
   // DrainAgent::RunRelocations carries the plan out.
@@ -48,6 +50,7 @@ class PlacementClient {
 
   DrainEnvironment environment_;
   Duration timeout_;
+  Duration silence_lifetime_;
   SnapshotPointer hosts_;
   TimePoint hosts_expiry_time_;
   RequestHandle host_read_;

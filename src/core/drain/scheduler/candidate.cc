@@ -7,7 +7,6 @@
 #include <cstring>
 #include <map>
 #include <tuple>
-#include <utility>
 #include <vector>
 
 #include "base/units.h"
@@ -29,11 +28,12 @@ template <typename KeyFunction>
 std::optional<size_t> FindMinimum(std::span<const Candidate> candidates, const v1::VmSpec& vm,
                                   const CandidateFilter& filter, const KeyFunction& get_key) {
   std::optional<size_t> best_index;
-  std::pair<bool, decltype(get_key(candidates.front()))> best_key{};
+  std::tuple<bool, bool, decltype(get_key(candidates.front()))> best_key{};
   for (size_t index = 0; index < candidates.size(); ++index) {
     const Candidate& candidate = candidates[index];
     if (!candidate.capacity.CanHold(vm)) continue;
-    const std::pair key(!candidate.HasAffinityWith(vm), get_key(candidate));
+    const std::tuple key(HasRackScope(vm) && !candidate.runs_scheduler,
+                         !candidate.HasAffinityWith(vm), get_key(candidate));
     // The filter may cost far more than the key.
     if ((!best_index || key < best_key) && (!filter || filter(candidate))) {
       best_index = index;

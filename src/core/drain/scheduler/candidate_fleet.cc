@@ -30,7 +30,8 @@ v1::VmSpec CreateSpec(const v1::VmDrainStatus& vm) {
 
 template <typename Predicate>
 PlacementSource ListReportedVms(const HostEntry& host, const Predicate& is_included) {
-  PlacementSource source{.rack = host.GetRack()};
+  PlacementSource source{.rack = host.GetRack(),
+                         .requests_relocations = host.usage.runs_scheduler()};
   if (!host.HasReported()) return source;
   absl::flat_hash_map<uint64_t, size_t> indexes;
   for (const v1::VmDrainStatus& vm : host.report.vms()) {

@@ -26,6 +26,8 @@ struct PlacementSource {
   uint64_t bandwidth_bytes_per_second = 0;
   std::optional<uint32_t> rack = std::nullopt;
   std::vector<PeerEdge> peer_edges = {};
+  // False for version 0.6.0, which ignores the relocations of its plan.
+  bool requests_relocations = true;
 
   uint64_t GetTotalBytes() const;
 };

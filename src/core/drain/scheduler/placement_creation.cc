@@ -61,7 +61,7 @@ absl::StatusOr<v1::PlaceVmReply> PlaceNewVm(const DrainSnapshot& snapshot,
   if (HasRackScope(spec)) SetRackGroups(snapshot, candidates);
   std::vector<const Candidate*> hosts = ListPreferredHosts(candidates, spec);
   if (hosts.empty()) {
-    return absl::ResourceExhaustedError(
+    return absl::FailedPreconditionError(
         fmt::format("VM {} cannot be placed: {}", spec.name(),
                     candidates.empty() && candidate_count > 0
                         ? "its attributes need a host of version 0.7.0 or later"

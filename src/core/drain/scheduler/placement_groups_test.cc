@@ -107,6 +107,15 @@ TEST(PlacementGroupsTest, NoStrategyPutsTwoMembersWithRackScopeInOneRack) {
   }
 }
 
+TEST(PlacementGroupsTest, RackScopePrefersAHostThatEnforcesIt) {
+  PlacementInstance instance = CreateUniformInstance(1, 2, 3);
+  instance.AddVm(0, kGiB, "db");
+  instance.sources[0].vms[2].set_anti_affinity_scope(v1::ANTI_AFFINITY_SCOPE_RACK);
+  EXPECT_THAT(ListDestinations(instance)[0], ElementsAre(0, 0, 0));
+  instance.candidates[2].runs_scheduler = true;
+  EXPECT_THAT(ListDestinations(instance)[0], ElementsAre(0, 0, 2));
+}
+
 class GroupDrainTest : public DrainFixture {
  protected:
   VmId CreateRackMember(const std::string& host) {

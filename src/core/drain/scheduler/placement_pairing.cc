@@ -8,6 +8,8 @@
 #include <tuple>
 #include <utility>
 
+#include "directory/records/vm_attributes.h"
+
 namespace cutover {
 namespace {
 
@@ -132,6 +134,7 @@ class Pairing {
     size_t source_index = 0;
     std::vector<const v1::VmSpec*> vms;
     v1::VmSpec total;
+    bool has_rack_scope = false;
   };
 
   void AddGroups(std::vector<Group> groups) {
@@ -153,8 +156,11 @@ class Pairing {
     demand.total.set_pool(demand.vms.front()->pool());
     if (const v1::VmSpec* member = graph_.FindAffinityMember(group))
       demand.total.set_affinity_group(member->affinity_group());
+    for (const v1::VmSpec* vm : demand.vms) demand.has_rack_scope |= HasRackScope(*vm);
 
-    const std::optional<size_t> index = FindDestination(demand);
+    // Version 0.6.0 does not enforce that scope.
+    std::optional<size_t> index = FindDestination(demand, demand.has_rack_scope);
+    if (!index && demand.has_rack_scope) index = FindDestination(demand, /*skips_old_hosts=*/false);
     const uint64_t part_bytes = group.size() > 1 ? GetPartBytes(demand, index) : size_bytes;
     if (part_bytes < size_bytes) return AddGroups(graph_.SplitGroup(group, part_bytes));
     if (!index) return;
@@ -191,10 +197,11 @@ class Pairing {
   }
 
   // A source keeps to the destinations that it already uses while their links finish in the floor.
-  std::optional<size_t> FindDestination(const Demand& demand) const {
+  std::optional<size_t> FindDestination(const Demand& demand, bool skips_old_hosts) const {
     const std::vector<Candidate>& candidates = placement_.candidates;
     const auto can_hold = [&](const Candidate& candidate) {
-      return placement_.CanHoldAll(candidate, demand.vms);
+      return (candidate.runs_scheduler || !skips_old_hosts) &&
+             placement_.CanHoldAll(candidate, demand.vms);
     };
     std::optional<size_t> best;
     if (!demand.total.affinity_group().empty()) {
@@ -271,8 +278,8 @@ std::optional<Placement> WrapAround(const PeerGraph& graph, const Placement& pai
   std::set<size_t> destinations;
   std::vector<Placement::Move*> moves;
   for (Placement::Move& move : std::views::reverse(wrapped.moves)) {
-    // The operator's group may have decided its host.
-    if (!move.vm->affinity_group().empty()) continue;
+    // The operator's groups may have decided its host.
+    if (!move.vm->affinity_group().empty() || HasRackScope(*move.vm)) continue;
     destinations.insert(*move.destination_index);
     wrapped.Assign(move, std::nullopt);
     moves.push_back(&move);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <set>
+#include <string>
 #include <utility>
 
 #include "directory/records/vm_attributes.h"
@@ -156,8 +157,10 @@ Placement PackByMakingRoom(const std::vector<PlacementSource>& sources,
   for (Placement::Move& move : packed.moves) {
     std::optional<size_t> index = packed.FindBestFit(*move.vm);
     const std::pair key(move.vm->pool(), move.vm->memory_bytes());
-    if (!index && !failures.contains(key)) index = room_maker.MakeRoom(*move.vm);
-    if (!index && move.vm->anti_affinity_group().empty()) failures.insert(key);
+    if (!index && sources[move.source_index].requests_relocations && !failures.contains(key)) {
+      index = room_maker.MakeRoom(*move.vm);
+      if (!index && move.vm->anti_affinity_group().empty()) failures.insert(key);
+    }
     packed.Assign(move, index);
   }
   return packed;
@@ -190,8 +193,10 @@ std::optional<Placement> PlaceVmsByMakingRoom(const std::vector<PlacementSource>
   for (Placement::Move& move : cleared.moves) cleared.Assign(move, std::nullopt);
   Placement spread = PlaceVms(sources, std::move(cleared.candidates), partial.goal);
   spread.relocations = packed.relocations;
-  Placement& best =
-      spread.CountUnfinishedSources() <= packed.CountUnfinishedSources() ? spread : packed;
+  const bool is_spread_usable =
+      spread.CountUnfinishedSources() <= packed.CountUnfinishedSources() &&
+      std::ranges::all_of(sources, &PlacementSource::requests_relocations);
+  Placement& best = is_spread_usable ? spread : packed;
   if (best.CountUnfinishedSources() >= partial.CountUnfinishedSources()) return std::nullopt;
   DropUnneededRelocations(best);
   return std::move(best);

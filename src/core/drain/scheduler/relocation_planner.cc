@@ -4,6 +4,8 @@
 #include <functional>
 #include <span>
 
+#include "directory/records/vm_attributes.h"
+
 namespace cutover {
 
 RelocationPlanner::RelocationPlanner(const std::vector<PlacementSource>& residents,
@@ -33,8 +35,13 @@ std::vector<PeerGraph::Group> RelocationPlanner::ListGroups(size_t host) {
 }
 
 bool RelocationPlanner::CanRelocate(size_t host, const Group& group, size_t destination) {
-  return destination != host && given_counts_[destination] == 0 &&
-         placement_.CanHoldAll(placement_.candidates[destination], GetGraph(host).ListVms(group));
+  if (destination == host || given_counts_[destination] > 0) return false;
+  const Candidate& candidate = placement_.candidates[destination];
+  const std::vector<const v1::VmSpec*> vms = GetGraph(host).ListVms(group);
+  // Version 0.6.0 does not enforce that scope.
+  const auto has_rack_scope = [](const v1::VmSpec* vm) { return HasRackScope(*vm); };
+  return (candidate.runs_scheduler || std::ranges::none_of(vms, has_rack_scope)) &&
+         placement_.CanHoldAll(candidate, vms);
 }
 
 void RelocationPlanner::Relocate(size_t host, const Group& group, size_t destination) {

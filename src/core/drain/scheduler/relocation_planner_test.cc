@@ -77,6 +77,16 @@ TEST(MakeRoomTest, MovesNothingIfThatEmptiesNoHost) {
   EXPECT_FALSE(MakeRoom(instance));
 }
 
+TEST(MakeRoomTest, MakesNoRoomForASourceThatWouldNotAskForIt) {
+  PlacementInstance instance;
+  instance.AddVm(0, 20);
+  instance.AddHost(30, {8, 8});
+  instance.AddHost(10, {});
+  EXPECT_TRUE(MakeRoom(instance));
+  instance.sources[0].requests_relocations = false;
+  EXPECT_FALSE(MakeRoom(instance));
+}
+
 TEST(MakeRoomTest, DrainsARackOfAFleetThatHasNoLargeHole) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     const PlacementInstance instance = CreateFleetInstance(seed, 10, 200, 0.88, 0.92);
