@@ -44,7 +44,7 @@ SMALL_QUOTA_FLAG = "--quota-backend-bytes=4000000"
 
 HOST_CONFIG = """\
 name = "{name}"
-rack = 0
+rack = {rack}
 memory = "1GiB"
 memory_reserve = 0
 loop_cores = []
@@ -106,6 +106,8 @@ class Fleet(Cluster):
         self.etcd_flags = []
         # By host: TOML that ends its configuration.
         self.host_settings = {}
+        # By host: its rack, if not 0.
+        self.racks = {}
         # By host: the daemon that `start_hosts` runs, if not this build's.
         self.programs = {}
         # By host. Set one before the host starts to override it, as with a loopback address.
@@ -315,7 +317,8 @@ class Fleet(Cluster):
         (directory / "config.toml").write_text(HOST_CONFIG.format(
             name=name or host, ready_file=directory / "ready.json", address=self.get_address(host),
             peer_port=PEER_PORT, api_port=API_PORT, metrics_port=METRICS_PORT,
-            endpoints=json.dumps(endpoints), settings=self.host_settings.get(host, "")))
+            rack=self.racks.get(host, 0), endpoints=json.dumps(endpoints),
+            settings=self.host_settings.get(host, "")))
         self.start_node(host, [program, "--config", directory / "config.toml"])
 
     def is_host_ready(self, host):
