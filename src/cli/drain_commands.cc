@@ -30,6 +30,8 @@ struct DrainArguments {
     for (const uint32_t rack : racks) request.add_racks(rack);
     *request.mutable_settings() = settings;
     request.set_minimize_moves(minimizes_moves);
+    request.set_host_bytes_per_second(link_rates.host_rate);
+    request.set_uplink_bytes_per_second(link_rates.uplink_rate);
     return request;
   }
 
@@ -71,6 +73,12 @@ void AddSettingsOptions(CLI::App& command, v1::DrainSettings& settings) {
           "--require-peers,!--no-require-peers",
           [&](int64_t count) { settings.set_require_peers(count > 0); },
           "Do not move a VM while one of its peers is unreachable")
+      ->multi_option_policy(CLI::MultiOptionPolicy::Throw);
+  command
+      .add_flag_function(
+          "--urgent,!--no-urgent", [&](int64_t count) { settings.set_urgent(count > 0); },
+          "Empty the hosts in the least time: throttle each guest while it is copied, and move the "
+          "VMs with the least data first")
       ->multi_option_policy(CLI::MultiOptionPolicy::Throw);
   command.add_option_function<uint32_t>(
       "--max-aborts", [&](uint32_t count) { settings.set_max_aborts(count); },
@@ -216,6 +224,10 @@ void AddDrainCommands(CommandTree& tree) {
   drain.add_flag("--minimize-moves", arguments->minimizes_moves,
                  "Send more VMs to patched hosts, even if the drain takes up to 4 times as long");
   AddSettingsOptions(drain, arguments->settings);
+  for (CLI::Option* option : AddLinkRateOptions(drain, "The network's rates, for a dry run's time",
+                                                arguments->link_rates, /*has_named_rates=*/false)) {
+    option->needs("--dry-run");
+  }
 
   const auto add_subcommand = [&](const CommandSpec& spec, const DrainHandler& handler) -> auto& {
     CLI::App& command = add_command(drain, spec, handler);

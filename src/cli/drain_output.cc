@@ -99,9 +99,9 @@ std::string FormatLimits(const v1::HostDrainStatus& host) {
     deadline = fmt::format("{} ({})", FormatTime(settings.deadline_unix_ms()),
                            left_ms > 0 ? "in " + FormatMilliseconds(left_ms) : "passed");
   }
-  return fmt::format("{} in flight, bandwidth {}{}\ndeadline: {}", settings.max_in_flight(),
+  return fmt::format("{} in flight, bandwidth {}{}{}\ndeadline: {}", settings.max_in_flight(),
                      FormatBandwidth(host), settings.require_peers() ? ", peers required" : "",
-                     deadline);
+                     settings.urgent() ? ", urgent" : "", deadline);
 }
 
 // A host may have its own limit, or other settings from another drain.
@@ -156,6 +156,7 @@ Json ConvertSettings(const v1::DrainSettings& settings) {
   return {{"max_in_flight", settings.max_in_flight()},
           {"bandwidth_bytes_per_second", settings.bandwidth_bytes_per_second()},
           {"require_peers", settings.require_peers()},
+          {"urgent", settings.urgent()},
           {"deadline_unix_ms", settings.deadline_unix_ms()},
           {"max_aborts", settings.max_aborts()},
           {"abort_window_ms", settings.abort_window_ms()}};
@@ -236,6 +237,8 @@ Json ConvertToJson(const v1::DrainPlan& plan) {
           {"hosts", std::vector<std::string>(plan.hosts().begin(), plan.hosts().end())},
           {"total_bytes", plan.total_bytes()},
           {"estimated_ms", plan.estimated_ms()},
+          {"estimated_bytes", plan.estimated_bytes()},
+          {"busiest_link", plan.busiest_link()},
           {"is_bandwidth_assumed", plan.is_bandwidth_assumed()},
           {"will_miss_deadline", plan.will_miss_deadline()},
           {"moves", ConvertMoves(plan.moves())},
@@ -362,6 +365,9 @@ void PrintPlan(const v1::DrainPlan& plan) {
                            FormatSize(plan.total_bytes()), plan.hosts_size(),
                            FormatMilliseconds(plan.estimated_ms()),
                            plan.is_bandwidth_assumed() ? ", assuming 10 Gbit/s links" : "");
+  if (plan.busiest_link().empty()) return;
+  std::cout << fmt::format("It sends about {}, and {} takes longest.\n",
+                           FormatSize(plan.estimated_bytes()), plan.busiest_link());
 }
 
 }  // namespace cutover

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "cutover/internal/scheduler.pb.h"
 #include "daemon/drain_service.h"
 #include "daemon/health.h"
 #include "daemon/placement_service.h"
@@ -36,6 +37,16 @@ ProbeFunction CreateProbeFunction(const DaemonContext& context, LoopThread& cont
   };
 }
 
+LoadFunction CreateLoadFunction(const DaemonContext& context, LoopThread& control_thread) {
+  return [context, &control_thread](const HostRef& host, const LoadCallback& done) {
+    context.loop.Post([&agent = context.drain_agent, &control_thread, host, done] {
+      agent.QueryLoad(host, [&control_thread, done](const records::HostLoad& load) {
+        control_thread.Post([done, load] { done(load); });
+      });
+    });
+  };
+}
+
 FleetService::ViewSink CreateViewSink(const DaemonContext& context) {
   return [context](const VmView& view) {
     context.loop.Post([&host = context.host, view] { host.OfferView(view); });
@@ -55,7 +66,8 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
                            .get_unix_ms = GetUnixMilliseconds,
                            .probe_host = CreateProbeFunction(context, control_thread),
                            .on_orphaned_vm = CreateViewSink(context),
-                           .requester = context.host.GetSelf()},
+                           .requester = context.host.GetSelf(),
+                           .query_load = CreateLoadFunction(context, control_thread)},
       control_drain_client_(DrainClient::Create(control_environment_, kDrainCallTimeout)),
       placement_client_(control_environment_, kDrainCallTimeout),
       fleet_service_(etcd, context.host.GetSelf(), credentials, CreateViewSink(context),

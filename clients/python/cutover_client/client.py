@@ -266,9 +266,16 @@ class Client(RolloutCalls):
         racks: Sequence[int] = (),
         settings: DrainSettings = DrainSettings(),
         minimize_moves: bool = False,
+        host_bytes_per_second: int = 0,
+        uplink_bytes_per_second: int = 0,
     ) -> DrainPlan:
-        """Says whether the drain fits and where the VMs would go. Changes nothing."""
+        """Says whether the drain fits and where the VMs would go. Changes nothing.
+
+        The raw rates of the hosts' links and the racks' uplinks refine its time; 0 is unknown.
+        """
         request = create_start_request(hosts, racks, settings, minimize_moves)
+        request.host_bytes_per_second = host_bytes_per_second
+        request.uplink_bytes_per_second = uplink_bytes_per_second
         plan = self._connection.call_method("DrainService/PlanDrain", request, drain_pb2.DrainPlan)
         return conversions.decode_plan(plan)
 

@@ -29,6 +29,7 @@ def encode_settings(settings: models.DrainSettings) -> Any:
         deadline_unix_ms=None if deadline is None else round(deadline.timestamp() * 1000),
         max_aborts=settings.max_aborts,
         abort_window_ms=None if window is None else window // timedelta(milliseconds=1),
+        urgent=settings.urgent,
     )
 
 
@@ -173,6 +174,8 @@ def decode_plan(plan: Any) -> models.DrainPlan:
         blockers=tuple(map(decode_move, plan.blockers)),
         estimated_time=timedelta(milliseconds=plan.estimated_ms),
         will_miss_deadline=plan.will_miss_deadline,
+        estimated_bytes=plan.estimated_bytes,
+        busiest_link=plan.busiest_link,
     )
 
 

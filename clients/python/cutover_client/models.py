@@ -148,6 +148,7 @@ class DrainSettings:
     deadline: datetime | None = None
     max_aborts: int | None = None
     abort_window: timedelta | None = None
+    urgent: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -168,6 +169,8 @@ class DrainPlan:
     blockers: tuple[PlannedMove, ...]
     estimated_time: timedelta
     will_miss_deadline: bool = False
+    estimated_bytes: int = 0
+    busiest_link: str = ""
 
 
 @dataclass(frozen=True)

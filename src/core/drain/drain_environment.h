@@ -12,6 +12,14 @@
 
 namespace cutover {
 
+namespace records {
+class HostLoad;
+}
+
+// Runs once, and never from within the call. The load is empty if the host has not answered.
+using LoadCallback = std::function<void(const records::HostLoad&)>;
+using LoadFunction = std::function<void(const HostRef&, LoadCallback)>;
+
 // What the daemon or the simulator provides to DrainAgent and DrainClient. The references must
 // outlive both, and their callbacks must run on the thread that owns `timers`.
 struct DrainEnvironment {
@@ -27,6 +35,8 @@ struct DrainEnvironment {
   Mutation mutation = Mutation::kNone;
   // For DrainClient: the host that it runs on, whose commands fail once that is fenced.
   std::optional<HostRef> requester = std::nullopt;
+  // For DrainClient. If it is null, a dry run counts the VMs' whole memory.
+  LoadFunction query_load = nullptr;
 };
 
 }  // namespace cutover

@@ -24,6 +24,7 @@ v1::DrainSettings FillDefaults(const v1::DrainSettings& settings) {
   filled.set_deadline_unix_ms(0);
   filled.set_max_aborts(kDefaultMaxAborts);
   filled.set_abort_window_ms(kDefaultAbortWindowMs);
+  filled.set_urgent(false);
   filled.MergeFrom(settings);
   return filled;
 }

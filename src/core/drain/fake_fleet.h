@@ -94,6 +94,7 @@ class FakeFleet {
     std::map<VmId, std::pair<v1::VmSpec, Residency>> vms;
     std::map<VmId, PeerTraffic> peer_traffic;
     LocalPeerList local_peers;
+    std::map<VmId, const GuestMemory*> memories;
     PageRateMeter page_rates;
     v1::Bottleneck bottleneck = v1::BOTTLENECK_UNSPECIFIED;
     // When each source last sent pages here.
@@ -170,6 +171,7 @@ class FakeFleet {
   void WriteHostRecord(const records::HostRecord& record, bool is_fenced);
   Host* FindReachableHost(const HostRef& destination, const std::string& source);
   void ProbeHost(const HostProbe& probe, ProbeCallback done);
+  void QueryLoad(const HostRef& host, LoadCallback done);
   void AdvanceAttempts();
   // Returns true if the attempt has ended.
   bool AdvanceAttempt(Attempt& attempt, LinkBudgets& outbound, LinkBudgets& inbound);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "cutover/internal/scheduler.pb.h"
 #include "directory/records/schema.h"
 
 namespace cutover {
@@ -53,6 +54,10 @@ std::vector<LocalVm> FakeFleet::Host::ListVms() const {
   ++list_count;
   std::vector<LocalVm> list;
   for (const auto& [id, vm] : vms) list.push_back({.spec = &vm.first, .residency = vm.second});
+  for (LocalVm& vm : list) {
+    const auto memory = memories.find(VmId{vm.spec->id()});
+    if (memory != memories.end()) vm.memory = memory->second;
+  }
   for (const Attempt& attempt : fleet_.attempts_) {
     const bool is_source = attempt.source == record.ref().name();
     const bool is_destination =
@@ -119,9 +124,13 @@ void FakeFleet::Host::RejectPausedCopies(const std::string& /*reason*/) {
 
 FakeFleet::FakeFleet(uint64_t seed)
     : seed_(seed),
-      drain_client_(DrainClient::Create({timers_, operator_client_, [this] { return GetUnixMs(); },
-                                         std::bind_front(&FakeFleet::ProbeHost, this)},
-                                        10s)) {}
+      drain_client_(
+          DrainClient::Create({.timers = timers_,
+                               .store = operator_client_,
+                               .get_unix_ms = [this] { return GetUnixMs(); },
+                               .probe_host = std::bind_front(&FakeFleet::ProbeHost, this),
+                               .query_load = std::bind_front(&FakeFleet::QueryLoad, this)},
+                              10s)) {}
 
 FakeFleet::Host& FakeFleet::StartHost(const std::string& name, const FakeHostOptions& options) {
   uint64_t incarnation = 1;
@@ -236,6 +245,13 @@ void FakeFleet::ProbeHost(const HostProbe& probe, ProbeCallback done) {
   const bool is_reachable = FindReachableHost(probe.host, probe.source->name) != nullptr;
   probes_.push_back(operator_client_.Schedule(is_reachable ? kRoundTrip : kProbeTimeout,
                                               std::bind_front(std::move(done), is_reachable)));
+}
+
+// A host asks itself. One without `memories` has nothing to sample, so it is not asked.
+void FakeFleet::QueryLoad(const HostRef& host, LoadCallback done) {
+  Host& source = GetHost(host.name);
+  if (!source.memories.empty()) return source.agent->QueryLoad(host, std::move(done));
+  messages_.push_back(operator_client_.Schedule(0s, [done = std::move(done)] { done({}); }));
 }
 
 void FakeFleet::AdvanceAttempts() {

@@ -22,6 +22,8 @@ constexpr Duration kProcessingTime = 6ms;
 
 // Bounds how many attempts share a host whose own page threads are the limit.
 constexpr size_t kMaxActivePaths = 4;
+// Paths below this share of the host's rate cannot fill its link, even all together.
+constexpr double kSlowPathFraction = 1.0 / kMaxActivePaths;
 // A path with no progress for this long beyond its window is not counted among them.
 constexpr Duration kStallTime = 100ms;
 
@@ -146,7 +148,17 @@ void EgressScheduler::Dispatch() {
   absl::InlinedVector<const Path*, kMaxActivePaths> active_paths;
   TimePoint next_send_time = kNever;
   bool is_busy = false;
-  for (Flow& flow : flows_) {
+  // A slow path needs all the time and takes little from the others. A new one counts as slow until
+  // its rate has grown, so that a slow destination shows while other hosts still have room.
+  absl::InlinedVector<Flow*, 8> ordered_flows;
+  for (const bool is_early : {true, false}) {
+    for (Flow& flow : flows_) {
+      if ((IsSlow(*flow.path) || !flow.priority.is_in_first_round) == is_early)
+        ordered_flows.push_back(&flow);
+    }
+  }
+  for (Flow* const next_flow : ordered_flows) {
+    Flow& flow = *next_flow;
     is_busy |= flow.bytes_in_flight > 0;
     flow.source->OnBottleneck(v1::BOTTLENECK_UNSPECIFIED, now);
     if (!flow.source->HasPages()) continue;
@@ -270,6 +282,10 @@ double EgressScheduler::GetRate(const Path& path) const {
   return std::min(GetHostRate(), path.controller.GetRate());
 }
 
+bool EgressScheduler::IsSlow(const Path& path) const {
+  return path.controller.GetRate() < kSlowPathFraction * GetHostRate();
+}
+
 bool EgressScheduler::IsRateDoubling(const Path& path) const {
   const auto is_doubling = [rate = GetRate(path)](const RateController& controller) {
     return controller.IsInSlowStart() && controller.GetRate() == rate;
@@ -339,7 +355,8 @@ v1::Bottleneck EgressScheduler::FindBottleneck(const Flow& flow, TimePoint send_
     const Duration queue_delay = GetEstimator(*flow.path).GetSignal().queue_delay;
     return queue_delay > kFullPathDelay ? network : v1::BOTTLENECK_DESTINATION;
   }
-  if (flow.path->all_bytes.GetIdleTime() >= host_.all_bytes.GetIdleTime()) return network;
+  if (IsSlow(*flow.path) || flow.path->all_bytes.GetIdleTime() >= host_.all_bytes.GetIdleTime())
+    return network;
   if (GetHostRate() < host_.controller.GetRate()) return v1::BOTTLENECK_LIMIT;
   return has_seen_shared_queue_ && !is_alone ? v1::BOTTLENECK_LINK : network;
 }

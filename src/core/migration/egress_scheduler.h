@@ -46,7 +46,8 @@ class PageSource {
 // 2. Channels do not pass through here. Probes on their path set the rates of the rest.
 // 3. VM state and short rounds leave in bursts, within the rates.
 // 4. Pages are paced, and get what remains. The oldest attempt takes all that its path carries, so
-//    that its guest has the least time to dirty pages, and other destinations get the rest.
+//    that its guest has the least time to dirty pages, and other destinations get the rest. Only a
+//    path that is far slower than the host goes ahead of it.
 //
 // There is a rate for each destination and one for the host. A queue on all probed paths is on the
 // host's link or uplink, and any further delay is that path's own.
@@ -153,6 +154,7 @@ class EgressScheduler {
   const QueueEstimator& GetEstimator(const Path& path);
   double GetHostRate() const;
   double GetRate(const Path& path) const;
+  bool IsSlow(const Path& path) const;
   bool IsRateDoubling(const Path& path) const;
   uint64_t GetBatchBytes(const Path& path) const;
   Duration GetWindowTime(const Path& path);

@@ -10,12 +10,15 @@ namespace {
 constexpr uint64_t kSampleDivisor = 16;
 // Several times the egress scheduler's window, so that batches in flight distort a sample little.
 constexpr Duration kMinSampleDuration = 20ms;
+// The least at which a native guest still answers its peers within a few milliseconds.
+constexpr double kUrgentPagesPerSecond = 250;
 
 }  // namespace
 
 void GuestThrottle::OnRoundStarted(uint64_t remaining_page_count) {
   round_start_ = sample_start_ = UpdateTotals();
   sample_page_count_ = remaining_page_count / kSampleDivisor;
+  if (context_.is_urgent) SetLimit(limit_);
 }
 
 void GuestThrottle::OnBatchEnded(uint64_t page_count, uint64_t wire_bytes, bool is_first_copy,
@@ -89,9 +92,11 @@ RateSample GuestThrottle::TakeSample(const Totals& start) {
 
 void GuestThrottle::SetLimit(const DirtyRateLimit& limit) {
   const double last_limit = std::exchange(limit_, limit).limit;
-  if (limit.limit == last_limit || is_suspended_) return;
+  if (context_.is_urgent && (limit_.limit == 0 || limit_.limit > kUrgentPagesPerSecond))
+    limit_.limit = kUrgentPagesPerSecond;
+  if (limit_.limit == last_limit || is_suspended_) return;
   if (last_limit == 0) context_.counters.Add(Counter::kThrottleSteps);
-  vm_.SetDirtyRateLimit(limit.limit);
+  vm_.SetDirtyRateLimit(limit_.limit);
 }
 
 }  // namespace cutover

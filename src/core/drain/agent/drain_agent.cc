@@ -12,6 +12,7 @@
 #include "directory/records/vm_attributes.h"
 #include "drain/agent/directive_tracker.h"
 #include "drain/agent/evacuator.h"
+#include "drain/agent/load_sampler.h"
 #include "drain/agent/peer_monitor.h"
 #include "drain/agent/rack_admission.h"
 #include "drain/agent/relocator.h"
@@ -71,11 +72,11 @@ class DrainAgentImpl final : public DrainAgent {
   void Start(LocalVms& vms, std::function<void()> on_ready) override {
     vms_ = &vms;
     on_ready_ = std::move(on_ready);
-    evacuator_ =
-        std::make_unique<Evacuator>(environment_, vms, ledger_, HostRef::FromProto(self_.ref()),
-                                    [this] { NotifyVmsChanged(); });
+    evacuator_ = std::make_unique<Evacuator>(environment_, vms, ledger_, self_,
+                                             [this] { NotifyVmsChanged(); });
     relocator_.emplace(environment_, vms, *this, [this] { return evacuator_->IsRunning(); });
     peer_monitor_.emplace(environment_.timers, vms, [this] { NotifyVmsChanged(); });
+    load_sampler_.emplace(environment_.timers, vms);
     vms.SetSchedulerMessageCallback(std::bind_front(&DrainAgentImpl::OnSchedulerMessage, this));
     capacity_monitor_.emplace(
         environment_.timers, vms, self_.memory_bytes(), options_.measure_admissible_bytes,
@@ -158,6 +159,10 @@ class DrainAgentImpl final : public DrainAgent {
   void RunRelocations(const std::vector<Relocation>& relocations,
                       std::function<bool()> is_abandoned, RelocationCallback done) override {
     relocator_->Run(relocations, std::move(is_abandoned), std::move(done));
+  }
+
+  void QueryLoad(const HostRef& host, LoadCallback done) override {
+    load_sampler_->QueryLoad(host, std::move(done));
   }
 
   void NotifyVmsChanged() override {
@@ -243,6 +248,10 @@ class DrainAgentImpl final : public DrainAgent {
       relocator_->OnRequest(sender, message.relocation_request());
     } else if (message.has_relocation_reply()) {
       relocator_->OnReply(message.relocation_reply());
+    } else if (message.has_load_query()) {
+      load_sampler_->OnQuery(sender, message.load_query());
+    } else if (message.has_load()) {
+      load_sampler_->OnLoad(sender, message.load());
     } else if (message.has_report()) {
       records::SchedulerMessage answer;
       *answer.mutable_assignment() =
@@ -424,6 +433,7 @@ class DrainAgentImpl final : public DrainAgent {
   std::optional<PeerMonitor> peer_monitor_;
   RackAdmission rack_admission_{environment_.store, self_, [this] { publisher_.RequestWrite(0s); }};
   RackScheduler scheduler_{environment_.store};
+  std::optional<LoadSampler> load_sampler_;
   std::optional<CapacityMonitor> capacity_monitor_;
   UsagePublisher publisher_;
   // By VM and call.

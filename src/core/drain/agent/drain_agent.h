@@ -81,6 +81,9 @@ class DrainAgent : public Admission {
   // Call it after a VM is updated, destroyed, or moved other than through this agent.
   virtual void NotifyVmsChanged() = 0;
 
+  // As DrainEnvironment::query_load.
+  virtual void QueryLoad(const HostRef& host, LoadCallback done) = 0;
+
   // From now on the host admits no VM and evacuates itself, whatever its directive says.
   virtual void BeginShutdown() = 0;
   // True if the directive has a cordon and, unless the host is empty, a drain.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <span>
 #include <tuple>
 #include <utility>
@@ -89,12 +90,13 @@ void AddUnlistedVms(std::span<const LocalVm> vms, records::HostReport& report) {
 }  // namespace
 
 Evacuator::Evacuator(const DrainEnvironment& environment, LocalVms& vms, DrainLedger& ledger,
-                     const HostRef& self, std::function<void()> request_advance)
+                     const records::HostRecord& self, std::function<void()> request_advance)
     : environment_(environment),
+      rack_(self.has_rack() ? std::optional(self.rack()) : std::nullopt),
       vms_(vms),
       ledger_(ledger),
       request_advance_(std::move(request_advance)),
-      chooser_(environment.store, vms, aborts_, self, request_advance_) {}
+      chooser_(environment.store, vms, aborts_, HostRef::FromProto(self.ref()), request_advance_) {}
 
 void Evacuator::SetDirective(const records::HostDirective& directive, const PatchLevel& patch_level,
                              uint64_t bandwidth_bytes_per_second) {
@@ -121,6 +123,7 @@ void Evacuator::SetDirective(const records::HostDirective& directive, const Patc
   drain_ids_.assign(directive.drain_ids().begin(), directive.drain_ids().end());
   settings_ = FillDefaults(directive.settings());
   bandwidth_bytes_per_second_ = bandwidth_bytes_per_second;
+  if (settings_.urgent() && !drain_ids_.empty()) start_time_ = environment_.timers.Now();
   required_page_rate_ = 0;
   resume_generation_ = directive.resume_generation();
   is_paused_ = directive.is_paused();
@@ -166,6 +169,7 @@ void Evacuator::ResetDrainState() {
 // expects at each time.
 void Evacuator::OrderPlannedVms(const records::EvacuationPlan& plan) {
   sort_keys_.clear();
+  group_sizes_.clear();
   std::map<VmId, int> target_indexes;
   for (int index = 0; index < plan.targets_size(); ++index) {
     for (const uint64_t id : plan.targets(index).vm_ids()) target_indexes[VmId{id}] = index;
@@ -193,7 +197,9 @@ TimePoint Evacuator::Advance(std::vector<LocalVm>& vms, bool may_start_attempts)
   const bool is_active = IsInDrain() && !HasDeadlinePassed(settings_, environment_.get_unix_ms());
   if (!is_active) CancelAttempts();
   SetSuspended(is_active && is_paused_);
-  vms_.SetRequiredPageRate(0);
+  const bool is_urgent = is_active && settings_.urgent();
+  vms_.SetMigrationsUrgent(is_urgent);
+  vms_.SetRequiredPageRate(is_urgent ? std::numeric_limits<double>::max() : 0);
   refresh_list();
   if (!IsInDrain()) return kNever;
   if (drain_ids_.empty() && !environment_.store.IsAvailable())
@@ -202,7 +208,7 @@ TimePoint Evacuator::Advance(std::vector<LocalVm>& vms, bool may_start_attempts)
   if (GetHoldReason().empty()) RejectPausedArrivals(vms);
   MonitorAttempts(vms);
   refresh_list();
-  is_deadline_at_risk_ = IsDeadlineAtRisk(vms);
+  is_short_of_time_ = settings_.urgent() || IsDeadlineAtRisk(vms);
   if (may_start_attempts && GetHoldReason().empty() && !IsStartDelayed()) StartAttempts(vms);
   refresh_list();
   if (GetHoldReason().empty()) ReportToScheduler(vms);
@@ -212,7 +218,7 @@ TimePoint Evacuator::Advance(std::vector<LocalVm>& vms, bool may_start_attempts)
                   is_copying);
   MeasureWireRate(is_copying);
   const int64_t remaining_ms = settings_.deadline_unix_ms() - environment_.get_unix_ms();
-  if (settings_.deadline_unix_ms() != 0 && remaining_ms > 0) {
+  if (settings_.deadline_unix_ms() != 0 && remaining_ms > 0 && !is_urgent) {
     required_page_rate_ =
         std::max(required_page_rate_, static_cast<double>(progress.remaining_bytes()) * 1000 /
                                           static_cast<double>(remaining_ms));
@@ -286,8 +292,7 @@ void Evacuator::StartAttempts(const std::vector<LocalVm>& vms) {
   // Starting one attempt invalidates the host's list.
   std::vector<std::pair<v1::VmSpec, VmState*>> queue;
   for (const QueuedVm& vm : ListStartableVms(vms)) queue.emplace_back(*vm.spec, vm.state);
-  // A scheduler may have assigned any of the VMs that the last report listed.
-  const size_t max_deferred_count = chooser_.GetScheduler().IsListedOnly() ? kMaxNextVmCount : 1;
+  const size_t max_deferred_count = chooser_.GetScheduler().IsParallel() ? kMaxListedVmCount : 1;
   size_t deferred_count = 0;
   for (const auto& [spec, state] : queue) {
     if (StartAttempt(spec, *state) && ++slot_count == settings_.max_in_flight()) return;
@@ -304,24 +309,34 @@ void Evacuator::ReportToScheduler(const std::vector<LocalVm>& vms) {
       .vms = vms,
       .free_slot_count = static_cast<uint32_t>(settings_.max_in_flight() - slot_count),
       .bandwidth_limit = bandwidth_bytes_per_second_,
+      .rack = rack_,
       .is_cancelling = std::ranges::any_of(
           vm_states_, [](const auto& entry) { return entry.second.is_cancelled; })};
   for (const QueuedVm& vm : ListStartableVms(vms)) {
-    if (state.next_vms.size() == kMaxNextVmCount) break;
-    if (vm.state->no_fit_reason.empty()) state.next_vms.push_back(vm.spec);
+    if (state.waiting_vms.size() == kMaxListedVmCount) break;
+    state.waiting_vms.push_back(vm.spec);
+    if (!vm.state->no_fit_reason.empty()) state.unplaced_vm_ids.insert(vm.spec->id());
   }
-  scheduler.SendReport(state, chooser_.ListExcludedHosts(), now);
+  state.excluded_hosts = chooser_.ListExcludedHosts();
+  scheduler.SendReport(state, now);
 }
 
 // Higher priorities go first. Among equals large VMs do, while the destinations still have room for
-// them, unless the deadline is at risk. A VM that keeps failing yields to the others.
+// them, or those with the least data if time is short. A VM that keeps failing yields to the
+// others.
 std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<LocalVm>& vms) {
   struct Entry {
-    std::tuple<uint32_t, int64_t, uint64_t, VmId> sort_key;
+    std::tuple<uint32_t, int64_t, uint64_t, uint32_t, uint64_t, VmId> sort_key;
     const v1::VmSpec* spec;
     VmState* state;
   };
   const TimePoint now = environment_.timers.Now();
+  const SchedulerClient& scheduler = chooser_.GetScheduler();
+  // A group has the turn of its largest VM, also once that is in flight.
+  for (const LocalVm& vm : vms) {
+    uint64_t& size_bytes = group_sizes_[scheduler.GetGroupId(VmId{vm.spec->id()})];
+    size_bytes = std::max(size_bytes, vm.spec->memory_bytes());
+  }
   std::vector<Entry> entries;
   for (const LocalVm& vm : vms) {
     if (vm.residency == Residency::kIncoming || IsLeaving(vm)) continue;
@@ -331,9 +346,12 @@ std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<L
     if (held_vms_.contains(id)) continue;
     const auto key = sort_keys_.find(id);
     const uint64_t size_bytes = vm.spec->memory_bytes();
-    entries.push_back({{state.failures.count, -int64_t{vm.spec->priority()},
-                        is_deadline_at_risk_ ? size_bytes : ~size_bytes,
-                        key == sort_keys_.end() ? id : key->second},
+    const uint32_t group_id = is_short_of_time_ ? 0 : scheduler.GetGroupId(id);
+    const uint64_t order_bytes = is_short_of_time_ ? scheduler.GetEstimator().GetCopyBytes(*vm.spec)
+                                 : group_id == 0   ? ~size_bytes
+                                                   : ~group_sizes_[group_id];
+    entries.push_back({{state.failures.count, -int64_t{vm.spec->priority()}, order_bytes, group_id,
+                        ~size_bytes, key == sort_keys_.end() ? id : key->second},
                        vm.spec,
                        &state});
   }
@@ -383,7 +401,6 @@ bool Evacuator::HasAttempt(VmId vm) const {
 void Evacuator::FinishAttempt(VmId vm, uint64_t memory_bytes, const HostRef& destination,
                               const v1::AttemptSummary& summary) {
   request_advance_();
-  chooser_.GetScheduler().RecordEnd();
   if (summary.outcome() == v1::MIGRATION_OUTCOME_COMPLETED) {
     vm_states_.erase(vm);
     aborts_.RecordCompletion(destination);

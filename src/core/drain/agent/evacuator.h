@@ -22,7 +22,7 @@ class Evacuator {
  public:
   // `request_advance` asks the owner to call Advance soon, but not from within the call.
   Evacuator(const DrainEnvironment& environment, LocalVms& vms, DrainLedger& ledger,
-            const HostRef& self, std::function<void()> request_advance);
+            const records::HostRecord& self, std::function<void()> request_advance);
 
   // `bandwidth_bytes_per_second` is the limit that is in force, for the estimate of the time left.
   void SetDirective(const records::HostDirective& directive, const PatchLevel& patch_level,
@@ -97,6 +97,7 @@ class Evacuator {
   void DescribeWait(const LocalVm& vm, v1::VmDrainStatus& status) const;
 
   DrainEnvironment environment_;
+  std::optional<uint32_t> rack_;
   LocalVms& vms_;
   DrainLedger& ledger_;
   std::function<void()> request_advance_;
@@ -115,7 +116,8 @@ class Evacuator {
   uint64_t resume_generation_ = 0;
   bool is_paused_ = false;
   bool is_suspended_ = false;
-  bool is_deadline_at_risk_ = false;
+  // The drain is urgent, or its deadline is at risk.
+  bool is_short_of_time_ = false;
   bool is_choice_deferred_ = false;
   // An attempt was started, cancelled or suspended since Advance last listed the VMs.
   bool is_list_outdated_ = false;
@@ -125,6 +127,8 @@ class Evacuator {
   std::set<VmId> held_vms_;
   // VMs of one size start in ascending order of id. An entry gives a VM the turn of another id.
   std::map<VmId, VmId> sort_keys_;
+  // The memory of the largest VM of each of the plan's groups.
+  std::map<uint32_t, uint64_t> group_sizes_;
   // For the rate: the sizes of the VMs that have left.
   uint64_t moved_bytes_ = 0;
   RateEstimator rate_;

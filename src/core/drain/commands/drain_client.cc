@@ -16,6 +16,7 @@
 #include "drain/drain_settings.h"
 #include "drain/scheduler/candidate_fleet.h"
 #include "drain/scheduler/destination_survey.h"
+#include "drain/scheduler/drain_estimate.h"
 #include "drain/scheduler/drain_planner.h"
 
 namespace cutover {
@@ -50,18 +51,20 @@ DrainQuery ReadUpdatedDrains(const v1::UpdateDrainsRequest& request) {
 
 absl::StatusOr<v1::DrainPlan> CreatePlan(const DrainSnapshot& snapshot,
                                          const v1::StartDrainRequest& request,
-                                         int64_t now_unix_ms) {
+                                         const HostLoads& loads, int64_t now_unix_ms) {
   CUTOVER_RETURN_IF_ERROR(ValidateSettings(request.settings()));
   const auto names = ResolveHosts(snapshot, request);
   if (!names.ok()) return names.status();
   const DrainPlanner planner(snapshot, *names, *names, request);
   v1::DrainPlan plan = planner.DescribePlan();
   if (!plan.fits()) CUTOVER_RETURN_IF_ERROR(snapshot.CheckNoRecordIsDelayed());
+  const std::map<std::string, int64_t> source_ms =
+      EstimateDrain(snapshot, request, loads, planner.GetPlacement().candidates, plan);
   CheckPlanDeadline(request.settings(), now_unix_ms + static_cast<int64_t>(plan.estimated_ms()),
                     plan);
   for (const std::string& name : *names) {
     CheckPlanDeadline(PredictSettings(snapshot, name, request.settings(), now_unix_ms),
-                      now_unix_ms + planner.EstimateSourceMs(name), plan);
+                      now_unix_ms + source_ms.at(name), plan);
   }
   return plan;
 }
@@ -202,12 +205,15 @@ class DrainClientImpl final : public DrainClient {
       : environment_(std::move(environment)), timeout_(retry_timeout) {}
 
   void PlanDrain(const v1::StartDrainRequest& request, Callback<v1::DrainPlan> done) override {
+    const auto loads = std::make_shared<HostLoads>();
     RunQuery<v1::DrainPlan>(
         ReadFleet(request),
-        [this, request](const DrainSnapshot& snapshot) {
-          return CreatePlan(snapshot, request, environment_.get_unix_ms());
+        [this, request, loads](const DrainSnapshot& snapshot) {
+          return CreatePlan(snapshot, request, *loads, environment_.get_unix_ms());
         },
-        std::move(done), CreateDestinationSurvey(environment_, request, /*is_dry_run=*/true));
+        std::move(done),
+        CreateLoadSurvey(environment_, request, loads,
+                         CreateDestinationSurvey(environment_, request, /*is_dry_run=*/true)));
   }
 
   void StartDrain(const v1::StartDrainRequest& request,

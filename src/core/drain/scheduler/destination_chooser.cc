@@ -83,7 +83,7 @@ void DestinationChooser::RecordAttempt(const HostRef& destination, v1::Migration
 
 void DestinationChooser::MonitorAttempts(const std::vector<LocalVm>& vms,
                                          uint64_t bandwidth_limit) {
-  scheduler_->CountInFlightBytes(vms, bandwidth_limit);
+  scheduler_->UpdateQueues(vms, bandwidth_limit);
   for (const LocalVm& vm : vms) {
     const auto host = used_hosts_.find(vm.destination);
     if (host != used_hosts_.end()) reachability_.CheckHost(host->second);
@@ -109,21 +109,27 @@ std::set<std::string> DestinationChooser::ListExcludedHosts() {
 
 DestinationChooser::Choice DestinationChooser::Choose(const v1::VmSpec& vm,
                                                       const FailureHistory& failures) {
-  std::optional<HostRef> host = scheduler_->FindAssignedHost(VmId{vm.id()});
-  if (host) {
-    used_hosts_[host->name] = *host;
-    if (reachability_.CheckHost(*host) != Reachability::kReachable) return {.is_deferred = true};
-  } else {
+  const HostRef* planned = scheduler_->FindPlannedHost(VmId{vm.id()});
+  std::optional<HostRef> host;
+  // The scheduler has read that host's usage, and the cache may not have.
+  if (scheduler_->IsReassigned(VmId{vm.id()})) {
+    used_hosts_[planned->name] = *planned;
+    const Reachability state = reachability_.CheckHost(*planned);
+    if (state == Reachability::kOverdue || state == Reachability::kUnreachable)
+      scheduler_->UndoReassignment(VmId{vm.id()});
+    if (state != Reachability::kReachable) return {.is_deferred = true};
+    host = *planned;
+  }
+  if (!host) {
     Choice choice = ChooseDefaultHost(vm, failures);
     if (!choice.host) return choice;
-    if (!scheduler_->MayStart(vm, choice.host->name)) return {.is_deferred = true};
     host = std::move(choice.host);
   }
+  if (!scheduler_->MayStart(vm, host->name)) return {.is_deferred = true};
   scheduler_->RecordStart(vm, host->name, store_.GetTimers().Now());
   if (Candidate* candidate = cache_.FindCandidate(host->name)) candidate->Reserve(vm);
   if (named_hosts_.size() < kMaxNamedHosts) named_hosts_.insert(host->name);
   used_hosts_[host->name] = *host;
-  const HostRef* planned = scheduler_->FindPlannedHost(VmId{vm.id()});
   if (const auto limit = limit_bytes_.find(host->name);
       limit != limit_bytes_.end() && (planned == nullptr || planned->name != host->name)) {
     limit->second -= std::min(limit->second, vm.memory_bytes());

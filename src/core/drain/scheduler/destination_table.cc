@@ -1,78 +1,69 @@
 #include "drain/scheduler/destination_table.h"
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
 #include <tuple>
+#include <utility>
+#include <vector>
+
+#include "directory/records/vm_attributes.h"
 
 namespace cutover {
 namespace {
 
-// An attempt takes up to this long to start, so small VMs need more than one in the queue.
-constexpr double kAttemptStartSeconds = 0.1;
-// A host below this share of the source's rate is likely to be slow for its guests too. It gets VMs
-// only if no other host has room.
-constexpr double kUnhealthyFraction = 0.25;
+// The mean of `fractions`, each at most 1. The lowest counts as 1, since one host may be sick.
+double GetRackFraction(const std::vector<double>& fractions) {
+  if (fractions.empty()) return 1;
+  double sum = 1 - std::min(std::ranges::min(fractions), 1.0);
+  for (const double fraction : fractions) sum += std::min(fraction, 1.0);
+  return sum / static_cast<double>(fractions.size());
+}
 
 }  // namespace
 
-bool IsQueueShort(uint64_t in_flight_bytes, uint64_t vm_bytes, double rate) {
-  return in_flight_bytes <= vm_bytes ||
-         GetTransferSeconds(in_flight_bytes, static_cast<uint64_t>(rate)) <= kAttemptStartSeconds;
-}
-
-bool DestinationTable::Row::CanHold(const v1::VmSpec& vm) const {
-  return candidate->capacity.CanHold(vm) &&
-         reserved_bytes + vm.memory_bytes() <= candidate->capacity.GetFreeBytes() &&
-         !reserved_groups.contains(vm.anti_affinity_group());
-}
-
-DestinationTable::DestinationTable(const records::SourceReport& report,
-                                   const CandidateList& candidates, double expected_rate,
-                                   double goal_seconds)
-    : report_(report),
-      usage_time_(candidates.usage_time),
-      expected_rate_(expected_rate),
-      goal_seconds_(goal_seconds) {
+DestinationTable::DestinationTable(const RateModel& model, const CandidateList& candidates,
+                                   double assumed_rate, double idle_rate, double goal_seconds) {
   for (const Candidate& candidate : candidates.hosts) {
-    const bool is_planned = std::ranges::count(report.paths(), candidate.host.name,
-                                               &records::SourceReport::Path::destination) > 0;
-    if (is_planned || candidate.is_patched || !report.requires_patched_hosts())
-      rows_[candidate.host.name].candidate = &candidate;
+    rows_[candidate.host.name] = {
+        .candidate = &candidate,
+        .rate = model.GetDestination(candidate.host.name).rate.GetRate(),
+        .free_bytes = static_cast<int64_t>(candidate.capacity.GetFreeBytes())};
   }
-  for (const std::string& name : report.excluded_hosts()) rows_.erase(name);
-}
-
-void DestinationTable::AddLoad(const records::SourceReport& report, TimePoint report_time,
-                               TimePoint now) {
-  for (const records::SourceReport::Path& path : report.paths()) {
-    Row* row = FindRow(path.destination());
-    if (row == nullptr) continue;
-    row->reserved_bytes += path.planned_bytes();
-    for (int index = 0; index < path.started_bytes_size(); ++index) {
-      if (report_time - index * kReportInterval >= usage_time_)
-        row->reserved_bytes += path.started_bytes(index);
+  std::set<const Row*> reported_rows;
+  std::set<const Row*> receiving_rows;
+  for (const RateModel::Source& source : std::views::values(model.GetSources())) {
+    for (const records::SourceReport::Path& path : source.report.paths()) {
+      Row* row = FindRow(path.destination());
+      if (row == nullptr) continue;
+      reported_rows.insert(row);
+      if (path.bytes_per_second() > 0) receiving_rows.insert(row);
+      row->free_bytes -= static_cast<int64_t>(path.planned_memory_bytes());
+      for (int index = 0; index < path.started_memory_bytes_size(); ++index) {
+        if (source.report_time - index * kReportInterval >= candidates.usage_time)
+          row->free_bytes -= static_cast<int64_t>(path.started_memory_bytes(index));
+      }
+      for (const std::string& group : path.anti_affinity_groups()) ReserveGroup(*row, group);
+      if (model.IsActive(source))
+        row->load_bytes += static_cast<double>(path.in_flight_bytes() + path.planned_bytes());
     }
-    row->reserved_groups.insert(path.anti_affinity_groups().begin(),
-                                path.anti_affinity_groups().end());
-    if (now - report_time <= kReportTimeout)
-      row->load_bytes += path.in_flight_bytes() + path.planned_bytes();
-    if (&report != &report_) continue;
-    row->own_in_flight_bytes = path.in_flight_bytes();
-    row->own_planned_bytes = path.planned_bytes();
   }
-}
-
-void DestinationTable::SetRates(const std::function<double(const std::string&)>& get_rate,
-                                double idle_rate) {
-  for (auto& [name, row] : rows_) {
-    const double measured_rate = get_rate(row.GetName());
-    const bool is_idle = row.load_bytes == 0 && row.candidate->inbound_bytes == 0;
-    const double assumed_rate = is_idle ? idle_rate : expected_rate_;
-    row.rate = measured_rate > 0 ? measured_rate : assumed_rate;
+  // The hosts of a rack share a downlink, and tend to have equal links. So those in use show the
+  // rate of the others.
+  std::map<std::optional<uint32_t>, std::vector<double>> rack_rates;
+  for (Row& row : std::views::values(rows_)) {
+    if (row.rate == 0 && receiving_rows.contains(&row)) row.rate = assumed_rate;
+    if (row.rate > 0) rack_rates[row.candidate->rack].push_back(row.rate / assumed_rate);
+  }
+  for (Row& row : std::views::values(rows_)) {
+    if (row.rate == 0) {
+      row.rate = GetRackFraction(rack_rates[row.candidate->rack]) *
+                 (row.load_bytes == 0 ? idle_rate : assumed_rate);
+    }
     if (const uint64_t limit = row.candidate->bandwidth_bytes_per_second; limit != 0)
       row.rate = std::min(row.rate, static_cast<double>(limit));
-    // It receives from a source that does not report here, for an unknown time.
-    if (measured_rate == 0 && row.load_bytes == 0 && !is_idle)
-      row.load_bytes = static_cast<uint64_t>(row.rate * goal_seconds_);
+    if (row.candidate->inbound_bytes > 0 && !reported_rows.contains(&row))
+      row.load_bytes = row.rate * goal_seconds;
   }
 }
 
@@ -81,103 +72,79 @@ DestinationTable::Row* DestinationTable::FindRow(std::string_view name) {
   return found == rows_.end() ? nullptr : &found->second;
 }
 
-DestinationTable::Row* DestinationTable::FindEarliestFinish(
-    const v1::VmSpec& vm, const std::function<bool(const Row&)>& filter) {
+void DestinationTable::ReserveGroup(Row& row, std::string_view group) {
+  if (group.empty()) return;
+  row.reserved_groups.insert(group);
+  rack_groups_.emplace(row.candidate->rack, group);
+}
+
+DestinationTable::Row* DestinationTable::FindGroupRow(const records::SourceReport& report,
+                                                      const Vm& vm) {
+  const auto found = group_hosts_.find({&report, vm.group_id()});
+  return found == group_hosts_.end() ? nullptr : FindRow(found->second);
+}
+
+bool DestinationTable::MayMove(const records::SourceReport& report, const Vm& vm,
+                               const Row& row) const {
+  const std::string& name = row.GetName();
+  if (HasRackScope(vm.spec()) &&
+      rack_groups_.contains({row.candidate->rack, vm.spec().anti_affinity_group()})) {
+    const auto planned = rows_.find(vm.destination());
+    if (planned == rows_.end() || planned->second.candidate->rack != row.candidate->rack)
+      return false;
+  }
+  return name != vm.destination() && row.candidate->capacity.CanHold(vm.spec()) &&
+         !row.reserved_groups.contains(vm.spec().anti_affinity_group()) &&
+         std::ranges::count(report.excluded_hosts(), name) == 0 &&
+         (row.candidate->is_patched || !report.requires_patched_hosts() ||
+          !FindPath(report, name).destination().empty());
+}
+
+DestinationTable::Row* DestinationTable::SelectRow(const records::SourceReport& report,
+                                                   const Vm& vm, double goal_seconds,
+                                                   const RowFilter& filter) {
+  // The VMs that are likely to follow it.
+  int64_t group_memory_bytes = 0;
+  for (const Vm& other : report.waiting_vms()) {
+    if (other.destination() == vm.destination() && other.group_id() == vm.group_id())
+      group_memory_bytes += static_cast<int64_t>(other.spec().memory_bytes());
+  }
+  const Row* group_row = FindGroupRow(report, vm);
   const auto get_key = [&](const Row& row) {
-    const HostCapacity& capacity = row.candidate->capacity;
-    return std::tuple(row.GetFinishSeconds(vm.memory_bytes()), capacity.pool != vm.pool(),
-                      !row.candidate->is_patched, ~capacity.GetFreeBytes());
+    const double seconds = row.GetFinishSeconds(vm.copy_bytes());
+    const Candidate& candidate = *row.candidate;
+    const bool has_group = &row == group_row || candidate.HasAffinityWith(vm.spec());
+    const bool is_in_use = !FindPath(report, row.GetName()).destination().empty();
+    return std::tuple(std::max(seconds, goal_seconds), candidate.capacity.pool != vm.spec().pool(),
+                      !has_group, row.free_bytes < group_memory_bytes, !is_in_use, seconds,
+                      !candidate.is_patched, -row.free_bytes);
   };
   Row* best = nullptr;
-  for (auto& [name, row] : rows_) {
-    if (row.CanHold(vm) && filter(row) && (best == nullptr || get_key(row) < get_key(*best)))
+  std::optional<decltype(get_key(*best))> best_key;
+  for (Row& row : std::views::values(rows_)) {
+    if (std::cmp_less(row.free_bytes, vm.spec().memory_bytes()) || !filter(row) ||
+        !MayMove(report, vm, row)) {
+      continue;
+    }
+    if (const auto key = get_key(row); !best_key || key < best_key) {
       best = &row;
+      best_key = key;
+    }
   }
   return best;
 }
 
-// A source copies its VMs in order, so the times for its destinations add up.
-bool DestinationTable::MeetsGoal(const Row& planned) const {
-  const auto own_bytes =
-      static_cast<double>(planned.own_in_flight_bytes + planned.own_planned_bytes);
-  const double source_seconds =
-      own_bytes / planned.rate +
-      (static_cast<double>(report_.remaining_bytes()) - own_bytes) / expected_rate_;
-  return std::max(source_seconds, planned.GetFinishSeconds()) <= kGoalTolerance * goal_seconds_;
-}
-
-// The hosts that would receive `vm` before its planned host has received its load, best first.
-std::vector<DestinationTable::Row*> DestinationTable::ListAlternatives(
-    const Vm& vm, const std::set<std::string>& used_hosts) {
-  const Row* planned = FindRow(vm.destination());
-  std::vector<Row*> rows;
-  for (auto& [name, row] : rows_) {
-    if (&row == planned || !row.CanHold(vm.spec())) continue;
-    if (planned == nullptr || row.rate > kGoalTolerance * planned->rate ||
-        row.GetFinishSeconds(vm.spec().memory_bytes()) < planned->GetFinishSeconds()) {
-      rows.push_back(&row);
-    }
+void DestinationTable::MoveVm(const records::SourceReport& report, const Vm& vm, Row& destination,
+                              bool has_attempt) {
+  const auto memory_bytes = static_cast<int64_t>(vm.spec().memory_bytes());
+  if (Row* planned = FindRow(vm.destination())) {
+    planned->load_bytes -= static_cast<double>(vm.remaining_bytes());
+    planned->free_bytes += has_attempt ? 0 : memory_bytes;
   }
-  const auto is_unhealthy = [&](const Row* row) {
-    return row->rate < kUnhealthyFraction * expected_rate_;
-  };
-  if (!std::ranges::all_of(rows, is_unhealthy)) std::erase_if(rows, is_unhealthy);
-  std::ranges::stable_sort(rows, {}, [&](const Row* row) {
-    return std::tuple(!used_hosts.contains(row->GetName()),
-                      row->GetFinishSeconds(report_.remaining_bytes()),
-                      !row->candidate->is_patched);
-  });
-  return rows;
-}
-
-DestinationTable::Row* DestinationTable::SelectDestination(
-    const Vm& vm, const std::set<std::string>& used_hosts) {
-  Row* planned = FindRow(vm.destination());
-  const auto get_planned = [&] {
-    return planned != nullptr && planned->NeedsAttempt(vm.spec()) ? planned : nullptr;
-  };
-  if (planned != nullptr && MeetsGoal(*planned)) return get_planned();
-  const std::vector<Row*> alternatives = ListAlternatives(vm, used_hosts);
-  if (alternatives.empty()) return get_planned();
-
-  // Each host with the time at which it would have received `vm`.
-  std::vector<std::pair<double, Row*>> choices;
-  auto missing_bytes =
-      static_cast<double>(planned ? planned->own_planned_bytes : report_.remaining_bytes());
-  const auto add_choice = [&](Row& row, uint64_t load_bytes) {
-    choices.emplace_back(static_cast<double>(load_bytes + vm.spec().memory_bytes()) / row.rate,
-                         &row);
-    missing_bytes -=
-        std::max(kGoalTolerance * goal_seconds_ * row.rate - static_cast<double>(load_bytes), 0.0);
-  };
-  const double min_rate = kUnhealthyFraction * std::min(expected_rate_, alternatives[0]->rate);
-  if (planned != nullptr && planned->rate >= min_rate)
-    add_choice(*planned, planned->load_bytes - planned->own_planned_bytes);
-  for (Row* row : alternatives) {
-    add_choice(*row, row->load_bytes);
-    if (missing_bytes <= 0) break;
-  }
-  std::ranges::stable_sort(choices, {}, &std::pair<double, Row*>::first);
-  const double max_seconds = kGoalTolerance * std::max(goal_seconds_, choices[0].first);
-  for (const auto& [seconds, row] : choices) {
-    if (seconds <= max_seconds && row->NeedsAttempt(vm.spec())) return row;
-  }
-  return nullptr;
-}
-
-void DestinationTable::AddAttempt(const Vm& vm, Row& destination) {
-  const uint64_t size_bytes = vm.spec().memory_bytes();
-  Row* planned = FindRow(vm.destination());
-  if (planned != nullptr && planned->own_planned_bytes >= size_bytes) {
-    planned->own_planned_bytes -= size_bytes;
-    planned->load_bytes -= size_bytes;
-    planned->reserved_bytes -= size_bytes;
-  }
-  destination.own_in_flight_bytes += size_bytes;
-  destination.load_bytes += size_bytes;
-  destination.reserved_bytes += size_bytes;
-  if (!vm.spec().anti_affinity_group().empty())
-    destination.reserved_groups.insert(vm.spec().anti_affinity_group());
+  destination.load_bytes += static_cast<double>(vm.copy_bytes());
+  destination.free_bytes -= memory_bytes;
+  ReserveGroup(destination, vm.spec().anti_affinity_group());
+  group_hosts_[{&report, vm.group_id()}] = destination.GetName();
 }
 
 }  // namespace cutover

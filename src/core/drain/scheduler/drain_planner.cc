@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <tuple>
 #include <utility>
 
@@ -70,10 +69,6 @@ DrainPlanner::DrainPlanner(const DrainSnapshot& snapshot, const std::set<std::st
     settings.MergeFrom(request.settings());
     sources_.emplace_back(ListWaitingVms(host)).bandwidth_bytes_per_second = GetLowerLimit(
         host.usage.bandwidth_bytes_per_second(), settings.bandwidth_bytes_per_second());
-    const uint64_t waiting_bytes = sources_.back().GetTotalBytes();
-    const uint64_t remaining_bytes =
-        host.HasReported() ? host.report.progress().remaining_bytes() : 0;
-    in_flight_bytes_.push_back(std::max(remaining_bytes, waiting_bytes) - waiting_bytes);
     if (const uint32_t omitted_count = CountOmittedVms(host); omitted_count > 0) {
       v1::PlannedMove& omission = omissions_.emplace_back();
       omission.set_vm(kUnlistedName);
@@ -144,34 +139,7 @@ v1::DrainPlan DrainPlanner::DescribePlan() const {
   }
   plan.mutable_blockers()->Add(omissions_.begin(), omissions_.end());
   plan.set_fits(plan.blockers().empty());
-  EstimateTime(plan);
   return plan;
-}
-
-int64_t DrainPlanner::EstimateSourceMs(const std::string& name) const {
-  const size_t index = std::ranges::lower_bound(source_names_, name) - source_names_.begin();
-  const PlacementSource& source = sources_.at(index);
-  return std::llround(1e3 * GetTransferSeconds(source.GetTotalBytes() + in_flight_bytes_[index],
-                                               source.bandwidth_bytes_per_second));
-}
-
-void DrainPlanner::EstimateTime(v1::DrainPlan& plan) const {
-  const auto add_link = [&](uint64_t size_bytes, uint64_t bandwidth_bytes_per_second) {
-    const auto link_ms = static_cast<uint64_t>(
-        std::ceil(1e3 * GetTransferSeconds(size_bytes, bandwidth_bytes_per_second)));
-    if (link_ms <= plan.estimated_ms()) return;
-    plan.set_estimated_ms(link_ms);
-    plan.set_is_bandwidth_assumed(bandwidth_bytes_per_second == 0);
-  };
-  for (size_t index = 0; index < sources_.size(); ++index) {
-    add_link(sources_[index].GetTotalBytes() + in_flight_bytes_[index],
-             sources_[index].bandwidth_bytes_per_second);
-  }
-  for (const Placement::Move& move : placement_.moves) {
-    if (!move.destination_index) continue;
-    const Candidate& destination = placement_.candidates[*move.destination_index];
-    add_link(destination.inbound_bytes, destination.bandwidth_bytes_per_second);
-  }
 }
 
 std::map<std::string, records::EvacuationPlan> DrainPlanner::BuildEvacuationPlans() const {

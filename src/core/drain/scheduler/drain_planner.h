@@ -26,11 +26,8 @@ class DrainPlanner {
 
   void DescribeBlockers(v1::StartDrainResponse& response) const;
 
-  // The result of a dry run.
+  // The result of a dry run, without its time.
   v1::DrainPlan DescribePlan() const;
-
-  // The time that the link of that source needs.
-  int64_t EstimateSourceMs(const std::string& name) const;
 
   // Each source's share, by name.
   std::map<std::string, records::EvacuationPlan> BuildEvacuationPlans() const;
@@ -38,14 +35,11 @@ class DrainPlanner {
  private:
   v1::PlannedMove DescribeMove(const Placement::Move& move) const;
   void MakeRoom(const DrainSnapshot& snapshot, std::vector<Candidate> candidates);
-  void EstimateTime(v1::DrainPlan& plan) const;
   void SetStartDelays(std::vector<records::EvacuationPlan>& plans) const;
 
   // Parallel vectors. placement_ points into sources_.
   std::vector<std::string> source_names_;
   std::vector<PlacementSource> sources_;
-  // What a source has yet to copy of the VMs that are in flight, and so need no placement.
-  std::vector<uint64_t> in_flight_bytes_;
   // One for each candidate, if room is needed. placement_ points into them too.
   std::vector<PlacementSource> residents_;
   Placement placement_;

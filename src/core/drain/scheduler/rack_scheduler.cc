@@ -27,13 +27,11 @@ records::Assignment RackScheduler::AnswerReport(const std::string& source_name,
   CandidateList candidates{.usage_time =
                                drain.cache.GetReadTime().value_or(now) - kPublicationTime};
   if (now - candidates.usage_time <= kMaxUsageAge) candidates.hosts = drain.cache.GetCandidates();
-  records::Assignment assignment =
-      drain.solver.Solve(source_name, std::move(report), candidates, now);
-  if (drain.solver.NeedsCandidates() && now >= drain.next_read_time &&
-      !drain.cache.IsRefreshing()) {
+  records::Assignment assignment = solver_.Solve(source_name, std::move(report), candidates, now);
+  if (solver_.NeedsCandidates() && now >= drain.next_read_time && !drain.cache.IsRefreshing()) {
     drain.next_read_time = now + kReadInterval;
-    if (drain.solver.LacksRoom()) drain.cache.AdvancePage();
-    drain.cache.Refresh(drain.solver.ListNamedHosts(), source_level, kNoTimeout,
+    if (solver_.LacksRoom()) drain.cache.AdvancePage();
+    drain.cache.Refresh(solver_.ListNamedHosts(), source_level, kNoTimeout,
                         [](const absl::Status& /*status*/) {});
   }
   return assignment;
@@ -41,8 +39,11 @@ records::Assignment RackScheduler::AnswerReport(const std::string& source_name,
 
 void RackScheduler::RemoveIdleDrains() {
   const TimePoint now = store_.GetTimers().Now();
-  std::erase_if(
-      drains_, [&](const auto& entry) { return now - entry.second.report_time >= kDrainLifetime; });
+  std::erase_if(drains_, [&](const auto& entry) {
+    const bool is_idle = now - entry.second.report_time >= kDrainLifetime;
+    if (is_idle) solver_.RemoveDrain(entry.first);
+    return is_idle;
+  });
   if (!drains_.empty()) cleanup_timer_.StartAfter(kDrainLifetime);
 }
 

@@ -9,9 +9,9 @@
 
 namespace cutover {
 
-// Answers the sources that report to this host, with one RackSolver for each drain. It reads the
-// directory only while a source needs another destination, and never writes it. No promise depends
-// on it: admission and the handoff check every move. It has StoreClient's thread.
+// Answers the sources that report to this host, with one RackSolver for all their drains. It reads
+// the directory only while a source needs another destination, and never writes it. No promise
+// depends on it: admission and the handoff check every move. It has StoreClient's thread.
 class RackScheduler {
  public:
   explicit RackScheduler(StoreClient& store);
@@ -23,7 +23,6 @@ class RackScheduler {
     // The scheduler's own host may be a destination too.
     explicit Drain(StoreClient& store) : cache(store, /*self_name=*/"") {}
 
-    RackSolver solver;
     CandidateCache cache;
     TimePoint next_read_time;
     TimePoint report_time;
@@ -32,6 +31,7 @@ class RackScheduler {
   void RemoveIdleDrains();
 
   StoreClient& store_;
+  RackSolver solver_;
   std::map<uint64_t, Drain> drains_;
   Timer cleanup_timer_;
 };

@@ -178,12 +178,45 @@ TEST_P(RackSchedulerTest, WeightsFollowTheRemainingBytesAndEndWithTheDrain) {
   CreateFleet(3, 3);
   fleet_.CreateVms("r0h0", 40, 128 * kMiB);
   fleet_.RunFor(1s);
+  for (const std::string& source : sources_)
+    fleet_.GetHost(source).bottleneck = v1::BOTTLENECK_LINK;
   const uint64_t id = StartDrain(SelectRack(0));
   fleet_.RunFor(1s);
   EXPECT_GT(fleet_.GetHost("r0h0").page_weight, 1.5);
   EXPECT_LT(fleet_.GetHost("r0h1").page_weight, 0.75);
   UpdateDrains(Update::ACTION_CANCEL, id);
   EXPECT_EQ(fleet_.GetHost("r0h0").page_weight, 1);
+}
+
+TEST_P(RackSchedulerTest, NoSourceYieldsUnlessASharedLinkIsFull) {
+  CreateFleet(3, 3);
+  fleet_.CreateVms("r0h0", 40, 128 * kMiB);
+  fleet_.RunFor(1s);
+  for (const std::string& source : sources_)
+    fleet_.GetHost(source).bottleneck = v1::BOTTLENECK_SOURCE;
+  StartDrain(SelectRack(0));
+  for (int second = 0; second < 4; ++second) {
+    fleet_.RunFor(1s);
+    EXPECT_EQ(fleet_.GetHost("r0h1").page_weight, 1);
+  }
+}
+
+TEST_P(RackSchedulerTest, PlannedVmsMakeRoomForALargeVmOnASlowDestination) {
+  CreateFleet(2, 2, 10 * kGigabit, 10 * kGiB);
+  fleet_.AddRack(2, 12,
+                 {.capacity_bytes = kGiB,
+                  .bandwidth_bytes_per_second = 0,
+                  .link_bytes_per_second = 10 * kGigabit});
+  const VmId large_vm = fleet_.CreateVm("r0h0", 5 * kGiB).value();
+  fleet_.CreateVms("r0h1", 16, 128 * kMiB);
+  fleet_.RunFor(1s);
+  const v1::DrainPlan plan = fleet_.Call(&DrainClient::PlanDrain, SelectRack(0)).value();
+  const std::string slow_host =
+      std::ranges::max(plan.moves(), {}, &v1::PlannedMove::memory_bytes).destination();
+  SetLinkRate(slow_host, kGigabit / 2);
+  // The large VM alone would take 102 s there.
+  EXPECT_LT(RunDrain().back(), 20);
+  EXPECT_FALSE(fleet_.GetHost(slow_host).vms.contains(large_vm));
 }
 
 TEST_P(RackSchedulerTest, EachSilentSchedulerCostsOneReportTimeout) {

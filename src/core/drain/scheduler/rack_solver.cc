@@ -1,451 +1,448 @@
 #include "drain/scheduler/rack_solver.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 #include <utility>
-#include <vector>
 
 namespace cutover {
 namespace {
 
-using Path = records::SourceReport::Path;
-using Row = DestinationTable::Row;
-
-// Equal senders on one link stay within this ratio of each other. A lower rate is slow, and a
-// longer time is late.
-constexpr double kSlowFraction = 0.75;
-// A trial must raise the rate by this factor, which is over half of the way back from slow.
-constexpr double kTrialGain = 1.2;
-// A trial takes about this long to find a host and measure it, so it must gain more.
-constexpr Duration kMinTrialTime = 1s;
-// What pages get of 10 Gbit/s. It stands in for the typical rate where no source can show that.
-constexpr double kAssumedRate = 1e9;
-
-// Rates are averaged over this share of a source's drain, so that noise moves no VM, and a change
-// costs little before it is noticed. The bounds are a few reports, and an operator's attention.
-constexpr double kWindowFraction = 1.0 / 16;
-constexpr Duration kMinWindow = 4 * kReportInterval;
-constexpr Duration kMaxWindow = 5s;
-
-// EgressScheduler serves this many paths at once. Further attempts would only be bound earlier.
-constexpr uint32_t kMaxAttemptCount = 4;
+// Measured rates are this uncertain, so a smaller excess over the goal moves no VM.
+constexpr double kGoalTolerance = 1.1;
+// An attempt takes up to this long to start, so small VMs need more than one in the queue.
+constexpr double kAttemptStartSeconds = 0.1;
 
 // A destination may stall for this long and recover, so no trial cancels sooner or for less.
 constexpr Duration kCancelMargin = 2s;
 // The least gain for a cancel that is likely to be wasted.
 constexpr Duration kSpeculativeCancelMargin = 30s;
 
-// For a destination that is known to be the cause.
-Duration GetCancelMargin(Duration window) { return std::min(window, kCancelMargin); }
+// A search that has failed is repeated once each source has reported again.
+constexpr Duration kSearchInterval = 2 * kReportInterval;
+// Long enough for the evictions, and for the wait before a cancel.
+constexpr Duration kClaimLifetime = kReportTimeout + kCancelMargin;
+// How many VMs a trial tries, and how many hosts an eviction. Each costs a pass over the table.
+constexpr size_t kMaxSearchCount = 8;
 
-const Path& FindPath(const records::SourceReport& report, const std::string& destination) {
-  const auto found = std::ranges::find(report.paths(), destination, &Path::destination);
-  return found == report.paths().end() ? Path::default_instance() : *found;
+constexpr double kNeverSeconds = std::numeric_limits<double>::infinity();
+
+bool HasAffinity(const records::SourceReport::Vm& vm) {
+  return !vm.spec().affinity_group().empty();
 }
 
-double GetFastestPathRate(const records::SourceReport& report, const std::string& excluded = "") {
-  uint64_t rate = 0;
-  for (const Path& path : report.paths()) {
-    if (path.destination() != excluded) rate = std::max(rate, path.bytes_per_second());
-  }
-  return static_cast<double>(rate);
+// The rate that the source has shown, and that nothing of its own prevents now.
+double GetReachableRate(const RateModel::Source& source) {
+  const double rate = source.rate.GetRate();
+  return std::ranges::any_of(source.report.paths(), IsLimitedAtSource)
+             ? std::clamp(static_cast<double>(source.report.bytes_per_second()), 1.0,
+                          std::max(rate, 1.0))
+             : std::max({rate, source.proven_rate, 1.0});
 }
 
-// A path's rate omits the time in which the source had nothing to send, but not its other paths.
-double GetSourceRate(const records::SourceReport& report) {
-  return std::max(GetFastestPathRate(report), static_cast<double>(report.bytes_per_second()));
+bool NeedsCancelForTrial(const RateModel::Source& source) {
+  const records::SourceReport& report = source.report;
+  return source.trial && FindPath(report, source.trial->destination).attempt_count() == 0 &&
+         (report.waiting_vms().empty() || report.free_slot_count() == 0);
 }
 
-// Paths that take turns each show the source's whole rate.
-double GetPathShare(const records::SourceReport& report, const Path& path) {
-  double sum = 0;
-  for (const Path& other : report.paths()) sum += static_cast<double>(other.bytes_per_second());
-  return static_cast<double>(path.bytes_per_second()) *
-         std::min(1.0, GetSourceRate(report) / std::max(sum, 1.0));
-}
-
-// A small VM may arrive before its path has a rate. A jump that no noise explains then stands in.
-bool ShowsTrial(const records::SourceReport& report, const std::string& destination,
-                double base_rate) {
-  const Path& path = FindPath(report, destination);
-  return path.bytes_per_second() > 0 ||
-         (!path.started_bytes().empty() &&
-          static_cast<double>(report.bytes_per_second()) > 4 * base_rate);
-}
-
-double ApplyBandwidthLimit(const records::SourceReport& report, double rate) {
-  const uint64_t limit = report.bandwidth_limit_bytes_per_second();
-  return limit == 0 ? rate : std::min(rate, static_cast<double>(limit));
-}
-
-double GetQuantile(std::vector<double> values, double fraction) {
-  const auto element =
-      values.begin() + static_cast<ptrdiff_t>(fraction * static_cast<double>(values.size()));
-  std::ranges::nth_element(values, element);
-  return *element;
+bool IsExcluded(const records::SourceReport& report, const std::string& destination) {
+  return std::ranges::count(report.excluded_hosts(), destination) > 0;
 }
 
 }  // namespace
 
+bool IsQueueShort(uint64_t in_flight_bytes, uint64_t vm_bytes, double rate) {
+  return in_flight_bytes <= vm_bytes ||
+         GetTransferSeconds(in_flight_bytes, static_cast<uint64_t>(rate)) <= kAttemptStartSeconds;
+}
+
 records::Assignment RackSolver::Solve(const std::string& source_name, records::SourceReport report,
                                       const CandidateList& candidates, TimePoint now) {
   now_ = now;
-  start_time_ = std::min(start_time_, now);
-  needs_candidates_ = lacks_room_ = false;
-  Source& source = sources_[source_name];
-  if (report.bandwidth_limit_bytes_per_second() != source.report.bandwidth_limit_bytes_per_second())
-    source = {};
-  source.report = std::move(report);
-  source.first_report_time = std::min(source.first_report_time, now);
-  RecordRates(source, std::min(now - std::exchange(source.report_time, now), 2 * kReportInterval));
+  lacks_room_ = false;
+  Plan& plan = plans_[source_name];
+  plan.moves.clear();
+  Source& source = model_.AddReport(source_name, std::move(report), now);
+  const double trial_rate = model_.GetTrialRate(source);
+  needs_candidates_ =
+      model_.IsActive(source) && (trial_rate > 0 || source.trial || !plan.evicted_vm_ids.empty() ||
+                                  source.report.has_unplaced_vms() || HasLatePath(source));
+  if (needs_candidates_) listing_end_time_ = now + kReportTimeout;
+  if (!needs_candidates_) plan.straggler_time = kNever;
+  if (needs_candidates_ && source.report.lists_vms() && !candidates.hosts.empty())
+    ChangePlan(source, plan, source.IsMeasured() ? trial_rate : 0, candidates);
 
   records::Assignment assignment;
-  assignment.set_are_planned_vms_started(ArePlannedVmsStarted());
   assignment.set_sequence_number(source.report.sequence_number());
-  assignment.set_weight(GetWeight(source));
-  if (!IsActive(source) || source.rate.GetRate() == 0) return assignment;
-  if (!source.IsMeasured()) {
-    // The read then ends before a trial can start.
-    needs_candidates_ = GetTrialRate(source) > 0;
-    return assignment;
+  assignment.set_are_planned_vms_started(ArePlannedVmsStarted(source.report.drain_id()));
+  assignment.set_weight(source.weight);
+  assignment.set_needs_vms(now < listing_end_time_);
+  if (source.trial || source.proven_rate > 0) {
+    assignment.set_mode(records::Assignment::PARALLEL);
+  } else if (!needs_candidates_ && model_.IsActive(source) && model_.AreRatesEven()) {
+    assignment.set_mode(records::Assignment::FULL_QUEUE);
   }
-  if (source.trial) JudgeTrial(source);
-  if (const double rate = GetTrialRate(source); rate > 0) StartTrial(source, rate, candidates);
-  if (!source.trial && !source.is_rebalanced) {
-    const bool awaits_candidates = needs_candidates_ && candidates.hosts.empty();
-    if (!awaits_candidates && AreRatesEven()) assignment.set_mode(records::Assignment::FULL_QUEUE);
-    return assignment;
+  for (const Move& move : plan.moves) {
+    records::Assignment::Move& added = *assignment.add_moves();
+    added.set_vm_id(move.vm->spec().id());
+    *added.mutable_destination() = move.destination.ToProto();
+    if (move.has_attempt) assignment.set_cancelled_vm_id(added.vm_id());
   }
-  needs_candidates_ = true;
-  if (candidates.hosts.empty()) return assignment;
-  assignment.set_mode(records::Assignment::LISTED_ONLY);
-  DestinationTable table = BuildTable(source, candidates, GetExpectedRate(source));
-  CancelStraggler(source, table, assignment);
-  AssignMoves(source, table, assignment);
   return assignment;
+}
+
+void RackSolver::RemoveDrain(uint64_t drain_id) {
+  model_.RemoveDrain(drain_id);
+  std::erase_if(plans_,
+                [&](const auto& entry) { return !model_.GetSources().contains(entry.first); });
 }
 
 std::set<std::string> RackSolver::ListNamedHosts() const {
   std::set<std::string> names;
-  for (const Source& source : std::views::values(sources_)) {
+  for (const Source& source : std::views::values(model_.GetSources())) {
     names.insert(source.report.spare_hosts().begin(), source.report.spare_hosts().end());
-    names.insert(source.used_hosts.begin(), source.used_hosts.end());
     for (const Path& path : source.report.paths()) names.insert(path.destination());
   }
   return names;
 }
 
-bool RackSolver::IsActive(const Source& source) const {
-  return source.report.remaining_bytes() > 0 && now_ - source.report_time <= kReportTimeout;
-}
-
-void RackSolver::RecordRates(Source& source, Duration interval) {
-  const records::SourceReport& report = source.report;
-  source.initial_bytes = std::max(source.initial_bytes, report.remaining_bytes());
-  if (GetFastestPathRate(report) == 0) return;
-  const double rate = GetSourceRate(report);
-  const double reference_rate = measured_count_ > 2 ? typical_rate_ : kAssumedRate;
-  source.window = std::clamp(
-      FromSeconds(std::min(kWindowFraction * static_cast<double>(source.initial_bytes) /
-                               std::max(rate, ApplyBandwidthLimit(report, reference_rate)),
-                           ToSeconds(kMaxWindow))),
-      kMinWindow, kMaxWindow);
-  source.rate.AddSample(rate, interval, source.window);
-  if (source.IsMeasured()) source.peak_rate = std::max(source.peak_rate, source.rate.GetRate());
-  if (source.trial && ShowsTrial(report, source.trial->destination, source.trial->base_rate))
-    source.trial->rate.AddSample(rate, interval, source.window);
-  // The rate may still be falling while the trial waits for a slot.
-  if (source.trial && FindPath(report, source.trial->destination).started_bytes().empty())
-    source.trial->base_rate = std::min(source.trial->base_rate, source.rate.GetRate());
-  UpdateTypicalRate();
-
-  const bool is_at_limit =
-      now_ < source.limit_expiry_time && rate >= kSlowFraction * source.limit_rate;
-  for (const Path& path : report.paths()) {
-    if (path.bytes_per_second() == 0) continue;
-    double inflow = 0;
-    for (const Source& sender : std::views::values(sources_)) {
-      if (IsActive(sender))
-        inflow += GetPathShare(sender.report, FindPath(sender.report, path.destination()));
-    }
-    // A source at its own limit does not show what its destination could take.
-    const auto path_rate = static_cast<double>(path.bytes_per_second());
-    const bool is_lower_bound = is_at_limit && path_rate >= kSlowFraction * rate;
-    destination_rates_[path.destination()].AddSample(
-        std::max({inflow, path_rate, is_lower_bound ? typical_rate_ : 0}), interval, source.window);
-  }
-}
-
-// Sources that have finished count too, or the last and slowest would be typical.
-void RackSolver::UpdateTypicalRate() {
-  std::vector<double> rates;
-  for (const Source& source : std::views::values(sources_)) {
-    if (source.IsMeasured()) rates.push_back(source.rate.GetRate());
-  }
-  measured_count_ = rates.size();
-  typical_rate_ = rates.empty() ? 0 : GetQuantile(std::move(rates), 0.5);
-}
-
-// What the source itself has reached, unless a trial has since found a lower limit.
-double RackSolver::GetProvenRate(const Source& source) const {
-  return now_ < source.limit_expiry_time ? std::min(source.peak_rate, source.limit_rate)
-                                         : source.peak_rate;
-}
-
-// What the source would get from a typical destination.
-double RackSolver::GetExpectedRate(const Source& source) const {
-  double rate = measured_count_ > 1 ? typical_rate_ : source.peak_rate;
-  if (now_ < source.limit_expiry_time) rate = std::min(rate, source.limit_rate);
-  return std::max({ApplyBandwidthLimit(source.report, rate), source.rate.GetRate(), 1.0});
-}
-
-// A source need not end before three quarters of the sources can. The slowest quarter does not
-// count, since a host that is empty sooner reboots sooner.
-double RackSolver::GetGoalSeconds(const Source& source) const {
-  const double own_seconds = source.GetSeconds(GetExpectedRate(source));
-  std::vector<double> seconds = {own_seconds};
-  for (const Source& other : std::views::values(sources_)) {
-    if (&other != &source && IsActive(other) && other.IsMeasured())
-      seconds.push_back(other.GetSeconds(GetExpectedRate(other)));
-  }
-  return std::max(own_seconds, GetQuantile(std::move(seconds), kSlowFraction));
-}
-
-double RackSolver::GetWeight(const Source& source) const {
-  double total_bytes = 0;
-  double source_count = 0;
-  for (const Source& other : std::views::values(sources_)) {
-    if (!IsActive(other)) continue;
-    total_bytes += static_cast<double>(other.report.remaining_bytes());
-    ++source_count;
-  }
-  if (!IsActive(source)) return 1;
-  const double ratio = source.GetSeconds(total_bytes / source_count);
-  // More than in proportion, so that a source which needs its whole link for the whole time gets
-  // it.
-  return std::clamp(ratio * ratio, 1 / kMaxWeight, kMaxWeight);
-}
-
-bool RackSolver::ArePlannedVmsStarted() const {
-  const auto has_planned_vms = [&](const Source& source) {
+bool RackSolver::ArePlannedVmsStarted(uint64_t drain_id) const {
+  TimePoint start_time = kNever;
+  for (const Source& source : std::views::values(model_.GetSources())) {
+    if (source.report.drain_id() != drain_id) continue;
+    start_time = std::min(start_time, source.first_report_time);
     const auto& paths = source.report.paths();
-    return IsActive(source) && std::ranges::any_of(paths, &Path::planned_bytes) &&
-           std::ranges::any_of(paths, [](const Path& path) {
-             return path.attempt_count() > 0 || !path.started_bytes().empty();
-           });
-  };
-  return now_ - start_time_ >= kReportTimeout &&
-         std::ranges::none_of(std::views::values(sources_), has_planned_vms);
+    if (model_.IsActive(source) && std::ranges::any_of(paths, &Path::planned_memory_bytes) &&
+        std::ranges::any_of(paths, [](const Path& path) {
+          return path.attempt_count() > 0 || !path.started_memory_bytes().empty();
+        })) {
+      return false;
+    }
+  }
+  return now_ - start_time >= kReportTimeout;
 }
 
-// True if no source is likely to leave the plan.
-bool RackSolver::AreRatesEven() const {
-  return std::ranges::all_of(std::views::values(sources_), [&](const Source& source) {
-    return !IsActive(source) || (source.IsMeasured() && !source.trial && !source.is_rebalanced &&
-                                 source.rate.GetRate() >= kSlowFraction * typical_rate_);
+// True during a first trial that is almost certain to succeed, for whose result no VM need wait.
+bool RackSolver::IsSuspected(const Source& source, const std::string& destination) const {
+  return source.trial && source.trial->slow_destination == destination && source.proven_rate == 0 &&
+         source.limit_rate == 0 &&
+         source.trial->base_rate < kUnhealthyFraction * model_.GetExpectedRate(source);
+}
+
+bool RackSolver::IsLate(const Source& source, const std::string& destination, double load_bytes,
+                        double goal_seconds) const {
+  const RateModel::Destination& measured = model_.GetDestination(destination);
+  if (!measured.is_proven) return IsSuspected(source, destination);
+  const double rate = measured.rate.GetRate();
+  return load_bytes > rate * (kGoalTolerance * goal_seconds + ToSeconds(source.window / 2)) ||
+         rate < kUnhealthyFraction * model_.GetExpectedRate(source);
+}
+
+bool RackSolver::HasLatePath(const Source& source) const {
+  return std::ranges::any_of(source.report.paths(), [&](const Path& path) {
+    if (!model_.GetDestination(path.destination()).is_proven) return false;
+    double load_bytes = 0;
+    for (const Source& sender : std::views::values(model_.GetSources())) {
+      const Path& other = FindPath(sender.report, path.destination());
+      if (model_.IsActive(sender))
+        load_bytes += static_cast<double>(other.in_flight_bytes() + other.planned_bytes());
+    }
+    return IsLate(source, path.destination(), load_bytes, model_.GetGoalSeconds(source));
   });
 }
 
-double RackSolver::GetTrialRate(const Source& source) const {
-  if (source.trial || now_ < source.next_trial_time || GetFastestPathRate(source.report) == 0)
-    return 0;
-  const double rate = source.rate.GetRate();
-  const auto is_worth_trial = [&](double trial_rate, double goal_seconds) {
-    return rate < kSlowFraction * trial_rate &&
-           kSlowFraction * source.GetSeconds(rate) >
-               goal_seconds + ToSeconds(std::max(source.window, kMinTrialTime));
-  };
-  const double expected_rate = GetExpectedRate(source);
-  // Several paths show where their queue is, unless the rate is still far from any limit.
-  if (source.report.is_limited_at_source() && 4 * rate > expected_rate &&
-      std::ranges::count_if(source.report.paths(), &Path::bytes_per_second) > 1) {
-    return 0;
+void RackSolver::ChangePlan(Source& source, Plan& plan, double trial_rate,
+                            const CandidateList& candidates) {
+  const double expected_rate = model_.GetExpectedRate(source);
+  const double goal_seconds = model_.GetGoalSeconds(source);
+  Context context{source, plan, expected_rate, goal_seconds,
+                  DestinationTable(model_, candidates, expected_rate,
+                                   std::max({expected_rate, trial_rate,
+                                             source.trial ? source.trial->target_rate : 0}),
+                                   goal_seconds)};
+  for (const auto& [name, other] : model_.GetSources()) {
+    for (const Move& move : plans_.at(name).moves) {
+      if (Row* row = context.table.FindRow(move.destination.name))
+        context.table.MoveVm(other.report, *move.vm, *row, move.has_attempt);
+    }
   }
-  if (rate < kSlowFraction * expected_rate && is_worth_trial(expected_rate, GetGoalSeconds(source)))
-    return expected_rate;
-  // All destinations may be equally slow. One source at a time finds that out for all.
-  const double assumed_rate = ApplyBandwidthLimit(source.report, kAssumedRate);
-  const bool has_other_trial =
-      std::ranges::any_of(std::views::values(sources_),
-                          [&](const auto& other) { return other.trial && IsActive(other); });
-  return !has_found_limit_ && !has_other_trial &&
-                 is_worth_trial(assumed_rate, source.GetSeconds(assumed_rate))
-             ? assumed_rate
-             : 0;
+  std::erase_if(claims_, [&](const Claim& claim) { return claim.end_time <= now_; });
+  for (const Claim& claim : claims_) {
+    if (Row* row = context.table.FindRow(claim.host)) row->free_bytes -= claim.memory_bytes;
+  }
+  if (trial_rate > 0) StartTrial(context, trial_rate);
+  CancelStraggler(context);
+  if (source.trial) FeedTrial(context);
+  for (const Vm& vm : source.report.waiting_vms()) {
+    if (std::ranges::count(plan.moves, &vm, &Move::vm) == 0) MoveWaitingVm(context, vm);
+  }
+  plan.evicted_vm_ids.clear();
 }
 
-void RackSolver::StartTrial(Source& source, double trial_rate, const CandidateList& candidates) {
-  needs_candidates_ = true;
-  if (candidates.hosts.empty()) return;
+// It takes another host of the source's plan if that is no worse, since no VM must then leave its
+// peers.
+void RackSolver::StartTrial(Context& context, double trial_rate) {
+  Source& source = context.source;
   const records::SourceReport& report = source.report;
-  const v1::VmSpec* vm = report.next_vms().empty() ? nullptr : &report.next_vms(0).spec();
-  for (const Path& path : report.paths()) {
-    if (vm == nullptr && path.has_last_attempt()) vm = &path.last_attempt().spec();
-  }
-  if (vm == nullptr) return;
   const double rate = source.rate.GetRate();
-  DestinationTable table = BuildTable(source, candidates, trial_rate);
-  const Row* row = table.FindEarliestFinish(
-      *vm, [](const Row& other) { return other.own_in_flight_bytes == 0; });
-  lacks_room_ = row == nullptr;
-  if (row != nullptr &&
-      row->GetFinishSeconds(vm->memory_bytes()) < kSlowFraction * source.GetSeconds(rate)) {
-    source.trial = {.destination = row->GetName(),
-                    .base_rate = rate,
-                    .is_speculative = trial_rate > GetExpectedRate(source)};
-  } else {
-    source.next_trial_time = now_ + source.window;
+  const double max_seconds = kSlowFraction * source.GetSeconds(rate);
+  const auto is_idle = [&](const Row& row) {
+    return FindPath(report, row.GetName()).attempt_count() == 0 &&
+           row.GetFinishSeconds() < max_seconds && !IsExcluded(report, row.GetName());
+  };
+  const Row* row = nullptr;
+  std::vector<const Vm*> vms;
+  for (const Vm& vm : std::views::reverse(report.waiting_vms())) {
+    const Row* planned = context.table.FindRow(vm.destination());
+    if (planned != nullptr && is_idle(*planned) && planned->rate > rate) row = planned;
+    vms.push_back(&vm);
   }
-}
-
-void RackSolver::JudgeTrial(Source& source) {
-  const Trial& trial = *source.trial;
-  const double rate = trial.rate.GetRate();
-  if (rate == 0) return;
-  // If the other paths have become as fast, the gain is not the trial's.
-  const double base_rate =
-      std::max(trial.base_rate, GetFastestPathRate(source.report, trial.destination));
-  // A gain of this much is no noise, however short the measurement.
-  const bool is_clear = rate > 2 * base_rate;
-  if (!is_clear && trial.rate.GetMeasuredTime() < source.window &&
-      FindPath(source.report, trial.destination).attempt_count() > 0) {
+  std::string slow_destination;
+  for (const Path& path : report.paths()) {
+    if (!path.attempts().empty()) vms.push_back(&path.attempts(0));
+    if (IsLimitedBeyondSource(path)) slow_destination = path.destination();
+  }
+  for (const Vm* vm : vms | std::views::take(kMaxSearchCount)) {
+    if (row == nullptr) row = context.table.SelectRow(report, *vm, /*goal_seconds=*/0, is_idle);
+  }
+  if (row == nullptr && !vms.empty()) row = FindFasterRow(context, *vms.front(), max_seconds);
+  if (row != nullptr && !is_idle(*row)) row = nullptr;
+  if (row == nullptr) {
+    source.next_trial_time = now_ + kSearchInterval;
     return;
   }
-  if (rate > kTrialGain * base_rate) {
-    source.is_rebalanced = true;
-    source.used_hosts.insert(trial.destination);
-  } else {
-    // The intervals double, so a slow source costs few trials, and a wrong result is corrected.
-    has_found_limit_ = true;
-    source.limit_rate = rate;
-    source.limit_expiry_time = now_ + std::max(now_ - source.first_report_time, 4 * source.window);
-  }
-  source.rate = {};
-  source.rate.AddSample(rate, source.window, source.window);
-  source.next_trial_time = now_ + source.window / 2;
-  source.trial.reset();
+  source.trial = {.destination = row->GetName(),
+                  .slow_destination = slow_destination,
+                  .target_rate = trial_rate,
+                  .base_rate = rate,
+                  .is_speculative = trial_rate > context.expected_rate};
 }
 
-DestinationTable RackSolver::BuildTable(const Source& source, const CandidateList& candidates,
-                                        double idle_rate) const {
-  DestinationTable table(source.report, candidates, GetExpectedRate(source),
-                         GetGoalSeconds(source));
-  for (const Source& other : std::views::values(sources_))
-    table.AddLoad(other.report, other.report_time, now_);
-  table.SetRates(
-      [this](const std::string& name) {
-        const auto found = destination_rates_.find(name);
-        return found == destination_rates_.end() ? 0 : found->second.GetRate();
-      },
-      idle_rate);
-  return table;
-}
-
-std::optional<Row*> RackSolver::ChooseRow(const Source& source, const DestinationTable::Vm& vm,
-                                          DestinationTable& table) {
-  Row* planned = table.FindRow(vm.destination());
-  if (!source.is_rebalanced) {
-    if (planned != nullptr && !planned->NeedsAttempt(vm.spec())) return std::nullopt;
-    return planned;
-  }
-  const bool has_alternative = table.FindEarliestFinish(vm.spec(), [&](const Row& row) {
-    return &row != planned;
-  }) != nullptr;
-  lacks_room_ |= !has_alternative;
-  Row* row = table.SelectDestination(vm, source.used_hosts);
-  if (row == nullptr && (planned != nullptr || has_alternative)) return std::nullopt;
-  return row;
-}
-
-void RackSolver::AssignMoves(Source& source, DestinationTable& table,
-                             records::Assignment& assignment) {
-  const records::SourceReport& report = source.report;
-  uint32_t attempt_count = 0;
-  uint64_t in_flight_bytes = 0;
-  for (const Path& path : report.paths()) {
-    attempt_count += path.attempt_count();
-    in_flight_bytes += path.in_flight_bytes();
-  }
-  Row* trial_row = source.trial ? table.FindRow(source.trial->destination) : nullptr;
-  for (const DestinationTable::Vm& vm : report.next_vms()) {
-    // A trial separates VMs from their peers, so it takes only as many as a measurement needs.
-    const bool is_for_trial = trial_row != nullptr && source.trial->rate.GetRate() == 0 &&
-                              IsQueueShort(trial_row->own_in_flight_bytes, 0, trial_row->rate) &&
-                              trial_row->CanHold(vm.spec());
-    if (std::cmp_equal(assignment.moves_size(), report.free_slot_count()) ||
-        (!is_for_trial && attempt_count >= kMaxAttemptCount &&
-         !IsQueueShort(in_flight_bytes, 0, source.rate.GetRate()))) {
-      break;
+// A trial separates VMs from their peers, so it takes only as many as a measurement needs, and the
+// last of the queue first. It ends if its host has failed or is full.
+void RackSolver::FeedTrial(Context& context) {
+  const records::SourceReport& report = context.source.report;
+  const RateModel::Trial& trial = *context.source.trial;
+  Row* row = context.table.FindRow(trial.destination);
+  if (row == nullptr || IsExcluded(report, trial.destination)) return context.source.trial.reset();
+  if (trial.rate.GetRate() > 0) return;
+  const Path& path = FindPath(report, trial.destination);
+  uint64_t queued_bytes = path.in_flight_bytes() + path.planned_bytes();
+  for (const Vm& vm : std::views::reverse(report.waiting_vms())) {
+    if (static_cast<double>(queued_bytes) > row->rate * ToSeconds(2 * kReportInterval)) break;
+    if (std::cmp_less(row->free_bytes, vm.spec().memory_bytes()) ||
+        (HasAffinity(vm) && !std::ranges::all_of(report.waiting_vms(), HasAffinity)) ||
+        !context.table.MayMove(report, vm, *row)) {
+      continue;
     }
-    const Row* planned = table.FindRow(vm.destination());
-    const std::optional<Row*> choice = is_for_trial ? trial_row : ChooseRow(source, vm, table);
-    if (!choice) continue;
-    Row* row = *choice;
-    records::Assignment::Move& move = *assignment.add_moves();
-    move.set_vm_id(vm.spec().id());
-    ++attempt_count;
-    in_flight_bytes += vm.spec().memory_bytes();
-    if (row == nullptr) continue;
-    table.AddAttempt(vm, *row);
-    *move.mutable_destination() = row->candidate->host.ToProto();
-    if (row != planned && !is_for_trial) source.used_hosts.insert(row->GetName());
+    AddMove(context, vm, *row, /*has_attempt=*/false);
+    queued_bytes += vm.copy_bytes();
   }
-  // The trial ends if its host has failed or is full.
-  const bool could_start = !report.next_vms().empty() && report.free_slot_count() > 0;
-  if (source.trial &&
-      (trial_row == nullptr || (could_start && trial_row->own_in_flight_bytes == 0)))
-    source.trial.reset();
+  if (queued_bytes == 0 && context.plan.moves.empty() && context.plan.straggler_time == kNever)
+    context.source.trial.reset();
 }
 
-void RackSolver::CancelStraggler(Source& source, DestinationTable& table,
-                                 records::Assignment& assignment) {
-  const auto& paths = source.report.paths();
-  const auto straggler = std::ranges::find_if(
-      paths, [&](const Path& path) { return IsStraggler(source, path, table); });
-  source.straggler_time = straggler == paths.end() ? kNever : std::min(source.straggler_time, now_);
-  const Duration margin = source.trial ? kCancelMargin : GetCancelMargin(source.window);
-  if (source.straggler_time <= now_ - margin)
-    assignment.add_cancelled_vm_ids(straggler->last_attempt().spec().id());
-}
-
-bool RackSolver::IsStraggler(const Source& source, const Path& path,
-                             DestinationTable& table) const {
-  if (!path.has_last_attempt() || path.bytes_per_second() == 0) return false;
+std::optional<Duration> RackSolver::GetCancelMargin(const Source& source, const Path& path) const {
   const records::SourceReport& report = source.report;
-  const v1::VmSpec& vm = path.last_attempt().spec();
   const auto path_rate = static_cast<double>(path.bytes_per_second());
-  Duration margin = GetCancelMargin(source.window);
-  // Unless its other paths show that the source is not the cause, the VM is cancelled only for a
-  // trial that has no other VM or slot, and only if little is lost should the trial fail.
-  const bool was_left = source.is_rebalanced && !source.used_hosts.contains(path.destination()) &&
-                        !report.is_limited_at_source();
-  const double other_rate = std::max(static_cast<double>(report.bytes_per_second()),
-                                     was_left ? GetProvenRate(source) : 0);
-  if (!source.is_rebalanced || other_rate < 2 * path_rate) {
-    const uint64_t copied_bytes = vm.memory_bytes() - path.last_attempt().remaining_bytes();
-    if (!source.trial || FindPath(report, source.trial->destination).attempt_count() > 0 ||
-        (!report.next_vms().empty() && report.free_slot_count() > 0) ||
-        (4 * copied_bytes > report.remaining_bytes() && 2 * path_rate >= GetProvenRate(source))) {
-      return false;
-    }
-    margin = source.trial->is_speculative || report.is_limited_at_source() ||
-                     (source.limit_rate > 0 && 2 * path_rate >= source.limit_rate)
-                 ? kSpeculativeCancelMargin
-                 : kCancelMargin;
+  if (path.attempts().empty() || path_rate == 0) return std::nullopt;
+  const RateModel::Destination& measured = model_.GetDestination(path.destination());
+  const double own_rate = IsLimitedAtSource(path) ? measured.rate.GetRate() : path_rate;
+  const double rate_fraction = own_rate / GetReachableRate(source);
+  if (measured.is_proven && rate_fraction <= 0.5)
+    return std::min(rate_fraction < kUnhealthyFraction ? source.window : kCancelMargin,
+                    kCancelMargin);
+  if (IsSuspected(source, path.destination())) return kCancelMargin;
+  // Otherwise only for a trial that has no other VM or slot, and if little is lost should it fail.
+  const Vm& vm = path.attempts(0);
+  if (!NeedsCancelForTrial(source) ||
+      (4 * (vm.copy_bytes() - vm.remaining_bytes()) > report.remaining_bytes() &&
+       2 * path_rate >= source.peak_rate)) {
+    return std::nullopt;
   }
-  const Row* other = table.FindEarliestFinish(
-      vm, [&](const Row& row) { return row.GetName() != path.destination(); });
-  if (other == nullptr) return false;
-  // The destination's other senders also finish or leave, so the time lies between that at this
-  // source's share and that at its whole rate.
-  const double whole_rate = destination_rates_.at(path.destination()).GetRate();
-  const double finish_seconds = static_cast<double>(path.in_flight_bytes()) *
-                                (1 / path_rate + 1 / std::max(path_rate, whole_rate)) / 2;
-  const bool is_speculative = source.trial && source.trial->is_speculative;
-  const double best_seconds =
-      is_speculative ? source.GetSeconds(ApplyBandwidthLimit(report, kAssumedRate))
-                     : std::max(GetGoalSeconds(source), other->GetFinishSeconds(vm.memory_bytes()));
-  return finish_seconds > kGoalTolerance * best_seconds + ToSeconds(margin);
+  const bool is_doubtful = source.trial->is_speculative || IsLimitedAtSource(path) ||
+                           (source.limit_rate > 0 && 2 * path_rate >= source.limit_rate);
+  return is_doubtful ? kSpeculativeCancelMargin : kCancelMargin;
+}
+
+void RackSolver::CancelStraggler(Context& context) {
+  const Source& source = context.source;
+  for (const Path& path : source.report.paths()) {
+    const std::optional<Duration> margin = GetCancelMargin(source, path);
+    if (!margin) continue;
+    // The destination's other senders also finish or leave, so the time lies between that at this
+    // source's share and that at its whole rate.
+    const auto path_rate = static_cast<double>(path.bytes_per_second());
+    const double whole_rate = model_.GetDestination(path.destination()).rate.GetRate();
+    const double seconds_per_byte = (1 / path_rate + 1 / std::max(path_rate, whole_rate)) / 2;
+    // The source would not end sooner than this anyway.
+    const bool is_proven = model_.GetDestination(path.destination()).is_proven;
+    const double min_seconds =
+        source.trial && !is_proven
+            ? std::max(source.trial->is_speculative ? 0 : context.goal_seconds,
+                       source.GetSeconds(source.trial->target_rate))
+            : std::max(context.goal_seconds, source.GetSeconds(GetReachableRate(source)));
+    auto queued_bytes = static_cast<double>(path.in_flight_bytes());
+    for (const Vm& vm : path.attempts()) {
+      const double max_seconds =
+          (queued_bytes * seconds_per_byte - ToSeconds(*margin)) / kGoalTolerance;
+      if (max_seconds < min_seconds) break;
+      Row* row = FindFasterRow(context, vm, max_seconds);
+      if (row == nullptr) continue;
+      // The waiting VMs would otherwise take that room.
+      ClaimRoom(vm, *row);
+      if (!std::exchange(context.has_straggler, true)) CancelWhenDue(context, path, vm, *row);
+      queued_bytes -= static_cast<double>(vm.remaining_bytes());
+    }
+  }
+  if (!context.has_straggler) context.plan.straggler_time = kNever;
+}
+
+// The destination may recover. A proven one gets as long as a new attempt needs to catch up.
+void RackSolver::CancelWhenDue(Context& context, const Path& path, const Vm& vm, Row& row) {
+  TimePoint& straggler_time = context.plan.straggler_time;
+  straggler_time = std::min(straggler_time, now_);
+  const double repeat_seconds =
+      static_cast<double>(vm.copy_bytes() - vm.remaining_bytes()) / context.expected_rate;
+  const bool is_proven = model_.GetDestination(path.destination()).is_proven;
+  const bool is_for_trial = NeedsCancelForTrial(context.source);
+  const bool is_due = now_ - straggler_time >= kCancelMargin
+                          ? is_proven || is_for_trial
+                          : is_proven && ToSeconds(now_ - straggler_time) >= repeat_seconds;
+  if (!is_due) return;
+  if (is_for_trial) context.source.trial->destination = row.GetName();
+  AddMove(context, vm, row, /*has_attempt=*/true);
+}
+
+void RackSolver::ClaimRoom(const Vm& vm, Row& row) {
+  if (std::ranges::count(claims_, vm.spec().id(), &Claim::vm_id) > 0) return;
+  const auto memory_bytes = static_cast<int64_t>(vm.spec().memory_bytes());
+  claims_.push_back({vm.spec().id(), row.GetName(), memory_bytes, now_ + kClaimLifetime});
+  row.free_bytes -= memory_bytes;
+}
+
+void RackSolver::MoveWaitingVm(Context& context, const Vm& vm) {
+  const records::SourceReport& report = context.source.report;
+  DestinationTable& table = context.table;
+  const double goal_seconds = kGoalTolerance * context.goal_seconds;
+  const Row* planned = table.FindRow(vm.destination());
+  Row* row = nullptr;
+  if (vm.is_unplaced()) {
+    row = FindFasterRow(context, vm, kNeverSeconds);
+  } else if (context.plan.evicted_vm_ids.contains(vm.spec().id())) {
+    row = table.SelectRow(report, vm, context.goal_seconds, [](const Row&) { return true; });
+  } else if (planned == nullptr) {
+    return;
+  } else if (IsLate(context.source, vm.destination(), HasAffinity(vm) ? 0 : planned->load_bytes,
+                    context.goal_seconds)) {
+    // From an unhealthy host it moves even if that gains no time.
+    row = FindFasterRow(context, vm,
+                        std::max(planned->GetFinishSeconds() / kGoalTolerance, goal_seconds));
+  } else if (const Row* peers = table.FindGroupRow(report, vm);
+             peers != nullptr && vm.group_id() != 0 && !context.source.trial) {
+    row = table.SelectRow(report, vm, goal_seconds, [&](const Row& other) {
+      return &other == peers && other.GetFinishSeconds(vm.copy_bytes()) <= goal_seconds;
+    });
+  }
+  if (row != nullptr) AddMove(context, vm, *row, /*has_attempt=*/false);
+}
+
+DestinationTable::Row* RackSolver::FindFasterRow(Context& context, const Vm& vm,
+                                                 double max_seconds) {
+  const records::SourceReport& report = context.source.report;
+  DestinationTable& table = context.table;
+  if (const auto claim = std::ranges::find(claims_, vm.spec().id(), &Claim::vm_id);
+      claim != claims_.end()) {
+    Row* row = table.FindRow(claim->host);
+    const bool is_ready = row != nullptr && row->free_bytes >= 0 &&
+                          table.MayMove(report, vm, *row) &&
+                          row->GetFinishSeconds(vm.copy_bytes()) < max_seconds;
+    return is_ready ? row : nullptr;
+  }
+  const double goal_seconds = (1 + kGoalTolerance) / 2 * context.goal_seconds;
+  const auto is_faster = [&](const Row& row) {
+    return row.GetFinishSeconds(vm.copy_bytes()) < max_seconds;
+  };
+  Row* row = table.SelectRow(report, vm, goal_seconds, [&](const Row& other) {
+    return is_faster(other) && other.rate >= kUnhealthyFraction * context.expected_rate;
+  });
+  if (row != nullptr) return row;
+
+  const Row* planned = vm.is_unplaced() ? nullptr : table.FindRow(vm.destination());
+  row = table.SelectRow(report, vm, goal_seconds, [&](const Row& other) {
+    return is_faster(other) &&
+           (planned == nullptr ||
+            kGoalTolerance * other.GetFinishSeconds(vm.copy_bytes()) < planned->GetFinishSeconds());
+  });
+  const Row* best = row != nullptr ? row : planned;
+  const double seconds =
+      best == nullptr ? kNeverSeconds : static_cast<double>(vm.copy_bytes()) / best->rate;
+  lacks_room_ |= best == nullptr || best->rate < kUnhealthyFraction * context.expected_rate;
+  if (seconds <= context.goal_seconds) return row;
+  return MakeRoom(context, vm, std::min(max_seconds, kSlowFraction * seconds)) ? nullptr : row;
+}
+
+// It tries the hosts that lack the least.
+bool RackSolver::MakeRoom(Context& context, const Vm& vm, double max_seconds) {
+  if (now_ < next_eviction_time_) return false;
+  std::vector<const Row*> rows;
+  for (const Row& row : std::views::values(context.table.GetRows())) {
+    if (row.GetFinishSeconds(vm.copy_bytes()) < max_seconds &&
+        context.table.MayMove(context.source.report, vm, row)) {
+      rows.push_back(&row);
+    }
+  }
+  std::ranges::stable_sort(rows, std::greater(), &Row::free_bytes);
+  for (const Row* row : rows | std::views::take(kMaxSearchCount)) {
+    if (!EvictVms(context, vm, *row, max_seconds)) continue;
+    ClaimRoom(vm, *context.table.FindRow(row->GetName()));
+    return true;
+  }
+  if (!rows.empty()) next_eviction_time_ = now_ + kSearchInterval;
+  return false;
+}
+
+// Marks waiting VMs that are smaller than `vm` to leave `row`, if that makes room and each has
+// another host that is in time.
+bool RackSolver::EvictVms(Context& context, const Vm& vm, const Row& row, double max_seconds) {
+  DestinationTable table = context.table;
+  const Row& full_row = *table.FindRow(row.GetName());
+  std::vector<std::pair<Plan*, uint64_t>> evictions;
+  for (const auto& [name, owner] : model_.GetSources()) {
+    Plan& plan = plans_.at(name);
+    for (const Vm& other : std::views::reverse(owner.report.waiting_vms())) {
+      if (!model_.IsActive(owner) || other.destination() != row.GetName() ||
+          other.spec().memory_bytes() >= vm.spec().memory_bytes() || HasAffinity(other) ||
+          plan.evicted_vm_ids.contains(other.spec().id()) ||
+          std::ranges::count(plan.moves, &other, &Move::vm) > 0) {
+        continue;
+      }
+      Row* next_row =
+          table.SelectRow(owner.report, other, context.goal_seconds, [&](const Row& next) {
+            return next.GetFinishSeconds(other.copy_bytes()) < max_seconds &&
+                   !(vm.is_unplaced() && next.GetName() == vm.destination());
+          });
+      if (next_row == nullptr) continue;
+      table.MoveVm(owner.report, other, *next_row, /*has_attempt=*/false);
+      evictions.emplace_back(&plan, other.spec().id());
+      if (std::cmp_less(full_row.free_bytes, vm.spec().memory_bytes())) continue;
+      for (const auto& [evicting_plan, id] : evictions) evicting_plan->evicted_vm_ids.insert(id);
+      return true;
+    }
+  }
+  return false;
+}
+
+void RackSolver::AddMove(Context& context, const Vm& vm, Row& row, bool has_attempt) {
+  if (const auto claim = std::ranges::find(claims_, vm.spec().id(), &Claim::vm_id);
+      claim != claims_.end()) {
+    if (Row* claimed = context.table.FindRow(claim->host))
+      claimed->free_bytes += claim->memory_bytes;
+    claims_.erase(claim);
+  }
+  context.table.MoveVm(context.source.report, vm, row, has_attempt);
+  context.plan.moves.push_back({&vm, row.candidate->host, has_attempt});
 }
 
 }  // namespace cutover

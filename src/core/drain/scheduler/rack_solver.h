@@ -5,30 +5,33 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "drain/scheduler/destination_table.h"
-#include "drain/scheduler/rate_average.h"
+#include "drain/scheduler/rate_model.h"
 
 namespace cutover {
 
-// A lighter sender recovers too slowly from noise, and a heavier one overshoots into a queue.
-inline constexpr double kMaxWeight = 4;
+// True if a source must start another attempt of `vm_bytes` to keep a path of `rate` busy.
+bool IsQueueShort(uint64_t in_flight_bytes, uint64_t vm_bytes, double rate);
 
-// Turns the reports of one drain's sources into their assignments (journal/rack-scheduler.md). It
-// has no timers and does no I/O, and rebuilds its state from a few reports.
+// Answers the reports of the sources of any number of drains with changes to their plans
+// (journal/rack-scheduler.md). The sources hold the plans, so it rebuilds its state from a few
+// reports. It has no timers and does no I/O.
 //
-// - Sources share a full link by their remaining bytes, so that they end together.
-// - A source follows the plan unless it is slower than the typical source and would end late.
-// - One path cannot show which end is slow. So such a source first sends to one more host, as a
-//   trial. If its rate does not rise, the limit is its own, and it keeps to the plan.
-// - Otherwise the DestinationTable chooses for each of its next VMs, and attempts that would end
-//   long after the rest are cancelled.
+// - A VM leaves a host that is proven slow and would end late. An attempt is
+//   cancelled for that only if a new one gains clearly.
+// - If no other host has room for it, or for a VM whose host has failed, smaller VMs that are
+// planned for one of them leave it.
+// - An answer changes only the plan of the source that asked, which then has no attempt that the
+//   solver does not know of.
 class RackSolver {
  public:
-  // `candidates` may be empty while NeedsCandidates is false.
+  // `candidates` may be empty until an assignment has had needs_vms.
   records::Assignment Solve(const std::string& source_name, records::SourceReport report,
                             const CandidateList& candidates, TimePoint now);
+  void RemoveDrain(uint64_t drain_id);
 
   // True if the last Solve looked for another destination, and if it found none with room.
   bool NeedsCandidates() const { return needs_candidates_; }
@@ -37,76 +40,75 @@ class RackSolver {
   std::set<std::string> ListNamedHosts() const;
 
  private:
-  struct Trial {
-    std::string destination;
-    // The source's rate before the trial, and while it has a measurement of `destination`.
-    double base_rate = 0;
-    RateAverage rate;
-    // Nothing but the assumed rate of a link suggests that the source could be faster.
-    bool is_speculative = false;
+  using Source = RateModel::Source;
+  using Path = records::SourceReport::Path;
+  using Row = DestinationTable::Row;
+  using Vm = records::SourceReport::Vm;
+
+  struct Move {
+    // In the source's last report.
+    const Vm* vm = nullptr;
+    HostRef destination;
+    bool has_attempt = false;
   };
 
-  struct Source {
-    records::SourceReport report;
-    TimePoint first_report_time = kNever;
-    TimePoint report_time;
-    uint64_t initial_bytes = 0;
-    Duration window{};
-    RateAverage rate;
-    double peak_rate = 0;
-    // The rate at which a trial gained nothing. It holds until `limit_expiry_time`.
-    double limit_rate = 0;
-    TimePoint limit_expiry_time;
-    std::optional<Trial> trial;
-    TimePoint next_trial_time;
-    // A trial has shown that a destination was the cause.
-    bool is_rebalanced = false;
-    std::set<std::string> used_hosts;
-    // Since when it has had an attempt that is worth cancelling.
+  struct Plan {
+    // Those of the last answer.
+    std::vector<Move> moves;
+    // Waiting VMs whose room a larger VM needs.
+    std::set<uint64_t> evicted_vm_ids;
+    // Since when the source has had an attempt that is worth cancelling.
     TimePoint straggler_time = kNever;
-
-    bool IsMeasured() const { return rate.GetMeasuredTime() > window / 2; }
-    double GetSeconds(double bytes_per_second) const {
-      return static_cast<double>(report.remaining_bytes()) / bytes_per_second;
-    }
   };
 
-  bool IsActive(const Source& source) const;
-  void RecordRates(Source& source, Duration interval);
-  void UpdateTypicalRate();
-  double GetProvenRate(const Source& source) const;
-  double GetExpectedRate(const Source& source) const;
-  double GetGoalSeconds(const Source& source) const;
-  double GetWeight(const Source& source) const;
-  bool AreRatesEven() const;
-  bool ArePlannedVmsStarted() const;
+  // The room that is held for a VM until evictions have freed it, or its attempt is cancelled.
+  struct Claim {
+    uint64_t vm_id = 0;
+    std::string host;
+    int64_t memory_bytes = 0;
+    TimePoint end_time;
+  };
 
-  // The rate that a trial should reach, or 0 if the source needs none.
-  double GetTrialRate(const Source& source) const;
-  void StartTrial(Source& source, double trial_rate, const CandidateList& candidates);
-  void JudgeTrial(Source& source);
+  // One source's part of Solve.
+  struct Context {
+    Source& source;
+    Plan& plan;
+    double expected_rate;
+    double goal_seconds;
+    DestinationTable table;
+    bool has_straggler = false;
+  };
 
-  DestinationTable BuildTable(const Source& source, const CandidateList& candidates,
-                              double idle_rate) const;
-  // Nullopt if `vm` should wait, and null if the source must find a host for it.
-  std::optional<DestinationTable::Row*> ChooseRow(const Source& source,
-                                                  const DestinationTable::Vm& vm,
-                                                  DestinationTable& table);
-  void AssignMoves(Source& source, DestinationTable& table, records::Assignment& assignment);
-  void CancelStraggler(Source& source, DestinationTable& table, records::Assignment& assignment);
-  bool IsStraggler(const Source& source, const records::SourceReport::Path& path,
-                   DestinationTable& table) const;
+  bool ArePlannedVmsStarted(uint64_t drain_id) const;
+  bool IsSuspected(const Source& source, const std::string& destination) const;
+  bool IsLate(const Source& source, const std::string& destination, double load_bytes,
+              double goal_seconds) const;
+  bool HasLatePath(const Source& source) const;
+  void ChangePlan(Source& source, Plan& plan, double trial_rate, const CandidateList& candidates);
+
+  void StartTrial(Context& context, double trial_rate);
+  void FeedTrial(Context& context);
+  void CancelStraggler(Context& context);
+  // The least gain for which an attempt of `path` is cancelled, if it may be.
+  std::optional<Duration> GetCancelMargin(const Source& source, const Path& path) const;
+  void CancelWhenDue(Context& context, const Path& path, const Vm& vm, Row& row);
+  void ClaimRoom(const Vm& vm, Row& row);
+  void MoveWaitingVm(Context& context, const Vm& vm);
+  // A host that would have received `vm` within `max_seconds`, or null. If `vm` alone would be late
+  // on each host with room, it makes room for a later call.
+  Row* FindFasterRow(Context& context, const Vm& vm, double max_seconds);
+  bool MakeRoom(Context& context, const Vm& vm, double max_seconds);
+  bool EvictVms(Context& context, const Vm& vm, const Row& row, double max_seconds);
+  void AddMove(Context& context, const Vm& vm, Row& row, bool has_attempt);
 
   TimePoint now_;
-  TimePoint start_time_ = kNever;
-  std::map<std::string, Source> sources_;
-  // What each destination has received from all sources together.
-  std::map<std::string, RateAverage> destination_rates_;
-  // The median of the measured sources' rates, and their number.
-  double typical_rate_ = 0;
-  size_t measured_count_ = 0;
-  // A trial has failed, so the sources are not all held back by their destinations.
-  bool has_found_limit_ = false;
+  RateModel model_;
+  // By source.
+  std::map<std::string, Plan> plans_;
+  // Until then the sources list their VMs.
+  TimePoint listing_end_time_;
+  std::vector<Claim> claims_;
+  TimePoint next_eviction_time_;
   bool needs_candidates_ = false;
   bool lacks_room_ = false;
 };
