@@ -183,7 +183,7 @@ TEST_P(PageTransportTest, BatchesThatTheDestinationHoldsBackAreNotUnsent) {
 }
 
 TEST_P(PageTransportTest, BatchesThatAPageThreadHoldsAreUnsent) {
-  SendAllPages({.path = 4096, .host = 4096});
+  SendAllPages({.path = 1e9, .host = 4096});
   ASSERT_TRUE(cluster_.RunUntil([&] { return !results_.empty(); }));
   EXPECT_TRUE(
       cluster_.RunUntil([&] { return source_->GetPages().HasUnsentBatch(destination_->self); }));
