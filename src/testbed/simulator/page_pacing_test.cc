@@ -34,7 +34,6 @@ class PagePacingTest : public testing::TestWithParam<PacingCase> {};
 
 TEST_P(PagePacingTest, DrainFillsTheBottleneckAndLeavesItsQueueShort) {
   const Report report = SimulateDrain(GetParam());
-  SCOPED_TRACE(RenderText(report, false));
   EXPECT_EQ(GetExitStatus(report), 0);
   EXPECT_EQ(report.migrations.aborted, 0);
   EXPECT_LT(report.peer_latency_ms.p50, 1.5 * report.baseline_latency_ms.p50);
@@ -91,7 +90,6 @@ class SlowSourceTest : public testing::TestWithParam<std::tuple<int, int, int>> 
 TEST_P(SlowSourceTest, PagesYieldToChannels) {
   const auto [megabits, jitter_ms, queue_ms] = GetParam();
   const Report report = SimulateSlowSource(megabits, jitter_ms, queue_ms);
-  SCOPED_TRACE(RenderText(report, false));
   EXPECT_EQ(report.migrations.completed, 16);
   EXPECT_EQ(report.migrations.aborted, 0);
   EXPECT_LT(report.peer_latency_ms.p99, jitter_ms + 40);

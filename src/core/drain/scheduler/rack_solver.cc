@@ -299,17 +299,19 @@ void RackSolver::CancelStraggler(Context& context) {
   if (!context.has_straggler) context.plan.straggler_time = kNever;
 }
 
-// The destination may recover. A proven one gets as long as a new attempt needs to catch up.
+// The destination may recover. A new path may also take seconds to get its share. One that has lost
+// a trial gets only as long as a new attempt needs to catch up.
 void RackSolver::CancelWhenDue(Context& context, const Path& path, const Vm& vm, Row& row) {
   TimePoint& straggler_time = context.plan.straggler_time;
   straggler_time = std::min(straggler_time, now_);
   const double repeat_seconds =
       static_cast<double>(vm.copy_bytes() - vm.remaining_bytes()) / context.expected_rate;
-  const bool is_proven = model_.GetDestination(path.destination()).is_proven;
+  const RateModel::Destination& measured = model_.GetDestination(path.destination());
   const bool is_for_trial = NeedsCancelForTrial(context.source);
   const bool is_due = now_ - straggler_time >= kCancelMargin
-                          ? is_proven || is_for_trial
-                          : is_proven && ToSeconds(now_ - straggler_time) >= repeat_seconds;
+                          ? measured.is_proven || is_for_trial
+                          : measured.is_proven && measured.has_lost_trial &&
+                                ToSeconds(now_ - straggler_time) >= repeat_seconds;
   if (!is_due) return;
   if (is_for_trial) context.source.trial->destination = row.GetName();
   AddMove(context, vm, row, /*has_attempt=*/true);

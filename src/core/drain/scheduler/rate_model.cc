@@ -170,8 +170,9 @@ void RateModel::JudgeTrial(Source& source) {
     source.has_own_goal = trial.is_speculative;
     source.limit_expiry_time = {};
     for (const Path& path : source.report.paths()) {
-      if (path.bytes_per_second() > 0 && path.destination() != trial.destination)
-        destinations_[path.destination()].is_proven = !IsLimitedAtSource(path);
+      if (path.bytes_per_second() == 0 || path.destination() == trial.destination) continue;
+      Destination& destination = destinations_[path.destination()];
+      destination.has_lost_trial = destination.is_proven = !IsLimitedAtSource(path);
     }
   } else if (const Path& path = FindPath(source.report, trial.destination);
              IsLimitedBeyondSource(path) && path.bytes_per_second() > 0 &&

@@ -80,6 +80,8 @@ class RateModel {
     // What it has received from all sources together, while it may have been their limit.
     RateAverage rate;
     bool is_proven = false;
+    // It was in use before the trial that proved it, so its rate is not that of a new path.
+    bool has_lost_trial = false;
     uint64_t drain_id = 0;
   };
 
