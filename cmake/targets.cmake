@@ -189,6 +189,12 @@ function(cutover_embed_image library source target file)
   endif()
   set_source_files_properties(${source} PROPERTIES
     COMPILE_DEFINITIONS CUTOVER_EMBEDDED_FILE="${file}" OBJECT_DEPENDS ${file})
+  # With CCACHE_DEPEND, ccache does not notice .incbin, and would return an object with an old image.
+  get_target_property(launcher ${library} CXX_COMPILER_LAUNCHER)
+  if(CCACHE_DEPEND=1 IN_LIST launcher)
+    list(INSERT launcher 1 CCACHE_EXTRAFILES=${file})
+    set_target_properties(${library} PROPERTIES CXX_COMPILER_LAUNCHER "${launcher}")
+  endif()
 endfunction()
 
 # cutover_add_guest(NAME source...) builds the image guests/NAME.
