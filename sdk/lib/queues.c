@@ -7,6 +7,11 @@
 
 #define CALL_OVERHEAD_BYTES 64
 #define MIN_POLL_NS 10000
+// A poll that has not read the clock for this long was preempted.
+#define MIN_PREEMPTION_NS 5000
+// More failures than the poll time takes to grow from its minimum to its maximum.
+#define MAX_FAILED_POLL_COUNT 8
+#define POLL_BACKOFF_NS 20000000
 #define BACKLOG_POLL_NS 100000
 #define PORT_WORD_COUNT (131072 / 64)
 
@@ -35,6 +40,9 @@ static cutover_result start_result;
 static uint32_t closing_port;
 static bool has_new_event;
 static int64_t poll_ns;
+// By how many the failed polls outnumber the others, and the end of the backoff that they caused.
+static int failed_poll_count;
+static int64_t poll_backoff_end;
 
 void (*cutover_event_observer)(const struct abi_message* event, cutover_request* request);
 
@@ -159,21 +167,52 @@ static void adapt_poll_time(int64_t wait_ns) {
   }
 }
 
+// On a core that the daemon shares, a poll only delays its event, which arrives once the guest
+// sleeps or is preempted. No poll time then succeeds, so the guest stops polling for a while.
+static void count_poll(bool has_failed, int64_t now) {
+  if (!has_failed) {
+    failed_poll_count -= failed_poll_count > 0;
+  } else if (++failed_poll_count == MAX_FAILED_POLL_COUNT) {
+    failed_poll_count = 0;
+    poll_ns = 0;
+    poll_backoff_end = now + POLL_BACKOFF_NS;
+  }
+}
+
+// Returns the time at its end. It fails if the daemon did not read the calls while the guest ran.
+static int64_t poll_for_daemon(int64_t start_time, int64_t deadline, uint32_t call_bytes) {
+  if (poll_ns == 0 || !must_wait(call_bytes)) return start_time;
+  bool has_unread_call = get_unread_call_bytes() > 0;
+  bool was_preempted = false;
+  for (int64_t now = start_time;;) {
+    const int64_t previous_time = now;
+    __builtin_ia32_pause();
+    const bool has_ended = !must_wait(call_bytes) || now - start_time >= poll_ns;
+    const bool had_unread_call = has_unread_call;
+    has_unread_call = get_unread_call_bytes() > 0;
+    now = cutover_get_time();
+    was_preempted |= had_unread_call && now - previous_time >= MIN_PREEMPTION_NS;
+    if (now >= deadline) return now;
+    if (has_ended) {
+      count_poll(was_preempted || has_unread_call, now);
+      return now;
+    }
+  }
+}
+
 // Waits until an event, `deadline`, or `call_bytes` of free space. It may return earlier. A move
 // clears the futex, so a wait that began on another host ends.
 static void wait_for_daemon(int64_t deadline, uint32_t call_bytes) {
   const int64_t start_time = cutover_get_time();
-  int64_t now = start_time;
   CONTROL->poll_ns = poll_ns;
-  for (; must_wait(call_bytes) && now - start_time < poll_ns && now < deadline;
-       now = cutover_get_time()) {
-    __builtin_ia32_pause();
-  }
+  const int64_t now = poll_for_daemon(start_time, deadline, call_bytes);
   STORE(CONTROL->is_guest_waiting, 1);
   if (must_wait(call_bytes) && now < deadline) {
     wait_on_futex(&CONTROL->is_guest_waiting, 1,
                   deadline == CUTOVER_NO_DEADLINE ? INT64_MAX : deadline - now);
-    adapt_poll_time(must_wait(call_bytes) ? INT64_MAX : cutover_get_time() - start_time);
+    if (now >= poll_backoff_end) {
+      adapt_poll_time(must_wait(call_bytes) ? INT64_MAX : cutover_get_time() - start_time);
+    }
   }
   STORE(CONTROL->is_guest_waiting, 0);
   process_events();
