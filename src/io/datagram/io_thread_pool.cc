@@ -14,6 +14,9 @@ constexpr double kMinUtilization = 0.85;
 // A burst must not start the threads, and a lull must not end them.
 constexpr Duration kActivationWindow = 30ms;
 constexpr Duration kDeactivationWindow = 200ms;
+// This much is no burst. A backend that arrives at line rate would fall 15 ms behind in a window.
+constexpr size_t kBulkWindowBytes = 4 << 20;
+constexpr Duration kBulkActivationWindow = 3ms;
 constexpr Duration kDeactivationRetryDelay = 1ms;
 
 }  // namespace
@@ -37,11 +40,15 @@ IoThreadPool::IoThreadPool(EventLoop& loop, const BoundEndpoint& endpoint,
   }
 }
 
-void IoThreadPool::CountPacket() {
+void IoThreadPool::CountPacket(size_t size_bytes) {
+  window_bytes_ += size_bytes;
+  const Duration activation_window =
+      window_bytes_ < kBulkWindowBytes ? kActivationWindow : kBulkActivationWindow;
   if (loop_.GetUsage().time - window_start_.time <
-      (state_ == State::kInactive ? kActivationWindow : kDeactivationWindow)) {
+      (state_ == State::kInactive ? activation_window : kDeactivationWindow)) {
     return;
   }
+  window_bytes_ = 0;
   const Sample start = std::exchange(window_start_, TakeSample());
   const Sample& end = window_start_;
   const Duration elapsed = end.time - start.time;
@@ -60,7 +67,12 @@ void IoThreadPool::CountPacket() {
 }
 
 void IoThreadPool::AddSession(const std::shared_ptr<SessionCodec>& session) {
-  if (IsActive()) GetThread(*session).AddSession(session);
+  if (!IsActive()) return;
+  // A drain's destinations are new peers. Their sessions are right under either program.
+  if (steering_.AddPeer(session->GetPeerId())) {
+    AttachSteeringProgram(endpoint_, steering_.CreateProgram()).IgnoreError();
+  }
+  GetThread(*session).AddSession(session);
 }
 
 void IoThreadPool::RemoveSession(const SessionCodec& session) {

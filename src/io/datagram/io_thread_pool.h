@@ -30,7 +30,7 @@ class IoThreadPool {
   bool IsActive() const { return state_ == State::kActive; }
 
   // For each packet in either direction. It may schedule a move.
-  void CountPacket();
+  void CountPacket(size_t size_bytes);
   // For tests, which cannot choose how much of a core their thread gets.
   void SetLoopCpuTimeSource(std::function<Duration()> source) {
     get_loop_cpu_time_ = std::move(source);
@@ -76,6 +76,7 @@ class IoThreadPool {
   bool is_memory_charged_ = false;
   size_t stopping_thread_count_ = 0;
   Sample window_start_;
+  size_t window_bytes_ = 0;
   std::function<Duration()> get_loop_cpu_time_ = [] {
     return ThreadCpuClock().Now().time_since_epoch();
   };

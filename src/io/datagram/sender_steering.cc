@@ -20,10 +20,14 @@ uint32_t GetKey(HostId peer) { return ntohl(static_cast<uint32_t>(peer)); }
 
 SenderSteering::SenderSteering(size_t thread_count, std::span<const HostId> busiest_peers)
     : thread_count_(thread_count) {
-  for (const HostId peer : busiest_peers) {
-    if (ranked_keys_.size() == kMaxRankedPeerCount) break;
-    if (std::ranges::count(ranked_keys_, GetKey(peer)) == 0) ranked_keys_.push_back(GetKey(peer));
-  }
+  for (const HostId peer : busiest_peers) AddPeer(peer);
+}
+
+bool SenderSteering::AddPeer(HostId peer) {
+  const bool can_add = ranked_keys_.size() < kMaxRankedPeerCount &&
+                       std::ranges::count(ranked_keys_, GetKey(peer)) == 0;
+  if (can_add) ranked_keys_.push_back(GetKey(peer));
+  return can_add;
 }
 
 size_t SenderSteering::GetThreadIndex(HostId peer) const {

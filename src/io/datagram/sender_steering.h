@@ -18,6 +18,9 @@ class SenderSteering {
   // `busiest_peers`, which is in descending order of load, take the threads in turn.
   SenderSteering(size_t thread_count, std::span<const HostId> busiest_peers);
 
+  // Gives `peer` the next thread in turn. Returns false if it has one, or if the list is full.
+  bool AddPeer(HostId peer);
+
   size_t GetThreadIndex(HostId peer) const;
 
   // For AttachSteeringProgram. It selects BoundEndpoint::io_sockets for the data socket's traffic.

@@ -53,6 +53,14 @@ TEST_F(SenderSteeringTest, BusiestPeersGetDifferentThreadsDespiteEqualHashes) {
   EXPECT_NE(steering.GetThreadIndex(HostId{2}), steering.GetThreadIndex(HostId{4}));
 }
 
+TEST_F(SenderSteeringTest, NewPeerTakesTheNextThreadAndMovesNoOtherPeer) {
+  SenderSteering steering(2, std::array{HostId{2}});
+  EXPECT_FALSE(steering.AddPeer(HostId{2}));
+  EXPECT_TRUE(steering.AddPeer(HostId{4}));
+  EXPECT_EQ(steering.GetThreadIndex(HostId{2}), 0);
+  EXPECT_EQ(steering.GetThreadIndex(HostId{4}), 1);
+}
+
 TEST_F(SenderSteeringTest, DefaultProgramNeverChoosesTheSocketOfAThread) {
   ASSERT_TRUE(AttachSteeringProgram(endpoint_, SenderSteering(4, {}).CreateProgram()).ok());
   ASSERT_TRUE(SteerByFirstByte(endpoint_).ok());

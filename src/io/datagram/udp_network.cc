@@ -69,7 +69,7 @@ class UdpNetwork::UdpSession final : public ChannelSession, public SessionCodec 
     if (sizeof(DatagramHeader) + kRecordOverheadBytes + size_bytes > kMinDatagramBytes) {
       ProbePathMtu();
     }
-    network_.io_threads_.CountPacket();
+    network_.io_threads_.CountPacket(size_bytes);
   }
 
   // A probe is a packet of a session that does not exist, so every version answers it with a reset.
@@ -253,7 +253,7 @@ void UdpNetwork::DeliverPackets(const PacketBatch& batch) {
   for (size_t index = 0; index < packets_.size(); ++index) {
     const PacketBatch::Packet& packet = batch.packets[index];
     timestamp_ = packet.timestamp;
-    io_threads_.CountPacket();
+    io_threads_.CountPacket(packet.size_bytes);
     Deliver(static_cast<UdpSession&>(*packet.session), packets_[index].bytes);
   }
 }

@@ -156,30 +156,47 @@ TEST_F(IoThreadsTest, HolesAreFilledWithAndWithoutTheThreads) {
 }
 
 // The loop has its own clocks, so that a busy machine changes nothing.
-TEST(IoThreadPoolTest, OneStallDoesNotStartTheThreadsButABacklogDoes) {
-  ManualClock clock;
-  EventLoop loop(clock);
-  const BoundEndpoint endpoint = BindEndpoint("127.0.0.1:0").value();
-  const LocalHost local(HostRef{.id = HostId{1}}, TransportOptions{});
-  DatagramSocket socket(loop, endpoint.data_socket.Get(), CreateMmsgIo(endpoint.data_socket.Get()),
-                        local, FdWatch::Priority::kDeferrable, [](auto /*datagrams*/) {});
-  IoThreadPool pool(loop, endpoint, socket, local,
-                    {.list_sessions = [] { return std::vector<std::shared_ptr<SessionCodec>>(); }});
-  Duration cpu_time{};
-  pool.SetLoopCpuTimeSource([&] { return cpu_time; });
-  const auto run_without_sleep = [&](Duration duration, Duration used_cpu_time) {
-    clock.Advance(duration);
-    cpu_time += used_cpu_time;
-    loop.WaitAndDispatch(TimePoint());
-    pool.CountPacket();
-    loop.WaitAndDispatch(TimePoint());
-  };
-  run_without_sleep(50ms, 5ms);
-  EXPECT_FALSE(pool.IsActive());
-  run_without_sleep(10ms, 10ms);
-  EXPECT_FALSE(pool.IsActive());
-  run_without_sleep(20ms, 20ms);
-  EXPECT_TRUE(pool.IsActive());
+class IoThreadPoolTest : public testing::Test {
+ protected:
+  IoThreadPoolTest() {
+    pool_.SetLoopCpuTimeSource([this] { return cpu_time_; });
+  }
+
+  void RunWithoutSleep(Duration duration, Duration cpu_time, size_t size_bytes = kBulkBytes) {
+    clock_.Advance(duration);
+    cpu_time_ += cpu_time;
+    loop_.WaitAndDispatch(TimePoint());
+    pool_.CountPacket(size_bytes);
+    loop_.WaitAndDispatch(TimePoint());
+  }
+
+  ManualClock clock_;
+  Duration cpu_time_{};
+  EventLoop loop_{clock_};
+  const BoundEndpoint endpoint_ = BindEndpoint("127.0.0.1:0").value();
+  const LocalHost local_{HostRef{.id = HostId{1}}, TransportOptions{}};
+  DatagramSocket socket_{
+      loop_,  endpoint_.data_socket.Get(),    CreateMmsgIo(endpoint_.data_socket.Get()),
+      local_, FdWatch::Priority::kDeferrable, [](auto /*datagrams*/) {}};
+  IoThreadPool pool_{loop_, endpoint_, socket_, local_, {.list_sessions = [] {
+                       return std::vector<std::shared_ptr<SessionCodec>>();
+                     }}};
+};
+
+TEST_F(IoThreadPoolTest, OneStallDoesNotStartTheThreadsButABacklogDoes) {
+  RunWithoutSleep(50ms, 5ms);
+  EXPECT_FALSE(pool_.IsActive());
+  RunWithoutSleep(10ms, 10ms);
+  EXPECT_FALSE(pool_.IsActive());
+  RunWithoutSleep(20ms, 20ms);
+  EXPECT_TRUE(pool_.IsActive());
+}
+
+TEST_F(IoThreadPoolTest, BulkTrafficStartsTheThreadsWithinMillisecondsUnlessTheLoopLacksACore) {
+  RunWithoutSleep(5ms, 1ms, 5 << 20);
+  EXPECT_FALSE(pool_.IsActive());
+  RunWithoutSleep(5ms, 5ms, 5 << 20);
+  EXPECT_TRUE(pool_.IsActive());
 }
 
 TEST_F(IoThreadsTest, LoopThatWaitsForACoreTakesItsSessionsBackAndKeepsThem) {
