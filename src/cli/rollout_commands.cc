@@ -77,6 +77,9 @@ void AddSettingsOptions(CLI::App& command, v1::RolloutSettings& settings) {
   command.add_flag_callback(
       "--restart-only", [&] { settings.set_is_restart_only(true); },
       "A restart of cutoverd counts as the reboot");
+  command.add_flag_callback(
+      "--manual", [&] { settings.set_is_manual(true); },
+      "Hosts run no maintenance.command, and stay 'ready' until you reboot them");
 }
 
 absl::StatusOr<int> RunStart(ClusterClient& client, const RolloutArguments& arguments,

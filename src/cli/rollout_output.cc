@@ -43,7 +43,8 @@ ordered_json ConvertSettings(const v1::RolloutSettings& settings) {
           {"soak_seconds",
            settings.has_soak_ms() ? ordered_json(settings.soak_ms() / 1e3) : ordered_json()},
           {"reboot_timeout_seconds", settings.reboot_timeout_ms() / 1e3},
-          {"restart_only", settings.is_restart_only()}};
+          {"restart_only", settings.is_restart_only()},
+          {"manual", settings.is_manual()}};
 }
 
 ordered_json ConvertOmissions(const auto& omissions) {

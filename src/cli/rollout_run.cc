@@ -125,6 +125,11 @@ absl::Status CheckResult(const v1::RolloutStatus& status) {
 absl::StatusOr<int> RunRollout(ClusterClient& client, const v1::StartRolloutRequest& request,
                                bool is_json) {
   const auto started = SendConfirmedCommand<v1::StartRolloutResponse>(client, request);
+  if (absl::IsUnimplemented(started.status())) {
+    return absl::FailedPreconditionError(
+        "no host in client.toml has version 0.7.0 or later, which rollouts need; upgrade one "
+        "first");
+  }
   if (!started.ok()) return started.status();
   const std::string description =
       fmt::format("{} rollout {}", started->was_joined() ? "joined" : "started", started->id());

@@ -59,6 +59,16 @@ void RolloutService::StartAgent(const records::HostRecord& self,
   const auto load_canary = [context = context_](const std::string& canary) {
     context.loop.Post([context, canary] { LoadCanary(context.host, context.drain_agent, canary); });
   };
+  const auto run_relocations = [context = context_, &control_thread = control_thread_](
+                                   const std::vector<Relocation>& relocations,
+                                   const std::function<bool()>& is_abandoned,
+                                   const RelocationCallback& done) {
+    const auto post_result = [&control_thread, done](const std::vector<std::string>& reasons) {
+      control_thread.Post([done, reasons] { done(reasons); });
+    };
+    context.loop.Post(
+        [=] { context.drain_agent.RunRelocations(relocations, is_abandoned, post_result); });
+  };
   const auto on_change = [this, self](const records::RolloutRecord& rollout,
                                       const records::RolloutMember& member) {
     rollout_state_ = rollout.state();
@@ -78,6 +88,7 @@ void RolloutService::StartAgent(const records::HostRecord& self,
       RolloutAgentOptions{.run_command = std::bind_front(&RolloutService::RunCommand, this),
                           .close_admission = std::bind_front(&RolloutService::CloseAdmission, this),
                           .load_canary = load_canary,
+                          .run_relocations = run_relocations,
                           .on_change = on_change});
 }
 

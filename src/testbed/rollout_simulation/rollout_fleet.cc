@@ -82,9 +82,11 @@ void RolloutFleet::StartAgentWhenReady(VirtualHost& host) {
       RolloutAgentOptions{
           .run_command = std::bind_front(&RolloutFleet::RunCommand, this, std::ref(host)),
           .close_admission = close_admission,
-          .load_canary = [&host](const std::string& canary) {
-            LoadCanary(host.GetCore(), host.GetDrainAgent(), canary);
-          }}));
+          .load_canary =
+              [&host](const std::string& canary) {
+                LoadCanary(host.GetCore(), host.GetDrainAgent(), canary);
+              },
+          .run_relocations = std::bind_front(&DrainAgent::RunRelocations, &host.GetDrainAgent())}));
   host.GetProcess().Wake();
 }
 

@@ -1,4 +1,6 @@
 // What a rollout decides, on simulated hosts.
+#include <ranges>
+
 #include "rollout_simulation/rollout_fixture.h"
 
 namespace cutover::simulator {
@@ -19,8 +21,25 @@ TEST_F(RolloutPolicyTest, PatchesAFullFleetWithinItsBudgetAndMovesMostVmsOnce) {
   EXPECT_EQ(CountRunningVms(), 216);
   const auto report = fleet_->Call(&RolloutClient::GetRolloutReport, v1::GetRolloutReportRequest());
   EXPECT_EQ(report->total().vm_count(), 216);
-  // The VMs of the first two hosts move twice, and the last two hosts get some back.
-  EXPECT_LE(report->total().move_count(), 216 + (4 * 9));
+  // The VMs of the first two hosts move twice, and the last two hosts get as many back: 7/6 each.
+  EXPECT_LE(report->total().move_count(), 216 * 6 / 5);
+}
+
+TEST_F(RolloutPolicyTest, EndsInBalanceAndMovesNoVmBetweenOtherHosts) {
+  StartFleet(4);
+  StartRollout();
+  ExpectEachHostIsPatchedOnce();
+  for (uint32_t index = 0; index < 8; ++index)
+    EXPECT_THAT(GetHost(index).GetCore().ListVms(), SizeIs(4)) << index;
+
+  for (int count = 0; count < 6; ++count) fleet_->GetTestbed().CreateVm(7, kVmPageCount);
+  RunFor(3s);
+  const size_t earlier_count = fleet_->GetTestbed().GetAttempts().size();
+  StartRollout({"h0"});
+  EXPECT_EQ(WaitUntilIdle(), v1::ROLLOUT_STATE_COMPLETED);
+  EXPECT_FALSE(GetHost(0).GetCore().ListVms().empty());
+  for (const auto& attempt : fleet_->GetTestbed().GetAttempts() | std::views::drop(earlier_count))
+    EXPECT_TRUE(attempt.source() == "h0" || attempt.destination() == "h0");
 }
 
 TEST_F(RolloutPolicyTest, FreeMemoryLimitsTheHostsThatAreOutAtOnce) {

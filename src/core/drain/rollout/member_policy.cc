@@ -137,11 +137,11 @@ class MemberStep {
 
   void BecomeReady() {
     const records::HostRecord& record = host_.view.record;
+    member_.set_has_command(record.has_maintenance_command() && !rollout_.settings().is_manual());
     SetState(v1::ROLLOUT_HOST_STATE_READY,
-             record.has_maintenance_command()
+             member_.has_command()
                  ? ""
-                 : "it has no maintenance.command, and waits for someone to patch and reboot it");
-    member_.set_has_command(record.has_maintenance_command());
+                 : "it runs no maintenance.command, and waits for someone to patch and reboot it");
     member_.set_boot_id(GetBootId(record));
     member_.set_incarnation(GetIncarnation());
     member_.set_drain_generation(generation_id_);

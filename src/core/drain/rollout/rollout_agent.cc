@@ -99,7 +99,7 @@ void RolloutAgent::UpdateDriver() {
   driver_.emplace(
       environment_,
       RolloutDriverOptions{
-          .rebalance = options_.rebalance,
+          .run_relocations = options_.run_relocations,
           .on_wait_reason = [this](const auto& reason) { election_->SetWaitReason(reason); },
           .on_isolated = [this] { election_->Resign(); }});
 }

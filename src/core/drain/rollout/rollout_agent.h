@@ -34,8 +34,7 @@ struct RolloutAgentOptions {
   std::function<void(std::function<void(bool)>)> close_admission;
   // Calls LoadCanary on the host's thread.
   std::function<void(const std::string& canary)> load_canary;
-  // As in RolloutDriverOptions.
-  std::function<void(std::function<void()>)> rebalance = nullptr;
+  RelocationRunner run_relocations;
   // Unless null, it takes each change of the rollout or of this host's part in it.
   std::function<void(const records::RolloutRecord&, const records::RolloutMember&)> on_change =
       nullptr;

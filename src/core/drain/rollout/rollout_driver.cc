@@ -12,9 +12,12 @@ namespace cutover {
 namespace {
 
 constexpr Duration kCallTimeout = 3s;
-// A step reads every host, so its interval grows with the fleet.
+// A step reads every host, so its interval grows with the fleet. Reboots take minutes, so up to a
+// limit it is also a small part of the time since the last change.
 constexpr Duration kMinStepInterval = 100ms;
 constexpr Duration kStepIntervalPerHost = 1ms;
+constexpr int kIdleTimePerStepInterval = 40;
+constexpr Duration kMaxIdleStepInterval = 2s;
 constexpr size_t kMaxMemberWrites = kMaxTransactionOperations - 4;
 // After this long, hosts that did not fit are planned again, since VMs may have been destroyed.
 constexpr Duration kUnfitExpiry = 3s;
@@ -56,8 +59,15 @@ void RolloutDriver::ScheduleStep(Duration delay) {
 }
 
 void RolloutDriver::OnSnapshot(absl::StatusOr<RolloutSnapshot> snapshot) {
-  next_step_delay_ = std::max<Duration>(kMinStepInterval,
-                                        std::ssize(snapshot_.fleet.hosts) * kStepIntervalPerHost);
+  if (snapshot.ok() && (snapshot->sequence_revision != snapshot_.sequence_revision ||
+                        snapshot->rollout_revision != snapshot_.rollout_revision)) {
+    change_time_ = environment_.timers.Now();
+  }
+  const Duration idle_duration = environment_.timers.Now() - change_time_;
+  next_step_delay_ =
+      std::max<Duration>(std::clamp<Duration>(idle_duration / kIdleTimePerStepInterval,
+                                              kMinStepInterval, kMaxIdleStepInterval),
+                         std::ssize(snapshot_.fleet.hosts) * kStepIntervalPerHost);
   if (!snapshot.ok()) {
     options_.on_wait_reason(std::string(snapshot.status().message()));
     return ScheduleStep(next_step_delay_);
@@ -144,7 +154,7 @@ void RolloutDriver::UpdateObservations() {
   observations_.now_unix_ms = environment_.get_unix_ms();
   observations_.silent_hosts = liveness_.ListSilentHosts();
   observations_.has_restored_members = knows_all_members_;
-  observations_.is_rebalanced = !options_.rebalance || (is_rebalanced_ && *is_rebalanced_);
+  observations_.is_rebalanced = rebalance_ && rebalance_->HasEnded();
   observations_.blocked_drains.clear();
   bool has_returning_host = false;
   for (const auto& [name, member] : snapshot_.members) {
@@ -313,9 +323,12 @@ void RolloutDriver::RunNextAction() {
     }
     return drains_->StartDrain(BindToStep(CreateDrainRequest(names)), on_reply);
   }
-  if (actions.needs_rebalance && is_rebalanced_ == nullptr) {
-    is_rebalanced_ = std::make_shared<bool>(false);
-    options_.rebalance([is_rebalanced = is_rebalanced_] { *is_rebalanced = true; });
+  if (actions.needs_rebalance) {
+    if (!rebalance_) rebalance_.emplace(environment_, options_.run_relocations);
+    rebalance_->Advance(snapshot_, observations_.listed_vm_bytes);
+  } else if (step_.rollout.state() != v1::ROLLOUT_STATE_RUNNING ||
+             step_.rollout.phase() != records::RolloutRecord::REBALANCE) {
+    rebalance_.reset();
   }
   ScheduleStep(next_step_delay_);
 }

@@ -4,18 +4,19 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "directory/records/fleet_directory.h"
 #include "drain/commands/drain_client.h"
+#include "drain/rollout/final_rebalance.h"
 #include "drain/rollout/rollout_policy.h"
 
 namespace cutover {
 
 struct RolloutDriverOptions {
-  // Evens out the fleet's memory, and calls its argument whatever the result. Null does nothing.
-  std::function<void(std::function<void()>)> rebalance = nullptr;
+  RelocationRunner run_relocations;
   // Takes RolloutStep::wait_reason.
   std::function<void(const std::string&)> on_wait_reason;
   // Runs if no other host answers this one, which is then the likelier one to be cut off. It may
@@ -69,12 +70,12 @@ class RolloutDriver {
   std::map<std::string, TimePoint> blocked_times_;
   TimePoint unfit_time_ = kNever;
   TimePoint unfit_expiry_time_;
-  // Set while the fleet is being rebalanced, and true afterwards.
-  std::shared_ptr<bool> is_rebalanced_;
+  std::optional<FinalRebalance> rebalance_;
 
   RolloutSnapshot snapshot_;
   RolloutObservations observations_;
   RolloutStep step_;
+  TimePoint change_time_ = environment_.timers.Now();
   Duration next_step_delay_{};
   RequestHandle request_;
 };

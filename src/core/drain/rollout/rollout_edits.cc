@@ -226,6 +226,7 @@ absl::StatusOr<Rollout> CreateRollout(const RolloutSnapshot& snapshot,
   settings.set_canary_count(1);
   settings.set_reboot_timeout_ms(kDefaultRebootTimeout / 1ms);
   settings.set_is_restart_only(false);
+  settings.set_is_manual(false);
   CUTOVER_RETURN_IF_ERROR(MergeSettings(request.settings(), rollout));
   CUTOVER_RETURN_IF_ERROR(CheckIsOpen(snapshot));
   CUTOVER_RETURN_IF_ERROR(CheckSelection(snapshot.fleet, rollout));

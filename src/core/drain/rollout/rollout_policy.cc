@@ -298,17 +298,15 @@ class RolloutPolicy {
   }
 
   void LimitCandidatesToFreeMemory() {
-    uint64_t published_bytes = 0;
+    const uint64_t published_bytes = SumPublishedVmBytes(fleet_);
     // That of the hosts in service, and what the VMs that stay on other hosts use.
     uint64_t capacity_bytes = 0;
     for (const auto& [name, host] : fleet_.hosts) {
       if (!host.HasReported()) continue;
-      const uint64_t used_bytes = host.usage.used_bytes();
-      published_bytes += used_bytes - std::min(host.usage.incoming_bytes(), used_bytes);
       if (!host.IsCordoned() && !IsSilent(host, observations_)) {
         capacity_bytes += host.view.record.memory_bytes();
       } else if (!host.IsDraining()) {
-        capacity_bytes += used_bytes;
+        capacity_bytes += host.usage.used_bytes();
       }
     }
     uint64_t needed_bytes = std::max(published_bytes, observations_.listed_vm_bytes);
@@ -377,6 +375,15 @@ void StartMembers(const std::vector<std::string>& names, int64_t now_unix_ms, Ro
     member.set_is_canary(step.rollout.phase() == Rollout::CANARIES);
     step.actions.drained_hosts.push_back(name);
   }
+}
+
+uint64_t SumPublishedVmBytes(const DrainSnapshot& fleet) {
+  uint64_t size_bytes = 0;
+  for (const auto& [name, host] : fleet.hosts) {
+    const uint64_t used_bytes = host.HasReported() ? host.usage.used_bytes() : 0;
+    size_bytes += used_bytes - std::min(host.usage.incoming_bytes(), used_bytes);
+  }
+  return size_bytes;
 }
 
 HostTurn GetHostTurn(const HostEntry& host, bool is_canary) {

@@ -69,6 +69,9 @@ RolloutStep DecideRolloutStep(const RolloutSnapshot& snapshot,
 
 void StartMembers(const std::vector<std::string>& names, int64_t now_unix_ms, RolloutStep& step);
 
+// The memory of the VMs that the hosts own, by their latest usage.
+uint64_t SumPublishedVmBytes(const DrainSnapshot& fleet);
+
 // A host starts only once no host of an earlier turn can. One that stays cordoned is no use as a
 // canary, and its VMs take the others' free memory for good.
 enum class HostTurn : uint8_t { kFirst, kAfterCanaries, kLast };
