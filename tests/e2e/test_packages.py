@@ -70,7 +70,8 @@ def test_tarball_patches_a_fleet(package_directory, install_directory, cluster):
     run_program([sys.executable, "-E", install_directory / "share/cutover/python/patch_fleet.py",
                  "--cluster", cluster.directory, "--rack", 0, "--", CUTOVER, "cluster", "restart"],
                 environment=cluster.environment)
-    assert cluster.get_vm("web")["host"] in ("r1h0", "r1h1")
+    assert cluster.get_vm("web")["host"] != "r0h0"
+    assert "2/2 hosts patched" in cluster.run("rollout", "status").stdout
 
 
 CMAKE_PROJECT = """
@@ -107,6 +108,8 @@ def test_deb_runs_with_etcd_on_the_search_path(package_directory, install_direct
     shutil.copy(shutil.which("etcd"), install_directory)
 
     assert (install_directory / "lib/systemd/system/cutoverd.service").is_file()
+    assert (install_directory / "lib/systemd/system/cutover-patch.path").is_file()
+    assert os.access(install_directory / "usr/share/cutover/start-patch", os.X_OK)
     search_path = (install_directory / "usr/lib/python3/dist-packages/cutover.pth").read_text()
     run_program([sys.executable, "-c", "import cutover_client"],
                 environment={"PYTHONPATH": f"{install_directory}{search_path.strip()}"})

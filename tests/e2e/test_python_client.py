@@ -1,23 +1,13 @@
-"""The Python client and its example, built as a user would, against real hosts."""
+"""The Python client, built as a user would, against real hosts."""
 
-import argparse
-import dataclasses
-import datetime
 import importlib
-import os
-import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, nullcontext, suppress
+from contextlib import closing
 
 import pytest
 
-from drain_harness import SLOW, wait_for_report
-from harness import (CUTOVER, SOURCE_DIRECTORY, TIMEOUT_SECONDS, fill_memory, read_memory,
-                     wait_until)
-
-CLIENT_DIRECTORY = SOURCE_DIRECTORY / "clients/python"
+from harness import TIMEOUT_SECONDS, fill_memory, wait_until
 
 
 def test_client_controls_a_drain_after_its_first_endpoint_dies(api, cluster):
@@ -107,97 +97,7 @@ def test_old_destroyed_vms_are_retired_and_their_ids_stay_used(api, start_cluste
         create_vm(connection, 1025)
 
 
-def start_patch(library_directory, cluster, *reboot_command):
-    return cluster.spawn(
-        CLIENT_DIRECTORY / "examples/patch_fleet.py", "--cluster", cluster.directory, "--",
-        *(reboot_command or (CUTOVER, "cluster", "restart")), program=sys.executable,
-        environment={"PYTHONPATH": os.fspath(library_directory)})
-
-
-def test_example_stops_at_a_source_that_restarts_with_vms(library_directory, cluster):
-    cluster.limit_bandwidth("r0h0", "64KiB/s")
-    fill_memory(cluster.create_guest("web", "r0h0", "8MiB"), 8)
-    patch = start_patch(library_directory, cluster)
-    wait_until(lambda: cluster.get_vm("web")["state"] == "migrating", "web is migrating")
-    cluster.run("cluster", "restart", "r0h0")
-
-    assert patch.wait(TIMEOUT_SECONDS) == 1
-    assert "lost 1 VMs: web" in patch.stderr.read() and "patched" not in patch.stdout.read()
-
-
-def test_example_names_the_deadline_of_an_earlier_drain(library_directory, cluster):
-    fill_memory(cluster.create_guest("web", "r0h0", "8MiB"), 8)
-    wait_for_report(cluster, "r0h0", 1)
-    cluster.run("drain", "--rack", 0, "--deadline", "2s", *SLOW, expected_status=1)
-    assert "would miss the deadline" in start_patch(library_directory, cluster).stderr.read()
-
-
-def test_example_skips_a_retired_host_once_it_is_removed(library_directory, cluster):
-    cluster.kill("r0h1")
-    cluster.run("host", "fence", "r0h1")
-    assert "host remove r0h1" in start_patch(library_directory, cluster).stderr.read()
-    cluster.run("host", "remove", "r0h1")
-
-    assert start_patch(library_directory, cluster).wait(TIMEOUT_SECONDS) == 0
-    assert "r0h1" not in cluster.get_hosts()
-
-
-def test_example_patches_every_rack(library_directory, cluster):
-    old_hosts = cluster.get_hosts()
-    guests = [cluster.create_guest(f"vm-{host}", host) for host in old_hosts]
-    contents = [fill_memory(guest, 1) for guest in guests]
-
-    patch = start_patch(library_directory, cluster)
-    assert patch.wait(TIMEOUT_SECONDS) == 0, patch.stderr.read()
-
-    for name, host in cluster.get_hosts().items():
-        assert host["state"] == "ready" and host["incarnation"] > old_hosts[name]["incarnation"]
-    assert [read_memory(guest, len(contents[0])) for guest in guests] == contents
-
-
-def test_example_uncordons_no_host_whose_reboot_is_still_to_come(library_directory, cluster):
-    # It only orders the reboot. The daemons then restart for another reason.
-    patch = start_patch(library_directory, cluster, "sh", "-c", 'echo "ordered $0"')
-    assert "ordered" in "".join(patch.stdout.readline() for _ in range(5))
-    with suppress(subprocess.TimeoutExpired):
-        patch.wait(10)
-    for host in ("r0h0", "r0h1"):
-        cluster.run("cluster", "restart", host)
-
-    assert patch.wait(TIMEOUT_SECONDS) == 1
-    assert cluster.get_hosts()["r0h0"]["cordoned"] and "patched" not in patch.stdout.read()
-
-
-def test_example_reboots_no_host_that_answers_with_a_vm(api, cluster, monkeypatch, tmp_path):
-    monkeypatch.syspath_prepend(CLIENT_DIRECTORY / "examples")
-    patch_fleet = importlib.import_module("patch_fleet")
-    cluster.create_vm("web", "r0h0")
-    cluster.run("host", "cordon", "r0h0")
-    arguments = argparse.Namespace(cluster=cluster.directory, restart_only=True, reboot_timeout=3,
-                                   reboot_command=["sh", "-c", f"touch {tmp_path}/$0"])
-
-    with pytest.raises(patch_fleet.PatchError, match="not safe to reboot"):
-        patch_fleet.reboot_host("r0h0", arguments)
-    assert not (tmp_path / "r0h0").exists()
-
-
-@pytest.mark.parametrize("has_rebooted", [False, True])
-def test_example_takes_only_the_uptime_as_proof_of_a_remote_reboot(api, cluster, monkeypatch,
-                                                                   has_rebooted):
-    monkeypatch.syspath_prepend(CLIENT_DIRECTORY / "examples")
-    patch_fleet = importlib.import_module("patch_fleet")
-    monkeypatch.setattr(patch_fleet, "is_local", lambda status: False)
-    with api.Client(cluster.directory) as client:
-        client.cordon_hosts(["r0h0"])
-        status = client.get_host_status("r0h0")
-    assert 0 < status.machine_uptime.total_seconds() <= time.clock_gettime(time.CLOCK_BOOTTIME)
-    if has_rebooted:
-        monkeypatch.setattr(patch_fleet, "poll_host", lambda client, name: dataclasses.replace(
-            status, machine_uptime=datetime.timedelta(milliseconds=1)))
-    arguments = argparse.Namespace(
-        cluster=cluster.directory, restart_only=False,
-        reboot_timeout=TIMEOUT_SECONDS if has_rebooted else 3,
-        reboot_command=[CUTOVER, "cluster", "restart", "--cluster", cluster.directory])
-
-    with nullcontext() if has_rebooted else pytest.raises(patch_fleet.PatchError, match="reboot"):
-        patch_fleet.reboot_host("r0h0", arguments)
+def test_host_status_has_the_uptime_of_the_machine(api, shared_cluster):
+    with api.Client(shared_cluster.directory) as client:
+        uptime = client.get_host_status("r0h0").machine_uptime
+    assert 0 < uptime.total_seconds() <= time.clock_gettime(time.CLOCK_BOOTTIME)

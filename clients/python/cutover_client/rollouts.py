@@ -29,6 +29,7 @@ class RolloutSettings:
     soak: timedelta | None = None
     reboot_timeout: timedelta | None = None
     is_restart_only: bool | None = None
+    is_manual: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -215,6 +216,7 @@ def encode_settings(settings: RolloutSettings) -> Any:
         soak_ms=encode_duration(settings.soak),
         reboot_timeout_ms=encode_duration(settings.reboot_timeout),
         is_restart_only=settings.is_restart_only,
+        is_manual=settings.is_manual,
     )
 
 
