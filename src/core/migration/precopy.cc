@@ -67,7 +67,8 @@ void Precopy::StartRound(RoundContent content, uint64_t padding_bytes) {
         vm_.GetDomain().GetUnexportedBytes() == vm_.GetEndpoint().GetUnexportedLogBytes();
     has_sent_tables_ = has_sent_tables_ || (has_sent_sessions && are_only_logs_left &&
                                             !vm_.GetEndpoint().HasExportBacklog());
-    if (content == RoundContent::kWritesAndTables && has_sent_tables_)
+    if ((content == RoundContent::kWritesAndTables || content == RoundContent::kWritesBacklog) &&
+        has_sent_tables_)
       ExportPeerWrites(kMaxForwardedBytes, state);
     if (content == RoundContent::kInlinePages) {
       const uint64_t max_bytes = GetMaxInlineBytes(attempt_.GetContext().options);
@@ -94,12 +95,9 @@ PageSweep::Pass Precopy::ChoosePass() const {
   using Pass = PageSweep::Pass;
   if (content_ == RoundContent::kEveryPage) return Pass::kColdPages;
   if (!has_sent_tables_ || content_ == RoundContent::kInlinePages ||
-      content_ == RoundContent::kTables)
+      content_ == RoundContent::kTables || content_ == RoundContent::kWritesBacklog)
     return Pass::kDone;
-  if (content_ != RoundContent::kWritesAndTables) return Pass::kGuestAndPeerPages;
-  // A backlog of writes takes further rounds, in which the guest would dirty its pages again.
-  return GetDirtyLog().GetPeerBytes() > GetDirtyLog().GetGuestBytes() ? Pass::kDone
-                                                                      : Pass::kGuestPages;
+  return content_ == RoundContent::kWritesAndTables ? Pass::kGuestPages : Pass::kGuestAndPeerPages;
 }
 
 void Precopy::OnStateAcknowledged() {

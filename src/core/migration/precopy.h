@@ -37,6 +37,7 @@ enum class RoundContent : uint8_t {
   kEveryPage,        // The first round.
   kPagesAndTables,   // The pages that peers have written to, and changes to tables and streams.
   kWritesAndTables,  // Those changes, and only the bytes that peers have written.
+  kWritesBacklog,    // Like kWritesAndTables, while the guest's pages wait.
   kInlinePages,      // Like kWritesAndTables, with no batch: some guest pages are in the state.
   kTables,           // Only those changes.
   kMappedPages,      // Like kPagesAndTables, and the pages that the MappingFence exports.

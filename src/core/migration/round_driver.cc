@@ -253,11 +253,17 @@ RoundResult RoundDriver::MeasureRound() const {
 
 void RoundDriver::StartRound() {
   if (precopy_.IsInRound()) return;
-  const uint64_t peer_bytes = vm_.GetDomain().GetMemory().GetDirtyLog().GetPeerBytes();
-  const bool forwards_writes = context_.options.sends_peer_writes_as_ranges &&
-                               (forwards_writes_ || peer_bytes <= kMaxEagerlyForwardedBytes);
-  precopy_.StartRound(forwards_writes ? RoundContent::kWritesAndTables
-                                      : RoundContent::kPagesAndTables);
+  const DirtyLog& log = vm_.GetDomain().GetMemory().GetDirtyLog();
+  const bool forwards_writes =
+      context_.options.sends_peer_writes_as_ranges &&
+      (forwards_writes_ || log.GetPeerBytes() <= kMaxEagerlyForwardedBytes);
+  if (!forwards_writes) return precopy_.StartRound(RoundContent::kPagesAndTables);
+  // A backlog of writes takes further rounds, in which the guest would dirty its pages again. But
+  // nothing reduces a backlog that FINAL can carry, so pages that prevent the cut must not wait.
+  const bool do_pages_prevent_cut =
+      log.GetGuestBytes() > GetMaxGuestBytes() && log.GetPeerBytes() <= GetMaxAccessBytes();
+  const bool has_backlog = log.GetPeerBytes() > log.GetGuestBytes() && !do_pages_prevent_cut;
+  precopy_.StartRound(has_backlog ? RoundContent::kWritesBacklog : RoundContent::kWritesAndTables);
 }
 
 bool RoundDriver::StartInlineRound() {

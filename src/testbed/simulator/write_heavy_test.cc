@@ -99,9 +99,11 @@ TEST(WriteHeavyTest, PeersThatOutrunTheBandwidthLimitAreNotSlowed) {
   }
 }
 
-TEST(WriteHeavyTest, FastPeersAreNotSlowedOnAPathWithALongRoundTrip) {
-  const Scenario scenario = ParseScenario(R"(
+// The uplinks carry 2.5 Gbit/s, or 76,000 writes a second.
+Report DrainOverLongPath(int writes_per_second, int pages_per_channel, uint64_t seed = 1) {
+  constexpr std::string_view kScenario = R"(
     name = "long-path"
+    timeout = "10s"
     [cluster]
     racks = 2
     hosts_per_rack = 1
@@ -112,9 +114,11 @@ TEST(WriteHeavyTest, FastPeersAreNotSlowedOnAPathWithALongRoundTrip) {
     per_host = 1
     memory = "64MiB"
     sibling_channels = 0
-    granted_pages_per_channel = 256
+    granted_pages_per_channel = {}
+    dirty_rate = "20MiB/s"
+    working_set_fraction = 0.01
     [traffic]
-    grant_writes_per_host = 25000
+    grant_writes_per_host = {}
     grant_write_bytes = [4096, 4096]
     notifications_per_host = 1000
     ring_requests_per_host = 50
@@ -124,14 +128,27 @@ TEST(WriteHeavyTest, FastPeersAreNotSlowedOnAPathWithALongRoundTrip) {
     [[steps]]
     action = "drain"
     racks = [0]
-  )",
-                                          "test")
-                                .value();
-  const Report report =
-      Simulate(scenario, {.fabric = FabricOptions{.host_rate = 312'500'000}}).value();
+  )";
+  Scenario scenario =
+      ParseScenario(fmt::format(kScenario, pages_per_channel, writes_per_second), "test").value();
+  scenario.seed = seed;
+  return Simulate(scenario, {.fabric = FabricOptions{.uplink_rate = 312'500'000}}).value();
+}
+
+TEST(WriteHeavyTest, FastPeersAreNotSlowedOnAPathWithALongRoundTrip) {
+  const Report report = DrainOverLongPath(25'000, 256);
   EXPECT_EQ(GetExitStatus(report), 0) << RenderText(report, false);
   EXPECT_EQ(report.migrations.completed, 1);
   EXPECT_LT(report.peer_latency_ms.max, 100);
+}
+
+// The peers' backlog stays just small enough for FINAL, and larger than the guest's dirty pages.
+TEST(WriteHeavyTest, GuestsPagesDoNotWaitForABacklogThatNothingReduces) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    const Report report = DrainOverLongPath(61'000, 32, seed);
+    EXPECT_EQ(report.migrations.completed, 1) << seed;
+    EXPECT_LT(report.drain_seconds, 5) << seed;
+  }
 }
 
 }  // namespace
