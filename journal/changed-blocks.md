@@ -14,8 +14,27 @@ QEMU's XBZRLE, with a cache as large as the guest, takes 2.06 times the link's l
 | A hash of each 512 bytes | 129 | 774 | no |
 | A delta against a cached copy | 4,096 | about 265 | no |
 
-The sizes are arithmetic. A cache that holds less than the working set misses on every page of a guest that sweeps it, and a host that is 86% full has no room for one that holds it all.
-Deltas are therefore not built, and so not compared on pages that real programs dirty. That comparison is open.
+The sizes are arithmetic. A cache that holds less than the working set misses on most pages, and a host that is 86% full has no room for one that holds it all.
+
+### On the pages that real programs change
+
+`tools/make_memory_corpus.py --changes` takes a snapshot of each program after 64,000, 16,000, 4,000 and 1,000 updates, half of which go to an eighth of the records. `resend_benchmark` replays them through the daemon's `FrameBuilder`
+and through `DeltaCache`, which only the benchmark links. Its deltas are runs of changed 8-byte words. It is told which pages will change, and caches only those, which favours it.
+Each cell is wire bytes over page bytes, in all later rounds and in the last. A cache's size is a part of the process's memory.
+
+| | PostgreSQL | Redis | SQLite | CPython |
+| --- | --- | --- | --- | --- |
+| The pages that change | 95% | 61% | 51% | 78% |
+| **Hashes, which take 1/16** | 0.64, 0.38 | 0.39, 0.12 | 0.45, 0.20 | 0.20, 0.10 |
+| A cache of 1/16 | 0.98, 0.90 | 0.91, 0.89 | 0.92, 0.87 | 0.92, 0.82 |
+| 1/4 | 0.86, 0.62 | 0.62, 0.43 | 0.68, 0.52 | 0.69, 0.53 |
+| 1/2 | 0.76, 0.46 | 0.37, 0.18 | 0.41, 0.24 | 0.41, 0.29 |
+| All | 0.56, 0.27 | 0.13, 0.02 | 0.32, 0.11 | 0.07, 0.02 |
+
+Both take 0.4 to 0.6 CPU s/GiB. Deltas need about half of the process's size to match the hashes, and with all of it they send 1.1 to 3 times fewer bytes. They would win where the working set is under a sixteenth of the guest, but such a guest's
+later rounds are a small part of its move. They would also show an observer how many words changed, and not only how many blocks. So the hashes stay.
+
+### The hash
 
 The hash has to resist a peer that chooses the bytes. One core of a Xeon, in blocks of 256 bytes that are in the cache:
 
@@ -33,7 +52,7 @@ A universal hash is enough, because neither the key nor a hash leaves the source
 - The sender copies a page once, and hashes and sends that copy. A compressor hashes its own copy, and those hashes count only if that copy is the one sent.
 - Each page of each batch either replaces its entry or erases it: a zero page, a page whose entry has no memory, and a frame that has to be sent again all erase.
 - A page with bytes in a state loses its entry before its next batch. `Mutation::kKeepBlockHashes` omits that, and `changed_blocks_test.cc` then finds the peer's bytes where the guest had restored its own.
-  The swarm runs with hashes in three seeds of five, but does not catch that mutation: its guests store only rising stamps, and never restore a value.
+  The swarm runs with hashes in three seeds of five. It missed that mutation while its guests stored only rising stamps. They now also clear what peers have written, and it failed within 1,000 seeds.
 - The receiver reads a partial page's blocks straight into guest memory, so it needs no buffer and no hashes.
 
 ## When to hash
@@ -62,4 +81,5 @@ A guest of 2 GiB that dirties twice its limit of 2.5 Gbit/s, 256 bytes a page, i
 That is 1.13 and 1.19 times the limit, where the aim was 1.5. The hashes do this by themselves: with the old throttle the simulator took 7.89 s. The native guest misses the aim of 98% of its speed, and I have not traced whether
 its write faults or the throttle cost that.
 
-A guest that rewrites whole pages is hashed for no gain. Stopping once nearly all compared blocks differ is not built.
+A guest that rewrites whole pages was hashed for no gain. `BlockHashPolicy` now counts what each resent batch saved. After 64 pages that saved less than a block each, only one huge page in eight is hashed, and the first saving there restores the rest.
+The throttle's probes supply those pages during the first round. Deciding for each page by itself would be safer, but could spare only a third copy, and a throttled guest has few.

@@ -66,8 +66,13 @@ Long rounds count toward a pause only once the guest is throttled.
 
 `single-vm` with 512 MiB, alternating on a busy machine, had blackouts of 4.6, 2.7, 0.24 and 1.9 ms in 0.6.0, and has 0.61, 1.5, 0.45 and 0.71. It was not measured on a quiet one.
 
+## While the cut is blocked
+
+A required peer that is silent, or a process that does not unmap a page, can hold up the cut for seconds. The guest stayed throttled meanwhile, and the link carried rounds that led nowhere. Lifting the limit at once would be wrong
+too: each ordinary wait for PREPARE would undo the convergence. So the limits are lifted, and the rounds stop, once the wait has outlasted `prepare_timeout` and has cost the guest as much time as it had lost before.
+That is at most twice the loss of the better choice. With a required peer that is paused for 4.5 s, a simulated guest at twice its link loses 1.8 s, where it lost 4.4, and moves in 5.78 s against 5.65.
+
 ## Not solved
 
 - Sources that share an uplink throttle their guests where waiting for a turn would do. Nine guests that each dirty 0.31 of it move in 10.3 s at a progress of 0.91, against 13.3 s at 0.985, both simulated.
-- A guest stays throttled while its cut waits for peers.
 - An API guest's whole-page writes are charged even if the page is already dirty.

@@ -41,6 +41,44 @@ On real processes and a busy machine, the first two rows take 4.89 and 5.02 s, w
 At 0.7 of a real uplink, one of two runs still stalled for 211 ms. Near the end a pass is one round, and I take it that two noisy ones started the throttle; that run was not traced. The first limit now needs a second without 10% of progress.
 Five runs at a load average above 100 then took 8.8, 9.2, 9.3, 11.7 and 16.3 s, with stalls of 2.5, 6.4, 4.6, 40 and 39 ms. The simulated case at 0.85 takes 12.7 s and stalls for 95 ms.
 
-## Not solved
+A trace of such a run shows why it varies. The first round leaves a backlog of 57 MB. Each later round forwards 2 MiB in 46 ms, which is 45.6 MB/s of a link of 62.5, while the peers write 43.75.
+The backlog drains by the difference, so a few percent of the link's use decide between 9 and 15 s.
 
-Peers that write faster than the path itself are still slowed. Only a design in which they send to both hosts would avoid that.
+## The window of a state
+
+That trace made me suspect the state's fixed window of 24 chunks. It was not the cause there, but its 384 KB did cap forwarded writes at 77 MB/s over a round trip of 5 ms. The window of a running guest's state now follows
+the path's rate and round trip, up to what the destination offers. Simulated, with 256 MiB and links of 2.5 Gbit/s; seconds / longest stall in ms:
+
+| round trip, and the peers' writes | fixed window | by the path |
+| --- | --- | --- |
+| 1 ms, 164 MB/s | 2.07 / 14 | 1.88 / 14 |
+| 5 ms, 102 MB/s | 4.91 / 2,843 | 1.86 / 34 |
+| 5 ms, 164 MB/s | 7.91 / 6,724 | 11.1 / 2,694 |
+
+The last row meets the next limit: a round has at most 2 MiB, and the next starts only when it is acknowledged.
+
+## Holding the peers once
+
+A slowed peer's calls queue up for as long as the rounds take to catch up. I tried to stop the peers entirely instead, for at most 125 ms, whenever the backlog would leave in that time and had not shrunk for eight times as long.
+It is [a patch](peer-writes-hold.patch) for the commit "Model peers' writes that are staged at the destination".
+
+In 48 simulated cases, with peers at 0.6 to 0.9 of an uplink, it changed six. The stall fell in two (1,659 to 1,319 ms and 1,177 to 350), and rose in four (4 to 98, 85 to 98, 41 to 227 and 591 to 763).
+I had forgotten that the peers' own link is as full: at 0.8 of it, they need four times a hold's length to catch up. On real processes, with 2 GB/s of writes into 40 MB, one run stalled for 131 ms with it, and one under another load for 340 without. It is not in the daemon.
+
+Two of those cases never ended, with or without it: see [the bug](bugs/bug-guest-pages-wait-for-backlog.md).
+
+## Staging writes at the destination
+
+Peers that write faster than the path itself are still slowed. To avoid that, a peer would send each write to both hosts. The source would still validate and acknowledge it, and forward only a reference. That is not built.
+`tools/check_staged_writes_model.py` checks its rules on one page: no write is lost in 22,204 states with two writes of a peer and two stores of the guest, nor in 205,688 with three writes. Removing any one of these loses a write:
+
+| rule | without it |
+| --- | --- |
+| A reference has a digest of the bytes, keyed for the attempt | A peer that sends the hosts different bytes changes memory that the guest has already read. Sender and sequence number alone do not suffice |
+| The destination answers which references it lacked, and the source marks those pages dirty | A lost or evicted copy is never repeated |
+| Taking a page for a batch drops its unsent references | An old write lands on the guest's later store |
+| A page is never in a batch and in references at once, in either order | They overtake each other |
+| References discard their page's block hashes | A restored block is not sent |
+| The cut waits for the last answer, and FINAL carries bytes | Nothing can repair a missing copy after the seal |
+
+The destination may drop any staged copy at any time, so its memory can be bounded freely. The design doubles such a peer's egress, and a destination behind the same slow link gains nothing.
