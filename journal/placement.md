@@ -137,7 +137,7 @@ A single `migrate` in a large fleet therefore no longer seeks out a lone patched
 
 ## Not solved
 
-A plan that needs a VM on an undrained host to move first is reported as not fitting. With no slack
+[Peers, attributes and making room](placement-groups.md) have their own entry. With no slack
 at all, 1 to 26 instances in 200 have a solution that the swaps miss.
 
 When one of rack-drain's 40 destinations dies after 0.5 s, the simulated drain takes 14.7 s (killed)

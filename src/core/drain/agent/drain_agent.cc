@@ -12,6 +12,7 @@
 #include "directory/records/vm_attributes.h"
 #include "drain/agent/directive_tracker.h"
 #include "drain/agent/evacuator.h"
+#include "drain/agent/foreign_attempt_monitor.h"
 #include "drain/agent/load_sampler.h"
 #include "drain/agent/peer_monitor.h"
 #include "drain/agent/rack_admission.h"
@@ -75,6 +76,7 @@ class DrainAgentImpl final : public DrainAgent {
     evacuator_ = std::make_unique<Evacuator>(environment_, vms, ledger_, self_,
                                              [this] { NotifyVmsChanged(); });
     relocator_.emplace(environment_, vms, *this, [this] { return evacuator_->IsRunning(); });
+    foreign_attempts_.emplace(environment_, vms);
     peer_monitor_.emplace(environment_.timers, vms, [this] { NotifyVmsChanged(); });
     load_sampler_.emplace(environment_.timers, vms);
     vms.SetSchedulerMessageCallback(std::bind_front(&DrainAgentImpl::OnSchedulerMessage, this));
@@ -305,6 +307,8 @@ class DrainAgentImpl final : public DrainAgent {
   void Update() {
     std::vector<LocalVm> vms = vms_->ListVms();
     if (evacuator_->IsInDrain()) UpdateLedger(vms);
+    if (foreign_attempts_->EndOverdueAttempts(vms, *evacuator_, directive_.settings()))
+      vms = vms_->ListVms();
     peer_monitor_->SetVmCount(vms.size());
     evacuator_->SetHeldVms(relocator_->ListHeldVms());
     // If this host died, nothing else would show that a VM which has left belongs to the drain.
@@ -431,6 +435,7 @@ class DrainAgentImpl final : public DrainAgent {
   std::unique_ptr<Evacuator> evacuator_;
   std::optional<Relocator> relocator_;
   std::optional<PeerMonitor> peer_monitor_;
+  std::optional<ForeignAttemptMonitor> foreign_attempts_;
   RackAdmission rack_admission_{environment_.store, self_, [this] { publisher_.RequestWrite(0s); }};
   RackScheduler scheduler_{environment_.store};
   std::optional<LoadSampler> load_sampler_;

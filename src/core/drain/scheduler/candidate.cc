@@ -111,7 +111,8 @@ std::optional<size_t> FindLeastLoaded(std::span<const Candidate> candidates, con
     // A VM that stays in its pool leaves the hosts without one to the VMs that need them.
     const bool leaves_pool = candidate.capacity.pool != vm.pool();
     return std::tuple(leaves_pool, !is_preferred, seconds, !candidate.is_patched,
-                      ~candidate.last_drained_id, ~candidate.capacity.GetFreeBytes());
+                      is_preferred ? ~candidate.last_drained_id : 0,
+                      ~candidate.capacity.GetFreeBytes(), ~candidate.last_drained_id);
   });
 }
 

@@ -101,6 +101,17 @@ TEST(PlacementTest, FewestMovesPrefersPatchedHostUntilItsLinkIsFourTimesTheFloor
   EXPECT_EQ(CountVmsPerCandidate(instance, PlacementGoal::kFewestMoves)[10], 40);
 }
 
+TEST(PlacementTest, EmptyPatchedHostWinsOverAFullerOneThatWasPatchedLater) {
+  PlacementInstance instance = CreateUniformInstance(1, 10, 3);
+  for (uint64_t index = 0; index < 3; ++index) {
+    instance.candidates[index].is_patched = true;
+    instance.candidates[index].last_drained_id = index + 1;
+  }
+  instance.candidates[2].capacity.used_bytes = 20 * kGiB;
+
+  EXPECT_THAT(CountVmsPerCandidate(instance), ElementsAre(0, 10, 0));
+}
+
 TEST(PlacementTest, KeepsVmsInTheirPools) {
   PlacementInstance instance = CreateUniformInstance(1, 3, 2);
   instance.candidates[0].capacity.pool = "backend";
