@@ -282,9 +282,9 @@ absl::StatusOr<int> RunDetachedDrain(ClusterClient& client, const v1::StartDrain
       !status.ok())
     return DescribeCommandError(status);
   if (is_json) {
-    PrintJson({{"id", started->id()},
-               {"was_joined", started->was_joined()},
-               {"blocked_vm_count", started->blocked_vm_count()}});
+    nlohmann::ordered_json object = {{"id", started->id()}, {"was_joined", started->was_joined()}};
+    if (started->blocked_vm_count() > 0) object["blocked_vm_count"] = started->blocked_vm_count();
+    PrintJson(object);
   } else {
     std::cout << DescribeStart(*started) << '\n';
   }
