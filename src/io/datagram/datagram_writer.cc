@@ -8,17 +8,24 @@ namespace cutover {
 
 DatagramWriter::DatagramWriter(TimerQueue& timers, int socket, DatagramBatch::SendFunction send,
                                const LocalHost& local)
-    : socket_(socket),
-      send_(std::move(send)),
+    : send_(std::move(send)),
       local_(local),
-      delay_queue_(timers),
+      delay_queue_(timers, [this] { SendBatch(); }),
       loss_random_(CombineSeeds(static_cast<uint64_t>(local.GetSelf().id), socket)) {}
 
 void DatagramWriter::Queue(const DatagramPeer& to, DatagramHeader header, ByteSpan payload) {
   header.sender = local_.GetSelf().id;
-  if (ApplyFault(to, header, payload)) return;
-  if (batch_.IsFull()) batch_.Send(send_);
-  batch_.Add(to.address, header, payload);
+  if (!ApplyFault(to, header, payload)) AddToBatch(to.address, header, payload);
+}
+
+void DatagramWriter::AddToBatch(const SocketAddress& to, const DatagramHeader& header,
+                                ByteSpan payload) {
+  if (batch_.IsFull()) SendBatch();
+  batch_.Add(to, header, payload);
+}
+
+void DatagramWriter::SendBatch() {
+  if (!batch_.IsEmpty()) batch_.Send(send_);
 }
 
 void DatagramWriter::QueueFragments(const DatagramPeer& to, DatagramHeader header, ByteSpan payload,
@@ -46,7 +53,7 @@ void DatagramWriter::Flush() {
     Queue(peer, {.socket = SocketIndex::kWake, .type = DatagramType::kWake}, {});
   }
   peers_to_wake_.clear();
-  if (!batch_.IsEmpty()) batch_.Send(send_);
+  SendBatch();
 }
 
 // Returns true if the datagram was dropped or delayed.
@@ -55,11 +62,11 @@ bool DatagramWriter::ApplyFault(const DatagramPeer& to, const DatagramHeader& he
   const LinkFault fault = local_.GetFault(to.id);
   if (fault.drop_outbound || loss_random_.DrawBool(fault.loss_probability)) return true;
   if (fault.outbound_delay == Duration::zero()) return false;
-  std::string datagram(AsText(GetRecordBytes(header)));
-  datagram += AsText(payload);
-  delay_queue_.Schedule(fault.outbound_delay, [this, to, bytes = std::move(datagram)] {
-    sendto(socket_, bytes.data(), bytes.size(), 0, to.address.Get(), to.address.GetSize());
-  });
+  // A system call for each datagram would limit a delayed link to 260 MB/s.
+  delay_queue_.Schedule(fault.outbound_delay,
+                        [this, address = to.address, header, bytes = std::string(AsText(payload))] {
+                          AddToBatch(address, header, AsBytes(bytes));
+                        });
   return true;
 }
 

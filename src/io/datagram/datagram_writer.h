@@ -43,8 +43,9 @@ class DatagramWriter {
 
  private:
   bool ApplyFault(const DatagramPeer& to, const DatagramHeader& header, ByteSpan payload);
+  void AddToBatch(const SocketAddress& to, const DatagramHeader& header, ByteSpan payload);
+  void SendBatch();
 
-  int socket_;
   DatagramBatch::SendFunction send_;
   const LocalHost& local_;
   DelayQueue delay_queue_;

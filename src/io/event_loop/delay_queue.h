@@ -13,8 +13,12 @@ namespace cutover {
 // the queue cancels them, and a task must not destroy it.
 class DelayQueue {
  public:
-  explicit DelayQueue(TimerQueue& timers)
-      : timers_(timers), timer_(timers, [this] { RunDueTasks(); }) {}
+  // `on_tasks_run` follows each series of tasks that were due together.
+  explicit DelayQueue(
+      TimerQueue& timers, std::function<void()> on_tasks_run = [] {})
+      : timers_(timers),
+        on_tasks_run_(std::move(on_tasks_run)),
+        timer_(timers, [this] { RunDueTasks(); }) {}
 
   bool IsEmpty() const { return tasks_.empty(); }
 
@@ -40,9 +44,11 @@ class DelayQueue {
       tasks_.extract(tasks_.begin()).mapped()();
     }
     if (!tasks_.empty()) timer_.StartAt(tasks_.begin()->first);
+    on_tasks_run_();
   }
 
   TimerQueue& timers_;
+  std::function<void()> on_tasks_run_;
   Timer timer_;
   std::multimap<TimePoint, std::function<void()>> tasks_;
 };
