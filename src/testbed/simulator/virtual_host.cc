@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "channel/load_monitor.h"
 
 namespace cutover::simulator {
 namespace {
@@ -214,6 +215,7 @@ TimePoint VirtualHost::RunTurn() {
   }
   if (!process_.IsRunning()) return kNever;
   const TimePoint now = process_.Now();
+  SampleLoad(now);
   if (now >= next_flush_time_) {
     core_->Flush(FlushScope::kAll);
     next_flush_time_ = process_.RoundUpToTick(now + Duration(1));
@@ -224,6 +226,16 @@ TimePoint VirtualHost::RunTurn() {
   const TimePoint timer_time = timers.GetNextDeadline();
   return std::min({packet_time, process_.RoundUpToTick(timer_time),
                    core_->HasUnsentFrames() ? next_flush_time_ : kNever});
+}
+
+void VirtualHost::SampleLoad(TimePoint now) {
+  const Duration elapsed = now - sample_time_;
+  if (elapsed < LoadMonitor::kSampleInterval) return;
+  const Duration busy_time = network_.GetBusyTime();
+  core_->AddLoadSample(options_.background_utilization +
+                       (ToSeconds(busy_time - sampled_busy_time_) / ToSeconds(elapsed)));
+  sample_time_ = now;
+  sampled_busy_time_ = busy_time;
 }
 
 void VirtualHost::Kill() {

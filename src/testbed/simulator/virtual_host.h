@@ -36,6 +36,8 @@ struct VirtualHostOptions {
   ClockSkew skew;
   // For all hosts or none. Without it, sessions open at once and packets cost no time.
   std::optional<NetworkCosts> network_costs;
+  // The host reports this much load beyond that of its packets, although it takes no time.
+  double background_utilization = 0;
   CompressionModel compression_model;
   // Without them, as toward a host of 0.6.0, each copy of a page is whole.
   bool has_block_hashes = false;
@@ -116,6 +118,7 @@ class VirtualHost {
   void StartCore();
   void BecomeReady();
   TimePoint RunTurn();
+  void SampleLoad(TimePoint now);
   void FreeProduct();
 
   uint32_t index_;
@@ -130,6 +133,8 @@ class VirtualHost {
   bool is_short_of_memory_ = false;
   std::function<bool(uint64_t, MemoryUse)> refuses_charge_;
   TimePoint next_flush_time_{};
+  TimePoint sample_time_{};
+  Duration sampled_busy_time_{};
   Counters final_counters_;
 
   std::unique_ptr<HostExtension> extension_;

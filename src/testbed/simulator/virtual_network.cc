@@ -40,12 +40,18 @@ void VirtualNetwork::Send(const HostRef& to, ByteSpan packet, bool is_urgent) {
 
 void VirtualNetwork::EnableCosts(const NetworkCosts& costs, Mutation mutation) {
   costs_ = costs;
-  handshaker_.emplace(process_.GetTimers(), process_.GetMachine().random.DrawBits(), mutation,
-                      VirtualHandshaker::Callbacks{
-                          .send = std::bind_front(&VirtualNetwork::SendFlight, this),
-                          .on_cryptography = [this] { busy_until_ += costs_.handshake_flight; },
-                          .on_established = std::bind_front(&VirtualNetwork::OnEstablished, this),
-                          .on_timeout = [this](HostId peer) { Disconnect(peer); }});
+  handshaker_.emplace(
+      process_.GetTimers(), process_.GetMachine().random.DrawBits(), mutation,
+      VirtualHandshaker::Callbacks{
+          .send = std::bind_front(&VirtualNetwork::SendFlight, this),
+          .on_cryptography = [this] { UseCore(busy_until_, costs_.handshake_flight); },
+          .on_established = std::bind_front(&VirtualNetwork::OnEstablished, this),
+          .on_timeout = [this](HostId peer) { Disconnect(peer); }});
+}
+
+Duration VirtualNetwork::GetBusyTime() const {
+  const TimePoint now = process_.GetMachine().scheduler.Now();
+  return total_cost_ - (std::max(busy_until_, now) - now);
 }
 
 VirtualNetwork::Session& VirtualNetwork::GetSession(const HostRef& host) {

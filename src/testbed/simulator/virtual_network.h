@@ -52,6 +52,9 @@ class VirtualNetwork final : public Network {
   // Replaces the features that this process offers, which are all by default.
   void SetFeatures(FeatureSet features) { features_ = features; }
 
+  // How long the core has worked so far.
+  Duration GetBusyTime() const;
+
   // How many sessions this process has started, including those since disconnected.
   uint64_t GetConnectCount() const { return connect_count_; }
 
@@ -81,6 +84,7 @@ class VirtualNetwork final : public Network {
   void OnEstablished(const HostRef& peer);
   void UseCore(TimePoint start, Duration cost) {
     busy_until_ = std::max(busy_until_, start) + cost;
+    total_cost_ += cost;
   }
 
   void Transmit(std::unique_ptr<Packet> packet);
@@ -101,6 +105,7 @@ class VirtualNetwork final : public Network {
   std::optional<VirtualHandshaker> handshaker_;
   // In the scheduler's time.
   TimePoint busy_until_{};
+  Duration total_cost_{};
   uint64_t connect_count_ = 0;
   std::vector<std::unique_ptr<Packet>> outbox_;
   // In the order of sending. It includes packets that are still on their way.

@@ -73,6 +73,7 @@ simulator::WorldOptions DrawWorld(Random& random, const PlanOverrides& overrides
       host.compression_model = [](VmId /*vm*/) { return simulator::CompressionRatios{2, 4, 5}; };
       if (world.seed % 2 == 0) host.core.migration.compression = CompressionPolicy::kAll;
     }
+    host.background_utilization = world.seed % 7 < 2 ? 1 : 0;
     host.has_drain_agent = has_drain_agents;
     host.bandwidth_bytes_per_second = DrawOneOf<uint64_t>(random, {0, 0, 4 << 20, 32 << 20});
     host.tick = DrawOneOf<Duration>(random, {0us, 0us, 100us, 500us});
