@@ -11,6 +11,8 @@ namespace cutover {
 enum class Feature : uint8_t {
   // The frames of a page connection may have a PageFrameExtension.
   kEncodedPages,
+  // A stream may have more than a send log in flight, and its receiver holds that behind a gap.
+  kLargeStreamWindows,
   kCount,
 };
 

@@ -8,8 +8,8 @@
 namespace cutover {
 
 struct ChannelOptions {
-  // Bound of one stream's send log, and so of the results that its receiver caches. A stream always
-  // accepts one operation.
+  // Bound of one stream's send log, unless it needs more in flight, and of the results that its
+  // receiver caches. A stream always accepts one operation.
   uint32_t send_log_bytes = 1 << 20;
   // Bound of one stream's transmitted and unacknowledged operations, on a short round trip.
   uint32_t window_bytes = 256 << 10;
@@ -35,8 +35,14 @@ struct ChannelOptions {
   // A few idle links are probed this often, in turn. One interval of silence causes a look-up.
   Duration heartbeat_interval = 1s;
 
-  // The window of a stream whose link has a long round trip, or a limit of its own.
-  uint32_t GetMaxWindowBytes() const { return std::max(window_bytes, send_log_bytes); }
+  // The window that a receiver of any version holds behind a gap, and the bound of a log's reads.
+  uint32_t GetFullWindowBytes() const { return std::max(window_bytes, send_log_bytes); }
+  // The bound of a window and its log with Feature::kLargeStreamWindows. A migration exports a log
+  // in one step of the loop, which takes about a millisecond for each MiB.
+  uint32_t GetMaxWindowBytes() const {
+    constexpr uint64_t kMaxGrowthFactor = 8;
+    return std::min<uint64_t>(kMaxGrowthFactor * GetFullWindowBytes(), UINT32_MAX);
+  }
 };
 
 }  // namespace cutover

@@ -66,6 +66,10 @@ const Stream* Endpoint::FindStream(VmId remote) const {
   return found == streams_by_remote_.end() ? nullptr : found->second;
 }
 
+void Endpoint::PrefetchStream(VmId remote) const {
+  if (const Stream* stream = FindStream(remote)) stream->PrefetchForSend();
+}
+
 Stream& Endpoint::CreateStream(VmId remote) {
   if (gone_peers_.Contains(remote) &&
       !IsMutated(context_.mutation, Mutation::kTrustForgottenPeers)) {

@@ -90,6 +90,10 @@ class Endpoint {
 
   const Stream* FindStream(VmId remote) const;
   void PrefetchStreamSlot(VmId remote) const { streams_by_remote_.prefetch(remote); }
+  // A hint that the VM is about to call `remote`. Only the streams of a VM with many miss the
+  // cache.
+  bool HasColdStreams() const { return streams_.size() > kMaxCachedStreamCount; }
+  void PrefetchStream(VmId remote) const;
   const std::vector<std::unique_ptr<Stream>>& GetStreams() const { return streams_; }
 
   uint64_t GetMemoryBytes() const;
@@ -140,6 +144,8 @@ class Endpoint {
 
  private:
   enum class Mode : uint8_t { kClosed, kGated, kOpen };
+
+  static constexpr size_t kMaxCachedStreamCount = 256;
 
   [[gnu::noinline]] Stream& CreateStream(VmId remote);
   void WriteDueFrames();

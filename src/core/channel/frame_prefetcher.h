@@ -22,7 +22,7 @@ class FramePrefetcher {
     for (const Frame& frame : frames_) frame.endpoint->PrefetchStreamSlot(frame.sender);
     for (Frame& frame : frames_) {
       frame.stream = frame.endpoint->FindStream(frame.sender);
-      Prefetch(frame.stream);
+      if (frame.stream != nullptr) frame.stream->PrefetchForFrame();
       frame.endpoint->GetHandler().PrefetchTarget(frame.operation);
     }
     for (const Frame& frame : frames_) {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/prefetch.h"
+#include "base/feature.h"
 #include "channel/backlog_window.h"
 #include "channel/stream.h"
 #include "cutover/internal/wire.pb.h"
@@ -131,11 +131,18 @@ void Link::OnHeard(TimePoint now) {
 
 uint32_t Link::GetStreamWindowBytes() const {
   const ChannelOptions& options = table_.context_.options;
-  if (window_.IsLimited()) return options.GetMaxWindowBytes();
-  const double size_bytes = options.window_bytes + kRoundTripsPerStreamWindow *
-                                                       window_.GetRecentBytesPerSecond() *
-                                                       ToSeconds(GetRoundTrip());
-  return static_cast<uint32_t>(std::min<double>(size_bytes, options.GetMaxWindowBytes()));
+  const auto get_window_bytes = [&](Duration round_trip) {
+    return options.window_bytes +
+           (kRoundTripsPerStreamWindow * window_.GetRecentBytesPerSecond() * ToSeconds(round_trip));
+  };
+  const uint32_t full_bytes = options.GetFullWindowBytes();
+  const double size_bytes = get_window_bytes(GetRoundTrip());
+  if (size_bytes < full_bytes && !window_.IsLimited()) return static_cast<uint32_t>(size_bytes);
+  if (!features_.Has(Feature::kLargeStreamWindows)) return full_bytes;
+  // Beyond that, the queue that a window builds must not raise it further.
+  const Duration round_trip = std::min(round_trip_.GetRecentMinRoundTrip(), GetRoundTrip());
+  return static_cast<uint32_t>(std::clamp<double>(get_window_bytes(round_trip + GetReorderWindow()),
+                                                  full_bytes, options.GetMaxWindowBytes()));
 }
 
 bool Link::IsLate(TimePoint time, TimePoint now) const {
@@ -163,6 +170,7 @@ void Link::AddBacklogBytes(uint64_t size_bytes, bool is_late) {
 void Link::OnFrameWritten(size_t size_bytes, bool has_content, bool is_late, TimePoint now) {
   if (is_local_) return;
   window_.AddSentBytes(size_bytes);
+  if (has_content) table_.load_.OnFrameSent();
   if (backlog_window_ != nullptr && now - last_late_time_ <= kLateDelay)
     AddBacklogBytes(size_bytes, is_late);
   uint64_t segment_bytes = window_.GetSegmentBytes();
@@ -204,7 +212,7 @@ void Link::OnPong(const wire::Control& pong, TimePoint now) {
   // A queue that is long enough looks like a series of outages, so the pacer takes every pong.
   pacer_.OnPong(now - ping_time, now, table_.context_.options,
                 std::min<Duration>(pong.batch_interval_us() * 1us, LoadMonitor::kMaxBatchInterval));
-  if (pacing_timer_.IsActive()) pacing_timer_.StartAt(pacer_.GetNextSendTime());
+  if (pacing_timer_.IsActive()) pacing_timer_.StartAt(GetNextBatchTime());
   if (ping_time < outage_end_) return;
   // The typical round trip sets the batch interval. The pings of one busy link would dominate it,
   // which pays only under jitter that dwarfs a batch: fewer packets then overtake each other.
@@ -310,9 +318,13 @@ Duration Link::GetFailureTimeout() const {
   return round_trip_.GetFailureTimeout(table_.context_.options);
 }
 
+TimePoint Link::GetNextBatchTime() const {
+  return pacer_.GetNextSendTime(table_.load_.GetSendInterval());
+}
+
 bool Link::PostponeFlush(TimePoint now) {
-  if (now >= pacer_.GetNextSendTime()) return false;
-  pacing_timer_.StartAt(pacer_.GetNextSendTime());
+  if (now >= GetNextBatchTime()) return false;
+  pacing_timer_.StartAt(GetNextBatchTime());
   return true;
 }
 
@@ -338,7 +350,7 @@ void Link::WriteStreams(TimePoint now) {
     std::ranges::stable_partition(streams_, &Stream::IsLight);
     while (WriteTurns(kMaxPacketBytes / 2, now)) continue;
   } else {
-    for (const Stream* stream : streams_) Prefetch(stream);
+    for (const Stream* stream : streams_) stream->PrefetchForFrame();
     for (const Stream* stream : streams_) stream->GetLog().PrefetchUntransmitted();
     WriteTurns(UINT32_MAX, now);
   }

@@ -56,7 +56,7 @@ class Link {
   void ScheduleFlush(Urgency urgency);
 
   // The bound of one stream's operations in flight. It grows with the link's bandwidth-delay
-  // product up to the whole log, and is the whole log while the link has a limit of its own.
+  // product, and is at least a whole log while the link has a limit of its own.
   uint32_t GetStreamWindowBytes() const;
   // False while the congestion window is full. Streams then send no operation and no large result.
   // Acknowledgments and control messages never wait.
@@ -136,7 +136,9 @@ class Link {
   Duration ReadInputDelay(const wire::Control& pong, TimePoint now);
   // Schedules a flush if a reply has made room for the waiting streams.
   void ResumeStreams(bool had_room);
-  // Returns true if the pacer postpones the batched flush.
+  // The earliest time for a batched flush.
+  TimePoint GetNextBatchTime() const;
+  // Returns true if the batched flush must wait for that time.
   bool PostponeFlush(TimePoint now);
   bool WriteTurns(uint32_t turn_bytes, TimePoint now);
   void WriteStreams(TimePoint now);
@@ -205,6 +207,8 @@ class LinkTable {
 
   // See LoadMonitor::AddSample.
   void AddLoadSample(double utilization) { load_.AddSample(utilization, GetActiveCount()); }
+
+  LoadMonitor& GetLoadMonitor() { return load_; }
 
   // About the median of the latest round trips on all links; 0 before the first.
   Duration GetTypicalRoundTrip() const { return typical_round_trip_; }

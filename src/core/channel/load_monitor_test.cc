@@ -25,6 +25,32 @@ TEST(LoadMonitorTest, IntervalOfOneLinkIsBelowARoundTrip) {
   EXPECT_EQ(monitor.GetBatchInterval(), 30us);
 }
 
+TEST(LoadMonitorTest, BatchesFramesOnlyWhileTheyAreManyAndTheLoopIsBusy) {
+  LoadMonitor monitor;
+  const auto send_frames = [&](int frame_count, double utilization) {
+    for (int sample = 0; sample < 500; ++sample) {
+      for (int index = 0; index < frame_count; ++index) monitor.OnFrameSent();
+      monitor.AddSample(utilization, 1);
+    }
+    return monitor.GetSendInterval();
+  };
+  EXPECT_EQ(send_frames(500, 1), 0ms);
+  EXPECT_EQ(send_frames(4000, 0.7), 0ms);
+  EXPECT_EQ(send_frames(4000, 1), 3ms);
+  EXPECT_EQ(monitor.GetBatchInterval(), 30us);
+  EXPECT_EQ(send_frames(500, 1), 0ms);
+}
+
+TEST(LoadMonitorTest, AsksForLongBatchesWhileManyFramesArrive) {
+  LoadMonitor monitor;
+  for (int sample = 0; sample < 20; ++sample) {
+    for (int index = 0; index < 4000; ++index) monitor.OnFrameReceived();
+    monitor.AddSample(1, 1);
+  }
+  EXPECT_EQ(monitor.GetBatchInterval(), 3ms);
+  EXPECT_EQ(monitor.GetSendInterval(), 0ms);
+}
+
 TEST(LoadMonitorTest, ReportsOnlyADelayThatEveryPacketOfASaturatedLoopHas) {
   LoadMonitor monitor;
   monitor.AddReceiveDelay(5ms);

@@ -30,7 +30,9 @@ class PacketPacer {
   }
 
   bool IsPacing() const { return interval_ > Duration::zero(); }
-  TimePoint GetNextSendTime() const { return last_send_time_ + interval_; }
+  TimePoint GetNextSendTime(Duration min_interval = {}) const {
+    return last_send_time_ + std::max(interval_, min_interval);
+  }
 
  private:
   // A round trip includes the intervals of both hosts, so this must exceed 2 for them to decay.

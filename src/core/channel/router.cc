@@ -95,6 +95,7 @@ bool Router::DispatchStreamFrame(Link& from, ByteSpan body, TimePoint now) {
   const std::optional<StreamFrame> frame = ParseStreamFrame(body);
   if (!frame) return false;
   const StreamHeader& header = frame->header;
+  if (header.operation_count > 0 && !from.IsLocal()) links_.GetLoadMonitor().OnFrameReceived();
   Endpoint* endpoint = FindEndpoint(header.receiver);
   if (endpoint == nullptr) {
     if (!delegate_.LogFrame(from, header.receiver, body)) SendRedirect(from, header.receiver);

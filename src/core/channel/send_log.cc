@@ -29,6 +29,8 @@ void SendLog::Append(const Caller& caller, const Operation& operation, ByteSpan 
   records_.AppendFields<LoggedOperation>(caller.cookie[0], caller.cookie[1], caller.kind,
                                          operation.kind, operation.length, operation.target,
                                          operation.argument, operation.generation);
+  // A VM appends to many logs in turn, which the processor's own prefetcher does not follow.
+  __builtin_prefetch(GetOperations().data() + GetCount() + 1, /*rw=*/1);
   if (payload.size() < kMinSharedPayloadBytes) {
     payloads_.Append(payload);
   } else {

@@ -58,7 +58,8 @@ class SendLog {
 
   bool IsEmpty() const { return records_.IsEmpty(); }
   uint32_t GetSizeBytes() const { return records_.GetSize() + payloads_.GetSize() + shared_bytes_; }
-  uint32_t GetUntransmittedBytes() const { return GetSizeBytes() - transmitted_.GetSizeBytes(); }
+  uint32_t GetTransmittedBytes() const { return transmitted_.GetSizeBytes(); }
+  uint32_t GetUntransmittedBytes() const { return GetSizeBytes() - GetTransmittedBytes(); }
   // The data that the results of its reads will have.
   uint32_t GetReadBytes() const { return read_bytes_; }
   // What the transmitted operations take of the stream's window.

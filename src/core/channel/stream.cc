@@ -65,14 +65,25 @@ ResultCode Stream::CheckWritable(size_t payload_bytes) {
   if (is_remote_gone_) return ResultCode::kRemoteGone;
   const ChannelContext& context = endpoint_.GetContext();
   // A read takes little of the log, but a guest that takes no events keeps each result.
-  if (log_.GetSizeBytes() < context.options.send_log_bytes &&
+  if ((log_.GetSizeBytes() < context.options.send_log_bytes ||
+       log_.GetSizeBytes() < GetLogLimitBytes()) &&
       (GetUnexportedOperationBytes() < endpoint_.GetUnexportedLogLimit() || TryStartPacing()) &&
-      log_.GetReadBytes() < context.options.GetMaxWindowBytes() &&
+      log_.GetReadBytes() < context.options.GetFullWindowBytes() &&
       (log_.IsEmpty() || ChargeGrowth(log_.GetGrowthBytes(payload_bytes)))) {
     return ResultCode::kOk;
   }
   if (!std::exchange(is_blocked_, true)) context.counters.Add(Counter::kSendLogFull);
   return ResultCode::kWouldBlock;
+}
+
+// A log grows only with what it has in flight, so a link's streams share its bandwidth-delay
+// product, and a stream toward a silent host stops growing.
+uint32_t Stream::GetLogLimitBytes() const {
+  const ChannelOptions& options = endpoint_.GetContext().options;
+  if (route_.link == nullptr) return options.send_log_bytes;
+  const uint32_t size_bytes =
+      std::min(2 * log_.GetTransmittedBytes(), route_.link->GetStreamWindowBytes());
+  return size_bytes > options.GetFullWindowBytes() ? size_bytes : options.send_log_bytes;
 }
 
 bool Stream::TryStartPacing() {
@@ -160,7 +171,8 @@ void Stream::EndAcknowledgedOperations(Sequence acknowledged, ByteSpan results, 
   unanswered_since_ = log_.IsEmpty() ? kNever : now;
   timeout_count_ = 0;
   if (std::exchange(is_timeout_probe_due_, false)) lost_ranges_.clear();
-  if (is_blocked_ && log_.GetSizeBytes() <= endpoint_.GetContext().options.send_log_bytes / 2) {
+  if (is_blocked_ && log_.GetSizeBytes() + (endpoint_.GetContext().options.send_log_bytes / 2) <=
+                         GetLogLimitBytes()) {
     is_blocked_ = false;
     endpoint_.GetHandler().OnWritable();
   }

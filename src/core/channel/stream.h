@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "channel/link.h"
 #include "channel/reorder_buffer.h"
 #include "channel/result_cache.h"
@@ -57,6 +58,9 @@ class Stream {
   TimePoint GetOldestSendTime() const { return send_times_.GetOldest(); }
   Sequence GetApplied() const { return applied_; }
 
+  // They load the fields that Send touches, those that a frame touches, and what those point to.
+  void PrefetchForSend() const { PrefetchUpTo(&applied_); }
+  void PrefetchForFrame() const { PrefetchUpTo(&last_retransmitted_); }
   void PrefetchRouteAndLog() const;
 
   uint64_t GetMemoryBytes() const {
@@ -126,6 +130,9 @@ class Stream {
  private:
   static constexpr uint32_t kMaxLightBytes = kMaxPacketBytes / 2;
 
+  void PrefetchUpTo(const void* field) const {
+    Prefetch(this, static_cast<const char*>(field) - reinterpret_cast<const char*>(this));
+  }
   void ReceiveAcknowledgment(const StreamFrame& frame, TimePoint now);
   void EndAcknowledgedOperations(Sequence acknowledged, ByteSpan results, TimePoint now);
   // Reports and removes the operations up to `last`.
@@ -163,6 +170,7 @@ class Stream {
   bool ChargeGrowth(size_t size_bytes) const;
   // Returns false if the operation must wait, unapplied, for its sender to repeat it.
   bool HasRoomForResult(const Operation& operation) const;
+  [[gnu::noinline]] uint32_t GetLogLimitBytes() const;
   // For a stream at the endpoint's limit. Returns false if it must refuse the call instead.
   [[gnu::noinline]] bool TryStartPacing();
   // The route must have a link.
@@ -182,12 +190,13 @@ class Stream {
   // Sets the fields that do not depend on what follows the record.
   void FillRecord(StreamRecord& record) const;
 
+  // A backend's streams do not fit the cache, so the fields are in descending order of use.
   Endpoint& endpoint_;
   Route& route_;
   Link* queued_link_ = nullptr;
-  SendLog log_;
+  // Of the operations that were sent since the last export, including those that have ended.
+  uint64_t sent_bytes_since_export_ = 0;
   SendTimes send_times_;
-  Sequence applied_ = 0;
 
   bool is_acknowledgment_due_ = false;
   bool has_gap_ = false;
@@ -202,6 +211,9 @@ class Stream {
   // Whether lost_ranges_ comes from a timeout, and the newest operation follows it.
   bool is_timeout_probe_due_ = false;
   uint8_t timeout_count_ = 0;
+  SendLog log_;
+
+  Sequence applied_ = 0;
   // When the oldest unacknowledged operation was last transmitted, or the last progress since.
   TimePoint timer_start_{};
   TimePoint unanswered_since_ = kNever;
@@ -210,27 +222,24 @@ class Stream {
   TimePoint behind_since_ = kNever;
   // The operation whose round trip is being measured from timer_start_; 0 if none.
   Sequence sampled_sequence_ = 0;
-  // The highest operation that has been sent again since the last timeout.
-  Sequence last_retransmitted_ = 0;
-
-  // The same for an operation that was applied, and whose result is missing.
-  Sequence last_fetched_ = 0;
   // The operations to send again, in ascending order.
   std::vector<SequenceRange> lost_ranges_;
-
   // Null unless operations are missing or postponed.
   std::unique_ptr<ReorderBuffer> held_frames_;
   // Null unless results are missing.
   std::unique_ptr<ReorderBuffer> held_acknowledgments_;
   ResultCache results_;
+
+  // The highest operation that has been sent again since the last timeout.
+  Sequence last_retransmitted_ = 0;
+  // The same for an operation that was applied, and whose result is missing.
+  Sequence last_fetched_ = 0;
   Sequence exported_sequence_ = 0;
   uint64_t exported_version_ = 0;
   Sequence exported_applied_ = 0;
   // The last result that ExportPrefix has exported, or 0, and the value of `applied_` at that time.
   Sequence prefix_last_result_ = 0;
   Sequence prefix_applied_ = 0;
-  // Of the operations that were sent since the last export, including those that have ended.
-  uint64_t sent_bytes_since_export_ = 0;
   uint64_t recent_result_bytes_ = 0;
 };
 

@@ -64,6 +64,11 @@ class Domain final : private StreamHandler {
   Endpoint& GetEndpoint() { return endpoint_; }
   const Endpoint& GetEndpoint() const { return endpoint_; }
 
+  void PrefetchPort(PortNumber port) const {
+    ports_.PrefetchEntry(port);
+    if (!endpoint_.HasColdStreams()) return;
+    if (const Port* entry = ports_.Find(port)) endpoint_.PrefetchStream(entry->remote);
+  }
   void PrefetchMapping(MappingHandle handle) const { mappings_.PrefetchEntry(handle); }
 
   CallResult AllocatePort(VmId remote);

@@ -70,7 +70,7 @@ class ProgramVcpu final : public Vcpu {
   }
   CallResult Revoke(GrantRef ref) override { return domain_.Revoke(ref); }
 
-  void PrefetchPort(PortNumber port) const override { domain_.GetPorts().PrefetchEntry(port); }
+  void PrefetchPort(PortNumber port) const override { domain_.PrefetchPort(port); }
   void PrefetchMapping(MappingHandle handle) const override { domain_.PrefetchMapping(handle); }
 
   CallResult Bind(VmId remote, PortNumber remote_port, Cookie cookie) override {

@@ -1,7 +1,6 @@
 // A backend's stream carries a whole link's traffic over a path that is long, or has jitter and
 // loss.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -15,6 +14,8 @@ namespace {
 // 5,000 writes and 50,000 notifications a second, or about 11 MB/s.
 constexpr Duration kWriteInterval = 200us;
 constexpr uint64_t kCallsPerWrite = 11;
+// A write has half a page on average, and each call a record of 40 bytes.
+constexpr uint64_t kCallsPerMebibyte = kCallsPerWrite * (1 << 20) / (2048 + (40 * kCallsPerWrite));
 
 // Calls on port 1 and mapping 1 in an open loop, from the first signal on. A call's latency counts
 // from its scheduled time, so it includes the wait for room in the send log.
@@ -37,6 +38,7 @@ class BackendProgram final : public GuestProgram {
     return issue_times_.empty() ? kNever : issue_times_.front();
   }
 
+  uint64_t GetIncompleteCount() const { return issued_count_ - completed_count_; }
   TimePoint GetOldestIncompleteTime() const { return GetScheduledTime(completed_count_); }
 
  private:
@@ -116,6 +118,12 @@ class BacklogTest : public testing::Test {
     return max_latency_ms;
   }
 
+  // The stream then needs 2.5 MB in flight.
+  void UseLongPath() {
+    RampLatency(100ms, 1s);
+    testbed_.GetWorld().RunFor(8s);
+  }
+
   void ExpectRecoveryFromPause(Duration timeout) {
     EXPECT_LT(MeasureMaxLatencyMs(1s), 200);
     testbed_.GetHost(0).GetProcess().Pause();
@@ -171,11 +179,36 @@ TEST_F(BacklogTest, AcceptedCallsMeetTheBoundAfterALongPause) {
   EXPECT_LT(MeasureMaxLatencyMs(100ms), 20);
 }
 
-// An open bug: 11 MB/s for the longest round trip, of 163 ms, is more than a send log holds.
-TEST_F(BacklogTest, BusyStreamFallsBehindUnderHeavyJitter) {
+// 11 MB/s for the longest round trip, of 163 ms, is more than `send_log_bytes`.
+TEST_F(BacklogTest, BusyStreamKeepsItsRateUnderHeavyJitter) {
   testbed_.GetFabric().SetOptions({.latency = 1500us, .jitter = 80ms});
-  const int64_t max_latency_ms = MeasureMaxLatencyMs(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 200), "max_latency_ms");
+  EXPECT_LT(MeasureMaxLatencyMs(3s), 200);
+}
+
+TEST_F(BacklogTest, LogFollowsTheBandwidthDelayProduct) {
+  UseLongPath();
+  EXPECT_LT(MeasureMaxLatencyMs(1s), 220);
+}
+
+TEST_F(BacklogTest, LogTowardAHostWithoutLargeWindowsKeepsItsSize) {
+  testbed_.GetHost(1).GetNetwork().SetFeatures({});
+  UseLongPath();
+  EXPECT_GT(MeasureMaxLatencyMs(1s), 2000);
+  EXPECT_LT(program_.GetIncompleteCount(), kCallsPerMebibyte * 11 / 10);
+}
+
+TEST_F(BacklogTest, LogStopsGrowingTowardASilentHost) {
+  testbed_.GetHost(1).GetProcess().Pause();
+  testbed_.GetWorld().RunFor(2s);
+  EXPECT_NEAR(program_.GetIncompleteCount(), kCallsPerMebibyte, kCallsPerMebibyte / 10);
+}
+
+TEST_F(BacklogTest, LogGrowsOnlyWithinTheHostsMemory) {
+  testbed_.GetHost(0).SetChargeFilter(
+      [](uint64_t size_bytes, MemoryUse /*use*/) { return size_bytes > (512 << 10); });
+  UseLongPath();
+  EXPECT_GT(MeasureMaxLatencyMs(1s), 2000);
+  EXPECT_LT(program_.GetIncompleteCount(), kCallsPerMebibyte);
 }
 
 TEST_F(BacklogTest, RoundTripThatRisesWithoutAQueueCausesNoBacklog) {
