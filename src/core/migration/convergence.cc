@@ -33,6 +33,15 @@ bool CanContinueInline(const RoundHistory& history, const RoundResult& round,
          round.GetRemainingBytes() <= round_count * GetMaxInlineBytes(options);
 }
 
+// Long rounds are for the throttles to shorten. Neither does if their cause is accesses that FINAL
+// can carry.
+bool CanPause(const RoundResult& round, const MigrationOptions& options) {
+  const bool are_accesses_accepted =
+      round.access_bytes > round.guest_bytes && round.access_bytes <= round.max_access_bytes;
+  return !round.is_guest_paused &&
+         (IsShortRound(round, options) || round.is_guest_throttled || are_accesses_accepted);
+}
+
 }  // namespace
 
 bool IsShortRound(const RoundResult& round, const MigrationOptions& options) {
@@ -48,12 +57,7 @@ Decision ChooseStep(RoundHistory history, const RoundResult& round,
   const bool is_short = IsShortRound(round, options);
   history.last_remaining_bytes = size_bytes;
   const bool is_guest_large = round.guest_bytes > round.max_guest_bytes;
-  // Long rounds are for the throttles to shorten. Neither does if their cause is accesses that
-  // FINAL can carry.
-  const bool is_irreducible =
-      round.is_guest_throttled ||
-      (round.access_bytes > round.guest_bytes && round.access_bytes <= round.max_access_bytes);
-  const bool can_pause = !round.is_guest_paused && (is_short || is_irreducible);
+  const bool can_pause = CanPause(round, options);
   if (has_stalled && is_guest_large && can_pause) ++history.stalls_before_pause;
   const bool can_continue_inline = CanContinueInline(history, round, options);
   const Step next_round = can_continue_inline ? Step::kContinueInline : Step::kContinue;
