@@ -192,8 +192,9 @@ SnapshotQuery QueryHostsWithReports(const std::set<std::string>& names, bool inc
 }
 
 DrainQuery ReadHosts(const std::set<std::string>& names) {
+  // A lagging member could omit a drain that an earlier round has seen in a directive.
   return {[names](const DrainSnapshot& /*snapshot*/) { return QueryHostsWithReports(names); },
-          QueryDrains};
+          RequireLog({QueryDrains}).front()};
 }
 
 DrainQuery ReadDrains(uint64_t id, bool includes_ended, bool includes_vms) {
