@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "directory/recovery/bulk_claim.h"
+
 namespace cutover {
 namespace {
 
@@ -20,6 +22,7 @@ ClaimAudit::ClaimAudit(StoreClient& client, StoreVmDirectory& vms, ReportSource&
       source_(source),
       self_(std::move(self)),
       on_duplicate_(std::move(on_duplicate)),
+      checked_generation_(client.GetStore().GetAttachment().generation),
       timer_(client.GetTimers(), [this] { CheckNextVm(); }),
       attachment_watch_(client.GetStore().WatchAttachment([this] { OnAttachmentChange(); })) {
   timer_.StartAfter(kCheckInterval);
@@ -27,10 +30,12 @@ ClaimAudit::ClaimAudit(StoreClient& client, StoreVmDirectory& vms, ReportSource&
 
 void ClaimAudit::OnAttachmentChange() {
   const Generation generation = client_.GetStore().GetAttachment().generation;
+  if (!generation.is_open) scan_ = nullptr;
   if (!generation.is_open || std::exchange(checked_generation_, generation) == generation) return;
-  pending_vms_ = source_.ListCopies();
-  std::ranges::reverse(pending_vms_);
-  CheckPendingVms();
+  scan_ = ListUnclaimedVms(client_, source_, self_, [this](std::vector<VmId> vms) {
+    pending_vms_ = std::move(vms);
+    CheckPendingVms();
+  });
 }
 
 void ClaimAudit::CheckPendingVms() {

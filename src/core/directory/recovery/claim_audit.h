@@ -39,6 +39,7 @@ class ClaimAudit {
   VmId last_checked_vm_{};
   // What the check at the opening has yet to start, from the back.
   std::vector<VmId> pending_vms_;
+  RequestHandle scan_;
   std::map<VmId, RequestHandle> checks_;
   Timer timer_;
   RequestHandle attachment_watch_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "directory/records/names.h"
+#include "directory/recovery/bulk_claim.h"
 #include "directory/recovery/generation.h"
 #include "directory/recovery/recovery.h"
 
@@ -129,12 +130,31 @@ void HostReporter::OnOwnRecordRestored() {
                     next_task_id_++);
     }
   }
-  pending_vms_ = source_.ListCopies();
-  std::ranges::reverse(pending_vms_);
-  for (size_t count = 0; count < kMaxConcurrentClaims && !pending_vms_.empty(); ++count) {
-    ClaimNextCopy(next_task_id_++);
+  // Peers may be waiting for a VM that is in an attempt, so its claim waits for no batch.
+  std::vector<VmId> idle_vms;
+  pending_vms_.clear();
+  for (const VmId vm : source_.ListCopies()) {
+    const std::optional<TransitionRequest> claim = source_.GetClaim(vm);
+    const bool is_idle = claim && claim->transition == Transition::kClaimOwnership;
+    (is_idle ? idle_vms : pending_vms_).push_back(vm);
+  }
+  StartClaims();
+  if (!idle_vms.empty()) {
+    const size_t task_id = next_task_id_++;
+    tasks_[task_id] =
+        ClaimIdleVms(client_, vms_, source_, options_.self.GetRef(), std::move(idle_vms),
+                     [this, task_id](const std::vector<VmId>& vms) {
+                       pending_vms_.insert(pending_vms_.end(), vms.begin(), vms.end());
+                       StartClaims();
+                       FinishTask(task_id);
+                     });
   }
   if (tasks_.empty() || IsMutated(options_.mutation, Mutation::kReportBeforeClaim)) WriteReport();
+}
+
+void HostReporter::StartClaims() {
+  for (size_t count = 0; count < kMaxConcurrentClaims && !pending_vms_.empty(); ++count)
+    ClaimNextCopy(next_task_id_++);
 }
 
 std::optional<HostView> HostReporter::PlanPeerHost(const HostRef& host,

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "directory/records/transitions.h"
 #include "directory/recovery/directory_opener.h"
 #include "directory/recovery/generation.h"
 #include "directory/recovery/host_restoration.h"
@@ -29,7 +30,6 @@ class HostReportTest : public DirectoryTest {
     }
 
     std::optional<TransitionRequest> GetClaim(VmId vm) const override {
-      queried_vms.insert(vm);
       const auto found = claims.find(vm);
       return found == claims.end() ? std::nullopt : std::optional(found->second);
     }
@@ -54,7 +54,6 @@ class HostReportTest : public DirectoryTest {
 
     TestHost& host;
     std::map<VmId, TransitionRequest> claims;
-    mutable std::set<VmId> queried_vms;
     std::vector<HostRef> peers;
     RequestHandle report;
   };
@@ -102,6 +101,22 @@ class HostReportTest : public DirectoryTest {
 
   void WriteRecord(const std::string& key, const std::string& value) {
     EXPECT_TRUE(database_.Execute({.on_success = {StoreOperation::Put(key, value)}}).ok());
+  }
+
+  void CreateRunningVms(uint64_t count) {
+    for (uint64_t id = 1; id <= count; ++id) {
+      ASSERT_EQ(CreateVm(first_.host, VmId{id}, fmt::format("vm{}", id)), absl::OkStatus());
+      first_.RunVm(VmId{id}, fmt::format("vm{}", id), 1);
+    }
+  }
+
+  // True if the record has the first host's claim in a generation after the restore.
+  bool HasClaim(VmId vm) const {
+    records::VmRecord record;
+    const GenerationId generation = first_.host.client.GetGenerationId();
+    return record.ParseFromString(database_.Get(GetVmKey(vm)).value_or(KeyValue()).value) &&
+           record.owner().name() == "a" && generation != restored_generation_ &&
+           HasOwnerClaim(record, generation);
   }
 
   // After the backup, "moved" leaves b for a, b restarts, and "created" takes a destroyed VM's
@@ -189,18 +204,61 @@ TEST_F(HostReportTest, OwnerRepairsAStaleRecordWithoutANewGeneration) {
 TEST_F(HostReportTest, ReportAndAuditBoundTheirConcurrentRequests) {
   constexpr uint64_t kVmCount = 600;
   for (uint64_t id = 1; id <= kVmCount; ++id) first_.RunVm(VmId{id}, fmt::format("vm{}", id), 1);
-  const auto count_first_queries = [&] {
-    first_.queried_vms.clear();
-    RunUntil([&] { return !first_.queried_vms.empty(); });
-    return first_.queried_vms.size();
+  // Each request takes 1 ms, so those of one step are concurrent.
+  const auto run_until = [&](const std::function<bool()>& is_done) {
+    while (!is_done()) {
+      const uint64_t count = first_.host.store.GetCommitCount();
+      RunFor(500us);
+      ASSERT_LE(first_.host.store.GetCommitCount() - count, 256 + 4);
+    }
+  };
+  const auto has_all_records = [&] {
+    return std::ranges::all_of(first_.claims,
+                               [&](const auto& claim) { return HasClaim(claim.first); });
   };
   Restore({});
-  EXPECT_LE(count_first_queries(), 256);
-  RunUntil([&] { return IsOpen(); });
-  for (const auto& [vm, claim] : first_.claims) EXPECT_TRUE(database_.Get(GetVmKey(vm)));
-  EXPECT_LE(count_first_queries(), 256);
-  RunFor(5s);
-  EXPECT_EQ(first_.queried_vms.size(), kVmCount);
+  run_until(has_all_records);
+  RunFor(1s);
+  ASSERT_FALSE(IsOpen());
+  // Only the audit at the opening restores these.
+  for (const auto& [vm, claim] : first_.claims) {
+    WriteRecord(GetVmKey(vm),
+                CreateIdleRecord(claim.spec, second_->GetRef(), 1, 0).SerializeAsString());
+  }
+  run_until([&] { return IsOpen(); });
+  const TimePoint open_time = clock_.Now();
+  run_until([&] { return clock_.Now() > open_time + 5s || has_all_records(); });
+  EXPECT_TRUE(has_all_records());
+}
+
+TEST_F(HostReportTest, RestartCostsOneRequestForDozensOfVms) {
+  CreateRunningVms(1000);
+  const uint64_t count = first_.host.store.GetCommitCount();
+  Restore(database_.CreateBackup());
+  WaitUntilOpen();
+
+  for (const auto& [vm, claim] : first_.claims) ASSERT_TRUE(HasClaim(vm));
+  EXPECT_LT(first_.host.store.GetCommitCount() - count, 150);
+}
+
+TEST_F(HostReportTest, BatchOfClaimsDoesNotUndoAMove) {
+  CreateRunningVms(100);
+  uint64_t last_id = 0;
+  // The host's state and the record both change at each step of its report.
+  for (Duration delay = 0s; delay < 20ms; delay += 500us) {
+    Restore(database_.CreateBackup());
+    RunUntil([&] { return first_.host.client.GetGenerationId() != restored_generation_; });
+    RunFor(delay);
+    const VmId vm{++last_id};
+    const v1::VmSpec spec = first_.claims.extract(vm).mapped().spec;
+    const records::VmRecord moved =
+        CreateIdleRecord(spec, second_->GetRef(), 2, first_.host.client.GetGenerationId());
+    WriteRecord(GetVmKey(vm), moved.SerializeAsString());
+    WaitUntilOpen();
+
+    ASSERT_EQ(database_.Get(GetVmKey(vm))->value, moved.SerializeAsString());
+    for (const auto& [other, claim] : first_.claims) ASSERT_TRUE(HasClaim(other));
+  }
 }
 
 TEST_F(HostReportTest, HostRewritesItsRecordBeforeItsFirstReport) {
