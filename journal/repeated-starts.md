@@ -31,6 +31,15 @@ Each write of the lease now has the command log's guards, which also saved the s
 
 Copies still arrive, and each costs a handshake and a read of the log. In `OneHostPlansASlowStartAndAllAnswer`, one host of 40 plans. Dozens of different starts still take turns, and can outlast their timeout.
 
-## State
+## The host acknowledges the call
 
-The lease is not in the product. It is [a patch](repeated-starts.patch) for commit d27e557. With it, four cases of `SlowSourceTest.PagesYieldToChannels` with 60 ms of jitter each abort one attempt, which has not been traced.
+A host now sends gRPC's initial metadata once etcd has answered it for the call. The CLI waits 2 s for each such host before it sends another copy.
+After three errors from such hosts it also waits 100 ms before each next one: while the directory recovered, one `host list --rack` had made 380 etcd requests a second on 20 hosts.
+
+| option | verdict |
+| --- | --- |
+| Acknowledge on receipt | Not built. A rack that is cut off from etcd would cost 2 s for each host |
+| Acknowledge after etcd's first answer | Chosen. One host of 280 then ran the start of 200 sources, in 1.3 s |
+| Double the copies for hosts that do not acknowledge | Not built. It would pass 60 hosts that hang, but a slow host of 0.6.0 would draw hundreds of copies |
+
+The lease stays for different starts, and for clients that ignore the acknowledgment.

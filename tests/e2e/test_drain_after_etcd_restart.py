@@ -200,3 +200,18 @@ def test_status_names_what_a_suspended_vm_waits_for(fleet):
     for host, expected_text in (("source", "witnesses"), ("other", "cutover vm destroy web")):
         repeat_until_success(fleet, "host", "fence", host)
         assert poll_until(lambda: expected_text in get_detail(), 30), get_detail()
+
+
+def test_dead_rack_blocks_only_its_own_drain(start_cluster):
+    cluster = start_cluster("--racks", 3, "--hosts-per-rack", 3)
+    cluster.create_vm("web", "r1h0")
+    cluster.create_vm("db", "r0h0")
+    members = ["etcd0", "etcd1", "etcd2"]
+    for node in ["r0h0", "r0h1", "r0h2", *members]:
+        cluster.kill(node)
+    for member in members:
+        cluster.run("cluster", "restart", member)
+
+    repeat_until_success(cluster, "drain", "--rack", 1)
+    assert cluster.get_vm("web")["host"].startswith("r2")
+    assert "is recovering" in cluster.run("drain", "--rack", 0, expected_status=1).stderr

@@ -142,6 +142,8 @@ struct DrainSnapshot {
   bool is_interruption_written = false;
   // That of all the reads, by CombineGenerations; nullopt before the first.
   std::optional<Generation> generation;
+  // True if that generation was kMinRecoveryDuration old before the first read.
+  bool has_min_recovery_age = false;
   // The highest revision that a read has seen, from the first one through the log on; 0 before.
   Revision logged_revision = 0;
 

@@ -23,7 +23,11 @@ class SnapshotRead {
   SnapshotRead(StoreClient& store, DrainSnapshot snapshot, Duration timeout,
                ResultCallback<DrainSnapshot> done)
       : store_(store), snapshot_(std::move(snapshot)), timeout_(timeout), done_(std::move(done)) {
-    if (!snapshot_.generation) snapshot_.generation = store.GetStore().GetAttachment().generation;
+    if (snapshot_.generation) return;
+    const Attachment attachment = store.GetStore().GetAttachment();
+    snapshot_.generation = attachment.generation;
+    snapshot_.has_min_recovery_age =
+        store.GetTimers().Now() - attachment.start_time >= kMinRecoveryDuration;
   }
 
   void Start(const SnapshotQuery& query) {
@@ -98,6 +102,7 @@ class SnapshotRead {
     std::erase_if(snapshot_.hosts, [](const auto& entry) { return !entry.second.IsRegistered(); });
     const Generation generation =
         CombineGenerations(snapshot_.GetGeneration(), store_.GetStore().GetAttachment().generation);
+    snapshot_.has_min_recovery_age &= generation.id == snapshot_.GetGeneration().id;
     // A listing does not say at which revision it was read.
     if (has_read_prefix_ || generation != snapshot_.generation) snapshot_.logged_revision = 0;
     snapshot_.generation = generation;

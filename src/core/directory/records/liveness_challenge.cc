@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -9,6 +10,11 @@
 
 namespace cutover {
 namespace {
+
+constexpr Duration kMaxPromptLatency = 20ms;
+constexpr int kPollBackoffFactor = 20;
+// With the interval and a failover, this stays well within the 8 s for which a fence probes.
+constexpr Duration kMaxPollBackoff = 2s;
 
 std::string GetChallengeKey(const HostRef& host) {
   return fmt::format("{}challenges/{}", kKeyPrefix, host.name);
@@ -24,20 +30,25 @@ class ChallengeResponder {
         guard_(RequireUnfenced(self)),
         watch_(client.GetStore().Watch(
             key_, [this](const std::optional<KeyValue>& entry) { AnswerChallenge(entry); })) {
-    SchedulePoll();
+    SchedulePoll(Duration::zero());
   }
 
  private:
-  void SchedulePoll() {
+  // The polls of a large fleet could keep a slow store slow, since each late one causes probes.
+  void SchedulePoll(Duration last_latency) {
+    const Duration backoff = std::clamp(kPollBackoffFactor * (last_latency - kMaxPromptLatency),
+                                        Duration::zero(), kMaxPollBackoff);
     const Duration jitter(client_.GetRandom().DrawBelow(kChallengePollInterval.count() / 2));
-    poll_ = client_.Schedule(kChallengePollInterval * 3 / 4 + jitter, [this] { ReadKey(); });
+    poll_ =
+        client_.Schedule(kChallengePollInterval * 3 / 4 + jitter + backoff, [this] { ReadKey(); });
   }
 
   void ReadKey() {
     poll_ = client_.Commit({.on_success = {StoreOperation::Get(key_)}}, kNoTimeout,
-                           [this](const absl::StatusOr<TransactionResult>& result) {
+                           [this, start_time = client_.GetTimers().Now()](
+                               const absl::StatusOr<TransactionResult>& result) {
                              if (result.ok()) AnswerChallenge(result->GetEntry(0));
-                             SchedulePoll();
+                             SchedulePoll(client_.GetTimers().Now() - start_time);
                            });
   }
 

@@ -29,11 +29,15 @@ namespace {
 // The host does not announce that a VM has arrived or that it is empty, so the agent polls, but
 // only while one of the two is expected.
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kPacedPollInterval = 250ms;
 constexpr Duration kFirstEmptyPollInterval = 1ms;
 
 // The least time between two writes of the host's usage.
 constexpr Duration kWriteInterval = 20ms;
 constexpr Duration kWriteIntervalWhileMigrating = 500ms;
+// Up to 300 sources then write 100 reports a second together, and none seems unreachable.
+constexpr Duration kWriteIntervalPerSource = 10ms;
+constexpr Duration kMaxSourceWriteInterval = 3s;
 
 // An update lists every VM, and a write holds them all. These bound the share of the host's loop
 // and of the directory that a host with thousands of VMs spends on them.
@@ -324,8 +328,11 @@ class DrainAgentImpl final : public DrainAgent {
       return;
     }
     const bool is_migrating = IsDraining() || std::ranges::any_of(vms, IsMigrating);
-    publisher_.RequestWrite(std::max(is_migrating ? kWriteIntervalWhileMigrating : kWriteInterval,
-                                     std::ssize(vms) * kWriteIntervalPerVm));
+    publisher_.RequestWrite(
+        std::max({is_migrating ? kWriteIntervalWhileMigrating : kWriteInterval,
+                  std::ssize(vms) * kWriteIntervalPerVm,
+                  std::min(directive_.plan().fleet_source_count() * kWriteIntervalPerSource,
+                           kMaxSourceWriteInterval)}));
 
     update_timer_.StartNoLaterThan(std::max(next_event_time, next_update_time_));
     if (IsCordoned() && vms.empty()) {
@@ -333,7 +340,9 @@ class DrainAgentImpl final : public DrainAgent {
       empty_poll_interval_ = std::min(2 * empty_poll_interval_, kPollInterval);
     } else if (is_migrating ||
                std::ranges::count(vms, Residency::kSettling, &LocalVm::residency) > 0) {
-      update_timer_.StartNoLaterThan(std::max(now + kPollInterval, next_update_time_));
+      const bool is_idle = evacuator_->IsPaced() && std::ranges::none_of(vms, IsMigrating);
+      update_timer_.StartNoLaterThan(
+          std::max(now + (is_idle ? kPacedPollInterval : kPollInterval), next_update_time_));
     }
   }
 

@@ -106,6 +106,7 @@ void Evacuator::SetDirective(const records::HostDirective& directive, const Patc
   if (!is_same_drain) {
     ResetDrainState();
     chooser_.SetPlan(directive, patch_level);
+    pacer_.Start(directive.plan().fleet_source_count());
     vms_.SetPageWeight(1);
     OrderPlannedVms(directive.plan());
     start_time_ =
@@ -211,7 +212,8 @@ TimePoint Evacuator::Advance(std::vector<LocalVm>& vms, bool may_start_attempts)
   is_short_of_time_ = settings_.urgent() || IsDeadlineAtRisk(vms);
   if (may_start_attempts && GetHoldReason().empty() && !IsStartDelayed()) StartAttempts(vms);
   refresh_list();
-  if (GetHoldReason().empty()) ReportToScheduler(vms);
+  // The first report costs the scheduler a handshake.
+  if (GetHoldReason().empty() && !pacer_.IsWaitingForFirstTurn()) ReportToScheduler(vms);
   const v1::DrainProgress progress = MeasureProgress(vms);
   const bool is_copying = progress.in_flight_count() > 0 && !is_suspended_;
   rate_.AddSample(environment_.timers.Now(), progress.moved_bytes(), progress.remaining_bytes(),
@@ -288,13 +290,14 @@ size_t Evacuator::CountUsedSlots(const std::vector<LocalVm>& vms) {
 void Evacuator::StartAttempts(const std::vector<LocalVm>& vms) {
   size_t slot_count = CountUsedSlots(vms);
   is_choice_deferred_ = false;
-  if (slot_count >= settings_.max_in_flight()) return;
+  if (slot_count >= settings_.max_in_flight() || pacer_.IsWaiting()) return;
   // Starting one attempt invalidates the host's list.
   std::vector<std::pair<v1::VmSpec, VmState*>> queue;
   for (const QueuedVm& vm : ListStartableVms(vms)) queue.emplace_back(*vm.spec, vm.state);
   const size_t max_deferred_count = chooser_.GetScheduler().IsParallel() ? kMaxListedVmCount : 1;
   size_t deferred_count = 0;
   for (const auto& [spec, state] : queue) {
+    if (pacer_.IsWaiting()) return;
     if (StartAttempt(spec, *state) && ++slot_count == settings_.max_in_flight()) return;
     if (is_choice_deferred_ && ++deferred_count == max_deferred_count) return;
   }
@@ -379,6 +382,7 @@ bool Evacuator::StartAttempt(const v1::VmSpec& spec, VmState& state) {
         FinishAttempt(vm, size_bytes, host, summary);
       });
   if (status.ok()) {
+    pacer_.RecordStart();
     state.destination = choice.host->name;
     state.requires_peers = settings_.require_peers();
   } else {
@@ -433,6 +437,7 @@ void Evacuator::CheckAbortLimit(const std::string& last_reason) {
 TimePoint Evacuator::GetNextEventTime() const {
   const TimePoint now = environment_.timers.Now();
   TimePoint next_time = IsStartDelayed() ? start_time_ : kNever;
+  if (pacer_.IsWaiting()) next_time = std::min(next_time, pacer_.GetNextStartTime());
   if (settings_.deadline_unix_ms() != 0) {
     const int64_t wait_ms = settings_.deadline_unix_ms() - environment_.get_unix_ms();
     next_time =
@@ -515,6 +520,8 @@ void Evacuator::DescribeWait(const LocalVm& vm, v1::VmDrainStatus& status) const
     set_wait(v1::WAIT_REASON_BACKOFF, state.failures.last_reason);
   } else if (IsStartDelayed()) {
     set_wait(v1::WAIT_REASON_QUEUED, "the hosts of a drain start one after another");
+  } else if (pacer_.IsWaiting()) {
+    set_wait(v1::WAIT_REASON_QUEUED, "attempts are paced, so that etcd is not overloaded");
   } else if (is_choice_deferred_) {
     set_wait(v1::WAIT_REASON_QUEUED, "its destination is chosen when the link has room");
   } else {

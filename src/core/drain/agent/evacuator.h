@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "drain/agent/attempt_pacer.h"
 #include "drain/agent/drain_ledger.h"
 #include "drain/agent/rate_estimator.h"
 #include "drain/drain_environment.h"
@@ -31,6 +32,8 @@ class Evacuator {
   // Starts or cancels attempts. Returns when the start delay, a backoff or the deadline next ends.
   // `vms` is the host's current list, and is read again after each change to an attempt.
   TimePoint Advance(std::vector<LocalVm>& vms, bool may_start_attempts);
+
+  bool IsPaced() const { return pacer_.IsWaiting(); }
 
   void OnAssignment(const HostRef& sender, records::Assignment assignment);
 
@@ -103,6 +106,7 @@ class Evacuator {
   std::function<void()> request_advance_;
   AbortTracker aborts_;
   DestinationChooser chooser_;
+  AttemptPacer pacer_{environment_.store, request_advance_};
 
   std::vector<uint64_t> drain_ids_;
   v1::DrainSettings settings_;

@@ -9,6 +9,8 @@
 #include "base/check.h"
 #include "directory/records/names.h"
 #include "directory/recovery/generation.h"
+#include "directory/recovery/host_restoration.h"
+#include "directory/recovery/recovery.h"
 #include "drain/commands/drain_status.h"
 #include "drain/drain_settings.h"
 #include "drain/scheduler/drain_planner.h"
@@ -20,6 +22,8 @@ constexpr size_t kMaxOpenDrains = 1024;
 constexpr size_t kRetainedClosedDrains = 16;
 // Keeps a drain's record small, since each poll reads it.
 constexpr int kMaxStartVmCount = 16'384;
+// Silent hosts in more racks suggest that the fleet is still reporting, with hosts yet unknown.
+constexpr size_t kMaxSilentRackCount = 2;
 
 absl::Status CheckHostHasReported(const DrainSnapshot& snapshot, const std::string& name) {
   const HostEntry& host = snapshot.GetHost(name);
@@ -38,6 +42,23 @@ absl::Status CheckHostExists(const DrainSnapshot& snapshot, const std::string& n
   if (snapshot.hosts.contains(name) && !snapshot.hosts.at(name).IsRemoved())
     return absl::OkStatus();
   return absl::NotFoundError(fmt::format("no host is named {}", name));
+}
+
+// True if the directory is open, or would open with the same hosts in those racks once a few other
+// racks were fenced.
+bool AreRacksKnown(const DrainSnapshot& snapshot, const v1::StartDrainRequest& request) {
+  const Generation generation = snapshot.GetGeneration();
+  if (generation.is_open) return true;
+  if (!snapshot.has_min_recovery_age || !snapshot.CheckNoRecordIsDelayed().ok()) return false;
+  std::set<uint32_t> silent_racks;
+  for (const auto& [name, host] : snapshot.hosts) {
+    if (!IsAwaited(host.view, generation)) continue;
+    const std::optional<uint32_t> rack = host.GetRack();
+    if (!rack || IsStub(host.view.record) || std::ranges::count(request.racks(), *rack) > 0)
+      return false;
+    silent_racks.insert(*rack);
+  }
+  return silent_racks.size() <= kMaxSilentRackCount;
 }
 
 void Cordon(HostEntry& host, bool is_for_rollout = false) {
@@ -229,10 +250,15 @@ void PlanNewSources(DrainSnapshot& snapshot, const std::set<std::string>& names,
     return !snapshot.hosts.at(name).directive.drain_ids().empty();
   });
   if (new_names.empty()) return;
+  const auto source_count = std::ranges::count_if(snapshot.hosts, [&](const auto& entry) {
+    const auto& [name, host] = entry;
+    return (host.IsDraining() || names.contains(name)) && host.usage.vm_count() > 0;
+  });
   const DrainPlanner planner(snapshot, new_names, names, request);
   planner.DescribeBlockers(response);
   for (auto& [name, plan] : planner.BuildEvacuationPlans()) {
     records::HostDirective& directive = snapshot.hosts.at(name).EditDirective();
+    plan.set_fleet_source_count(source_count);
     *directive.mutable_plan() = std::move(plan);
     directive.set_minimizes_moves(request.minimize_moves());
   }
@@ -309,7 +335,7 @@ absl::Status CheckMembersAreInDrain(const DrainSnapshot& snapshot, const DrainEn
 
 absl::StatusOr<std::set<std::string>> ResolveHosts(const DrainSnapshot& snapshot,
                                                    const v1::StartDrainRequest& request) {
-  if (!request.racks().empty() && !snapshot.GetGeneration().is_open)
+  if (!request.racks().empty() && !AreRacksKnown(snapshot, request))
     return CreateRecoveryError(fmt::format("the hosts of rack {} are unknown", request.racks(0)));
   std::set<std::string> names(request.hosts().begin(), request.hosts().end());
   const std::set<uint32_t> racks(request.racks().begin(), request.racks().end());
@@ -320,6 +346,9 @@ absl::StatusOr<std::set<std::string>> ResolveHosts(const DrainSnapshot& snapshot
     names.insert(name);
     empty_racks.erase(host.view.record.rack());
   }
+  if (!empty_racks.empty() && !snapshot.GetGeneration().is_open)
+    return CreateRecoveryError(
+        fmt::format("the hosts of rack {} are unknown", *empty_racks.begin()));
   if (!empty_racks.empty()) {
     return absl::NotFoundError(fmt::format("rack {} has no hosts", *empty_racks.begin()));
   }

@@ -27,8 +27,8 @@ absl::Status CheckMembersHaveReported(const DrainSnapshot& snapshot, const Drain
 absl::Status CheckMembersAreInDrain(const DrainSnapshot& snapshot, const DrainEntry& drain);
 
 // The hosts that `request` names, in a snapshot of every host. NotFound for an unknown host or an
-// empty rack. While the directory recovers, it may lack hosts, so those and any rack are
-// Unavailable.
+// empty rack. While the directory recovers, it may lack hosts, so those are Unavailable, and so
+// is a rack unless the directory awaits only one or two others.
 absl::StatusOr<std::set<std::string>> ResolveHosts(const DrainSnapshot& snapshot,
                                                    const v1::StartDrainRequest& request);
 

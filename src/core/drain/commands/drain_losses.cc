@@ -19,6 +19,9 @@ namespace {
 // Keeps a drain's record within a transaction.
 constexpr int kMaxListedLostVms = 4096;
 
+// A larger drain has more VMs than a fleet has hosts.
+constexpr int kMaxSmallDrainHostCount = 64;
+
 using Manifest = records::DrainManifest;
 
 // If several hosts of a drain have held a VM, it counts for the one with the highest value.
@@ -188,6 +191,22 @@ void CountSourceVms(const DrainSnapshot& snapshot, const DrainSource& source, in
   }
 }
 
+// Within one open generation, a VM is lost only with a fence or a restart, which writes its host's
+// record. A member admits no VM until it leaves the drain. `snapshot` has the record of every host.
+bool MayHaveLostMovedVms(const DrainSnapshot& snapshot, const DrainEntry& drain) {
+  const Generation generation = snapshot.GetGeneration();
+  // The record's revision is otherwise that of the start.
+  const bool was_rewritten = std::ranges::any_of(drain.record.members(), [&](const auto& member) {
+    return member.final_state() != v1::HOST_DRAIN_STATE_UNSPECIFIED ||
+           member.start_unix_ms() != drain.record.start_unix_ms();
+  });
+  return was_rewritten || !generation.is_open ||
+         generation.id != drain.record.directory_generation() ||
+         std::ranges::any_of(snapshot.hosts, [&](const auto& entry) {
+           return entry.second.view_revision > drain.revision && !drain.HasMember(entry.first);
+         });
+}
+
 void SetLostVms(std::vector<VmView> vms, v1::DrainStatus& status) {
   std::ranges::sort(vms, {}, [](const VmView& vm) -> auto& { return vm.record.spec().name(); });
   for (const VmView& vm : vms) {
@@ -203,16 +222,20 @@ void SetLostVms(std::vector<VmView> vms, v1::DrainStatus& status) {
 DrainLossCheck::DrainLossCheck(const v1::DrainStatus& status, bool is_deferred)
     : drain_id_(status.id()),
       has_ended_(HasEnded(status)),
-      covers_all_hosts_(has_ended_ || !is_deferred) {}
+      is_complete_(has_ended_ || !is_deferred),
+      lists_hosts_(!has_ended_ && !is_deferred && status.hosts_size() > kMaxSmallDrainHostCount) {}
 
 DrainQuery DrainLossCheck::BuildQuery() const {
-  const auto query_manifests = [id = drain_id_](const DrainSnapshot& /*snapshot*/) {
-    return SnapshotQuery{.prefixes = {GetManifestPrefix(id)}, .is_logged = true};
+  const auto query_manifests = [*this](const DrainSnapshot& /*snapshot*/) {
+    SnapshotQuery query{.prefixes = {GetManifestPrefix(drain_id_)}, .is_logged = true};
+    if (lists_hosts_) query.prefixes.emplace_back(kHostKeyPrefix);
+    return query;
   };
   const auto query_departures = [*this](const DrainSnapshot& snapshot) {
     SnapshotQuery query{.is_logged = true};
+    const bool covers_all = CoversAllHosts(snapshot);
     for (const DrainSource& source : DescribeSources(snapshot, drain_id_)) {
-      if (!Covers(source)) continue;
+      if (!covers_all && !MayHaveDiedWithVms(source)) continue;
       for (const VmId id : source.departed_vms) {
         query.AddHistory(id);
         query.gets.push_back(StoreOperation::Get(GetVmKey(id)));
@@ -252,8 +275,12 @@ DrainQuery DrainLossCheck::BuildQuery() const {
           query_fenced_vms};
 }
 
-bool DrainLossCheck::Covers(const DrainSource& source) const {
-  if (covers_all_hosts_) return true;
+bool DrainLossCheck::CoversAllHosts(const DrainSnapshot& snapshot) const {
+  return is_complete_ &&
+         (!lists_hosts_ || MayHaveLostMovedVms(snapshot, snapshot.drains.at(drain_id_)));
+}
+
+bool DrainLossCheck::MayHaveDiedWithVms(const DrainSource& source) {
   return source.is_fenced &&
          (source.manifest == nullptr || source.manifest->progress().remaining_bytes() > 0 ||
           source.manifest->progress().remaining_vm_count() > 0);
@@ -270,8 +297,9 @@ SnapshotQuery DrainLossCheck::QueryVms(const DrainSnapshot& snapshot) const {
   if (NeedsScan(snapshot))
     return {.prefixes = {std::string(kVmKeyPrefix), std::string(kHostKeyPrefix)}};
   SnapshotQuery query{.is_logged = true};
+  const bool covers_all = CoversAllHosts(snapshot);
   for (const DrainSource& source : DescribeSources(snapshot, drain_id_)) {
-    if (!Covers(source)) continue;
+    if (!covers_all && !MayHaveDiedWithVms(source)) continue;
     for (const auto& [id, state] : source.vms)
       query.gets.push_back(StoreOperation::Get(GetVmKey(id)));
   }
@@ -300,9 +328,12 @@ std::vector<VmView> DrainLossCheck::Apply(const DrainSnapshot& snapshot, int64_t
                                           v1::DrainStatus& status) const {
   const records::DrainRecord& drain = snapshot.drains.at(drain_id_).record;
   const std::vector<DrainSource> sources = DescribeSources(snapshot, drain_id_);
+  const auto is_covered = [&, covers_all = CoversAllHosts(snapshot)](int index) {
+    return covers_all || MayHaveDiedWithVms(sources[index]);
+  };
   std::map<VmId, CountedVm> vms;
   for (int index = 0; index < drain.members_size(); ++index) {
-    if (Covers(sources[index]))
+    if (is_covered(index))
       CountSourceVms(snapshot, sources[index], index, status.hosts(index), vms);
   }
   std::vector<VmCounts> counts(sources.size());
@@ -318,7 +349,7 @@ std::vector<VmView> DrainLossCheck::Apply(const DrainSnapshot& snapshot, int64_t
   }
   for (int index = 0; index < drain.members_size(); ++index) {
     v1::HostDrainStatus& host = *status.mutable_hosts(index);
-    if (Covers(sources[index])) {
+    if (is_covered(index)) {
       SetCounts(counts[index], sources[index], drain.members(index), host);
     } else if (sources[index].is_fenced) {
       *host.mutable_progress() = GetLastProgress(sources[index], drain.members(index));
@@ -326,7 +357,7 @@ std::vector<VmView> DrainLossCheck::Apply(const DrainSnapshot& snapshot, int64_t
   }
   SetLostVms(std::move(lost_vms), status);
   *status.mutable_progress() = SumProgress(status);
-  status.set_is_loss_checked(covers_all_hosts_);
+  status.set_is_loss_checked(is_complete_);
   if (!undecided_vms.empty() && IsFinal(status.state())) {
     status.set_state(HasDeadlinePassed(status.settings(), now_unix_ms)
                          ? v1::DRAIN_STATE_DEADLINE_EXCEEDED

@@ -25,7 +25,8 @@ class DrainLossCheck {
                             v1::DrainStatus& status) const;
 
  private:
-  bool Covers(const DrainSource& source) const;
+  bool CoversAllHosts(const DrainSnapshot& snapshot) const;
+  static bool MayHaveDiedWithVms(const DrainSource& source);
   bool NeedsScan(const DrainSnapshot& snapshot) const;
   SnapshotQuery QueryVms(const DrainSnapshot& snapshot) const;
   SnapshotQuery QueryHistories(const DrainSnapshot& snapshot) const;
@@ -33,7 +34,9 @@ class DrainLossCheck {
 
   uint64_t drain_id_;
   bool has_ended_;
-  bool covers_all_hosts_;
+  bool is_complete_;
+  // A complete check of a large, running drain first looks for a host that can have lost a VM.
+  bool lists_hosts_;
 };
 
 // These copy the outcome of a check between a status and its drain's record.

@@ -11,6 +11,7 @@
 
 #include "drain/commands/drain_edits.h"
 #include "drain/scheduler/drain_planner.h"
+#include "drain/scheduler/sampled_survey.h"
 
 namespace cutover {
 namespace {
@@ -52,10 +53,26 @@ class DestinationSurvey : public std::enable_shared_from_this<DestinationSurvey>
 
   void ProbePlannedHosts() {
     if (source_names_.empty()) return Finish();
+    if (source_names_.size() > kMaxPathSurveySourceCount) return ProbeSample();
     ProbePlannedPaths(CreatePlanner());
     required_host_count_ = answers_.size();
     if (answers_.empty()) return Finish();
     timer_.StartAfter(kProbeHedgeDelay);
+  }
+
+  void ProbeSample() {
+    const auto list_destinations = [this](const DrainSnapshot& snapshot) {
+      const DrainPlanner planner(snapshot, source_names_, drained_names_, request_);
+      const Placement& placement = planner.GetPlacement();
+      std::set<std::string> names;
+      for (const Placement::Move& move : placement.moves) {
+        if (move.destination_index)
+          names.insert(placement.candidates[*move.destination_index].host.name);
+      }
+      return names;
+    };
+    sampled_survey_ = RunSampledSurvey(environment_, std::move(snapshot_), list_destinations,
+                                       std::exchange(done_, nullptr));
   }
 
   void ProbePlannedPaths(const DrainPlanner& planner) {
@@ -166,6 +183,7 @@ class DestinationSurvey : public std::enable_shared_from_this<DestinationSurvey>
   size_t probe_count_ = 0;
   size_t answer_count_ = 0;
   size_t pending_count_ = 0;
+  RequestHandle sampled_survey_;
   Timer timer_;
 };
 

@@ -1,0 +1,87 @@
+#include "drain/agent/attempt_pacer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace cutover {
+namespace {
+
+// The fleet starts one attempt in a twentieth of the queueing delay beyond the target.
+constexpr Duration kTargetDelay = 50ms;
+constexpr int kAttemptsPerExcessDelay = 20;
+// An outage is one slow answer, and must not stop the drain for long after its end.
+constexpr Duration kMaxFleetInterval = 20ms;
+// A source ignores a shorter one, and fills all its slots at once.
+constexpr Duration kMinInterval = 20ms;
+// What an answer with no queueing delay leaves of the interval. One at the target leaves all.
+constexpr double kMinDecayFactor = 0.5;
+// Fewer sources cannot overload the directory by themselves, so its delay has another cause.
+constexpr uint32_t kMaxSmallSourceCount = 64;
+// For the sources beyond that count, before any answer shows their effect.
+constexpr Duration kInitialFleetInterval = 6ms;
+constexpr int kMaxFirstTurnTryCount = 6;
+
+}  // namespace
+
+AttemptPacer::AttemptPacer(StoreClient& store, std::function<void()> on_first_turn)
+    : store_(store),
+      on_first_turn_(std::move(on_first_turn)),
+      answer_watch_(store.WatchAnswers([this](const Transaction& transaction, Duration latency) {
+        // A plain read may skip the queue of writes, and a range's latency follows its size.
+        if (!transaction.IsPlainRead() && !transaction.ReadsRange()) OnAnswer(latency);
+      })) {}
+
+void AttemptPacer::Start(uint32_t source_count) {
+  source_count_ = source_count;
+  fleet_interval_ = {};
+  next_fraction_ = 0;
+  first_turn_ = nullptr;
+  if (source_count <= kMaxSmallSourceCount) return;
+  fleet_interval_ = kInitialFleetInterval * (source_count - kMaxSmallSourceCount) / source_count;
+  ScheduleFirstTurn(kMaxFirstTurnTryCount);
+}
+
+// A first attempt opens about eight sessions, and a waiting source has no recent answer. So it
+// measures the delay at its turn, and draws another turn if that is too high.
+void AttemptPacer::ScheduleFirstTurn(int remaining_try_count) {
+  const auto end_try = [this, remaining_try_count](const auto& /*result*/) {
+    if (is_congested_ && remaining_try_count > 1) return ScheduleFirstTurn(remaining_try_count - 1);
+    const RequestHandle finished = std::exchange(first_turn_, nullptr);
+    on_first_turn_();
+  };
+  const Duration delay(store_.GetRandom().DrawBelow((fleet_interval_ * source_count_).count() + 1));
+  first_turn_ = store_.Schedule(delay, [this, end_try] {
+    Transaction probe;
+    probe.RequireLog();
+    first_turn_ = store_.Commit(std::move(probe), kNoTimeout, end_try);
+  });
+}
+
+TimePoint AttemptPacer::GetNextStartTime() const {
+  if (IsWaitingForFirstTurn()) return kNever;
+  const auto interval =
+      std::chrono::duration_cast<Duration>(fleet_interval_ * source_count_ * next_fraction_);
+  return last_start_time_ + (interval > kMinInterval ? interval : Duration::zero());
+}
+
+void AttemptPacer::RecordStart() {
+  last_start_time_ = store_.GetTimers().Now();
+  const bool is_paced = fleet_interval_ * source_count_ > kMinInterval;
+  next_fraction_ = is_paced ? 0.5 + store_.GetRandom().DrawFraction() : 1;
+}
+
+void AttemptPacer::OnAnswer(Duration latency) {
+  base_latency_ = std::min(base_latency_, latency);
+  const Duration excess = latency - base_latency_ - kTargetDelay;
+  is_congested_ = excess > Duration::zero();
+  if (is_congested_) {
+    if (source_count_ > kMaxSmallSourceCount) fleet_interval_ += fleet_interval_ / 8;
+    fleet_interval_ =
+        std::min(std::max(excess / kAttemptsPerExcessDelay, fleet_interval_), kMaxFleetInterval);
+    return;
+  }
+  const double factor = 1 + ((1 - kMinDecayFactor) * ToSeconds(excess) / ToSeconds(kTargetDelay));
+  fleet_interval_ = std::chrono::duration_cast<Duration>(fleet_interval_ * factor);
+}
+
+}  // namespace cutover
