@@ -121,6 +121,7 @@ int RunBenchmark(uint32_t host_count, uint32_t speedup) {
   world.RunFor(10s);
   PrintMemoryUse(world, scale);
   v1::StartRolloutRequest request;
+  request.set_is_whole_fleet(true);
   const uint32_t budget = std::max(host_count * 6 / 100, 1U);
   request.mutable_settings()->set_max_unavailable(budget);
   request.mutable_settings()->set_soak_ms(kSoakDuration / speedup / 1ms);

@@ -88,6 +88,7 @@ absl::StatusOr<int> RunStart(ClusterClient& client, const RolloutArguments& argu
   request.mutable_hosts()->Add(arguments.hosts.begin(), arguments.hosts.end());
   request.mutable_racks()->Add(arguments.racks.begin(), arguments.racks.end());
   *request.mutable_settings() = arguments.settings;
+  request.set_is_whole_fleet(arguments.hosts.empty() && arguments.racks.empty());
   request.set_is_awaited(!arguments.is_detached);
   request.set_expected_reboot_ms(arguments.expected_reboot_ms);
   if (!arguments.is_dry_run) return RunRollout(client, request, is_json);

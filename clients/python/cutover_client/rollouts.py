@@ -224,7 +224,10 @@ def create_start_request(
     hosts: Sequence[str], racks: Sequence[int], settings: RolloutSettings
 ) -> Any:
     return rollout_pb2.StartRolloutRequest(
-        hosts=check_sequence("hosts", hosts), racks=racks, settings=encode_settings(settings)
+        hosts=check_sequence("hosts", hosts),
+        racks=racks,
+        is_whole_fleet=not hosts and not racks,
+        settings=encode_settings(settings),
     )
 
 

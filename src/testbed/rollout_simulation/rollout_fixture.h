@@ -59,6 +59,7 @@ class RolloutFixture : public testing::Test {
   v1::StartRolloutRequest CreateRequest(const std::vector<std::string>& hosts = {}) const {
     v1::StartRolloutRequest request;
     request.mutable_hosts()->Add(hosts.begin(), hosts.end());
+    request.set_is_whole_fleet(hosts.empty());
     *request.mutable_settings() = settings_;
     return request;
   }

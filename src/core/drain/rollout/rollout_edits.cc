@@ -56,6 +56,10 @@ absl::Status CheckRolloutExists(const RolloutSnapshot& snapshot) {
   return absl::NotFoundError("no rollout has been started");
 }
 
+bool HasValidSelection(const v1::StartRolloutRequest& request) {
+  return request.is_whole_fleet() == (request.hosts().empty() && request.racks().empty());
+}
+
 void SetSelection(const v1::StartRolloutRequest& request, Rollout& rollout) {
   const std::set<std::string> hosts(request.hosts().begin(), request.hosts().end());
   const std::set<uint32_t> racks(request.racks().begin(), request.racks().end());
@@ -210,6 +214,9 @@ void EstimateRemainingTime(int64_t now_unix_ms, v1::RolloutStatus& status) {
 
 absl::StatusOr<Rollout> CreateRollout(const RolloutSnapshot& snapshot,
                                       const v1::StartRolloutRequest& request, int64_t now_unix_ms) {
+  if (!HasValidSelection(request)) {
+    return absl::InvalidArgumentError("expected either is_whole_fleet, or some hosts or racks");
+  }
   Rollout rollout;
   rollout.set_format_version(kRecordFormatVersion);
   rollout.set_id(snapshot.rollout.id() + 1);
@@ -238,7 +245,7 @@ bool IsJoinable(const RolloutSnapshot& snapshot, const v1::StartRolloutRequest& 
   const Rollout& rollout = snapshot.rollout;
   Rollout requested;
   SetSelection(request, requested);
-  if (rollout.id() == 0 || rollout.is_closed() ||
+  if (rollout.id() == 0 || rollout.is_closed() || !HasValidSelection(request) ||
       !std::ranges::equal(rollout.hosts(), requested.hosts()) ||
       !std::ranges::equal(rollout.racks(), requested.racks())) {
     return false;
