@@ -17,16 +17,16 @@ With cores that compress `c` bytes a second by a ratio `r`, a link carries its o
 
 | codec | ratio | CPU s/GiB to compress | GiB saved for each CPU second | used |
 | --- | --- | --- | --- | --- |
-| lz4 | 1.86 | 3.2 | 0.144 | While fewer than half of the batches ahead are ready |
+| lz4 | 1.86 | 3.2 | 0.144 | While under a third of the batches ahead are ready, with [an acceleration of 4](#levels) |
 | zstd -1 | 2.2 | 5.1 | 0.107 | No: it saves no more for each second than level 1 |
 | zstd 1 | 2.55 | 5.8 | 0.105 | Otherwise |
-| zstd 3 | 2.7 | 10.1 | 0.062 | No |
+| zstd 3 | 2.7 | 10.1 | 0.062 | While two thirds of the full depth are ready |
 
-The queue's fill replaces a model of rates: it mixes the two codecs by itself. In the simulator, with four idle cores, the result is within 5% of zstd's ratio at 1 Gbit/s, and within 10% of that formula at 10 (`compression_test.cc`).
+The queue's fill replaces a model of rates: it mixes the levels by itself. In the simulator, with four idle cores, the result is within 5% of zstd's ratio at 1 Gbit/s, and within 10% of that formula at 10 (`compression_test.cc`).
 
 - **Idle cores.** The threads run under `SCHED_IDLE`, so any compression may never end. Nothing waits for one: at the end of a round the unfinished batches leave raw. The threads take no lock of the host loop's,
   and hold a guest's memory only while they copy from it. A native guest's pages are write-protected first, on a thread of normal priority.
-- **Random bytes.** The codecs take 1 to 2 CPU s/GiB to give up, which is the whole cost of a raw copy. So a thread first counts equal bytes in 64 of each page, and after a batch that did not shrink only one in up to 16 is tried.
+- **Random bytes.** The codecs take 1 to 2 CPU s/GiB to give up, which is the whole cost of a raw copy. So a thread first counts equal bytes in 64 of each page, and each batch that does not shrink makes the pipeline one batch shorter. At its least depth, only one batch in up to 16 is tried.
 - **A destination that is short of memory** answers that it needs the batch raw. Refusing it would fail an attempt that 0.6.0 completes.
 
 ## Result
@@ -68,6 +68,39 @@ What stands in the way:
 - **Cores.** Through 5 Gbit/s the rack sends 0.44 of its bytes, where zstd alone would send 0.40. Each VM also starts with an empty pipeline; keeping the depth from one attempt to the next is untried.
 - **No link limit.** `single-vm` on loopback takes the same time with the corpus (0.29 to 0.41 s against 0.29 to 0.38), and 2.6 to 3.1 CPU s/GiB against 1.9 to 2.2. The idle cores work for no gain there.
 - Hosts on one machine are in separate scheduler groups, and `SCHED_IDLE` yields only within its own. I have not traced whether that causes the longer stalls.
+
+## Levels
+
+One core of a Xeon, on a sample of each corpus in batches of 512 KiB. The time includes the copy.
+
+| setting | wire over guest bytes: reference, own | CPU s/GiB to compress, to decompress | GiB saved for each CPU second |
+| --- | --- | --- | --- |
+| lz4 | 0.501, 0.493 | 3.1, 0.5 | 0.162 |
+| **lz4 with an acceleration of 4** | 0.533, 0.527 | 2.6, 0.5 | 0.182 |
+| 16 | 0.642, 0.618 | 1.9, 0.5 | 0.184 |
+| zstd -5 | 0.502, 0.484 | 3.2, 1.0 | 0.156 |
+| **zstd 1** | 0.380, 0.345 | 4.8, 1.5 | 0.129 |
+| The best of 15 other match lengths, table sizes and step sizes, at that cost | 0.376, 0.341 | 4.9, 1.5 | 0.127 |
+| zstd 2 | 0.368, 0.323 | 6.0, 1.5 | 0.106 |
+| **zstd 3** | 0.358, 0.312 | 8.4, 1.5 | 0.076 |
+| zstd 5; 9 | 0.349, 0.303; 0.341, 0.294 | 15.5; 25.4 | 0.042; 0.026 |
+
+Each change by itself, in the simulator: `fabric-rack` with 16 guests of 128 MiB a host, and four idle cores. Each cell is seconds / wire over guest bytes.
+
+| | an uplink of 5 Gbit/s | 10 | 5, with 40 guests of 8 MiB |
+| --- | --- | --- | --- |
+| Without zstd 3 | 5.93 / 0.403 | 3.36 / 0.442 | 1.24 / 0.513 |
+| **With it** | 5.67 / 0.388 | 3.43 / 0.450 | 1.31 / 0.518 |
+| And each attempt starts at the full depth | 5.77 / 0.388 | 3.36 / 0.442 | 1.38 / 0.554 |
+
+- Level 3 gains 4% where cores are left over, and nothing where they are not. It costs a third more CPU time at 1 Gbit/s (11.4 s/GiB against 8.5 on real processes, for 0.370 against 0.407 of the bytes).
+- I expected a pipeline that keeps its depth between attempts to help. It does not: an empty queue looks like a shortage of cores, so its first batches all get lz4. Five other thresholds and rates of growth were within the noise.
+- A guest of 8 MiB sends its first batches raw. Compressing them while it waits for the link would gain up to a fifth there, and under 1% at 128 MiB. That is not built.
+
+## When no link is the limit
+
+On loopback, compression took half as much CPU time again and saved no time. The egress scheduler already says when its window is full without a queue in the network. That alone is not enough: a lossy path and a destination's
+own cap look the same, and there compression pays most. So it stops only if the copy also runs at over 1.5 GB/s, which no link of 10 Gbit/s reaches.
 
 ## Untouched memory
 

@@ -1,5 +1,6 @@
 // Guests and peers that write faster than pages are copied. All times are virtual.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "report/render.h"
@@ -149,6 +150,12 @@ TEST(WriteHeavyTest, GuestsPagesDoNotWaitForABacklogThatNothingReduces) {
     EXPECT_EQ(report.migrations.completed, 1) << seed;
     EXPECT_LT(report.drain_seconds, 5) << seed;
   }
+}
+
+// An open bug: the peers have only a fifth of their link to make up for the handoff.
+TEST(WriteHeavyTest, PeersThatNearlyFillTheirLinkWaitLongerThanTheBound) {
+  const double max_latency_ms = DrainOverLongPath(61'000, 32).peer_latency_ms.max;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 200), "max_latency_ms");
 }
 
 }  // namespace
