@@ -20,13 +20,21 @@ A weight is 1 plus the base-16 logarithm of the pair's operations, plus 8 for a 
 Pairing now takes connected components, the largest first. One that no host can hold is split by greedy graph growing from several seeds, and the parts return to the queue. The cost of a prefix is its cut over the
 bytes that it helps to place; the cut alone always chose one VM. If a group has taken the only hole of a large VM, the plan is repeated in order of the groups' largest VMs.
 
-RESULTS
+`three-racks` with 5 hosts a rack and uplinks of 25 Gbit/s, in the simulator, one run each:
 
-95% is probably out of reach in `three-racks`. Its `search` circles have 7.5 GiB and its `replica` circles 8, and the largest hole has 5. By a count of their edges, the best splits lose about 12 of every 196 pairs.
+| version | pairs together | time over the limit |
+| --- | --- | --- |
+| Before, seed 1 | 70.9% | 1.11 |
+| With groups in the plan, seed 1 | 92.1% | 1.11 |
+| And a scheduler that moves whole groups, seeds 1 and 2 | 93.9%, 96.0% | 1.11, 1.10 |
+
+`placement_benchmark` plans 40 sources among 2,000 hosts, with rings of 8 VMs of 2 to 128 GiB. Over 8 seeds it keeps 98 to 100% of the pairs in a fleet that is 70% full, 91 to 93% at 86%, and 85 to 87% at 92%.
+
+95% is about the most that `three-racks` allows. Its `search` circles have 7.5 GiB and its `replica` circles 8, and the largest hole has 5. By a count of their edges, the best splits lose about 12 of every 196 pairs, depending on the seed.
 
 ## Making room and balancing
 
-`RelocationPlanner` moves groups between hosts that are not draining, and no host both gives and takes. So the moves need no order, and one failure blocks no other.
+`RelocationPlanner` moves groups between hosts that are not draining, and no move needs the room that another frees. So the moves need no order, and one failure blocks no other.
 `RelocationRunner` asks the VMs' hosts by datagram. Directives in etcd were the alternative, which would survive the runner's host; but a drain's source takes its plan with it anyway, and a rebalance is simply repeated.
 
 Room is made within best fit decreasing, for each VM that fits nowhere. The usual plan then runs on the result. `placement_benchmark`, one run on a busy machine, with hosts of 512 GiB and VMs of 2 to 128 GiB:
@@ -41,10 +49,11 @@ Room is made within best fit decreasing, for each VM that fits nowhere. The usua
 
 | rebalance of hosts that are 50 to 100% full | moves | used memory afterwards | time to plan |
 | --- | --- | --- | --- |
-| 20 hosts, 767 VMs | 11 | 378 to 412 GiB | 0.2 ms |
-| 2,000 hosts, 71,506 VMs | 1,227 | 362 to 398 GiB | 16 ms |
-| 10,000 hosts, 362,891 VMs | 6,169 | 366 to 402 GiB | 88 ms |
+| 20 hosts, 767 VMs | 11 | 378 to 412 GiB | 0.3 ms |
+| 2,000 hosts, 71,506 VMs | 1,227 | 362 to 398 GiB | 34 ms |
+| 10,000 hosts, 362,891 VMs | 6,169 | 366 to 402 GiB | 204 ms |
 
+From the hosts' records, those three take 0.8, 99 and 569 ms, and the choice of a new VM's host 0.05, 4 and 24 ms.
 Plans with groups of 40 peers take 22 ms for 40 sources among 2,000 hosts, and 0.9 s for 400 among 10,000.
 
 ## Updates
@@ -71,6 +80,7 @@ The slack doubles with every second refusal. A single VM goes to the emptiest ho
 - The host that serves a rebalance probed itself, which the prober counts as unreachable. It was then left out, and split an affinity group of concurrent creations.
 - Room was made only in the plan. The death of the host that made it left the VM without a destination for good. A blocked source now plans again, on one page of the fleet.
 - A second drain counted on the hole that the first one's relocations were about to fill. Plans now record their relocations' sizes.
+- A rebalance gave each host one role. One that had taken a large VM could then give a small one, so a second rebalance often moved more. Passes now repeat within one plan, at the cost of reading every report.
 - A dry run promised room to a source of 0.6.0, which never asks for it.
 - The most recently patched host won every tie, so drains filled it while other patched hosts stayed empty. Free memory now comes first.
 
@@ -78,5 +88,5 @@ The slack doubles with every second refusal. A single VM goes to the emptiest ho
 
 - Only a VM that fits nowhere gets room. A group does not, and is split.
 - Plans take the emptiest hosts, and so use up large holes. Making room restores one when it is needed.
-- A rebalance neither gathers an affinity group nor parts members that share a rack. A second one may still move a few VMs, since a host that took a large VM can then give a small one.
+- A rebalance neither gathers an affinity group nor parts members that share a rack.
 - Weights count operations since the pair met, not their present rate.

@@ -33,7 +33,7 @@ constexpr size_t kUnchargedBytes = 256 * kKiB;
 constexpr Duration kRetryInterval = 1s;
 constexpr size_t kMaxRecordedSessions = 16384;
 // A line is copied several times, and JSON spells some bytes with six. These bound the line of an
-// invalid request: no valid one has a longer string than a name, or needs a longer list.
+// invalid request: no valid one has a longer list, or except in a label a longer string.
 constexpr size_t kMaxStringBytes = 64;
 constexpr int kMaxListLength = 4096;
 constexpr size_t kMaxErrorBytes = 1024;

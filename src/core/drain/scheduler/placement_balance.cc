@@ -29,7 +29,7 @@ constexpr size_t kMaxTriedReceiverCount = 64;
 class PoolBalancer {
  public:
   PoolBalancer(const std::vector<size_t>& hosts, Placement& placement, RelocationPlanner& planner)
-      : placement_(placement), planner_(planner) {
+      : hosts_(hosts), placement_(placement), planner_(planner) {
     double used_bytes = 0;
     double capacity_bytes = 0;
     for (const size_t host : hosts) {
@@ -37,19 +37,23 @@ class PoolBalancer {
       capacity_bytes += GetCapacityBytes(host);
     }
     mean_fill_ = used_bytes / capacity_bytes;
-    for (const size_t host : hosts) {
-      if (GetFill(host) < mean_fill_) receivers_.emplace(GetFill(host), host);
-      if (GetFill(host) > mean_fill_ && planner.MayGive(host))
-        donors_.emplace(-GetFill(host), host);
-    }
   }
 
-  void Balance() {
+  // A host that has passed the mean changes its role in the next pass. Returns true if a VM moved.
+  bool RunPass() {
+    const size_t relocation_count = placement_.relocations.size();
+    receivers_.clear();
+    for (const size_t host : hosts_) {
+      if (GetFill(host) < mean_fill_) receivers_.emplace(GetFill(host), host);
+      if (GetFill(host) > mean_fill_ && planner_.HasResidents(host))
+        donors_.emplace(-GetFill(host), host);
+    }
     while (!donors_.empty()) {
       const size_t donor = donors_.extract(donors_.begin()).value().second;
       if (RelocateOneGroup(donor) && GetFill(donor) > mean_fill_)
         donors_.emplace(-GetFill(donor), donor);
     }
+    return placement_.relocations.size() > relocation_count;
   }
 
  private:
@@ -128,6 +132,7 @@ class PoolBalancer {
     return weight < PeerGraph::kAffinityWeight ? std::optional(std::move(part)) : std::nullopt;
   }
 
+  const std::vector<size_t>& hosts_;
   Placement& placement_;
   RelocationPlanner& planner_;
   double mean_fill_ = 0;
@@ -148,8 +153,12 @@ Placement BalanceHosts(std::vector<Candidate> candidates,
       hosts_by_pool[capacity.pool].push_back(host);
   }
   RelocationPlanner planner(residents, placement);
-  for (const std::vector<size_t>& hosts : std::views::values(hosts_by_pool))
-    PoolBalancer(hosts, placement, planner).Balance();
+  for (const std::vector<size_t>& hosts : std::views::values(hosts_by_pool)) {
+    PoolBalancer balancer(hosts, placement, planner);
+    // It ends, since no VM moves twice.
+    while (balancer.RunPass()) {
+    }
+  }
   return placement;
 }
 

@@ -81,7 +81,7 @@ class RoomMaker {
   std::vector<size_t> ListHosts(const v1::VmSpec& vm) const {
     std::vector<size_t> hosts;
     for (size_t host = 0; host < placement_.candidates.size(); ++host) {
-      if (!planner_.MayGive(host) || !placement_.IsRackFree(placement_.candidates[host], vm))
+      if (!planner_.HasResidents(host) || !placement_.IsRackFree(placement_.candidates[host], vm))
         continue;
       HostCapacity empty = GetCapacity(host);
       empty.used_bytes = 0;

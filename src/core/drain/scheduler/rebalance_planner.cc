@@ -1,7 +1,6 @@
 #include "drain/scheduler/rebalance_planner.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "directory/records/vm_attributes.h"
@@ -42,28 +41,10 @@ v1::MemoryUse MeasureUse(const Placement& placement, const Predicate& is_undone)
 
 }  // namespace
 
-// A plan's mean differs from this one by the hosts that it leaves out, so the bar is a little
-// lower.
 std::vector<std::string> RebalancePlan::ListHostsToRead(const DrainSnapshot& snapshot) {
-  constexpr double kMeanFraction = 0.95;
-  const std::vector<Candidate> candidates = ListCandidates(snapshot);
-  // The used bytes and the capacity.
-  std::map<std::string, std::pair<double, double>> totals_by_pool;
-  for (const Candidate& candidate : candidates) {
-    auto& [used_bytes, capacity_bytes] = totals_by_pool[candidate.capacity.pool];
-    used_bytes += static_cast<double>(candidate.capacity.used_bytes);
-    capacity_bytes += static_cast<double>(candidate.capacity.capacity_bytes);
-  }
   std::vector<std::string> names;
-  for (const Candidate& candidate : candidates) {
-    const auto& [used_bytes, capacity_bytes] = totals_by_pool[candidate.capacity.pool];
-    if (static_cast<double>(candidate.capacity.used_bytes) * capacity_bytes >
-        kMeanFraction * used_bytes * static_cast<double>(candidate.capacity.capacity_bytes)) {
-      names.push_back(candidate.host.name);
-    }
-  }
   for (const auto& [name, host] : snapshot.hosts) {
-    if (host.IsDraining()) names.push_back(name);
+    if (host.HasReported() && host.usage.used_bytes() > 0) names.push_back(name);
   }
   return names;
 }

@@ -13,8 +13,7 @@ namespace cutover {
 // The moves that even out the hosts' memory. It is a function of its snapshot alone.
 class RebalancePlan {
  public:
-  // The hosts whose reports a plan needs, from a snapshot of every host: those that are draining,
-  // and those that have more than their share.
+  // The hosts whose reports a plan needs, from a snapshot of every host.
   static std::vector<std::string> ListHostsToRead(const DrainSnapshot& snapshot);
 
   // It leaves out hosts that are not is_reachable.

@@ -10,10 +10,7 @@ namespace cutover {
 
 RelocationPlanner::RelocationPlanner(const std::vector<PlacementSource>& residents,
                                      Placement& placement)
-    : residents_(residents),
-      placement_(placement),
-      given_counts_(residents.size()),
-      taken_counts_(residents.size()) {}
+    : residents_(residents), placement_(placement), given_bytes_(residents.size()) {}
 
 RelocationPlanner::Residents& RelocationPlanner::GetResidents(size_t host) {
   if (!residents_by_host_.contains(host)) {
@@ -35,9 +32,18 @@ std::vector<PeerGraph::Group> RelocationPlanner::ListGroups(size_t host) {
 }
 
 bool RelocationPlanner::CanRelocate(size_t host, const Group& group, size_t destination) {
-  if (destination == host || given_counts_[destination] > 0) return false;
+  if (destination == host) return false;
   const Candidate& candidate = placement_.candidates[destination];
   const std::vector<const v1::VmSpec*> vms = GetGraph(host).ListVms(group);
+  // What the destination has given up may still be there.
+  const auto needs_more_than_memory = [&](const v1::VmSpec* vm) {
+    return !vm->anti_affinity_group().empty() || vm->has_native() || candidate.capacity.vm_slots;
+  };
+  if (given_bytes_[destination] > 0 && (GetGraph(host).GetBytes(group) + given_bytes_[destination] >
+                                            candidate.capacity.GetFreeBytes() ||
+                                        std::ranges::any_of(vms, needs_more_than_memory))) {
+    return false;
+  }
   // Version 0.6.0 does not enforce that scope.
   const auto has_rack_scope = [](const v1::VmSpec* vm) { return HasRackScope(*vm); };
   return (candidate.runs_scheduler || std::ranges::none_of(vms, has_rack_scope)) &&
@@ -52,8 +58,7 @@ void RelocationPlanner::Relocate(size_t host, const Group& group, size_t destina
     placement_.Reserve(destination, vm);
     placement_.relocations.push_back({&vm, host, destination});
     residents.has_left[node] = true;
-    ++given_counts_[host];
-    ++taken_counts_[destination];
+    given_bytes_[host] += vm.memory_bytes();
   }
 }
 
@@ -63,8 +68,7 @@ void RelocationPlanner::RollBack(size_t count) {
     placement_.Unreserve(destination, *vm);
     placement_.candidates[host].capacity.Add(*vm);
     GetResidents(host).has_left[vm - residents_[host].vms.data()] = false;
-    --given_counts_[host];
-    --taken_counts_[destination];
+    given_bytes_[host] -= vm->memory_bytes();
   }
 }
 

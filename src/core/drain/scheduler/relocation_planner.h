@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <map>
 #include <vector>
 
@@ -9,8 +10,8 @@
 
 namespace cutover {
 
-// Moves VMs between a placement's candidates, whole groups of peers at a time. No host both gives
-// and takes VMs, so the relocations can run in any order.
+// Moves VMs between a placement's candidates, whole groups of peers at a time. None needs what
+// another one frees, so they can run in any order.
 class RelocationPlanner {
  public:
   using Group = PeerGraph::Group;
@@ -22,9 +23,7 @@ class RelocationPlanner {
   // Those that are still on `host`, in descending order of size.
   std::vector<Group> ListGroups(size_t host);
 
-  bool MayGive(size_t host) const {
-    return !residents_[host].vms.empty() && taken_counts_[host] == 0;
-  }
+  bool HasResidents(size_t host) const { return !residents_[host].vms.empty(); }
   bool CanRelocate(size_t host, const Group& group, size_t destination);
   void Relocate(size_t host, const Group& group, size_t destination);
   // Undoes the relocations after the first `count`.
@@ -42,8 +41,7 @@ class RelocationPlanner {
   Placement& placement_;
   // By candidate index, built on first use.
   std::map<size_t, Residents> residents_by_host_;
-  std::vector<size_t> given_counts_;
-  std::vector<size_t> taken_counts_;
+  std::vector<uint64_t> given_bytes_;
 };
 
 }  // namespace cutover

@@ -145,6 +145,26 @@ TEST(BalanceTest, MovesLittleMoreThanTheExcessOfAnUnevenFleet) {
   }
 }
 
+TEST(BalanceTest, SecondRebalanceMovesNoVm) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    const PlacementInstance first =
+        CreateFleetInstance(seed, 0, 3 + (seed % 10), 0, 0.2 + (0.1 * (seed % 8)));
+    const Placement placement = BalanceHosts(first.candidates, first.residents);
+    ApplyPlan(first, placement);
+    std::vector<std::vector<uint64_t>> sizes(first.candidates.size());
+    for (size_t host = 0; host < sizes.size(); ++host) {
+      for (const v1::VmSpec& vm : first.residents[host].vms) {
+        const auto move = std::ranges::find(placement.relocations, &vm, &Placement::Relocation::vm);
+        sizes[move == placement.relocations.end() ? host : move->destination_index].push_back(
+            vm.memory_bytes());
+      }
+    }
+    PlacementInstance second;
+    for (const std::vector<uint64_t>& host : sizes) second.AddHost(512 * kGiB, host);
+    EXPECT_EQ(BalanceHosts(second.candidates, second.residents).relocations.size(), 0) << seed;
+  }
+}
+
 // Each destination has 40 of its 256 MiB free.
 class FullFleetTest : public DrainFixture {
  protected:
