@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "base/check.h"
 #include "drain/drain_snapshot.h"
 #include "swarm/draw.h"
+#include "swarm/stored_records.h"
 
 namespace cutover::swarm {
 namespace {
@@ -35,19 +35,11 @@ void AnswerChecker::Start() {
 }
 
 records::HostDirective AnswerChecker::ReadDirective(const std::string& host_name) const {
-  records::HostDirective directive;
-  if (const auto entry = world_.GetDirectory().GetDatabase().Get(GetDirectiveKey(host_name))) {
-    CUTOVER_CHECK(directive.ParseFromString(entry->value));
-  }
-  return directive;
+  return ReadRecord<records::HostDirective>(world_, GetDirectiveKey(host_name));
 }
 
 records::HostUsage AnswerChecker::ReadUsage(const std::string& host_name) const {
-  records::HostUsage usage;
-  if (const auto entry = world_.GetDirectory().GetDatabase().Get(GetUsageKey(host_name))) {
-    CUTOVER_CHECK(usage.ParseFromString(entry->value));
-  }
-  return usage;
+  return ReadRecord<records::HostUsage>(world_, GetUsageKey(host_name));
 }
 
 bool AnswerChecker::HasConfirmedState(const v1::DrainStatus& status,

@@ -1,6 +1,9 @@
 #include "swarm/fault_injector.h"
 
+#include "drain/drain_snapshot.h"
+#include "drain/scheduler/destination_table.h"
 #include "swarm/draw.h"
+#include "swarm/stored_records.h"
 
 namespace cutover::swarm {
 
@@ -48,6 +51,22 @@ void FaultInjector::InjectAround(uint32_t source, uint32_t destination) {
   InjectFollowUps(target, other);
 }
 
+void FaultInjector::InjectAtSchedulers(uint32_t source) {
+  if (is_stopped_) return;
+  const auto directive =
+      ReadRecord<records::HostDirective>(world_, GetDirectiveKey(world_.GetHost(source).GetName()));
+  for (const v1::HostRef& scheduler : directive.plan().schedulers()) {
+    const FaultKind kind =
+        DrawOneOf(random_, {FaultKind::kKill, FaultKind::kPause, FaultKind::kPartition,
+                            FaultKind::kPartitionOneWay, FaultKind::kIsolate, FaultKind::kDelay});
+    if (IsOverKillLimit(kind)) return;
+    InjectFault(kind, world_.FindHost(scheduler.name()).GetIndex(), source,
+                DrawLogDuration(random_, kReportTimeout / 4, 4 * kReportTimeout));
+    ++scheduler_fault_count_;
+    if (random_.DrawBool(0.5)) return;
+  }
+}
+
 // The worst cases need several faults on one handoff, such as a partition and then a death.
 void FaultInjector::InjectFollowUps(uint32_t target, uint32_t other) {
   while (random_.DrawBool(plan_.follow_up_probability)) {
@@ -67,9 +86,8 @@ void FaultInjector::InjectLastFault(Duration duration) {
 
 void FaultInjector::Inject(uint32_t target, uint32_t other,
                            std::optional<Duration> fixed_duration) {
-  const size_t index = DrawWeightedIndex(random_, plan_.fault_weights);
-  const auto kind = static_cast<FaultKind>(index);
-  if (kind == FaultKind::kKill && counts_[index] >= plan_.max_kill_count) return;
+  const auto kind = static_cast<FaultKind>(DrawWeightedIndex(random_, plan_.fault_weights));
+  if (IsOverKillLimit(kind)) return;
   if (other == target) other = (target + 1) % world_.GetHostCount();
   InjectFault(kind, target, other, fixed_duration.value_or(DrawFaultDuration()));
 }
@@ -118,6 +136,10 @@ void FaultInjector::InjectFault(FaultKind kind, uint32_t target, uint32_t other,
     default:
       StopDirectory(kind == FaultKind::kDirectoryOutage, duration);
   }
+}
+
+bool FaultInjector::IsOverKillLimit(FaultKind kind) const {
+  return kind == FaultKind::kKill && counts_[static_cast<size_t>(kind)] >= plan_.max_kill_count;
 }
 
 Duration FaultInjector::DrawFaultDuration() {

@@ -27,6 +27,9 @@ class FaultInjector {
   // Injects faults on the ends of a migration, or on another host. May be called from any event.
   void InjectAround(uint32_t source, uint32_t destination);
 
+  // Injects faults on the first rack schedulers of the drain of host `source`, if it has any.
+  void InjectAtSchedulers(uint32_t source);
+
   // Injects one fault of `kind`, whatever the plan's weights and its limit on kills are.
   void InjectFault(FaultKind kind, uint32_t target, uint32_t other, Duration duration);
 
@@ -35,12 +38,14 @@ class FaultInjector {
 
   bool HasUnhandledDeaths() const { return unhandled_death_count_ > 0; }
   const FaultCounts& GetCounts() const { return counts_; }
+  uint64_t GetSchedulerFaultCount() const { return scheduler_fault_count_; }
 
  private:
   void ScheduleRandomFault();
   void Inject(uint32_t target, uint32_t other,
               std::optional<Duration> fixed_duration = std::nullopt);
   void InjectFollowUps(uint32_t target, uint32_t other);
+  bool IsOverKillLimit(FaultKind kind) const;
   Duration DrawFaultDuration();
   void KillHost(uint32_t index, Duration duration);
   void PauseHost(uint32_t index, Duration duration);
@@ -54,6 +59,7 @@ class FaultInjector {
   const Plan& plan_;
   Random random_;
   FaultCounts counts_{};
+  uint64_t scheduler_fault_count_ = 0;
   uint32_t unhandled_death_count_ = 0;
   bool is_stopped_ = false;
   bool is_idle_ = false;

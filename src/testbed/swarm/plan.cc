@@ -1,6 +1,7 @@
 #include "swarm/plan.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "simulator/testbed.h"
 #include "swarm/draw.h"
@@ -209,6 +210,20 @@ void DrawRestores(Random& random, Plan& plan) {
   }
 }
 
+// A source reports to its next scheduler only after a silence that outlasts an ordinary run.
+void DrawSchedulerFaults(Random& random, Plan& plan) {
+  plan.scheduler_fault_probability = DrawOneOf(random, {0.2, 0.6});
+  const Duration duration = DrawLogDuration(random, 2s, 6s);
+  const int64_t time_factor = duration / std::exchange(plan.duration, duration);
+  plan.mean_operator_interval *= time_factor;
+  plan.mean_fault_interval *= time_factor;
+  for (GuestBehavior& guest : plan.guests) guest.mean_interval *= time_factor;
+  plan.has_api_pair = false;
+  plan.operator_weights[static_cast<size_t>(OperatorAction::kDrain)] += 32;
+  for (simulator::VirtualHostOptions& host : plan.world.hosts)
+    host.bandwidth_bytes_per_second = DrawOneOf<uint64_t>(random, {64 << 10, 64 << 10, 1 << 20});
+}
+
 }  // namespace
 
 Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
@@ -234,6 +249,10 @@ Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
   }
   if (random.DrawBool(0.1)) DrawSessionLimits(random, plan);
   if (random.DrawBool(0.2)) DrawRestores(random, plan);
+  if (plan.world.hosts.front().has_drain_agent && plan.max_restore_count == 0 &&
+      random.DrawBool(0.3)) {
+    DrawSchedulerFaults(random, plan);
+  }
   return plan;
 }
 

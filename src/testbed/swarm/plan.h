@@ -91,6 +91,10 @@ struct Plan {
   // Of a fault that may outlast a recovery.
   double long_fault_probability = 0;
 
+  // If above 0, drains are slow enough to replace a silent rack scheduler, and the hosts of their
+  // schedulers fail with this probability when an attempt starts.
+  double scheduler_fault_probability = 0;
+
   // What happens inside a host that reports a phase.
   std::array<double, kPhaseCount> phase_fault_probabilities{};
   double follow_up_probability = 0;

@@ -140,6 +140,10 @@ class SeedRun {
     if (random_.DrawBool(plan_.phase_fault_probabilities.at(static_cast<size_t>(event.phase)))) {
       faults_.InjectAround(source, destination);
     }
+    if (event.phase == MigrationPhase::kStarted &&
+        simulator::DrawEvent(random_, plan_.scheduler_fault_probability)) {
+      faults_.InjectAtSchedulers(source);
+    }
     restore_.OnPhase(event.phase, source, destination);
   }
 
@@ -315,6 +319,7 @@ class SeedRun {
                   .refused_call_count = crowd_ ? crowd_->GetRefusalCount() : 0,
                   .operator_answer_count = operator_.GetAnswerCount(),
                   .restore_count = world_.GetDirectory().GetRestoreCount(),
+                  .scheduler_fault_count = faults_.GetSchedulerFaultCount(),
                   .fault_counts = faults_.GetCounts(),
                   .counters = world_.SumCounters()};
     for (const v1::AttemptSummary& attempt : testbed_.GetAttempts()) {
@@ -360,6 +365,7 @@ void Statistics::Add(const Statistics& other) {
   refused_call_count += other.refused_call_count;
   operator_answer_count += other.operator_answer_count;
   restore_count += other.restore_count;
+  scheduler_fault_count += other.scheduler_fault_count;
   lost_vm_count += other.lost_vm_count;
   AddElements(outcome_counts, other.outcome_counts);
   AddElements(fault_counts, other.fault_counts);

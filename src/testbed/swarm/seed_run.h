@@ -21,6 +21,7 @@ struct Statistics {
   uint64_t refused_call_count = 0;
   uint64_t operator_answer_count = 0;
   uint64_t restore_count = 0;
+  uint64_t scheduler_fault_count = 0;
   uint64_t lost_vm_count = 0;
   // Indexed by v1::MigrationOutcome.
   std::array<uint64_t, v1::MigrationOutcome_ARRAYSIZE> outcome_counts{};

@@ -28,6 +28,7 @@ TEST(SwarmTest, SeedsPassAndReachEveryRareBranch) {
   EXPECT_GT(result.statistics.refused_call_count, 0);
   EXPECT_GT(result.statistics.operator_answer_count, 0);
   EXPECT_GT(result.statistics.restore_count, 0);
+  EXPECT_GT(result.statistics.scheduler_fault_count, 0);
   EXPECT_THAT(result.statistics.fault_counts, testing::Each(testing::Gt(0)));
   for (size_t index = 0; index < kCounterNames.size(); ++index) {
     const auto counter = static_cast<Counter>(index);
