@@ -25,6 +25,16 @@ void AddMethod(RpcServer& server, RolloutClient& client,
       });
 }
 
+absl::Status CheckNoGuestHasCrashed(const Host& host) {
+  for (const LocalVm& vm : host.ListVms()) {
+    const std::optional<v1::GuestExit> exit = host.GetGuestExit(VmId{vm.spec->id()});
+    if (!exit || exit->crash_reason().empty()) continue;
+    return absl::AbortedError(
+        fmt::format("VM {} has crashed on it: {}", vm.spec->name(), exit->crash_reason()));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 RolloutService::RolloutService(const DaemonContext& context, LoopThread& control_thread,
@@ -56,8 +66,17 @@ void RolloutService::AddMethods(RpcServer& server) {
 
 void RolloutService::StartAgent(const records::HostRecord& self,
                                 const DrainEnvironment& environment) {
+  const auto check_guests =
+      [context = context_, &control_thread = control_thread_](const DirectoryStatusCallback& done) {
+        context.loop.Post([&host = context.host, &control_thread, done] {
+          control_thread.Post([done, status = CheckNoGuestHasCrashed(host)] { done(status); });
+        });
+      };
   const auto load_canary = [context = context_](const std::string& canary) {
-    context.loop.Post([context, canary] { LoadCanary(context.host, context.drain_agent, canary); });
+    context.loop.Post([context, canary] {
+      LoadCanary(context.host, context.drain_agent, canary,
+                 [&](VmId vm) { return context.host.GetGuestExit(vm).has_value(); });
+    });
   };
   const auto run_relocations = [context = context_, &control_thread = control_thread_](
                                    const std::vector<Relocation>& relocations,
@@ -87,6 +106,7 @@ void RolloutService::StartAgent(const records::HostRecord& self,
       self, environment,
       RolloutAgentOptions{.run_command = std::bind_front(&RolloutService::RunCommand, this),
                           .close_admission = std::bind_front(&RolloutService::CloseAdmission, this),
+                          .check_guests = check_guests,
                           .load_canary = load_canary,
                           .run_relocations = run_relocations,
                           .on_change = on_change});

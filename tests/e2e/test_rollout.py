@@ -2,11 +2,13 @@
 
 import collections
 import json
+import os
 import signal
 
 import pytest
 
-from harness import fill_memory, open_channel, read_memory, wait_until
+from harness import TIMEOUT_SECONDS, fill_memory, open_channel, read_memory, wait_until
+from native_harness import create_native_vm, list_runners, needs_x86_64
 
 HOSTS = ["r0h0", "r0h1", "r1h0", "r1h1"]
 
@@ -139,6 +141,18 @@ def test_failed_health_check_stops_the_rollout_until_it_is_resumed(fleet):
     fleet.cluster.run("rollout", "resume", "--max-unavailable", 2)
     wait_until(lambda: set(fleet.get_states().values()) == {"patched"}, "every host is patched")
     assert fleet.list_runs() == HOSTS
+
+
+@needs_x86_64
+def test_guest_that_crashes_on_the_canary_stops_the_rollout(cluster):
+    create_native_vm(cluster, "counter", "counter", 1_000_000)
+    command = cluster.spawn("rollout", "start", "--soak", "1h")
+    wait_until(lambda: cluster.run_json("vm", "history", "counter"), "counter has moved")
+    canary = cluster.get_vm("counter")["host"]
+    for runner in list_runners(cluster, canary):
+        os.kill(runner, signal.SIGKILL)
+    assert command.wait(TIMEOUT_SECONDS) == 1
+    assert f"canary {canary} failed: VM counter has crashed on it" in command.stderr.read()
 
 
 @pytest.mark.parametrize("arguments, expected_text", [

@@ -82,9 +82,14 @@ void RolloutFleet::StartAgentWhenReady(VirtualHost& host) {
       RolloutAgentOptions{
           .run_command = std::bind_front(&RolloutFleet::RunCommand, this, std::ref(host)),
           .close_admission = close_admission,
+          .check_guests =
+              [&host](const DirectoryStatusCallback& done) {
+                host.GetProcess().Post([done] { done(absl::OkStatus()); });
+              },
           .load_canary =
               [&host](const std::string& canary) {
-                LoadCanary(host.GetCore(), host.GetDrainAgent(), canary);
+                LoadCanary(host.GetCore(), host.GetDrainAgent(), canary,
+                           [](VmId /*vm*/) { return false; });
               },
           .run_relocations = std::bind_front(&DrainAgent::RunRelocations, &host.GetDrainAgent())}));
   host.GetProcess().Wake();

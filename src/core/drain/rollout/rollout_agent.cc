@@ -12,8 +12,7 @@ constexpr Duration kCallTimeout = 3s;
 constexpr Duration kRetryInterval = 250ms;
 // The first of a fleet's replicas of the rollout's record writes after about this long.
 constexpr Duration kWriteSpreadPerHost = 20ms;
-// A canary repeats its health check at this interval until its soak ends.
-constexpr Duration kSoakCheckInterval = 5s;
+constexpr Duration kMaxCanaryCheckInterval = 5s;
 constexpr size_t kMaxCanaryVmCount = 4;
 
 bool IsSamePatch(const records::RolloutMember& first, const records::RolloutMember& second) {
@@ -69,15 +68,12 @@ void RolloutAgent::StartTask(const records::RolloutRecord& rollout,
         !std::exchange(has_closed_admission_, true)) {
       options_.close_admission([](bool /*is_closed*/) {});
     }
-  } else if (self_.has_health_command()) {
-    const bool is_soaking = member.state() == v1::ROLLOUT_HOST_STATE_PATCHED &&
-                            rollout.phase() == records::RolloutRecord::SOAK && is_running;
-    if (is_soaking && environment_.timers.Now() < next_health_check_time_)
-      return update_timer_.StartAt(next_health_check_time_);
-    if (is_soaking ||
-        (IsExpectedBack(member) && member.healthy_incarnation() != self_.ref().incarnation())) {
+  } else if (IsExpectedBack(member)) {
+    if (self_.has_health_command() && member.healthy_incarnation() != self_.ref().incarnation())
       RunHealthCommand();
-    }
+  } else if (is_running && member.state() == v1::ROLLOUT_HOST_STATE_PATCHED &&
+             rollout.phase() == records::RolloutRecord::SOAK) {
+    CheckCanary();
   }
 }
 
@@ -145,16 +141,36 @@ void RolloutAgent::RunPatchCommand() {
   });
 }
 
+void RolloutAgent::CheckCanary() {
+  if (environment_.timers.Now() < next_canary_check_time_)
+    return update_timer_.StartAt(next_canary_check_time_);
+  const records::RolloutRecord& rollout = rollout_.GetRecord();
+  const Duration soak = (rollout.soak_end_unix_ms() - rollout.soak_start_unix_ms()) * 1ms;
+  next_canary_check_time_ =
+      environment_.timers.Now() + std::clamp(soak / 4, kRetryInterval, kMaxCanaryCheckInterval);
+  task_ = std::make_shared<bool>();
+  options_.check_guests([this, weak_task = std::weak_ptr(task_)](const absl::Status& status) {
+    if (weak_task.expired()) return;
+    if (!status.ok()) return ReportUnhealthy(std::string(status.message()));
+    self_.has_health_command() ? RunHealthCommand() : FinishTask();
+  });
+}
+
 void RolloutAgent::RunHealthCommand() {
   RunCommand(MaintenanceRequest::Command::kCheckHealth, [this](const absl::Status& status) {
-    next_health_check_time_ = environment_.timers.Now() + kSoakCheckInterval;
-    EditMember([this, status](records::RolloutMember& member) {
-      if (status.ok()) return member.set_healthy_incarnation(self_.ref().incarnation());
-      if (member.is_unhealthy()) return;
-      SetMemberState(member, v1::ROLLOUT_HOST_STATE_FAILED, environment_.get_unix_ms(),
-                     "maintenance.health_command " + std::string(status.message()));
-      member.set_is_unhealthy(true);
+    if (!status.ok())
+      return ReportUnhealthy("maintenance.health_command " + std::string(status.message()));
+    EditMember([this](records::RolloutMember& member) {
+      member.set_healthy_incarnation(self_.ref().incarnation());
     });
+  });
+}
+
+void RolloutAgent::ReportUnhealthy(const std::string& detail) {
+  EditMember([this, detail](records::RolloutMember& member) {
+    if (member.is_unhealthy()) return;
+    SetMemberState(member, v1::ROLLOUT_HOST_STATE_FAILED, environment_.get_unix_ms(), detail);
+    member.set_is_unhealthy(true);
   });
 }
 
@@ -194,10 +210,11 @@ void RolloutAgent::FinishTask() {
   task_ = nullptr;
 }
 
-void LoadCanary(const LocalVms& vms, DrainAgent& agent, const std::string& canary) {
+void LoadCanary(const LocalVms& vms, DrainAgent& agent, const std::string& canary,
+                const std::function<bool(VmId)>& has_ended) {
   std::vector<std::tuple<int32_t, uint64_t, VmId>> keys;
   for (const LocalVm& vm : vms.ListVms()) {
-    if (vm.residency == Residency::kResident)
+    if (vm.residency == Residency::kResident && !has_ended(VmId{vm.spec->id()}))
       keys.emplace_back(vm.spec->priority(), vm.spec->memory_bytes(), VmId{vm.spec->id()});
   }
   std::ranges::sort(keys);

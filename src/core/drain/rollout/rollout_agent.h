@@ -32,6 +32,8 @@ struct RolloutAgentOptions {
   std::function<RequestHandle(const MaintenanceRequest&, DirectoryStatusCallback)> run_command;
   // Makes the host admit no VM for good, and passes true, unless it is not safe to reboot.
   std::function<void(std::function<void(bool)>)> close_admission;
+  // Fails, with its name and the cause, if a guest on the host has crashed.
+  std::function<void(DirectoryStatusCallback)> check_guests;
   // Calls LoadCanary on the host's thread.
   std::function<void(const std::string& canary)> load_canary;
   RelocationRunner run_relocations;
@@ -57,7 +59,9 @@ class RolloutAgent {
   void StartTask(const records::RolloutRecord& rollout, const records::RolloutMember& member);
   void ClaimPatch();
   void RunPatchCommand();
+  void CheckCanary();
   void RunHealthCommand();
+  void ReportUnhealthy(const std::string& detail);
   void RunCommand(MaintenanceRequest::Command command, DirectoryStatusCallback done);
   // Applies `edit` unless the record is of another patch by then.
   void EditMember(const MemberEdit& edit);
@@ -79,11 +83,13 @@ class RolloutAgent {
   // The last record that this incarnation has tried to write in order to run its command.
   std::optional<records::RolloutMember> claim_;
   bool has_closed_admission_ = false;
-  TimePoint next_health_check_time_;
+  TimePoint next_canary_check_time_;
   uint64_t loaded_rollout_id_ = 0;
 };
 
-// Moves a few of the host's VMs to `canary`: those of the lowest priority, and the smallest first.
-void LoadCanary(const LocalVms& vms, DrainAgent& agent, const std::string& canary);
+// Moves a few of the host's VMs to `canary`: of those whose programs have not ended, the ones of
+// the lowest priority, and the smallest first.
+void LoadCanary(const LocalVms& vms, DrainAgent& agent, const std::string& canary,
+                const std::function<bool(VmId)>& has_ended);
 
 }  // namespace cutover
