@@ -114,3 +114,23 @@ def test_patch_reboots_no_host_that_answers_with_a_vm(cluster, monkeypatch, tmp_
 
     assert not importlib.import_module("patch_fleet").reboot_host("r0h0", arguments)
     assert not (tmp_path / "r0h0").exists()
+
+
+@pytest.mark.usefixtures("api")
+def test_patch_takes_only_a_new_boot_id_as_proof_of_a_remote_reboot(cluster, monkeypatch):
+    monkeypatch.syspath_prepend(EXAMPLE_DIRECTORY)
+    patch_fleet = importlib.import_module("patch_fleet")
+    monkeypatch.setattr(patch_fleet, "is_local", lambda client: False)
+
+    def run_patch(subcommand, timeout_seconds):
+        monkeypatch.setattr(sys, "argv", list(map(str, [
+            "patch_fleet.py", "--cluster", cluster.directory, "--rack", 1, "--reboot-timeout",
+            timeout_seconds, "--", CUTOVER, "cluster", subcommand,
+            "--cluster", cluster.directory])))
+        patch_fleet.main()
+
+    with pytest.raises(SystemExit, match="did not reboot"):
+        run_patch("restart", 3)
+    assert [host["cordoned"] for host in cluster.get_hosts().values()].count(True) == 1
+    run_patch("patch", TIMEOUT_SECONDS)
+    assert {host["state"] for host in cluster.get_hosts().values()} == {"ready"}

@@ -62,6 +62,7 @@ def reboot_host(name: str, arguments: argparse.Namespace) -> bool:
 def run_rollout(client: Client, rollout_id: int, arguments: argparse.Namespace) -> None:
     """Returns once the rollout is neither running nor paused."""
     reboots: dict[str, Future[bool]] = {}
+    deadlines: dict[str, float] = {}
     with ThreadPoolExecutor(MAX_CONCURRENT_COMMANDS) as executor:
         while True:
             try:
@@ -74,10 +75,13 @@ def run_rollout(client: Client, rollout_id: int, arguments: argparse.Namespace) 
             reboots = {name: job for name, job in reboots.items() if not job.done() or job.result()}
             if rollout.id >= rollout_id and rollout.state not in ("running", "paused"):
                 break
-            for host in rollout.hosts:
-                is_due = rollout.id == rollout_id and rollout.state == "running"
-                if is_due and host.state == "ready" and host.name not in reboots:
-                    reboots[host.name] = executor.submit(reboot_host, host.name, arguments)
+            is_running = rollout.id == rollout_id and rollout.state == "running"
+            for name in [host.name for host in rollout.hosts if host.state == "ready"]:
+                if name in reboots and time.monotonic() > deadlines[name]:
+                    raise PatchError(f"{name} did not reboot in {arguments.reboot_timeout} s")
+                if is_running and name not in reboots:
+                    reboots[name] = executor.submit(reboot_host, name, arguments)
+                    deadlines[name] = time.monotonic() + arguments.reboot_timeout
             time.sleep(POLL_INTERVAL_SECONDS + len(rollout.hosts) * POLL_INTERVAL_SECONDS_PER_HOST)
     for job in reboots.values():
         job.result()

@@ -87,7 +87,9 @@ void RolloutAgent::UpdateElection() {
     election_.emplace(environment_.store, HostRef::FromProto(self_.ref()),
                       rollout_.GetRecord().fleet_host_count(), [this] { UpdateDriver(); });
   }
-  election_->SetReluctant(IsInProgress(member_->GetRecord()));
+  const records::RolloutMember& member = member_->GetRecord();
+  const bool is_back = IsExpectedBack(member) && HasRebooted(rollout_.GetRecord(), member, self_);
+  election_->SetReluctant(IsInProgress(member) && !is_back);
 }
 
 void RolloutAgent::UpdateDriver() {
