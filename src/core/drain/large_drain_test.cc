@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "drain/drain_fixture.h"
+#include "drain/drain_snapshot.h"
 
 namespace cutover {
 namespace {
@@ -41,6 +42,17 @@ TEST_F(LargeDrainTest, PlanAvoidsADeadRackAndProbesOnlyASample) {
   for (const v1::PlannedMove& move : plan.moves())
     ASSERT_THAT(move.destination(), testing::StartsWith("r2"));
   EXPECT_LE(fleet_.GetProbeCount(), 128);
+}
+
+TEST_F(LargeDrainTest, PlannerThatHearsNoHostStillGivesEachSourceAPlan) {
+  CreateFleet(4);
+  for (const auto& [name, host] : fleet_.GetHosts()) host->is_partitioned = true;
+  EXPECT_FALSE(fleet_.Call(&DrainClient::PlanDrain, SelectRack(0))->fits());
+
+  StartDrain(SelectRack(0));
+  const KeyValue entry = fleet_.GetDatabase().Get(GetDirectiveKey("r0h0")).value();
+  EXPECT_FALSE(
+      ParseRecord<records::HostDirective>(entry.key, entry.value)->plan().targets().empty());
 }
 
 TEST_F(LargeDrainTest, StatusReadsNoVmUntilAHostMayHaveLostOne) {

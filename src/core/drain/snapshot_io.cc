@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <memory>
 #include <utility>
 
@@ -17,6 +18,8 @@ constexpr std::array kHostRecordPrefixes = {kHostKeyPrefix, kDirectiveKeyPrefix,
 
 // Bounds the size of one reply, since a report may be large.
 constexpr size_t kMaxGetsPerTransaction = 120;
+// A read's timeout includes its wait in the client's queue.
+constexpr size_t kMaxConcurrentReads = 16;
 
 class SnapshotRead {
  public:
@@ -60,17 +63,24 @@ class SnapshotRead {
                               : store_.ReadPrefix(prefix, timeout_, add_entries));
     }
     Transaction transaction;
-    const Revision min_revision = query.is_logged ? snapshot_.logged_revision : 0;
+    min_revision_ = query.is_logged ? snapshot_.logged_revision : 0;
     for (const StoreOperation& get : query.gets) {
       transaction.on_success.push_back(get);
       if (transaction.on_success.size() == kMaxGetsPerTransaction || &get == &query.gets.back()) {
-        if (query.is_logged && min_revision == 0) transaction.RequireLog();
-        Send(std::exchange(transaction, {}), min_revision);
+        if (query.is_logged && min_revision_ == 0) transaction.RequireLog();
+        unsent_reads_.push_back(std::exchange(transaction, {}));
       }
     }
+    for (size_t count = 0; count < kMaxConcurrentReads; ++count) SendNextRead();
     if (requests_.empty()) {
       requests_.push_back(store_.Schedule(0s, [this] { FinishRequest(absl::OkStatus()); }));
     }
+  }
+
+  void SendNextRead() {
+    if (unsent_reads_.empty() || !status_.ok()) return;
+    Send(std::move(unsent_reads_.front()), min_revision_);
+    unsent_reads_.pop_front();
   }
 
   // Every member executes a read through the log, and delays all writes meanwhile. A plain one is
@@ -98,6 +108,7 @@ class SnapshotRead {
   // The callback may destroy this object.
   void FinishRequest(const absl::Status& status) {
     status_.Update(status);
+    SendNextRead();
     if (++finished_count_ < requests_.size()) return;
     std::erase_if(snapshot_.hosts, [](const auto& entry) { return !entry.second.IsRegistered(); });
     const Generation generation =
@@ -120,6 +131,8 @@ class SnapshotRead {
   Duration timeout_;
   ResultCallback<DrainSnapshot> done_;
   std::vector<RequestHandle> requests_;
+  std::deque<Transaction> unsent_reads_;
+  Revision min_revision_ = 0;
   size_t finished_count_ = 0;
   bool has_read_prefix_ = false;
   absl::Status status_;

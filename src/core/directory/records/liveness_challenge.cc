@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "directory/records/schema.h"
+#include "directory/recovery/generation.h"
 
 namespace cutover {
 namespace {
@@ -39,17 +40,27 @@ class ChallengeResponder {
     const Duration backoff = std::clamp(kPollBackoffFactor * (last_latency - kMaxPromptLatency),
                                         Duration::zero(), kMaxPollBackoff);
     const Duration jitter(client_.GetRandom().DrawBelow(kChallengePollInterval.count() / 2));
-    poll_ =
-        client_.Schedule(kChallengePollInterval * 3 / 4 + jitter + backoff, [this] { ReadKey(); });
+    poll_ = client_.Schedule(kChallengePollInterval * 3 / 4 + jitter + backoff,
+                             [this] { ReadKey(/*bypasses_attachment=*/true); });
   }
 
-  void ReadKey() {
-    poll_ = client_.Commit({.on_success = {StoreOperation::Get(key_)}}, kNoTimeout,
-                           [this, start_time = client_.GetTimers().Now()](
-                               const absl::StatusOr<TransactionResult>& result) {
-                             if (result.ok()) AnswerChallenge(result->GetEntry(0));
-                             SchedulePoll(client_.GetTimers().Now() - start_time);
-                           });
+  // A challenge needs no confirmation that the store has lost no write, and every host polls. Only
+  // a read with that confirmation makes the host notice a generation that its watch has missed.
+  void ReadKey(bool bypasses_attachment) {
+    const auto finish = [this, bypasses_attachment, start_time = client_.GetTimers().Now()](
+                            const absl::StatusOr<TransactionResult>& result) {
+      if (result.ok()) AnswerChallenge(result->GetEntry(0));
+      if (result.ok() && bypasses_attachment &&
+          DecodeGeneration(result->GetEntry(1)).value_or(Generation()) !=
+              client_.GetStore().GetAttachment().generation) {
+        return ReadKey(/*bypasses_attachment=*/false);
+      }
+      SchedulePoll(client_.GetTimers().Now() - start_time);
+    };
+    poll_ = client_.Commit({.on_success = {StoreOperation::Get(key_),
+                                           StoreOperation::Get(std::string(kGenerationKey))},
+                            .bypasses_attachment = bypasses_attachment},
+                           kNoTimeout, finish);
   }
 
   // A late copy of the deletion also shows that this host ran, so it compares no revision. A daemon

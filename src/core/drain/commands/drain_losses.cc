@@ -19,8 +19,8 @@ namespace {
 // Keeps a drain's record within a transaction.
 constexpr int kMaxListedLostVms = 4096;
 
-// A larger drain has more VMs than a fleet has hosts.
-constexpr int kMaxSmallDrainHostCount = 64;
+// The records of more VMs take longer to read than those of all hosts.
+constexpr uint32_t kMaxSmallDrainVmCount = 2000;
 
 using Manifest = records::DrainManifest;
 
@@ -223,7 +223,9 @@ DrainLossCheck::DrainLossCheck(const v1::DrainStatus& status, bool is_deferred)
     : drain_id_(status.id()),
       has_ended_(HasEnded(status)),
       is_complete_(has_ended_ || !is_deferred),
-      lists_hosts_(!has_ended_ && !is_deferred && status.hosts_size() > kMaxSmallDrainHostCount) {}
+      lists_hosts_(!has_ended_ && !is_deferred &&
+                   status.progress().moved_vm_count() + status.progress().remaining_vm_count() >
+                       kMaxSmallDrainVmCount) {}
 
 DrainQuery DrainLossCheck::BuildQuery() const {
   const auto query_manifests = [*this](const DrainSnapshot& /*snapshot*/) {

@@ -145,7 +145,7 @@ int DestinationChooser::GetFailureTier(const HostRef& host, const FailureHistory
 DestinationChooser::Choice DestinationChooser::ChooseDefaultHost(const v1::VmSpec& vm,
                                                                  const FailureHistory& failures) {
   const HostRef* planned = scheduler_->FindPlannedHost(VmId{vm.id()});
-  if (planned != nullptr && !failure_time_ && !cache_.WasReadSince(plan_time_)) {
+  if (planned != nullptr && !failure_time_ && !IsCacheFresh()) {
     const Reachability state = reachability_.CheckHost(*planned);
     if (state == Reachability::kReachable) return {*planned};
     if (state == Reachability::kProbing) return {};

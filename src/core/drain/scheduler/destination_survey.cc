@@ -34,6 +34,7 @@ class DestinationSurvey : public std::enable_shared_from_this<DestinationSurvey>
       : environment_(std::move(environment)),
         snapshot_(std::move(snapshot)),
         request_(std::move(request)),
+        is_dry_run_(is_dry_run),
         drained_names_(ResolveHosts(snapshot_, request_).value_or(std::set<std::string>())),
         source_names_(drained_names_),
         done_(std::move(done)),
@@ -71,8 +72,8 @@ class DestinationSurvey : public std::enable_shared_from_this<DestinationSurvey>
       }
       return names;
     };
-    sampled_survey_ = RunSampledSurvey(environment_, std::move(snapshot_), list_destinations,
-                                       std::exchange(done_, nullptr));
+    sampled_survey_ = RunSampledSurvey(environment_, std::move(snapshot_), is_dry_run_,
+                                       list_destinations, std::exchange(done_, nullptr));
   }
 
   void ProbePlannedPaths(const DrainPlanner& planner) {
@@ -172,6 +173,7 @@ class DestinationSurvey : public std::enable_shared_from_this<DestinationSurvey>
   DrainEnvironment environment_;
   DrainSnapshot snapshot_;
   v1::StartDrainRequest request_;
+  bool is_dry_run_;
   std::set<std::string> drained_names_;
   std::set<std::string> source_names_;
   ResultCallback<DrainSnapshot> done_;

@@ -20,10 +20,11 @@ class SampledSurvey : public std::enable_shared_from_this<SampledSurvey> {
  public:
   using ListFunction = std::function<std::set<std::string>(const DrainSnapshot&)>;
 
-  SampledSurvey(const DrainEnvironment& environment, DrainSnapshot snapshot,
+  SampledSurvey(const DrainEnvironment& environment, DrainSnapshot snapshot, bool is_dry_run,
                 ListFunction list_destinations, ResultCallback<DrainSnapshot> done)
       : probe_host_(environment.probe_host),
         snapshot_(std::move(snapshot)),
+        is_dry_run_(is_dry_run),
         list_destinations_(std::move(list_destinations)),
         done_(std::move(done)),
         timer_(environment.timers, [this] { StartRound(); }) {
@@ -51,7 +52,12 @@ class SampledSurvey : public std::enable_shared_from_this<SampledSurvey> {
     if (has_new_plan && round_count_++ < kMaxRoundCount) {
       for (const std::string& name : DrawSample()) ProbeHost(name);
     }
-    if (pending_count_ == 0) std::exchange(done_, nullptr)(std::move(snapshot_));
+    if (pending_count_ > 0) return;
+    // This host may be the one that is cut off or overloaded.
+    if (std::ranges::count(answers_ | std::views::values, true) == 0) {
+      for (auto& [name, host] : snapshot_.hosts) host.is_reachable |= !is_dry_run_;
+    }
+    std::exchange(done_, nullptr)(std::move(snapshot_));
   }
 
   void ProbeHost(const std::string& name) {
@@ -88,6 +94,7 @@ class SampledSurvey : public std::enable_shared_from_this<SampledSurvey> {
 
   ProbeFunction probe_host_;
   DrainSnapshot snapshot_;
+  bool is_dry_run_;
   ListFunction list_destinations_;
   ResultCallback<DrainSnapshot> done_;
   std::map<std::string, bool> answers_;
@@ -99,10 +106,10 @@ class SampledSurvey : public std::enable_shared_from_this<SampledSurvey> {
 }  // namespace
 
 RequestHandle RunSampledSurvey(
-    const DrainEnvironment& environment, DrainSnapshot snapshot,
+    const DrainEnvironment& environment, DrainSnapshot snapshot, bool is_dry_run,
     std::function<std::set<std::string>(const DrainSnapshot&)> list_destinations,
     ResultCallback<DrainSnapshot> done) {
-  return std::make_shared<SampledSurvey>(environment, std::move(snapshot),
+  return std::make_shared<SampledSurvey>(environment, std::move(snapshot), is_dry_run,
                                          std::move(list_destinations), std::move(done));
 }
 
