@@ -47,6 +47,8 @@ Room is made within best fit decreasing, for each VM that fits nowhere. The usua
 | 40, 1,960, 96% | 19.2 TiB | 115, 0 | 353 with 3.96 TiB | 121 ms, 102 ms |
 | 120, 1,880, 86% | 51.5 TiB | 23, 0 | 94 with 1.03 TiB | 212 ms, 174 ms |
 
+In the simulator, 8 sources that each have one VM of 2 GiB and 19 of 256 MiB drain into 88 hosts with holes of 1.25 GiB. That takes 24 relocations and 1.11 times the limit, with no refused attempt (two seeds).
+
 | rebalance of hosts that are 50 to 100% full | moves | used memory afterwards | time to plan |
 | --- | --- | --- | --- |
 | 20 hosts, 767 VMs | 11 | 378 to 412 GiB | 0.3 ms |
