@@ -262,6 +262,7 @@ std::optional<Duration> RackSolver::GetCancelMargin(const Source& source, const 
     return std::nullopt;
   }
   const bool is_doubtful = source.trial->is_speculative || IsLimitedAtSource(path) ||
+                           2 * path_rate >= source.trial->target_rate ||
                            (source.limit_rate > 0 && 2 * path_rate >= source.limit_rate);
   return is_doubtful ? kSpeculativeCancelMargin : kCancelMargin;
 }

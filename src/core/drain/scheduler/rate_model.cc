@@ -14,6 +14,8 @@ using Path = records::SourceReport::Path;
 constexpr double kTrialGain = 1.2;
 // A trial takes about this long to find a host and measure it, so it must gain more.
 constexpr Duration kMinTrialTime = 1s;
+// A share of a full uplink may be far too low for this long, and its bottleneck unclear.
+constexpr Duration kShareSettlingTime = 2s;
 // What pages get of 10 Gbit/s. It stands in for the typical rate where no source can show that.
 constexpr double kAssumedRate = 1e9;
 
@@ -96,7 +98,13 @@ RateModel::Source& RateModel::AddReport(const std::string& source_name,
           source.report.bandwidth_limit_bytes_per_second()) {
     source = {};
   }
+  // An attempt names no bottleneck before its first batch.
+  for (Path& path : *report.mutable_paths()) {
+    if (path.attempt_count() > 0 && path.bottleneck() == v1::BOTTLENECK_UNSPECIFIED)
+      path.set_bottleneck(FindPath(source.report, path.destination()).bottleneck());
+  }
   source.report = std::move(report);
+  if (std::ranges::any_of(source.report.paths(), IsLimitedAtSource)) source.own_limit_time = now;
   source.first_report_time = std::min(source.first_report_time, now);
   source.initial_bytes = std::max(source.initial_bytes, source.report.remaining_bytes());
   const Duration interval =
@@ -191,6 +199,10 @@ void RateModel::JudgeTrial(Source& source) {
   source.rate.AddSample(rate, source.window, source.window);
   source.next_trial_time = now_ + source.window / 2;
   source.trial.reset();
+}
+
+bool RateModel::WasLimitedAtSource(const Source& source) const {
+  return source.own_limit_time > now_ - kShareSettlingTime;
 }
 
 bool RateModel::IsAtOwnLimit(const Source& source, const Path& path) const {
@@ -312,15 +324,14 @@ double RateModel::GetTrialRate(const Source& source) const {
                goal_seconds + ToSeconds(std::max(source.window, kMinTrialTime));
   };
   const double expected_rate = GetExpectedRate(source);
-  const auto& paths = source.report.paths();
-  const bool is_limited_at_source = std::ranges::any_of(paths, IsLimitedAtSource);
-  // Several paths show where their queue is, unless the rate is still far from any limit.
-  if (is_limited_at_source && rate > kUnhealthyFraction * expected_rate &&
-      std::ranges::count_if(paths, &Path::bytes_per_second) > 1) {
-    return 0;
-  }
-  if (rate < kSlowFraction * expected_rate && is_worth_trial(expected_rate, GetGoalSeconds(source)))
+  // A trial would only take from the other sources, unless the rate stays far below any share.
+  const bool may_compare =
+      !WasLimitedAtSource(source) || (rate < kUnhealthyFraction * expected_rate &&
+                                      source.rate.GetMeasuredTime() >= kShareSettlingTime);
+  if (may_compare && rate < kSlowFraction * expected_rate &&
+      is_worth_trial(expected_rate, GetGoalSeconds(source))) {
     return expected_rate;
+  }
   const double trial_rate = GetSpeculativeRate(source);
   return trial_rate > 0 && is_worth_trial(trial_rate, source.GetSeconds(trial_rate)) ? trial_rate
                                                                                      : 0;
@@ -333,8 +344,9 @@ double RateModel::GetSpeculativeRate(const Source& source) const {
   if (now_ < source.limit_expiry_time) return 0;
   const double rate = std::max(source.rate.GetRate(), 1.0);
   const auto& paths = source.report.paths();
-  bool has_found_limit = std::ranges::any_of(paths, IsLimitedAtSource);
-  bool has_evidence = std::ranges::any_of(paths, IsLimitedBeyondSource);
+  const bool was_limited = WasLimitedAtSource(source);
+  bool has_found_limit = was_limited;
+  bool has_evidence = !was_limited && std::ranges::any_of(paths, IsLimitedBeyondSource);
   bool is_last = true;
   for (const Source& other : std::views::values(sources_)) {
     if (other.trial && IsActive(other)) return 0;
@@ -345,8 +357,7 @@ double RateModel::GetSpeculativeRate(const Source& source) const {
         other.GetSeconds(std::max({other.rate.GetRate(), typical_rate_, 1.0})) * kSlowFraction <=
             source.GetSeconds(rate);
   }
-  const bool is_gaining = source.has_own_goal && source.limit_rate == 0 &&
-                          std::ranges::none_of(paths, IsLimitedAtSource);
+  const bool is_gaining = source.has_own_goal && source.limit_rate == 0 && !was_limited;
   const bool may_double = is_gaining || (has_evidence && is_last);
   return ApplyBandwidthLimit(
       source.report, std::max(has_found_limit ? 0 : kAssumedRate, may_double ? 2 * rate : 0));

@@ -61,6 +61,8 @@ class RateModel {
     RateAverage rate;
     double peak_rate = 0;
     double weight = 1;
+    // When one of its paths was last limited at the source.
+    TimePoint own_limit_time = TimePoint::min();
     std::optional<Trial> trial;
     TimePoint next_trial_time;
     // The rate to which the last trial raised it, or 0, and whether that trial was speculative.
@@ -109,6 +111,7 @@ class RateModel {
   double GetTypicalRate(const Source& source) const;
   double GetWeight(const Source& source) const;
   double GetSpeculativeRate(const Source& source) const;
+  bool WasLimitedAtSource(const Source& source) const;
   bool IsAtOwnLimit(const Source& source, const records::SourceReport::Path& path) const;
 
   TimePoint now_;
