@@ -1,6 +1,7 @@
 #include "migration/queue_locator.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace cutover {
@@ -17,7 +18,10 @@ Duration GetStandingDelay(const QueueSignal& signal) {
 }  // namespace
 
 void QueueLocator::OnProbeSent(const HostRef& destination, TimePoint now) {
-  if (reference_ == destination.id || now >= start_time_ + kMeasurementInterval) {
+  // Another path may have its queue elsewhere.
+  const bool is_new_path = std::exchange(destination_, destination.id) != destination.id;
+  if (is_new_path) path_delay_ = shared_delay_ = {};
+  if (is_new_path || now >= start_time_ + kMeasurementInterval) {
     reference_ = SelectReference(destination);
     start_time_ = now;
     path_delay_ /= 2;

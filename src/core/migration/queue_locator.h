@@ -24,6 +24,7 @@ class QueueLocator {
   std::optional<HostId> SelectReference(const HostRef& destination) const;
 
   LinkTable& links_;
+  std::optional<HostId> destination_;
   std::optional<HostId> reference_;
   // Of the latest measurement.
   TimePoint start_time_ = TimePoint::min();

@@ -294,6 +294,9 @@ void Evacuator::StartAttempts(const std::vector<LocalVm>& vms) {
   // Starting one attempt invalidates the host's list.
   std::vector<std::pair<v1::VmSpec, VmState*>> queue;
   for (const QueuedVm& vm : ListStartableVms(vms)) queue.emplace_back(*vm.spec, vm.state);
+  std::ranges::stable_partition(queue, [&](const auto& entry) {
+    return chooser_.GetScheduler().IsForTrial(VmId{entry.first.id()});
+  });
   const size_t max_deferred_count = chooser_.GetScheduler().IsParallel() ? kMaxListedVmCount : 1;
   size_t deferred_count = 0;
   for (const auto& [spec, state] : queue) {

@@ -14,6 +14,7 @@
 #include "drain/commands/drain_status.h"
 #include "drain/drain_settings.h"
 #include "drain/scheduler/drain_planner.h"
+#include "drain/scheduler/rack_scheduler.h"
 
 namespace cutover {
 namespace {
@@ -256,7 +257,9 @@ void PlanNewSources(DrainSnapshot& snapshot, const std::set<std::string>& names,
   });
   const DrainPlanner planner(snapshot, new_names, names, request);
   planner.DescribeBlockers(response);
-  for (auto& [name, plan] : planner.BuildEvacuationPlans()) {
+  std::map<std::string, records::EvacuationPlan> plans = planner.BuildEvacuationPlans();
+  ShareRunningSchedulers(snapshot, names, plans);
+  for (auto& [name, plan] : plans) {
     records::HostDirective& directive = snapshot.hosts.at(name).EditDirective();
     plan.set_fleet_source_count(source_count);
     *directive.mutable_plan() = std::move(plan);

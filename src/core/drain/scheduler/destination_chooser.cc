@@ -84,6 +84,8 @@ void DestinationChooser::RecordAttempt(const HostRef& destination, v1::Migration
 void DestinationChooser::MonitorAttempts(const std::vector<LocalVm>& vms,
                                          uint64_t bandwidth_limit) {
   scheduler_->UpdateQueues(vms, bandwidth_limit);
+  // Another VM would take a free slot during a probe.
+  if (const HostRef* host = scheduler_->FindTrialHost()) reachability_.CheckHost(*host);
   for (const LocalVm& vm : vms) {
     const auto host = used_hosts_.find(vm.destination);
     if (host != used_hosts_.end()) reachability_.CheckHost(host->second);

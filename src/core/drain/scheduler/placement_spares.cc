@@ -4,14 +4,14 @@
 #include <set>
 #include <tuple>
 
+#include "drain/scheduler/rack_scheduler.h"
+
 namespace cutover {
 namespace {
 
 constexpr size_t kSpareHostCount = 8;
 // Keeps a directive small. The fullest hosts come first.
 constexpr int kMaxLimitCount = 64;
-// Each report costs its scheduler time in proportion to the number of sources.
-constexpr size_t kMaxScheduledSourceCount = 128;
 constexpr size_t kSchedulerCount = 3;
 
 std::vector<const Candidate*> RankCandidates(const Placement& placement) {

@@ -1,6 +1,8 @@
 #include "drain/scheduler/rack_scheduler.h"
 
+#include <optional>
 #include <utility>
+#include <vector>
 
 namespace cutover {
 namespace {
@@ -13,6 +15,28 @@ constexpr Duration kReadInterval = 1s;
 constexpr Duration kDrainLifetime = 60s;
 
 }  // namespace
+
+void ShareRunningSchedulers(const DrainSnapshot& snapshot,
+                            const std::set<std::string>& drained_names,
+                            std::map<std::string, records::EvacuationPlan>& plans) {
+  // By the first scheduler's name.
+  std::map<std::string, std::vector<const records::EvacuationPlan*>> running_plans;
+  for (const auto& [name, host] : snapshot.hosts) {
+    const records::EvacuationPlan& plan = host.directive.plan();
+    if (host.IsDraining() && !plan.schedulers().empty())
+      running_plans[plan.schedulers(0).name()].push_back(&plan);
+  }
+  for (const auto& [name, running] : running_plans) {
+    const std::optional<Candidate> scheduler = snapshot.GetHost(name).ToCandidate({});
+    const auto& schedulers = running.front()->schedulers();
+    if (!scheduler || scheduler->host.incarnation != schedulers[0].incarnation() ||
+        drained_names.contains(name) || running.size() + plans.size() > kMaxScheduledSourceCount) {
+      continue;
+    }
+    for (auto& [source, plan] : plans) *plan.mutable_schedulers() = schedulers;
+    return;
+  }
+}
 
 RackScheduler::RackScheduler(StoreClient& store)
     : store_(store), cleanup_timer_(store.GetTimers(), [this] { RemoveIdleDrains(); }) {}

@@ -1,13 +1,24 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 
 #include "drain/scheduler/candidate_cache.h"
 #include "drain/scheduler/rack_solver.h"
 
 namespace cutover {
+
+// Each report costs its scheduler time in proportion to the number of sources.
+inline constexpr size_t kMaxScheduledSourceCount = 128;
+
+// Gives `plans` the schedulers of a running drain, if one has capacity for them. Both drains then
+// see the room that the other counts on. No host of `drained_names` is taken.
+void ShareRunningSchedulers(const DrainSnapshot& snapshot,
+                            const std::set<std::string>& drained_names,
+                            std::map<std::string, records::EvacuationPlan>& plans);
 
 // Answers the sources that report to this host, with one RackSolver for all their drains. It reads
 // the directory only while a source needs another destination, and never writes it. No promise

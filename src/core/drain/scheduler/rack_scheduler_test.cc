@@ -166,6 +166,51 @@ TEST_P(RackSchedulerTest, SourcesOfSlowDestinationsFindRoomOnAllOtherHosts) {
   EXPECT_LE(CountVms("r1h0"), 2);
 }
 
+TEST_P(RackSchedulerTest, SourceLeavesTheRoomThatAnotherDrainCountsOn) {
+  CreateFleet(2, 2, 10 * kGigabit, 6 * kGiB);
+  ASSERT_TRUE(fleet_.SetCordon(sources_, true).ok());
+  SetLinkRate("r0h0", 2 * kGigabit);
+  SetLinkRate("r1h1", kGigabit);
+  StartDrain(SelectHosts({"r0h0"}));
+  fleet_.RunFor(1s);
+  StartDrain(SelectHosts({"r0h1"}));
+  ASSERT_TRUE(fleet_.RunUntil([&] { return CountVms("r0h0") + CountVms("r0h1") == 0; }));
+  // The first drain's plan leaves 1 GiB of the faster host.
+  EXPECT_EQ(CountVms("r1h0"), 48);
+  EXPECT_EQ(CountAttempts(v1::MIGRATION_OUTCOME_REFUSED), 0);
+}
+
+TEST_P(RackSchedulerTest, FluctuatingSharesOfAFullUplinkSeparateNoVms) {
+  CreateFleet(4, 8, kGigabit);
+  for (const std::string& source : sources_)
+    fleet_.GetHost(source).bottleneck = v1::BOTTLENECK_LINK;
+  for (int index = 0; index < 8; ++index) SetLinkRate(fmt::format("r1h{}", index), 10 * kGigabit);
+  StartDrain(SelectRack(0));
+  for (const std::string& source : sources_) {
+    SetLinkRate(source, 3 * kGigabit / 5);
+    fleet_.RunFor(8s);
+    SetLinkRate(source, kGigabit);
+  }
+  RunDrain();
+  EXPECT_EQ(CountHostPairs(), 4);
+}
+
+TEST_P(RackSchedulerTest, SourceWithOneSlotLeavesASlowDestination) {
+  CreateFleet(4, 8);
+  settings_.set_max_in_flight(1);
+  SetLinkRate("r1h0", kGigabit);
+  // It would take 51 s there.
+  EXPECT_LT(RunDrain().back(), 9);
+}
+
+TEST_P(RackSchedulerTest, SourceWithOneSlotReturnsFromASlowTrial) {
+  CreateFleet(1, 2, 4 * kGigabit);
+  settings_.set_max_in_flight(1);
+  SetLinkRate("r1h1", kGigabit);
+  // The links need 12.8 s and 51 s.
+  EXPECT_LT(RunDrain().back(), 18);
+}
+
 TEST_P(RackSchedulerTest, OneTrialShowsThatTheSourcesAreTheLimit) {
   CreateFleet(10, 30);
   for (const std::string& source : sources_) SetLinkRate(source, kGigabit);

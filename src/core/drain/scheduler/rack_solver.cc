@@ -37,7 +37,8 @@ double GetReachableRate(const RateModel::Source& source) {
   return std::ranges::any_of(source.report.paths(), IsLimitedAtSource)
              ? std::clamp(static_cast<double>(source.report.bytes_per_second()), 1.0,
                           std::max(rate, 1.0))
-             : std::max({rate, source.proven_rate, 1.0});
+             : std::max(
+                   {rate, source.proven_rate, source.limit_rate > 0 ? 0 : source.peak_rate, 1.0});
 }
 
 bool NeedsCancelForTrial(const RateModel::Source& source) {
@@ -78,6 +79,8 @@ records::Assignment RackSolver::Solve(const std::string& source_name, records::S
   assignment.set_are_planned_vms_started(ArePlannedVmsStarted(source.report.drain_id()));
   assignment.set_weight(source.weight);
   assignment.set_needs_vms(now < listing_end_time_);
+  if (source.trial && source.trial->rate.GetRate() == 0)
+    assignment.set_trial_destination(source.trial->destination);
   if (source.trial || source.proven_rate > 0) {
     assignment.set_mode(records::Assignment::PARALLEL);
   } else if (!needs_candidates_ && model_.IsActive(source) && model_.AreRatesEven()) {
@@ -228,9 +231,11 @@ void RackSolver::FeedTrial(Context& context) {
   if (row == nullptr || IsExcluded(report, trial.destination)) return context.source.trial.reset();
   if (trial.rate.GetRate() > 0) return;
   const Path& path = FindPath(report, trial.destination);
+  const double rate =
+      std::min(row->rate, std::max(context.expected_rate, trial.base_rate / kUnhealthyFraction));
   uint64_t queued_bytes = path.in_flight_bytes() + path.planned_bytes();
   for (const Vm& vm : std::views::reverse(report.waiting_vms())) {
-    if (static_cast<double>(queued_bytes) > row->rate * ToSeconds(2 * kReportInterval)) break;
+    if (static_cast<double>(queued_bytes) > rate * ToSeconds(2 * kReportInterval)) break;
     if (std::cmp_less(row->free_bytes, vm.spec().memory_bytes()) ||
         (HasAffinity(vm) && !std::ranges::all_of(report.waiting_vms(), HasAffinity)) ||
         !context.table.MayMove(report, vm, *row)) {
@@ -335,7 +340,8 @@ void RackSolver::MoveWaitingVm(Context& context, const Vm& vm) {
     row = FindFasterRow(context, vm, kNeverSeconds);
   } else if (context.plan.evicted_vm_ids.contains(vm.spec().id())) {
     row = table.SelectRow(report, vm, context.goal_seconds, [](const Row&) { return true; });
-  } else if (planned == nullptr) {
+  } else if (planned == nullptr ||
+             (context.source.trial && context.source.trial->destination == vm.destination())) {
     return;
   } else if (IsLate(context.source, vm.destination(), HasAffinity(vm) ? 0 : planned->load_bytes,
                     context.goal_seconds)) {

@@ -110,7 +110,8 @@ RateModel::Source& RateModel::AddReport(const std::string& source_name,
   const Duration interval =
       std::min(now - std::exchange(source.report_time, now), 2 * kReportInterval);
   source.weight = GetWeight(source);
-  if (GetFastestPathRate(source.report) == 0) return source;
+  const bool shows_trial = source.trial && ShowsTrial(source.report, *source.trial);
+  if (GetFastestPathRate(source.report) == 0 && !shows_trial) return source;
   RecordSourceRate(source, interval);
   if (source.trial) JudgeTrial(source);
   RecordDestinationRates(source, interval);
@@ -143,7 +144,9 @@ void RateModel::RecordSourceRate(Source& source, Duration interval) {
   source.window = std::max(
       FromSeconds(std::min(kWindowFraction * drain_seconds, ToSeconds(kMaxWindow))), kMinWindow);
   source.rate.AddSample(rate, interval, source.window);
-  if (source.IsMeasured()) source.peak_rate = std::max(source.peak_rate, source.rate.GetRate());
+  source.peak_rate =
+      std::max({source.peak_rate, source.IsMeasured() ? source.rate.GetRate() : 0,
+                ApplyBandwidthLimit(report, static_cast<double>(report.peak_bytes_per_second()))});
 
   if (std::optional<Trial>& trial = source.trial) {
     if (ShowsTrial(report, *trial)) trial->rate.AddSample(rate, interval, source.window);
@@ -178,12 +181,21 @@ void RateModel::JudgeTrial(Source& source) {
     source.has_own_goal = trial.is_speculative;
     source.limit_expiry_time = {};
     for (const Path& path : source.report.paths()) {
-      if (path.bytes_per_second() == 0 || path.destination() == trial.destination) continue;
+      // A source with one slot has no attempt on its earlier path.
+      const double last_rate = GetDestination(path.destination()).rate.GetRate();
+      const bool was_slower =
+          path.bytes_per_second() > 0 || (last_rate > 0 && kTrialGain * last_rate < rate);
+      if (!was_slower || path.destination() == trial.destination) continue;
       Destination& destination = destinations_[path.destination()];
       destination.has_lost_trial = destination.is_proven = !IsLimitedAtSource(path);
     }
   } else if (const Path& path = FindPath(source.report, trial.destination);
-             IsLimitedBeyondSource(path) && path.bytes_per_second() > 0 &&
+             rate < base_rate / 2 && !WasLimitedAtSource(source)) {
+    // A source with one slot has used only the trial's host, and that is the slower one.
+    source.limit_rate = source.proven_rate = base_rate;
+    Destination& destination = destinations_[trial.destination];
+    destination.has_lost_trial = destination.is_proven = true;
+  } else if (IsLimitedBeyondSource(path) && path.bytes_per_second() > 0 &&
              2 * (rate - base_rate) > static_cast<double>(path.bytes_per_second())) {
     // It added all that a slow host can, so the source's limit is still unknown.
     destinations_[trial.destination].is_proven = true;
@@ -215,8 +227,11 @@ bool RateModel::IsAtOwnLimit(const Source& source, const Path& path) const {
 
 void RateModel::RecordDestinationRates(const Source& source, Duration interval) {
   const double rate = GetSourceRate(source.report);
+  // The paths of a source that shares a full uplink also keep each other's rates low.
+  const bool was_limited = WasLimitedAtSource(source);
+  const double outrun_rate = kUnhealthyFraction * (was_limited ? rate / 2 : rate);
   const bool holds_proven_rate =
-      source.proven_rate > 0 && rate >= kSlowFraction * source.proven_rate;
+      !was_limited && source.proven_rate > 0 && rate >= kSlowFraction * source.proven_rate;
   for (const Path& path : source.report.paths()) {
     if (path.bytes_per_second() == 0) continue;
     double inflow = 0;
@@ -233,8 +248,8 @@ void RateModel::RecordDestinationRates(const Source& source, Duration interval) 
     if (is_lower_bound && !destination.is_proven) destination.rate = {};
     if (is_lower_bound && (!destination.is_proven || inflow < last_rate)) continue;
     destination.rate.AddSample(inflow, interval, source.window);
-    const bool is_outrun = IsLimitedBeyondSource(path) &&
-                           static_cast<double>(path.bytes_per_second()) < kUnhealthyFraction * rate;
+    const bool is_outrun =
+        IsLimitedBeyondSource(path) && static_cast<double>(path.bytes_per_second()) < outrun_rate;
     if (holds_proven_rate || is_outrun) {
       destination.is_proven |= destination.rate.GetMeasuredTime() > source.window / 2;
     } else if (2 * inflow < last_rate) {

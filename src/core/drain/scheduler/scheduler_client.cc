@@ -108,6 +108,10 @@ void SchedulerClient::SendReport(const SourceState& state, TimePoint now) {
   report.set_free_slot_count(state.free_slot_count);
   has_listed_vms_ = assignment_.needs_vms();
   AddPaths(state.vms, now, report);
+  for (const Path& path : report.paths())
+    report.set_peak_bytes_per_second(
+        std::max(report.peak_bytes_per_second(), path.bytes_per_second()));
+  template_.set_peak_bytes_per_second(report.peak_bytes_per_second());
   for (const std::string& name : state.excluded_hosts | std::views::take(kMaxHostNameCount))
     report.add_excluded_hosts(name);
   report.set_lists_vms(has_listed_vms_);
@@ -235,6 +239,18 @@ bool SchedulerClient::OnAssignment(const HostRef& sender, records::Assignment as
     }
   }
   return has_changed || !assignment_.moves().empty();
+}
+
+const HostRef* SchedulerClient::FindTrialHost() const {
+  if (assignment_.trial_destination().empty()) return nullptr;
+  const auto found = std::ranges::find_if(
+      planned_hosts_, [this](const auto& entry) { return IsForTrial(entry.first); });
+  return found == planned_hosts_.end() ? nullptr : &found->second;
+}
+
+bool SchedulerClient::IsForTrial(VmId vm) const {
+  const HostRef* host = FindPlannedHost(vm);
+  return host != nullptr && host->name == assignment_.trial_destination();
 }
 
 bool SchedulerClient::MayStart(const v1::VmSpec& vm, const std::string& destination) const {

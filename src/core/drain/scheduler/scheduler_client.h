@@ -62,6 +62,10 @@ class SchedulerClient {
   bool MayStart(const v1::VmSpec& vm, const std::string& destination) const;
   // True if a VM may start ahead of one that must wait.
   bool IsParallel() const { return assignment_.mode() == records::Assignment::PARALLEL; }
+  // Null unless a trial waits for an attempt.
+  const HostRef* FindTrialHost() const;
+  // True if `vm` should start ahead of the others.
+  bool IsForTrial(VmId vm) const;
   bool ArePlannedVmsStarted() const { return assignment_.are_planned_vms_started(); }
   std::optional<VmId> TakeCancellation();
 
@@ -95,7 +99,7 @@ class SchedulerClient {
   size_t scheduler_index_ = 0;
   // Of the first report that has had no answer since.
   TimePoint unanswered_time_ = kNever;
-  // The fields that are the same in each report.
+  // The fields that one report takes from the last.
   records::SourceReport template_;
   std::map<VmId, HostRef> planned_hosts_;
   std::map<VmId, uint32_t> group_ids_;
