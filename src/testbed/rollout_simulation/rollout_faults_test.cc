@@ -144,6 +144,7 @@ TEST_P(RandomRolloutFaultsTest, PatchesNoHostTwiceAndReportsNoFalsePatch) {
   const auto adjust_world = [](WorldOptions& world) {
     world.directory.unknown_result_probability = 0.02;
     world.directory.late_write_probability = 0.01;
+    world.directory.stale_read_probability = 0.05;
     world.directory.max_lag = 500ms;
   };
   StartFleet(

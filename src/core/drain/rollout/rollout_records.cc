@@ -10,7 +10,7 @@
 
 #include "base/check.h"
 #include "directory/recovery/generation.h"
-#include "drain/snapshot_io.h"
+#include "drain/commands/drain_operation.h"
 
 namespace cutover {
 namespace {
@@ -51,17 +51,23 @@ class RolloutRead {
     return absl::OkStatus();
   }
 
+  // A large read through the log would delay the writes of handoffs. So only the hosts that a step
+  // may command are read that way, and the others' records are hints.
   absl::Status ReadFleet(const std::vector<KeyValue>& entries) {
-    SnapshotQuery query{.is_logged = true};
-    query.AddAllHosts();
+    SnapshotQuery all_hosts;
+    all_hosts.AddAllHosts();
+    SnapshotQuery busy_hosts{.is_logged = true};
     for (const KeyValue& entry : entries) {
       const std::string name = entry.key.substr(kRolloutMemberKeyPrefix.size());
-      CUTOVER_RETURN_IF_ERROR(ParseEntry(entry, snapshot_.members[name]));
+      records::RolloutMember& member = snapshot_.members[name];
+      CUTOVER_RETURN_IF_ERROR(ParseEntry(entry, member));
       snapshot_.member_revisions[name] = entry.revision;
-      if (snapshot_.members[name].state() == v1::ROLLOUT_HOST_STATE_DRAINING)
-        query.AddReportWithVms(name);
+      if (IsInProgress(member) || IsExpectedBack(member)) busy_hosts.AddHost(name);
+      if (member.state() == v1::ROLLOUT_HOST_STATE_DRAINING) busy_hosts.AddReportWithVms(name);
     }
-    step_ = ReadSnapshot(store_, query, {}, timeout_, [this](absl::StatusOr<DrainSnapshot> fleet) {
+    const DrainQuery query = {[all_hosts](const DrainSnapshot& /*fleet*/) { return all_hosts; },
+                              [busy_hosts](const DrainSnapshot& /*fleet*/) { return busy_hosts; }};
+    step_ = RunDrainQuery(store_, query, timeout_, [this](absl::StatusOr<DrainSnapshot> fleet) {
       if (!fleet.ok()) return FinishOnError(fleet.status());
       if (store_.GetGenerationId() != generation_id_)
         return FinishOnError(CreateGenerationChangeError());
