@@ -43,6 +43,8 @@ static int64_t poll_ns;
 // By how many the failed polls outnumber the others, and the end of the backoff that they caused.
 static int failed_poll_count;
 static int64_t poll_backoff_end;
+// The tail of the calls after the last synchronous one.
+static uint32_t synchronous_call_end;
 
 void (*cutover_event_observer)(const struct abi_message* event, cutover_request* request);
 
@@ -179,17 +181,22 @@ static void count_poll(bool has_failed, int64_t now) {
   }
 }
 
-// Returns the time at its end. It fails if the daemon did not read the calls while the guest ran.
+// A daemon that batches may leave any other call unread, although it has a core.
+static bool has_unread_synchronous_call(void) {
+  return CONTROL->calls.tail - synchronous_call_end < get_unread_call_bytes();
+}
+
+// Returns the time at its end. It fails if a synchronous call stayed unread while the guest ran.
 static int64_t poll_for_daemon(int64_t start_time, int64_t deadline, uint32_t call_bytes) {
   if (poll_ns == 0 || !must_wait(call_bytes)) return start_time;
-  bool has_unread_call = get_unread_call_bytes() > 0;
+  bool has_unread_call = has_unread_synchronous_call();
   bool was_preempted = false;
   for (int64_t now = start_time;;) {
     const int64_t previous_time = now;
     __builtin_ia32_pause();
     const bool has_ended = !must_wait(call_bytes) || now - start_time >= poll_ns;
     const bool had_unread_call = has_unread_call;
-    has_unread_call = get_unread_call_bytes() > 0;
+    has_unread_call = has_unread_synchronous_call();
     now = cutover_get_time();
     was_preempted |= had_unread_call && now - previous_time >= MIN_PREEMPTION_NS;
     if (now >= deadline) return now;
@@ -310,6 +317,7 @@ static cutover_result submit_call(struct abi_message call, cutover_vm old_remote
   push_call(&call, payload);
   // A daemon that batches asks for no doorbell, and would find the call only with its next batch.
   if (abi_is_synchronous(&call)) {
+    synchronous_call_end = CONTROL->calls.tail;
     ring_doorbell();
   } else {
     wake_daemon();
