@@ -100,7 +100,7 @@ as the peer's reply time, so after one loss each retry waited 600 ms. Seconds fo
 | Repeat at once after a part of a reply | 7.5 | 22.3 | 24 |
 | **And then keep the short interval for that handshake** | 2.0 | 12.0 | 24 |
 
-## Where it stands
+## The first version
 
 No run was on a quiet machine: the load average was 60 to 110 on 32 cores, and the new code had no link-time optimization. One or two runs each.
 
@@ -115,7 +115,7 @@ No run was on a quiet machine: the load average was 60 to 110 on 32 cores, and t
 | 80,000 rebinds a second among 130,000 ports, on four cores | 10 | 8 / 15; 315 / 1,032 with the scan | all hosts: 4.6 µs each, against 15.3 |
 
 A native backend carries 330 MB/s of writes at 0.5 / 6 to 10 ms. Offered 740 MB/s it falls to about 170, with its loop and its runner both mostly idle. I guessed that its call queue of 256 KiB was read only once
-a batch, but a doorbell at each quarter of the queue changed nothing. The cause is not known.
+a batch, but a doorbell at each quarter of the queue changed nothing. [The guess was right](line-rate.md#a-native-guests-writes).
 
 ## On saturated cores
 
@@ -131,7 +131,7 @@ Other tests ran beside the first four rows. Times are in ms, and each figure is 
 | **No threads while the loop is contended** | 117, 230, 84, 440 | 241, 370, 127, 698 |
 
 I had expected the backlog window. The trigger was the cause: a loop that waits for a core counts as saturated, and its long batches count as bulk packets. The threads' waits for a core then count as load, which keeps them on.
-Now the host loop's one signal of contention stops them. Why they cost seconds and not milliseconds was not traced. Nor was what remains of the gap to 0.6.0; the scheduler cancels about ten attempts in these runs.
+Now the host loop's one signal of contention stops them. [A rule on CPU time](line-rate.md#the-threads-on-saturated-cores) later replaced that signal.
 
 With that rule, four alternating runs on the 32 EPYC cores:
 

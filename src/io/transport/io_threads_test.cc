@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <string>
+#include <thread>
 
 #include "datagram/udp_network.h"
 #include "transport/test_hosts.h"
@@ -206,7 +207,11 @@ TEST_F(IoThreadsTest, LoopThatWaitsForACoreTakesItsSessionsBackAndKeepsThem) {
 
   EventLoop& loop = cluster_.GetLoop();
   SetLoopCoreShare(0.05);
-  ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true, [this] { return !IsUsingThreads(); }));
+  // The sleep stands for the wait for a core, and leaves the threads little work.
+  ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true, [this] {
+    std::this_thread::sleep_for(10ms);
+    return !IsUsingThreads();
+  }));
   const TimePoint end_time = loop.Now() + 500ms;
   ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true,
                             [&] { return IsUsingThreads() || loop.Now() >= end_time; }));
