@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -16,6 +17,7 @@ namespace cutover {
 // shrinks while they show more. Links that share a bottleneck all see its queue, whichever hosts
 // they belong to. A queue that outlasts the least limit is another sender's, and raises the target.
 // The target rises as the limit for each waiting stream falls, so no link's streams starve.
+// Once a buffer has overflowed, the target is a small part of that buffer.
 // The link's timely streams add what they have in flight to the limit, so they starve no late one.
 class BacklogWindow {
  public:
@@ -30,12 +32,18 @@ class BacklogWindow {
   };
 
   // The link has recently had `sustained_bytes` in flight, and no round trip below `round_trip`.
-  BacklogWindow(double sustained_bytes, Duration round_trip, TimePoint now);
+  // Its host has `link_count` links.
+  BacklogWindow(double sustained_bytes, Duration round_trip, size_t link_count, TimePoint now);
 
   bool HasRoom() const;
+  // A late stream's frame ends with the operation that reaches this size.
+  uint32_t GetFrameBytes() const;
   void AddSentBytes(uint64_t size_bytes, bool is_late) {
     (is_late ? sent_.late : sent_.timely) += static_cast<double>(size_bytes);
   }
+
+  // For the first late stream in a while, on a link whose path has just held `size_bytes`.
+  void RaiseLimit(double size_bytes) { limit_bytes_ = std::max(limit_bytes_, size_bytes); }
 
   // `count` streams still wait for room after a flush.
   void SetWaitingStreamCount(size_t count) { waiting_stream_count_ = count; }
@@ -57,10 +65,15 @@ class BacklogWindow {
     ByteCounts sent;
   };
 
-  Duration GetShareDelay() const;
+  // Returns true if `signal` shows a new loss from a full queue.
+  bool DetectOverflow(const QueueSignal& signal);
+  // The limit's increase for each confirmed byte, if the queue leaves `headroom` of the target.
+  double GetGrowthRate(double headroom) const;
+  Duration ScaleTarget(Duration target) const;
   void LowerLimit(Duration queue_delay, Duration target, Duration round_trip, TimePoint now);
 
   double limit_bytes_;
+  double min_limit_bytes_;
   size_t waiting_stream_count_ = 0;
   ByteCounts sent_;
   ByteCounts probed_;
@@ -68,12 +81,17 @@ class BacklogWindow {
   std::deque<Probe> probes_;
   // When half of the limit was last in use.
   TimePoint last_use_time_{};
+  TimePoint last_loss_time_;
   TimePoint last_decrease_time_;
   // Since when the limit has been the least, with a queue above the target; or kNever.
   TimePoint starved_since_ = kNever;
   // The estimator's own may be from an earlier path, or from behind other links' backlogs.
   Duration base_round_trip_;
   Duration foreign_delay_{};
+  // Once the queue has overflowed, this is about its depth.
+  Duration max_queue_delay_{};
+  double recent_loss_count_ = 0;
+  bool has_overflowed_ = false;
 };
 
 }  // namespace cutover

@@ -4,8 +4,7 @@
 
 #include <algorithm>
 #include <deque>
-
-#include "channel/network.h"
+#include <utility>
 
 namespace cutover {
 namespace {
@@ -27,11 +26,11 @@ class BacklogWindowTest : public testing::Test {
     QueueEstimator estimator{};
     // Each has its send time and the arrival time of its reply.
     std::deque<std::pair<TimePoint, TimePoint>> probes{};
-    uint64_t packet_count = 0;
+    uint64_t sent_bytes = 0;
   };
 
-  Sender& AddSender(Duration base_round_trip) {
-    return senders_.emplace_back(BacklogWindow(0, base_round_trip, now_));
+  Sender& AddSender(Duration base_round_trip, size_t link_count = 1) {
+    return senders_.emplace_back(BacklogWindow(0, base_round_trip, link_count, now_));
   }
 
   Measurement RunFor(Duration duration) {
@@ -58,16 +57,24 @@ class BacklogWindowTest : public testing::Test {
 
   // Returns the time that the bottleneck needs for them.
   Duration SendPackets(Sender& sender) {
-    const Duration packet_time = FromSeconds(kMaxPacketBytes / kBytesPerSecond);
     Duration busy_time{};
-    for (; sender.window.HasRoom(); ++sender.packet_count) {
-      sender.window.AddSentBytes(kMaxPacketBytes, /*is_late=*/true);
-      idle_time_ = std::max(idle_time_, now_) + packet_time;
-      busy_time += packet_time;
+    while (sender.window.HasRoom()) {
+      const uint32_t size_bytes = sender.window.GetFrameBytes();
+      sender.window.AddSentBytes(size_bytes, /*is_late=*/true);
+      sender.sent_bytes += size_bytes;
+      const bool is_dropped = idle_time_ - now_ > buffer_delay_;
+      if (is_dropped) {
+        ++drop_count_;
+      } else {
+        const Duration packet_time = FromSeconds(size_bytes / kBytesPerSecond);
+        idle_time_ = std::max(idle_time_, now_) + packet_time;
+        busy_time += packet_time;
+      }
       if (!sender.window.IsProbeDue()) continue;
       // Each probe has a distinct time.
       sender.window.OnProbeSent(now_ += Duration(1));
-      sender.probes.emplace_back(now_, idle_time_ + kRoundTrip + foreign_delay_);
+      sender.estimator.OnProbeSent(now_);
+      if (!is_dropped) sender.probes.emplace_back(now_, idle_time_ + kRoundTrip + foreign_delay_);
     }
     return busy_time;
   }
@@ -75,6 +82,8 @@ class BacklogWindowTest : public testing::Test {
   TimePoint now_{1s};
   TimePoint idle_time_{};
   Duration foreign_delay_{};
+  Duration buffer_delay_ = 1s;
+  uint64_t drop_count_ = 0;
   std::deque<Sender> senders_;
   BacklogWindow& window_ = AddSender(kRoundTrip).window;
 };
@@ -99,14 +108,31 @@ TEST_F(BacklogWindowTest, LinkWhoseProbesAllQueuedStarvesNoOther) {
   window_.SetWaitingStreamCount(kStreamCount);
   RunFor(50ms);
   Sender& first = senders_.front();
-  first.packet_count = 0;
+  first.sent_bytes = 0;
   Sender& second = AddSender(kRoundTrip + 100us);
   second.window.SetWaitingStreamCount(kStreamCount);
   const Measurement measurement = RunFor(300ms);
   EXPECT_GT(measurement.utilization, 0.9);
-  EXPECT_LT(measurement.max_queue_delay, 2500us);
-  EXPECT_LT(second.packet_count, 5 * first.packet_count);
-  EXPECT_LT(first.packet_count, 5 * second.packet_count);
+  EXPECT_LT(measurement.max_queue_delay, 2ms);
+  EXPECT_LT(second.sent_bytes, 3 * first.sent_bytes);
+  EXPECT_LT(first.sent_bytes, 3 * second.sent_bytes);
+}
+
+TEST_F(BacklogWindowTest, StopsOverflowingAShallowBuffer) {
+  buffer_delay_ = 400us;
+  window_.SetWaitingStreamCount(20);
+  RunFor(50ms);
+  EXPECT_GT(std::exchange(drop_count_, 0), 0);
+  EXPECT_GT(RunFor(300ms).utilization, 0.9);
+  EXPECT_EQ(drop_count_, 0);
+}
+
+TEST_F(BacklogWindowTest, LinksOfAWholeRackKeepTheQueueShort) {
+  while (senders_.size() < 200) AddSender(kRoundTrip, /*link_count=*/80);
+  RunFor(50ms);
+  const Measurement measurement = RunFor(200ms);
+  EXPECT_GT(measurement.utilization, 0.9);
+  EXPECT_LT(measurement.max_queue_delay, 2ms);
 }
 
 TEST_F(BacklogWindowTest, TimelyBytesInFlightAddToTheLimit) {

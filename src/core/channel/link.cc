@@ -19,12 +19,17 @@ constexpr size_t kMaxReceivedProbeCount = 256;
 // operations could then break the bound of 200 ms, which a longer silence has broken already.
 constexpr int kOutageTimeoutCount = 5;
 
+// A silent link gets a further probe in each `max_retransmit_timeout` for this many waiting
+// streams.
+constexpr int kStreamsPerProbe = 4;
+
 // Reordering shows only between pings, so they are dense for this long after a sign of it.
 constexpr Duration kDensePingDuration = 1s;
 constexpr Duration kHeavyReordering = 10ms;
 
 // A stream's window must also cover its receiver's batch and the repair of a loss.
 constexpr double kRoundTripsPerStreamWindow = 4;
+constexpr int kInheritedRoundTrips = 8;
 // A stream is late once it is behind by this and the time to repair two losses: 50 ms at least.
 constexpr Duration kLateDelay = 30ms;
 constexpr Duration kBacklogWindowLifetime = 1s;
@@ -78,10 +83,13 @@ ByteQueue& Link::ReservePacketSpace(size_t size_bytes) {
 TimePoint Link::GetNextProbeTime() const {
   if (first_unanswered_probe_ == kNever) return {};
   // The rate falls with the silence, but stays high enough to notice a healed link within P5.
+  // The more streams wait, the more of that bound their logs will take.
   const ChannelOptions& options = table_.context_.options;
+  const Duration max_interval =
+      options.max_retransmit_timeout / (1 + (std::ssize(streams_) / kStreamsPerProbe));
   const Duration interval =
-      std::clamp((last_probe_ - first_unanswered_probe_) / 3, options.min_retransmit_timeout,
-                 std::max(options.min_retransmit_timeout, options.max_retransmit_timeout));
+      std::max(std::min((last_probe_ - first_unanswered_probe_) / 3, max_interval),
+               options.min_retransmit_timeout);
   return table_.retry_budget_.GetRetryTime(first_unanswered_probe_, last_probe_, interval);
 }
 
@@ -132,7 +140,7 @@ void Link::OnHeard(TimePoint now) {
 uint32_t Link::GetStreamWindowBytes() const {
   const ChannelOptions& options = table_.context_.options;
   const auto get_window_bytes = [&](Duration round_trip) {
-    return options.window_bytes +
+    return options.window_bytes + inherited_bytes_ +
            (kRoundTripsPerStreamWindow * window_.GetRecentBytesPerSecond() * ToSeconds(round_trip));
   };
   const uint32_t full_bytes = options.GetFullWindowBytes();
@@ -140,9 +148,16 @@ uint32_t Link::GetStreamWindowBytes() const {
   if (size_bytes < full_bytes && !window_.IsLimited()) return static_cast<uint32_t>(size_bytes);
   if (!features_.Has(Feature::kLargeStreamWindows)) return full_bytes;
   // Beyond that, the queue that a window builds must not raise it further.
-  const Duration round_trip = std::min(round_trip_.GetRecentMinRoundTrip(), GetRoundTrip());
-  return static_cast<uint32_t>(std::clamp<double>(get_window_bytes(round_trip + GetReorderWindow()),
-                                                  full_bytes, options.GetMaxWindowBytes()));
+  return static_cast<uint32_t>(
+      std::clamp<double>(get_window_bytes(GetMinRoundTrip() + GetReorderWindow()), full_bytes,
+                         options.GetMaxWindowBytes()));
+}
+
+void Link::InheritWindow(uint32_t size_bytes, TimePoint now) {
+  const uint32_t window_bytes = table_.context_.options.window_bytes;
+  if (size_bytes <= window_bytes) return;
+  inherited_bytes_ = std::max(inherited_bytes_, size_bytes - window_bytes);
+  inherit_time_ = now;
 }
 
 bool Link::IsLate(TimePoint time, TimePoint now) const {
@@ -150,16 +165,21 @@ bool Link::IsLate(TimePoint time, TimePoint now) const {
 }
 
 void Link::OnLateStream(TimePoint now) {
-  last_late_time_ = now;
-  if (backlog_window_ != nullptr) return;
-  backlog_window_ = std::make_unique<BacklogWindow>(
-      window_.GetSustainedBytesPerSecond() * ToSeconds(GetRoundTrip()),
-      round_trip_.GetRecentMinRoundTrip(), now);
+  if (backlog_window_ == nullptr) {
+    backlog_window_ = std::make_unique<BacklogWindow>(
+        window_.GetSustainedBytesPerSecond() * ToSeconds(GetRoundTrip()),
+        round_trip_.GetRecentMinRoundTrip(), table_.GetRemoteCount(), now);
+  }
+  // On a long path, doubling from the least limit would add more backlog than it found.
+  if (now - std::exchange(last_late_time_, now) > kLateDelay + (2 * GetRoundTrip()))
+    backlog_window_->RaiseLimit(window_.GetRecentBytesPerSecond() * ToSeconds(GetMinRoundTrip()));
 }
 
 bool Link::HasBacklogRoom() const {
   return backlog_window_ == nullptr || backlog_window_->HasRoom();
 }
+
+uint32_t Link::GetBacklogFrameBytes() const { return backlog_window_->GetFrameBytes(); }
 
 void Link::AddBacklogBytes(uint64_t size_bytes, bool is_late) {
   backlog_window_->AddSentBytes(size_bytes, is_late);
@@ -233,6 +253,7 @@ void Link::OnPong(const wire::Control& pong, TimePoint now) {
     table_.context_.counters.Add(Counter::kCongestionEvents);
     table_.congestion_end_ = now + CongestionWindow::kLimitLifetime;
   }
+  if (now - inherit_time_ > kInheritedRoundTrips * GetRoundTrip()) inherited_bytes_ = 0;
   window_.AdvancePacing(now, GetRoundTrip());
   ResumeStreams(had_room);
   if (!streams_.empty()) StartRoomTimer();

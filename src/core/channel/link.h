@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -58,6 +59,9 @@ class Link {
   // The bound of one stream's operations in flight. It grows with the link's bandwidth-delay
   // product, and is at least a whole log while the link has a limit of its own.
   uint32_t GetStreamWindowBytes() const;
+  // A stream has moved to this link with a log of `size_bytes`. Windows are at least that until
+  // the link has had the time to measure its rate.
+  void InheritWindow(uint32_t size_bytes, TimePoint now);
   // False while the congestion window is full. Streams then send no operation and no large result.
   // Acknowledgments and control messages never wait.
   bool HasRoom() const { return window_.HasRoom(); }
@@ -69,6 +73,8 @@ class Link {
   bool IsPeerOverloaded(TimePoint now) const { return now < overload_end_; }
   void OnLateStream(TimePoint now);
   bool HasBacklogRoom() const;
+  // See BacklogWindow::GetFrameBytes.
+  uint32_t GetBacklogFrameBytes() const;
   // For what the link sends, and for the results that a late stream's reads will bring.
   void AddBacklogBytes(uint64_t size_bytes, bool is_late);
   // Follows each stream frame in the packet. Its content is operations or large results.
@@ -126,6 +132,9 @@ class Link {
     std::vector<std::pair<int64_t, TimePoint>> received_probes;
   };
 
+  Duration GetMinRoundTrip() const {
+    return std::min(round_trip_.GetRecentMinRoundTrip(), GetRoundTrip());
+  }
   QueueProbes& GetQueueProbes();
   void AppendQueueProbes();
   // Returns its send time.
@@ -155,6 +164,7 @@ class Link {
   // The last flush left some for lack of room.
   bool has_waiting_streams_ = false;
   uint32_t peer_link_count_ = 0;
+  uint32_t inherited_bytes_ = 0;
   PacketPacer pacer_;
   ByteQueue packet_;
   std::vector<PacketHole> packet_holes_;
@@ -178,6 +188,7 @@ class Link {
   std::unique_ptr<BacklogWindow> backlog_window_;
   TimePoint last_late_time_{};
   TimePoint overload_end_{};
+  TimePoint inherit_time_{};
   // Null unless a migration or a backlog has used the link.
   std::unique_ptr<QueueProbes> queue_probes_;
   TimePoint last_used_;

@@ -310,10 +310,15 @@ void Stream::WriteOperations(Link& link, uint32_t window_bytes, uint32_t turn_by
       sampled_sequence_ = unanswered_since_ == kNever ? log_.GetAcknowledged() + 1 : 0;
       WatchForTimeout(now);
     }
+    if (!is_late_) {
+      WriteNextFrame(endpoint_.GetEpoch(), window_bytes, now);
+      continue;
+    }
     const uint32_t read_bytes = log_.GetTransmittedReadBytes();
-    WriteNextFrame(endpoint_.GetEpoch(), window_bytes, now);
-    if (is_late_)
-      link.AddBacklogBytes(log_.GetTransmittedReadBytes() - read_bytes, /*is_late=*/true);
+    WriteNextFrame(endpoint_.GetEpoch(),
+                   std::min(window_bytes, log_.GetWindowUsedBytes() + link.GetBacklogFrameBytes()),
+                   now);
+    link.AddBacklogBytes(log_.GetTransmittedReadBytes() - read_bytes, /*is_late=*/true);
   }
   if (!is_blocked_ && !HasOperationsDue(UINT32_MAX)) OnCaughtUp();
 }
@@ -375,6 +380,8 @@ void Stream::OnRouteChanged() {
     FailLog();
     return;
   }
+  if (route_.link != nullptr && !log_.IsEmpty() && !is_late_)
+    route_.link->InheritWindow(log_.GetSizeBytes(), endpoint_.GetContext().timers.Now());
   log_.Rewind();
   sampled_sequence_ = last_retransmitted_ = last_fetched_ = 0;
   timeout_count_ = 0;

@@ -46,10 +46,10 @@ warmup = "300ms"
 cooldown = "300ms"
 )";
 
-Report SimulateFault(const char* action, uint64_t seed) {
+Report SimulateFault(const char* action, uint64_t seed, uint64_t queue_bytes = 512 << 10) {
   Scenario scenario = ParseScenario(absl::Substitute(kScenario, action), "rack-fault.toml").value();
   scenario.seed = seed;
-  return Simulate(scenario, {.fabric = {.queue_bytes = 512 << 10}}).value();
+  return Simulate(scenario, {.fabric = {.queue_bytes = queue_bytes}}).value();
 }
 
 // An open bug: the rack's backlog takes longer than the bound to pass the backend's link.
@@ -78,6 +78,20 @@ TEST_P(RackFaultTest, BacklogOfAPartitionYieldsToOtherStreams) {
 
 TEST_P(RackFaultTest, BacklogOfHeavyLossYieldsToOtherStreams) {
   ExpectOtherStreamsOnTime(R"(action = "loss", fraction = 0.5)");
+}
+
+TEST_P(RackFaultTest, LossOfPowerDelaysNoOtherStream) {
+  const Report report = SimulateFault(R"(action = "kill")", GetParam());
+  SCOPED_TRACE(RenderText(report, false));
+  EXPECT_EQ(report.vms.lost, 20);
+  EXPECT_LT(report.healthy_latency_ms.max, 10);
+}
+
+// The buffer holds 1 ms, which is less than the queue that late streams otherwise keep.
+TEST_P(RackFaultTest, BacklogYieldsBehindAShallowBuffer) {
+  const Report report = SimulateFault(R"(action = "partition")", GetParam(), 128 << 10);
+  SCOPED_TRACE(RenderText(report, false));
+  EXPECT_LT(report.untouched_latency_ms.max, 50);
 }
 
 }  // namespace
