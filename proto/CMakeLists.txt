@@ -19,9 +19,6 @@ cutover_add_proto(cutover_api_proto FILES cutover/v1/api.proto grpc/health/v1/he
 cutover_add_proto(cutover_rollout_proto FILES cutover/v1/rollout.proto
                   cutover/internal/rollout_records.proto)
 
-cutover_add_proto(cutover_placement_proto FILES cutover/v1/placement.proto
-                  DEPENDS cutover_types_proto)
-
 cutover_add_proto(cutover_etcd_proto FILES etcd/rpc.proto)
 
 cutover_add_proto(cutover_hello_proto FILES cutover/internal/hello.proto

@@ -8,7 +8,7 @@
 #include "base/units.h"
 #include "cli/cluster_handler.h"
 #include "cli/commands.h"
-#include "cutover/v1/placement.pb.h"
+#include "cutover/v1/api.pb.h"
 #include "rpc/enum_names.h"
 
 namespace cutover {

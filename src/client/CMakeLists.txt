@@ -1,5 +1,4 @@
 cutover_add_component(client
-  DEPENDS cutover_api_proto cutover_directory cutover_placement_proto
-          cutover_rpc nlohmann_json::nlohmann_json)
+  DEPENDS cutover_api_proto cutover_directory cutover_rpc nlohmann_json::nlohmann_json)
 
 add_subdirectory(cluster)

@@ -11,7 +11,6 @@
 #include "client/host_operations.h"
 #include "client/random_id.h"
 #include "client/vm_locator.h"
-#include "cutover/v1/placement.pb.h"
 #include "directory/records/names.h"
 #include "directory/recovery/generation.h"
 

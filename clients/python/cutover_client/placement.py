@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from cutover.v1 import api_pb2, placement_pb2
+from cutover.v1 import api_pb2
 
 from cutover_client import vm_operations
 from cutover_client.connection import RETRY_INTERVAL_SECONDS, Connection, CutoverError
@@ -48,7 +48,7 @@ def decode_rebalance(reply: Any) -> Rebalance:
     moves = tuple(
         RebalanceMove(
             move.vm, move.memory_bytes, move.source, move.destination,
-            placement_pb2.RebalanceMove.State.Name(move.state).lower(), move.reason,
+            api_pb2.RebalanceMove.State.Name(move.state).lower(), move.reason,
         )
         for move in reply.moves
     )
@@ -60,12 +60,12 @@ def place_and_create_vm(
     connection: Connection, spec: Any, image: bytes, arguments: Sequence[bytes]
 ) -> Any:
     """Returns the VmInfo. Only a refusal leads to another host, so at most one creates the VM."""
-    request = placement_pb2.PlaceVmRequest(spec=spec, has_image=bool(image))
+    request = api_pb2.PlaceVmRequest(spec=spec, has_image=bool(image))
     refusal = None
     while True:
         try:
             reply = connection.call_method(
-                "PlacementService/PlaceVm", request, placement_pb2.PlaceVmReply
+                "PlacementService/PlaceVm", request, api_pb2.PlaceVmReply
             )
         except CutoverError as error:
             raise refusal if refusal and not error.is_retryable else error from None
@@ -107,9 +107,9 @@ def create_silence_check(connection: Connection, address: str) -> Callable[[], b
 
 
 def plan_rebalance(connection: Connection) -> Any:
-    request = placement_pb2.PlanRebalanceRequest()
+    request = api_pb2.PlanRebalanceRequest()
     return connection.call_method(
-        "PlacementService/PlanRebalance", request, placement_pb2.RebalanceReply
+        "PlacementService/PlanRebalance", request, api_pb2.RebalanceReply
     )
 
 
@@ -119,8 +119,8 @@ def run_rebalance(connection: Connection) -> Any:
     address = connection.get_last_endpoint()
     try:
         return connection.call_host_until_cancelled(
-            address, "PlacementService/Rebalance", placement_pb2.RebalanceRequest(),
-            placement_pb2.RebalanceReply, create_silence_check(connection, address),
+            address, "PlacementService/Rebalance", api_pb2.RebalanceRequest(),
+            api_pb2.RebalanceReply, create_silence_check(connection, address),
         )
     except CutoverError as error:
         if error.is_answer:

@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "cutover/v1/placement.pb.h"
+#include "cutover/v1/api.pb.h"
 #include "drain/drain_environment.h"
 #include "drain/scheduler/rebalance_planner.h"
 

@@ -3,7 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include "base/random.h"
-#include "cutover/v1/placement.pb.h"
+#include "cutover/v1/api.pb.h"
 #include "drain/drain_snapshot.h"
 
 namespace cutover {

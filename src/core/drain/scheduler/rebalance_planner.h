@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "cutover/v1/placement.pb.h"
+#include "cutover/v1/api.pb.h"
 #include "drain/agent/relocation.h"
 #include "drain/drain_snapshot.h"
 #include "drain/scheduler/placement.h"
