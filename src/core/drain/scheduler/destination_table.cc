@@ -30,29 +30,35 @@ DestinationTable::DestinationTable(const RateModel& model, const CandidateList& 
         .rate = model.GetDestination(candidate.host.name).rate.GetRate(),
         .free_bytes = static_cast<int64_t>(candidate.capacity.GetFreeBytes())};
   }
-  std::set<const Row*> reported_rows;
-  std::set<const Row*> receiving_rows;
-  for (const RateModel::Source& source : std::views::values(model.GetSources())) {
-    for (const records::SourceReport::Path& path : source.report.paths()) {
-      Row* row = FindRow(path.destination());
-      if (row == nullptr) continue;
-      reported_rows.insert(row);
-      if (path.bytes_per_second() > 0) receiving_rows.insert(row);
-      row->free_bytes -= static_cast<int64_t>(path.planned_memory_bytes());
-      for (int index = 0; index < path.started_memory_bytes_size(); ++index) {
-        if (source.report_time - index * kReportInterval >= candidates.usage_time)
-          row->free_bytes -= static_cast<int64_t>(path.started_memory_bytes(index));
-      }
-      for (const std::string& group : path.anti_affinity_groups()) ReserveGroup(*row, group);
-      if (model.IsActive(source))
-        row->load_bytes += static_cast<double>(path.in_flight_bytes() + path.planned_bytes());
+  for (const RateModel::Source& source : std::views::values(model.GetSources()))
+    AddLoad(source, model.IsActive(source), candidates.usage_time);
+  AssumeRates(assumed_rate, idle_rate, goal_seconds);
+}
+
+void DestinationTable::AddLoad(const RateModel::Source& source, bool is_active,
+                               TimePoint usage_time) {
+  for (const records::SourceReport::Path& path : source.report.paths()) {
+    Row* row = FindRow(path.destination());
+    if (row == nullptr) continue;
+    row->is_reported = true;
+    row->is_receiving |= path.bytes_per_second() > 0;
+    row->free_bytes -= static_cast<int64_t>(path.planned_memory_bytes());
+    for (int index = 0; index < path.started_memory_bytes_size(); ++index) {
+      if (source.report_time - index * kReportInterval >= usage_time)
+        row->free_bytes -= static_cast<int64_t>(path.started_memory_bytes(index));
     }
+    for (const std::string& group : path.anti_affinity_groups()) ReserveGroup(*row, group);
+    if (is_active)
+      row->load_bytes += static_cast<double>(path.in_flight_bytes() + path.planned_bytes());
   }
+}
+
+void DestinationTable::AssumeRates(double assumed_rate, double idle_rate, double goal_seconds) {
   // The hosts of a rack share a downlink, and tend to have equal links. So those in use show the
   // rate of the others.
   std::map<std::optional<uint32_t>, std::vector<double>> rack_rates;
   for (Row& row : std::views::values(rows_)) {
-    if (row.rate == 0 && receiving_rows.contains(&row)) row.rate = assumed_rate;
+    if (row.rate == 0 && row.is_receiving) row.rate = assumed_rate;
     if (row.rate > 0) rack_rates[row.candidate->rack].push_back(row.rate / assumed_rate);
   }
   for (Row& row : std::views::values(rows_)) {
@@ -62,7 +68,7 @@ DestinationTable::DestinationTable(const RateModel& model, const CandidateList& 
     }
     if (const uint64_t limit = row.candidate->bandwidth_bytes_per_second; limit != 0)
       row.rate = std::min(row.rate, static_cast<double>(limit));
-    if (row.candidate->inbound_bytes > 0 && !reported_rows.contains(&row))
+    if (row.candidate->inbound_bytes > 0 && !row.is_reported)
       row.load_bytes = row.rate * goal_seconds;
   }
 }

@@ -39,6 +39,9 @@ class DestinationTable {
     // The memory that is neither used nor promised. It is negative if too much is promised.
     int64_t free_bytes = 0;
     std::set<std::string_view> reserved_groups;
+    // A report names it, and has a rate for it.
+    bool is_reported = false;
+    bool is_receiving = false;
 
     const std::string& GetName() const { return candidate->host.name; }
     double GetFinishSeconds(uint64_t extra_bytes = 0) const {
@@ -75,6 +78,8 @@ class DestinationTable {
               bool has_attempt);
 
  private:
+  void AddLoad(const RateModel::Source& source, bool is_active, TimePoint usage_time);
+  void AssumeRates(double assumed_rate, double idle_rate, double goal_seconds);
   void ReserveGroup(Row& row, std::string_view group);
 
   std::map<std::string_view, Row> rows_;

@@ -153,6 +153,27 @@ void SchedulerClient::DescribeVm(const v1::VmSpec& spec, records::SourceReport::
   vm.set_remaining_bytes(vm.copy_bytes());
 }
 
+void SchedulerClient::AddAttempts(std::span<const LocalVm> vms,
+                                  std::map<std::string, Path>& paths) {
+  std::map<uint64_t, const LocalVm*, std::greater<>> attempts;
+  for (const LocalVm& vm : vms) {
+    // An attempt that an operator started keeps its destination.
+    const auto start = starts_.find(VmId{vm.spec->id()});
+    if (IsCopying(vm) && start != starts_.end() && start->second.destination == vm.destination &&
+        !start->second.is_cancelled && cancel_counts_[start->first] < kMaxCancelCount) {
+      attempts[start->second.index] = &vm;
+    }
+  }
+  for (const LocalVm* vm : std::views::values(attempts)) {
+    Path& path = paths[vm->destination];
+    if (path.attempts_size() == kMaxListedAttemptCount) continue;
+    records::SourceReport::Vm& attempt = *path.add_attempts();
+    DescribeVm(*vm->spec, attempt);
+    attempt.set_destination(vm->destination);
+    attempt.set_remaining_bytes(ToWireBytes(estimator_.GetRemainingBytes(*vm)));
+  }
+}
+
 void SchedulerClient::AddPaths(std::span<const LocalVm> vms, TimePoint now,
                                records::SourceReport& report) {
   std::map<std::string, Path> paths;
@@ -161,7 +182,6 @@ void SchedulerClient::AddPaths(std::span<const LocalVm> vms, TimePoint now,
     group_bytes += group.size();
     if (!group.empty() && group_bytes <= kMaxGroupBytes) path.add_anti_affinity_groups(group);
   };
-  std::map<uint64_t, const LocalVm*, std::greater<>> attempts;
   std::set<VmId> outgoing_vms;
   for (const LocalVm& vm : vms) {
     const VmId id{vm.spec->id()};
@@ -186,21 +206,8 @@ void SchedulerClient::AddPaths(std::span<const LocalVm> vms, TimePoint now,
     path.set_bottleneck(std::max(path.bottleneck(), vm.bottleneck));
     path.set_attempt_count(path.attempt_count() + 1);
     path.set_in_flight_bytes(path.in_flight_bytes() + remaining_bytes);
-    // An attempt that an operator started keeps its destination.
-    const auto start = starts_.find(id);
-    if (has_listed_vms_ && start != starts_.end() && start->second.destination == vm.destination &&
-        cancel_counts_[id] < kMaxCancelCount) {
-      attempts[start->second.index] = &vm;
-    }
   }
-  for (const LocalVm* vm : std::views::values(attempts)) {
-    Path& path = paths[vm->destination];
-    if (path.attempts_size() == kMaxListedAttemptCount) continue;
-    records::SourceReport::Vm& attempt = *path.add_attempts();
-    DescribeVm(*vm->spec, attempt);
-    attempt.set_destination(vm->destination);
-    attempt.set_remaining_bytes(ToWireBytes(estimator_.GetRemainingBytes(*vm)));
-  }
+  if (has_listed_vms_) AddAttempts(vms, paths);
   const auto is_published = [&](const Start& start) { return now - start.time > kMaxUsageAge; };
   std::erase_if(starts_, [&](const auto& entry) {
     return is_published(entry.second) && !outgoing_vms.contains(entry.first);

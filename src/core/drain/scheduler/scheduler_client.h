@@ -91,6 +91,8 @@ class SchedulerClient {
 
   uint64_t ToWireBytes(uint64_t data_bytes) const;
   void DescribeVm(const v1::VmSpec& spec, records::SourceReport::Vm& vm) const;
+  void AddAttempts(std::span<const LocalVm> vms,
+                   std::map<std::string, records::SourceReport::Path>& paths);
   void AddPaths(std::span<const LocalVm> vms, TimePoint now, records::SourceReport& report);
 
   LocalVms& vms_;
