@@ -76,3 +76,20 @@ def test_report_of_an_old_drain_outlasts_the_upgrade(old_cluster, tmp_path):
 
     assert "2/2 VMs moved" in cluster.run("drain", "report", 1).stdout
     assert "3/3 VMs moved" in cluster.run("drain", "report", 2).stdout
+
+
+def test_old_host_plans_and_follows_the_drain_of_a_new_host_with_many_vms(old_cluster, tmp_path):
+    cluster = old_cluster
+    upgrade_host(cluster, "r0h0")
+    client = select_host(cluster, "r1h0", tmp_path)
+    vm_count = 12
+    for index in range(vm_count):
+        cluster.run("vm", "create", f"vm{index:060}", "--host", "r0h0", "--memory", "1MiB",
+                    *(["--anti-affinity-group", f"group{index}"] if index % 2 else []))
+
+    def plan_drain():
+        return cluster.run_json("drain", "r0h0", "--dry-run", *client)
+
+    wait_until(lambda: len(plan_drain()["moves"]) == vm_count, "the old host plans every VM")
+    assert plan_drain()["total_bytes"] == vm_count << 20
+    assert get_counts(cluster.run_json("drain", "r0h0", *client)) == (vm_count, 0, 0)

@@ -102,6 +102,47 @@ TEST(RpcTest, RefusesOversizedRequestsAndUnknownMethods) {
       client.Call<v1::ListVmsReply>(server.GetAddress(), v1::ListVmsRequest(), kTimeout).status()));
 }
 
+// Acknowledges each call, and answers it with Unavailable unless `is_silent`.
+std::unique_ptr<RpcServer> StartAcknowledgingServer(bool is_silent,
+                                                    std::vector<Responder<v1::GetVmReply>>& calls) {
+  std::unique_ptr<RpcServer> server = RpcServer::Create("127.0.0.1:0", nullptr).value();
+  server->SetExecutor([](const std::function<void()>& task) { task(); });
+  server->AddMethod<v1::GetVmRequest, v1::GetVmReply>(
+      [&calls, is_silent](const v1::GetVmRequest& /*request*/, const auto& responder) {
+        calls.push_back(responder);
+        responder.GetCall().Acknowledge();
+        if (!is_silent) responder.Send(absl::UnavailableError("the directory is recovering"));
+      });
+  server->Start();
+  return server;
+}
+
+TEST(RpcTest, CallFirstWaitsLongerForAHostThatAcknowledges) {
+  std::vector<Responder<v1::GetVmReply>> calls;
+  const std::unique_ptr<RpcServer> slow = StartAcknowledgingServer(/*is_silent=*/true, calls);
+  const TestServer healthy(nullptr);
+  RpcClient client(nullptr);
+  // On a busy machine, an acknowledgment can miss the first hedge.
+  Duration longest_time{};
+  for (int round = 0; round < 10 && longest_time < 2s; ++round) {
+    std::vector addresses = {HostPort{"127.0.0.1", slow->GetPort()}.Format(), healthy.GetAddress()};
+    const TimePoint start_time = GetSteadyTime();
+    ASSERT_TRUE(client.CallFirst<v1::GetVmReply>(addresses, CreateRequest("a"), kTimeout).ok());
+    longest_time = std::max(longest_time, GetSteadyTime() - start_time);
+  }
+  EXPECT_GE(longest_time, 2s);
+}
+
+TEST(RpcTest, CallFirstPacesItsCallsAfterAcknowledgedErrors) {
+  std::vector<Responder<v1::GetVmReply>> calls;
+  std::unique_ptr<RpcServer> server = StartAcknowledgingServer(/*is_silent=*/false, calls);
+  std::vector addresses(1000, HostPort{"127.0.0.1", server->GetPort()}.Format());
+  EXPECT_FALSE(
+      RpcClient(nullptr).CallFirst<v1::GetVmReply>(addresses, CreateRequest("a"), 1s).ok());
+  server.reset();
+  EXPECT_LE(calls.size(), 20);
+}
+
 TEST(RpcTest, CallFirstPassesOverASilentHost) {
   const TestServer silent(nullptr, true);
   const TestServer healthy(nullptr);
