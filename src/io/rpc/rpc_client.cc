@@ -45,6 +45,41 @@ std::shared_ptr<grpc::ChannelCredentials> CreateCredentials(const Credentials* c
   return CreateChannelCredentials(*credentials);
 }
 
+// The indexes of the addresses that are yet to be called.
+class AddressQueue {
+ public:
+  explicit AddressQueue(size_t count) : indexes_(count) {
+    std::iota(indexes_.begin(), indexes_.end(), 0);
+  }
+
+  // kNever if it is empty.
+  TimePoint GetStartTime() const { return indexes_.empty() ? kNever : start_time_; }
+  void Clear() { indexes_.clear(); }
+
+  size_t Pop() {
+    const size_t index = indexes_.front();
+    indexes_.pop_front();
+    return index;
+  }
+
+  void AddError(size_t index, const absl::Status& error, bool is_acknowledged) {
+    if (IsRetryable(error) || IsOverload(error)) failed_indexes_.push_back(index);
+    if (is_acknowledged && ++error_count_ > kMaxUnpacedErrorCount)
+      start_time_ = GetSteadyTime() + kErrorDelay;
+  }
+
+  void RequeueFailedCalls() {
+    indexes_.insert(indexes_.end(), failed_indexes_.begin(), failed_indexes_.end());
+    failed_indexes_.clear();
+  }
+
+ private:
+  std::deque<size_t> indexes_;
+  std::vector<size_t> failed_indexes_;
+  size_t error_count_ = 0;
+  TimePoint start_time_;
+};
+
 }  // namespace
 
 bool IsRetryable(const absl::Status& status) {
@@ -183,6 +218,22 @@ class RpcClient::CallSet {
     call.reader->Finish(&call.reply, &call.status, &call);
   }
 
+  // Returns how many calls it has started.
+  size_t FillWindow(size_t window, AddressQueue& queue, const std::vector<std::string>& addresses,
+                    Connections& connections, const Schedule& schedule) {
+    const size_t initial_size = GetSize();
+    while (queue.GetStartTime() <= GetSteadyTime() && GetSize() < window) {
+      const Duration timeout = std::min(schedule.call_timeout, schedule.deadline - GetSteadyTime());
+      if (timeout <= Duration::zero()) {
+        queue.Clear();
+        break;
+      }
+      const size_t index = queue.Pop();
+      Start(index, addresses[index], connections.GetChannel(addresses[index]), timeout);
+    }
+    return GetSize() - initial_size;
+  }
+
   std::optional<Result> WaitForResult(TimePoint deadline) {
     void* tag = nullptr;
     bool is_ok = false;
@@ -313,43 +364,27 @@ size_t RpcClient::RunCalls(const std::vector<std::string>& addresses, const Mess
   }
   size_t call_count = 0;
   CallSet calls(request, reply);
+  AddressQueue queue(addresses.size());
   size_t window = schedule.window;
-  std::deque<size_t> queued_indexes(addresses.size());
-  std::iota(queued_indexes.begin(), queued_indexes.end(), 0);
-  std::vector<size_t> failed_indexes;
-  size_t error_count = 0;
-  TimePoint start_time;
   TimePoint growth_time = GetSteadyTime() + schedule.window_interval;
-  const auto has_room = [&] { return !queued_indexes.empty() && calls.GetSize() < window; };
   while (true) {
-    const bool is_paused = GetSteadyTime() < start_time;
-    for (; has_room() && !is_paused; queued_indexes.pop_front()) {
-      const Duration timeout = std::min(schedule.call_timeout, schedule.deadline - GetSteadyTime());
-      if (timeout <= Duration::zero()) break;
-      const std::string& address = addresses[queued_indexes.front()];
-      calls.Start(queued_indexes.front(), address, connections_->GetChannel(address), timeout);
-      ++call_count;
-    }
-    const bool is_start_due = is_paused && has_room();
-    if (calls.GetSize() == 0 && !is_start_due) return call_count;
-    const auto result = calls.WaitForResult(is_start_due ? start_time : growth_time);
-    if (!result && is_start_due) continue;
+    call_count += calls.FillWindow(window, queue, addresses, *connections_, schedule);
+    const TimePoint start_time = calls.GetSize() < window ? queue.GetStartTime() : kNever;
+    if (calls.GetSize() == 0 && start_time == kNever) return call_count;
+    const auto result = calls.WaitForResult(std::min(start_time, growth_time));
+    if (!result && start_time != kNever && start_time <= growth_time) continue;
     growth_time = GetSteadyTime() + schedule.window_interval;
-    if (!result) {
-      if (schedule.should_cancel && schedule.should_cancel()) return call_count;
-      if (schedule.is_hedged && GetSteadyTime() < calls.GetHedgeTime()) continue;
-      queued_indexes.insert(queued_indexes.end(), failed_indexes.begin(), failed_indexes.end());
-      failed_indexes.clear();
+    if (result) {
+      connections_->RecordResult(addresses[result->index], result->status);
+      if (on_result(result->index, result->status)) return call_count;
+      if (schedule.is_hedged)
+        queue.AddError(result->index, result->status, result->is_acknowledged);
+    } else if (schedule.should_cancel && schedule.should_cancel()) {
+      return call_count;
+    } else if (!schedule.is_hedged || GetSteadyTime() >= calls.GetHedgeTime()) {
+      queue.RequeueFailedCalls();
       window = std::min(window + schedule.window, kMaxWindow);
-      continue;
     }
-    connections_->RecordResult(addresses[result->index], result->status);
-    if (on_result(result->index, result->status)) return call_count;
-    if (!schedule.is_hedged) continue;
-    if (IsRetryable(result->status) || IsOverload(result->status))
-      failed_indexes.push_back(result->index);
-    if (result->is_acknowledged && ++error_count > kMaxUnpacedErrorCount)
-      start_time = GetSteadyTime() + kErrorDelay;
   }
 }
 

@@ -233,18 +233,6 @@ DrainQuery DrainLossCheck::BuildQuery() const {
     if (lists_hosts_) query.prefixes.emplace_back(kHostKeyPrefix);
     return query;
   };
-  const auto query_departures = [*this](const DrainSnapshot& snapshot) {
-    SnapshotQuery query{.is_logged = true};
-    const bool covers_all = CoversAllHosts(snapshot);
-    for (const DrainSource& source : DescribeSources(snapshot, drain_id_)) {
-      if (!covers_all && !MayHaveDiedWithVms(source)) continue;
-      for (const VmId id : source.departed_vms) {
-        query.AddHistory(id);
-        query.gets.push_back(StoreOperation::Get(GetVmKey(id)));
-      }
-    }
-    return query;
-  };
   const auto query_fences = [*this](const DrainSnapshot& snapshot) {
     std::set<std::string> names;
     for (const VmView& vm : ListViews(snapshot)) {
@@ -270,7 +258,7 @@ DrainQuery DrainLossCheck::BuildQuery() const {
     return query;
   };
   return {query_manifests,
-          query_departures,
+          [*this](const DrainSnapshot& snapshot) { return QueryDepartures(snapshot); },
           [*this](const DrainSnapshot& snapshot) { return QueryVms(snapshot); },
           [*this](const DrainSnapshot& snapshot) { return QueryHistories(snapshot); },
           query_fences,
@@ -292,6 +280,19 @@ bool DrainLossCheck::MayHaveDiedWithVms(const DrainSource& source) {
 bool DrainLossCheck::NeedsScan(const DrainSnapshot& snapshot) const {
   return has_ended_ && std::ranges::count(DescribeSources(snapshot, drain_id_), nullptr,
                                           &DrainSource::manifest) > 0;
+}
+
+SnapshotQuery DrainLossCheck::QueryDepartures(const DrainSnapshot& snapshot) const {
+  SnapshotQuery query{.is_logged = true};
+  const bool covers_all = CoversAllHosts(snapshot);
+  for (const DrainSource& source : DescribeSources(snapshot, drain_id_)) {
+    if (!covers_all && !MayHaveDiedWithVms(source)) continue;
+    for (const VmId id : source.departed_vms) {
+      query.AddHistory(id);
+      query.gets.push_back(StoreOperation::Get(GetVmKey(id)));
+    }
+  }
+  return query;
 }
 
 SnapshotQuery DrainLossCheck::QueryVms(const DrainSnapshot& snapshot) const {

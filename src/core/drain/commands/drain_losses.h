@@ -28,6 +28,7 @@ class DrainLossCheck {
   bool CoversAllHosts(const DrainSnapshot& snapshot) const;
   static bool MayHaveDiedWithVms(const DrainSource& source);
   bool NeedsScan(const DrainSnapshot& snapshot) const;
+  SnapshotQuery QueryDepartures(const DrainSnapshot& snapshot) const;
   SnapshotQuery QueryVms(const DrainSnapshot& snapshot) const;
   SnapshotQuery QueryHistories(const DrainSnapshot& snapshot) const;
   std::vector<VmView> ListViews(const DrainSnapshot& snapshot) const;
