@@ -47,6 +47,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | entry | subject |
 | --- | --- |
 | [rack-scheduler](rack-scheduler.md) | A drain's sources are scheduled from one view |
+| [plan-edits](plan-edits.md) | The scheduler edits the sources' plans, and makes room for large VMs; a dry run samples pages |
 | [placement](placement.md) | Packing, pairing and patched hosts |
 | [late-binding](late-binding.md) | Fixed quotas on spare hosts. **Superseded** by [rack-scheduler](rack-scheduler.md) |
 | [destination-liveness](destination-liveness.md) | Placement probes the hosts that it depends on |

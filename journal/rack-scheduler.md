@@ -1,5 +1,7 @@
 # Scheduling a drain from one view
 
+The solver has since been [replaced](plan-edits.md). The trials, the weights and the reports are as described here.
+
 ## Problem
 
 In 0.6.0 each source acted alone ([late binding](late-binding.md)). On 94 machines two sources used up their quotas on eight spare hosts, and then fed destinations
@@ -84,7 +86,7 @@ The chosen rule is the one that gains most without a longer queue on a path that
 - **A failed trial lowered the source's peak rate for good.** If its planned host was down during that trial, a lone source never looked again: 239 s against 60.
 - **Ending slow start sooner on long rounds.** It helped one seed of a slow, jittery source, and held a fast guest's writes for 241 ms (`LogPacingTest`).
 
-## Not solved
+## What this solver left open
 
 - Two slow destinations cost 1.43 times the limit on a drain of 7 s. About 1 s passes before the trial has a result, and a new path beside a running one takes several hundred ms to get its share.
 - Remaining bytes count zero pages and ignore compression, so weights and goals are wrong for sources whose memory differs in that.
