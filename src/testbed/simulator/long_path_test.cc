@@ -1,4 +1,5 @@
-// One stream carries 80 MB/s over a round trip of 20 ms, while its receiver moves.
+// One stream carries 80 MB/s over a round trip of 20 ms, while one of its ends moves.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "report/render.h"
@@ -38,6 +39,18 @@ TEST(LongPathTest, StreamKeepsItsWindowWhenItsReceiverMoves) {
   EXPECT_EQ(report.migrations.completed, 1);
   EXPECT_LT(report.peer_latency_ms.p50, 25);
   EXPECT_LT(report.peer_latency_ms.max, 150);
+}
+
+// An open bug: a migration limits its VM's unexported log bytes, and so its rate on a long path.
+TEST(LongPathTest, SenderFallsBehindWhileItMoves) {
+  Scenario scenario = ParseScenario(kScenario, "long-path.toml").value();
+  scenario.steps.front().group = "backends";
+  scenario.traffic.grant_writes_per_host *= 2;
+  const Report report = Simulate(scenario, {}).value();
+  EXPECT_EQ(report.migrations.completed, 1);
+  EXPECT_EQ(report.violations.GetTotal(), 0);
+  const double max_latency_ms = report.peer_latency_ms.max;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 200), "max_latency_ms");
 }
 
 }  // namespace
