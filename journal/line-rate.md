@@ -30,7 +30,7 @@ That run had no trace, so the veto is the likely cause and not a proven one.
 | --- | --- |
 | Poll less | Not built. It lowers the cost of a wrong start, and leaves the feedback |
 | Threads at idle priority, whose work the loop may take back | Not built. A preempted thread would hold its session's lock |
-| **Decide by CPU time** | Chosen. Threads help only a loop that uses most of a core, and a wait for a core can neither start nor keep them. The veto, the backlog rule, the rule on bulk packets and two counts of windows are gone |
+| **Decide by CPU time** | Chosen. Threads help only a loop that uses most of a core, and a wait for a core can neither start nor keep them. The veto is gone |
 
 | `quarter-rack`, p99 of an operation in ms, alternating | now | 0.6.0 |
 | --- | --- | --- |
@@ -45,6 +45,8 @@ That run had no trace, so the veto is the likely cause and not a proven one.
 A lone exchange has a median of 0.14 to 0.15 ms, against 0.15 to 0.18. Its CPU time was 143 to 162 µs, against 126 to 143.
 
 A backend that arrives at 2 GB/s falls behind for as long as the threads take to start, so 4 MiB of packets end the window early. Its stall was 29 ms in one run before, and 20, 24 and 27 after, which is within the noise.
+In the runs of this entry, any window that was 85% busy started the threads. It now also needs a backlog, or must last 200 ms, because requests in lockstep would lose by the threads' latency.
+That is a precaution against the slow run of the block example below, which was not reproduced.
 A drain's destinations are new peers, and now take the threads in turn. That was not measured by itself.
 
 ## A native guest's writes
@@ -74,7 +76,7 @@ A poll now fails if its synchronous call stayed unread while the guest ran. When
 | After | 0.8 | 19% |
 
 Counting every poll that ends in a sleep cost the block example a sixth of its rate on four cores. Counting any unread call gave 111,000, 111,000 and 48,000 IOPS on EPYC, against 104,000 to 115,000 for 0.6.0.
-A loop that batches leaves asynchronous calls unread although it has a core, which would explain the third. So only synchronous calls count.
+A loop that batches leaves asynchronous calls unread although it has a core, which is one possible cause of the third. So only synchronous calls count.
 
 ## The copies
 

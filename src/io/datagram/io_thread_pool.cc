@@ -29,6 +29,7 @@ IoThreadPool::IoThreadPool(EventLoop& loop, const BoundEndpoint& endpoint,
       memory_(*local.GetOptions().memory),
       callbacks_(std::move(callbacks)),
       window_start_{loop.GetUsage().time},
+      candidate_start_(window_start_.time),
       move_timer_(loop.GetTimers(), [this] { IsActive() ? Deactivate() : Activate(); }),
       mailbox_(loop) {
   // One of the cores is left to the host loop, or to the process's other threads.
@@ -56,8 +57,12 @@ void IoThreadPool::CountPacket(size_t size_bytes) {
       end.loop.GetWorkSince(start.loop) + end.threads.GetWorkSince(start.threads) >=
       kMinLoad * elapsed;
   const bool is_loop_busy = end.loop.busy_time - start.loop.busy_time >= kMinUtilization * elapsed;
-  const bool should_move =
-      IsActive() ? !has_load : state_ == State::kInactive && has_load && is_loop_busy;
+  const bool is_candidate = state_ == State::kInactive && has_load && is_loop_busy;
+  if (!is_candidate) candidate_start_ = end.time;
+  // A loop without a backlog may serve requests in lockstep, whose rate the threads' latency
+  // lowers.
+  const bool is_due = loop_.IsSaturated() || end.time - candidate_start_ >= kDeactivationWindow;
+  const bool should_move = IsActive() ? !has_load : is_candidate && is_due;
   // The caller may be delivering packets, which a move does too.
   if (should_move) {
     move_timer_.StartAfter(Duration::zero());

@@ -76,6 +76,8 @@ class IoThreadPool {
   bool is_memory_charged_ = false;
   size_t stopping_thread_count_ = 0;
   Sample window_start_;
+  // Each window since then had the load for the threads.
+  TimePoint candidate_start_;
   size_t window_bytes_ = 0;
   std::function<Duration()> get_loop_cpu_time_ = [] {
     return ThreadCpuClock().Now().time_since_epoch();

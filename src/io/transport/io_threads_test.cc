@@ -193,6 +193,20 @@ TEST_F(IoThreadPoolTest, OneStallDoesNotStartTheThreadsButABacklogDoes) {
   EXPECT_TRUE(pool_.IsActive());
 }
 
+TEST_F(IoThreadPoolTest, BusyLoopWithoutABacklogStartsTheThreadsOnlyAfter200Milliseconds) {
+  for (int count = 1; count <= 40; ++count) {
+    ASSERT_FALSE(pool_.IsActive()) << count;
+    clock_.Advance(5ms);
+    cpu_time_ += 5ms;
+    // The task ends a wait that may sleep.
+    loop_.Post([] {});
+    loop_.WaitAndDispatch(kNever);
+    pool_.CountPacket(5 << 20);
+    loop_.WaitAndDispatch(TimePoint());
+  }
+  EXPECT_TRUE(pool_.IsActive());
+}
+
 TEST_F(IoThreadPoolTest, BulkTrafficStartsTheThreadsWithinMillisecondsUnlessTheLoopLacksACore) {
   RunWithoutSleep(5ms, 1ms, 5 << 20);
   EXPECT_FALSE(pool_.IsActive());
