@@ -96,6 +96,59 @@ Beside four loss-based flows, 6 GiB took 15.9 and 16.5 s. A deadline of 14 s nee
 | And call it foreign at a quarter of a required rate that was once safe | 14.0, missed, 14.0: the required rate fell as the drain got ahead |
 | **And never lower the required rate** | 13.1, 13.1, 10.9 s |
 
+## Hosts that pause
+
+On 94 machines the median source sent at 0.57 of a bare copy, and one that lost half of its CPU time at a tenth ([time-tables.md](time-tables.md)). I blamed decreases on noise, and had built a fluid model
+of that. **It was a wrong guess.** A trace of every decision on 15 machines showed a decrease in 1% of the rounds, and a queue of 0.1 to 0.6 ms under a target of 2 to 8. The rate was not lowered. It never grew:
+
+1. A pause of any thread fills the window, which happened in 70 to 95% of the rounds, and a round with a full window allowed no increase.
+2. A loop that was 10 ms late counted as idle. That discarded the probes, of which a jittery path needs twelve in a row, so rounds took up to 3.4 s. It also decayed the rate.
+
+Each cell is one run of up to 36 s, in MiB/s: the source that loses 45% of each core to a real-time process, and then the mean of the five others. The columns are different machines, whose noise changes within minutes.
+
+| rule | first machines | second | third |
+| --- | --- | --- | --- |
+| A bare copy | 187; 262 | | |
+| Before | 41; 201 and 30; 174 | 14; 237 | 14; 230 |
+| Ignore a queue for 20 times the noise | 24; 177 | | |
+| Never lower the rate on a noisy path | 43; 240 | | |
+| A: a full window allows growth up to twice the delivered rate | 151; 203 | 26; 193, with E | |
+| A only on an empty path, with E | | 22; 205 and 29; 254 | |
+| The same, and B: a round ends after three probes without a queue | 187; 218, on any path | 70; 229 and 32; 184 | |
+| A, E and C: the window covers twice the longest recent pause | | 115; 203 | 14; 164, with C only on an empty path |
+| **A, E and D: a late loop is not idle** | | | 70; 193 |
+| A, C, D and E | | | 70; 150 and 48; 190 |
+| C, D and E | | | 31; 176 |
+
+E let one lost probe lower the rate on a noisy path. It raised the share of rounds with a decrease from 1% to 4%, which may be why the healthy sources did not gain, so it was dropped. A and D stay.
+In the simulator, a source that runs for 30 of each 60 ms moves a guest in 3.2 s with D and 20.9 without.
+
+The cost shows on the simulated slow link with 20 ms of jitter, as the median and the worst of the operations' p99, in ms, over 16 or 32 runs:
+
+| before | A | B | C | A, B and C | A on an empty path, C on an empty path, and D |
+| --- | --- | --- | --- | --- | --- |
+| 35, 48 | 37, 42 | 42, 53 | 42, 89 | 56, 182 | 35, 48 |
+
+B and C were dropped for that, and since D removes their cause. With A, the host's rate grew to twice the link beside a lone path, whose queue it is not shown, and the next path overflowed it.
+So a masked queue is no empty path.
+
+## A fuller link
+
+A lone sender used 0.81 of a quiet link of 2.5 Gbit/s, on which TCP can carry 0.956. Each decrease took 14%, and often came twice, since batches that are already queued keep their old pace. After slow start's
+overshoot, four decreases in a row each lowered the safe rate too, and the way back took 300 ms.
+
+Shares of the raw link over a whole drain, in three runs on a quiet machine with kernel queues. Each row adds to the one above.
+
+| | one guest of 1 GiB at 2.5 Gbit/s | at 10 Gbit/s | four sources through 10 Gbit/s | operations' p99 at 10 Gbit/s, ms |
+| --- | --- | --- | --- | --- |
+| Before | 0.81, 0.80, 0.81 | 0.66, 0.66, 0.69 | 0.81, 0.75, 0.81 | 1.3, 0.9, 1.2 |
+| A, B, C, E, and the safe rate follows what the busy path delivered | 0.85, 0.86, 0.86 | 0.67, 0.72, 0.71 | 0.79, 0.79, 0.82 | 1.5, 2.5, 2.0 |
+| A decrease of 5% | 0.89, 0.88, 0.88 | 0.73, 0.66, 0.76 | not run | 2.4, 2.9, 2.8 |
+
+The safe rate follows delivery only on a quiet path: with 60 ms of jitter it raised the worst p99 of 40 runs from 89 to 254 ms.
+
+With 40 senders in the fluid model, a decrease of 5% never empties the queue, whose mean rises from 0.56 to 0.81 ms. So a decrease is 4% plus what drains the noise within 2 ms, up to the old 14%.
+
 ## Size
 
 The page path had three controllers (window, queue estimator and the sender's bandwidth limiter), and now has one, used for the host and for each destination. Channels keep their own window.

@@ -97,3 +97,8 @@ Commit a3971ea and 0.6.0, both with LTO, on 94 other machines, in the order of t
 
 What stands in the way is the page rate controller, which limits 98% of the sending time while half of the cores idle. The next step is to record its decreases with their delay samples on a few such machines,
 beside a bare copy that runs during the drain.
+
+## The question for the trace
+
+Which of its rules make the page rate controller back off on these machines, and what does each gain in rate cost in latency? The simulator has no model of their noise, and one machine has no tunnel.
+Fifteen machines are enough: six sources, six destinations, two backend hosts and etcd. One source loses 45% of each core to a real-time process, like the last sources above.

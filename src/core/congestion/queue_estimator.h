@@ -16,6 +16,8 @@ struct QueueSignal {
   Duration noise{};
   // When the latest probe that was lost had been sent.
   TimePoint loss_time = TimePoint::min();
+  // True if another bottleneck answers for the queue, so that a delay of 0 shows no empty path.
+  bool is_masked = false;
 };
 
 // Tells from probes how long packets queue on a network path.

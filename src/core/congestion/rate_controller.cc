@@ -11,13 +11,24 @@ constexpr Duration kTargetDelay = 100us;
 // The first rate sends this much per kInitialInterval and a quarter of the round trip.
 constexpr double kInitialBytes = 64 << 10;
 constexpr Duration kInitialInterval = 2ms;
-constexpr double kDecreaseFactor = 0.86;
-constexpr double kSafeFraction = 0.92;
+// A decrease must also drain the queue that the noise may hide, within kDrainTime.
+constexpr double kMinDecrease = 0.04;
+constexpr double kMaxDecrease = 0.14;
+constexpr Duration kDrainTime = 2ms;
+// The share of a decrease that remains once the queue has drained.
+constexpr double kLastingShare = 0.57;
 // A round adds at least the geometric mean of this and the rate. Slower senders so gain more in
 // proportion, and all converge to their shares.
 constexpr double kIncreaseBytesPerSecond = 5000;
 // A rate counts as used from this share.
 constexpr double kUsedFraction = 0.75;
+// The same for a rate whose window was full: a host that runs half of the time needs twice the
+// rate.
+constexpr double kPausedUsedFraction = 0.5;
+// A path is empty if its queue is within the target over this.
+constexpr int kEmptyPathDivisor = 4;
+// Acknowledgments that a pause has bunched up average out over this many rounds.
+constexpr double kAveragedRounds = 8;
 constexpr double kForeignRateDivisor = 16;
 constexpr Duration kForeignQueueTime = 200ms;
 constexpr int kForeignDecayRounds = 512;
@@ -61,16 +72,16 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
                         !are_channels_congested;
   const bool has_queue = !competes && (signal.queue_delay > GetTargetDelay(signal) || has_loss);
   if (signal.start_time < round_start_ && (!has_queue || episode_)) return false;
+  recent_bytes_ += round_bytes_ - (recent_bytes_ / kAveragedRounds);
+  recent_seconds_ += ToSeconds(now - round_start_) - (recent_seconds_ / kAveragedRounds);
 
   bool has_decreased = false;
   if (has_queue) {
     has_decreased = OnQueue(signal, are_channels_congested, now);
+    if (signal.noise <= kMaxQuietNoise) RaiseSafeRateToDelivered(now);
   } else {
     episode_.reset();
-    if (!was_window_full_ &&
-        round_bytes_ >= kUsedFraction * rate_ * ToSeconds(now - round_start_)) {
-      IncreaseRate(GetWeight(signal));
-    }
+    if (WasRateUsed(signal, now)) IncreaseRate(GetWeight(signal));
   }
   if (has_loss || has_decreased) last_response_time_ = now;
   foreign_delay_ -= foreign_delay_ / kForeignDecayRounds;
@@ -82,6 +93,17 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
   }
   StartRound(now);
   return has_decreased;
+}
+
+bool RateController::WasRateUsed(const QueueSignal& signal, TimePoint now) const {
+  if (!was_window_full_)
+    return round_bytes_ >= kUsedFraction * rate_ * ToSeconds(now - round_start_);
+  return !signal.is_masked && signal.queue_delay <= GetTargetDelay(signal) / kEmptyPathDivisor &&
+         GetAverageDeliveryRate() >= kPausedUsedFraction * rate_;
+}
+
+double RateController::GetAverageDeliveryRate() const {
+  return recent_seconds_ > 0 ? recent_bytes_ / recent_seconds_ : 0;
 }
 
 // On a noisy path a sender yields to the noise and not to other senders. A low weight would only
@@ -104,7 +126,11 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
   // Another sender's queue fluctuates, so each episode may end before it has proved anything.
   const bool is_starved = required_rate_ <= peak_rate_ && rate_ < required_rate_ / 4;
   if (is_starved && !was_window_full_ && !are_channels_congested) foreign_delay_ = delay;
-  if (!episode_) episode_ = {.start_time = now, .start_rate = rate_};
+  if (episode_) {
+    episode_->delivered_bytes += round_bytes_;
+  } else {
+    episode_ = {.start_time = now, .start_rate = rate_, .overload_rate = rate_};
+  }
   const bool is_draining =
       delay < std::exchange(episode_->last_delay, delay) - (now - round_start_) / 16;
   // The first rate is low enough for a slow link, and is no estimate of the capacity. At low
@@ -118,8 +144,8 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
       signal.noise > kMaxQuietNoise && episode_->round_count == 1 && !IsInSlowStart();
   if (is_draining || may_be_pause || (is_noise && !IsOverloaded(signal))) return false;
   // A path that does not even deliver the rate proves nothing about whose queue it has.
-  if (was_window_full_) episode_->start_rate = rate_;
-  if (rate_ > std::max(episode_->start_rate / kForeignRateDivisor, kMinBytesPerSecond)) {
+  if (was_window_full_) episode_->overload_rate = rate_;
+  if (rate_ > std::max(episode_->overload_rate / kForeignRateDivisor, kMinBytesPerSecond)) {
     DecreaseRate(signal, now);
     return true;
   }
@@ -134,15 +160,32 @@ void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
   // The excess should drain in about the time that it took to notice.
   const double excess = std::max(ToSeconds(signal.queue_delay - GetTargetDelay(signal)), 0.0) /
                         ToSeconds(now - signal.start_time);
-  const double factor = IsInSlowStart() ? 0.5 : std::max(kDecreaseFactor / (1 + excess), 0.5);
-  safe_rate_ = rate_ * (IsInSlowStart() ? kUsedFraction : kSafeFraction);
+  const double decrease =
+      signal.loss_time > last_response_time_
+          ? kMaxDecrease
+          : std::min(kMinDecrease + (ToSeconds(signal.noise) / ToSeconds(kDrainTime)),
+                     kMaxDecrease);
+  const double factor = IsInSlowStart() ? 0.5 : std::max((1 - decrease) / (1 + excess), 0.5);
+  safe_rate_ = rate_ * (IsInSlowStart() ? kUsedFraction : 1 - (kLastingShare * decrease));
   peak_rate_ = std::max(peak_rate_, safe_rate_);
   capacity_ = std::max(safe_rate_, capacity_ - (capacity_ - safe_rate_) / 4);
   // An overloaded path has shown its capacity, which may be far lower.
-  const double delivered_rate = round_bytes_ / ToSeconds(now - round_start_);
+  // On a noisy path one round may be a pause.
+  const double delivered_rate =
+      std::max(round_bytes_ / ToSeconds(now - round_start_),
+               signal.noise > kMaxQuietNoise ? GetAverageDeliveryRate() : 0);
   const double max_rate =
       IsOverloaded(signal) ? std::max(kUsedFraction * delivered_rate, rate_ / 4) : rate_;
   rate_ = std::max(std::min(rate_ * factor, max_rate), kMinBytesPerSecond);
+}
+
+// A quiet bottleneck is busy while its queue stands, so it delivers this sender's share. Decreases
+// below that only drain the queue.
+void RateController::RaiseSafeRateToDelivered(TimePoint now) {
+  if (now == episode_->start_time || IsInSlowStart() || rate_ >= episode_->start_rate) return;
+  const double delivered_rate = episode_->delivered_bytes / ToSeconds(now - episode_->start_time);
+  safe_rate_ = std::max(safe_rate_, (1 - (kLastingShare * kMaxDecrease)) *
+                                        std::min(delivered_rate, episode_->start_rate));
 }
 
 // True if the path has not delivered the rate, and has a queue that no noise explains.

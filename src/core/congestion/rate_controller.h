@@ -11,9 +11,11 @@ namespace cutover {
 // once per round, which lasts until the probes show the effect of its last decision:
 //
 // - A lost probe, or a queue above the target, lowers the rate, unless that queue is already
-// draining.
+//   draining. Afterwards it returns to a little below what the busy path delivered.
 // - Otherwise a rate that was used grows: slowly near the rate that last caused a queue, and
 //   faster with its distance from that.
+// - A full window on an empty path means that a host has paused. The rate may then exceed what is
+//   delivered, so that the pages make up for the pauses.
 // - Far below the capacity that it has found, a queue is more likely noise, and must last longer.
 // - A queue that stands although the rate has fallen to almost nothing is another sender's. The
 //   target then rises above it, and decays afterwards, so that it is tested again.
@@ -54,14 +56,20 @@ class RateController {
   struct Episode {
     TimePoint start_time;
     double start_rate = 0;
+    // The latest rate that the path did not deliver, or `start_rate`.
+    double overload_rate = 0;
     Duration last_delay{};
     int round_count = 0;
+    double delivered_bytes = 0;
   };
 
+  bool WasRateUsed(const QueueSignal& signal, TimePoint now) const;
+  double GetAverageDeliveryRate() const;
   double GetWeight(const QueueSignal& signal) const;
   void IncreaseRate(double weight);
   bool OnQueue(const QueueSignal& signal, bool are_channels_congested, TimePoint now);
   void DecreaseRate(const QueueSignal& signal, TimePoint now);
+  void RaiseSafeRateToDelivered(TimePoint now);
   bool IsOverloaded(const QueueSignal& signal) const;
   Duration GetTargetDelay(const QueueSignal& signal) const;
   void StartRound(TimePoint now);
@@ -81,6 +89,9 @@ class RateController {
   // A probe that was sent before this and lost calls for no further response.
   TimePoint last_response_time_;
   double round_bytes_ = 0;
+  // Decaying sums over the last rounds.
+  double recent_bytes_ = 0;
+  double recent_seconds_ = 0;
   bool was_window_full_ = false;
   std::optional<Episode> episode_;
 };

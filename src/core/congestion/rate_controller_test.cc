@@ -33,7 +33,7 @@ class RateControllerTest : public testing::Test {
     for (Sender& sender : senders_) sender.sent_bytes = 0;
     for (int64_t step = 0; step < step_count; ++step) {
       double rate = 0;
-      for (const Sender& sender : senders_) rate += sender.controller.GetRate();
+      for (const Sender& sender : senders_) rate += running_fraction_ * sender.controller.GetRate();
       queue_bytes_ =
           std::clamp(queue_bytes_ + (rate - capacity_) * ToSeconds(kStep), 0.0, kBufferBytes);
       const Duration delay = FromSeconds(queue_bytes_ / capacity_);
@@ -46,10 +46,11 @@ class RateControllerTest : public testing::Test {
   }
 
   void AdvanceSender(Sender& sender, double delivered_fraction, Duration queue_delay) {
-    const double size_bytes = sender.controller.GetRate() * ToSeconds(kStep) * delivered_fraction;
+    const double size_bytes =
+        sender.controller.GetRate() * ToSeconds(kStep) * running_fraction_ * delivered_fraction;
     sender.sent_bytes += size_bytes;
     sender.controller.AddDeliveredBytes(size_bytes);
-    if (delivered_fraction < 0.5) sender.controller.OnWindowFull();
+    if (delivered_fraction < 0.5 || running_fraction_ < 1) sender.controller.OnWindowFull();
     if (now_.time_since_epoch() % probe_interval_ != Duration::zero()) return;
     sender.estimator.OnProbeSent(now_);
     if (random_.DrawBool(loss_probability_)) return;
@@ -60,6 +61,8 @@ class RateControllerTest : public testing::Test {
 
   std::vector<Sender> senders_{1};
   double capacity_ = 1e9;
+  // For the rest of the time a sender waits for a full window.
+  double running_fraction_ = 1;
   double queue_bytes_ = 0;
   double loss_probability_ = 0;
   Duration foreign_delay_{};
@@ -74,7 +77,7 @@ TEST_F(RateControllerTest, FindsAnyCapacityWithAlmostNoQueue) {
     capacity_ = capacity;
     RunFor(3s);
     const Result result = RunFor(2s);
-    EXPECT_GT(result.utilization, 0.85) << capacity;
+    EXPECT_GT(result.utilization, 0.95) << capacity;
     EXPECT_LT(result.mean_queue_delay, 100us) << capacity;
   }
 }
@@ -120,6 +123,19 @@ TEST_F(RateControllerTest, PausesOfANoisyPathAreNotAQueueAtAnyWeight) {
     }
     EXPECT_GT(utilization, 0.8) << weight;
   }
+}
+
+TEST_F(RateControllerTest, RateGrowsAlthoughPausesFillTheWindowOfAnEmptyPath) {
+  running_fraction_ = 0.6;
+  RunFor(1s);
+  EXPECT_GT(RunFor(1s).utilization, 0.85);
+}
+
+TEST_F(RateControllerTest, RateOfWhichAFifthIsDeliveredDoesNotGrow) {
+  running_fraction_ = 0.2;
+  const double initial_rate = senders_[0].controller.GetRate();
+  RunFor(1s);
+  EXPECT_EQ(senders_[0].controller.GetRate(), initial_rate);
 }
 
 TEST_F(RateControllerTest, RareLossCostsLittle) {

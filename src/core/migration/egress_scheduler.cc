@@ -141,6 +141,7 @@ void EgressScheduler::Dispatch() {
   if (now >= next_send_time_) {
     loop_delay_ = std::max(std::min(now - next_send_time_, kMaxBurstTime), loop_delay_ * 7 / 8);
   }
+  SkipLateness(now);
   ReportLocalDelays(now);
   for (const Flow& flow : flows_)
     flow.path->bottlenecks.SetCurrent(v1::BOTTLENECK_UNSPECIFIED, now);
@@ -185,6 +186,17 @@ void EgressScheduler::Dispatch() {
   // A probe that is nearly due waits for the batch, which saves a wake-up.
   due_time_ = std::max(now, std::min(next_send_time, next_probe_time_ + kMinBatchTime));
   dispatch_timer_.StartAt(due_time_);
+}
+
+// A late loop was not idle, so its probes and rates stay valid.
+void EgressScheduler::SkipLateness(TimePoint now) {
+  if (now <= due_time_) return;
+  const auto postpone = [now, lateness = std::min(now - due_time_, kStallTime)](TimePoint& time) {
+    time = std::min(time + lateness, std::max(time, now));
+  };
+  postpone(next_probe_time_);
+  postpone(host_.last_use_time);
+  for (Path* path : probed_paths_) postpone(path->last_use_time);
 }
 
 // Acknowledgments also lag while this host does not run. So the time since the last Dispatch counts
@@ -295,11 +307,11 @@ bool EgressScheduler::IsRateDoubling(const Path& path) const {
 
 uint64_t EgressScheduler::GetBatchBytes(const Path& path) const {
   const double rate = GetRate(path);
-  const double max_bytes = IsRateDoubling(path) ? kMinBatchBytes : kBasicBatchBytes;
   // Short batches gain nothing on a loop that is late anyway.
-  const Duration batch_time = std::max(kBatchTime, 2 * loop_delay_);
+  const Duration batch_time =
+      std::max(IsRateDoubling(path) ? Duration::zero() : kBatchTime, 2 * loop_delay_);
   return static_cast<uint64_t>(
-      std::max(std::clamp(rate * ToSeconds(batch_time), kMinBatchBytes, max_bytes),
+      std::max(std::clamp(rate * ToSeconds(batch_time), kMinBatchBytes, kBasicBatchBytes),
                std::min<double>(rate * ToSeconds(kMinBatchTime), kMaxBatchPages * kPageSize)));
 }
 
@@ -505,6 +517,7 @@ void EgressScheduler::UpdateRates(TimePoint now) {
       probed_paths_.front()->controller.GetRate() <= host_.controller.GetRate()) {
     shared->queue_delay = {};
     shared->loss_time = TimePoint::min();
+    shared->is_masked = true;
   }
   const bool are_channels_congested = links_.IsCongested(now);
   bool has_decreased = host_.controller.OnSignal(*shared, are_channels_congested, now);

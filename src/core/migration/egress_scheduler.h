@@ -162,6 +162,7 @@ class EgressScheduler {
   bool MayTakeQueueForBase(const Path& path);
   TimePoint GetBurstTime(const Path& path) const;
   TimePoint GetHoldEnd() const;
+  void SkipLateness(TimePoint now);
   void ReportLocalDelays(TimePoint now);
   // `send_time` is the result of ServeFlow.
   v1::Bottleneck FindBottleneck(const Flow& flow, TimePoint send_time);

@@ -96,6 +96,20 @@ TEST_F(LinkSharingTest, AttemptNamesASourceThatRunsATenthOfTheTimeAsItsBottlenec
   EXPECT_EQ(Await(migration).bottleneck(), v1::BOTTLENECK_SOURCE);
 }
 
+// Between two pauses it sends fewer probes than a jittery path needs for one decision.
+TEST_F(LinkSharingTest, SourceThatPausesOftenStillRaisesItsRate) {
+  GetWorld().GetFabric().SetOptions({.latency = 20ms, .jitter = 4ms});
+  const auto migration = StartMigration(CreateFullVm(), kDestination);
+  while (!migration->has_value()) {
+    GetHost(kSource).GetProcess().Pause();
+    GetWorld().RunFor(30ms);
+    GetHost(kSource).GetProcess().Resume();
+    GetWorld().RunFor(30ms);
+  }
+  // Its cap allows 2 s, since it runs half of the time.
+  EXPECT_LT(AwaitSeconds(migration), 4);
+}
+
 TEST_F(LinkSharingTest, AttemptNamesASlowPathAsItsBottleneckAndItsSiblingDoesNot) {
   LimitLink(kDestination);
   const auto slow = StartMigration(CreateFullVm(), kDestination);
