@@ -102,3 +102,10 @@ beside a bare copy that runs during the drain.
 
 Which of its rules make the page rate controller back off on these machines, and what does each gain in rate cost in latency? The simulator has no model of their noise, and one machine has no tunnel.
 Fifteen machines are enough: six sources, six destinations, two backend hosts and etcd. One source loses 45% of each core to a real-time process, like the last sources above.
+
+[page-pacing.md](page-pacing.md#hosts-that-pause) has the answer: the rate was seldom lowered, and a full window or a late loop kept it from growing.
+
+## The question for the fourth run
+
+With that repaired and the solver rewritten, does the median source beat 0.6.0's, and does a source that loses CPU time still set the drain's time? Fifteen machines have a sixth of the peers and less noise,
+and their healthy sources had no gap to close, so only the 94 can say.
