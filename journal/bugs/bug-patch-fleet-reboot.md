@@ -9,4 +9,4 @@ command itself must have restarted the daemon when it returns.
 
 Cost: a command that only restarts the daemon of a remote host needs `--restart-only`. A host that comes back with a version before 0.6.0 stops the script.
 
-Tests: the last two in `tests/e2e/test_python_client.py`.
+Since the script became a client of a [rollout](../rollouts.md), the proof is the boot id in the host's record. Tests: `tests/e2e/test_patch_fleet.py`.

@@ -1,0 +1,69 @@
+# Rollouts
+
+**Problem.** The product stopped at one drain. `patch_fleet.py` took one rack at a time, which for 2,000 hosts is 25 hours plus reboots. It died with its terminal, repeated patched racks,
+waited for ever for a host that was off, and left one rack empty. The target is 5.5 hours and 1.1 moves a VM, with 120 hosts out at a time and reboots of 14 minutes.
+
+## The records
+
+| option | result |
+| --- | --- |
+| One record with every host | About 100 bytes a host, so 1 MB at 10,000 hosts, rewritten five times for each host. Not built |
+| The host's state in its directive | A host already writes that back after a restore. But each change needs the host's confirmation, which a host that is off never gives. Not built |
+| **A head, and one key for each host** | A change of state is one transaction with a record of about 150 bytes. A waiting host has no record, and the head names racks and not their hosts, so a start is one small write |
+
+Every host watches the head, which changes about ten times in a rollout. Any host can be the driver: it rewrites a heartbeat key, and another takes over 2 to 4 s after that stops. Safety does not rest on that.
+Each step reads a sequence key first, and writes only if that key and the head are unchanged. Its drains and uncordons are ordinary commands with the step's `issue_revision`, so a driver that wakes from a pause is refused.
+
+## At most once
+
+The host itself writes `ready` to `patching`, on the condition that the head still says `running`, and runs its command only after it has read that write. So a pause that has returned lets no command start.
+It then closes its admission as on SIGTERM. A daemon that restarts during the command closes it again, since the command may still reboot the machine.
+
+A restore can erase that write. Copies are ordered by the number of patches before their version, so the copy that knows of a patch always wins. Three rules use them:
+
+| rule | covers | tests that fail without it, of 37 |
+| --- | --- | --- |
+| Each host writes back the head and its own record | Every running host, and a pause or an end that the backup lacks | 6 |
+| The driver writes back every record that it has seen, and no other host takes over in the first 8 s of a recovery | Hosts that are rebooting | 3 |
+| A driver that has no such copies skips each waiting host that has restarted since the rollout began | The driver's death together with the restore | 1 |
+
+The last rule may skip a host that was never patched. It gives no wrong answer, and the operator's repeat patches it. The simulator ran 800 seeds of six faults each (restarts, pauses, outages and restores of etcd,
+with late writes, unknown results and stale reads): no command ran twice, and no host was reported as patched without its reboot.
+
+A host counts as back only with a new boot id ([why](bugs/bug-patch-fleet-reboot.md)). A crash of the machine during the command looks the same, and nothing in the daemon can tell them apart, since it keeps no file.
+Only the operator's `health_command` can.
+
+## Whose cordon
+
+The first design noted in the rollout whether a host was cordoned before its turn. That removes a cordon which an operator sets during the patch, and makes a concurrent `drain` of the same host report a safe host that then gets VMs.
+So the directive itself says that only a rollout has asked for its cordon, and any other cordon or drain clears that mark.
+
+## Time and moves
+
+`rollout_benchmark HOSTS SPEEDUP` runs the product's hosts in the simulator. Guests are idle and incompressible, 2 to 128 GiB, 47 a host and 86% of its memory. Pages get 1/1.16 of 25 Gbit/s; uplinks have no limit.
+Sizes and rates are divided by 2,048. SPEEDUP shortens drains, reboots and the soak, and the times below are multiplied by it again, and so are the product's fixed delays.
+The limit gives each host one raw copy of its guests and one reboot, over the budget.
+
+@TABLE@
+
+Beyond the limit, the canary and its soak take 27 minutes, in which one host is out and not 120. The pages' overhead is 6 minutes, and the last wave is only partly full.
+
+The driver takes hosts by turns from the racks, so about two or three of a rack are out. Its drains use `minimize_moves`, which pairs each with a host that has just returned. Only the first wave's VMs move twice,
+so that wave takes the emptiest hosts. The last wave returns empty. Filling it costs 0.005 moves a VM, and not the 0.05 that its share of the bytes suggests, because a rebalance takes the largest VMs.
+
+## What was wrong
+
+- **A drain's plan does not prove that the drain fits.** A source publishes that it is empty at once, and a destination its new VMs up to 2 s later. In that gap a second drain started on a fleet with room for one.
+  The highest sum of the last second was not enough. The policy now also compares the hosts' memory with the sum of the directory's VM records, which no move changes.
+- **Emptiest first was wrong for a cordoned host.** It stays cordoned, so its VMs take free memory for good, and a fleet that was 85% full stopped at 4 of 15 hosts. An independent, model-run test found it. Such hosts are now last.
+- **An empty request selected the whole fleet.** A test that sends empty requests to every method started a rollout. The API now needs `is_whole_fleet`.
+- **The driver polled ten times a second through 14-minute reboots.** Its interval now grows to a fortieth of the time since the last change, up to 2 s.
+- **The first benchmark had links with queues.** At 1/2,048 of the rate, a queue of 256 KiB is 170 ms, and 8 to 16% of the attempts timed out. The rollout still completed, but a failed move of the final rebalance left a host empty, so that now plans up to three times.
+
+## Choices without a measurement
+
+- The default soak is as long as the canaries took, at most 10 minutes. A fixed default would be either useless on real hosts or an obstacle on a local cluster.
+- A failed host that is no canary only uses up the budget. Among 2,000 machines some always fail to boot, and a stop for each would need an operator all night.
+- Only a canary's guests are checked for crashes, during the soak. Elsewhere any tenant's own bug would stop the fleet.
+- A repeated `start` continues a rollout that stopped for a failed command, and not one that stopped for a sign of a bad patch, since automation repeats commands.
+- The packaged command asks a path unit and needs no polkit rule. Its scripts are tested with a stand-in for systemd; no test has run the units under systemd.
