@@ -16,8 +16,8 @@ cutover_add_proto(cutover_scheduler_proto FILES cutover/internal/scheduler.proto
 cutover_add_proto(cutover_api_proto FILES cutover/v1/api.proto grpc/health/v1/health.proto
                   DEPENDS cutover_types_proto)
 
-cutover_add_proto(cutover_rollout_proto FILES cutover/v1/rollout.proto
-                  cutover/internal/rollout_records.proto)
+cutover_add_proto(cutover_rollout_proto FILES cutover/internal/rollout_records.proto
+                  DEPENDS cutover_drain_proto)
 
 cutover_add_proto(cutover_etcd_proto FILES etcd/rpc.proto)
 

@@ -3,7 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include "client/cluster_client.h"
-#include "cutover/v1/rollout.pb.h"
+#include "cutover/v1/drain.pb.h"
 
 namespace cutover {
 

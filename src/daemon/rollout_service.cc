@@ -106,6 +106,11 @@ void RolloutService::StartAgent(const records::HostRecord& self,
       self, environment,
       RolloutAgentOptions{.run_command = std::bind_front(&RolloutService::RunCommand, this),
                           .close_admission = std::bind_front(&RolloutService::CloseAdmission, this),
+                          .begin_shutdown =
+                              [context = context_] {
+                                context.loop.Post(
+                                    [context] { context.drain_agent.BeginShutdown(); });
+                              },
                           .check_guests = check_guests,
                           .load_canary = load_canary,
                           .run_relocations = run_relocations,

@@ -1,4 +1,4 @@
-"""The calls and values of rollouts. proto/cutover/v1/rollout.proto describes each field."""
+"""The calls and values of rollouts. proto/cutover/v1/drain.proto describes each field."""
 
 import contextlib
 import time
@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Any
 
-from cutover.v1 import rollout_pb2
+from cutover.v1 import drain_pb2
 
 from cutover_client.connection import Connection, CutoverError
 from cutover_client.conversions import check_sequence, get_enum_name
@@ -113,7 +113,7 @@ class RolloutCalls(ABC):
         """Gives the order, the time and the least free memory. Changes nothing."""
         request = create_start_request(hosts, racks, settings)
         request.expected_reboot_ms = encode_duration(reboot_time) or 0
-        reply_type = rollout_pb2.RolloutPlan
+        reply_type = drain_pb2.RolloutPlan
         plan = self._connection.call_method("RolloutService/PlanRollout", request, reply_type)
         return RolloutPlan(
             fits=plan.fits,
@@ -137,11 +137,11 @@ class RolloutCalls(ABC):
         """
         request = create_start_request(hosts, racks, settings)
         request.is_awaited = is_awaited
-        reply_type = rollout_pb2.StartRolloutResponse
+        reply_type = drain_pb2.StartRolloutResponse
         return int(self._send_command("RolloutService/StartRollout", request, reply_type).id)
 
     def get_rollout(self) -> Rollout:
-        request, reply_type = rollout_pb2.GetRolloutRequest(), rollout_pb2.RolloutStatus
+        request, reply_type = drain_pb2.GetRolloutRequest(), drain_pb2.RolloutStatus
         return decode_rollout(
             self._connection.call_method("RolloutService/GetRollout", request, reply_type)
         )
@@ -175,7 +175,7 @@ class RolloutCalls(ABC):
             self._update_rollout("ACTION_ACKNOWLEDGE", rollout_id=rollout_id)
 
     def get_rollout_report(self) -> RolloutReport:
-        request, reply_type = rollout_pb2.GetRolloutReportRequest(), rollout_pb2.RolloutReport
+        request, reply_type = drain_pb2.GetRolloutReportRequest(), drain_pb2.RolloutReport
         reply = self._connection.call_method("RolloutService/GetRolloutReport", request, reply_type)
         return RolloutReport(
             rollout=decode_rollout(reply.status),
@@ -198,10 +198,10 @@ class RolloutCalls(ABC):
     def _update_rollout(
         self, action: str, settings: RolloutSettings = RolloutSettings(), rollout_id: int = 0
     ) -> None:
-        request = rollout_pb2.UpdateRolloutRequest(
+        request = drain_pb2.UpdateRolloutRequest(
             id=rollout_id, action=action, settings=encode_settings(settings)
         )
-        reply_type = rollout_pb2.UpdateRolloutResponse
+        reply_type = drain_pb2.UpdateRolloutResponse
         self._send_command("RolloutService/UpdateRollout", request, reply_type)
 
 
@@ -210,7 +210,7 @@ def encode_duration(duration: timedelta | None) -> int | None:
 
 
 def encode_settings(settings: RolloutSettings) -> Any:
-    return rollout_pb2.RolloutSettings(
+    return drain_pb2.RolloutSettings(
         max_unavailable=settings.max_unavailable,
         canary_count=settings.canary_count,
         soak_ms=encode_duration(settings.soak),
@@ -223,7 +223,7 @@ def encode_settings(settings: RolloutSettings) -> Any:
 def create_start_request(
     hosts: Sequence[str], racks: Sequence[int], settings: RolloutSettings
 ) -> Any:
-    return rollout_pb2.StartRolloutRequest(
+    return drain_pb2.StartRolloutRequest(
         hosts=check_sequence("hosts", hosts),
         racks=racks,
         is_whole_fleet=not hosts and not racks,
@@ -235,13 +235,13 @@ def decode_rollout(status: Any) -> Rollout:
     hosts = tuple(
         RolloutHost(
             host.name,
-            get_enum_name(rollout_pb2.RolloutHostState, host.state, "ROLLOUT_HOST_STATE_").lower(),
+            get_enum_name(drain_pb2.RolloutHostState, host.state, "ROLLOUT_HOST_STATE_").lower(),
             host.detail,
             host.is_canary,
         )
         for host in status.hosts
     )
-    state = get_enum_name(rollout_pb2.RolloutState, status.state, "ROLLOUT_STATE_").lower()
+    state = get_enum_name(drain_pb2.RolloutState, status.state, "ROLLOUT_STATE_").lower()
     lost_vms = tuple(vm.name for vm in status.lost_vms)
     return Rollout(status.id, state, status.detail, hosts, lost_vms, status)
 

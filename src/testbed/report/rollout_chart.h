@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include "cutover/v1/rollout.pb.h"
+#include "cutover/v1/drain.pb.h"
 
 namespace cutover {
 

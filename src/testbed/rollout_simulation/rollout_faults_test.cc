@@ -112,6 +112,31 @@ TEST_F(RolloutFaultsTest, HostWhosePatchNobodyRemembersIsNeitherPatchedAgainNorR
   ExpectNoWrongAnswer();
 }
 
+TEST_F(RolloutFaultsTest, DaemonThatRestartsBeforeItsRebootAdmitsNoVmWithoutItsCordon) {
+  for (const bool is_restored : {false, true}) {
+    StartFleet(2, {.patch_duration = 40s});
+    const MemoryDatabase::Backup backup = CreateBackup();
+    StartRollout();
+    const uint32_t index = WaitForHost(v1::ROLLOUT_HOST_STATE_PATCHING);
+    ASSERT_NE(fleet_->FindDriver(), index);
+    RunFor(1s);
+    const v1::SetCordonRequest uncordon = CreateCordonRequest({GetHost(index).GetName()}, false);
+    if (!is_restored) {
+      ASSERT_TRUE(fleet_->Call(&DrainClient::SetCordon, uncordon).ok());
+    }
+    GetHost(index).Kill();
+    if (is_restored) RestartDirectory(&backup);
+    fleet_->RestartDaemon(index);
+    ASSERT_TRUE(RunUntil([&] { return GetHost(index).IsReady(); }));
+    RunFor(100ms);
+    EXPECT_TRUE(GetHost(index).GetDrainAgent().IsCordoned()) << is_restored;
+    EXPECT_NE(fleet_->GetTestbed().Migrate(VmId{((index + 1) % 8) + 1}, index).outcome(),
+              v1::MIGRATION_OUTCOME_COMPLETED);
+    ExpectEachHostIsPatchedOnce();
+    EXPECT_EQ(CountRunningVms(), 16);
+  }
+}
+
 class RandomRolloutFaultsTest : public RolloutFaultsTest, public testing::WithParamInterface<int> {
  protected:
   void InjectFault(Random& random) {

@@ -82,6 +82,7 @@ void RolloutFleet::StartAgentWhenReady(VirtualHost& host) {
       RolloutAgentOptions{
           .run_command = std::bind_front(&RolloutFleet::RunCommand, this, std::ref(host)),
           .close_admission = close_admission,
+          .begin_shutdown = [&host] { host.GetDrainAgent().BeginShutdown(); },
           .check_guests =
               [&host](const DirectoryStatusCallback& done) {
                 host.GetProcess().Post([done] { done(absl::OkStatus()); });

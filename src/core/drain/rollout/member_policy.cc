@@ -187,6 +187,7 @@ class MemberStep {
 
   void AdvancePatching() {
     if (HasReturned()) return BecomePatched();
+    if (!host_.IsCordoned()) step_.actions.drained_hosts.push_back(member_.host());
     // It was only cut off.
     if (!member_.has_command() && IsAnswering() && !HasRebooted() && host_.HasReportedSafe())
       return BecomeReady();

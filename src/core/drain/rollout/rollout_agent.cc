@@ -63,10 +63,11 @@ void RolloutAgent::StartTask(const records::RolloutRecord& rollout,
     claim_.reset();
     if (member.state() == v1::ROLLOUT_HOST_STATE_PATCHING) RunPatchCommand();
   } else if (!HasRebooted(rollout, member, self_)) {
-    // The command of an earlier incarnation may still reboot the machine.
+    // The command of an earlier incarnation may still reboot the machine, and an uncordon or a
+    // restore may have removed the cordon.
     if (member.state() == v1::ROLLOUT_HOST_STATE_PATCHING && member.has_command() &&
         !std::exchange(has_closed_admission_, true)) {
-      options_.close_admission([](bool /*is_closed*/) {});
+      options_.begin_shutdown();
     }
   } else if (IsExpectedBack(member)) {
     if (self_.has_health_command() && member.healthy_incarnation() != self_.ref().incarnation())

@@ -32,6 +32,8 @@ struct RolloutAgentOptions {
   std::function<RequestHandle(const MaintenanceRequest&, DirectoryStatusCallback)> run_command;
   // Makes the host admit no VM for good, and passes true, unless it is not safe to reboot.
   std::function<void(std::function<void(bool)>)> close_admission;
+  // Makes it admit no VM for good, and move away any that it has.
+  std::function<void()> begin_shutdown;
   // Fails, with its name and the cause, if a guest on the host has crashed.
   std::function<void(DirectoryStatusCallback)> check_guests;
   // Calls LoadCanary on the host's thread.

@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "cutover/v1/rollout.pb.h"
+#include "cutover/v1/drain.pb.h"
 #include "directory/records/command.h"
 #include "directory/records/fleet_directory.h"
 #include "drain/drain_environment.h"
@@ -12,7 +12,7 @@
 
 namespace cutover {
 
-// The operator's side of rollouts, on the directory alone; rollout.proto describes each method. It
+// The operator's side of rollouts, on the directory alone; drain.proto describes each method. It
 // does no I/O and belongs to one thread. Each change is a command (see RunCommand). Callbacks run
 // later, and never after the destructor.
 class RolloutClient {

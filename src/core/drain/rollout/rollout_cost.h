@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cutover/v1/rollout.pb.h"
+#include "cutover/v1/drain.pb.h"
 #include "directory/store/store_client.h"
 
 namespace cutover {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cutover/v1/rollout.pb.h"
+#include "cutover/v1/drain.pb.h"
 #include "drain/drain_environment.h"
 
 namespace cutover {
