@@ -17,7 +17,7 @@ Each step reads a sequence key first, and writes only if that key and the head a
 ## At most once
 
 The host itself writes `ready` to `patching`, on the condition that the head still says `running`, and runs its command only after it has read that write. So a pause that has returned lets no command start.
-It then closes its admission as on SIGTERM. A daemon that restarts during the command closes it again, since the command may still reboot the machine.
+It then closes its admission as on SIGTERM. A daemon that restarts during the command closes it again as soon as it has read its record, since the command may still reboot the machine.
 
 A restore can erase that write. Copies are ordered by the number of patches before their version, so the copy that knows of a patch always wins. Three rules use them:
 
@@ -40,15 +40,23 @@ So the directive itself says that only a rollout has asked for its cordon, and a
 
 ## Time and moves
 
-`rollout_benchmark HOSTS SPEEDUP` runs the product's hosts in the simulator. Guests are idle and incompressible, 2 to 128 GiB, 47 a host and 86% of its memory. Pages get 1/1.16 of 25 Gbit/s; uplinks have no limit.
+`rollout_benchmark HOSTS SPEEDUP` runs the product's hosts in the simulator. Guests are idle and incompressible, 2 to 128 GiB, about 46 a host and 86% of its memory. Pages get 1/1.16 of 25 Gbit/s; uplinks have no limit.
 Sizes and rates are divided by 2,048. SPEEDUP shortens drains, reboots and the soak, and the times below are multiplied by it again, and so are the product's fixed delays.
 The limit gives each host one raw copy of its guests and one reboot, over the budget.
 
-@TABLE@
+| hosts | SPEEDUP | time (limit 4.59 h) | hosts patched: half, 90%, all | a drain: p50, p90, max | moves a VM | memory in use at the end |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100, without the final rebalance, on links with queues | 1 | 5.32 h | 2:59, 4:47, 5:19 | 183, 238, 374 s | 1.070 | 0 to 100% |
+| 100 | 1 | 5.35 h | 2:59, 4:43, 5:17 | 185, 205, 205 s | 1.075 | 83 to 90% |
+| 100 | 8 | 5.38 h | 3:00, 4:45, 5:20 | 186, 206, 207 s | 1.075 | 83 to 89% |
+| 2,000, with 91,311 VMs | 8 | 5.50 h | 3:03, 5:06, 5:26 | 194, 218, 1,197 s | 1.075 | 75 to 89% |
 
-Beyond the limit, the canary and its soak take 27 minutes, in which one host is out and not 120. The pages' overhead is 6 minutes, and the last wave is only partly full.
+Each row is one run, and no run exceeded its budget. The last took 23 minutes on one core. It is at the target with no margin, although its driver's step of 2 s counts as 16 s.
+Of its attempts, 560 failed, all but one because the destination was full or had just been cordoned. Why its slowest drain took 20 minutes is not known.
 
-The driver takes hosts by turns from the racks, so about two or three of a rack are out. Its drains use `minimize_moves`, which pairs each with a host that has just returned. Only the first wave's VMs move twice,
+Beyond the limit, the canary and its soak take 27 minutes, in which one host is out and not 120. The pages' overhead is about 6 minutes, and the last wave is only partly full.
+
+The driver takes hosts by turns from the racks, so about two or three of a rack of 40 are out. Its drains use `minimize_moves`, which pairs each with a host that has just returned. Only the first wave's VMs move twice,
 so that wave takes the emptiest hosts. The last wave returns empty. Filling it costs 0.005 moves a VM, and not the 0.05 that its share of the bytes suggests, because a rebalance takes the largest VMs.
 
 ## What was wrong
@@ -56,6 +64,8 @@ so that wave takes the emptiest hosts. The last wave returns empty. Filling it c
 - **A drain's plan does not prove that the drain fits.** A source publishes that it is empty at once, and a destination its new VMs up to 2 s later. In that gap a second drain started on a fleet with room for one.
   The highest sum of the last second was not enough. The policy now also compares the hosts' memory with the sum of the directory's VM records, which no move changes.
 - **Emptiest first was wrong for a cordoned host.** It stays cordoned, so its VMs take free memory for good, and a fleet that was 85% full stopped at 4 of 15 hosts. An independent, model-run test found it. Such hosts are now last.
+- **A restarted daemon closed its admission only if it was still cordoned.** After an uncordon, or a restore of an older backup, it took VMs with its reboot still to come. The same independent test found it.
+  It now closes in any case, moves away a VM that arrived first, and the driver cordons it again.
 - **An empty request selected the whole fleet.** A test that sends empty requests to every method started a rollout. The API now needs `is_whole_fleet`.
 - **The driver polled ten times a second through 14-minute reboots.** Its interval now grows to a fortieth of the time since the last change, up to 2 s.
 - **The first benchmark had links with queues.** At 1/2,048 of the rate, a queue of 256 KiB is 170 ms, and 8 to 16% of the attempts timed out. The rollout still completed, but a failed move of the final rebalance left a host empty, so that now plans up to three times.
