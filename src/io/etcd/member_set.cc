@@ -20,7 +20,7 @@ namespace {
 
 // Below StoreClient's shortest retry interval, so that its first retry already moves on.
 constexpr Duration kSilenceThreshold = 10ms;
-// A call is late after twice the latency of the last one, and its probes follow each other after
+// A call is late after twice the recent peak of latency, and its probes follow each other after
 // its age, within these bounds.
 constexpr Duration kMinProbeInterval = 150ms;
 constexpr Duration kMaxProbeInterval = 2s;
@@ -192,7 +192,8 @@ absl::Status MemberSet::EndCall(size_t index, TimePoint send_time, const grpc::S
       last_outage_end_ = member.last_answer_time;
     has_lost_connection_ = false;
     left_member_count_ = 0;
-    call_latency_ = member.last_answer_time - send_time;
+    // An overloaded member's latency varies widely, and each needless probe adds to its load.
+    call_latency_ = std::max(member.last_answer_time - send_time, call_latency_ * 3 / 4);
     probe_latency_ = std::min(probe_latency_, call_latency_);
     if (members_[current_index_].silent_since != kNever) {
       current_index_ = index;

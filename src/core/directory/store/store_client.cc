@@ -24,6 +24,7 @@ constexpr uint32_t kFastRetryCount = 2;
 constexpr Duration kFastRetryDelay = 1ms;
 // Longer than a leader election, so that one does not hold back any cut.
 constexpr Duration kUnavailableAfter = 1s;
+constexpr Duration kProbeDelay = 2s;
 // etcd 3.4 walks the rest of the range for each page, so small pages cost quadratic time.
 constexpr int64_t kPageKeyCount = 100000;
 
@@ -64,6 +65,13 @@ class StoreClient::Call {
     transaction_.is_followed = false;
   }
 
+  // The call that found the store silent still waits, and usually shows its return. A fleet's
+  // probes would otherwise double the load of a store that is merely slow.
+  void StartAsProbe() {
+    start_time_ = client_.timers_.Now();
+    timer_.StartAfter(kProbeDelay);
+  }
+
  private:
   struct Copy {
     RequestHandle request;
@@ -98,7 +106,11 @@ class StoreClient::Call {
   }
 
   void OnTimer() {
-    if (copy_count_ > 0 && this != client_.probe_.get()) client_.RecordSilence(start_time_);
+    if (this == client_.probe_.get()) {
+      if (client_.is_available_) return Finish(TransactionResult());
+    } else if (copy_count_ > 0) {
+      client_.RecordSilence(start_time_);
+    }
     if (client_.timers_.Now() < deadline_) return Retry();
     if (!client_.refusal_.ok()) return Finish(client_.refusal_);
     Finish(absl::UnavailableError(
@@ -383,7 +395,7 @@ void StoreClient::RecordSilence(TimePoint since) {
       *this, Transaction{.on_success = {StoreOperation::Get(std::string(kKeyPrefix))}}, kNoTimeout,
       [](const absl::StatusOr<TransactionResult>&) {});
   probe_ = probe;
-  probe->Start(/*is_followed=*/false);
+  probe->StartAsProbe();
 }
 
 }  // namespace cutover
