@@ -70,7 +70,8 @@ def test_tarball_patches_a_fleet(package_directory, install_directory, cluster):
     run_program([sys.executable, "-E", install_directory / "share/cutover/python/patch_fleet.py",
                  "--cluster", cluster.directory, "--rack", 0, "--", CUTOVER, "cluster", "restart"],
                 environment=cluster.environment)
-    assert cluster.get_vm("web")["host"] != "r0h0"
+    web = cluster.get_vm("web")
+    assert web["state"] == "running" and web["epoch"] > 1
     assert "2/2 hosts patched" in cluster.run("rollout", "status").stdout
 
 

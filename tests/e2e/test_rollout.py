@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from harness import TIMEOUT_SECONDS, fill_memory, open_channel, read_memory, wait_until
+from harness import MEBIBYTE, TIMEOUT_SECONDS, fill_memory, open_channel, read_memory, wait_until
 from native_harness import create_native_vm, list_runners, needs_x86_64
 
 HOSTS = ["r0h0", "r0h1", "r1h0", "r1h1"]
@@ -56,10 +56,12 @@ def test_rollout_patches_each_host_once_and_outlives_its_command(fleet, tmp_path
     web, disk = cluster.create_guest("web", "r0h0"), cluster.create_guest("disk", "r1h0")
     web_port, disk_port = open_channel(web, "web", disk, "disk")
     contents = fill_memory(web, 1)
-    plan = cluster.run_json("rollout", "start", "--dry-run", "--reboot-time", "1m", "--soak", "30s")
+    dry_run = ("rollout", "start", "--dry-run", "--reboot-time", "1m", "--soak", "30s")
+    wait_until(lambda: cluster.run_json(*dry_run)["min_free_bytes"] == (48 - 18) * MEBIBYTE,
+               "the hosts have published their VMs")
+    plan = cluster.run_json(*dry_run)
     assert sorted(host["name"] for host in plan["hosts"]) == HOSTS
     assert plan["estimated_seconds"] == pytest.approx(270, abs=1)
-    assert plan["min_free_bytes"] == (48 - 18) << 20
     assert "no rollout" in cluster.run("rollout", "status", expected_status=2).stderr
 
     command = cluster.spawn("rollout", "start", "--soak", "200ms")
@@ -77,7 +79,8 @@ def test_rollout_patches_each_host_once_and_outlives_its_command(fleet, tmp_path
 
     report = cluster.run_json("rollout", "report", "--html", tmp_path / "night.html")
     moves = collections.Counter({vm["name"]: vm["moves"] for vm in report["vms"]})
-    assert moves["web"] == len(cluster.run_json("vm", "history", "web"))
+    assert moves["web"] == [attempt["outcome"] for attempt in cluster.run_json(
+        "vm", "history", "web")].count("completed")
     assert (len(moves), moves.total()) == (10, report["total"]["moves"])
     assert "Timeline by host" in (tmp_path / "night.html").read_text()
     assert cluster.run_json("rollout", "start", "--detach") == {"id": 2, "was_joined": False}
@@ -147,8 +150,12 @@ def test_failed_health_check_stops_the_rollout_until_it_is_resumed(fleet):
 def test_guest_that_crashes_on_the_canary_stops_the_rollout(cluster):
     create_native_vm(cluster, "counter", "counter", 1_000_000)
     command = cluster.spawn("rollout", "start", "--soak", "1h")
-    wait_until(lambda: cluster.run_json("vm", "history", "counter"), "counter has moved")
-    canary = cluster.get_vm("counter")["host"]
+    wait_until(lambda: "1/4 hosts patched" in cluster.run(
+        "rollout", "status", expected_status=None).stdout, "the canary is patched")
+    [canary] = [host["name"] for host in cluster.run_json("rollout", "status")["hosts"]
+                if host["canary"]]
+    wait_until(lambda: {"host": canary, "state": "running"}.items()
+               <= cluster.get_vm("counter").items(), "counter runs on the canary")
     for runner in list_runners(cluster, canary):
         os.kill(runner, signal.SIGKILL)
     assert command.wait(TIMEOUT_SECONDS) == 1

@@ -107,6 +107,42 @@ TEST_F(RolloutPolicyTest, CanaryThatDiesStopsItUntilAResume) {
   ExpectEachHostIsPatchedOnce();
 }
 
+TEST_F(RolloutPolicyTest, RestartOfAPatchedHostEndsTheDrainsInProgress) {
+  StartFleet(4);
+  settings_.set_soak_ms(0);
+  StartRollout();
+  const uint32_t canary = WaitForHost(v1::ROLLOUT_HOST_STATE_PATCHED);
+  SetHostsRefuseVms(true);
+  const uint32_t source = WaitForHost(v1::ROLLOUT_HOST_STATE_DRAINING, 2);
+  RunFor(1s);
+  fleet_->RestartDaemon(canary);
+  GetHost(canary).SetShortOfMemory(true);
+  EXPECT_EQ(WaitUntilIdle(), v1::ROLLOUT_STATE_STOPPED);
+  EXPECT_THAT(GetStatus().detail(), HasSubstr("restarted again"));
+  SetHostsRefuseVms(false);
+  RunFor(10s);
+  EXPECT_FALSE(GetHost(source).GetCore().ListVms().empty());
+  EXPECT_EQ(fleet_->CountUnavailableHosts(), 0);
+}
+
+TEST_F(RolloutPolicyTest, DrainsBesideItCompleteAndKeepTheirCordons) {
+  StartFleet(2);
+  v1::StartDrainRequest earlier;
+  earlier.add_hosts("h7");
+  ASSERT_TRUE(fleet_->Call(&DrainClient::StartDrain, earlier).ok());
+  StartRollout();
+  WaitForHost(v1::ROLLOUT_HOST_STATE_PATCHED);
+  const uint32_t index = WaitForHost(v1::ROLLOUT_HOST_STATE_PATCHING);
+  v1::StartDrainRequest concurrent;
+  concurrent.add_hosts(GetHost(index).GetName());
+  concurrent.add_hosts("h6");
+  ASSERT_TRUE(fleet_->Call(&DrainClient::StartDrain, concurrent).ok());
+  ExpectEachHostIsPatchedOnce();
+  for (uint32_t other = 0; other < 8; ++other)
+    EXPECT_EQ(GetHost(other).GetDrainAgent().IsSafeToReboot(), other == index || other >= 6)
+        << other;
+}
+
 TEST_F(RolloutPolicyTest, OnlyAVmThatIsLostDuringTheRolloutStopsIt) {
   StartFleet(2);
   fleet_->RestartDaemon(7);
