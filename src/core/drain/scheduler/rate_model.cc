@@ -362,11 +362,13 @@ double RateModel::GetSpeculativeRate(const Source& source) const {
   const bool was_limited = WasLimitedAtSource(source);
   bool has_found_limit = was_limited;
   bool has_evidence = !was_limited && std::ranges::any_of(paths, IsLimitedBeyondSource);
+  const bool has_max_weight =
+      source.weight == kMaxWeight && source.rate.GetMeasuredTime() >= kShareSettlingTime;
   bool is_last = true;
   for (const Source& other : std::views::values(sources_)) {
     if (other.trial && IsActive(other)) return 0;
     has_found_limit |= other.limit_rate > 0;
-    has_evidence |= source.weight == kMaxWeight && kSlowFraction * other.peak_rate > rate;
+    has_evidence |= has_max_weight && kSlowFraction * other.peak_rate > rate;
     is_last &=
         !IsActive(other) ||
         other.GetSeconds(std::max({other.rate.GetRate(), typical_rate_, 1.0})) * kSlowFraction <=
