@@ -27,7 +27,7 @@ A restore can erase that write. Copies are ordered by the number of patches befo
 | The driver writes back every record that it has seen, and no other host takes over in the first 8 s of a recovery | Hosts that are rebooting | 3 |
 | A driver that has no such copies skips each waiting host that has restarted since the rollout began | The driver's death together with the restore | 1 |
 
-The last rule may skip a host that was never patched. It gives no wrong answer, and the operator's repeat patches it. The simulator ran 800 seeds of six faults each (restarts, pauses, outages and restores of etcd,
+The last rule may skip, and cordon, a host that was never patched. It gives no wrong answer, and the operator's repeat patches it. The simulator ran 800 seeds of six faults each (restarts, pauses, outages and restores of etcd,
 with late writes, unknown results and stale reads): no command ran twice, and no host was reported as patched without its reboot.
 
 A host counts as back only with a new boot id ([why](bugs/bug-patch-fleet-reboot.md)). A crash of the machine during the command looks the same, and nothing in the daemon can tell them apart, since it keeps no file.

@@ -107,8 +107,11 @@ TEST_F(RolloutFaultsTest, HostWhosePatchNobodyRemembersIsNeitherPatchedAgainNorR
   GetHost(driver).Kill();
   RestartDirectory(&backup);
   fleet_->RestartDaemon(driver);
-  EXPECT_EQ(WaitUntilIdle(), v1::ROLLOUT_STATE_COMPLETED);
+  // The skipped hosts use up the budget.
+  EXPECT_EQ(WaitUntilIdle(), v1::ROLLOUT_STATE_STOPPED);
+  RunFor(1s);
   EXPECT_EQ(fleet_->ReadMember(index).state(), v1::ROLLOUT_HOST_STATE_SKIPPED);
+  EXPECT_TRUE(GetHost(index).GetDrainAgent().IsCordoned());
   ExpectNoWrongAnswer();
 }
 

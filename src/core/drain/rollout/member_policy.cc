@@ -50,8 +50,7 @@ class MemberStep {
       case v1::ROLLOUT_HOST_STATE_FAILED:
         return AdvanceFailed();
       case v1::ROLLOUT_HOST_STATE_SKIPPED:
-        if (IsRetryRequested()) SetState(v1::ROLLOUT_HOST_STATE_WAITING);
-        return;
+        return AdvanceSkipped();
       default:
         return;
     }
@@ -218,6 +217,12 @@ class MemberStep {
     SetState(v1::ROLLOUT_HOST_STATE_FAILED,
              has_restarted ? "it restarted again after its patch" : "it went down after its patch");
     member_.set_is_unhealthy(true);
+  }
+
+  void AdvanceSkipped() {
+    if (host_.IsCordoned() || host_.IsRemoved()) member_.clear_needs_cordon();
+    if (member_.needs_cordon()) return step_.actions.drained_hosts.push_back(member_.host());
+    if (IsRetryRequested()) SetState(v1::ROLLOUT_HOST_STATE_WAITING);
   }
 
   void AdvanceFailed() {

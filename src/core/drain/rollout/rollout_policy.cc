@@ -50,6 +50,7 @@ class RolloutPolicy {
 
   // The reboot of a ready host without a command may never come, and is noticed on a resume.
   bool NeedsDriver(const records::RolloutMember& member) const {
+    if (member.needs_cordon()) return true;
     return IsInProgress(member) && (member.state() != v1::ROLLOUT_HOST_STATE_READY ||
                                     member.has_command() || HasEnded(rollout_));
   }
@@ -70,7 +71,9 @@ class RolloutPolicy {
             (host.view.is_fenced && member.version() > 0);
         if (!is_unstarted || !may_have_restarted) continue;
         Skip(member, "it has restarted, and a restore of etcd may have erased a patch of it");
-        member.set_is_leaving(true);
+        // An empty one may have its reboot still to come.
+        member.set_needs_cordon(host.usage.vm_count() == 0);
+        member.set_is_leaving(!member.needs_cordon());
       }
     }
     rollout_.set_directory_generation(generation.id);
@@ -193,9 +196,8 @@ class RolloutPolicy {
         // Its health check is running.
         awaits_host_ = true;
       }
-      if ((is_failed || (is_waiting && HasRolloutCordon(host))) && !IsExcused(name) &&
-          !host.IsRemoved())
-        unavailable_names_.insert(name);
+      const bool is_withheld = is_failed || member.needs_cordon() || HasRolloutCordon(host);
+      if (is_withheld && !IsExcused(name) && !host.IsRemoved()) unavailable_names_.insert(name);
     }
   }
 
@@ -327,9 +329,10 @@ class RolloutPolicy {
                                     GetSettings().max_unavailable(), JoinNames(unavailable_names_));
     const auto may_return = [this](const std::string& name) {
       const auto member = step_.members.find(name);
-      const bool is_failed =
-          member != step_.members.end() && member->second.state() == v1::ROLLOUT_HOST_STATE_FAILED;
-      return !is_failed &&
+      const bool has_ended = member != step_.members.end() &&
+                             (member->second.state() == v1::ROLLOUT_HOST_STATE_FAILED ||
+                              member->second.state() == v1::ROLLOUT_HOST_STATE_SKIPPED);
+      return !has_ended &&
              !IsDown(fleet_.GetHost(name), observations_, GetSettings().reboot_timeout_ms() * 1ms);
     };
     if (!awaits_host_ && std::ranges::none_of(unavailable_names_, may_return))
