@@ -28,6 +28,8 @@ bytes that it helps to place; the cut alone always chose one VM. If a group has 
 | With groups in the plan, seed 1 | 92.1% | 1.11 |
 | And a scheduler that moves whole groups, seeds 1 and 2 | 93.9%, 96.0% | 1.11, 1.10 |
 
+At full size the plan keeps 94.5% of 7,096 pairs. The drain ends with 86.3% at 1.06 times its limit (commit 106d5265, one run), and with 64.8% under an earlier scheduler. The difference arises while it runs, and was not traced.
+
 `placement_benchmark` plans 40 sources among 2,000 hosts, with rings of 8 VMs of 2 to 128 GiB. Over 8 seeds it keeps 98 to 100% of the pairs in a fleet that is 70% full, 91 to 93% at 86%, and 85 to 87% at 92%.
 
 95% is about the most that `three-racks` allows. Its `search` circles have 7.5 GiB and its `replica` circles 8, and the largest hole has 5. By a count of their edges, the best splits lose about 12 of every 196 pairs, depending on the seed.
