@@ -80,9 +80,79 @@ It therefore grew at a queue from which the others retreated. Two rules correct 
 
 The higher target lengthens the queue, and equal shares keep more streams late for longer. That probably explains the rise of the last row and of the p99.
 
+## What bounds a returned rack's new calls
+
+Traces of each link show the rack's downlink full, at 1.2 GB/s, from 25 to 40 ms after the partition's end until about 1 s after it. The backlog is therefore 1.2 GB, and a call that kept its order would wait up to that second.
+`healthy_latency_ms` reads less, and has two kinds of slowest operation:
+
+- **In the log.** About 210 MB of full logs take 175 ms of the downlink. Late detection of the partition's end and unequal shares added up to 60 ms.
+- **In the guest.** A channel clears its backlog, is refused again, and waits for the guest's retries. A host cannot tell such a call from a retry.
+
+Two changes address the first. A silent link is probed up to four times as often while many streams wait. And growth near the target is additive, by 1,000 bytes a round trip for each waiting stream, since growth in proportion
+to the limit had preserved shares of 80 against 170 MB/s. The slowest link then had about 95. The two were not measured apart.
+
+A smaller log shortens the first kind, and lengthens the second by more.
+
+| `healthy_latency_ms` in seeds 1, 2, 3 and 5; one run each | p99.9 | max |
+| --- | --- | --- |
+| Before | 100 to 127 | 198, 225, 208, 235 |
+| **Both changes** | 119 to 136 | 188, 190, 199, 199 |
+| Not kept: every log of 512 KiB, without those changes | 57 to 72 | 443, 176, 240, 239 |
+| Not kept: of 128 KiB, in seeds 1 and 2 | 20 | 414, 340 |
+| Not kept: both changes, and a link's late streams share 8 MiB or 100 ms of its rate ([patch](late-streams-log-share.patch)) | 70 to 72 | 183, 135, 383, 397 |
+| Not kept: the same with 80 ms, and logs of up to 8 MiB | 81 to 187 | 287, 261, 350, 496 |
+
+The last two rows and the second end the run 11 s after its first step, with a warm-up of 0.5 s. So do the runs of [20 seeds](#twenty-seeds).
+
+## Shallow buffers
+
+Drawn rack faults showed that the window ignored loss. A buffer of 1 ms never reaches a target of up to 1.5 ms, so the backlog overflowed it to its end, and streams that no fault had touched timed out again and again.
+Each link's least limit of 32 KB was a second cause. Three links held a queue of 2 ms at 0.5 Gbit/s, took it for another sender's, and raised their targets.
+
+After three lost probes among about 32, each with a long queue, the target is at most an eighth of the longest queue seen, times its usual rise. The least limit is then one operation, and otherwise a link's part of 256 KiB.
+
+| `rack_fault_test.cc`'s partition behind 128 KiB, seeds 1 to 6 | `untouched_latency_ms.max` |
+| --- | --- |
+| Before | 434 to 582 |
+| The lower least limit, and a target of half the longest queue | 13 to 50 |
+| The same, with a third or a quarter of the longest probe | 10 to 18; 10 to 14 |
+| **An eighth, times the rise, after three losses** | 12 to 16 |
+
+| not kept | why not |
+| --- | --- |
+| One lost probe counts as an overflow | With a random loss of 0.1%, some links of the large case lowered their targets and starved: `healthy_latency_ms.max` was 300 to 502 |
+| An overflow cuts the limit by a quarter | With 30% of random loss and no floor on the target, the limit collapsed, and the backlog took 7 s. With floors and an eighth, 4 of 96 seeds of the test with jitter failed, against 1 |
+| A least limit of one operation on every link | Beside pages on links of 0.25 Gbit/s, late streams took up to twice as long |
+| No window above 1 MiB after an overflow | 18 of those 96 seeds failed. Counting half the reorder window in the lower target left none |
+
+## Twenty seeds
+
+The large case, with the fault on one rack from 3 s into the drain. The targets are 10 ms at p99.9 and 50 ms at most. All but the second row precede the page controller's shallower decreases.
+
+| ms | `untouched_latency_ms.p999`; seeds within 10 | its maximum; seeds within 50 | `healthy_latency_ms.max`; seeds within 200 |
+| --- | --- | --- | --- |
+| Partition of 7 s | 7.1 to 18; 19 | 17 to 53; 19 | 186 to 396; 13 |
+| The same, with those decreases | 7.5 to 19; 18 | 19 to 46; 20 | 181 to 433; 8 |
+| Half of the packets lost for 7 s | 9.3 to 19; 16 | 21 to 59; 17 | 152 to 1,380; 4 |
+| Loss of power | 2.4 to 7.4; 20 | 17 to 40; 20 | the same; 20 |
+
+After the partition, most seeds lie within a tenth of the bound, so a few percent of the downlink decide them. The untouched p99.9 includes the returned rack's operations under 10.3 ms.
+
+Four slow seeds of the loss were faster in the build before this work, and two were with a least limit of 32 KB. I took that for the cause. With it, 20 seeds took 84 to 1,083 ms, and 2 were within 200, so the choice of seeds had misled me.
+No 20 seeds of the earlier build were run, so a regression under loss is not excluded.
+
+On kernel queues, `tools/fabric.py` ran `rack_fault_test.cc`'s fleet with a drain, links of 1 Gbit/s and buffers of 512 KB, in three seeds. The machine's load average was 70 to 105.
+
+| ms | untouched p99.9 | untouched maximum | healthy maximum |
+| --- | --- | --- | --- |
+| No fault | 7.4 to 29 | 14 to 60 | the same |
+| Partition of 3 s | 16 to 24 | 30 to 44 | 294 to 363 |
+| Half of the packets lost | 14 to 30 | 30 to 51 | 299 to 413 |
+| Loss of power | 7.4 to 13 | 14 to 20 | the same |
+
 ## Open
 
-When the backends' traffic triples while pages fill a downlink, pages take about 15 ms to yield, and the queue overflows after 6. Each such burst delays 5,000 to 25,000 operations by 20 to 55 ms, with or without a fault.
+When the backends' traffic triples while pages fill a downlink, pages take about 15 ms to yield, and the queue overflows after 6. Each such burst delays 5,000 to 25,000 operations by 20 to 60 ms, with or without a fault.
 
-Four of six seeds still break P5. In five, the slowest operation starts within 50 ms of the partition's end, when about 170 streams have a backlog and the links reach only 0.8 GB/s.
-Full logs of 1 MiB for all of them would take 160 ms of the uplink. A smaller log for a late stream was not tried.
+A buffer that holds half a round trip still overflows: with 128 KiB and 2 ms, untouched streams waited 52 and 91 ms in two seeds. The window is not paced.
+Where pages overflow a shallow buffer, late streams lower their target too, and can take longer than before: 655 against 401 ms in the worst of 20 drawn cases.

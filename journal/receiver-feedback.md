@@ -47,7 +47,4 @@ On real processes, one run each on a machine with a load average of 65 to 105, s
 
 A backend that was paused for 3 s cleared its backlog in 156 to 227 ms, in four runs. It took 155 to 192 with late streams and feedback switched off, and 142 to 210 in version 0.6.0.
 
-## Open
-
-- The last row of the table may be a regression, and was not profiled.
-- A send log still holds 1 MiB, whatever the round trip.
+[stream-windows.md](stream-windows.md) has the later work on the last row, on larger send logs and on credits.
