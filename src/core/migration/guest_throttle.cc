@@ -15,6 +15,12 @@ constexpr double kUrgentPagesPerSecond = 250;
 
 }  // namespace
 
+// A native guest has gone on logging its stores to the pages that an earlier attempt protected.
+void GuestThrottle::OnTrackingStarted() {
+  vm_.GetHypervisor().CollectDirtyPages();
+  initial_dirtied_page_count_ = GetDirtyLog().GetDirtiedPageCount();
+}
+
 void GuestThrottle::OnRoundStarted(uint64_t remaining_page_count) {
   round_start_ = sample_start_ = UpdateTotals();
   sample_page_count_ = remaining_page_count / kSampleDivisor;
@@ -65,7 +71,8 @@ void GuestThrottle::SetSuspended(bool is_suspended) {
 
 void GuestThrottle::MeasureDirtyRate() {
   const Duration duration = std::max(context_.timers.Now() - start_time_, kMinSampleDuration);
-  const auto page_count = static_cast<double>(GetDirtyLog().GetDirtiedPageCount());
+  const auto page_count =
+      static_cast<double>(GetDirtyLog().GetDirtiedPageCount() - initial_dirtied_page_count_);
   dirty_rate_ = std::max({dirty_rate_, limit_.demand, page_count / ToSeconds(duration)});
 }
 

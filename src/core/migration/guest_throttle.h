@@ -16,6 +16,7 @@ class GuestThrottle {
   // The VM must have a dirty log during each call.
   GuestThrottle(MigrationContext& context, Vm& vm) : context_(context), vm_(vm) {}
 
+  void OnTrackingStarted();
   // The round's first batch is leaving.
   void OnRoundStarted(uint64_t remaining_page_count);
   // Of the `remaining_page_count`, the first pass has yet to reach `unswept_page_count`.
@@ -60,6 +61,7 @@ class GuestThrottle {
   MigrationContext& context_;
   Vm& vm_;
   TimePoint start_time_ = context_.timers.Now();
+  uint64_t initial_dirtied_page_count_ = 0;
   Totals totals_;
   Totals round_start_;
   Totals sample_start_;

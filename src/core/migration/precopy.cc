@@ -39,6 +39,7 @@ Precopy::Precopy(const Attempt& attempt, Vm& vm, StateSender& state_sender,
   vm.GetDomain().StartTracking(/*logs_peer_writes=*/!IsOneSided(context.options.cut_mode) &&
                                !IsMutated(context.mutation, Mutation::kNoPeerDirtyLog));
   vm.GetHypervisor().ForgetExports();
+  throttle_.OnTrackingStarted();
   context.scheduler.Add(*this, attempt.GetId(), attempt.GetDestination(), rank);
 }
 
