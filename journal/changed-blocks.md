@@ -78,8 +78,11 @@ A guest of 2 GiB that dirties twice its limit of 2.5 Gbit/s, 256 bytes a page, i
 | in-loop | 7.74, 7.74, 7.74 | 1.11 | 1.000 | 1.3 to 1.6 |
 | native | 8.26, 8.16, 8.19 | 1.16 | 0.949 to 0.957 | 1.2 to 1.7 |
 
-That is 1.13 and 1.19 times the limit, where the aim was 1.5. The hashes do this by themselves: with the old throttle the simulator took 7.89 s. The native guest misses the aim of 98% of its speed, and I have not traced whether
-its write faults or the throttle cost that.
+That is 1.13 and 1.19 times the limit, where the aim was 1.5. The hashes do this by themselves: with the old throttle the simulator took 7.89 s. The native guest missed the aim of 98% of its speed.
+
+A later trace, on a busy machine, showed it taking all of its 152,000 faults a second, at about 6 µs each, and being throttled only in the last 80 ms, where a round's fixed time passes for a slow link. Three runs on an idle machine then had a progress of
+0.989, 0.973 and 0.979. Which of the two costs the rest there is not traced.
 
 A guest that rewrites whole pages was hashed for no gain. `BlockHashPolicy` now counts what each resent batch saved. After 64 pages that saved less than a block each, only one huge page in eight is hashed, and the first saving there restores the rest.
 The throttle's probes supply those pages during the first round. Deciding for each page by itself would be safer, but could spare only a third copy, and a throttled guest has few.
+For such a guest of 1 GiB, in two runs each on a busy machine, the source's overhead fell from 111 MiB to 80, and the CPU time from 5.7 and 5.3 s/GiB to 5.2 and 5.0.

@@ -102,6 +102,31 @@ Each change by itself, in the simulator: `fabric-rack` with 16 guests of 128 MiB
 On loopback, compression took half as much CPU time again and saved no time. The egress scheduler already says when its window is full without a queue in the network. That alone is not enough: a lossy path and a destination's
 own cap look the same, and there compression pays most. So it stops only if the copy also runs at over 1.5 GB/s, which no link of 10 Gbit/s reaches.
 
+**That mostly fails.** I had judged it from one busy run, which waited for the destination 93% of the time. Usually the rate controller paces even loopback, and the scheduler then names the path. On an idle machine, 2 GiB took 2.3 to 2.7 CPU s/GiB with the rule
+and 2.5 to 2.6 without. A cutoff by rate alone would work, but would give up a gain of a fifth or more on links of 40 and 100 Gbit/s. The page threads' own busy time would be the right signal; it is not measured.
+
+## The roofline, and QEMU
+
+In a profile at 10 Gbit/s, the codec is 83% of the compression threads' time, and the copy that it needs 3%. The page threads' time is TCP, the cipher and OpenSSL's copies, [as for raw pages](page-transfer.md#the-roofline-and-the-gap-to-it).
+With a memory reserve, the destination's page faults do not show. So no copy is left whose removal would matter.
+
+On the Xeon, sending takes about 1 CPU s for each GiB on the wire, and TCP carries 96% of a link. With four cores, zstd 1 can then just fill 2.5 Gbit/s, which gives 2.5 times the raw link. At 10 Gbit/s the 2.9 cores that are left save 0.53 GiB/s with lz4, which gives 1.4 times.
+A drain's fixed time is 30 ms before the first attempt; a guest of 8 MiB drains in 65 ms. So the 0.3 s above was not fixed time.
+
+An idle machine with 32 EPYC cores, the own corpus, TLS, and no LTO, in three alternating runs. QEMU 10.0.2 ran through `tools/qemu_baseline.py` on the same network and cores, with 4 channels and zstd 1 at 2.5 Gbit/s, and 2 raw channels at 10; no other setting was tried.
+All of it precedes the commit "Keep the page rate growing on hosts that pause, and links fuller".
+
+| seconds | two levels | three levels | the same, native | QEMU |
+| --- | --- | --- | --- | --- |
+| One link of 2.5 Gbit/s; the raw link takes 6.87 | 3.87, 3.58, 3.56 | 3.60, 3.54, 3.65 | 3.92, 3.50, 3.68 | 2.78, 2.73, 2.87 |
+| 10 Gbit/s; 1.72 | 1.59, 1.64, 1.68 | 1.63, 1.61, 1.72 | 1.76, 1.78, 1.77 | 3.24, 3.20, 3.70 |
+| The same with random bytes | | 2.28, 2.38, 2.41 | | |
+| The rack through 5 Gbit/s | 7.58, 7.42, 7.62 | 7.46, 7.35, 7.33 | | |
+| The same with random bytes | | 16.4, 16.5, 16.7 | | |
+
+The rack is 2.25 times as fast as with random bytes, with a stall's p99 of 3.0 to 4.1 ms. The third level gains 3% there and nothing on one link, for 14 to 16% more CPU time.
+At 2.5 Gbit/s QEMU is 1.3 times as fast: it sends 0.353 of the bytes against 0.38, and uses 87% of the link against 73%.
+
 ## Untouched memory
 
 An unwritten guest of 64 GiB took 16 s: the first round listed each page, and a page thread compared each with zero. The sweep now passes over runs of more than 2 MiB that the memory knows to be untouched.
