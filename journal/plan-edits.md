@@ -24,14 +24,14 @@ Sources list their queues only while some source needs a change, so a healthy dr
 | case | first solver | now |
 | --- | --- | --- |
 | Drawn fleets 314, 319 and 317 | 2.82, 2.11, 1.77 | 1.08, 1.07, 1.19 |
-| Twenty fleets that nothing was tuned to: median, worst | 1.09, 2.82 (seeds from 300) | 1.12, 1.49 (seeds from 500) |
+| Twenty fleets that nothing was tuned to: median, worst | 1.09, 2.82 (seeds from 300) | 1.12, 1.49 (from 500); 1.12, 1.76 (from 520, with the later rate controller) |
 | `three-racks`; pairs together | 1.14; 51% | 1.06; 86%, of which the plan has 94% |
-| `three-racks-faults` | unfinished at 1.9 | 1.17 |
+| `three-racks-faults` | unfinished at 1.9 | 1.17, and 1.75 with the last row of the next table; see below |
 | Three drains at once: refused attempts | 112 | 0 |
-| Two slow destinations of 40 | 10.3 s | 9.4 to 10.0 s over the last builds |
-| Hot guests on one uplink; guests' progress | 8.0 s; 0.98 | 8.0 s; 0.989 |
+| Two slow destinations of 40 | 10.3 s | 9.3 and 9.6 s (two seeds) |
+| Hot guests on one uplink; guests' progress | 8.0 s; 0.98 | 7.8 s; 0.98 |
 
-The pairs also gained from the planner's peer groups, which changed in the same days. Fleet 314, the three drains and `three-racks-faults` ran on builds before the last two rows of the next table.
+The pairs also gained from the planner's peer groups, which changed in the same days.
 
 ## What each change gained
 
@@ -47,6 +47,9 @@ The pairs also gained from the planner's peer groups, which changed in the same 
 | The same, and no proof from the paths of such a source above an eighth of its rate | `three-racks`: pairs | 65% | 86% |
 
 The slow path must go first because an attempt otherwise waits behind older ones. In fleet 319 a cancelled VM went to a second slow host, got no byte for 12 s, and by then no hole was left.
+
+That last row cost `three-racks-faults` its time: one source sent to a host at a fifth of its rate for 21 s before the cancel, and the next source ended at 1.15. So a path whose attempts alone would end late
+is proven at a quarter again. I inferred that cause from the time table. With five hosts a rack both rules take 1.08.
 
 ## What failed
 
@@ -70,6 +73,7 @@ The sample cannot show a working set, so a guest's writes during its copy count 
 - A lone sender gets about 0.85 of its link, which is most of each ratio between 1.15 and 1.25. With no fault, the sources of the slow destinations' case end at 8.3 s, and the two others lose 1.3 s to the trial and to new paths' slow growth.
 - A heavy source on a full uplink gets less than its weight asks for (fleet 505).
 - In `three-racks` single paths stay at a tenth of their source's rate although their destinations are idle. The solver moves their VMs, and cancels 24 attempts. I did not trace the rate controller there.
+- In fleet 521 most free memory is behind slow links, and one source sent to the slowest for 103 s. It was not traced.
 - Hot guests do not take turns.
 - Drains share a scheduler only up to 128 sources, and a new drain's plan does not see the edits to a running one.
 - The code grew: 1,900 lines with headers, from 1,400.

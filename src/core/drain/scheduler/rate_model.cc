@@ -59,6 +59,18 @@ double ApplyBandwidthLimit(const records::SourceReport& report, double rate) {
   return limit == 0 ? rate : std::min(rate, static_cast<double>(limit));
 }
 
+// True if the source's other paths show that this one's destination is slow. Behind a full uplink
+// they also keep each other's rates low, so it must be slower still, or have attempts that end
+// late.
+bool IsOutrun(const RateModel::Source& source, const Path& path, bool was_limited_at_source) {
+  const double rate = GetSourceRate(source.report);
+  const auto path_rate = static_cast<double>(path.bytes_per_second());
+  const bool is_late = kSlowFraction * static_cast<double>(path.in_flight_bytes()) / path_rate >
+                       source.GetSeconds(source.rate.GetRate());
+  return IsLimitedBeyondSource(path) &&
+         path_rate < kUnhealthyFraction * (was_limited_at_source && !is_late ? rate / 2 : rate);
+}
+
 bool ShareDestination(const records::SourceReport& first, const records::SourceReport& second) {
   return std::ranges::any_of(first.paths(), [&](const Path& path) {
     return path.attempt_count() > 0 && FindPath(second, path.destination()).attempt_count() > 0;
@@ -227,9 +239,7 @@ bool RateModel::IsAtOwnLimit(const Source& source, const Path& path) const {
 
 void RateModel::RecordDestinationRates(const Source& source, Duration interval) {
   const double rate = GetSourceRate(source.report);
-  // The paths of a source that shares a full uplink also keep each other's rates low.
   const bool was_limited = WasLimitedAtSource(source);
-  const double outrun_rate = kUnhealthyFraction * (was_limited ? rate / 2 : rate);
   const bool holds_proven_rate =
       !was_limited && source.proven_rate > 0 && rate >= kSlowFraction * source.proven_rate;
   for (const Path& path : source.report.paths()) {
@@ -248,8 +258,7 @@ void RateModel::RecordDestinationRates(const Source& source, Duration interval) 
     if (is_lower_bound && !destination.is_proven) destination.rate = {};
     if (is_lower_bound && (!destination.is_proven || inflow < last_rate)) continue;
     destination.rate.AddSample(inflow, interval, source.window);
-    const bool is_outrun =
-        IsLimitedBeyondSource(path) && static_cast<double>(path.bytes_per_second()) < outrun_rate;
+    const bool is_outrun = IsOutrun(source, path, was_limited);
     if (holds_proven_rate || is_outrun) {
       destination.is_proven |= destination.rate.GetMeasuredTime() > source.window / 2;
     } else if (2 * inflow < last_rate) {
