@@ -43,6 +43,7 @@ Five runs at a load average above 100 then took 8.8, 9.2, 9.3, 11.7 and 16.3 s, 
 
 A trace of such a run shows why it varies. The first round leaves a backlog of 57 MB. Each later round forwards 2 MiB in 46 ms, which is 45.6 MB/s of a link of 62.5, while the peers write 43.75.
 The backlog drains by the difference, so a few percent of the link's use decide between 9 and 15 s.
+After the commit "Keep the page rate growing on hosts that pause, and links fuller", five runs at a load average near 35 took 8.2, 8.5, 11.1, 11.7 and 13.2 s. The third and fourth broke the bound of 200 ms, one with a stall of 2.1 s. They were not traced.
 
 ## The window of a state
 
