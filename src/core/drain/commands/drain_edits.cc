@@ -21,8 +21,8 @@ namespace {
 
 constexpr size_t kMaxOpenDrains = 1024;
 constexpr size_t kRetainedClosedDrains = 16;
-// Keeps a drain's record small, since each poll reads it.
-constexpr int kMaxStartVmCount = 16'384;
+// Keeps a drain's record small, since each poll and each drained host reads it.
+constexpr int kMaxStartVmCount = 2048;
 // Silent hosts in more racks suggest that the fleet is still reporting, with hosts yet unknown.
 constexpr size_t kMaxSilentRackCount = 2;
 
