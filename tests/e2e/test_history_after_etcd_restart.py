@@ -2,12 +2,10 @@
 
 from drain_harness import create_full_vm
 from harness import wait_until
-from known_issues import assert_promise, expect_violation
 from partition_harness import Fleet, run_in_namespace
 from restore_harness import repeat_until_success
 
 
-@expect_violation("a host does not repeat the write of an attempt's summary in a new generation")
 @run_in_namespace
 def test_history_has_a_move_that_ended_just_before_the_restart(fleet: Fleet) -> None:
     fleet.limit_bandwidth("source", "1MiB/s")
@@ -24,4 +22,4 @@ def test_history_has_a_move_that_ended_just_before_the_restart(fleet: Fleet) -> 
 
     for name in names:
         outcomes = [attempt["outcome"] for attempt in fleet.run_json("vm", "history", name)]
-        assert_promise("completed" in outcomes, f"{name} has moved, and its history is {outcomes}")
+        assert "completed" in outcomes, f"{name} has moved, and its history is {outcomes}"

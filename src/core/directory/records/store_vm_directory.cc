@@ -385,12 +385,16 @@ void StoreVmDirectory::RecordAttempt(const v1::AttemptSummary& summary, bool is_
         GetHistoryPrefix(vm), GetHistoryKey(vm, summary.epoch() - 2 * kHistoryLength + 1)));
   }
   const uint64_t index = history_write_count_++;
-  history_writes_[index] = client_.Commit(
-      std::move(transaction), kHistoryTimeout,
-      [this, index, done = std::move(done)](const absl::StatusOr<TransactionResult>&) {
-        const auto finished = history_writes_.extract(index);
-        if (done) done();
-      });
+  history_writes_[index] =
+      client_.Commit(std::move(transaction), kHistoryTimeout,
+                     [this, index, record,
+                      done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
+                       const auto finished = history_writes_.extract(index);
+                       // The attempt has ended in any generation.
+                       if (IsGenerationChange(result.status()))
+                         return RecordAttempt(record.summary(), /*is_followed=*/false, done);
+                       if (done) done();
+                     });
 }
 
 }  // namespace cutover
