@@ -126,6 +126,9 @@ def test_drain_reports_a_vm_that_arrived_after_the_backup_and_died_with_its_host
     drain_id = fleet.run_json("drain", "draining", "--detach")["id"]
     backup = fleet.save_backup()
     assert fleet.count_vms("draining", "incoming")
+    # A running drain rejects an arrival after 20 s, and this one takes 24 s. The restore undoes
+    # the pause.
+    fleet.run("drain", "pause", drain_id)
     fleet.wait_for_vm("web", "running on draining")
 
     for host in ("draining", "neighbor"):
