@@ -70,6 +70,8 @@ def assert_drain_reports_its_loss(fleet):
     restore_after_restart(fleet, "web")
     # Its first usage may precede the check of its directive, and then is no report.
     run_until_decided(fleet, "drain", "patched", "--dry-run")
+    # The backup lacks "web", and the host may write its usage before it claims that VM.
+    wait_until(lambda: fleet.read_etcd_values("/cutover/names/web"), "web has a record")
     fleet.send_signal("patched", signal.SIGSTOP)
     drains = []
 
