@@ -17,7 +17,8 @@ Each step reads a sequence key first, and writes only if that key and the head a
 ## At most once
 
 The host itself writes `ready` to `patching`, on the condition that the head still says `running`, and runs its command only after it has read that write. So a pause that has returned lets no command start.
-It then closes its admission as on SIGTERM. A daemon that restarts during the command closes it again as soon as it has read its record, since the command may still reboot the machine.
+It then closes its admission as on SIGTERM. A daemon that restarts during the command closes it again before it serves, since the command may still reboot the machine.
+It knows that from [a file on its machine](#the-marker-file), and from its record.
 
 A restore can erase that write. Copies are ordered by the number of patches before their version, so the copy that knows of a patch always wins. Three rules use them:
 
@@ -30,8 +31,21 @@ A restore can erase that write. Copies are ordered by the number of patches befo
 The last rule may skip, and cordon, a host that was never patched. It gives no wrong answer, and the operator's repeat patches it. The simulator ran 800 seeds of six faults each (restarts, pauses, outages and restores of etcd,
 with late writes, unknown results and stale reads): no command ran twice, and no host was reported as patched without its reboot.
 
-A host counts as back only with a new boot id ([why](bugs/bug-patch-fleet-reboot.md)). A crash of the machine during the command looks the same, and nothing in the daemon can tell them apart, since it keeps no file.
-Only the operator's `health_command` can.
+A host counts as back only with a new boot id ([why](bugs/bug-patch-fleet-reboot.md)). A crash of the machine during the command looks the same, and only the operator's `health_command` can tell them apart.
+A durable record of the command's exit, or of a SIGTERM, would not: a command may reboot by force and never return, and a daemon may restart before its command ends. Both would then read as crashes, and be patched twice.
+The command itself would have to record its success, which changes its contract. Not built.
+
+## The marker file
+
+After a restore, the driver's death and a restart of a patching host's daemon, no process remembered the patch. The host admitted VMs until the recovery ended, or for good if every host had restarted, with its reboot still to come.
+So the host writes its boot id to a file before it runs its command, and a daemon that finds its own boot id there admits nothing.
+
+| option | result |
+| --- | --- |
+| Admit nothing during a recovery | It would stop every restarted host's admissions, and not cover a rollout that nobody remembers. Not built |
+| A name in the abstract socket namespace, held by the command | It ends with the command, which may exit before the reboot. Not built |
+| A file that expires at the reboot timeout, or when the rollout is cancelled | Neither ends the packaged unit, which can still reboot. Not built |
+| **A file that only a reboot, an exit status other than 0 or a `--restart-only` patch ends** | The operator must delete it to return a host whose reboot never comes. The log says so |
 
 ## Whose cordon
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cstdlib>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
@@ -119,6 +120,14 @@ void ReadMaintenance(const TomlTable& table, const path& base,
   ReadCommand(table, "health_command", maintenance.health_command);
   if (table.Contains("boot_id_file"))
     ReadPath(table, "boot_id_file", base, maintenance.boot_id_file);
+  if (table.Contains("marker_file")) ReadPath(table, "marker_file", base, maintenance.marker_file);
+}
+
+// systemd sets RUNTIME_DIRECTORY to a list with colons.
+path GetDefaultMarkerFile(const path& base, const std::string& host_name) {
+  const char* const variable = std::getenv("RUNTIME_DIRECTORY");
+  const std::string_view list = variable != nullptr ? variable : "";
+  return (list.empty() ? base : path(list.substr(0, list.find(':')))) / (host_name + ".patching");
 }
 
 absl::Status LoadMaintenanceFile(const path& base, DaemonConfig::Maintenance& maintenance) {
@@ -176,6 +185,8 @@ absl::StatusOr<DaemonConfig> ReadConfig(const absl::StatusOr<TomlDocument>& docu
   migration.ReadEnum("compression", config.migration.compression, kCompressionNames);
   migration.ReadEnum("cut", config.migration.cut_mode, kCutNames);
   ReadMaintenance(root.ReadTable("maintenance"), base, config.maintenance);
+  if (!config.maintenance.command.empty() && config.maintenance.marker_file.empty())
+    config.maintenance.marker_file = GetDefaultMarkerFile(base, config.name);
   CUTOVER_RETURN_IF_ERROR(document->Finish());
   return config;
 }
@@ -224,6 +235,7 @@ std::string FormatMaintenanceTable(const DaemonConfig::Maintenance& maintenance)
     text += FormatKey("health_command", maintenance.health_command);
   if (!maintenance.boot_id_file.empty())
     text += FormatKey("boot_id_file", maintenance.boot_id_file);
+  if (!maintenance.marker_file.empty()) text += FormatKey("marker_file", maintenance.marker_file);
   return text.empty() ? text : "\n[maintenance]\n" + text;
 }
 

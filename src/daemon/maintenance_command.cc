@@ -80,8 +80,8 @@ class CommandRun {
       result = absl::DeadlineExceededError(
           fmt::format("was killed after {}{}", FormatDuration(timeout_), ReadOutput()));
     } else if (WIFSIGNALED(status)) {
-      result =
-          absl::AbortedError(fmt::format("ended with signal {}{}", WTERMSIG(status), ReadOutput()));
+      result = absl::CancelledError(
+          fmt::format("ended with signal {}{}", WTERMSIG(status), ReadOutput()));
     } else if (WEXITSTATUS(status) != 0) {
       result =
           absl::AbortedError(fmt::format("exited with {}{}", WEXITSTATUS(status), ReadOutput()));

@@ -45,7 +45,15 @@ RolloutService::RolloutService(const DaemonContext& context, LoopThread& control
       config_(std::move(config)),
       command_cores_(command_cores),
       host_name_(context.host.GetSelf().name),
+      patch_marker_(config_.marker_file, GetBootId(context.session.GetView().record)),
       client_(std::make_unique<RolloutClient>(environment, kCallTimeout)) {
+  if (patch_marker_.IsRebootPending()) {
+    LogEvent(spdlog::level::warn,
+             "admitting no VM, since maintenance.command may still reboot this machine; if it will "
+             "not, delete marker_file and restart the daemon",
+             {{"marker_file", config_.marker_file}});
+    context.drain_agent.BeginShutdown();
+  }
   control_thread_.Post([this, self = context.session.GetView().record, environment] {
     StartAgent(self, environment);
   });
@@ -66,6 +74,12 @@ void RolloutService::AddMethods(RpcServer& server) {
 
 void RolloutService::StartAgent(const records::HostRecord& self,
                                 const DrainEnvironment& environment) {
+  const auto run_command = [this, &store = environment.store](const MaintenanceRequest& request,
+                                                              const DirectoryStatusCallback& done) {
+    return request.command == MaintenanceRequest::Command::kPatch
+               ? RunPatchCommand(store, request, done)
+               : RunCommand(request, done);
+  };
   const auto check_guests =
       [context = context_, &control_thread = control_thread_](const DirectoryStatusCallback& done) {
         context.loop.Post([&host = context.host, &control_thread, done] {
@@ -104,7 +118,7 @@ void RolloutService::StartAgent(const records::HostRecord& self,
   };
   agent_ = std::make_unique<RolloutAgent>(
       self, environment,
-      RolloutAgentOptions{.run_command = std::bind_front(&RolloutService::RunCommand, this),
+      RolloutAgentOptions{.run_command = run_command,
                           .close_admission = std::bind_front(&RolloutService::CloseAdmission, this),
                           .begin_shutdown =
                               [context = context_] {
@@ -131,6 +145,27 @@ RequestHandle RolloutService::RunCommand(const MaintenanceRequest& request,
       [this, done](const absl::Status& status) {
         if (!is_stopping_) done(status);
       });
+}
+
+// With is_restart_only, the daemon's restart ends the patch, so the next daemon must admit VMs.
+RequestHandle RolloutService::RunPatchCommand(StoreClient& store, const MaintenanceRequest& request,
+                                              const DirectoryStatusCallback& done) {
+  const bool was_pending = patch_marker_.IsRebootPending();
+  if (const absl::Status status = patch_marker_.SetRebootPending(!request.is_restart_only);
+      !status.ok()) {
+    const absl::Status error = absl::FailedPreconditionError(
+        fmt::format("did not start: maintenance.marker_file: {}", std::string(status.message())));
+    return store.Schedule(0s, [done, error] { done(error); });
+  }
+  return RunCommand(request, [this, was_pending, done](const absl::Status& status) {
+    // A command that was killed may have started a unit that still reboots the machine.
+    if (absl::IsAborted(status) || absl::IsFailedPrecondition(status)) {
+      if (const absl::Status result = patch_marker_.SetRebootPending(was_pending); !result.ok())
+        LogEvent(spdlog::level::err, "cannot reset marker_file",
+                 {{"error", std::string(result.message())}});
+    }
+    done(status);
+  });
 }
 
 void RolloutService::CloseAdmission(const std::function<void(bool)>& done) {

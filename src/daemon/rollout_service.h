@@ -6,6 +6,7 @@
 #include "daemon/daemon_config.h"
 #include "daemon/daemon_context.h"
 #include "daemon/metric_families.h"
+#include "daemon/patch_marker.h"
 #include "drain/drain_environment.h"
 #include "event_loop/loop_thread.h"
 #include "rpc/rpc_server.h"
@@ -38,6 +39,8 @@ class RolloutService {
  private:
   void StartAgent(const records::HostRecord& self, const DrainEnvironment& environment);
   RequestHandle RunCommand(const MaintenanceRequest& request, const DirectoryStatusCallback& done);
+  RequestHandle RunPatchCommand(StoreClient& store, const MaintenanceRequest& request,
+                                const DirectoryStatusCallback& done);
   void CloseAdmission(const std::function<void(bool)>& done);
 
   DaemonContext context_;
@@ -45,6 +48,7 @@ class RolloutService {
   DaemonConfig::Maintenance config_;
   CoreSet command_cores_;
   std::string host_name_;
+  PatchMarker patch_marker_;
   std::atomic<bool> is_stopping_ = false;
   // A v1::RolloutState, and this host's v1::RolloutHostState or -1 if it has no part.
   std::atomic<int> rollout_state_ = 0;

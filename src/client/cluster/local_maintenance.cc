@@ -56,7 +56,8 @@ absl::Status WriteMaintenanceFiles(const ClusterDirectory& directory, const std:
       directory.GetNodeDirectory(host_name) / kMaintenanceFileName,
       FormatMaintenanceTable({.command = {cutover_program, "cluster", "patch", "--cluster",
                                           directory.GetRoot(), host_name},
-                              .boot_id_file = std::string(kBootIdName)}));
+                              .boot_id_file = std::string(kBootIdName),
+                              .marker_file = host_name + ".patching"}));
 }
 
 absl::Status SetMaintenanceProgram(const ClusterDirectory& directory, const std::string& host_name,

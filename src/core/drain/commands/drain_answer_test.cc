@@ -1,4 +1,6 @@
 // What drain commands answer after a late request, a restore or a signal to stop.
+#include <gtest/gtest-spi.h>
+
 #include "drain/drain_fixture.h"
 #include "drain/drain_snapshot.h"
 
@@ -157,6 +159,25 @@ TEST_F(DrainAnswerTest, InterruptedCommandsForManyHostsAreAtomic) {
   EXPECT_EQ(count_hosts(&DrainAgent::IsCordoned), 0);
   InterruptCommand(&DrainClient::StartDrain, Issue(SelectRack(1)));
   EXPECT_EQ(count_hosts(&DrainAgent::IsSafeToReboot), kHostCount);
+}
+
+// An open bug: a command over kMaxTransactionBytes takes several transactions.
+TEST_F(DrainAnswerTest, InterruptedCordonOverOneTransactionIsNotAtomic) {
+  AddRackWithLargeDirectives();
+  std::vector<std::string> names(200);
+  for (size_t index = 0; index < names.size(); ++index)
+    names[index] = "r1h" + std::to_string(index);
+  const auto count_cordons = [&] {
+    fleet_.RunFor(5s);
+    return std::ranges::count_if(
+        names, [&](const auto& name) { return fleet_.GetHost(name).agent->IsCordoned(); });
+  };
+  InterruptCommand(&DrainClient::SetCordon, Issue(CreateCordonRequest(names, true)));
+  const int64_t cordon_count = count_cordons();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cordon_count == 0 || cordon_count == 200), "cordon_count");
+
+  ASSERT_TRUE(fleet_.SetCordon(names, true).ok());
+  EXPECT_EQ(count_cordons(), 200);
 }
 
 TEST_F(DrainAnswerTest, PauseDoesNotSucceedForAPartOfADrain) {
