@@ -150,6 +150,24 @@ On kernel queues, `tools/fabric.py` ran `rack_fault_test.cc`'s fleet with a drai
 | Half of the packets lost | 14 to 30 | 30 to 51 | 299 to 413 |
 | Loss of power | 7.4 to 13 | 14 to 20 | the same |
 
+## Noisy paths
+
+On 94 machines, of which some lost 50 to 60% of their CPU time, operations took minutes, where 0.6.0's took under a second ([time-tables.md](time-tables.md)). No simulated case had shown it.
+A trace showed round trips of 20 to 50 ms and a standing delay of 10 to 20 ms that no limit changed. The limit hovered at 10 to 50 KB, about the link's ordinary load, so a late stream never caught up.
+
+| the same machines, one run each | operations' p99.9 / longest, ms |
+| --- | --- |
+| 0.6.0 | 289 / 885 |
+| The limit follows the delay alone | 4,899 / 61,209; 199,716 / 201,097; 33,018 / 38,161 |
+| No limit | 250 / 612 |
+| A least limit of 32 KB for each ms of noise beyond the first | 579 / 1,911 |
+| **128 KB** | 178 / 614; 212 / 867 |
+
+So a noisy path has little protection from a backlog, as in 0.6.0. Two exceptions came from the simulator afterwards, and have not run on those machines. A long quiet path's allowance of half its round trip is no noise:
+quiet peers waited 211 to 268 ms. And the least limit is off for about 100 probes after an overflow, since a link of 4 MB/s jitters by its own frames. In the trace, 4 of 2,220 links overflowed.
+
+Probes that leave in one burst have the same delay and lower the measured noise, so a path whose delay only wanders can still starve a late stream.
+
 ## Open
 
 When the backends' traffic triples while pages fill a downlink, pages take about 15 ms to yield, and the queue overflows after 6. Each such burst delays 5,000 to 25,000 operations by 20 to 60 ms, with or without a fault.

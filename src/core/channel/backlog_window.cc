@@ -22,6 +22,10 @@ constexpr double kInitialLimitBytes = 2 * kMaxPacketBytes;
 // so a host divides this among its links.
 constexpr double kHostMinLimitBytes = 256 << 10;
 constexpr double kMinLimitBytes = 4096;
+// A path whose hosts pause has long delays at any limit, which must not starve a late stream. So
+// its least limit grows by this for each second of noise beyond what a quiet path has.
+constexpr double kNoiseBytesPerSecond = 128e6;
+constexpr Duration kMaxQuietNoise = 2 * kTargetDelay;
 // For each round trip. They let the streams that share a bottleneck converge to equal shares.
 constexpr double kIncreaseBytes = 4000;
 constexpr double kIncreaseBytesPerStream = 1000;
@@ -34,6 +38,8 @@ constexpr int kForeignTrackingProbes = 64;
 // An overflow takes three lost probes in about this many.
 constexpr double kLossTrackingProbes = 32;
 constexpr double kOverflowLossCount = 2.2;
+// What is left of that count about 100 probes later.
+constexpr double kForgottenLossCount = 0.1;
 
 }  // namespace
 
@@ -97,6 +103,11 @@ void BacklogWindow::OnProbeReply(const Reply& reply, const QueueEstimator& estim
   } else if (standing_delay > target && signal.start_time >= last_decrease_time_) {
     LowerLimit(standing_delay, target, now - send_time, now);
   }
+  // The noise includes up to half of the base round trip, which a long quiet path has too.
+  const Duration jitter = signal.noise - (base_round_trip_ / 2);
+  // A slow link's own frames make it jitter, and overflow its buffer at that limit.
+  if (!has_overflowed_ || recent_loss_count_ < kForgottenLossCount)
+    RaiseLimit(kNoiseBytesPerSecond * ToSeconds(jitter - kMaxQuietNoise));
 }
 
 // A lone loss, or one without a long queue, is random or a partition's. Taken for an overflow, it

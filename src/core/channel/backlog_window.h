@@ -17,6 +17,7 @@ namespace cutover {
 // shrinks while they show more. Links that share a bottleneck all see its queue, whichever hosts
 // they belong to. A queue that outlasts the least limit is another sender's, and raises the target.
 // The target rises as the limit for each waiting stream falls, so no link's streams starve.
+// On a noisy path the least limit grows with the noise, since the delays there are not its own.
 // Once a buffer has overflowed, the target is a small part of that buffer.
 // The link's timely streams add what they have in flight to the limit, so they starve no late one.
 class BacklogWindow {

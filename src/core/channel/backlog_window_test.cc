@@ -6,6 +6,8 @@
 #include <deque>
 #include <utility>
 
+#include "base/random.h"
+
 namespace cutover {
 namespace {
 
@@ -101,6 +103,22 @@ TEST_F(BacklogWindowTest, YieldsToAnotherSendersQueueOnlyForAWhile) {
   EXPECT_LT(RunFor(50ms).utilization, 0.05);
   RunFor(200ms);
   EXPECT_GT(RunFor(200ms).utilization, 0.6);
+}
+
+// The delays are those of a host that loses half of its CPU time, and do not depend on the limit.
+TEST_F(BacklogWindowTest, DelaysOfANoisyPathDoNotStarveALateStream) {
+  Random random(1);
+  QueueEstimator estimator;
+  for (int index = 0; index < 400; ++index) {
+    const Duration pause_delay = index % 100 < 50 ? 0ms : 40ms;
+    const Duration round_trip = kRoundTrip + pause_delay + Duration(random.DrawBelow(20'000'000));
+    now_ += 5ms;
+    estimator.AddSample(now_, round_trip);
+    window_.OnProbeReply({.send_time = now_, .round_trip = round_trip}, estimator,
+                         now_ + round_trip);
+  }
+  window_.AddSentBytes(256 << 10, /*is_late=*/true);
+  EXPECT_TRUE(window_.HasRoom());
 }
 
 TEST_F(BacklogWindowTest, LinkWhoseProbesAllQueuedStarvesNoOther) {

@@ -200,7 +200,7 @@ TEST_F(BacklogTest, LogTowardAHostWithoutLargeWindowsKeepsItsSize) {
 TEST_F(BacklogTest, LogStopsGrowingTowardASilentHost) {
   testbed_.GetHost(1).GetProcess().Pause();
   testbed_.GetWorld().RunFor(2s);
-  EXPECT_NEAR(program_.GetIncompleteCount(), kCallsPerMebibyte, kCallsPerMebibyte / 10);
+  EXPECT_NEAR(program_.GetIncompleteCount(), kCallsPerMebibyte, kCallsPerMebibyte / 10.0);
 }
 
 TEST_F(BacklogTest, LogGrowsOnlyWithinTheHostsMemory) {
