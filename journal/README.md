@@ -37,7 +37,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [page-transfer](page-transfer.md) | Threads, system calls and frames of the page transport |
 | [page-compression](page-compression.md) | First copies are compressed on idle cores, and untouched memory is skipped |
 | [changed-blocks](changed-blocks.md) | Later copies carry only the blocks whose hash has changed |
-| [page-pacing](page-pacing.md) | Pages are paced so that they build no queue |
+| [page-pacing](page-pacing.md) | Pages are paced so that they build no queue, also on hosts that pause |
 | [first-touch](first-touch.md) | The cost of a destination's first store to a page |
 | [copy-interference](copy-interference.md) | How a copy delays the host loop |
 | [cipher](cipher.md) | AES-GCM with vector instructions under Debian's OpenSSL |
@@ -49,6 +49,8 @@ One file for each design decision: the problem, each option with its numbers, an
 | [rack-scheduler](rack-scheduler.md) | A drain's sources are scheduled from one view |
 | [plan-edits](plan-edits.md) | The scheduler edits the sources' plans, and makes room for large VMs; a dry run samples pages |
 | [placement](placement.md) | Packing, pairing and patched hosts |
+| [placement-groups](placement-groups.md) | Peers and affinity groups stay together, and plans make room |
+| [rollouts](rollouts.md) | Patching a fleet from one record, host by host |
 | [late-binding](late-binding.md) | Fixed quotas on spare hosts. **Superseded** by [rack-scheduler](rack-scheduler.md) |
 | [destination-liveness](destination-liveness.md) | Placement probes the hosts that it depends on |
 | [drain-concurrency](drain-concurrency.md) | How many attempts a source runs at once |
@@ -67,6 +69,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [congestion](congestion.md) | Reordering, and a window for each link |
 | [backlog](backlog.md) | Backlogs on a link with spare capacity |
 | [late-streams](late-streams.md) | Backlogs yield to streams that are on time |
+| [stream-windows](stream-windows.md) | Windows and send logs follow the bandwidth-delay product |
 | [receiver-feedback](receiver-feedback.md) | A busy host asks for batches, and slows floods |
 | [incast](incast.md) | One host under the retries of a thousand |
 | [retry-collapse](retry-collapse.md) | A budget for retries |
@@ -93,7 +96,11 @@ One file for each design decision: the problem, each option with its numbers, an
 | [etcd-overload](etcd-overload.md) | Admission of a fleet's requests |
 | [late-commands](late-commands.md) | Late copies of an operator's command |
 | [joining-backoff](joining-backoff.md) | How 10,000 hosts join a generation |
-| [repeated-starts](repeated-starts.md) | A lease for planning a drain, which is only a patch |
+| [repeated-starts](repeated-starts.md) | One host at a time plans a drain |
+| [atomic-commands](atomic-commands.md) | A command for many hosts is one transaction |
+| [host-reports](host-reports.md) | A draining host reports only changes |
+| [bulk-claims](bulk-claims.md) | VMs are claimed in batches after a restart of etcd |
+| [attempt-pacing](attempt-pacing.md) | Attempts slow down when etcd does |
 | [drain-answers](drain-answers.md) | What a cordon or a drain may report |
 | [recorded-answers](recorded-answers.md) | When `migrate` may answer |
 | [host-list](host-list.md) | Listing hosts and VMs |
