@@ -109,3 +109,34 @@ Fifteen machines are enough: six sources, six destinations, two backend hosts an
 
 With that repaired and the solver rewritten, does the median source beat 0.6.0's, and does a source that loses CPU time still set the drain's time? Fifteen machines have a sixth of the peers and less noise,
 and their healthy sources had no gap to close, so only the 94 can say.
+
+## Growth on hosts that pause
+
+94 other machines, which lost two to three times as much CPU time as the last ones. The runs are in the order of the columns, one each, built without LTO except for 0.6.0, and stopped after 250 s.
+The first is commit 45941571. The last three are a little later, and add a [least limit for late streams](late-streams.md#noisy-paths). In the first two no checker found a violation.
+The coordinator's reports of the last three were lost with its machine, except for the figures below, so their checkers' verdicts and their shares of sending and waiting are unknown.
+
+| | random bytes | 0.6.0, random bytes | random, least limit of 32 KB/ms | random, 128 KB/ms | real memory, 128 KB/ms |
+| --- | --- | --- | --- | --- | --- |
+| The drain, s | Stopped, with 20 VMs on one source | Stopped, with 130 VMs left | 142 | 149 | 108 |
+| The limit, s; bare MiB/s | 58; 5,623 | 66; 4,931 | 59; 5,572 | 64; 5,124 | 62; 5,271 |
+| The drain over its limit | over 4.3 | over 3.8 | **2.4** | **2.3** | **1.7** |
+| The slowest pair's 8 GiB at its own bare rate, s | 370 | 329 | 228 | 239 | 194 |
+| First attempt started: half / 90% / last, s | 0.3 / 0.4 / 0.8 | | | | |
+| Source empty: first / half / 90% / last, s | 38 / 67 / 91 / not ended | 38 / 106 / not ended | 46 / 81 / 108 / 142 | 30 / 72 / 106 / 149 | 30 / 42 / 63 / 108 |
+| Sources' time up to the 90%: first copies; waiting for other sources; all else | 74%; 25%; 1% | | | | |
+| Sources' cores: page threads, the rest of the daemon, tunnel and kernel, stolen, idle | 5, 10, 30, 16, 40% | 5, 9, 26, 21, 38% | 4, 10, 30, 16, 40% | 5, 10, 30, 17, 38% | 4, 30, 29, 12, 25% |
+| Disk | none | | | | |
+| The median source's wire rate over its bare copy's | 0.94 | 0.64 | 0.86 | 0.98 | 0.75 |
+| An operation: p50 / p99 / longest, ms | 12 / 153 / **61,209** | 15 / 157 / 885 | 16 / 174 / 1,911 | 14 / 93 / 614 | 14 / 106 / 867 |
+| The same before the drain | 13 / 178 / 7,529 | 14 / 108 / 577 | 15 / 112 / 355 | 16 / 91 / 427 | 14 / 87 / 384 |
+| Pairs of VMs that stayed on one host | 64% | | | | |
+| Why the last was last: its stolen CPU time; its rate and its bare copy's, MiB/s | 59%; 23 and 29 | 59%; 4 and 25 | 12%; 58 and 116, not traced | 50%; 55 and 172 | 47%; 35 and 42 |
+
+- **The median source now sends at its bare copy's rate,** and ends at 1.1 to 1.4 times the limit, against 1.6 in 0.6.0. That ratio is flattered: a bare copy has one destination, and a source has up to 16.
+- **The runs found a regression of minutes in the latency tail,** from the limit on late streams. It is repaired in the last two columns.
+- A run that also added a quarter of the noise in each round of the page rate took 79 s for half of the sources and 167 for 90%, with 23% stolen. It showed no gain, and was dropped.
+- **The tail is still the sick sources.** The limit sums all pairs, and ignores that one source's own cut is tighter: the slowest pair's bare copy would have taken longer than each drain that ended.
+  Which machines are sick changes within a minute, so a bare copy before the drain does not predict it.
+
+What stands in the way is the CPU of a source that loses half of it: 17 to 21% of its cores are idle, and most of the rest goes to the tunnel. Only fewer packets or bytes would shorten that tail.

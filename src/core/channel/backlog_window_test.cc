@@ -1,5 +1,6 @@
 #include "channel/backlog_window.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -119,6 +120,22 @@ TEST_F(BacklogWindowTest, DelaysOfANoisyPathDoNotStarveALateStream) {
   }
   window_.AddSentBytes(256 << 10, /*is_late=*/true);
   EXPECT_TRUE(window_.HasRoom());
+}
+
+// An open bug: the probes of one burst have the same delay, so the path counts as quiet.
+TEST_F(BacklogWindowTest, WanderingDelayStarvesALateStream) {
+  Random random(1);
+  Sender& sender = senders_.front();
+  uint64_t min_bytes = UINT64_MAX;
+  for (int interval = 0; interval < 20; ++interval) {
+    sender.sent_bytes = 0;
+    for (int step = 0; step < 50; ++step) {
+      foreign_delay_ = (interval < 5 ? 0ms : 40ms) + Duration(random.DrawBelow(20'000'000));
+      RunFor(2ms);
+    }
+    if (interval >= 5) min_bytes = std::min(min_bytes, sender.sent_bytes);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_bytes, 256 << 10), "min_bytes");
 }
 
 TEST_F(BacklogWindowTest, LinkWhoseProbesAllQueuedStarvesNoOther) {
