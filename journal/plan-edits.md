@@ -77,3 +77,5 @@ The sample cannot show a working set, so a guest's writes during its copy count 
 - Hot guests do not take turns.
 - Drains share a scheduler only up to 128 sources, and a new drain's plan does not see the edits to a running one.
 - The code grew: 1,900 lines with headers, from 1,400.
+
+The dry run first bounded a guest's resent bytes by its size. It then rejected a deadline of 15 s, at 17.2 s, for a drain that took 12.6. A throttled guest takes about 1.5 times its limit, so the bound is half of its size.

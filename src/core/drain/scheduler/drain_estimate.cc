@@ -36,12 +36,12 @@ uint64_t GetPageRate(uint64_t raw_rate) {
   return static_cast<uint64_t>(std::ceil(kLinkEfficiency * static_cast<double>(raw_rate)));
 }
 
-// A guest's writes during its copy are sent again. They are at most its size, since a faster guest
-// is throttled.
+// A guest's writes during its copy are sent again. They are at most about half of its size, since a
+// faster guest is throttled (journal/convergence.md).
 double GetWireFraction(const records::HostLoad& load, uint64_t bytes_per_second) {
   auto size_bytes = static_cast<double>(load.data_bytes());
   for (const records::HostLoad::Writer& writer : load.writers()) {
-    size_bytes += std::min(static_cast<double>(writer.data_bytes()),
+    size_bytes += std::min(static_cast<double>(writer.data_bytes()) / 2,
                            static_cast<double>(writer.dirty_bytes_per_second()) *
                                GetTransferSeconds(writer.data_bytes(), bytes_per_second));
   }

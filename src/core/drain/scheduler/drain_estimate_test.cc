@@ -76,7 +76,7 @@ TEST_F(DrainEstimateTest, CountsWhatAGuestWritesUnlessTheDrainIsUrgent) {
   Timer writer(fleet_.GetHost("r0h0").client.GetTimers(), [&] { ++memories_.front().version; });
   v1::StartDrainRequest request = SelectRack(0);
   writer.StartAfter(200ms);
-  EXPECT_EQ(PlanDrain(request).estimated_bytes(), 2 * kGiB);
+  EXPECT_EQ(PlanDrain(request).estimated_bytes(), 3 * kGiB / 2);
   request.mutable_settings()->set_urgent(true);
   writer.StartAfter(200ms);
   EXPECT_EQ(PlanDrain(request).estimated_bytes(), kGiB);
