@@ -140,3 +140,9 @@ The coordinator's reports of the last three were lost with its machine, except f
   Which machines are sick changes within a minute, so a bare copy before the drain does not predict it.
 
 What stands in the way is the CPU of a source that loses half of it: 17 to 21% of its cores are idle, and most of the rest goes to the tunnel. Only fewer packets or bytes would shorten that tail.
+
+## The question for the run at full size
+
+All runs so far moved a tenth of the memory. Do 1,600 guests of 2 GiB drain within the brief's 30 minutes, and what fails or slows down only at that size: attempts that last minutes, destinations that
+fill to 90%, memory that a machine has never touched, or a scheduler with 115 sources? A machine holds 28 GiB of guests, so it takes 115 sources and 127 destinations. Six machines first show whether
+that much fits, and how long filling it takes.
