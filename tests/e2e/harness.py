@@ -90,7 +90,10 @@ class Guest:
 
     def has_reply(self, timeout_seconds):
         """Valid while at most one request is unanswered, since replies are read ahead."""
-        return bool(select.select([self.process.stdout], [], [], timeout_seconds)[0])
+        # select() refuses a descriptor over 1,023, which a test with hundreds of guests has.
+        poller = select.poll()
+        poller.register(self.process.stdout, select.POLLIN)
+        return bool(poller.poll(1000 * timeout_seconds))
 
     def receive(self):
         assert self.has_reply(TIMEOUT_SECONDS), "timeout while waiting for a reply"

@@ -1,6 +1,7 @@
 """Checks the record of a rollout against each of its rules. Times are Unix seconds."""
 
 import collections
+import itertools
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -13,6 +14,9 @@ BUSY_STATES = ("draining", "ready", "patching")
 DETECTION_SECONDS = 5
 # From a host's claim in the directory until its maintenance command runs, without a fault.
 COMMAND_START_SECONDS = 3
+MAX_SEND_SECONDS = 0.2
+# Retransmission and reconnection timers may still be backed off this long after a repair.
+RECOVERY_SECONDS = 1
 
 
 @dataclass
@@ -49,8 +53,13 @@ class Record:
     def select_commands(self, *arguments: str) -> list[Event]:
         return [event for event in self.select("command") if event["arguments"] in arguments]
 
-    def select_faults(self, action: str) -> list[Event]:
-        return [fault for fault in self.select("fault") if fault["action"] == action]
+    def select_faults(self, *actions: str) -> list[Event]:
+        return [fault for fault in self.select("fault") if fault["action"] in actions]
+
+    def list_vm_listings(self) -> list[list[Event]]:
+        """Return them in order. One client makes them, so they do not overlap."""
+        return [listing["result"] for listing in self.select_commands("vm list")
+                if listing["status"] == 0] + [final["vms"] for final in self.select("final")]
 
 
 def check_run(record: Record) -> Iterator[str]:
@@ -104,8 +113,8 @@ def check_budget(record: Record) -> Iterator[str]:
         if start in checked_starts:
             continue
         checked_starts.add(start)
-        down_hosts = {fault["host"] for action in ("kill", "pause", "isolate_host")
-                      for fault in record.select_faults(action)
+        down_hosts = {fault["host"] for fault in record.select_faults(
+                          "kill", "crash_machine", "pause", "isolate_host")
                       if fault["start"] + DETECTION_SECONDS < start < fault["end"]}
         if down_hosts and len(busy_hosts | down_hosts) > budget:
             yield f"{sorted(busy_hosts)} are taken at {start} while {sorted(down_hosts)} are down"
@@ -148,7 +157,7 @@ def check_cordons(record: Record) -> Iterator[str]:
 
 
 def check_vms(record: Record) -> Iterator[str]:
-    kills = record.select_faults("kill")
+    kills = record.select_faults("kill", "crash_machine")
     for name, host in record.lost_vms.items():
         if host not in {kill["host"] for kill in kills}:
             yield f"VM {name} is lost with {host}, which no fault has killed"
@@ -178,16 +187,74 @@ def check_reported_losses(record: Record) -> Iterator[str]:
 
 def check_anti_affinity(record: Record) -> Iterator[str]:
     groups = {vm["name"]: vm["group"] for vm in record.select("vm") if vm["group"]}
-    for final in record.select("final"):
-        counts = collections.Counter((vm["host"], groups[vm["name"]]) for vm in final["vms"]
+    for vms in record.list_vm_listings():
+        counts = collections.Counter((vm["host"], groups[vm["name"]]) for vm in vms
                                      if vm["name"] in groups and vm["state"] == "running")
         for (host, group), count in counts.items():
             if count > 1:
                 yield f"{host} holds {count} VMs of anti-affinity group {group}"
 
 
+def check_single_owners(record: Record) -> Iterator[str]:
+    """P4: an epoch has one owner and never decreases, and no host keeps a further copy."""
+    owners: dict[str, tuple[int, str]] = {}
+    for vms in record.list_vm_listings():
+        for vm in vms:
+            if vm["state"] != "running":
+                continue
+            epoch, host = owners.get(vm["name"], (0, vm["host"]))
+            if vm["epoch"] < epoch or (vm["epoch"] == epoch and vm["host"] != host):
+                yield f"{vm} is listed after epoch {epoch} on {host}"
+            owners[vm["name"]] = vm["epoch"], vm["host"]
+    for final in record.select("final"):
+        counts = collections.Counter(vm["host"] for vm in final["vms"] if vm["state"] == "running")
+        for host, count in final["vm_counts"].items():
+            if count != counts[host]:
+                yield f"{host} runs {count} VMs at the end, and `vm list` has {counts[host]}"
+
+
+def check_reported_moves(record: Record) -> Iterator[str]:
+    """The report has each move that a listing showed. A dead host or a restore can lose one."""
+    if record.select_faults("kill", "crash_machine", "restore_etcd"):
+        return
+    paths = collections.defaultdict(list)
+    for vms in record.list_vm_listings():
+        for vm in vms:
+            paths[vm["name"]].append(vm["host"])
+    for report in record.select_commands("rollout report")[-1:]:
+        counts = {vm["name"]: vm["moves"] for vm in report["result"]["vms"]}
+        for name, hosts in paths.items():
+            if (count := len(list(itertools.groupby(hosts))) - 1) > counts.get(name, 0):
+                yield f"VM {name} moved {count} times, and the report has {counts.get(name, 0)}"
+
+
+def list_possible_owners(record: Record, names: list[str], start: float, end: float) -> set[str]:
+    listings = [listing for listing in record.select_commands("vm list") if listing["status"] == 0]
+    first = max((item["start"] for item in listings if item["end"] < start), default=0)
+    last = min((item["start"] for item in listings if item["start"] > end), default=math.inf)
+    return {vm.get(field) for listing in listings if first <= listing["start"] <= last
+            for vm in listing["result"] if vm["name"] in names
+            for field in ("host", "source", "destination")}
+
+
+def list_late_sends(record: Record) -> list[Event]:
+    """P5: return the late sends that no fault excuses. A patch is no fault."""
+    def is_excused(send: Event) -> bool:
+        faults = [fault for fault in record.select("fault") if fault["action"] != "kill_command"
+                  and fault["start"] < send["end"]
+                  and send["start"] < fault["end"] + RECOVERY_SECONDS]
+        return len(faults) > 1 or any(
+            fault["action"] == "restore_etcd" or
+            fault["action"] != "cut_off_from_etcd" and fault.get("host", "") in
+            list_possible_owners(record, send["vms"], fault["start"], send["end"])
+            for fault in faults)
+
+    return [send for send in record.select("late_send") if not is_excused(send)]
+
+
 CHECKS = (check_run, check_patches, check_statuses, check_budget, check_soak, check_pauses,
-          check_cordons, check_vms, check_reported_losses, check_anti_affinity)
+          check_cordons, check_vms, check_reported_losses, check_anti_affinity, check_single_owners,
+          check_reported_moves)
 
 
 def find_violations(record: Record) -> list[str]:

@@ -13,7 +13,7 @@ from typing import Any
 
 from harness import CUTOVERD, Guest, open_channel, wait_until
 from partition_harness import MEMBERS, Fleet
-from rollout_checks import Event, Options
+from rollout_checks import MAX_SEND_SECONDS, Event, Options
 
 HOST_MEBIBYTES = 1024
 PAGE_BYTES = 4096
@@ -26,6 +26,10 @@ bandwidth = "1MiB/s"
 command = ["/bin/sh", "-c", "date +%s.%N >>{directory}/patches"]
 boot_id_file = "{directory}/boot-id"
 """
+
+
+class UnexpectedReplyError(Exception):
+    pass
 
 
 class Recorder:
@@ -149,21 +153,46 @@ class Recorder:
 
     def run_pair(self, rng: random.Random, names: list[str], sender: Guest, receiver: Guest,
                  sender_port: int, receiver_port: int, handle: int) -> None:
-        """Each acknowledged write and notification must be visible to the receiver."""
-        round_count = 0
-        while not self.is_ended.wait(rng.uniform(0, 0.05)):
-            value = rng.randbytes(16).hex()
-            for guest, op, fields, expected in (
-                    (sender, "write_grant", {"handle": handle, "offset": 0, "hex": value}, {}),
-                    (sender, "notify", {"port": sender_port}, {}),
-                    (receiver, "take_pending", {}, {"ports": [receiver_port]}),
-                    (receiver, "read_memory", {"address": 0, "length": 16}, {"hex": value})):
-                if not (reply := guest.request(op, **fields)).items() >= {
-                        "ok": True, **expected}.items():
-                    self.add_event("unexpected_reply", vms=names, op=op, reply=reply)
-                    return
-            round_count += 1
-        self.add_event("pair", vms=names, round_count=round_count)
+        """Each acknowledged write, notification and rebind must be visible to the receiver."""
+        round_count, send_seconds = 0, []
+
+        def call(guest: Guest, op: str, expected: Event | None = None, **fields: Any) -> Event:
+            start = time.time()
+            reply: Event = guest.request(op, **fields)
+            if not reply.items() >= {"ok": True, **(expected or {})}.items():
+                self.add_event("unexpected_reply", vms=names, op=op, reply=reply)
+                raise UnexpectedReplyError
+            if guest is sender:
+                send_seconds.append(time.time() - start)
+                if send_seconds[-1] > MAX_SEND_SECONDS:
+                    self.add_event("late_send", vms=names, op=op, start=start)
+            return reply
+
+        with contextlib.suppress(UnexpectedReplyError):
+            while not self.is_ended.wait(rng.uniform(0, 0.05)):
+                value = rng.randbytes(16).hex()
+                call(sender, "write_grant", handle=handle, offset=0, hex=value)
+                call(sender, "notify", port=sender_port)
+                call(receiver, "take_pending", {"ports": [receiver_port]})
+                call(receiver, "read_memory", {"hex": value}, address=0, length=16)
+                if rng.random() < 0.2:
+                    port = call(receiver, "allocate_port", remote=names[0])["port"]
+                    call(sender, "rebind", port=sender_port, remote=names[1], remote_port=port)
+                    call(receiver, "get_port", {"state": "unbound"}, port=receiver_port)
+                    call(receiver, "close", port=receiver_port)
+                    call(receiver, "get_port", {"state": "bound", "bind_count": 1,
+                                                "remote_port": sender_port}, port=port)
+                    receiver_port = port
+                round_count += 1
+        self.add_event("pair", vms=names, round_count=round_count, send_count=len(send_seconds))
+
+    def measure_timer_delays(self, _: random.Random) -> None:
+        """Record when this process ran late, which then also delays its reading of a reply."""
+        while not self.is_ended.is_set():
+            start = time.time()
+            time.sleep(0.005)
+            if time.time() - start > MAX_SEND_SECONDS / 4:
+                self.add_event("recorder_delay", start=start)
 
     def audit_vms(self) -> None:
         for vm in self.retry_command("vm", "list"):
@@ -183,7 +212,10 @@ class Recorder:
             [self.hosts, busy_hosts or self.hosts, [self.status.get("driver") or self.hosts[0]]]))
         seconds = rng.choice((0.3, 2, self.options.max_fault_seconds))
         with self.node_locks[host], self.record_interval("fault", action=action, host=host):
-            if action == "kill":
+            if action == "crash_machine":
+                self.fleet.kill(host)
+                self.configure_host(host, self.fleet.programs[host])
+            if action in ("kill", "crash_machine"):
                 self.restart_daemon(host, seconds)
             elif action == "pause":
                 self.fleet.send_signal(host, signal.SIGSTOP)
@@ -276,6 +308,9 @@ class Recorder:
             self.start_thread(self.run_machine, host)
         for arguments in (("rollout", "status"), ("host", "list"), ("vm", "list")):
             self.start_thread(self.observe_fleet, *arguments)
+        self.start_thread(self.measure_timer_delays)
+        self.run_command("rollout", "start", "--dry-run", "--max-unavailable",
+                         self.options.max_unavailable)
         self.start_thread(self.inject_faults)
         self.run_rollout()
         self.is_ending.set()
@@ -286,4 +321,5 @@ class Recorder:
         self.audit_vms()
         self.retry_command("rollout", "report")
         self.add_event("final", hosts=self.retry_command("host", "list"),
-                       vms=self.retry_command("vm", "list"))
+                       vms=self.retry_command("vm", "list"),
+                       vm_counts={host: self.count_vms(host) for host in self.hosts})

@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollout_checks import Event, Options, Record, find_violations
+from rollout_checks import Event, Options, Record, find_violations, list_late_sends
 
 HOSTS = ("a", "b", "c")
 
@@ -24,10 +24,15 @@ def create_status(start: float, arguments: str = "rollout status", state: str = 
                           {"state": state, "hosts": hosts, "lost_vms": [], "end_unix_ms": 50_000})
 
 
-def create_final(*vm_hosts: str, state: str = "running", is_cordoned: bool = False) -> Event:
+def create_vms(*hosts: str, state: str = "running", epoch: int = 2) -> list[Event]:
+    return [{"name": f"vm{index}", "host": host, "state": state, "epoch": epoch}
+            for index, host in enumerate(hosts)]
+
+
+def create_final(*vm_hosts: str, state: str = "running", is_cordoned: bool = False,
+                 epoch: int = 2) -> Event:
     return {"kind": "final", "hosts": [{"name": "a", "cordoned": is_cordoned}],
-            "vms": [{"name": f"vm{index}", "host": host, "state": state}
-                    for index, host in enumerate(vm_hosts)]}
+            "vms": create_vms(*vm_hosts, state=state, epoch=epoch), "vm_counts": {}}
 
 
 VALID_EVENTS = [
@@ -63,8 +68,24 @@ def test_valid_record_passes() -> None:
     ("check_vms", [create_final("a", state="lost")]),
     ("check_vms", [{"kind": "vm", "name": "missing", "group": None}]),
     ("check_vms", [{"kind": "unexpected_reply", "vms": ["vm0"], "reply": {"ok": False}}]),
-    ("check_reported_losses", [create_command("vm list", 5, [{"name": "x", "state": "lost"}])]),
-    ("check_anti_affinity", [create_final("a", "a")]),
+    ("check_reported_losses", [create_command("vm list", 5, create_vms("a", state="lost"))]),
+    ("check_anti_affinity", [create_final("a", "a", epoch=4)]),
+    ("check_anti_affinity", [create_command("vm list", 5, create_vms("a", "a", epoch=1))]),
+    ("check_single_owners", [create_command("vm list", 5, create_vms("c"))]),
+    ("check_single_owners", [create_command("vm list", 5, create_vms("a", epoch=4))]),
+    ("check_single_owners", [{**create_final("a", "b"), "vm_counts": {"a": 1, "c": 1}}]),
+    ("check_reported_moves", [create_command("vm list", 5, create_vms("c", epoch=1)),
+                              create_command("rollout report", 60, {"vms": []})]),
 ])
 def test_planted_violation_is_detected(check: str, events: list[Event]) -> None:
     assert list_failed_checks(events) == [check]
+
+
+@pytest.mark.parametrize("action, host, is_excused", [
+    ("pause", "a", True), ("pause", "c", False), ("cut_off_from_etcd", "a", False)])
+def test_only_a_fault_of_an_owner_excuses_a_late_send(action: str, host: str,
+                                                      is_excused: bool) -> None:
+    send = {"kind": "late_send", "vms": ["vm0", "vm1"], "start": 10, "end": 11}
+    events = [send, create_command("vm list", 5, create_vms("a", "b")),
+              {"kind": "fault", "action": action, "host": host, "start": 9, "end": 11}]
+    assert list_late_sends(Record(events, Options())) == ([] if is_excused else [send])

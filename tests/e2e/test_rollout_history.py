@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 
 from partition_harness import Fleet, run_in_namespace
-from rollout_checks import Options, Record, find_violations
+from rollout_checks import Options, Record, find_violations, list_late_sends
 from rollout_record import Recorder
 
 
@@ -29,8 +29,12 @@ def test_rollout_keeps_its_rules(fleet: Fleet, settings: dict[str, Any]) -> None
         "faults": collections.Counter(fault["action"] for fault in record.select("fault")),
         "lost_vms": len(record.lost_vms),
         "guest_rounds": sum(pair["round_count"] for pair in record.select("pair")),
+        "sends": sum(pair["send_count"] for pair in record.select("pair")),
+        "late_send_seconds": [round(send["end"] - send["start"], 2)
+                              for send in list_late_sends(record)],
+        "recorder_delays": len(record.select("recorder_delay")),
         "total": record.select_commands("rollout report")[-1]["result"]["total"],
         "vms_by_host": [host["vm_count"] for host in record.select("final")[0]["hosts"]]}))
     assert (violations := find_violations(record)) == [], "\n".join(violations)
-    if not {"kill", "restore_etcd"} & set(recorder.options.faults):
+    if not {"kill", "crash_machine", "restore_etcd"} & set(recorder.options.faults):
         assert states == {"patched": len(recorder.hosts)}
