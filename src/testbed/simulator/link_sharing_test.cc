@@ -125,9 +125,13 @@ TEST_F(LinkSharingTest, AttemptsOnOneSlowPathNeverNameTheSourcesLink) {
 }
 
 TEST_F(LinkSharingTest, LoneAttemptNamesItsSourcesLinkAsItsBottleneck) {
-  Migrate(CreateFullVm(), kSpareHost);
   LimitLink(kSource);
   EXPECT_EQ(Migrate(CreateFullVm(), kDestination).bottleneck(), v1::BOTTLENECK_LINK);
+}
+
+TEST_F(LinkSharingTest, FirstAttemptOnASlowPathNeverNamesTheSourcesLink) {
+  LimitLink(kDestination);
+  EXPECT_EQ(Migrate(CreateFullVm(), kDestination).bottleneck(), v1::BOTTLENECK_PATH);
 }
 
 TEST_F(LinkSharingTest, LoneAttemptOnASlowPathNeverNamesTheSourcesLink) {

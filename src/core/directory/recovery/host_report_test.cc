@@ -209,7 +209,7 @@ TEST_F(HostReportTest, ReportAndAuditBoundTheirConcurrentRequests) {
     while (!is_done()) {
       const uint64_t count = first_.host.store.GetCommitCount();
       RunFor(500us);
-      ASSERT_LE(first_.host.store.GetCommitCount() - count, 256 + 4);
+      ASSERT_LE(first_.host.store.GetCommitCount() - count, 256);
     }
   };
   const auto has_all_records = [&] {

@@ -77,7 +77,7 @@ class LargeHostTest : public DrainFixture {
 
 TEST_F(LargeHostTest, WaitingDrainWritesLittleAndShowsEveryVm) {
   const uint64_t id = StartBlockedDrain(1000);
-  fleet_.RunFor(5s);
+  fleet_.RunFor(1s);
 
   EXPECT_LT(CountWrites(12s, [&] { ExpectRecentReport(); }).size_bytes, 32 * kKiB);
   const v1::DrainStatus status = GetStatus(id);
