@@ -1,7 +1,8 @@
 include(GNUInstallDirs)
 cutover_use_guest_options()
 
-set(emulation_sources lib/clocks.c lib/descriptors.c lib/signal_actions.c lib/system_calls.c)
+set(emulation_sources lib/clocks.c lib/descriptors.c lib/memory_map.c lib/random.c
+                      lib/signal_actions.c lib/system_calls.c)
 add_library(cutover-guest STATIC lib/accounts.c lib/calls.c lib/grant_access.c lib/queues.c
             lib/rings.c ${emulation_sources})
 target_include_directories(cutover-guest PUBLIC

@@ -4,7 +4,8 @@
 
 #include <stdint.h>
 
-#define ABI_VERSION 1
+// A host runs the images of its version and of earlier ones. Hosts of release 0.6.0 have version 1.
+#define ABI_VERSION 2
 #define ABI_PAGE_SIZE 4096
 
 // Guest memory holds, in order: the stack, the console, the image and the heap. The stack comes
@@ -30,6 +31,7 @@
 #define ABI_DIRTY_WORDS (ABI_MAX_MEMORY_BYTES / ABI_PAGE_SIZE / 64)
 #define ABI_MAX_FAULT_PAGES 16
 #define ABI_MAX_POLL_NS 320000
+#define ABI_RANDOM_BYTES 256
 #define ABI_NOTE_NAME "Cutover"
 #define ABI_PAUSE_SIGNAL SIGUSR1
 // The runner unmaps each revoked page of the window, and then calls msync there.
@@ -219,4 +221,6 @@ struct abi_control {
   // The runner sets it before the guest's first instruction on this host.
   uint32_t has_resumed;
   struct abi_extra_registers extra_registers;
+  // As `clock_buffer`, for getrandom.
+  uint8_t random_buffer[ABI_RANDOM_BYTES];
 };

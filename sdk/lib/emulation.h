@@ -26,6 +26,16 @@ long cutover_emulate_fcntl(unsigned descriptor, int command, unsigned argument);
 // For a call that no descriptor supports. Returns `-error_number` if `descriptor` is open.
 long cutover_reject_descriptor(unsigned descriptor, int error_number);
 
+long cutover_emulate_brk(uint64_t address);
+long cutover_emulate_mmap(uint64_t address, uint64_t size, int protection, int flags,
+                          unsigned descriptor);
+long cutover_emulate_munmap(uint64_t address, uint64_t size);
+long cutover_emulate_mremap(uint64_t address, uint64_t size, uint64_t new_size, int flags);
+long cutover_emulate_mprotect(uint64_t address, uint64_t size, int protection);
+long cutover_emulate_madvise(uint64_t address, uint64_t size, int advice);
+
+long cutover_emulate_getrandom(uint8_t* output, size_t size, unsigned flags);
+
 struct kernel_sigaction {
   uint64_t handler, flags, restorer, mask;
 };

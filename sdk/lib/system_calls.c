@@ -4,6 +4,7 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <malloc.h>
 #include <signal.h>
 #include <stdio.h>
 
@@ -47,36 +48,23 @@ __asm__(
     ".popsection\n");
 // clang-format on
 
-extern char _end[];
+// Null if the program has its own allocator.
+#pragma weak mallopt
 
 static bool is_library_initialized;
 
-static long set_heap_end(uint64_t address) {
-  static uint64_t heap_end = (uint64_t)_end;
-  if (address < (uint64_t)_end || address > ABI_MEMORY_ADDRESS + CONTROL->memory_bytes) {
-    return heap_end;
-  }
-  // calloc expects memory that the heap gains to be zero.
-  if (address < heap_end) clear_bytes((void*)address, heap_end - address);
-  return heap_end = address;
-}
-
 static long get_fixed_result(const struct system_call* call) {
   switch (call->number) {
-    // A host of version 0.5 traps it. Every wait checks its deadline again.
-    case SYS_restart_syscall:
-      return -EINTR;
     case SYS_getpid:
     case SYS_gettid:
     case SYS_set_tid_address:
     case SYS_getuid:
     case SYS_geteuid:
+    case SYS_getgid:
+    case SYS_getegid:
       return 1;
     case SYS_sched_yield:
       return 0;
-    // malloc then uses brk.
-    case SYS_mmap:
-      return -ENOMEM;
     // A guest has no files.
     case SYS_access:
     case SYS_open:
@@ -87,8 +75,9 @@ static long get_fixed_result(const struct system_call* call) {
       return -ENOENT;
     // The C library tries these and does without them.
     case SYS_fstat:
-    case SYS_getrandom:
-    case SYS_madvise:
+    case SYS_mlock:
+    case SYS_mlock2:
+    case SYS_munlock:
     case SYS_newfstatat:
     case SYS_arch_prctl:
     case SYS_prlimit64:
@@ -128,7 +117,18 @@ __attribute__((used)) static long emulate_system_call(const struct system_call* 
     case SYS_fsync:
       return cutover_reject_descriptor(arguments[0], EINVAL);
     case SYS_brk:
-      return set_heap_end(arguments[0]);
+      return cutover_emulate_brk(arguments[0]);
+    case SYS_mmap:
+      return cutover_emulate_mmap(arguments[0], arguments[1], arguments[2], arguments[3],
+                                  arguments[4]);
+    case SYS_munmap:
+      return cutover_emulate_munmap(arguments[0], arguments[1]);
+    case SYS_mremap:
+      return cutover_emulate_mremap(arguments[0], arguments[1], arguments[2], arguments[3]);
+    case SYS_madvise:
+      return cutover_emulate_madvise(arguments[0], arguments[1], arguments[2]);
+    case SYS_getrandom:
+      return cutover_emulate_getrandom((void*)arguments[0], arguments[1], arguments[2]);
     case SYS_clock_gettime:
       return cutover_emulate_clock_gettime(arguments[0], (void*)arguments[1]);
     case SYS_clock_getres:
@@ -152,9 +152,10 @@ __attribute__((used)) static long emulate_system_call(const struct system_call* 
                                          (void*)arguments[2]);
     case SYS_tgkill:
       return cutover_emulate_tgkill(arguments[2], call->return_address);
-    // No page's protection changes, but the C library would not start after an error.
+    // The C library would not start if it could not protect its relocations.
     case SYS_mprotect:
-      return is_library_initialized ? -ENOSYS : 0;
+      if (!is_library_initialized) return 0;
+      return cutover_emulate_mprotect(arguments[0], arguments[1], arguments[2]);
     default:
       return get_fixed_result(call);
   }
@@ -164,4 +165,6 @@ __attribute__((constructor)) static void finish_initialization(void) {
   is_library_initialized = true;
   // Otherwise the C library would hold a guest's output until it has a whole buffer.
   setvbuf(stdout, NULL, _IOLBF, 0);
+  // The heap can grow a large block in place, where mremap would copy it.
+  if (mallopt != NULL) mallopt(M_MMAP_MAX, 0);
 }

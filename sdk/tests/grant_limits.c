@@ -49,7 +49,7 @@ static void run_mapper(cutover_vm granter) {
   REQUIRE(map_granter(address, 1, PROT_READ, page + 1) == -EPERM);
   REQUIRE(map_granter(address, 2, PROT_READ, page) == -EPERM);
   REQUIRE(map_granter(address + ABI_PAGE_SIZE, 1, PROT_READ, page) == -EPERM);
-  REQUIRE(map_granter(1L << 40, 1, PROT_READ, page) == -ENOMEM);
+  REQUIRE(map_granter(1L << 40, 1, PROT_READ, page) == -EBADF);
 
   cutover_unmap_grant(mapping, &request);
   REQUIRE(cutover_wait_for_request(&request) == CUTOVER_OK);

@@ -142,9 +142,10 @@ def mixed_cluster(tmp_path):
 
 @needs_x86_64
 def test_native_calls_have_the_same_results_on_both_versions(mixed_cluster):
+    image = RELEASED_IMAGE_DIRECTORY / "call-sequence"
     for name in ("resident", "moving"):
-        create_native_vm(mixed_cluster, f"{name}-peer", "call-sequence", name)
-        create_native_vm(mixed_cluster, name, "call-sequence", f"{name}-peer", 2)
+        create_native_vm(mixed_cluster, f"{name}-peer", image, name)
+        create_native_vm(mixed_cluster, name, image, f"{name}-peer", 2)
     for host in ("r1h0", "r0h0") * 4:
         # An attempt may time out on a starved machine.
         wait_until(lambda: mixed_cluster.run("migrate", "moving", "--to", host,
@@ -152,6 +153,15 @@ def test_native_calls_have_the_same_results_on_both_versions(mixed_cluster):
     resident, moving = (wait_for_success(mixed_cluster, name).split()
                         for name in ("resident", "moving"))
     assert resident[:-1] == moving[:-1]
+
+
+@needs_x86_64
+def test_released_host_refuses_an_image_of_this_sdk(mixed_cluster):
+    create_native_vm(mixed_cluster, "checker", "memory-checker", "random")
+    result = mixed_cluster.run("migrate", "checker", "--to", "r1h0", expected_status=None)
+    assert result.returncode != 0
+    assert "version 2 of the guest ABI, and this host has version 1" in result.stdout + result.stderr
+    wait_for_native_progress(mixed_cluster, "checker")
 
 
 def test_pipelined_calls_continue_on_both_versions(api, mixed_cluster):

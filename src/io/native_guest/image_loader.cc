@@ -168,7 +168,7 @@ absl::StatusOr<v1::NativeImage> LoadImage(ByteSpan file, std::span<const std::st
 }
 
 absl::Status ValidateImage(const v1::NativeImage& image, uint64_t memory_bytes) {
-  if (image.abi_version() != ABI_VERSION) {
+  if (image.abi_version() == 0 || image.abi_version() > ABI_VERSION) {
     return RejectImage("is for version {} of the guest ABI, and this host has version {}",
                        image.abi_version(), ABI_VERSION);
   }

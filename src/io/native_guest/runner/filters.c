@@ -60,6 +60,7 @@ int install_window_filter(void) {
 
 void install_confinement_filter(int fault_descriptor) {
   const uint64_t clock_buffer = (uint64_t)CONTROL->clock_buffer;
+  const uint64_t random_buffer = (uint64_t)CONTROL->random_buffer;
   const struct rule rules[] = {
       {1, {{NUMBER, SYS_rt_sigreturn}}},
       {3,
@@ -72,6 +73,10 @@ void install_confinement_filter(int fault_descriptor) {
        {{NUMBER, SYS_clock_gettime},
         {LOW_HALF(1), (uint32_t)clock_buffer},
         {HIGH_HALF(1), clock_buffer >> 32}}},
+      {3,
+       {{NUMBER, SYS_getrandom},
+        {LOW_HALF(0), (uint32_t)random_buffer},
+        {HIGH_HALF(0), random_buffer >> 32}}},
       {2, {{NUMBER, SYS_arch_prctl}, {LOW_HALF(0), ARCH_GET_FS}}},
       {2, {{NUMBER, SYS_arch_prctl}, {LOW_HALF(0), ARCH_SET_FS}}},
       {2, {{NUMBER, SYS_arch_prctl}, {LOW_HALF(0), ARCH_GET_GS}}},
