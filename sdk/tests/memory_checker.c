@@ -1,8 +1,9 @@
-// Usage: memory-checker CHECK
+// Usage: memory-checker CHECK [ADDRESS SIZE]
 //
 // errors: prints "passed" if the calls on mappings refuse what they cannot do.
 // mappings: maps, resizes and unmaps at random beside the heap, and checks each byte.
 // random: checks that getrandom never repeats a word, and reports as `mappings` does.
+// segment: prints "passed" if each MiB at ADDRESS ends with the offset of that last word.
 
 #include <errno.h>
 #include <sys/mman.h>
@@ -100,8 +101,18 @@ static void check_random(void) {
   }
 }
 
+static void check_segment(const uint64_t* words, size_t size) {
+  for (size_t offset = (1 << 20) - sizeof(*words); offset < size; offset += 1 << 20) {
+    REQUIRE(words[offset / sizeof(*words)] == offset);
+  }
+  puts("passed");
+}
+
 int main(int argument_count, char** arguments) {
-  REQUIRE(argument_count == 2);
+  REQUIRE(argument_count >= 2);
+  if (is_equal(arguments[1], "segment")) {
+    check_segment((void*)strtol(arguments[2], NULL, 10), strtol(arguments[3], NULL, 10));
+  }
   if (is_equal(arguments[1], "errors")) check_errors();
   if (is_equal(arguments[1], "mappings")) check_mappings();
   if (is_equal(arguments[1], "random")) check_random();

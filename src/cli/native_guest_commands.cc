@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <bit>
-#include <fstream>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -12,8 +11,6 @@
 #include "cli/command_tree.h"
 #include "cli/output.h"
 #include "client/console_reader.h"
-#include "native_guest/image_loader.h"
-#include "system/system_error.h"
 
 namespace cutover {
 namespace {
@@ -62,19 +59,6 @@ int ReportExit(const std::string& name, const v1::GuestExit& exit) {
 std::string DescribeExit(const std::string& name, const v1::GuestExit& exit) {
   return exit.crash_reason().empty() ? fmt::format("{} exited with status {}", name, exit.status())
                                      : fmt::format("{} crashed: {}", name, exit.crash_reason());
-}
-
-absl::StatusOr<std::string> ReadImageFile(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string bytes(kMaxImageBytes, '\0');
-  file.read(bytes.data(), kMaxImageBytes);
-  if (!file.is_open() || file.bad()) {
-    return absl::InvalidArgumentError(
-        fmt::format("--image: {}", std::string(MakeSystemError("read " + path).message())));
-  }
-  if (file.gcount() == 0) return absl::InvalidArgumentError("--image: " + path + " is empty");
-  bytes.resize(file.gcount());
-  return bytes;
 }
 
 absl::StatusOr<int> RunConsole(ClusterClient& client, const std::string& name, bool follows,

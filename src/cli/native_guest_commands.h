@@ -9,9 +9,6 @@
 
 namespace cutover {
 
-// Returns at most kMaxImageBytes of the file. Symbols follow the segments, and may be cut off.
-absl::StatusOr<std::string> ReadImageFile(const std::string& path);
-
 std::string DescribeExit(const std::string& name, const v1::GuestExit& exit);
 
 // Prints the VM's output, and if `follows`, goes on until its program ends.

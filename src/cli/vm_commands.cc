@@ -16,6 +16,7 @@
 #include "cli/vm_attribute_options.h"
 #include "cli/vm_channels.h"
 #include "client/host_operations.h"
+#include "client/image_file.h"
 #include "client/vm_changes.h"
 #include "client/vm_operations.h"
 #include "directory/records/names.h"
@@ -113,10 +114,11 @@ absl::StatusOr<int> RunCreate(ClusterClient& client, const CreateArguments& argu
   spec->set_name(arguments.name);
   spec->set_memory_bytes((*size_bytes + kPageSize - 1) / kPageSize * kPageSize);
   spec->set_pool(arguments.pool);
-  const auto file = arguments.image_path ? ReadImageFile(*arguments.image_path) : std::string();
+  auto file = arguments.image_path ? ReadImageFile(*arguments.image_path) : std::string();
   if (!file.ok()) return file.status();
-  return PrintVm(CreateVm(client, *spec, arguments.host, {*file, arguments.program_arguments}),
-                 is_json);
+  return PrintVm(
+      CreateVm(client, *spec, arguments.host, {*std::move(file), arguments.program_arguments}),
+      is_json);
 }
 
 absl::StatusOr<int> RunUpdate(ClusterClient& client, const UpdateArguments& arguments,

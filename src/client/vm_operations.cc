@@ -13,6 +13,7 @@
 #include "client/vm_locator.h"
 #include "directory/records/names.h"
 #include "directory/recovery/generation.h"
+#include "native_guest/image_limits.h"
 
 namespace cutover {
 namespace {
@@ -78,12 +79,38 @@ absl::Status MarkSuspendedVms(ClusterClient& client, std::vector<v1::VmInfo>& vm
   return absl::OkStatus();
 }
 
+absl::Status UploadImage(ClusterClient& client, const std::string& address, uint64_t vm_id,
+                         const std::string& file) {
+  v1::UploadImageRequest request;
+  request.set_vm_id(vm_id);
+  request.set_size_bytes(file.size());
+  for (size_t offset = 0; offset < file.size(); offset += kMaxImagePartBytes) {
+    request.set_offset(offset);
+    request.set_data(file.substr(offset, kMaxImagePartBytes));
+    const absl::Status status =
+        client.GetRpc().Call<v1::UploadImageReply>(address, request, kDefaultCallTimeout).status();
+    if (status.ok()) continue;
+    // A new status is no connection error, which would leave the creation's result unknown.
+    return {status.code(),
+            fmt::format("cannot upload the image of {} bytes to {}: {}", file.size(), address,
+                        absl::IsUnimplemented(status) ? "its version takes at most 4,000 KiB"
+                                                      : std::string(status.message()))};
+  }
+  return absl::OkStatus();
+}
+
 // Each try has a new id: a recovery error is final for its id, and may have retired it.
 absl::StatusOr<v1::CreateVmReply> RequestCreation(ClusterClient& client, const std::string& address,
-                                                  v1::CreateVmRequest request) {
+                                                  v1::CreateVmRequest request,
+                                                  const std::string& file) {
+  request.set_uses_upload(file.size() > kMaxImagePartBytes);
+  if (!request.uses_upload()) request.set_image(file);
   const TimePoint deadline = GetSteadyTime() + kRecoveryTimeout;
   while (true) {
     request.mutable_spec()->set_id(DrawRandomId());
+    if (request.uses_upload()) {
+      CUTOVER_RETURN_IF_ERROR(UploadImage(client, address, request.spec().id(), file));
+    }
     auto reply = client.GetRpc().Call<v1::CreateVmReply>(address, request, kDefaultCallTimeout);
     if (!IsRecoveryError(reply.status()) || GetSteadyTime() >= deadline) return reply;
     std::this_thread::sleep_for(kRecoveryPollInterval);
@@ -96,9 +123,8 @@ absl::StatusOr<v1::VmInfo> CreateOnHost(ClusterClient& client, const v1::VmSpec&
   *request.mutable_spec() = spec;
   request.set_host(host.host());
   if (host.has_max_reserved_bytes()) request.set_max_reserved_bytes(host.max_reserved_bytes());
-  request.set_image(image.file);
   request.mutable_arguments()->Assign(image.arguments.begin(), image.arguments.end());
-  const auto reply = RequestCreation(client, host.api_address(), std::move(request));
+  const auto reply = RequestCreation(client, host.api_address(), std::move(request), image.file);
   if (reply.ok()) return reply->vm();
   if (!IsConnectionError(reply.status())) return reply.status();
   return CreateUnknownResultError(

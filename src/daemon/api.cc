@@ -47,6 +47,17 @@ LoadFunction CreateLoadFunction(const DaemonContext& context, LoopThread& contro
   };
 }
 
+LocalService::UploadSource CreateUploadSource(EventLoop& loop, LoopThread& control_thread,
+                                              ImageUploads& uploads) {
+  return [&](VmId vm, const auto& done) {
+    control_thread.Post([&loop, &uploads, vm, done] {
+      loop.Post([done, file = uploads.Take(static_cast<uint64_t>(vm))]() mutable {
+        done(std::move(file));
+      });
+    });
+  };
+}
+
 FleetService::ViewSink CreateViewSink(const DaemonContext& context) {
   return [context](const VmView& view) {
     context.loop.Post([&host = context.host, view] { host.OfferView(view); });
@@ -70,11 +81,13 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
                            .query_load = CreateLoadFunction(context, control_thread)},
       control_drain_client_(DrainClient::Create(control_environment_, kDrainCallTimeout)),
       placement_client_(control_environment_, kDrainCallTimeout),
+      image_uploads_(control_thread.GetLoop().GetTimers(), context.memory),
       fleet_service_(etcd, context.host.GetSelf(), credentials, CreateViewSink(context),
                      CreateProbeFunction(context, control_thread)),
       local_service_(
           context, [this](VmId vm, const auto& responder) { DestroyLostVm(vm, responder); },
-          [this](VmId vm) { OnVmDestroyed(vm); }),
+          [this](VmId vm) { OnVmDestroyed(vm); },
+          CreateUploadSource(context.loop, control_thread, image_uploads_)),
       vm_change_service_(context),
       guest_service_(context),
       workers_(kMaxWorkerCount) {
@@ -85,6 +98,11 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
   server.SetExecutor(CreateExecutor(control_thread));
   AddDrainMethods(server, *control_drain_client_, control_store_client_);
   AddPlacementMethods(server, placement_client_, context);
+  server.AddMethod<v1::UploadImageRequest, v1::UploadImageReply>(
+      [this](const auto& request, const auto& responder) {
+        const absl::Status status = image_uploads_.Append(request);
+        status.ok() ? responder.Send(v1::UploadImageReply()) : responder.Send(status);
+      });
 
   server.SetExecutor(CreateExecutor(context.loop));
   AddHealthMethod(server, context.host.GetSelf());

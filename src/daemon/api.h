@@ -5,6 +5,7 @@
 #include "daemon/elastic_thread_pool.h"
 #include "daemon/fleet_service.h"
 #include "daemon/guest_service.h"
+#include "daemon/image_uploads.h"
 #include "daemon/local_service.h"
 #include "daemon/vm_change_service.h"
 #include "drain/commands/drain_client.h"
@@ -39,8 +40,9 @@ class Api {
   DrainEnvironment control_environment_;
   std::unique_ptr<DrainClient> control_drain_client_;
   PlacementClient placement_client_;
-  // Belongs to the control thread.
+  // These two belong to the control thread.
   RequestHandle retirement_;
+  ImageUploads image_uploads_;
   FleetService fleet_service_;
   LocalService local_service_;
   VmChangeService vm_change_service_;

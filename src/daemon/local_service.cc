@@ -22,6 +22,10 @@ constexpr Duration kAdmissionPollInterval = 5ms;
 constexpr uint64_t kStatusBytesPerVm = 96;
 
 // The request has only the VM's id, and the audit log needs its name.
+bool HasImage(const v1::CreateVmRequest& request) {
+  return request.uses_upload() || !request.image().empty();
+}
+
 void NameVmOfCall(const Host& host, VmId id, ServerCall& call) {
   if (const std::optional<LocalVm> vm = host.FindVm(id)) call.SetVmName(vm->spec->name());
 }
@@ -51,10 +55,11 @@ absl::StatusOr<v1::ListChannelsReply> ListChannels(const Host& host, VmId vm) {
 }  // namespace
 
 LocalService::LocalService(const DaemonContext& context, DestroyFallback destroy_elsewhere,
-                           std::function<void(VmId)> on_destroyed)
+                           std::function<void(VmId)> on_destroyed, UploadSource take_upload)
     : context_(context),
       destroy_elsewhere_(std::move(destroy_elsewhere)),
-      on_destroyed_(std::move(on_destroyed)) {}
+      on_destroyed_(std::move(on_destroyed)),
+      take_upload_(std::move(take_upload)) {}
 
 void LocalService::AddMethods(RpcServer& server) {
   server.AddMethod<v1::GetHostStatusRequest, v1::HostStatus>(
@@ -194,7 +199,10 @@ absl::Status LocalService::ValidateCreation(const v1::CreateVmRequest& request) 
   if (request.spec().has_native()) {
     return absl::InvalidArgumentError("spec.native must be absent; send `image` instead");
   }
-  if (request.image().empty() && !request.arguments().empty()) {
+  if (request.uses_upload() && !request.image().empty()) {
+    return absl::InvalidArgumentError("image must be empty if uses_upload is set");
+  }
+  if (!HasImage(request) && !request.arguments().empty()) {
     return absl::InvalidArgumentError("arguments must be empty unless there is an image");
   }
   if (request.spec().revision() != 0) return absl::InvalidArgumentError("spec.revision must be 0");
@@ -211,15 +219,19 @@ void LocalService::CreateVm(const v1::CreateVmRequest& request,
   }
   const uint64_t max_bytes =
       request.has_max_reserved_bytes() ? request.max_reserved_bytes() : UINT64_MAX;
-  if (request.image().empty()) return StartVm(request.spec(), nullptr, max_bytes, responder);
+  if (!HasImage(request)) return StartVm(request.spec(), nullptr, max_bytes, responder);
   std::vector<std::string> arguments = {request.spec().name()};
   arguments.insert(arguments.end(), request.arguments().begin(), request.arguments().end());
-  context_.native_platform.StartLoading(
-      request.spec(), request.image(), std::move(arguments),
-      [this, max_bytes, responder](const absl::StatusOr<LoadedImage>& image) {
-        if (!image.ok()) return responder.Send(image.status());
-        StartVm(image->spec, image->memory, max_bytes, responder);
-      });
+  const auto load = [=, this, spec = request.spec()](absl::StatusOr<std::string> file) {
+    if (!file.ok()) return responder.Send(file.status());
+    context_.native_platform.StartLoading(
+        spec, *std::move(file), arguments,
+        [this, max_bytes, responder](const absl::StatusOr<LoadedImage>& image) {
+          if (!image.ok()) return responder.Send(image.status());
+          StartVm(image->spec, image->memory, max_bytes, responder);
+        });
+  };
+  request.uses_upload() ? take_upload_(VmId{request.spec().id()}, load) : load(request.image());
 }
 
 void LocalService::StartVm(const v1::VmSpec& spec, const std::shared_ptr<GuestMemory>& memory,

@@ -18,9 +18,11 @@ class LocalService {
  public:
   // Ends a DestroyVm call for a VM that is not here.
   using DestroyFallback = std::function<void(VmId, const Responder<v1::DestroyVmReply>&)>;
+  // Passes the result of ImageUploads::Take to the callback, on the host's thread.
+  using UploadSource = std::function<void(VmId, std::function<void(absl::StatusOr<std::string>)>)>;
 
   LocalService(const DaemonContext& context, DestroyFallback destroy_elsewhere,
-               std::function<void(VmId)> on_destroyed);
+               std::function<void(VmId)> on_destroyed, UploadSource take_upload);
 
   void AddMethods(RpcServer& server);
 
@@ -54,6 +56,7 @@ class LocalService {
   DaemonContext context_;
   DestroyFallback destroy_elsewhere_;
   std::function<void(VmId)> on_destroyed_;
+  UploadSource take_upload_;
   // The destinations of earlier attempts, by name.
   std::map<std::string, KnownHost> known_hosts_;
   // The VMs of earlier attempts, by id.

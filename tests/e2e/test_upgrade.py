@@ -160,7 +160,8 @@ def test_released_host_refuses_an_image_of_this_sdk(mixed_cluster):
     create_native_vm(mixed_cluster, "checker", "memory-checker", "random")
     result = mixed_cluster.run("migrate", "checker", "--to", "r1h0", expected_status=None)
     assert result.returncode != 0
-    assert "version 2 of the guest ABI, and this host has version 1" in result.stdout + result.stderr
+    output = result.stdout + result.stderr
+    assert "version 2 of the guest ABI, and this host has version 1" in output
     wait_for_native_progress(mixed_cluster, "checker")
 
 

@@ -10,7 +10,7 @@ from typing import Any
 
 from cutover.v1 import api_pb2, drain_pb2, types_pb2
 
-from cutover_client import conversions, placement, vm_changes, vm_operations, vm_states
+from cutover_client import conversions, images, placement, vm_changes, vm_operations, vm_states
 from cutover_client.connection import Connection, CutoverError
 from cutover_client.conversions import check_sequence
 from cutover_client.drain_id import DrainId
@@ -144,7 +144,7 @@ class Client(RolloutCalls):
         Without a `host`, placement chooses. `memory_bytes` must be a multiple of 4,096, above 0.
         The default of `pool` is that of `host`. See update_vm for the other attributes.
         """
-        image_bytes = b"" if image is None else vm_operations.read_image(Path(image))
+        image_bytes = b"" if image is None else images.read_image(Path(image))
         if not image_bytes and (image is not None or arguments):
             raise ValueError(f"image is {image}; expected a file that is not empty")
         spec = types_pb2.VmSpec(

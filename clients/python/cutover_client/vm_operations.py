@@ -4,29 +4,22 @@ import contextlib
 import secrets
 import time
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Any
 
 from cutover.v1 import api_pb2
 
 from cutover_client.connection import RETRY_INTERVAL_SECONDS, Connection, CutoverError
+from cutover_client.images import MAX_PART_BYTES, upload_image
 from cutover_client.locator import RECOVERY_ERROR_PREFIX, VmLocator
 
 PROBE_INTERVAL_SECONDS = 0.5
 RECOVERY_POLL_INTERVAL_SECONDS = 0.25
-MAX_IMAGE_BYTES = 4000 << 10
 BUSY_PRESENCES = (api_pb2.VM_PRESENCE_OUTGOING, api_pb2.VM_PRESENCE_SEALED)
 
 
 def create_unknown_result_error(name: str, cause: object) -> CutoverError:
     message = f"the result is not yet known ({cause}); get_vm({name!r}) will give it"
     return CutoverError("UNKNOWN", message)
-
-
-def read_image(path: Path) -> bytes:
-    """Returns at most MAX_IMAGE_BYTES. Symbols follow the segments, and may be cut off."""
-    with path.open("rb") as file:
-        return file.read(MAX_IMAGE_BYTES)
 
 
 def create_vm(
@@ -40,15 +33,18 @@ def create_vm(
     """`host` is a HostInfo. Returns the VmInfo."""
     if host.is_fenced:
         raise CutoverError("FAILED_PRECONDITION", f"host {host.name} is fenced")
+    uses_upload = len(image) > MAX_PART_BYTES
     request = api_pb2.CreateVmRequest(
-        spec=spec, host=host.name, image=image, arguments=arguments,
-        max_reserved_bytes=max_reserved_bytes,
+        spec=spec, host=host.name, image=b"" if uses_upload else image, arguments=arguments,
+        max_reserved_bytes=max_reserved_bytes, uses_upload=uses_upload,
     )
     request.spec.pool = spec.pool or host.pool
     deadline = time.monotonic() + connection.timeout_seconds
     while True:
         # A recovery error is final for its id, and may have retired it.
         request.spec.id = secrets.randbits(64) or 1
+        if uses_upload:
+            upload_image(connection, host.api_address, request.spec.id, image)
         try:
             return connection.call_host(
                 host.api_address,

@@ -51,8 +51,7 @@ absl::Status ReadHeaders(ByteSpan file, Elf64_Ehdr& header, std::vector<Elf64_Ph
     if (segment.p_type == PT_INTERP) return RejectImage("is dynamically linked; link with -static");
     if ((segment.p_type == PT_LOAD || segment.p_type == PT_NOTE) &&
         !IsInRange(segment.p_offset, segment.p_filesz, file.size())) {
-      return RejectImage("is truncated, or exceeds the limit of {}: a segment ends after byte {}",
-                         FormatSize(kMaxImageBytes), file.size());
+      return RejectImage("is truncated: a segment ends after byte {}", file.size());
     }
   }
   if (header.e_type != ET_EXEC) {

@@ -12,8 +12,6 @@
 namespace cutover {
 
 inline constexpr size_t kMaxArgumentBytes = 64 << 10;
-// Leaves room for the arguments in one API request.
-inline constexpr size_t kMaxImageBytes = 4000 << 10;
 
 // Copies a static ELF file and the initial stack into zeroed `memory`. `arguments` is the whole
 // argv. The result has no processor features. InvalidArgument names what is wrong with the file.

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "memory/thread_start.h"
+#include "native_guest/image_limits.h"
 #include "native_guest/image_loader.h"
 #include "native_guest/native_hypervisor.h"
 #include "native_guest/processor_features.h"
@@ -58,7 +59,10 @@ absl::Status LinuxPlatform::StartThreads() {
 
 void LinuxPlatform::StartLoading(v1::VmSpec spec, std::string file,
                                  std::vector<std::string> arguments, ImageCallback done) {
-  if (const absl::Status status = StartThreads(); !status.ok()) {
+  LoopThread& thread = file.size() > kMaxImagePartBytes ? image_thread_ : context_.runner_thread;
+  absl::Status status = StartThreads();
+  if (status.ok()) status = StartThreadWithinLimits(thread);
+  if (!status.ok()) {
     return mailbox_.Post([done = std::move(done), status] { done(status); });
   }
   const absl::StatusOr<std::shared_ptr<SharedMemory>> memory =
@@ -73,7 +77,7 @@ void LinuxPlatform::StartLoading(v1::VmSpec spec, std::string file,
     *loaded.spec.mutable_native() = *std::move(image);
     return loaded;
   };
-  context_.runner_thread.Post([this, load = std::move(load), done = std::move(done)] {
+  thread.Post([this, load = std::move(load), done = std::move(done)] {
     mailbox_.Post([done, loaded = load()] { done(loaded); });
   });
 }

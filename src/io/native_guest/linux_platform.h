@@ -39,6 +39,8 @@ class LinuxPlatform final : public NativePlatform {
   Mailbox mailbox_;
   NativeContext context_;
   SharedMemoryAllocator allocator_;
+  // Loads large images, which would delay the runners of arriving guests.
+  LoopThread image_thread_{"images", ThreadPriority::kNormal};
 };
 
 }  // namespace cutover

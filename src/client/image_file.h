@@ -1,0 +1,13 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+
+namespace cutover {
+
+// Returns the part of the file that a host needs, which checks its contents. InvalidArgument if the
+// file is unreadable or empty, or if that part exceeds kMaxImageBytes.
+absl::StatusOr<std::string> ReadImageFile(const std::string& path);
+
+}  // namespace cutover
