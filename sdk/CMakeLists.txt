@@ -4,7 +4,7 @@ cutover_use_guest_options()
 set(emulation_sources lib/clocks.c lib/descriptors.c lib/memory_map.c lib/random.c
                       lib/signal_actions.c lib/system_calls.c)
 add_library(cutover-guest STATIC lib/accounts.c lib/calls.c lib/grant_access.c lib/queues.c
-            lib/rings.c ${emulation_sources})
+            lib/duplex_rings.c lib/rings.c ${emulation_sources})
 target_include_directories(cutover-guest PUBLIC
   $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 target_link_options(cutover-guest INTERFACE -static -Wl,-u,cutover_image_note)

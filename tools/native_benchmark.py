@@ -2,6 +2,7 @@
 """Measure native guests under the shipped cutoverd, on a local cluster with TLS.
 
 block: the block example across hosts, while each of its ends moves.
+rates: the block example's and SQLite's rates, beside their disk and across hosts.
 store-speed: the speed of a guest that dirties 250 MiB/s, while it is copied at 10 Gbit/s.
 throttle: a guest that dirties as fast as it can, while it is copied at 1 Gbit/s.
 """
@@ -74,6 +75,32 @@ def measure_block(cluster: Cluster, move_count: int) -> None:
             print(f"{name} moves: longest request {max(longest):.1f} ms, {format_move(summary)}")
 
 
+def measure_rate(cluster: Cluster, host: str, image: str, *arguments: int) -> float:
+    """Returns how many requests or transactions a client on `host` verifies in a second."""
+    def read_count() -> tuple[float, float]:
+        counts = cluster.read_numbers("client", r"verified (\d+) ")
+        while (latest := cluster.read_numbers("client", r"verified (\d+) ")) == counts:
+            time.sleep(0.02)
+        return latest[-1], time.monotonic()
+
+    cluster.create_vm("disk", HOSTS[0], "72MiB", "block-backend", "client", 64)
+    cluster.create_vm("client", host, "12MiB", image, "disk", 64, *arguments)
+    first_count, start_time = read_count()
+    time.sleep(SETTLING_SECONDS)
+    last_count, end_time = read_count()
+    for name in ("client", "disk"):
+        cluster.run("vm", "destroy", name)
+    return (last_count - first_count) / (end_time - start_time)
+
+
+def measure_rates(cluster: Cluster) -> None:
+    for label, image, arguments in (("depth 1", "block-verifier", [1]),
+                                    ("depth 32", "block-verifier", [32]),
+                                    ("SQLite", "sqlite-writer", [])):
+        local, remote = (measure_rate(cluster, host, image, *arguments) for host in HOSTS[:2])
+        print(f"{label}: {local:,.0f} a second on one host, {remote:,.0f} across hosts")
+
+
 def measure_stores(cluster: Cluster, move_count: int, memory: str, *arguments: int) -> None:
     cluster.create_vm("writer", HOSTS[0], memory, "store-rate", *arguments)
     for index in range(move_count):
@@ -97,7 +124,7 @@ def format_move(summary: Any) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("case", choices=("block", "store-speed", "throttle"))
+    parser.add_argument("case", choices=("block", "rates", "store-speed", "throttle"))
     parser.add_argument(
         "--cutover", type=Path, default=REPOSITORY_ROOT / "build/release/bin/cutover")
     parser.add_argument("--moves", type=int, default=3)
@@ -108,6 +135,8 @@ def main() -> None:
         try:
             if arguments.case == "block":
                 measure_block(cluster, arguments.moves)
+            elif arguments.case == "rates":
+                measure_rates(cluster)
             elif arguments.case == "store-speed":
                 cluster.limit_bandwidth("10Gbit/s")
                 measure_stores(cluster, arguments.moves, "2GiB", 2040, 512, 64000)

@@ -2,22 +2,17 @@
 //
 // Serves a disk, which is in its memory, to one frontend.
 
+#include <string.h>
 #include <unistd.h>
 
 #include "block_protocol.h"
 #include "require.h"
 
-static cutover_back_ring ring;
+static block_grant_pages own_pages;
+static cutover_duplex_ring ring;
 static cutover_mapping data_pages[BLOCK_QUEUE_DEPTH];
 static uint8_t (*disk)[BLOCK_BYTES];
 static uint32_t block_count;
-
-// The requests that wait for their data, which arrives in order.
-static struct {
-  block_request request;
-  cutover_request copy;
-} writes[BLOCK_QUEUE_DEPTH];
-static uint32_t started_write_count, finished_write_count;
 
 static void map_grant(cutover_vm frontend, uint32_t ref, cutover_mapping* mapping) {
   cutover_request request;
@@ -35,36 +30,25 @@ static void connect_to_frontend(cutover_vm frontend) {
   REQUIRE(request.result == CUTOVER_OK);
   cutover_mapping ring_page;
   map_grant(frontend, BLOCK_RING_REF, &ring_page);
+  block_setup setup;
+  REQUIRE(cutover_grant_page(frontend, own_pages.ring, true, &setup.ring_ref) == CUTOVER_OK);
   for (int index = 0; index < BLOCK_QUEUE_DEPTH; ++index) {
     map_grant(frontend, BLOCK_FIRST_DATA_REF + index, &data_pages[index]);
+    REQUIRE(cutover_grant_page(frontend, own_pages.data[index], true, &setup.data_refs[index]) ==
+            CUTOVER_OK);
   }
-  cutover_init_back_ring(&ring, ring_page, sizeof(block_request), port);
+  cutover_init_duplex_ring(&ring, own_pages.ring, ring_page, sizeof(block_request), port);
+  cutover_write_grant(data_pages[0], 0, &setup, sizeof(setup), NULL);
+  cutover_notify_port(port, NULL);
 }
 
-static void start_request(block_request request) {
-  if (request.block >= block_count || request.page_index >= BLOCK_QUEUE_DEPTH) {
-    request.is_failed = true;
-  } else if (request.is_write) {
-    const uint32_t index = started_write_count++ % BLOCK_QUEUE_DEPTH;
-    writes[index].request = request;
-    cutover_read_grant(data_pages[request.page_index], 0, disk[request.block], BLOCK_BYTES,
-                       &writes[index].copy);
-    return;
-  } else {
-    // Calls to one VM take effect in order, so the response cannot overtake the data.
-    request.is_failed = cutover_write_grant(data_pages[request.page_index], 0, disk[request.block],
-                                            BLOCK_BYTES, NULL) != CUTOVER_OK;
+static bool execute_request(block_request request) {
+  if (request.block >= block_count || request.page_index >= BLOCK_QUEUE_DEPTH) return false;
+  if (request.is_write) {
+    memcpy(disk[request.block], own_pages.data[request.page_index], BLOCK_BYTES);
+    return true;
   }
-  cutover_push_response(&ring, &request);
-}
-
-static void finish_writes(void) {
-  for (; finished_write_count != started_write_count; ++finished_write_count) {
-    const uint32_t index = finished_write_count % BLOCK_QUEUE_DEPTH;
-    if (!writes[index].copy.is_done) return;
-    writes[index].request.is_failed = writes[index].copy.result != CUTOVER_OK;
-    cutover_push_response(&ring, &writes[index].request);
-  }
+  return write_block(data_pages[request.page_index], disk[request.block]);
 }
 
 int main(int argument_count, char** arguments) {
@@ -75,14 +59,12 @@ int main(int argument_count, char** arguments) {
   connect_to_frontend(wait_for_vm(arguments[1]));
   printf("serving %u blocks to %s\n", block_count, arguments[1]);
   for (;;) {
-    if (cutover_take_pending() != 0) cutover_mark_ring_pending(&ring);
-    block_request request;
-    while (started_write_count - finished_write_count < BLOCK_QUEUE_DEPTH &&
-           cutover_pop_request(&ring, &request)) {
-      start_request(request);
+    cutover_take_pending();
+    for (block_request request; cutover_receive_slot(&ring, &request);) {
+      request.is_failed = !execute_request(request);
+      cutover_send_slot(&ring, &request);
     }
-    finish_writes();
-    cutover_flush_responses(&ring);
+    cutover_flush_slots(&ring);
     cutover_wait_until(CUTOVER_NO_DEADLINE);
   }
 }

@@ -3,7 +3,8 @@
 
 #include "block_protocol.h"
 
-extern uint8_t block_pages[BLOCK_QUEUE_DEPTH][BLOCK_BYTES];
+// A write takes its block from one of these, and a read leaves it there.
+extern uint8_t (*const block_pages)[BLOCK_BYTES];
 
 // Call it before the program grants any page or allocates any port.
 void connect_to_backend(const char* name);

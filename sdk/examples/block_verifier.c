@@ -1,7 +1,7 @@
-// Usage: block-verifier BACKEND_VM SIZE_MIB
+// Usage: block-verifier BACKEND_VM SIZE_MIB [DEPTH]
 //
-// Keeps 32 random reads and writes in flight, and checks that each read returns the block's last
-// write. It reports its rate and its longest request twice a second.
+// Keeps DEPTH (32) random reads and writes in flight, and checks that each read returns the block's
+// last write. It reports its rate and its longest request twice a second.
 
 #include <string.h>
 
@@ -45,14 +45,16 @@ static void verify_response(block_request response) {
 }
 
 int main(int argument_count, char** arguments) {
-  REQUIRE(argument_count == 3);
+  REQUIRE(argument_count == 3 || argument_count == 4);
+  const int depth = argument_count == 4 ? atoi(arguments[3]) : BLOCK_QUEUE_DEPTH;
+  REQUIRE(depth > 0 && depth <= BLOCK_QUEUE_DEPTH);
   block_count = strtol(arguments[2], NULL, 10) * (1 << 20) / BLOCK_BYTES;
   write_counts = calloc(block_count, sizeof(*write_counts));
   REQUIRE(block_count > 0 && write_counts != NULL);
   connect_to_backend(arguments[1]);
 
   int64_t report_time = cutover_get_time();
-  for (int index = 0; index < BLOCK_QUEUE_DEPTH; ++index) submit_random_request(index, report_time);
+  for (int index = 0; index < depth; ++index) submit_random_request(index, report_time);
   int64_t longest_ns = 0;
   for (long count = 1, reported_count = 0;; ++count) {
     const block_request response = wait_for_block_response();

@@ -108,10 +108,43 @@ cutover_result cutover_write_grant(cutover_mapping mapping, uint32_t offset, con
 cutover_result cutover_read_grant(cutover_mapping mapping, uint32_t offset, void* bytes,
                                   uint32_t size, cutover_request* request);
 
-// Rings
+// Duplex rings
+//
+// Each end grants the other a zeroed, writable page, and receives slots in it. One end sends
+// requests, and the other sends one response for each, in any order. Between hosts, a request and
+// its response take one round trip. So does their data, if the sender writes it with
+// cutover_write_grant before it sends the slot. These functions wait, instead of failing with
+// CUTOVER_WOULD_BLOCK.
+
+#define CUTOVER_MAX_DUPLEX_SLOT_BYTES 504
+
+// Its fields are private.
+typedef struct {
+  const uint64_t* own_page;
+  cutover_mapping peer_page;
+  cutover_port port;
+  uint64_t sent_count, received_count;
+  uint32_t slot_bytes;
+  bool needs_flush;
+} cutover_duplex_ring;
+
+// A slot takes `slot_bytes`, rounded up to 8, and 8 more of each page. CUTOVER_OUT_OF_BOUNDS if
+// `slot_bytes` exceeds CUTOVER_MAX_DUPLEX_SLOT_BYTES.
+cutover_result cutover_init_duplex_ring(cutover_duplex_ring* ring, const void* own_page,
+                                        cutover_mapping peer_page, uint32_t slot_bytes,
+                                        cutover_port port);
+// Returns false if a page of requests is unanswered. It never does for a response.
+bool cutover_send_slot(cutover_duplex_ring* ring, const void* slot);
+// Notifies the peer, if a slot was sent since the last call.
+void cutover_flush_slots(cutover_duplex_ring* ring);
+// After it returns false, the peer's flush of the next slot makes the port pending.
+bool cutover_receive_slot(cutover_duplex_ring* ring, void* slot);
+
+// Shared rings
 //
 // As in Xen, requests and responses share the slots of one page, which the frontend owns and grants
-// writable. Ring functions wait, instead of failing with CUTOVER_WOULD_BLOCK.
+// writable. The backend grants nothing, but between hosts it needs a further round trip to fetch
+// the requests. These functions also wait.
 
 typedef struct {
   uint32_t request_producer;

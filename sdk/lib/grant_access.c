@@ -97,7 +97,7 @@ cutover_result cutover_write_grant(cutover_mapping mapping, uint32_t offset, con
                                    .argument = offset + copied,
                                    .payload_bytes = size - copied};
   // A write that has begun must not be refused.
-  while (copied > 0 && cutover_is_blocked(mapping.remote)) cutover_wait_for_event();
+  if (copied > 0) cutover_wait_until_unblocked(mapping.remote);
   return cutover_submit_call(call, (const uint8_t*)bytes + copied, NULL, request);
 }
 

@@ -40,3 +40,7 @@ void cutover_wait_for_event(void);
 
 // Ends a call, so that the next cutover_wait_until does not sleep. Returns `result`.
 cutover_result cutover_finish_request(cutover_request* request, cutover_result result);
+
+static inline void cutover_wait_until_unblocked(cutover_vm remote) {
+  while (cutover_is_blocked(remote)) cutover_wait_for_event();
+}

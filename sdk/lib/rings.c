@@ -9,23 +9,19 @@ static uint32_t count_slots(uint32_t slot_bytes) {
 
 #define GET_SLOT_OFFSET(ring, index) (((index) & ((ring)->slot_count - 1)) * (ring)->slot_bytes)
 
-static void wait_until_unblocked(cutover_vm remote) {
-  while (cutover_is_blocked(remote)) cutover_wait_for_event();
-}
-
 static void notify_port(cutover_port port) {
-  wait_until_unblocked(port.remote);
+  cutover_wait_until_unblocked(port.remote);
   cutover_notify_port(port, NULL);
 }
 
 static void write_page(cutover_back_ring* ring, uint32_t offset, const void* bytes, uint32_t size) {
-  wait_until_unblocked(ring->mapping.remote);
+  cutover_wait_until_unblocked(ring->mapping.remote);
   cutover_write_grant(ring->mapping, offset, bytes, size, NULL);
 }
 
 static void read_page(cutover_back_ring* ring, uint32_t offset, uint32_t size,
                       cutover_request* request) {
-  wait_until_unblocked(ring->mapping.remote);
+  cutover_wait_until_unblocked(ring->mapping.remote);
   cutover_read_grant(ring->mapping, offset, (uint8_t*)&ring->copy + offset, size, request);
 }
 
