@@ -1,5 +1,6 @@
 // What a host with thousands of VMs costs the directory and its own loop.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "drain/drain_fixture.h"
 #include "drain/drain_snapshot.h"
@@ -99,6 +100,20 @@ TEST_F(LargeHostTest, MoveWritesLittleHoweverManyVmsItsHostsHave) {
   const uint64_t size_bytes = CountWrites(30s).size_bytes;
   ASSERT_GT(first_count - CountVms("source"), 20);
   EXPECT_LT(size_bytes / (first_count - CountVms("source")), 1200);
+}
+
+// An open bug: the report lists each anti-affinity group of its host.
+TEST_F(LargeHostTest, MoveRewritesEveryAntiAffinityGroupOfItsHost) {
+  fleet_.StartHost("source");
+  fleet_.StartHost("destination");
+  AddVms(500, 32 * kMiB);
+  fleet_.RunFor(5s);
+  StartDrain(SelectHosts({"source"}));
+
+  const uint64_t size_bytes = CountWrites(10s).size_bytes;
+  ASSERT_GT(CountVms("destination"), 5);
+  const uint64_t bytes_per_move = size_bytes / CountVms("destination");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes_per_move, 2000), "bytes_per_move");
 }
 
 TEST_F(LargeHostTest, ChangingReportKeepsTheMeanRevisionSmallAndIsNotDelayed) {
