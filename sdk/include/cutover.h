@@ -48,6 +48,26 @@ typedef struct {
   uint32_t handle;
 } cutover_mapping;
 
+typedef enum {
+  CUTOVER_PORT_FREE,
+  CUTOVER_PORT_LISTENING,
+  // It is offered and was never bound, or its own bind has not ended.
+  CUTOVER_PORT_UNBOUND,
+  CUTOVER_PORT_BOUND,
+  // The peer has closed its end, and may bind this one again.
+  CUTOVER_PORT_CLOSED,
+  // The peer was destroyed, or its host died and was fenced. This is permanent.
+  CUTOVER_PORT_REMOTE_GONE,
+} cutover_port_state;
+
+typedef struct {
+  // `port.remote` is the peer, for grants and mappings too.
+  cutover_port port;
+  uint32_t remote_port;
+  // From the directory, so the peer cannot forge it. It may be empty if the peer is gone.
+  char name[64];
+} cutover_connection;
+
 // The progress of one call to another VM. It must stay valid until `is_done`, which changes only
 // inside SDK functions.
 typedef struct {
@@ -62,13 +82,16 @@ typedef struct {
 // Nanoseconds from an arbitrary start. It never decreases, and continues across a move.
 int64_t cutover_get_time(void);
 
-// Sleeps until `deadline`, unless a request ends or a port becomes pending, or one has since the
-// last call. A deadline of 0 only polls.
+// Sleeps until `deadline`, unless a request ends or a port becomes pending or changes, or one has
+// since the last call. A deadline of 0 only polls.
 void cutover_wait_until(int64_t deadline);
 cutover_result cutover_wait_for_request(cutover_request* request);
 
 // Clears the pending bit of one port and returns its number, or 0 if no port is pending.
 uint32_t cutover_take_pending(void);
+// Likewise for the ports that a peer has bound or closed, or whose peer is gone. The changes of one
+// port coalesce, so call cutover_get_port_state. Masks do not apply.
+uint32_t cutover_take_changed_port(void);
 
 // Calls that have ended when they return
 
@@ -76,6 +99,14 @@ uint32_t cutover_take_pending(void);
 cutover_result cutover_find_vm(const char* name, cutover_vm* vm);
 // Offers a new port for `remote` to bind.
 cutover_result cutover_allocate_port(cutover_vm remote, cutover_port* port);
+cutover_port_state cutover_get_port_state(uint32_t port);
+// Allocates a port to which any VM can connect, any number of times. Closing it also closes the
+// connections that it has not accepted.
+cutover_result cutover_listen(cutover_port* listener);
+// Allocates a port for a connection. After CUTOVER_WOULD_BLOCK, `listener` becomes pending when
+// another may be ready. The port is pending if the peer has notified it, and changed if the peer
+// has closed it. To refuse a peer, close the port.
+cutover_result cutover_accept(cutover_port listener, cutover_connection* connection);
 // Notifications that arrive while a port is masked make it pending when it is unmasked.
 cutover_result cutover_set_port_mask(uint32_t port, bool is_masked);
 // `page` is any page-aligned address in the program's memory.
@@ -90,6 +121,12 @@ cutover_result cutover_revoke_grant(uint32_t ref);
 
 cutover_result cutover_bind_port(cutover_vm remote, uint32_t remote_port, cutover_port* port,
                                  cutover_request* request);
+// Binds to a listening port, and ends before the peer accepts. CUTOVER_PORT_NOT_OFFERED if that
+// port does not listen, and CUTOVER_TABLE_FULL if the peer has yet to accept 64 connections of this
+// VM, or 1,024 in all. When a program that has listened or connected ends, its ports and mappings
+// are freed.
+cutover_result cutover_connect(cutover_vm remote, uint32_t listener, cutover_port* port,
+                               cutover_request* request);
 cutover_result cutover_rebind_port(cutover_port* port, cutover_vm remote, uint32_t remote_port,
                                    cutover_request* request);
 // It discards the port's pending bit.

@@ -68,6 +68,7 @@ enum abi_kind {
   ABI_REVOKE,
   // Its value is 1 if the port was masked before.
   ABI_MASK,
+  // `target` is 1 for cutover_connect.
   ABI_BIND,
   ABI_REBIND,
   ABI_CLOSE,
@@ -88,7 +89,38 @@ enum abi_kind {
   ABI_STARTED,
   // From the daemon: `cookie` is a benchmark's signal.
   ABI_SIGNAL,
+  // From the daemon: a peer has bound or closed the port `target`, or is gone.
+  ABI_PORT_CHANGED,
+  ABI_LISTEN,
+  // Its completion has an abi_connection.
+  ABI_ACCEPT,
+  // Its value is an abi_port_state.
+  ABI_GET_PORT_STATE,
 };
+
+// As cutover_port_state.
+enum abi_port_state {
+  ABI_PORT_FREE,
+  ABI_PORT_LISTENING,
+  ABI_PORT_UNBOUND,
+  ABI_PORT_BOUND,
+  ABI_PORT_CLOSED,
+  ABI_PORT_REMOTE_GONE,
+};
+
+struct abi_connection {
+  uint64_t remote;
+  uint32_t port;
+  uint32_t remote_port;
+  char name[64];
+};
+
+// True for the calls that reach no other VM.
+static inline int abi_is_local(uint8_t kind) {
+  return kind < ABI_BIND || (kind >= ABI_LISTEN && kind <= ABI_GET_PORT_STATE);
+}
+
+static inline int abi_is_call(uint8_t kind) { return kind <= ABI_TRACE || abi_is_local(kind) != 0; }
 
 // A call or an event. `payload_bytes`, at most a page, follow it in the queue.
 struct abi_message {
@@ -104,7 +136,7 @@ struct abi_message {
 
 // True if the guest waits for the daemon itself to answer `call`.
 static inline int abi_is_synchronous(const struct abi_message* call) {
-  return call->kind < ABI_BIND || call->reports_start != 0;
+  return abi_is_local(call->kind) != 0 || call->reports_start != 0;
 }
 
 // A ring of bytes with one producer and one consumer. The indexes wrap at 2^32.

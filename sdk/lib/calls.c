@@ -27,6 +27,29 @@ cutover_result cutover_allocate_port(cutover_vm remote, cutover_port* port) {
   return cutover_run_call(make_call(ABI_ALLOCATE_PORT, remote, 0, 0), NULL, &port->number);
 }
 
+cutover_result cutover_listen(cutover_port* listener) {
+  *listener = (cutover_port){0};
+  return cutover_run_call(make_call(ABI_LISTEN, 0, 0, 0), NULL, &listener->number);
+}
+
+cutover_result cutover_accept(cutover_port listener, cutover_connection* connection) {
+  struct abi_connection accepted;
+  const cutover_result result =
+      cutover_run_call(make_call(ABI_ACCEPT, 0, listener.number, 0), NULL, &accepted);
+  if (result != CUTOVER_OK) return result;
+  connection->port = (cutover_port){accepted.remote, accepted.port};
+  connection->remote_port = accepted.remote_port;
+  memcpy(connection->name, accepted.name, sizeof(connection->name));
+  return result;
+}
+
+cutover_port_state cutover_get_port_state(uint32_t port) {
+  _Static_assert((int)CUTOVER_PORT_REMOTE_GONE == (int)ABI_PORT_REMOTE_GONE, "the values match");
+  uint32_t state = CUTOVER_PORT_FREE;
+  cutover_run_call(make_call(ABI_GET_PORT_STATE, 0, port, 0), NULL, &state);
+  return state;
+}
+
 cutover_result cutover_set_port_mask(uint32_t port, bool is_masked) {
   return cutover_run_call(make_call(ABI_MASK, 0, port, is_masked), NULL, NULL);
 }
@@ -48,6 +71,13 @@ cutover_result cutover_bind_port(cutover_vm remote, uint32_t remote_port, cutove
                                  cutover_request* request) {
   *port = (cutover_port){.remote = remote};
   return cutover_submit_call(make_call(ABI_BIND, remote, 0, remote_port), NULL, &port->number,
+                             request);
+}
+
+cutover_result cutover_connect(cutover_vm remote, uint32_t listener, cutover_port* port,
+                               cutover_request* request) {
+  *port = (cutover_port){.remote = remote};
+  return cutover_submit_call(make_call(ABI_BIND, remote, 1, listener), NULL, &port->number,
                              request);
 }
 

@@ -4,6 +4,7 @@
 
 #include "accounts.h"
 #include "machine.h"
+#include "port_set.h"
 
 #define CALL_OVERHEAD_BYTES 64
 #define MIN_POLL_NS 10000
@@ -13,7 +14,6 @@
 #define MAX_FAILED_POLL_COUNT 8
 #define POLL_BACKOFF_NS 20000000
 #define BACKLOG_POLL_NS 100000
-#define PORT_WORD_COUNT (131072 / 64)
 
 // A call's cookie.
 struct call_context {
@@ -29,10 +29,8 @@ struct call_context {
 };
 _Static_assert(sizeof(struct call_context) == 16, "a cookie has 16 bytes");
 
-static uint64_t pending_ports[PORT_WORD_COUNT];
-static uint32_t pending_count;
-static uint32_t pending_word_count;
-static uint32_t last_taken_port;
+static struct port_set pending_ports;
+static struct port_set changed_ports;
 // A close or rebind is queued, and the daemon has yet to report its start.
 static bool is_start_awaited;
 static cutover_result start_result;
@@ -74,17 +72,9 @@ static void write_call_bytes(uint32_t index, const void* input, uint32_t size) {
   memcpy(CONTROL->calls.bytes, (const uint8_t*)input + first, size - first);
 }
 
-static void set_pending(uint32_t port) {
-  const uint64_t mask = 1UL << port % 64;
-  pending_count += (pending_ports[port / 64] & mask) == 0;
-  pending_ports[port / 64] |= mask;
-  if (port / 64 >= pending_word_count) pending_word_count = port / 64 + 1;
-}
-
-static void clear_pending(uint32_t port) {
-  const uint64_t mask = 1UL << port % 64;
-  pending_count -= (pending_ports[port / 64] & mask) != 0;
-  pending_ports[port / 64] &= ~mask;
+static void discard_port_events(uint32_t port) {
+  erase_port(&pending_ports, port);
+  erase_port(&changed_ports, port);
 }
 
 static cutover_result set_result(cutover_request* request, cutover_result result) {
@@ -103,13 +93,15 @@ static cutover_request* complete_call(const struct abi_message* event, uint32_t 
   cutover_refund_account(context.account, context.size_bytes);
   cutover_refund_account(context.old_account, context.size_bytes);
   // A refused rebind frees its port with no close.
-  if (context.kind == ABI_ALLOCATE_PORT && event->argument == CUTOVER_OK) {
-    clear_pending(event->target);
+  if ((context.kind == ABI_ALLOCATE_PORT || context.kind == ABI_LISTEN ||
+       context.kind == ABI_ACCEPT) &&
+      event->argument == CUTOVER_OK) {
+    discard_port_events(event->target);
   }
   cutover_request* request = context.has_request ? context.pointer : NULL;
   void* output = request != NULL ? request->output : context.pointer;
   if (output != NULL && event->argument == CUTOVER_OK) {
-    if (context.kind == ABI_READ) {
+    if (context.kind == ABI_READ || context.kind == ABI_ACCEPT) {
       read_event_bytes(payload_index, output, event->payload_bytes);
     } else if (context.kind == ABI_FIND_VM) {
       *(cutover_vm*)output = event->remote;
@@ -118,7 +110,7 @@ static cutover_request* complete_call(const struct abi_message* event, uint32_t 
     }
   }
   set_result(request, event->argument);
-  return context.kind >= ABI_BIND ? request : NULL;
+  return abi_is_local(context.kind) ? NULL : request;
 }
 
 static void process_events(void) {
@@ -131,13 +123,15 @@ static void process_events(void) {
     head += sizeof(event);
     cutover_request* request = NULL;
     if (event.kind == ABI_PENDING) {
-      set_pending(event.target);
+      insert_port(&pending_ports, event.target);
+    } else if (event.kind == ABI_PORT_CHANGED) {
+      insert_port(&changed_ports, event.target);
     } else if (event.kind == ABI_COMPLETION) {
       request = complete_call(&event, head);
     } else if (event.kind == ABI_STARTED && is_start_awaited) {
       is_start_awaited = false;
       start_result = event.argument;
-      if (event.argument == CUTOVER_OK) clear_pending(closing_port);
+      if (event.argument == CUTOVER_OK) discard_port_events(closing_port);
     }
     if (cutover_event_observer != NULL) cutover_event_observer(&event, request);
     head += event.payload_bytes;
@@ -241,19 +235,14 @@ cutover_result cutover_wait_for_request(cutover_request* request) {
   return request->result;
 }
 
-// Round-robin, so that a busy port cannot starve a higher one.
 uint32_t cutover_take_pending(void) {
-  if (pending_count == 0) process_events();
-  if (pending_count == 0) return 0;
-  uint32_t index = last_taken_port / 64;
-  uint64_t word = pending_ports[index] & (~1UL << last_taken_port % 64);
-  while (word == 0) {
-    index = (index + 1) % pending_word_count;
-    word = pending_ports[index];
-  }
-  last_taken_port = index * 64 + __builtin_ctzl(word);
-  clear_pending(last_taken_port);
-  return last_taken_port;
+  if (pending_ports.count == 0) process_events();
+  return take_port(&pending_ports);
+}
+
+uint32_t cutover_take_changed_port(void) {
+  if (changed_ports.count == 0) process_events();
+  return take_port(&changed_ports);
 }
 
 bool cutover_has_queued_call(cutover_vm remote) {
@@ -303,7 +292,7 @@ static cutover_result submit_call(struct abi_message call, cutover_vm old_remote
       .size_bytes = CALL_OVERHEAD_BYTES + call.payload_bytes + call.read_bytes,
       .kind = call.kind,
       .has_request = request != NULL};
-  if (call.kind >= ABI_BIND) {
+  if (!abi_is_local(call.kind)) {
     const bool has_old_remote = old_remote != call.remote;
     if (cutover_is_blocked(call.remote) || (has_old_remote && cutover_is_blocked(old_remote))) {
       return set_result(request, CUTOVER_WOULD_BLOCK);

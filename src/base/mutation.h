@@ -75,6 +75,9 @@ enum class Mutation : uint8_t {
   kWrongMapCount,
   // Pages that are sent in part.
   kKeepBlockHashes,
+  // Listening ports, and reports of changed ones.
+  kOmitConnections,
+  kOmitPortChanges,
   kCount,
   // It breaks no safety rule, so the swarm does not draw it. Retries keep their shortest intervals
   // and all handshakes start at once, which collapses an overloaded fleet.

@@ -60,6 +60,7 @@ class RouteTable {
   using OrphanHandler = std::function<void(const records::VmRecord&)>;
   void SetOrphanHandler(OrphanHandler handler) { on_orphan_ = std::move(handler); }
 
+  VmDirectory& GetDirectory() const { return directory_; }
   const Route* Find(VmId vm) const;
   Route* Find(VmId vm);
   // The reference stays valid while the route has a stream, or else for a minute.

@@ -139,5 +139,95 @@ TEST_F(PortTableTest, ImportRefusesAPortNumberOutOfRange) {
   }
 }
 
+TEST_F(PortTableTest, ReportsEachPortThatAPeerChangedOnce) {
+  table_.EnableChangeReports();
+  const Binding binding = AcceptBinding();
+  const PortNumber offered = table_.Allocate(kRemote);
+  table_.AcceptClose(binding);
+  EXPECT_TRUE(table_.TakeInterrupt());
+  EXPECT_THAT(table_.TakeChanged(), ElementsAre(binding.port));
+  table_.UnbindAll(kRemote);
+  table_.Free(binding.port);
+  EXPECT_THAT(table_.TakeChanged(), ElementsAre(offered));
+}
+
+TEST_F(PortTableTest, CloseThatOvertakesTheResultOfABindIsReportedAfterIt) {
+  table_.EnableChangeReports();
+  const Binding binding = StartBinding();
+  table_.AcceptClose(binding);
+  table_.TakeChanged();
+  table_.FinishBind(binding, /*is_accepted=*/true);
+  EXPECT_THAT(table_.TakeChanged(), ElementsAre(binding.port));
+}
+
+class ListenerTest : public PortTableTest {
+ protected:
+  static constexpr uint32_t kBacklogPerVm = 2;
+
+  ResultCode Connect(VmId remote, PortGeneration generation) {
+    return table_.AcceptBind({listener_, remote, generation}, kRemotePort);
+  }
+  CallResult Accept(PortTable& table) const {
+    return table.Accept(listener_, MemoryAccount::GetUnlimited());
+  }
+
+  PortNumber listener_ = table_.Listen(kBacklogPerVm, MemoryAccount::GetUnlimited());
+};
+
+TEST_F(ListenerTest, BacklogIsBoundedForEachVmAndInAll) {
+  for (uint64_t id = 2; id < 2 + (ConnectionBacklog::kMaxSize / kBacklogPerVm); ++id) {
+    ASSERT_EQ(Connect(VmId{id}, 1), ResultCode::kOk);
+    ASSERT_EQ(Connect(VmId{id}, 2), ResultCode::kOk);
+    ASSERT_EQ(Connect(VmId{id}, 3), ResultCode::kTableFull);
+  }
+  EXPECT_EQ(Connect(VmId{9999}, 1), ResultCode::kTableFull);
+  // Otherwise the two copies of a VM in a handoff could give one bind different results.
+  table_.UnbindAll(kRemote);
+  EXPECT_EQ(Connect(VmId{9999}, 1), ResultCode::kTableFull);
+  EXPECT_EQ(table_.GetStatus(Accept(table_).value).remote, kRemote);
+  EXPECT_EQ(table_.GetStatus(Accept(table_).value).remote, VmId{3});
+  EXPECT_EQ(Connect(VmId{9999}, 1), ResultCode::kOk);
+}
+
+TEST_F(ListenerTest, AcceptedPortOutlivesItsListenerAndIgnoresOtherGenerations) {
+  Connect(kRemote, 10);
+  EXPECT_THAT(TakePending(table_), ElementsAre(listener_));
+  const PortNumber port = Accept(table_).value;
+  EXPECT_EQ(Accept(table_).code, ResultCode::kWouldBlock);
+  table_.Free(listener_);
+  EXPECT_EQ(table_.AcceptNotify({listener_, kRemote, 12}), ResultCode::kPortNotBound);
+  EXPECT_EQ(table_.AcceptNotify({listener_, VmId{3}, 10}), ResultCode::kPortNotBound);
+  EXPECT_EQ(table_.AcceptNotify({listener_, kRemote, 10}), ResultCode::kOk);
+  EXPECT_THAT(TakePending(table_), ElementsAre(port));
+  table_.Free(port);
+  EXPECT_EQ(table_.AcceptNotify({listener_, kRemote, 10}), ResultCode::kPortNotBound);
+}
+
+TEST_F(ListenerTest, ConnectionsAndTheirEventsMigrate) {
+  Connect(kRemote, 10);
+  const PortNumber accepted = Accept(table_).value;
+  Connect(kRemote, 12);
+  table_.AcceptNotify({listener_, kRemote, 12});
+  table_.AcceptClose({listener_, kRemote, 12});
+  TakePending(table_);
+  std::string ports;
+  std::string connections;
+  std::string changed_ports;
+  table_.StartTracking();
+  table_.ExportChanges(ports);
+  table_.ExportFinal(connections, changed_ports);
+
+  PortTable copy(kOwner, Mutation::kNone);
+  copy.EnableChangeReports();
+  ASSERT_TRUE(copy.ImportChanges(AsBytes(ports)));
+  ASSERT_TRUE(copy.ImportFinal(AsBytes(connections), AsBytes(changed_ports)));
+  EXPECT_EQ(copy.AcceptNotify({listener_, kRemote, 10}), ResultCode::kOk);
+  const PortNumber closed = Accept(copy).value;
+  EXPECT_THAT(TakePending(copy), ElementsAre(listener_, accepted, closed));
+  EXPECT_THAT(copy.TakeChanged(), ElementsAre(closed));
+  EXPECT_EQ(copy.GetStatus(closed).state, PortState::kUnbound);
+  EXPECT_FALSE(PortTable(kOwner, Mutation::kNone).ImportFinal(AsBytes(connections), {}));
+}
+
 }  // namespace
 }  // namespace cutover

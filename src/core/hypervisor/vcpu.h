@@ -26,7 +26,7 @@ using VcpuRegisters = std::array<uint64_t, 16>;
 // The caller's own data, returned with the completion of a call.
 using Cookie = std::array<uint64_t, 2>;
 
-enum class PortState : uint8_t { kFree, kUnbound, kBound };
+enum class PortState : uint8_t { kFree, kUnbound, kBound, kListening };
 
 struct PortStatus {
   PortState state = PortState::kFree;
@@ -38,6 +38,9 @@ struct PortStatus {
   // The notifications that have coalesced into the pending bit.
   uint32_t notify_count = 0;
 };
+
+// Bounds one VM's connections that a listening VM has not accepted.
+inline constexpr uint32_t kMaxBacklogPerVm = 64;
 
 struct Completion {
   Cookie cookie{};
@@ -109,6 +112,16 @@ class Vcpu {
   virtual CallResult Grant(VmId remote, PageIndex page, bool is_writable) = 0;
   virtual CallResult Revoke(GrantRef ref) = 0;
 
+  // Allocates a port to which any VM can bind, any number of times. Each such connection makes it
+  // pending, and waits for Accept. A VM that has `max_backlog_per_vm` waiting gets kTableFull.
+  virtual CallResult Listen(uint32_t /*max_backlog_per_vm*/) { return {ResultCode::kTableFull}; }
+  // Allocates a port for a waiting connection, or returns kWouldBlock. The port is pending if the
+  // connection was notified, and unbound if it was closed.
+  virtual CallResult Accept(PortNumber /*listener*/) { return {ResultCode::kInvalidPort}; }
+  // The ports that a peer has bound or closed, or whose peer is gone, since the last call. It needs
+  // GuestProgram::WatchesPorts.
+  virtual std::vector<PortNumber> TakeChangedPorts() { return {}; }
+
   // Hints that a call on the port or handle will follow, so that the cache misses of a batch of
   // calls overlap. Any value is allowed.
   virtual void PrefetchPort(PortNumber /*port*/) const {}
@@ -138,8 +151,10 @@ class GuestProgram {
  public:
   virtual ~GuestProgram() = default;
 
+  virtual bool WatchesPorts() const { return false; }
+
   virtual void OnTimer(Vcpu& vcpu) = 0;
-  // A port has become pending and unmasked since the last TakePending.
+  // A port has become pending and unmasked since the last TakePending, or has changed.
   virtual void OnInterrupt(Vcpu& vcpu) = 0;
   // At most kMaxCompletionsPerCall, in the order in which the calls ended.
   virtual void OnCompletions(Vcpu& vcpu, std::span<const Completion> completions) = 0;

@@ -182,6 +182,7 @@ void Domain::OnWritable() {
 void Domain::OnRemoteGone(VmId remote) {
   ports_.UnbindAll(remote);
   grants_.UnmapAll(remote);
+  if (ports_.HasInterrupt()) owner_.Wake();
 }
 
 uint64_t Domain::CountUnfinishedCalls() const {

@@ -72,6 +72,8 @@ class Domain final : private StreamHandler {
   void PrefetchMapping(MappingHandle handle) const { mappings_.PrefetchEntry(handle); }
 
   CallResult AllocatePort(VmId remote);
+  CallResult Listen(uint32_t max_backlog_per_vm);
+  CallResult Accept(PortNumber listener);
   CallResult SetMasked(PortNumber port, bool is_masked);
   CallResult Grant(VmId remote, PageIndex page, bool is_writable);
   CallResult Revoke(GrantRef ref) { return {grants_.Revoke(ref)}; }
@@ -121,7 +123,8 @@ class Domain final : private StreamHandler {
   uint64_t GetMemoryBytes() const;
 
  private:
-  // Joins the close and the bind of a rebind, which may travel on different streams.
+  // Joins the operations of one call, which may travel on different streams: the close and the bind
+  // of a rebind, or the closes of a listener's waiting connections.
   struct PendingRebind {
     Caller caller;
     uint32_t unfinished_count = 0;
@@ -143,6 +146,7 @@ class Domain final : private StreamHandler {
 
   MemoryAccount& GetAccount() const { return endpoint_.GetContext().memory; }
   void SendBind(PortNumber port, Stream& stream, PortNumber remote_port, const Caller& caller);
+  CallResult CloseListener(PortNumber listener, const Caller& caller);
   CallResult SendToOtherEnd(const Port& port, OperationKind kind, const Caller& caller);
   CallResult AccessGrant(MappingHandle handle, Operation operation, ByteSpan payload,
                          const Caller& caller);

@@ -29,6 +29,16 @@ CallResult Domain::AllocatePort(VmId remote) {
   return ToAllocationResult(ports_.Allocate(remote, GetAccount()));
 }
 
+CallResult Domain::Listen(uint32_t max_backlog_per_vm) {
+  return ToAllocationResult(ports_.Listen(max_backlog_per_vm, GetAccount()));
+}
+
+CallResult Domain::Accept(PortNumber listener) {
+  const CallResult port = ports_.Accept(listener, GetAccount());
+  if (ports_.HasInterrupt()) owner_.Wake();
+  return port;
+}
+
 CallResult Domain::SetMasked(PortNumber port, bool is_masked) {
   if (ports_.Find(port) == nullptr) return {ResultCode::kInvalidPort};
   ports_.SetMasked(port, is_masked);
@@ -61,7 +71,7 @@ CallResult Domain::Bind(VmId remote, PortNumber remote_port, const Caller& calle
 CallResult Domain::Rebind(PortNumber port, VmId remote, PortNumber remote_port,
                           const Caller& caller) {
   const Port* entry = ports_.Find(port);
-  if (entry == nullptr) return {ResultCode::kInvalidPort};
+  if (entry == nullptr || ports_.IsListening(port)) return {ResultCode::kInvalidPort};
   if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
   Stream& stream = endpoint_.GetStream(remote);
   ResultCode code = stream.CheckWritable();
@@ -82,6 +92,7 @@ CallResult Domain::Rebind(PortNumber port, VmId remote, PortNumber remote_port,
 CallResult Domain::Close(PortNumber port, const Caller& caller) {
   const Port* entry = ports_.Find(port);
   if (entry == nullptr) return {ResultCode::kInvalidPort};
+  if (ports_.IsListening(port)) return CloseListener(port, caller);
   if (entry->HasBinding()) {
     const CallResult result = SendToOtherEnd(*entry, OperationKind::kClose, caller);
     if (!result.IsOk()) return result;
@@ -89,6 +100,24 @@ CallResult Domain::Close(PortNumber port, const Caller& caller) {
     QueueEvent(caller, {}, endpoint_.GetStream(entry->remote).GetRoute().epoch);
   }
   ports_.Free(port);
+  return {};
+}
+
+// Its closes may exceed the limits of the send logs, by at most the backlog's size.
+CallResult Domain::CloseListener(PortNumber listener, const Caller& caller) {
+  const uint32_t index = rebinds_.Insert({.caller = caller, .unfinished_count = 1}, GetAccount());
+  if (index == 0) return {ResultCode::kTableFull};
+  for (const Connection& connection : ports_.TakeOpenConnections(listener)) {
+    Stream& stream = endpoint_.GetStream(connection.remote);
+    if (stream.GetRoute().is_gone) continue;
+    ++rebinds_.Modify(index).unfinished_count;
+    stream.Send({.cookie = {index, 0}, .kind = Caller::Kind::kRebind},
+                {.kind = OperationKind::kClose,
+                 .target = connection.remote_port,
+                 .generation = connection.generation});
+  }
+  ports_.Free(listener);
+  FinishRebindHalf(index, ResultCode::kOk, /*remote_epoch=*/0);
   return {};
 }
 

@@ -35,7 +35,7 @@ GuestCallResult GetPort(const Domain& domain, const Call& call, const PeerNames&
     return FinishLocalCall(call, {ResultCode::kInvalidPort});
   }
   const PortStatus status = domain.GetPorts().GetStatus(call.port());
-  constexpr std::array kStateNames = {"free", "unbound", "bound"};
+  constexpr std::array kStateNames = {"free", "unbound", "bound", "listening"};
   GuestCallResult result;
   result.reply.set_state(kStateNames.at(static_cast<size_t>(status.state)));
   if (const auto name = names.find(status.remote); name != names.end()) {

@@ -13,6 +13,7 @@ InLoopHypervisor::InLoopHypervisor(const HypervisorContext& vm, GuestProgram* pr
                    [this] { vm_.owner.OnMappingsFenced(); }),
       start_timer_(vm.domain.GetEndpoint().GetContext().timers, [] {}) {
   if (delays.start > Duration::zero()) start_timer_.StartAfter(delays.start);
+  if (program != nullptr && program->WatchesPorts()) vm.domain.GetPorts().EnableChangeReports();
 }
 
 bool InLoopHypervisor::Pause() {

@@ -69,6 +69,11 @@ class ProgramVcpu final : public Vcpu {
     return domain_.Grant(remote, page, is_writable);
   }
   CallResult Revoke(GrantRef ref) override { return domain_.Revoke(ref); }
+  CallResult Listen(uint32_t max_backlog_per_vm) override {
+    return domain_.Listen(max_backlog_per_vm);
+  }
+  CallResult Accept(PortNumber listener) override { return domain_.Accept(listener); }
+  std::vector<PortNumber> TakeChangedPorts() override { return domain_.GetPorts().TakeChanged(); }
 
   void PrefetchPort(PortNumber port) const override { domain_.PrefetchPort(port); }
   void PrefetchMapping(MappingHandle handle) const override { domain_.PrefetchMapping(handle); }

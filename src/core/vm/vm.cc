@@ -165,6 +165,7 @@ void Vm::ExportFinal(wire::VmState& state) const {
   state.set_source_epoch(GetEpoch());
   if (is_spec_updated_) *state.mutable_spec() = spec_;
   hypervisor_->Export(state);
+  domain_.GetPorts().ExportFinal(*state.mutable_connections(), *state.mutable_changed_ports());
   clock_.Export(GetHostTime(), state);
   state.set_events(std::string(AsText(domain_.GetEvents().GetBytes())));
   sessions_.Export(*state.mutable_sessions());
@@ -177,7 +178,9 @@ bool Vm::Import(const wire::VmState& state) {
   }
   sessions_.Import(state);
   if (!state.is_final()) return hypervisor_->ImportEvents(state);
-  if (!hypervisor_->Import(state, GetHostTime()) || !AreEventsValid(AsBytes(state.events()))) {
+  if (!hypervisor_->Import(state, GetHostTime()) || !AreEventsValid(AsBytes(state.events())) ||
+      !domain_.GetPorts().ImportFinal(AsBytes(state.connections()),
+                                      AsBytes(state.changed_ports()))) {
     return false;
   }
   domain_.GetEvents().Append(AsBytes(state.events()));

@@ -23,6 +23,16 @@ bool NamesRemoteVm(uint16_t kind) {
          kind == ABI_MAP;
 }
 
+abi_port_state GetPortState(Domain& domain, PortNumber number) {
+  const Port* port = domain.GetPorts().Find(number);
+  if (port == nullptr) return ABI_PORT_FREE;
+  if (port->state == Port::State::kListening) return ABI_PORT_LISTENING;
+  if (domain.GetEndpoint().GetStream(port->remote).GetRoute().is_gone) return ABI_PORT_REMOTE_GONE;
+  if (port->state == Port::State::kBinding) return ABI_PORT_UNBOUND;
+  if (port->HasBinding()) return ABI_PORT_BOUND;
+  return port->bind_count == 0 ? ABI_PORT_UNBOUND : ABI_PORT_CLOSED;
+}
+
 }  // namespace
 
 absl::StatusOr<TimePoint> CallExecutor::ExecuteCalls(TimePoint now) {
@@ -57,11 +67,16 @@ void CallExecutor::PushCompletion(const Completion& completion) {
 
 void CallExecutor::PushPendingPorts() {
   if (!domain_.GetPorts().HasInterrupt()) return;
+  const std::vector<PortNumber> changed_ports = domain_.GetPorts().TakeChanged();
   notify_counts_.clear();
   domain_.GetPorts().TakePending(pending_ports_, &notify_counts_);
   for (size_t index = 0; index < pending_ports_.size(); ++index) {
     queues_.PushEvent(
         {.target = pending_ports_[index], .argument = notify_counts_[index], .kind = ABI_PENDING});
+  }
+  // A guest that sees a close has seen the notifications before it.
+  for (const PortNumber port : changed_ports) {
+    queues_.PushEvent({.target = port, .kind = ABI_PORT_CHANGED});
   }
 }
 
@@ -70,8 +85,16 @@ bool CallExecutor::ExecuteCall(const QueuedCall& call) {
     if (context_.trace_observer) context_.trace_observer(domain_, call.GetPayload());
     return true;
   }
-  // A close discards the port's pending bit, and a benchmark counts every notification.
-  if (call.message.kind == ABI_CLOSE || call.message.kind == ABI_REBIND) PushPendingPorts();
+  if (call.message.kind == ABI_ACCEPT) {
+    Accept(call);
+    return true;
+  }
+  // A close discards the port's pending bit, and a benchmark counts every notification. A state
+  // must not overtake the notifications before it.
+  if (call.message.kind == ABI_CLOSE || call.message.kind == ABI_REBIND ||
+      call.message.kind == ABI_GET_PORT_STATE) {
+    PushPendingPorts();
+  }
   const CallResult result = CallDomain(call);
   if (result.code == ResultCode::kWouldBlock) return false;
   // An unmasked port is pending by the time the call has ended.
@@ -81,8 +104,17 @@ bool CallExecutor::ExecuteCall(const QueuedCall& call) {
                        .argument = static_cast<uint32_t>(result.code),
                        .kind = ABI_STARTED});
   }
-  if (!result.IsOk() || call.message.kind < ABI_BIND) PushCompletion({GetCookie(call), result});
+  if (!result.IsOk() || abi_is_local(call.message.kind) != 0)
+    PushCompletion({GetCookie(call), result});
   return true;
+}
+
+void CallExecutor::Accept(const QueuedCall& call) {
+  abi_connection connection{};
+  const CallResult port = acceptor_.Accept(call.message.target, connection);
+  std::string payload;
+  if (port.IsOk()) AppendRecord(payload, connection);
+  PushCompletion({GetCookie(call), port, AsBytes(payload)});
 }
 
 CallResult CallExecutor::CallDomain(const QueuedCall& call) {
@@ -105,7 +137,13 @@ CallResult CallExecutor::CallDomain(const QueuedCall& call) {
       const bool was_masked = domain_.GetPorts().GetStatus(message.target).is_masked;
       return {domain_.SetMasked(message.target, message.argument != 0).code, was_masked ? 1U : 0U};
     }
+    case ABI_LISTEN:
+      uses_connections_ = true;
+      return domain_.Listen(kMaxBacklogPerVm);
+    case ABI_GET_PORT_STATE:
+      return {ResultCode::kOk, GetPortState(domain_, message.target)};
     case ABI_BIND:
+      uses_connections_ |= message.target != 0;
       return domain_.Bind(remote, message.argument, caller);
     case ABI_REBIND:
       return domain_.Rebind(message.target, remote, message.argument, caller);

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "native_guest/connection_acceptor.h"
 #include "native_guest/grant_window.h"
 #include "native_guest/guest_queues.h"
 
@@ -12,7 +13,12 @@ class CallExecutor {
  public:
   CallExecutor(NativeContext& context, GuestQueues& queues, GrantWindow& window, Domain& domain,
                DomainOwner& owner)
-      : context_(context), queues_(queues), window_(window), domain_(domain), owner_(owner) {}
+      : context_(context),
+        queues_(queues),
+        window_(window),
+        domain_(domain),
+        owner_(owner),
+        acceptor_(domain, owner) {}
 
   // Runs a bounded number of calls, and returns when to continue: kNever if the queue is empty, or
   // if the owner will be woken. An error says how the guest broke the protocol.
@@ -21,12 +27,18 @@ class CallExecutor {
   uint64_t GetSynchronousCallCount() const { return synchronous_call_count_; }
 
   void PushCompletion(const Completion& completion);
+  // And the changed ones.
   void PushPendingPorts();
+
+  // True once the guest has listened or connected.
+  bool UsesConnections() const { return uses_connections_; }
+  void SetUsesConnections(bool uses_connections) { uses_connections_ = uses_connections; }
 
  private:
   // Each returns false if the call has to stay in the queue, with which it may also migrate.
   bool ExecuteCall(const QueuedCall& call);
   bool FindVm(const QueuedCall& call);
+  void Accept(const QueuedCall& call);
   CallResult CallDomain(const QueuedCall& call);
 
   NativeContext& context_;
@@ -34,6 +46,8 @@ class CallExecutor {
   GrantWindow& window_;
   Domain& domain_;
   DomainOwner& owner_;
+  ConnectionAcceptor acceptor_;
+  bool uses_connections_ = false;
   std::vector<PortNumber> pending_ports_;
   std::vector<uint32_t> notify_counts_;
   RequestHandle lookup_;

@@ -62,8 +62,8 @@ absl::StatusOr<bool> GuestQueues::PeekCall(QueuedCall& call) {
   if (size == 0 || call_allowance_ == 0) return false;
   abi_message& message = call.message;
   CopyFromRing(calls_.bytes, call_head_, &message, sizeof(message));
-  if (size > ABI_QUEUE_BYTES || message.kind > ABI_TRACE || message.payload_bytes > ABI_PAGE_SIZE ||
-      sizeof(message) + message.payload_bytes > size) {
+  if (size > ABI_QUEUE_BYTES || abi_is_call(message.kind) == 0 ||
+      message.payload_bytes > ABI_PAGE_SIZE || sizeof(message) + message.payload_bytes > size) {
     return absl::InvalidArgumentError(
         fmt::format("its call queue of {} bytes is corrupt: kind is {} and payload_bytes is {}",
                     size, message.kind, message.payload_bytes));

@@ -11,6 +11,7 @@
 #include "native_guest/processor_features.h"
 #include "system/system_error.h"
 #include "vm/in_loop_hypervisor.h"
+#include "vm/resource_release.h"
 #include "vm/vm_set.h"
 
 namespace cutover {
@@ -57,6 +58,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
                         [this, &context] { StartPrefault(context.prefault_thread); }) {
     vcpu_.SetRegisters({CreateBootRegisters(vm.spec.native()), {}});
     vm.domain.GetEndpoint().EnableLogLimitByPacing();
+    if (vm.spec.native().abi_version() > 1) vm.domain.GetPorts().EnableChangeReports();
     poller_.Add(this, [this] {
       UpdateDoorbell();
       if (queues_.HasCalls() || queues_.HasEventBacklog()) vm_.owner.Wake();
@@ -155,6 +157,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     state.mutable_native()->set_cpu_time_ns(
         static_cast<uint64_t>(LoadShared(control_.cpu_clock_offset_ns)) + cpu_time.count());
     queues_.Export(*state.mutable_native());
+    state.mutable_native()->set_uses_connections(executor_.UsesConnections());
     if (vcpu_.GetExit()) *state.mutable_native()->mutable_exit() = *vcpu_.GetExit();
   }
 
@@ -166,6 +169,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     if (vcpu_.GetExit() || !has_registers || !queues_.Import(state.native())) return false;
     control_.cpu_clock_offset_ns = static_cast<int64_t>(state.native().cpu_time_ns());
     vcpu_.SetRegisters(registers);
+    executor_.SetUsesConnections(state.native().uses_connections());
     vm_.clock.Import(state, kNever, now);
     prefault_timer_.StartAfter(kPostHandoffDelay);
     if (state.native().has_exit()) vcpu_.End(state.native().exit());
@@ -248,6 +252,9 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   TimePoint ExecuteCalls(TimePoint now) {
     const absl::StatusOr<TimePoint> deadline = executor_.ExecuteCalls(now);
     if (!deadline.ok()) vcpu_.Crash(std::string(deadline.status().message()));
+    if (vcpu_.GetExit() && executor_.UsesConnections() && (!deadline.ok() || !queues_.HasCalls())) {
+      executor_.SetUsesConnections(!ReleasePortsAndMappings(vm_.domain));
+    }
     return deadline.value_or(kNever);
   }
 

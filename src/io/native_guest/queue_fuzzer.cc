@@ -16,7 +16,8 @@ struct GuestStep {
 void RunSlice(GuestQueues& queues) {
   QueuedCall call;
   for (int count = 0; count < 128 && queues.PeekCall(call).value_or(false); ++count) {
-    CUTOVER_CHECK(call.message.kind <= ABI_TRACE && call.message.payload_bytes <= ABI_PAGE_SIZE);
+    CUTOVER_CHECK(abi_is_call(call.message.kind) != 0 &&
+                  call.message.payload_bytes <= ABI_PAGE_SIZE);
     queues.PushEvent(call.message, call.GetPayload());
     queues.PopCall(call);
   }

@@ -56,6 +56,7 @@ class VirtualHost::Adapters final : public MigrationObserver,
         program_(host.extension_->GetProgram()) {}
 
   GuestProgram* GetProgram() { return program_ == nullptr ? nullptr : this; }
+  bool WatchesPorts() const override { return program_->WatchesPorts(); }
 
   void OnMigrationEvent(const MigrationEvent& event) override {
     if (!host_.IsDead()) observer_.OnMigrationEvent(event);

@@ -253,6 +253,7 @@ Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
       random.DrawBool(0.3)) {
     DrawSchedulerFaults(random, plan);
   }
+  plan.has_connecting_guests = random.DrawBool(0.15);
   return plan;
 }
 

@@ -69,6 +69,7 @@ struct Plan {
 
   std::vector<GuestBehavior> guests;
   bool has_api_pair = false;
+  bool has_connecting_guests = false;
   bool has_client_crowd = false;
 
   Duration duration{};

@@ -4,6 +4,7 @@
 
 #include "swarm/api_pair.h"
 #include "swarm/client_crowd.h"
+#include "swarm/connecting_guests.h"
 #include "swarm/convergence.h"
 #include "swarm/directory_restore.h"
 #include "swarm/draw.h"
@@ -34,7 +35,10 @@ class SeedRun {
       : plan_(plan),
         random_(seed),
         guests_(plan.guests, random_.DrawBits()),
-        testbed_(plan.world, &guests_),
+        connecting_guests_(guests_, MixBits(seed)),
+        testbed_(plan.world, plan.has_connecting_guests
+                                 ? static_cast<GuestProgram*>(&connecting_guests_)
+                                 : &guests_),
         world_(testbed_.GetWorld()),
         faults_(world_, plan, random_.DrawBits()),
         losses_(testbed_),
@@ -88,6 +92,10 @@ class SeedRun {
     for (size_t index = 0; index < guests_.GetGuestCount(); ++index) {
       CreateVm(spec, guests_.CreateImage(index));
     }
+    for (size_t index = 0; plan_.has_connecting_guests && index < ConnectionState::kGuestCount;
+         ++index) {
+      connecting_guests_.AddVm(CreateVm(spec, ConnectingGuests::CreateImage()));
+    }
     if (plan_.has_api_pair) {
       std::array<VmId, 2> pair{};
       for (VmId& vm : pair)
@@ -119,6 +127,11 @@ class SeedRun {
   void SignalAllGuests(GuestSignal signal) {
     for (size_t index = 0; index < guests_.GetGuestCount(); ++index)
       Signal(GetGuestId(index), signal);
+    SignalConnectingGuests();
+  }
+
+  void SignalConnectingGuests() {
+    for (const VmId vm : connecting_guests_.GetVms()) Signal(vm, GuestSignal::kAct);
   }
 
   void OnPhase(const MigrationEvent& event) {
@@ -159,6 +172,7 @@ class SeedRun {
 
   void SetIdle(bool is_idle) {
     is_idle ? guests_.Stop() : guests_.Resume();
+    connecting_guests_.SetStopped(is_idle);
     if (!is_idle) SignalAllGuests(GuestSignal::kAct);
     if (api_pair_) api_pair_->SetSlow(is_idle);
     faults_.SetIdle(is_idle);
@@ -192,6 +206,7 @@ class SeedRun {
     HasRestores() ? RunBursts() : RunFor(plan_.duration);
     is_injecting_ = false;
     guests_.Stop();
+    connecting_guests_.SetStopped(true);
     if (api_pair_) api_pair_->Stop();
     operator_.Stop();
     if (plan_.last_fault_duration > 0s) {
@@ -242,7 +257,9 @@ class SeedRun {
     }
     if (!blocker && api_pair_ && !api_pair_->IsIdle()) return "an API call has no reply";
     if (!blocker && crowd_ && !crowd_->IsIdle()) return "a client of the crowd has no reply";
-    return blocker;
+    if (blocker) return blocker;
+    SignalConnectingGuests();
+    return connecting_guests_.FindDisagreement([this](VmId vm) { return losses_.IsGone(vm); });
   }
 
   void Converge() {
@@ -340,6 +357,7 @@ class SeedRun {
   const Plan& plan_;
   Random random_;
   RandomGuests guests_;
+  ConnectingGuests connecting_guests_;
   simulator::Testbed testbed_;
   simulator::World& world_;
   FaultInjector faults_;
