@@ -51,6 +51,7 @@ absl::StatusOr<TimePoint> CallExecutor::ExecuteCalls(TimePoint now) {
       return now < next_lookup_time_ ? next_lookup_time_ : kNever;
     }
     if (abi_is_synchronous(&call.message) != 0) ++synchronous_call_count_;
+    if (call.message.kind == ABI_NOTIFY) ++notify_count_;
     queues_.PopCall(call);
   }
   return now;

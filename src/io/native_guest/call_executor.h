@@ -25,6 +25,7 @@ class CallExecutor {
   absl::StatusOr<TimePoint> ExecuteCalls(TimePoint now);
 
   uint64_t GetSynchronousCallCount() const { return synchronous_call_count_; }
+  uint64_t GetNotifyCount() const { return notify_count_; }
 
   void PushCompletion(const Completion& completion);
   // And the changed ones.
@@ -54,6 +55,7 @@ class CallExecutor {
   std::optional<absl::StatusOr<VmId>> lookup_result_;
   TimePoint next_lookup_time_;
   uint64_t synchronous_call_count_ = 0;
+  uint64_t notify_count_ = 0;
 };
 
 }  // namespace cutover

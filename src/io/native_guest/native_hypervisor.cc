@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include "memory/thread_start.h"
+#include "native_guest/answer_predictor.h"
 #include "native_guest/call_executor.h"
 #include "native_guest/dirty_tracker.h"
 #include "native_guest/image_loader.h"
@@ -25,6 +26,8 @@ constexpr uint64_t kMaxUnreadBytesPerPeer = (512 << 10) + (2 * ABI_PAGE_SIZE);
 // A guest that makes calls at full speed rings the doorbell again within this time, and would fill
 // its queue before a sleeping loop has woken.
 constexpr Duration kRefillTime = 50us;
+// About what a doorbell and a packet cost the loop, which a wait for an answer saves.
+constexpr Duration kAnswerTimeout = 8us;
 
 abi_control& InitializeControl(const SharedMemory& memory, const HypervisorContext& vm) {
   const v1::VmSpec& spec = vm.spec;
@@ -102,10 +105,12 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     if (!vm_.domain.GetEndpoint().IsOpen()) return kNever;
     UpdateDoorbell();
     const bool has_calls = queues_.HasCalls();
-    if (CanPushPendingPorts()) executor_.PushPendingPorts();
+    const bool is_notified = CanPushPendingPorts();
+    if (is_notified) executor_.PushPendingPorts();
     bool has_published = PublishEvents();
     queues_.LimitCalls(has_calls ? GetExtraBacklogBytes() : 0);
     const uint32_t call_head = queues_.GetCallHead();
+    if (is_notified && !has_calls) AwaitAnswer(now);
     TimePoint deadline = std::min(tracker_.UpdateThrottle(now), ExecuteCalls(now));
     has_published |= PublishEvents();
     if (CanPushPendingPorts()) deadline = now;
@@ -212,6 +217,22 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
     if (continues_series || !poller_.IsPolling()) loop_.SuggestPollEnd(poll_end);
   }
 
+  // Executes calls until the guest has sent a notification in return. That needs no doorbell, and
+  // shares a packet with the acknowledgment, whose own would delay it
+  // (journal/one-round-trip-rings.md).
+  void AwaitAnswer(TimePoint now) {
+    if (loop_.GetWakeMode() == WakeMode::kBatched || LoadShared(control_.is_guest_waiting) != 0 ||
+        !answer_predictor_.ShouldWait()) {
+      return;
+    }
+    StoreShared(control_.is_daemon_waiting, 0);
+    const uint64_t notify_count = executor_.GetNotifyCount();
+    const TimePoint end = loop_.Now() + kAnswerTimeout;
+    while (executor_.GetNotifyCount() == notify_count && loop_.Now() < end) ExecuteCalls(now);
+    answer_predictor_.RecordWait(executor_.GetNotifyCount() != notify_count);
+    UpdateDoorbell();
+  }
+
   // A call that is queued after this is polled for, or rings the doorbell.
   void UpdateDoorbell() {
     const uint32_t is_waiting = poller_.IsPolling() ? 0 : 1;
@@ -269,6 +290,7 @@ class NativeHypervisor final : public Hypervisor, private NativeVcpuListener {
   GrantWindow window_;
   CallExecutor executor_;
   Timer prefault_timer_;
+  AnswerPredictor answer_predictor_;
   bool is_event_queue_full_ = false;
   uint64_t synchronous_call_count_ = 0;
   // A synchronous call before this time continues a series.
