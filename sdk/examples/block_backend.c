@@ -1,70 +1,125 @@
-// Usage: block-backend FRONTEND_VM SIZE_MIB
+// Usage: block-backend NAME_PATTERN SIZE_MIB
 //
-// Serves a disk, which is in its memory, to one frontend.
+// Serves a disk of SIZE_MIB to each VM that connects and whose name matches the shell pattern. See
+// docs/backend-tutorial.md.
 
-#include <string.h>
-#include <unistd.h>
+#include <fnmatch.h>
 
-#include "block_protocol.h"
+#include "block_channel.h"
 #include "require.h"
 
-static block_grant_pages own_pages;
-static cutover_duplex_ring ring;
-static cutover_mapping data_pages[BLOCK_QUEUE_DEPTH];
-static uint8_t (*disk)[BLOCK_BYTES];
+// Bounds how long requests delay the other events.
+#define MAX_BATCH_SIZE 256
+
+typedef struct {
+  // Null if the port has no channel.
+  block_channel* channel;
+  bool is_blocked;
+  bool is_listed;
+  uint32_t next_listed_port;
+} port_entry;
+
+// By port number.
+static port_entry* ports;
+static uint32_t port_capacity;
+// A list that has each blocked port.
+static uint32_t first_listed_port;
+
+static const char* name_pattern;
 static uint32_t block_count;
 
-static void map_grant(cutover_vm frontend, uint32_t ref, cutover_mapping* mapping) {
-  cutover_request request;
-  cutover_map_grant(frontend, ref, mapping, &request);
-  REQUIRE(cutover_wait_for_request(&request) == CUTOVER_OK);
-}
-
-static void connect_to_frontend(cutover_vm frontend) {
-  cutover_port port;
-  cutover_request request;
-  do {
-    usleep(10000);
-    cutover_bind_port(frontend, BLOCK_PORT, &port, &request);
-  } while (cutover_wait_for_request(&request) == CUTOVER_PORT_NOT_OFFERED);
-  REQUIRE(request.result == CUTOVER_OK);
-  cutover_mapping ring_page;
-  map_grant(frontend, BLOCK_RING_REF, &ring_page);
-  block_setup setup;
-  REQUIRE(cutover_grant_page(frontend, own_pages.ring, true, &setup.ring_ref) == CUTOVER_OK);
-  for (int index = 0; index < BLOCK_QUEUE_DEPTH; ++index) {
-    map_grant(frontend, BLOCK_FIRST_DATA_REF + index, &data_pages[index]);
-    REQUIRE(cutover_grant_page(frontend, own_pages.data[index], true, &setup.data_refs[index]) ==
-            CUTOVER_OK);
+static port_entry* reserve_entry(uint32_t port) {
+  if (port >= port_capacity) {
+    port_entry* entries = reallocarray(ports, 2 * (size_t)port, sizeof(*ports));
+    if (entries == NULL) return NULL;
+    ports = entries;
+    while (port_capacity < 2 * port) ports[port_capacity++] = (port_entry){0};
   }
-  cutover_init_duplex_ring(&ring, own_pages.ring, ring_page, sizeof(block_request), port);
-  cutover_write_grant(data_pages[0], 0, &setup, sizeof(setup), NULL);
-  cutover_notify_port(port, NULL);
+  return &ports[port];
 }
 
-static bool execute_request(block_request request) {
-  if (request.block >= block_count || request.page_index >= BLOCK_QUEUE_DEPTH) return false;
-  if (request.is_write) {
-    memcpy(disk[request.block], own_pages.data[request.page_index], BLOCK_BYTES);
+static bool has_channel(uint32_t port) {
+  return port < port_capacity && ports[port].channel != NULL;
+}
+
+static bool add_channel(const cutover_connection* connection) {
+  port_entry* entry = reserve_entry(connection->port.number);
+  block_disk* disk = entry == NULL ? NULL : acquire_disk(connection, block_count);
+  if (disk == NULL) return false;
+  entry->channel = create_channel(connection, disk);
+  if (entry->channel == NULL) release_disk(disk);
+  return entry->channel != NULL;
+}
+
+// Returns false once no connection waits.
+static bool accept_connection(cutover_port listener) {
+  cutover_connection connection;
+  if (cutover_accept(listener, &connection) != CUTOVER_OK) return false;
+  const char* error = "memory is exhausted";
+  if (connection.name[0] == '\0' || fnmatch(name_pattern, connection.name, 0) != 0) {
+    error = "its name does not match";
+  } else if (connection.remote_port >= BLOCK_OFFER_COUNT) {
+    error = "it has too many ports";
+  } else if (add_channel(&connection)) {
     return true;
   }
-  return write_block(data_pages[request.page_index], disk[request.block]);
+  printf("refused %s: %s\n", connection.name, error);
+  while (cutover_close_port(connection.port, NULL) == CUTOVER_WOULD_BLOCK) {
+    cutover_wait_until(CUTOVER_NO_DEADLINE);
+  }
+  return true;
+}
+
+static void run_port(uint32_t port) {
+  if (!has_channel(port)) return;
+  port_entry* entry = &ports[port];
+  const channel_status status = run_channel(entry->channel);
+  if (status == CHANNEL_FREED) entry->channel = NULL;
+  entry->is_blocked = status == CHANNEL_BLOCKED;
+  if (!entry->is_blocked || entry->is_listed) return;
+  entry->is_listed = true;
+  entry->next_listed_port = first_listed_port;
+  first_listed_port = port;
+}
+
+static void run_blocked_ports(void) {
+  uint32_t next_port = first_listed_port;
+  first_listed_port = 0;
+  for (uint32_t port; (port = next_port) != 0;) {
+    next_port = ports[port].next_listed_port;
+    ports[port].is_listed = false;
+    if (ports[port].is_blocked) run_port(port);
+  }
+}
+
+// Returns false if no port had changed.
+static bool handle_changed_port(void) {
+  const uint32_t port = cutover_take_changed_port();
+  if (has_channel(port) && cutover_get_port_state(port) != CUTOVER_PORT_BOUND) {
+    disconnect_channel(ports[port].channel);
+    run_port(port);
+  }
+  return port != 0;
 }
 
 int main(int argument_count, char** arguments) {
   REQUIRE(argument_count == 3);
+  name_pattern = arguments[1];
   block_count = strtol(arguments[2], NULL, 10) * (1 << 20) / BLOCK_BYTES;
-  disk = calloc(block_count, BLOCK_BYTES);
-  REQUIRE(disk != NULL);
-  connect_to_frontend(wait_for_vm(arguments[1]));
-  printf("serving %u blocks to %s\n", block_count, arguments[1]);
-  for (;;) {
-    cutover_take_pending();
-    for (block_request request; cutover_receive_slot(&ring, &request);) {
-      request.is_failed = !execute_request(request);
-      cutover_send_slot(&ring, &request);
+  REQUIRE(block_count > 0);
+  cutover_port listener;
+  REQUIRE(cutover_listen(&listener) == CUTOVER_OK && listener.number == BLOCK_LISTENER);
+  for (bool may_accept = false;;) {
+    int count = 0;
+    for (uint32_t port; count < MAX_BATCH_SIZE && (port = cutover_take_pending()) != 0; ++count) {
+      may_accept |= port == listener.number;
+      run_port(port);
     }
-    cutover_flush_slots(&ring);
-    cutover_wait_until(CUTOVER_NO_DEADLINE);
+    may_accept = may_accept && accept_connection(listener);
+    const bool is_busy = handle_changed_port() || may_accept || count == MAX_BATCH_SIZE;
+    run_blocked_ports();
+    const int64_t deadline =
+        first_listed_port == 0 ? CUTOVER_NO_DEADLINE : cutover_get_time() + CHANNEL_RETRY_NS;
+    cutover_wait_until(is_busy ? 0 : deadline);
   }
 }

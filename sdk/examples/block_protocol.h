@@ -1,30 +1,38 @@
-// A block device over one duplex ring. Each end writes blocks into the other's data pages before it
-// sends the slot, so a request between hosts takes one round trip.
+// A block device. A frontend has any number of channels to its disk, each with a port and a duplex
+// ring. Each end writes blocks into the other's data pages before it sends the slot, so a request
+// between hosts takes one round trip.
 //
-// The frontend grants its ring page, then its data pages, and then offers a port, so the backend
-// knows their numbers. The backend maps them, grants its own pages, writes a block_setup to the
-// frontend's first data page, and notifies it.
+// To open a channel:
+// 1. The frontend grants its pages, and connects to BLOCK_LISTENER. It stores a block_offer in its
+//    offer page, at the index of its new port, and notifies the port.
+// 2. The backend reads the offer, maps those pages and grants its own. It writes a block_setup to
+// the
+//    frontend's first data page, and notifies the port. To refuse, it closes the port.
 #pragma once
 
 #include <cutover.h>
 
 enum {
   BLOCK_BYTES = CUTOVER_PAGE_SIZE,
-  BLOCK_QUEUE_DEPTH = 32,
-  BLOCK_PORT = 1,
-  BLOCK_RING_REF = 1,
-  BLOCK_FIRST_DATA_REF = 2,
+  BLOCK_MAX_DEPTH = 32,
+  // The backend's first port, and the frontend's first grant.
+  BLOCK_LISTENER = 1,
+  BLOCK_OFFER_PAGE_REF = 1,
 };
 
-// What each end grants, writable. It must be zero until then.
+typedef uint8_t block_page[BLOCK_BYTES];
+
+// The ring page has `first_ref`, and the references of `depth` data pages follow.
 typedef struct {
-  _Alignas(CUTOVER_PAGE_SIZE) uint8_t ring[CUTOVER_PAGE_SIZE];
-  uint8_t data[BLOCK_QUEUE_DEPTH][BLOCK_BYTES];
-} block_grant_pages;
+  uint32_t first_ref;
+  uint32_t depth;
+} block_offer;
+
+enum { BLOCK_OFFER_COUNT = CUTOVER_PAGE_SIZE / sizeof(block_offer) };
 
 // The grant references of the backend's pages.
 typedef struct {
-  uint32_t data_refs[BLOCK_QUEUE_DEPTH];
+  uint32_t data_refs[BLOCK_MAX_DEPTH];
   // The last to be written.
   uint32_t ring_ref;
 } block_setup;
@@ -32,20 +40,11 @@ typedef struct {
 // A request, and with `is_failed` set by the backend, its response.
 typedef struct {
   uint32_t block;
-  // Below BLOCK_QUEUE_DEPTH: the backend's data page for a write, and the frontend's for a read.
+  // The backend's data page for a write, and the frontend's for a read.
   uint16_t page_index;
   uint8_t is_write;
   uint8_t is_failed;
 } block_request;
-
-// Calls to one VM take effect in order, so a slot that is sent later cannot overtake the block.
-static inline bool write_block(cutover_mapping page, const void* bytes) {
-  cutover_result result;
-  while ((result = cutover_write_grant(page, 0, bytes, BLOCK_BYTES, NULL)) == CUTOVER_WOULD_BLOCK) {
-    cutover_wait_until(CUTOVER_NO_DEADLINE);
-  }
-  return result == CUTOVER_OK;
-}
 
 static inline cutover_vm wait_for_vm(const char* name) {
   cutover_vm vm;

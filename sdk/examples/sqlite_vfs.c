@@ -34,8 +34,8 @@ static bool transfer_bytes(const partition* file, uint8_t* bytes, int size, sqli
     const int start = offset % BLOCK_BYTES;
     count = size < BLOCK_BYTES - start ? size : BLOCK_BYTES - start;
     if ((!is_write || count < BLOCK_BYTES) && !transfer_block(block, false)) return false;
-    memcpy(is_write ? block_pages[0] + start : bytes, is_write ? bytes : block_pages[0] + start,
-           count);
+    memcpy(is_write ? get_block_page(0) + start : bytes,
+           is_write ? bytes : get_block_page(0) + start, count);
     if (is_write && !transfer_block(block, true)) return false;
   }
   return true;

@@ -119,6 +119,10 @@ cutover_result cutover_revoke_grant(uint32_t ref);
 // other than CUTOVER_OK means that the call was not started. In both cases `request`, which may be
 // null, receives the final result. Outputs must stay valid until the call ends.
 
+// The bytes of further calls to `remote` that will neither wait nor end with CUTOVER_WOULD_BLOCK. A
+// call takes 64 and its data. A backend checks it, so that one unreachable peer delays no other.
+uint32_t cutover_get_call_capacity(cutover_vm remote);
+
 cutover_result cutover_bind_port(cutover_vm remote, uint32_t remote_port, cutover_port* port,
                                  cutover_request* request);
 // Binds to a listening port, and ends before the peer accepts. CUTOVER_PORT_NOT_OFFERED if that

@@ -27,10 +27,11 @@ static account_index* find_link(cutover_vm remote) {
 
 bool cutover_has_account(cutover_vm remote) { return *find_link(remote) != 0; }
 
-bool cutover_is_account_full(cutover_vm remote) {
+uint32_t cutover_get_call_capacity(cutover_vm remote) {
   const account_index index = *find_link(remote);
-  return index == 0 ? account_count >= MAX_ACCOUNT_COUNT
-                    : accounts[index].size_bytes >= MAX_UNFINISHED_BYTES;
+  if (index == 0) return account_count < MAX_ACCOUNT_COUNT ? MAX_UNFINISHED_BYTES : 0;
+  const uint32_t size_bytes = accounts[index].size_bytes;
+  return size_bytes < MAX_UNFINISHED_BYTES ? MAX_UNFINISHED_BYTES - size_bytes : 0;
 }
 
 account_index cutover_charge_account(cutover_vm remote, uint32_t size_bytes) {

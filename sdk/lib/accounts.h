@@ -7,8 +7,6 @@
 typedef uint16_t account_index;
 
 bool cutover_has_account(cutover_vm remote);
-// True if no call to `remote` may start now.
-bool cutover_is_account_full(cutover_vm remote);
 
 // A call may charge two accounts, if neither is full before the first charge.
 account_index cutover_charge_account(cutover_vm remote, uint32_t size_bytes);

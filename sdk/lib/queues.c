@@ -252,9 +252,9 @@ bool cutover_has_queued_call(cutover_vm remote) {
 }
 
 bool cutover_is_blocked(cutover_vm remote) {
-  if (!cutover_is_account_full(remote)) return false;
+  if (cutover_get_call_capacity(remote) > 0) return false;
   process_events();
-  return cutover_is_account_full(remote);
+  return cutover_get_call_capacity(remote) == 0;
 }
 
 static void push_call(const struct abi_message* call, const void* payload) {
