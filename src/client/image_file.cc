@@ -60,4 +60,11 @@ absl::StatusOr<std::string> ReadImageFile(const std::string& path) {
   return bytes;
 }
 
+bool IsRecentImage(const std::string& file) {
+  using std::string_view_literals::operator""sv;
+  // The name and version in the note of an image for version 1 of the guest ABI.
+  constexpr std::string_view kFirstAbiNote = "Cutover\0\1\0\0\0"sv;
+  return file.size() > kMaxImagePartBytes || file.find(kFirstAbiNote) == std::string::npos;
+}
+
 }  // namespace cutover

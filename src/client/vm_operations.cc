@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "client/host_operations.h"
+#include "client/image_file.h"
 #include "client/random_id.h"
 #include "client/vm_locator.h"
 #include "directory/records/names.h"
@@ -138,6 +139,7 @@ absl::StatusOr<v1::VmInfo> PlaceAndCreate(ClusterClient& client, const v1::VmSpe
   v1::PlaceVmRequest request;
   *request.mutable_spec() = spec;
   request.set_has_image(!image.file.empty());
+  request.set_has_recent_image(request.has_image() && IsRecentImage(image.file));
   absl::Status refusal;
   while (true) {
     const auto host = client.CallAnyHost<v1::PlaceVmReply>(request, kRecoveryTimeout);

@@ -10,7 +10,7 @@ import pytest
 from drain_harness import select_endpoint
 from harness import (CUTOVER, CUTOVERD, Cluster, Guest, fill_memory, open_channel, read_memory,
                      run_program, wait_until)
-from native_harness import create_native_vm, needs_x86_64, wait_for_success
+from native_harness import GUEST_DIRECTORY, create_native_vm, needs_x86_64, wait_for_success
 from pipelined_calls import create_vms, run_scripts
 from test_native_guests import wait_for_progress as wait_for_native_progress
 from upgrade_harness import (RELEASED_CUTOVER, RELEASED_IMAGE_DIRECTORY, needs_release,
@@ -163,6 +163,25 @@ def test_released_host_refuses_an_image_of_this_sdk(mixed_cluster):
     output = result.stdout + result.stderr
     assert "version 2 of the guest ABI, and this host has version 1" in output
     wait_for_native_progress(mixed_cluster, "checker")
+
+
+@needs_x86_64
+def test_placement_keeps_an_image_of_this_sdk_off_released_hosts(api, mixed_cluster):
+    image = GUEST_DIRECTORY / "counter"
+    mixed_cluster.run("host", "cordon", "r0h1")
+    with api.Client(mixed_cluster.directory) as client:
+        for index in range(3):
+            mixed_cluster.run("vm", "create", f"cli{index}", "--memory", "4MiB", "--image", image,
+                              "--", 1000)
+            client.create_vm(f"python{index}", memory_bytes=4 << 20, image=image,
+                             arguments=["1000"])
+    assert {vm["host"] for vm in mixed_cluster.run_json("vm", "list")} == {"r0h0"}
+    result = mixed_cluster.run("drain", "r0h0", "--dry-run", expected_status=None)
+    assert result.returncode != 0 and "whose version" in result.stdout + result.stderr
+
+    mixed_cluster.run("vm", "create", "old", "--memory", "4MiB", "--image",
+                      RELEASED_IMAGE_DIRECTORY / "counter", "--", 1000)
+    assert mixed_cluster.get_vm("old")["host"] in RACKS[1]
 
 
 def test_pipelined_calls_continue_on_both_versions(api, mixed_cluster):

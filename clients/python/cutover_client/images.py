@@ -10,6 +10,8 @@ from cutover_client.connection import Connection
 MAX_IMAGE_BYTES = 256 << 20
 MAX_PART_BYTES = 4000 << 10
 ELF64_MAGIC = b"\x7fELF\x02"
+# The name and version in the note of an image for version 1 of the guest ABI.
+FIRST_ABI_NOTE = b"Cutover\0\1\0\0\0"
 # e_phoff and e_phnum.
 ELF_HEADER = struct.Struct("<32xQ16xH")
 # p_offset and p_filesz.
@@ -36,6 +38,11 @@ def read_image(path: Path) -> bytes:
             raise ValueError(f"the segments of image {path} take {end} bytes; the limit is "
                              f"{MAX_IMAGE_BYTES >> 20} MiB")
         return prefix + file.read(max(end - len(prefix), 0))
+
+
+def is_recent_image(image: bytes) -> bool:
+    """Returns True if a host of 0.6.0 would refuse `image`."""
+    return len(image) > MAX_PART_BYTES or bool(image) and FIRST_ABI_NOTE not in image
 
 
 def upload_image(connection: Connection, address: str, vm_id: int, image: bytes) -> None:

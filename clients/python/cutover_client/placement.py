@@ -7,7 +7,7 @@ from typing import Any
 
 from cutover.v1 import api_pb2
 
-from cutover_client import vm_operations
+from cutover_client import images, vm_operations
 from cutover_client.connection import RETRY_INTERVAL_SECONDS, Connection, CutoverError
 
 MAX_CONFLICT_COUNT = 128
@@ -60,7 +60,8 @@ def place_and_create_vm(
     connection: Connection, spec: Any, image: bytes, arguments: Sequence[bytes]
 ) -> Any:
     """Returns the VmInfo. Only a refusal leads to another host, so at most one creates the VM."""
-    request = api_pb2.PlaceVmRequest(spec=spec, has_image=bool(image))
+    request = api_pb2.PlaceVmRequest(spec=spec, has_image=bool(image),
+                                     has_recent_image=images.is_recent_image(image))
     refusal = None
     while True:
         try:

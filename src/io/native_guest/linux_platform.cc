@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/guest_abi_feature.h"
 #include "memory/thread_start.h"
 #include "native_guest/image_limits.h"
 #include "native_guest/image_loader.h"
@@ -72,7 +73,8 @@ void LinuxPlatform::StartLoading(v1::VmSpec spec, std::string file,
     if (!memory.ok()) return memory.status();
     absl::StatusOr<v1::NativeImage> image = LoadImage(AsBytes(file), arguments, **memory);
     if (!image.ok()) return image.status();
-    image->set_processor_features(new_guest_features_);
+    image->set_processor_features(new_guest_features_ &
+                                  ~(image->abi_version() == 1 ? kGuestAbi2Feature : 0));
     LoadedImage loaded{spec, *memory};
     *loaded.spec.mutable_native() = *std::move(image);
     return loaded;

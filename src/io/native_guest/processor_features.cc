@@ -9,6 +9,8 @@
 #include <set>
 #include <vector>
 
+#include "base/guest_abi_feature.h"
+
 namespace cutover {
 namespace {
 
@@ -90,7 +92,7 @@ uint64_t ReadProcessorFeatures(std::span<const std::string> hidden_names) {
           name);
     }
   }
-  uint64_t features = 0;
+  uint64_t features = kGuestAbi2Feature;
   for (const std::string& flag : flags) features |= FindProcessorFeature(flag);
   return features;
 }

@@ -10,7 +10,7 @@ namespace cutover {
 
 // A bit for each instruction set extension of this processor that a program may select when it
 // starts. The bits are part of the host protocol. It omits `hidden_names` if a runner can trap
-// CPUID.
+// CPUID. It includes kGuestAbi2Feature.
 uint64_t ReadProcessorFeatures(std::span<const std::string> hidden_names = {});
 
 // The bit of a flag of /proc/cpuinfo, or 0 if it has none.

@@ -9,6 +9,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/guest_abi_feature.h"
 #include "directory/records/vm_attributes.h"
 #include "drain/scheduler/candidate_fleet.h"
 #include "drain/scheduler/candidate_racks.h"
@@ -52,7 +53,10 @@ absl::StatusOr<v1::PlaceVmReply> PlaceNewVm(const DrainSnapshot& snapshot,
   v1::VmSpec spec = request.spec();
   // No VM has this id, so every member of its group is another one.
   spec.set_id(UINT64_MAX);
-  if (request.has_image()) spec.mutable_native();
+  if (request.has_image()) {
+    spec.mutable_native()->set_processor_features(request.has_recent_image() ? kGuestAbi2Feature
+                                                                             : 0);
+  }
   std::vector<Candidate> candidates = ListCandidates(
       snapshot, {}, {request.excluded_hosts().begin(), request.excluded_hosts().end()});
   const size_t candidate_count = candidates.size();
