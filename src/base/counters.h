@@ -40,6 +40,9 @@
   X(kThrottleSteps, "throttle_steps", "Times that a guest's dirty rate was limited.")              \
   X(kPausesBeforeSeal, "pauses_before_seal", "Pre-copy rounds sent while the guest was paused.")   \
   X(kInlineRounds, "inline_rounds", "Pre-copy rounds sent over the channel transport.")            \
+  X(kStagedWritesApplied, "staged_writes_applied", "Peers' staged writes stored by reference.")    \
+  X(kStagedWritesMissed, "staged_writes_missed", "References that found no staged write.")         \
+  X(kPeerHolds, "peer_holds", "Times that a cut held the peers until references were answered.")   \
   X(kPauseTimeouts, "pause_timeouts", "Pauses ended because their round took too long.")           \
   X(kUnchangedMappedPages, "unchanged_mapped_pages",                                               \
     "Directly mapped pages not sent again at the cut.")                                            \

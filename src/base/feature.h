@@ -13,6 +13,8 @@ enum class Feature : uint8_t {
   kEncodedPages,
   // A stream may have more than a send log in flight, and its receiver holds that behind a gap.
   kLargeStreamWindows,
+  // Several states may be in flight, and one may have only writes or references to staged ones.
+  kPipelinedWrites,
   kCount,
 };
 

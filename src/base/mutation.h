@@ -78,6 +78,13 @@ enum class Mutation : uint8_t {
   // Listening ports, and reports of changed ones.
   kOmitConnections,
   kOmitPortChanges,
+  // Forwarded and staged writes.
+  kStateBesideBatch,
+  kBatchBesideState,
+  kIgnoreWriteDigest,
+  kIgnoreMissingWrites,
+  kReferenceKeepsBlockHashes,
+  kCutBeforeAnswer,
   kCount,
   // It breaks no safety rule, so the swarm does not draw it. Retries keep their shortest intervals
   // and all handshakes start at once, which collapses an overloaded fleet.

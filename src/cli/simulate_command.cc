@@ -87,6 +87,11 @@ void AddFabricOptions(CLI::App& command, CLI::Option* swarm, SimulateArguments& 
           "Each link's queue (default: 4MiB)")
       ->group("Links")
       ->excludes(swarm);
+  command
+      .add_flag("--egress-only", arguments.simulation.fabric.limits_only_egress,
+                "The rates limit only what hosts and racks send")
+      ->group("Links")
+      ->excludes(swarm);
 }
 
 void AddOptions(CLI::App& command, SimulateArguments& arguments) {

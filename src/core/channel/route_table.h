@@ -19,6 +19,8 @@ class Route;
 // Where a host believes that one VM is. All of the host's streams to that VM share it, so a fence
 // is one assignment and costs nothing per channel.
 struct Route {
+  using WriteTap = std::function<void(const Route&, ByteSpan)>;
+
   VmId vm{};
   // 0 and null until the VM's location is known.
   Epoch epoch = 0;
@@ -27,6 +29,8 @@ struct Route {
   bool is_gone = false;
   // Of the operations toward the VM that were acknowledged since TrackMove.
   Duration longest_latency{};
+  // If set, it is given the bytes of each write that is sent to the VM.
+  const WriteTap* write_tap = nullptr;
   // The other end of the VM's latest known migration.
   Link* alternate = nullptr;
   std::vector<Stream*> streams;

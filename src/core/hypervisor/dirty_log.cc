@@ -5,6 +5,11 @@
 namespace cutover {
 
 void DirtyLog::MarkPeerExtent(const Extent& extent) {
+  const Extent merged = RestorePeerExtent(extent);
+  if (observer_) observer_(extent, merged);
+}
+
+Extent DirtyLog::RestorePeerExtent(const Extent& extent) {
   Extent merged = extent;
   if (peer_pages_.Contains(extent.page)) {
     const Extent earlier = TakePeerExtent(extent.page);
@@ -15,6 +20,7 @@ void DirtyLog::MarkPeerExtent(const Extent& extent) {
   peer_pages_.Insert(merged.page);
   peer_extents_.emplace(merged.page, merged);
   peer_bytes_ += merged.length;
+  return merged;
 }
 
 void DirtyLog::ClearPage(PageIndex page) {

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <functional>
+#include <utility>
 
 #include "base/bitmap.h"
 #include "hypervisor/guest_memory.h"
@@ -34,6 +36,11 @@ class DirtyLog {
   }
 
   void MarkPeerExtent(const Extent& extent);
+  // It is given each such extent, and the range that then covers the peer writes to its page.
+  using PeerWriteObserver = std::function<void(const Extent& write, const Extent& merged)>;
+  void SetPeerWriteObserver(PeerWriteObserver observer) { observer_ = std::move(observer); }
+  // The same without the observer, for bytes that were taken and did not arrive. Returns the range.
+  Extent RestorePeerExtent(const Extent& extent);
 
   // Call before the whole page is read for copying.
   void ClearPage(PageIndex page);
@@ -56,6 +63,7 @@ class DirtyLog {
   Bitmap peer_pages_;
   Bitmap copied_pages_;
   absl::flat_hash_map<PageIndex, Extent> peer_extents_;
+  PeerWriteObserver observer_;
   uint64_t peer_bytes_ = 0;
   uint64_t dirtied_page_count_ = 0;
   uint64_t redirtied_page_count_ = 0;

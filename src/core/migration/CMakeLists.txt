@@ -1,1 +1,1 @@
-cutover_add_component(migration DEPENDS cutover_vm PRECOMPILE <vm/vm.h>)
+cutover_add_component(migration DEPENDS cutover_vm OpenSSL::Crypto PRECOMPILE <vm/vm.h>)

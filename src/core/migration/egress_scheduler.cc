@@ -251,6 +251,10 @@ TimePoint EgressScheduler::GetStateSendTime(const HostRef& destination) {
   return GetBurstTime(path);
 }
 
+TimePoint EgressScheduler::GetStateSendTime(const HostRef& destination, Duration burst_time) {
+  return GetStateSendTime(destination) + kMaxBurstTime - burst_time;
+}
+
 void EgressScheduler::OnStateDelayed(const HostRef& destination) {
   const TimePoint now = context_.timers.Now();
   host_.last_use_time = GetPath(destination).last_use_time = now;

@@ -89,6 +89,8 @@ class EgressScheduler {
 
   // The earliest time for further state of a running guest.
   TimePoint GetStateSendTime(const HostRef& destination);
+  // The same for a continuous stream of states, which may run only `burst_time` ahead of the rate.
+  TimePoint GetStateSendTime(const HostRef& destination, Duration burst_time);
   // State waits for that time. The rates then follow the path, as they do for pages.
   void OnStateDelayed(const HostRef& destination);
   void OnStateSent(const HostRef& destination, uint64_t size_bytes);

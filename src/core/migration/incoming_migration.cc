@@ -28,7 +28,6 @@ IncomingMigration::IncomingMigration(MigrationContext& context, IncomingOwner& o
       reservation_id_(state_start_.time_since_epoch().count() | 1),
       start_deadline_(state_start_ + context.options.peer_timeout),
       copy_(std::make_unique<Vm>(context.vms, spec, memory)),
-      state_receiver_(attempt_),
       ballot_(attempt_, [this] { OnBallotEnded(); }),
       timer_(context.timers, [this] { OnTimer(); }) {
   attempt_.AdoptLinkFeatures();
@@ -143,14 +142,26 @@ uint64_t IncomingMigration::GetExpectedStateBytes() const {
 void IncomingMigration::OnStateChunk(const Message& message) {
   if (RejectIfGuestCannotRun()) return;
   state_start_ = context_.timers.Now();
-  if (const uint64_t growth_bytes = state_receiver_.GetGrowthBytes(message);
+  if (const uint64_t growth_bytes = state_receiver_.TakeGrowthBytes(message);
       growth_bytes > 0 && RejectOnError(ChargeArrival(GetAccount(), growth_bytes))) {
     return;
   }
-  const std::optional<std::string> encoded = state_receiver_.OnChunk(message);
-  if (!encoded || RejectOnError(ChargeParsing(GetAccount(), encoded->size()))) return;
+  state_receiver_.AddChunk(message);
+  while (const std::optional<std::string> encoded = state_receiver_.TakeState()) {
+    ImportState(*encoded);
+    if (state_ != State::kReceiving) return;
+  }
+  if (std::optional<Message> acknowledgment = state_receiver_.TakeAcknowledgment()) {
+    acknowledgment->set_is_connecting(ConnectToPeerHosts());
+    staged_writes_.value().WriteAnswers(*acknowledgment);
+    attempt_.Send(*std::move(acknowledgment), Urgency::kUrgent);
+  }
+}
+
+void IncomingMigration::ImportState(const std::string& encoded) {
+  if (RejectOnError(ChargeParsing(GetAccount(), encoded.size()))) return;
   wire::VmState state;
-  const bool is_parsed = state.ParseFromString(*encoded);
+  const bool is_parsed = state.ParseFromString(encoded);
   if (is_parsed && state.is_final() && state.reservation_id() == 0) {
     return Reject(DescribeUnsupportedHost(attempt_.GetSource().name));
   }
@@ -164,9 +175,11 @@ void IncomingMigration::OnStateChunk(const Message& message) {
     return Reject("the destination discarded the pages of an earlier reservation");
   }
   if (RejectOnError(ChargeImport(GetAccount(), *copy_, state))) return;
+  const bool is_valid =
+      is_parsed && staged_writes_.value().ApplyReferences(state, copy_->GetDomain().GetMemory());
   // The source seals only when every batch is acknowledged, so no page is still to come.
   if (state.is_final()) Enter(State::kReady);
-  if (!is_parsed || !ImportWitnesses(state) || !copy_->Import(state)) {
+  if (!is_valid || !ImportWitnesses(state) || !copy_->Import(state)) {
     Reject("the VM's state is malformed");
   } else if (state.is_final()) {
     final_time_ = state_start_;
@@ -179,7 +192,6 @@ void IncomingMigration::OnStateChunk(const Message& message) {
       unconnected_hosts_.push_back(HostRef::FromProto(host));
     // The handoff's timeout needs samples of the round trip.
     attempt_.GetLink().Probe(state_start_);
-    state_receiver_.Acknowledge(ConnectToPeerHosts());
   }
 }
 
@@ -235,6 +247,8 @@ void IncomingMigration::Reject(const std::string& reason) {
 
 void IncomingMigration::Enter(State state) {
   if (state_ == State::kReceiving) context_.pages.StopReceiving(attempt_.GetId());
+  // Freeing the copies takes milliseconds, so it waits until the handoff is over.
+  if (state >= State::kRejected) staged_writes_.reset();
   state_ = state;
   state_start_ = context_.timers.Now();
   if (state == State::kReady) ballot_.StartHolds();

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "migration/attempt.h"
+#include "migration/staged_write_store.h"
 #include "migration/state_transfer.h"
 #include "migration/witness_ballot.h"
 
@@ -36,6 +38,9 @@ class IncomingMigration {
   void OnMessage(const wire::AttemptMessage& message);
   void OnVote(const HostRef& from, const wire::Vote& reply) { ballot_.OnReply(from, reply); }
   void LogFrame(const HostRef& from, ByteSpan body);
+  void StageWrite(ByteSpan bytes) {
+    if (state_ == State::kReceiving) staged_writes_.value().Add(bytes);
+  }
 
   // Rule 2. Does nothing once the guest has run.
   void Reject(const std::string& reason);
@@ -77,6 +82,7 @@ class IncomingMigration {
   bool RejectOnError(const absl::Status& status);
   MemoryAccount& GetAccount() const { return context_.router.GetContext().memory; }
   void OnStateChunk(const wire::AttemptMessage& message);
+  void ImportState(const std::string& encoded);
   void SendAccept();
   // Returns true while a connection is worth waiting for.
   bool ConnectToPeerHosts();
@@ -117,6 +123,7 @@ class IncomingMigration {
   bool is_settled_ = false;
   std::unique_ptr<Vm> copy_;
   StateReceiver state_receiver_;
+  std::optional<StagedWriteStore> staged_writes_{context_.router.GetContext()};
   std::vector<LoggedFrame> frame_log_;
   uint64_t frame_log_bytes_ = 0;
   std::vector<HostRef> unconnected_hosts_;

@@ -74,6 +74,21 @@ enum class CompressionPolicy : uint8_t {
   kAll,
 };
 
+// How the writes of fast peers reach the destination (journal/peer-writes.md).
+enum class PeerWritePolicy : uint8_t {
+  // The source forwards them in a stream. While that does not keep up, peers stage them.
+  kStageWhenNeeded,
+  // Peers stage them from the start. Off, because it doubles every peer's egress and mostly gains
+  // nothing; use it only to test staging.
+  kStage,
+  // They are never staged. Off, because peers that outrun the source's path are then slowed; use it
+  // only to measure that.
+  kForward,
+  // Each round's state carries a part of them, as toward version 0.6.0. Off, because the path idles
+  // between rounds; use it only to measure that.
+  kInRounds,
+};
+
 // docs/protocol.md gives the timer budget.
 struct MigrationOptions {
   CutMode cut_mode = CutMode::kUnaligned;
@@ -83,6 +98,9 @@ struct MigrationOptions {
   PageControl page_control = PageControl::kPacedRate;
   LinkSharing link_sharing = LinkSharing::kOldestFirst;
   CompressionPolicy compression = CompressionPolicy::kFirstCopies;
+  PeerWritePolicy peer_write_policy = PeerWritePolicy::kStageWhenNeeded;
+  // A reference to a smaller write would save too little.
+  uint32_t min_staged_write_bytes = 128;
   // The first round skips the pages that the guest has dirtied since the attempt began.
   bool sends_hot_pages_last = true;
   // Late rounds carry only the bytes that peers wrote, and not their whole pages.

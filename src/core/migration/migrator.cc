@@ -152,6 +152,12 @@ void Migrator::OnControl(Link& from, const wire::Control& control) {
     if (const auto found = markers_.find(VmId{reply.vm()}); found != markers_.end()) {
       found->second.OnReply(reply);
     }
+  } else if (control.has_staging_request()) {
+    write_stager_.OnRequest(control.staging_request());
+  } else if (control.has_staged_write()) {
+    const wire::StagedWrite& write = control.staged_write();
+    const auto found = incoming_.find({VmId{write.vm()}, write.epoch()});
+    if (found != incoming_.end()) found->second->StageWrite(AsBytes(write.data()));
   } else {
     OnWitnessControl(from, control);
   }

@@ -15,6 +15,7 @@
 #include "migration/tombstone_table.h"
 #include "migration/witness_holds.h"
 #include "migration/witness_table.h"
+#include "migration/write_stager.h"
 
 namespace cutover {
 
@@ -103,6 +104,7 @@ class Migrator final : private OutgoingOwner, private IncomingOwner {
   std::map<VmId, PeerBroadcast> markers_;
   std::map<AttemptId, RequestHandle> orphan_requests_;
   PrepareResponder prepare_responder_;
+  WriteStager write_stager_{context_};
   Timer begin_timer_;
   Timer cleanup_timer_;
 };

@@ -62,7 +62,7 @@ void OutgoingMigration::OnMessage(const HostRef& from, const Message& message) {
   if (message.kind() == Message::STATE_ACK) {
     if (!state_sender_.OnAcknowledgment(message)) return;
     if (rounds_) rounds_->SetDestinationConnecting(message.is_connecting());
-    if (precopy_) precopy_->OnStateAcknowledged();
+    if (precopy_) precopy_->OnStateAcknowledged(message);
   } else if (phase_ >= Phase::kSealed) {
     if (message.has_peer_stall_us()) summary_.set_peer_stall_us(message.peer_stall_us());
     handoff_.OnMessage(message);
@@ -246,9 +246,9 @@ void OutgoingMigration::Seal() {
   final_budget_used_ = state_sender_.Start(final_state);
   context_.final_bytes_in_flight += final_budget_used_;
   summary_.set_final_bytes(final_budget_used_);
-  handoff_.OnSealed(
-      FromSeconds(static_cast<double>(final_budget_used_) / state_sender_.GetFinalRate()),
-      GetTimeoutExtension());
+  const auto pending_bytes = static_cast<double>(state_sender_.GetUnacknowledgedBytes());
+  handoff_.OnSealed(FromSeconds(pending_bytes / state_sender_.GetFinalRate()),
+                    GetTimeoutExtension());
   cut_->OnFinalSent();
 }
 

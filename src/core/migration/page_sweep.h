@@ -49,6 +49,7 @@ class PageSweep {
 
   // For a page with bytes in a state.
   void MarkInFlight(PageIndex page) { pages_in_flight_.Insert(page); }
+  bool IsInFlight(PageIndex page) const { return pages_in_flight_.Contains(page); }
   void OnAcknowledged(std::span<const PageIndex> pages);
 
  private:

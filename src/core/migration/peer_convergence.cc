@@ -20,6 +20,7 @@ constexpr Duration kMinPlateauDuration = 1s;
 }  // namespace
 
 absl::Status PeerConvergence::OnRoundEnded(const RoundResult& round, uint64_t total_sent_bytes) {
+  forwarder_.OnRoundEnded(round);
   if (round.access_bytes <= round.max_access_bytes) {
     pass_end_bytes_ = 0;
     reference_bytes_ = UINT64_MAX;
@@ -37,6 +38,9 @@ absl::Status PeerConvergence::OnRoundEnded(const RoundResult& round, uint64_t to
       (!IsThrottling() && plateau_duration_ < kMinPlateauDuration)) {
     return absl::OkStatus();
   }
+  StartPlateau(round.access_bytes);
+  if (forwarder_.TryStartStaging()) return absl::OkStatus();
+  forwarder_.DisableStaging();
   if (bytes_per_second_ == kMinBytesPerSecond) {
     return absl::ResourceExhaustedError(fmt::format(
         "the VM's peers access its memory faster than it can be copied: at {} bytes per second "
@@ -46,7 +50,6 @@ absl::Status PeerConvergence::OnRoundEnded(const RoundResult& round, uint64_t to
   const double rate = IsThrottling() ? std::min(highest_rate, bytes_per_second_) : highest_rate;
   bytes_per_second_ = std::max(kMinBytesPerSecond, rate / 2);
   throttle_.SetRateLimit(bytes_per_second_);
-  StartPlateau(round.access_bytes);
   return absl::OkStatus();
 }
 

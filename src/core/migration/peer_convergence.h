@@ -5,18 +5,20 @@
 #include <cstdint>
 
 #include "migration/convergence.h"
+#include "migration/write_forwarder.h"
 #include "vm/peer_throttle.h"
 
 namespace cutover {
 
 // Slows the fastest peers while their accesses keep the remainder above what FINAL may carry
-// (journal/bugs/bug-peer-writes-grow-final.md).
+// (journal/bugs/bug-peer-writes-grow-final.md), and staging their writes has not helped.
 //
 // A round carries only a part of a large remainder, so progress is judged once in each pass: the
 // rounds that send as many bytes as remained at its start.
 class PeerConvergence {
  public:
-  explicit PeerConvergence(PeerThrottle& throttle) : throttle_(throttle) {}
+  PeerConvergence(PeerThrottle& throttle, WriteForwarder& forwarder)
+      : throttle_(throttle), forwarder_(forwarder) {}
 
   // `total_sent_bytes` is the sum over all rounds. Fails if the lowest limit does not suffice.
   absl::Status OnRoundEnded(const RoundResult& round, uint64_t total_sent_bytes);
@@ -28,6 +30,7 @@ class PeerConvergence {
   void StartPlateau(uint64_t access_bytes);
 
   PeerThrottle& throttle_;
+  WriteForwarder& forwarder_;
   // The pass ends when `total_sent_bytes` reaches this.
   uint64_t pass_end_bytes_ = 0;
   // The remainder at the last progress, and the passes and time since then.

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/prefetch.h"
 #include "migration/convergence.h"
 
 namespace cutover {
@@ -68,18 +67,11 @@ void Precopy::StartRound(RoundContent content, uint64_t padding_bytes) {
         vm_.GetDomain().GetUnexportedBytes() == vm_.GetEndpoint().GetUnexportedLogBytes();
     has_sent_tables_ = has_sent_tables_ || (has_sent_sessions && are_only_logs_left &&
                                             !vm_.GetEndpoint().HasExportBacklog());
-    if ((content == RoundContent::kWritesAndTables || content == RoundContent::kWritesBacklog) &&
-        has_sent_tables_)
-      ExportPeerWrites(kMaxForwardedBytes, state);
-    if (content == RoundContent::kInlinePages) {
-      const uint64_t max_bytes = GetMaxInlineBytes(attempt_.GetContext().options);
-      ExportGuestPages(max_bytes, state);
-      ExportPeerWrites(max_bytes, state);
-      round_page_bytes_ = state.memory().size();
-    }
-    if (content == RoundContent::kMappedPages) ExportMappedPages(state);
+    ExportMemory(state);
     if (padding_bytes > 0) state.set_padding(std::string(padding_bytes, 0));
     wire_bytes_ += state_sender_.Start(state, vm_.IsPaused());
+    state_sequence_ = state_sender_.GetLastSequence();
+    forwarder_.StartRound();
   }
   sweep_.StartPass(ChoosePass());
   is_in_round_ = true;
@@ -92,19 +84,42 @@ void Precopy::StartRound(RoundContent content, uint64_t padding_bytes) {
   if (!HasSentAllPages()) attempt_.GetContext().scheduler.Dispatch();
 }
 
+void Precopy::ExportMemory(wire::VmState& state) {
+  const bool has_writes = has_sent_tables_ && (content_ == RoundContent::kWritesAndTables ||
+                                               content_ == RoundContent::kWritesBacklog);
+  const MigrationOptions& options = attempt_.GetContext().options;
+  if (has_writes && (GetDirtyLog().GetPeerBytes() > kMaxEagerlyForwardedBytes ||
+                     options.peer_write_policy == PeerWritePolicy::kStage)) {
+    forwarder_.Activate();
+  }
+  if (content_ == RoundContent::kInlinePages) {
+    exporter_.ExportGuestPages(GetMaxInlineBytes(options), state);
+    if (!forwarder_.IsActive()) exporter_.ExportPeerWrites(GetMaxInlineBytes(options), state);
+    round_page_bytes_ = state.memory().size();
+  } else if (content_ == RoundContent::kMappedPages) {
+    exporter_.ExportMappedPages(kMaxForwardedBytes, state);
+  } else if (has_writes && !forwarder_.IsActive()) {
+    exporter_.ExportPeerWrites(kMaxForwardedBytes, state);
+  }
+}
+
 PageSweep::Pass Precopy::ChoosePass() const {
   using Pass = PageSweep::Pass;
   if (content_ == RoundContent::kEveryPage) return Pass::kColdPages;
   if (!has_sent_tables_ || content_ == RoundContent::kInlinePages ||
       content_ == RoundContent::kTables || content_ == RoundContent::kWritesBacklog)
     return Pass::kDone;
-  return content_ == RoundContent::kWritesAndTables ? Pass::kGuestPages : Pass::kGuestAndPeerPages;
+  // The forwarder could take a page that the sweep has already chosen as its next.
+  return content_ == RoundContent::kWritesAndTables || forwarder_.IsActive()
+             ? Pass::kGuestPages
+             : Pass::kGuestAndPeerPages;
 }
 
-void Precopy::OnStateAcknowledged() {
+void Precopy::OnStateAcknowledged(const wire::AttemptMessage& acknowledgment) {
   // FINAL is not a round.
   if (is_in_round_) log_convergence_.OnExportProgress();
-  if (!state_sender_.IsBusy()) sweep_.OnAcknowledged(std::exchange(pages_in_state_, {}));
+  forwarder_.OnAnswers(acknowledgment);
+  forwarder_.OnPagesAcknowledged(exporter_.ReleaseAcknowledgedPages());
   EndRoundIfAcknowledged();
 }
 
@@ -122,12 +137,13 @@ bool Precopy::StartMappingRound(bool is_pause_due) {
 wire::VmState Precopy::ExportFinal() {
   CUTOVER_CHECK(has_sent_tables_);
   log_convergence_.OnFinalExported();
+  forwarder_.Stop();
   wire::VmState state;
   vm_.ExportFinal(state);
   sessions_.ExportChanges(vm_.GetSessions(), state);
   vm_.GetDomain().ExportChanges(state);
-  ExportGuestPages(UINT64_MAX, state);
-  ExportPeerWrites(UINT64_MAX, state);
+  exporter_.ExportGuestPages(UINT64_MAX, state);
+  exporter_.ExportPeerWrites(UINT64_MAX, state);
   return state;
 }
 
@@ -209,6 +225,7 @@ void Precopy::OnBatchEnded(PageIndex first_page, const absl::StatusOr<uint64_t>&
   if (const auto run = unprotected_run_ends_.extract(first_page)) {
     sweep_.MarkTouchedPagesDirty(first_page + 1, run.mapped());
   }
+  forwarder_.OnPagesAcknowledged(batch.pages);
   throttle_.OnBatchEnded(batch.pages.size(), *wire_bytes, batch.metered_bytes.has_value(),
                          GetRemainingBytes() / kPageSize, sweep_.GetUnsweptPageCount());
   EndRoundIfAcknowledged();
@@ -221,62 +238,10 @@ void Precopy::EndMetering(const SentBatch& batch, uint64_t wire_bytes) {
                                   context.timers.Now());
 }
 
-ByteSpan Precopy::ExportExtent(const Extent& extent, wire::VmState& state) {
-  std::string& output = *state.mutable_memory();
-  AppendRecord(output, extent);
-  output.resize(output.size() + extent.length);
-  auto* end = reinterpret_cast<uint8_t*>(output.data() + output.size());
-  GetMemory().Read(extent.GetAddress(), {end - extent.length, end});
-  mapping_fence_->OnPagesSent({&extent.page, 1});
-  pipeline_.OnPageSentInState(extent.page);
-  sweep_.MarkInFlight(pages_in_state_.emplace_back(extent.page));
-  return {end - extent.length, end};
-}
-
-void Precopy::ExportGuestPages(uint64_t max_bytes, wire::VmState& state) {
-  DirtyLog& log = GetDirtyLog();
-  state.mutable_memory()->reserve(std::min(GetRemainingBytes(), max_bytes) + (2 * kPageSize));
-  const Bitmap& dirty_pages = log.GetGuestPages();
-  std::vector<PageIndex> pages;
-  for (PageIndex page = dirty_pages.FindNext(0);
-       page < page_count_ && pages.size() * (sizeof(Extent) + kPageSize) < max_bytes;
-       page = dirty_pages.FindNext(page + 1)) {
-    pages.push_back(page);
-  }
-  const std::function<void()> protect_pages = vm_.GetHypervisor().PrepareProtection(pages);
-  if (protect_pages && !state.is_final()) protect_pages();
-  const uint8_t* const data = GetMemory().GetMemory()->GetData();
-  for (size_t index = 0; index < pages.size(); ++index) {
-    // Dirty pages are scattered, so the processor's own prefetcher starts again at each.
-    if (data != nullptr && index + 1 < pages.size()) {
-      Prefetch(data + (uint64_t{pages[index + 1]} * kPageSize), kPageSize);
-    }
-    log.ClearPage(pages[index]);
-    ExportExtent({pages[index], 0, kPageSize}, state);
-  }
-}
-
-void Precopy::ExportMappedPages(wire::VmState& state) {
-  mapping_fence_->ExportPages(kMaxForwardedBytes, [&](PageIndex page) {
-    GetDirtyLog().ClearPage(page);
-    return ExportExtent({page, 0, kPageSize}, state);
-  });
-}
-
-void Precopy::ExportPeerWrites(uint64_t max_bytes, wire::VmState& state) {
-  DirtyLog& log = GetDirtyLog();
-  const Bitmap& pages = log.GetPeerPages();
-  for (PageIndex page = pages.FindNext(0); page < page_count_ && state.memory().size() < max_bytes;
-       page = pages.FindNext(page + 1)) {
-    if (log.GetGuestPages().Contains(page)) continue;  // The whole page is about to be sent.
-    ExportExtent(log.TakePeerExtent(page), state);
-  }
-}
-
 void Precopy::EndRoundIfAcknowledged() {
   const bool ignores_batches =
       IsMutated(attempt_.GetContext().mutation, Mutation::kPageInFlightTwice);
-  if (!is_in_round_ || !HasSentAllPages() || state_sender_.IsBusy() ||
+  if (!is_in_round_ || !HasSentAllPages() || !IsStateAcknowledged() || !forwarder_.HasSentRound() ||
       (!batches_in_flight_.empty() && !ignores_batches)) {
     return;
   }

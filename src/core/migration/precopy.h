@@ -15,7 +15,7 @@
 #include "migration/mapping_fence.h"
 #include "migration/page_sweep.h"
 #include "migration/session_transfer.h"
-#include "migration/state_transfer.h"
+#include "migration/write_forwarder.h"
 
 namespace cutover {
 
@@ -44,7 +44,9 @@ enum class RoundContent : uint8_t {
 };
 
 // Copies a VM's memory and tables in rounds. A round starts only when the last is acknowledged.
-class Precopy final : private PageSource, private BatchPipeline::Source {
+class Precopy final : private PageSource,
+                      private BatchPipeline::Source,
+                      private WriteForwarder::Owner {
  public:
   // Starts the VM's dirty logs. They stay on until the caller stops them.
   Precopy(const Attempt& attempt, Vm& vm, StateSender& state_sender, PrecopyListener& listener,
@@ -55,22 +57,28 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
 
   // Tables that take several exports follow the first round, in rounds without memory.
   void StartRound(RoundContent content, uint64_t padding_bytes = 0);
-  void OnStateAcknowledged();
+  void OnStateAcknowledged(const wire::AttemptMessage& acknowledgment);
   void LimitResults(const RoundResult& round) { log_convergence_.LimitResults(round); }
 
   bool ClearLinkForHandoff() { return attempt_.GetContext().scheduler.ClearLinkForHandoff(*this); }
 
   bool IsInRound() const { return is_in_round_; }
-  bool HasSentAllPages() const {
+  bool IsStateAcknowledged() const {
+    return state_sender_.GetAcknowledgedSequence() >= state_sequence_;
+  }
+  bool HasSentAllPages() const override {
     return sweep_.GetPass() == PageSweep::Pass::kDone && pipeline_.GetQueuedPageCount() == 0;
   }
   bool HasSentColdPages() const override { return has_sent_cold_pages_; }
   bool HasSentTables() const { return has_sent_tables_; }
   uint32_t GetRoundCount() const { return round_count_; }
-  uint64_t GetWireBytes() const { return wire_bytes_; }
+  uint64_t GetWireBytes() const { return wire_bytes_ + forwarder_.GetWireBytes(); }
+  // The same, with a staged write at its own size.
+  uint64_t GetCopiedBytes() const { return wire_bytes_ + forwarder_.GetForwardedBytes(); }
   uint64_t GetUncompressedBytes() const { return wire_bytes_ + pipeline_.GetSavedBytes(); }
   const BottleneckTracker& GetBottlenecks() const { return bottlenecks_; }
   uint64_t GetRemainingBytes() const;
+  WriteForwarder& GetForwarder() { return forwarder_; }
   GuestThrottle& GetThrottle() { return throttle_; }
   const GuestThrottle& GetThrottle() const { return throttle_; }
   // The bytes per second on the wire of the fastest round; infinite if none was large enough.
@@ -116,14 +124,12 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
     vm_.GetHypervisor().CollectDirtyPages();
     return GetDirtyLog();
   }
+  bool IsPageInFlight(PageIndex page) const override { return sweep_.IsInFlight(page); }
+  void OnWritesForwarded() override { EndRoundIfAcknowledged(); }
 
+  void ExportMemory(wire::VmState& state);
   PageSweep::Pass ChoosePass() const;
   void EndMetering(const SentBatch& batch, uint64_t wire_bytes);
-  // Returns the exported bytes.
-  ByteSpan ExportExtent(const Extent& extent, wire::VmState& state);
-  void ExportGuestPages(uint64_t max_bytes, wire::VmState& state);
-  void ExportMappedPages(wire::VmState& state);
-  void ExportPeerWrites(uint64_t max_bytes, wire::VmState& state);
   void EndRoundIfAcknowledged();
   TrackedMemory& GetMemory() const { return vm_.GetDomain().GetMemory(); }
   DirtyLog& GetDirtyLog() const { return GetMemory().GetDirtyLog(); }
@@ -138,6 +144,9 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   LogConvergence log_convergence_{attempt_, vm_.GetDomain()};
   PageSweep sweep_{vm_.GetDomain(), attempt_.GetContext().options.sends_hot_pages_last};
   BatchPipeline pipeline_;
+  PageExporter exporter_{{vm_, sweep_, pipeline_, *mapping_fence_, state_sender_},
+                         attempt_.GetContext().mutation};
+  WriteForwarder forwarder_{attempt_, vm_.GetDomain(), state_sender_, exporter_, *this};
   // By their first page, the skipped runs whose batch has yet to protect them.
   std::map<PageIndex, PageIndex> unprotected_run_ends_;
   GuestThrottle throttle_{attempt_.GetContext(), vm_};
@@ -151,8 +160,8 @@ class Precopy final : private PageSource, private BatchPipeline::Source {
   uint32_t urgent_batch_pages_ = 0;
   // By their first pages.
   std::multimap<PageIndex, SentBatch> batches_in_flight_;
-  // Those with bytes in the state that is in flight.
-  std::vector<PageIndex> pages_in_state_;
+  // Of the round's own state.
+  uint64_t state_sequence_ = 0;
 
   uint64_t wire_bytes_ = 0;
   BottleneckTracker bottlenecks_;

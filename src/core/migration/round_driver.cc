@@ -18,6 +18,10 @@ constexpr uint32_t kPaddedRoundCount = 2;
 constexpr uint64_t kMinPaddingBytes = uint64_t{32} << 10;
 constexpr uint64_t kMaxPaddingBytes = uint64_t{1} << 20;
 
+// A hold of the peers that ends without a cut is followed by this many times its length without
+// one, in which peers at 85% of their link catch up.
+constexpr int kHoldIntervalFactor = 8;
+
 bool PausesGuest(Step step) {
   return step == Step::kCut || step == Step::kPause || step == Step::kPauseInline;
 }
@@ -39,7 +43,7 @@ RoundDriver::RoundDriver(const Attempt& attempt, Vm& vm, const Parts& parts, Lis
       intent_(parts.intent),
       timeline_(parts.timeline),
       listener_(listener),
-      peer_convergence_(vm.GetDomain().GetPeerThrottle()),
+      peer_convergence_(vm.GetDomain().GetPeerThrottle(), parts.precopy.GetForwarder()),
       pause_timer_(context_.timers, [this] { OnPauseTimeout(); }),
       export_retry_timer_(context_.timers, [this] { Advance(); }) {}
 
@@ -64,6 +68,7 @@ void RoundDriver::OnTick() {
   vm_.GetEndpoint().LiftLogLimit();
   peer_convergence_.SetSuspended(lifts_limits);
   throttle.SetSuspended(lifts_limits);
+  precopy_.GetForwarder().SetSuspended(lifts_limits);
 }
 
 bool RoundDriver::HasBlockOutlastedLimits(bool is_throttling) {
@@ -93,7 +98,7 @@ void RoundDriver::Advance() {
   if (state_ != State::kRunning && (state_ != State::kPaused || intent_.IsRecording())) return;
   if (export_retry_timer_.IsActive()) return;
   const bool skips_batches = IsMutated(context_.mutation, Mutation::kSealWithPagesInFlight) &&
-                             precopy_.HasSentAllPages() && !state_sender_.IsBusy();
+                             precopy_.HasSentAllPages() && precopy_.IsStateAcknowledged();
   if (precopy_.IsInRound() &&
       !(skips_batches && precopy_.HasSentTables() && preparation_.IsComplete()))
     return;
@@ -102,7 +107,11 @@ void RoundDriver::Advance() {
   if (context_.options.spreads_handshakes && !preparation_.IsPrepareSent()) return;
 
   vm_.GetHypervisor().CollectDirtyPages();
-  const RoundResult round = MeasureRound();
+  RoundResult round = MeasureRound();
+  // These need no more than a round trip, whatever the path's rate is.
+  const uint64_t staged_bytes = precopy_.GetForwarder().EstimateStagedBytes();
+  round.peer_bytes -= staged_bytes;
+  round.access_bytes -= staged_bytes;
   forwards_writes_ = forwards_writes_ || ShouldForwardWrites(round);
   const bool has_backlog = !precopy_.HasSentTables() || vm_.GetEndpoint().HasExportBacklog();
   if (state_ == State::kRunning && (has_backlog || GetCutBlocker() != CutBlocker::kNone)) {
@@ -132,7 +141,7 @@ void RoundDriver::Converge(const RoundResult& round) {
     precopy_.GetThrottle().OnRoundEnded(round);
   }
   if (are_peers_the_limit) {
-    const absl::Status status = peer_convergence_.OnRoundEnded(round, precopy_.GetWireBytes());
+    const absl::Status status = peer_convergence_.OnRoundEnded(round, precopy_.GetCopiedBytes());
     if (!status.ok()) {
       listener_.OnRoundsFailed(std::string(status.message()));
       return;
@@ -143,8 +152,23 @@ void RoundDriver::Converge(const RoundResult& round) {
   history_ = history;
   const bool must_wait =
       step == Step::kCut && (!FitsHostBudget(round.GetRemainingBytes()) ||
-                             !vm_.GetEndpoint().LimitUnexportedLogs(round.max_access_bytes));
+                             !vm_.GetEndpoint().LimitUnexportedLogs(round.max_access_bytes) ||
+                             !PrepareStagedWritesForCut());
   TakeStep(must_wait ? Step::kContinue : step);
+}
+
+bool RoundDriver::PrepareStagedWritesForCut() {
+  if (precopy_.GetForwarder().EstimateStagedBytes() <= context_.options.final_budget_bytes)
+    return true;
+  if (const TimePoint now = context_.timers.Now(); now >= next_peer_hold_time_) {
+    // The writes of the last round trip, those that wait for them, and a round that finds none.
+    const Duration duration =
+        context_.options.pause_timeout + 3 * attempt_.GetLink().GetRoundTrip();
+    vm_.GetDomain().GetPeerThrottle().HoldAccessesUntil(now + duration);
+    next_peer_hold_time_ = now + kHoldIntervalFactor * duration;
+    context_.counters.Add(Counter::kPeerHolds);
+  }
+  return false;
 }
 
 bool RoundDriver::PrepareForPause(const RoundResult& round) {
@@ -229,23 +253,25 @@ uint64_t RoundDriver::GetMaxGuestBytes() const {
 }
 
 uint64_t RoundDriver::GetMaxAccessBytes() const {
-  return std::max(context_.options.final_budget_bytes,
-                  state_sender_.GetMaxBytesWithin(GetMaxFinalTime(attempt_)));
+  const Duration duration = GetMaxFinalTime(attempt_);
+  return std::max({context_.options.final_budget_bytes, state_sender_.GetMaxBytesWithin(duration),
+                   precopy_.GetForwarder().GetDeliveredBytes(duration)});
 }
 
 RoundResult RoundDriver::MeasureRound() const {
   Domain& domain = vm_.GetDomain();
   const DirtyLog& log = domain.GetMemory().GetDirtyLog();
   const uint64_t event_bytes = domain.GetEvents().GetSize() + vm_.GetHypervisor().GetQueuedBytes();
+  const uint64_t write_bytes = log.GetPeerBytes() + precopy_.GetForwarder().GetUnansweredBytes();
   return {.guest_bytes = log.GetGuestBytes(),
-          .peer_bytes = log.GetPeerBytes() + domain.GetUnexportedBytes() +
+          .peer_bytes = write_bytes + domain.GetUnexportedBytes() +
                         precopy_.GetUnexportedSessionBytes() + event_bytes,
           .sent_page_bytes = precopy_.GetRoundPageBytes(),
           .duration = precopy_.GetRoundDuration(),
           .is_guest_paused = state_ == State::kPaused,
           .is_guest_throttled = precopy_.GetThrottle().IsThrottling(),
           .event_bytes = event_bytes,
-          .access_bytes = log.GetPeerBytes() + domain.GetUnexportedAccessBytes(),
+          .access_bytes = write_bytes + domain.GetUnexportedAccessBytes(),
           .max_access_bytes = GetMaxAccessBytes(),
           .max_guest_bytes = GetMaxGuestBytes(),
           .peer_page_bytes = uint64_t{log.GetPeerPages().GetCount()} * kPageSize};
@@ -254,15 +280,18 @@ RoundResult RoundDriver::MeasureRound() const {
 void RoundDriver::StartRound() {
   if (precopy_.IsInRound()) return;
   const DirtyLog& log = vm_.GetDomain().GetMemory().GetDirtyLog();
-  const bool forwards_writes =
-      context_.options.sends_peer_writes_as_ranges &&
-      (forwards_writes_ || log.GetPeerBytes() <= kMaxEagerlyForwardedBytes);
+  const bool forwards_writes = context_.options.sends_peer_writes_as_ranges &&
+                               (forwards_writes_ || precopy_.GetForwarder().IsActive() ||
+                                log.GetPeerBytes() <= kMaxEagerlyForwardedBytes);
   if (!forwards_writes) return precopy_.StartRound(RoundContent::kPagesAndTables);
   // A backlog of writes takes further rounds, in which the guest would dirty its pages again. But
   // nothing reduces a backlog that FINAL can carry, so pages that prevent the cut must not wait.
+  const uint64_t backlog_bytes =
+      log.GetPeerBytes() -
+      std::min(log.GetPeerBytes(), precopy_.GetForwarder().EstimateStagedBytes());
   const bool do_pages_prevent_cut =
-      log.GetGuestBytes() > GetMaxGuestBytes() && log.GetPeerBytes() <= GetMaxAccessBytes();
-  const bool has_backlog = log.GetPeerBytes() > log.GetGuestBytes() && !do_pages_prevent_cut;
+      log.GetGuestBytes() > GetMaxGuestBytes() && backlog_bytes <= GetMaxAccessBytes();
+  const bool has_backlog = backlog_bytes > log.GetGuestBytes() && !do_pages_prevent_cut;
   precopy_.StartRound(has_backlog ? RoundContent::kWritesBacklog : RoundContent::kWritesAndTables);
 }
 

@@ -72,6 +72,7 @@ class RoundDriver {
 
   State GetState() const { return state_; }
   CutBlocker GetCutBlocker() const;
+  // With all that FINAL would carry now.
   RoundResult MeasureRound() const;
 
  private:
@@ -90,6 +91,9 @@ class RoundDriver {
   // Returns true if it has started a round that measures the path for FINAL.
   bool StartPaddedRound(const RoundResult& round);
   void Converge(const RoundResult& round);
+  // Returns true if FINAL can carry the staged writes that are not yet answered. Otherwise it holds
+  // the peers for the round trip that answers them.
+  bool PrepareStagedWritesForCut();
   void TakeStep(Step step);
   // The drain is paused or the directory is down, so nothing is copied, for an unknown time.
   bool IsSuspended() const;
@@ -125,6 +129,7 @@ class RoundDriver {
   bool are_limits_lifted_ = false;
   // Since the cut has waited for others with a limit in force.
   std::optional<BlockStart> block_start_;
+  TimePoint next_peer_hold_time_ = TimePoint::min();
   bool is_in_inline_round_ = false;
   bool is_destination_connecting_ = false;
   uint32_t host_round_count_ = 0;

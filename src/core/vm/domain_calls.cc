@@ -208,6 +208,8 @@ CallResult Domain::AccessGrant(MappingHandle handle, Operation operation, ByteSp
   }
   if (const ResultCode code = stream.CheckWritable(payload.size()); code != ResultCode::kOk)
     return {code};
+  if (const Route& route = stream.GetRoute(); route.write_tap != nullptr)
+    (*route.write_tap)(route, payload);
   stream.Send(caller, operation, payload);
   return {};
 }

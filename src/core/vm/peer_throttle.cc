@@ -31,8 +31,10 @@ double PeerThrottle::TakeHighestRate() {
 
 bool PeerThrottle::TryStartAccess(VmId peer) {
   // After the seal the destination acknowledges each forwarded frame, so this copy must apply it.
-  if (bytes_per_second_ == 0 || !endpoint_.IsOpen()) return true;
-  const TimePoint access_time = usage_by_peer_[peer].next_access_time;
+  if ((bytes_per_second_ == 0 && hold_end_ == TimePoint::min()) || !endpoint_.IsOpen()) return true;
+  const TimePoint access_time = bytes_per_second_ == 0
+                                    ? hold_end_
+                                    : std::max(hold_end_, usage_by_peer_[peer].next_access_time);
   if (access_time <= GetTime()) return true;
   waiting_peers_.emplace(access_time, peer);
   timer_.StartNoLaterThan(access_time);

@@ -20,6 +20,9 @@ class PeerThrottle {
 
   // For each peer. 0 lifts the limit.
   void SetRateLimit(double bytes_per_second);
+  // No access starts before `time`.
+  void HoldAccessesUntil(TimePoint time) { hold_end_ = time; }
+  bool HasAccessed(VmId peer) const { return usage_by_peer_.contains(peer); }
   // The bytes per second of the fastest peer since the last call.
   double TakeHighestRate();
 
@@ -47,6 +50,7 @@ class PeerThrottle {
   Endpoint& endpoint_;
   double bytes_per_second_ = 0;
   TimePoint interval_start_;
+  TimePoint hold_end_ = TimePoint::min();
   std::map<VmId, PeerUsage> usage_by_peer_;
   std::set<std::pair<TimePoint, VmId>> waiting_peers_;
   // Since the last export.

@@ -172,6 +172,8 @@ void Vm::ExportFinal(wire::VmState& state) const {
 }
 
 bool Vm::Import(const wire::VmState& state) {
+  if (state.has_only_writes())
+    return !state.is_final() && ImportMemory(AsBytes(state.memory()), domain_.GetMemory());
   if (!domain_.ImportChanges(state) ||
       !ImportMemory(AsBytes(state.memory()), domain_.GetMemory())) {
     return false;

@@ -18,7 +18,7 @@ namespace {
 
 using Field =
     std::variant<bool*, uint32_t*, uint64_t*, Duration*, CompressionPolicy*, DirectMappingPolicy*,
-                 LateFramePolicy*, LinkSharing*, PageControl*, Mutation*>;
+                 LateFramePolicy*, LinkSharing*, PageControl*, PeerWritePolicy*, Mutation*>;
 
 // Each in the order of its enumerators.
 auto GetNames(CompressionPolicy /*type*/) { return std::array{"off", "first-copies", "all"}; }
@@ -27,6 +27,9 @@ auto GetNames(DirectMappingPolicy /*type*/) {
 }
 auto GetNames(LateFramePolicy /*type*/) {
   return std::array{"both-apply", "peers-resend", "source-forwards"};
+}
+auto GetNames(PeerWritePolicy /*type*/) {
+  return std::array{"stage-when-needed", "stage", "forward", "in-rounds"};
 }
 auto GetNames(PageControl /*type*/) { return std::array{"paced-rate", "delay-window"}; }
 auto GetNames(LinkSharing /*type*/) { return std::array{"oldest-first", "equal"}; }
@@ -44,6 +47,7 @@ std::map<std::string_view, Field> ListFields(HostOptions& options) {
       {"compression", &migration.compression},
       {"direct_mappings", &migration.direct_mapping_policy},
       {"late_frames", &migration.late_frame_policy},
+      {"peer_writes", &migration.peer_write_policy},
       {"page_control", &migration.page_control},
       {"link_sharing", &migration.link_sharing},
       {"spreads_handshakes", &migration.spreads_handshakes},

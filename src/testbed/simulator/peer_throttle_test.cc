@@ -113,6 +113,15 @@ class PeerThrottleTest : public testing::Test {
     testbed_.GetWorld().RunFor(100ms);
   }
 
+  // As if the peers ran on version 0.6.0.
+  void PreventStaging() {
+    testbed_.GetFabric().SetFilter([](const Transmission& transmission) {
+      return DecodePacket(transmission.packet).Contains(wire::Control::kStagingRequest)
+                 ? FilterAction::kDrop
+                 : FilterAction::kDeliver;
+    });
+  }
+
   // Expects the quiet peer's sends to meet the bound until `is_done`, or for `timeout`.
   void ExpectQuietPeerInTime(const std::function<bool()>& is_done, Duration timeout) {
     const auto get_time = [&] { return testbed_.GetWorld().GetOperator().Now(); };
@@ -165,14 +174,25 @@ class PeerThrottleTest : public testing::Test {
 TEST_F(PeerThrottleTest, OneWriterIsSlowedUntilFinalFitsTheHandoff) {
   StartFlood(1);
   GetLink(kSource).egress.bytes_per_second = kLinkBytesPerSecond;
+  PreventStaging();
   ExpectBoundedMove();
   ExpectEveryLastWrite();
 }
 
 TEST_F(PeerThrottleTest, ManyWritersAreSlowedUntilFinalFitsTheHandoff) {
+  PreventStaging();
   StartFlood(16);
   GetLink(kSource).egress.bytes_per_second = kLinkBytesPerSecond;
   ExpectBoundedMove();
+  ExpectEveryLastWrite();
+}
+
+TEST_F(PeerThrottleTest, WritersThatOutrunTheSourcesLinkStageTheirWritesAndMeetTheBound) {
+  StartFlood(16);
+  GetLink(kSource).egress.bytes_per_second = kLinkBytesPerSecond;
+  ExpectBoundedMove();
+  EXPECT_GT(testbed_.GetHost(kDestination).GetCounters().Get(Counter::kStagedWritesApplied), 0);
+  EXPECT_LT(program_.GetMaxLatencyMicroseconds(), 200'000);
   ExpectEveryLastWrite();
 }
 
@@ -180,6 +200,7 @@ TEST_F(PeerThrottleTest, ManyWritersAreSlowedUntilFinalFitsTheHandoff) {
 TEST_F(PeerThrottleTest, SlowedPeersWaitLongerThanTheBound) {
   StartFlood(16);
   GetLink(kSource).egress.bytes_per_second = kLinkBytesPerSecond;
+  PreventStaging();
   ExpectBoundedMove();
   const uint64_t max_latency_us = program_.GetMaxLatencyMicroseconds();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_us, 200'000), "max_latency_us");

@@ -124,17 +124,21 @@ WorldOptions CreateFleetOptions(const Topology& topology, const HostOptions& cor
 
 void SetLinkRates(const Topology& topology, const FabricOptions& options, World& world) {
   const ScenarioCluster& cluster = topology.GetScenario().cluster;
+  const auto set_rate = [&](DuplexLink& link, uint64_t bytes_per_second) {
+    link.SetCapacity(bytes_per_second, options.queue_bytes);
+    if (options.limits_only_egress) link.ingress.bytes_per_second = 0;
+  };
   std::map<uint32_t, DuplexLink*> uplinks;
   for (uint32_t index = 0; index < world.GetHostCount(); ++index) {
     const HostPlan& host = topology.GetHosts()[index];
     Machine& machine = world.GetMachine(index);
     const RackSettings settings = cluster.GetHostSettings(host.name);
-    machine.link.SetCapacity(settings.host_rate, options.queue_bytes);
+    set_rate(machine.link, settings.host_rate);
     if (options.slow_host_rates.contains(host.name)) machine.jitter = options.slow_host_jitter;
     if (!host.rack || settings.uplink_rate == 0) continue;
     DuplexLink*& uplink = uplinks[*host.rack];
     if (uplink == nullptr) uplink = &world.GetFabric().AddUplink();
-    uplink->SetCapacity(settings.uplink_rate, options.queue_bytes);
+    set_rate(*uplink, settings.uplink_rate);
     machine.uplink = uplink;
   }
 }

@@ -21,6 +21,8 @@ struct FabricOptions {
   // By host name.
   std::map<std::string, uint64_t> slow_host_rates;
   uint64_t queue_bytes = 4 << 20;
+  // Every link receives at an unlimited rate.
+  bool limits_only_egress = false;
   // The bound of a uniform extra delay for what the hosts in `slow_host_rates` send.
   Duration slow_host_jitter{};
 };

@@ -137,7 +137,7 @@ Report DrainOverLongPath(int writes_per_second, int pages_per_channel, uint64_t 
 }
 
 TEST(WriteHeavyTest, FastPeersAreNotSlowedOnAPathWithALongRoundTrip) {
-  const Report report = DrainOverLongPath(25'000, 256);
+  const Report report = DrainOverLongPath(40'000, 256);
   EXPECT_EQ(GetExitStatus(report), 0) << RenderText(report, false);
   EXPECT_EQ(report.migrations.completed, 1);
   EXPECT_LT(report.peer_latency_ms.max, 100);
@@ -152,10 +152,11 @@ TEST(WriteHeavyTest, GuestsPagesDoNotWaitForABacklogThatNothingReduces) {
   }
 }
 
-// An open bug: the peers have only a fifth of their link to make up for the handoff.
-TEST(WriteHeavyTest, PeersThatNearlyFillTheirLinkWaitLongerThanTheBound) {
-  const double max_latency_ms = DrainOverLongPath(61'000, 32).peer_latency_ms.max;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 200), "max_latency_ms");
+// The peers have only a fifth of their link to make up for the handoff.
+TEST(WriteHeavyTest, PeersThatNearlyFillTheirLinkWaitOnlyForTheHandoff) {
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    EXPECT_LT(DrainOverLongPath(61'000, 32, seed).peer_latency_ms.max, 100) << seed;
+  }
 }
 
 }  // namespace

@@ -224,6 +224,31 @@ void DrawSchedulerFaults(Random& random, Plan& plan) {
     host.bandwidth_bytes_per_second = DrawOneOf<uint64_t>(random, {64 << 10, 64 << 10, 1 << 20});
 }
 
+// Peers stage all their writes. In some seeds they and the guests do little else than to write to
+// the same few pages.
+void DrawStagedWrites(Random& random, Plan& plan) {
+  for (simulator::VirtualHostOptions& host : plan.world.hosts) {
+    host.core.migration.peer_write_policy = PeerWritePolicy::kStage;
+    host.core.migration.min_staged_write_bytes = 1;
+  }
+  if (random.DrawBool(0.7)) return;
+  plan.has_api_pair = false;
+  plan.duration = std::min<Duration>(plan.duration, 150ms);
+  plan.faulty_links.straggler_probability = 0.1;
+  for (simulator::VirtualHostOptions& host : plan.world.hosts) {
+    host.core.migration.final_budget_bytes = 0;
+    host.core.migration.sends_last_rounds_inline = false;
+  }
+  for (GuestBehavior& guest : plan.guests) {
+    guest.mean_interval = 500us;
+    guest.action_weights.fill(1);
+    using enum GuestAction;
+    for (const auto& [action, weight] :
+         {std::pair{kGrant, 4}, {kMap, 6}, {kWriteGrant, 40}, {kStoreOwnSlot, 12}})
+      guest.action_weights.at(static_cast<size_t>(action)) = weight;
+  }
+}
+
 }  // namespace
 
 Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
@@ -252,6 +277,8 @@ Plan DrawPlan(uint64_t seed, const PlanOverrides& overrides) {
   if (plan.world.hosts.front().has_drain_agent && plan.max_restore_count == 0 &&
       random.DrawBool(0.3)) {
     DrawSchedulerFaults(random, plan);
+  } else if (random.DrawBool(0.3)) {
+    DrawStagedWrites(random, plan);
   }
   plan.has_connecting_guests = random.DrawBool(0.15);
   return plan;
