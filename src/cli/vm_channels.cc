@@ -52,6 +52,9 @@ absl::StatusOr<int> PrintVmChannels(ClusterClient& client, const std::string& na
     list.push_back(FormatChannel(channel, vms_by_id[channel.remote_id()]));
     rows.emplace_back();
     for (const Json& value : list.back()) rows.back().push_back(FormatCell(value));
+    if (!channel.has_backlog_size()) continue;
+    list.back().update({{"state", "listening"}, {"backlog_size", channel.backlog_size()}});
+    rows.back()[1] = "listening (" + std::to_string(channel.backlog_size()) + " waiting)";
   }
   is_json ? PrintJson(list) : PrintTable(rows);
   return kExitSuccess;

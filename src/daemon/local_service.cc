@@ -37,6 +37,10 @@ absl::StatusOr<v1::ListChannelsReply> ListChannels(const Host& host, VmId vm) {
                                               host.GetSelf().name, static_cast<uint64_t>(vm)));
   }
   CUTOVER_RETURN_IF_ERROR(CheckChannelListMemory(*domain));
+  std::map<PortNumber, uint32_t> backlog_sizes;
+  for (const Connection& connection : domain->GetPorts().GetBacklog().List()) {
+    ++backlog_sizes[connection.listener];
+  }
   v1::ListChannelsReply reply;
   for (PortNumber port = 0; port < domain->GetPorts().GetSize(); ++port) {
     const PortStatus status = domain->GetPorts().GetStatus(port);
@@ -48,6 +52,7 @@ absl::StatusOr<v1::ListChannelsReply> ListChannels(const Host& host, VmId vm) {
     channel.set_remote_port(status.remote_port);
     channel.set_is_pending(status.is_pending);
     channel.set_is_masked(status.is_masked);
+    if (status.state == PortState::kListening) channel.set_backlog_size(backlog_sizes[port]);
   }
   return reply;
 }

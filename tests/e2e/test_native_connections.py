@@ -37,6 +37,8 @@ def test_waiting_connections_are_bounded_and_survive_moves_of_both_ends(shared_c
     client.call("close", port=ports[1])
     client.call("take_pending", timeout_ms=0)
     move_vms(shared_cluster, ["server", "client"], 4)
+    listener, = shared_cluster.run_json("vm", "channels", "server")
+    assert (listener["state"], listener["backlog_size"]) == ("listening", MAX_BACKLOG_PER_VM)
     start_server(shared_cluster)
     expected = [f"port {OFFERED_PORT + port} accepted from 'client' port {port}" for port in ports]
     expected += ["port 3 pending", "port 4 closed"]

@@ -23,7 +23,8 @@ constexpr std::array<std::pair<std::string_view, std::string_view>,
         {"out_of_bounds", "the range is outside the page or the VM's memory"},
         {"table_full",
          "the VM has reached its limit of 131071 ports, or 1048575 grants or mappings, or its host "
-         "is short of memory"},
+         "is short of memory, or the listening VM has yet to accept 64 of its connections or 1024 "
+         "in all"},
         {"remote_gone", "the remote VM is lost or destroyed"},
         {"outcome_unknown", "the remote VM was lost or destroyed before it acknowledged"},
     }};
