@@ -22,21 +22,48 @@ static partition database, journal;
 
 static partition* get_partition(sqlite3_file* file) { return ((block_file*)file)->partition; }
 
-static bool transfer_block(uint32_t block, bool is_write) {
-  submit_block_request((block_request){.block = block, .is_write = is_write});
-  return !wait_for_block_response().is_failed;
+// As an operating system does, it keeps written blocks until a sync, and then sends them together.
+// Each is in the data page of its index.
+static uint32_t dirty_blocks[SQLITE_BLOCK_DEPTH];
+static uint16_t dirty_count;
+
+static bool write_dirty_blocks(void) {
+  for (uint16_t index = 0; index < dirty_count; ++index) {
+    submit_block_request(
+        (block_request){.block = dirty_blocks[index], .page_index = index, .is_write = true});
+  }
+  bool is_written = true;
+  for (; dirty_count > 0; --dirty_count) is_written &= !wait_for_block_response().is_failed;
+  return is_written;
+}
+
+// Returns the page that holds `block`, or null after an error. Only dirty blocks are cached, so any
+// other is read from the disk if `needs_contents`.
+static uint8_t* load_block(uint32_t block, bool needs_contents, bool is_write) {
+  for (uint16_t index = 0; index < dirty_count; ++index) {
+    if (dirty_blocks[index] == block) return get_block_page(index);
+  }
+  if (dirty_count == SQLITE_BLOCK_DEPTH && !write_dirty_blocks()) return NULL;
+  const uint16_t index = dirty_count;
+  if (needs_contents) {
+    submit_block_request((block_request){.block = block, .page_index = index});
+    if (wait_for_block_response().is_failed) return NULL;
+  }
+  if (is_write) dirty_blocks[dirty_count++] = block;
+  return get_block_page(index);
 }
 
 static bool transfer_bytes(const partition* file, uint8_t* bytes, int size, sqlite3_int64 offset,
                            bool is_write) {
   for (int count; size > 0; size -= count, bytes += count, offset += count) {
-    const uint32_t block = file->first_block + offset / BLOCK_BYTES;
     const int start = offset % BLOCK_BYTES;
     count = size < BLOCK_BYTES - start ? size : BLOCK_BYTES - start;
-    if ((!is_write || count < BLOCK_BYTES) && !transfer_block(block, false)) return false;
-    memcpy(is_write ? get_block_page(0) + start : bytes,
-           is_write ? bytes : get_block_page(0) + start, count);
-    if (is_write && !transfer_block(block, true)) return false;
+    const bool keeps_bytes =
+        start > 0 || (count < BLOCK_BYTES && offset + count < file->size_bytes);
+    uint8_t* page =
+        load_block(file->first_block + offset / BLOCK_BYTES, !is_write || keeps_bytes, is_write);
+    if (page == NULL) return false;
+    memcpy(is_write ? page + start : bytes, is_write ? bytes : page + start, count);
   }
   return true;
 }
@@ -74,7 +101,11 @@ static int check_reserved_lock(sqlite3_file* file, int* is_reserved) {
   return SQLITE_OK;
 }
 
-// Writes are synchronous, and there is one connection, so syncs and locks have nothing to do.
+static int sync_file(sqlite3_file* file, int flags) {
+  return write_dirty_blocks() ? SQLITE_OK : SQLITE_IOERR_FSYNC;
+}
+
+// There is one connection, so locks have nothing to do.
 static int ignore_operation(sqlite3_file* file, int flags) { return SQLITE_OK; }
 static int close_file(sqlite3_file* file) { return SQLITE_OK; }
 static int control_file(sqlite3_file* file, int operation, void* argument) {
@@ -90,7 +121,7 @@ static int open_file(sqlite3_vfs* vfs, const char* name, sqlite3_file* file, int
                                              .xRead = read_file,
                                              .xWrite = write_file,
                                              .xTruncate = truncate_file,
-                                             .xSync = ignore_operation,
+                                             .xSync = sync_file,
                                              .xFileSize = get_file_size,
                                              .xLock = ignore_operation,
                                              .xUnlock = ignore_operation,

@@ -2,6 +2,9 @@
 
 #include <stdint.h>
 
+// The data pages that it uses.
+enum { SQLITE_BLOCK_DEPTH = 8 };
+
 // Makes SQLite keep a database in the first half of the block device, and its journal in the
 // second.
 void register_block_vfs(uint32_t block_count);

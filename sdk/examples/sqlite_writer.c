@@ -52,7 +52,7 @@ static void verify_database(long count) {
 
 int main(int argument_count, char** arguments) {
   REQUIRE(argument_count == 3);
-  connect_to_backend(arguments[1], /*channel_count=*/1, /*depth=*/1);
+  connect_to_backend(arguments[1], /*channel_count=*/1, SQLITE_BLOCK_DEPTH);
   register_block_vfs(strtol(arguments[2], NULL, 10) * (1 << 20) / BLOCK_BYTES);
   reopen_database();
   execute_sql(
