@@ -31,9 +31,20 @@ A restore can erase that write. Copies are ordered by the number of patches befo
 The last rule may skip, and cordon, a host that was never patched. It gives no wrong answer, and the operator's repeat patches it. The simulator ran 800 seeds of six faults each (restarts, pauses, outages and restores of etcd,
 with late writes, unknown results and stale reads): no command ran twice, and no host was reported as patched without its reboot.
 
-A host counts as back only with a new boot id ([why](bugs/bug-patch-fleet-reboot.md)). A crash of the machine during the command looks the same, and only the operator's `health_command` can tell them apart.
-A durable record of the command's exit, or of a SIGTERM, would not: a command may reboot by force and never return, and a daemon may restart before its command ends. Both would then read as crashes, and be patched twice.
-The command itself would have to record its success, which changes its contract. Not built.
+## A crash is no patch
+
+A host counts as back only with a new boot id ([why](bugs/bug-patch-fleet-reboot.md)). A crash during the command gives one too, and at first read `patched`.
+
+| option | result |
+| --- | --- |
+| Leave it to `health_command` | The first version. Its default was a wrong answer |
+| The daemon writes the command's exit to etcd | etcd may be down just then, and a command that reboots never exits. Not built |
+| A file that says "running", deleted at the end | A crash between the claim in etcd and that file would read `patched`. Not built |
+| **Evidence of completion in the marker file, which the next incarnation registers** | Without evidence the host fails, and a repeated `start` runs its command again |
+
+The evidence is an exit with 0, a SIGTERM to the daemon while its command runs, or a line that the command appends. A SIGTERM is withdrawn by a daemon that starts on the same boot.
+It cannot tell the command's reboot from an operator's, so a command may declare that only its own line counts. Both shipped commands do. The price is that a forced reboot needs that line,
+and that the marker needs a disk.
 
 ## The marker file
 
@@ -45,7 +56,7 @@ So the host writes its boot id to a file before it runs its command, and a daemo
 | Admit nothing during a recovery | It would stop every restarted host's admissions, and not cover a rollout that nobody remembers. Not built |
 | A name in the abstract socket namespace, held by the command | It ends with the command, which may exit before the reboot. Not built |
 | A file that expires at the reboot timeout, or when the rollout is cancelled | Neither ends the packaged unit, which can still reboot. Not built |
-| **A file that only a reboot, an exit status other than 0 or a `--restart-only` patch ends** | The operator must delete it to return a host whose reboot never comes. The log says so |
+| **A file that only a reboot, an exit status other than 0 or a completed `--restart-only` patch ends** | The operator must delete it to return a host whose reboot never comes. The log says so |
 
 ## Whose cordon
 

@@ -161,9 +161,7 @@ absl::StatusOr<int> RestartNode(const std::string& name, const CommandContext& c
 }
 
 absl::StatusOr<int> PatchHost(const std::string& name, const CommandContext& context) {
-  const char* is_restart_only = std::getenv("CUTOVER_RESTART_ONLY");
-  CUTOVER_RETURN_IF_ERROR(PatchLocalHost(context.cluster_directory, name,
-                                         is_restart_only != nullptr && *is_restart_only == '1'));
+  CUTOVER_RETURN_IF_ERROR(PatchLocalHost(context.cluster_directory, name));
   PrintResult(context, {{"name", name}}, fmt::format("Patched {}.", name));
   return kExitSuccess;
 }

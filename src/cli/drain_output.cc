@@ -15,6 +15,7 @@
 #include "cli/attempt_output.h"
 #include "cli/output.h"
 #include "daemon/wall_clock.h"
+#include "directory/records/names.h"
 #include "drain/commands/drain_status.h"
 
 namespace cutover {
@@ -221,15 +222,19 @@ std::string GetStateName(v1::HostDrainState state) {
 Json ConvertToJson(const v1::DrainStatus& status) {
   Json hosts = Json::array();
   for (const v1::HostDrainStatus& host : status.hosts()) hosts.push_back(ConvertHost(host));
-  return {{"id", status.id()},
-          {"state", GetStateName(status.state())},
-          {"start_unix_ms", status.start_unix_ms()},
-          {"settings", status.has_settings() ? ConvertSettings(status.settings()) : Json()},
-          {"progress", ConvertProgress(status.progress())},
-          {"will_miss_deadline", status.will_miss_deadline()},
-          {"straggler", status.straggler().empty() ? Json() : Json(status.straggler())},
-          {"hosts", std::move(hosts)},
-          {"lost_vms", ConvertLostVms(status)}};
+  return {
+      {"id", status.id()},
+      {"state", GetStateName(status.state())},
+      {"start_unix_ms", status.start_unix_ms()},
+      {"settings", status.has_settings() ? ConvertSettings(status.settings()) : Json()},
+      {"progress", ConvertProgress(status.progress())},
+      {"will_miss_deadline", status.will_miss_deadline()},
+      {"straggler", status.straggler().empty() ? Json() : Json(status.straggler())},
+      {"hosts", std::move(hosts)},
+      {"lost_vms", ConvertLostVms(status)},
+      {"hosts_with_unknown_vms", std::vector<std::string>(status.hosts_with_unknown_vms().begin(),
+                                                          status.hosts_with_unknown_vms().end())},
+      {"may_lack_hosts", status.may_lack_hosts()}};
 }
 
 Json ConvertToJson(const v1::DrainPlan& plan) {
@@ -317,6 +322,13 @@ void PrintStatus(const v1::DrainStatus& status) {
   if (status.will_miss_deadline()) std::cout << FormatDeadlineWarning(status) << '\n';
   if (!status.is_loss_checked())
     std::cout << "whether VMs were lost is unknown; see 'cutover vm list --state lost'\n";
+  if (const auto& names = status.hosts_with_unknown_vms(); !names.empty()) {
+    std::cout << fmt::format(
+        "warning: the list of lost VMs may be incomplete: if etcd was restored, it lacks the VMs "
+        "that are newer than the backup on {}, which died before reporting them\n",
+        JoinNames({names.begin(), names.end()}));
+  }
+  if (status.may_lack_hosts()) std::cout << kIncompleteRacksWarning << '\n';
   for (const Table* table : {&hosts, &vms, &lost_vms}) {
     if (table->size() == 1) continue;
     std::cout << '\n';

@@ -2,11 +2,17 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cutover/v1/drain.pb.h"
 
 namespace cutover {
+
+inline constexpr std::string_view kIncompleteRacksWarning =
+    "warning: the drain's hosts may be incomplete: the directory (etcd) was recovering, and after "
+    "a restore it may not know a silent host of these racks; repeat the drain once 'cutover vm "
+    "list' succeeds";
 
 nlohmann::ordered_json ConvertToJson(const v1::DrainStatus& status);
 nlohmann::ordered_json ConvertToJson(const v1::DrainPlan& plan);

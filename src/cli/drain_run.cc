@@ -278,12 +278,14 @@ absl::StatusOr<int> RunDetachedDrain(ClusterClient& client, const v1::StartDrain
   const auto started = client.SendCommand<v1::StartDrainResponse>(request);
   if (!started.ok()) return started.status();
   WarnOfBlockers(*started);
+  if (started->may_lack_hosts()) std::cerr << kIncompleteRacksWarning << '\n';
   if (const absl::Status status = WaitForConfirmation(client, IdentifyDrain(*started));
       !status.ok())
     return DescribeCommandError(status);
   if (is_json) {
     nlohmann::ordered_json object = {{"id", started->id()}, {"was_joined", started->was_joined()}};
     if (started->blocked_vm_count() > 0) object["blocked_vm_count"] = started->blocked_vm_count();
+    if (started->may_lack_hosts()) object["may_lack_hosts"] = true;
     PrintJson(object);
   } else {
     std::cout << DescribeStart(*started) << '\n';

@@ -123,9 +123,9 @@ void ReadMaintenance(const TomlTable& table, const path& base,
   if (table.Contains("marker_file")) ReadPath(table, "marker_file", base, maintenance.marker_file);
 }
 
-// systemd sets RUNTIME_DIRECTORY to a list with colons.
+// systemd sets STATE_DIRECTORY to a list with colons.
 path GetDefaultMarkerFile(const path& base, const std::string& host_name) {
-  const char* const variable = std::getenv("RUNTIME_DIRECTORY");
+  const char* const variable = std::getenv("STATE_DIRECTORY");
   const std::string_view list = variable != nullptr ? variable : "";
   return (list.empty() ? base : path(list.substr(0, list.find(':')))) / (host_name + ".patching");
 }

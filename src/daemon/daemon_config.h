@@ -62,7 +62,7 @@ struct DaemonConfig {
     std::vector<std::string> health_command;
     // Its first line differs after each reboot. Empty means the kernel's boot id.
     std::string boot_id_file;
-    // See PatchMarker. With a command, the default is NAME.patching in $RUNTIME_DIRECTORY, or else
+    // See PatchMarker. With a command, the default is NAME.patching in $STATE_DIRECTORY, or else
     // beside the configuration.
     std::string marker_file;
   };

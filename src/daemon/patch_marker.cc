@@ -1,28 +1,85 @@
 #include "daemon/patch_marker.h"
 
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <span>
 #include <system_error>
 
 #include "base/atomic_file.h"
+#include "system/file_descriptor.h"
 #include "system/system_error.h"
 
 namespace cutover {
+namespace {
 
-bool PatchMarker::IsRebootPending() const {
-  std::ifstream file(path_);
-  std::error_code error;
-  if (!file.is_open()) return std::filesystem::exists(path_, error);
-  std::string line;
-  return std::getline(file, line) && line == boot_id_;
+enum LineIndex : uint8_t { kBootIdLine, kIncarnationLine, kActionLine, kFirstEventLine };
+
+constexpr std::string_view kRestartAction = "restart";
+
+bool IsCompleted(std::span<const std::string> lines) {
+  if (lines.size() <= kFirstEventLine) return false;
+  const auto has_event = [&](std::string_view event) {
+    return std::ranges::count(lines.subspan(kFirstEventLine), event) > 0;
+  };
+  return has_event(PatchMarker::kDone) ||
+         (!has_event(PatchMarker::kStarted) &&
+          (has_event(PatchMarker::kExited) || lines.back() == PatchMarker::kStopped));
 }
 
-absl::Status PatchMarker::SetRebootPending(bool is_pending) const {
-  if (is_pending) return WriteFileAtomically(path_, boot_id_ + "\n");
-  if (!IsRebootPending()) return absl::OkStatus();
+}  // namespace
+
+absl::Status PatchMarker::BeginPatch(std::string_view boot_id, uint64_t incarnation,
+                                     bool is_restart_only) const {
+  return WriteFileAtomically(path_, fmt::format("{}\n{}\n{}\n", boot_id, incarnation,
+                                                is_restart_only ? kRestartAction : "reboot"));
+}
+
+absl::Status PatchMarker::AppendEvent(std::string_view event) const {
+  const std::string line = fmt::format("{}\n", event);
+  const FileDescriptor file(open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  if (!file.IsValid() || write(file.Get(), line.data(), line.size()) != std::ssize(line) ||
+      fsync(file.Get()) != 0) {
+    return MakeSystemError("append to " + path_);
+  }
+  const std::filesystem::path parent = std::filesystem::absolute(path_).parent_path();
+  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!directory.IsValid() || fsync(directory.Get()) != 0)
+    return MakeSystemError("sync " + parent.string());
+  return absl::OkStatus();
+}
+
+absl::Status PatchMarker::Remove() const {
   std::error_code error;
   std::filesystem::remove(path_, error);
   return error ? MakeSystemError("remove " + path_, error.value()) : absl::OkStatus();
+}
+
+bool PatchMarker::IsRebootPending(std::string_view boot_id) const {
+  const std::vector<std::string> lines = ReadLines();
+  std::error_code error;
+  if (lines.empty()) return std::filesystem::exists(path_, error) && !std::ifstream(path_);
+  return lines[kBootIdLine] == boot_id &&
+         (!IsCompleted(lines) || lines[kActionLine] != kRestartAction);
+}
+
+uint64_t PatchMarker::GetCompletedIncarnation() const {
+  const std::vector<std::string> lines = ReadLines();
+  uint64_t incarnation = 0;
+  return IsCompleted(lines) && absl::SimpleAtoi(lines[kIncarnationLine], &incarnation) ? incarnation
+                                                                                       : 0;
+}
+
+std::vector<std::string> PatchMarker::ReadLines() const {
+  std::vector<std::string> lines;
+  std::ifstream file(path_);
+  for (std::string line; std::getline(file, line);) lines.push_back(line);
+  return lines;
 }
 
 }  // namespace cutover

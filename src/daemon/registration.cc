@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/host_port.h"
+#include "daemon/patch_marker.h"
 #include "daemon/wall_clock.h"
 #include "directory/recovery/generation.h"
 #include "directory/recovery/registration_guard.h"
@@ -155,6 +156,8 @@ absl::StatusOr<records::HostRecord> CreateHostRecord(const DaemonConfig& config,
   record.set_channel_transport(config.channel_protocol == ChannelProtocol::kTcp ? "tcp" : "udp");
   record.set_peer_listen_address(listen.peer);
   record.set_has_maintenance_command(!config.maintenance.command.empty());
+  record.set_completed_patch_incarnation(
+      PatchMarker(config.maintenance.marker_file).GetCompletedIncarnation());
   record.set_has_health_command(!config.maintenance.health_command.empty());
   if (const std::string& path = config.maintenance.boot_id_file; !path.empty()) {
     std::string line(kMaxBootIdBytes + 1, '\0');

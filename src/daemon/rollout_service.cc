@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -35,6 +36,12 @@ absl::Status CheckNoGuestHasCrashed(const Host& host) {
   return absl::OkStatus();
 }
 
+void LogMarkerError(const absl::Status& status) {
+  if (status.ok()) return;
+  LogEvent(spdlog::level::err, "cannot update marker_file",
+           {{"error", std::string(status.message())}});
+}
+
 }  // namespace
 
 RolloutService::RolloutService(const DaemonContext& context, LoopThread& control_thread,
@@ -44,10 +51,12 @@ RolloutService::RolloutService(const DaemonContext& context, LoopThread& control
       control_thread_(control_thread),
       config_(std::move(config)),
       command_cores_(command_cores),
-      host_name_(context.host.GetSelf().name),
-      patch_marker_(config_.marker_file, GetBootId(context.session.GetView().record)),
+      self_(context.host.GetSelf()),
+      boot_id_(GetBootId(context.session.GetView().record)),
+      patch_marker_(config_.marker_file),
       client_(std::make_unique<RolloutClient>(environment, kCallTimeout)) {
-  if (patch_marker_.IsRebootPending()) {
+  if (patch_marker_.IsRebootPending(boot_id_)) {
+    RecordPatchEvent(PatchMarker::kRestarted);
     LogEvent(spdlog::level::warn,
              "admitting no VM, since maintenance.command may still reboot this machine; if it will "
              "not, delete marker_file and restart the daemon",
@@ -134,10 +143,13 @@ void RolloutService::StartAgent(const records::HostRecord& self,
 RequestHandle RolloutService::RunCommand(const MaintenanceRequest& request,
                                          const DirectoryStatusCallback& done) {
   const bool is_patch = request.command == MaintenanceRequest::Command::kPatch;
+  std::error_code error;
   return RunMaintenanceCommand(
       control_thread_.GetLoop().GetTimers(),
       {.arguments = is_patch ? config_.command : config_.health_command,
-       .environment = {"CUTOVER_HOST=" + host_name_,
+       .environment = {"CUTOVER_HOST=" + self_.name,
+                       "CUTOVER_MARKER_FILE=" +
+                           std::filesystem::absolute(config_.marker_file, error).string(),
                        fmt::format("CUTOVER_ROLLOUT={}", request.rollout_id),
                        fmt::format("CUTOVER_RESTART_ONLY={:d}", request.is_restart_only)},
        .cores = command_cores_,
@@ -147,25 +159,35 @@ RequestHandle RolloutService::RunCommand(const MaintenanceRequest& request,
       });
 }
 
-// With is_restart_only, the daemon's restart ends the patch, so the next daemon must admit VMs.
 RequestHandle RolloutService::RunPatchCommand(StoreClient& store, const MaintenanceRequest& request,
                                               const DirectoryStatusCallback& done) {
-  const bool was_pending = patch_marker_.IsRebootPending();
-  if (const absl::Status status = patch_marker_.SetRebootPending(!request.is_restart_only);
+  const bool was_pending = patch_marker_.IsRebootPending(boot_id_);
+  if (const absl::Status status =
+          patch_marker_.BeginPatch(boot_id_, self_.incarnation, request.is_restart_only);
       !status.ok()) {
     const absl::Status error = absl::FailedPreconditionError(
         fmt::format("did not start: maintenance.marker_file: {}", std::string(status.message())));
     return store.Schedule(0s, [done, error] { done(error); });
   }
+  is_patch_running_ = true;
   return RunCommand(request, [this, was_pending, done](const absl::Status& status) {
+    if (status.ok()) RecordPatchEvent(PatchMarker::kExited);
+    is_patch_running_ = false;
     // A command that was killed may have started a unit that still reboots the machine.
     if (absl::IsAborted(status) || absl::IsFailedPrecondition(status)) {
-      if (const absl::Status result = patch_marker_.SetRebootPending(was_pending); !result.ok())
-        LogEvent(spdlog::level::err, "cannot reset marker_file",
-                 {{"error", std::string(result.message())}});
+      LogMarkerError(was_pending ? patch_marker_.BeginPatch(boot_id_, 0, /*is_restart_only=*/false)
+                                 : patch_marker_.Remove());
     }
     done(status);
   });
+}
+
+void RolloutService::NotifyShutdown() {
+  if (!is_stopping_.exchange(true) && is_patch_running_) RecordPatchEvent(PatchMarker::kStopped);
+}
+
+void RolloutService::RecordPatchEvent(std::string_view event) const {
+  LogMarkerError(patch_marker_.AppendEvent(event));
 }
 
 void RolloutService::CloseAdmission(const std::function<void(bool)>& done) {

@@ -33,7 +33,7 @@ class RolloutService {
   void AddMethods(RpcServer& server);
 
   // These two are thread-safe. After a signal to stop, the end of a command is part of the reboot.
-  void NotifyShutdown() { is_stopping_ = true; }
+  void NotifyShutdown();
   void CollectMetrics(MetricFamilies& families) const;
 
  private:
@@ -41,15 +41,18 @@ class RolloutService {
   RequestHandle RunCommand(const MaintenanceRequest& request, const DirectoryStatusCallback& done);
   RequestHandle RunPatchCommand(StoreClient& store, const MaintenanceRequest& request,
                                 const DirectoryStatusCallback& done);
+  void RecordPatchEvent(std::string_view event) const;
   void CloseAdmission(const std::function<void(bool)>& done);
 
   DaemonContext context_;
   LoopThread& control_thread_;
   DaemonConfig::Maintenance config_;
   CoreSet command_cores_;
-  std::string host_name_;
+  HostRef self_;
+  std::string boot_id_;
   PatchMarker patch_marker_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_patch_running_ = false;
   // A v1::RolloutState, and this host's v1::RolloutHostState or -1 if it has no part.
   std::atomic<int> rollout_state_ = 0;
   std::atomic<int> host_state_ = -1;

@@ -4,7 +4,7 @@ import itertools
 import json
 from pathlib import Path
 
-from harness import wait_until
+from harness import TIMEOUT_SECONDS, wait_until
 from known_issues import assert_promise, expect_violation
 from partition_harness import Fleet, run_in_namespace
 
@@ -42,6 +42,20 @@ def wait_for_result(fleet: Fleet) -> dict[str, str]:
 def restart_daemon(fleet: Fleet) -> None:
     fleet.kill(HOST)
     fleet.start_hosts(HOST)
+
+
+def stop_daemon(fleet: Fleet) -> None:
+    fleet.nodes[HOST].terminate()
+    fleet.nodes[HOST].wait(TIMEOUT_SECONDS)
+
+
+def append_event(event: str) -> str:
+    return f'echo {event} >>"$CUTOVER_MARKER_FILE"'
+
+
+def wait_for_event(fleet: Fleet, event: str) -> None:
+    marker = get_file(fleet, f"{HOST}.patching")
+    wait_until(lambda: event in marker.read_text().split(), f"the marker has the event {event}")
 
 
 def reboot_machine(fleet: Fleet) -> None:
@@ -104,6 +118,7 @@ def test_host_whose_command_was_killed_admits_vms_once_its_marker_is_deleted(fle
 def test_restart_only_patch_ends_with_the_restart_of_the_daemon(fleet):
     start_fleet(fleet, "exit 0")
     start_patch(fleet, "--restart-only")
+    wait_for_event(fleet, "exited")
     restart_daemon(fleet)
     assert wait_for_result(fleet)["state"] == "patched"
     fleet.run("host", "uncordon", HOST)
@@ -118,10 +133,70 @@ def test_command_does_not_run_without_its_marker(fleet):
     assert not get_file(fleet, "started").exists()
 
 
-@expect_violation("a crash and a reboot by the command both give only a new boot id")
+@run_in_namespace
+def test_command_that_reports_its_start_is_incomplete_until_it_reports_its_end(fleet):
+    start_fleet(fleet, f"{append_event('started')}; exit 0")
+    start_patch(fleet)
+    wait_for_event(fleet, "exited")
+    reboot_machine(fleet)
+    assert wait_for_result(fleet)["state"] == "failed"
+
+
 @run_in_namespace
 def test_machine_that_crashes_during_its_command_is_not_patched(fleet):
     start_fleet(fleet, "sleep 1000")
     start_patch(fleet)
     reboot_machine(fleet)
+    result = wait_for_result(fleet)
+    assert result["state"] == "failed" and "may have crashed" in result["detail"]
+    assert_admission_is_closed(fleet)
+
+
+@run_in_namespace
+def test_command_may_end_with_an_orderly_reboot(fleet):
+    start_fleet(fleet, "sleep 1000")
+    start_patch(fleet)
+    stop_daemon(fleet)
+    get_file(fleet, "boot-id").write_text("second\n")
+    fleet.start_hosts(HOST)
+    assert wait_for_result(fleet)["state"] == "patched"
+
+
+@run_in_namespace
+def test_command_may_end_with_a_forced_reboot(fleet):
+    start_fleet(fleet, f"{append_event('done')}; sleep 1000")
+    start_patch(fleet)
+    wait_for_event(fleet, "done")
+    reboot_machine(fleet)
+    assert wait_for_result(fleet)["state"] == "patched"
+
+
+@run_in_namespace
+def test_orderly_restart_of_the_daemon_does_not_hide_a_later_crash(fleet):
+    start_fleet(fleet, "sleep 1000")
+    start_patch(fleet)
+    stop_daemon(fleet)
+    fleet.start_hosts(HOST)
+    reboot_machine(fleet)
+    assert wait_for_result(fleet)["state"] == "failed"
+
+
+@run_in_namespace
+def test_daemon_that_crashes_during_a_restart_only_command_is_not_patched(fleet):
+    start_fleet(fleet, "sleep 1000")
+    start_patch(fleet, "--restart-only", "--reboot-timeout", "2s")
+    restart_daemon(fleet)
+    assert_admission_is_closed(fleet)
+    result = wait_for_result(fleet)
+    assert result["state"] == "failed" and "did not complete its command" in result["detail"]
+
+
+@expect_violation("an orderly shutdown looks like a reboot by a command that reports no events")
+@run_in_namespace
+def test_machine_that_is_shut_down_during_its_command_is_not_patched(fleet):
+    start_fleet(fleet, "sleep 1000")
+    start_patch(fleet)
+    stop_daemon(fleet)
+    get_file(fleet, "boot-id").write_text("second\n")
+    fleet.start_hosts(HOST)
     assert_promise(wait_for_result(fleet)["state"] == "failed", "the host reads patched")

@@ -213,4 +213,6 @@ def decode_drain(status: Any) -> models.Drain:
         lost_vm_count=progress.lost_vm_count,
         will_miss_deadline=status.will_miss_deadline,
         straggler=status.straggler or None,
+        hosts_with_unknown_vms=tuple(status.hosts_with_unknown_vms),
+        may_lack_hosts=status.may_lack_hosts,
     )

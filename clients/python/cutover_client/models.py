@@ -227,6 +227,10 @@ class Drain:
     will_miss_deadline: bool = False
     # The host that is expected to finish last, while the drain is running.
     straggler: str | None = None
+    # If etcd was restored, lost_vms lacks the VMs of these hosts that are newer than the backup.
+    hosts_with_unknown_vms: tuple[str, ...] = ()
+    # Its racks were listed while the directory was recovering, so it may lack a silent host.
+    may_lack_hosts: bool = False
 
     @property
     def has_ended(self) -> bool:

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <cstdlib>
 #include <fstream>
 #include <thread>
 
@@ -15,6 +16,7 @@
 #include "base/check.h"
 #include "client/random_id.h"
 #include "cluster/local_cluster.h"
+#include "daemon/patch_marker.h"
 #include "system/system_error.h"
 
 namespace cutover {
@@ -71,8 +73,7 @@ absl::Status WriteNewBootId(const ClusterDirectory& directory, const std::string
                              fmt::format("{:016x}\n", DrawRandomId()));
 }
 
-absl::Status PatchLocalHost(const fs::path& cluster_directory, const std::string& host_name,
-                            bool is_restart_only) {
+absl::Status PatchLocalHost(const fs::path& cluster_directory, const std::string& host_name) {
   const absl::StatusOr<std::unique_ptr<LocalCluster>> cluster =
       LocalCluster::Open(cluster_directory);
   if (!cluster.ok()) return cluster.status();
@@ -81,13 +82,17 @@ absl::Status PatchLocalHost(const fs::path& cluster_directory, const std::string
         fmt::format("the cluster in {} has no host '{}'", cluster_directory.string(), host_name));
   }
   const ClusterDirectory directory(cluster_directory);
-  const int old_pid = (*cluster)->FindProcess(host_name).value_or(ProcessId()).pid;
+  // A person who runs this has no marker.
+  const char* const marker_file = std::getenv("CUTOVER_MARKER_FILE");
+  const auto record_event = [&](std::string_view event) {
+    return marker_file == nullptr ? absl::OkStatus() : PatchMarker(marker_file).AppendEvent(event);
+  };
+  CUTOVER_RETURN_IF_ERROR(record_event(PatchMarker::kStarted));
   std::string program;
   std::ifstream file(directory.GetNodeDirectory(host_name) / kProgramName);
   if (std::getline(file, program, '\0'))
     CUTOVER_RETURN_IF_ERROR(RunProgram(directory, program, host_name));
-  const std::optional<ProcessId> process = (*cluster)->FindProcess(host_name);
-  if (is_restart_only && process && process->pid != old_pid) return absl::OkStatus();
+  CUTOVER_RETURN_IF_ERROR(record_event(PatchMarker::kDone));
   return (*cluster)->RebootHost(host_name);
 }
 

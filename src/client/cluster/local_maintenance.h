@@ -21,9 +21,8 @@ absl::Status SetMaintenanceProgram(const ClusterDirectory& directory, const std:
 absl::Status WriteNewBootId(const ClusterDirectory& directory, const std::string& host_name);
 
 // Runs the host's program, if it has one, and then reboots the host. Like a unit of systemd, it
-// continues if the daemon dies. With `is_restart_only`, a daemon that has started meanwhile may
-// have VMs again, and so keeps running.
+// continues if the daemon dies.
 absl::Status PatchLocalHost(const std::filesystem::path& cluster_directory,
-                            const std::string& host_name, bool is_restart_only);
+                            const std::string& host_name);
 
 }  // namespace cutover

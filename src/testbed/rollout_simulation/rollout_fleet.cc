@@ -18,7 +18,9 @@ Record ReadRecord(World& world, const std::string& key) {
 }  // namespace
 
 RolloutFleet::RolloutFleet(RolloutFleetOptions options)
-    : options_(std::move(options)), machines_(options_.host_count), testbed_(CreateOptions()) {
+    : options_(std::move(options)),
+      machines_(options_.host_count),
+      testbed_(CreateOptions(), options_.program) {
   for (uint32_t index = 0; index < options_.host_count; ++index)
     StartAgentWhenReady(testbed_.GetHost(index));
 }
@@ -39,6 +41,7 @@ WorldOptions RolloutFleet::CreateOptions() {
       record.set_maintenance_boot_id(std::to_string(machines_[index].boot_count));
       record.set_has_maintenance_command(options_.has_command);
       record.set_has_health_command(options_.has_health_command);
+      record.set_completed_patch_incarnation(machines_[index].completed_patch_incarnation);
       records_[record.ref().name()] = record;
     };
   }
@@ -107,8 +110,10 @@ RequestHandle RolloutFleet::RunCommand(VirtualHost& host, const MaintenanceReque
     // The patch goes on if the daemon dies.
     if (result && result->ok()) {
       machines_[index].is_patching = true;
-      GetWorld().GetScheduler().ScheduleAfter(options_.patch_duration,
-                                              [this, index] { FinishPatch(index); });
+      GetWorld().GetScheduler().ScheduleAfter(
+          options_.patch_duration,
+          std::bind_front(&RolloutFleet::FinishPatch, this, index, machines_[index].boot_count,
+                          host.GetRef().incarnation));
     }
   }
   return host.GetStoreClient().Schedule(result ? 10ms : request.timeout, [done, result] {
@@ -122,7 +127,9 @@ void RolloutFleet::CheckIsEmpty(uint32_t index, const char* event) {
     testbed_.GetViolations().Add("host {} {} while it held VMs", host.GetName(), event);
 }
 
-void RolloutFleet::FinishPatch(uint32_t index) {
+void RolloutFleet::FinishPatch(uint32_t index, uint32_t boot_count, uint64_t incarnation) {
+  if (machines_[index].boot_count != boot_count) return;
+  machines_[index].completed_patch_incarnation = incarnation;
   CheckIsEmpty(index, "rebooted");
   testbed_.GetHost(index).Kill();
   ++machines_[index].patch_count;

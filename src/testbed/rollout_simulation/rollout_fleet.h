@@ -29,6 +29,8 @@ struct RolloutFleetOptions {
   Duration boot_duration = 3s;
   bool has_command = true;
   bool has_health_command = false;
+  // Runs every VM that has a program. May be null.
+  GuestProgram* program = nullptr;
   // Adjusts the world before it starts. May be null.
   std::function<void(WorldOptions&)> adjust_world = nullptr;
 };
@@ -46,6 +48,8 @@ class RolloutFleet {
     uint32_t patch_count = 0;
     // From the start of a command until it has failed, or the daemon has started again.
     bool is_patching = false;
+    // As in HostRecord.
+    uint64_t completed_patch_incarnation = 0;
   };
 
   explicit RolloutFleet(RolloutFleetOptions options);
@@ -82,7 +86,8 @@ class RolloutFleet {
   // Nullopt unless a host has the driver's record.
   std::optional<uint32_t> FindDriver();
 
-  // Starts a new incarnation on the same boot, or on a new one. Either kills the running one.
+  // Starts a new incarnation on the same boot, or on a new one. Either kills the running one, and a
+  // reboot also a patch in progress.
   void RestartDaemon(uint32_t index);
   void Reboot(uint32_t index);
 
@@ -105,7 +110,7 @@ class RolloutFleet {
   RequestHandle RunCommand(VirtualHost& host, const MaintenanceRequest& request,
                            const DirectoryStatusCallback& done);
   void CheckIsEmpty(uint32_t index, const char* event);
-  void FinishPatch(uint32_t index);
+  void FinishPatch(uint32_t index, uint32_t boot_count, uint64_t incarnation);
 
   RolloutFleetOptions options_;
   std::vector<MachineRecord> machines_;

@@ -59,8 +59,11 @@ absl::StatusOr<StoreClient::KeyUpdate> PlanFence(const std::string& name, uint64
   if (host->record.ref().incarnation() != incarnation) {
     return absl::NotFoundError(fmt::format("host '{}' has no incarnation {}", name, incarnation));
   }
+  if (generation != 0) {
+    host->record.set_was_fenced_unreported(host->record.reported_generation() != generation);
+    host->record.set_reported_generation(generation);
+  }
   host->is_fenced = true;
-  if (generation != 0) host->record.set_reported_generation(generation);
   return StoreClient::KeyUpdate::Put(EncodeHost(*host));
 }
 

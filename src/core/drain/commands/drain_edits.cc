@@ -387,9 +387,12 @@ absl::StatusOr<v1::StartDrainResponse> StartOrJoinDrain(DrainSnapshot& snapshot,
   }
   EnterOpenDrains(snapshot, *names);
   RequireNewReports(snapshot, snapshot.drains.at(*id), now_unix_ms);
+  records::DrainRecord& record = snapshot.drains.at(*id).record;
+  if (!request.racks().empty()) record.set_may_lack_hosts(!snapshot.GetGeneration().is_open);
+  response.set_may_lack_hosts(record.may_lack_hosts());
   response.set_id(*id);
   response.set_was_joined(joined != nullptr);
-  response.set_start_unix_ms(snapshot.drains.at(*id).record.start_unix_ms());
+  response.set_start_unix_ms(record.start_unix_ms());
   return response;
 }
 

@@ -207,6 +207,15 @@ bool MayHaveLostMovedVms(const DrainSnapshot& snapshot, const DrainEntry& drain)
          });
 }
 
+// A manifest lists each VM, unless a restore has also erased the host's return to service.
+bool MayHaveUnknownVms(const DrainSnapshot& snapshot, const records::DrainRecord& drain,
+                       const DrainSource& source, const records::HostRecord& host) {
+  if (!source.is_fenced) return false;
+  if (host.ref().incarnation() == source.incarnation && host.was_fenced_unreported()) return true;
+  return source.manifest == nullptr && drain.directory_generation() != 0 &&
+         drain.directory_generation() != snapshot.GetGeneration().id;
+}
+
 void SetLostVms(std::vector<VmView> vms, v1::DrainStatus& status) {
   std::ranges::sort(vms, {}, [](const VmView& vm) -> auto& { return vm.record.spec().name(); });
   for (const VmView& vm : vms) {
@@ -352,6 +361,9 @@ std::vector<VmView> DrainLossCheck::Apply(const DrainSnapshot& snapshot, int64_t
   }
   for (int index = 0; index < drain.members_size(); ++index) {
     v1::HostDrainStatus& host = *status.mutable_hosts(index);
+    if (MayHaveUnknownVms(snapshot, drain, sources[index],
+                          snapshot.GetHost(host.name()).view.record))
+      status.add_hosts_with_unknown_vms(host.name());
     if (is_covered(index)) {
       SetCounts(counts[index], sources[index], drain.members(index), host);
     } else if (sources[index].is_fenced) {
@@ -373,6 +385,7 @@ records::DrainRecord::Result CreateDrainResult(const v1::DrainStatus& status) {
   records::DrainRecord::Result result;
   for (const v1::HostDrainStatus& host : status.hosts()) *result.add_progress() = host.progress();
   *result.mutable_lost_vms() = status.lost_vms();
+  *result.mutable_hosts_with_unknown_vms() = status.hosts_with_unknown_vms();
   result.set_state(status.state());
   return result;
 }
@@ -383,6 +396,7 @@ void ApplyDrainResult(const records::DrainRecord::Result& result, v1::DrainStatu
   }
   *status.mutable_progress() = SumProgress(status);
   *status.mutable_lost_vms() = result.lost_vms();
+  *status.mutable_hosts_with_unknown_vms() = result.hosts_with_unknown_vms();
   status.set_is_loss_checked(true);
 }
 

@@ -285,6 +285,7 @@ v1::DrainStatus DeriveDrainStatus(const DrainSnapshot& snapshot, const DrainEntr
   v1::DrainStatus status;
   status.set_id(drain.record.id());
   status.set_start_unix_ms(drain.record.start_unix_ms());
+  status.set_may_lack_hosts(drain.record.may_lack_hosts());
   for (const records::DrainRecord::Member& member : drain.record.members()) {
     const HostEntry& host = snapshot.GetHost(member.host());
     *status.add_hosts() = DeriveHostStatus(member, host, drain.record, now_unix_ms, include_vms);

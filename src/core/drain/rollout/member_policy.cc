@@ -38,6 +38,11 @@ class MemberStep {
       return;
     }
     if (member_.is_leaving()) return ReturnToService();
+    if (IsExpectedBack(member_) && HasRebooted() && IsCommandIncomplete()) {
+      return SetState(v1::ROLLOUT_HOST_STATE_FAILED,
+                      "it rebooted, but maintenance.marker_file does not show that its command "
+                      "completed; the machine may have crashed during the patch");
+    }
     switch (member_.state()) {
       case v1::ROLLOUT_HOST_STATE_DRAINING:
         return AdvanceDraining();
@@ -64,6 +69,9 @@ class MemberStep {
   }
   bool IsRetryRequested() const { return member_.retry_count() < rollout_.retry_count(); }
   bool HasRebooted() const { return cutover::HasRebooted(rollout_, member_, host_.view.record); }
+  bool IsCommandIncomplete() const {
+    return cutover::IsCommandIncomplete(member_, host_.view.record);
+  }
 
   void SetState(v1::RolloutHostState state, std::string detail = "") {
     SetMemberState(member_, state, observations_.now_unix_ms, std::move(detail));
@@ -199,8 +207,9 @@ class MemberStep {
     if (age < timeout + (IsAnswering() ? kCommandReportDelay : 0s)) return;
     const char* cause = !IsAnswering()  ? "did not return"
                         : HasRebooted() ? "did not pass its health check"
-                        : GetIncarnation() == member_.incarnation()
-                            ? "did not reboot"
+                        : GetIncarnation() == member_.incarnation() ? "did not reboot"
+                        : IsCommandIncomplete()
+                            ? "restarted its daemon, and did not complete its command"
                             : "restarted its daemon (see --restart-only), but did not reboot";
     SetState(v1::ROLLOUT_HOST_STATE_FAILED,
              fmt::format("it {} within {}", cause, FormatDuration(timeout)));

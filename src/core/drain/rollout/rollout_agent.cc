@@ -70,8 +70,10 @@ void RolloutAgent::StartTask(const records::RolloutRecord& rollout,
       options_.begin_shutdown();
     }
   } else if (IsExpectedBack(member)) {
-    if (self_.has_health_command() && member.healthy_incarnation() != self_.ref().incarnation())
+    if (self_.has_health_command() && member.healthy_incarnation() != self_.ref().incarnation() &&
+        !IsCommandIncomplete(member, self_)) {
       RunHealthCommand();
+    }
   } else if (is_running && member.state() == v1::ROLLOUT_HOST_STATE_PATCHED &&
              rollout.phase() == records::RolloutRecord::SOAK) {
     CheckCanary();

@@ -162,7 +162,15 @@ const std::string& GetBootId(const records::HostRecord& host) {
 bool HasRebooted(const records::RolloutRecord& rollout, const records::RolloutMember& member,
                  const records::HostRecord& host) {
   return host.ref().incarnation() > member.incarnation() && !host.version().empty() &&
-         (rollout.settings().is_restart_only() || GetBootId(host) != member.boot_id());
+         (GetBootId(host) != member.boot_id() ||
+          (rollout.settings().is_restart_only() && !IsCommandIncomplete(member, host)));
+}
+
+// A patch that has removed the command, as by a rollback to version 0.6.0, leaves no marker to
+// read.
+bool IsCommandIncomplete(const records::RolloutMember& member, const records::HostRecord& host) {
+  return member.has_command() && host.has_maintenance_command() &&
+         host.completed_patch_incarnation() != member.incarnation();
 }
 
 bool HasRolloutCordon(const HostEntry& host) {

@@ -45,6 +45,8 @@ const std::string& GetBootId(const records::HostRecord& host);
 // True if `host` is from after the reboot that `member` awaits.
 bool HasRebooted(const records::RolloutRecord& rollout, const records::RolloutMember& member,
                  const records::HostRecord& host);
+// True if `host`, a later incarnation, has found no record that the member's command completed.
+bool IsCommandIncomplete(const records::RolloutMember& member, const records::HostRecord& host);
 
 // True if the host is cordoned, and only a rollout has asked for that.
 bool HasRolloutCordon(const HostEntry& host);
