@@ -1,12 +1,11 @@
 // Patches a simulated fleet, and prints a row of the table in journal/rollouts.md.
-// Usage: rollout_benchmark HOST_COUNT [SPEEDUP]
+// Usage: rollout_benchmark HOST_COUNT [SPEEDUP [SEED]]
 //
-// Hosts have 512 GiB and 25 Gbit/s, and are 86% full of idle, incompressible guests of 2 to
-// 128 GiB. A patch takes 14 minutes, and 6% of the hosts may be out. Links have no queues, and
-// uplinks no limit, since only a few hosts of a rack drain at once.
-// Every size and every rate is divided by 2,048, which changes no time. SPEEDUP divides the sizes
-// again, and the reboots and the soak. Times are printed multiplied by it, and so are the product's
-// fixed delays, which makes the result worse than at full length.
+// Hosts have 512 GiB and 25 Gbit/s, and are 86% full of incompressible guests of 2 to 128 GiB.
+// A rack of 40 has an uplink of 200 Gbit/s. A patch takes 14 minutes, and 6% of the hosts may be
+// out. Every size and every rate is divided by 2,048, which changes no time. SPEEDUP divides the
+// sizes again, and the reboots and the soak. Times are printed multiplied by it, and so are the
+// product's fixed delays, which makes the result worse than at full length.
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
@@ -36,18 +35,72 @@ constexpr uint64_t kHostBytes = 512 * kGiB;
 constexpr uint64_t kHostRate = 25'000'000'000 / 8;
 // What a bare paced copy reaches of the raw rate.
 constexpr uint64_t kPageRate = kHostRate * 100 / 116;
+constexpr uint64_t kUplinkRate = 200'000'000'000 / 8;
+constexpr uint64_t kUplinkQueueBytes = 4 * kMiB;
 constexpr Duration kRebootDuration = std::chrono::minutes(14);
 constexpr Duration kPatchDuration = 60s;
 // The default for canaries that take this long.
 constexpr Duration kSoakDuration = std::chrono::minutes(10);
-constexpr Duration kLogInterval = std::chrono::minutes(15);
+constexpr Duration kLogInterval = std::chrono::minutes(5);
 // Each size in GiB, with the fraction of the guests that are at most that large.
 constexpr std::array<std::pair<uint64_t, double>, 7> kGuestSizes = {
     {{2, 0.27}, {4, 0.54}, {8, 0.76}, {16, 0.9}, {32, 0.965}, {64, 0.99}, {128, 1}}};
 
+// Dirties an eighth of its memory in a cycle, and only during an attempt. The signal that starts it
+// has its pages a second, in thousandths, and the size of that working set.
+class DirtyingProgram final : public GuestProgram {
+ public:
+  void OnSignal(Vcpu& vcpu, Cookie value) override {
+    std::ranges::copy(value, vcpu.GetRegisters().begin());
+    ScheduleStore(vcpu);
+  }
+  void OnTimer(Vcpu& vcpu) override {
+    if (!vcpu.IsMigrating()) return;
+    VcpuRegisters& registers = vcpu.GetRegisters();
+    if (!vcpu.IsThrottled()) {
+      const uint64_t store_count = ++registers[kStoreCount];
+      vcpu.Fill(store_count % registers[kPageCount] * kPageSize, kPageSize, store_count);
+    }
+    ScheduleStore(vcpu);
+  }
+  void OnInterrupt(Vcpu& /*vcpu*/) override {}
+  void OnCompletions(Vcpu& /*vcpu*/, std::span<const Completion> /*completions*/) override {}
+  void OnWritable(Vcpu& /*vcpu*/) override {}
+
+  // Guests of under 32 GiB dirty up to 5 MiB/s. Of the others, 2% dirty 4 GiB/s, which is more than
+  // a link carries, and the rest 100 to 600 MiB/s.
+  static Cookie CreateSignal(const v1::VmSpec& spec, uint64_t scale) {
+    Random random(spec.id());
+    const double draw = random.DrawFraction();
+    const double mebibytes_per_second = spec.memory_bytes() * scale < 32 * kGiB ? 5 * draw
+                                        : random.DrawFraction() < 0.02          ? 4096
+                                                                       : 100 + (500 * draw);
+    return {1 + static_cast<uint64_t>(1000 * mebibytes_per_second * kMiB / kScale / kPageSize),
+            std::max<uint64_t>(spec.memory_bytes() / kPageSize / 8, 1)};
+  }
+
+ private:
+  enum Register : uint8_t { kRate, kPageCount, kStoreCount };
+
+  static void ScheduleStore(Vcpu& vcpu) {
+    vcpu.SetTimer(vcpu.GetTime() + FromSeconds(1000.0 / vcpu.GetRegisters()[kRate]));
+  }
+};
+
+void AddUplinks(World& world) {
+  DuplexLink* uplink = nullptr;
+  for (uint32_t index = 0; index < world.GetHostCount(); ++index) {
+    if (index % kHostsPerRack == 0) {
+      uplink = &world.GetFabric().AddUplink();
+      uplink->SetCapacity(kUplinkRate / kScale, kUplinkQueueBytes);
+    }
+    world.GetMachine(index).uplink = uplink;
+  }
+}
+
 // Returns the memory of all guests.
-uint64_t CreateGuests(Testbed& testbed, uint64_t scale) {
-  Random random(1);
+uint64_t CreateGuests(Testbed& testbed, uint64_t scale, uint64_t random_seed) {
+  Random random(random_seed);
   uint64_t total_bytes = 0;
   for (uint32_t index = 0; index < testbed.GetWorld().GetHostCount(); ++index) {
     auto left_bytes = static_cast<uint64_t>(kHostBytes * (0.80 + (0.125 * random.DrawFraction())));
@@ -60,6 +113,7 @@ uint64_t CreateGuests(Testbed& testbed, uint64_t scale) {
       left_bytes -= size_bytes;
       v1::VmSpec spec;
       spec.set_memory_bytes(size_bytes / scale);
+      spec.set_has_program(true);
       const auto image = std::make_shared<CompactMemory>(spec.memory_bytes());
       const uint64_t seed = 1 + (random.DrawBits() >> 8);
       for (uint64_t page = 0; page < spec.memory_bytes() / kPageSize; ++page)
@@ -97,6 +151,23 @@ void PrintPhases(const v1::RolloutStatus& status, uint32_t speedup) {
   }
 }
 
+// Prints what each host waits for that has drained for longer than `duration`.
+void PrintSlowDrains(RolloutFleet& fleet, Duration duration) {
+  World& world = fleet.GetWorld();
+  const int64_t now_unix_ms = world.GetOperatorEnvironment().get_unix_ms();
+  for (uint32_t index = 0; index < world.GetHostCount(); ++index) {
+    const records::RolloutMember member = fleet.ReadMember(index);
+    if (member.state() != v1::ROLLOUT_HOST_STATE_DRAINING ||
+        (now_unix_ms - member.times().draining_unix_ms()) * 1ms < duration) {
+      continue;
+    }
+    const std::string key = GetReportKey(member.host());
+    const KeyValue entry = world.GetDirectory().GetDatabase().Get(key).value();
+    fmt::print(stderr, "slow drain of {}: {}\n", member.host(),
+               ParseRecord<records::HostReport>(key, entry.value)->ShortDebugString());
+  }
+}
+
 void PrintFailures(const std::vector<v1::AttemptSummary>& attempts) {
   std::map<std::string, size_t> counts;
   for (const v1::AttemptSummary& attempt : attempts) {
@@ -108,16 +179,26 @@ void PrintFailures(const std::vector<v1::AttemptSummary>& attempts) {
   for (const auto& [reason, count] : counts) fmt::print("{} attempts failed: {}\n", count, reason);
 }
 
-int RunBenchmark(uint32_t host_count, uint32_t speedup) {
+int RunBenchmark(uint32_t host_count, uint32_t speedup, uint64_t seed) {
   const uint64_t scale = kScale * speedup;
-  RolloutFleet fleet({.host_count = host_count,
+  DirtyingProgram program;
+  RolloutFleet fleet({.seed = seed,
+                      .host_count = host_count,
                       .hosts_per_rack = kHostsPerRack,
                       .capacity_bytes = kHostBytes / scale,
                       .bandwidth_bytes_per_second = kPageRate / kScale,
                       .patch_duration = kPatchDuration / speedup,
-                      .boot_duration = (kRebootDuration - kPatchDuration) / speedup});
+                      .boot_duration = (kRebootDuration - kPatchDuration) / speedup,
+                      .program = &program});
   World& world = fleet.GetWorld();
-  const uint64_t total_bytes = CreateGuests(fleet.GetTestbed(), scale);
+  const uint64_t total_bytes = CreateGuests(fleet.GetTestbed(), scale, seed);
+  AddUplinks(world);
+  fleet.GetTestbed().OnEveryPhase([&](const MigrationEvent& event) {
+    if (event.phase != MigrationPhase::kStarted) return;
+    world.FindHost(event.source.name)
+        .GetCore()
+        .SignalVm(VmId{event.spec.id()}, DirtyingProgram::CreateSignal(event.spec, scale));
+  });
   world.RunFor(10s);
   PrintMemoryUse(world, scale);
   v1::StartRolloutRequest request;
@@ -136,6 +217,7 @@ int RunBenchmark(uint32_t host_count, uint32_t speedup) {
     fmt::print(stderr, "{}: {} attempts, {} hosts out\n",
                FormatDuration((log_time - start_time) * speedup),
                fleet.GetTestbed().GetAttempts().size(), fleet.CountUnavailableHosts());
+    PrintSlowDrains(fleet, kLogInterval / speedup);
   }
   const v1::RolloutReport report =
       fleet.Call(&RolloutClient::GetRolloutReport, v1::GetRolloutReportRequest()).value();
@@ -170,14 +252,17 @@ int RunBenchmark(uint32_t host_count, uint32_t speedup) {
 int main(int argument_count, char** arguments) {
   uint32_t host_count = 0;
   uint32_t speedup = 1;
+  uint64_t seed = 1;
   if (argument_count < 2 || !absl::SimpleAtoi(arguments[1], &host_count) || host_count < 20 ||
       (argument_count > 2 && !absl::SimpleAtoi(arguments[2], &speedup)) ||
+      (argument_count > 3 && !absl::SimpleAtoi(arguments[3], &seed)) ||
       !std::has_single_bit(speedup) || speedup > 64) {
     std::fputs(
-        "usage: rollout_benchmark HOST_COUNT [SPEEDUP]; at least 20 hosts, and a power of 2 up to "
+        "usage: rollout_benchmark HOST_COUNT [SPEEDUP [SEED]]; at least 20 hosts, and a power of 2 "
+        "up to "
         "64\n",
         stderr);
     return 2;
   }
-  return cutover::simulator::RunBenchmark(host_count, speedup);
+  return cutover::simulator::RunBenchmark(host_count, speedup, seed);
 }
