@@ -43,7 +43,9 @@ class ProgressLog {
       std::cerr << fmt::format("{} is {}{}{}\n", host.name(), GetEnumName(host.state()),
                                host.detail().empty() ? "" : ": ", host.detail());
     }
-    if (std::exchange(state_, status.state()) != status.state() || has_ended_host)
+    // The caller prints the summary of one that has ended.
+    if ((std::exchange(state_, status.state()) != status.state() || has_ended_host) &&
+        !HasEnded(status))
       std::cerr << FormatSummary(status) + '\n';
     ShowNotice(status.detail());
   }

@@ -68,6 +68,12 @@ bool PatchMarker::IsRebootPending(std::string_view boot_id) const {
          (!IsCompleted(lines) || lines[kActionLine] != kRestartAction);
 }
 
+bool PatchMarker::IsMachineRebootPending(std::string_view boot_id) const {
+  const std::vector<std::string> lines = ReadLines();
+  return IsRebootPending(boot_id) &&
+         (lines.size() <= kActionLine || lines[kActionLine] != kRestartAction);
+}
+
 uint64_t PatchMarker::GetCompletedIncarnation() const {
   const std::vector<std::string> lines = ReadLines();
   uint64_t incarnation = 0;

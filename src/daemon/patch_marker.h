@@ -36,6 +36,8 @@ class PatchMarker {
 
   // Also true if the file exists and cannot be read.
   bool IsRebootPending(std::string_view boot_id) const;
+  // The same, except for a command that only restarts the daemon.
+  bool IsMachineRebootPending(std::string_view boot_id) const;
   // The incarnation that started the command, or 0 unless the command has completed.
   uint64_t GetCompletedIncarnation() const;
 

@@ -61,7 +61,7 @@ RolloutService::RolloutService(const DaemonContext& context, LoopThread& control
              "admitting no VM, since maintenance.command may still reboot this machine; if it will "
              "not, delete marker_file and restart the daemon",
              {{"marker_file", config_.marker_file}});
-    context.drain_agent.BeginShutdown();
+    context.drain_agent.CloseForPatch();
   }
   control_thread_.Post([this, self = context.session.GetView().record, environment] {
     StartAgent(self, environment);
@@ -132,7 +132,7 @@ void RolloutService::StartAgent(const records::HostRecord& self,
                           .begin_shutdown =
                               [context = context_] {
                                 context.loop.Post(
-                                    [context] { context.drain_agent.BeginShutdown(); });
+                                    [context] { context.drain_agent.CloseForPatch(); });
                               },
                           .check_guests = check_guests,
                           .load_canary = load_canary,
@@ -161,12 +161,16 @@ RequestHandle RolloutService::RunCommand(const MaintenanceRequest& request,
 
 RequestHandle RolloutService::RunPatchCommand(StoreClient& store, const MaintenanceRequest& request,
                                               const DirectoryStatusCallback& done) {
-  const bool was_pending = patch_marker_.IsRebootPending(boot_id_);
-  if (const absl::Status status =
-          patch_marker_.BeginPatch(boot_id_, self_.incarnation, request.is_restart_only);
-      !status.ok()) {
-    const absl::Status error = absl::FailedPreconditionError(
-        fmt::format("did not start: maintenance.marker_file: {}", std::string(status.message())));
+  const bool was_pending = patch_marker_.IsMachineRebootPending(boot_id_);
+  const absl::Status marker_status =
+      was_pending && request.is_restart_only
+          ? absl::FailedPreconditionError(fmt::format(
+                "an earlier command may still reboot the machine; if it will not, delete {}",
+                config_.marker_file))
+          : patch_marker_.BeginPatch(boot_id_, self_.incarnation, request.is_restart_only);
+  if (!marker_status.ok()) {
+    const absl::Status error = absl::FailedPreconditionError(fmt::format(
+        "did not start: maintenance.marker_file: {}", std::string(marker_status.message())));
     return store.Schedule(0s, [done, error] { done(error); });
   }
   is_patch_running_ = true;
@@ -193,7 +197,7 @@ void RolloutService::RecordPatchEvent(std::string_view event) const {
 void RolloutService::CloseAdmission(const std::function<void(bool)>& done) {
   context_.loop.Post([&agent = context_.drain_agent, &control_thread = control_thread_, done] {
     const bool is_safe = agent.IsSafeToReboot();
-    if (is_safe) agent.BeginShutdown();
+    if (is_safe) agent.CloseForPatch();
     control_thread.Post([done, is_safe] { done(is_safe); });
   });
 }

@@ -105,12 +105,16 @@ def test_host_whose_command_was_killed_admits_vms_once_its_marker_is_deleted(fle
     start_fleet(fleet, "kill -KILL $$", 'marker_file = "marker"')
     start_patch(fleet)
     assert "ended with signal 9" in wait_for_result(fleet)["detail"]
+    assert "marker_file" in fleet.run("host", "uncordon", HOST, expected_status=1).stderr
     restart_daemon(fleet)
-    fleet.run("host", "uncordon", HOST)
+    assert "marker_file" in fleet.run("host", "uncordon", HOST, expected_status=1).stderr
+    fleet.run("rollout", "start", HOST, "--restart-only", expected_status=1)
+    assert "an earlier command may still reboot" in wait_for_result(fleet)["detail"]
     assert_admission_is_closed(fleet)
 
     get_file(fleet, "marker").unlink()
     restart_daemon(fleet)
+    fleet.run("host", "uncordon", HOST)
     fleet.create_vm("web", HOST)
 
 

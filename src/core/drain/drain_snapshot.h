@@ -80,6 +80,8 @@ struct HostEntry {
   bool IsSafeToReboot() const { return (IsCordoned() && IsDead()) || HasReportedSafe(); }
   // True if the host has emptied itself after a signal to stop, so that it may never report again.
   bool HasShutDown() const { return usage.is_stopping() && HasReportedSafe(); }
+  // True if it admits no VM before a restart, because of its maintenance.command.
+  bool IsClosedForPatch() const { return HasReported() && usage.is_closed_for_patch(); }
   // True if it is still emptying itself.
   bool IsStopping() const;
   // True if a report of any incarnation, a shutdown or a fence answers that directive.

@@ -123,10 +123,7 @@ TEST_F(RolloutFaultsTest, DaemonThatRestartsBeforeItsRebootAdmitsNoVmWithoutItsC
     const uint32_t index = WaitForHost(v1::ROLLOUT_HOST_STATE_PATCHING);
     ASSERT_NE(fleet_->FindDriver(), index);
     RunFor(1s);
-    const v1::SetCordonRequest uncordon = CreateCordonRequest({GetHost(index).GetName()}, false);
-    if (!is_restored) {
-      ASSERT_TRUE(fleet_->Call(&DrainClient::SetCordon, uncordon).ok());
-    }
+    if (!is_restored) ForceUncordon(index);
     GetHost(index).Kill();
     if (is_restored) RestartDirectory(&backup);
     fleet_->RestartDaemon(index);

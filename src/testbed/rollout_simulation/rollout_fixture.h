@@ -103,6 +103,21 @@ class RolloutFixture : public testing::Test {
       GetHost(index).SetShortOfMemory(is_refusing);
   }
 
+  // As an uncordon through a host of version 0.6.0 does, which knows nothing of patches.
+  void ForceUncordon(uint32_t index) {
+    VirtualDirectory& directory = GetWorld().GetDirectory();
+    const std::string key = GetDirectiveKey(GetHost(index).GetName());
+    HostEntry host{.directive = ParseRecord<records::HostDirective>(
+                                    key, directory.GetDatabase().Get(key).value().value)
+                                    .value()};
+    host.EditDirective().clear_cordon_generation();
+    host.directive.clear_drain_ids();
+    directory.Execute(
+        {.on_success = {StoreOperation::Put(key, host.directive.SerializeAsString())}},
+        [](const auto& result) { EXPECT_TRUE(result.ok()); });
+    RunFor(20ms);
+  }
+
   uint32_t CountCommands() {
     uint32_t count = 0;
     for (uint32_t index = 0; index < GetWorld().GetHostCount(); ++index)

@@ -76,7 +76,7 @@ void RolloutFleet::StartAgentWhenReady(VirtualHost& host) {
   const auto close_admission = [&host](const std::function<void(bool)>& done) {
     host.GetProcess().Post([&host, done] {
       const bool is_safe = host.GetDrainAgent().IsSafeToReboot();
-      if (is_safe) host.GetDrainAgent().BeginShutdown();
+      if (is_safe) host.GetDrainAgent().CloseForPatch();
       done(is_safe);
     });
   };
@@ -85,7 +85,7 @@ void RolloutFleet::StartAgentWhenReady(VirtualHost& host) {
       RolloutAgentOptions{
           .run_command = std::bind_front(&RolloutFleet::RunCommand, this, std::ref(host)),
           .close_admission = close_admission,
-          .begin_shutdown = [&host] { host.GetDrainAgent().BeginShutdown(); },
+          .begin_shutdown = [&host] { host.GetDrainAgent().CloseForPatch(); },
           .check_guests =
               [&host](const DirectoryStatusCallback& done) {
                 host.GetProcess().Post([done] { done(absl::OkStatus()); });

@@ -224,13 +224,26 @@ TEST_F(RolloutPolicyTest, RestartOfTheDaemonIsNoReboot) {
   RunFor(1s);
   fleet_->RestartDaemon(3);
   RunFor(5s);
-  ASSERT_EQ(fleet_->Call(&DrainClient::SetCordon, CreateCordonRequest({"h3"}, false)).status(),
-            absl::OkStatus());
+  EXPECT_TRUE(absl::IsFailedPrecondition(
+      fleet_->Call(&DrainClient::SetCordon, CreateCordonRequest({"h3"}, false)).status()));
+  ForceUncordon(3);
   EXPECT_TRUE(GetHost(3).GetDrainAgent().IsCordoned());
   EXPECT_EQ(fleet_->ReadMember(3).state(), v1::ROLLOUT_HOST_STATE_PATCHING);
   EXPECT_EQ(WaitUntilIdle(), v1::ROLLOUT_STATE_COMPLETED);
   EXPECT_THAT(ListHosts(v1::ROLLOUT_HOST_STATE_PATCHED), ElementsAre(3));
   EXPECT_EQ(CountCommands(), 1);
+}
+
+TEST_F(RolloutPolicyTest, CanaryThatCrashesDuringItsCommandFailsUntilTheStartIsRepeated) {
+  StartFleet(2, {.patch_duration = 20s});
+  StartRollout();
+  const uint32_t index = WaitForHost(v1::ROLLOUT_HOST_STATE_PATCHING);
+  RunFor(1s);
+  fleet_->Reboot(index);
+  EXPECT_EQ(WaitUntilIdle(), v1::ROLLOUT_STATE_STOPPED);
+  EXPECT_THAT(ListHosts(v1::ROLLOUT_HOST_STATE_FAILED), ElementsAre(index));
+  StartRollout();
+  ExpectEachHostIsPatchedOnce();
 }
 
 TEST_F(RolloutPolicyTest, HostWithoutACommandWaitsUntilSomeoneRebootsIt) {

@@ -98,8 +98,11 @@ class DrainAgentImpl final : public DrainAgent {
     // A directive that this build cannot read may be a cordon.
     CUTOVER_RETURN_IF_ERROR(tracker_->GetStatus());
     if (IsCordoned()) {
-      return absl::FailedPreconditionError(fmt::format(
-          "host {} is cordoned{}", GetName(), is_stopping_ ? ", since it was asked to stop" : ""));
+      return absl::FailedPreconditionError(
+          fmt::format("host {} is cordoned{}", GetName(),
+                      is_closed_for_patch_ ? ", since its maintenance.command has started"
+                      : is_stopping_       ? ", since it was asked to stop"
+                                           : ""));
     }
     HostCapacity capacity{.pool = self_.pool(),
                           .capacity_bytes = self_.memory_bytes(),
@@ -184,6 +187,11 @@ class DrainAgentImpl final : public DrainAgent {
     evacuator_->BeginShutdown();
     min_cap_bytes_per_second_ = vms_->GetUsedBytes() / (kShutdownCopyTime / 1s);
     EnforceDirective();
+  }
+
+  void CloseForPatch() override {
+    is_closed_for_patch_ = true;
+    BeginShutdown();
   }
 
   bool IsShutdownRecorded() const override {
@@ -415,6 +423,7 @@ class DrainAgentImpl final : public DrainAgent {
     usage.set_processor_features(options_.processor_features);
     AddGuestLimits(vms, usage);
     usage.set_is_stopping(is_stopping_);
+    usage.set_is_closed_for_patch(is_closed_for_patch_);
     if (const uint64_t bytes = capacity_monitor_->GetCapacityBytes(); bytes < self_.memory_bytes())
       usage.set_limited_capacity_bytes(bytes);
     collected_usage_ = usage;
@@ -437,6 +446,7 @@ class DrainAgentImpl final : public DrainAgent {
   records::HostUsage collected_usage_;
   records::HostUsage published_usage_;
   bool is_stopping_ = false;
+  bool is_closed_for_patch_ = false;
   uint64_t min_cap_bytes_per_second_ = 0;
   bool is_directive_known_ = false;
   uint64_t bandwidth_bytes_per_second_;

@@ -86,6 +86,8 @@ class DrainAgent : public Admission {
 
   // From now on the host admits no VM and evacuates itself, whatever its directive says.
   virtual void BeginShutdown() = 0;
+  // The same, in a process that keeps running, since maintenance.command may reboot its machine.
+  virtual void CloseForPatch() = 0;
   // True if the directive has a cordon and, unless the host is empty, a drain.
   virtual bool IsShutdownRecorded() const = 0;
   // True if the directory shows that the host is stopping and safe to reboot.

@@ -435,6 +435,12 @@ absl::Status SetHostCordon(DrainSnapshot& snapshot, const std::string& host_name
     Cordon(host);
     return absl::OkStatus();
   }
+  if (host.IsClosedForPatch()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "host {} admits no VM, since its maintenance.command has started; reboot it, or if no "
+        "reboot is still to come, delete its maintenance.marker_file and restart its daemon",
+        host_name));
+  }
   if (host.IsStopping()) {
     return absl::FailedPreconditionError(fmt::format(
         "host {} was asked to stop, and admits no VM; uncordon it once it has restarted",

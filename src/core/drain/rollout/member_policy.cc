@@ -85,7 +85,7 @@ class MemberStep {
   }
 
   void ReturnToService() {
-    if (HasRolloutCordon(host_)) {
+    if (HasRolloutCordon(host_) && !host_.IsClosedForPatch()) {
       step_.actions.uncordoned_hosts.push_back(member_.host());
     } else if (host_.IsInDrain(member_.drain_id()) && host_.IsDraining()) {
       step_.actions.cancelled_drain_ids.insert(member_.drain_id());
