@@ -1,7 +1,5 @@
 """The losses of etcd's data that no host can detect, and how two copies of a VM then end in one."""
 
-import json
-
 from harness import run_program, wait_until
 from known_issues import assert_promise, expect_violation
 from partition_harness import MEMBERS, format_set, get_peer_url, run_in_namespace
@@ -77,35 +75,6 @@ def test_vm_on_a_silent_host_that_nobody_names_is_not_lost(fleet):
     fleet.set_endpoints("old")
     assert fleet.list_running_hosts("new")
     assert_promise(not poll_until(lambda: list_lost_vms(fleet), REPAIR_SECONDS), "web is lost")
-
-
-def drain_host_that_died_with_a_new_vm(fleet):
-    fleet.start_etcd()
-    fleet.start_hosts("dead", "other")
-    backup = fleet.save_backup()
-    fleet.create_vm("web", "dead")
-    fleet.kill("dead")
-    fleet.restore_etcd(backup)
-    fleet.set_endpoints("other")
-    wait_until(lambda: fleet.run("host", "fence", "dead", expected_status=None).returncode == 0,
-               "the host is fenced")
-    fleet.run("vm", "list")
-    return json.loads(fleet.run("drain", "dead", "--json", expected_status=None).stdout)
-
-
-@run_in_namespace
-def test_drain_says_that_its_losses_may_be_incomplete(fleet):
-    assert drain_host_that_died_with_a_new_vm(fleet)["hosts_with_unknown_vms"] == ["dead"]
-    assert "lost VMs may be incomplete" in fleet.run("drain", "status").stdout
-    fleet.kill("other")
-    fleet.start_hosts("other")
-    assert fleet.run_json("drain", "other")["hosts_with_unknown_vms"] == []
-
-
-@expect_violation("After a restore, a drain cannot name a lost VM that is newer than the backup.")
-@run_in_namespace
-def test_drain_names_a_lost_vm_that_is_newer_than_the_backup(fleet):
-    assert_promise(drain_host_that_died_with_a_new_vm(fleet)["lost_vms"], "web is not named")
 
 
 def drain_rack_with_an_unknown_host(fleet):

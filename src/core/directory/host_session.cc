@@ -12,6 +12,7 @@
 #include "directory/recovery/directory_opener.h"
 #include "directory/recovery/generation.h"
 #include "directory/recovery/host_report.h"
+#include "directory/recovery/recovery.h"
 
 namespace cutover {
 
@@ -100,6 +101,9 @@ absl::StatusOr<StoreClient::KeyUpdate> HostSession::PlanRegistration(
           record.ref().address()));
     }
     predecessor = record;
+    const Generation generation = client_.GetStore().GetAttachment().generation;
+    view_.record.set_may_have_unrecorded_vms(IsAwaited(*current, generation) &&
+                                             !generation.is_cold_start);
   }
   CUTOVER_RETURN_IF_ERROR(entry_status);
   view_.record.clear_dead_incarnations();

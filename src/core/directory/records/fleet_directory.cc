@@ -60,7 +60,8 @@ absl::StatusOr<StoreClient::KeyUpdate> PlanFence(const std::string& name, uint64
     return absl::NotFoundError(fmt::format("host '{}' has no incarnation {}", name, incarnation));
   }
   if (generation != 0) {
-    host->record.set_was_fenced_unreported(host->record.reported_generation() != generation);
+    if (host->record.reported_generation() != generation)
+      host->record.set_may_have_unrecorded_vms(true);
     host->record.set_reported_generation(generation);
   }
   host->is_fenced = true;

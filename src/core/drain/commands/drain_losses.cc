@@ -210,9 +210,8 @@ bool MayHaveLostMovedVms(const DrainSnapshot& snapshot, const DrainEntry& drain)
 // A manifest lists each VM, unless a restore has also erased the host's return to service.
 bool MayHaveUnknownVms(const DrainSnapshot& snapshot, const records::DrainRecord& drain,
                        const DrainSource& source, const records::HostRecord& host) {
-  if (!source.is_fenced) return false;
-  if (host.ref().incarnation() == source.incarnation && host.was_fenced_unreported()) return true;
-  return source.manifest == nullptr && drain.directory_generation() != 0 &&
+  if (host.ref().incarnation() == source.incarnation && host.may_have_unrecorded_vms()) return true;
+  return source.is_fenced && source.manifest == nullptr && drain.directory_generation() != 0 &&
          drain.directory_generation() != snapshot.GetGeneration().id;
 }
 
