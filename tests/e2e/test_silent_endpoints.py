@@ -70,6 +70,24 @@ def test_python_client_repeats_a_call_while_other_endpoints_are_silent(
     assert shared_cluster.get_hosts()["r1h0"]["cordoned"]
 
 
+def test_python_client_waits_for_a_host_that_has_acknowledged_its_call(api, tmp_path):
+    called_methods = []
+
+    def answer_slowly(method, request, context):
+        called_methods.append(method)
+        context.send_initial_metadata([("cutover-progress", "1")])
+        time.sleep(1.2)
+        return b""
+
+    endpoint = Endpoint(answer_slowly, SILENT_ENDPOINT_COUNT)
+    (tmp_path / "client.toml").write_text(
+        f"endpoints = {json.dumps(endpoint.addresses)}\ntls = false\n")
+    with api.Client(tmp_path) as client:
+        client.list_drains()
+    endpoint.server.stop(None).wait()
+    assert len(called_methods) == 1
+
+
 def test_python_client_finds_a_vm_behind_many_silent_endpoints(api, shared_cluster, proxied_fleet):
     shared_cluster.create_vm("web", "r0h0")
     with contextlib.ExitStack() as stack:

@@ -6,7 +6,7 @@ import math
 import queue
 import time
 import tomllib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +19,7 @@ from cutover_client.credentials import (
     read_credentials,
     reload_credentials,
 )
-from cutover_client.host_channel import HostChannel
+from cutover_client.host_channel import HostChannel, PendingCall
 
 RETRYABLE_CODES = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED")
 # Another host may have room, or in a mixed fleet the method.
@@ -37,6 +37,8 @@ COMMAND_RESULT_CODES = (
     "UNKNOWN",
 )
 HEDGE_DELAY_SECONDS = 0.5
+# For each host that has acknowledged its call. Another copy would only add to etcd's load.
+ACKNOWLEDGED_HEDGE_DELAY_SECONDS = 2.0
 RETRY_INTERVAL_SECONDS = 0.05
 # Less than the age at which a host closes a connection to replace its keys.
 MAX_CHANNEL_AGE_SECONDS = 75.0
@@ -61,6 +63,12 @@ def _normalize_address(address: str) -> str:
         return f"[{ipaddress.IPv6Address(host.strip('[]'))}]:{port}"
     except ValueError as error:
         raise CutoverError("INVALID_ARGUMENT", f"endpoint {address}: {error}") from error
+
+
+def _is_hedge_due(calls: Iterable[PendingCall]) -> bool:
+    times = [call.acknowledgment_time for call in calls if call.acknowledgment_time is not None]
+    delay_seconds = len(times) * ACKNOWLEDGED_HEDGE_DELAY_SECONDS
+    return not times or time.monotonic() >= max(times) + delay_seconds
 
 
 class CutoverError(Exception):
@@ -135,8 +143,9 @@ class Connection:
                     )
                     reply = calls.pop(address).result()
                 except queue.Empty:
-                    window = min(2 * window, MAX_COPY_COUNTS.get(method, MAX_CHANNEL_COUNT))
-                    refusing_addresses -= overloaded_addresses
+                    if _is_hedge_due(calls.values()):
+                        window = min(2 * window, MAX_COPY_COUNTS.get(method, MAX_CHANNEL_COUNT))
+                        refusing_addresses -= overloaded_addresses
                     continue
                 except grpc.RpcError as rpc_error:
                     error = self.convert_error(address, rpc_error)
@@ -234,7 +243,7 @@ class Connection:
             while True:
                 try:
                     return future.result(RETRY_INTERVAL_SECONDS)
-                except (grpc.FutureTimeoutError, TimeoutError):
+                except TimeoutError:
                     if should_cancel():
                         message = f"no answer from {address}"
                         raise CutoverError("CANCELLED", message, is_answer=False) from None

@@ -11,7 +11,7 @@ import ssl
 import threading
 import time
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import Future, InvalidStateError
 from typing import Any
 
@@ -25,6 +25,8 @@ HOST_IDENTITY_PREFIX = "cutover://host/"
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
 # Behind a load balancer, each connection may reach another host.
 MAX_IDENTITY_REUSE_COUNT = 64
+# Initial metadata, which a host sends once etcd has answered it for the call.
+PROGRESS_METADATA_KEY = "cutover-progress"
 CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", 256 << 20),
     ("grpc.enable_http_proxy", 0),
@@ -87,13 +89,11 @@ def finish_handshake(connection: ssl.SSLSocket, host: str, deadline: float) -> s
     return identities[0]
 
 
-def copy_result(source: Any, destination: Future[Any]) -> None:
-    """Does nothing if `destination` is cancelled."""
-    with contextlib.suppress(InvalidStateError, grpc.FutureCancelledError):
-        if error := source.exception():
-            destination.set_exception(error)
-        else:
-            destination.set_result(source.result())
+class PendingCall(Future[Any]):
+    """Its result is the reply, and its error a grpc.RpcError."""
+
+    # When the host said that it is working on the call, by time.monotonic.
+    acknowledgment_time: float | None = None
 
 
 class HostChannel:
@@ -140,38 +140,35 @@ class HostChannel:
 
     def start_call(
         self, method: str, request: Any, reply_type: Any, timeout_seconds: float | None
-    ) -> Any:
-        """Returns at once, with a grpc.Future or a Future. Their error is a grpc.RpcError."""
+    ) -> PendingCall:
         start_time = time.monotonic()
         data = request.SerializeToString()
+        result = PendingCall()
 
-        def send_request(channel: Any) -> Any:
-            invoke = channel.unary_unary(f"/cutover.v1.{method}", None, reply_type.FromString)
-            if timeout_seconds is None:
-                return invoke.future(data)
-            return invoke.future(data, timeout=start_time + timeout_seconds - time.monotonic())
-
-        if self._channel is not None:
-            return send_request(self._channel)
-        result: Future[Any] = Future()
-        arguments = (send_request, result, timeout_seconds or HANDSHAKE_TIMEOUT_SECONDS)
-        threading.Thread(target=self._connect_and_send, args=arguments, daemon=True).start()
-        return result
-
-    def _connect_and_send(
-        self, send_request: Callable[[Any], Any], result: Future[Any], timeout_seconds: float
-    ) -> None:
-        try:
-            channel = self.connect(timeout_seconds)
+        def run_call() -> None:
+            channel = self.connect(timeout_seconds or HANDSHAKE_TIMEOUT_SECONDS)
             if result.cancelled():
                 return
-            call = send_request(channel)
-        except Exception as error:
-            with contextlib.suppress(InvalidStateError):
-                result.set_exception(error)
-            return
-        call.add_done_callback(lambda _: copy_result(call, result))
-        result.add_done_callback(lambda _: call.cancel())
+            # grpcio holds back the initial metadata of a unary reply until the call has ended.
+            invoke = channel.unary_stream(f"/cutover.v1.{method}", None, reply_type.FromString)
+            elapsed_seconds = time.monotonic() - start_time
+            remaining = None if timeout_seconds is None else timeout_seconds - elapsed_seconds
+            call = invoke(data, timeout=remaining)
+            result.add_done_callback(lambda _: call.cancel())
+            if any(key == PROGRESS_METADATA_KEY for key, _ in call.initial_metadata() or ()):
+                result.acknowledgment_time = time.monotonic()
+            (reply,) = call
+            result.set_result(reply)
+
+        def run_call_or_fail() -> None:
+            try:
+                run_call()
+            except Exception as error:
+                with contextlib.suppress(InvalidStateError):
+                    result.set_exception(error)
+
+        threading.Thread(target=run_call_or_fail, daemon=True).start()
+        return result
 
     def _open_channel(self, deadline: float) -> Any:
         assert self._credentials is not None
