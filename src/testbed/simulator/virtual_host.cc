@@ -178,11 +178,13 @@ void VirtualHost::StartCore() {
   fabric_.Trace(process_.GetMachine(), "registered incarnation {}", self.incarnation);
   Admission* admission = adapters_.get();
   if (options_.has_drain_agent) {
-    drain_agent_ = DrainAgent::Create(
-        session_->GetView().record,
-        {options_.bandwidth_bytes_per_second,
-         [this](uint64_t limit) { pages_.SetBandwidthLimit(limit); }},
-        CreateDrainEnvironment(process_, *store_client_, options_.core.mutation));
+    DrainEnvironment environment =
+        CreateDrainEnvironment(process_, *store_client_, options_.core.mutation);
+    environment.requester = self;
+    drain_agent_ = DrainAgent::Create(session_->GetView().record,
+                                      {options_.bandwidth_bytes_per_second,
+                                       [this](uint64_t limit) { pages_.SetBandwidthLimit(limit); }},
+                                      environment);
     admission = drain_agent_.get();
   }
   core_ = Host::Create(

@@ -126,7 +126,7 @@ void PlacementClient::PlanRoom(std::vector<v1::VmSpec> vms,
   const std::vector<PlacementSource> sources = {{std::move(vms)}};
   const auto query_page = [this](const DrainSnapshot& /*snapshot*/) {
     SnapshotQuery query;
-    query.AddHostPage(room_page_start_, kRoomPageHostCount);
+    query.AddHostPage(room_page_start_.value_or(""), kRoomPageHostCount);
     return query;
   };
   // A host with room may be dead, so the reports are read as if none had any.
@@ -141,6 +141,10 @@ void PlacementClient::PlanRoom(std::vector<v1::VmSpec> vms,
   const auto on_read = [=, this, done = std::move(done)](absl::StatusOr<DrainSnapshot> read) {
     const auto finished = calls_.extract(call_id);
     if (!read.ok()) return done(read.status());
+    if (!room_page_start_ && environment_.requester && read->hosts.size() >= kRoomPageHostCount) {
+      room_page_start_ = environment_.requester->name;
+      return PlanRoom(sources.front().vms, done);
+    }
     const auto page = std::make_shared<DrainSnapshot>(*std::move(read));
     const auto relocations = std::make_shared<std::vector<Relocation>>();
     const auto plan = [=, this] {

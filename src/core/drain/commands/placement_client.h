@@ -30,7 +30,8 @@ class PlacementClient {
 
   // The relocations that make room for all of a draining host's `vms`, on a bounded page of the
   // fleet. Empty if they fit there already, or cannot be made to, in which case the next call takes
-  // the next page.
+  // the next page. In a fleet of several pages the first one begins at the requester, so that
+  // blocked hosts do not all make the same room.
   void PlanRoom(std::vector<v1::VmSpec> vms, ResultCallback<std::vector<Relocation>> done);
 
  private:
@@ -58,7 +59,7 @@ class PlacementClient {
   std::vector<SnapshotCallback> host_waiters_;
   // By host name and incarnation: until when it counts as unreachable without another probe.
   std::map<std::pair<std::string, uint64_t>, TimePoint> silent_hosts_;
-  std::string room_page_start_;
+  std::optional<std::string> room_page_start_;
   std::map<uint64_t, RequestHandle> calls_;
   uint64_t next_call_id_ = 0;
 };

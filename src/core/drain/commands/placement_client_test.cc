@@ -53,6 +53,28 @@ class PlacementClientTest : public DrainFixture {
   std::optional<std::vector<std::string>> failure_reasons_;
 };
 
+TEST_F(PlacementClientTest, BlockedHostsOfALargeFleetMakeDifferentRoom) {
+  for (uint32_t rack = 0; rack < 4; ++rack) fleet_.AddRack(rack, 70, {.capacity_bytes = 4 * kMiB});
+  for (const auto& [name, host] : fleet_.GetHosts()) {
+    if (host.get() != &server_) fleet_.CreateVms(name, 1, kMiB);
+  }
+  fleet_.RunFor(1s);
+  v1::VmSpec vm;
+  vm.set_memory_bytes(4 * kMiB);
+  std::set<std::string> cleared_hosts;
+  for (const char* name : {"r0h5", "r2h5"}) {
+    PlacementClient client({.timers = server_.client.GetTimers(),
+                            .store = server_.client,
+                            .requester = HostRef::FromProto(fleet_.GetHost(name).record.ref())},
+                           3s);
+    std::optional<std::vector<Relocation>> relocations;
+    client.PlanRoom({vm}, [&](const auto& result) { relocations = result.value(); });
+    fleet_.RunUntil([&] { return relocations.has_value(); });
+    cleared_hosts.insert(relocations.value().at(0).source.name);
+  }
+  EXPECT_EQ(cleared_hosts.size(), 2);
+}
+
 TEST_F(PlacementClientTest, EmptyRackThatIsOffCostsTwoProbeTimeoutsOnce) {
   fleet_.AddRack(0, 40);
   fleet_.AddRack(1, 1);
