@@ -217,14 +217,19 @@ class Fleet(Cluster):
     def list_members_of(self, host):
         """Return the members that `host` sends requests to.
 
-        A host keeps a connection to each member, and reads a key about once a second.
+        A host keeps a connection to each member, and reads a key every few seconds.
         """
         before = self.read_sent_bytes(host)
         if len(before) <= 1:
             return list(before)
-        time.sleep(1.5)
-        return [member for member, size in self.read_sent_bytes(host).items()
-                if size - before.get(member, 0) > MAX_IDLE_BYTES]
+
+        def list_active_members():
+            return [member for member, size in self.read_sent_bytes(host).items()
+                    if size - before.get(member, 0) > MAX_IDLE_BYTES]
+
+        wait_until(list_active_members, f"{host} sends a request")
+        time.sleep(0.5)
+        return list_active_members()
 
     def demote_member_of(self, host):
         """Return the one member that `host` uses, as a follower."""

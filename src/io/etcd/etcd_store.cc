@@ -18,7 +18,9 @@ StoreBackend::StoreBackend(CompletionLoop& loop, const EtcdOptions& options,
                            {false, options.max_batch_size, request_timeout_}),
       key_reads_(members_, loop.GetTimers(), counters_,
                  {true, options.max_batch_size, request_timeout_}),
-      range_reads_(members_, loop.GetTimers(), counters_, {true, 1, request_timeout_}) {}
+      range_reads_(members_, loop.GetTimers(), counters_, {true, 1, request_timeout_}),
+      standby_watches_(options.attachment ? std::make_unique<StandbyWatches>(loop, members_)
+                                          : nullptr) {}
 
 void StoreBackend::Commit(PendingTransaction pending) {
   const Transaction& transaction = pending.transaction;
@@ -33,7 +35,8 @@ void StoreBackend::Commit(PendingTransaction pending) {
 
 void StoreBackend::StartWatch(const void* owner, const std::string& key,
                               const KeyValueStore::WatchCallback& on_change) {
-  watches_.try_emplace(owner, loop_, members_, key, request_timeout_, on_change);
+  watches_.try_emplace(owner, loop_, members_, standby_watches_.get(), key, request_timeout_,
+                       on_change);
 }
 
 EtcdStatistics StoreBackend::GetStatistics() const {

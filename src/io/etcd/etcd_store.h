@@ -38,6 +38,8 @@ class StoreBackend {
   TransactionQueue key_reads_;
   // Not batched, since one of them can return megabytes.
   TransactionQueue range_reads_;
+  // Only a client that attaches keeps a connection to every member.
+  std::unique_ptr<StandbyWatches> standby_watches_;
   std::map<const void*, KeyWatch> watches_;
 };
 

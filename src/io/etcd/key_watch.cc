@@ -13,6 +13,8 @@ namespace {
 namespace pb = etcdserverpb;
 
 constexpr Duration kMaxRestartDelay = 1s;
+// More than healthy members differ by.
+constexpr Duration kMaxLag = 500ms;
 
 }  // namespace
 
@@ -25,8 +27,8 @@ struct KeyWatch::Session {
   pb::WatchResponse response;
 };
 
-KeyWatch::KeyWatch(CompletionLoop& loop, MemberSet& members, std::string key, Duration read_timeout,
-                   KeyValueStore::WatchCallback on_change)
+KeyWatch::KeyWatch(CompletionLoop& loop, MemberSet& members, StandbyWatches* standby,
+                   std::string key, Duration read_timeout, KeyValueStore::WatchCallback on_change)
     : loop_(loop),
       members_(members),
       key_(std::move(key)),
@@ -34,19 +36,45 @@ KeyWatch::KeyWatch(CompletionLoop& loop, MemberSet& members, std::string key, Du
       on_change_(std::move(on_change)),
       random_(std::random_device()()),
       restart_timer_(loop.GetTimers(),
-                     [this] { members_.AdmitRetry() ? ReadKey() : RestartLater(); }) {
-  ReadKey();
+                     [this] {
+                       members_.AdmitRetry() ? ReadKey(members_.GetCurrentMember())
+                                             : RestartLater();
+                     }),
+      standby_(standby),
+      lag_timer_(loop.GetTimers(), [this] { ReadKey(ahead_member_index_); }) {
+  if (standby_ != nullptr)
+    standby_id_ = standby_->AddKey(key_, std::bind_front(&KeyWatch::OnStandbyChange, this));
+  ReadKey(members_.GetCurrentMember());
 }
 
-KeyWatch::~KeyWatch() { CloseSession(); }
+KeyWatch::~KeyWatch() {
+  if (standby_ != nullptr) standby_->RemoveKey(standby_id_);
+  CloseSession();
+}
+
+void KeyWatch::OnStandbyChange(size_t member_index, Revision revision) {
+  if (revision <= (lag_timer_.IsActive() ? ahead_revision_ : revision_)) return;
+  ahead_member_index_ = member_index;
+  ahead_revision_ = revision;
+  lag_timer_.StartNoLaterThan(loop_.GetTimers().Now() + kMaxLag);
+}
+
+void KeyWatch::Report(Revision revision, const std::optional<KeyValue>& entry) {
+  revision_ = revision;
+  if (lag_timer_.IsActive())
+    revision_ >= ahead_revision_ ? lag_timer_.Stop() : lag_timer_.StartAfter(kMaxLag);
+  on_change_(entry);
+}
 
 void KeyWatch::LeaveMember(size_t index) {
   if (session_ && session_->member_index == index) RestartLater();
 }
 
-void KeyWatch::ReadKey() {
+void KeyWatch::ReadKey(size_t member_index) {
+  CloseSession();
+  restart_timer_.Stop();
   session_ = std::make_shared<Session>();
-  session_->member_index = members_.GetCurrentMember();
+  session_->member_index = member_index;
   pb::RangeRequest request;
   request.set_key(key_);
   members_.Call<pb::RangeResponse>(
@@ -54,9 +82,10 @@ void KeyWatch::ReadKey() {
       [this, session = session_](absl::StatusOr<pb::RangeResponse> response) {
         if (!session->is_open) return;
         if (!response.ok()) return RestartLater();
-        on_change_(response->kvs().empty()
-                       ? std::nullopt
-                       : std::optional(ConvertKeyValue(std::move(*response->mutable_kvs(0)))));
+        Report(response->header().revision(),
+               response->kvs().empty()
+                   ? std::nullopt
+                   : std::optional(ConvertKeyValue(std::move(*response->mutable_kvs(0)))));
         OpenStream(response->header().revision() + 1);
       });
 }
@@ -82,9 +111,10 @@ void KeyWatch::ReadStream() {
     if (response.canceled()) return RestartLater();
     if (!response.events().empty()) {
       pb::WatchResponse::Event& event = *response.mutable_events()->rbegin();
-      on_change_(event.type() == pb::WatchResponse::Event::DELETE
-                     ? std::nullopt
-                     : std::optional(ConvertKeyValue(std::move(*event.mutable_kv()))));
+      const Revision revision = event.kv().mod_revision();
+      Report(revision, event.type() == pb::WatchResponse::Event::DELETE
+                           ? std::nullopt
+                           : std::optional(ConvertKeyValue(std::move(*event.mutable_kv()))));
     }
     ReadStream();
   }));

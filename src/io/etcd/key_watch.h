@@ -9,6 +9,7 @@
 #include "base/timer.h"
 #include "directory/store/key_value_store.h"
 #include "etcd/member_set.h"
+#include "etcd/standby_watches.h"
 
 namespace cutover {
 
@@ -16,8 +17,9 @@ namespace cutover {
 // it starts again from a new read. It belongs to the loop's thread.
 class KeyWatch {
  public:
-  KeyWatch(CompletionLoop& loop, MemberSet& members, std::string key, Duration read_timeout,
-           KeyValueStore::WatchCallback on_change);
+  // Unless `standby` is null, it also starts again on a member that is ahead of its own.
+  KeyWatch(CompletionLoop& loop, MemberSet& members, StandbyWatches* standby, std::string key,
+           Duration read_timeout, KeyValueStore::WatchCallback on_change);
   KeyWatch(const KeyWatch&) = delete;
   KeyWatch& operator=(const KeyWatch&) = delete;
   ~KeyWatch();
@@ -28,7 +30,9 @@ class KeyWatch {
  private:
   struct Session;
 
-  void ReadKey();
+  void ReadKey(size_t member_index);
+  void OnStandbyChange(size_t member_index, Revision revision);
+  void Report(Revision revision, const std::optional<KeyValue>& entry);
   void OpenStream(Revision start_revision);
   void ReadStream();
   void CloseSession();
@@ -45,6 +49,14 @@ class KeyWatch {
   std::shared_ptr<Session> session_;
   Random random_;
   Timer restart_timer_;
+  StandbyWatches* standby_;
+  int64_t standby_id_ = 0;
+  // The revision up to which changes have been reported.
+  Revision revision_ = 0;
+  // While `lag_timer_` is active: a member that has a later change, and its revision.
+  size_t ahead_member_index_ = 0;
+  Revision ahead_revision_ = 0;
+  Timer lag_timer_;
 };
 
 }  // namespace cutover

@@ -12,10 +12,9 @@
 namespace cutover {
 namespace {
 
-constexpr Duration kMaxPromptLatency = 20ms;
-constexpr int kPollBackoffFactor = 20;
-// With the interval and a failover, this stays well within the 8 s for which a fence probes.
-constexpr Duration kMaxPollBackoff = 2s;
+// The watch answers a challenge. The read moves an idle host away from a silent member, and tells
+// it of an outage. Its cost to etcd grows with the fleet (journal/idle-hosts.md).
+constexpr Duration kMeanPollInterval = 10s;
 
 std::string GetChallengeKey(const HostRef& host) {
   return fmt::format("{}challenges/{}", kKeyPrefix, host.name);
@@ -31,31 +30,28 @@ class ChallengeResponder {
         guard_(RequireUnfenced(self)),
         watch_(client.GetStore().Watch(
             key_, [this](const std::optional<KeyValue>& entry) { AnswerChallenge(entry); })) {
-    SchedulePoll(Duration::zero());
+    SchedulePoll();
   }
 
  private:
-  // The polls of a large fleet could keep a slow store slow, since each late one causes probes.
-  void SchedulePoll(Duration last_latency) {
-    const Duration backoff = std::clamp(kPollBackoffFactor * (last_latency - kMaxPromptLatency),
-                                        Duration::zero(), kMaxPollBackoff);
-    const Duration jitter(client_.GetRandom().DrawBelow(kChallengePollInterval.count() / 2));
-    poll_ = client_.Schedule(kChallengePollInterval * 3 / 4 + jitter + backoff,
+  void SchedulePoll() {
+    const Duration jitter(client_.GetRandom().DrawBelow(kMeanPollInterval.count()));
+    poll_ = client_.Schedule((kMeanPollInterval / 2) + jitter,
                              [this] { ReadKey(/*bypasses_attachment=*/true); });
   }
 
   // A challenge needs no confirmation that the store has lost no write, and every host polls. Only
   // a read with that confirmation makes the host notice a generation that its watch has missed.
   void ReadKey(bool bypasses_attachment) {
-    const auto finish = [this, bypasses_attachment, start_time = client_.GetTimers().Now()](
-                            const absl::StatusOr<TransactionResult>& result) {
+    const auto finish = [this,
+                         bypasses_attachment](const absl::StatusOr<TransactionResult>& result) {
       if (result.ok()) AnswerChallenge(result->GetEntry(0));
       if (result.ok() && bypasses_attachment &&
           DecodeGeneration(result->GetEntry(1)).value_or(Generation()) !=
               client_.GetStore().GetAttachment().generation) {
         return ReadKey(/*bypasses_attachment=*/false);
       }
-      SchedulePoll(client_.GetTimers().Now() - start_time);
+      SchedulePoll();
     };
     poll_ = client_.Commit({.on_success = {StoreOperation::Get(key_),
                                            StoreOperation::Get(std::string(kGenerationKey))},

@@ -13,10 +13,6 @@
 // functions have StoreClient's rules for threads, handles and callbacks.
 namespace cutover {
 
-// A watch on a silent member reports nothing, so a host also reads its key about this often. The
-// read's failure moves the host, and its watches, to another member.
-inline constexpr Duration kChallengePollInterval = 1s;
-
 // Answers each challenge to `self` until the handle is dropped.
 [[nodiscard]] RequestHandle AnswerChallenges(StoreClient& client, const HostRef& self);
 

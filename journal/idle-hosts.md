@@ -1,0 +1,20 @@
+# What an idle host costs etcd
+
+**Problem.** Each host read its challenge key once a second, since a watch on a paused member, or on one whose disk hangs, [stays silent](bugs/bug-fence-guard.md). Such a read is linearizable, so it involves every member.
+520 idle hosts and their etcd took 2.3 cores, and 10,000 would have sent 10,000 reads a second.
+
+| option | verdict |
+| --- | --- |
+| Only poll less often | A fence would have to probe for longer. Not built |
+| Ping the member on an open stream | A member with a hung disk answers. Not built |
+| Each watch on every member, and the newest event wins | Three times the streams, and revisions fall at a restore. Not built |
+| **One more stream to each member with all the keys, whose events are only hints** | A watch that is 500 ms behind a hint starts again on that member. Nothing else about watches changes |
+
+The poll remains at 10 s, and moves an idle host away from a silent member. Its backoff is gone. `tools/control_plane.py wait`, with 520 hosts on five cores, one run each:
+
+| | requests a second | etcd, cores | hosts, cores |
+| --- | --- | --- | --- |
+| before | 675 | 1.38 | 0.90 |
+| after | 230 | 0.72 | 0.56 |
+
+The rest are the poll, the audit of one claim, and two reads of the ring, each every 10 s. I expected the freed core to speed up `drain pause`. It did not: the drain's pacing takes whatever is free.
