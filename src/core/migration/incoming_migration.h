@@ -123,7 +123,8 @@ class IncomingMigration {
   bool is_settled_ = false;
   std::unique_ptr<Vm> copy_;
   StateReceiver state_receiver_;
-  std::optional<StagedWriteStore> staged_writes_{context_.router.GetContext()};
+  std::optional<StagedWriteStore> staged_writes_{std::in_place, GetAccount(), context_.counters,
+                                                 context_.mutation};
   std::vector<LoggedFrame> frame_log_;
   uint64_t frame_log_bytes_ = 0;
   std::vector<HostRef> unconnected_hosts_;

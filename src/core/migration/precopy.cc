@@ -90,7 +90,7 @@ void Precopy::ExportMemory(wire::VmState& state) {
   const MigrationOptions& options = attempt_.GetContext().options;
   if (has_writes && (GetDirtyLog().GetPeerBytes() > kMaxEagerlyForwardedBytes ||
                      options.peer_write_policy == PeerWritePolicy::kStage)) {
-    forwarder_.Activate();
+    forwarder_.TryActivate();
   }
   if (content_ == RoundContent::kInlinePages) {
     exporter_.ExportGuestPages(GetMaxInlineBytes(options), state);

@@ -43,7 +43,6 @@ RoundDriver::RoundDriver(const Attempt& attempt, Vm& vm, const Parts& parts, Lis
       intent_(parts.intent),
       timeline_(parts.timeline),
       listener_(listener),
-      peer_convergence_(vm.GetDomain().GetPeerThrottle(), parts.precopy.GetForwarder()),
       pause_timer_(context_.timers, [this] { OnPauseTimeout(); }),
       export_retry_timer_(context_.timers, [this] { Advance(); }) {}
 
@@ -135,18 +134,13 @@ void RoundDriver::Advance() {
 }
 
 void RoundDriver::Converge(const RoundResult& round) {
-  // A limit on the guest delays no peer, so it comes first.
-  const bool are_peers_the_limit = round.peer_bytes >= round.guest_bytes;
-  if (!are_peers_the_limit || round.GetRemainingBytes() >= history_.last_remaining_bytes) {
+  if (round.peer_bytes < round.guest_bytes ||
+      round.GetRemainingBytes() >= history_.last_remaining_bytes) {
     precopy_.GetThrottle().OnRoundEnded(round);
   }
-  if (are_peers_the_limit) {
-    const absl::Status status = peer_convergence_.OnRoundEnded(round, precopy_.GetCopiedBytes());
-    if (!status.ok()) {
-      listener_.OnRoundsFailed(std::string(status.message()));
-      return;
-    }
-  }
+  precopy_.GetForwarder().OnRoundEnded(round);
+  const absl::Status status = peer_convergence_.OnRoundEnded(round, precopy_.GetCopiedBytes());
+  if (!status.ok()) return listener_.OnRoundsFailed(std::string(status.message()));
   precopy_.LimitResults(round);
   const auto [step, history] = ChooseStep(history_, round, context_.options);
   history_ = history;
@@ -155,6 +149,21 @@ void RoundDriver::Converge(const RoundResult& round) {
                              !vm_.GetEndpoint().LimitUnexportedLogs(round.max_access_bytes) ||
                              !PrepareStagedWritesForCut());
   TakeStep(must_wait ? Step::kContinue : step);
+}
+
+bool RoundDriver::TryAccelerateWrites() {
+  Domain& domain = vm_.GetDomain();
+  if (peer_convergence_.IsThrottling() ||
+      domain.GetMemory().GetDirtyLog().GetPeerBytes() < domain.GetUnexportedAccessBytes()) {
+    return false;
+  }
+  WriteForwarder& forwarder = precopy_.GetForwarder();
+  return forwarder.TryActivate() || forwarder.TryStartStaging();
+}
+
+void RoundDriver::SetPeerRateLimit(double bytes_per_second) {
+  if (bytes_per_second > 0) precopy_.GetForwarder().DisableStaging();
+  vm_.GetDomain().GetPeerThrottle().SetRateLimit(bytes_per_second);
 }
 
 bool RoundDriver::PrepareStagedWritesForCut() {

@@ -24,7 +24,7 @@ enum class CutBlocker : uint8_t {
 
 // Takes a pre-copy from its first round to the cut: it chooses each further round, limits the guest
 // and its peers, and pauses the guest.
-class RoundDriver {
+class RoundDriver final : private PeerConvergence::Controls {
  public:
   class Listener {
    public:
@@ -57,7 +57,7 @@ class RoundDriver {
   RoundDriver(const Attempt& attempt, Vm& vm, const Parts& parts, Listener& listener);
   RoundDriver(const RoundDriver&) = delete;
   RoundDriver& operator=(const RoundDriver&) = delete;
-  ~RoundDriver() { ReleaseInlineRound(); }
+  ~RoundDriver() override { ReleaseInlineRound(); }
 
   // The destination has acknowledged the round.
   void OnRoundEnded();
@@ -80,6 +80,12 @@ class RoundDriver {
     TimePoint time;
     Duration total_throttle;
   };
+
+  bool TryAccelerateWrites() override;
+  double TakeHighestPeerRate() override {
+    return vm_.GetDomain().GetPeerThrottle().TakeHighestRate();
+  }
+  void SetPeerRateLimit(double bytes_per_second) override;
 
   // True once a blocked cut has cost the guest as much as converging again would.
   bool HasBlockOutlastedLimits(bool is_throttling);
@@ -124,7 +130,7 @@ class RoundDriver {
 
   State state_ = State::kRunning;
   RoundHistory history_;
-  PeerConvergence peer_convergence_;
+  PeerConvergence peer_convergence_{*this};
   bool forwards_writes_ = false;
   bool are_limits_lifted_ = false;
   // Since the cut has waited for others with a limit in force.

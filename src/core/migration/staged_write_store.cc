@@ -19,7 +19,7 @@ void StagedWriteStore::Add(ByteSpan bytes) {
   keys_by_digest_.emplace(digest, next_key_++);
   size_bytes_ += kCopyOverheadBytes + bytes.size();
   if (size_bytes_ > charged_bytes_ && charged_bytes_ < kMaxBytes && !was_charge_refused_) {
-    was_charge_refused_ = !context_.memory.Charge(kChargeBytes, MemoryUse::kBuffer).ok();
+    was_charge_refused_ = !account_.Charge(kChargeBytes, MemoryUse::kBuffer).ok();
     if (!was_charge_refused_) charged_bytes_ += kChargeBytes;
   }
   while (size_bytes_ > charged_bytes_) TakeCopy(copies_.begin()->second.digest);
@@ -39,13 +39,13 @@ bool StagedWriteStore::ApplyReferences(const wire::VmState& state, TrackedMemory
         extent.page >= memory.GetPageCount() || !IsWithinPage(extent.offset, extent.length)) {
       return false;
     }
-    if (IsMutated(context_.mutation, Mutation::kIgnoreWriteDigest) && !copies_.empty())
+    if (IsMutated(mutation_, Mutation::kIgnoreWriteDigest) && !copies_.empty())
       reference.digest = copies_.begin()->second.digest;
     const std::optional<std::string> copy = TakeCopy(reference.digest);
     const bool is_staged = copy && copy->size() == extent.length;
     if (is_staged) memory.Store(extent.GetAddress(), AsBytes(*copy));
     answers_.push_back(is_staged ? 1 : 0);
-    context_.counters.Add(is_staged ? Counter::kStagedWritesApplied : Counter::kStagedWritesMissed);
+    counters_.Add(is_staged ? Counter::kStagedWritesApplied : Counter::kStagedWritesMissed);
   }
   return true;
 }

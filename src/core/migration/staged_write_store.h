@@ -7,7 +7,9 @@
 #include <string>
 #include <utility>
 
-#include "channel/channel_context.h"
+#include "base/counters.h"
+#include "base/memory_account.h"
+#include "base/mutation.h"
 #include "cutover/internal/wire.pb.h"
 #include "hypervisor/tracked_memory.h"
 #include "migration/write_reference.h"
@@ -22,7 +24,8 @@ class StagedWriteStore {
   // A copy must last until the source has applied the write, and its reference has arrived.
   static constexpr uint64_t kMaxBytes = uint64_t{32} << 20;
 
-  explicit StagedWriteStore(const ChannelContext& context) : context_(context) {}
+  StagedWriteStore(MemoryAccount& account, Counters& counters, Mutation mutation)
+      : account_(account), counters_(counters), mutation_(mutation) {}
 
   // Evicts the oldest copies if it is full, or the host has no memory for more.
   void Add(ByteSpan bytes);
@@ -42,7 +45,9 @@ class StagedWriteStore {
 
   std::optional<std::string> TakeCopy(const WriteDigest& digest);
 
-  const ChannelContext& context_;
+  MemoryAccount& account_;
+  Counters& counters_;
+  Mutation mutation_;
   // By the order of their arrival.
   std::map<uint64_t, Copy> copies_;
   std::set<std::pair<WriteDigest, uint64_t>> keys_by_digest_;

@@ -42,13 +42,14 @@ WriteForwarder::WriteForwarder(const Attempt& attempt, Domain& domain, StateSend
     request_timer_.StartAfter(Duration::zero());
 }
 
-void WriteForwarder::Activate() {
+bool WriteForwarder::TryActivate() {
   if (is_active_ || !attempt_.GetFeatures().Has(Feature::kPipelinedWrites) ||
       context_.options.peer_write_policy == PeerWritePolicy::kInRounds) {
-    return;
+    return false;
   }
   is_active_ = true;
   ObserveWrites();
+  return true;
 }
 
 void WriteForwarder::ObserveWrites() {
@@ -87,7 +88,8 @@ bool WriteForwarder::HasSentRound() const {
 }
 
 void WriteForwarder::OnRoundEnded(const RoundResult& round) {
-  if (round.access_bytes <= round.max_access_bytes) return backlog_start_.reset();
+  if (round.access_bytes <= round.max_access_bytes || round.peer_bytes < round.guest_bytes)
+    return backlog_start_.reset();
   const Sample end{context_.timers.Now(), forwarded_bytes_, written_bytes_,
                    GetDirtyLog().GetPeerBytes()};
   const Sample start = backlog_start_.value_or(end);

@@ -33,9 +33,9 @@ class WriteForwarder {
   WriteForwarder(const WriteForwarder&) = delete;
   WriteForwarder& operator=(const WriteForwarder&) = delete;
 
-  // From now on it sends all of the peers' writes, if the destination and the policy allow that.
-  // Every page must have had its first copy.
-  void Activate();
+  // From now on it sends all of the peers' writes. Returns false if it does already, or the
+  // destination or the policy does not allow it. Every page must have had its first copy.
+  bool TryActivate();
   bool IsActive() const { return is_active_; }
   // While it is suspended, it only completes rounds.
   void SetSuspended(bool is_suspended);

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "simulator/packet_text.h"
 #include "simulator/testbed.h"
 
 namespace cutover::fuzz {
@@ -16,6 +17,7 @@ using simulator::Testbed;
 using simulator::VirtualHost;
 
 constexpr uint32_t kHostCount = 3;
+constexpr uint32_t kStagedWriteCount = 60;
 
 // A channel from `binder` to `owner`, which also has a mapping of one of the owner's pages.
 struct Connection {
@@ -98,6 +100,34 @@ size_t RunWithCorruptedPackets(const PacketEditor& edit_packet) {
   }
   return std::ranges::count(testbed.GetAttempts(), v1::MIGRATION_OUTCOME_COMPLETED,
                             &v1::AttemptSummary::outcome);
+}
+
+uint64_t RunWithCorruptedStagedWrites(const PacketEditor& edit_packet) {
+  simulator::WorldOptions options = simulator::CreateWorldOptions(
+      kHostCount, {.migration = {.peer_write_policy = PeerWritePolicy::kStage,
+                                 .min_staged_write_bytes = 1,
+                                 .max_batch_pages = 1}});
+  for (simulator::VirtualHostOptions& host : options.hosts) host.capacity_bytes = kMiB;
+  Testbed testbed(std::move(options));
+  const VmId moving = testbed.CreateVm(0);
+  const Connection connection = Connect(testbed, moving, testbed.CreateVm(2), 1);
+  testbed.GetFabric().SetOptions({.latency = 1ms});
+  testbed.GetFabric().SetFilter([&](const simulator::Transmission& transmission) {
+    const simulator::DecodedPacket packet = simulator::DecodePacket(transmission.packet);
+    const bool is_target = packet.Contains(wire::Control::kStagingRequest) ||
+                           packet.Contains(wire::Control::kStagedWrite) ||
+                           packet.Contains(wire::AttemptMessage::STATE_CHUNK) ||
+                           packet.Contains(wire::AttemptMessage::STATE_ACK);
+    return is_target ? FilterPacket(testbed, edit_packet, transmission) : FilterAction::kDeliver;
+  });
+  testbed.StartMigration(moving, 1);
+  for (uint32_t index = 0; index < kStagedWriteCount; ++index) {
+    testbed.StartCall(connection.binder, calls::WriteGrant(connection.handle, 16 * (index % 3),
+                                                           std::to_string(index)));
+    testbed.GetWorld().RunFor(500us);
+  }
+  testbed.GetWorld().RunFor(300ms);
+  return testbed.GetHost(1).GetCounters().Get(Counter::kStagedWritesApplied);
 }
 
 }  // namespace cutover::fuzz

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 
@@ -13,5 +14,10 @@ using PacketEditor = std::function<bool(std::string& packet)>;
 // host may break the VMs that it names, so the only requirement is that no host crashes or hangs.
 // Returns the number of migrations that completed, which is 2 if nothing is edited.
 size_t RunWithCorruptedPackets(const PacketEditor& edit_packet);
+
+// The same for one slow migration in which a peer stages its writes. Only the packets with requests
+// for that, copies, states or their acknowledgments are passed. Returns the number of staged writes
+// that the destination applied.
+uint64_t RunWithCorruptedStagedWrites(const PacketEditor& edit_packet);
 
 }  // namespace cutover::fuzz

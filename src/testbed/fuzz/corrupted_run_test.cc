@@ -22,5 +22,12 @@ TEST(CorruptedRunTest, WithoutEditsBothMigrationsCompleteAndEveryPacketCanBeATar
   EXPECT_LE(packet_count, UINT8_MAX);
 }
 
+TEST(CorruptedRunTest, WithoutEditsStagedWritesAreAppliedAndEachOfTheirPacketsCanBeATarget) {
+  size_t packet_count = 0;
+  EXPECT_GT(
+      RunWithCorruptedStagedWrites([&](std::string& /*packet*/) { return ++packet_count > 0; }), 0);
+  EXPECT_LE(packet_count, UINT8_MAX);
+}
+
 }  // namespace
 }  // namespace cutover::fuzz

@@ -38,7 +38,7 @@ bool StateEditor::EditControlBody(std::string& body) {
   for (std::string* table :
        {state.mutable_ports(), state.mutable_grants(), state.mutable_mappings(),
         state.mutable_rebinds(), state.mutable_streams(), state.mutable_memory(),
-        state.mutable_vcpu(), state.mutable_events()}) {
+        state.mutable_vcpu(), state.mutable_events(), state.mutable_references()}) {
     has_edited |= edits_.Apply(next_target_++, *table);
   }
   std::string data = state.SerializeAsString();

@@ -101,7 +101,8 @@ TEST(WriteHeavyTest, PeersThatOutrunTheBandwidthLimitAreNotSlowed) {
 }
 
 // The uplinks carry 2.5 Gbit/s, or 76,000 writes a second.
-Report DrainOverLongPath(int writes_per_second, int pages_per_channel, uint64_t seed = 1) {
+Report DrainOverLongPath(int writes_per_second, int pages_per_channel, uint64_t seed = 1,
+                         FabricOptions fabric = {.uplink_rate = 312'500'000}) {
   constexpr std::string_view kScenario = R"(
     name = "long-path"
     timeout = "10s"
@@ -133,7 +134,7 @@ Report DrainOverLongPath(int writes_per_second, int pages_per_channel, uint64_t 
   Scenario scenario =
       ParseScenario(fmt::format(kScenario, pages_per_channel, writes_per_second), "test").value();
   scenario.seed = seed;
-  return Simulate(scenario, {.fabric = FabricOptions{.uplink_rate = 312'500'000}}).value();
+  return Simulate(scenario, {.fabric = std::move(fabric)}).value();
 }
 
 TEST(WriteHeavyTest, FastPeersAreNotSlowedOnAPathWithALongRoundTrip) {
@@ -157,6 +158,14 @@ TEST(WriteHeavyTest, PeersThatNearlyFillTheirLinkWaitOnlyForTheHandoff) {
   for (uint64_t seed = 1; seed <= 2; ++seed) {
     EXPECT_LT(DrainOverLongPath(61'000, 32, seed).peer_latency_ms.max, 100) << seed;
   }
+}
+
+TEST(WriteHeavyTest, PeersThatWriteTwiceAsFastAsTheSourceCanSendAreNotSlowed) {
+  const Report report =
+      DrainOverLongPath(30'000, 256, 1, {.uplink_rate = 62'500'000, .limits_only_egress = true});
+  EXPECT_EQ(GetExitStatus(report), 0) << RenderText(report, false);
+  EXPECT_EQ(report.migrations.completed, 1);
+  EXPECT_LT(report.peer_latency_ms.max, 100);
 }
 
 }  // namespace
