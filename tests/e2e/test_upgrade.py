@@ -10,7 +10,8 @@ import pytest
 from drain_harness import select_endpoint
 from harness import (CUTOVER, CUTOVERD, Cluster, Guest, fill_memory, open_channel, read_memory,
                      run_program, wait_until)
-from native_harness import GUEST_DIRECTORY, create_native_vm, needs_x86_64, wait_for_success
+from native_harness import (GUEST_DIRECTORY, create_native_vm, needs_x86_64, wait_for_output,
+                            wait_for_success)
 from pipelined_calls import create_vms, run_scripts
 from test_native_guests import wait_for_progress as wait_for_native_progress
 from upgrade_harness import (RELEASED_CUTOVER, RELEASED_IMAGE_DIRECTORY, needs_release,
@@ -163,6 +164,21 @@ def test_released_host_refuses_an_image_of_this_sdk(mixed_cluster):
     output = result.stdout + result.stderr
     assert "version 2 of the guest ABI, and this host has version 1" in output
     wait_for_native_progress(mixed_cluster, "checker")
+
+
+@needs_x86_64
+def test_vm_on_a_released_host_connects_to_a_listener(mixed_cluster):
+    create_native_vm(mixed_cluster, "server", "port-reporter")
+    client = mixed_cluster.create_guest("start", "r1h0")
+    wait_for_output(mixed_cluster, "server", "port 2 unbound")
+    port = client.call("bind", remote="server", remote_port=1)["port"]
+    wait_for_output(mixed_cluster, "server", "port 3 accepted from 'start'")
+    for name, host in (("server", "r0h1"), ("start", "r1h1")):
+        mixed_cluster.run("migrate", name, "--to", host)
+    client.call("notify", port=port)
+    wait_for_output(mixed_cluster, "server", "port 3 pending")
+    client.call("close", port=port)
+    wait_for_output(mixed_cluster, "server", "port 3 closed")
 
 
 @needs_x86_64
