@@ -92,6 +92,15 @@ void AddFabricOptions(CLI::App& command, CLI::Option* swarm, SimulateArguments& 
                 "The rates limit only what hosts and racks send")
       ->group("Links")
       ->excludes(swarm);
+  command
+      .add_option_function<std::string>(
+          "--noise",
+          [&fabric = arguments.simulation.fabric](const std::string& text) {
+            fabric.noise = GetOptionValue("--noise", ParseDuration(text));
+          },
+          "Median of a wandering delay on each host, which also pauses for ten times as long")
+      ->group("Links")
+      ->excludes(swarm);
 }
 
 void AddOptions(CLI::App& command, SimulateArguments& arguments) {

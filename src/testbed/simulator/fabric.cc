@@ -47,6 +47,9 @@ std::optional<Duration> Fabric::DrawDatagramDelay(Machine& from, const Machine& 
   if (DrawEvent(from.random, options_.straggler_probability)) {
     delay += DrawDuration(from.random, options_.straggler_delay);
   }
+  const TimePoint now = from.scheduler.Now();
+  from.last_departure_time = std::max(from.last_departure_time, now + from.wandering_delay);
+  delay += from.last_departure_time - now;
   return delay + DrawDuration(from.random, options_.jitter + from.jitter);
 }
 

@@ -44,6 +44,11 @@ struct Machine {
   // Adds to LinkOptions::jitter for what this machine sends.
   Duration jitter{};
   std::optional<uint32_t> rack;
+  // See HostNoise. No packet leaves before the one that was sent before it.
+  Duration wandering_delay{};
+  TimePoint last_departure_time{};
+  // When it last returned from being descheduled.
+  TimePoint reschedule_time{};
 };
 
 struct LinkOptions {

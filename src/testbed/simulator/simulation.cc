@@ -9,6 +9,7 @@
 #include "runner/tuning.h"
 #include "scenario/link_rates.h"
 #include "simulator/compact_memory.h"
+#include "simulator/host_noise.h"
 #include "simulator/load_sampler.h"
 #include "simulator/virtual_fleet.h"
 
@@ -143,6 +144,14 @@ void SetLinkRates(const Topology& topology, const FabricOptions& options, World&
   }
 }
 
+void StartFleetNoise(Duration median_delay, World& world) {
+  const Duration pause_time = 10 * median_delay;
+  for (uint32_t index = 0; index < world.GetHostCount(); ++index) {
+    StartHostNoise(world, index,
+                   {(index % 3 == 0 ? 1 : 19) * pause_time, pause_time, median_delay});
+  }
+}
+
 absl::StatusOr<Report> RunFleet(const Topology& topology, VirtualFleet& fleet,
                                 const SimulationOptions& options) {
   World& world = fleet.GetWorld();
@@ -158,6 +167,7 @@ absl::StatusOr<Report> RunFleet(const Topology& topology, VirtualFleet& fleet,
   const TimePoint deadline = world.Now() + scenario.traffic.warmup + scenario.timeout +
                              scenario.traffic.cooldown + kRunOverhead;
   while (!world.AreAllHostsReady() && world.Now() < deadline) world.RunFor(10ms);
+  if (options.fabric.noise > Duration::zero()) StartFleetNoise(options.fabric.noise, world);
   LoadSampler sampler(world);
   log(sampler.TakeSample());
   std::optional<Report> report;

@@ -25,6 +25,9 @@ struct FabricOptions {
   bool limits_only_egress = false;
   // The bound of a uniform extra delay for what the hosts in `slow_host_rates` send.
   Duration slow_host_jitter{};
+  // If above 0, each host has a HostNoise with this median delay, and pauses of ten times this. The
+  // first host of three is descheduled for half of the time, and the others for a twentieth.
+  Duration noise{};
 };
 
 struct SimulationOptions {

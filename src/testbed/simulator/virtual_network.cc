@@ -166,7 +166,7 @@ TimePoint VirtualNetwork::DeliverPackets() {
       fabric_.Trace(*packet->to, "from {}: {}", packet->from->name,
                     DescribePacket(AsBytes(packet->bytes)));
     }
-    receive_delay_ = now - packet->arrival_time;
+    receive_delay_ = now - std::max(packet->arrival_time, process_.GetMachine().reschedule_time);
     sender_features_ = features_ & packet->offered_features;
     receiver_->OnPacket(*packet->from, AsBytes(packet->bytes));
   }
