@@ -1,7 +1,7 @@
 #include "channel/backlog_window.h"
 
 #include <algorithm>
-#include <cmath>
+#include <limits>
 #include <utility>
 
 #include "channel/network.h"
@@ -10,65 +10,59 @@ namespace cutover {
 namespace {
 
 // Above that of pages, which therefore yield to a backlog, and well below a switch's buffer.
-constexpr Duration kTargetDelay = 500us;
-// The rest of a shallow buffer is for the target's rise, and for bursts.
-constexpr int kTargetsPerBuffer = 8;
-// A shorter queue cannot be told from jitter, and a window would never grow.
+constexpr Duration kTargetDelay = 400us;
+// A shorter queue cannot be told from jitter.
 constexpr Duration kMinTargetDelay = 75us;
-// The target triples if the limit is at most this for each waiting stream.
-constexpr double kSmallShareBytes = 1500;
-constexpr double kInitialLimitBytes = 2 * kMaxPacketBytes;
-// The least limits hold a share against pages. Those of a whole rack's links must fit one buffer,
-// so a host divides this among its links.
-constexpr double kHostMinLimitBytes = 256 << 10;
-constexpr double kMinLimitBytes = 4096;
-// A path whose hosts pause has long delays at any limit, which must not starve a late stream. So
-// its least limit grows by this for each second of noise beyond what a quiet path has.
-constexpr double kNoiseBytesPerSecond = 128e6;
-constexpr Duration kMaxQuietNoise = 2 * kTargetDelay;
-// For each round trip. They let the streams that share a bottleneck converge to equal shares.
-constexpr double kIncreaseBytes = 4000;
-constexpr double kIncreaseBytesPerStream = 1000;
-constexpr double kMaxAdditiveGrowth = 0.25;
-constexpr double kProbesPerWindow = 8;
-// The bytes between two probes make their delays differ, which would count as noise.
-constexpr double kMaxBytesPerProbe = 4 * kMaxPacketBytes;
-constexpr Duration kForeignQueueTime = 100ms;
-constexpr int kForeignTrackingProbes = 64;
+// The target doubles if the limit is this for each waiting stream, and triples at most.
+constexpr double kSmallShareBytes = 8192;
+constexpr int kMaxScale = 3;
+// The rest of a shallow buffer is for that rise, and for bursts.
+constexpr int kTargetsPerBuffer = 8;
 // An overflow takes three lost probes in about this many.
 constexpr double kLossTrackingProbes = 32;
 constexpr double kOverflowLossCount = 2.2;
-// What is left of that count about 100 probes later.
-constexpr double kForgottenLossCount = 0.1;
+
+constexpr double kInitialLimitBytes = 2 * kMaxPacketBytes;
+constexpr double kMinLimitBytes = 4096;
+
+// A queue that exceeds the target by 10 ms for 25 ms, or by less for longer, although the delay
+// limit is the least. Pages and other links' backlogs yield sooner.
+constexpr double kMaxExcessSquareSeconds = 0.01 * 0.025;
+constexpr Duration kSuspensionTime = 1s;
+
+constexpr double kProbesPerWindow = 8;
+// The bytes between two probes make their delays differ, which would count as noise.
+constexpr double kMaxBytesPerProbe = 4 * kMaxPacketBytes;
 
 }  // namespace
 
-BacklogWindow::BacklogWindow(double sustained_bytes, Duration round_trip, size_t link_count,
-                             TimePoint now)
-    : limit_bytes_(kInitialLimitBytes + sustained_bytes),
-      min_limit_bytes_(std::clamp(kHostMinLimitBytes / static_cast<double>(link_count),
-                                  kMinLimitBytes, kInitialLimitBytes)),
+BacklogWindow::BacklogWindow(double bytes_per_second, Duration round_trip, TimePoint now)
+    : delay_limit_bytes_(kInitialLimitBytes),
+      guaranteed_bytes_per_second_(bytes_per_second),
       last_loss_time_(now),
-      last_decrease_time_(now),
+      last_reply_time_(now),
       base_round_trip_(round_trip) {}
 
+// With no probe in flight, nothing would confirm the bytes since the last one.
 bool BacklogWindow::HasRoom() const {
-  return sent_.late - confirmed_.late < limit_bytes_ + sent_.timely - confirmed_.timely;
+  const double unused_bytes = guaranteed_limit_bytes_ - (sent_.timely - confirmed_.timely);
+  return probes_.empty() || IsSuspended() ||
+         sent_.late - confirmed_.late < delay_limit_bytes_ + std::max(unused_bytes, 0.0);
 }
 
 uint32_t BacklogWindow::GetFrameBytes() const {
-  return static_cast<uint32_t>(std::min<double>(limit_bytes_ / 2, kMaxPacketBytes));
+  return static_cast<uint32_t>(std::min<double>(GetLimitBytes() / 2, kMaxPacketBytes));
 }
 
 bool BacklogWindow::IsProbeDue() const {
   return sent_.late - probed_.late + sent_.timely - probed_.timely >=
-         std::clamp(limit_bytes_ / kProbesPerWindow, GetFrameBytes() / 2.0, kMaxBytesPerProbe);
+         std::clamp(GetLimitBytes() / kProbesPerWindow, GetFrameBytes() / 2.0, kMaxBytesPerProbe);
 }
 
 void BacklogWindow::OnProbeSent(TimePoint send_time) {
   probed_ = sent_;
   probes_.push_back({send_time, sent_});
-  if (sent_.late - confirmed_.late >= limit_bytes_ / 2) last_use_time_ = send_time;
+  if (sent_.late - confirmed_.late >= delay_limit_bytes_ / 2) last_use_time_ = send_time;
 }
 
 void BacklogWindow::ConfirmBytes(TimePoint send_time) {
@@ -78,76 +72,79 @@ void BacklogWindow::ConfirmBytes(TimePoint send_time) {
 
 void BacklogWindow::OnProbeReply(const Reply& reply, const QueueEstimator& estimator,
                                  TimePoint now) {
-  const auto [send_time, round_trip, input_delay, reorder_window] = reply;
   const double start_bytes = confirmed_.late;
-  ConfirmBytes(send_time);
-  base_round_trip_ = std::min(base_round_trip_, round_trip);
+  ConfirmBytes(reply.send_time);
+  base_round_trip_ = std::min(base_round_trip_, reply.round_trip);
   const QueueSignal signal = estimator.GetSignal(base_round_trip_);
-  const Duration standing_delay = signal.queue_delay + input_delay;
-  foreign_delay_ -=
-      (foreign_delay_ - std::min(foreign_delay_, standing_delay)) / kForeignTrackingProbes;
-  const bool is_overflow = DetectOverflow(signal);
-  Duration margin = ScaleTarget(kTargetDelay) + std::max(signal.noise, reorder_window);
-  if (has_overflowed_) {
-    const Duration buffer_part = std::max(max_queue_delay_ / kTargetsPerBuffer, kMinTargetDelay);
-    margin = std::min(margin, ScaleTarget(buffer_part) + (reorder_window / 2));
+  DetectOverflow(signal);
+  const double target = ToSeconds(GetTargetDelay(signal, reply.reorder_window));
+  const double delay = ToSeconds(signal.queue_delay + reply.input_delay);
+  // In each round trip the limit changes by the bytes that the queue lacks, or has in excess. On an
+  // empty path it doubles.
+  const double growth =
+      std::max((target - delay) / (ToSeconds(base_round_trip_) + std::max(delay, target)),
+               1 - (2 * delay / target));
+  if (growth < 0 || last_use_time_ >= reply.send_time) {
+    delay_limit_bytes_ =
+        std::max(delay_limit_bytes_ + (growth * (confirmed_.late - start_bytes)), kMinLimitBytes);
   }
-  const Duration target = margin + (is_overflow ? Duration() : foreign_delay_);
-  // One delayed probe stops the growth, and only several lower the limit.
-  const Duration delay = round_trip - base_round_trip_ + input_delay;
-  if (delay < target) {
-    starved_since_ = kNever;
-    if (last_use_time_ < send_time) return;
-    limit_bytes_ += (confirmed_.late - start_bytes) *
-                    GetGrowthRate(ToSeconds(target - delay) / ToSeconds(margin));
-  } else if (standing_delay > target && signal.start_time >= last_decrease_time_) {
-    LowerLimit(standing_delay, target, now - send_time, now);
+  guaranteed_limit_bytes_ = guaranteed_bytes_per_second_ * ToSeconds(now - reply.send_time);
+  // An input delay is measured and not inferred, so it is no reason to stop yielding.
+  const double excess = ToSeconds(signal.queue_delay) - target;
+  if (!AccumulateExcess(excess, reply, now)) return;
+  // A steady delay is a changed path or another tenant's standing queue. Any other is noise.
+  const Duration variation = reply.round_trip - min_excess_round_trip_ + signal.noise;
+  if (variation <= kMaxScale * kTargetDelay) {
+    base_round_trip_ = min_excess_round_trip_;
+  } else {
+    suspension_end_ = now + kSuspensionTime;
   }
-  // The noise includes up to half of the base round trip, which a long quiet path has too.
-  const Duration jitter = signal.noise - (base_round_trip_ / 2);
-  // A slow link's own frames make it jitter, and overflow its buffer at that limit.
-  if (!has_overflowed_ || recent_loss_count_ < kForgottenLossCount)
-    RaiseLimit(kNoiseBytesPerSecond * ToSeconds(jitter - kMaxQuietNoise));
 }
 
-// A lone loss, or one without a long queue, is random or a partition's. Taken for an overflow, it
-// would lower this link's target, and so its share beside other late links.
-bool BacklogWindow::DetectOverflow(const QueueSignal& signal) {
+void BacklogWindow::OnCongestion(double bytes_per_second) {
+  guaranteed_bytes_per_second_ = std::min(guaranteed_bytes_per_second_, bytes_per_second / 2);
+  suspension_end_ = {};
+}
+
+double BacklogWindow::GetLimitBytes() const {
+  return IsSuspended() ? std::numeric_limits<double>::infinity()
+                       : delay_limit_bytes_ + guaranteed_limit_bytes_;
+}
+
+// A lone loss, or one without a queue, is random or a partition's. Taken for an overflow, it would
+// lower this link's target, and so its share beside other late links.
+void BacklogWindow::DetectOverflow(const QueueSignal& signal) {
   max_queue_delay_ = std::max(max_queue_delay_, signal.queue_delay);
   recent_loss_count_ -= recent_loss_count_ / kLossTrackingProbes;
-  if (std::exchange(last_loss_time_, signal.loss_time) >= signal.loss_time ||
-      signal.queue_delay < std::max(max_queue_delay_ / 2, 2 * kMinTargetDelay) ||
-      ++recent_loss_count_ < kOverflowLossCount) {
-    return false;
+  if (std::exchange(last_loss_time_, signal.loss_time) < signal.loss_time &&
+      signal.queue_delay > kTargetDelay / 2) {
+    has_overflowed_ |= ++recent_loss_count_ >= kOverflowLossCount;
   }
-  has_overflowed_ = true;
-  min_limit_bytes_ = kMinLimitBytes;
+}
+
+// The target falls as the limit for each waiting stream rises, so the streams of all links converge
+// to equal shares, although each link measures its base round trip with another error.
+Duration BacklogWindow::GetTargetDelay(const QueueSignal& signal, Duration reorder_window) const {
+  const double share_bytes = kSmallShareBytes * static_cast<double>(waiting_stream_count_);
+  const double scale = 1 + ((kMaxScale - 1) * share_bytes / (share_bytes + delay_limit_bytes_));
+  const Duration target =
+      FromSeconds(scale * ToSeconds(kTargetDelay)) + std::max(signal.noise, reorder_window);
+  if (!has_overflowed_) return target;
+  // A buffer may be too shallow for that target.
+  const Duration buffer_part = std::max(max_queue_delay_ / kTargetsPerBuffer, kMinTargetDelay);
+  return std::min(target, FromSeconds(scale * ToSeconds(buffer_part)) + (reorder_window / 2));
+}
+
+bool BacklogWindow::AccumulateExcess(double excess_seconds, const Reply& reply, TimePoint now) {
+  const Duration interval = now - std::max(reply.send_time, std::exchange(last_reply_time_, now));
+  if (IsSuspended() || (excess_seconds > 0 && delay_limit_bytes_ > kMinLimitBytes)) return false;
+  if (excess_square_seconds_ == 0 || reply.round_trip < min_excess_round_trip_)
+    min_excess_round_trip_ = reply.round_trip;
+  excess_square_seconds_ =
+      std::max(excess_square_seconds_ + (excess_seconds * ToSeconds(interval)), 0.0);
+  if (excess_square_seconds_ < kMaxExcessSquareSeconds) return false;
+  excess_square_seconds_ = 0;
   return true;
-}
-
-// Growth in proportion to the limit preserves unequal shares, so it ends at half of the target.
-double BacklogWindow::GetGrowthRate(double headroom) const {
-  const double stream_bytes = kIncreaseBytesPerStream * static_cast<double>(waiting_stream_count_);
-  return std::clamp((2 * headroom) - 1, 0.0, 1.0) +
-         std::min((kIncreaseBytes + stream_bytes) / limit_bytes_, kMaxAdditiveGrowth);
-}
-
-// Links measure their base round trips with different errors. With equal targets, the one that
-// underestimates the queue would hold all others at their least limits.
-Duration BacklogWindow::ScaleTarget(Duration target) const {
-  const double ratio = kSmallShareBytes * static_cast<double>(waiting_stream_count_) / limit_bytes_;
-  return FromSeconds(ToSeconds(target) * (1 + (2 * std::sqrt(std::min(ratio, 1.0)))));
-}
-
-void BacklogWindow::LowerLimit(Duration queue_delay, Duration target, Duration round_trip,
-                               TimePoint now) {
-  // It removes the bytes that queue beyond half of the target.
-  const double excess = ToSeconds(queue_delay - target / 2) / ToSeconds(round_trip);
-  limit_bytes_ = std::max(limit_bytes_ * std::max(1 - excess, 0.5), min_limit_bytes_);
-  last_decrease_time_ = now;
-  if (limit_bytes_ > min_limit_bytes_) return;
-  starved_since_ = std::min(starved_since_, now);
-  if (now - starved_since_ >= kForeignQueueTime) foreign_delay_ = queue_delay;
 }
 
 }  // namespace cutover

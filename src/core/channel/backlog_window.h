@@ -11,15 +11,19 @@
 namespace cutover {
 
 // Bounds the bytes that a link's late streams have in flight, so that their backlog builds no queue
-// for other streams to wait in (journal/late-streams.md).
+// for other streams to wait in (journal/late-streams.md). Queue probes confirm the bytes. The limit
+// moves the queue toward a target. Links that share a bottleneck all see its queue, whichever hosts
+// they belong to.
 //
-// Queue probes confirm the bytes. The limit grows while they show less than a target delay, and
-// shrinks while they show more. Links that share a bottleneck all see its queue, whichever hosts
-// they belong to. A queue that outlasts the least limit is another sender's, and raises the target.
-// The target rises as the limit for each waiting stream falls, so no link's streams starve.
-// On a noisy path the least limit grows with the noise, since the delays there are not its own.
-// Once a buffer has overflowed, the target is a small part of that buffer.
-// The link's timely streams add what they have in flight to the limit, so they starve no late one.
+// A delay may also be noise or another tenant's queue, and two rules keep that from starving a
+// link:
+//
+// - The rate that it carried before its streams were late stays guaranteed. Late streams get what
+//   the timely ones leave of it, on top of the limit.
+// - If the queue stays at the least limit, yielding helps nobody. A steady one then counts as
+//   the path's own delay, and any other suspends the window for a while.
+//
+// Only the link's CongestionWindow overrides them.
 class BacklogWindow {
  public:
   struct Reply {
@@ -32,9 +36,8 @@ class BacklogWindow {
     Duration reorder_window{};
   };
 
-  // The link has recently had `sustained_bytes` in flight, and no round trip below `round_trip`.
-  // Its host has `link_count` links.
-  BacklogWindow(double sustained_bytes, Duration round_trip, size_t link_count, TimePoint now);
+  // The link has recently carried `bytes_per_second`, and had no round trip below `round_trip`.
+  BacklogWindow(double bytes_per_second, Duration round_trip, TimePoint now);
 
   bool HasRoom() const;
   // A late stream's frame ends with the operation that reaches this size.
@@ -44,7 +47,9 @@ class BacklogWindow {
   }
 
   // For the first late stream in a while, on a link whose path has just held `size_bytes`.
-  void RaiseLimit(double size_bytes) { limit_bytes_ = std::max(limit_bytes_, size_bytes); }
+  void RaiseLimit(double size_bytes) {
+    delay_limit_bytes_ = std::max(delay_limit_bytes_, size_bytes);
+  }
 
   // `count` streams still wait for room after a flush.
   void SetWaitingStreamCount(size_t count) { waiting_stream_count_ = count; }
@@ -55,6 +60,8 @@ class BacklogWindow {
   void ConfirmBytes(TimePoint send_time);
   // `estimator` has seen the reply's round trip.
   void OnProbeReply(const Reply& reply, const QueueEstimator& estimator, TimePoint now);
+  // The link's CongestionWindow has found that the path carries only `bytes_per_second`.
+  void OnCongestion(double bytes_per_second);
 
  private:
   struct ByteCounts {
@@ -66,30 +73,32 @@ class BacklogWindow {
     ByteCounts sent;
   };
 
-  // Returns true if `signal` shows a new loss from a full queue.
-  bool DetectOverflow(const QueueSignal& signal);
-  // The limit's increase for each confirmed byte, if the queue leaves `headroom` of the target.
-  double GetGrowthRate(double headroom) const;
-  Duration ScaleTarget(Duration target) const;
-  void LowerLimit(Duration queue_delay, Duration target, Duration round_trip, TimePoint now);
+  bool IsSuspended() const { return last_reply_time_ < suspension_end_; }
+  double GetLimitBytes() const;
+  void DetectOverflow(const QueueSignal& signal);
+  Duration GetTargetDelay(const QueueSignal& signal, Duration reorder_window) const;
+  // Returns true once the queue has exceeded the target for too long.
+  bool AccumulateExcess(double excess_seconds, const Reply& reply, TimePoint now);
 
-  double limit_bytes_;
-  double min_limit_bytes_;
+  double delay_limit_bytes_;
+  double guaranteed_limit_bytes_ = 0;
+  double guaranteed_bytes_per_second_;
+  // The integral over time of the queue beyond the target, at the least limit.
+  double excess_square_seconds_ = 0;
+  Duration min_excess_round_trip_{};
+  TimePoint suspension_end_{};
   size_t waiting_stream_count_ = 0;
   ByteCounts sent_;
   ByteCounts probed_;
   ByteCounts confirmed_;
   std::deque<Probe> probes_;
+  TimePoint last_loss_time_;
+  TimePoint last_reply_time_;
   // When half of the limit was last in use.
   TimePoint last_use_time_{};
-  TimePoint last_loss_time_;
-  TimePoint last_decrease_time_;
-  // Since when the limit has been the least, with a queue above the target; or kNever.
-  TimePoint starved_since_ = kNever;
   // The estimator's own may be from an earlier path, or from behind other links' backlogs.
   Duration base_round_trip_;
-  Duration foreign_delay_{};
-  // Once the queue has overflowed, this is about its depth.
+  // If the queue has overflowed, this is about its depth.
   Duration max_queue_delay_{};
   double recent_loss_count_ = 0;
   bool has_overflowed_ = false;

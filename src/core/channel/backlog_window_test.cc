@@ -1,6 +1,5 @@
 #include "channel/backlog_window.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -15,6 +14,8 @@ namespace {
 constexpr Duration kRoundTrip = 300us;
 constexpr Duration kStep = 10us;
 constexpr double kBytesPerSecond = 1.25e9;
+// The logs of a link's streams bound its bytes in flight if the window does not.
+constexpr uint64_t kLogBytes = 16 << 20;
 
 // Links with endless backlogs, and one bottleneck.
 class BacklogWindowTest : public testing::Test {
@@ -24,16 +25,22 @@ class BacklogWindowTest : public testing::Test {
     Duration max_queue_delay{};
   };
 
+  struct Probe {
+    TimePoint send_time;
+    TimePoint reply_time;
+    uint64_t sent_bytes;
+  };
+
   struct Sender {
     BacklogWindow window;
     QueueEstimator estimator{};
-    // Each has its send time and the arrival time of its reply.
-    std::deque<std::pair<TimePoint, TimePoint>> probes{};
+    std::deque<Probe> probes{};
     uint64_t sent_bytes = 0;
+    uint64_t confirmed_bytes = 0;
   };
 
-  Sender& AddSender(Duration base_round_trip, size_t link_count = 1) {
-    return senders_.emplace_back(BacklogWindow(0, base_round_trip, link_count, now_));
+  Sender& AddSender(Duration base_round_trip, double timely_bytes_per_second = 0) {
+    return senders_.emplace_back(BacklogWindow(timely_bytes_per_second, base_round_trip, now_));
   }
 
   Measurement RunFor(Duration duration) {
@@ -50,8 +57,9 @@ class BacklogWindowTest : public testing::Test {
 
   void ReceiveReplies(Sender& sender) const {
     auto& probes = sender.probes;
-    for (; !probes.empty() && probes.front().second <= now_; probes.pop_front()) {
-      const TimePoint send_time = probes.front().first;
+    for (; !probes.empty() && probes.front().reply_time <= now_; probes.pop_front()) {
+      const TimePoint send_time = probes.front().send_time;
+      sender.confirmed_bytes = probes.front().sent_bytes;
       sender.estimator.AddSample(send_time, now_ - send_time);
       sender.window.OnProbeReply({.send_time = send_time, .round_trip = now_ - send_time},
                                  sender.estimator, now_);
@@ -61,7 +69,7 @@ class BacklogWindowTest : public testing::Test {
   // Returns the time that the bottleneck needs for them.
   Duration SendPackets(Sender& sender) {
     Duration busy_time{};
-    while (sender.window.HasRoom()) {
+    while (sender.window.HasRoom() && sender.sent_bytes - sender.confirmed_bytes < kLogBytes) {
       const uint32_t size_bytes = sender.window.GetFrameBytes();
       sender.window.AddSentBytes(size_bytes, /*is_late=*/true);
       sender.sent_bytes += size_bytes;
@@ -77,7 +85,9 @@ class BacklogWindowTest : public testing::Test {
       // Each probe has a distinct time.
       sender.window.OnProbeSent(now_ += Duration(1));
       sender.estimator.OnProbeSent(now_);
-      if (!is_dropped) sender.probes.emplace_back(now_, idle_time_ + kRoundTrip + foreign_delay_);
+      if (!is_dropped)
+        sender.probes.push_back(
+            {now_, idle_time_ + kRoundTrip + foreign_delay_, sender.sent_bytes});
     }
     return busy_time;
   }
@@ -102,40 +112,60 @@ TEST_F(BacklogWindowTest, YieldsToAnotherSendersQueueOnlyForAWhile) {
   foreign_delay_ = 3ms;
   RunFor(30ms);
   EXPECT_LT(RunFor(50ms).utilization, 0.05);
-  RunFor(200ms);
+  RunFor(300ms);
   EXPECT_GT(RunFor(200ms).utilization, 0.6);
 }
 
-// The delays are those of a host that loses half of its CPU time, and do not depend on the limit.
-TEST_F(BacklogWindowTest, DelaysOfANoisyPathDoNotStarveALateStream) {
-  Random random(1);
-  QueueEstimator estimator;
-  for (int index = 0; index < 400; ++index) {
-    const Duration pause_delay = index % 100 < 50 ? 0ms : 40ms;
-    const Duration round_trip = kRoundTrip + pause_delay + Duration(random.DrawBelow(20'000'000));
-    now_ += 5ms;
-    estimator.AddSample(now_, round_trip);
-    window_.OnProbeReply({.send_time = now_, .round_trip = round_trip}, estimator,
-                         now_ + round_trip);
-  }
-  window_.AddSentBytes(256 << 10, /*is_late=*/true);
-  EXPECT_TRUE(window_.HasRoom());
-}
-
-// An open bug: the probes of one burst have the same delay, so the path counts as quiet.
-TEST_F(BacklogWindowTest, WanderingDelayStarvesALateStream) {
-  Random random(1);
-  Sender& sender = senders_.front();
-  uint64_t min_bytes = UINT64_MAX;
-  for (int interval = 0; interval < 20; ++interval) {
-    sender.sent_bytes = 0;
-    for (int step = 0; step < 50; ++step) {
-      foreign_delay_ = (interval < 5 ? 0ms : 40ms) + Duration(random.DrawBelow(20'000'000));
+// The parameter bounds a uniform delay, which changes in every 2 ms and does not depend on the
+// limit.
+class WanderingDelayTest : public BacklogWindowTest, public testing::WithParamInterface<Duration> {
+ protected:
+  double MeasureBytesPerSecond(Duration duration) {
+    const uint64_t start_bytes = senders_.front().sent_bytes;
+    for (int step = 0; step < duration / 2ms; ++step) {
+      foreign_delay_ = GetParam() - Duration(random_.DrawBelow(GetParam().count() / 3));
       RunFor(2ms);
     }
-    if (interval >= 5) min_bytes = std::min(min_bytes, sender.sent_bytes);
+    return static_cast<double>(senders_.front().sent_bytes - start_bytes) / ToSeconds(duration);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_bytes, 256 << 10), "min_bytes");
+
+  Random random_{1};
+};
+
+INSTANTIATE_TEST_SUITE_P(Delays, WanderingDelayTest, testing::Values(1ms, 3ms, 10ms, 60ms));
+
+TEST_P(WanderingDelayTest, LateStreamsKeepTheRateThatTheLinkCarriedOnTime) {
+  senders_.clear();
+  AddSender(kRoundTrip, /*timely_bytes_per_second=*/50e6);
+  MeasureBytesPerSecond(100ms);
+  for (int interval = 0; interval < 10; ++interval) EXPECT_GT(MeasureBytesPerSecond(200ms), 50e6);
+}
+
+TEST_P(WanderingDelayTest, RateOfAFormerlyIdleLinkGrows) {
+  window_.SetWaitingStreamCount(1);
+  EXPECT_GT(MeasureBytesPerSecond(2s), 20e6);
+}
+
+TEST_F(BacklogWindowTest, QueueDrainsOnceANoisyPathIsQuietAgain) {
+  RunFor(10ms);
+  foreign_delay_ = 20ms;
+  RunFor(1s);
+  foreign_delay_ = {};
+  RunFor(1100ms);
+  const Measurement measurement = RunFor(200ms);
+  EXPECT_GT(measurement.utilization, 0.9);
+  EXPECT_LT(measurement.max_queue_delay, 1500us);
+}
+
+TEST_F(BacklogWindowTest, CongestionLowersAGuaranteeThatThePathDoesNotCarry) {
+  senders_.clear();
+  BacklogWindow& window = AddSender(kRoundTrip, 1.5 * kBytesPerSecond).window;
+  EXPECT_GT(RunFor(20ms).max_queue_delay, 10ms);
+  window.OnCongestion(kBytesPerSecond);
+  RunFor(200ms);
+  const Measurement measurement = RunFor(100ms);
+  EXPECT_GT(measurement.utilization, 0.9);
+  EXPECT_LT(measurement.max_queue_delay, 1500us);
 }
 
 TEST_F(BacklogWindowTest, LinkWhoseProbesAllQueuedStarvesNoOther) {
@@ -143,14 +173,14 @@ TEST_F(BacklogWindowTest, LinkWhoseProbesAllQueuedStarvesNoOther) {
   window_.SetWaitingStreamCount(kStreamCount);
   RunFor(50ms);
   Sender& first = senders_.front();
-  first.sent_bytes = 0;
+  const uint64_t start_bytes = first.sent_bytes;
   Sender& second = AddSender(kRoundTrip + 100us);
   second.window.SetWaitingStreamCount(kStreamCount);
   const Measurement measurement = RunFor(300ms);
   EXPECT_GT(measurement.utilization, 0.9);
   EXPECT_LT(measurement.max_queue_delay, 2ms);
-  EXPECT_LT(second.sent_bytes, 3 * first.sent_bytes);
-  EXPECT_LT(first.sent_bytes, 3 * second.sent_bytes);
+  EXPECT_LT(second.sent_bytes, 3 * (first.sent_bytes - start_bytes));
+  EXPECT_LT(first.sent_bytes - start_bytes, 3 * second.sent_bytes);
 }
 
 TEST_F(BacklogWindowTest, StopsOverflowingAShallowBuffer) {
@@ -163,22 +193,29 @@ TEST_F(BacklogWindowTest, StopsOverflowingAShallowBuffer) {
 }
 
 TEST_F(BacklogWindowTest, LinksOfAWholeRackKeepTheQueueShort) {
-  while (senders_.size() < 200) AddSender(kRoundTrip, /*link_count=*/80);
+  while (senders_.size() < 200) AddSender(kRoundTrip);
   RunFor(50ms);
   const Measurement measurement = RunFor(200ms);
   EXPECT_GT(measurement.utilization, 0.9);
   EXPECT_LT(measurement.max_queue_delay, 2ms);
 }
 
-TEST_F(BacklogWindowTest, TimelyBytesInFlightAddToTheLimit) {
+TEST_F(BacklogWindowTest, LateStreamsGetWhatTimelyOnesLeaveOfTheGuarantee) {
+  BacklogWindow window(/*bytes_per_second=*/100e6, 10ms, now_);
+  QueueEstimator estimator;
+  estimator.AddSample(now_, 10ms);
+  window.OnProbeReply({.send_time = now_, .round_trip = 10ms}, estimator, now_ + 10ms);
+  window.AddSentBytes(500'000, /*is_late=*/true);
+  window.OnProbeSent(now_ + 10ms);
+  EXPECT_TRUE(window.HasRoom());
+  window.AddSentBytes(600'000, /*is_late=*/false);
+  EXPECT_FALSE(window.HasRoom());
+}
+
+TEST_F(BacklogWindowTest, BytesThatNoProbeFollowsNeverCloseTheWindow) {
   window_.AddSentBytes(100'000, /*is_late=*/true);
-  EXPECT_FALSE(window_.HasRoom());
-  window_.AddSentBytes(100'000, /*is_late=*/false);
   EXPECT_TRUE(window_.HasRoom());
-  window_.OnProbeSent(now_);
-  window_.ConfirmBytes(now_);
-  window_.AddSentBytes(100'000, /*is_late=*/true);
-  EXPECT_FALSE(window_.HasRoom());
+  EXPECT_TRUE(window_.IsProbeDue());
 }
 
 }  // namespace

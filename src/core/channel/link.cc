@@ -166,13 +166,16 @@ bool Link::IsLate(TimePoint time, TimePoint now) const {
 
 void Link::OnLateStream(TimePoint now) {
   if (backlog_window_ == nullptr) {
-    backlog_window_ = std::make_unique<BacklogWindow>(
-        window_.GetSustainedBytesPerSecond() * ToSeconds(GetRoundTrip()),
-        round_trip_.GetRecentMinRoundTrip(), table_.GetRemoteCount(), now);
+    backlog_window_ = std::make_unique<BacklogWindow>(window_.GetSustainedBytesPerSecond(),
+                                                      round_trip_.GetRecentMinRoundTrip(), now);
   }
   // On a long path, doubling from the least limit would add more backlog than it found.
   if (now - std::exchange(last_late_time_, now) > kLateDelay + (2 * GetRoundTrip()))
     backlog_window_->RaiseLimit(window_.GetRecentBytesPerSecond() * ToSeconds(GetMinRoundTrip()));
+}
+
+bool Link::HasLateStreams(TimePoint now) const {
+  return backlog_window_ != nullptr && now - last_late_time_ <= kLateDelay;
 }
 
 bool Link::HasBacklogRoom() const {
@@ -191,8 +194,7 @@ void Link::OnFrameWritten(size_t size_bytes, bool has_content, bool is_late, Tim
   if (is_local_) return;
   window_.AddSentBytes(size_bytes);
   if (has_content) table_.load_.OnFrameSent();
-  if (backlog_window_ != nullptr && now - last_late_time_ <= kLateDelay)
-    AddBacklogBytes(size_bytes, is_late);
+  if (HasLateStreams(now)) AddBacklogBytes(size_bytes, is_late);
   uint64_t segment_bytes = window_.GetSegmentBytes();
   Duration interval = table_.context_.options.min_retransmit_timeout / 2;
   if (now < dense_ping_end_) {
@@ -252,6 +254,8 @@ void Link::OnPong(const wire::Control& pong, TimePoint now) {
   if (window_.OnPong({ping_time, now, pong.sent_bytes(), pong.received_bytes()}, round_trip_)) {
     table_.context_.counters.Add(Counter::kCongestionEvents);
     table_.congestion_end_ = now + CongestionWindow::kLimitLifetime;
+    if (backlog_window_ != nullptr)
+      backlog_window_->OnCongestion(window_.GetSustainedBytesPerSecond());
   }
   if (now - inherit_time_ > kInheritedRoundTrips * GetRoundTrip()) inherited_bytes_ = 0;
   window_.AdvancePacing(now, GetRoundTrip());

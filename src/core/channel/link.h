@@ -72,6 +72,7 @@ class Link {
   // then counts as late.
   bool IsPeerOverloaded(TimePoint now) const { return now < overload_end_; }
   void OnLateStream(TimePoint now);
+  bool HasLateStreams(TimePoint now) const;
   bool HasBacklogRoom() const;
   // See BacklogWindow::GetFrameBytes.
   uint32_t GetBacklogFrameBytes() const;

@@ -270,7 +270,8 @@ void Stream::ResumeTransmission() {
 
 bool Stream::WriteQueuedFrames(uint32_t turn_bytes, TimePoint now) {
   // Thousands may wait, and most flushes have room for few.
-  if (is_watched_ && !HasRoom(*queued_link_) && !HasReplyDue() && log_.CanTransmit(UINT32_MAX))
+  if (is_watched_ && unanswered_since_ != kNever && !HasRoom(*queued_link_) && !HasReplyDue() &&
+      log_.CanTransmit(UINT32_MAX))
     return false;
   if (!WriteFrames(turn_bytes, now)) return false;
   queued_link_ = nullptr;
@@ -300,6 +301,9 @@ void Stream::WriteOperations(Link& link, uint32_t window_bytes, uint32_t turn_by
   is_late_ = link.IsLate(behind_since_, now) ||
              (link.IsPeerOverloaded(now) && log_.GetSizeBytes() > kMaxLightBytes);
   if (is_late_) link.OnLateStream(now);
+  // A flood stays on time for as long as the late streams yield to it.
+  is_late_ |= link.HasLateStreams(now) &&
+              log_.GetSizeBytes() >= endpoint_.GetContext().options.window_bytes;
   if (!lost_ranges_.empty()) WriteRetransmissions(now);
   const uint32_t start_bytes = log_.GetWindowUsedBytes();
   while (HasRoom(link) && log_.CanTransmit(window_bytes) &&

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "simulator/guest_calls.h"
+#include "simulator/host_noise.h"
 #include "simulator/testbed.h"
 
 namespace cutover::simulator {
@@ -161,6 +162,43 @@ TEST_P(SeededBacklogTest, BacklogOfAPauseEndsBehindAShallowQueueWithJitter) {
                                    .egress_bytes_per_second = 25'000'000,
                                    .egress_queue_bytes = 200'000});
   ExpectRecoveryFromPause(2s);
+}
+
+// The parameters are the seed, and the noise of both hosts. It starts after the link has measured
+// its base round trip.
+class NoisyBacklogTest : public BacklogTest,
+                         public testing::WithParamInterface<std::tuple<uint64_t, HostNoise>> {
+ protected:
+  NoisyBacklogTest() : BacklogTest(std::get<0>(GetParam())) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Hosts, NoisyBacklogTest,
+                         testing::Combine(testing::Range<uint64_t>(1, 5),
+                                          testing::Values(HostNoise{.median_delay = 8ms},
+                                                          HostNoise{30ms, 20ms, 3ms},
+                                                          HostNoise{2ms, 3ms, 4ms})));
+
+TEST_P(NoisyBacklogTest, DelaysThatTheLinkDoesNotCauseStarveNoLateStream) {
+  testbed_.GetFabric().SetOptions({.latency = 150us});
+  testbed_.GetWorld().RunFor(500ms);
+  testbed_.GetHost(0).GetProcess().Pause();
+  testbed_.GetWorld().RunFor(2s);
+  testbed_.GetHost(0).GetProcess().Resume();
+  for (const uint32_t index : {0, 1})
+    StartHostNoise(testbed_.GetWorld(), index, std::get<1>(GetParam()));
+  // Without a limit on late streams, this takes up to 0.8 s.
+  Duration elapsed_time{};
+  while (MeasureMaxLatencyMs(10ms) > 200) ASSERT_LT((elapsed_time += 10ms) / 1ms, 1500);
+}
+
+// As measured on machines whose links were full of pages.
+TEST_P(SeededBacklogTest, LossAndNoiseTogetherStarveNoLateStream) {
+  testbed_.GetFabric().SetOptions({.latency = 150us});
+  testbed_.GetWorld().RunFor(500ms);
+  testbed_.GetFabric().SetOptions({.latency = 150us, .loss_probability = 0.05});
+  StartHostNoise(testbed_.GetWorld(), 1, {40ms, 10ms, 10ms});
+  // Without a limit on late streams, the longest takes 750 ms.
+  EXPECT_LT(MeasureMaxLatencyMs(10s), 1500);
 }
 
 // The calls that were due during the pause wait in the guest, and none waits long in the host.

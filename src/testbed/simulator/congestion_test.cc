@@ -111,5 +111,31 @@ TEST_F(CongestionTest, SuddenRiseOfTheRoundTripIsNeitherAnOutageNorCongestion) {
   EXPECT_EQ(GetCount(Counter::kCongestionEvents), 0);
 }
 
+class TinyWindowTest : public TranscriptTest {
+ protected:
+  static WorldOptions CreateTinyWindowOptions() {
+    WorldOptions options = CreateOptions();
+    for (VirtualHostOptions& host : options.hosts) host.core.channel.window_bytes = 64;
+    return options;
+  }
+
+  TinyWindowTest() : TranscriptTest(kPeerHost, CreateTinyWindowOptions()) {}
+};
+
+// The result of each read fills the window of the peer's link, and its pong may be lost. The write
+// follows while its stream is still watched for the previous one.
+TEST_F(TinyWindowTest, CallThatFindsTheWindowFullProbesTheLink) {
+  const uint32_t ref = Call(peer_, calls::Grant(guest_, kSharedPage)).ref();
+  const uint32_t handle = Call(guest_, calls::Map(peer_, ref)).handle();
+  const std::string page(kPageSize, 'x');
+  GetFabric().SetOptions({.loss_probability = 0.3});
+  for (int index = 0; index < 2000; ++index) {
+    ASSERT_THAT(Call(guest_, calls::ReadGrant(handle, 0, kPageSize)), Succeeded());
+    const TimePoint call_time = GetWorld().Now();
+    ASSERT_THAT(Call(peer_, calls::WriteGrant(handle_, 0, page)), Succeeded());
+    ASSERT_LT((GetWorld().Now() - call_time) / 1ms, 900);
+  }
+}
+
 }  // namespace
 }  // namespace cutover::simulator
