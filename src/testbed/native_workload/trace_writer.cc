@@ -23,8 +23,10 @@ Execution& TraceWriter::StartExecution(VmIndex /*vm*/, Epoch /*epoch*/, uint64_t
   return header_.execution;
 }
 
-void TraceWriter::RecordCall(const AcknowledgedCall& call, bool is_acknowledged_notify) {
-  AppendRecord(TracedCall{call, is_acknowledged_notify});
+void TraceWriter::RecordCalls(const CallRun& calls, uint32_t notify_count) {
+  for (size_t index = 0; index < calls.scheduled_times.size(); ++index) {
+    AppendRecord(TracedCall{calls.GetCall(calls.scheduled_times[index]), index < notify_count});
+  }
 }
 
 void TraceWriter::RecordFailure(VmIndex /*vm*/, VmIndex remote, ResultCode code) {

@@ -11,7 +11,7 @@ class TraceWriter final : public ProgramRecorder {
  public:
   std::string GetVmName(VmIndex vm) const override;
   Execution& StartExecution(VmIndex vm, Epoch epoch, uint64_t first_step) override;
-  void RecordCall(const AcknowledgedCall& call, bool is_acknowledged_notify) override;
+  void RecordCalls(const CallRun& calls, uint32_t notify_count) override;
   void RecordInterval(const ChannelInterval& interval) override { AppendRecord(interval); }
   void RecordFailure(VmIndex vm, VmIndex remote, ResultCode code) override;
   void RecordViolation(VmIndex vm, ViolationKind kind, std::string_view detail) override;

@@ -22,6 +22,8 @@ constexpr uint64_t kMaxShortRecordCount = 20'000;
 // A track's header and its first suffix maxima, which are all that most calls touch.
 constexpr size_t kTrackPrefetchBytes = 72;
 
+constexpr size_t kMinLongRunLength = 8;
+
 // Faster operations count as healthy without a look at the faults.
 Duration GetSlowThreshold(const Scenario& scenario) {
   const bool has_restart = std::ranges::any_of(
@@ -55,18 +57,18 @@ bool IsSameRun(const AcknowledgedCall& first, const AcknowledgedCall& second) {
 
 // Records each call in the slice in which it was scheduled. `initialize` completes a new slice.
 template <typename Slice, typename Initialize>
-void RecordInSlices(std::span<const AcknowledgedCall> calls, uint64_t max_slice,
-                    std::vector<Slice*>& slices, Ledger& ledger, const Initialize& initialize) {
-  for (const AcknowledgedCall& call : calls) {
-    const uint64_t index = static_cast<uint64_t>(call.scheduled_time) / kSliceNanoseconds;
-    if (index >= slices.size() || slices[index] == nullptr) {
+void RecordInSlices(CallRun calls, uint64_t max_slice, std::vector<Slice*>& slices, Ledger& ledger,
+                    const Initialize& initialize) {
+  for (const int64_t time : calls.scheduled_times) {
+    const uint64_t index = static_cast<uint64_t>(time) / kSliceNanoseconds;
+    if (index >= slices.size() || slices[index] == nullptr) [[unlikely]] {
       if (index > max_slice) continue;
       slices.resize(std::max(slices.size(), index + 1));
       slices[index] = ledger.AppendZeroed<Slice>(1).data();
       slices[index]->slice = static_cast<uint32_t>(index);
       initialize(*slices[index]);
     }
-    slices[index]->latency.Record(GetLatencyMicroseconds(call));
+    slices[index]->latency.Record(GetLatencyMicroseconds(calls.GetCall(time)));
   }
 }
 
@@ -133,33 +135,46 @@ LatencyRecorder::LatencyRecorder(const Topology& topology, Ledger& ledger)
                  kSliceNanoseconds),
       slow_threshold_(GetSlowThreshold(topology.GetScenario()).count()) {}
 
-void LatencyRecorder::AggregateRecentCalls() {
-  absl::InlinedVector<CallRun, std::tuple_size_v<decltype(recent_.calls)>> runs;
-  for (CallRun rest = std::span(recent_.calls).first(recent_.count); !rest.empty();) {
-    size_t length = 1;
-    while (length < rest.size() && IsSameRun(rest.front(), rest[length])) ++length;
-    targets_.prefetch(rest.front().target);
-    runs.push_back(rest.first(length));
-    rest = rest.subspan(length);
+void LatencyRecorder::RecordCalls(const CallRun& calls) {
+  if (calls.scheduled_times.size() < kMinLongRunLength) {
+    for (const int64_t time : calls.scheduled_times) RecordCall(calls.GetCall(time));
+    return;
   }
-  for (const CallRun calls : runs) {
-    if (const auto entry = targets_.find(calls.front().target); entry != targets_.end()) {
+  // A target's calls are aggregated in the order of their end times.
+  if (recent_.count > 0) AggregateRecentCalls();
+  AggregateRun(calls);
+}
+
+void LatencyRecorder::AggregateRecentCalls() {
+  constexpr size_t kMaxCallCount = std::tuple_size_v<decltype(recent_.calls)>;
+  absl::InlinedVector<CallRun, kMaxCallCount> runs;
+  std::array<int64_t, kMaxCallCount> scheduled_times;
+  for (size_t index = 0; index < recent_.count;) {
+    const AcknowledgedCall& first = recent_.calls[index];
+    const size_t start = index;
+    for (; index < recent_.count && IsSameRun(first, recent_.calls[index]); ++index) {
+      scheduled_times[index] = recent_.calls[index].scheduled_time;
+    }
+    targets_.prefetch(first.target);
+    runs.push_back({first.sender, first.target, first.target_epoch, first.end_time,
+                    std::span(scheduled_times).subspan(start, index - start)});
+  }
+  for (const CallRun& calls : runs) {
+    if (const auto entry = targets_.find(calls.target); entry != targets_.end()) {
       Prefetch(entry->second.track, kTrackPrefetchBytes);
     }
   }
-  for (const CallRun calls : runs) AggregateRun(calls);
+  for (const CallRun& calls : runs) AggregateRun(calls);
   std::atomic_signal_fence(std::memory_order_seq_cst);
   recent_.count = 0;
 }
 
-void LatencyRecorder::AggregateRun(CallRun calls) {
+void LatencyRecorder::AggregateRun(const CallRun& calls) {
   RecordInSlices(calls, max_slice_, slices_, ledger_, [](TimeSlice& /*slice*/) {});
-  const AcknowledgedCall& longest =
-      *std::ranges::min_element(calls, {}, &AcknowledgedCall::scheduled_time);
-  if (longest.scheduled_time < warmup_) {
-    for (const AcknowledgedCall& call : calls) {
-      if (call.scheduled_time < warmup_) RecordBaseline(call);
-    }
+  const AcknowledgedCall longest = calls.GetCall(std::ranges::min(calls.scheduled_times));
+  if (longest.scheduled_time < warmup_ && longest.end_time >= baseline_start_) {
+    RecordBaseline(calls);
+    RecordBaselineWindows(longest);
   }
   const bool may_target_migrate = topology_.MayMigrate(longest.target);
   if (may_target_migrate) RecordStallCandidate(longest);
@@ -168,7 +183,8 @@ void LatencyRecorder::AggregateRun(CallRun calls) {
   const bool is_involved = may_target_migrate || topology_.MayMigrate(longest.sender);
   Histogram& histogram =
       GetHistogram(is_involved ? LatencyClass::kInvolved : LatencyClass::kBystander);
-  for (const AcknowledgedCall& call : calls) histogram.Record(GetLatency(call));
+  for (const int64_t time : calls.scheduled_times)
+    histogram.Record(Duration(longest.end_time - time));
   if (!is_involved) RecordBystanders(calls);
   if (slow_threshold_ > 0) RecordExemptibleCalls(calls);
 }
@@ -214,24 +230,30 @@ LatencyRecorder::Backend& LatencyRecorder::GetBackend(VmIndex vm) {
   return entry->second;
 }
 
-void LatencyRecorder::RecordBaseline(const AcknowledgedCall& call) {
-  if (call.end_time < baseline_start_) return;
-  if (call.scheduled_time >= baseline_start_) {
-    const Duration latency(call.end_time - call.scheduled_time);
-    GetHistogram(LatencyClass::kBaseline).Record(latency);
-    if (topology_.IsBackend(call.sender)) {
-      Backend& backend = GetBackend(call.sender);
-      if (backend.baseline == nullptr) {
-        LatencyHistogram& record = ledger_.AppendZeroed<LatencyHistogram>(1).front();
-        record.latency_class = LatencyClass::kBackendBaseline;
-        record.backend = call.sender;
-        backend.baseline = &record.nanoseconds;
-      }
-      backend.baseline->Record(latency);
+void LatencyRecorder::RecordBaseline(const CallRun& calls) {
+  const auto is_in_baseline = [this](int64_t time) {
+    return time >= baseline_start_ && time < warmup_;
+  };
+  if (std::ranges::none_of(calls.scheduled_times, is_in_baseline)) return;
+  const auto record_calls = [&](Histogram& histogram) {
+    for (const int64_t time : calls.scheduled_times) {
+      if (is_in_baseline(time)) histogram.Record(Duration(calls.end_time - time));
     }
+  };
+  record_calls(GetHistogram(LatencyClass::kBaseline));
+  if (!topology_.IsBackend(calls.sender)) return;
+  Backend& backend = GetBackend(calls.sender);
+  if (backend.baseline == nullptr) {
+    LatencyHistogram& record = ledger_.AppendZeroed<LatencyHistogram>(1).front();
+    record.latency_class = LatencyClass::kBackendBaseline;
+    record.backend = calls.sender;
+    backend.baseline = &record.nanoseconds;
   }
+  record_calls(*backend.baseline);
+}
 
-  // An operation counts in every window in which it was outstanding.
+// An operation counts in every window in which it was outstanding, so a run's longest covers all.
+void LatencyRecorder::RecordBaselineWindows(const AcknowledgedCall& call) {
   const uint32_t latency_us = GetLatencyMicroseconds(call);
   Target& target = GetTarget(call.target);
   BaselineWindow& open = target.track->baseline;
@@ -260,8 +282,8 @@ void LatencyRecorder::RecordClosedWindow(Target& target, const BaselineWindow& w
   record->latency_us = std::max(record->latency_us, window.latency_us);
 }
 
-void LatencyRecorder::RecordBystanders(CallRun calls) {
-  const VmIndex sender = calls.front().sender;
+void LatencyRecorder::RecordBystanders(const CallRun& calls) {
+  const VmIndex sender = calls.sender;
   if (!topology_.IsBackend(sender)) return;
   Backend& backend = GetBackend(sender);
   if (!backend.has_migrating_guest) return;
@@ -297,9 +319,10 @@ void LatencyRecorder::RecordStallCandidate(const AcknowledgedCall& call) {
   PushSuffixMaximum(track, point);
 }
 
-void LatencyRecorder::RecordExemptibleCalls(CallRun calls) {
+void LatencyRecorder::RecordExemptibleCalls(const CallRun& calls) {
   SlowOperations** group = nullptr;
-  for (const AcknowledgedCall& call : calls) {
+  for (const int64_t time : calls.scheduled_times) {
+    const AcknowledgedCall call = calls.GetCall(time);
     if (call.end_time - call.scheduled_time >= slow_threshold_) {
       if (group == nullptr) group = &GetTarget(call.target).slow_operations;
       if ((*group != nullptr && JoinSlowGroup(**group, call)) || StartSlowGroup(call, *group))

@@ -30,6 +30,9 @@ class LatencyRecorder {
     if (++recent_.count == recent_.calls.size()) AggregateRecentCalls();
   }
 
+  // A long run has few cache misses for its size, and is aggregated at once.
+  void RecordCalls(const CallRun& calls);
+
   void AggregateRecentCalls();
 
   // For kDelivery and kRing.
@@ -54,18 +57,16 @@ class LatencyRecorder {
     bool has_migrating_guest = false;
   };
 
-  // Calls that differ only in their scheduled time, as those of one acknowledgment do.
-  using CallRun = std::span<const AcknowledgedCall>;
-
-  void AggregateRun(CallRun calls);
+  void AggregateRun(const CallRun& calls);
   Histogram& GetHistogram(LatencyClass latency_class);
   Target& GetTarget(VmIndex vm);
   Backend& GetBackend(VmIndex vm);
-  void RecordBaseline(const AcknowledgedCall& call);
+  void RecordBaseline(const CallRun& calls);
+  void RecordBaselineWindows(const AcknowledgedCall& call);
   void RecordClosedWindow(Target& target, const BaselineWindow& window);
-  void RecordBystanders(CallRun calls);
+  void RecordBystanders(const CallRun& calls);
   void RecordStallCandidate(const AcknowledgedCall& call);
-  void RecordExemptibleCalls(CallRun calls);
+  void RecordExemptibleCalls(const CallRun& calls);
   bool StartSlowGroup(const AcknowledgedCall& call, SlowOperations*& group);
 
   const Topology& topology_;

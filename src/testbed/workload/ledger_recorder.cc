@@ -9,18 +9,14 @@ Execution& LedgerRecorder::StartExecution(VmIndex vm, Epoch epoch, uint64_t firs
       .vm = vm, .host = host_, .epoch = epoch, .first_step = first_step, .last_step = first_step});
 }
 
-void LedgerRecorder::RecordCall(const AcknowledgedCall& call, bool is_acknowledged_notify) {
-  if (is_acknowledged_notify) {
-    const VmIndex sender = counts_by_sender_ ? call.sender : NotifyCount::kAnySender;
-    if (last_notify_count_ == nullptr || last_notify_count_->target != call.target ||
-        last_notify_count_->sender != sender) {
-      NotifyCount*& record = notify_counts_[{sender, call.target}];
-      if (record == nullptr) record = &ledger_.Append(NotifyCount{sender, call.target});
-      last_notify_count_ = record;
-    }
-    ++last_notify_count_->count;
+void LedgerRecorder::RecordCalls(const CallRun& calls, uint32_t notify_count) {
+  if (notify_count > 0) {
+    const VmIndex sender = counts_by_sender_ ? calls.sender : NotifyCount::kAnySender;
+    NotifyCount*& record = notify_counts_[{sender, calls.target}];
+    if (record == nullptr) record = &ledger_.Append(NotifyCount{sender, calls.target});
+    record->count += notify_count;
   }
-  latency_.RecordCall(call);
+  latency_.RecordCalls(calls);
 }
 
 void LedgerRecorder::RecordInterval(const ChannelInterval& interval) {

@@ -21,7 +21,7 @@ class LedgerRecorder final : public ProgramRecorder {
 
   std::string GetVmName(VmIndex vm) const override { return topology_.GetVmName(vm); }
   Execution& StartExecution(VmIndex vm, Epoch epoch, uint64_t first_step) override;
-  void RecordCall(const AcknowledgedCall& call, bool is_acknowledged_notify) override;
+  void RecordCalls(const CallRun& calls, uint32_t notify_count) override;
   void RecordInterval(const ChannelInterval& interval) override;
   void RecordFailure(VmIndex vm, VmIndex remote, ResultCode code) override;
   void RecordViolation(VmIndex vm, ViolationKind kind, std::string_view detail) override;
@@ -35,8 +35,6 @@ class LedgerRecorder final : public ProgramRecorder {
   absl::flat_hash_map<std::pair<VmIndex, VmIndex>, Failure*> failures_;
   const bool counts_by_sender_ = topology_.GetScenario().MayLoseVms();
   absl::flat_hash_map<std::pair<VmIndex, VmIndex>, NotifyCount*> notify_counts_;
-  // The completions of one acknowledgment have the same sender and target.
-  NotifyCount* last_notify_count_ = nullptr;
 };
 
 }  // namespace cutover

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -206,6 +207,20 @@ struct AcknowledgedCall {
   Epoch target_epoch = 0;
   int64_t scheduled_time = 0;
   int64_t end_time = 0;
+};
+
+// Calls that differ only in their scheduled time, as those of one acknowledgment do.
+struct CallRun {
+  VmIndex sender = 0;
+  VmIndex target = 0;
+  Epoch target_epoch = 0;
+  int64_t end_time = 0;
+  // Not empty.
+  std::span<const int64_t> scheduled_times;
+
+  AcknowledgedCall GetCall(int64_t scheduled_time) const {
+    return {sender, target, target_epoch, scheduled_time, end_time};
+  }
 };
 
 // Calls that are not yet in the records below.

@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 #include "workload/backlog.h"
 #include "workload/boot.h"
@@ -55,7 +57,39 @@ void RequestStage(Guest& guest, WorkloadStage stage, TimePoint time) {
   }
 }
 
-void HandleCompletion(Guest& guest, const Completion& completion) {
+// Joins consecutive calls into runs for the recorder.
+class CallRunBuilder {
+ public:
+  explicit CallRunBuilder(const Guest& guest)
+      : recorder_(guest.host.recorder),
+        run_{.sender = guest.layout.vm, .end_time = guest.GetTime()} {}
+
+  // At most kMaxCompletionsPerCall times.
+  void AddCall(const Call& call, Epoch target_epoch, bool is_acknowledged_notify) {
+    if (call.remote != run_.target || target_epoch != run_.target_epoch) {
+      RecordRun();
+      run_.target = call.remote;
+      run_.target_epoch = target_epoch;
+    }
+    scheduled_times_.at(call_count_++) = call.scheduled_time;
+    notify_count_ += is_acknowledged_notify ? 1 : 0;
+  }
+
+  void RecordRun() {
+    if (call_count_ == 0) return;
+    run_.scheduled_times = std::span(scheduled_times_).first(std::exchange(call_count_, 0));
+    recorder_.RecordCalls(run_, std::exchange(notify_count_, 0));
+  }
+
+ private:
+  ProgramRecorder& recorder_;
+  CallRun run_;
+  uint32_t call_count_ = 0;
+  uint32_t notify_count_ = 0;
+  std::array<int64_t, kMaxCompletionsPerCall> scheduled_times_;
+};
+
+void HandleCompletion(Guest& guest, const Completion& completion, CallRunBuilder& runs) {
   const Call call = Call::Decode(completion.cookie);
   const ResultCode code = completion.result.code;
   --guest.registers.outstanding_call_count;
@@ -68,9 +102,7 @@ void HandleCompletion(Guest& guest, const Completion& completion) {
   // A kick that crossed the initiator's close is refused, which is a right answer.
   if (code == ResultCode::kOk ||
       (call.kind == CallKind::kKick && code == ResultCode::kPortNotBound)) {
-    guest.host.recorder.RecordCall({guest.layout.vm, call.remote, completion.remote_epoch,
-                                    call.scheduled_time, guest.GetTime()},
-                                   is_notify && code == ResultCode::kOk);
+    runs.AddCall(call, completion.remote_epoch, is_notify && code == ResultCode::kOk);
   } else {
     guest.RecordFailure(call.remote, code);
   }
@@ -154,7 +186,19 @@ void HandleCompletions(Guest& guest, std::span<const Completion> completions) {
     }
   }
   PrefetchRings(guest, rings);
-  for (const Completion& completion : completions) HandleCompletion(guest, completion);
+  CallRunBuilder runs(guest);
+  for (const Completion& completion : completions) {
+    const Call call = Call::Decode(completion.cookie);
+    if (call.kind != CallKind::kNotify || !completion.result.IsOk()) {
+      HandleCompletion(guest, completion, runs);
+      continue;
+    }
+    // The most frequent case.
+    --guest.registers.outstanding_call_count;
+    ++guest.host.totals.notification_count;
+    runs.AddCall(call, completion.remote_epoch, /*is_acknowledged_notify=*/true);
+  }
+  runs.RecordRun();
 }
 
 void HandleWritable(Guest& guest) {

@@ -28,7 +28,8 @@ class ProgramRecorder {
 
   // The caller updates the result until that VM's next execution starts.
   virtual Execution& StartExecution(VmIndex vm, Epoch epoch, uint64_t first_step) = 0;
-  virtual void RecordCall(const AcknowledgedCall& call, bool is_acknowledged_notify) = 0;
+  // `notify_count` of the calls were notifications that succeeded.
+  virtual void RecordCalls(const CallRun& calls, uint32_t notify_count) = 0;
   virtual void RecordInterval(const ChannelInterval& interval) = 0;
   virtual void RecordFailure(VmIndex vm, VmIndex remote, ResultCode code) = 0;
   virtual void RecordViolation(VmIndex vm, ViolationKind kind, std::string_view detail) = 0;

@@ -16,6 +16,8 @@ namespace {
 // These keep a callback near 100 us.
 constexpr size_t kMaxArrivalsPerCall = 256;
 constexpr uint64_t kMaxStoresPerCall = 64;
+// What the passes over this many arrivals prefetch stays in the first-level cache.
+constexpr size_t kArrivalsPerPass = 32;
 // This many stores take about as long as a TLB miss and a cache miss.
 constexpr uint64_t kStorePrefetchDistance = 2;
 
@@ -195,17 +197,20 @@ int64_t RunArrivals(Guest& guest) {
   Random random(registers.random_state);
   int64_t time = GetArrivalTime(traffic, registers.next_arrival);
   // Separate passes let the cache misses of the channel tables overlap.
-  std::array<Arrival, kMaxArrivalsPerCall> arrivals;
-  size_t count = 0;
-  while (count < arrivals.size() && time <= limit) {
-    arrivals[count++] = DrawArrival(guest, rates, random, time);
-    registers.next_arrival += random.DrawExponential(mean_interval);
-    time = GetArrivalTime(traffic, registers.next_arrival);
+  std::array<Arrival, kArrivalsPerPass> arrivals;
+  for (size_t done_count = 0; done_count < kMaxArrivalsPerCall && time <= limit;
+       done_count += kArrivalsPerPass) {
+    size_t count = 0;
+    while (count < arrivals.size() && time <= limit) {
+      arrivals[count++] = DrawArrival(guest, rates, random, time);
+      registers.next_arrival += random.DrawExponential(mean_interval);
+      time = GetArrivalTime(traffic, registers.next_arrival);
+    }
+    const std::span<Arrival> due = std::span(arrivals).first(count);
+    for (Arrival& arrival : due) ResolveAlias(guest, rates, arrival);
+    for (const Arrival& arrival : due) PrefetchCall(guest, rates, arrival);
+    for (const Arrival& arrival : due) RunArrival(guest, rates, arrival);
   }
-  const std::span<Arrival> due = std::span(arrivals).first(count);
-  for (Arrival& arrival : due) ResolveAlias(guest, rates, arrival);
-  for (const Arrival& arrival : due) PrefetchCall(guest, rates, arrival);
-  for (const Arrival& arrival : due) RunArrival(guest, rates, arrival);
   registers.random_state = random.GetState();
   return time <= registers.stop_time ? time : kNoDeadline;
 }

@@ -31,7 +31,10 @@ TraceHeader TraceReader::ReadTrace(ByteSpan trace, Epoch epoch, bool is_migratin
 
   for (TraceRecord record; ReadValue(reader, record);) {
     if (const auto* traced = std::get_if<TracedCall>(&record)) {
-      recorder_.RecordCall(traced->call, traced->is_acknowledged_notify);
+      const AcknowledgedCall& call = traced->call;
+      recorder_.RecordCalls(
+          {call.sender, call.target, call.target_epoch, call.end_time, {&call.scheduled_time, 1}},
+          traced->is_acknowledged_notify ? 1 : 0);
     } else if (const auto* interval = std::get_if<ChannelInterval>(&record)) {
       recorder_.RecordInterval(*interval);
     } else if (const auto* failure = std::get_if<TracedFailure>(&record)) {
