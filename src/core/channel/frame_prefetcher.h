@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -12,10 +13,19 @@ namespace cutover {
 // next lets those misses overlap (journal/batching.md). It changes no state.
 class FramePrefetcher {
  public:
-  // `endpoint` must live until Run. `operation` is the frame's first, if it has one.
-  void Add(const Endpoint& endpoint, VmId sender, const Operation& operation) {
+  // `endpoint` and `rest` must live until Run. `operation` is the frame's first, if it has one, and
+  // `rest` is what follows that in the frame.
+  void Add(const Endpoint& endpoint, VmId sender, const Operation& operation, ByteSpan rest) {
     Prefetch(&endpoint);
     frames_.push_back({&endpoint, sender, operation});
+    // Each header locates the next, so this guesses that the later writes are as large.
+    const size_t payload_bytes = operation.GetPayloadBytes();
+    if (payload_bytes < kMinLargeWriteBytes) return;
+    for (size_t offset = payload_bytes; offset + sizeof(Operation) <= rest.size();
+         offset += sizeof(Operation) + payload_bytes) {
+      Prefetch(&rest[offset], sizeof(Operation));
+      later_writes_.push_back({&endpoint, rest.subspan(offset)});
+    }
   }
 
   void Run() {
@@ -28,10 +38,17 @@ class FramePrefetcher {
     for (const Frame& frame : frames_) {
       if (frame.stream != nullptr) frame.stream->PrefetchRouteAndLog();
     }
+    for (auto& [endpoint, bytes] : later_writes_) {
+      if (Operation operation; ConsumeRecord(bytes, operation))
+        endpoint->GetHandler().PrefetchTarget(operation);
+    }
     frames_.clear();
+    later_writes_.clear();
   }
 
  private:
+  static constexpr size_t kMinLargeWriteBytes = 1024;
+
   struct Frame {
     const Endpoint* endpoint = nullptr;
     VmId sender{};
@@ -40,6 +57,7 @@ class FramePrefetcher {
   };
 
   std::vector<Frame> frames_;
+  std::vector<std::pair<const Endpoint*, ByteSpan>> later_writes_;
 };
 
 }  // namespace cutover

@@ -1,9 +1,17 @@
 #include "channel/router.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "cutover/internal/wire.pb.h"
 
 namespace cutover {
+namespace {
+
+constexpr size_t kPrefetchedPacketBytes =
+    sizeof(FramePrefix) + sizeof(StreamHeader) + sizeof(Operation);
+
+}  // namespace
 
 Router::Router(const ChannelContext& context, Network& network, VmDirectory& directory,
                const HostRef& self, RouterDelegate& delegate)
@@ -18,6 +26,9 @@ Router::Router(const ChannelContext& context, Network& network, VmDirectory& dir
 void Router::PrefetchFor(std::span<const ReceivedPacket> packets) {
   for (const ReceivedPacket& packet : packets) {
     Prefetch(links_.FindLink(packet.from));
+    Prefetch(packet.bytes.data(), std::min(packet.bytes.size(), kPrefetchedPacketBytes));
+  }
+  for (const ReceivedPacket& packet : packets) {
     FrameView frame;
     for (ByteReader frames(packet.bytes); ReadFrame(frames, frame);) {
       ByteReader reader(frame.body);
@@ -25,9 +36,11 @@ void Router::PrefetchFor(std::span<const ReceivedPacket> packets) {
       if (frame.kind != FrameKind::kStream || !reader.Read(header)) continue;
       ByteSpan results;
       Operation operation;
-      if (reader.ReadBytes(header.result_bytes, results)) reader.Read(operation);
+      const bool has_operation =
+          reader.ReadBytes(header.result_bytes, results) && reader.Read(operation);
+      const ByteSpan rest = has_operation ? reader.GetRemaining() : ByteSpan();
       if (const Endpoint* endpoint = FindEndpoint(header.receiver)) {
-        prefetcher_.Add(*endpoint, header.sender, operation);
+        prefetcher_.Add(*endpoint, header.sender, operation, rest);
       }
     }
   }

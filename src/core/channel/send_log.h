@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "channel/frame.h"
 #include "channel/packet_hole.h"
+#include "hypervisor/guest_memory.h"
 #include "hypervisor/vcpu.h"
 
 namespace cutover {

@@ -5,8 +5,21 @@
 #include <vector>
 
 #include "base/check.h"
+#include "hypervisor/guest_memory.h"
 
 namespace cutover {
+namespace {
+
+// An aligned allocation would leave a gap beside each buffer. malloc would fill those with the
+// loop's small objects, each on a page of its own.
+constexpr size_t kAlignmentBytes = 64;
+constexpr size_t kStorageBytes = kPageSize + kAlignmentBytes;
+
+uint8_t* AlignStorage(uint8_t* storage) {
+  return storage + (-reinterpret_cast<uintptr_t>(storage) % kAlignmentBytes);
+}
+
+}  // namespace
 
 // A thread's free blocks. The last one freed is the likeliest to be in the cache.
 class SharedPayload::BlockPool {
@@ -18,7 +31,7 @@ class SharedPayload::BlockPool {
 
   std::unique_ptr<Block> Take() {
     ++used_count_;
-    if (blocks_.empty()) return std::make_unique_for_overwrite<Block>();
+    if (blocks_.empty()) AddBlocks();
     std::unique_ptr<Block> block = std::move(blocks_.back());
     blocks_.pop_back();
     return block;
@@ -32,6 +45,17 @@ class SharedPayload::BlockPool {
   }
 
  private:
+  // Blocks that are allocated one after another share cache lines.
+  void AddBlocks() {
+    blocks_.resize(std::min(used_count_, kMaxAddedBlockCount));
+    for (auto& block : blocks_) block = std::make_unique<Block>();
+    for (const auto& block : blocks_) {
+      block->storage =
+          std::make_unique_for_overwrite<uint8_t[]>(kStorageBytes);  // NOLINT(*-c-arrays)
+    }
+  }
+
+  static constexpr size_t kMaxAddedBlockCount = 64;
   // What the acknowledgments of a millisecond free, at 2 GB/s. Behind a backlog they free more at a
   // time, so the pool also keeps as many blocks as are in use.
   static constexpr size_t kIdleBlockCount = 512;
@@ -40,10 +64,12 @@ class SharedPayload::BlockPool {
   size_t used_count_ = 0;
 };
 
-SharedPayload::SharedPayload(ByteSpan bytes) : block_(BlockPool::GetForThread().Take().release()) {
+SharedPayload::SharedPayload(ByteSpan bytes)
+    : block_(BlockPool::GetForThread().Take().release()),
+      data_(AlignStorage(block_->storage.get())) {
   CUTOVER_CHECK(bytes.size() <= kPageSize);
   block_->reference_count = 1;
-  std::copy_n(bytes.data(), bytes.size(), block_->bytes.data());
+  std::copy_n(bytes.data(), bytes.size(), data_);
 }
 
 void SharedPayload::Recycle(Block* block) {

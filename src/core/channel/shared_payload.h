@@ -1,11 +1,10 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <memory>
 #include <utility>
 
 #include "base/ids.h"
-#include "hypervisor/guest_memory.h"
 
 namespace cutover {
 
@@ -15,31 +14,35 @@ namespace cutover {
 class SharedPayload {
  public:
   explicit SharedPayload(ByteSpan bytes);
-  SharedPayload(const SharedPayload& other) : block_(other.block_) { ++block_->reference_count; }
-  SharedPayload(SharedPayload&& other) noexcept : block_(std::exchange(other.block_, nullptr)) {}
+  SharedPayload(const SharedPayload& other) : block_(other.block_), data_(other.data_) {
+    ++block_->reference_count;
+  }
+  SharedPayload(SharedPayload&& other) noexcept
+      : block_(std::exchange(other.block_, nullptr)), data_(other.data_) {}
   SharedPayload& operator=(SharedPayload other) noexcept {
     std::swap(block_, other.block_);
+    data_ = other.data_;
     return *this;
   }
   ~SharedPayload() {
     if (block_ != nullptr && --block_->reference_count == 0) Recycle(block_);
   }
 
-  const uint8_t* GetData() const { return block_->bytes.data(); }
+  const uint8_t* GetData() const { return data_; }
 
  private:
-  // Processors load cache lines in pairs, and a reader must not take the count's from its owner.
-  static constexpr size_t kAlignmentBytes = 128;
-
+  // Apart from its bytes, where each count would cost a cache miss and a TLB miss.
   struct Block {
-    uint32_t reference_count;
-    alignas(kAlignmentBytes) std::array<uint8_t, kPageSize> bytes;
+    uint32_t reference_count = 0;
+    std::unique_ptr<uint8_t[]> storage;  // NOLINT(*-c-arrays)
   };
   class BlockPool;
 
   static void Recycle(Block* block);
 
   Block* block_;
+  // A reader that took this from `block_` would take the counts' cache line from their owner.
+  uint8_t* data_;
 };
 
 }  // namespace cutover
