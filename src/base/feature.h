@@ -15,6 +15,8 @@ enum class Feature : uint8_t {
   kLargeStreamWindows,
   // Several states may be in flight, and one may have only writes or references to staged ones.
   kPipelinedWrites,
+  // The receiver accepts DatagramType::kPaddedPacket.
+  kPaddedDatagrams,
   kCount,
 };
 

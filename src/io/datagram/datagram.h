@@ -25,7 +25,11 @@ enum class DatagramType : uint8_t {
   // accepts them sets fragment_index in its reply of flight 0, and answers a request in kind.
   kRequestFragment,
   kReplyFragment,
+  // A kPacket that is followed by kPaddingMarker and any number of zeroes.
+  kPaddedPacket,
 };
+
+inline constexpr uint8_t kPaddingMarker = 0x80;
 
 // Starts every UDP datagram. It is not authenticated, and only selects the session whose keys are
 // tried. The session id is random, so only a party that can read the traffic can forge a reset.

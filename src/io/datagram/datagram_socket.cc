@@ -11,6 +11,17 @@ constexpr size_t kMinMtu = 576;
 constexpr int kIpv4AndUdpHeaderBytes = 28;
 constexpr int kIpv6AndUdpHeaderBytes = 48;
 
+// Returns false if the padding is malformed.
+bool RemovePadding(ReceivedDatagram& datagram) {
+  if (datagram.header.type != DatagramType::kPaddedPacket) return true;
+  size_t size_bytes = datagram.payload.size();
+  while (size_bytes > 0 && datagram.payload[size_bytes - 1] == 0) --size_bytes;
+  if (size_bytes == 0 || datagram.payload[size_bytes - 1] != kPaddingMarker) return false;
+  datagram.header.type = DatagramType::kPacket;
+  datagram.payload = datagram.payload.first(size_bytes - 1);
+  return true;
+}
+
 }  // namespace
 
 DatagramSocket::DatagramSocket(EventLoop& loop, int socket, std::unique_ptr<DatagramIo> io,
@@ -55,7 +66,7 @@ void DatagramSocket::Deliver(std::span<const DatagramIo::Message> messages) {
   received_.clear();
   for (const DatagramIo::Message& message : messages) {
     ReceivedDatagram datagram{.payload = message.bytes, .timestamp = message.timestamp};
-    if (!ConsumeRecord(datagram.payload, datagram.header)) continue;
+    if (!ConsumeRecord(datagram.payload, datagram.header) || !RemovePadding(datagram)) continue;
     datagram.from = {datagram.header.sender, message.from};
     if (!ApplyInboundFault(datagram)) received_.push_back(datagram);
   }

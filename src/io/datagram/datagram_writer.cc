@@ -5,6 +5,14 @@
 #include <utility>
 
 namespace cutover {
+namespace {
+
+// Records of about the same size get the same fragment size, and so can share a message.
+constexpr size_t kFragmentGranularityBytes = 32;
+
+size_t DivideRoundingUp(size_t value, size_t divisor) { return (value + divisor - 1) / divisor; }
+
+}  // namespace
 
 DatagramWriter::DatagramWriter(TimerQueue& timers, int socket, DatagramBatch::SendFunction send,
                                const LocalHost& local)
@@ -14,14 +22,13 @@ DatagramWriter::DatagramWriter(TimerQueue& timers, int socket, DatagramBatch::Se
       loss_random_(CombineSeeds(static_cast<uint64_t>(local.GetSelf().id), socket)) {}
 
 void DatagramWriter::Queue(const DatagramPeer& to, DatagramHeader header, ByteSpan payload) {
-  header.sender = local_.GetSelf().id;
-  if (!ApplyFault(to, header, payload)) AddToBatch(to.address, header, payload);
+  QueueWithFault(to, local_.GetFault(to.id), header, payload);
 }
 
-void DatagramWriter::AddToBatch(const SocketAddress& to, const DatagramHeader& header,
+void DatagramWriter::AddToBatch(const DatagramPeer& to, const DatagramHeader& header,
                                 ByteSpan payload) {
   if (batch_.IsFull()) SendBatch();
-  batch_.Add(to, header, payload);
+  batch_.Add(to.address, header, payload, to.accepts_padding);
 }
 
 void DatagramWriter::SendBatch() {
@@ -30,16 +37,24 @@ void DatagramWriter::SendBatch() {
 
 void DatagramWriter::QueueFragments(const DatagramPeer& to, DatagramHeader header, ByteSpan payload,
                                     size_t max_datagram_bytes, ByteSpan prefix) {
-  const size_t capacity = max_datagram_bytes - sizeof(header) - prefix.size();
+  size_t capacity = max_datagram_bytes - sizeof(header) - prefix.size();
   header.fragment_count =
-      static_cast<uint8_t>(std::max<size_t>((payload.size() + capacity - 1) / capacity, 1));
+      static_cast<uint8_t>(std::max<size_t>(DivideRoundingUp(payload.size(), capacity), 1));
+  // Even fragments leave the last one little to pad.
+  if (to.accepts_padding) {
+    capacity = std::min(capacity, kFragmentGranularityBytes *
+                                      DivideRoundingUp(payload.size(), kFragmentGranularityBytes *
+                                                                           header.fragment_count));
+  }
+  const LinkFault fault = local_.GetFault(to.id);
   for (; header.fragment_index < header.fragment_count; ++header.fragment_index) {
     const ByteSpan fragment = payload.first(std::min(payload.size(), capacity));
     payload = payload.subspan(fragment.size());
     if (prefix.empty()) {
-      Queue(to, header, fragment);
+      QueueWithFault(to, fault, header, fragment);
     } else {
-      Queue(to, header, AsBytes(std::string(AsText(prefix)).append(AsText(fragment))));
+      QueueWithFault(to, fault, header,
+                     AsBytes(std::string(AsText(prefix)).append(AsText(fragment))));
     }
   }
 }
@@ -56,18 +71,16 @@ void DatagramWriter::Flush() {
   SendBatch();
 }
 
-// Returns true if the datagram was dropped or delayed.
-bool DatagramWriter::ApplyFault(const DatagramPeer& to, const DatagramHeader& header,
-                                ByteSpan payload) {
-  const LinkFault fault = local_.GetFault(to.id);
-  if (fault.drop_outbound || loss_random_.DrawBool(fault.loss_probability)) return true;
-  if (fault.outbound_delay == Duration::zero()) return false;
+void DatagramWriter::QueueWithFault(const DatagramPeer& to, const LinkFault& fault,
+                                    DatagramHeader header, ByteSpan payload) {
+  header.sender = local_.GetSelf().id;
+  if (fault.drop_outbound || loss_random_.DrawBool(fault.loss_probability)) return;
+  if (fault.outbound_delay == Duration::zero()) return AddToBatch(to, header, payload);
   // A system call for each datagram would limit a delayed link to 260 MB/s.
   delay_queue_.Schedule(fault.outbound_delay,
-                        [this, address = to.address, header, bytes = std::string(AsText(payload))] {
-                          AddToBatch(address, header, AsBytes(bytes));
+                        [this, to, header, bytes = std::string(AsText(payload))] {
+                          AddToBatch(to, header, AsBytes(bytes));
                         });
-  return true;
 }
 
 }  // namespace cutover

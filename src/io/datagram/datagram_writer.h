@@ -15,6 +15,8 @@ namespace cutover {
 struct DatagramPeer {
   HostId id{};
   SocketAddress address;
+  // It has Feature::kPaddedDatagrams.
+  bool accepts_padding = false;
 };
 
 // Sends datagrams in batches, and applies the injected outbound faults. It belongs to the thread of
@@ -42,8 +44,9 @@ class DatagramWriter {
   ByteQueue& GetScratchBuffer() { return scratch_buffer_; }
 
  private:
-  bool ApplyFault(const DatagramPeer& to, const DatagramHeader& header, ByteSpan payload);
-  void AddToBatch(const SocketAddress& to, const DatagramHeader& header, ByteSpan payload);
+  void QueueWithFault(const DatagramPeer& to, const LinkFault& fault, DatagramHeader header,
+                      ByteSpan payload);
+  void AddToBatch(const DatagramPeer& to, const DatagramHeader& header, ByteSpan payload);
   void SendBatch();
 
   DatagramBatch::SendFunction send_;

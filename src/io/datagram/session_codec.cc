@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/feature.h"
 #include "channel/network.h"
 
 namespace cutover {
@@ -10,7 +11,8 @@ SessionCodec::SessionCodec(EstablishedDatagramSession established, size_t datagr
     : id_(established.id),
       session_(std::move(established.session)),
       datagram_bytes_(datagram_bytes),
-      peer_{session_.peer.id, established.address} {}
+      peer_{session_.peer.id, established.address,
+            session_.features.Has(Feature::kPaddedDatagrams)} {}
 
 void SessionCodec::SetAddress(const SocketAddress& address) {
   const std::scoped_lock lock(mutex_);
