@@ -95,10 +95,12 @@ IoThread& IoThreadPool::GetThread(const SessionCodec& session) const {
 
 IoThreadPool::Sample IoThreadPool::TakeSample() const {
   const EventLoop::Usage usage = loop_.GetUsage();
-  Sample sample{usage.time, {usage.busy_time, get_loop_cpu_time_()}};
+  Sample sample{usage.time,
+                {usage.busy_time,
+                 get_cpu_time_ ? get_cpu_time_() : ThreadCpuClock().Now().time_since_epoch()}};
   for (const auto& thread : threads_) {
     sample.threads.busy_time += thread->GetBusyTime();
-    sample.threads.cpu_time += thread->GetCpuTime();
+    sample.threads.cpu_time += get_cpu_time_ ? get_cpu_time_() : thread->GetCpuTime();
   }
   return sample;
 }

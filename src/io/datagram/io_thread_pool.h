@@ -31,9 +31,10 @@ class IoThreadPool {
 
   // For each packet in either direction. It may schedule a move.
   void CountPacket(size_t size_bytes);
-  // For tests, which cannot choose how much of a core their thread gets.
-  void SetLoopCpuTimeSource(std::function<Duration()> source) {
-    get_loop_cpu_time_ = std::move(source);
+  // For tests, which cannot choose how much of a core their threads get. `source` replaces the CPU
+  // time of the host loop, and that of each I/O thread.
+  void SetCpuTimeSource(std::function<Duration()> source) {
+    get_cpu_time_ = std::move(source);
     window_start_ = TakeSample();
   }
 
@@ -79,9 +80,8 @@ class IoThreadPool {
   // Each window since then had the load for the threads.
   TimePoint candidate_start_;
   size_t window_bytes_ = 0;
-  std::function<Duration()> get_loop_cpu_time_ = [] {
-    return ThreadCpuClock().Now().time_since_epoch();
-  };
+  // Null outside tests.
+  std::function<Duration()> get_cpu_time_;
   Timer move_timer_;
   SenderSteering steering_{1, {}};
   // The threads end before their mailbox.

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <string>
-#include <thread>
 
 #include "datagram/udp_network.h"
 #include "transport/test_hosts.h"
@@ -37,7 +36,7 @@ class IoThreadsTest : public testing::Test {
     TestHostOptions options = cluster_.CreateOptions("server");
     options.transport.memory = &memory;
     server_ = cluster_.StartHost(options);
-    SetLoopCoreShare(1);
+    SetCoreShare(1);
     server_->on_packet = [this](const HostRef& from) {
       server_->Send(from, server_->packets.back().bytes);
       server_->packets.clear();
@@ -58,9 +57,9 @@ class IoThreadsTest : public testing::Test {
   }
   bool IsUsingThreads() const { return GetPool().IsActive(); }
 
-  // The server's loop then reports this share of the elapsed time as its CPU time.
-  void SetLoopCoreShare(double share) {
-    GetPool().SetLoopCpuTimeSource(
+  // Each of the server's threads then reports this share of the elapsed time as its CPU time.
+  void SetCoreShare(double share) {
+    GetPool().SetCpuTimeSource(
         [share] { return FromSeconds(share * ToSeconds(SteadyClock().Now().time_since_epoch())); });
   }
 
@@ -160,7 +159,7 @@ TEST_F(IoThreadsTest, HolesAreFilledWithAndWithoutTheThreads) {
 class IoThreadPoolTest : public testing::Test {
  protected:
   IoThreadPoolTest() {
-    pool_.SetLoopCpuTimeSource([this] { return cpu_time_; });
+    pool_.SetCpuTimeSource([this] { return cpu_time_; });
   }
 
   void RunWithoutSleep(Duration duration, Duration cpu_time, size_t size_bytes = kBulkBytes) {
@@ -214,18 +213,23 @@ TEST_F(IoThreadPoolTest, BulkTrafficStartsTheThreadsWithinMillisecondsUnlessTheL
   EXPECT_TRUE(pool_.IsActive());
 }
 
+TEST_F(IoThreadPoolTest, BackloggedLoopThatGetsHalfOfACoreEndsTheThreadsAfter200Milliseconds) {
+  RunWithoutSleep(30ms, 30ms);
+  for (int count = 1; count <= 20; ++count) {
+    ASSERT_TRUE(pool_.IsActive()) << count;
+    RunWithoutSleep(10ms, 5ms);
+  }
+  EXPECT_FALSE(pool_.IsActive());
+}
+
 TEST_F(IoThreadsTest, LoopThatWaitsForACoreTakesItsSessionsBackAndKeepsThem) {
   StartServer();
   AddClient();
   ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true, [this] { return IsUsingThreads(); }));
 
   EventLoop& loop = cluster_.GetLoop();
-  SetLoopCoreShare(0.05);
-  // The sleep stands for the wait for a core, and leaves the threads little work.
-  ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true, [this] {
-    std::this_thread::sleep_for(10ms);
-    return !IsUsingThreads();
-  }));
+  SetCoreShare(0.05);
+  ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true, [this] { return !IsUsingThreads(); }));
   const TimePoint end_time = loop.Now() + 500ms;
   ASSERT_TRUE(ExchangeUntil(/*is_saturated=*/true,
                             [&] { return IsUsingThreads() || loop.Now() >= end_time; }));
