@@ -70,9 +70,12 @@ void Link::QueueStream(Stream& stream) {
 
 void Link::ScheduleFlush(Urgency urgency) {
   if (!std::exchange(is_scheduled_, true) && !is_local_) table_.scheduled_.push_back(this);
-  if (urgency == Urgency::kUrgent && !is_local_ && !std::exchange(is_urgent_, true)) {
-    table_.urgent_.push_back(this);
-  }
+  if (urgency == Urgency::kUrgent && !std::exchange(is_urgent_, true)) SkipBatch();
+}
+
+void Link::SkipBatch() {
+  ScheduleFlush(Urgency::kBatched);
+  if (!is_local_ && !std::exchange(skips_batch_, true)) table_.urgent_.push_back(this);
 }
 
 ByteQueue& Link::ReservePacketSpace(size_t size_bytes) {
@@ -268,9 +271,11 @@ Link::QueueProbes& Link::GetQueueProbes() {
   return *queue_probes_;
 }
 
+// Behind a batch's other packets a probe would measure their system calls. Its wait in a socket is
+// subtracted, so a wake-up would only double its datagrams (journal/datagram-count.md).
 void Link::ProbeQueue() {
   GetQueueProbes().is_probe_due = true;
-  ScheduleFlush(Urgency::kUrgent);
+  SkipBatch();
 }
 
 void Link::OnQueueProbe(const wire::Control& probe) {
@@ -279,7 +284,7 @@ void Link::OnQueueProbe(const wire::Control& probe) {
   if (probes.size() == kMaxReceivedProbeCount) return;
   probes.emplace_back(probe.urgent_ping(),
                       table_.context_.timers.Now() - table_.network_.GetReceiveDelay());
-  ScheduleFlush(Urgency::kUrgent);
+  probe.skips_wake() ? SkipBatch() : ScheduleFlush(Urgency::kUrgent);
 }
 
 void Link::OnQueueProbeReply(const wire::Control& reply) {
@@ -289,6 +294,8 @@ void Link::OnQueueProbeReply(const wire::Control& reply) {
   const Duration network_delay = table_.context_.timers.Now() - send_time - host_delay;
   // Receive timestamps are on the wall clock, which may have stepped.
   if (network_delay < Duration::zero()) return;
+  GetQueueProbes().has_receive_timestamps =
+      reply.has_receive_timestamp() && table_.network_.HasReceiveTimestamp();
   QueueEstimator& estimator = GetQueueProbes().estimator;
   estimator.AddSample(send_time, network_delay);
   round_trip_.ApplyLowerBound(estimator.GetBaseRoundTrip());
@@ -304,7 +311,7 @@ void Link::ResumeStreams(bool had_room) {
   if (!had_room && HasRoom() && !streams_.empty()) ScheduleFlush(Urgency::kUrgent);
 }
 
-TimePoint Link::AppendQueueProbe() {
+TimePoint Link::AppendQueueProbe(bool wakes_hosts) {
   QueueProbes& probes = GetQueueProbes();
   // The probes of one flush need distinct times.
   probes.last_send_time =
@@ -312,13 +319,16 @@ TimePoint Link::AppendQueueProbe() {
   probes.estimator.OnProbeSent(probes.last_send_time);
   wire::Control probe;
   probe.set_urgent_ping(probes.last_send_time.time_since_epoch().count());
+  probe.set_skips_wake(!wakes_hosts);
   AppendControl(probe);
-  has_probe_ = true;
+  has_probe_ |= wakes_hosts;
   return probes.last_send_time;
 }
 
 void Link::AppendQueueProbes() {
-  if (std::exchange(queue_probes_->is_probe_due, false)) AppendQueueProbe();
+  const bool has_receive_timestamps = queue_probes_->has_receive_timestamps;
+  if (std::exchange(queue_probes_->is_probe_due, false))
+    AppendQueueProbe(/*wakes_hosts=*/!has_receive_timestamps);
   for (const auto& [probe, arrival_time] : queue_probes_->received_probes) {
     wire::Control reply;
     reply.set_urgent_pong(probe);
@@ -404,7 +414,7 @@ void Link::Flush(TimePoint now) {
   if (!packet_.IsEmpty() && (streams_.empty() || IsInOutage())) pacer_.OnPacketSent(now);
   SendPacket();
   table_.flush_buffer_ = std::exchange(packet_, std::move(own_buffer));
-  is_urgent_ = false;
+  is_urgent_ = skips_batch_ = false;
 }
 
 void Link::SendPacket() {

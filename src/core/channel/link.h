@@ -128,6 +128,8 @@ class Link {
   struct QueueProbes {
     QueueEstimator estimator;
     bool is_probe_due = false;
+    // Both hosts had them for the last reply.
+    bool has_receive_timestamps = false;
     TimePoint last_send_time{};
     // Those that await a reply, with their arrival times.
     std::vector<std::pair<int64_t, TimePoint>> received_probes;
@@ -137,9 +139,11 @@ class Link {
     return std::min(round_trip_.GetRecentMinRoundTrip(), GetRoundTrip());
   }
   QueueProbes& GetQueueProbes();
+  // Has the link flushed with the urgent ones, but the other host is not woken for that.
+  void SkipBatch();
   void AppendQueueProbes();
   // Returns its send time.
-  TimePoint AppendQueueProbe();
+  TimePoint AppendQueueProbe(bool wakes_hosts = true);
   void AppendPing(TimePoint now);
   void OnHeard(TimePoint now);
   // Returns the input delay in either kind of pong.
@@ -159,6 +163,8 @@ class Link {
   LinkTable& table_;
   bool is_local_;
   bool is_scheduled_ = false;
+  // It is in the table's list of urgent links.
+  bool skips_batch_ = false;
   bool is_urgent_ = false;
   // The packet being filled holds a queue probe, and so must wake the other host.
   bool has_probe_ = false;
