@@ -4,6 +4,7 @@
 // database again, runs integrity_check, and checks that it holds exactly the committed rows.
 
 #include <sqlite3.h>
+#include <sys/param.h>
 
 #include "block_frontend.h"
 #include "require.h"
@@ -16,9 +17,12 @@
   "UPDATE archive SET total = total + (SELECT coalesce(sum(id), 0) FROM entries WHERE id <= %ld);" \
   "DELETE FROM entries WHERE id <= %ld;"                                                           \
   "COMMIT"
-#define KEPT_ROW_COUNT 5000
+#define MAX_KEPT_ROW_COUNT 5000
+// A row and its index entry take about 460 bytes, and the database has half of the disk.
+#define KEPT_ROWS_PER_MIB 625
 
 static sqlite3* database;
+static long kept_row_count;
 
 static void execute_sql(const char* sql) {
   if (sqlite3_exec(database, sql, NULL, NULL, NULL) == SQLITE_OK) return;
@@ -46,22 +50,24 @@ static void verify_database(long count) {
   reopen_database();
   REQUIRE(query_integer("SELECT integrity_check = 'ok' FROM pragma_integrity_check") == 1);
   REQUIRE(query_integer("SELECT count(*) FROM entries WHERE text = printf('%0200d', id)") ==
-          (count < KEPT_ROW_COUNT ? count : KEPT_ROW_COUNT));
+          (count < kept_row_count ? count : kept_row_count));
   REQUIRE(query_integer("SELECT sum(id) + total FROM entries, archive") == count * (count + 1) / 2);
 }
 
 int main(int argument_count, char** arguments) {
   REQUIRE(argument_count == 3);
   connect_to_backend(arguments[1], /*channel_count=*/1, SQLITE_BLOCK_DEPTH);
-  register_block_vfs(strtol(arguments[2], NULL, 10) * (1 << 20) / BLOCK_BYTES);
+  const long size_mib = strtol(arguments[2], NULL, 10);
+  kept_row_count = MIN(size_mib * KEPT_ROWS_PER_MIB, MAX_KEPT_ROW_COUNT);
+  register_block_vfs(size_mib * (1 << 20) / BLOCK_BYTES);
   reopen_database();
   execute_sql(
       "CREATE TABLE entries (id INTEGER PRIMARY KEY, text TEXT UNIQUE);"
       "CREATE TABLE archive AS SELECT 0 AS total");
   for (long count = 1;; ++count) {
     char sql[sizeof(TRANSACTION) + 80];
-    snprintf(sql, sizeof(sql), TRANSACTION, count, count, count - KEPT_ROW_COUNT,
-             count - KEPT_ROW_COUNT);
+    snprintf(sql, sizeof(sql), TRANSACTION, count, count, count - kept_row_count,
+             count - kept_row_count);
     execute_sql(sql);
     if (count % 100 != 0) continue;
     verify_database(count);

@@ -9,7 +9,8 @@ import pytest
 
 from harness import CUTOVER, is_running, wait_until
 from native_harness import (GUEST_DIRECTORY, create_native_vm, list_runners, move_vms, needs_x86_64,
-                            read_console, wait_for_end, wait_for_progress, wait_for_success)
+                            read_console, wait_for_end, wait_for_output, wait_for_progress,
+                            wait_for_success)
 
 pytestmark = needs_x86_64
 
@@ -79,6 +80,12 @@ def test_block_device_loses_nothing_while_both_ends_move(shared_cluster, image, 
     wait_for_progress(shared_cluster, "client")
     move_vms(shared_cluster, ["disk", "client"], round_count)
     wait_for_progress(shared_cluster, "client")
+
+
+def test_sqlite_does_not_fill_a_small_disk(shared_cluster):
+    create_native_vm(shared_cluster, "disk", "block-backend", "client", 1, memory="12MiB")
+    create_native_vm(shared_cluster, "client", "sqlite-writer", "disk", 1, memory="12MiB")
+    wait_for_output(shared_cluster, "client", "verified 2000 transactions")
 
 
 @pytest.mark.parametrize("page_stride", [1, 7919])
