@@ -146,3 +146,30 @@ What stands in the way is the CPU of a source that loses half of it: 17 to 21% o
 All runs so far moved a tenth of the memory. Do 1,600 guests of 2 GiB drain within the brief's 30 minutes, and what fails or slows down only at that size: attempts that last minutes, destinations that
 fill to 90%, memory that a machine has never touched, or a scheduler with 115 sources? A machine holds 28 GiB of guests, so it takes 115 sources and 127 destinations. Six machines first show whether
 that much fits, and how long filling it takes.
+
+## The rack at full size
+
+`scenarios/rack-3200gib.toml` at commit 202f3edd, without LTO, with random bytes. One run on 256 machines: 242 hosts with 8 cores, 13 backend hosts with 4, and etcd. **All 3,200 GiB moved in 377 s, and P1 to P4 held**
+over 917 million operations. P5 did not, as it did not before the drain.
+
+| | |
+| --- | --- |
+| The drain | 377 s, which is **2.6** times its limit. The brief allows 1,800 |
+| The limit | 145 s: 3,200 GiB over the 22,652 MiB/s that bare TCP carried on the 115 pairs at once, beside the same traffic |
+| First attempt started: half / 90% / last | 0.5 / 0.8 / 1.2 s |
+| Source empty: first / half / 90% / last | 113 / 168 / 203 / 377 s. So half ended at 1.16 times the limit, and 90% at 1.4 |
+| Sources' time up to the 90% | 81% first copies, 0.1% later rounds, 1.4% cancelled attempts, 17% waiting for other sources, 0.3% all else |
+| Sources' cores | 4% page threads, 4% the rest of the daemon, 15% the tunnel and kernel, 14% stolen, 64% idle. No disk |
+| The median source's rate | 0.86 of its bare copy's |
+| Attempts | 1,600 completed; the scheduler cancelled 207, which had sent 37 GiB; 9 others failed |
+| An operation: p50 / p99 / longest | 23 / 331 / **41,588** ms; before the drain, 22 / 241 / 922 |
+| Blackout: p50 / p99 / longest | 9 / 96 / 212 ms |
+| Why the last were last | Slower machines: the last lost 49% of its CPU time, and the three before it 24 to 38%. A bare copy from two such sources during the drain added 64 and 136 MiB/s, and raised their pings to about 80 and 25 ms |
+
+Nothing depended on the size: the hosts' overhead stayed under 310 MiB, and destinations that were 90% full refused two attempts. The run found three bugs.
+
+- One stream from a healthy backend fell 41 s behind, at about 0.5 MB/s, while its oldest unacknowledged operation stayed young. It was not traced on the machines.
+- The report blamed a slow destination for four of the five last sources, which were slow toward all of theirs.
+- `bench` refused to start, since it charged a source's machine for guests that arrive elsewhere.
+
+Two sources alone, with one path each, sent 206 MiB/s where a bare copy sent 333. The bare copy raised a ping's median from 2.5 to 14 ms, and the drain raised it to 3.3. That is what pacing trades on this network.

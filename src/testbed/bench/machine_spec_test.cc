@@ -84,6 +84,17 @@ TEST(MemoryFitTest, CountsOnlyThisMachinesShare) {
   EXPECT_TRUE(CheckMemoryFit(topology, CreateMachines(500), 3 * kGiB).ok());
 }
 
+TEST(MemoryFitTest, CountsArrivingGuestsOnlyOnTheirDestinations) {
+  const Topology topology = LoadTopology("rack-3200gib");
+  MachineSettings machines = CreateMachines(256);
+  machines.is_first_dedicated = true;
+  EXPECT_LT(EstimatePeakMemory(topology, machines), kGiB);
+  machines.index = 1;
+  EXPECT_EQ(EstimatePeakMemory(topology, machines) / kGiB, 28U);
+  machines.index = 200;
+  EXPECT_EQ(EstimatePeakMemory(topology, machines) / kGiB, 3200U / 127);
+}
+
 TEST(MemoryReserveSizeTest, OnlyDestinationsHaveOneAndNoneExceedsTheDefault) {
   for (const char* name : {"rack-drain", "host-drain-2gib"}) {
     const Topology topology = LoadTopology(name);

@@ -33,6 +33,21 @@ uint32_t GetMaxInFlight(const Scenario& scenario) {
   return max_in_flight;
 }
 
+// The racks' hosts that start with no VM that may move, or all of them if there is no such host.
+std::vector<HostIndex> ListDestinations(const Topology& topology) {
+  std::vector<HostIndex> rack_hosts;
+  std::vector<HostIndex> destinations;
+  for (HostIndex host = 0; host < topology.GetHosts().size(); ++host) {
+    if (!topology.GetHosts()[host].rack.has_value()) continue;
+    rack_hosts.push_back(host);
+    if (std::ranges::none_of(topology.GetHosts()[host].vms,
+                             [&](VmIndex vm) { return topology.MayMigrate(vm); })) {
+      destinations.push_back(host);
+    }
+  }
+  return destinations.empty() ? rack_hosts : destinations;
+}
+
 }  // namespace
 
 uint64_t EstimatePeakMemory(const Topology& topology, const MachineSettings& machines) {
@@ -56,8 +71,13 @@ uint64_t EstimatePeakMemory(const Topology& topology, const MachineSettings& mac
   for (uint32_t member = 0; member < topology.GetScenario().cluster.directory_members; ++member) {
     if (machines.GetMemberMachine(member) == machines.index) local_bytes += kMemberOverheadBytes;
   }
-  // Among several machines, each receives about an equal share of what moves.
-  return local_bytes + std::min(in_flight_bytes, movable_bytes / machines.GetCount());
+  // Each destination receives about an equal share of what moves.
+  const std::vector<HostIndex> destinations = ListDestinations(topology);
+  const uint64_t local_count = std::ranges::count_if(destinations, [&](HostIndex host) {
+    return machines.GetHostMachine(host) == machines.index;
+  });
+  return local_bytes + std::min(in_flight_bytes, movable_bytes * local_count /
+                                                     std::max<size_t>(destinations.size(), 1));
 }
 
 uint64_t GetAvailableMemory() {
@@ -78,19 +98,12 @@ uint64_t GetAvailableMemory() {
 std::vector<uint64_t> DivideMemoryReserve(const Topology& topology, const MachineSettings& machines,
                                           uint64_t available_bytes) {
   uint64_t movable_bytes = 0;
-  std::vector<HostIndex> rack_hosts;
-  std::vector<HostIndex> destinations;
-  for (HostIndex host = 0; host < topology.GetHosts().size(); ++host) {
-    bool is_source = false;
-    for (const VmIndex vm : topology.GetHosts()[host].vms) {
-      is_source |= topology.MayMigrate(vm);
+  for (const auto& host : topology.GetHosts()) {
+    for (const VmIndex vm : host.vms) {
       if (topology.MayMigrate(vm)) movable_bytes += EstimateVmBytes(topology, vm);
     }
-    if (!topology.GetHosts()[host].rack.has_value()) continue;
-    rack_hosts.push_back(host);
-    if (!is_source) destinations.push_back(host);
   }
-  if (destinations.empty()) destinations = rack_hosts;
+  std::vector<HostIndex> destinations = ListDestinations(topology);
   // A fast destination receives more than its share.
   const uint64_t share_bytes = movable_bytes * 4 / 3 / std::max<size_t>(destinations.size(), 1);
   std::erase_if(destinations,
