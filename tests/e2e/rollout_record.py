@@ -18,12 +18,14 @@ from rollout_checks import MAX_SEND_SECONDS, Event, Options
 HOST_MEBIBYTES = 1024
 PAGE_BYTES = 4096
 STATIC_BYTES = 64 * PAGE_BYTES
-# Logs its start, and leaves the reboot to `Recorder.run_machine`.
+# Logs its start and its boot id, and leaves the patch and the reboot to `Recorder.run_machine`.
 MAINTENANCE_TABLE = """\
 [migration]
 bandwidth = "1MiB/s"
 [maintenance]
-command = ["/bin/sh", "-c", "date +%s.%N >>{directory}/patches"]
+command = ["/bin/sh", "-c", '''cd {directory}; echo started >>marker
+echo "$(date +%s.%N) $(head -n 1 marker)" >>patches''']
+marker_file = "{directory}/marker"
 boot_id_file = "{directory}/boot-id"
 """
 
@@ -100,11 +102,12 @@ class Recorder:
         if self.fleet.programs[host] != CUTOVERD:
             return any((entry["name"], entry["state"]) == (host, "ready")
                        for entry in self.status.get("hosts", ()))
-        return len(self.list_patch_times(host)) > patch_count
+        return len(self.list_commands(host)) > patch_count
 
-    def list_patch_times(self, host: str) -> list[float]:
+    def list_commands(self, host: str) -> list[tuple[float, str]]:
+        """Return the start time and the boot id of each run of the maintenance command."""
         text = (self.fleet.get_node_directory(host) / "patches").read_text()
-        return list(map(float, text.split()))
+        return [(float(start), boot_id) for start, boot_id in map(str.split, text.splitlines())]
 
     def count_vms(self, host: str) -> int | None:
         with contextlib.suppress(OSError):
@@ -112,16 +115,25 @@ class Recorder:
         return None
 
     def run_machine(self, rng: random.Random, host: str) -> None:
-        """Reboot `host` once for each run of its maintenance command."""
-        patch_count = 0
+        """Patch and reboot `host` for each run of its command, unless it crashes first."""
+        patch_count, directory = 0, self.fleet.get_node_directory(host)
         while not self.is_ended.wait(0.05):
             if not self.is_patch_due(host, patch_count):
                 continue
             has_command = self.fleet.programs[host] == CUTOVERD
-            start = self.list_patch_times(host)[patch_count] if has_command else time.time()
+            start, boot_id = (self.list_commands(host)[patch_count] if has_command
+                              else (time.time(), ""))
             patch_count += has_command
             time.sleep(rng.uniform(0, 1))
+            if has_command and "crash_machine" in self.options.faults and rng.random() < 0.2:
+                self.inject_host_fault(rng, "crash_machine", host)
             with self.node_locks[host]:
+                if has_command and boot_id != (directory / "boot-id").read_text().strip():
+                    self.add_event("interrupted_patch", host=host, start=start)
+                    continue
+                if has_command:
+                    with (directory / "marker").open("a") as marker:
+                        marker.write("done\n")
                 vm_count = self.count_vms(host)
                 self.configure_host(host, CUTOVERD)
                 self.restart_daemon(host, rng.uniform(0.2, 2))
@@ -205,10 +217,10 @@ class Recorder:
 
     # Faults
 
-    def inject_host_fault(self, rng: random.Random, action: str) -> None:
+    def inject_host_fault(self, rng: random.Random, action: str, host: str = "") -> None:
         busy_hosts = [entry["name"] for entry in self.status.get("hosts", ())
                       if entry["state"] in ("draining", "ready", "patching")]
-        host = rng.choice(rng.choice(
+        host = host or rng.choice(rng.choice(
             [self.hosts, busy_hosts or self.hosts, [self.status.get("driver") or self.hosts[0]]]))
         seconds = rng.choice((0.3, 2, self.options.max_fault_seconds))
         with self.node_locks[host], self.record_interval("fault", action=action, host=host):

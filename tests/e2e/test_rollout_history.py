@@ -27,6 +27,7 @@ def test_rollout_keeps_its_rules(fleet: Fleet, settings: dict[str, Any]) -> None
         "states": states,
         "seconds": round(record.events[-1]["end"] - record.statuses[0]["start"]),
         "faults": collections.Counter(fault["action"] for fault in record.select("fault")),
+        "interrupted_patches": len(record.select("interrupted_patch")),
         "lost_vms": len(record.lost_vms),
         "guest_rounds": sum(pair["round_count"] for pair in record.select("pair")),
         "sends": sum(pair["send_count"] for pair in record.select("pair")),
