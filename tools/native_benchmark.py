@@ -21,6 +21,8 @@ from typing import Any
 REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 HOSTS = ("r0h0", "r0h1", "r0h2", "r0h3")
 SETTLING_SECONDS = 3
+# Until then, SQLite's database grows and its rate falls.
+WARMUP_COUNT = 5000
 
 
 class Cluster:
@@ -86,6 +88,8 @@ def measure_rate(cluster: Cluster, host: str, image: str, *arguments: int) -> fl
     cluster.create_vm("disk", HOSTS[0], "72MiB", "block-backend", "client", 64)
     cluster.create_vm("client", host, "12MiB", image, "disk", 64, *arguments)
     first_count, start_time = read_count()
+    while first_count < WARMUP_COUNT:
+        first_count, start_time = read_count()
     time.sleep(SETTLING_SECONDS)
     last_count, end_time = read_count()
     for name in ("client", "disk"):

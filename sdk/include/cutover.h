@@ -165,8 +165,7 @@ typedef struct {
   cutover_mapping peer_page;
   cutover_port port;
   uint64_t sent_count, received_count;
-  uint32_t slot_bytes;
-  bool needs_flush;
+  uint32_t slot_bytes, unflushed_count;
 } cutover_duplex_ring;
 
 // A slot takes `slot_bytes`, rounded up to 8, and 8 more of each page. CUTOVER_OUT_OF_BOUNDS if
@@ -176,7 +175,7 @@ cutover_result cutover_init_duplex_ring(cutover_duplex_ring* ring, const void* o
                                         cutover_port port);
 // Returns false if a page of requests is unanswered. It never does for a response.
 bool cutover_send_slot(cutover_duplex_ring* ring, const void* slot);
-// Notifies the peer, if a slot was sent since the last call.
+// Notifies the peer of the slots that were sent. cutover_send_slot also does, after every few.
 void cutover_flush_slots(cutover_duplex_ring* ring);
 // After it returns false, the peer's flush of the next slot makes the port pending.
 bool cutover_receive_slot(cutover_duplex_ring* ring, void* slot);

@@ -6,6 +6,9 @@
 #include "machine.h"
 #include "queues.h"
 
+// With larger batches, the two ends would take turns instead of working at the same time.
+#define MAX_UNFLUSHED_COUNT 8
+
 _Static_assert(CUTOVER_MAX_DUPLEX_SLOT_BYTES + sizeof(uint64_t) <= ABI_MAX_ORDERED_BYTES,
                "a slot and its number must be copied in order");
 
@@ -43,15 +46,14 @@ bool cutover_send_slot(cutover_duplex_ring* ring, const void* slot) {
   cutover_wait_until_unblocked(ring->peer_page.remote);
   cutover_write_grant(ring->peer_page, word_index * sizeof(*words), words,
                       (word_count + 1) * sizeof(*words), NULL);
-  ring->needs_flush = true;
+  if (++ring->unflushed_count == MAX_UNFLUSHED_COUNT) cutover_flush_slots(ring);
   return true;
 }
 
 void cutover_flush_slots(cutover_duplex_ring* ring) {
-  if (!ring->needs_flush) return;
-  ring->needs_flush = false;
-  cutover_wait_until_unblocked(ring->port.remote);
-  cutover_notify_port(ring->port, NULL);
+  if (ring->unflushed_count == 0) return;
+  ring->unflushed_count = 0;
+  cutover_submit_unordered_notify(ring->port);
 }
 
 bool cutover_receive_slot(cutover_duplex_ring* ring, void* slot) {

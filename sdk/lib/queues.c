@@ -320,6 +320,15 @@ cutover_result cutover_submit_call(struct abi_message call, const void* payload,
   return submit_call(call, call.remote, payload, output, request);
 }
 
+void cutover_submit_unordered_notify(cutover_port port) {
+  const struct call_context context = {.kind = ABI_NOTIFY};
+  struct abi_message call = {.kind = ABI_NOTIFY, .remote = port.remote, .target = port.number};
+  memcpy(call.cookie, &context, sizeof(context));
+  push_call(&call, NULL);
+  wake_daemon();
+  drain_event_backlog();
+}
+
 // Sets `start_result` to CUTOVER_OK only if the call has taken effect on the guest's own port.
 static cutover_result submit_and_wait_for_start(struct abi_message call, cutover_vm old_remote,
                                                 cutover_request* request) {

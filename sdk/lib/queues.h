@@ -21,6 +21,10 @@ cutover_result cutover_run_call(struct abi_message call, const void* payload, vo
 cutover_result cutover_submit_call(struct abi_message call, const void* payload, void* output,
                                    cutover_request* request);
 
+// Queues an ABI_NOTIFY that no account counts, so later direct accesses may overtake it. The caller
+// must bound how many are unfinished.
+void cutover_submit_unordered_notify(cutover_port port);
+
 // As cutover_submit_call, for an ABI_REBIND that closes a binding to `*port_remote`. It sets
 // that to the new VM if the call has started.
 cutover_result cutover_submit_rebind(struct abi_message call, cutover_vm* port_remote,
