@@ -8,8 +8,10 @@
 #include "block_channel.h"
 #include "require.h"
 
-// Bounds how long requests delay the other events.
-#define MAX_BATCH_SIZE 256
+// Each kind of event gets a bounded turn, so that none starves another. An accept or a change costs
+// several synchronous calls.
+#define MAX_PENDING_BATCH_SIZE 256
+#define MAX_SYNCHRONOUS_BATCH_SIZE 32
 
 typedef struct {
   // Null if the port has no channel.
@@ -25,6 +27,8 @@ static uint32_t port_capacity;
 // A list that has each blocked port.
 static uint32_t first_listed_port;
 
+static cutover_port listener;
+static bool may_accept;
 static const char* name_pattern;
 static uint32_t block_count;
 
@@ -51,10 +55,10 @@ static bool add_channel(const cutover_connection* connection) {
   return entry->channel != NULL;
 }
 
-// Returns false once no connection waits.
-static bool accept_connection(cutover_port listener) {
+static bool accept_connection(void) {
   cutover_connection connection;
-  if (cutover_accept(listener, &connection) != CUTOVER_OK) return false;
+  may_accept = may_accept && cutover_accept(listener, &connection) == CUTOVER_OK;
+  if (!may_accept) return false;
   const char* error = "memory is exhausted";
   if (connection.name[0] == '\0' || fnmatch(name_pattern, connection.name, 0) != 0) {
     error = "its name does not match";
@@ -92,7 +96,13 @@ static void run_blocked_ports(void) {
   }
 }
 
-// Returns false if no port had changed.
+static bool handle_pending_port(void) {
+  const uint32_t port = cutover_take_pending();
+  may_accept |= port == listener.number;
+  run_port(port);
+  return port != 0;
+}
+
 static bool handle_changed_port(void) {
   const uint32_t port = cutover_take_changed_port();
   if (has_channel(port) && cutover_get_port_state(port) != CUTOVER_PORT_BOUND) {
@@ -102,21 +112,22 @@ static bool handle_changed_port(void) {
   return port != 0;
 }
 
+// `handle_event` returns false if it found no event. Returns true if some may remain.
+static bool run_batch(bool (*handle_event)(void), int max_count) {
+  while (max_count > 0 && handle_event()) --max_count;
+  return max_count == 0;
+}
+
 int main(int argument_count, char** arguments) {
   REQUIRE(argument_count == 3);
   name_pattern = arguments[1];
   block_count = strtol(arguments[2], NULL, 10) * (1 << 20) / BLOCK_BYTES;
   REQUIRE(block_count > 0);
-  cutover_port listener;
   REQUIRE(cutover_listen(&listener) == CUTOVER_OK && listener.number == BLOCK_LISTENER);
-  for (bool may_accept = false;;) {
-    int count = 0;
-    for (uint32_t port; count < MAX_BATCH_SIZE && (port = cutover_take_pending()) != 0; ++count) {
-      may_accept |= port == listener.number;
-      run_port(port);
-    }
-    may_accept = may_accept && accept_connection(listener);
-    const bool is_busy = handle_changed_port() || may_accept || count == MAX_BATCH_SIZE;
+  for (;;) {
+    bool is_busy = run_batch(handle_pending_port, MAX_PENDING_BATCH_SIZE);
+    is_busy |= run_batch(accept_connection, MAX_SYNCHRONOUS_BATCH_SIZE);
+    is_busy |= run_batch(handle_changed_port, MAX_SYNCHRONOUS_BATCH_SIZE);
     run_blocked_ports();
     const int64_t deadline =
         first_listed_port == 0 ? CUTOVER_NO_DEADLINE : cutover_get_time() + CHANNEL_RETRY_NS;

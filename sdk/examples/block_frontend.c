@@ -29,9 +29,11 @@ static bool is_disconnected;
 
 // Returns a channel whose port was pending, or null once the backend has closed one or is gone.
 static channel* wait_for_notification(void) {
-  for (uint32_t port; !is_disconnected;) {
-    if ((port = cutover_take_pending()) != 0) return channels_by_port[port];
-    if ((port = cutover_take_changed_port()) == 0) {
+  while (!is_disconnected) {
+    uint32_t port = cutover_take_pending();
+    if (port != 0) return channels_by_port[port];
+    port = cutover_take_changed_port();
+    if (port == 0) {
       cutover_wait_until(CUTOVER_NO_DEADLINE);
       continue;
     }

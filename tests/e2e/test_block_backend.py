@@ -2,6 +2,7 @@
 
 import os
 import signal
+import struct
 
 import pytest
 
@@ -95,6 +96,36 @@ def test_backend_refuses_other_names_and_reuses_its_memory(shared_cluster):
         wait_for_output(shared_cluster, f"web-{index}", "verified")
         shared_cluster.run("vm", "destroy", f"web-{index}")
         wait_for_output(shared_cluster, "disk", f"freed the disk of web-{index}; disks: 0")
+
+
+def offer_channel(guest, first_ref, depth):
+    port = guest.call("bind", remote="disk", remote_port=1)["port"]
+    guest.call("write_memory", address=8 * port, hex=struct.pack("II", first_ref, depth).hex())
+    guest.call("notify", port=port)
+    return port
+
+
+def test_backend_refuses_invalid_offers_and_keeps_pages_that_a_peer_maps(shared_cluster):
+    create_backend(shared_cluster, "r0h0")
+    wait_until(lambda: count_backend_ports(shared_cluster) == 1, "the backend listens")
+    guest = shared_cluster.create_guest("web-api", "r0h1")
+    refs = [guest.call("grant", remote="disk", page=page, writable=True)["ref"]
+            for page in range(3)]
+    for first_ref, depth in ((2, 0), (2, 33), (2, 2**32 - 1), (2, 2), (2**32 - 1, 1)):
+        port = offer_channel(guest, first_ref, depth)
+        wait_until(lambda: guest.call("get_port", port=port)["state"] == "unbound", "it is refused")
+        guest.call("close", port=port)
+
+    port = offer_channel(guest, 2, 1)
+    ring_ref = wait_until(lambda: int.from_bytes(bytes.fromhex(guest.call(
+        "read_memory", address=2 * 4096 + 4 * 32, length=4)["hex"]), "little"), "it is set up")
+    handle = guest.call("map", remote="disk", ref=ring_ref)["handle"]
+    guest.call("close", port=port)
+    for ref in refs:
+        wait_until(lambda: guest.request("revoke", ref=ref)["ok"], "the backend has unmapped it")
+    assert read_console(shared_cluster, "disk").endswith("to web-api; disks: 1\n")
+    guest.call("unmap", handle=handle)
+    wait_until(lambda: read_console(shared_cluster, "disk").endswith("disks: 0\n"), "it is freed")
 
 
 def test_ciphertext_depends_on_the_disk_and_the_block(shared_cluster):
