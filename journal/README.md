@@ -112,6 +112,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | entry | subject |
 | --- | --- |
 | [native-guests](native-guests.md) | Guests as confined processes |
+| [listening-ports](listening-ports.md) | Backends that accept guests, and learn of lost ones |
 | [guest-client](guest-client.md) | Following a VM from a client |
 | [guest-stream](guest-stream.md) | Pipelined guest calls |
 | [api-threading](api-threading.md) | The API's threads |
