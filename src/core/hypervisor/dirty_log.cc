@@ -5,22 +5,20 @@
 namespace cutover {
 
 void DirtyLog::MarkPeerExtent(const Extent& extent) {
-  const Extent merged = RestorePeerExtent(extent);
-  if (observer_) observer_(extent, merged);
+  const PeerWrite write = RestorePeerExtent(extent);
+  if (observer_) observer_(write);
 }
 
-Extent DirtyLog::RestorePeerExtent(const Extent& extent) {
-  Extent merged = extent;
-  if (peer_pages_.Contains(extent.page)) {
-    const Extent earlier = TakePeerExtent(extent.page);
-    const int end = std::max(earlier.offset + earlier.length, extent.offset + extent.length);
-    merged.offset = std::min(earlier.offset, extent.offset);
-    merged.length = static_cast<uint16_t>(end - merged.offset);
-  }
-  peer_pages_.Insert(merged.page);
-  peer_extents_.emplace(merged.page, merged);
-  peer_bytes_ += merged.length;
-  return merged;
+DirtyLog::PeerWrite DirtyLog::RestorePeerExtent(const Extent& extent) {
+  peer_pages_.Insert(extent.page);
+  Extent& merged =
+      peer_extents_.try_emplace(extent.page, Extent{extent.page, extent.offset, 0}).first->second;
+  const Extent earlier = merged;
+  const int end = std::max(earlier.offset + earlier.length, extent.offset + extent.length);
+  merged.offset = std::min(earlier.offset, extent.offset);
+  merged.length = static_cast<uint16_t>(end - merged.offset);
+  peer_bytes_ += merged.length - earlier.length;
+  return {extent, earlier, merged};
 }
 
 void DirtyLog::ClearPage(PageIndex page) {

@@ -36,11 +36,16 @@ class DirtyLog {
   }
 
   void MarkPeerExtent(const Extent& extent);
-  // It is given each such extent, and the range that then covers the peer writes to its page.
-  using PeerWriteObserver = std::function<void(const Extent& write, const Extent& merged)>;
+  // Such an extent, and the range that covers its page's peer writes without it and with it.
+  struct PeerWrite {
+    Extent extent;
+    Extent earlier;
+    Extent merged;
+  };
+  using PeerWriteObserver = std::function<void(const PeerWrite&)>;
   void SetPeerWriteObserver(PeerWriteObserver observer) { observer_ = std::move(observer); }
-  // The same without the observer, for bytes that were taken and did not arrive. Returns the range.
-  Extent RestorePeerExtent(const Extent& extent);
+  // The same without the observer, for bytes that were taken and did not arrive.
+  PeerWrite RestorePeerExtent(const Extent& extent);
 
   // Call before the whole page is read for copying.
   void ClearPage(PageIndex page);

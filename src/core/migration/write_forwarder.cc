@@ -55,9 +55,9 @@ bool WriteForwarder::TryActivate() {
 void WriteForwarder::ObserveWrites() {
   if (queue_) return;
   queue_.emplace(GetDirtyLog());
-  GetDirtyLog().SetPeerWriteObserver([this](const Extent& write, const Extent& merged) {
-    written_bytes_ += write.length;
-    queue_.value().OnWrite(write, merged, request_timer_.IsActive());
+  GetDirtyLog().SetPeerWriteObserver([this](const DirtyLog::PeerWrite& write) {
+    written_bytes_ += write.extent.length;
+    queue_.value().OnWrite(write, request_timer_.IsActive());
     ScheduleSend();
   });
 }
@@ -183,7 +183,7 @@ bool WriteForwarder::HasWrites(bool are_staged) const {
   if (!queue_.value().HasPages(are_staged)) return false;
   if (are_staged) {
     return (!is_suspended_ || !HasSentRound()) &&
-           unanswered_references_.size() + WriteQueue::kMaxStagedWritesPerPage <=
+           unanswered_references_.size() + WriteQueue::kMaxExtentsPerPage <=
                kMaxUnansweredReferences;
   }
   return !HasSentRound() || (!is_suspended_ && owner_.HasSentAllPages());
@@ -238,12 +238,15 @@ void WriteForwarder::SendState() {
 }
 
 void WriteForwarder::ExportPage(PageIndex page, wire::VmState& state) {
-  WriteQueue::Extents extents = queue_.value().TakeStagedWrites(page);
+  WriteQueue::PageWrites writes = queue_.value().TakeWrites(page);
   const Extent merged = GetDirtyLog().TakePeerExtent(page);
   forwarded_bytes_ += merged.length;
-  if (extents.empty()) exporter_.ExportExtent(merged, state);
-  for (const Extent& extent : extents) {
-    if (extent.length < context_.options.min_staged_write_bytes) {
+  uint64_t separate_bytes = 0;
+  for (const Extent& extent : writes.extents) separate_bytes += sizeof(Extent) + extent.length;
+  if (!writes.are_staged && (writes.extents.empty() || separate_bytes > merged.length))
+    writes.extents = {merged};
+  for (const Extent& extent : writes.extents) {
+    if (!writes.are_staged || extent.length < context_.options.min_staged_write_bytes) {
       exporter_.ExportExtent(extent, state);
       continue;
     }

@@ -1,5 +1,7 @@
 #include "migration/write_queue.h"
 
+#include <functional>
+#include <span>
 #include <utility>
 
 namespace cutover {
@@ -7,6 +9,10 @@ namespace {
 
 bool Covers(const Extent& outer, const Extent& inner) {
   return outer.offset <= inner.offset && inner.offset + inner.length <= outer.offset + outer.length;
+}
+
+bool IsCovered(const Extent& inner, std::span<const Extent> extents) {
+  return std::ranges::any_of(extents, [&](const Extent& outer) { return Covers(outer, inner); });
 }
 
 }  // namespace
@@ -18,32 +24,37 @@ WriteQueue::WriteQueue(const DirtyLog& log) : log_(log) {
     Push(page);
 }
 
-void WriteQueue::OnWrite(const Extent& write, const Extent& merged, bool is_staged) {
-  Extents writes = TakeStagedWrites(write.page);
-  const bool is_only_write = write.length == merged.length;
-  if (is_staged && (is_only_write || !writes.empty()) && writes.size() < kMaxStagedWritesPerPage) {
-    const auto is_replaced = [&](const Extent& earlier) {
-      return is_only_write || Covers(write, earlier);
-    };
-    writes.erase(std::remove_if(writes.begin(), writes.end(), is_replaced), writes.end());
-    writes.push_back(write);
-    staged_pages_[write.page] = {std::move(writes), merged.length};
-    staged_bytes_ += merged.length;
+void WriteQueue::OnWrite(const DirtyLog::PeerWrite& write, bool is_staged) {
+  const Extent& extent = write.extent;
+  PageWrites writes = TakeWrites(extent.page);
+  auto& extents = writes.extents;
+  if (extent.length == write.merged.length) {
+    writes = {.are_staged = true};
+  } else if (extents.empty()) {
+    extents = {write.earlier};
   }
-  Push(write.page);
+  writes.are_staged = writes.are_staged && is_staged;
+  writes.merged_bytes = write.merged.length;
+  extents.erase(std::ranges::remove_if(extents, std::bind_front(Covers, extent)).begin(),
+                extents.end());
+  if (writes.are_staged || !IsCovered(extent, extents)) extents.push_back(extent);
+  if (extents.size() <= kMaxExtentsPerPage && (writes.are_staged || extents.size() > 1)) {
+    if (writes.are_staged) staged_bytes_ += writes.merged_bytes;
+    writes_by_page_[extent.page] = std::move(writes);
+  }
+  Push(extent.page);
 }
 
 void WriteQueue::OnCopyMissing(const Extent& extent) {
-  const auto staged = staged_pages_.find(extent.page);
-  const auto replaces_extent = [&](const Extent& write) { return Covers(write, extent); };
-  if (staged != staged_pages_.end() && std::ranges::none_of(staged->second.writes, replaces_extent))
-    TakeStagedWrites(extent.page);
+  const auto writes = writes_by_page_.find(extent.page);
+  if (writes != writes_by_page_.end() && !IsCovered(extent, writes->second.extents))
+    TakeWrites(extent.page);
   Push(extent.page);
 }
 
 void WriteQueue::Push(PageIndex page) {
-  if (!log_.GetPeerPages().Contains(page)) return static_cast<void>(TakeStagedWrites(page));
-  Queue& queue = queues_.at(staged_pages_.contains(page) ? 1 : 0);
+  if (!log_.GetPeerPages().Contains(page)) return static_cast<void>(TakeWrites(page));
+  Queue& queue = queues_.at(IsStaged(page) ? 1 : 0);
   if (queue.members.Insert(page)) queue.pages.push_back(page);
 }
 
@@ -54,19 +65,24 @@ std::optional<PageIndex> WriteQueue::Pop(bool is_staged) {
     queue.members.Erase(page);
     // A page that the guest has dirtied is sent whole.
     if (!log_.GetPeerPages().Contains(page) || log_.GetGuestPages().Contains(page)) {
-      TakeStagedWrites(page);
-    } else if (staged_pages_.contains(page) == is_staged) {
+      TakeWrites(page);
+    } else if (IsStaged(page) == is_staged) {
       return page;
     }
   }
   return std::nullopt;
 }
 
-WriteQueue::Extents WriteQueue::TakeStagedWrites(PageIndex page) {
-  auto staged = staged_pages_.extract(page);
-  if (staged.empty()) return {};
-  staged_bytes_ -= staged.mapped().merged_bytes;
-  return std::move(staged.mapped().writes);
+WriteQueue::PageWrites WriteQueue::TakeWrites(PageIndex page) {
+  auto writes = writes_by_page_.extract(page);
+  if (writes.empty()) return {};
+  if (writes.mapped().are_staged) staged_bytes_ -= writes.mapped().merged_bytes;
+  return std::move(writes.mapped());
+}
+
+bool WriteQueue::IsStaged(PageIndex page) const {
+  const auto writes = writes_by_page_.find(page);
+  return writes != writes_by_page_.end() && writes->second.are_staged;
 }
 
 }  // namespace cutover

@@ -15,20 +15,26 @@
 namespace cutover {
 
 // The pages that peers have written to, oldest first, so that a page waits as long as possible for
-// further writes. While peers stage their writes, it also keeps each write's own extent, since only
-// that matches a staged copy. Such pages have a queue of their own, which no backlog delays.
+// further writes. The log has one range for each page. This keeps the writes' own extents, which
+// may be far smaller, and which staged copies match. Pages whose writes are all staged have a
+// queue of their own, which no backlog delays.
 class WriteQueue {
  public:
-  using Extents = absl::InlinedVector<Extent, 2>;
-
   // The references to more writes would take a third of their page's size.
-  static constexpr size_t kMaxStagedWritesPerPage = 32;
+  static constexpr size_t kMaxExtentsPerPage = 32;
+
+  struct PageWrites {
+    // They cover all of the page's unsent writes. If there are none, the log's range does.
+    absl::InlinedVector<Extent, 2> extents;
+    bool are_staged = false;
+    // The length of the log's range.
+    uint16_t merged_bytes = 0;
+  };
 
   // Starts with the pages that `log` has.
   explicit WriteQueue(const DirtyLog& log);
 
-  // `merged` is what the log now has for the page.
-  void OnWrite(const Extent& write, const Extent& merged, bool is_staged);
+  void OnWrite(const DirtyLog::PeerWrite& write, bool is_staged);
   // The destination lacks `extent`, which the log must have again.
   void OnCopyMissing(const Extent& extent);
   // Queues `page` again after a Pop, if peers have written to it.
@@ -37,8 +43,7 @@ class WriteQueue {
   bool HasPages(bool are_staged) const { return !queues_.at(are_staged ? 1 : 0).pages.empty(); }
   // The next page that only peers have written to, if there is one.
   std::optional<PageIndex> Pop(bool is_staged);
-  // They cover the page's extent in the log. Empty if that is to be sent as bytes.
-  Extents TakeStagedWrites(PageIndex page);
+  PageWrites TakeWrites(PageIndex page);
   // The part of the log's peer bytes that staged writes cover.
   uint64_t GetStagedBytes() const { return std::min(staged_bytes_, log_.GetPeerBytes()); }
 
@@ -48,15 +53,12 @@ class WriteQueue {
     Bitmap members;
   };
 
-  struct StagedPage {
-    Extents writes;
-    uint16_t merged_bytes = 0;
-  };
+  bool IsStaged(PageIndex page) const;
 
   const DirtyLog& log_;
-  // Indexed by whether their pages are in `staged_pages_`.
+  // Indexed by IsStaged.
   std::array<Queue, 2> queues_;
-  absl::flat_hash_map<PageIndex, StagedPage> staged_pages_;
+  absl::flat_hash_map<PageIndex, PageWrites> writes_by_page_;
   uint64_t staged_bytes_ = 0;
 };
 
