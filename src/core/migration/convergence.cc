@@ -13,6 +13,9 @@ constexpr uint64_t kNegligibleDivisor = 8;
 constexpr int kPauseMargin = 8;
 // The page threads remove a backlog of more inline rounds than this faster.
 constexpr uint64_t kMaxInlineBacklogRounds = 4;
+// A loop that receives writes has no time to forward more. Page threads that are faster take the
+// pages that peers write in full.
+constexpr double kMaxForwardedBytesPerSecond = 400e6;
 // A native guest also waits for each page that it dirties in answer to a peer: 4 ms at the first
 // rate, and 16 ms at the second, which is only for a link that has never been faster.
 constexpr double kMinPagesPerSecond = 250;
@@ -92,11 +95,20 @@ Decision ChooseStep(RoundHistory history, const RoundResult& round,
   return {fits ? Step::kCut : next_round, history};
 }
 
-bool ShouldForwardWrites(const RoundResult& round) {
-  return round.sent_page_bytes > 0 &&
-         round.peer_page_bytes >
-             std::max(round.sent_page_bytes / kNegligibleDivisor, kMaxEagerlyForwardedBytes) &&
-         round.peer_page_bytes > round.guest_bytes;
+PeerPageStep ChoosePeerPageStep(const RoundResult& round, const MigrationOptions& options) {
+  if (round.sent_page_bytes == 0 || round.peer_page_bytes <= round.guest_bytes ||
+      round.peer_page_bytes <=
+          std::max(round.sent_page_bytes / kNegligibleDivisor, kMaxEagerlyForwardedBytes)) {
+    return PeerPageStep::kSendPages;
+  }
+  const double page_rate = static_cast<double>(round.sent_page_bytes) /
+                           ToSeconds(std::max<Duration>(round.duration, 1us));
+  if (page_rate < kMaxForwardedBytesPerSecond || 2 * round.access_bytes < round.peer_page_bytes)
+    return PeerPageStep::kForward;
+  if (2 * round.peer_page_bytes <= round.sent_page_bytes) return PeerPageStep::kSendPages;
+  return static_cast<double>(round.peer_page_bytes) <= page_rate * ToSeconds(options.pause_timeout)
+             ? PeerPageStep::kHoldAndSendPages
+             : PeerPageStep::kForward;
 }
 
 DirtyRateLimit ChooseDirtyRateLimit(const DirtyRateLimit& current, const RateSample& sample) {

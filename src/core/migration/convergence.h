@@ -77,9 +77,16 @@ struct Decision {
 Decision ChooseStep(RoundHistory history, const RoundResult& round,
                     const MigrationOptions& options);
 
-// True if the peers' writes should from now on go as byte ranges with the tables, because rounds of
-// whole pages are slow to catch up with them.
-bool ShouldForwardWrites(const RoundResult& round);
+// How the next round should deal with the pages that peers have written to.
+enum class PeerPageStep : uint8_t {
+  kSendPages,
+  // The page threads do not catch up, but need little time if the peers wait meanwhile.
+  kHoldAndSendPages,
+  // From now on their writes go as byte ranges.
+  kForward,
+};
+
+PeerPageStep ChoosePeerPageStep(const RoundResult& round, const MigrationOptions& options);
 
 // True if the guest could be paused for another round like `round`.
 bool IsShortRound(const RoundResult& round, const MigrationOptions& options);

@@ -122,9 +122,30 @@ TEST_F(ConvergenceTest, StateThatRoundsDoNotShrinkIsCutAboveTheBudget) {
   EXPECT_EQ(RepeatRound({0, 4 * kMiB, 4 * kMiB, 100ms}), Step::kCut);
 }
 
-TEST(ForwardingTest, StartsWhenWholePagesLeaveMuchOfWhatTheySent) {
-  EXPECT_FALSE(ShouldForwardWrites({.sent_page_bytes = kGiB, .peer_page_bytes = 64 * kMiB}));
-  EXPECT_TRUE(ShouldForwardWrites({.sent_page_bytes = 256 * kMiB, .peer_page_bytes = 64 * kMiB}));
+// The peers have written `written_bytes` to `page_bytes` during a round that sent `sent_bytes`.
+PeerPageStep ChooseAfterRound(uint64_t sent_bytes, Duration duration, uint64_t page_bytes,
+                              uint64_t written_bytes) {
+  return ChoosePeerPageStep({.sent_page_bytes = sent_bytes,
+                             .duration = duration,
+                             .access_bytes = written_bytes,
+                             .peer_page_bytes = page_bytes},
+                            {});
+}
+
+TEST(PeerPageStepTest, ForwardingStartsWhenSlowRoundsLeaveMuchOfWhatTheySent) {
+  EXPECT_EQ(ChooseAfterRound(kGiB, 16s, 64 * kMiB, 64 * kMiB), PeerPageStep::kSendPages);
+  EXPECT_EQ(ChooseAfterRound(256 * kMiB, 4s, 64 * kMiB, 64 * kMiB), PeerPageStep::kForward);
+}
+
+TEST(PeerPageStepTest, FastPageThreadsKeepThePagesThatPeersWriteInFull) {
+  EXPECT_EQ(ChooseAfterRound(256 * kMiB, 200ms, 64 * kMiB, 64 * kMiB), PeerPageStep::kSendPages);
+  EXPECT_EQ(ChooseAfterRound(256 * kMiB, 200ms, 64 * kMiB, 4 * kMiB), PeerPageStep::kForward);
+}
+
+TEST(PeerPageStepTest, PeersAreHeldOnlyForAShortRoundThatWouldNotCatchUp) {
+  EXPECT_EQ(ChooseAfterRound(20 * kMiB, 15ms, 15 * kMiB, 15 * kMiB),
+            PeerPageStep::kHoldAndSendPages);
+  EXPECT_EQ(ChooseAfterRound(200 * kMiB, 150ms, 150 * kMiB, 150 * kMiB), PeerPageStep::kForward);
 }
 
 TEST_F(ConvergenceTest, EveryBoundedSequenceOfShortRoundsEnds) {

@@ -111,7 +111,10 @@ void RoundDriver::Advance() {
   const uint64_t staged_bytes = precopy_.GetForwarder().EstimateStagedBytes();
   round.peer_bytes -= staged_bytes;
   round.access_bytes -= staged_bytes;
-  forwards_writes_ = forwards_writes_ || ShouldForwardWrites(round);
+  const PeerPageStep peer_step = ChoosePeerPageStep(round, context_.options);
+  const bool has_held_peers = next_peer_hold_time_ != TimePoint::min();
+  forwards_writes_ = forwards_writes_ || peer_step == PeerPageStep::kForward ||
+                     (peer_step == PeerPageStep::kHoldAndSendPages && has_held_peers);
   const bool has_backlog = !precopy_.HasSentTables() || vm_.GetEndpoint().HasExportBacklog();
   if (state_ == State::kRunning && (has_backlog || GetCutBlocker() != CutBlocker::kNone)) {
     // While the cut must wait, rounds only keep the remainder small and slowed streams going.
@@ -130,6 +133,11 @@ void RoundDriver::Advance() {
   }
   if (precopy_.StartMappingRound(/*is_pause_due=*/false)) return;
   if (state_ == State::kRunning && !PrepareForPause(round)) return;
+  if (peer_step == PeerPageStep::kHoldAndSendPages && !forwards_writes_) {
+    // A wait for the directory must not be part of the hold.
+    if (intent_.Confirm()) HoldPeers();
+    return StartRound();
+  }
   Converge(round);
 }
 
@@ -169,15 +177,18 @@ void RoundDriver::SetPeerRateLimit(double bytes_per_second) {
 bool RoundDriver::PrepareStagedWritesForCut() {
   if (precopy_.GetForwarder().EstimateStagedBytes() <= context_.options.final_budget_bytes)
     return true;
-  if (const TimePoint now = context_.timers.Now(); now >= next_peer_hold_time_) {
-    // The writes of the last round trip, those that wait for them, and a round that finds none.
-    const Duration duration =
-        context_.options.pause_timeout + 3 * attempt_.GetLink().GetRoundTrip();
-    vm_.GetDomain().GetPeerThrottle().HoldAccessesUntil(now + duration);
-    next_peer_hold_time_ = now + kHoldIntervalFactor * duration;
-    context_.counters.Add(Counter::kPeerHolds);
-  }
+  HoldPeers();
   return false;
+}
+
+void RoundDriver::HoldPeers() {
+  const TimePoint now = context_.timers.Now();
+  if (now < next_peer_hold_time_) return;
+  // The writes of the last round trip, those that wait for them, and a round that finds none.
+  const Duration duration = context_.options.pause_timeout + 3 * attempt_.GetLink().GetRoundTrip();
+  vm_.GetDomain().GetPeerThrottle().HoldAccessesUntil(now + duration);
+  next_peer_hold_time_ = now + kHoldIntervalFactor * duration;
+  context_.counters.Add(Counter::kPeerHolds);
 }
 
 bool RoundDriver::PrepareForPause(const RoundResult& round) {

@@ -100,6 +100,8 @@ class RoundDriver final : private PeerConvergence::Controls {
   // Returns true if FINAL can carry the staged writes that are not yet answered. Otherwise it holds
   // the peers for the round trip that answers them.
   bool PrepareStagedWritesForCut();
+  // Postpones the peers' accesses until the seal or a timeout, unless it has done so lately.
+  void HoldPeers();
   void TakeStep(Step step);
   // The drain is paused or the directory is down, so nothing is copied, for an unknown time.
   bool IsSuspended() const;
