@@ -34,8 +34,8 @@ struct RoundResult {
   bool is_guest_throttled = false;
   // The queued events among peer_bytes. No round carries them: a running guest consumes them.
   uint64_t event_bytes = 0;
-  // The part of peer_bytes that a PeerThrottle can reduce, and the most of it that FINAL
-  // can carry in time.
+  // The part of peer_bytes that a PeerThrottle can reduce, with the writes in flight that FINAL
+  // would wait behind, and the most of both that can arrive in time.
   uint64_t access_bytes = 0;
   uint64_t max_access_bytes = 0;
   // The most guest_bytes that FINAL can carry in time, and within its budget.

@@ -273,9 +273,9 @@ uint64_t RoundDriver::GetMaxGuestBytes() const {
 }
 
 uint64_t RoundDriver::GetMaxAccessBytes() const {
-  const Duration duration = GetMaxFinalTime(attempt_);
-  return std::max({context_.options.final_budget_bytes, state_sender_.GetMaxBytesWithin(duration),
-                   precopy_.GetForwarder().GetDeliveredBytes(duration)});
+  return std::max({context_.options.final_budget_bytes,
+                   state_sender_.GetMaxBytesWithin(GetMaxFinalTime(attempt_)),
+                   precopy_.GetForwarder().GetDeliveredBytes()});
 }
 
 RoundResult RoundDriver::MeasureRound() const {
@@ -291,7 +291,8 @@ RoundResult RoundDriver::MeasureRound() const {
           .is_guest_paused = state_ == State::kPaused,
           .is_guest_throttled = precopy_.GetThrottle().IsThrottling(),
           .event_bytes = event_bytes,
-          .access_bytes = write_bytes + domain.GetUnexportedAccessBytes(),
+          .access_bytes = write_bytes + state_sender_.GetUnacknowledgedBytes() +
+                          domain.GetUnexportedAccessBytes(),
           .max_access_bytes = GetMaxAccessBytes(),
           .max_guest_bytes = GetMaxGuestBytes(),
           .peer_page_bytes = uint64_t{log.GetPeerPages().GetCount()} * kPageSize};

@@ -162,9 +162,14 @@ void WriteForwarder::OnPagesAcknowledged(std::span<const PageIndex> pages) {
   if (is_active_ && !is_waiting_for_link_) send_timer_.StartAfter(Duration::zero());
 }
 
-uint64_t WriteForwarder::GetDeliveredBytes(Duration duration) const {
-  const auto first =
-      std::ranges::lower_bound(recent_states_, context_.timers.Now() - duration, {}, &Sample::time);
+Duration WriteForwarder::GetDeliveryInterval() const {
+  return (context_.options.handoff_timeout / 2) +
+         (2 * attempt_.GetLink().GetQueueEstimator().GetBaseRoundTrip());
+}
+
+uint64_t WriteForwarder::GetDeliveredBytes() const {
+  const auto first = std::ranges::lower_bound(
+      recent_states_, context_.timers.Now() - GetDeliveryInterval(), {}, &Sample::time);
   const uint64_t size_bytes = first == recent_states_.end() ? 0 : wire_bytes_ - first->sent_bytes;
   return size_bytes - std::min(size_bytes, state_sender_.GetUnacknowledgedBytes());
 }
@@ -231,9 +236,8 @@ void WriteForwarder::SendState() {
   }
   if (state.memory().empty() && state.references().empty()) return;
   const TimePoint now = context_.timers.Now();
-  const Duration history = context_.options.handoff_timeout + attempt_.GetLink().GetRoundTrip();
   recent_states_.push_back({now, wire_bytes_});
-  while (recent_states_.front().time < now - history) recent_states_.pop_front();
+  while (recent_states_.front().time < now - GetDeliveryInterval()) recent_states_.pop_front();
   wire_bytes_ += state_sender_.Start(state, /*is_guest_paused=*/false);
 }
 

@@ -60,8 +60,9 @@ class WriteForwarder {
   uint64_t GetWireBytes() const { return wire_bytes_; }
   // The size of the writes, also of those that it sent references to.
   uint64_t GetForwardedBytes() const { return forwarded_bytes_; }
-  // The size on the wire of what it has started within `duration`, less what is unacknowledged.
-  uint64_t GetDeliveredBytes(Duration duration) const;
+  // About what the path has delivered within the last half of the handoff's timeout and a round
+  // trip.
+  uint64_t GetDeliveredBytes() const;
   // What Stop would add to the dirty log.
   uint64_t GetUnansweredBytes() const { return unanswered_bytes_; }
   // The part of that and of the log which the destination probably has.
@@ -81,6 +82,8 @@ class WriteForwarder {
     uint64_t backlog_bytes = 0;
   };
 
+  // A queue on the path does not lengthen it.
+  Duration GetDeliveryInterval() const;
   void ObserveWrites();
   void RequestStaging();
   void ScheduleSend();
