@@ -39,7 +39,7 @@ The swarm's connecting guests keep their beliefs in guest memory, and learn only
 
 | | |
 | --- | --- |
-| Rate | 163,000 requests a second. Six other runs had 112,000 to 157,000 |
+| Rate | 163,000 requests a second. Five other runs had 112,000 to 157,000 |
 | Limit | 950,000: `openssl speed` encrypts 3.9 GB/s on one core, from its cache |
 | A request | 31 ms by Little's law, nearly all of it in the queue of 5,000. The longest took 76 ms |
 | The backend | Runs 55% of the time, 3.4 µs a request: AES 49%, kernel and unnamed 13%, queuing calls 10%, reading the slot 4%. Finding the pending port is below 1% |
