@@ -12,7 +12,9 @@ OVERLAP_SECONDS = 5
 
 def observe_vms(run):
     """Return the listed VMs, or None."""
-    start, known_vms = run.history.get_time(), run.get_live_vms()
+    known_vms = run.get_live_vms() + [vm for vm in list(run.created_vms)
+                                      if vm.name not in run.vms and not vm.is_lost]
+    start = run.history.get_time()
     try:
         output = run.cluster.run("vm", "list", "--json", expected_status=None)
     except subprocess.TimeoutExpired:

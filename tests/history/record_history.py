@@ -66,6 +66,7 @@ def create_vm(run, rng, observers):
     status, _ = run.run_command("vm", "create", vm.name, "--host", rng.choice(run.hosts),
                                 "--memory", f"{scripts.VM_PAGE_COUNT * 4}KiB")
     if status == 0:
+        run.created_vms.append(vm)
         with contextlib.suppress(UnexpectedReply), Session(run, vm) as session:
             session.call("write_memory", address=0, hex=vm.contents)
             run.vms[vm.name] = vm

@@ -36,6 +36,8 @@ class Run:
     def __init__(self, cluster, history, hosts, spare_hosts, members, options):
         self.cluster, self.history, self.hosts, self.members = cluster, history, hosts, members
         self.transport, self.vms, self.api = options["transport"], {}, Api(cluster)
+        # Each VM from its creation. It enters `vms` only once its first write has succeeded.
+        self.created_vms = []
         self.pause_counter = itertools.count()
         self.sessions, self.collector_kills = set(), threading.Semaphore(0)
         # The programs of the release on which `hosts` start, or None.
