@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 from typing import Callable
 
 from history import Command, Fault, FinalState, Listing, Observation, Reading, Setup, group_by
+from listing_checks import get_backup_time
 
 EVIDENCE_COUNT = 8
 # The id of a drain that no reply or reading has named.
@@ -205,6 +206,12 @@ def model_vm_command(command):
     return apply
 
 
+def model_restore(may_lack_record):
+    """A backup can bring back the record of a destroyed VM, and an older one erase it again."""
+    return lambda state: ([state] + [REVIVED] * (state == DESTROYED)
+                          + [DESTROYED] * (state == REVIVED and may_lack_record))
+
+
 def is_location(state, host, vm_state):
     return state == host or (state, vm_state) == (REVIVED, "lost")
 
@@ -220,8 +227,10 @@ def find_vm_violations(history):
             Operation(item, lambda state, item=item: [state] * is_location(state, item.host,
                                                                            item.state))
             for item in observations[vm] if item.state in RESTING_STATES]
-        operations += [Operation(item, lambda state: [state] + [REVIVED] * (state == DESTROYED))
-                       for item in history.list_restores()]
+        creation_time = max(item.end for item in commands[vm] if "create" in item.arguments)
+        operations += [
+            Operation(item, model_restore(get_backup_time(history, item) < creation_time))
+            for item in history.list_restores()]
         for final_state in history.select(FinalState):
             if all(item["name"] != vm for item in final_state.vms):
                 operations.append(Operation(

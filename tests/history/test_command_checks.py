@@ -3,7 +3,7 @@
 import pytest
 
 from command_checks import find_command_violations
-from history import Command, Fault, FinalState, History, Observation, Reading, Setup
+from history import Backup, Command, Fault, FinalState, History, Observation, Reading, Setup
 
 
 def make_command(start, line, result=None, exit_status=0, end=None, message=""):
@@ -43,8 +43,12 @@ CREATE = make_command(1, "vm create v --host a --memory 1MiB")
 REFUSAL = "the VM is migrating"
 KILL = Fault("kill", ["k"], 1, 5)
 FENCE = [KILL, make_command(2, "host fence k"), make_command(4, "cluster restart k")]
+REVIVAL = [Backup("old", 0, 0.1), CREATE, Backup("new", 3, 3.1), make_command(4, "vm destroy v"),
+           Fault("restore", ["etcd0"], 10, 11, detail="new"),
+           make_command(12, "vm show v", {"state": "lost", "host": "a"}), FinalState([], [])]
 
 GOOD_HISTORIES = {
+    "revived_and_erased": [*REVIVAL, Fault("restore", ["etcd0"], 13, 14, detail="old")],
     "concurrent": [make_command(1, "host cordon h", end=3), UNCORDON, make_hosts_reading(4, ["h"])],
     "unknown_applied_late": [UNKNOWN_CORDON, UNCORDON, make_hosts_reading(3),
                              make_hosts_reading(4, ["h"])],
@@ -81,6 +85,7 @@ BAD_HISTORIES = {
         [DRAIN, UNCORDON, make_drain(3, 1)],
     ],
     "vm_not_linearizable": [
+        [*REVIVAL, Fault("restore", ["etcd0"], 13, 14, detail="new")],
         [CREATE, make_command(2, "migrate v --to b", {"moved": False}, 1),
          make_observation(3, "b")],
         [CREATE, make_command(2, "migrate v --to b", {"moved": True}), make_observation(3, "a")],
