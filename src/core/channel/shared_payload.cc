@@ -29,11 +29,15 @@ class SharedPayload::BlockPool {
     return pool;
   }
 
-  std::unique_ptr<Block> Take() {
-    ++used_count_;
-    if (blocks_.empty()) AddBlocks();
-    std::unique_ptr<Block> block = std::move(blocks_.back());
-    blocks_.pop_back();
+  uint8_t* GetStagingBuffer() {
+    if (staging_block_ == nullptr) staging_block_ = Take();
+    return AlignStorage(staging_block_->storage.get());
+  }
+
+  std::unique_ptr<Block> TakeFilled(ByteSpan bytes) {
+    if (staging_block_ != nullptr && bytes.data() == GetStagingBuffer()) return std::move(staging_block_);
+    std::unique_ptr<Block> block = Take();
+    std::copy_n(bytes.data(), bytes.size(), AlignStorage(block->storage.get()));
     return block;
   }
 
@@ -45,6 +49,14 @@ class SharedPayload::BlockPool {
   }
 
  private:
+  std::unique_ptr<Block> Take() {
+    ++used_count_;
+    if (blocks_.empty()) AddBlocks();
+    std::unique_ptr<Block> block = std::move(blocks_.back());
+    blocks_.pop_back();
+    return block;
+  }
+
   // Blocks that are allocated one after another share cache lines.
   void AddBlocks() {
     blocks_.resize(std::min(used_count_, kMaxAddedBlockCount));
@@ -61,15 +73,19 @@ class SharedPayload::BlockPool {
   static constexpr size_t kIdleBlockCount = 512;
 
   std::vector<std::unique_ptr<Block>> blocks_;
+  std::unique_ptr<Block> staging_block_;
   size_t used_count_ = 0;
 };
 
-SharedPayload::SharedPayload(ByteSpan bytes)
-    : block_(BlockPool::GetForThread().Take().release()),
-      data_(AlignStorage(block_->storage.get())) {
+MutableByteSpan SharedPayload::GetStagingBuffer() {
+  return {BlockPool::GetForThread().GetStagingBuffer(), kPageSize};
+}
+
+SharedPayload::SharedPayload(ByteSpan bytes) {
   CUTOVER_CHECK(bytes.size() <= kPageSize);
+  block_ = BlockPool::GetForThread().TakeFilled(bytes).release();
   block_->reference_count = 1;
-  std::copy_n(bytes.data(), bytes.size(), data_);
+  data_ = AlignStorage(block_->storage.get());
 }
 
 void SharedPayload::Recycle(Block* block) {

@@ -13,6 +13,10 @@ namespace cutover {
 // with malloc took a quarter of a sender's loop (journal/io-threads.md).
 class SharedPayload {
  public:
+  // A page that the calling thread may fill. The next payload that it constructs from the start of
+  // that page takes it over, and makes no copy.
+  static MutableByteSpan GetStagingBuffer();
+
   explicit SharedPayload(ByteSpan bytes);
   SharedPayload(const SharedPayload& other) : block_(other.block_), data_(other.data_) {
     ++block_->reference_count;

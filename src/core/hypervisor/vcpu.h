@@ -126,6 +126,9 @@ class Vcpu {
   // calls overlap. Any value is allowed.
   virtual void PrefetchPort(PortNumber /*port*/) const {}
   virtual void PrefetchMapping(MappingHandle /*handle*/) const {}
+  // Where to build the bytes of the next WriteGrant, so that it need not copy them: `buffer`, or a
+  // span of the same size. `buffer` is at most a page.
+  virtual MutableByteSpan ChooseWriteBuffer(MutableByteSpan buffer) { return buffer; }
 
   // Calls that reach another VM, in order for each remote VM. One that returns kOk has exactly one
   // completion later, perhaps on another host; any other result means that nothing happened. After

@@ -77,6 +77,10 @@ class ProgramVcpu final : public Vcpu {
 
   void PrefetchPort(PortNumber port) const override { domain_.PrefetchPort(port); }
   void PrefetchMapping(MappingHandle handle) const override { domain_.PrefetchMapping(handle); }
+  MutableByteSpan ChooseWriteBuffer(MutableByteSpan buffer) override {
+    if (buffer.size() < SendLog::kMinSharedPayloadBytes) return buffer;
+    return SharedPayload::GetStagingBuffer().first(buffer.size());
+  }
 
   CallResult Bind(VmId remote, PortNumber remote_port, Cookie cookie) override {
     return domain_.Bind(remote, remote_port, {cookie});

@@ -64,8 +64,12 @@ void IoThread::Queue(std::shared_ptr<SessionCodec> session, ByteSpan packet,
     batch.holes.push_back(std::move(hole));
   }
   batch.bytes.Append(packet.subspan(offset));
-  batch.packets.push_back({std::move(session), static_cast<uint32_t>(packet.size()),
-                           static_cast<uint16_t>(holes.size()), is_urgent});
+  // In place: the copy of a temporary would wait for the cache misses of the stores above.
+  PacketBatch::Packet& queued = batch.packets.emplace_back();
+  queued.session = std::move(session);
+  queued.size_bytes = static_cast<uint32_t>(packet.size());
+  queued.hole_count = static_cast<uint16_t>(holes.size());
+  queued.is_urgent = is_urgent;
   queued_bytes_ += packet.size();
   has_urgent_packet_ |= is_urgent;
 }

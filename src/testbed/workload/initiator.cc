@@ -53,7 +53,7 @@ bool TryWrite(Guest& guest, const Outbound& outbound, int64_t time) {
           ? GetProbeWrite(seed, write_count)
           : GetGrantWrite(guest.host.scenario.traffic, seed, channel.data_page_count, write_count);
   alignas(64) std::array<uint8_t, kPageSize> buffer;
-  const MutableByteSpan bytes = std::span(buffer).first(write.length);
+  const MutableByteSpan bytes = guest.vcpu.ChooseWriteBuffer(std::span(buffer).first(write.length));
   GeneratePattern(write.seed, bytes);
   const uint32_t number = write_count + 1;
   // Claimed first: a direct write lands within the call, and the host may be killed just after.
