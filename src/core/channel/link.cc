@@ -14,6 +14,9 @@ namespace cutover {
 namespace {
 
 constexpr size_t kMaxReceivedProbeCount = 256;
+// Wake-ups double a probe's datagrams. On a shorter path, the wait for two batches would slow the
+// page rate's control, and lengthen its queue (journal/datagram-count.md).
+constexpr Duration kMinRoundTripWithoutWake = 1ms;
 
 // A shorter silence may be a rise of the round trip or a host that waits for a core. Holding its
 // operations could then break the bound of 200 ms, which a longer silence has broken already.
@@ -271,8 +274,7 @@ Link::QueueProbes& Link::GetQueueProbes() {
   return *queue_probes_;
 }
 
-// Behind a batch's other packets a probe would measure their system calls. Its wait in a socket is
-// subtracted, so a wake-up would only double its datagrams (journal/datagram-count.md).
+// Behind a batch's other packets, a probe would measure their system calls.
 void Link::ProbeQueue() {
   GetQueueProbes().is_probe_due = true;
   SkipBatch();
@@ -326,9 +328,11 @@ TimePoint Link::AppendQueueProbe(bool wakes_hosts) {
 }
 
 void Link::AppendQueueProbes() {
-  const bool has_receive_timestamps = queue_probes_->has_receive_timestamps;
-  if (std::exchange(queue_probes_->is_probe_due, false))
-    AppendQueueProbe(/*wakes_hosts=*/!has_receive_timestamps);
+  if (std::exchange(queue_probes_->is_probe_due, false)) {
+    // A wait in a socket is subtracted from the sample, and only delays it.
+    AppendQueueProbe(!queue_probes_->has_receive_timestamps ||
+                     queue_probes_->estimator.GetBaseRoundTrip() < kMinRoundTripWithoutWake);
+  }
   for (const auto& [probe, arrival_time] : queue_probes_->received_probes) {
     wire::Control reply;
     reply.set_urgent_pong(probe);

@@ -49,10 +49,10 @@ class ProbingHost final : public Network {
 
 class QueueProbeTest : public testing::Test {
  protected:
-  void ExchangeProbe(bool expects_wake) {
-    clock_.Advance(1ms);
+  void ExchangeProbe(bool expects_wake, Duration round_trip = 2ms) {
     source_.GetLink().ProbeQueue();
     EXPECT_EQ(source_.FlushAndCheckWake(), expects_wake);
+    clock_.Advance(round_trip);
     destination_.GetLink().OnQueueProbe(source_.last_control);
     EXPECT_EQ(destination_.FlushAndCheckWake(), expects_wake);
     source_.GetLink().OnQueueProbeReply(destination_.last_control);
@@ -67,6 +67,11 @@ class QueueProbeTest : public testing::Test {
 TEST_F(QueueProbeTest, ProbeWakesNeitherHostOnceBothAreKnownToHaveReceiveTimestamps) {
   ExchangeProbe(/*expects_wake=*/true);
   ExchangeProbe(/*expects_wake=*/false);
+}
+
+TEST_F(QueueProbeTest, ProbeWakesBothHostsOnAShortPath) {
+  ExchangeProbe(/*expects_wake=*/true, 100us);
+  ExchangeProbe(/*expects_wake=*/true, 100us);
 }
 
 TEST_F(QueueProbeTest, ProbeWakesBothHostsIfOneLacksReceiveTimestamps) {

@@ -35,7 +35,8 @@ class SharedPayload::BlockPool {
   }
 
   std::unique_ptr<Block> TakeFilled(ByteSpan bytes) {
-    if (staging_block_ != nullptr && bytes.data() == GetStagingBuffer()) return std::move(staging_block_);
+    if (staging_block_ != nullptr && bytes.data() == GetStagingBuffer())
+      return std::move(staging_block_);
     std::unique_ptr<Block> block = Take();
     std::copy_n(bytes.data(), bytes.size(), AlignStorage(block->storage.get()));
     return block;

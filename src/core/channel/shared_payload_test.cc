@@ -19,7 +19,8 @@ TEST(SharedPayloadTest, FirstPayloadTakesOverTheStagingBufferAndASecondCopiesIt)
 
   std::ranges::fill(SharedPayload::GetStagingBuffer(), 'c');
   for (const SharedPayload* payload : {&first, &second}) {
-    EXPECT_EQ(std::count(payload->GetData(), payload->GetData() + buffer.size(), 'a'), buffer.size());
+    EXPECT_EQ(std::count(payload->GetData(), payload->GetData() + buffer.size(), 'a'),
+              buffer.size());
   }
 }
 
