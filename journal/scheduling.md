@@ -46,6 +46,19 @@ A background thread posted to the host loop under a mutex, and woke the loop whi
 for a thread that no longer had one. Posting is now lock-free. I suspected this of causing 500 ms stalls in one scheduler group, but the
 handshakes were the cause, and no gain of its own was measured.
 
+## A loop that stayed in `SCHED_BATCH`
+
+A loop with a long interval [gave up its short slice, and took `SCHED_BATCH`](batching.md#when-cores-are-short). Beside other busy programs it then waited for the 4 ms tick at each wake-up, which kept its interval long.
+Beside compilers, the example backend's longest request had a median of 18.7 ms in one run, against 3.4 and 4.4 with a loop that was never suspended.
+
+The loop now gives up only the slice. That form was measured where suspension is meant to help: `rack-drain` with 35 hosts and guests of 6 MiB, which saturates 12 cores of a Xeon. Three alternating runs, in ms:
+
+| | stall p50 | stall p99 | blackout p99 | the warm-up's p50, which shows the machine's drift |
+| --- | --- | --- | --- | --- |
+| 0.6.0, the only one with link-time optimization | 8.0, 7.7, 8.0 | 15, 18, 16 | 9.3, 10.6, 10.5 | 0.94, 0.71, 0.61 |
+| `SCHED_BATCH` | 9.3, 8.5, 7.0 | 17, 20, 17 | 10.8, 10.9, 8.0 | 1.02, 0.55, 0.70 |
+| **Only the normal slice** | 8.6, 8.4, 5.8 | 19, 17, 15 | 10.6, 10.6, 6.7 | 0.75, 0.81, 0.50 |
+
 ## What remains
 
 In `quarter-rack` and the storm, a scheduler trace showed the waits above 0.6 ms: half behind another host loop while 11 to 13 cores were

@@ -14,9 +14,7 @@ std::thread CreateThread(std::string name, ThreadPriority priority, const CoreSe
   sigset_t old_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &old_signals);
-  const bool was_suspended = SetPromptnessSuspended(false);
-  const absl::Cleanup restore_caller = [&] {
-    if (was_suspended) SetPromptnessSuspended(true);
+  const absl::Cleanup restore_signals = [&] {
     pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);
   };
   std::thread thread([name = std::move(name), priority, body = std::move(body)] {

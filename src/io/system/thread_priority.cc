@@ -59,19 +59,17 @@ void SetThreadPriority(ThreadPriority priority) {
   }
 }
 
-bool SetPromptnessSuspended(bool is_suspended) {
+// Under SCHED_BATCH, a loop beside busy programs would wait for a tick at each wake-up, and that
+// wait would keep it suspended (journal/scheduling.md).
+void SetPromptnessSuspended(bool is_suspended) {
   SchedulerAttributes attributes;
-  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return false;
-  const bool was_suspended = attributes.policy == SCHED_BATCH;
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
   if ((attributes.flags & kResetOnForkFlag) == 0 || attributes.nice < 0 ||
-      (!was_suspended && attributes.policy != SCHED_OTHER)) {
-    return false;
+      attributes.policy != SCHED_OTHER) {
+    return;
   }
-  if (is_suspended == was_suspended) return was_suspended;
-  attributes.policy = is_suspended ? SCHED_BATCH : SCHED_OTHER;
   attributes.runtime_nanoseconds = is_suspended ? 0 : kPromptSlice.count();
   syscall(SYS_sched_setattr, 0, &attributes, 0);
-  return was_suspended;
 }
 
 }  // namespace cutover

@@ -21,9 +21,8 @@ enum class ThreadPriority : uint8_t {
 // Applies to the calling thread, whose priority must be kNormal.
 void SetThreadPriority(ThreadPriority priority);
 
-// While suspended, a kPrompt thread has the normal slice and does not preempt other threads when it
-// wakes, which threads that it starts would inherit. Returns the earlier state. It applies to the
-// calling thread, and does nothing at other priorities.
-bool SetPromptnessSuspended(bool is_suspended);
+// While suspended, a kPrompt thread has the normal slice. It applies to the calling thread, and
+// does nothing at other priorities.
+void SetPromptnessSuspended(bool is_suspended);
 
 }  // namespace cutover

@@ -27,15 +27,15 @@ TEST(ThreadPriorityTest, PromptThreadKeepsItsNiceLevelAndStartsOtherKindsOfThrea
   }).join();
 }
 
-TEST(ThreadPriorityTest, OnlyAPromptThreadIsSuspended) {
+TEST(ThreadPriorityTest, SuspendedThreadKeepsAPolicyThatPreempts) {
   std::jthread([] {
     SetPromptnessSuspended(true);
     EXPECT_EQ(sched_getscheduler(0), SCHED_OTHER);
     SetThreadPriority(ThreadPriority::kPrompt);
-    EXPECT_FALSE(SetPromptnessSuspended(true));
-    EXPECT_EQ(sched_getscheduler(0), SCHED_BATCH | SCHED_RESET_ON_FORK);
-    EXPECT_TRUE(SetPromptnessSuspended(false));
-    EXPECT_EQ(sched_getscheduler(0), SCHED_OTHER | SCHED_RESET_ON_FORK);
+    for (const bool is_suspended : {true, false}) {
+      SetPromptnessSuspended(is_suspended);
+      EXPECT_EQ(sched_getscheduler(0), SCHED_OTHER | SCHED_RESET_ON_FORK);
+    }
   }).join();
 }
 
