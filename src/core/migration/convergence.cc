@@ -91,7 +91,10 @@ Decision ChooseStep(RoundHistory history, const RoundResult& round,
   const bool is_last_round = round.is_guest_paused
                                  ? has_stalled || !is_short || size_bytes <= budget_bytes / 2
                                  : has_stalled && !can_continue_inline;
-  const bool fits = size_bytes <= accepted_bytes || (is_last_round && size_bytes <= budget_bytes);
+  // Each further long round would only add to the backlog of the streams that are slowed.
+  const uint64_t max_bytes =
+      round.are_logs_limited && !is_short ? round.max_access_bytes : budget_bytes;
+  const bool fits = size_bytes <= accepted_bytes || (is_last_round && size_bytes <= max_bytes);
   return {fits ? Step::kCut : next_round, history};
 }
 

@@ -42,6 +42,8 @@ struct RoundResult {
   uint64_t max_guest_bytes = 0;
   // The size of the whole pages that peers have written to.
   uint64_t peer_page_bytes = 0;
+  // Whether a LogConvergence slows the VM's own streams.
+  bool are_logs_limited = false;
 };
 
 // What the rounds so far have shown. A round has stalled if it has not shrunk the remainder.

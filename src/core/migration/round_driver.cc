@@ -295,7 +295,8 @@ RoundResult RoundDriver::MeasureRound() const {
                           domain.GetUnexportedAccessBytes(),
           .max_access_bytes = GetMaxAccessBytes(),
           .max_guest_bytes = GetMaxGuestBytes(),
-          .peer_page_bytes = uint64_t{log.GetPeerPages().GetCount()} * kPageSize};
+          .peer_page_bytes = uint64_t{log.GetPeerPages().GetCount()} * kPageSize,
+          .are_logs_limited = domain.GetEndpoint().GetUnexportedLogLimit() != UINT64_MAX};
 }
 
 void RoundDriver::StartRound() {
