@@ -25,9 +25,13 @@ constexpr double kOverflowLossCount = 2.2;
 constexpr double kInitialLimitBytes = 2 * kMaxPacketBytes;
 constexpr double kMinLimitBytes = 4096;
 
+// With this multiple of its ordinary rate, a link ends any backlog.
+constexpr double kCatchUpGain = 1.125;
 // A queue that exceeds the target by 10 ms for 25 ms, or by less for longer, although the delay
 // limit is the least. Pages and other links' backlogs yield sooner.
 constexpr double kMaxExcessSquareSeconds = 0.01 * 0.025;
+// The link's own queue needs several round trips to drain, however long it is.
+constexpr int kMinExcessRoundTrips = 6;
 constexpr Duration kSuspensionTime = 1s;
 
 constexpr double kProbesPerWindow = 8;
@@ -38,7 +42,7 @@ constexpr double kMaxBytesPerProbe = 4 * kMaxPacketBytes;
 
 BacklogWindow::BacklogWindow(double bytes_per_second, Duration round_trip, TimePoint now)
     : delay_limit_bytes_(kInitialLimitBytes),
-      guaranteed_bytes_per_second_(bytes_per_second),
+      guaranteed_bytes_per_second_(kCatchUpGain * bytes_per_second),
       last_loss_time_(now),
       last_reply_time_(now),
       base_round_trip_(round_trip) {}
@@ -140,8 +144,10 @@ bool BacklogWindow::AccumulateExcess(double excess_seconds, const Reply& reply, 
   if (IsSuspended() || (excess_seconds > 0 && delay_limit_bytes_ > kMinLimitBytes)) return false;
   if (excess_square_seconds_ == 0 || reply.round_trip < min_excess_round_trip_)
     min_excess_round_trip_ = reply.round_trip;
-  excess_square_seconds_ =
-      std::max(excess_square_seconds_ + (excess_seconds * ToSeconds(interval)), 0.0);
+  const double max_excess_seconds =
+      kMaxExcessSquareSeconds / (kMinExcessRoundTrips * ToSeconds(reply.round_trip));
+  excess_square_seconds_ += std::min(excess_seconds, max_excess_seconds) * ToSeconds(interval);
+  excess_square_seconds_ = std::max(excess_square_seconds_, 0.0);
   if (excess_square_seconds_ < kMaxExcessSquareSeconds) return false;
   excess_square_seconds_ = 0;
   return true;

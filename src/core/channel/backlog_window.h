@@ -18,7 +18,8 @@ namespace cutover {
 // A delay may also be noise or another tenant's queue, and two rules keep that from starving a
 // link:
 //
-// - The rate that it carried before its streams were late stays guaranteed. Late streams get what
+// - A little more than it carried before its streams were late stays guaranteed. Late streams get
+// what
 //   the timely ones leave of it, on top of the limit.
 // - If the queue stays at the least limit, yielding helps nobody. A steady one then counts as
 //   the path's own delay, and any other suspends the window for a while.

@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kRoundTrip = 300us;
 constexpr Duration kStep = 10us;
 constexpr double kBytesPerSecond = 1.25e9;
-// The logs of a link's streams bound its bytes in flight if the window does not.
-constexpr uint64_t kLogBytes = 16 << 20;
 
 // Links with endless backlogs, and one bottleneck.
 class BacklogWindowTest : public testing::Test {
@@ -69,7 +67,7 @@ class BacklogWindowTest : public testing::Test {
   // Returns the time that the bottleneck needs for them.
   Duration SendPackets(Sender& sender) {
     Duration busy_time{};
-    while (sender.window.HasRoom() && sender.sent_bytes - sender.confirmed_bytes < kLogBytes) {
+    while (sender.window.HasRoom() && sender.sent_bytes - sender.confirmed_bytes < log_bytes_) {
       const uint32_t size_bytes = sender.window.GetFrameBytes();
       sender.window.AddSentBytes(size_bytes, /*is_late=*/true);
       sender.sent_bytes += size_bytes;
@@ -96,6 +94,8 @@ class BacklogWindowTest : public testing::Test {
   TimePoint idle_time_{};
   Duration foreign_delay_{};
   Duration buffer_delay_ = 1s;
+  // The logs of a link's streams bound its bytes in flight if the window does not.
+  uint64_t log_bytes_ = 16 << 20;
   uint64_t drop_count_ = 0;
   std::deque<Sender> senders_;
   BacklogWindow& window_ = AddSender(kRoundTrip).window;
@@ -112,7 +112,7 @@ TEST_F(BacklogWindowTest, YieldsToAnotherSendersQueueOnlyForAWhile) {
   foreign_delay_ = 3ms;
   RunFor(30ms);
   EXPECT_LT(RunFor(50ms).utilization, 0.05);
-  RunFor(300ms);
+  RunFor(200ms);
   EXPECT_GT(RunFor(200ms).utilization, 0.6);
 }
 
@@ -155,6 +155,20 @@ TEST_F(BacklogWindowTest, QueueDrainsOnceANoisyPathIsQuietAgain) {
   const Measurement measurement = RunFor(200ms);
   EXPECT_GT(measurement.utilization, 0.9);
   EXPECT_LT(measurement.max_queue_delay, 1500us);
+}
+
+TEST_F(BacklogWindowTest, QueueOfASuspensionDoesNotCauseTheNext) {
+  senders_.clear();
+  AddSender(kRoundTrip, 0.4 * kBytesPerSecond);
+  log_bytes_ = 64 << 20;
+  RunFor(10ms);
+  for (int step = 0; step < 100; ++step) {
+    foreign_delay_ = 10ms + (step % 7 * 1ms);
+    RunFor(2ms);
+  }
+  foreign_delay_ = {};
+  EXPECT_GT(RunFor(1300ms).max_queue_delay, 40ms);
+  EXPECT_LT(RunFor(1s).max_queue_delay, 1500us);
 }
 
 TEST_F(BacklogWindowTest, CongestionLowersAGuaranteeThatThePathDoesNotCarry) {
@@ -208,7 +222,7 @@ TEST_F(BacklogWindowTest, LateStreamsGetWhatTimelyOnesLeaveOfTheGuarantee) {
   window.AddSentBytes(500'000, /*is_late=*/true);
   window.OnProbeSent(now_ + 10ms);
   EXPECT_TRUE(window.HasRoom());
-  window.AddSentBytes(600'000, /*is_late=*/false);
+  window.AddSentBytes(700'000, /*is_late=*/false);
   EXPECT_FALSE(window.HasRoom());
 }
 
