@@ -96,6 +96,8 @@ class Link {
   void SendPing(TimePoint now);
   // True if a ping that was sent after `time` has been answered.
   bool HasPongAfter(TimePoint time) const { return round_trip_.IsOvertaken(time); }
+  // True if all that was sent until `time` has arrived or is lost.
+  bool HasDelivered(TimePoint time) const { return HasPongAfter(time + GetReorderWindow()); }
   // Before this time, Probe does nothing.
   TimePoint GetNextProbeTime() const;
   TimePoint GetLastHeard() const { return is_local_ ? kNever : last_heard_; }

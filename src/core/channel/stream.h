@@ -102,7 +102,8 @@ class Stream {
   // Sends the whole log and the cached results again, or fails the log if the remote VM is gone.
   void OnRouteChanged();
 
-  // Sends the transmitted operations in `gaps` again, each at most once between two timeouts.
+  // Sends the transmitted operations in `gaps` again, each at most once until a timeout, or a
+  // pong shows that the copies were lost too.
   // They replace the gaps that still wait for room.
   void Retransmit(std::vector<SequenceRange> gaps);
 
@@ -150,6 +151,8 @@ class Stream {
   void FetchResults(const std::vector<SequenceRange>& gaps, TimePoint now);
   void RepeatResults(SequenceRange duplicates, TimePoint now);
   void RetransmitOldest(Sequence last);
+  // True if a pong shows a loss before the timeout has passed.
+  bool IsOvertaken(const Link& link) const;
   // For a stream whose timeout has passed.
   bool IsLossLikely(const Link& link, TimePoint now) const;
   void WriteOperations(Link& link, uint32_t window_bytes, uint32_t turn_bytes, TimePoint now);
@@ -230,8 +233,9 @@ class Stream {
   std::unique_ptr<ReorderBuffer> held_acknowledgments_;
   ResultCache results_;
 
-  // The highest operation that has been sent again since the last timeout.
+  // The highest operation that has been sent again since then, and when the latest was.
   Sequence last_retransmitted_ = 0;
+  TimePoint retransmit_time_{};
   // The same for an operation that was applied, and whose result is missing.
   Sequence last_fetched_ = 0;
   Sequence exported_sequence_ = 0;

@@ -130,6 +130,8 @@ void Stream::ReportGaps(TimePoint now) {
 
 void Stream::Retransmit(std::vector<SequenceRange> gaps) {
   if (!endpoint_.IsOpen() || route_.link == nullptr) return;
+  // What is still missing after a later ping has arrived was lost again.
+  if (route_.link->HasDelivered(retransmit_time_)) last_retransmitted_ = 0;
   lost_ranges_ = std::move(gaps);
   is_timeout_probe_due_ = false;
   QueueOnLink();
@@ -163,6 +165,7 @@ void Stream::WriteRetransmissions(TimePoint now) {
 Sequence Stream::WriteRange(SendLog::Cursor& cursor, SequenceRange range, TimePoint now) {
   if (range.first == log_.GetAcknowledged() + 1) timer_start_ = now;
   sampled_sequence_ = 0;
+  retransmit_time_ = now;
   WriteFrame(endpoint_.GetEpoch(), range.first, now, [&](ByteQueue& packet, StreamHeader& header) {
     WriteResults(packet, header);
     header.operation_count = log_.Retransmit(cursor, range, packet, kMaxPacketBytes);
@@ -170,13 +173,23 @@ Sequence Stream::WriteRange(SendLog::Cursor& cursor, SequenceRange range, TimePo
   return log_.GetAcknowledged() + cursor.count;
 }
 
+// An acknowledgment leaves with the pong of any later ping, though the pings of the same flush may
+// precede the frame. It may also be held, as in a handoff of several round trips, so only a first
+// repeat on a short path relies on that.
+bool Stream::IsOvertaken(const Link& link) const {
+  return timeout_count_ == 0 && log_.HasTransmitted() &&
+         link.GetRoundTrip() < endpoint_.GetContext().options.min_retransmit_timeout / 4 &&
+         link.HasDelivered(timer_start_ + 1us);
+}
+
 bool Stream::IsLossLikely(const Link& link, TimePoint now) const {
   if (!log_.HasTransmitted() || (!lost_ranges_.empty() && !HasRoom(link))) return false;
   // Toward a silent host, one probe per link stands in for the logs of all its streams.
   if (timeout_count_ > 0 && link.GetLastHeard() <= timer_start_) return false;
   // Frames that have waited no longer than the latest ping did are only late.
-  return now - timer_start_ >=
-         link.GetLatestRoundTrip() + endpoint_.GetContext().options.min_retransmit_timeout;
+  return IsOvertaken(link) ||
+         now - timer_start_ >=
+             link.GetLatestRoundTrip() + endpoint_.GetContext().options.min_retransmit_timeout;
 }
 
 bool Stream::CheckTimeout(TimePoint now) {
@@ -194,7 +207,7 @@ bool Stream::CheckTimeout(TimePoint now) {
     const Duration base = link->GetRetransmitTimeout();
     const Duration timeout = std::max(
         base, std::min(base * (1 << timeout_count_), context.options.max_retransmit_timeout));
-    if (now - timer_start_ < timeout) return true;
+    if (now - timer_start_ < timeout && !IsOvertaken(*link)) return true;
     const RetryBudget& budget = router.GetLinks().GetRetryBudget();
     if (IsLossLikely(*link, now) &&
         (timeout_count_ == 0 ||

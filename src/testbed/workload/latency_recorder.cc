@@ -34,6 +34,8 @@ Duration GetSlowThreshold(const Scenario& scenario) {
   Duration excess = 10ms;
   for (const ScenarioFault& fault : scenario.faults) {
     if (fault.action == FaultAction::kDelay) excess = std::min(excess, fault.delay);
+    // Many losses are repaired before the timeout.
+    if (fault.action == FaultAction::kLoss) excess = std::min<Duration>(excess, 5ms);
   }
   return scenario.cluster.round_trip + std::max<Duration>(excess, 1ms);
 }
