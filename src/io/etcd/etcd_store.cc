@@ -35,8 +35,8 @@ void StoreBackend::Commit(PendingTransaction pending) {
 
 void StoreBackend::StartWatch(const void* owner, const std::string& key,
                               const KeyValueStore::WatchCallback& on_change) {
-  watches_.try_emplace(owner, loop_, members_, standby_watches_.get(), key, request_timeout_,
-                       on_change);
+  watches_.try_emplace(owner, loop_, members_, key_reads_, standby_watches_.get(), key,
+                       request_timeout_, on_change);
 }
 
 EtcdStatistics StoreBackend::GetStatistics() const {

@@ -1,8 +1,10 @@
 #include "etcd/key_watch.h"
 
+#include <algorithm>
 #include <random>
 #include <utility>
 
+#include "directory/recovery/generation.h"
 #include "etcd/etcd_error.h"
 #include "etcd/rpc.pb.h"
 #include "etcd/transaction_batch.h"
@@ -27,24 +29,24 @@ struct KeyWatch::Session {
   pb::WatchResponse response;
 };
 
-KeyWatch::KeyWatch(CompletionLoop& loop, MemberSet& members, StandbyWatches* standby,
-                   std::string key, Duration read_timeout, KeyValueStore::WatchCallback on_change)
+KeyWatch::KeyWatch(CompletionLoop& loop, MemberSet& members, TransactionQueue& reads,
+                   StandbyWatches* standby, std::string key, Duration read_timeout,
+                   KeyValueStore::WatchCallback on_change)
     : loop_(loop),
       members_(members),
+      reads_(reads),
       key_(std::move(key)),
       read_timeout_(read_timeout),
       on_change_(std::move(on_change)),
       random_(std::random_device()()),
       restart_timer_(loop.GetTimers(),
-                     [this] {
-                       members_.AdmitRetry() ? ReadKey(members_.GetCurrentMember())
-                                             : RestartLater();
-                     }),
+                     [this] { members_.AdmitRetry() ? ReadKey() : RestartLater(); }),
       standby_(standby),
-      lag_timer_(loop.GetTimers(), [this] { ReadKey(ahead_member_index_); }) {
+      lag_timeout_(kMaxLag),
+      lag_timer_(loop.GetTimers(), [this] { ReadKeyFromAheadMember(); }) {
   if (standby_ != nullptr)
     standby_id_ = standby_->AddKey(key_, std::bind_front(&KeyWatch::OnStandbyChange, this));
-  ReadKey(members_.GetCurrentMember());
+  ReadKey();
 }
 
 KeyWatch::~KeyWatch() {
@@ -56,11 +58,12 @@ void KeyWatch::OnStandbyChange(size_t member_index, Revision revision) {
   if (revision <= (lag_timer_.IsActive() ? ahead_revision_ : revision_)) return;
   ahead_member_index_ = member_index;
   ahead_revision_ = revision;
-  lag_timer_.StartNoLaterThan(loop_.GetTimers().Now() + kMaxLag);
+  lag_timer_.StartNoLaterThan(loop_.GetTimers().Now() + lag_timeout_);
 }
 
 void KeyWatch::Report(Revision revision, const std::optional<KeyValue>& entry) {
   revision_ = revision;
+  lag_timeout_ = kMaxLag;
   if (lag_timer_.IsActive())
     revision_ >= ahead_revision_ ? lag_timer_.Stop() : lag_timer_.StartAfter(kMaxLag);
   on_change_(entry);
@@ -70,11 +73,29 @@ void KeyWatch::LeaveMember(size_t index) {
   if (session_ && session_->member_index == index) RestartLater();
 }
 
-void KeyWatch::ReadKey(size_t member_index) {
+void KeyWatch::StartSession(size_t member_index) {
   CloseSession();
   restart_timer_.Stop();
   session_ = std::make_shared<Session>();
   session_->member_index = member_index;
+}
+
+void KeyWatch::ReadKey() {
+  StartSession(members_.GetCurrentMember());
+  const auto on_result = [this, weak_session = std::weak_ptr(session_)](
+                             const absl::StatusOr<TransactionResult>& result) {
+    if (weak_session.expired()) return;
+    if (!result.ok()) return RestartLater();
+    session_->member_index = members_.GetCurrentMember();
+    Report(result->revision, result->GetEntry(0));
+    OpenStream(result->revision + 1);
+  };
+  reads_.Push({{.on_success = {StoreOperation::Get(key_)}}, session_, on_result});
+}
+
+void KeyWatch::ReadKeyFromAheadMember() {
+  lag_timeout_ = std::min(2 * lag_timeout_, read_timeout_);
+  StartSession(ahead_member_index_);
   pb::RangeRequest request;
   request.set_key(key_);
   members_.Call<pb::RangeResponse>(
@@ -92,7 +113,9 @@ void KeyWatch::ReadKey(size_t member_index) {
 
 void KeyWatch::OpenStream(Revision start_revision) {
   // With this, a member that is cut off from its leader ends the stream instead of falling silent.
-  RequireLeader(session_->context);
+  // But so does each election, and the standby reveals that member too. The generation's watch must
+  // start again after an election, which may have lost writes.
+  if (standby_ == nullptr || key_ == kGenerationKey) RequireLeader(session_->context);
   session_->stream =
       grpc::TemplatedGenericStub<pb::WatchRequest, pb::WatchResponse>(
           members_.GetChannel(session_->member_index))

@@ -10,6 +10,7 @@
 #include "directory/store/key_value_store.h"
 #include "etcd/member_set.h"
 #include "etcd/standby_watches.h"
+#include "etcd/transaction_queue.h"
 
 namespace cutover {
 
@@ -18,8 +19,9 @@ namespace cutover {
 class KeyWatch {
  public:
   // Unless `standby` is null, it also starts again on a member that is ahead of its own.
-  KeyWatch(CompletionLoop& loop, MemberSet& members, StandbyWatches* standby, std::string key,
-           Duration read_timeout, KeyValueStore::WatchCallback on_change);
+  KeyWatch(CompletionLoop& loop, MemberSet& members, TransactionQueue& reads,
+           StandbyWatches* standby, std::string key, Duration read_timeout,
+           KeyValueStore::WatchCallback on_change);
   KeyWatch(const KeyWatch&) = delete;
   KeyWatch& operator=(const KeyWatch&) = delete;
   ~KeyWatch();
@@ -30,7 +32,10 @@ class KeyWatch {
  private:
   struct Session;
 
-  void ReadKey(size_t member_index);
+  // The reads of watches that start together share a request.
+  void ReadKey();
+  void ReadKeyFromAheadMember();
+  void StartSession(size_t member_index);
   void OnStandbyChange(size_t member_index, Revision revision);
   void Report(Revision revision, const std::optional<KeyValue>& entry);
   void OpenStream(Revision start_revision);
@@ -42,6 +47,7 @@ class KeyWatch {
 
   CompletionLoop& loop_;
   MemberSet& members_;
+  TransactionQueue& reads_;
   std::string key_;
   Duration read_timeout_;
   KeyValueStore::WatchCallback on_change_;
@@ -56,6 +62,8 @@ class KeyWatch {
   // While `lag_timer_` is active: a member that has a later change, and its revision.
   size_t ahead_member_index_ = 0;
   Revision ahead_revision_ = 0;
+  // It doubles while the watch stays behind, so that a slow read can end.
+  Duration lag_timeout_;
   Timer lag_timer_;
 };
 

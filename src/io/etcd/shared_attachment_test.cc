@@ -36,6 +36,20 @@ class AttachedConnection {
     while (SteadyClock().Now() < end_time) ASSERT_EQ(WriteKey(), id);
   }
 
+  void WatchKey() {
+    watch_ = loop_.GetStore().Watch("key", [this](const auto& entry) {
+      watched_revision_ = entry.value_or(KeyValue()).revision;
+    });
+  }
+
+  // Makes no request meanwhile.
+  Revision WaitForWatchedRevision(Revision revision, Duration timeout) {
+    bool has_timed_out = false;
+    const RequestHandle timer = client_.Schedule(timeout, [&] { has_timed_out = true; });
+    loop_.RunUntil([&] { return has_timed_out || watched_revision_ >= revision; });
+    return watched_revision_;
+  }
+
  private:
   static std::unique_ptr<EtcdClient> Connect(EtcdOptions options, const std::string& name) {
     options.attachment = AttachmentOptions{.host_name = name};
@@ -47,6 +61,8 @@ class AttachedConnection {
   std::unique_ptr<EtcdClient> etcd_;
   StoreLoop loop_{*etcd_};
   StoreClient client_{loop_.GetStore(), loop_.GetTimers(), 1};
+  RequestHandle watch_;
+  Revision watched_revision_ = 0;
 };
 
 // gRPC reconnects within 1.2 s, and a stream that a member refuses is opened again in 250 ms.
@@ -64,6 +80,22 @@ TEST(SharedAttachmentTest, RollingRestartAndAPausedMemberKeepTheGeneration) {
     ASSERT_EQ(cluster->KillNode(name), absl::OkStatus());
     EXPECT_EQ(connection.WriteKey(), id);
     ASSERT_EQ(cluster->RestartNode(name), absl::OkStatus());
+  }
+}
+
+// Keepalive would end the silent connection only after 10 s.
+TEST(SharedAttachmentTest, IdleWatchFollowsItsKeyWhileAnyOneMemberIsPaused) {
+  TestEtcdCluster cluster(3);
+  AttachedConnection writer(cluster->GetEtcdOptions());
+  writer.WriteKey();
+  AttachedConnection watcher(cluster->GetEtcdOptions(), "birch");
+  watcher.WatchKey();
+  watcher.WaitForWatchedRevision(INT64_MAX, kReconnectDuration);
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_EQ(cluster->SignalNode(GetMemberName(index), SIGSTOP), absl::OkStatus());
+    const Revision revision = GetValueOrAbort(writer.TryWrite(60s)).revision;
+    EXPECT_GE(watcher.WaitForWatchedRevision(revision, 4s), revision);
+    ASSERT_EQ(cluster->SignalNode(GetMemberName(index), SIGCONT), absl::OkStatus());
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
 #include <set>
 
 #include "directory/records/liveness_challenge.h"
@@ -115,6 +116,24 @@ TEST_F(AttachedStoreTest, LargeFleetOnASlowStoreJoinsOneGeneration) {
     ASSERT_TRUE(GetAttachment(*host).is_attached);
     ASSERT_EQ(EncodeGenerationId(host->client.GetGenerationId()), id);
   }
+}
+
+TEST_F(AttachedStoreTest, OneListenerRemainsAfterManyHostsHaveVouched) {
+  for (int index = 0; index < 100; ++index) CreateAttachedHost("h" + std::to_string(index));
+  first_.store.SetFault(MemoryStore::Fault::kLoseRequests);
+  for (const std::unique_ptr<TestHost>& host : hosts_) host->store.SetLatency(200ms);
+  CreateAttachedHost("first-late");
+  RunFor(10s);
+  const auto count_commits = [&] {
+    uint64_t count = 0;
+    for (const std::unique_ptr<TestHost>& host : hosts_ | std::views::drop(1))
+      count += host->store.GetCommitCount();
+    return count;
+  };
+  const uint64_t commit_count = count_commits();
+  ASSERT_TRUE(database_.Execute(CreatePut("/cutover/attachments/signal")).ok());
+  RunFor(1s);
+  EXPECT_THAT(count_commits() - commit_count, testing::AllOf(testing::Ge(1), testing::Le(4)));
 }
 
 TEST_F(AttachedStoreTest, RequestBacksOffWhileAVoucherAnswersOthers) {

@@ -30,7 +30,7 @@ constexpr Duration kMaxFallbackDelay = 300ms;
 constexpr double kMaxFleetSize = 4096;
 // Between two rounds of one voucher, so that requests share a transaction.
 constexpr Duration kRoundInterval = 5ms;
-constexpr int64_t kRequestsPerRound = (kMaxTransactionOperations - 2) / 2;
+constexpr int64_t kRequestsPerRound = 512;
 
 std::string EncodeAttachment(uint64_t nonce, GenerationId generation) {
   records::AttachmentRecord record;
@@ -89,9 +89,11 @@ void AttachmentRequest::Poll() {
 void AttachmentRequest::SchedulePoll() {
   step_ = client_.Schedule(kPollInterval, [this] {
     if (!is_broadcast_pending_) {
-      broadcast_ = client_.Commit({.compares = {Compare::RevisionEquals(kBroadcastKey, 0)},
-                                   .on_success = {StoreOperation::Put(kBroadcastKey, "")}},
-                                  kNoTimeout, [](const auto& /*result*/) {});
+      broadcast_ =
+          client_.Commit({.compares = {Compare::RevisionEquals(kBroadcastKey, 0),
+                                       Compare::RevisionEquals(kProgressKey, progress_revision_)},
+                          .on_success = {StoreOperation::Put(kBroadcastKey, "")}},
+                         kNoTimeout, [](const auto& /*result*/) {});
     }
     Poll();
   });
@@ -175,6 +177,7 @@ void AttachmentRequest::StartGeneration(Revision id_revision, const Generation& 
 Voucher::Voucher(StoreClient& client, bool is_listener)
     : client_(client),
       fallback_timer_(client.GetTimers(), [this] { ReadRequests(); }),
+      token_(std::to_string(client.GetRandom().DrawBits())),
       broadcast_watch_(client.GetStore().Watch(
           kBroadcastKey, [this](const std::optional<KeyValue>& entry) { OnBroadcast(entry); })) {
   if (is_listener) Listen();
@@ -197,7 +200,7 @@ void Voucher::ReadRequests() {
   const std::string prefix(kRequestPrefix);
   Transaction transaction{
       .on_success = {StoreOperation::GetRange(prefix, GetPrefixEnd(prefix), kRequestsPerRound),
-                     StoreOperation::Get(kBroadcastKey)}};
+                     StoreOperation::Get(kBroadcastKey), StoreOperation::Get(kProgressKey)}};
   transaction.RequireLog();
   step_ = client_.Commit(std::move(transaction), kNoTimeout,
                          [this](const absl::StatusOr<TransactionResult>& result) {
@@ -205,7 +208,8 @@ void Voucher::ReadRequests() {
                          });
 }
 
-// An answer stays true for good, so a late copy of it needs no compare.
+// An answer stays true for good, so safety needs no compare. This one lets only one of several
+// vouchers write and go on listening, or each request would wake every host that has ever answered.
 void Voucher::WriteAnswers(const TransactionResult& requests) {
   Transaction transaction;
   for (const KeyValue& entry : requests.results[0].entries) {
@@ -215,15 +219,28 @@ void Voucher::WriteAnswers(const TransactionResult& requests) {
     transaction.on_success.push_back(
         StoreOperation::Put(GetAnswerKey(entry.key.substr(kRequestPrefix.size())),
                             EncodeAttachment(request->nonce(), requests.generation.id)));
-    Listen();
   }
-  if (!transaction.on_success.empty())
-    transaction.on_success.push_back(StoreOperation::Put(kProgressKey, ""));
+  const bool has_answers = !transaction.on_success.empty();
+  if (has_answers) {
+    transaction.compares = {
+        Compare::RevisionEquals(kProgressKey, requests.GetEntry(2).value_or(KeyValue()).revision)};
+    transaction.on_success.push_back(StoreOperation::Put(kProgressKey, token_));
+    transaction.on_failure = {StoreOperation::Get(kProgressKey)};
+  }
   if (requests.GetEntry(1)) transaction.on_success.push_back(StoreOperation::Delete(kBroadcastKey));
   if (transaction.on_success.empty()) return FinishRound();
   has_new_requests_ |= requests.results[0].has_more;
   step_ = client_.Commit(std::move(transaction), kNoTimeout,
-                         [this](const auto& /*result*/) { FinishRound(); });
+                         [this, has_answers](const absl::StatusOr<TransactionResult>& result) {
+                           if (result.ok() && !result->succeeded &&
+                               result->GetEntry(0).value_or(KeyValue()).value != token_) {
+                             signal_watch_ = nullptr;
+                             has_new_requests_ = false;
+                           } else if (has_answers) {
+                             Listen();
+                           }
+                           FinishRound();
+                         });
 }
 
 void Voucher::FinishRound() {

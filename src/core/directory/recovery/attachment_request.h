@@ -81,10 +81,10 @@ class AttachmentRequest {
   RequestHandle broadcast_;
 };
 
-// Answers the requests of other processes. One that has answered a request, or started the
-// generation, is a listener and answers at once. The others watch only a key that a request writes
-// if no listener has answered, so that a host's start does not wake the fleet. `client` must be
-// attached. It has StoreClient's thread.
+// Answers the requests of other processes. The one that has written the last answers, or started
+// the generation, is the listener and answers at once. The others watch only a key that a request
+// writes if no listener has answered, so that a host's start does not wake the fleet. `client` must
+// be attached. It has StoreClient's thread.
 class Voucher {
  public:
   Voucher(StoreClient& client, bool is_listener);
@@ -100,6 +100,8 @@ class Voucher {
 
   StoreClient& client_;
   Timer fallback_timer_;
+  // The value that it writes to the progress key.
+  std::string token_;
   bool is_reading_ = false;
   bool has_new_requests_ = false;
   RequestHandle signal_watch_;

@@ -15,6 +15,8 @@ namespace {
 constexpr const char* kOpenerKey = "/cutover/recovery/opener";
 constexpr Duration kRenewalInterval = 200ms;
 constexpr Duration kMinPollInterval = 1s;
+constexpr int kPollBackoffFactor = 10;
+constexpr Duration kMaxPollBackoff = 10s;
 constexpr Duration kTakeoverTimeout = 2s;
 
 bool IsEntryAwaited(const KeyValue& entry, const Generation& generation) {
@@ -47,6 +49,7 @@ void DirectoryOpener::OnAttachmentChange() {
 void DirectoryOpener::Commit(Transaction transaction,
                              void (DirectoryOpener::*on_result)(const TransactionResult&)) {
   transaction.generation = generation_;
+  commit_time_ = client_.GetTimers().Now();
   step_ = client_.Commit(std::move(transaction), kNoTimeout,
                          [this, on_result](const absl::StatusOr<TransactionResult>& result) {
                            if (result.ok()) (this->*on_result)(*result);
@@ -67,7 +70,9 @@ void DirectoryOpener::OnKeyRead(const TransactionResult& result) {
     return WriteKey(Compare::RevisionEquals(kOpenerKey, entry.revision));
   }
   const Duration jitter(client_.GetRandom().DrawBelow(kMinPollInterval.count()));
-  step_ = client_.Schedule(kMinPollInterval + jitter, [this] { ReadKey(); });
+  // Every host polls, while the store is at its busiest.
+  const Duration backoff = std::min(kPollBackoffFactor * (now - commit_time_), kMaxPollBackoff);
+  step_ = client_.Schedule(kMinPollInterval + jitter + backoff, [this] { ReadKey(); });
 }
 
 void DirectoryOpener::WriteKey(Compare condition) {

@@ -40,6 +40,8 @@ class DirectoryOpener {
   std::string token_;
   Revision key_revision_ = 0;
   TimePoint key_change_time_;
+  // When the last transaction began.
+  TimePoint commit_time_;
   // A host that had not reported at the last listing. No listing is needed until it has.
   std::optional<std::string> awaited_key_;
   Duration min_age_{};

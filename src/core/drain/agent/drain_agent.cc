@@ -276,7 +276,11 @@ class DrainAgentImpl final : public DrainAgent {
 
   void ApplyDirective() {
     // This also runs after each reconnection, when the stored usage may have been lost.
-    if (std::exchange(is_directive_known_, true)) publisher_.RequestCheck();
+    // A new directive leads to a write, whose compare shows that too.
+    if (std::exchange(is_directive_known_, true) &&
+        tracker_->GetDirective().generation() == directive_.generation()) {
+      publisher_.RequestCheck();
+    }
     directive_ = tracker_->GetDirective();
     ledger_.SetDrains(directive_);
     EnforceDirective();
@@ -348,7 +352,9 @@ class DrainAgentImpl final : public DrainAgent {
       empty_poll_interval_ = std::min(2 * empty_poll_interval_, kPollInterval);
     } else if (is_migrating ||
                std::ranges::count(vms, Residency::kSettling, &LocalVm::residency) > 0) {
-      const bool is_idle = evacuator_->IsPaced() && std::ranges::none_of(vms, IsMigrating);
+      const bool is_idle = !environment_.store.IsAvailable() ||
+                           ((evacuator_->IsPaced() || evacuator_->IsSuspended()) &&
+                            std::ranges::none_of(vms, IsMigrating));
       update_timer_.StartNoLaterThan(
           std::max(now + (is_idle ? kPacedPollInterval : kPollInterval), next_update_time_));
     }
