@@ -6,18 +6,21 @@
 #include <algorithm>
 #include <chrono>
 #include <memory>
+#include <set>
 #include <utility>
 #include <vector>
 
-#include "drain/commands/drain_client.h"
+#include "drain/commands/drain_operation.h"
 #include "drain/rollout/rollout_edits.h"
 #include "drain/rollout/rollout_estimate.h"
+#include "drain/scheduler/candidate_fleet.h"
+#include "drain/scheduler/drain_planner.h"
 
 namespace cutover {
 namespace {
 
-// Each drain's plan reads the fleet, so the number of plans times the fleet's hosts is bounded.
-constexpr size_t kMaxPlannedHostReads = 16'384;
+// Each drain's plan ranks the fleet, so the number of plans times the fleet's hosts is bounded.
+constexpr size_t kMaxRankedHostCount = 16'384;
 constexpr Duration kProbeInterval = 100ms;
 constexpr uint64_t kMaxExpectedRebootMs = std::chrono::hours(7 * 24) / 1ms;
 
@@ -28,7 +31,7 @@ class DryRun {
       : environment_(environment),
         request_(std::move(request)),
         done_(std::move(done)),
-        drains_(DrainClient::Create(environment, timeout)),
+        timeout_(timeout),
         liveness_(environment.timers, environment.probe_host,
                   environment.requester.value_or(HostRef()).name),
         step_(ReadRolloutSnapshot(environment.store, timeout,
@@ -71,32 +74,51 @@ class DryRun {
     // The first hosts must fit as the fleet is now, and the last ones are the fullest.
     const auto& steps = plan_.steps();
     const int count =
-        static_cast<int>(std::max<size_t>(kMaxPlannedHostReads / snapshot_.fleet.hosts.size(), 2));
+        static_cast<int>(std::max<size_t>(kMaxRankedHostCount / snapshot_.fleet.hosts.size(), 2));
     for (int index = 0; index < steps.size(); ++index) {
       if (index < count / 2 || index >= steps.size() - (count / 2))
-        unplanned_names_.push_back(steps[index].host());
+        planned_names_.insert(steps[index].host());
     }
-    PlanNextHost();
+    for (const auto& [name, silence] : silent_hosts)
+      snapshot_.fleet.hosts.at(name).is_reachable = false;
+    step_ = ExtendSnapshot(environment_.store, std::move(snapshot_.fleet),
+                           {std::bind_front(&DryRun::QuerySources, this),
+                            std::bind_front(&DryRun::QueryResidents, this)},
+                           timeout_, std::bind_front(&DryRun::FinishPlan, this));
   }
 
-  void PlanNextHost() {
-    if (unplanned_names_.empty()) return FinishPlan();
-    v1::StartDrainRequest request;
-    request.add_hosts(unplanned_names_.back());
-    unplanned_names_.pop_back();
-    drains_->PlanDrain(request, [this](const absl::StatusOr<v1::DrainPlan>& plan) {
-      if (!plan.ok()) return Finish(plan.status());
-      has_fitting_host_ |=
-          plan->blockers().empty() && !snapshot_.fleet.GetHost(plan->hosts(0)).IsCordoned();
-      if (!plan->blockers().empty()) blockers_.push_back(plan->blockers(0));
-      PlanNextHost();
-    });
+  SnapshotQuery QuerySources(const DrainSnapshot& fleet) const {
+    SnapshotQuery query;
+    for (const auto& [name, host] : fleet.hosts) {
+      if (host.IsDraining() || planned_names_.contains(name)) query.AddReportWithVms(name);
+    }
+    return query;
+  }
+
+  SnapshotQuery QueryResidents(const DrainSnapshot& fleet) const {
+    std::set<std::string> names;
+    for (const std::string& name : planned_names_) {
+      const DrainPlanner planner(fleet, {name}, {name}, {});
+      for (const std::string& other : ListHostsToMakeRoomOn(fleet, planner.GetPlacement()))
+        names.insert(other);
+    }
+    SnapshotQuery query;
+    for (const std::string& name : names) query.AddReportWithVms(name);
+    return query;
   }
 
   // A host that has been patched is empty, which solves a lack of memory on the others.
-  void FinishPlan() {
-    for (const v1::PlannedMove& move : blockers_) {
-      if (has_fitting_host_ && absl::StrContains(move.reason(), "too little memory")) continue;
+  void FinishPlan(const absl::StatusOr<DrainSnapshot>& fleet) {
+    if (!fleet.ok()) return Finish(fleet.status());
+    std::vector<v1::PlannedMove> blockers;
+    bool has_fitting_host = false;
+    for (const std::string& name : planned_names_) {
+      const v1::DrainPlan plan = DrainPlanner(*fleet, {name}, {name}, {}).DescribePlan();
+      has_fitting_host |= plan.fits() && !fleet->GetHost(name).IsCordoned();
+      if (!plan.fits()) blockers.push_back(plan.blockers(0));
+    }
+    for (const v1::PlannedMove& move : blockers) {
+      if (has_fitting_host && absl::StrContains(move.reason(), "too little memory")) continue;
       v1::RolloutPlan::Omission& blocker = *plan_.add_blockers();
       blocker.set_host(move.source());
       blocker.set_reason(fmt::format("VM {}: {}", move.vm(), move.reason()));
@@ -113,14 +135,12 @@ class DryRun {
   DrainEnvironment environment_;
   v1::StartRolloutRequest request_;
   ResultCallback<v1::RolloutPlan> done_;
-  std::unique_ptr<DrainClient> drains_;
+  Duration timeout_;
   HostLiveness liveness_;
   RolloutSnapshot snapshot_;
   Duration reboot_duration_{};
   v1::RolloutPlan plan_;
-  std::vector<std::string> unplanned_names_;
-  std::vector<v1::PlannedMove> blockers_;
-  bool has_fitting_host_ = false;
+  std::set<std::string> planned_names_;
   RequestHandle step_;
 };
 
