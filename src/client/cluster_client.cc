@@ -9,12 +9,15 @@
 
 #include "cutover/v1/api.pb.h"
 #include "directory/records/command_log.h"
+#include "directory/records/planning_lease.h"
 
 namespace cutover {
 namespace {
 
 // How long a command is issued again while others keep changing its hosts.
 constexpr Duration kSupersededCommandTimeout = 30s;
+// How long a drain's start waits while hosts answer that they are planning others.
+constexpr Duration kQueuedCommandTimeout = 300s;
 constexpr Duration kRetryDelay = 50ms;
 // How long every endpoint may refuse connections before a call fails.
 constexpr Duration kConnectTimeout = 500ms;
@@ -64,6 +67,13 @@ ClusterClient::ClusterClient(std::filesystem::path directory, ClusterConfig conf
 
 absl::StatusOr<v1::GetLogSegmentReply> ClusterClient::GetLogSegment() {
   return CallAnyHost<v1::GetLogSegmentReply>(v1::GetLogSegmentRequest());
+}
+
+absl::Status ClusterClient::RepeatWhileQueued(const std::function<absl::Status()>& send) {
+  const TimePoint deadline = GetSteadyTime() + kQueuedCommandTimeout;
+  absl::Status status = send();
+  while (IsPlannerBusy(status) && GetSteadyTime() < deadline) status = send();
+  return status;
 }
 
 absl::Status ClusterClient::RepeatWhileSuperseded(

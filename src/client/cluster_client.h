@@ -74,8 +74,10 @@ class ClusterClient {
   absl::StatusOr<Reply> SendCommand(Request request) {
     absl::StatusOr<Reply> reply;
     const absl::Status status = IssueCommand(request, [&] {
-      reply = CallAnyHost<Reply>(request);
-      return reply.status();
+      return RepeatWhileQueued([&] {
+        reply = CallAnyHost<Reply>(request);
+        return reply.status();
+      });
     });
     if (!status.ok()) return status;
     return reply;
@@ -96,6 +98,7 @@ class ClusterClient {
   absl::StatusOr<v1::GetLogSegmentReply> GetLogSegment();
 
  private:
+  static absl::Status RepeatWhileQueued(const std::function<absl::Status()>& send);
   absl::Status RepeatWhileSuperseded(
       const std::function<absl::Status(const v1::GetLogSegmentReply&)>& send);
   void RetryUntilAnswered(Duration timeout, const std::function<absl::Status(Duration)>& call);

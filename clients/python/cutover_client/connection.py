@@ -36,6 +36,9 @@ COMMAND_RESULT_CODES = (
     "ABORTED",
     "UNKNOWN",
 )
+# A drain's start is repeated for this long while hosts answer that they are planning others.
+QUEUED_COMMAND_TIMEOUT_SECONDS = 300.0
+PLANNER_BUSY_MESSAGE = "another host is still planning this drain, or another one"
 HEDGE_DELAY_SECONDS = 0.5
 # For each host that has acknowledged its call. Another copy would only add to etcd's load.
 ACKNOWLEDGED_HEDGE_DELAY_SECONDS = 2.0
@@ -181,13 +184,19 @@ class Connection:
 
     def call_command(self, method: str, request: Any, reply_type: Any) -> Any:
         """As call_method. Once a copy may have run, a refusal of another one raises UNKNOWN."""
-        try:
-            return self.call_method(method, request, reply_type)
-        except CutoverError as error:
-            is_refusal = not error.is_retryable and error.code not in COMMAND_RESULT_CODES
-            if is_refusal and (error.has_unanswered_copy or not error.is_answer):
-                raise CutoverError("UNKNOWN", f"the result is unknown: {error}") from None
-            raise
+        deadline = time.monotonic() + QUEUED_COMMAND_TIMEOUT_SECONDS
+        has_waited = False
+        while True:
+            try:
+                return self.call_method(method, request, reply_type)
+            except CutoverError as error:
+                if str(error) == PLANNER_BUSY_MESSAGE and time.monotonic() < deadline:
+                    has_waited = True
+                    continue
+                is_refusal = not error.is_retryable and error.code not in COMMAND_RESULT_CODES
+                if is_refusal and (has_waited or error.has_unanswered_copy or not error.is_answer):
+                    raise CutoverError("UNKNOWN", f"the result is unknown: {error}") from None
+                raise
 
     def call_each_host(
         self,

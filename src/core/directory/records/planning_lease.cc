@@ -10,12 +10,17 @@ namespace {
 
 constexpr const char* kKey = "/cutover/drain-planner";
 constexpr Duration kRenewalInterval = PlanningLease::kTimeout / 4;
+constexpr Duration kFirstPollInterval = 50ms;
+constexpr Duration kMaxPollInterval = 800ms;
+constexpr const char* kBusyMessage = "another host is still planning this drain, or another one";
 
-absl::Status CreateBusyError() {
-  return absl::UnavailableError("another host is still planning this drain, or another one");
-}
+absl::Status CreateBusyError() { return absl::UnavailableError(kBusyMessage); }
 
 }  // namespace
+
+bool IsPlannerBusy(const absl::Status& status) {
+  return absl::IsUnavailable(status) && status.message() == kBusyMessage;
+}
 
 PlanningLease::PlanningLease(StoreClient& store)
     : store_(store), token_(fmt::format("{:016x}", store.GetRandom().DrawBits())) {}
@@ -30,8 +35,7 @@ Transaction PlanningLease::BuildWrite(Compare compare, StoreOperation operation)
 }
 
 void PlanningLease::Acquire(Transaction conditions, TimePoint deadline, ResultCallback<bool> done) {
-  const Duration timeout = deadline - store_.GetTimers().Now();
-  if (timeout <= Duration::zero()) {
+  if (store_.GetTimers().Now() >= deadline) {
     step_ = store_.Schedule({}, [done = std::move(done)] { done(CreateBusyError()); });
     return;
   }
@@ -40,32 +44,40 @@ void PlanningLease::Acquire(Transaction conditions, TimePoint deadline, ResultCa
       BuildWrite(Compare::RevisionEquals(kKey, revision_), StoreOperation::Put(kKey, token_));
   write.on_failure = {StoreOperation::Get(kKey)};
   step_ = store_.Commit(
-      std::move(write), timeout,
+      std::move(write), kTimeout,
       [this, deadline, done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
         if (!result.ok()) return done(result.status());
         const KeyValue holder = result->succeeded ? KeyValue{.value = token_}
                                                   : result->GetEntry(0).value_or(KeyValue());
         is_held_ = holder.value == token_;
-        revision_ = holder.revision;
+        RecordHolder(holder.revision);
         if (!is_held_ && revision_ != 0) return WaitForHolder(deadline, done);
         if (is_held_) ScheduleRenewal();
         done(is_held_);
       });
 }
 
+// A watch would wake every waiter at each release, so the starts would slow down as they queue.
 void PlanningLease::WaitForHolder(TimePoint deadline, const ResultCallback<bool>& done) {
-  const auto end_wait_after = [this, deadline, done](Duration delay) {
-    const Duration remaining = deadline - store_.GetTimers().Now();
-    step_ = store_.Schedule(std::min(delay, remaining), [this, done, is_late = remaining < delay] {
-      watch_ = nullptr;
-      is_late ? done(CreateBusyError()) : done(false);
-    });
-  };
-  end_wait_after(kTimeout);
-  watch_ = store_.GetStore().Watch(kKey, [=, this](const std::optional<KeyValue>& entry) {
-    const Revision revision = entry ? entry->revision : 0;
-    if (std::exchange(revision_, revision) != revision) end_wait_after(entry ? kTimeout : 0s);
+  const TimePoint now = store_.GetTimers().Now();
+  if (now >= deadline) return done(CreateBusyError());
+  if (now >= holder_expiry_time_) return done(false);
+  poll_interval_ = std::clamp(2 * poll_interval_, kFirstPollInterval, kMaxPollInterval);
+  const Duration delay =
+      (poll_interval_ / 2) + Duration(store_.GetRandom().DrawBelow(poll_interval_.count()));
+  step_ = store_.Schedule(std::min({delay, deadline - now, holder_expiry_time_ - now}), [=, this] {
+    step_ = store_.Commit({.on_success = {StoreOperation::Get(kKey)}}, kTimeout,
+                          [=, this](const absl::StatusOr<TransactionResult>& result) {
+                            if (!result.ok()) return done(result.status());
+                            RecordHolder(result->GetEntry(0).value_or(KeyValue()).revision);
+                            revision_ == 0 ? done(false) : WaitForHolder(deadline, done);
+                          });
   });
+}
+
+void PlanningLease::RecordHolder(Revision revision) {
+  if (std::exchange(revision_, revision) != revision)
+    holder_expiry_time_ = store_.GetTimers().Now() + kTimeout;
 }
 
 void PlanningLease::ScheduleRenewal() {

@@ -7,6 +7,9 @@
 
 namespace cutover {
 
+// True if a command has only waited for its turn. The same request may then be sent again.
+bool IsPlannerBusy(const absl::Status& status);
+
 // Lets one host at a time plan a command such as a drain's start. Any two conflict, and each reads
 // the whole fleet, so a client's copies of a slow one would only slow it further. No answer depends
 // on the lease: a holder that stalls loses it, and the command's own compares still decide. It has
@@ -31,6 +34,7 @@ class PlanningLease {
 
  private:
   Transaction BuildWrite(Compare compare, StoreOperation operation) const;
+  void RecordHolder(Revision revision);
   void ScheduleRenewal();
   void WaitForHolder(TimePoint deadline, const ResultCallback<bool>& done);
 
@@ -40,8 +44,9 @@ class PlanningLease {
   bool is_held_ = false;
   // That of the other holder's last renewal, or 0 if there is no holder.
   Revision revision_ = 0;
+  TimePoint holder_expiry_time_;
+  Duration poll_interval_{};
   RequestHandle step_;
-  RequestHandle watch_;
 };
 
 }  // namespace cutover

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
+#include "directory/records/planning_lease.h"
 #include "drain/drain_fixture.h"
 #include "drain/drain_snapshot.h"
 
@@ -229,28 +229,32 @@ TEST_F(StartCopyTest, OneOtherHostTakesOverFromAPlannerThatDies) {
   EXPECT_EQ(planners_.size(), 2);
 }
 
-// An open bug: the starts take turns, and each needs several round trips.
-TEST(ConcurrentStartTest, ManyStartsOutlastTheTimeoutOnASlowDirectory) {
+// Each start is repeated while it waits for its turn, as the clients do.
+TEST(ConcurrentStartTest, ManyStartsTakeTurnsWithFewRequests) {
   constexpr int kHostCount = 100;
   FakeFleet fleet;
   fleet.AddRack(0, kHostCount);
-  std::vector<std::unique_ptr<DrainClient>> clients;
-  int ended_count = 0;
-  int failure_count = 0;
-  for (const auto& [name, host] : fleet.GetHosts()) {
-    host->store.SetLatency(30ms);
-    clients.push_back(DrainClient::Create(
-        {host->client.GetTimers(), host->client, [&] { return fleet.GetUnixMs(); }}, 10s));
+  std::map<std::string, std::unique_ptr<DrainClient>> clients;
+  int started_count = 0;
+  const std::function<void(const std::string&)> start_drain = [&](const std::string& name) {
     v1::StartDrainRequest request;
     request.add_hosts(name);
-    clients.back()->StartDrain(request, [&](const auto& reply) {
-      ++ended_count;
-      failure_count += reply.ok() ? 0 : 1;
-      EXPECT_TRUE(reply.ok() || absl::IsUnavailable(reply.status())) << reply.status();
+    clients.at(name)->StartDrain(request, [&, name](const auto& reply) {
+      if (IsPlannerBusy(reply.status())) return start_drain(name);
+      EXPECT_EQ(reply.status(), absl::OkStatus());
+      ++started_count;
     });
+  };
+  for (const auto& [name, host] : fleet.GetHosts()) {
+    host->store.SetLatency(30ms);
+    clients[name] = DrainClient::Create(
+        {host->client.GetTimers(), host->client, [&] { return fleet.GetUnixMs(); }}, 10s);
+    start_drain(name);
   }
-  ASSERT_TRUE(fleet.RunUntil([&] { return ended_count == kHostCount; }, 30s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  ASSERT_TRUE(fleet.RunUntil([&] { return started_count == kHostCount; }, 60s));
+  uint64_t commit_count = 0;
+  for (const auto& [name, host] : fleet.GetHosts()) commit_count += host->store.GetCommitCount();
+  EXPECT_LT(commit_count, 70 * kHostCount);
 }
 
 }  // namespace
