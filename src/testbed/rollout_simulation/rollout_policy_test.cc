@@ -61,6 +61,14 @@ TEST_F(RolloutPolicyTest, StartsNoDrainThatCannotEnd) {
   EXPECT_EQ(max_unavailable_count_, 0);
 }
 
+TEST_F(RolloutPolicyTest, DryRunReadsTheFleetOnce) {
+  constexpr uint32_t kHostCount = 40;
+  StartFleet(2, {.host_count = kHostCount});
+  const uint64_t record_count = GetHost(0).GetStore().GetRecordCount();
+  EXPECT_TRUE(fleet_->Call(&RolloutClient::PlanRollout, CreateRequest()).value().fits());
+  EXPECT_LT(GetHost(0).GetStore().GetRecordCount() - record_count, 5 * kHostCount);
+}
+
 TEST_F(RolloutPolicyTest, AbandonsADrainWhoseRoomIsTaken) {
   StartFleet(5, {.host_count = 2});
   SetHostsRefuseVms(true);

@@ -12,6 +12,7 @@ namespace cutover {
 namespace {
 
 constexpr Duration kCreationPollInterval = 50ms;
+constexpr size_t kMaxPeersPerRead = 120;
 
 uint64_t GetIncarnation(const HostView& host) { return host.record.ref().incarnation(); }
 
@@ -124,12 +125,12 @@ void HostReporter::OnOwnRecordRestored() {
     RestoreRecord(known.record.ref().name(), std::bind_front(PlanSuccessor, known),
                   next_task_id_++);
   }
+  std::vector<HostRef> peers;
   for (const HostRef& host : source_.ListPeerHosts()) {
-    if (host.incarnation > 0 && ValidateName("host", host.name).ok()) {
-      RestoreRecord(host.name, std::bind_front(&HostReporter::PlanPeerHost, this, host),
-                    next_task_id_++);
-    }
+    if (host.incarnation > 0 && ValidateName("host", host.name).ok()) peers.push_back(host);
+    if (peers.size() == kMaxPeersPerRead) CheckPeerRecords(std::exchange(peers, {}));
   }
+  if (!peers.empty()) CheckPeerRecords(peers);
   // Peers may be waiting for a VM that is in an attempt, so its claim waits for no batch.
   std::vector<VmId> idle_vms;
   pending_vms_.clear();
@@ -150,6 +151,28 @@ void HostReporter::OnOwnRecordRestored() {
                      });
   }
   if (tasks_.empty() || IsMutated(options_.mutation, Mutation::kReportBeforeClaim)) WriteReport();
+}
+
+// Few records need a write, so one read serves many peers.
+void HostReporter::CheckPeerRecords(const std::vector<HostRef>& peers) {
+  Transaction read{.generation = generation_};
+  for (const HostRef& peer : peers)
+    read.on_success.push_back(StoreOperation::Get(GetHostKey(peer.name)));
+  const size_t task_id = next_task_id_++;
+  tasks_[task_id] = client_.Commit(
+      std::move(read), kNoTimeout,
+      [this, peers, task_id](const absl::StatusOr<TransactionResult>& result) {
+        if (!result.ok()) return;
+        for (size_t index = 0; index < peers.size(); ++index) {
+          const absl::StatusOr<HostView> stored =
+              DecodeHost(result->GetEntry(index).value_or(KeyValue()));
+          if (stored.ok() && !PlanPeerHost(peers[index], *stored)) continue;
+          RestoreRecord(peers[index].name,
+                        std::bind_front(&HostReporter::PlanPeerHost, this, peers[index]),
+                        next_task_id_++);
+        }
+        FinishTask(task_id);
+      });
 }
 
 void HostReporter::StartClaims() {

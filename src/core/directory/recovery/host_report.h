@@ -54,6 +54,7 @@ class HostReporter {
   std::optional<HostView> PlanPeerHost(const HostRef& host, const std::optional<HostView>& stored);
   // A task that ends once `plan` has nothing to write.
   void RestoreRecord(const std::string& host_name, const HostRestorationPlan& plan, size_t task_id);
+  void CheckPeerRecords(const std::vector<HostRef>& peers);
   void StartClaims();
   void ClaimNextCopy(size_t task_id);
   void ClaimCopy(VmId vm, size_t task_id);

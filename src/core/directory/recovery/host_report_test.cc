@@ -261,6 +261,14 @@ TEST_F(HostReportTest, BatchOfClaimsDoesNotUndoAMove) {
   }
 }
 
+TEST_F(HostReportTest, FewReadsCheckTheRecordsOfManyPeers) {
+  first_.peers.assign(1000, second_->GetRef());
+  const uint64_t commit_count = first_.host.store.GetCommitCount();
+  Restore(database_.CreateBackup());
+  WaitUntilOpen();
+  EXPECT_LT(first_.host.store.GetCommitCount() - commit_count, 200);
+}
+
 TEST_F(HostReportTest, HostRewritesItsRecordBeforeItsFirstReport) {
   ReportingHost& host = reporting_hosts_.emplace_back(RegisterAttachedHost("c"));
   Restore({});

@@ -11,8 +11,6 @@ constexpr Duration kTargetDelay = 50ms;
 constexpr int kAttemptsPerExcessDelay = 20;
 // An outage is one slow answer, and must not stop the drain for long after its end.
 constexpr Duration kMaxFleetInterval = 20ms;
-// Claims pause while the directory is slow, so a large drain would prolong a recovery.
-constexpr Duration kMaxRecoveryFleetInterval = 100ms;
 // A source ignores a shorter one, and fills all its slots at once.
 constexpr Duration kMinInterval = 20ms;
 // What an answer with no queueing delay leaves of the interval. One at the target leaves all.
@@ -61,15 +59,9 @@ void AttemptPacer::ScheduleFirstTurn(int remaining_try_count) {
 
 TimePoint AttemptPacer::GetNextStartTime() const {
   if (IsWaitingForFirstTurn()) return kNever;
-  const auto interval = std::chrono::duration_cast<Duration>(
-      std::min(fleet_interval_, GetMaxFleetInterval()) * source_count_ * next_fraction_);
+  const auto interval =
+      std::chrono::duration_cast<Duration>(fleet_interval_ * source_count_ * next_fraction_);
   return last_start_time_ + (interval > kMinInterval ? interval : Duration::zero());
-}
-
-Duration AttemptPacer::GetMaxFleetInterval() const {
-  const bool is_recovering = !store_.GetStore().GetAttachment().generation.is_open;
-  return is_recovering && source_count_ > kMaxSmallSourceCount ? kMaxRecoveryFleetInterval
-                                                               : kMaxFleetInterval;
 }
 
 void AttemptPacer::RecordStart() {
@@ -84,8 +76,8 @@ void AttemptPacer::OnAnswer(Duration latency) {
   is_congested_ = excess > Duration::zero();
   if (is_congested_) {
     if (source_count_ > kMaxSmallSourceCount) fleet_interval_ += fleet_interval_ / 8;
-    fleet_interval_ = std::min(std::max(excess / kAttemptsPerExcessDelay, fleet_interval_),
-                               GetMaxFleetInterval());
+    fleet_interval_ =
+        std::min(std::max(excess / kAttemptsPerExcessDelay, fleet_interval_), kMaxFleetInterval);
     return;
   }
   const double factor = 1 + ((1 - kMinDecayFactor) * ToSeconds(excess) / ToSeconds(kTargetDelay));

@@ -27,7 +27,6 @@ class AttemptPacer {
 
  private:
   void ScheduleFirstTurn(int remaining_try_count);
-  Duration GetMaxFleetInterval() const;
   void OnAnswer(Duration latency);
 
   StoreClient& store_;
