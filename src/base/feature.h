@@ -17,6 +17,8 @@ enum class Feature : uint8_t {
   kPipelinedWrites,
   // The receiver accepts DatagramType::kPaddedPacket.
   kPaddedDatagrams,
+  // It admits a VM whose anti-affinity scope is the rack only if its rack has no other member.
+  kRackScope,
   kCount,
 };
 

@@ -70,15 +70,17 @@ absl::StatusOr<LocalVm> VmChangeService::FindVm(uint64_t id, ServerCall& call) c
       fmt::format("host {} does not run the VM with id {:016x}", context_.host.GetSelf().name, id));
 }
 
-// The destination of an attempt has admitted the VM with its earlier group.
+// The destination of an attempt has admitted the VM with its earlier group and scope.
 absl::Status VmChangeService::CheckGroupChange(const LocalVm& vm, const v1::VmSpec& spec) const {
   const std::string& group = spec.anti_affinity_group();
-  if (group.empty() || group == vm.spec->anti_affinity_group()) return absl::OkStatus();
-  if (!vm.destination.empty()) {
+  const bool joins_group = !group.empty() && group != vm.spec->anti_affinity_group();
+  const bool widens_scope = HasRackScope(spec) && !HasRackScope(*vm.spec);
+  if ((joins_group || widens_scope) && !vm.destination.empty()) {
     return absl::FailedPreconditionError(fmt::format(
-        "VM {} is migrating to {}, and can join an anti-affinity group once that has ended",
-        spec.name(), vm.destination));
+        "VM {} is migrating to {}, and can {} once that has ended", spec.name(), vm.destination,
+        joins_group ? "join an anti-affinity group" : "get the anti-affinity scope rack"));
   }
+  if (!joins_group) return absl::OkStatus();
   for (const LocalVm& other : context_.host.ListVms()) {
     if (other.spec->anti_affinity_group() != group) continue;
     return absl::FailedPreconditionError(

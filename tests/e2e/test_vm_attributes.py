@@ -122,6 +122,7 @@ def test_vm_cannot_join_the_anti_affinity_group_of_its_neighbor(shared_cluster):
 def test_cancel_aborts_the_attempt_and_keeps_an_update(api, cluster):
     cluster.limit_bandwidth("r0h0", "256KiB/s")
     create_full_vm(cluster, "web", "r0h0")
+    cluster.run("vm", "update", "web", "--anti-affinity-group", "db")
     assert cluster.run_json("migrate", "web", "--cancel")["cancelled"] is False
     cluster.run("migrate", "web", "--cancel", "--to", "r1h0", expected_status=2)
     cluster.run("migrate", "nobody", "--cancel", expected_status=2)
@@ -129,6 +130,8 @@ def test_cancel_aborts_the_attempt_and_keeps_an_update(api, cluster):
     move = cluster.spawn("migrate", "web", "--json")
     wait_for_migration(cluster, "web")
     assert cluster.run_json("vm", "update", "web", "--priority", 3)["state"] == "migrating"
+    assert "once that has ended" in cluster.run(
+        "vm", "update", "web", "--anti-affinity-scope", "rack", expected_status=1).stderr
     assert cluster.run_json("migrate", "web", "--cancel")["cancelled"] is True
     vm = cluster.get_vm("web")
     assert (vm["host"], vm["state"], vm["priority"]) == ("r0h0", "running", 3)

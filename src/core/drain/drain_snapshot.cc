@@ -150,7 +150,8 @@ std::optional<Candidate> HostEntry::ToCandidate(const PatchLevel& source_level) 
                                             usage.anti_affinity_groups().end()},
                    .is_reachable = is_reachable,
                    .processor_features =
-                       usage.has_processor_features() ? usage.processor_features() : UINT64_MAX},
+                       usage.has_processor_features() ? usage.processor_features() : UINT64_MAX,
+                   .enforces_rack_scope = usage.runs_scheduler()},
       .is_patched = GetPatchLevel().IsNewerThan(source_level),
       .last_drained_id = directive.last_drained_id(),
       .bandwidth_bytes_per_second = usage.bandwidth_bytes_per_second(),

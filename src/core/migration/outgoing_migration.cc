@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "base/feature.h"
 #include "base/unsupported_version.h"
+#include "directory/records/vm_attributes.h"
 #include "migration/witness_selection.h"
 
 namespace cutover {
@@ -139,9 +141,13 @@ void OutgoingMigration::StartCopying(const Message& accept) {
     return Abort(v1::MIGRATION_OUTCOME_REFUSED,
                  DescribeUnsupportedHost(attempt_.GetDestination().name));
   }
+  attempt_.AdoptLinkFeatures();
+  if (HasRackScope(vm_->GetSpec()) && !attempt_.GetFeatures().Has(Feature::kRackScope)) {
+    return Abort(v1::MIGRATION_OUTCOME_REFUSED,
+                 DescribeUnsupportedScope(vm_->GetSpec(), attempt_.GetDestination().name));
+  }
   phase_ = Phase::kCopying;
   reservation_.OnAccepted();
-  attempt_.AdoptLinkFeatures();
   IntroduceWitnessCandidates(attempt_);
   precopy_.emplace(attempt_, *vm_, state_sender_, static_cast<PrecopyListener&>(*this),
                    timeline_.start);

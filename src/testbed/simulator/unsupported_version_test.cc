@@ -48,6 +48,21 @@ TEST_F(UnsupportedVersionTest, SourceRefusesADestinationThatWritesNoClaims) {
   ExpectRefusalOf(kDestination);
 }
 
+TEST(RackScopeVersionTest, SourceRefusesADestinationThatCannotEnforceIt) {
+  Testbed testbed(CreateWorldOptions(3));
+  testbed.GetHost(1).GetNetwork().SetFeatures({});
+  v1::VmSpec spec;
+  spec.set_memory_bytes(8 * kPageSize);
+  spec.set_anti_affinity_group("db");
+  spec.set_anti_affinity_scope(v1::ANTI_AFFINITY_SCOPE_RACK);
+  const VmId vm = testbed.CreateVm(0, spec);
+
+  const v1::AttemptSummary summary = testbed.Migrate(vm, 1);
+  EXPECT_EQ(summary.outcome(), v1::MIGRATION_OUTCOME_REFUSED);
+  EXPECT_THAT(summary.reason(), HasSubstr("cannot enforce the anti-affinity scope rack"));
+  EXPECT_EQ(testbed.Migrate(vm, 2).outcome(), v1::MIGRATION_OUTCOME_COMPLETED);
+}
+
 TEST_F(UnsupportedVersionTest, DestinationRejectsAFinalThatNamesNoReservation) {
   EditControls(kDestination, kSource, [](wire::Control& control) {
     if (control.to_source().reservation_id() == 0) return false;

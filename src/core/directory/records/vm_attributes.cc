@@ -100,4 +100,11 @@ void RemoveLabel(v1::VmSpec& spec, const std::string& key) {
   if (found != labels.end()) labels.erase(found);
 }
 
+std::string DescribeUnsupportedScope(const v1::VmSpec& spec, std::string_view host_name) {
+  return fmt::format(
+      "host {} has version 0.6.0, which cannot enforce the anti-affinity scope rack of VM {}; "
+      "upgrade the host, or give the VM the scope host",
+      host_name, spec.name());
+}
+
 }  // namespace cutover

@@ -31,4 +31,7 @@ inline bool HasRackScope(const v1::VmSpec& spec) {
          !spec.anti_affinity_group().empty();
 }
 
+// Why a VM with that scope cannot move to a host of version 0.6.0.
+std::string DescribeUnsupportedScope(const v1::VmSpec& spec, std::string_view host_name);
+
 }  // namespace cutover

@@ -28,12 +28,11 @@ template <typename KeyFunction>
 std::optional<size_t> FindMinimum(std::span<const Candidate> candidates, const v1::VmSpec& vm,
                                   const CandidateFilter& filter, const KeyFunction& get_key) {
   std::optional<size_t> best_index;
-  std::tuple<bool, bool, decltype(get_key(candidates.front()))> best_key{};
+  std::tuple<bool, decltype(get_key(candidates.front()))> best_key{};
   for (size_t index = 0; index < candidates.size(); ++index) {
     const Candidate& candidate = candidates[index];
     if (!candidate.capacity.CanHold(vm)) continue;
-    const std::tuple key(HasRackScope(vm) && !candidate.runs_scheduler,
-                         !candidate.HasAffinityWith(vm), get_key(candidate));
+    const std::tuple key(!candidate.HasAffinityWith(vm), get_key(candidate));
     // The filter may cost far more than the key.
     if ((!best_index || key < best_key) && (!filter || filter(candidate))) {
       best_index = index;
@@ -165,6 +164,10 @@ std::string DescribeWhyNoneFits(std::span<const Candidate> candidates, const v1:
       count > 0 && HasRackScope(vm)) {
     causes.push_back(fmt::format("{} in a rack with a VM of anti-affinity group '{}'", count,
                                  vm.anti_affinity_group()));
+  }
+  if (const size_t count = host_counts[Fit::kUnsupportedScope]; count > 0) {
+    causes.push_back(
+        fmt::format("{} of version 0.6.0, which cannot enforce its anti-affinity scope", count));
   }
   if (const size_t count = host_counts[Fit::kTooManyVms]; count > 0) {
     causes.push_back(fmt::format("{} at the limit of VMs that vm.max_map_count sets", count));

@@ -60,8 +60,7 @@ double GetTransferSeconds(uint64_t size_bytes, uint64_t bandwidth_bytes_per_seco
 // The lower of two limits, where 0 means unlimited.
 uint64_t GetLowerLimit(uint64_t first, uint64_t second);
 
-// Before all else, the three functions below prefer a host that enforces the scope of `vm`, which
-// version 0.6.0 does not, and then one with its affinity group.
+// Before all else, the three functions below prefer a host with the affinity group of `vm`.
 
 // The index of the candidate that can hold `vm` and whose link finishes first. A patched host
 // wins a tie, and outranks the others while its link finishes within `patched_limit_seconds`.

@@ -20,6 +20,7 @@ Fit HostCapacity::CheckFit(const v1::VmSpec& vm) const {
                           native_guest_slots <= 0 || vm.memory_bytes() > max_native_guest_bytes)) {
     return Fit::kUnsupportedGuest;
   }
+  if (!enforces_rack_scope && HasRackScope(vm)) return Fit::kUnsupportedScope;
   if (vm.memory_bytes() > GetFreeBytes()) return Fit::kInsufficientMemory;
   if (anti_affinity_groups.contains(vm.anti_affinity_group())) return Fit::kAntiAffinityConflict;
   if (rack_groups != nullptr && HasRackScope(vm) && HasOtherMember(*rack_groups, vm))
@@ -46,6 +47,8 @@ absl::Status HostCapacity::Admit(const v1::VmSpec& vm, const std::string& host_n
           fmt::format("the rack of host {} already holds a VM of anti-affinity group '{}', and VM "
                       "{} has that group with the scope rack",
                       host_name, vm.anti_affinity_group(), vm.name()));
+    case Fit::kUnsupportedScope:
+      return absl::FailedPreconditionError(DescribeUnsupportedScope(vm, host_name));
     case Fit::kInsufficientMemory:
       return absl::ResourceExhaustedError(
           fmt::format("host {} has {} of {} memory free, and VM {} needs {}", host_name,

@@ -19,6 +19,7 @@ enum class Fit : uint8_t {
   kUnsupportedGuest,
   kAntiAffinityConflict,
   kRackConflict,
+  kUnsupportedScope,
   kInsufficientMemory,
   kTooManyVms,
   kUnreachable,
@@ -49,6 +50,8 @@ struct HostCapacity {
   std::optional<int64_t> vm_slots = std::nullopt;
   // As they were read: Add and Remove leave them. Null if they are unknown, or it has no rack.
   std::shared_ptr<const RackGroups> rack_groups = nullptr;
+  // False for version 0.6.0, to which no source sends a VM with that scope.
+  bool enforces_rack_scope = true;
 
   uint64_t GetFreeBytes() const {
     return used_bytes < capacity_bytes ? capacity_bytes - used_bytes : 0;

@@ -107,12 +107,17 @@ TEST(PlacementGroupsTest, NoStrategyPutsTwoMembersWithRackScopeInOneRack) {
   }
 }
 
-TEST(PlacementGroupsTest, RackScopePrefersAHostThatEnforcesIt) {
+TEST(PlacementGroupsTest, RackScopeNeedsAHostThatEnforcesIt) {
   PlacementInstance instance = CreateUniformInstance(1, 2, 3);
   instance.AddVm(0, kGiB, "db");
-  instance.sources[0].vms[2].set_anti_affinity_scope(v1::ANTI_AFFINITY_SCOPE_RACK);
-  EXPECT_THAT(ListDestinations(instance)[0], ElementsAre(0, 0, 0));
-  instance.candidates[2].runs_scheduler = true;
+  v1::VmSpec& member = instance.sources[0].vms[2];
+  member.set_anti_affinity_scope(v1::ANTI_AFFINITY_SCOPE_RACK);
+  for (Candidate& candidate : instance.candidates) candidate.capacity.enforces_rack_scope = false;
+  EXPECT_EQ(PlaceVms(instance.sources, instance.candidates, PlacementGoal::kShortestDrain)
+                .CountUnplaced(),
+            1);
+  EXPECT_THAT(DescribeWhyNoneFits(instance.candidates, member), HasSubstr("3 of version 0.6.0"));
+  instance.candidates[2].capacity.enforces_rack_scope = true;
   EXPECT_THAT(ListDestinations(instance)[0], ElementsAre(0, 0, 2));
 }
 

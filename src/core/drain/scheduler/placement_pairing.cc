@@ -134,7 +134,6 @@ class Pairing {
     size_t source_index = 0;
     std::vector<const v1::VmSpec*> vms;
     v1::VmSpec total;
-    bool has_rack_scope = false;
   };
 
   void AddGroups(std::vector<Group> groups) {
@@ -156,11 +155,8 @@ class Pairing {
     demand.total.set_pool(demand.vms.front()->pool());
     if (const v1::VmSpec* member = graph_.FindAffinityMember(group))
       demand.total.set_affinity_group(member->affinity_group());
-    for (const v1::VmSpec* vm : demand.vms) demand.has_rack_scope |= HasRackScope(*vm);
 
-    // Version 0.6.0 does not enforce that scope.
-    std::optional<size_t> index = FindDestination(demand, demand.has_rack_scope);
-    if (!index && demand.has_rack_scope) index = FindDestination(demand, /*skips_old_hosts=*/false);
+    const std::optional<size_t> index = FindDestination(demand);
     const uint64_t part_bytes = group.size() > 1 ? GetPartBytes(demand, index) : size_bytes;
     if (part_bytes < size_bytes) return AddGroups(graph_.SplitGroup(group, part_bytes));
     if (!index) return;
@@ -197,11 +193,10 @@ class Pairing {
   }
 
   // A source keeps to the destinations that it already uses while their links finish in the floor.
-  std::optional<size_t> FindDestination(const Demand& demand, bool skips_old_hosts) const {
+  std::optional<size_t> FindDestination(const Demand& demand) const {
     const std::vector<Candidate>& candidates = placement_.candidates;
     const auto can_hold = [&](const Candidate& candidate) {
-      return (candidate.runs_scheduler || !skips_old_hosts) &&
-             placement_.CanHoldAll(candidate, demand.vms);
+      return placement_.CanHoldAll(candidate, demand.vms);
     };
     std::optional<size_t> best;
     if (!demand.total.affinity_group().empty()) {

@@ -44,10 +44,7 @@ bool RelocationPlanner::CanRelocate(size_t host, const Group& group, size_t dest
                                         std::ranges::any_of(vms, needs_more_than_memory))) {
     return false;
   }
-  // Version 0.6.0 does not enforce that scope.
-  const auto has_rack_scope = [](const v1::VmSpec* vm) { return HasRackScope(*vm); };
-  return (candidate.runs_scheduler || std::ranges::none_of(vms, has_rack_scope)) &&
-         placement_.CanHoldAll(candidate, vms);
+  return placement_.CanHoldAll(candidate, vms);
 }
 
 void RelocationPlanner::Relocate(size_t host, const Group& group, size_t destination) {
