@@ -14,8 +14,8 @@ namespace {
 
 // A source that takes at most this many times the median's time is no straggler.
 constexpr double kStragglerFactor = 1.1;
-// A destination is the slow part if the same source sent this many times faster to another, and so
-// did the median source. A source that outlasts the others on a shared uplink shows only the
+// A destination is the slow part if the same source sent this many times faster to its others, and
+// so did the median source. A source that outlasts the others on a shared uplink shows only the
 // former.
 constexpr double kSlowDestinationFactor = 2;
 
@@ -78,17 +78,27 @@ std::string FindSlowPart(const SourceActivity& source, const MedianSource& media
                          const std::string& destination) {
   const auto& times = source.bottleneck_seconds;
   const auto bottleneck = std::ranges::max_element(times) - times.begin();
-  const double threshold = kSlowDestinationFactor * GetRate(source.destinations.at(destination));
-  size_t other_count = 0;
+  const SourceActivity::Transfer& main = source.destinations.at(destination);
+  const auto get_excess_seconds = [&](const SourceActivity::Transfer& transfer) {
+    return std::max(transfer.seconds - (transfer.wire_bytes / median.wire_rate), 0.0);
+  };
+  SourceActivity::Transfer others;
+  double other_excess_seconds = 0;
   for (const auto& [name, transfer] : source.destinations) {
     if (name == destination || transfer.wire_bytes == 0) continue;
-    ++other_count;
-    if (std::min(GetRate(transfer), median.wire_rate) > threshold) return "slow_destination";
+    others.seconds += transfer.seconds;
+    others.wire_bytes += transfer.wire_bytes;
+    other_excess_seconds += get_excess_seconds(transfer);
   }
-  if (bottleneck == v1::BOTTLENECK_DESTINATION) return "slow_destination";
-  if (bottleneck == v1::BOTTLENECK_SOURCE) return "slow_source";
-  const bool is_own = bottleneck == v1::BOTTLENECK_LIMIT || bottleneck == v1::BOTTLENECK_LINK;
-  return is_own || other_count > 0 ? "slow_source" : "slow_path";
+  // A source that was slow for only a part of the drain also has fast destinations.
+  if (kSlowDestinationFactor * other_excess_seconds > get_excess_seconds(main))
+    return "slow_source";
+  if (std::min(GetRate(others), median.wire_rate) > kSlowDestinationFactor * GetRate(main) ||
+      bottleneck == v1::BOTTLENECK_DESTINATION) {
+    return "slow_destination";
+  }
+  const bool is_own = bottleneck != v1::BOTTLENECK_UNSPECIFIED && bottleneck != v1::BOTTLENECK_PATH;
+  return is_own || others.wire_bytes > 0 ? "slow_source" : "slow_path";
 }
 
 std::vector<Term> ListTerms(const SourceActivity& source, const MedianSource& median,
@@ -101,7 +111,7 @@ std::vector<Term> ListTerms(const SourceActivity& source, const MedianSource& me
         {seconds - median_seconds, std::string(cause),
          fmt::format("{:.2f} s {}, against {:.2f} s", seconds, description, median_seconds)});
   }
-  if (median.copy_rate == 0 || destination.empty()) return terms;
+  if (median.copy_rate == 0 || median.wire_rate == 0 || destination.empty()) return terms;
   terms.push_back(
       {(source.guest_bytes - median.activity.guest_bytes) / median.copy_rate, "more_work",
        fmt::format("copied {}, against {}", FormatSize(std::llround(source.guest_bytes)),

@@ -92,6 +92,14 @@ TEST(TimeBreakdownTest, NamesWhyTheLastSourceWasLast) {
   EXPECT_EQ(FindCause({attempt, CreateCopy(30, 40, 10)}), "failed_attempts");
 }
 
+TEST(TimeBreakdownTest, SourceThatBecomesSlowTowardSeveralHostsIsTheCause) {
+  std::vector<TimedAttempt> attempts = {CreateCopy(0, 6, 6, "fast"), CreateCopy(6, 16, 1, "d1"),
+                                        CreateCopy(16, 26, 1, "d2"), CreateCopy(26, 48, 2)};
+  EXPECT_EQ(FindCause(attempts), "slow_source");
+  for (TimedAttempt& attempt : attempts) attempt.bottleneck = v1::BOTTLENECK_DESTINATION;
+  EXPECT_EQ(FindCause(attempts), "slow_source");
+}
+
 TEST(TimeBreakdownTest, UnfinishedSourceHasNoTimeAndIsListedFirst) {
   const v1::TimeBreakdown breakdown = ComputeWithStraggler(
       {.attempts = {CreateCopy(0, 5, 5)}, .remaining_vm_count = 2, .remaining_bytes = kGiB});
