@@ -20,8 +20,12 @@ BlockHashPolicy::BlockHashPolicy(PageIndex page_count, Mutation mutation)
     : mutation_(mutation), hashed_pages_(page_count), stale_hash_pages_(page_count) {}
 
 void BlockHashPolicy::MeasureDirtyRate(const DirtyLog& log) {
-  if (sent_page_count_ == 0) initial_dirtied_page_count_ = log.GetDirtiedPageCount();
   const uint64_t page_count = hashed_pages_.GetSize();
+  if (sent_page_count_ == 0) {
+    initial_dirtied_page_count_ = log.GetDirtiedPageCount();
+    if (log.GetGuestPages().GetCount() * kHotGuestDivisor > page_count)
+      initial_dirty_pages_ = log.GetGuestPages();
+  }
   const uint64_t dirtied_count = log.GetDirtiedPageCount() - initial_dirtied_page_count_;
   if (dirtied_count <= std::min(kMinHotPageCount, page_count / kMinHotPageCount)) return;
   // A native guest's log has only the pages that have been sent, which stand for the others.
@@ -30,8 +34,12 @@ void BlockHashPolicy::MeasureDirtyRate(const DirtyLog& log) {
 }
 
 bool BlockHashPolicy::ShouldRecordHashes(const PageBatch& batch) const {
-  return is_guest_hot_ && (unrewarded_page_count_ < kMaxUnrewardedPageCount ||
-                           batch.pages.front() / kPagesPerHugePage % kSampleInterval == 0);
+  const bool is_hot = is_guest_hot_ || (initial_dirty_pages_ &&
+                                        std::ranges::any_of(batch.pages, [this](PageIndex page) {
+                                          return initial_dirty_pages_->Contains(page);
+                                        }));
+  return is_hot && (unrewarded_page_count_ < kMaxUnrewardedPageCount ||
+                    batch.pages.front() / kPagesPerHugePage % kSampleInterval == 0);
 }
 
 void BlockHashPolicy::PrepareBatch(PageBatch& batch) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "base/bitmap.h"
 #include "base/mutation.h"
@@ -40,6 +41,9 @@ class BlockHashPolicy {
   uint64_t sent_page_count_ = 0;
   uint64_t initial_dirtied_page_count_ = 0;
   bool is_guest_hot_ = false;
+  // What the guest dirtied while the attempt waited, if that is much. Further stores to those pages
+  // show only once they are sent.
+  std::optional<Bitmap> initial_dirty_pages_;
   // Those in flight that resend pages with hashes, by their first page.
   std::map<PageIndex, ComparedBatch> compared_batches_;
   // Such pages, less the blocks that their hashes have saved. It saturates at both ends.

@@ -44,6 +44,11 @@ TEST_F(BlockHashPolicyTest, KeepsHashingWhileTwoBlocksOfAPageAreUnchanged) {
   EXPECT_EQ(RunRound(kPageSize - (2 * kBlockBytes)), kRegionCount);
 }
 
+TEST_F(BlockHashPolicyTest, HashesALargeWorkingSetThatWasDirtyBeforeTheFirstBatch) {
+  for (PageIndex page = 0; page < kPageCount / 2; ++page) log_.MarkGuestPage(page);
+  EXPECT_EQ(RunRound(kBlockBytes), kRegionCount);
+}
+
 TEST_F(BlockHashPolicyTest, OnlySamplesAGuestThatRewritesWholePagesUntilItStops) {
   RunRound(kPageSize);
   RunRound(kPageSize);
