@@ -133,9 +133,20 @@ def draw_scenario(seed: int) -> Table:
         "steps": [{"action": "drain", "racks": list(range(source_rack_count))}]}
 
 
-def simulate_fleet(seed: int, directory: Path) -> Result:
+def add_stolen_time(scenario: Table, fraction: float) -> None:
+    """Every host loses `fraction` of its time, and one source and one destination lose half."""
+    generator = random.Random(scenario["seed"])
+    scenario["cluster"]["stolen_fraction"] = fraction
+    hosts = [generator.choice(scenario[key])["hosts"][0] for key in ("guests", "hosts")]
+    scenario["hosts"].append({"hosts": sorted(set(hosts)), "stolen_fraction": 0.5})
+
+
+def simulate_fleet(seed: int, stolen_fraction: float, directory: Path) -> Result:
     path = directory / f"drawn-{seed}.toml"
-    path.write_text(format_scenario(draw_scenario(seed)))
+    scenario = draw_scenario(seed)
+    if stolen_fraction > 0:
+        add_stolen_time(scenario, stolen_fraction)
+    path.write_text(format_scenario(scenario))
     report = run_json_command([CUTOVER, "simulate", path, "--json"])
     path.with_suffix(".json").write_text(json.dumps(report))
     # Exit status 3 means only that an operation was slow.
@@ -163,10 +174,15 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--first-seed", type=int, default=1, help="the seeds ascend from it")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)),
                         help="how many simulations run at once")
+    parser.add_argument("--stolen-fraction", type=float, default=0,
+                        help="the share of its time that each host loses, which the limit ignores; "
+                             "if it is above 0, two hosts lose half")
     parser.add_argument("--output-directory", type=Path, help="keeps each scenario and report")
     options = parser.parse_args()
     if options.count < 1 or options.jobs < 1 or options.first_seed < 0:
         parser.error("--count and --jobs must be at least 1, and --first-seed at least 0")
+    if not 0 <= options.stolen_fraction <= 0.5:
+        parser.error("--stolen-fraction must be from 0 to 0.5")
     return options
 
 
@@ -176,7 +192,8 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as temporary, ThreadPoolExecutor(options.jobs) as pool:
         directory = options.output_directory or Path(temporary)
         directory.mkdir(parents=True, exist_ok=True)
-        results = list(pool.map(lambda seed: simulate_fleet(seed, directory), seeds))
+        results = list(pool.map(
+            lambda seed: simulate_fleet(seed, options.stolen_fraction, directory), seeds))
     results.sort(key=lambda result: result.ratio, reverse=True)
     header = ["seed", "sources", "drain, s", "limit, s", "ratio", "wire / guest bytes",
               "pairs together", "tightest cut", "last source"]

@@ -44,6 +44,7 @@ void ReadHostSettings(const TomlTable& table, Settings& settings) {
   table.ReadSize("host_memory", settings.host_memory_bytes, kMinVmBytes, 1024 * kTiB);
   table.ReadBandwidthLimit("migration_bandwidth", settings.migration_bandwidth);
   table.ReadBandwidthLimit("host_rate", settings.host_rate);
+  table.ReadNumber("stolen_fraction", settings.stolen_fraction, 0, 0.6);
 }
 
 // A later table overrides the keys that it shares with an earlier one.

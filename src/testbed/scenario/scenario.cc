@@ -11,7 +11,7 @@ namespace cutover {
 RackSettings ScenarioCluster::GetRackSettings(std::optional<uint32_t> rack) const {
   const auto entry = rack.has_value() ? rack_overrides.find(*rack) : rack_overrides.end();
   if (entry != rack_overrides.end()) return entry->second;
-  return {host_memory_bytes, migration_bandwidth, host_rate, uplink_rate};
+  return {host_memory_bytes, migration_bandwidth, host_rate, uplink_rate, stolen_fraction};
 }
 
 RackSettings ScenarioCluster::GetHostSettings(const std::string& name) const {

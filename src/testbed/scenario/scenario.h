@@ -28,6 +28,7 @@ struct RackSettings {
   uint64_t migration_bandwidth = 0;
   uint64_t host_rate = 0;
   uint64_t uplink_rate = 0;
+  double stolen_fraction = 0;
 };
 
 struct ScenarioCluster {
@@ -41,6 +42,8 @@ struct ScenarioCluster {
   // simulator enforces them. For `bench` they describe the network.
   uint64_t host_rate = 0;
   uint64_t uplink_rate = 0;
+  // For the simulator: the mean share of the time in which a host does not run.
+  double stolen_fraction = 0;
   Duration round_trip{};
   // The fraction of packets between hosts that is dropped, in each direction.
   double packet_loss = 0;

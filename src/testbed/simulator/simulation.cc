@@ -11,6 +11,7 @@
 #include "simulator/compact_memory.h"
 #include "simulator/host_noise.h"
 #include "simulator/load_sampler.h"
+#include "simulator/time_stealer.h"
 #include "simulator/virtual_fleet.h"
 
 namespace cutover::simulator {
@@ -136,6 +137,7 @@ void SetLinkRates(const Topology& topology, const FabricOptions& options, World&
     const RackSettings settings = cluster.GetHostSettings(host.name);
     set_rate(machine.link, settings.host_rate);
     if (options.slow_host_rates.contains(host.name)) machine.jitter = options.slow_host_jitter;
+    if (settings.stolen_fraction > 0) StealTime(world, index, settings.stolen_fraction);
     if (!host.rack || settings.uplink_rate == 0) continue;
     DuplexLink*& uplink = uplinks[*host.rack];
     if (uplink == nullptr) uplink = &world.GetFabric().AddUplink();
