@@ -56,7 +56,7 @@ void RateController::OnPossibleQueue(double rate) {
 
 void RateController::OnIdleEnded(Duration idle_time, TimePoint now) {
   const double decayed_rate = rate_ * std::exp2(-ToSeconds(idle_time) / ToSeconds(kIdleHalfLife));
-  if (decayed_rate < kMinBytesPerSecond) safe_rate_ = capacity_ = 0;
+  if (decayed_rate < kMinBytesPerSecond) RestartSlowStart();
   episode_.reset();
   rate_ = std::max(decayed_rate, std::min(rate_, initial_rate_));
   last_response_time_ = now;
@@ -102,6 +102,10 @@ bool RateController::WasRateUsed(const QueueSignal& signal, TimePoint now) const
          GetAverageDeliveryRate() >= kPausedUsedFraction * rate_;
 }
 
+bool RateController::IsLimiting() const {
+  return GetAverageDeliveryRate() >= (1 + kUsedFraction) / 2 * rate_;
+}
+
 double RateController::GetAverageDeliveryRate() const {
   return recent_seconds_ > 0 ? recent_bytes_ / recent_seconds_ : 0;
 }
@@ -117,7 +121,7 @@ void RateController::IncreaseRate(double weight) {
   // Well beyond the safe rate, the queue that set it is gone or was noise.
   const double surplus = std::max(rate_ - safe_rate_ / kUsedFraction, 0.0) / 4;
   const double step = std::sqrt(rate_ * weight * kIncreaseBytesPerSecond);
-  rate_ += IsInSlowStart() ? rate_ : distance + surplus + step;
+  rate_ += IsInSlowStart() ? rate_ : ((distance + surplus) * std::min(weight, 1.0)) + step;
 }
 
 bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_congested,
@@ -151,7 +155,7 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
   }
   if (!are_channels_congested && now - episode_->start_time >= kForeignQueueTime) {
     foreign_delay_ = GetForeignTolerance(delay);
-    safe_rate_ = capacity_ = 0;
+    RestartSlowStart();
   }
   return false;
 }
@@ -166,7 +170,9 @@ void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
           : std::min(kMinDecrease + (ToSeconds(signal.noise) / ToSeconds(kDrainTime)),
                      kMaxDecrease);
   const double factor = IsInSlowStart() ? 0.5 : std::max((1 - decrease) / (1 + excess), 0.5);
-  safe_rate_ = rate_ * (IsInSlowStart() ? kUsedFraction : 1 - (kLastingShare * decrease));
+  // Each sender drains the queue alike, and a heavier one then takes more of its rate back.
+  const double lasting_decrease = kLastingShare * decrease / std::sqrt(GetWeight(signal));
+  safe_rate_ = rate_ * (IsInSlowStart() ? kUsedFraction : 1 - lasting_decrease);
   peak_rate_ = std::max(peak_rate_, safe_rate_);
   capacity_ = std::max(safe_rate_, capacity_ - (capacity_ - safe_rate_) / 4);
   // An overloaded path has shown its capacity, which may be far lower.

@@ -30,6 +30,9 @@ class RateController {
   bool IsInSlowStart() const { return safe_rate_ == 0; }
   // True while the latest probes show a queue that it is working to remove.
   bool HasQueue() const { return episode_.has_value(); }
+  // True if the latest rounds have sent about as much as the rate allows. One that limits nothing
+  // grows beyond that.
+  bool IsLimiting() const;
   // How much of a queue it attributes to other senders.
   Duration GetForeignDelay() const { return foreign_delay_; }
 
@@ -38,13 +41,15 @@ class RateController {
   void OnWindowFull() { was_window_full_ = true; }
   // Ends slow start, because a queue that may be this bottleneck's has lowered another to `rate`.
   void OnPossibleQueue(double rate);
+  // Forgets the capacity that it has found.
+  void RestartSlowStart() { safe_rate_ = capacity_ = 0; }
   // Other senders may have taken the capacity meanwhile.
   void OnIdleEnded(Duration idle_time, TimePoint now);
 
   // The rate that a deadline needs. It yields no further than that to another sender's queue.
   void SetRequiredRate(double rate) { required_rate_ = rate; }
-  // Senders that share a bottleneck converge to rates in proportion to their weights. A sender that
-  // is alone fills it with any weight. It does not apply on a noisy path.
+  // Senders that share a bottleneck converge to rates in proportion to about the power 1.5 of their
+  // weights. A sender that is alone fills it with any weight. It does not apply on a noisy path.
   void SetWeight(double weight) { weight_ = weight; }
 
   // `are_channels_congested` is true while this host's channels back off, in which case no queue

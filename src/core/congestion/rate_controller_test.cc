@@ -97,7 +97,7 @@ TEST_F(RateControllerTest, SharesFollowTheWeightsAndALoneSenderFillsTheLinkWithA
   senders_.emplace_back().controller.SetWeight(1);
   RunFor(2s);
   EXPECT_GT(RunFor(2s).utilization, 0.85);
-  EXPECT_NEAR(senders_[1].sent_bytes / senders_[0].sent_bytes, 4, 1.5);
+  EXPECT_NEAR(senders_[1].sent_bytes / senders_[0].sent_bytes, 8, 2);
 }
 
 TEST_F(RateControllerTest, JitterIsNotAQueue) {

@@ -40,6 +40,11 @@ constexpr int kHoldDivisor = 12;
 
 constexpr Duration kPathLifetime = 10s;
 
+// What a buffer of 600 KB holds at 200 Gbit/s. A shorter queue explains no loss.
+constexpr Duration kMinOverflowDelay = 25us;
+// Slow start's queue has drained this long after a path's first probe.
+constexpr Duration kOvershootTime = 50ms;
+
 // Only for reports: a queue this long shows that TCP has filled the path.
 constexpr Duration kFullPathDelay = 2ms;
 
@@ -371,8 +376,11 @@ v1::Bottleneck EgressScheduler::FindBottleneck(const Flow& flow, TimePoint send_
     const Duration queue_delay = GetEstimator(*flow.path).GetSignal().queue_delay;
     return queue_delay > kFullPathDelay ? network : v1::BOTTLENECK_DESTINATION;
   }
-  if (IsSlow(*flow.path) || flow.path->all_bytes.GetIdleTime() >= host_.all_bytes.GetIdleTime())
+  // A path that uses all of its own rate also waits for the other paths' batches.
+  if (IsSlow(*flow.path) || (!is_alone && flow.path->controller.IsLimiting()) ||
+      flow.path->all_bytes.GetIdleTime() >= host_.all_bytes.GetIdleTime()) {
     return network;
+  }
   if (GetHostRate() < host_.controller.GetRate()) return v1::BOTTLENECK_LIMIT;
   return has_seen_shared_queue_ && !is_alone ? v1::BOTTLENECK_LINK : network;
 }
@@ -468,13 +476,13 @@ void EgressScheduler::OnBatchEnded(Flow& flow, const SentBatch& batch,
   Dispatch();
 }
 
-// It probes each path in use, and enough of the next ones to have two to compare.
+// It probes each path in use, and the next ones, since two may well have separate queues at once.
 void EgressScheduler::SendProbes(TimePoint now) {
   const std::vector<Path*> previous_paths = std::exchange(probed_paths_, {});
   const bool has_gap = now - next_probe_time_ > kMaxBurstTime;
   for (const Flow& flow : flows_) {
     Path* const path = flow.path;
-    if ((path->bytes_in_flight == 0 && probed_paths_.size() >= 2) ||
+    if ((path->bytes_in_flight == 0 && probed_paths_.size() >= kMaxActivePaths) ||
         std::ranges::count(probed_paths_, path) > 0) {
       continue;
     }
@@ -482,15 +490,37 @@ void EgressScheduler::SendProbes(TimePoint now) {
     links_.GetLink(path->destination).ProbeQueue();
     probed_paths_.push_back(path);
   }
-  const Path& first = *probed_paths_.front();
-  if (probed_paths_.size() == 1) queue_locator_.OnProbeSent(first.destination, now);
+  const Path& fastest = *std::ranges::max(probed_paths_, {}, [this](const Path* path) {
+    return std::pair(path->bytes_in_flight > 0 && IsRateDoubling(*path), GetRate(*path));
+  });
+  if (probed_paths_.size() == 1) {
+    // Hosts that start together fill separate queues at the same time.
+    if (now - fastest.first_probe_time > kOvershootTime)
+      queue_locator_.OnProbeSent(fastest.destination, now);
+  } else if (previous_paths.size() == 1 && !has_seen_shared_queue_ &&
+             !queue_locator_.IsQueueShared()) {
+    // The host's rate may so far be that of one slow destination.
+    host_.controller.RestartSlowStart();
+  }
   // Each doubling waits for several probes.
-  const Duration interval =
-      IsRateDoubling(first)
-          ? kMinBatchTime / 2
-          : std::clamp(FromSeconds(kBytesPerProbe / GetRate(first)), kMinBatchTime, 2 * kBatchTime);
+  const Duration interval = IsRateDoubling(fastest)
+                                ? kMinBatchTime / 2
+                                : std::clamp(FromSeconds(kBytesPerProbe / GetRate(fastest)),
+                                             kMinBatchTime, 2 * kBatchTime);
   next_probe_time_ =
-      now + std::max({interval, 2 * loop_delay_, GetEstimator(first).GetBaseRoundTrip() / 4});
+      now + std::max({interval, 2 * loop_delay_, GetEstimator(fastest).GetBaseRoundTrip() / 4});
+}
+
+// A shallow queue overflows before it reaches the target, and drops one path's probe at a time. So
+// a loss counts for the bottleneck that has most of the path's queue.
+void EgressScheduler::AttributeLosses(const QueueSignal& shared) {
+  for (Path* path : probed_paths_) {
+    const QueueSignal signal = GetEstimator(*path).GetSignal();
+    if (std::exchange(path->seen_loss_time, signal.loss_time) == signal.loss_time) continue;
+    const bool is_shared =
+        shared.queue_delay > kMinOverflowDelay && 2 * shared.queue_delay > signal.queue_delay;
+    (is_shared ? host_.loss_time : path->loss_time) = signal.loss_time;
+  }
 }
 
 void EgressScheduler::UpdateRates(TimePoint now) {
@@ -515,14 +545,13 @@ void EgressScheduler::UpdateRates(TimePoint now) {
   }
   if (!has_new_result) return;
   shared->start_time = latest_start_time;
-  shared->loss_time = shared_loss_time;
   // One path cannot show where its queue is, so the lower rate answers for it.
-  if (signal_count == 1 &&
-      probed_paths_.front()->controller.GetRate() <= host_.controller.GetRate()) {
-    shared->queue_delay = {};
-    shared->loss_time = TimePoint::min();
-    shared->is_masked = true;
-  }
+  shared->is_masked = signal_count == 1 &&
+                      probed_paths_.front()->controller.GetRate() <= host_.controller.GetRate();
+  if (shared->is_masked) shared->queue_delay = {};
+  AttributeLosses(*shared);
+  shared->loss_time =
+      shared->is_masked ? TimePoint::min() : std::max(shared_loss_time, host_.loss_time);
   const bool are_channels_congested = links_.IsCongested(now);
   bool has_decreased = host_.controller.OnSignal(*shared, are_channels_congested, now);
   has_seen_shared_queue_ |= has_decreased && signal_count > 1;
@@ -535,8 +564,11 @@ void EgressScheduler::UpdateRates(TimePoint now) {
       continue;
     }
     signal.queue_delay -= shared->queue_delay;
-    if (signal_count == 1 && signal.loss_time == shared->loss_time)
+    if (signal_count > 1) {
+      signal.loss_time = path->loss_time;
+    } else if (signal.loss_time == shared->loss_time) {
       signal.loss_time = TimePoint::min();
+    }
     if (!path->controller.OnSignal(signal, are_channels_congested, now)) continue;
     has_decreased = true;
     // Otherwise the next path would start on top of a link that is already full.

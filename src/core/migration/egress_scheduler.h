@@ -107,6 +107,8 @@ class EgressScheduler {
     TokenBucket all_bytes;
     TokenBucket burst_bytes;
     TimePoint last_use_time;
+    // When the latest probe that it has dropped was sent.
+    TimePoint loss_time = TimePoint::min();
   };
 
   struct Path : Bottleneck {
@@ -121,6 +123,8 @@ class EgressScheduler {
     TimePoint first_probe_time;
     // Of the latest probe whose result has been used.
     TimePoint last_result_time;
+    // Of the latest lost probe that has been attributed to a bottleneck.
+    TimePoint seen_loss_time = TimePoint::min();
     BottleneckTracker bottlenecks;
   };
 
@@ -177,6 +181,8 @@ class EgressScheduler {
   void OnBatchEnded(Flow& flow, const SentBatch& batch, const absl::StatusOr<uint64_t>& result);
 
   void SendProbes(TimePoint now);
+  // `shared` is what all probed paths show.
+  void AttributeLosses(const QueueSignal& shared);
   void UpdateRates(TimePoint now);
 
   const ChannelContext& context_;

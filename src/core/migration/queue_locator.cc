@@ -20,12 +20,12 @@ Duration GetStandingDelay(const QueueSignal& signal) {
 void QueueLocator::OnProbeSent(const HostRef& destination, TimePoint now) {
   // Another path may have its queue elsewhere.
   const bool is_new_path = std::exchange(destination_, destination.id) != destination.id;
-  if (is_new_path) path_delay_ = shared_delay_ = {};
+  if (is_new_path) queue_count_ = shared_count_ = 0;
   if (is_new_path || now >= start_time_ + kMeasurementInterval) {
     reference_ = SelectReference(destination);
     start_time_ = now;
-    path_delay_ /= 2;
-    shared_delay_ /= 2;
+    queue_count_ /= 2;
+    shared_count_ /= 2;
   }
   Link* const reference = reference_ ? links_.FindLink(*reference_) : nullptr;
   if (reference == nullptr || now - start_time_ >= kMeasurementTime) return;
@@ -34,8 +34,9 @@ void QueueLocator::OnProbeSent(const HostRef& destination, TimePoint now) {
   if (signal.start_time < start_time_) return;
   const QueueSignal path_signal = links_.GetLink(destination).GetQueueEstimator().GetSignal();
   const Duration delay = GetStandingDelay(path_signal);
-  path_delay_ += delay;
-  shared_delay_ += std::min(delay, signal.queue_delay);
+  if (delay == Duration::zero()) return;
+  ++queue_count_;
+  if (2 * signal.queue_delay > delay) ++shared_count_;
 }
 
 // The host that was heard last is the likeliest to answer.

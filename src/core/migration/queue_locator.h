@@ -9,7 +9,7 @@
 namespace cutover {
 
 // Tells whether the queue of a host's only path is on its own link or uplink. It now and then
-// probes another host, whose probes then wait in the same queue. Only reports use the result.
+// probes another host, whose probes then wait in the same queue.
 class QueueLocator {
  public:
   explicit QueueLocator(LinkTable& links) : links_(links) {}
@@ -18,7 +18,7 @@ class QueueLocator {
   void OnProbeSent(const HostRef& destination, TimePoint now);
 
   // False until the path has had a queue during a measurement, and if the host has no other link.
-  bool IsQueueShared() const { return 2 * shared_delay_ > path_delay_; }
+  bool IsQueueShared() const { return 2 * shared_count_ > queue_count_; }
 
  private:
   std::optional<HostId> SelectReference(const HostRef& destination) const;
@@ -28,9 +28,9 @@ class QueueLocator {
   std::optional<HostId> reference_;
   // Of the latest measurement.
   TimePoint start_time_ = TimePoint::min();
-  // Decaying sums over the probes: the path's queue, and the part of it that the reference had too.
-  Duration path_delay_{};
-  Duration shared_delay_{};
+  // Decaying counts of the probes that had a queue, and of those whose reference had it too.
+  double queue_count_ = 0;
+  double shared_count_ = 0;
 };
 
 }  // namespace cutover

@@ -61,6 +61,38 @@ guests = [
   EXPECT_LT(report.drain_seconds, 1.5 * GetSeconds(4 * 6 * 128 * kMiB, 8 * kGigabit));
 }
 
+// The uplink's buffer holds 0.17 ms, so it drops probes before their delay shows a queue.
+TEST(RackScheduleTest, LossesAtAShallowUplinkSeparateNoVms) {
+  Scenario scenario = ParseScenario(std::string(R"(
+cluster = { racks = 6, hosts_per_rack = 40, backend_hosts = 0, host_memory = "275MiB" }
+racks = [{ racks = [0], host_memory = "2GiB" }]
+guests = [
+  { name = "a", racks = [0], per_host = 2, memory = "128MiB", sibling_scope = "host" },
+  { name = "b", racks = [0], per_host = 4, memory = "64MiB", sibling_scope = "host" },
+  { name = "c", racks = [0], per_host = 8, memory = "32MiB", sibling_scope = "host" },
+  { name = "d", racks = [0], per_host = 16, memory = "16MiB", sibling_scope = "host" },
+])") + kQuietDrainOfRackZero,
+                                    "test")
+                          .value();
+  for (GuestGroup& group : scenario.guests) group.sibling_channels = 2;
+  scenario.traffic.notifications_per_host = 500;
+  scenario.traffic.warmup = 500ms;
+  const FabricOptions fabric{
+      .host_rate = 12 * kGigabit, .uplink_rate = 100 * kGigabit, .queue_bytes = 2 << 20};
+  EXPECT_GT(Simulate(scenario, {.fabric = fabric}).value().placement.colocated_pair_ratio, 0.998);
+}
+
+TEST(RackScheduleTest, SourceThatRunsHalfOfTheTimeRepeatsNoCopy) {
+  const Report report = SimulateDrain(R"(
+cluster = { racks = 2, hosts_per_rack = 4, backend_hosts = 0, stolen_fraction = 0.1 }
+hosts = [{ hosts = ["r0h0"], stolen_fraction = 0.5 }]
+guests = [{ name = "idle", racks = [0], per_host = 8, memory = "128MiB", sibling_channels = 0 }])",
+                                      {.host_rate = kGigabit});
+  EXPECT_GT(report.drain_seconds, 1.15 * GetSeconds(kGiB, kGigabit));
+  EXPECT_LT(report.drain_seconds, 2 * GetSeconds(kGiB, kGigabit));
+  EXPECT_EQ(report.migrations.aborted, 0);
+}
+
 TEST(RackScheduleTest, SourceOfASlowDestinationSpreadsOverTheOthers) {
   const Report report =
       SimulateDrain(R"(
