@@ -318,18 +318,23 @@ void Evacuator::ReportToScheduler(const std::vector<LocalVm>& vms) {
       .rack = rack_,
       .is_cancelling = std::ranges::any_of(
           vm_states_, [](const auto& entry) { return entry.second.is_cancelled; })};
+  state.excluded_hosts = chooser_.ListExcludedHosts();
   for (const QueuedVm& vm : ListStartableVms(vms)) {
     if (state.waiting_vms.size() == kMaxListedVmCount) break;
     state.waiting_vms.push_back(vm.spec);
-    if (!vm.state->no_fit_reason.empty()) state.unplaced_vm_ids.insert(vm.spec->id());
+    // Room must be found before the VM has a slot, while other sources can still yield theirs.
+    const HostRef* host = scheduler.FindPlannedHost(VmId{vm.spec->id()});
+    const bool has_lost_host = host != nullptr && vm.state->failures.HasFailedAt(*host) &&
+                               state.excluded_hosts.contains(host->name);
+    if (has_lost_host || !vm.state->no_fit_reason.empty())
+      state.unplaced_vm_ids.insert(vm.spec->id());
   }
-  state.excluded_hosts = chooser_.ListExcludedHosts();
   scheduler.SendReport(state, now);
 }
 
 // Higher priorities go first. Among equals large VMs do, while the destinations still have room for
 // them, or those with the least data if time is short. A VM that keeps failing yields to the
-// others.
+// others, but not after its first failure, since they would take the last room for it.
 std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<LocalVm>& vms) {
   struct Entry {
     std::tuple<uint32_t, int64_t, uint64_t, uint32_t, uint64_t, VmId> sort_key;
@@ -356,10 +361,11 @@ std::vector<Evacuator::QueuedVm> Evacuator::ListStartableVms(const std::vector<L
     const uint64_t order_bytes = is_short_of_time_ ? scheduler.GetEstimator().GetCopyBytes(*vm.spec)
                                  : group_id == 0   ? ~size_bytes
                                                    : ~group_sizes_[group_id];
-    entries.push_back({{state.failures.count, -int64_t{vm.spec->priority()}, order_bytes, group_id,
-                        ~size_bytes, key == sort_keys_.end() ? id : key->second},
-                       vm.spec,
-                       &state});
+    entries.push_back(
+        {{std::max(state.failures.count, 1U), -int64_t{vm.spec->priority()}, order_bytes, group_id,
+          ~size_bytes, key == sort_keys_.end() ? id : key->second},
+         vm.spec,
+         &state});
   }
   std::ranges::sort(entries, {}, &Entry::sort_key);
   std::vector<QueuedVm> queue;

@@ -12,6 +12,9 @@
 namespace cutover {
 namespace {
 
+// Below that of any link, so that such a host is the last choice.
+constexpr double kSilentRate = 1;
+
 // The mean of `fractions`, each at most 1. The lowest counts as 1, since one host may be sick.
 double GetRackFraction(const std::vector<double>& fractions) {
   if (fractions.empty()) return 1;
@@ -33,6 +36,29 @@ DestinationTable::DestinationTable(const RateModel& model, const CandidateList& 
   for (const RateModel::Source& source : std::views::values(model.GetSources()))
     AddLoad(source, model.IsActive(source), candidates.usage_time);
   AssumeRates(assumed_rate, idle_rate, goal_seconds);
+  AvoidSilentHosts(model);
+}
+
+// A dead host keeps its last usage, and so seems to have the most room. One that receives nothing
+// is taken to be dead if a source has excluded it, or several hosts of a rack that receives
+// nothing.
+void DestinationTable::AvoidSilentHosts(const RateModel& model) {
+  std::map<std::optional<uint32_t>, std::set<const Row*>> excluded_rows;
+  for (const RateModel::Source& source : std::views::values(model.GetSources())) {
+    if (!model.IsActive(source)) continue;
+    for (const std::string& name : source.report.excluded_hosts()) {
+      Row* row = FindRow(name);
+      if (row == nullptr || row->is_receiving) continue;
+      row->rate = kSilentRate;
+      if (row->candidate->rack) excluded_rows[row->candidate->rack].insert(row);
+    }
+  }
+  for (const Row& row : std::views::values(rows_)) {
+    if (row.is_receiving) excluded_rows.erase(row.candidate->rack);
+  }
+  for (Row& row : std::views::values(rows_)) {
+    if (excluded_rows[row.candidate->rack].size() > 1) row.rate = kSilentRate;
+  }
 }
 
 void DestinationTable::AddLoad(const RateModel::Source& source, bool is_active,
@@ -58,7 +84,9 @@ void DestinationTable::AssumeRates(double assumed_rate, double idle_rate, double
   // rate of the others.
   std::map<std::optional<uint32_t>, std::vector<double>> rack_rates;
   for (Row& row : std::views::values(rows_)) {
-    if (row.rate == 0 && row.is_receiving) row.rate = assumed_rate;
+    // The sum of several senders' rates may exceed the link's, so a small excess does not count.
+    if (row.rate == 0 ? row.is_receiving : kSlowFraction * row.rate < assumed_rate)
+      row.rate = row.rate == 0 ? assumed_rate : std::min(row.rate, assumed_rate);
     if (row.rate > 0) rack_rates[row.candidate->rack].push_back(row.rate / assumed_rate);
   }
   for (Row& row : std::views::values(rows_)) {

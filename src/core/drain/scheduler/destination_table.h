@@ -80,6 +80,7 @@ class DestinationTable {
  private:
   void AddLoad(const RateModel::Source& source, bool is_active, TimePoint usage_time);
   void AssumeRates(double assumed_rate, double idle_rate, double goal_seconds);
+  void AvoidSilentHosts(const RateModel& model);
   void ReserveGroup(Row& row, std::string_view group);
 
   std::map<std::string_view, Row> rows_;

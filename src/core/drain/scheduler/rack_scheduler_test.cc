@@ -148,6 +148,41 @@ TEST_P(RackSchedulerTest, SmallerShareOfAnUplinkCostsNoAbort) {
   EXPECT_EQ(CountAborts(), 0);
 }
 
+// As on a host that loses processor time, where each path gets little and several get more.
+TEST_P(RackSchedulerTest, SourceThatIsSlowOnEveryPathKeepsItsAttempts) {
+  CreateFleet(3, 16, 10 * kGigabit, 5 * kGiB);
+  fleet_.StartHost(sources_.emplace_back("r0h3"),
+                   {.bandwidth_bytes_per_second = 0, .link_bytes_per_second = 10 * kGigabit});
+  fleet_.CreateVms("r0h3", 6, 4 * kGiB);
+  fleet_.RunFor(1s);
+  fleet_.GetHost("r0h3").bottleneck = v1::BOTTLENECK_PATH;
+  StartDrain(SelectRack(0));
+  fleet_.RunFor(10s);
+  for (int index = 0; index < 16; ++index) SetLinkRate(fmt::format("r1h{}", index), kGigabit);
+  RunDrain();
+  EXPECT_EQ(CountAborts(), 0);
+}
+
+TEST_P(RackSchedulerTest, LargeVmGetsRoomAsSoonAsItsDestinationDies) {
+  CreateFleet(2, 0);
+  const FakeHostOptions options{.capacity_bytes = 5 * kGiB + 512 * kMiB,
+                                .bandwidth_bytes_per_second = 0,
+                                .link_bytes_per_second = 10 * kGigabit};
+  fleet_.AddRack(1, 3, options);
+  FakeHostOptions small_options = options;
+  small_options.capacity_bytes = kGiB;
+  fleet_.AddRack(2, 12, small_options);
+  const VmId large_vm = fleet_.CreateVm("r0h0", 4 * kGiB).value();
+  fleet_.RunFor(1s);
+  StartDrain(SelectRack(0));
+  fleet_.RunFor(200ms);
+  const auto attempt = std::ranges::find(fleet_.GetAttempts(), large_vm,
+                                         [](const auto& other) { return VmId{other.vm.id()}; });
+  fleet_.KillHost(attempt->destination.name);
+  // With 4 slots it would take 12.5 s behind its source's other VMs.
+  EXPECT_LT(RunDrain().back(), GetParam() == 4 ? 10.5 : 12.5);
+}
+
 TEST_P(RackSchedulerTest, FasterHostKeepsTheMemoryAndGroupsOfItsPlannedVms) {
   CreateFleet(2, 2, 10 * kGigabit, 6 * kGiB);
   for (const std::string& source : sources_) ASSERT_TRUE(fleet_.CreateVm(source, kMiB, "db").ok());

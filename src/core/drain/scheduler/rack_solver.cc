@@ -192,7 +192,8 @@ void RackSolver::StartTrial(Context& context, double trial_rate) {
   const double max_seconds = kSlowFraction * source.GetSeconds(rate);
   const auto is_idle = [&](const Row& row) {
     return FindPath(report, row.GetName()).attempt_count() == 0 &&
-           row.GetFinishSeconds() < max_seconds && !IsExcluded(report, row.GetName());
+           row.rate >= kUnhealthyFraction * rate && row.GetFinishSeconds() < max_seconds &&
+           !IsExcluded(report, row.GetName());
   };
   const Row* row = nullptr;
   std::vector<const Vm*> vms;
@@ -294,6 +295,9 @@ void RackSolver::CancelStraggler(Context& context) {
       const double max_seconds =
           (queued_bytes * seconds_per_byte - ToSeconds(*margin)) / kGoalTolerance;
       if (max_seconds < min_seconds) break;
+      if (static_cast<double>(vm.copy_bytes()) >
+          max_seconds * source.GetMaxPathRate(path.destination()))
+        continue;
       Row* row = FindFasterRow(context, vm, max_seconds);
       if (row == nullptr) continue;
       // The waiting VMs would otherwise take that room.
@@ -305,19 +309,18 @@ void RackSolver::CancelStraggler(Context& context) {
   if (!context.has_straggler) context.plan.straggler_time = kNever;
 }
 
-// The destination may recover. A new path may also take seconds to get its share. One that has lost
-// a trial gets only as long as a new attempt needs to catch up.
+// The destination may recover, so an attempt gets as long as a new one needs to catch up. A new
+// path may also take seconds to get its share, unless it has lost a trial.
 void RackSolver::CancelWhenDue(Context& context, const Path& path, const Vm& vm, Row& row) {
   TimePoint& straggler_time = context.plan.straggler_time;
   straggler_time = std::min(straggler_time, now_);
-  const double repeat_seconds =
-      static_cast<double>(vm.copy_bytes() - vm.remaining_bytes()) / context.expected_rate;
+  const Duration repeat_time = FromSeconds(
+      static_cast<double>(vm.copy_bytes() - vm.remaining_bytes()) / context.expected_rate);
   const RateModel::Destination& measured = model_.GetDestination(path.destination());
   const bool is_for_trial = NeedsCancelForTrial(context.source);
-  const bool is_due = now_ - straggler_time >= kCancelMargin
-                          ? measured.is_proven || is_for_trial
-                          : measured.is_proven && measured.has_lost_trial &&
-                                ToSeconds(now_ - straggler_time) >= repeat_seconds;
+  const Duration min_time = measured.is_proven && measured.has_lost_trial ? 0s : kCancelMargin;
+  const bool is_due = (measured.is_proven || is_for_trial) &&
+                      now_ - straggler_time >= std::max(repeat_time, min_time);
   if (!is_due) return;
   if (is_for_trial) context.source.trial->destination = row.GetName();
   AddMove(context, vm, row, /*has_attempt=*/true);

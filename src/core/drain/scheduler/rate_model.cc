@@ -1,6 +1,7 @@
 #include "drain/scheduler/rate_model.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 #include <utility>
 #include <vector>
@@ -46,10 +47,11 @@ double GetPathShare(const records::SourceReport& report, const Path& path) {
   return static_cast<double>(path.bytes_per_second()) * std::min(1.0, GetSourceRate(report) / sum);
 }
 
-// A small VM may arrive before its path has a rate. A jump that no noise explains then stands in.
+// A path that waits for its source may never get a rate. A small VM may arrive before its path has
+// one, and a jump that no noise explains then stands in.
 bool ShowsTrial(const records::SourceReport& report, const RateModel::Trial& trial) {
   const Path& path = FindPath(report, trial.destination);
-  return path.bytes_per_second() > 0 ||
+  return path.bytes_per_second() > 0 || IsLimitedAtSource(path) ||
          (!path.started_memory_bytes().empty() &&
           static_cast<double>(report.bytes_per_second()) > 4 * trial.base_rate);
 }
@@ -99,6 +101,14 @@ bool IsLimitedBeyondSource(const Path& path) {
 
 bool IsLimitedAtSource(const Path& path) {
   return path.bottleneck() != v1::BOTTLENECK_UNSPECIFIED && !IsLimitedBeyondSource(path);
+}
+
+double RateModel::Source::GetMaxPathRate(const std::string& destination) const {
+  std::vector<double> rates;
+  for (const auto& [name, path_rate] : path_rates) {
+    if (name != destination) rates.push_back(path_rate);
+  }
+  return rates.size() < 2 ? std::numeric_limits<double>::infinity() : std::ranges::max(rates);
 }
 
 RateModel::Source& RateModel::AddReport(const std::string& source_name,
@@ -160,6 +170,17 @@ void RateModel::RecordSourceRate(Source& source, Duration interval) {
       std::max({source.peak_rate, source.IsMeasured() ? source.rate.GetRate() : 0,
                 ApplyBandwidthLimit(report, static_cast<double>(report.peak_bytes_per_second()))});
 
+  for (const Path& path : report.paths()) {
+    if (path.bytes_per_second() == 0) continue;
+    std::erase_if(source.path_rates,
+                  [&](const auto& entry) { return entry.first == path.destination(); });
+    // A path that waits for the source would get its whole rate, were it first.
+    source.path_rates.emplace(
+        source.path_rates.begin(), path.destination(),
+        IsLimitedAtSource(path) ? rate : static_cast<double>(path.bytes_per_second()));
+    if (source.path_rates.size() > kMaxActivePathCount) source.path_rates.pop_back();
+  }
+
   if (std::optional<Trial>& trial = source.trial) {
     if (ShowsTrial(report, *trial)) trial->rate.AddSample(rate, interval, source.window);
     // The rate may still be falling while the trial waits for a slot.
@@ -199,7 +220,7 @@ void RateModel::JudgeTrial(Source& source) {
           path.bytes_per_second() > 0 || (last_rate > 0 && kTrialGain * last_rate < rate);
       if (!was_slower || path.destination() == trial.destination) continue;
       Destination& destination = destinations_[path.destination()];
-      destination.has_lost_trial = destination.is_proven = !IsLimitedAtSource(path);
+      destination.has_lost_trial = destination.is_proven = is_clear || !IsLimitedAtSource(path);
     }
   } else if (const Path& path = FindPath(source.report, trial.destination);
              rate < base_rate / 2 && !WasLimitedAtSource(source)) {
@@ -368,9 +389,15 @@ double RateModel::GetSpeculativeRate(const Source& source) const {
   if (now_ < source.limit_expiry_time) return 0;
   const double rate = std::max(source.rate.GetRate(), 1.0);
   const auto& paths = source.report.paths();
+  // One source's paths may name the wrong bottleneck for seconds, but most of a rack's do not.
+  int limited_majority = 0;
+  for (const Source& other : std::views::values(sources_)) {
+    if (IsActive(other) && other.report.rack() == source.report.rack())
+      limited_majority += WasLimitedAtSource(other) ? 1 : -1;
+  }
   const bool was_limited = WasLimitedAtSource(source);
-  bool has_found_limit = was_limited;
-  bool has_evidence = !was_limited && std::ranges::any_of(paths, IsLimitedBeyondSource);
+  bool has_found_limit = was_limited || limited_majority > 0;
+  bool has_evidence = !has_found_limit && std::ranges::any_of(paths, IsLimitedBeyondSource);
   const bool has_max_weight =
       source.weight == kMaxWeight && source.rate.GetMeasuredTime() >= kShareSettlingTime;
   bool is_last = true;

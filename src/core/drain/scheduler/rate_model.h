@@ -4,6 +4,8 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/clock.h"
 #include "cutover/internal/scheduler.pb.h"
@@ -14,6 +16,8 @@ namespace cutover {
 // A source reports this often, and counts as finished or dead after this long without a report.
 inline constexpr Duration kReportInterval = 100ms;
 inline constexpr Duration kReportTimeout = 1s;
+// EgressScheduler serves this many paths at once.
+inline constexpr size_t kMaxActivePathCount = 4;
 // A lighter sender recovers too slowly from noise, and a heavier one overshoots into a queue.
 inline constexpr double kMaxWeight = 4;
 // Equal senders on one link stay within this ratio of each other. A lower rate is slow, and a
@@ -60,6 +64,8 @@ class RateModel {
     Duration window{};
     RateAverage rate;
     double peak_rate = 0;
+    // The latest rates toward its last few destinations, the most recent first.
+    std::vector<std::pair<std::string, double>> path_rates;
     double weight = 1;
     // When one of its paths was last limited at the source.
     TimePoint own_limit_time = TimePoint::min();
@@ -73,6 +79,9 @@ class RateModel {
     TimePoint limit_expiry_time;
 
     bool IsMeasured() const { return rate.GetMeasuredTime() > window / 2; }
+    // What an attempt can expect on any host but `destination`. It is infinite unless several of
+    // those were slow, which is likelier to be the source's doing than theirs.
+    double GetMaxPathRate(const std::string& destination) const;
     double GetSeconds(double bytes_per_second) const {
       return static_cast<double>(report.remaining_bytes()) / bytes_per_second;
     }

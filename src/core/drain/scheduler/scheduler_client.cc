@@ -21,9 +21,6 @@ constexpr size_t kMaxReportBytes = 15'000;
 // The next host of a VM may be slow too, but no VM is copied for ever.
 constexpr int kMaxCancelCount = 3;
 
-// EgressScheduler serves this many paths at once.
-constexpr size_t kMaxActivePathCount = 4;
-
 bool IsCopying(const LocalVm& vm) { return vm.residency == Residency::kOutgoing && !vm.is_blocked; }
 
 void CopyRequirements(const v1::VmSpec& vm, v1::VmSpec& copy) {
