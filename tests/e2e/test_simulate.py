@@ -59,7 +59,7 @@ def test_drawn_fleet_has_a_limit_and_a_timeout_counts_as_infinite(tmp_path, monk
     monkeypatch.setattr(drawn_fleets, "CUTOVER", CUTOVER)
     # The limit needs no finished drain.
     monkeypatch.setattr(drawn_fleets, "TIMEOUT", "100ms")
-    result = drawn_fleets.simulate_fleet(2, tmp_path)
+    result = drawn_fleets.simulate_fleet(2, 0, tmp_path)
     assert result.ratio == math.inf and result.report["drain_limit_seconds"] > 1
     assert "uplink" in drawn_fleets.describe_result(result)[-2]
     assert drawn_fleets.draw_scenario(2) == drawn_fleets.draw_scenario(2)

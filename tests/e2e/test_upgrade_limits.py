@@ -44,17 +44,18 @@ def test_old_host_names_the_vms_of_a_newer_one_in_a_dry_run(fleet):
     assert_promise("(unlisted)" not in output, output[:500])
 
 
-@expect_violation("a host of 0.6.0 ignores the scope `rack`")
 @run_in_namespace
-def test_drain_of_an_old_host_keeps_the_rack_scope(fleet):
+def test_vm_with_the_rack_scope_never_moves_to_an_old_host(fleet):
     start_fleet(fleet, first=0, second=1, old=2, old_neighbor=1)
     for name, host in (("db1", "first"), ("db2", "second")):
         fleet.run("vm", "create", name, "--host", host, "--memory", "1MiB",
                   "--anti-affinity-group", "db", "--anti-affinity-scope", "rack")
-    fleet.run("migrate", "db1", "--to", "old")
-    fleet.run("host", "cordon", "first")
-    result = fleet.run("drain", "old", "--deadline", "3s", expected_status=None)
-    assert_promise(fleet.get_vm("db1")["host"] != "old_neighbor", result)
+    assert "0.6.0" in fleet.run("migrate", "db1", "--to", "old", expected_status=1).stderr
+    wait_for_report(fleet, "first", 1)
+    result = fleet.run("drain", "first", "--dry-run", expected_status=1)
+    assert "2 of version 0.6.0" in result.stdout + result.stderr
+    fleet.run("drain", "first", "--deadline", "3s", expected_status=1)
+    assert fleet.get_vm("db1")["host"] == "first"
 
 
 @expect_violation("a host of 0.6.0 keeps no proof of its peer's process")
