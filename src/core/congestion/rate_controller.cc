@@ -56,7 +56,7 @@ void RateController::OnPossibleQueue(double rate) {
 
 void RateController::OnIdleEnded(Duration idle_time, TimePoint now) {
   const double decayed_rate = rate_ * std::exp2(-ToSeconds(idle_time) / ToSeconds(kIdleHalfLife));
-  if (decayed_rate < kMinBytesPerSecond) RestartSlowStart();
+  if (decayed_rate < kMinBytesPerSecond) safe_rate_ = capacity_ = 0;
   episode_.reset();
   rate_ = std::max(decayed_rate, std::min(rate_, initial_rate_));
   last_response_time_ = now;
@@ -155,7 +155,7 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
   }
   if (!are_channels_congested && now - episode_->start_time >= kForeignQueueTime) {
     foreign_delay_ = GetForeignTolerance(delay);
-    RestartSlowStart();
+    safe_rate_ = capacity_ = 0;
   }
   return false;
 }

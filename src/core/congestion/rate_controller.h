@@ -41,8 +41,6 @@ class RateController {
   void OnWindowFull() { was_window_full_ = true; }
   // Ends slow start, because a queue that may be this bottleneck's has lowered another to `rate`.
   void OnPossibleQueue(double rate);
-  // Forgets the capacity that it has found.
-  void RestartSlowStart() { safe_rate_ = capacity_ = 0; }
   // Other senders may have taken the capacity meanwhile.
   void OnIdleEnded(Duration idle_time, TimePoint now);
 

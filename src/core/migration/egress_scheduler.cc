@@ -42,8 +42,6 @@ constexpr Duration kPathLifetime = 10s;
 
 // What a buffer of 600 KB holds at 200 Gbit/s. A shorter queue explains no loss.
 constexpr Duration kMinOverflowDelay = 25us;
-// Slow start's queue has drained this long after a path's first probe.
-constexpr Duration kOvershootTime = 50ms;
 
 // Only for reports: a queue this long shows that TCP has filled the path.
 constexpr Duration kFullPathDelay = 2ms;
@@ -493,15 +491,9 @@ void EgressScheduler::SendProbes(TimePoint now) {
   const Path& fastest = *std::ranges::max(probed_paths_, {}, [this](const Path* path) {
     return std::pair(path->bytes_in_flight > 0 && IsRateDoubling(*path), GetRate(*path));
   });
-  if (probed_paths_.size() == 1) {
-    // Hosts that start together fill separate queues at the same time.
-    if (now - fastest.first_probe_time > kOvershootTime)
-      queue_locator_.OnProbeSent(fastest.destination, now);
-  } else if (previous_paths.size() == 1 && !has_seen_shared_queue_ &&
-             !queue_locator_.IsQueueShared()) {
-    // The host's rate may so far be that of one slow destination.
-    host_.controller.RestartSlowStart();
-  }
+  // Hosts that start together overshoot, and fill separate queues at the same time.
+  if (probed_paths_.size() == 1 && now - fastest.first_probe_time > kStallTime)
+    queue_locator_.OnProbeSent(fastest.destination, now);
   // Each doubling waits for several probes.
   const Duration interval = IsRateDoubling(fastest)
                                 ? kMinBatchTime / 2

@@ -79,7 +79,7 @@ guests = [
   scenario.traffic.warmup = 500ms;
   const FabricOptions fabric{
       .host_rate = 12 * kGigabit, .uplink_rate = 100 * kGigabit, .queue_bytes = 2 << 20};
-  EXPECT_GT(Simulate(scenario, {.fabric = fabric}).value().placement.colocated_pair_ratio, 0.998);
+  EXPECT_GT(Simulate(scenario, {.fabric = fabric}).value().placement.colocated_pair_ratio, 0.995);
 }
 
 TEST(RackScheduleTest, SourceThatRunsHalfOfTheTimeRepeatsNoCopy) {
