@@ -4,12 +4,37 @@
 #include <set>
 
 #include "drain/drain_fixture.h"
+#include "drain/scheduler/rate_model.h"
 
 namespace cutover {
 namespace {
 
 // What pages get of one Gbit/s.
 constexpr uint64_t kGigabit = 105'000'000;
+
+// For a source of 10 GiB that is limited by its uplink, and sends a fifth of its rate to that host.
+bool IsSlowPathProven(uint64_t in_flight_bytes) {
+  records::SourceReport report;
+  report.set_remaining_bytes(10 * kGiB);
+  report.set_bytes_per_second(5 * kGigabit);
+  for (const bool is_slow : {false, true}) {
+    records::SourceReport::Path& path = *report.add_paths();
+    path.set_destination(is_slow ? "slow" : "fast");
+    path.set_bytes_per_second(is_slow ? kGigabit : 4 * kGigabit);
+    path.set_bottleneck(is_slow ? v1::BOTTLENECK_PATH : v1::BOTTLENECK_LINK);
+    path.set_attempt_count(1);
+    path.set_in_flight_bytes(in_flight_bytes);
+  }
+  RateModel model;
+  for (TimePoint time(10s); time < TimePoint(13s); time += kReportInterval)
+    model.AddReport("source", report, time);
+  return model.GetDestination("slow").is_proven;
+}
+
+TEST(RateModelTest, PathBehindAFullUplinkIsProvenSlowIfItsAttemptWouldEndLate) {
+  EXPECT_FALSE(IsSlowPathProven(kGiB));
+  EXPECT_TRUE(IsSlowPathProven(4 * kGiB));
+}
 
 // Rack 0 drains onto rack 1. No host knows the rate of its link, and all times are virtual.
 class RackSchedulerTest : public DrainFixture, public testing::WithParamInterface<uint32_t> {

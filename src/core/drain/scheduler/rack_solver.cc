@@ -171,9 +171,7 @@ void RackSolver::ChangePlan(Source& source, Plan& plan, double trial_rate,
     }
   }
   std::erase_if(claims_, [&](const Claim& claim) { return claim.end_time <= now_; });
-  for (const Claim& claim : claims_) {
-    if (Row* row = context.table.FindRow(claim.host)) row->free_bytes -= claim.memory_bytes;
-  }
+  for (const Claim& claim : claims_) claim.AddTo(context.table.FindRow(claim.host));
   if (trial_rate > 0) StartTrial(context, trial_rate);
   CancelStraggler(context);
   if (source.trial) FeedTrial(context);
@@ -328,9 +326,15 @@ void RackSolver::CancelWhenDue(Context& context, const Path& path, const Vm& vm,
 
 void RackSolver::ClaimRoom(const Vm& vm, Row& row) {
   if (std::ranges::count(claims_, vm.spec().id(), &Claim::vm_id) > 0) return;
-  const auto memory_bytes = static_cast<int64_t>(vm.spec().memory_bytes());
-  claims_.push_back({vm.spec().id(), row.GetName(), memory_bytes, now_ + kClaimLifetime});
-  row.free_bytes -= memory_bytes;
+  claims_.push_back({vm.spec().id(), row.GetName(), static_cast<int64_t>(vm.spec().memory_bytes()),
+                     static_cast<double>(vm.copy_bytes()), now_ + kClaimLifetime});
+  claims_.back().AddTo(&row);
+}
+
+void RackSolver::Claim::AddTo(Row* row, int sign) const {
+  if (row == nullptr) return;
+  row->free_bytes -= sign * memory_bytes;
+  row->load_bytes += sign * copy_bytes;
 }
 
 void RackSolver::MoveWaitingVm(Context& context, const Vm& vm) {
@@ -368,8 +372,7 @@ DestinationTable::Row* RackSolver::FindFasterRow(Context& context, const Vm& vm,
       claim != claims_.end()) {
     Row* row = table.FindRow(claim->host);
     const bool is_ready = row != nullptr && row->free_bytes >= 0 &&
-                          table.MayMove(report, vm, *row) &&
-                          row->GetFinishSeconds(vm.copy_bytes()) < max_seconds;
+                          table.MayMove(report, vm, *row) && row->GetFinishSeconds() < max_seconds;
     return is_ready ? row : nullptr;
   }
   const double goal_seconds = (1 + kGoalTolerance) / 2 * context.goal_seconds;
@@ -449,8 +452,7 @@ bool RackSolver::EvictVms(Context& context, const Vm& vm, const Row& row, double
 void RackSolver::AddMove(Context& context, const Vm& vm, Row& row, bool has_attempt) {
   if (const auto claim = std::ranges::find(claims_, vm.spec().id(), &Claim::vm_id);
       claim != claims_.end()) {
-    if (Row* claimed = context.table.FindRow(claim->host))
-      claimed->free_bytes += claim->memory_bytes;
+    claim->AddTo(context.table.FindRow(claim->host), -1);
     claims_.erase(claim);
   }
   context.table.MoveVm(context.source.report, vm, row, has_attempt);

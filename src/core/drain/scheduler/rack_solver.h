@@ -61,12 +61,17 @@ class RackSolver {
     TimePoint straggler_time = kNever;
   };
 
-  // The room that is held for a VM until evictions have freed it, or its attempt is cancelled.
+  // The room and the time that are held for a VM until evictions have freed it, or its attempt is
+  // cancelled.
   struct Claim {
     uint64_t vm_id = 0;
     std::string host;
     int64_t memory_bytes = 0;
+    double copy_bytes = 0;
     TimePoint end_time;
+
+    // Counts it in `row`, or with a `sign` of -1 takes it out.
+    void AddTo(Row* row, int sign = 1) const;
   };
 
   // One source's part of Solve.

@@ -280,29 +280,13 @@ void RateModel::RecordDestinationRates(const Source& source, Duration interval) 
     if (is_lower_bound && (!destination.is_proven || inflow < last_rate)) continue;
     destination.rate.AddSample(inflow, interval, source.window);
     const bool is_outrun = IsOutrun(source, path, was_limited);
-    if (holds_proven_rate || is_outrun) {
+    if (holds_proven_rate || is_outrun)
       destination.is_proven |= destination.rate.GetMeasuredTime() > source.window / 2;
-    } else if (2 * inflow < last_rate) {
-      // That fall may be the source's own, and needs another trial.
-      destination.is_proven = false;
-    }
   }
-}
-
-// A source whose own network is full can be compared only with those behind the same uplink.
-double RateModel::GetTypicalRate(const Source& source) const {
-  if (std::ranges::none_of(source.report.paths(), IsLimitedAtSource))
-    return measured_count_ > 1 ? typical_rate_ : source.peak_rate;
-  std::vector<double> rates;
-  for (const Source& other : std::views::values(sources_)) {
-    if (other.IsMeasured() && other.report.rack() == source.report.rack())
-      rates.push_back(other.rate.GetRate());
-  }
-  return GetQuantile(std::move(rates), 0.5);
 }
 
 double RateModel::GetExpectedRate(const Source& source) const {
-  double rate = GetTypicalRate(source);
+  double rate = measured_count_ > 1 ? typical_rate_ : source.peak_rate;
   if (std::ranges::none_of(source.report.paths(), IsLimitedAtSource))
     rate = std::max(rate, source.proven_rate);
   if (now_ < source.limit_expiry_time) rate = std::min(rate, source.limit_rate);

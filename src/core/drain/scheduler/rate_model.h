@@ -117,7 +117,6 @@ class RateModel {
   void RecordSourceRate(Source& source, Duration interval);
   void RecordDestinationRates(const Source& source, Duration interval);
   void JudgeTrial(Source& source);
-  double GetTypicalRate(const Source& source) const;
   double GetWeight(const Source& source) const;
   double GetSpeculativeRate(const Source& source) const;
   bool WasLimitedAtSource(const Source& source) const;
