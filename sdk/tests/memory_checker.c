@@ -85,19 +85,20 @@ static void check_mappings(void) {
   }
 }
 
-// It spends most of its time in getrandom, where a move then finds it. The table keeps the last
-// word of each hash, so it notices a repeated run of words.
+// It stores to few pages, so that a move finds it in getrandom and not in a write fault. The table
+// keeps the last word of each hash, so it notices a repeated run of words.
 static void check_random(void) {
-  static uint64_t words[4096], seen_words[1 << 16];
+  enum { WORD_COUNT = PAGE / sizeof(uint64_t) };
+  static uint64_t words[WORD_COUNT], seen_words[WORD_COUNT];
   REQUIRE(getrandom(words, 1, 1U << 30) == -1 && errno == EINVAL);
   for (long count = 1;; ++count) {
     REQUIRE(getrandom(words, sizeof(words), 0) == sizeof(words));
-    for (size_t index = 0; index < sizeof(words) / sizeof(*words); ++index) {
-      uint64_t* seen_word = &seen_words[words[index] & UINT16_MAX];
+    for (size_t index = 0; index < WORD_COUNT; ++index) {
+      uint64_t* seen_word = &seen_words[words[index] % WORD_COUNT];
       REQUIRE(words[index] != 0 && words[index] != *seen_word);
       *seen_word = words[index];
     }
-    if (count % REPORT_INTERVAL == 0) printf("verified %ld buffers\n", count);
+    if (count % (16 * REPORT_INTERVAL) == 0) printf("verified %ld buffers\n", count);
   }
 }
 
