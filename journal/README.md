@@ -112,6 +112,8 @@ One file for each design decision: the problem, each option with its numbers, an
 | entry | subject |
 | --- | --- |
 | [native-guests](native-guests.md) | Guests as confined processes |
+| [guest-runtime](guest-runtime.md) | Mappings, random bytes and large images |
+| [one-round-trip-rings](one-round-trip-rings.md) | The sender writes into the receiver's pages |
 | [listening-ports](listening-ports.md) | Backends that accept guests, and learn of lost ones |
 | [guest-client](guest-client.md) | Following a VM from a client |
 | [guest-stream](guest-stream.md) | Pipelined guest calls |

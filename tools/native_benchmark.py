@@ -98,9 +98,9 @@ def measure_rate(cluster: Cluster, host: str, image: str, *arguments: int) -> fl
 
 
 def measure_rates(cluster: Cluster) -> None:
-    for label, image, arguments in (("depth 1", "block-verifier", [1]),
-                                    ("depth 32", "block-verifier", [32]),
-                                    ("SQLite", "sqlite-writer", [])):
+    for label, image, arguments in (("depth 1", "block-verifier", (1,)),
+                                    ("depth 32", "block-verifier", (32,)),
+                                    ("SQLite", "sqlite-writer", ())):
         local, remote = (measure_rate(cluster, host, image, *arguments) for host in HOSTS[:2])
         print(f"{label}: {local:,.0f} a second on one host, {remote:,.0f} across hosts")
 
