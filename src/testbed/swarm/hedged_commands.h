@@ -28,7 +28,7 @@ class HedgedCommands {
             Request request, const std::function<void()>& on_success = nullptr) {
     request.set_request_id(commands_.size() + 1);
     request.set_log_segment(1);
-    request.set_issue_generation(store_.GetAttachment().generation.id);
+    request.set_issue_generation(GetGenerationId());
     SendCopies([method, request, on_success](DrainClient& client, const CopyCallback& done) {
       (client.*method)(request, [done, on_success](const absl::StatusOr<Reply>& reply) {
         if (IsUnconfirmed(reply.status())) return done({.is_final = true});
@@ -40,6 +40,8 @@ class HedgedCommands {
     });
   }
 
+  // The one that a command sent now would name.
+  GenerationId GetGenerationId() const { return store_.GetAttachment().generation.id; }
   bool HaveAllCommandsReturned() const { return pending_command_count_ == 0; }
   bool HaveAllCopiesEnded() const { return pending_copy_count_ == 0; }
 

@@ -1,5 +1,7 @@
 #include "swarm/random_operator.h"
 
+#include <utility>
+
 #include "directory/records/retired_ids.h"
 #include "swarm/draw.h"
 
@@ -55,6 +57,10 @@ void RandomOperator::UncordonWhenIdle() {
           UncordonWhenIdle();
           return;
         }
+        // A new generation refuses the command, and a client then issues it again.
+        const GenerationId generation = commands_->GetGenerationId();
+        is_uncordon_pending_ = std::exchange(uncordon_generation_, generation) != generation;
+        if (!is_uncordon_pending_) return;
         std::vector<std::string> names;
         for (uint32_t index = 0; index < world_.GetHostCount(); ++index) {
           // A restore may have erased the record of a dead host.
@@ -62,7 +68,7 @@ void RandomOperator::UncordonWhenIdle() {
           if (losses_.ReadHost(host)) names.push_back(host.GetName());
         }
         SetCordon(names, false);
-        is_uncordon_pending_ = false;
+        UncordonWhenIdle();
       },
       5ms);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "simulator/testbed.h"
@@ -62,6 +63,7 @@ class RandomOperator {
   std::unique_ptr<HedgedCommands> commands_;
   std::unique_ptr<AnswerChecker> answers_;
   bool is_uncordon_pending_ = false;
+  std::optional<GenerationId> uncordon_generation_;
   bool is_idle_ = false;
   bool is_stopped_ = false;
 };
