@@ -173,3 +173,9 @@ Nothing depended on the size: the hosts' overhead stayed under 310 MiB, and dest
 - `bench` refused to start, since it charged a source's machine for guests that arrive elsewhere.
 
 Two sources alone, with one path each, sent 206 MiB/s where a bare copy sent 333. The bare copy raised a ping's median from 2.5 to 14 ms, and the drain raised it to 3.3. That is what pacing trades on this network.
+
+## The question for the fifth run
+
+Since then the [rule for late streams](late-streams.md) was replaced (8f44c2b0), peers' writes are streamed or staged (3c96e743, 66af0684), and probes and acknowledgments take fewer packets.
+Does any stream still fall seconds behind on noisy machines, do P1 to P4 hold, and does the drain end within 1.5 times its limit? The stream that fell behind needed real machines' noise,
+and the 94 are the fewest that give each host of the rack its own.
