@@ -179,3 +179,43 @@ Two sources alone, with one path each, sent 206 MiB/s where a bare copy sent 333
 Since then the [rule for late streams](late-streams.md) was replaced (8f44c2b0), peers' writes are streamed or staged (3c96e743, 66af0684), and probes and acknowledgments take fewer packets.
 Does any stream still fall seconds behind on noisy machines, do P1 to P4 hold, and does the drain end within 1.5 times its limit? The stream that fell behind needed real machines' noise,
 and the 94 are the fewest that give each host of the rack its own.
+
+## The new rule for late streams
+
+`scenarios/rack-8gib.toml` at commit 3726602d, without LTO, with a warm-up of 40 s. The two runs used the same 94 machines in the order of the columns, one run each.
+**P1 to P4 held** over 340 and 290 million operations. P5 did not, as it did not before either drain.
+
+| | random bytes | real memory |
+| --- | --- | --- |
+| The drain, s | 109 | 87 |
+| The limit, s; bare MiB/s | 44; 7,486 | 45; 7,223 |
+| The drain over its limit | **2.5** | **1.9** |
+| The slowest pair's 8 GiB at its own bare rate, s | 200 | 152 |
+| First attempt started: half / 90% / last, s | 0.2 / 0.2 / 0.3 | 0.1 / 0.2 / 0.3 |
+| Every page sent once | 57 / 74 / 109 | 32 / 40 / 87 |
+| Source empty: first / half / 90% / last, s | 33 / 57 / 74 / 109 | 19 / 32 / 40 / 87 |
+| Sources' time up to the 90%: first copies; waiting for other sources; all else | 79%; 21%; 0.4% | 81%; 18%; 1% |
+| Sending time that the path's rate limited; the link's | 73%; 23% | 80%; 17% |
+| Sources' cores: page threads, the rest of the daemon, tunnel and kernel, stolen, idle | 3, 9, 33, 9, 46% | 3, 31, 31, 9, 27% |
+| Disk | none | none |
+| The median source's wire rate over its bare copy's | 0.77 | 0.70 |
+| Wire bytes over guest bytes | 1.00 | 0.51 |
+| Attempts: completed; aborted by the source; cancelled | 1,600; 1; 1 | 1,600; 3; 3 |
+| An operation: p50 / p99 / longest, ms | 10 / 59 / 451 | 9 / 64 / 363 |
+| The same before the drain | 8 / 60 / 395 | 7 / 51 / 234 |
+| A ring's round trip: p50 / p99 / longest, ms | 21 / 114 / 1,199 | 19 / 123 / 2,216 |
+| Stall p50 / p99, ms; its baseline | 35 / 147; 26 / 159 | 37 / 168; 21 / 123 |
+| Blackout: p50 / p99 / longest, ms | 9 / 77 / 135 | 10 / 84 / 158 |
+| Pairs of VMs that stayed on one host | 85% | 89% |
+| Why the last was last: its stolen CPU time; its rate and its bare copy's, MiB/s | A slower machine: 45%; 76 and 41 | The same machine: 47%; 45 and 62 |
+
+- **No stream fell seconds behind,** although one source lost almost half of its CPU time. That does not prove the 41 s repaired: the old rule's last two runs at this size also stayed under a second,
+  on machines that lost more CPU time, and the full size was not run again.
+- **The drain misses 1.5 times its limit,** and the ratios are slightly worse than the last 2.3 and 1.7. The times are shorter, but so is the limit, and 0.6.0 did not run on these machines. Single runs on different machines show neither a gain nor a regression.
+- **With real memory one machine is the whole miss.** The other 39 sources ended within 45 s, which is the limit of the raw bytes.
+- **With random bytes healthy sources miss too:** half ended at 1.3 times the limit, and 90% at 1.7. The fourth last lost 3% of its CPU time, and sent 107 MiB/s to one destination that lost 1%.
+  Its bare copy had 370, toward another machine. The second last took 101 s with 18% stolen, and sent 81 MiB/s to one destination for 97 s. Neither was traced.
+- The longest ring round trips were not traced. One takes three network round trips, and a request that finds its ring full counts from the start of that backlog.
+- The report blamed a destination for the last source in both runs. Commit 496aa0ec changes that rule, and has not run on these machines.
+
+What stands in the way is the CPU of the source that loses half of it, of whose cores 11 to 20% were idle, and then the path's rate, which limits three quarters of the sending time.
