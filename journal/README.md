@@ -76,6 +76,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [catch-up](catch-up.md) | Clearing a backlog after a pause |
 | [io-threads](io-threads.md) | A busy loop moves its sessions to I/O threads |
 | [line-rate](line-rate.md) | The I/O threads follow CPU time, and what limits a host at 2.5 GB/s |
+| [datagram-count](datagram-count.md) | Records share a message, probes wake no host, and the loop does less for each operation |
 | [long-waits](long-waits.md) | Waits of tens of seconds with no fault |
 | [path-mtu](path-mtu.md) | Paths that drop large packets |
 | [handshakes](handshakes.md) | The sessions that a drain opens |
