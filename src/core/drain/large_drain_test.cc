@@ -1,6 +1,7 @@
 // Drains of several racks at once.
 #include <fmt/format.h>
 
+#include "drain/agent/attempt_pacer.h"
 #include "drain/drain_fixture.h"
 #include "drain/drain_snapshot.h"
 
@@ -77,6 +78,15 @@ TEST_F(LargeDrainTest, StatusReadsNoVmUntilAHostMayHaveLostOne) {
   fleet_.KillHost("r1h0");
   fleet_.FenceHost("r1h0");
   EXPECT_GT(count_status_requests(), 30);
+}
+
+TEST_F(LargeDrainTest, PacedSourceStartsSeveralAttemptsInOneTurn) {
+  AttemptPacer pacer(fleet_.StartHost("source").client, [] {});
+  pacer.Start(/*source_count=*/200);
+  ASSERT_TRUE(fleet_.RunUntil([&] { return !pacer.IsWaiting(); }));
+  int start_count = 0;
+  for (; start_count < 10 && !pacer.IsWaiting(); ++start_count) pacer.RecordStart();
+  EXPECT_EQ(start_count, 4);
 }
 
 TEST_F(LargeDrainTest, AttemptsSlowDownWithTheDirectoryAndRecover) {

@@ -19,6 +19,9 @@ constexpr double kMinDecayFactor = 0.5;
 constexpr uint32_t kMaxSmallSourceCount = 64;
 // For the sources beyond that count, before any answer shows their effect.
 constexpr Duration kInitialFleetInterval = 6ms;
+// A turn has several starts only if the next turn then still comes within this time.
+constexpr Duration kMaxTurnInterval = 4s;
+constexpr int kMaxStartsPerTurn = 4;
 constexpr int kMaxFirstTurnTryCount = 6;
 
 }  // namespace
@@ -59,13 +62,29 @@ void AttemptPacer::ScheduleFirstTurn(int remaining_try_count) {
 
 TimePoint AttemptPacer::GetNextStartTime() const {
   if (IsWaitingForFirstTurn()) return kNever;
-  const auto interval =
-      std::chrono::duration_cast<Duration>(fleet_interval_ * source_count_ * next_fraction_);
-  return last_start_time_ + (interval > kMinInterval ? interval : Duration::zero());
+  const Duration interval = GetSourceInterval();
+  if (interval <= kMinInterval || IsInTurn()) return turn_time_;
+  return turn_time_ + std::max(interval, std::min(turn_start_count_ * interval, kMaxTurnInterval));
+}
+
+Duration AttemptPacer::GetSourceInterval() const {
+  return std::chrono::duration_cast<Duration>(fleet_interval_ * source_count_ * next_fraction_);
+}
+
+// Attempts that start together share their requests to the directory.
+bool AttemptPacer::IsInTurn() const {
+  return store_.GetTimers().Now() < turn_time_ + kMinInterval &&
+         (turn_start_count_ + 1) * GetSourceInterval() <= kMaxTurnInterval &&
+         turn_start_count_ < kMaxStartsPerTurn;
 }
 
 void AttemptPacer::RecordStart() {
-  last_start_time_ = store_.GetTimers().Now();
+  if (IsInTurn()) {
+    ++turn_start_count_;
+    return;
+  }
+  turn_time_ = store_.GetTimers().Now();
+  turn_start_count_ = 1;
   const bool is_paced = fleet_interval_ * source_count_ > kMinInterval;
   next_fraction_ = is_paced ? 0.5 + store_.GetRandom().DrawFraction() : 1;
 }

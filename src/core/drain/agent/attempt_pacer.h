@@ -27,6 +27,8 @@ class AttemptPacer {
 
  private:
   void ScheduleFirstTurn(int remaining_try_count);
+  Duration GetSourceInterval() const;
+  bool IsInTurn() const;
   void OnAnswer(Duration latency);
 
   StoreClient& store_;
@@ -37,7 +39,9 @@ class AttemptPacer {
   // The lowest latency, which is that of a directory without a queue.
   Duration base_latency_ = Duration::max();
   bool is_congested_ = false;
-  TimePoint last_start_time_;
+  // When the last turn began, and the attempts that have started in it.
+  TimePoint turn_time_;
+  int turn_start_count_ = 0;
   // Of this source's interval. It is random, so that sources do not start together.
   double next_fraction_ = 0;
   RequestHandle first_turn_;
