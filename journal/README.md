@@ -100,6 +100,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [repeated-starts](repeated-starts.md) | One host at a time plans a drain |
 | [atomic-commands](atomic-commands.md) | A command for many hosts is one transaction |
 | [host-reports](host-reports.md) | A draining host reports only changes |
+| [recovery-storm](recovery-storm.md) | One voucher listens, and elections restart no watches |
 | [idle-hosts](idle-hosts.md) | Standby watches replace the poll of each second |
 | [bulk-claims](bulk-claims.md) | VMs are claimed in batches after a restart of etcd |
 | [attempt-pacing](attempt-pacing.md) | Attempts slow down when etcd does |

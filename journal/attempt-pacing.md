@@ -37,7 +37,21 @@ All figures are single runs of `tools/control_plane.py`, with empty VMs, and wit
 | 120, 4 | about 150 | 0 | 0 |
 | 200, 8 | about 155 | 0 | 0 |
 
-So ten times the load keeps 75% of the best rate. Each source costs CPU time even while it waits, for its polls and its reports to the scheduler.
+So ten times the load kept 75% of the best rate. I blamed the waiting sources' polls and reports.
+
+## Turns
+
+The larger cause was that a paced source started one attempt at a time, so its intents, settles and reports shared no requests: a move took 5.0 of them with 200 sources, and 3.0 with 40.
+A source now starts up to four in a turn, and waits that much longer. Moves a second on four cores, from the command to the end, one figure for each run, all with [standby watches](idle-hosts.md):
+
+| sources, and attempts in flight on each | one start a turn | up to four |
+| --- | --- | --- |
+| 40, 4 | 205, 284 | 323, 317 |
+| 80, 4 | 179, 190, 182 | 256, 319 |
+| 200, 8 | 142 | 299 |
+
+No run had an election or a failed attempt. The machine's other load varied, and the columns were not alternated, except for one pair with 80 sources: 182 against 246.
+That pair had no bound on a turn's wait. Sources then stopped for 8 s when etcd turned slow, so a turn's starts now defer the next turn by at most 4 s.
 
 ## 400 sources, 520 hosts and 80,000 VMs
 
@@ -45,11 +59,11 @@ So ten times the load keeps 75% of the best rate. Each source costs CPU time eve
 | --- | --- | --- | --- | --- | --- |
 | four cores | 3.6 s | 0.8 s | 6.3 s | 12 s | |
 | 32 shared cores | 0.8 s (a join) | 0.6 to 0.8 s | 0.8 s | 0.9 s | about 18 s, in which 4,500 VMs moved |
+| five cores | 2.2 s | 1.2 s | 2.7 s | | never |
+| five cores, with [cheaper idle hosts](idle-hosts.md) and [recoveries](recovery-storm.md), three runs | 1.6 to 1.7 s | 0.4 to 1.0 s | 1.2 to 1.4 s | 1.2 to 3.1 s | 54 to 83 s |
 
 On four cores, all but the start are from a second drain of the same hosts, in which a resume went unconfirmed for 20 s.
-
-What stands in the way there is the idle fleet. A host's poll of its challenge costs etcd about 2.5 ms and the host 1.5, so 520 hosts take 2.3 of the four cores. Once answers are late, probes of members multiply that.
-Polls now back off and need no confirmation, and probes are rarer, but the fleet still takes 195 to 229 s to start on four cores. A longer interval would need a longer fence.
+In the last row each cancel followed the opening, when every host reads its VMs' records again. A host also no longer reads its usage back after a new directive, since the write that follows compares it.
 
 ## 10,000 hosts
 
@@ -62,4 +76,4 @@ Polls now back off and need no confirmation, and probes are rarer, but the fleet
 | Ten racks drained, over the limit of 40 s | 1.05 | 1.05 |
 | The busiest host, halfway: links, requests a second, packets a second | 106, 5, 1,291 | 103, 6, 1,226 |
 
-Creation is bound by the directory's 12,500 transactions a second. Creating VMs in batches, as [claims](bulk-claims.md) are, is the next step. The planning host alone reads the whole fleet.
+Creation is bound by the directory's 12,500 transactions a second. That is 32 s for these VMs alone, and real etcd writes 13,000 to 20,000 such records a second, so a start in 30 s needs fewer keys for each VM. Batches that the simulator charges as one write would only hide that. The planning host alone reads the whole fleet.

@@ -65,7 +65,7 @@ So the directive itself says that only a rollout has asked for its cordon, and a
 
 ## Time and moves
 
-`rollout_benchmark HOSTS SPEEDUP` runs the product's hosts in the simulator. Guests are idle and incompressible, 2 to 128 GiB, about 46 a host and 86% of its memory. Pages get 1/1.16 of 25 Gbit/s; uplinks have no limit.
+`rollout_benchmark HOSTS SPEEDUP` runs the product's hosts in the simulator. Guests are incompressible, 2 to 128 GiB, about 46 a host and 86% of its memory. Pages get 1/1.16 of 25 Gbit/s.
 Sizes and rates are divided by 2,048. SPEEDUP shortens drains, reboots and the soak, and the times below are multiplied by it again, and so are the product's fixed delays.
 The limit gives each host one raw copy of its guests and one reboot, over the budget.
 
@@ -76,8 +76,23 @@ The limit gives each host one raw copy of its guests and one reboot, over the bu
 | 100 | 8 | 5.38 h | 3:00, 4:45, 5:20 | 186, 206, 207 s | 1.075 | 83 to 89% |
 | 2,000, with 91,311 VMs | 8 | 5.50 h | 3:03, 5:06, 5:26 | 194, 218, 1,197 s | 1.075 | 75 to 89% |
 
-Each row is one run, and no run exceeded its budget. The last took 23 minutes on one core. It is at the target with no margin, although its driver's step of 2 s counts as 16 s.
-Of its attempts, 560 failed, all but one because the destination was full or had just been cordoned. Why its slowest drain took 20 minutes is not known.
+Those rows have idle guests and no uplinks. The benchmark now has uplinks of 200 Gbit/s. Guests under 32 GiB dirty up to 5 MiB/s, the others 100 to 600, and 2% of those 4 GiB/s, in an eighth of their memory.
+
+| hosts | SPEEDUP | time (limit 4.59 h) | hosts patched: half, 90%, all | a drain: p50, p90, max | moves a VM | memory in use at the end |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200 | 8 | 5.42 h | 3:01, 4:45, 5:21 | 190, 211, 237 s | 1.080 | 82 to 89% |
+| 2,000, before the fix below | 8 | 5.59 h | 3:05, 5:08, 5:28 | 198, 223, 1,273 s | 1.077 | 82 to 88% |
+
+Each row is one run, and no run exceeded its budget. 2,000 hosts take 21 minutes on one core. They miss the target of 5.5 h. Of their attempts, 867 failed, most because the destination was full or had just been cordoned.
+
+**The drain of 20 minutes.** In the first wave no host has returned, and the holes of a fleet that is 86% full hold no VM of 128 GiB. 24 sources lost the room that their plans had made, and searched for more.
+All searched the fleet's first 128 hosts, so they made the same room, one at a time, and 16 still waited after 15 minutes. A search now begins at the source's own name. Five then waited after 5 minutes, and none after 10.
+
+**What stands in the way of a margin.** The canary's 27 minutes, 16.7 waves of 198 + 840 s, and one copy to fill the last hosts come to 5.3 h. A wave also takes about 30 s more, by estimate four seconds of the driver's polling, which SPEEDUP multiplies by 8.
+The final rebalance takes 7 minutes in place of 3, probably because it runs at most 128 moves at once. Neither was changed.
+
+**On real etcd.** Among 520 hosts with 80,000 VMs on five cores, with 30 hosts out and 6 of them draining, etcd served 625 requests and 1.4 MB a second on 1.6 cores, against 220, 0.14 MB and 0.75 when idle. That is one run, and includes the moves.
+`rollout status` took 0.08 s. `--dry-run` failed after 2 minutes, since it ran 30 drains' dry runs in turn while the client sent copies to other hosts. It now plans them all from one read, in under a second.
 
 Beyond the limit, the canary and its soak take 27 minutes, in which one host is out and not 120. The pages' overhead is about 6 minutes, and the last wave is only partly full.
 
@@ -91,6 +106,7 @@ so that wave takes the emptiest hosts. The last wave returns empty. Filling it c
 - **Emptiest first was wrong for a cordoned host.** It stays cordoned, so its VMs take free memory for good, and a fleet that was 85% full stopped at 4 of 15 hosts. An independent, model-run test found it. Such hosts are now last.
 - **A restarted daemon closed its admission only if it was still cordoned.** After an uncordon, or a restore of an older backup, it took VMs with its reboot still to come. The same independent test found it.
   It now closes in any case, moves away a VM that arrived first, and the driver cordons it again.
+- **`host uncordon` of a host whose command had started succeeded, and the host stayed closed.** An independent, model-run test found it. It is now refused.
 - **An empty request selected the whole fleet.** A test that sends empty requests to every method started a rollout. The API now needs `is_whole_fleet`.
 - **The driver polled ten times a second through 14-minute reboots.** Its interval now grows to a fortieth of the time since the last change, up to 2 s.
 - **The first benchmark had links with queues.** At 1/2,048 of the rate, a queue of 256 KiB is 170 ms, and 8 to 16% of the attempts timed out. The rollout still completed, but a failed move of the final rebalance left a host empty, so that now plans up to three times.
@@ -101,4 +117,4 @@ so that wave takes the emptiest hosts. The last wave returns empty. Filling it c
 - A failed host that is no canary only uses up the budget. Among 2,000 machines some always fail to boot, and a stop for each would need an operator all night.
 - Only a canary's guests are checked for crashes, during the soak. Elsewhere any tenant's own bug would stop the fleet.
 - A repeated `start` continues a rollout that stopped for a failed command, and not one that stopped for a sign of a bad patch, since automation repeats commands.
-- The packaged command asks a path unit and needs no polkit rule. Its scripts are tested with a stand-in for systemd; no test has run the units under systemd.
+- The packaged command asks a path unit and needs no polkit rule. Its scripts are tested with a stand-in for systemd, and the units pass `systemd-analyze verify`; no test has run the units under systemd.
