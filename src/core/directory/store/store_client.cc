@@ -100,8 +100,12 @@ class StoreClient::Call {
   void Retry() {
     const TimePoint next_time = client_.timers_.Now() + DrawDelay();
     timer_.StartAt(std::min(deadline_, next_time));
+    // A range's longer interval must not hold back the other calls' copies after an outage.
+    const TimePoint now = client_.timers_.Now();
+    const TimePoint shared_time =
+        transaction_.ReadsRange() ? now + client_.DrawRetryDelay({}, now - start_time_) : next_time;
     if (std::exchange(is_fast_retry_due_, false) || transaction_.IsUrgent() ||
-        client_.AdmitCopy(last_send_time_, next_time))
+        client_.AdmitCopy(last_send_time_, shared_time))
       SendCopy();
   }
 
