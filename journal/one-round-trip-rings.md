@@ -63,4 +63,4 @@ With the same VFS the target of a third is missed: a request takes 22 µs across
 
 [One run](line-rate.md#synchronous-calls-on-a-shared-core) of the block example had half the rate of 0.6.0. With compilers on the same cores, six alternating runs gave 27,000 to 104,000 for 0.6.0 itself, and 30,000 to 50,000 for 202f3edd.
 The slow runs have a p99 of 4 to 9 ms, about one or two scheduler ticks, and undisturbed ones 0.4 ms: one of the four polling threads loses its core. Making the loop's `sched_yield` a no-op did not remove that tail.
-So a disturbed run explains the figure, but that commit was not compared with 0.6.0 at this depth on idle cores. The present code is faster than 0.6.0 there.
+With the cores idle, six more gave 128,000 to 152,000 for 0.6.0 and 131,000 to 156,000 for 202f3edd. So there is no regression, and a disturbed run is the likely cause.
