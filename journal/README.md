@@ -33,6 +33,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | --- | --- |
 | [convergence](convergence.md) | Throttling and the cut follow measured rates |
 | [peer-writes](peer-writes.md) | When to copy the pages that peers write |
+| [write-stream](write-stream.md) | Forwarding at the path's rate, staging at the destination, and holding peers for one round |
 | [pre-copy](pre-copy.md) | Guests that dirty memory faster than the link carries it. Its throttle is **superseded** by [convergence](convergence.md) |
 | [page-transfer](page-transfer.md) | Threads, system calls and frames of the page transport |
 | [page-compression](page-compression.md) | First copies are compressed on idle cores, and untouched memory is skipped |

@@ -68,18 +68,6 @@ I had forgotten that the peers' own link is as full: at 0.8 of it, they need fou
 
 Two of those cases never ended, with or without it: see [the bug](bugs/bug-guest-pages-wait-for-backlog.md).
 
-## Staging writes at the destination
+## What followed
 
-Peers that write faster than the path itself are still slowed. To avoid that, a peer would send each write to both hosts. The source would still validate and acknowledge it, and forward only a reference. That is not built.
-`tools/check_staged_writes_model.py` checks its rules on one page: no write is lost in 22,204 states with two writes of a peer and two stores of the guest, nor in 205,688 with three writes. Removing any one of these loses a write:
-
-| rule | without it |
-| --- | --- |
-| A reference has a digest of the bytes, keyed for the attempt | A peer that sends the hosts different bytes changes memory that the guest has already read. Sender and sequence number alone do not suffice |
-| The destination answers which references it lacked, and the source marks those pages dirty | A lost or evicted copy is never repeated |
-| Taking a page for a batch drops its unsent references | An old write lands on the guest's later store |
-| A page is never in a batch and in references at once, in either order | They overtake each other |
-| References discard their page's block hashes | A restored block is not sent |
-| The cut waits for the last answer, and FINAL carries bytes | Nothing can repair a missing copy after the seal |
-
-The destination may drop any staged copy at any time, so its memory can be bounded freely. The design doubles such a peer's egress, and a destination behind the same slow link gains nothing.
+[The stream of writes](write-stream.md) replaced the rounds of 2 MiB, staged writes at the destination, and brought the hold back for rounds under 40 ms.

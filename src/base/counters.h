@@ -42,7 +42,7 @@
   X(kInlineRounds, "inline_rounds", "Pre-copy rounds sent over the channel transport.")            \
   X(kStagedWritesApplied, "staged_writes_applied", "Peers' staged writes stored by reference.")    \
   X(kStagedWritesMissed, "staged_writes_missed", "References that found no staged write.")         \
-  X(kPeerHolds, "peer_holds", "Times that a cut held the peers until references were answered.")   \
+  X(kPeerHolds, "peer_holds", "Times that the peers of a VM were held just before its cut.")       \
   X(kPauseTimeouts, "pause_timeouts", "Pauses ended because their round took too long.")           \
   X(kUnchangedMappedPages, "unchanged_mapped_pages",                                               \
     "Directly mapped pages not sent again at the cut.")                                            \

@@ -9,7 +9,8 @@
 // The rules that end a pre-copy, as pure functions (journal/convergence.md).
 namespace cutover {
 
-// State is encoded on the host's thread, so a round carries only this much of the peers' writes.
+// A round waits for only this much of the peers' writes, since slowed streams wait for the next.
+// Toward version 0.6.0 its own state carries them, which the host's thread encodes in one step.
 inline constexpr uint64_t kMaxForwardedBytes = uint64_t{2} << 20;
 
 // That thread encodes this much in less time than it takes to wake the page threads.

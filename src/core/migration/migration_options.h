@@ -74,7 +74,7 @@ enum class CompressionPolicy : uint8_t {
   kAll,
 };
 
-// How the writes of fast peers reach the destination (journal/peer-writes.md).
+// How the writes of fast peers reach the destination (journal/write-stream.md).
 enum class PeerWritePolicy : uint8_t {
   // The source forwards them in a stream. While that does not keep up, peers stage them.
   kStageWhenNeeded,

@@ -106,15 +106,8 @@ void RoundDriver::Advance() {
   if (context_.options.spreads_handshakes && !preparation_.IsPrepareSent()) return;
 
   vm_.GetHypervisor().CollectDirtyPages();
-  RoundResult round = MeasureRound();
-  // These need no more than a round trip, whatever the path's rate is.
-  const uint64_t staged_bytes = precopy_.GetForwarder().EstimateStagedBytes();
-  round.peer_bytes -= staged_bytes;
-  round.access_bytes -= staged_bytes;
-  const PeerPageStep peer_step = ChoosePeerPageStep(round, context_.options);
-  const bool has_held_peers = next_peer_hold_time_ != TimePoint::min();
-  forwards_writes_ = forwards_writes_ || peer_step == PeerPageStep::kForward ||
-                     (peer_step == PeerPageStep::kHoldAndSendPages && has_held_peers);
+  const RoundResult round = MeasureUnstagedRemainder();
+  const bool is_hold_due = UpdatePeerPageStep(round);
   const bool has_backlog = !precopy_.HasSentTables() || vm_.GetEndpoint().HasExportBacklog();
   if (state_ == State::kRunning && (has_backlog || GetCutBlocker() != CutBlocker::kNone)) {
     // While the cut must wait, rounds only keep the remainder small and slowed streams going.
@@ -133,12 +126,30 @@ void RoundDriver::Advance() {
   }
   if (precopy_.StartMappingRound(/*is_pause_due=*/false)) return;
   if (state_ == State::kRunning && !PrepareForPause(round)) return;
-  if (peer_step == PeerPageStep::kHoldAndSendPages && !forwards_writes_) {
-    // A wait for the directory must not be part of the hold.
-    if (intent_.Confirm()) HoldPeers();
-    return StartRound();
-  }
-  Converge(round);
+  is_hold_due ? StartHeldRound() : Converge(round);
+}
+
+// Staged writes need no more than a round trip, whatever the path's rate is.
+RoundResult RoundDriver::MeasureUnstagedRemainder() const {
+  RoundResult round = MeasureRound();
+  const uint64_t staged_bytes = precopy_.GetForwarder().EstimateStagedBytes();
+  round.peer_bytes -= staged_bytes;
+  round.access_bytes -= staged_bytes;
+  return round;
+}
+
+bool RoundDriver::UpdatePeerPageStep(const RoundResult& round) {
+  const PeerPageStep step = ChoosePeerPageStep(round, context_.options);
+  const bool needs_hold = step == PeerPageStep::kHoldAndSendPages;
+  const bool has_held_peers = next_peer_hold_time_ != TimePoint::min();
+  forwards_writes_ |= step == PeerPageStep::kForward || (needs_hold && has_held_peers);
+  return needs_hold && !forwards_writes_;
+}
+
+void RoundDriver::StartHeldRound() {
+  // A wait for the directory must not be part of the hold.
+  if (intent_.Confirm()) HoldPeers();
+  StartRound();
 }
 
 void RoundDriver::Converge(const RoundResult& round) {

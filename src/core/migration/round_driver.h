@@ -96,6 +96,10 @@ class RoundDriver final : private PeerConvergence::Controls {
   bool PrepareForPause(const RoundResult& round);
   // Returns true if it has started a round that measures the path for FINAL.
   bool StartPaddedRound(const RoundResult& round);
+  RoundResult MeasureUnstagedRemainder() const;
+  // Switches to forwarding if that is due. Returns true if the next round should hold the peers.
+  bool UpdatePeerPageStep(const RoundResult& round);
+  void StartHeldRound();
   void Converge(const RoundResult& round);
   // Returns true if FINAL can carry the staged writes that are not yet answered. Otherwise it holds
   // the peers for the round trip that answers them.

@@ -13,7 +13,7 @@ namespace cutover {
 
 // Sends the peers' writes as a paced stream of small states, across the ends of rounds and up to
 // the seal, so that FINAL only follows them. If the path cannot keep up, it has the peers stage
-// their writes at the destination, and sends references (journal/peer-writes.md).
+// their writes at the destination, and sends references (journal/write-stream.md).
 class WriteForwarder {
  public:
   class Owner {
