@@ -268,3 +268,191 @@ with no migration, so their noise floor is the least that the drain's stall can 
 | QEMU, CPU in plaintext | A bare copy took 0.39 CPU s/GiB a quarter of an hour after those runs, against a target of 0.35 | Nothing measurable: the migration took 0.37 |
 | QEMU, CPU with TLS on the first machine | Bare AES-GCM over TCP takes 1.44, against a target of 1.5 to 2.1 | 0.3 to 0.5, mostly OpenSSL's [copies and record layer](cipher.md#the-copies-around-the-cipher) |
 | lone notification on one core | A bare DTLS round trip takes 32 µs on the first machine, which is 1.6× by itself | 16 µs for the protocol, the guest and the poll |
+
+## The full table of version 0.5.0
+
+Unless a section says otherwise, cells give the median of three runs, with the worst in parentheses, and times are in ms.
+The next two sections measure commit 5fd880b on an otherwise idle VM with 32 Zen 3 cores and Linux 6.18, alternating with 0.4.0.
+Its steal time was 15, 3 and **223** CPU seconds in the three passes over the rows, and at most 6 in the shorter passes of 0.4.0. The third pass has most of the worst runs.
+Guests run in-loop, with TLS. No run had a violation, but `rack-drain` exceeded the 200 ms bound in the third pass.
+
+### A drain on kernel queues
+
+`tools/fabric.py` gives each host a network namespace, its own cores and a 10 Gbit/s link with a 4 MiB tail-drop queue.
+Four hosts drain 160 guests of 128 MiB onto four others, with default settings.
+
+The target is an **invisible** drain: stall p50 within 3× the baseline's; stall p99 within 5 ms, or 2× the baseline's if higher; blackout p99 within 2 ms;
+peer latency within 1.5× the warm-up's at p50 and 3× at p99; no aborted attempt. **Five of the nine rows meet all of it by their medians, and only `fabric-1gbit` in every run.**
+Bold marks a median that misses. No attempt was aborted. Version 0.5.0 exceeded the limits on stall p50 (one row) and peer latency (three rows) only in the third pass.
+
+| row | stall p50 | stall p99 | baseline p99 | blackout p99 | drain, s | drain's target |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fabric` | 1.3 (1.4) | 4.9 (6.3) | 1.2 | 1.7 (1.9) | 6.0 (6.2) | 6.5 s |
+| the same in 0.4.0 | **5.6** (5.9) | **15** (27) | 0.81 | **8.8** (9.4) | 5.2 (5.4) | |
+| `fabric-uplink`: 10 Gbit/s a rack | 1.2 (1.3) | 4.3 (6.9) | 1.1 | 1.4 (1.9) | 22.1 (22.4) | 24 s |
+| the same in 0.4.0 | **12** (12) | **19** (79) | 0.70 | **12** (12) | 19.0 (19.2) | |
+| `fabric-shallow`: that uplink, 512 KiB queues | 1.3 (1.5) | **5.2** (12) | 1.1 | 1.9 (1.9) | 22.1 (22.2) | 24 s |
+| `fabric-deep-bbr`: that uplink, 32 MiB, BBR | 1.3 (1.4) | 4.4 (5.5) | 1.3 | 1.3 (1.4) | 21.0 (21.1) | 24 s |
+| `fabric-40-in-flight`: that uplink | 1.3 (1.7) | **5.2** (6.8) | 1.4 | 1.5 (2.04) | 22.0 (22.3) | 24 s |
+| `fabric-incast`: one destination | 1.3 (1.4) | 2.9 (12) | 1.1 | 1.4 (3.4) | 20.8 (22.1) | 80% of the link: 83% |
+| `fabric-jumbo`: MTU 9000 | 1.3 (2.5) | 3.7 (30) | 1.4 | **2.3** (8.5) | 5.6 (8.7) | 80%: **77%** |
+| `fabric-1gbit`: 32 MiB guests | 1.2 (1.4) | 3.1 (3.2) | 1.5 | 0.99 (1.2) | 13.4 (13.5) | 80%: 80.5% |
+| `fabric-slow-host`: a 1 Gbit/s destination | 1.6 (3.4) | 4.3 (13) | 1.2 | **2.6** (4.0) | 8.4 (8.5) | 9 s |
+
+| figure | 0.5.0 | 0.4.0 | target |
+| --- | --- | --- | --- |
+| `fabric`: CPU per operation, µs | **10.7** (10.8) | 22.0 (22.3) | 10: **missed** |
+| `fabric`: the warm-up's latency p99 | 0.93 (0.93) | 0.57 (0.60) | 1: met |
+| `fabric-faults`: longest healthy operation | 24 (33) | | 25: met in two runs |
+| `fabric-heavy-traffic`, at ten times the traffic: stall p99, on a baseline of 1.7 | 6.2 (13) | | 10: met in two runs |
+
+Against 0.4.0, drains take 15 to 16% longer, and the baseline's p50 is 0.9 ms instead of 0.5 to 0.6.
+
+### Loopback
+
+| scenario | stall p50 | stall p99 | baseline p99 | blackout p99 | longest operation | drain, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `quarter-rack`: 24 hosts, 400 VMs | 1.2 (1.7) | 2.9 (4.4) | 4.3 | 1.3 (2.2) | 6.6 (18) | 10.3 (10.4) |
+| its targets | | 2, or 1.5× the baseline | | 2 | 20 | |
+| `rack-drain`: 93 hosts, 1,600 VMs, which saturate the machine | 18 (45) | **30.1** (180) | 9.8 | 16 (69) | 43 (280) | **12.5** (18.5) |
+| the same in 0.4.0 | 10 (12) | 16 (26) | 7.7 | 5.9 (7.2) | 46 (70) | 10.4 (10.6) |
+| its targets | | 20 | | 20 | 50 | 12 |
+
+`quarter-rack` is a separate series, with 19, 3 and 2 s of steal time. Its stall p99 meets the target in the two runs whose baseline exceeds 4 ms, and misses in the third: 2.2 on a baseline of 1.3.
+
+`rack-drain` has **regressed** from 0.4.0 in stall, blackout and drain time.
+
+| `single-vm`: 2 GiB, dirtying 250 MiB/s | GiB/s | CPU s/GiB, both ends | blackout |
+| --- | --- | --- | --- |
+| 0.5.0, which is **36% slower** | 5.6 (4.3) | 1.94 (2.26) | 0.41 (0.42) |
+| 0.4.0 | 8.8 (8.6) | 1.76 (1.91) | 0.12 (0.12) |
+
+The traced cause is slow start: a new destination starts at 33 MB/s, and needs about 40 ms to reach loopback's rate. The medians differ by 130 ms a move, and the remainder is not traced.
+
+### The streaming guest API
+
+One client notifies VMs on another host (`guest_stream_benchmark`), on the machine of the native guests below. The target is 500,000 a second at under 5 µs.
+
+| 4,096 calls in flight | notifications per second | both hosts' CPU for each, µs | a bare gRPC stream |
+| --- | --- | --- | --- |
+| one peer | 2.6 million (2.3) | 0.72 (0.83) | 7.1 million |
+| 60 peers, `allow_reordering` | 2.7 million (2.3) | 0.71 (0.81) | 7.1 million |
+| 60 peers in strict order: **missed** | 7,400 (6,100) | 228 (276) | 6,900, one call at a time |
+
+In strict order, each change of peer waits for the last one's acknowledgment, so the rate is one notification per round trip.
+
+### Metrics
+
+The send latency histogram takes 0.3 to 0.7% of the host threads' `perf` samples on a busy machine, at up to saturation. The target is 2%.
+
+### Native guests
+
+The machine is an idle VM with 32 Intel Xeon cores and Linux 7.3. The row `fabric-native` runs under `cutoverd-bench`, and
+the last four cases are `tools/native_benchmark.py` under `cutoverd`.
+
+| case | measured | reference | target |
+| --- | --- | --- | --- |
+| `fabric-native`, 10 Gbit/s uplink: stall p50 over the baseline's | 1.3× (1.5) | baseline: 2.1 | 3×: met |
+| its stall p99 over the baseline's | 1.7× (**2.6**) | baseline: 7.4 | 2×: met in two runs |
+| its blackout p99 | 4.3 (**8.2**) | | 5: met in two runs |
+| its drain, s, with all traffic carried | 27.5 (28.1) | the uplink: 17.5 | |
+| speed kept at 250 MiB/s, copied at 10 Gbit/s, four moves | 95.5% (95.0) | | 90%: met |
+| blackout of a guest that outruns 1 Gbit/s, four moves | 2.1 (3.5) | | 10: met |
+| block example across hosts: IOPS | 174,000 (164,000) | | 100,000: met |
+| its longest request across a move, 18 moves | 3.2 (9.4) | no move: 1.7 (4.2) | 10: met |
+
+### Fleets without locality
+
+Each row is one run on 240 machines with 4 to 8 cores, whose tunnelled network has an idle round trip of 3 ms.
+
+| scenario | stall p99; its baseline | longest operation | longest bare ping | drain |
+| --- | --- | --- | --- | --- |
+| `fleet-wide-2000`: 2,160 hosts, 750 links each | 255; 89 | 1,260 | 332 | 135 s |
+| the same, with a power cut and etcd's leader killed | 459; 2,697 | 30,612 | 996 | 134 s |
+| `fleet-wide-full`: 240 hosts at full traffic | 286; 342 | 56,641 | 411 | 64 s |
+
+No run had a violation, and only the 361 VMs without power were lost. **All three exceed the 200 ms bound**, and the first misses a stall of 1.5× its baseline.
+The two longest operations are backlogs of a backend's stream, and the runs predate [the fixes](backlog.md) for those. One host's overhead reached 510 MiB, for an unknown reason.
+
+### Cost per host
+
+These are `./dev bench` rows on one VM with 32 EPYC cores, one run each unless more are listed. Overhead is resident memory outside guests, and includes 26 MiB of shared program pages.
+
+| row | links per host | connecting, s | for each link, µs | overhead, MiB | idle CPU, % of a core |
+| --- | --- | --- | --- | --- | --- |
+| `fleet-size-100`: 100 hosts with 40 guests each | 84 | 0.6 | 143 | 35 | 0.23 |
+| `fleet-size-200` | 176 | 2.3 | 131 | 38 | 0.27 |
+| `fleet-size-400`, whose target is 20 s | 314 | 7.9, 9.2 | 126, 146 | 42 | 0.32 |
+| `fleet-size-800` | 504 | 30.7 | 152 | 49 | 0.33 |
+| `idle-links-100`: one backend's host | 100 | | | 34 | 0.32 |
+| `idle-links-500` | 500 | | | 45 | 0.38 |
+| `idle-links-1250` | 1,250 | | | 71 | 0.38 |
+
+The target for 2,000 idle links is 100 MiB and 1% of a core. That row needs a `kernel.pid_max` of about 50,000, and was **not run**; at 36 KiB a link it would take 97 MiB.
+
+| row, three runs | measured | target | limit |
+| --- | --- | --- | --- |
+| `fleet-wide-400`: largest sampled overhead, MiB | 57 (59) | 64: met | |
+| its drain's longest operation | 288 (612) | 100: **missed** | The drain saturates the cores. At a quarter of the traffic and a capped copy rate (`fleet-wide-400-floor`, one run) it is 22 |
+| `many-links`, on a Xeon: CPU per operation over 750 links, µs | 15.7 (16.3) | 1.5× bare UDP: **missed**, at 2.0 to 2.8× | Bare UDP takes 5.6 to 6.6, and with OpenSSL's DTLS 7.6 to 12.9, whose median is already 1.8× |
+
+### In the simulator
+
+Each [simulator](../docs/simulator.md) test below overloads one resource. The targets are 80% of the capacity, and normal latency within 2 s of the end.
+
+| overload | result | test |
+| --- | --- | --- |
+| 200 handshakes at once toward one host | 81% of its capacity | `HandshakeIncastTest` |
+| Eleven times the look-ups that etcd serves within a read's timeout | 98% of its capacity | `LookupOverloadTest` |
+| Ten times one host's packet rate | Fuller packets carry all of it; 1.7 ms afterwards, against 1.6 before | `IncastTest` |
+| That host is paused for 10 s | 1.3 ms afterwards | `IncastTest` |
+| A rack is cut off for 90 s | The backlog ends in 172 ms | `OverloadTest` |
+
+With 11 MB/s on a link whose round trip wanders between 10 and 150 ms, the longest operation takes 174 ms (231 in the worst of 11 seeds). [The journal](backlog.md) has the other paths.
+
+An earlier build ran `fleet-10000` (10,250 hosts, a quarter of the traffic) with no violation. `rack-real-size` (1,600 guests of 2 GiB, **4% of the traffic**)
+drains in 143 s on a floor of 137, with a longest operation of 118 ms and 18 aborted attempts.
+
+### One slow source on real machines
+
+This and the next section ran on [rented machines](real-machines.md). Times are p50 / p99.
+
+One of four sources has 140 Mbit/s and a jitter setting of 60 ms, which makes its bare round trip 62 ms. Each drains ten guests of 16 MiB.
+
+| version | operation p99 | longest operation | drain, s |
+| --- | --- | --- | --- |
+| 0.5.0, three runs | 93, 95, 95 | 590, 337, 424 | 21, 19, 20 |
+| 0.4.0 | 3,320 | 4,660 | 16 |
+| the floor: 0.5.0 with 4 MiB guests at 2 MiB/s | 70 | 404 | |
+
+A cut takes at least four of those round trips, so this link exceeds 200 ms even with empty queues.
+
+### Native guests on real machines
+
+`native-machines` moves 40 [native guests](../docs/native-guests.md) to another rack and back, on 11 machines with 2 cores. Each run completed all 80 moves with no violation and one aborted attempt.
+**No run mixed processor models.** In the last, an edited `/proc/cpuinfo` hid AVX-512 on the sources, and AVX2 on one destination, which refused the guests.
+
+| machines | stall | its baseline | blackout | longest operation | exit status |
+| --- | --- | --- | --- | --- | --- |
+| Zen 4 | 34 / 181 | 29 / 115 | 15 / 160 | 234 | 3 |
+| Zen 4, two destinations with 450 MiB free | 30 / 73 | 19 / 50 | 20 / 61 | 127 | 0 |
+| Zen 5, with differing features | 23 / 55 | 6.4 / 24 | 5.3 / 36 | 73 | 0 |
+
+## Version 0.7.0 against 0.6.0
+
+Commit 101e02e1, by the method of [the first comparison](first-comparison-with-060.md#method), with at most 5 s of waiting for the host. No attempt was aborted.
+
+| scenario | stall p50 | stall p99 | blackout p99 | longest healthy operation | drain, s |
+| --- | --- | --- | --- | --- | --- |
+| `rack-drain` | 22 (23) | **44** (47) | **28** (28) | **68** (76) | 11.0 (11.0) |
+| the same in 0.6.0 | 21 (21) | **40** (40) | **25** (26) | **62** (80) | **13.6** (14.1) |
+| its targets | | 20 | 20 | 50 | 12 |
+| `fabric-rack` | 1.7 (1.8) | 4.5 (7.6) | 1.9 (2.2) | 9.0 (13) | 5.7 (5.8) |
+| the same in 0.6.0 | 1.4 (1.5) | 4.4 (4.6) | 1.4 (1.5) | 7.8 (9.0) | 6.1 (6.2) |
+| its targets | | 5 | 2 | | 6.5 |
+| `backend-storm` | 1.7 (1.8) | **5.1** (5.7) | 1.8 (2.0) | 6.1 (6.9) | 0.33 (0.33) |
+| the same in 0.6.0 | 1.8 (1.8) | **6.3** (7.7) | 1.6 (1.9) | 7.0 (7.9) | 0.33 (0.34) |
+| its targets | | 5 | | | |
+
+Both racks drain sooner than in 0.6.0, and their stalls are 9 to 18% longer at p50.
+One backend that sent 2 million notifications a second to 2,500 guests had a p50 of 3.0 (3.2) and a p99 of 5.7 (6.8), against 2.6 (5.4) and 5.2 (104) in 0.6.0.
