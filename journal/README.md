@@ -71,6 +71,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [congestion](congestion.md) | Reordering, and a window for each link |
 | [backlog](backlog.md) | Backlogs on a link with spare capacity |
 | [late-streams](late-streams.md) | Backlogs yield to streams that are on time |
+| [backlog-guarantee](backlog-guarantee.md) | No delay starves a late stream |
 | [stream-windows](stream-windows.md) | Windows and send logs follow the bandwidth-delay product |
 | [receiver-feedback](receiver-feedback.md) | A busy host asks for batches, and slows floods |
 | [incast](incast.md) | One host under the retries of a thousand |

@@ -1,5 +1,7 @@
 # Late streams yield
 
+[backlog-guarantee.md](backlog-guarantee.md) has replaced the window's rules for growth, noise and timely bytes.
+
 ## Problem
 
 A rack of four hosts is cut off for 7 s, on links and uplinks of 10 Gbit/s with queues of 4 MiB. Two backends write to all racks, in bursts of three times the mean.

@@ -31,3 +31,15 @@ operation. A review found that a 0.1.0 receiver ignores such a frame, and so got
 
 A congestion window was first left out, for fear that each random loss would halve a stream's rate. [Congestion](congestion.md) describes the one
 that was then built, and the wait before a gap is reported.
+
+## Pongs as evidence
+
+A lost retransmission and a lost last frame each waited for a timeout. A pong shows that all before its ping has arrived or is lost, so a gap that is reported after one is repeated again, and a stream that one has overtaken repeats at the next scan.
+
+| simulated round trip and loss; p99 / longest in ms, two seeds | before | after |
+| --- | --- | --- |
+| 0.3 ms, 0.1% | 0.7 / 15, 0.7 / 16 | 0.7 / 9.3, 0.7 / 6.5 |
+| 0.3 ms, 2% | 2.3 / 41, 5.6 / 60 | 1.6 / 31, 1.7 / 31 |
+| 0.3 ms, 10% | 38 / 197, 57 / 169 | 3.5 / 71, 4.0 / 111 |
+
+The two rules were not measured apart. Three early repeats in place of one gained nothing. On a path of 30 ms, early repeats toward a throttled receiver raised a quiet peer's wait from 191 to 256 ms, so only short paths make them.

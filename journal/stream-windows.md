@@ -31,6 +31,9 @@ That window now starts from the link's last rate, and a link takes a moved strea
 
 The sender's move remains open. In the first case, its migration held the stream to 35 MB/s for 350 ms before the cut, probably by its limit on unexported log bytes.
 
+A trace confirmed that: 14 rounds of 23 ms followed the limit, while the accepted size of FINAL doubled its way up to the same 1.2 MB. A long round that no longer shrinks limited logs now cuts.
+In three seeds the longest operation fell from 504, 503 and 955 ms to 168, 168 and 477 at 160 MB/s and 20 ms, and from 182, 183 and 289 to 55, 56 and 120 at 240 MB/s and 10 ms.
+
 ## Many peers
 
 At 800 operations a second for each stream and a batch of 0.5 ms, nearly each operation has a frame and an acknowledgment of its own. Each touches a stream, a route and a log, and 2,500 of those do not fit a core's cache.

@@ -4,7 +4,7 @@
 
 namespace cutover::simulator {
 
-// What other tenants do to a host that is itself a virtual machine (journal/late-streams.md).
+// What other tenants do to a host that is itself a virtual machine (journal/backlog-guarantee.md).
 struct HostNoise {
   // The host alternately runs and is descheduled, for exponential times with these means. Its
   // kernel stops too, so receive timestamps do not show the wait. A `pause_time` of 0 disables it.
