@@ -10,8 +10,8 @@ One file for each design decision: the problem, each option with its numbers, an
 | [time-tables](time-tables.md) | The main job at full size, beside its limit, and the question behind each run on real machines |
 | [drain-time](drain-time.md) | How the product measures a drain's limit and time |
 | [real-machines](real-machines.md) | What broke on real machines in 0.3.0 to 0.5.0 |
-| [baseline](baseline.md) | The first working version, and what each later change gained |
-| [first-comparison-with-060](first-comparison-with-060.md) | Five drains and eight channel loads in 0.7.0 and 0.6.0, and a regression of `rack-drain` |
+| [baseline](baseline.md) | The first working version, what each later change gained, and the figures of earlier releases |
+| [first-comparison-with-060](first-comparison-with-060.md) | Five drains and eight channel loads in 0.7.0 and 0.6.0, and a regression of `rack-drain`. Its racks' figures are **superseded** by [baseline](baseline.md#version-070-against-060) |
 | [fleet-scale](fleet-scale.md) | What one host pays for the size of the fleet |
 
 ## The cut and the handoff
@@ -32,7 +32,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | entry | subject |
 | --- | --- |
 | [convergence](convergence.md) | Throttling and the cut follow measured rates |
-| [peer-writes](peer-writes.md) | When to copy the pages that peers write |
+| [peer-writes](peer-writes.md) | When to copy the pages that peers write. Its forwarding in rounds is **superseded** by [write-stream](write-stream.md) |
 | [write-stream](write-stream.md) | Forwarding at the path's rate, staging at the destination, and holding peers for one round |
 | [pre-copy](pre-copy.md) | Guests that dirty memory faster than the link carries it. Its throttle is **superseded** by [convergence](convergence.md) |
 | [page-transfer](page-transfer.md) | Threads, system calls and frames of the page transport |
@@ -47,7 +47,7 @@ One file for each design decision: the problem, each option with its numbers, an
 
 | entry | subject |
 | --- | --- |
-| [rack-scheduler](rack-scheduler.md) | A drain's sources are scheduled from one view |
+| [rack-scheduler](rack-scheduler.md) | A drain's sources are scheduled from one view. Its solver is **superseded** by [plan-edits](plan-edits.md) |
 | [share-attribution](share-attribution.md) | Which bottleneck a queue or a loss belongs to, and which of the scheduler's rules matter |
 | [plan-edits](plan-edits.md) | The scheduler edits the sources' plans, and makes room for large VMs; a dry run samples pages |
 | [placement](placement.md) | Packing, pairing and patched hosts |
@@ -70,14 +70,14 @@ One file for each design decision: the problem, each option with its numbers, an
 | [loss-recovery](loss-recovery.md) | Selective repeats |
 | [congestion](congestion.md) | Reordering, and a window for each link |
 | [backlog](backlog.md) | Backlogs on a link with spare capacity |
-| [late-streams](late-streams.md) | Backlogs yield to streams that are on time |
+| [late-streams](late-streams.md) | Backlogs yield to streams that are on time. Its window's rules are **superseded** by [backlog-guarantee](backlog-guarantee.md) |
 | [backlog-guarantee](backlog-guarantee.md) | No delay starves a late stream |
 | [stream-windows](stream-windows.md) | Windows and send logs follow the bandwidth-delay product |
 | [receiver-feedback](receiver-feedback.md) | A busy host asks for batches, and slows floods |
 | [incast](incast.md) | One host under the retries of a thousand |
 | [retry-collapse](retry-collapse.md) | A budget for retries |
 | [catch-up](catch-up.md) | Clearing a backlog after a pause |
-| [io-threads](io-threads.md) | A busy loop moves its sessions to I/O threads |
+| [io-threads](io-threads.md) | A busy loop moves its sessions to I/O threads. Its rule for when is **superseded** by [line-rate](line-rate.md) |
 | [line-rate](line-rate.md) | The I/O threads follow CPU time, and what limits a host at 2.5 GB/s |
 | [datagram-count](datagram-count.md) | Records share a message, probes wake no host, and the loop does less for each operation |
 | [long-waits](long-waits.md) | Waits of tens of seconds with no fault |
