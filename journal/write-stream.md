@@ -121,6 +121,8 @@ The machine was busier during the earlier runs, whose waits before the move were
 It stays for reads, and for writes that nothing above carries. Its limit only ever fell, so one plateau on a noisy path could hold a peer back for the rest of a long copy. It now doubles in each second in which the cut waits for something else.
 That was prompted by a stream of 0.5 MB/s that fell 42 s behind on real machines, which was not traced or reproduced.
 
+It also started in one simulated drain whose destination rack lost half of its packets, and a healthy peer waited 792 ms. Rounds in which a repetition times out now count a 32nd of their time toward a plateau.
+
 ## Cost
 
 `src/core/migration` grew by about 1,250 lines, and by 300 of tests. No rule of the throttle could go, since each still applies to reads.

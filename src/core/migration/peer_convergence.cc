@@ -15,10 +15,13 @@ constexpr double kMinBytesPerSecond = 6 * kPageSize;
 constexpr uint32_t kPlateauPasses = 2;
 // No dip of the path's rate explains a plateau of this length, and no cut takes it.
 constexpr Duration kMinPlateauDuration = 1s;
+// A fault on the way to the destination should cost the move time, and its healthy peers none.
+constexpr int kLossyTimeDivisor = 32;
 
 }  // namespace
 
-absl::Status PeerConvergence::OnRoundEnded(const RoundResult& round, uint64_t total_sent_bytes) {
+absl::Status PeerConvergence::OnRoundEnded(const RoundResult& round, uint64_t total_sent_bytes,
+                                           bool has_heavy_loss) {
   const bool fits_final = round.access_bytes <= round.max_access_bytes;
   if (fits_final) {
     pass_end_bytes_ = 0;
@@ -30,7 +33,7 @@ absl::Status PeerConvergence::OnRoundEnded(const RoundResult& round, uint64_t to
     return absl::OkStatus();
   }
   needless_duration_ = {};
-  plateau_duration_ += round.duration;
+  plateau_duration_ += round.duration / (has_heavy_loss ? kLossyTimeDivisor : 1);
   if (total_sent_bytes < pass_end_bytes_) return absl::OkStatus();
   pass_end_bytes_ = total_sent_bytes + round.access_bytes;
   const double highest_rate = controls_.TakeHighestPeerRate();

@@ -30,7 +30,8 @@ class PeerConvergence {
   explicit PeerConvergence(Controls& controls) : controls_(controls) {}
 
   // `total_sent_bytes` is the sum over all rounds. Fails if the lowest limit does not suffice.
-  absl::Status OnRoundEnded(const RoundResult& round, uint64_t total_sent_bytes);
+  absl::Status OnRoundEnded(const RoundResult& round, uint64_t total_sent_bytes,
+                            bool has_heavy_loss = false);
   // No limit applies while rounds are suspended.
   void SetSuspended(bool is_suspended);
   bool IsThrottling() const { return bytes_per_second_ > 0; }

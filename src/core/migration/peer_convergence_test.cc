@@ -24,12 +24,13 @@ class PeerConvergenceTest : public testing::Test, protected PeerConvergence::Con
                               .duration = 100ms,
                               .access_bytes = access_bytes,
                               .max_access_bytes = 128 * kKiB};
-      ASSERT_TRUE(convergence_.OnRoundEnded(round, total_sent_bytes_).ok());
+      ASSERT_TRUE(convergence_.OnRoundEnded(round, total_sent_bytes_, has_heavy_loss_).ok());
     }
   }
 
   PeerConvergence convergence_{*this};
   int remedy_count_ = 0;
+  bool has_heavy_loss_ = false;
   double limit_ = 0;
   uint64_t total_sent_bytes_ = 0;
 };
@@ -37,6 +38,14 @@ class PeerConvergenceTest : public testing::Test, protected PeerConvergence::Con
 TEST_F(PeerConvergenceTest, EachFasterMethodGetsASecondBeforeTheFirstLimit) {
   remedy_count_ = 2;
   RunRounds(30, kMiB);
+  EXPECT_EQ(limit_, 0);
+  RunRounds(1, kMiB);
+  EXPECT_EQ(limit_, kPeerRate / 2);
+}
+
+TEST_F(PeerConvergenceTest, HeavyLossStartsALimitOnlyAfterHalfAMinute) {
+  has_heavy_loss_ = true;
+  RunRounds(320, kMiB);
   EXPECT_EQ(limit_, 0);
   RunRounds(1, kMiB);
   EXPECT_EQ(limit_, kPeerRate / 2);

@@ -158,7 +158,8 @@ void RoundDriver::Converge(const RoundResult& round) {
     precopy_.GetThrottle().OnRoundEnded(round);
   }
   precopy_.GetForwarder().OnRoundEnded(round);
-  const absl::Status status = peer_convergence_.OnRoundEnded(round, precopy_.GetCopiedBytes());
+  const absl::Status status = peer_convergence_.OnRoundEnded(round, precopy_.GetCopiedBytes(),
+                                                             state_sender_.TakeHeavyLoss());
   if (!status.ok()) return listener_.OnRoundsFailed(std::string(status.message()));
   precopy_.LimitResults(round);
   const auto [step, history] = ChooseStep(history_, round, context_.options);

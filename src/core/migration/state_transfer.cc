@@ -46,7 +46,7 @@ void StateSender::OnRepeatTimer() {
     return repeat_timer_.StartAfter(attempt_.GetRepeatInterval());
   }
   sent_offset_ = acknowledged_offset_;
-  ++repeat_count_;
+  has_heavy_loss_ |= ++repeat_count_ > 1;
   SendChunks();
 }
 

@@ -29,6 +29,8 @@ class StateSender {
   uint64_t GetLastSequence() const { return acknowledged_sequence_ + states_.size(); }
   uint64_t GetAcknowledgedSequence() const { return acknowledged_sequence_; }
   uint64_t GetUnacknowledgedBytes() const { return end_offset_ - acknowledged_offset_; }
+  // True once after a repetition has itself timed out, as under heavy loss.
+  bool TakeHeavyLoss() { return std::exchange(has_heavy_loss_, false); }
   // True if the first chunk of a further state would wait for no other.
   bool HasRoom() const;
   // The size of a state that would be acknowledged within `duration`, judging by the last one.
@@ -84,6 +86,7 @@ class StateSender {
   uint32_t repeat_count_ = 0;
   // 0 from a destination that accepts only the least window.
   uint32_t offered_window_bytes_ = 0;
+  bool has_heavy_loss_ = false;
   // While it is true, the timer resumes sending and repeats nothing.
   bool is_waiting_for_link_ = false;
   Timer repeat_timer_;
