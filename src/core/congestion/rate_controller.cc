@@ -15,6 +15,9 @@ constexpr Duration kInitialInterval = 2ms;
 constexpr double kMinDecrease = 0.04;
 constexpr double kMaxDecrease = 0.14;
 constexpr Duration kDrainTime = 2ms;
+// Batches that are already queued keep their pace, and the probes lag behind them. So a queue may
+// outlast a sufficient decrease by this many rounds.
+constexpr int kResponseRounds = 3;
 // The share of a decrease that remains once the queue has drained.
 constexpr double kLastingShare = 0.57;
 // A round adds at least the geometric mean of this and the rate. Slower senders so gain more in
@@ -133,7 +136,10 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
   if (episode_) {
     episode_->delivered_bytes += round_bytes_;
   } else {
-    episode_ = {.start_time = now, .start_rate = rate_, .overload_rate = rate_};
+    episode_ = {.start_time = now,
+                .start_rate = rate_,
+                .overload_rate = rate_,
+                .ends_slow_start = IsInSlowStart()};
   }
   const bool is_draining =
       delay < std::exchange(episode_->last_delay, delay) - (now - round_start_) / 16;
@@ -164,15 +170,19 @@ void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
   // The excess should drain in about the time that it took to notice.
   const double excess = std::max(ToSeconds(signal.queue_delay - GetTargetDelay(signal)), 0.0) /
                         ToSeconds(now - signal.start_time);
+  const bool has_loss = signal.loss_time > last_response_time_;
+  // Until a decrease can have had its effect, the next one replaces it and does not add to it.
+  const bool replaces_decrease =
+      episode_->round_count <= kResponseRounds && !episode_->ends_slow_start && !has_loss;
+  const double base_rate = replaces_decrease ? episode_->start_rate : rate_;
   const double decrease =
-      signal.loss_time > last_response_time_
-          ? kMaxDecrease
-          : std::min(kMinDecrease + (ToSeconds(signal.noise) / ToSeconds(kDrainTime)),
-                     kMaxDecrease);
+      has_loss ? kMaxDecrease
+               : std::min(kMinDecrease + (ToSeconds(signal.noise) / ToSeconds(kDrainTime)),
+                          kMaxDecrease);
   const double factor = IsInSlowStart() ? 0.5 : std::max((1 - decrease) / (1 + excess), 0.5);
   // Each sender drains the queue alike, and a heavier one then takes more of its rate back.
   const double lasting_decrease = kLastingShare * decrease / std::sqrt(GetWeight(signal));
-  safe_rate_ = rate_ * (IsInSlowStart() ? kUsedFraction : 1 - lasting_decrease);
+  safe_rate_ = base_rate * (IsInSlowStart() ? kUsedFraction : 1 - lasting_decrease);
   peak_rate_ = std::max(peak_rate_, safe_rate_);
   capacity_ = std::max(safe_rate_, capacity_ - (capacity_ - safe_rate_) / 4);
   // An overloaded path has shown its capacity, which may be far lower.
@@ -182,7 +192,7 @@ void RateController::DecreaseRate(const QueueSignal& signal, TimePoint now) {
                signal.noise > kMaxQuietNoise ? GetAverageDeliveryRate() : 0);
   const double max_rate =
       IsOverloaded(signal) ? std::max(kUsedFraction * delivered_rate, rate_ / 4) : rate_;
-  rate_ = std::max(std::min(rate_ * factor, max_rate), kMinBytesPerSecond);
+  rate_ = std::max(std::min(base_rate * factor, max_rate), kMinBytesPerSecond);
 }
 
 // A quiet bottleneck is busy while its queue stands, so it delivers this sender's share. Decreases

@@ -61,6 +61,7 @@ class RateController {
     double start_rate = 0;
     // The latest rate that the path did not deliver, or `start_rate`.
     double overload_rate = 0;
+    bool ends_slow_start = false;
     Duration last_delay{};
     int round_count = 0;
     double delivered_bytes = 0;

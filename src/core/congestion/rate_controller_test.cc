@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/random.h"
@@ -136,6 +137,24 @@ TEST_F(RateControllerTest, RateOfWhichAFifthIsDeliveredDoesNotGrow) {
   const double initial_rate = senders_[0].controller.GetRate();
   RunFor(1s);
   EXPECT_EQ(senders_[0].controller.GetRate(), initial_rate);
+}
+
+TEST_F(RateControllerTest, QueueThatOutlastsADecreaseBrieflyLowersTheRateOnce) {
+  RunFor(1s);
+  RateController& controller = senders_[0].controller;
+  const auto report_queue = [&](Duration queue_delay) {
+    const TimePoint start_time = std::exchange(now_, now_ + 4ms);
+    controller.OnSignal({.start_time = start_time, .queue_delay = queue_delay}, false, now_);
+    return controller.GetRate();
+  };
+  const double start_rate = report_queue({});
+  const double lowered_rate = report_queue(300us);
+  EXPECT_LT(lowered_rate, 0.95 * start_rate);
+  EXPECT_DOUBLE_EQ(report_queue(300us), lowered_rate);
+  const double corrected_rate = report_queue(600us);
+  EXPECT_LT(corrected_rate, lowered_rate);
+  EXPECT_GT(corrected_rate, 0.8 * start_rate);
+  EXPECT_LT(report_queue(600us), 0.9 * corrected_rate);
 }
 
 TEST_F(RateControllerTest, RareLossCostsLittle) {
