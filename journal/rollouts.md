@@ -82,8 +82,9 @@ Those rows have idle guests and no uplinks. The benchmark now has uplinks of 200
 | --- | --- | --- | --- | --- | --- | --- |
 | 200 | 8 | 5.42 h | 3:01, 4:45, 5:21 | 190, 211, 237 s | 1.080 | 82 to 89% |
 | 2,000, before the fix below | 8 | 5.59 h | 3:05, 5:08, 5:28 | 198, 223, 1,273 s | 1.077 | 82 to 88% |
+| 2,000, after it | 8 | 5.58 h | 3:05, 4:56, 5:27 | 198, 220, 593 s | 1.076 | 75 to 89% |
 
-Each row is one run, and no run exceeded its budget. 2,000 hosts take 21 minutes on one core. They miss the target of 5.5 h. Of their attempts, 867 failed, most because the destination was full or had just been cordoned.
+Each row is one run, and no run exceeded its budget. 2,000 hosts take 21 minutes on one core. They miss the target of 5.5 h. Of their attempts, 867 and 813 failed, most because the destination was full or had just been cordoned.
 
 **The drain of 20 minutes.** In the first wave no host has returned, and the holes of a fleet that is 86% full hold no VM of 128 GiB. 24 sources lost the room that their plans had made, and searched for more.
 All searched the fleet's first 128 hosts, so they made the same room, one at a time, and 16 still waited after 15 minutes. A search now begins at the source's own name. Five then waited after 5 minutes, and none after 10.
