@@ -82,6 +82,11 @@ def check_native_guest(client):
     assert chunk.exit == client.get_vm("counter").exit
     assert [(vm.name, vm.exit.status) for vm in client.list_vms(states=["exited"])] == [
         ("counter", 0)]
+    # This image is too large for one request.
+    client.create_vm("checker", "r0h0", 8 * MEBIBYTE,
+                     image=BIN_DIRECTORY.parent / "guests/cipher-checker")
+    assert list(client.read_console("checker"))[-1].exit.status == 0
+    client.destroy_vm("checker")
 
 
 def check_drain(api, client):
