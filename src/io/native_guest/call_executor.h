@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "native_guest/connection_acceptor.h"
+#include "native_guest/backlog_acceptor.h"
 #include "native_guest/grant_window.h"
 #include "native_guest/guest_queues.h"
 
@@ -47,7 +47,7 @@ class CallExecutor {
   GrantWindow& window_;
   Domain& domain_;
   DomainOwner& owner_;
-  ConnectionAcceptor acceptor_;
+  BacklogAcceptor acceptor_;
   bool uses_connections_ = false;
   std::vector<PortNumber> pending_ports_;
   std::vector<uint32_t> notify_counts_;

@@ -12,9 +12,9 @@ namespace cutover {
 // Accepts a native guest's connections, each with the name that the directory has for its sender.
 // The guest never waits for that look-up, so it serves its other peers while the directory is down.
 // Nothing here migrates: a VM arrives with each listener pending that has a connection.
-class ConnectionAcceptor {
+class BacklogAcceptor {
  public:
-  ConnectionAcceptor(Domain& domain, DomainOwner& owner);
+  BacklogAcceptor(Domain& domain, DomainOwner& owner);
 
   // As Domain::Accept. It also returns kWouldBlock while the name is unknown, and then makes
   // `listener` pending again later.

@@ -1,4 +1,4 @@
-#include "native_guest/connection_acceptor.h"
+#include "native_guest/backlog_acceptor.h"
 
 #include "channel/router.h"
 #include "directory/records/names.h"
@@ -13,12 +13,12 @@ static_assert(sizeof(abi_connection::name) == kMaxNameBytes + 1);
 
 }  // namespace
 
-ConnectionAcceptor::ConnectionAcceptor(Domain& domain, DomainOwner& owner)
+BacklogAcceptor::BacklogAcceptor(Domain& domain, DomainOwner& owner)
     : domain_(domain),
       owner_(owner),
       notify_timer_(domain.GetEndpoint().GetContext().timers, [this] { NotifyListeners(); }) {}
 
-CallResult ConnectionAcceptor::Accept(PortNumber listener, abi_connection& output) {
+CallResult BacklogAcceptor::Accept(PortNumber listener, abi_connection& output) {
   if (const Connection* next = domain_.GetPorts().GetBacklog().FindNext(listener)) {
     const auto name = names_.find(next->remote);
     if (name == names_.end()) {
@@ -33,7 +33,7 @@ CallResult ConnectionAcceptor::Accept(PortNumber listener, abi_connection& outpu
   return port;
 }
 
-void ConnectionAcceptor::StartLookup(VmId vm) {
+void BacklogAcceptor::StartLookup(VmId vm) {
   if (lookup_ != nullptr || notify_timer_.IsActive()) return;
   if (names_.size() >= kMaxCachedNameCount) names_.clear();
   VmDirectory& directory = domain_.GetEndpoint().GetRouter().GetRoutes().GetDirectory();
@@ -45,7 +45,7 @@ void ConnectionAcceptor::StartLookup(VmId vm) {
   });
 }
 
-void ConnectionAcceptor::NotifyListeners() {
+void BacklogAcceptor::NotifyListeners() {
   // A sealed copy must not change, and may yet resume.
   if (!domain_.GetEndpoint().IsOpen()) return notify_timer_.StartAfter(kRetryInterval);
   domain_.GetPorts().NotifyListeners();
