@@ -13,7 +13,7 @@ showed that most causes were below the solver.
 | --- | --- | --- | --- | --- |
 | A buffer of 4 MiB holds 0.17 ms at 200 Gbit/s, under the target delay. The uplink then shows only as lost probes, which lowered single paths | A loss counts for the bottleneck that has most of the path's queue. Measured with probes at the fastest path's interval, and counts in the locator | 40 sources on one uplink: pairs, cancels | 94.7%, 3 | 99.4%, 0 |
 | Two probed paths had separate queues at once, which lowered the host's rate | Four paths are probed. Measured with the next row, and with trials that end if their path waits for the source | fleets 605, 631 | 1.62, 1.26 | 1.41, 1.14 |
-| The overshoot of all hosts' slow start made a slow destination look like the source's link for 1.5 s | The locator ignores a path's first 100 ms | one slow destination of 16, with the row above | 10.7 s | 9.5 s |
+| The overshoot of all hosts' slow start made a slow destination look like the source's link for 1.5 s | The locator ignores queues of up to 2 ms in a path's first 100 ms. Ignoring all of them hid a slow source's own link, and a needless trial then cost 5.5 s against 3.8 | one slow destination of 16, with the row above | 10.7 s | 9.5 s |
 | A path at its own limit named `link` while it waited behind another's batch, so a trial that doubled the rate proved nothing | A path that uses its whole rate names `path` | fleet 606, full and then quiet | 2.06 | 1.15 |
 | Weights of 0.25 to 4 gave rates of about 1 to 3 | Weights also scale the lasting decrease and a light sender's recovery | mean of 15 quiet fleets; 620; 636 | 1.249; 1.25; 1.40 | 1.234; 1.15; 1.25 |
 | A VM of 4 GiB whose destination died went to the end of its source's queue. By then only the slow and the dead hosts had room | Its first failure keeps its turn, the scheduler makes room at once, and a silent rack is the last choice | `three-racks-faults` with 12 hosts a rack; at full size, with the rows above | 1.11; not ended at 1.9 | 1.07; 1.17 |

@@ -491,9 +491,7 @@ void EgressScheduler::SendProbes(TimePoint now) {
   const Path& fastest = *std::ranges::max(probed_paths_, {}, [this](const Path* path) {
     return std::pair(path->bytes_in_flight > 0 && IsRateDoubling(*path), GetRate(*path));
   });
-  // Hosts that start together overshoot, and fill separate queues at the same time.
-  if (probed_paths_.size() == 1 && now - fastest.first_probe_time > kStallTime)
-    queue_locator_.OnProbeSent(fastest.destination, now);
+  if (probed_paths_.size() == 1) queue_locator_.OnProbeSent(fastest.destination, now);
   // Each doubling waits for several probes.
   const Duration interval = IsRateDoubling(fastest)
                                 ? kMinBatchTime / 2

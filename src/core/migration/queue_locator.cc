@@ -10,6 +10,9 @@ namespace {
 // A measurement covers a few of the rate controller's cycles, and adds a quarter to the probes.
 constexpr Duration kMeasurementTime = 250ms;
 constexpr Duration kMeasurementInterval = 1s;
+// Hosts that start together end their slow starts at once, with separate queues of up to this.
+constexpr Duration kOvershootTime = 100ms;
+constexpr Duration kMaxOvershootDelay = 2ms;
 
 Duration GetStandingDelay(const QueueSignal& signal) {
   return std::max(signal.queue_delay - signal.noise, Duration::zero());
@@ -34,7 +37,8 @@ void QueueLocator::OnProbeSent(const HostRef& destination, TimePoint now) {
   if (signal.start_time < start_time_) return;
   const QueueSignal path_signal = links_.GetLink(destination).GetQueueEstimator().GetSignal();
   const Duration delay = GetStandingDelay(path_signal);
-  if (delay == Duration::zero()) return;
+  const bool may_be_overshoot = queue_count_ == 0 && now - start_time_ < kOvershootTime;
+  if (delay <= (may_be_overshoot ? kMaxOvershootDelay : Duration::zero())) return;
   ++queue_count_;
   if (2 * signal.queue_delay > delay) ++shared_count_;
 }

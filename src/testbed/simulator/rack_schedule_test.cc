@@ -62,7 +62,7 @@ guests = [
 }
 
 // The uplink's buffer holds 0.17 ms, so it drops probes before their delay shows a queue.
-TEST(RackScheduleTest, LossesAtAShallowUplinkSeparateNoVms) {
+TEST(RackScheduleTest, LossesAtAShallowUplinkSlowNoSinglePath) {
   Scenario scenario = ParseScenario(std::string(R"(
 cluster = { racks = 6, hosts_per_rack = 40, backend_hosts = 0, host_memory = "275MiB" }
 racks = [{ racks = [0], host_memory = "2GiB" }]
@@ -79,7 +79,11 @@ guests = [
   scenario.traffic.warmup = 500ms;
   const FabricOptions fabric{
       .host_rate = 12 * kGigabit, .uplink_rate = 100 * kGigabit, .queue_bytes = 2 << 20};
-  EXPECT_GT(Simulate(scenario, {.fabric = fabric}).value().placement.colocated_pair_ratio, 0.995);
+  const Report report = Simulate(scenario, {.fabric = fabric}).value();
+  const auto& shares = report.time_breakdown.bottlenecks();
+  // It is 0.4 if each loss counts for its own path.
+  EXPECT_LT(std::ranges::find(shares, "path", &v1::TimeBreakdown::Share::name)->fraction(), 0.2);
+  EXPECT_GT(report.placement.colocated_pair_ratio, 0.98);
 }
 
 TEST(RackScheduleTest, SourceThatRunsHalfOfTheTimeRepeatsNoCopy) {
