@@ -23,6 +23,15 @@ showed that most causes were below the solver.
 
 A cancel now also waits as long as the new attempt would need to catch up. That has no measurement of its own, and neither rule for cancels has run on real machines.
 
+## Results
+
+| case | target | result |
+| --- | --- | --- |
+| Twenty drawn fleets that nothing was tuned to (from seed 700): median, worst | 1.25, 2 | 1.10, 1.50; 91% of the pairs. Three exceed 1.25, and were not traced |
+| Two slow destinations of 40, three seeds | 9 s | 8.9, 9.1 and 9.2 s; 8.7 to 8.9 before the locator's last change |
+| Ten sources behind a full uplink: pairs | 95% | 99%, from 90% |
+| `three-racks-faults`, before the rules for cancels and claims | 1.25 | 1.17, with 92% of the pairs; the plan has about 94% |
+
 ## What failed
 
 The [patch](share-attribution-variants.patch), for commit 202f3edd, has the solver's variants behind environment variables. Means are of 15 or 24 quiet fleets, most of them chosen for being slow.

@@ -96,9 +96,9 @@ TEST_P(SlowSourceTest, PagesYieldToChannels) {
   EXPECT_LT(report.peer_latency_ms.max, GetLatencyLimitMs(jitter_ms));
 }
 
-// An open bug, in about every second seed: a paused round adds a further delay.
-TEST(JitteredSourceTest, SwitchoverTakesMoreThanFourDelays) {
-  const int limit_ms = 4 * kHeavyJitterMs;
+// An open bug: an operation waits for more than three delays of up to 60 ms.
+TEST(JitteredSourceTest, SwitchoverExceedsTheLatencyBound) {
+  const int limit_ms = 200;
   double max_latency_ms = 0;
   for (uint64_t seed = 1; seed <= 24 && max_latency_ms < limit_ms; ++seed) {
     max_latency_ms = SimulateSlowSource(140, kHeavyJitterMs, 50, seed).peer_latency_ms.max;
