@@ -8,4 +8,4 @@
 - **Cost.** On a path of over 5 ms, a handoff has a few more small packets. Above 10 ms, `settled` is written at once, and not in a batch.
 - **Not fixed.** A call that the guest makes as it pauses waits for a paused round, FINAL, RELEASE and its own packet. A state has several chunks, so it takes nearly the longest delay:
   four delays are 240 ms, before any queue. Without the paused round FINAL would have no bound, and three delays would still be 180 ms. P5 needs a round trip below 30 ms.
-- **Test.** `SlowSourceTest.PagesYieldToChannels`. `SwitchoverTakesMoreThanFourDelays` is expected to fail.
+- **Test.** `SlowSourceTest.PagesYieldToChannels`. `SwitchoverExceedsTheLatencyBound` is expected to fail.
