@@ -62,8 +62,26 @@ The cause of `fabric-rack`'s 18% was not found.
 
 A lone exchange took 0.18 to 0.19 ms and 170 to 186 µs of CPU time, against 0.19 and 180 to 204 in 0.6.0.
 
+## All changes together
+
+Release builds of commits 202f3edd and 4d4003bf alternate on a VM with 32 EPYC cores. The later one also has new rules for late streams and for peers' writes.
+The VM waited for its host for 2.2, 1.3 and 0.1 s in the passes before, and for 0.7, 0.0 and 0.1 s in those after, which favours them. No run had a violation.
+
+| ms, in the order of the passes | target | before | after |
+| --- | --- | --- | --- |
+| `line-rate-in`, p99 | 5 | 67, 1,258, 11 | 2.4, 2.3, 2.3 |
+| `line-rate-out`, p99 | 5 | 1,015, 348, 21 | 81, 4.0, 9.3 |
+| A backend sends 6 million notifications a second, p99 | 10 | 212, 499, 17 | 89, 1.2, 7.0 |
+| It sends 2 million to 2,500 guests, p99 | 10 | 61, 121, 6.4 | 26, 4.8, 6.5 |
+| `line-rate-drain`, longest stall | 20 | 21, 16, 8.0 | 35, 12, 16 |
+| `line-rate-backend-moves`, longest stall | 20 | 7.3, 20, 8.8 | 25, 7.1, 15 |
+| its longest operation | 20 | 24, 405, 24 | 256, 15, 166 |
+
+The moves did not gain, and may have lost.
+
 ## What stands in the way
 
+- **A backend's writes.** Its loop is 75 to 95% busy, and two fifths of that is the wait for the lines of a page that another core has read. A pause of 3 ms then costs the p99.
 - **A backend's notifications.** The loop's profile is flat, and a third of it is the benchmark's guest. At 150 ns of 167, a slow minute of the machine builds a backlog.
 - **A backend that moves at 2 GB/s** delays its own calls by 13 to 308 ms, with the machine's noise. In three alternating pairs it took 68 to 92 ms, against 13 to 17 before these changes and a new rule for late streams.
   Building writes in place is not the cause. The rest was not separated.
