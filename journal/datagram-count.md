@@ -77,11 +77,9 @@ The VM waited for its host for 2.2, 1.3 and 0.1 s in the passes before, and for 
 | `line-rate-backend-moves`, longest stall | 20 | 7.3, 20, 8.8 | 25, 7.1, 15 |
 | its longest operation | 20 | 24, 405, 24 | 256, 15, 166 |
 
-The moves did not gain, and may have lost.
+The moves did not gain. Their longest operation was due to [a limit on the send logs](bugs/bug-log-limit-outlasts-its-use.md).
 
 ## What stands in the way
 
 - **A backend's writes.** Its loop is 75 to 95% busy, and two fifths of that is the wait for the lines of a page that another core has read. A pause of 3 ms then costs the p99.
 - **A backend's notifications.** The loop's profile is flat, and a third of it is the benchmark's guest. At 150 ns of 167, a slow minute of the machine builds a backlog.
-- **A backend that moves at 2 GB/s** delays its own calls by 13 to 308 ms, with the machine's noise. In three alternating pairs it took 68 to 92 ms, against 13 to 17 before these changes and a new rule for late streams.
-  Building writes in place is not the cause. The rest was not separated.

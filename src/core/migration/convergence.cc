@@ -45,6 +45,15 @@ bool CanPause(const RoundResult& round, const MigrationOptions& options) {
          (IsShortRound(round, options) || round.is_guest_throttled || are_accesses_accepted);
 }
 
+// The largest remainder for which the guest is paused. Rounds do not shrink logs that refill to
+// their limit, and each one adds to the backlog of the slowed streams.
+uint64_t GetMaxPauseBytes(const RoundHistory& history, const RoundResult& round,
+                          uint64_t negligible_bytes, bool is_short) {
+  const bool ends_log_limit = round.are_logs_limited && is_short && !history.has_pause_timed_out;
+  return std::max(GetAcceptedBytes(negligible_bytes, history.stalls_before_pause),
+                  ends_log_limit ? round.max_access_bytes : 0);
+}
+
 }  // namespace
 
 bool IsShortRound(const RoundResult& round, const MigrationOptions& options) {
@@ -66,8 +75,7 @@ Decision ChooseStep(RoundHistory history, const RoundResult& round,
   const Step next_round = can_continue_inline ? Step::kContinueInline : Step::kContinue;
 
   if (is_guest_large) {
-    if (!can_pause ||
-        size_bytes > GetAcceptedBytes(negligible_bytes, history.stalls_before_pause)) {
+    if (!can_pause || size_bytes > GetMaxPauseBytes(history, round, negligible_bytes, is_short)) {
       return {next_round, history};
     }
     // What a throttled guest still dirties, it dirties in answer to its peers. No pause holds that.
@@ -91,9 +99,8 @@ Decision ChooseStep(RoundHistory history, const RoundResult& round,
   const bool is_last_round = round.is_guest_paused
                                  ? has_stalled || !is_short || size_bytes <= budget_bytes / 2
                                  : has_stalled && !can_continue_inline;
-  // Each further long round would only add to the backlog of the streams that are slowed.
-  const uint64_t max_bytes =
-      round.are_logs_limited && !is_short ? round.max_access_bytes : budget_bytes;
+  // Each further round would only add to the backlog of the streams that are slowed.
+  const uint64_t max_bytes = round.are_logs_limited ? round.max_access_bytes : budget_bytes;
   const bool fits = size_bytes <= accepted_bytes || (is_last_round && size_bytes <= max_bytes);
   return {fits ? Step::kCut : next_round, history};
 }

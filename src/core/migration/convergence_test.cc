@@ -61,6 +61,26 @@ TEST_F(ConvergenceTest, StoresThatNoThrottleSlowsArePausedForAndThenCut) {
   EXPECT_EQ(RepeatRound(round), Step::kCut);
 }
 
+TEST_F(ConvergenceTest, LimitedLogsEndInAPauseAtOnceUnlessOneHasTimedOut) {
+  RoundResult round{2 * options_.final_budget_bytes, kMiB, 0, 1ms};
+  round.max_access_bytes = 2 * kMiB;
+  EXPECT_EQ(AddRound(round), Step::kContinue);
+  round.are_logs_limited = true;
+  EXPECT_EQ(AddRound(round), Step::kPause);
+  history_.has_pause_timed_out = true;
+  EXPECT_EQ(AddRound(round), Step::kContinue);
+}
+
+TEST_F(ConvergenceTest, LimitedLogsAreCutAtTheFirstStallIfFinalCanCarryThem) {
+  RoundResult round{kPageSize, kMiB, 0, 1ms};
+  round.max_access_bytes = kMiB;
+  round.are_logs_limited = true;
+  EXPECT_EQ(AddRound(round), Step::kContinue);
+  EXPECT_EQ(AddRound(round), Step::kContinue);
+  round.max_access_bytes = 2 * kMiB;
+  EXPECT_EQ(AddRound(round), Step::kCut);
+}
+
 TEST_F(ConvergenceTest, ShortRoundsGoInlineWhileTheyShrinkTheRemainder) {
   for (const uint64_t page_count : {60, 110, 80, 50, 20, 10}) {
     EXPECT_EQ(AddRound({page_count * kPageSize, 0, 0, 500us}), Step::kContinueInline);

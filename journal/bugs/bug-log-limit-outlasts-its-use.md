@@ -1,0 +1,26 @@
+# A busy sender's logs stayed limited for a dozen useless rounds
+
+- **Symptom.** In `line-rate-backend-moves` the longest operation took 46 to 92 ms, with a stall of only 10.
+- **A wrong guess.** The [new rule for late streams](../backlog-guarantee.md) was the suspect. With no stream counted as late, three runs took 63, 77 and 94 ms, against 74, 90 and 92.
+- **Cause.** At 2 GB/s the logs exceed 2 MiB, so `LogConvergence` limits them. Each round then left the same 0.8 or 1.6 MB, and the guest sent a fifth to a third of its rate.
+  `ChooseStep` doubles the size that it accepts with every second stalled round, from 16 KiB. So it took up to 15 rounds of 2 ms to accept that remainder, while refused calls piled up in the guest.
+  The simulator shows this from a round trip of 1 ms. That rule is older than the symptom, and why 202f3edd took only 13 to 17 ms was not traced.
+- **Fix.** While the logs are limited, the pause or the cut accepts what FINAL can carry in time. Only the cut after long rounds did so before.
+- **Test.** `BusySenderTest.LogLimitDelaysNoCallBy20Ms`, which takes 32 and 36 ms without the fix.
+
+## Options
+
+Simulated figures are the longest operation and the blackout in ms, with 4 channels a guest. The real ones have 50, and are from 12 shared Xeon cores. The options are in a [patch](bug-log-limit-outlasts-its-use.patch) on 908e60c9.
+
+| option (`DP_MODE`) | simulated, 1 ms | simulated, 2 ms | real, longest operation |
+| --- | --- | --- | --- |
+| Before (0) | 34; 4.6 | 66; 11 | 60, 46, 73 |
+| **Take the same pause or cut, but at once (4)** | 14; 4.6 | 29; 11 | with 50 channels the guest needs a pause, so it is the next row's |
+| Always pause once the logs are limited (1, 5) | 13; 5.6 | 26; 11 | 12, 14, 11 |
+| Also pause for unlimited logs at a stall (2) | | | 10, 8.7, 11 |
+| Pause for logs without waiting for a stall (3) | | | 11, 11, 12 |
+
+The others gain up to 4 ms more. But they add pauses that a slow receiver would lengthen, and that was not measured.
+
+In 18 simulated cases with 0.8 to 2 GB/s, 12 or 100 peers and round trips up to 3 ms, 13 did not change. In the other five the longest operation fell from between 93 and 308 ms to between 33 and 225, and no blackout grew by more than 0.2 ms.
+The 225 ms are of a sender that fills 89% of its link.
