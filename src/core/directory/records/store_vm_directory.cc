@@ -363,7 +363,26 @@ RequestHandle StoreVmDirectory::ApplyLatest(std::function<TransitionRequest()> g
 
 void StoreVmDirectory::RecordAttempt(const v1::AttemptSummary& summary, bool is_followed,
                                      std::function<void()> done) {
+  // The host's drain may end with this attempt, and its report then reads every summary.
+  if (!is_followed) ExpediteHistoryWrites();
   if (!done && history_writes_.size() >= kMaxHistoryWrites) return;
+  const Priority priority = is_followed && !done ? Priority::kBackground : Priority::kNormal;
+  WriteHistory(summary, priority, std::move(done));
+}
+
+void StoreVmDirectory::ExpediteHistoryWrites() {
+  std::vector<v1::AttemptSummary> summaries;
+  std::erase_if(history_writes_, [&](const auto& entry) {
+    const bool is_background = entry.second.priority == Priority::kBackground;
+    if (is_background) summaries.push_back(entry.second.summary);
+    return is_background;
+  });
+  for (const v1::AttemptSummary& summary : summaries)
+    WriteHistory(summary, Priority::kNormal, nullptr);
+}
+
+void StoreVmDirectory::WriteHistory(const v1::AttemptSummary& summary, Priority priority,
+                                    std::function<void()> done) {
   const VmId vm{summary.vm_id()};
   records::AttemptRecord record;
   record.set_format_version(kRecordFormatVersion);
@@ -377,24 +396,24 @@ void StoreVmDirectory::RecordAttempt(const v1::AttemptSummary& summary, bool is_
                    Compare::ValueEquals(GetNameKey(summary.vm_name()), EncodeNameRecord(vm))},
       .on_success = {StoreOperation::Put(GetHistoryKey(vm, summary.epoch()),
                                          record.SerializeAsString())},
-      .priority = done ? Priority::kNormal : Priority::kBackground,
-      .max_hold = is_followed && !done ? kMaxHistoryHold : Duration::zero()};
+      .priority = priority,
+      .max_hold = kMaxHistoryHold};
   // Each attempt reserves two epochs.
   if (summary.epoch() > 2 * kHistoryLength) {
     transaction.on_success.push_back(StoreOperation::DeleteRange(
         GetHistoryPrefix(vm), GetHistoryKey(vm, summary.epoch() - 2 * kHistoryLength + 1)));
   }
   const uint64_t index = history_write_count_++;
-  history_writes_[index] =
-      client_.Commit(std::move(transaction), kHistoryTimeout,
-                     [this, index, record,
-                      done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
-                       const auto finished = history_writes_.extract(index);
-                       // The attempt has ended in any generation.
-                       if (IsGenerationChange(result.status()))
-                         return RecordAttempt(record.summary(), /*is_followed=*/false, done);
-                       if (done) done();
-                     });
+  RequestHandle request = client_.Commit(
+      std::move(transaction), kHistoryTimeout,
+      [this, index, done = std::move(done)](const absl::StatusOr<TransactionResult>& result) {
+        const auto finished = history_writes_.extract(index);
+        // The attempt has ended in any generation.
+        if (IsGenerationChange(result.status()))
+          return WriteHistory(finished.mapped().summary, Priority::kNormal, done);
+        if (done) done();
+      });
+  history_writes_[index] = {record.summary(), priority, std::move(request)};
 }
 
 }  // namespace cutover

@@ -55,13 +55,22 @@ class StoreVmDirectory final : public VmDirectory {
   class CreationCall;
   class TransitionCall;
 
+  struct HistoryWrite {
+    v1::AttemptSummary summary;
+    Priority priority = Priority::kNormal;
+    RequestHandle request;
+  };
+
+  void ExpediteHistoryWrites();
+  void WriteHistory(const v1::AttemptSummary& summary, Priority priority,
+                    std::function<void()> done);
   RequestHandle ReadAndCacheVm(VmId vm, Duration timeout, ReadCallback done);
 
   StoreClient& client_;
   Options options_;
   RecordCache cache_;
   std::vector<HostRef> witness_candidates_;
-  std::map<uint64_t, RequestHandle> history_writes_;
+  std::map<uint64_t, HistoryWrite> history_writes_;
   uint64_t history_write_count_ = 0;
 };
 

@@ -31,12 +31,12 @@ class VmDirectoryTest : public DirectoryTest {
                                                                   &FleetDirectory::GetHistory, kVm);
   }
 
-  void RecordAttempt(Epoch epoch) {
+  void RecordAttempt(Epoch epoch, bool is_followed = false) {
     v1::AttemptSummary summary;
     summary.set_vm_id(static_cast<uint64_t>(kVm));
     summary.set_vm_name("web");
     summary.set_epoch(epoch);
-    source_.GetVms().RecordAttempt(summary, /*is_followed=*/false, nullptr);
+    source_.GetVms().RecordAttempt(summary, is_followed, nullptr);
     RunFor(10ms);
   }
 
@@ -174,6 +174,16 @@ TEST_F(VmDirectoryTest, HistoryIsBoundedAndEndsWithTheVm) {
   EXPECT_TRUE(GetHistory()->empty());
   EXPECT_TRUE(absl::IsNotFound(FindVm(source_, "web").status()));
   EXPECT_EQ(ReadVm(destination_, kVm)->record.state(), VmRecord::DESTROYED);
+}
+
+TEST_F(VmDirectoryTest, LastAttemptWritesAllSummariesWhileBackgroundWritesPause) {
+  source_.store.SetLatency(500ms);
+  ASSERT_TRUE(ReadVm(source_, kVm).ok());
+  source_.store.SetLatency(1ms);
+  RecordAttempt(2, /*is_followed=*/true);
+  EXPECT_TRUE(GetHistory()->empty());
+  RecordAttempt(4);
+  EXPECT_EQ(GetHistory()->size(), 2);
 }
 
 TEST_F(VmDirectoryTest, NewerFormatIsRefusedAndNeverOverwritten) {
