@@ -166,3 +166,9 @@ The aim of fewer constants is **missed**. Lines with `constexpr`:
 - With no deadline, a source beside a fluctuating foreign queue can stay near its least rate for seconds.
 - A short core lengthens batches and probes' intervals, but does not lower the rate.
 - Pages cannot use an interface of their own.
+
+## A base round trip inside a queue
+
+Six sources of 200 Mbit/s behind an uplink of 400 sometimes hold a send for 200 to 350 ms (`SlowRackTest`). A trace of each batch in one such seed shows why. The first rate is 260 Mbit/s, so five sources fill the uplink's
+queue to 30 ms at once. The sixth starts 50 ms later, measures a base round trip of 27 ms where the path has 0.1, and sees no queue. It keeps that queue standing while the others fall to 1 MB/s, doubles its rate to twice its own link,
+and has 4 MB in flight before a probe returns. A path's base needs evidence from before the queue, such as the host's older links through the same uplink. That is not built.

@@ -143,7 +143,7 @@ What stands in the way is the CPU of a source that loses half of it: 17 to 21% o
 
 ## The question for the run at full size
 
-All runs so far moved a tenth of the memory. Do 1,600 guests of 2 GiB drain within the brief's 30 minutes, and what fails or slows down only at that size: attempts that last minutes, destinations that
+All runs so far moved a tenth of the memory. Do 1,600 guests of 2 GiB drain within the 30 minutes that Relay allows, and what fails or slows down only at that size: attempts that last minutes, destinations that
 fill to 90%, memory that a machine has never touched, or a scheduler with 115 sources? A machine holds 28 GiB of guests, so it takes 115 sources and 127 destinations. Six machines first show whether
 that much fits, and how long filling it takes.
 
@@ -154,7 +154,7 @@ over 917 million operations. P5 did not, as it did not before the drain.
 
 | | |
 | --- | --- |
-| The drain | 377 s, which is **2.6** times its limit. The brief allows 1,800 |
+| The drain | 377 s, which is **2.6** times its limit. Relay allows 1,800 |
 | The limit | 145 s: 3,200 GiB over the 22,652 MiB/s that bare TCP carried on the 115 pairs at once, beside the same traffic |
 | First attempt started: half / 90% / last | 0.5 / 0.8 / 1.2 s |
 | Source empty: first / half / 90% / last | 113 / 168 / 203 / 377 s. So half ended at 1.16 times the limit, and 90% at 1.4 |
