@@ -1,6 +1,6 @@
 # Native guests
 
-The brief's central race, a peer's plain store during the cut, cannot happen when guests are callbacks on the host loop. Native guests are processes, which
+The central race, a peer's plain store during the cut, cannot happen when guests are callbacks on the host loop. Native guests are processes, which
 raised the questions below. The numbers are from 32-core virtual machines with Linux 7.3. Those marked **loaded** were taken at a load average of 50 to 650,
 so only comparisons within a table mean much, and "real-time" ones also ran under `chrt -r 1`. The others are from an idle Intel Xeon.
 

@@ -127,6 +127,32 @@ All of it precedes the commit "Keep the page rate growing on hosts that pause, a
 The rack is 2.25 times as fast as with random bytes, with a stall's p99 of 3.0 to 4.1 ms. The third level gains 3% there and nothing on one link, for 14 to 16% more CPU time.
 At 2.5 Gbit/s QEMU is 1.3 times as fast: it sends 0.353 of the bytes against 0.38, and uses 87% of the link against 73%.
 
+## Beside QEMU again
+
+Commit c4d6bd8b and 0.6.0 with LTO, alternating on an idle machine with 32 EPYC cores. The own corpus, TLS and three runs. QEMU now also ran with 4 raw channels at 10 Gbit/s, which beat the 2 of the table above by far.
+
+| | seconds | wire over guest bytes | link use | CPU s/GiB |
+| --- | --- | --- | --- | --- |
+| One link of 2.5 Gbit/s, random, 0.6.0 | 8.11, 8.07, 8.11 | 1.00 | 0.85 | 2.7, 3.3, 3.0 |
+| Random | 7.56, 7.67, 7.60 | 1.00 | 0.91 | 2.7, 3.4, 3.1 |
+| Corpus | 3.19, 3.19, 3.11 | 0.38 | 0.83 | 6.0, 5.8, 5.7 |
+| QEMU, 4 channels and zstd 1 | 2.72, 2.76, 2.65 | 0.357 | 0.90 | |
+| 10 Gbit/s, random, 0.6.0 | 2.31, 2.39, 2.46 | 1.00 | 0.72 | 2.5, 3.0, 2.7 |
+| Random | 2.17, 2.25, 2.21 | 1.00 | 0.78 | 2.6, 2.9, 2.8 |
+| Corpus | 1.63, 1.56, 1.62 | 0.71 | 0.76 | 3.6, 3.4, 3.6 |
+| QEMU, 2 and 4 raw channels | 3.97, 4.13, 3.74; 2.41, 2.43, 2.20 | 1.00 | | |
+| The rack through 5 Gbit/s, random, 0.6.0 | 16.8, 16.8, 16.4 | 1.00 | 0.82 | 11.8, 13.5, 12.6 |
+| Random | 15.9, 15.9, 16.0 | 1.00 | 0.86 | 11.0, 12.2, 12.1 |
+| Corpus | 7.48, 7.44, 7.29 | 0.44 | 0.81 | 10.6, 11.1, 10.4 |
+| Through 10 Gbit/s, random, 0.6.0 | 8.62, 8.64, 8.78 | 1.00 | 0.80 | 7.5, 8.3, 8.1 |
+| Random | 7.96, 8.06, 8.08 | 1.00 | 0.85 | 6.8, 7.4, 7.0 |
+| Corpus | 4.69, 4.83, 4.73 | 0.53 | 0.77 | 7.9, 8.4, 7.7 |
+
+So random bytes are 5 to 8% faster than in 0.6.0, for at most 4% more CPU time. The corpus is 1.49 times as fast as QEMU at 10 Gbit/s, and 17% slower at 2.5. The racks gain 2.14 and 1.70 times, against aims of 2.2 and 1.8.
+
+Compressed pages use 5 to 8 points less of the link than random ones, and I expected to close the gap by [filling it](page-pacing.md#decreases-that-compound). That gained 1 or 2 points and no time, since the share of
+raw batches rose as much. So the cores are the limit too: at 2.5 Gbit/s the pages leave at 0.38 to 0.39 of their size, where zstd 1 alone gives 0.35. Whether the compression threads could use the core that is reserved for the loop was not tried.
+
 ## Untouched memory
 
 An unwritten guest of 64 GiB took 16 s: the first round listed each page, and a page thread compared each with zero. The sweep now passes over runs of more than 2 MiB that the memory knows to be untouched.

@@ -167,6 +167,22 @@ The aim of fewer constants is **missed**. Lines with `constexpr`:
 - A short core lengthens batches and probes' intervals, but does not lower the rate.
 - Pages cannot use an interface of their own.
 
+## Decreases that compound
+
+A trace of a compressing sender on 2.5 Gbit/s showed 15 queues a second, of 0.2 to 0.7 ms. Most outlasted the first decrease by a round or two, since queued batches keep their pace, and each round lowered the rate again: from 300 to as little as 170 MB/s.
+Within the first three rounds of a queue, a decrease now starts from the rate before that queue, so it replaces the previous one.
+
+Three alternating runs on kernel queues; each cell is seconds, and then the median use of the link. The runs of the last row had the most stolen time on the rack.
+
+| rounds that do not compound | one guest of real memory, 2.5 Gbit/s | 10 Gbit/s | a rack of it through 5 Gbit/s | through 10 | `fabric-rack`; its stall's p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1, as before | 3.12, 3.07, 3.23; 0.83 | 1.66, 1.60, 1.69; 0.76 | 7.40, 7.18, 7.46; 0.81 | 4.71, 4.85, 4.77; 0.77 | 5.72, 5.65, 5.64; 5.9, 4.8, 6.6 |
+| 2 | 3.07, 3.18, 3.26; 0.84 | 1.59, 1.64, 1.71; 0.76 | 7.37, 7.08, 7.20; 0.83 | 4.92, 4.67, 4.72; 0.79 | 5.74, 5.96, 5.63; 6.4, 6.2, 7.8 |
+| **3** | 3.13, 3.20, 3.31; 0.84 | 1.66, 1.59, 1.77; 0.76 | 7.16, 7.53, 7.49; 0.82 | 4.55, 4.94, 4.80; 0.79 | 5.56, 5.52, 5.56; 8.8, 4.7, 4.7 |
+
+I expected 6 points of the link, and **that was a wrong guess**: real memory gains no time beyond the noise. The rule stays for the 2% on `fabric-rack`, and for a busy machine, where two runs on one link took 3.24 and 2.95 s against 3.30 and 3.28.
+Returning to the safe rate twice as fast as well raised the queue of 40 senders in the fluid model to 0.79 ms, beyond its test's 0.6, and was dropped.
+
 ## A base round trip inside a queue
 
 Six sources of 200 Mbit/s behind an uplink of 400 sometimes hold a send for 200 to 350 ms (`SlowRackTest`). A trace of each batch in one such seed shows why. The first rate is 260 Mbit/s, so five sources fill the uplink's
