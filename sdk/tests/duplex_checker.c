@@ -55,7 +55,7 @@ int main(int argument_count, char** arguments) {
   REQUIRE(argument_count == 4);
   const bool is_requester = is_equal(arguments[1], "requester");
   const cutover_vm peer = wait_for_vm(arguments[2]);
-  slot_bytes = atoi(arguments[3]);
+  slot_bytes = (int)strtol(arguments[3], NULL, 10);
   cutover_port port;
   uint32_t ref;
   // The responder's grant shows that it has offered its port.
