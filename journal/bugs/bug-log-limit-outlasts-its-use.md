@@ -24,3 +24,18 @@ The others gain up to 4 ms more. But they add pauses that a slow receiver would 
 
 In 18 simulated cases with 0.8 to 2 GB/s, 12 or 100 peers and round trips up to 3 ms, 13 did not change. In the other five the longest operation fell from between 93 and 308 ms to between 33 and 225, and no blackout grew by more than 0.2 ms.
 The 225 ms are of a sender that fills 89% of its link.
+
+## On real processes
+
+One release build with a switch for the old rule ran six alternating pairs on a VM with 32 EPYC cores. No run had a violation.
+The VM was not quiet: it waited for its host for 0.1 to 23 s in each pass, with a median of 6.7 s under both rules.
+
+| ms, in the order of the passes | before | after |
+| --- | --- | --- |
+| `line-rate-backend-moves`, longest operation | 318, 288, 320, 4,964, 447, 621 | 57, 23, 125, 156, 848, 111 |
+| its blackout | 5.1, 3.5, 7.2, 13, 6.6, 5.7 | 7.7, 3.9, 9.2, 10, 13, 6.5 |
+| With 4 channels a guest, longest operation | 310, 171, 992, 591, 2,447, 602 | 118, 32, 301, 700, 409, 167 |
+| its blackout | 10, 9.1, 8.5, 28, 9.2, 3.0 | 17, 4.8, 11, 7.7, 15, 18 |
+
+The warm-up pair of the first row took 530 and 3,659 ms. The median falls to a third, but the ranges overlap and no run meets the target of 20 ms: the backend's loop has little time to spare for a backlog.
+The median blackout is 2 to 4 ms longer, which is within the ranges.
