@@ -41,7 +41,9 @@ def get_loss_reports(history):
 def get_erasure_time(history, observations):
     """Return when the first restore began after which no host claimed the observed VM."""
     claim_time = max((item.start for item in observations if item.state != "lost"), default=0)
-    return min((item.start for item in history.list_restores() if item.start > claim_time),
+    # The old members answer until they are erased.
+    return min((item.start for item in history.list_restores()
+                if (item.start if math.isinf(item.exit_time) else item.exit_time) > claim_time),
                default=math.inf)
 
 

@@ -163,7 +163,7 @@ class Setup:
 
 @dataclass
 class Fault:
-    """A fault of `nodes`. For a kill, the process was gone at `exit_time`, and back at `end`."""
+    """A fault of `nodes`. A kill's or restore's were gone at `exit_time`, and back at `end`."""
 
     kind: str
     nodes: list

@@ -13,10 +13,11 @@ def record_restore(run, backup):
     with contextlib.ExitStack() as stack:
         for member in run.members:
             stack.enter_context(run.node_locks[member])
-        stack.enter_context(record_fault(run, "restore", run.members, backup.name))
+        fault = stack.enter_context(record_fault(run, "restore", run.members, backup.name))
         run.has_restored = True
         for member in run.members:
             erase_disk(run.cluster, member)
+        fault.exit_time = run.history.get_time()
         yield
         restore_backup(run.cluster, backup)
 

@@ -50,7 +50,14 @@ def make_destroyed_call(start):
                 start + 0.1)
 
 
+def make_loss_during_restore(listing_time):
+    """The members are erased from 2 to 2.3, and the VM's host dies before it claims the VM."""
+    return [Fault("restore", ["etcd0"], 2, 4, 2.3, "empty"), Fault("kill", ["a"], 3, 6, 3.1),
+            make_observation(listing_time, "v", "a", 2), make_observation(5, "v", "b", 1, "lost")]
+
+
 GOOD_HISTORIES = {
+    "listed_by_the_old_members": make_loss_during_restore(2.1),
     "record_erased": [*EARLY_LOSS, RESTORE, make_destroyed_call(9)],
     "uncordoned": [CORDON, make_command(2, "host uncordon h"), ADMISSION],
     "unknown_uncordon": [make_command(0, "host uncordon h", exit_status=1), CORDON, ADMISSION],
@@ -118,3 +125,8 @@ def test_good_history_passes(name):
     (check, events) for check, histories in BAD_HISTORIES.items() for events in histories])
 def test_bad_history_fires_only_its_check(check, events):
     assert set(find_checks(events)) == {check}
+
+
+def test_record_from_the_backup_is_stale_after_a_listing_by_the_new_members():
+    assert set(find_checks(make_loss_during_restore(2.4))) == {"epoch_decreased",
+                                                               "unexplained_loss"}
