@@ -39,12 +39,16 @@ def get_loss_reports(history):
 
 
 def get_erasure_time(history, observations):
-    """Return when the first restore began after which no host claimed the observed VM."""
-    claim_time = max((item.start for item in observations if item.state != "lost"), default=0)
-    # The old members answer until they are erased.
-    return min((item.start for item in history.list_restores()
-                if (item.start if math.isinf(item.exit_time) else item.exit_time) > claim_time),
-               default=math.inf)
+    """Return when the first restore had erased etcd after which no host claimed the observed VM."""
+    live_observations = [item for item in observations if item.state != "lost"]
+    for restore in sorted(history.list_restores(), key=lambda item: item.start):
+        erasure_time = restore.start if math.isinf(restore.exit_time) else restore.exit_time
+        # The old members answer until they are erased.
+        if not any(item.start >= erasure_time
+                   or (item.start >= restore.start and item.end > restore.end)
+                   for item in live_observations):
+            return erasure_time
+    return math.inf
 
 
 def get_kills(history, report, kind):

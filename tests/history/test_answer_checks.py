@@ -127,6 +127,12 @@ def test_bad_history_fires_only_its_check(check, events):
     assert set(find_checks(events)) == {check}
 
 
-def test_record_from_the_backup_is_stale_after_a_listing_by_the_new_members():
-    assert set(find_checks(make_loss_during_restore(2.4))) == {"epoch_decreased",
-                                                               "unexplained_loss"}
+@pytest.mark.parametrize("events", [
+    make_loss_during_restore(2.4),
+    [Fault("restore", ["etcd0"], 2, 4, 2.3, "empty"), Observation("v", "a", 2, "running", 2.2, 4.5),
+     Fault("kill", ["a"], 4.6, 6, 4.7), make_observation(5, "v", "b", 1, "lost")],
+    [Fault("restore", ["etcd0"], 2, 4, 2.3, "empty"), Fault("kill", ["a"], 1.5, 6, 1.6),
+     make_observation(2.01, "v", "a", 2), make_observation(2.15, "v", "b", 1, "lost")],
+])
+def test_stale_record_is_a_violation_after_a_claim_or_before_the_erasure(events):
+    assert set(find_checks(events)) == {"epoch_decreased", "unexplained_loss"}
