@@ -135,3 +135,22 @@ and 4, 46 and 6 s in those of 0.5.0. The pass with the longest wait gave most of
 | the same in 0.5.0 | | | 16 (16) | 115 (139) | 22.9 (24.0) |
 
 The longer blackouts of `rack-drain` and `heavy-precopy` are not traced. Both versions miss `rack-drain`'s targets on this machine.
+
+## After the write stream and the duplex ring
+
+Commit 94a2ea9b and 0.6.0 with LTO, in three alternating passes on 32 EPYC cores. The VM waited 143, 86 and 51 CPU seconds for its host in 0.6.0's passes, and 77, 45 and 53 in the longer ones of the new commit, so it was not quiet.
+
+| | version | drain, s | stall p50, ms | stall p99 | blackout p99 | longest operation |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fabric-rack` | 0.6.0 | 6.29, 6.01, 5.87 | 2.0, 2.0, 2.0 | 5.3, 4.7, 5.0 | 2.5, 2.5, 2.1 | 7, 14, 12 |
+| | new | 5.65, 5.70, 5.64 | **2.6, 2.5, 2.3** | 6.3, 5.4, 4.8 | 2.9, 2.7, 2.5 | 10, 14, 9 |
+| `rack-drain` | 0.6.0 | 20.5, 18.9, 17.5 | 46, 40, 30 | 172, 131, 83 | 72, 55, 40 | **267**, 192, 122 |
+| | new | 12.4, 11.8, 12.5 | 46, 36, 48 | 144, 78, 158 | 64, 50, 68 | **330**, 140, **226** |
+| `backend-storm` | 0.6.0 | 0.41, 0.33, 0.35 | 5.4, 2.7, 3.5 | 11.6, 6.4, 8.1 | 6.3, 4.7, 3.8 | 13, 7, 9 |
+| | new | 0.35, 0.35, 0.35 | 4.1, 2.4, 1.8 | 7.2, 6.9, 5.7 | 5.5, 2.2, 2.3 | 9, 7, 7 |
+| `heavy-precopy` | 0.6.0 | 8.32, 8.13, 8.28 | 2.2, 1.7, 2.0 | 4.3, 2.5, 4.0 | 8.5, 7.9, 3.4 | 9, 9, 4 |
+| | new | 7.97, 8.00, 7.95 | 2.3, 1.7, 1.5 | 6.4, 4.0, 3.6 | 5.6, 3.1, 4.9 | 12, 4, 6 |
+
+`fabric-rack`'s median stall is still a quarter above 0.6.0's. Switching off compression, the I/O threads or the page controller's new rules, one at a time, did not show a cause within that machine's noise.
+
+In the same passes SQLite made 3,864, 4,334 and 4,841 transactions a second beside its disk, and 1,021, 1,309 and 1,318 across loopback. That is 0.26 to 0.30, against an aim of a third.
