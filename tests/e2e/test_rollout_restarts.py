@@ -108,6 +108,9 @@ def test_host_whose_command_was_killed_admits_vms_once_its_marker_is_deleted(fle
     assert "marker_file" in fleet.run("host", "uncordon", HOST, expected_status=1).stderr
     restart_daemon(fleet)
     assert "marker_file" in fleet.run("host", "uncordon", HOST, expected_status=1).stderr
+    # A start retries the failed host only once the rollout has stopped.
+    wait_until(lambda: fleet.run_json("rollout", "status")["state"] == "stopped",
+               "the first rollout has stopped")
     fleet.run("rollout", "start", HOST, "--restart-only", expected_status=1)
     assert "an earlier command may still reboot" in wait_for_result(fleet)["detail"]
     assert_admission_is_closed(fleet)
