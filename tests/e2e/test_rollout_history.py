@@ -11,6 +11,11 @@ from rollout_checks import Options, Record, find_violations, list_late_sends
 from rollout_record import Recorder
 
 
+@pytest.fixture(autouse=True)
+def keep_recording(tmp_path, keep_on_failure):
+    keep_on_failure(tmp_path)
+
+
 @pytest.mark.parametrize("settings", [{"host_count": 5, "fault_count": 6, "max_fault_seconds": 3}])
 @run_in_namespace
 def test_rollout_keeps_its_rules(fleet: Fleet, settings: dict[str, Any]) -> None:

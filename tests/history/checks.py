@@ -45,7 +45,7 @@ def get_erasure_time(history, observations):
         erasure_time = restore.start if math.isinf(restore.exit_time) else restore.exit_time
         # The old members answer until they are erased.
         if not any(item.start >= erasure_time
-                   or (item.start >= restore.start and item.end > restore.end)
+                   or (item.start >= restore.start and item.end > restore.restart_time)
                    for item in live_observations):
             return erasure_time
     return math.inf

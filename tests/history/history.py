@@ -171,6 +171,8 @@ class Fault:
     end: float
     exit_time: float = math.inf
     detail: str = ""
+    # For a restore, a time before which no restored member ran. 0 if it is unknown.
+    restart_time: float = 0
 
     @property
     def is_client_fault(self):

@@ -19,6 +19,7 @@ def record_restore(run, backup):
             erase_disk(run.cluster, member)
         fault.exit_time = run.history.get_time()
         yield
+        fault.restart_time = run.history.get_time()
         restore_backup(run.cluster, backup)
 
 

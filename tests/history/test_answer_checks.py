@@ -12,6 +12,7 @@ SAFE = make_command(1, "host list h", [{"safe_to_reboot": True}])
 ADMISSION = Migration("v", "h", 0, {"moved": True, "host": "h", "epoch": 2}, 3, 3.1)
 REFUSAL = Migration("v", "h", 1, {"host": "a", "epoch": 1, "reason": "h is cordoned"}, 3, 3.1)
 RESTORE = Fault("restore", ["etcd0"], 2, 2.5, detail="empty")
+TIMED_RESTORE = Fault("restore", ["etcd0"], 2, 4, 2.3, "empty", restart_time=2.6)
 
 
 def make_observation(start, vm, host, epoch=1, state="running"):
@@ -52,7 +53,7 @@ def make_destroyed_call(start):
 
 def make_loss_during_restore(listing_time):
     """The members are erased from 2 to 2.3, and the VM's host dies before it claims the VM."""
-    return [Fault("restore", ["etcd0"], 2, 4, 2.3, "empty"), Fault("kill", ["a"], 3, 6, 3.1),
+    return [TIMED_RESTORE, Fault("kill", ["a"], 3, 6, 3.1),
             make_observation(listing_time, "v", "a", 2), make_observation(5, "v", "b", 1, "lost")]
 
 
@@ -129,9 +130,10 @@ def test_bad_history_fires_only_its_check(check, events):
 
 @pytest.mark.parametrize("events", [
     make_loss_during_restore(2.4),
-    [Fault("restore", ["etcd0"], 2, 4, 2.3, "empty"), Observation("v", "a", 2, "running", 2.2, 4.5),
-     Fault("kill", ["a"], 4.6, 6, 4.7), make_observation(5, "v", "b", 1, "lost")],
-    [Fault("restore", ["etcd0"], 2, 4, 2.3, "empty"), Fault("kill", ["a"], 1.5, 6, 1.6),
+    *([TIMED_RESTORE, Observation("v", "a", 2, "running", 2.2, end),
+       Fault("kill", ["a"], 4.6, 6, 4.7), make_observation(5, "v", "b", 1, "lost")]
+      for end in (2.7, 4.5)),
+    [TIMED_RESTORE, Fault("kill", ["a"], 1.5, 6, 1.6),
      make_observation(2.01, "v", "a", 2), make_observation(2.15, "v", "b", 1, "lost")],
 ])
 def test_stale_record_is_a_violation_after_a_claim_or_before_the_erasure(events):

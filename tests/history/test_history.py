@@ -52,13 +52,17 @@ def check_run(path, *event_kinds):
 
 @pytest.fixture(scope="module")
 def recordings(tmp_path_factory):
+    """The output directory and the future of each run."""
     require_namespaces()
+    directories = {name: tmp_path_factory.mktemp(name) for name in RUNS}
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_RUN)) as executor:
-        yield {name: executor.submit(record_run, options, tmp_path_factory.mktemp(name))
-               for name, (options, _) in RUNS.items()}
+        yield {name: (directory, executor.submit(record_run, RUNS[name][0], directory))
+               for name, directory in directories.items()}
 
 
 @pytest.mark.parametrize("name", RUNS)
-def test_promises_hold(recordings, name):
-    counts = check_run(recordings[name].result(), RUNS[name][1])
+def test_promises_hold(recordings, keep_on_failure, name):
+    directory, recording = recordings[name]
+    keep_on_failure(directory)
+    counts = check_run(recording.result(), RUNS[name][1])
     assert counts["console_lines"] or not check_history.parse_arguments([]).native_pairs
