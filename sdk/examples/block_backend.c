@@ -1,7 +1,7 @@
 // Usage: block-backend NAME_PATTERN SIZE_MIB
 //
 // Serves a disk of SIZE_MIB to each VM that connects and whose name matches the shell pattern. See
-// docs/backend-tutorial.md.
+// docs/native-guests.md.
 
 #include <fnmatch.h>
 
