@@ -398,7 +398,7 @@ The target for 2,000 idle links is 100 MiB and 1% of a core. That row needs a `k
 
 ### In the simulator
 
-Each [simulator](../docs/simulator.md) test below overloads one resource. The targets are 80% of the capacity, and normal latency within 2 s of the end.
+Each [simulator](../docs/scenarios.md#in-the-simulator) test below overloads one resource. The targets are 80% of the capacity, and normal latency within 2 s of the end.
 
 | overload | result | test |
 | --- | --- | --- |

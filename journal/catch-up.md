@@ -64,7 +64,7 @@ A trace of the system calls shows two phases. The first 25 ms read 3,400 queued 
 The rest sends at 600 MB/s. The profile is flat: drawing the arrivals takes a tenth, recording their latency another, and receiving an
 eighth. The time is still proportional to the pause, at about 40 ms a second for such a backend, so **one that was paused for over 5 s
 misses the bound**, and in the machine's slowest minutes 1 pause of 3 s in 32 did. Only running vCPUs on other threads than the streams
-would change that by a factor, and it would end the simple barriers of [the threading model](../docs/threading.md).
+would change that by a factor, and it would end the simple barriers of [the threading model](../docs/transport.md#threads).
 
 `faults-at-peak` then failed three seeds of ten, at 201 to 227 ms, while the outer host was withholding CPU time. To see whether that
 was the cause, the same commit ran on a second machine, and failed two, at 220 and 227; that outer host was busy at times too. Three more changes

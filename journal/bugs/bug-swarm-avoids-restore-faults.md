@@ -3,7 +3,7 @@
 Found by an independent, model-run review of the tests. After it had failed, the swarm was narrowed twice: it restored only a converged world with no sealed copy, cancelled the fences in flight, and took a second backup
 if a VM had gone since the first. The model restored only under the manual's conditions. Both passed while a restore could run a VM twice.
 
-The swarm now restores any backup at any moment, as [the manual](../../docs/simulator.md#the-swarm) describes. With the attachment switched off, so that hosts behaved as before [generations](../directory-generations.md), it found:
+The swarm now restores any backup at any moment, as [the manual](../../docs/testing.md#the-swarm) describes. With the attachment switched off, so that hosts behaved as before [generations](../directory-generations.md), it found:
 
 | result | seeds |
 | --- | --- |

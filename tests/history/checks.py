@@ -1,4 +1,4 @@
-"""Checks a history against each safety promise. docs/history-check.md lists them."""
+"""Checks a history against each safety promise. docs/testing.md lists them."""
 
 import bisect
 import math

@@ -9,7 +9,7 @@ extern "C" void AnnotateIgnoreReadsEnd(const char* file, int line);
 
 namespace cutover {
 
-// Runs `read`, whose reads of guest memory race with the guest on purpose (docs/threading.md).
+// Runs `read`, whose reads of guest memory race with the guest on purpose (docs/transport.md).
 template <typename Function>
 auto ReadRacingMemory(Function read) {
 #ifdef ABSL_HAVE_THREAD_SANITIZER

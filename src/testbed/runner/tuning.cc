@@ -34,7 +34,7 @@ auto GetNames(PeerWritePolicy /*type*/) {
 auto GetNames(PageControl /*type*/) { return std::array{"paced-rate", "delay-window"}; }
 auto GetNames(LinkSharing /*type*/) { return std::array{"oldest-first", "equal"}; }
 
-// To make an option tunable, add it here and to docs/benchmarking.md.
+// To make an option tunable, add it here and to docs/scenarios.md.
 std::map<std::string_view, Field> ListFields(HostOptions& options) {
   ChannelOptions& channel = options.channel;
   MigrationOptions& migration = options.migration;
