@@ -11,4 +11,4 @@ The host's own log holds 1,024 lines. Its one line that grew with a request, tha
 
 **Cost.** A host that is short of memory refuses changes sooner while its audit log is stalled. Clients then try another host.
 
-**Test.** `test_queue_of_large_lines_is_bounded_by_bytes`. Only the tester's script covers the charge.
+**Test.** `test_queue_of_large_lines_is_bounded_by_bytes`. Only a script outside the repository covers the charge.

@@ -12,7 +12,7 @@ grpcio 1.51 has no such callback, and a check on a second connection alone says 
 `grpc.ssl_target_name_override` with every subject alternative name, also a URI. So Python reads the identity in a handshake of the `ssl` module, checks the role, and
 makes gRPC require exactly that identity on each of its connections. Renewals keep the identity, and existing certificates need no change.
 
-A tester found two regressions in that. Behind a round-robin proxy, the two connections never reached one host, so after a mismatch the client now connects again with the same
+A model-run test found two regressions in that. Behind a round-robin proxy, the two connections never reached one host, so after a mismatch the client now connects again with the same
 identity, up to 64 times. And gRPC sends the identity as the server name, at which hosts logged a warning; those before 0.6.0 still do.
 
 **Cost.** One more parse of a certificate for each connection. In Python, one more TLS handshake for each channel, which lasts up to 75 s.

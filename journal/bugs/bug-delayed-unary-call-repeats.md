@@ -1,6 +1,6 @@
 # A delayed CallGuest ran a second time
 
-- **Found by** a developer, while fixing [the same fault in streams](bug-delayed-stream-repeats-call.md).
+- **Found** while fixing [the same fault in streams](bug-delayed-stream-repeats-call.md).
 - **Symptom.** A copy of a write arrived after its session and 256 others had ended, and overwrote a newer value.
 - **Cause.** The VM had forgotten the client. A late call 1 looks like a new client's, and a second late call like the repeat that the API prescribes
   after `is_session_forgotten`. `CallGuest` has no round trip in which to ask.

@@ -1,6 +1,6 @@
 # In a mixed fleet, a destroyed VM read `running` after a restore
 
-- **Found by** a developer, while fixing other bugs of restores.
+- **Found** while fixing other bugs of restores.
 - **Symptom.** A VM was destroyed after the backup. After the restore it read `running`, kept its name, and could not be destroyed again.
 - **Cause.** A VM that nobody claims is lost, but not while the fleet has a host before 0.6.0, which may hold it without a claim.
 - **Fix.** Each host remembers the last 1,000 VMs that it has destroyed. Before it reports, it reads their records, and repeats each destruction that a

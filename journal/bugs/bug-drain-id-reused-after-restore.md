@@ -1,6 +1,6 @@
 # A client took another drain for its own after a restore
 
-**Found by** a developer, from a lead of an independent, model-run test of restores.
+**Found by** following up a suspicion from an independent, model-run test of restores.
 
 **Symptom.** etcd was restored before `drain` had read its first status, and a drain of another host got the same id. The command exited with 0, and its host still had a VM.
 Python's `watch_drain` compared only the hosts of consecutive statuses, and `get_drain` nothing, so `patch_fleet.py` would have rebooted the other drain's hosts.

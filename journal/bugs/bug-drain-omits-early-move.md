@@ -6,7 +6,7 @@
 
 **Cause.** A host's manifest begins when it reads the drain, and replaced the list of VMs that the drain's record keeps from the start.
 
-**Fix.** The check reads the history of each VM that is only in that list, and counts it if it left after the start. The list alone would not do, since it is from a report that may be seconds old. The destruction of a lost VM deletes its history, as a second tester
+**Fix.** The check reads the history of each VM that is only in that list, and counts it if it left after the start. The list alone would not do, since it is from a report that may be seconds old. The destruction of a lost VM deletes its history, as a second model-run test
 found, so such a VM counts by its record.
 
 **Limits.** The comparison uses the wall clocks of two hosts. A VM that arrived after the host's last report, and left before the host read the drain, is in neither list, and [needed another fix](bug-drain-omits-unreported-vm.md).

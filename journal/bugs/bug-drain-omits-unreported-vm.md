@@ -1,6 +1,6 @@
 # A drain omitted a VM that no report of its host had listed
 
-**Found by** a developer, by reading the fix of [a related bug](bug-drain-omits-early-move.md).
+**Found by** reading the fix of [a related bug](bug-drain-omits-early-move.md).
 
 **Symptom.** A VM that arrived after its host's last report, and that `migrate` moved before the host had read the drain, was in none of the drain's counts. Its loss would have gone unreported.
 

@@ -1,6 +1,6 @@
 # The manual's etcdctl commands failed on a deployed cluster
 
-**Found by** an independent, model-run tester, by reading the manual.
+**Found by** an independent, model-run review of the manual.
 
 **How it showed.** On the cluster of the deployment guide, `etcdctl member list`, `compact`, `defrag` and `alarm disarm`
 timed out as written, and `snapshot save` hung.

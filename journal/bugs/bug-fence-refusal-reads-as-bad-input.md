@@ -1,6 +1,6 @@
 # A fence that crossed a restore exited with 2
 
-**Found by** a developer, in a script of an independent, model-run test of restores.
+**Found** in a script of an independent, model-run test of restores.
 
 **Symptom.** `host fence` was refused because the directory's generation had changed, and exited with the status for bad input.
 

@@ -1,6 +1,6 @@
 # Fenced hosts could hide a new host from the ring
 
-**Found by** reading the code of the generations, before any release had them. An independent, model-run test reported the same lead.
+**Found by** reading the code of the generations, before any release had them. An independent, model-run test reported the same suspicion.
 
 **How it showed.** In a unit test only. A host that joined after many had been fenced or removed was known to no live host, so a recovery would not have awaited it.
 

@@ -1,6 +1,6 @@
 # The timeout of the last retry hid the cause of an error
 
-**Found by** a developer, in one run of `test_restore_host_lists.py` on an overloaded machine.
+**Found** in one run of `test_restore_host_lists.py` on an overloaded machine.
 
 **How it showed.** Hosts answered for 10 s that the directory was recovering, and the CLI reported "no answer".
 

@@ -1,6 +1,6 @@
 # Fixed: the status named the wrong end of a transfer
 
-- **Found by** a developer, [in the simulator](../send-latency.md#the-bottleneck), and by a run whose source got a tenth of a core.
+- **Found** [in the simulator](../send-latency.md#the-bottleneck), and in a run whose source got a tenth of a core.
 - **Symptoms.** The status said `path` when the bottleneck was the source's link, and in about one loaded run of three `destination` when only the source lacked cores.
 - **Causes.** One path's probes cannot show where its queue is. A full window with no queue counted as the destination's, even while the source's page threads still held the batches.
   And each attempt had its own record, so one that had waited for a millisecond, and then for its turn, could speak for its path.

@@ -1,6 +1,6 @@
 # A resume through a 0.4.0 host removed the deadline
 
-**Found by** a developer, who read that release's source and then reproduced it.
+**Found by** reading that release's source, and then reproduced.
 
 **How it showed.** `drain resume` of an expired drain succeeded, and the drain ran on with no deadline. Later versions renew it.
 

@@ -1,6 +1,6 @@
 # An oversized FINAL had no deadline
 
-- **Found by** a developer, in [the fix for other FINALs](bug-final-progress-extends-handoff.md).
+- **Found** in [the fix for other FINALs](bug-final-progress-extends-handoff.md).
 - **Symptom.** Over a path that delivered one chunk every 20 ms, a FINAL of 512 KiB kept its VM sealed for 748 ms.
 - **Cause.** A FINAL that could not arrive within 100 ms counted its timeout from its latest progress.
 - **Fix.** Its deadline is fixed at the seal: the usual timeout, two round trips, and twice the time that its size needs at the pages' rate, or at 16 MiB/s if that is lower.

@@ -1,6 +1,6 @@
 # A pause through a 0.4.0 host is unknown while a drained host is off
 
-**Found by** a developer, who read that release's source and then reproduced it.
+**Found by** reading that release's source, and then reproduced.
 
 **How it shows.** `drain pause` exits with 1 and an unknown result after 20 s, although the pause is recorded and every host with VMs enforces it. Starting or fencing the drained host, or a newer endpoint, confirms it.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A drain with a loss stays joinable until its result has been read, and every read counted.
 
-**Fix.** Only the poll of an operator who waits for that drain counts: `drain` without `--detach`, or `watch_drain`. A second tester showed that a poll may be executed after its client has died,
+**Fix.** Only the poll of an operator who waits for that drain counts: `drain` without `--detach`, or `watch_drain`. A second model-run test showed that a poll may be executed after its client has died,
 so the clients now send one more request once they have reported the loss, and their polls set `keep_losses_unread`. A poll of an older client still counts.
 
 **Cost.** After `drain status` has shown a loss, the next `drain` still fails once. So it does after a caller has left `watch_drain` at `has_ended`, and that is intended:

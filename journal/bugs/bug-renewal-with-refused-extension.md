@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 | --- | --- | --- |
 | A host loaded a renewal, and could not be drained after its next connection to etcd | Go refuses a chain with a critical extension that it does not handle, or with an OID arc of 2^31 or more. gRPC reads a file only up to a NUL byte | The host refuses such files and keeps the old ones |
-| The same, found by a second tester | Go handles only some kinds of name constraint, and no final dot under any. Large arcs also occur in key usages and access methods | The same |
+| The same, found by a second model-run test | Go handles only some kinds of name constraint, and no final dot under any. Large arcs also occur in key usages and access methods | The same |
 | `certificate issue --ca-key ca2.key` failed in the second step of replacing the CA | It took the first certificate of `ca.crt` | It takes the one that matches the key |
 
 The checks copy the rules of the Go that etcd 3.4 is built with. A handshake with a member would cover any rule, but would make a renewal depend on etcd being up.

@@ -10,6 +10,6 @@ check the hosts of a completed drain. Python made one call of 2 s for the states
 for which a drain's status uses that word. A refused connection still counts at once.
 
 **Cost.** A silent host delays `host list` by 10 s. It delays a fence and the end of its `drain` by 2 s, and a listing of VMs by twice as long as before.
-Those keep short calls, since they report no host's state and are used during faults. The first version gave `drain` the 10 s too, and a tester saw it exit on answers of that age.
+Those keep short calls, since they report no host's state and are used during faults. The first version gave `drain` the 10 s too, and a model-run test saw it exit on answers of that age.
 
 **Tests.** `tests/e2e/test_slow_hosts.py`: a connection that takes 1.5 s, and a client that is stopped for 11 s.
