@@ -8,9 +8,24 @@
 // SQLite fixes the signatures of the callbacks.
 #pragma GCC diagnostic ignored "-Wunused-parameter"
 
+// As an operating system does, it caches an open file's blocks, reads ahead, and keeps written
+// blocks until a sync. A disk on another host then costs one round trip for each batch of requests.
+#define DATABASE_CACHE_BLOCKS 512
+#define JOURNAL_CACHE_BLOCKS 32
+
+typedef struct {
+  // Counted from the start of the file.
+  uint32_t block;
+  enum { EMPTY, CLEAN, DIRTY } state;
+} cache_tag;
+
 typedef struct {
   uint32_t first_block;
   sqlite3_int64 size_bytes;
+  // A direct-mapped cache.
+  uint32_t cache_size;
+  cache_tag* tags;
+  block_page* pages;
 } partition;
 
 typedef struct {
@@ -18,50 +33,85 @@ typedef struct {
   partition* partition;
 } block_file;
 
-static partition database, journal;
+static cache_tag database_tags[DATABASE_CACHE_BLOCKS], journal_tags[JOURNAL_CACHE_BLOCKS];
+static block_page database_pages[DATABASE_CACHE_BLOCKS], journal_pages[JOURNAL_CACHE_BLOCKS];
+static partition database = {
+    .cache_size = DATABASE_CACHE_BLOCKS, .tags = database_tags, .pages = database_pages};
+static partition journal = {
+    .cache_size = JOURNAL_CACHE_BLOCKS, .tags = journal_tags, .pages = journal_pages};
 
 static partition* get_partition(sqlite3_file* file) { return ((block_file*)file)->partition; }
 
-// As an operating system does, it keeps written blocks until a sync, and then sends them together.
-// Each is in the data page of its index.
-static uint32_t dirty_blocks[SQLITE_BLOCK_DEPTH];
-static uint16_t dirty_count;
+// Waits for `count` responses, and caches the block of each that succeeded as clean.
+static bool finish_requests(partition* file, uint16_t count) {
+  bool has_succeeded = true;
+  for (; count > 0; --count) {
+    const block_request response = wait_for_block_response();
+    has_succeeded &= !response.is_failed;
+    if (response.is_failed) continue;
+    const uint32_t block = response.block - file->first_block;
+    const uint32_t index = block % file->cache_size;
+    file->tags[index] = (cache_tag){block, CLEAN};
+    if (!response.is_write) {
+      memcpy(file->pages[index], get_block_page(response.page_index), BLOCK_BYTES);
+    }
+  }
+  return has_succeeded;
+}
 
-static bool write_dirty_blocks(void) {
-  for (uint16_t index = 0; index < dirty_count; ++index) {
+static bool write_dirty_blocks(partition* file) {
+  uint16_t count = 0;
+  for (uint32_t index = 0; index < file->cache_size; ++index) {
+    if (file->tags[index].state != DIRTY) continue;
+    memcpy(get_block_page(count), file->pages[index], BLOCK_BYTES);
+    submit_block_request((block_request){.block = file->first_block + file->tags[index].block,
+                                         .page_index = count++,
+                                         .is_write = true});
+    if (count < SQLITE_BLOCK_DEPTH) continue;
+    if (!finish_requests(file, count)) return false;
+    count = 0;
+  }
+  return finish_requests(file, count);
+}
+
+static bool is_cached(const partition* file, uint32_t block) {
+  const cache_tag tag = file->tags[block % file->cache_size];
+  return tag.state != EMPTY && tag.block == block;
+}
+
+// Reads the aligned group that contains `block`, except where that would replace a dirty block. A
+// group serves scans in both directions.
+static bool read_block_group(partition* file, uint32_t block) {
+  const uint32_t first = block - block % SQLITE_BLOCK_DEPTH;
+  uint16_t count = 0;
+  for (block = first; block < first + SQLITE_BLOCK_DEPTH; ++block) {
+    if ((sqlite3_int64)block * BLOCK_BYTES >= file->size_bytes) break;
+    if (is_cached(file, block) || file->tags[block % file->cache_size].state == DIRTY) continue;
     submit_block_request(
-        (block_request){.block = dirty_blocks[index], .page_index = index, .is_write = true});
+        (block_request){.block = file->first_block + block, .page_index = count++});
   }
-  bool is_written = true;
-  for (; dirty_count > 0; --dirty_count) is_written &= !wait_for_block_response().is_failed;
-  return is_written;
+  return finish_requests(file, count);
 }
 
-// Returns the page that holds `block`, or null after an error. Only dirty blocks are cached, so any
-// other is read from the disk if `needs_contents`.
-static uint8_t* load_block(uint32_t block, bool needs_contents, bool is_write) {
-  for (uint16_t index = 0; index < dirty_count; ++index) {
-    if (dirty_blocks[index] == block) return get_block_page(index);
+// Returns the cache's page for `block`, or null after an error.
+static uint8_t* load_block(partition* file, uint32_t block, bool needs_contents, bool is_write) {
+  const uint32_t index = block % file->cache_size;
+  if (!is_cached(file, block)) {
+    if (file->tags[index].state == DIRTY && !write_dirty_blocks(file)) return NULL;
+    if (needs_contents && !read_block_group(file, block)) return NULL;
   }
-  if (dirty_count == SQLITE_BLOCK_DEPTH && !write_dirty_blocks()) return NULL;
-  const uint16_t index = dirty_count;
-  if (needs_contents) {
-    submit_block_request((block_request){.block = block, .page_index = index});
-    if (wait_for_block_response().is_failed) return NULL;
-  }
-  if (is_write) dirty_blocks[dirty_count++] = block;
-  return get_block_page(index);
+  if (is_write) file->tags[index] = (cache_tag){block, DIRTY};
+  return file->pages[index];
 }
 
-static bool transfer_bytes(const partition* file, uint8_t* bytes, int size, sqlite3_int64 offset,
+static bool transfer_bytes(partition* file, uint8_t* bytes, int size, sqlite3_int64 offset,
                            bool is_write) {
   for (int count; size > 0; size -= count, bytes += count, offset += count) {
     const int start = offset % BLOCK_BYTES;
     count = size < BLOCK_BYTES - start ? size : BLOCK_BYTES - start;
     const bool keeps_bytes =
         start > 0 || (count < BLOCK_BYTES && offset + count < file->size_bytes);
-    uint8_t* page =
-        load_block(file->first_block + offset / BLOCK_BYTES, !is_write || keeps_bytes, is_write);
+    uint8_t* page = load_block(file, offset / BLOCK_BYTES, !is_write || keeps_bytes, is_write);
     if (page == NULL) return false;
     memcpy(is_write ? page + start : bytes, is_write ? bytes : page + start, count);
   }
@@ -102,12 +152,19 @@ static int check_reserved_lock(sqlite3_file* file, int* is_reserved) {
 }
 
 static int sync_file(sqlite3_file* file, int flags) {
-  return write_dirty_blocks() ? SQLITE_OK : SQLITE_IOERR_FSYNC;
+  return write_dirty_blocks(get_partition(file)) ? SQLITE_OK : SQLITE_IOERR_FSYNC;
+}
+
+// It empties the cache, so that a file that is opened again is read from the disk.
+static int close_file(sqlite3_file* file) {
+  partition* target = get_partition(file);
+  const bool is_written = write_dirty_blocks(target);
+  memset(target->tags, 0, target->cache_size * sizeof(cache_tag));
+  return is_written ? SQLITE_OK : SQLITE_IOERR_CLOSE;
 }
 
 // There is one connection, so locks have nothing to do.
 static int ignore_operation(sqlite3_file* file, int flags) { return SQLITE_OK; }
-static int close_file(sqlite3_file* file) { return SQLITE_OK; }
 static int control_file(sqlite3_file* file, int operation, void* argument) {
   return SQLITE_NOTFOUND;
 }

@@ -3,7 +3,7 @@
 #include <stdint.h>
 
 // The data pages that it uses.
-enum { SQLITE_BLOCK_DEPTH = 8 };
+enum { SQLITE_BLOCK_DEPTH = 16 };
 
 // Makes SQLite keep a database in the first half of the block device, and its journal in the
 // second.

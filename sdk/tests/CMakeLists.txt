@@ -1,4 +1,4 @@
-# Guests for the tests, and for tools/native_benchmark.py.
+# Guests for the tests and for tools/native_benchmark.py, and a test that runs on the host.
 include_directories(../examples ../lib)
 add_compile_definitions(_GNU_SOURCE)
 cutover_add_guest(call-checker call_checker.c)
@@ -20,3 +20,8 @@ cutover_add_guest(write-streamer write_streamer.c)
 cutover_add_guest(port-reporter port_reporter.c)
 cutover_add_guest(cipher-checker cipher_checker.c)
 target_link_libraries(cipher-checker PRIVATE openssl-cipher)
+
+add_executable(sqlite_vfs_test sqlite_vfs_test.c ../examples/sqlite_vfs.c)
+target_include_directories(sqlite_vfs_test PRIVATE ../include)
+target_link_libraries(sqlite_vfs_test PRIVATE ${SQLITE_ARCHIVE} m)
+add_test(NAME sqlite_vfs COMMAND sqlite_vfs_test)
