@@ -44,6 +44,8 @@ def parse_arguments(arguments):
                         help="also restore etcd from backups, at any moment of the other faults")
     parser.add_argument("--old-bin-directory", type=os.path.abspath,
                         help="the programs of a release, on which the hosts start")
+    parser.add_argument("--old-hosts", type=int, default=16, metavar="COUNT",
+                        help="the most hosts that start on that release")
     parser.add_argument("--native-pairs", type=int, help="pairs of native guests that run at once",
                         default=(platform.machine() == "x86_64") * (1 if core_count < 4 else 2))
     parser.add_argument("--procedure-rounds", type=int, default=1,

@@ -9,7 +9,8 @@ from command_checks import find_command_violations
 from console_checks import find_console_violations
 from history import (Call, Command, Failure, Fault, FinalState, Migration, Observation,
                      format_client_node, group_by)
-from listing_checks import find_listing_violations, get_record_erasure_times
+from listing_checks import (find_listing_violations, get_interrupted_creations,
+                            get_record_erasure_times)
 from notification_checks import find_notification_violations
 
 PEER_LOSS_ERRORS = ("outcome_unknown", "remote_gone")
@@ -38,6 +39,14 @@ def get_loss_reports(history):
     return {item.vm: item for item in observations if item.state == "lost"}
 
 
+def may_show_claim(history, restore, item):
+    """Return whether the restored members may have answered `item` after its host's claim."""
+    return item.end > restore.restart_time and not any(
+        fault.kind == "kill" and fault.nodes == [item.host]
+        and fault.exit_time < restore.restart_time and item.end < fault.end
+        for fault in history.select(Fault))
+
+
 def get_erasure_time(history, observations):
     """Return when the first restore had erased etcd after which no host claimed the observed VM."""
     live_observations = [item for item in observations if item.state != "lost"]
@@ -45,7 +54,7 @@ def get_erasure_time(history, observations):
         erasure_time = restore.start if math.isinf(restore.exit_time) else restore.exit_time
         # The old members answer until they are erased.
         if not any(item.start >= erasure_time
-                   or (item.start >= restore.start and item.end > restore.restart_time)
+                   or (item.start >= restore.start and may_show_claim(history, restore, item))
                    for item in live_observations):
             return erasure_time
     return math.inf
@@ -232,8 +241,10 @@ def find_final_state_violations(history):
         yield "failure", failure
     if not history.select(FinalState):
         yield ("no_final_state",)
+    creation_times = get_interrupted_creations(history)
     # find_command_violations checks the VMs that operators destroy.
-    observed_names = {item.vm for item in history.select(Observation)} - {
+    observed_names = {item.vm for item in history.select(Observation)
+                      if item.start > creation_times.get(item.vm, -math.inf)} - {
         command.vm for command in history.select(Command)} - {
         vm for vm, time in get_record_erasure_times(history).items() if time < math.inf}
     for state in history.select(FinalState):

@@ -79,6 +79,15 @@ class Listing:
 
 
 @dataclass
+class Creation:
+    """One `vm create` of a VM that runs the load."""
+
+    vm: str
+    start: float
+    end: float
+
+
+@dataclass
 class Migration:
     """One `cutover migrate`. `result` is its JSON output, or empty."""
 
@@ -216,7 +225,8 @@ class FinalState:
 
 EVENT_TYPES = {event_type.__name__: event_type
                for event_type in (Call, Observation, Listing, Migration, Command, Reading, LateCopy,
-                                  Setup, Console, Fault, Backup, Procedure, Failure, FinalState)}
+                                  Creation, Setup, Console, Fault, Backup, Procedure, Failure,
+                                  FinalState)}
 
 
 class History:

@@ -3,7 +3,7 @@
 import collections
 import math
 
-from history import Backup, Command, Fault, Listing, Observation, group_by
+from history import Backup, Command, Creation, Fault, Listing, Observation, group_by
 
 # A host may take this long to reconnect to etcd after a fault.
 RECONNECTION_SECONDS = 5
@@ -50,12 +50,23 @@ def find_listing_violations(history):
     # A restore may erase the record of a lost VM. find_loss_violations checks that loss.
     erasure_times = get_record_erasure_times(history)
     for omission in find_omissions([item for item in listings if item.exit_status == 0],
-                                   history.select(Command)):
+                                   history.select(Command), get_interrupted_creations(history)):
         if omission.end < erasure_times[omission.names[0]]:
             yield "vm_not_listed", omission
 
 
-def find_omissions(listings, commands):
+def get_interrupted_creations(history):
+    """Return the end of each `vm create` during which a restore began, by VM.
+
+    Its host may undo such a creation after a listing has shown it, which is a known issue.
+    """
+    creations = [*history.select(Creation), *(command for command in history.select(Command)
+                                              if command.arguments[:2] == ["vm", "create"])]
+    return {item.vm: item.end for item in creations
+            if any(item.start < restore.start < item.end for restore in history.list_restores())}
+
+
+def find_omissions(listings, commands, creation_times):
     """Yield each VM that a listing lacks, after an earlier one had it and before its destroy."""
     destroys = {command.vm: command for command in reversed(commands)
                 if command.arguments[:2] == ["vm", "destroy"]}
@@ -67,5 +78,5 @@ def find_omissions(listings, commands):
                 omitted_names.add(name)
                 yield Listing([name], 0, item.start, item.end, item.message)
         for name in item.names:
-            if not name.startswith("namesake"):
+            if not name.startswith("namesake") and item.start > creation_times.get(name, -math.inf):
                 first_listings.setdefault(name, item)

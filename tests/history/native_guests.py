@@ -40,10 +40,10 @@ def create_pair(run, rng):
     pairs = (vms, vms[::-1])
     image = Path(run.old_bin_directory or BIN_DIRECTORY, IMAGE_PATH)
     for role, (vm, peer) in zip(("offerer", "binder"), pairs):
-        if run.cluster.run("vm", "create", vm.name, "--host", rng.choice(run.hosts), "--memory",
-                           "4MiB", "--image", image, "--", role, peer.name,
-                           expected_status=None).returncode:
+        if not run.record_creation(vm.name, "--host", rng.choice(run.hosts), "--memory", "4MiB",
+                                   "--image", image, "--", role, peer.name):
             return []
+        run.created_vms.append(vm)
     run.vms.update({vm.name: vm for vm in vms})
     return [ConsoleFollower(run, *pair) for pair in pairs]
 

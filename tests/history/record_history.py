@@ -63,9 +63,8 @@ def create_vm(run, rng, observers):
     """Try to add a VM. A failed creation may still have happened, so no name is used twice."""
     vm = Vm(f"vm{next(run.id_counter)}",
             rng.randbytes(scripts.STATIC_PAGE_COUNT * scripts.PAGE_BYTES).hex())
-    status, _ = run.run_command("vm", "create", vm.name, "--host", rng.choice(run.hosts),
-                                "--memory", f"{scripts.VM_PAGE_COUNT * 4}KiB")
-    if status == 0:
+    if run.record_creation(vm.name, "--host", rng.choice(run.hosts), "--memory",
+                           f"{scripts.VM_PAGE_COUNT * 4}KiB"):
         run.created_vms.append(vm)
         with contextlib.suppress(UnexpectedReply), Session(run, vm) as session:
             session.call("write_memory", address=0, hex=vm.contents)
@@ -197,7 +196,7 @@ def main():
             config.write_text(config.read_text().replace('pool = ""', f'pool = "{pool}"')
                               .replace('"udp"', f'"{options["transport"]}"')
                               .replace('"unaligned"', f'"{options["cut"]}"'))
-            if pool == "load" and options["old_bin_directory"]:
+            if options["old_bin_directory"] and 0 <= index < options["old_hosts"]:
                 install_daemon(cluster, host, Path(options["old_bin_directory"], "cutoverd"))
             cluster.limit_bandwidth(host, procedures.PROBE_BANDWIDTH if pool == "probe"
                                     else BANDWIDTHS[index % len(BANDWIDTHS)])

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from api import Api
 from harness import CUTOVER, TIMEOUT_SECONDS, Guest
-from history import Call, Command, LateCopy, Migration, Observation
+from history import Call, Command, Creation, LateCopy, Migration, Observation
 
 OK = {"ok": True}
 
@@ -36,7 +36,7 @@ class Run:
     def __init__(self, cluster, history, hosts, spare_hosts, members, options):
         self.cluster, self.history, self.hosts, self.members = cluster, history, hosts, members
         self.transport, self.vms, self.api = options["transport"], {}, Api(cluster)
-        # Each VM from its creation. It enters `vms` only once its first write has succeeded.
+        # Each VM from its creation. It enters `vms` only once it is ready for the load.
         self.created_vms = []
         self.pause_counter = itertools.count()
         self.sessions, self.collector_kills = set(), threading.Semaphore(0)
@@ -75,6 +75,13 @@ class Run:
                           process.stderr)
         self.history.add(command)
         return command
+
+    def record_creation(self, name, *arguments):
+        """Return whether `vm create` succeeded."""
+        start = self.history.get_time()
+        process = self.cluster.run("vm", "create", name, *arguments, expected_status=None)
+        self.history.add(Creation(name, start, self.history.get_time()))
+        return process.returncode == 0
 
     def record_migration(self, name, destination):
         start = self.history.get_time()

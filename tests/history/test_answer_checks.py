@@ -3,8 +3,8 @@
 import pytest
 
 from checks import find_violations
-from history import (Backup, Call, Console, Fault, FinalState, History, Listing, Migration,
-                     Observation, Reading, Setup)
+from history import (Backup, Call, Console, Creation, Fault, FinalState, History, Listing,
+                     Migration, Observation, Reading, Setup)
 from test_command_checks import make_command
 
 CORDON, UNCORDON = make_command(1, "host cordon h"), make_command(1, "host uncordon h")
@@ -57,7 +57,16 @@ def make_loss_during_restore(listing_time):
             make_observation(listing_time, "v", "a", 2), make_observation(5, "v", "b", 1, "lost")]
 
 
+def make_omission(creation_end, listing_time):
+    return [Creation("v", 1, creation_end), Listing(["v"], 0, listing_time, listing_time + 0.1),
+            RESTORE, Listing([], 0, 5, 5.1)]
+
+
 GOOD_HISTORIES = {
+    "listing_waits_for_a_dead_host": [
+        Fault("kill", ["a"], 1.5, 6, 1.6), TIMED_RESTORE,
+        Observation("v", "a", 2, "running", 2.1, 4.5), make_observation(5, "v", "b", 1, "lost")],
+    "creation_undone": make_omission(6, 1.5),
     "listed_by_the_old_members": make_loss_during_restore(2.1),
     "record_erased": [*EARLY_LOSS, RESTORE, make_destroyed_call(9)],
     "uncordoned": [CORDON, make_command(2, "host uncordon h"), ADMISSION],
@@ -98,7 +107,7 @@ BAD_HISTORIES = {
                                 make_command(4, "host cordon h"),
                                 Reading("hosts", {"cordoned": [], "fenced": []}, 5, 5.1)]],
     "vm_not_listed": [[*EARLY_LOSS, Listing(["v"], 0, 2, 2.1), *LATE_RESTORE,
-                       Listing([], 0, 9, 9.1)]],
+                       Listing([], 0, 9, 9.1)], make_omission(1.9, 1.5), make_omission(3, 4)],
     "vm_not_linearizable": [[RESTORE, make_command(3, "vm create v --host a"),
                              make_command(4, "vm destroy v"), Fault("kill", ["a"], 4.5, 4.8, 4.6),
                              make_observation(5, "v", "a", 1, "lost")]],
