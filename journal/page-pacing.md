@@ -187,4 +187,44 @@ Returning to the safe rate twice as fast as well raised the queue of 40 senders 
 
 Six sources of 200 Mbit/s behind an uplink of 400 sometimes hold a send for 200 to 350 ms (`SlowRackTest`). A trace of each batch in one such seed shows why. The first rate is 260 Mbit/s, so five sources fill the uplink's
 queue to 30 ms at once. The sixth starts 50 ms later, measures a base round trip of 27 ms where the path has 0.1, and sees no queue. It keeps that queue standing while the others fall to 1 MB/s, doubles its rate to twice its own link,
-and has 4 MB in flight before a probe returns. A path's base needs evidence from before the queue, such as the host's older links through the same uplink. That is not built.
+and has 4 MB in flight before a probe returns. I concluded that a path's base needs evidence from before the queue. **That was a wrong guess.**
+
+Other shapes were far worse, and had no late source: 16 sources held sends for 0.7 s in every seed, and so did six on a true round trip of 25 ms for 0.4 s. Traces showed three causes.
+
+1. **The first window was a guess.** It was eight batches at least, and twice the first rate times the round trip. Sixteen of them exceed the buffer before any probe has returned.
+2. **The signal lagged on a long path.** It is the least of twelve probes, which were a quarter of the round trip apart.
+3. **Sources took each other's queue for foreign traffic.** With 30 ms of queue, the others need more than 200 ms to yield. Each source that reached its least rate then tolerated 1.5 times that queue, refilled it, and the next tolerated more: 26, 44 and 67 ms.
+
+| rule | |
+| --- | --- |
+| W | A path's window is at most 64 KiB plus a quarter of the bytes that it has delivered |
+| Q | Bytes that are delivered while a queue shows do not count for W |
+| P | A long round trip spaces probes by 2 ms at most |
+| F | A queue is foreign after 200 ms plus 16 times its delay |
+
+The longest send of a drain in ms, as the median and the worst of 12 seeds, with the seeds over 200 ms. Buffers are 4 MiB.
+
+| rules | 16 sources of 200 Mbit/s behind 400 | 10 of 100 behind 200 | 6 of 200 behind 400, 25 ms away |
+| --- | --- | --- | --- |
+| None | 656, 839; 12 | 985, 1,131; 12 | 405, 432; 12 |
+| F | 656, 839; 12 | 985, 1,131; 12 | 405, 432; 12 |
+| P | 656, 781; 12 | 951, 1,052; 12 | 285, 313; 12 |
+| W | 87, 94; 0 | 101, 705; 4 | 151, 193; 0 |
+| W, Q | 99, 246; 1 | 263, 342; 8 | 125, 186; 0 |
+| W, Q, P | 110, 220; 1 | 217, 385; 8 | 133, 163; 0 |
+| W, Q, F | 47, 107; 0 | 68, 275; 1 | 125, 186; 0 |
+| W, P, F | 86, 94; 0 | 92, 140; 0 | 142, 163; 0 |
+| **W, Q, P, F** | 46, 57; 0 | 57, 93; 0 | 133, 163; 0 |
+| The drain in s, with none and with all | 3.16, 3.23 | 4.13, 4.04 | 4.44, 3.87 |
+
+A switchover at 25 ms takes about 110 ms by itself. With 32 sources of 1 Gbit/s behind as much, the longest send fell from 491 to 48 ms (medians of 4 and 6 seeds).
+
+| not kept | why not |
+| --- | --- |
+| A new path waits while its base exceeds that of the host's nearest link by 2 ms, or while that link's pings are late ([patch](page-pacing-older-links.patch) on 62583d35, with each rule behind an environment variable; build it with `-fno-access-control`) | With F it gained nothing: 53 and 64 ms in the first two columns, and 123 with 32 sources. The first form also delays every distant destination |
+| The window doubles in each round trip, as TCP's does | 527 ms in the first column, without Q, P and F |
+| It grows faster while the round trip is below 5 ms | Probes lag behind the queue: 97 ms with up to a doubling, and 301 with a tripling |
+| In slow start, the window covers the base round trip once, not twice | No change beside W and P |
+
+The cost is paid once for each path. On loopback, the first 256 MiB took 61 to 78 ms in place of 53 to 102 (medians 75 and 63, six alternating runs).
+With `--noise 500us` and `1ms`, six sources of 1 Gbit/s took 4.51 and 6.71 s in place of 4.32 and 6.20 (means of 32 seeds). With 60 ms of jitter a drain took 8.1 s in place of 7.7, and its longest send 252 ms in place of 312 (24 seeds).

@@ -34,6 +34,8 @@ constexpr int kEmptyPathDivisor = 4;
 constexpr double kAveragedRounds = 8;
 constexpr double kForeignRateDivisor = 16;
 constexpr Duration kForeignQueueTime = 200ms;
+// Other hosts' pages see a queue only after its delay, and need several rounds to yield.
+constexpr int kForeignQueueRoundTrips = 16;
 constexpr int kForeignDecayRounds = 512;
 // The foreign delay is this multiple of the queue, and follows a shorter queue within a few rounds.
 constexpr double kForeignDelayMargin = 1.5;
@@ -159,7 +161,8 @@ bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_conges
     DecreaseRate(signal, now);
     return true;
   }
-  if (!are_channels_congested && now - episode_->start_time >= kForeignQueueTime) {
+  if (!are_channels_congested &&
+      now - episode_->start_time >= kForeignQueueTime + (kForeignQueueRoundTrips * delay)) {
     foreign_delay_ = GetForeignTolerance(delay);
     safe_rate_ = capacity_ = 0;
   }

@@ -170,6 +170,15 @@ TEST_F(RateControllerTest, AnotherSendersStandingQueueDoesNotStarveIt) {
   EXPECT_GT(RunFor(5s).utilization, 0.4);
 }
 
+TEST_F(RateControllerTest, LongQueueMustStandLongerToCountAsForeign) {
+  RunFor(1s);
+  foreign_delay_ = 30ms;
+  RunFor(500ms);
+  EXPECT_EQ(senders_[0].controller.GetForeignDelay(), Duration::zero());
+  RunFor(500ms);
+  EXPECT_GT(senders_[0].controller.GetForeignDelay(), Duration::zero());
+}
+
 TEST_F(RateControllerTest, KeepsTheRequiredRateBesideAQueueThatGrowsAndOverflows) {
   senders_[0].controller.SetRequiredRate(0.6 * capacity_);
   RunFor(1s);

@@ -20,6 +20,12 @@ constexpr double kBytesPerProbe = 160 << 10;
 // Besides the round trip, the window covers this much time in the page threads.
 constexpr Duration kProcessingTime = 6ms;
 
+// A new path's rate is a guess, and its base round trip may include other senders' queue. So its
+// window starts at two batches, and grows by a quarter in each round trip that shows no queue
+// (journal/page-pacing.md).
+constexpr uint64_t kInitialWindowBytes = 64 << 10;
+constexpr uint64_t kWindowGrowthDivisor = 4;
+
 // Bounds how many attempts share a host whose own page threads are the limit.
 constexpr size_t kMaxActivePaths = 4;
 // Paths below this share of the host's rate cannot fill its link, even all together.
@@ -355,7 +361,10 @@ TimePoint EgressScheduler::GetBurstTime(const Path& path) const {
 
 TimePoint EgressScheduler::GetBatchTime(Path& path, Duration window_time) {
   const auto rate_bytes = static_cast<uint64_t>(GetRate(path) * ToSeconds(window_time));
-  if (path.bytes_in_flight >= regulator_->GetWindowBytes(rate_bytes, GetBatchBytes(path))) {
+  const uint64_t window_bytes =
+      std::min(regulator_->GetWindowBytes(rate_bytes, GetBatchBytes(path)),
+               kInitialWindowBytes + (path.unqueued_bytes / kWindowGrowthDivisor));
+  if (path.bytes_in_flight >= window_bytes) {
     regulator_->OnWindowFull(path.controller);
     return kNever;
   }
@@ -452,6 +461,8 @@ void EgressScheduler::OnBatchEnded(Flow& flow, const SentBatch& batch,
   path.last_progress_time = context_.timers.Now();
   if (result.ok()) {
     sent_bytes_ += *result;
+    if (!path.controller.HasQueue() && !host_.controller.HasQueue())
+      path.unqueued_bytes += GetWindowCharge(batch);
     const auto wire_bytes = static_cast<double>(*result);
     host_.controller.AddDeliveredBytes(wire_bytes);
     path.controller.AddDeliveredBytes(wire_bytes);
@@ -497,8 +508,9 @@ void EgressScheduler::SendProbes(TimePoint now) {
                                 ? kMinBatchTime / 2
                                 : std::clamp(FromSeconds(kBytesPerProbe / GetRate(fastest)),
                                              kMinBatchTime, 2 * kBatchTime);
-  next_probe_time_ =
-      now + std::max({interval, 2 * loop_delay_, GetEstimator(fastest).GetBaseRoundTrip() / 4});
+  // A signal spans up to twelve probes, which on a long path should not add several round trips.
+  const Duration path_interval = std::min(GetEstimator(fastest).GetBaseRoundTrip() / 4, kBatchTime);
+  next_probe_time_ = now + std::max({interval, 2 * loop_delay_, path_interval});
 }
 
 // A shallow queue overflows before it reaches the target, and drops one path's probe at a time. So

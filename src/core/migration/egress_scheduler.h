@@ -118,6 +118,8 @@ class EgressScheduler {
     HostRef destination;
     uint32_t flow_count = 0;
     uint64_t bytes_in_flight = 0;
+    // Acknowledged while the probes showed no queue.
+    uint64_t unqueued_bytes = 0;
     TimePoint last_progress_time;
     // The probes have had no gap since then.
     TimePoint first_probe_time;

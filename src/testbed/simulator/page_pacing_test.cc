@@ -63,13 +63,14 @@ INSTANTIATE_TEST_SUITE_P(
     [](const auto& info) { return info.param.name; });
 
 // The source's channels need a large part of its link, and its probes can show little.
-Report SimulateSlowSource(int megabits, int jitter_ms, int queue_ms, uint64_t seed = 1) {
+Report SimulateSlowSource(int megabits, int jitter_ms, int queue_ms, uint64_t seed = 1,
+                          uint32_t guest_count = 8, double traffic_scale = 1) {
   const uint64_t rate = megabits * kGigabit / 1000;
   Scenario scenario = LoadScenario(CUTOVER_SOURCE_DIR "/scenarios/fabric-rack.toml").value();
   scenario.seed = seed;
   scenario.cluster.hosts_per_rack = 2;
-  scenario.guests.front().per_host = 8;
-  scenario.guests.front().memory_bytes = 8 * kMiB;
+  scenario.guests.front().per_host = guest_count;
+  scenario.guests.front().memory_bytes = 64 * kMiB / guest_count;
   scenario.guests.front().dirty_rate = 64 << 10;
   scenario.traffic.warmup = 2s;
   scenario.traffic.cooldown = 300ms;
@@ -77,7 +78,7 @@ Report SimulateSlowSource(int megabits, int jitter_ms, int queue_ms, uint64_t se
                              .slow_host_rates = {{"r0h0", rate}},
                              .queue_bytes = rate * queue_ms / 1000,
                              .slow_host_jitter = jitter_ms * 1ms};
-  return Simulate(scenario, {.fabric = fabric}).value();
+  return Simulate(scenario, {.fabric = fabric, .traffic_scale = traffic_scale}).value();
 }
 
 constexpr int kHeavyJitterMs = 60;
@@ -104,6 +105,18 @@ TEST(JitteredSourceTest, SwitchoverExceedsTheLatencyBound) {
     max_latency_ms = SimulateSlowSource(140, kHeavyJitterMs, 50, seed).peer_latency_ms.max;
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, limit_ms), "max_latency_ms");
+}
+
+// An open bug, in over half of the seeds with these larger and busier guests.
+TEST(JitteredSourceTest, AttemptIsAbortedAndRepeated) {
+  uint64_t aborted_count = 0;
+  for (uint64_t seed = 1; seed <= 16 && aborted_count == 0; ++seed) {
+    const Report report = SimulateSlowSource(140, kHeavyJitterMs, 50, seed, /*guest_count=*/4,
+                                             /*traffic_scale=*/1.3);
+    EXPECT_EQ(report.migrations.completed, 8);
+    aborted_count = report.migrations.aborted;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(aborted_count, 0), "aborted_count");
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, SlowSourceTest,

@@ -20,7 +20,7 @@ faults = [{ target = "rack:1", at = "100ms", duration = "3s", $0 }]
 racks = 3
 hosts_per_rack = 2
 backend_hosts = 1
-round_trip = "300us"
+round_trip = "$1"
 host_rate = "1Gbit/s"
 uplink_rate = "1Gbit/s"
 
@@ -46,8 +46,10 @@ warmup = "300ms"
 cooldown = "300ms"
 )";
 
-Report SimulateFault(const char* action, uint64_t seed, uint64_t queue_bytes = 512 << 10) {
-  Scenario scenario = ParseScenario(absl::Substitute(kScenario, action), "rack-fault.toml").value();
+Report SimulateFault(const char* action, uint64_t seed, uint64_t queue_bytes = 512 << 10,
+                     const char* round_trip = "300us") {
+  Scenario scenario =
+      ParseScenario(absl::Substitute(kScenario, action, round_trip), "rack-fault.toml").value();
   scenario.seed = seed;
   return Simulate(scenario, {.fabric = {.queue_bytes = queue_bytes}}).value();
 }
@@ -56,6 +58,16 @@ Report SimulateFault(const char* action, uint64_t seed, uint64_t queue_bytes = 5
 TEST(RackBacklogTest, NewCallsWaitBehindTheirStreamsBacklog) {
   const double max_latency_ms = SimulateFault(R"(action = "partition")", 1).healthy_latency_ms.max;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 200), "max_latency_ms");
+}
+
+// An open bug: late streams are not paced, and the buffer holds a quarter of the round trip.
+TEST(RackBacklogTest, BacklogOverflowsABufferBelowTheRoundTrip) {
+  double max_latency_ms = 0;
+  for (uint64_t seed = 1; seed <= 24 && max_latency_ms < 50; ++seed) {
+    max_latency_ms =
+        SimulateFault(R"(action = "partition")", seed, 128 << 10, "4ms").untouched_latency_ms.max;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 50), "max_latency_ms");
 }
 
 class RackFaultTest : public testing::TestWithParam<uint64_t> {
