@@ -46,12 +46,16 @@ def replace_with_etcdctl(cluster, member, member_id):
                "the member is added")
 
 
-def restore_backup(cluster, backup, *options):
+def restore_disks(cluster, backup, *options):
     for member in MEMBERS:
         flags = get_flags(cluster, member)
         names = ("--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls")
         run_program(["etcdctl", "snapshot", "restore", backup, *options,
                      *(f"{name}={flags[name]}" for name in names)])
+
+
+def restore_backup(cluster, backup, *options):
+    restore_disks(cluster, backup, *options)
     for member in MEMBERS:
         cluster.run("cluster", "restart", member)
 

@@ -133,7 +133,8 @@ def find_memory_violations(history):
 def find_ownership_violations(history):
     refusals = [Observation(item.vm, item.result["host"], item.result["epoch"], "not moved",
                             item.start, item.end)
-                for item in history.select(Migration) if item.exit_status and "host" in item.result]
+                for item in history.select(Migration)
+                if item.exit_status and item.result.get("host")]
     for observations in group_by(history.select(Observation) + refusals,
                                  lambda item: item.vm).values():
         erasure_time = get_erasure_time(history, [item for item in observations

@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 
 from history import Backup, record_fault
-from test_directory_recovery import erase_disk, restore_backup, run_etcdctl
+from test_directory_recovery import erase_disk, restore_disks, run_etcdctl
 
 
 @contextlib.contextmanager
@@ -19,8 +19,10 @@ def record_restore(run, backup):
             erase_disk(run.cluster, member)
         fault.exit_time = run.history.get_time()
         yield
+        restore_disks(run.cluster, backup)
         fault.restart_time = run.history.get_time()
-        restore_backup(run.cluster, backup)
+        for member in run.members:
+            run.cluster.run("cluster", "restart", member)
 
 
 def save_backup(run, member):
