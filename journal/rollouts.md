@@ -42,9 +42,16 @@ A host counts as back only with a new boot id ([why](bugs/bug-patch-fleet-reboot
 | A file that says "running", deleted at the end | A crash between the claim in etcd and that file would read `patched`. Not built |
 | **Evidence of completion in the marker file, which the next incarnation registers** | Without evidence the host fails, and a repeated `start` runs its command again |
 
-The evidence is an exit with 0, a SIGTERM to the daemon while its command runs, or a line that the command appends. A SIGTERM is withdrawn by a daemon that starts on the same boot.
-It cannot tell the command's reboot from an operator's, so a command may declare that only its own line counts. Both shipped commands do. The price is that a forced reboot needs that line,
-and that the marker needs a disk.
+The evidence is an exit with 0, or a line that the command appends. A command may declare that only its own line counts, as both shipped commands do. The price is that the marker needs a disk.
+
+At first a SIGTERM to the daemon during the command counted too, so an operator's shutdown in the middle of a patch read `patched`. No rule can accept a command that asks init for a reboot and then blocks, and also refuse that shutdown:
+in both the daemon sees a running command, a signal from init, and a new boot id.
+
+| option | result |
+| --- | --- |
+| The signal counts if the command's own session sent it | Under systemd, init sends it. And a script may stop the daemon before it patches. Not built |
+| Wrappers for `reboot` and `systemctl` in the command's `PATH` | An absolute path or `sudo` passes them by. Not built |
+| **The signal never counts, and the stopping daemon waits up to 10 s for the exit status** | `systemctl reboot` is asynchronous and exits with 0, and the unit's `KillMode=mixed` signals only the daemon. A command that blocks after its request must append its line first, or reads `failed` |
 
 ## The marker file
 

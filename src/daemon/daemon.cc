@@ -293,8 +293,9 @@ void RealDaemon::StartServices() {
   const DaemonContext context = {loop_,          *host_,           *drain_agent_,   *session_,
                                  *store_client_, native_platform_, *memory_account_};
   challenge_watch_ = AnswerChallenges(*store_client_, session_->GetSelf());
-  shutdown_drain_ =
-      std::make_unique<ShutdownDrain>(context, *drain_client_, [this] { loop_.Stop(); });
+  shutdown_drain_ = std::make_unique<ShutdownDrain>(
+      context, *drain_client_, [this] { return rollout_service_->IsWaitingForCommand(); },
+      [this] { loop_.Stop(); });
   api_ = std::make_unique<Api>(*server_, context, *etcd_, control_thread_,
                                credentials_.GetHostStore());
   rollout_service_ = std::make_unique<RolloutService>(

@@ -22,14 +22,14 @@ enum LineIndex : uint8_t { kBootIdLine, kIncarnationLine, kActionLine, kFirstEve
 
 constexpr std::string_view kRestartAction = "restart";
 
+bool HasEvent(std::span<const std::string> lines, std::string_view event) {
+  return lines.size() > kFirstEventLine &&
+         std::ranges::count(lines.subspan(kFirstEventLine), event) > 0;
+}
+
 bool IsCompleted(std::span<const std::string> lines) {
-  if (lines.size() <= kFirstEventLine) return false;
-  const auto has_event = [&](std::string_view event) {
-    return std::ranges::count(lines.subspan(kFirstEventLine), event) > 0;
-  };
-  return has_event(PatchMarker::kDone) ||
-         (!has_event(PatchMarker::kStarted) &&
-          (has_event(PatchMarker::kExited) || lines.back() == PatchMarker::kStopped));
+  return HasEvent(lines, PatchMarker::kDone) ||
+         (!HasEvent(lines, PatchMarker::kStarted) && HasEvent(lines, PatchMarker::kExited));
 }
 
 }  // namespace
@@ -72,6 +72,11 @@ bool PatchMarker::IsMachineRebootPending(std::string_view boot_id) const {
   const std::vector<std::string> lines = ReadLines();
   return IsRebootPending(boot_id) &&
          (lines.size() <= kActionLine || lines[kActionLine] != kRestartAction);
+}
+
+bool PatchMarker::NeedsExitStatus() const {
+  const std::vector<std::string> lines = ReadLines();
+  return !HasEvent(lines, kStarted) && !HasEvent(lines, kDone);
 }
 
 uint64_t PatchMarker::GetCompletedIncarnation() const {

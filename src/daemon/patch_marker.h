@@ -18,11 +18,8 @@ class PatchMarker {
   // Appended by a command that reports its own completion. Only kDone then counts.
   static constexpr std::string_view kStarted = "started";
   static constexpr std::string_view kDone = "done";
-  // Appended by the daemon: the command has exited with 0; the daemon got a signal to stop while
-  // its command ran, as in a reboot; a daemon has started on the same boot, so that was no reboot.
+  // Appended by the daemon once the command has exited with 0.
   static constexpr std::string_view kExited = "exited";
-  static constexpr std::string_view kStopped = "stopped";
-  static constexpr std::string_view kRestarted = "restarted";
 
   // `path` is empty on a host without a command.
   explicit PatchMarker(std::string path) : path_(std::move(path)) {}
@@ -38,6 +35,8 @@ class PatchMarker {
   bool IsRebootPending(std::string_view boot_id) const;
   // The same, except for a command that only restarts the daemon.
   bool IsMachineRebootPending(std::string_view boot_id) const;
+  // The command has appended neither kStarted nor kDone, so only its exit status can complete it.
+  bool NeedsExitStatus() const;
   // The incarnation that started the command, or 0 unless the command has completed.
   uint64_t GetCompletedIncarnation() const;
 

@@ -16,6 +16,8 @@ namespace cutover {
 namespace {
 
 constexpr Duration kCallTimeout = 3s;
+// How long a stopping daemon waits for maintenance.command, which may in turn wait for the daemon.
+constexpr Duration kCommandExitTimeout = 10s;
 
 template <typename Request, typename Reply>
 void AddMethod(RpcServer& server, RolloutClient& client,
@@ -56,7 +58,6 @@ RolloutService::RolloutService(const DaemonContext& context, LoopThread& control
       patch_marker_(config_.marker_file),
       client_(std::make_unique<RolloutClient>(environment, kCallTimeout)) {
   if (patch_marker_.IsRebootPending(boot_id_)) {
-    RecordPatchEvent(PatchMarker::kRestarted);
     LogEvent(spdlog::level::warn,
              "admitting no VM, since maintenance.command may still reboot this machine; if it will "
              "not, delete marker_file and restart the daemon",
@@ -85,9 +86,12 @@ void RolloutService::StartAgent(const records::HostRecord& self,
                                 const DrainEnvironment& environment) {
   const auto run_command = [this, &store = environment.store](const MaintenanceRequest& request,
                                                               const DirectoryStatusCallback& done) {
+    const auto report_result = [this, done](const absl::Status& status) {
+      if (!is_stopping_) done(status);
+    };
     return request.command == MaintenanceRequest::Command::kPatch
-               ? RunPatchCommand(store, request, done)
-               : RunCommand(request, done);
+               ? RunPatchCommand(store, request, report_result)
+               : RunCommand(request, report_result);
   };
   const auto check_guests =
       [context = context_, &control_thread = control_thread_](const DirectoryStatusCallback& done) {
@@ -154,9 +158,7 @@ RequestHandle RolloutService::RunCommand(const MaintenanceRequest& request,
                        fmt::format("CUTOVER_RESTART_ONLY={:d}", request.is_restart_only)},
        .cores = command_cores_,
        .timeout = request.timeout},
-      [this, done](const absl::Status& status) {
-        if (!is_stopping_) done(status);
-      });
+      done);
 }
 
 RequestHandle RolloutService::RunPatchCommand(StoreClient& store, const MaintenanceRequest& request,
@@ -175,10 +177,10 @@ RequestHandle RolloutService::RunPatchCommand(StoreClient& store, const Maintena
   }
   is_patch_running_ = true;
   return RunCommand(request, [this, was_pending, done](const absl::Status& status) {
-    if (status.ok()) RecordPatchEvent(PatchMarker::kExited);
+    if (status.ok()) LogMarkerError(patch_marker_.AppendEvent(PatchMarker::kExited));
     is_patch_running_ = false;
     // A command that was killed may have started a unit that still reboots the machine.
-    if (absl::IsAborted(status) || absl::IsFailedPrecondition(status)) {
+    if (!is_stopping_ && (absl::IsAborted(status) || absl::IsFailedPrecondition(status))) {
       LogMarkerError(was_pending ? patch_marker_.BeginPatch(boot_id_, 0, /*is_restart_only=*/false)
                                  : patch_marker_.Remove());
     }
@@ -187,11 +189,12 @@ RequestHandle RolloutService::RunPatchCommand(StoreClient& store, const Maintena
 }
 
 void RolloutService::NotifyShutdown() {
-  if (!is_stopping_.exchange(true) && is_patch_running_) RecordPatchEvent(PatchMarker::kStopped);
+  if (!is_stopping_.exchange(true) && is_patch_running_ && patch_marker_.NeedsExitStatus())
+    command_exit_deadline_ = context_.loop.GetTimers().Now() + kCommandExitTimeout;
 }
 
-void RolloutService::RecordPatchEvent(std::string_view event) const {
-  LogMarkerError(patch_marker_.AppendEvent(event));
+bool RolloutService::IsWaitingForCommand() const {
+  return is_patch_running_ && context_.loop.GetTimers().Now() < command_exit_deadline_;
 }
 
 void RolloutService::CloseAdmission(const std::function<void(bool)>& done) {

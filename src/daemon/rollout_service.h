@@ -32,8 +32,12 @@ class RolloutService {
   // The host loop's executor is left selected in `server`.
   void AddMethods(RpcServer& server);
 
-  // These two are thread-safe. After a signal to stop, the end of a command is part of the reboot.
+  // These two belong to the host's thread. A signal to stop does not show that maintenance.command
+  // has completed, since anyone may shut the machine down. So the daemon waits for its exit status.
   void NotifyShutdown();
+  bool IsWaitingForCommand() const;
+
+  // Thread-safe.
   void CollectMetrics(MetricFamilies& families) const;
 
  private:
@@ -41,7 +45,6 @@ class RolloutService {
   RequestHandle RunCommand(const MaintenanceRequest& request, const DirectoryStatusCallback& done);
   RequestHandle RunPatchCommand(StoreClient& store, const MaintenanceRequest& request,
                                 const DirectoryStatusCallback& done);
-  void RecordPatchEvent(std::string_view event) const;
   void CloseAdmission(const std::function<void(bool)>& done);
 
   DaemonContext context_;
@@ -53,6 +56,7 @@ class RolloutService {
   PatchMarker patch_marker_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_patch_running_ = false;
+  TimePoint command_exit_deadline_;
   // A v1::RolloutState, and this host's v1::RolloutHostState or -1 if it has no part.
   std::atomic<int> rollout_state_ = 0;
   std::atomic<int> host_state_ = -1;

@@ -25,9 +25,11 @@ std::string FindBlocker(const records::HostReport& report) {
 }  // namespace
 
 ShutdownDrain::ShutdownDrain(const DaemonContext& context, DrainClient& drain_client,
+                             std::function<bool()> is_exit_deferred,
                              std::function<void()> on_finished)
     : context_(context),
       drain_client_(drain_client),
+      is_exit_deferred_(std::move(is_exit_deferred)),
       on_finished_(std::move(on_finished)),
       check_timer_(context.loop.GetTimers(), [this] { CheckProgress(); }),
       log_timer_(context.loop.GetTimers(), [this] { LogProgress(); }) {}
@@ -45,7 +47,7 @@ void ShutdownDrain::Start() {
 
 // Unlike safe_to_reboot, this also obeys a hold that arrives after the host has become safe.
 bool ShutdownDrain::IsHostNeeded() const {
-  return !context_.host.IsEmpty() || context_.host.IsHeldAsWitness();
+  return !context_.host.IsEmpty() || context_.host.IsHeldAsWitness() || is_exit_deferred_();
 }
 
 void ShutdownDrain::CheckProgress() {

@@ -14,9 +14,10 @@ namespace cutover {
 class ShutdownDrain {
  public:
   // `on_finished` runs once the host holds nothing, and has reported that or has timed out.
+  // It also waits while `is_exit_deferred` returns true.
   // `drain_client` runs no callback after this object is destroyed.
   ShutdownDrain(const DaemonContext& context, DrainClient& drain_client,
-                std::function<void()> on_finished);
+                std::function<bool()> is_exit_deferred, std::function<void()> on_finished);
 
   // A further call does nothing.
   void Start();
@@ -29,6 +30,7 @@ class ShutdownDrain {
 
   DaemonContext context_;
   DrainClient& drain_client_;
+  std::function<bool()> is_exit_deferred_;
   std::function<void()> on_finished_;
   // kNever while a request is in progress.
   TimePoint next_request_time_;

@@ -4,8 +4,8 @@ import itertools
 import json
 from pathlib import Path
 
+import pytest
 from harness import TIMEOUT_SECONDS, wait_until
-from known_issues import assert_promise, expect_violation
 from partition_harness import Fleet, run_in_namespace
 
 HOST, PEER = "r0h0", "r0h1"
@@ -159,11 +159,16 @@ def test_machine_that_crashes_during_its_command_is_not_patched(fleet):
     assert_admission_is_closed(fleet)
 
 
+@pytest.mark.parametrize("script", [
+    # Like `systemctl reboot`, this returns while the daemon is already stopping.
+    "kill -TERM $PPID; sleep 2",
+    f"{append_event('done')}; kill -TERM $PPID; sleep 1000",
+], ids=["returns", "blocks"])
 @run_in_namespace
-def test_command_may_end_with_an_orderly_reboot(fleet):
-    start_fleet(fleet, "sleep 1000")
+def test_command_may_end_with_an_orderly_reboot(fleet, script):
+    start_fleet(fleet, script)
     start_patch(fleet)
-    stop_daemon(fleet)
+    fleet.nodes[HOST].wait(TIMEOUT_SECONDS)
     get_file(fleet, "boot-id").write_text("second\n")
     fleet.start_hosts(HOST)
     assert wait_for_result(fleet)["state"] == "patched"
@@ -198,7 +203,6 @@ def test_daemon_that_crashes_during_a_restart_only_command_is_not_patched(fleet)
     assert result["state"] == "failed" and "did not complete its command" in result["detail"]
 
 
-@expect_violation("an orderly shutdown looks like a reboot by a command that reports no events")
 @run_in_namespace
 def test_machine_that_is_shut_down_during_its_command_is_not_patched(fleet):
     start_fleet(fleet, "sleep 1000")
@@ -206,4 +210,5 @@ def test_machine_that_is_shut_down_during_its_command_is_not_patched(fleet):
     stop_daemon(fleet)
     get_file(fleet, "boot-id").write_text("second\n")
     fleet.start_hosts(HOST)
-    assert_promise(wait_for_result(fleet)["state"] == "failed", "the host reads patched")
+    assert wait_for_result(fleet)["state"] == "failed"
+    assert_admission_is_closed(fleet)
