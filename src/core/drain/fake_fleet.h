@@ -157,6 +157,7 @@ class FakeFleet {
   const std::deque<Attempt>& GetAttempts() const { return attempts_; }
   const std::vector<v1::AttemptSummary>& GetHistory() const { return history_; }
   size_t GetProbeCount() const { return probes_.size(); }
+  size_t GetMessageCount() const { return messages_.size(); }
   TimePoint Now() const { return clock_.Now(); }
   int64_t GetUnixMs() const { return Now().time_since_epoch() / 1ms; }
 

@@ -1,6 +1,8 @@
 // Drains of several racks at once.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
+#include "directory/test_fleet.h"
 #include "drain/agent/attempt_pacer.h"
 #include "drain/drain_fixture.h"
 #include "drain/drain_snapshot.h"
@@ -56,28 +58,53 @@ TEST_F(LargeDrainTest, PlannerThatHearsNoHostStillGivesEachSourceAPlan) {
       ParseRecord<records::HostDirective>(entry.key, entry.value)->plan().targets().empty());
 }
 
-TEST_F(LargeDrainTest, StatusReadsNoVmUntilAHostMayHaveLostOne) {
-  CreateFleet(40);
-  StartDrain(SelectRack(0));
-  ASSERT_TRUE(fleet_.RunUntil([&] { return CountVms("r1h0") > 0; }));
-  UpdateDrains(v1::UpdateDrainsRequest::ACTION_PAUSE);
-  fleet_.RunFor(1s);
-  FakeFleet::Host& host = fleet_.StartHost("r0h0");
-  const auto client = DrainClient::Create(
-      {host.client.GetTimers(), host.client, [&] { return fleet_.GetUnixMs(); }}, 10s);
-  const auto count_status_requests = [&] {
-    const uint64_t count = host.store.GetCommitCount();
+class LargeStatusTest : public LargeDrainTest {
+ protected:
+  void SetUp() override {
+    CreateFleet(40);
+    id_ = StartDrain(SelectRack(0));
+    ASSERT_TRUE(fleet_.RunUntil([&] { return CountVms("r1h0") > 0; }));
+    UpdateDrains(v1::UpdateDrainsRequest::ACTION_PAUSE);
+    fleet_.RunFor(1s);
+    host_ = &fleet_.StartHost("r0h0");
+    client_ = DrainClient::Create(
+        {host_->client.GetTimers(), host_->client, [this] { return fleet_.GetUnixMs(); }}, 10s);
+    fleet_.RunFor(1s);
+  }
+
+  uint64_t CountStatusRequests() {
+    const uint64_t count = host_->store.GetCommitCount();
     bool is_done = false;
-    client->GetDrains({}, [&](const auto& list) { is_done = list->drains(0).is_loss_checked(); });
+    client_->GetDrains({}, [&](const auto& list) { is_done = list->drains(0).is_loss_checked(); });
     EXPECT_TRUE(fleet_.RunUntil([&] { return is_done; }, 1s));
-    return host.store.GetCommitCount() - count;
-  };
-  fleet_.RunFor(1s);
-  EXPECT_LT(count_status_requests(), 15);
+    return host_->store.GetCommitCount() - count;
+  }
+
+  uint64_t id_ = 0;
+  FakeFleet::Host* host_ = nullptr;
+  std::unique_ptr<DrainClient> client_;
+};
+
+TEST_F(LargeStatusTest, ReadsNoVmUntilAHostMayHaveLostOne) {
+  EXPECT_LT(CountStatusRequests(), 15);
 
   fleet_.KillHost("r1h0");
   fleet_.FenceHost("r1h0");
-  EXPECT_GT(count_status_requests(), 30);
+  EXPECT_GT(CountStatusRequests(), 30);
+}
+
+// An open bug: nothing records that an earlier status has found no loss in the new generation.
+TEST_F(LargeStatusTest, EachStatusAfterARecoveryReadsEveryVm) {
+  const KeyValue entry = fleet_.GetDatabase().Get(GetDrainKey(id_)).value();
+  records::DrainRecord drain = ParseRecord<records::DrainRecord>(entry.key, entry.value).value();
+  drain.set_directory_generation(drain.directory_generation() + 1);
+  ASSERT_TRUE(
+      fleet_.GetDatabase()
+          .Execute({.on_success = {StoreOperation::Put(entry.key, drain.SerializeAsString())}})
+          .ok());
+  CountStatusRequests();
+  const uint64_t request_count = CountStatusRequests();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(request_count, 15), "request_count");
 }
 
 TEST_F(LargeDrainTest, PacedSourceStartsSeveralAttemptsInOneTurn) {
@@ -104,6 +131,67 @@ TEST_F(LargeDrainTest, AttemptsSlowDownWithTheDirectoryAndRecover) {
   const TimePoint start_time = fleet_.Now();
   EXPECT_EQ(WaitForDrain(id).progress().moved_vm_count(), kVmsPerSource * kSourceCount);
   EXPECT_LT(fleet_.Now() - start_time, 8s);
+}
+
+TEST_F(LargeDrainTest, SourcesThatWaitForTheirTurnSendFewReports) {
+  CreateFleet(100);
+  StartDrain(SelectRack(0));
+  fleet_.RunFor(1s);
+  SetDirectoryLatency(600ms);
+  fleet_.RunFor(6s);
+  const size_t count = fleet_.GetMessageCount();
+  EXPECT_GT(CountMovesDuring(10s), 400);
+  // Four reports a second from each source, and their answers, would be 8,000.
+  EXPECT_LT(fleet_.GetMessageCount() - count, 6000);
+}
+
+// One source of a drain, whose directory answers in 500 ms after a restart.
+class RecoveryPacingTest : public DirectoryTest {
+ protected:
+  void WriteKey() {
+    EXPECT_TRUE(Await<absl::StatusOr<TransactionResult>>(
+                    host_.client, &StoreClient::Commit,
+                    Transaction{.on_success = {StoreOperation::Put("key", "")}}, kNoTimeout)
+                    .ok());
+  }
+
+  void RestartDirectory(uint32_t source_count) {
+    WriteKey();
+    pacer_.Start(source_count);
+    RunUntil([&] { return !pacer_.IsWaiting(); });
+    const GenerationId generation = host_.client.GetGenerationId();
+    database_.Restore(database_.CreateBackup());
+    RunUntil([&] { return host_.client.GetGenerationId() != generation; });
+    host_.store.SetLatency(500ms);
+  }
+
+  int CountStartsDuring(Duration duration) {
+    int start_count = 0;
+    for (const TimePoint end = clock_.Now() + duration; clock_.Now() < end;) {
+      WriteKey();
+      if (pacer_.IsWaiting()) continue;
+      pacer_.RecordStart();
+      ++start_count;
+    }
+    return start_count;
+  }
+
+  TestHost& host_ = CreateAttachedHost("source");
+  AttemptPacer pacer_{host_.client, [] {}};
+};
+
+TEST_F(RecoveryPacingTest, LargeDrainYieldsToTheClaimsForAMinute) {
+  RestartDirectory(/*source_count=*/400);
+  EXPECT_LE(CountStartsDuring(30s), 1);
+  CountStartsDuring(30s);
+  ASSERT_FALSE(host_.client.GetStore().GetAttachment().generation.is_open);
+  // This source's share of 50 attempts a second.
+  EXPECT_GE(CountStartsDuring(80s), 7);
+}
+
+TEST_F(RecoveryPacingTest, SmallDrainDoesNotYield) {
+  RestartDirectory(/*source_count=*/40);
+  EXPECT_GE(CountStartsDuring(30s), 15);
 }
 
 }  // namespace

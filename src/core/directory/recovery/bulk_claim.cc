@@ -38,11 +38,12 @@ class BatchScan {
     if (pending_vms_.empty()) return std::exchange(done_, nullptr)(std::move(remaining_vms_));
     const size_t count = std::min(pending_vms_.size(), batch_size_);
     // A VM without a record leaves no trace if its host dies, so a small host never pauses.
-    priority_ = batch_size_ == kFirstBatchSize ? Priority::kNormal : Priority::kBackground;
+    const Priority priority =
+        batch_size_ == kFirstBatchSize ? Priority::kNormal : Priority::kBackground;
     batch_size_ = std::min(2 * batch_size_, kMaxBatchSize);
     std::vector<VmId> vms(pending_vms_.end() - static_cast<ptrdiff_t>(count), pending_vms_.end());
     pending_vms_.resize(pending_vms_.size() - count);
-    Transaction read{.priority = priority_};
+    Transaction read{.priority = priority};
     for (const VmId vm : vms) read.on_success.push_back(StoreOperation::Get(GetVmKey(vm)));
     step_ = client_.Commit(std::move(read), kNoTimeout,
                            [this, vms](const auto& result) { FinishRead(vms, result); });
@@ -53,8 +54,6 @@ class BatchScan {
   HostRef self_;
   std::vector<VmId> pending_vms_;
   std::vector<VmId> remaining_vms_;
-  // Of the present batch.
-  Priority priority_ = Priority::kNormal;
   RequestHandle step_;
 
  private:
@@ -113,9 +112,10 @@ class BulkClaim final : public BatchScan {
     return PlanTransition(record, *claim, self_, client_.GetGenerationId(), Mutation::kNone);
   }
 
-  // The read was a hint, so even a record that has its claim is compared.
+  // The read was a hint, so even a record that has its claim is compared. Only the read waits for a
+  // pause, in which the hint would age.
   void OnBatch(std::vector<StoredVm> records, GenerationId /*generation*/) override {
-    Transaction write{.compares = {RequireUnfenced(self_)}, .priority = priority_};
+    Transaction write{.compares = {RequireUnfenced(self_)}};
     std::vector<StoredVm> claimed;
     for (StoredVm& stored : records) {
       const VmId vm{stored.record.spec().id()};

@@ -62,6 +62,21 @@ TEST_F(AdmissionTest, BackgroundBacklogDelaysNeitherUrgentNorNormalTransactions)
   EXPECT_EQ(host_.store.GetCommitCount(), 2 * AdmissionWindow::kInitialSize + 100);
 }
 
+TEST_F(AdmissionTest, SlowNormalTransactionsDoNotStarveBackgroundOnes) {
+  host_.store.SetLatency(500ms);
+  bool is_done = false;
+  RequestHandle background;
+  for (Duration elapsed{}; elapsed < 6s; elapsed += 200ms) {
+    Submit(host_.client, 1, Priority::kNormal);
+    RunFor(200ms);
+    if (elapsed != 2s) continue;
+    background = host_.client.Commit(
+        {.on_success = {StoreOperation::Put("key", "")}, .priority = Priority::kBackground},
+        kNoTimeout, [&](const auto& /*result*/) { is_done = true; });
+  }
+  EXPECT_TRUE(is_done);
+}
+
 TEST_F(AdmissionTest, WindowDoublesWithEachFastRoundTripAndResetsWhenIdle) {
   Submit(host_.client, 1000, Priority::kBackground);
   RunFor(8ms);

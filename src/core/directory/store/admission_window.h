@@ -37,7 +37,9 @@ class AdmissionWindow {
       last_decrease_time_ = now;
       size_ = std::max(size_ / 2, kMinSize);
       const Duration mean = std::min(kPauseGain * excess, kMaxMeanPause);
-      pause_end_ = now + mean / 2 + Duration(random.DrawBelow(mean.count()));
+      const TimePoint end = now + mean / 2 + Duration(random.DrawBelow(mean.count()));
+      // If each slow answer extended the pause, normal transactions would starve background ones.
+      pause_end_ = now < pause_end_ ? std::min(pause_end_, end) : end;
     }
   }
 

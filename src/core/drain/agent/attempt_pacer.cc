@@ -23,6 +23,10 @@ constexpr Duration kInitialFleetInterval = 6ms;
 constexpr Duration kMaxTurnInterval = 4s;
 constexpr int kMaxStartsPerTurn = 4;
 constexpr int kMaxFirstTurnTryCount = 6;
+// The intervals of a large drain are this many times as long when a recovery begins. The factor
+// then falls to 1, since a dead host keeps the directory recovering long after the others' claims.
+constexpr double kRecoveryIntervalFactor = 20;
+constexpr Duration kRecoveryYieldTime = 60s;
 
 }  // namespace
 
@@ -32,7 +36,8 @@ AttemptPacer::AttemptPacer(StoreClient& store, std::function<void()> on_first_tu
       answer_watch_(store.WatchAnswers([this](const Transaction& transaction, Duration latency) {
         // A plain read may skip the queue of writes, and a range's latency follows its size.
         if (!transaction.IsPlainRead() && !transaction.ReadsRange()) OnAnswer(latency);
-      })) {}
+      })),
+      attachment_watch_(store.GetStore().WatchAttachment([this] { OnAttachmentChange(); })) {}
 
 void AttemptPacer::Start(uint32_t source_count) {
   source_count_ = source_count;
@@ -68,7 +73,28 @@ TimePoint AttemptPacer::GetNextStartTime() const {
 }
 
 Duration AttemptPacer::GetSourceInterval() const {
-  return std::chrono::duration_cast<Duration>(fleet_interval_ * source_count_ * next_fraction_);
+  return std::chrono::duration_cast<Duration>(fleet_interval_ * source_count_ * next_fraction_ *
+                                              GetRecoveryFactor());
+}
+
+double AttemptPacer::GetRecoveryFactor() const {
+  if (source_count_ <= kMaxSmallSourceCount) return 1;
+  const Attachment attachment = store_.GetStore().GetAttachment();
+  if (attachment.is_attached && attachment.generation.is_open) return 1;
+  const Duration age =
+      attachment.is_attached ? store_.GetTimers().Now() - attachment.start_time : Duration::zero();
+  return std::max(1.0,
+                  kRecoveryIntervalFactor * (1 - (ToSeconds(age) / ToSeconds(kRecoveryYieldTime))));
+}
+
+// Every source sees the change at once, so each draws a new turn. Without the directory it gets no
+// answer, and its attempts would all wait for the directory's return.
+void AttemptPacer::OnAttachmentChange() {
+  if (source_count_ <= kMaxSmallSourceCount) return;
+  if (!store_.GetStore().GetAttachment().is_attached) fleet_interval_ = kMaxFleetInterval;
+  turn_time_ = store_.GetTimers().Now();
+  turn_start_count_ = kMaxStartsPerTurn;
+  next_fraction_ = store_.GetRandom().DrawFraction();
 }
 
 // Attempts that start together share their requests to the directory.

@@ -10,6 +10,7 @@ namespace cutover {
 // Spaces out one source's attempts while the directory is slow, so that those in progress finish
 // and operators' commands are answered. All sources see the same delay and scale it by their
 // number, so the delay sets the fleet's rate without any message (journal/attempt-pacing.md).
+// A large drain also yields to the claims of a recovery (journal/recovery-storm.md).
 // It has StoreClient's thread.
 class AttemptPacer {
  public:
@@ -28,6 +29,8 @@ class AttemptPacer {
  private:
   void ScheduleFirstTurn(int remaining_try_count);
   Duration GetSourceInterval() const;
+  double GetRecoveryFactor() const;
+  void OnAttachmentChange();
   bool IsInTurn() const;
   void OnAnswer(Duration latency);
 
@@ -46,6 +49,7 @@ class AttemptPacer {
   double next_fraction_ = 0;
   RequestHandle first_turn_;
   RequestHandle answer_watch_;
+  RequestHandle attachment_watch_;
 };
 
 }  // namespace cutover

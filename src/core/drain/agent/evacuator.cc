@@ -10,6 +10,7 @@
 
 #include "drain/drain_settings.h"
 #include "drain/scheduler/migration_order.h"
+#include "drain/scheduler/rate_model.h"
 
 namespace cutover {
 namespace {
@@ -212,9 +213,13 @@ TimePoint Evacuator::Advance(std::vector<LocalVm>& vms, bool may_start_attempts)
   is_short_of_time_ = settings_.urgent() || IsDeadlineAtRisk(vms);
   if (may_start_attempts && GetHoldReason().empty() && !IsStartDelayed()) StartAttempts(vms);
   refresh_list();
-  // The first report costs the scheduler a handshake.
-  if (GetHoldReason().empty() && !pacer_.IsWaitingForFirstTurn()) ReportToScheduler(vms);
   const v1::DrainProgress progress = MeasureProgress(vms);
+  // A source that only waits for its turn needs no share of a link. The reports of hundreds would
+  // cost more than their moves, and the first one a handshake.
+  const bool is_dormant = pacer_.IsWaitingForFirstTurn() ||
+                          (progress.in_flight_count() == 0 && !vms.empty() &&
+                           pacer_.GetNextStartTime() > environment_.timers.Now() + kReportTimeout);
+  if (GetHoldReason().empty() && !is_dormant) ReportToScheduler(vms);
   const bool is_copying = progress.in_flight_count() > 0 && !is_suspended_;
   rate_.AddSample(environment_.timers.Now(), progress.moved_bytes(), progress.remaining_bytes(),
                   is_copying);
