@@ -2,6 +2,8 @@
 // moves.
 #include "vm/guest_stream.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "base/guest_api_limits.h"
 #include "simulator/transcript_test.h"
 
@@ -484,25 +486,33 @@ TEST_F(GuestStreamTest, StreamEndsWhenItsClientExceedsTheWindow) {
   EXPECT_THAT(TakePending(guest_), testing::IsEmpty());
 }
 
-TEST_F(GuestStreamTest, RepeatsByAForgottenClientDoNotRun) {
-  GuestCall end_session;
-  end_session.set_operation(GuestCall::END_SESSION);
-  for (int count = 0; count < 3; ++count) AddCall(calls::AllocatePort(guest_).call);
-  OpenStream();
-  RunFor(10ms);
-  // Enough sessions end to push the client's out of the VM's memory.
-  for (uint64_t client_id = kClientId; client_id < kClientId + 300; ++client_id) {
-    for (GuestCall call : {calls::TakePending().call, end_session}) {
-      // The stream's call 4 must be new.
-      if (client_id == kClientId && call.operation() != GuestCall::END_SESSION) continue;
-      call.set_client_id(client_id);
-      call.set_sequence(call.operation() == GuestCall::END_SESSION ? 9 : 4);
-      host_->GetProcess().Post([this, call] {
-        host_->GetCore().CallGuest(peer_, call, guest_, [](const auto&) {}, nullptr);
-      });
-      RunFor(1ms);
+class ForgottenClientTest : public GuestStreamTest {
+ protected:
+  // Three calls run, and the client confirms none of their replies.
+  void RunCallsAndForgetClient() {
+    GuestCall end_session;
+    end_session.set_operation(GuestCall::END_SESSION);
+    for (int count = 0; count < 3; ++count) AddCall(calls::AllocatePort(guest_).call);
+    OpenStream();
+    RunFor(10ms);
+    // Enough sessions end to push the client's out of the VM's memory.
+    for (uint64_t client_id = kClientId; client_id < kClientId + 300; ++client_id) {
+      for (GuestCall call : {calls::TakePending().call, end_session}) {
+        // The stream's call 4 must be new.
+        if (client_id == kClientId && call.operation() != GuestCall::END_SESSION) continue;
+        call.set_client_id(client_id);
+        call.set_sequence(call.operation() == GuestCall::END_SESSION ? 9 : 4);
+        host_->GetProcess().Post([this, call] {
+          host_->GetCore().CallGuest(peer_, call, guest_, [](const auto&) {}, nullptr);
+        });
+        RunFor(1ms);
+      }
     }
   }
+};
+
+TEST_F(ForgottenClientTest, RepeatsDoNotRun) {
+  RunCallsAndForgetClient();
   AddCall(calls::AllocatePort(guest_).call);
   OpenStream();
   RunFor(10ms);
@@ -510,6 +520,18 @@ TEST_F(GuestStreamTest, RepeatsByAForgottenClientDoNotRun) {
   for (int index = 0; index < 3; ++index)
     EXPECT_EQ(output_->replies[index].error(), "outcome_unknown");
   EXPECT_EQ(output_->replies[3].port(), peer_port_ + 4);
+}
+
+// An open bug: the VM has forgotten how far the client's calls had run.
+TEST_F(ForgottenClientTest, QueuedCallThatNeverArrivedHasAnUnknownOutcome) {
+  RunCallsAndForgetClient();
+  AddCall(calls::AllocatePort(guest_).call);
+  // The stalled client has written this batch to its old stream.
+  CreateBatch();
+  OpenStream();
+  RunFor(10ms);
+  ASSERT_EQ(output_->replies.size(), 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(output_->replies[3], Succeeded()), "outcome_unknown");
 }
 
 }  // namespace
