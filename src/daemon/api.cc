@@ -97,7 +97,7 @@ Api::Api(RpcServer& server, const DaemonContext& context, EtcdClient& etcd,
 
   server.SetExecutor(CreateExecutor(control_thread));
   AddDrainMethods(server, *control_drain_client_, control_store_client_);
-  AddPlacementMethods(server, placement_client_, context);
+  AddPlacementMethods(server, placement_client_, control_store_client_, context);
   server.AddMethod<v1::UploadImageRequest, v1::UploadImageReply>(
       [this](const auto& request, const auto& responder) {
         const absl::Status status = image_uploads_.Append(request);

@@ -1,16 +1,9 @@
 #include "daemon/drain_service.h"
 
+#include "daemon/reply_callback.h"
+
 namespace cutover {
 namespace {
-
-// Until the callback is destroyed, an answer of the directory acknowledges the call.
-template <typename Reply>
-DrainClient::Callback<Reply> CreateReplyCallback(StoreClient& store,
-                                                 const Responder<Reply>& responder) {
-  const RequestHandle watch = store.WatchAnswers(
-      [responder](const Transaction&, Duration) { responder.GetCall().Acknowledge(); });
-  return [responder, watch](const absl::StatusOr<Reply>& reply) { responder.Send(reply); };
-}
 
 template <typename Request, typename Reply>
 void AddMethod(RpcServer& server, DrainClient& client, StoreClient& store,

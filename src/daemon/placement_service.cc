@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include "daemon/reply_callback.h"
+
 namespace cutover {
 namespace {
 
@@ -19,15 +21,17 @@ void RunRebalance(const DaemonContext& context, const PlanPointer& plan,
 
 }  // namespace
 
-void AddPlacementMethods(RpcServer& server, PlacementClient& client, const DaemonContext& context) {
+void AddPlacementMethods(RpcServer& server, PlacementClient& client, StoreClient& store,
+                         const DaemonContext& context) {
   server.AddMethod<v1::PlaceVmRequest, v1::PlaceVmReply>(
-      [&client](const auto& request, const auto& responder) {
-        client.PlaceVm(request, [responder](const auto& reply) { responder.Send(reply); });
+      [&client, &store](const auto& request, const auto& responder) {
+        client.PlaceVm(request, CreateReplyCallback(store, responder));
       });
   server.AddMethod<v1::PlanRebalanceRequest, v1::RebalanceReply>(
-      [&client](const auto& /*request*/, const auto& responder) {
-        client.PlanRebalance([responder](const absl::StatusOr<PlanPointer>& plan) {
-          plan.ok() ? responder.Send((*plan)->CreateReply()) : responder.Send(plan.status());
+      [&client, &store](const auto& /*request*/, const auto& responder) {
+        client.PlanRebalance([send = CreateReplyCallback(store, responder)](
+                                 const absl::StatusOr<PlanPointer>& plan) {
+          plan.ok() ? send((*plan)->CreateReply()) : send(plan.status());
         });
       });
   server.AddMethod<v1::RebalanceRequest, v1::RebalanceReply>(

@@ -6,7 +6,9 @@
 
 namespace cutover {
 
-// `client` must outlive `server`, whose selected executor runs on the client's thread.
-void AddPlacementMethods(RpcServer& server, PlacementClient& client, const DaemonContext& context);
+// `client` and its `store` must outlive `server`, whose selected executor runs on the client's
+// thread.
+void AddPlacementMethods(RpcServer& server, PlacementClient& client, StoreClient& store,
+                         const DaemonContext& context);
 
 }  // namespace cutover

@@ -8,6 +8,7 @@
 
 #include "daemon/logging.h"
 #include "daemon/maintenance_command.h"
+#include "daemon/reply_callback.h"
 #include "drain/rollout/rollout_agent.h"
 #include "drain/rollout/rollout_client.h"
 #include "rpc/enum_names.h"
@@ -20,11 +21,11 @@ constexpr Duration kCallTimeout = 3s;
 constexpr Duration kCommandExitTimeout = 10s;
 
 template <typename Request, typename Reply>
-void AddMethod(RpcServer& server, RolloutClient& client,
+void AddMethod(RpcServer& server, RolloutClient& client, StoreClient& store,
                void (RolloutClient::*method)(const Request&, ResultCallback<Reply>)) {
   server.AddMethod<Request, Reply>(
-      [&client, method](const Request& request, const Responder<Reply>& responder) {
-        (client.*method)(request, [responder](const auto& reply) { responder.Send(reply); });
+      [&client, &store, method](const Request& request, const Responder<Reply>& responder) {
+        (client.*method)(request, CreateReplyCallback(store, responder));
       });
 }
 
@@ -51,6 +52,7 @@ RolloutService::RolloutService(const DaemonContext& context, LoopThread& control
                                DaemonConfig::Maintenance config, const CoreSet& command_cores)
     : context_(context),
       control_thread_(control_thread),
+      store_(environment.store),
       config_(std::move(config)),
       command_cores_(command_cores),
       self_(context.host.GetSelf()),
@@ -73,24 +75,24 @@ RolloutService::~RolloutService() = default;
 
 void RolloutService::AddMethods(RpcServer& server) {
   server.SetExecutor([this](std::function<void()> task) { control_thread_.Post(std::move(task)); });
-  AddMethod(server, *client_, &RolloutClient::PlanRollout);
-  AddMethod(server, *client_, &RolloutClient::StartRollout);
-  AddMethod(server, *client_, &RolloutClient::GetRollout);
-  AddMethod(server, *client_, &RolloutClient::UpdateRollout);
-  AddMethod(server, *client_, &RolloutClient::GetRolloutReport);
+  AddMethod(server, *client_, store_, &RolloutClient::PlanRollout);
+  AddMethod(server, *client_, store_, &RolloutClient::StartRollout);
+  AddMethod(server, *client_, store_, &RolloutClient::GetRollout);
+  AddMethod(server, *client_, store_, &RolloutClient::UpdateRollout);
+  AddMethod(server, *client_, store_, &RolloutClient::GetRolloutReport);
   server.SetExecutor(
       [&loop = context_.loop](std::function<void()> task) { loop.Post(std::move(task)); });
 }
 
 void RolloutService::StartAgent(const records::HostRecord& self,
                                 const DrainEnvironment& environment) {
-  const auto run_command = [this, &store = environment.store](const MaintenanceRequest& request,
-                                                              const DirectoryStatusCallback& done) {
+  const auto run_command = [this](const MaintenanceRequest& request,
+                                  const DirectoryStatusCallback& done) {
     const auto report_result = [this, done](const absl::Status& status) {
       if (!is_stopping_) done(status);
     };
     return request.command == MaintenanceRequest::Command::kPatch
-               ? RunPatchCommand(store, request, report_result)
+               ? RunPatchCommand(request, report_result)
                : RunCommand(request, report_result);
   };
   const auto check_guests =
@@ -161,7 +163,7 @@ RequestHandle RolloutService::RunCommand(const MaintenanceRequest& request,
       done);
 }
 
-RequestHandle RolloutService::RunPatchCommand(StoreClient& store, const MaintenanceRequest& request,
+RequestHandle RolloutService::RunPatchCommand(const MaintenanceRequest& request,
                                               const DirectoryStatusCallback& done) {
   const bool was_pending = patch_marker_.IsMachineRebootPending(boot_id_);
   const absl::Status marker_status =
@@ -173,7 +175,7 @@ RequestHandle RolloutService::RunPatchCommand(StoreClient& store, const Maintena
   if (!marker_status.ok()) {
     const absl::Status error = absl::FailedPreconditionError(fmt::format(
         "did not start: maintenance.marker_file: {}", std::string(marker_status.message())));
-    return store.Schedule(0s, [done, error] { done(error); });
+    return store_.Schedule(0s, [done, error] { done(error); });
   }
   is_patch_running_ = true;
   return RunCommand(request, [this, was_pending, done](const absl::Status& status) {

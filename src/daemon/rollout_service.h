@@ -43,12 +43,14 @@ class RolloutService {
  private:
   void StartAgent(const records::HostRecord& self, const DrainEnvironment& environment);
   RequestHandle RunCommand(const MaintenanceRequest& request, const DirectoryStatusCallback& done);
-  RequestHandle RunPatchCommand(StoreClient& store, const MaintenanceRequest& request,
+  RequestHandle RunPatchCommand(const MaintenanceRequest& request,
                                 const DirectoryStatusCallback& done);
   void CloseAdmission(const std::function<void(bool)>& done);
 
   DaemonContext context_;
   LoopThread& control_thread_;
+  // The control thread's.
+  StoreClient& store_;
   DaemonConfig::Maintenance config_;
   CoreSet command_cores_;
   HostRef self_;

@@ -88,6 +88,26 @@ def test_python_client_waits_for_a_host_that_has_acknowledged_its_call(api, tmp_
     assert len(called_methods) == 1
 
 
+@pytest.mark.parametrize("method", [
+    "DrainService/ListDrains", "RolloutService/PlanRollout", "RolloutService/GetRolloutReport",
+    "PlacementService/PlanRebalance"])
+def test_host_acknowledges_a_call_that_reads_the_fleet(shared_cluster, method):
+    with open_channel(shared_cluster, "r0h0") as channel:
+        call = channel.unary_unary(f"/cutover.v1.{method}").future(b"", timeout=TIMEOUT_SECONDS)
+        assert ("cutover-progress", "1") in call.initial_metadata()
+
+
+def test_python_client_drops_only_its_least_recently_used_channel(api, tmp_path):
+    """A channel connects at its first call, so these addresses get no packet."""
+    addresses = [f"127.0.0.1:{port}" for port in range(1, 258)]
+    (tmp_path / "client.toml").write_text('endpoints = ["127.0.0.1:1"]\ntls = false\n')
+    with api.Client(tmp_path) as client:
+        get_channel = client._connection.get_channel
+        channels = [get_channel(address) for address in addresses]
+        assert [get_channel(address) for address in addresses[1:]] == channels[1:]
+        assert get_channel(addresses[0]) is not channels[0]
+
+
 def test_python_client_finds_a_vm_behind_many_silent_endpoints(api, shared_cluster, proxied_fleet):
     shared_cluster.create_vm("web", "r0h0")
     with contextlib.ExitStack() as stack:

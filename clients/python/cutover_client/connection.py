@@ -48,7 +48,9 @@ MAX_CHANNEL_AGE_SECONDS = 75.0
 # A timeout does not drop a younger channel. Its connection may be in a host's backlog or in a slow
 # handshake, and a new one would start again.
 MIN_SILENT_CHANNEL_AGE_SECONDS = 5.0
-MAX_CHANNEL_COUNT = 64
+MAX_CONCURRENT_CALL_COUNT = 64
+# Each has a file descriptor, and a new one costs a TLS handshake.
+MAX_CHANNEL_COUNT = 256
 # A fence lasts long enough to be sent to every endpoint, each of which would probe the fleet.
 MAX_COPY_COUNTS = {"Cutover/FenceHost": 3}
 # After it, the caller searches for the VM's owner again, which continues the handshake.
@@ -147,7 +149,8 @@ class Connection:
                     reply = calls.pop(address).result()
                 except queue.Empty:
                     if _is_hedge_due(calls.values()):
-                        window = min(2 * window, MAX_COPY_COUNTS.get(method, MAX_CHANNEL_COUNT))
+                        max_count = MAX_COPY_COUNTS.get(method, MAX_CONCURRENT_CALL_COUNT)
+                        window = min(2 * window, max_count)
                         refusing_addresses -= overloaded_addresses
                     continue
                 except grpc.RpcError as rpc_error:
@@ -212,7 +215,7 @@ class Connection:
         ended_addresses: queue.SimpleQueue[str] = queue.SimpleQueue()
         try:
             while queued_addresses or calls:
-                while queued_addresses and len(calls) < MAX_CHANNEL_COUNT:
+                while queued_addresses and len(calls) < MAX_CONCURRENT_CALL_COUNT:
                     address = queued_addresses.pop(0)
                     calls[address] = self._start_call(
                         address, method, request, reply_type, timeout_seconds, ended_addresses
@@ -299,11 +302,15 @@ class Connection:
     def get_channel(self, address: str) -> HostChannel:
         """Returns a new channel if the last one is old, or the certificate has been renewed."""
         renewed = self._credentials and reload_credentials(self._directory, self._credentials)
-        if renewed is not self._credentials or len(self._channels) > MAX_CHANNEL_COUNT:
+        if renewed is not self._credentials:
             self._credentials = renewed
             self._channels.clear()
         if self._get_channel_age_seconds(address) >= MAX_CHANNEL_AGE_SECONDS:
             self._channels[address] = (HostChannel(address, self._credentials), time.monotonic())
+        # The least recently used channel is first.
+        self._channels[address] = self._channels.pop(address)
+        if len(self._channels) > MAX_CHANNEL_COUNT:
+            del self._channels[next(iter(self._channels))]
         return self._channels[address][0]
 
     def _get_channel_age_seconds(self, address: str) -> float:

@@ -39,9 +39,11 @@ class MemberStep {
     }
     if (member_.is_leaving()) return ReturnToService();
     if (IsExpectedBack(member_) && HasRebooted() && IsCommandIncomplete()) {
-      return SetState(v1::ROLLOUT_HOST_STATE_FAILED,
-                      "it rebooted, but maintenance.marker_file does not show that its command "
-                      "completed; the machine may have crashed during the patch");
+      return SetState(
+          v1::ROLLOUT_HOST_STATE_FAILED,
+          "it rebooted, but maintenance.marker_file does not show that its command "
+          "completed; the machine may have crashed or been shut down during the patch. A command "
+          "that never exits must first run: echo done >>\"$CUTOVER_MARKER_FILE\"");
     }
     switch (member_.state()) {
       case v1::ROLLOUT_HOST_STATE_DRAINING:

@@ -14,6 +14,7 @@
 #include "drain/rollout/rollout_edits.h"
 #include "drain/rollout/rollout_estimate.h"
 #include "drain/scheduler/candidate_fleet.h"
+#include "drain/scheduler/candidate_racks.h"
 #include "drain/scheduler/drain_planner.h"
 
 namespace cutover {
@@ -23,6 +24,24 @@ namespace {
 constexpr size_t kMaxRankedHostCount = 16'384;
 constexpr Duration kProbeInterval = 100ms;
 constexpr uint64_t kMaxExpectedRebootMs = std::chrono::hours(7 * 24) / 1ms;
+
+// Returns true if first fit finds a host for each VM of `host`, and leaves `placement` as it was.
+bool FitsByFirstFit(const HostEntry& host, Placement& placement) {
+  const std::vector<PlacementSource> sources = {ListWaitingVms(host)};
+  if (sources.front().vms.size() < host.report.progress().remaining_vm_count()) return false;
+  std::vector<Placement::Move> moves = CreatePlacement(sources, {}, {}).moves;
+  const bool fits = std::ranges::all_of(moves, [&](Placement::Move& move) {
+    const auto found = std::ranges::find_if(placement.candidates, [&](const Candidate& candidate) {
+      return candidate.host.name != host.view.record.ref().name() &&
+             placement.CanHold(candidate, *move.vm);
+    });
+    if (found == placement.candidates.end()) return false;
+    placement.Assign(move, found - placement.candidates.begin());
+    return true;
+  });
+  for (Placement::Move& move : moves) placement.Assign(move, std::nullopt);
+  return fits;
+}
 
 class DryRun {
  public:
@@ -95,7 +114,20 @@ class DryRun {
     return query;
   }
 
-  SnapshotQuery QueryResidents(const DrainSnapshot& fleet) const {
+  // A drain's plan copies every group of the fleet, so only hosts that are in doubt get one.
+  void RemoveFittingHosts(const DrainSnapshot& fleet) {
+    Placement placement = CreatePlacement({}, ListCandidates(fleet), {});
+    SetRackGroups(fleet, placement.candidates);
+    std::erase_if(planned_names_, [&](const std::string& name) {
+      const HostEntry& host = fleet.GetHost(name);
+      const bool fits = FitsByFirstFit(host, placement);
+      has_fitting_host_ |= fits && !host.IsCordoned();
+      return fits;
+    });
+  }
+
+  SnapshotQuery QueryResidents(const DrainSnapshot& fleet) {
+    RemoveFittingHosts(fleet);
     std::set<std::string> names;
     for (const std::string& name : planned_names_) {
       const DrainPlanner planner(fleet, {name}, {name}, {});
@@ -111,14 +143,13 @@ class DryRun {
   void FinishPlan(const absl::StatusOr<DrainSnapshot>& fleet) {
     if (!fleet.ok()) return Finish(fleet.status());
     std::vector<v1::PlannedMove> blockers;
-    bool has_fitting_host = false;
     for (const std::string& name : planned_names_) {
       const v1::DrainPlan plan = DrainPlanner(*fleet, {name}, {name}, {}).DescribePlan();
-      has_fitting_host |= plan.fits() && !fleet->GetHost(name).IsCordoned();
+      has_fitting_host_ |= plan.fits() && !fleet->GetHost(name).IsCordoned();
       if (!plan.fits()) blockers.push_back(plan.blockers(0));
     }
     for (const v1::PlannedMove& move : blockers) {
-      if (has_fitting_host && absl::StrContains(move.reason(), "too little memory")) continue;
+      if (has_fitting_host_ && absl::StrContains(move.reason(), "too little memory")) continue;
       v1::RolloutPlan::Omission& blocker = *plan_.add_blockers();
       blocker.set_host(move.source());
       blocker.set_reason(fmt::format("VM {}: {}", move.vm(), move.reason()));
@@ -141,6 +172,7 @@ class DryRun {
   Duration reboot_duration_{};
   v1::RolloutPlan plan_;
   std::set<std::string> planned_names_;
+  bool has_fitting_host_ = false;
   RequestHandle step_;
 };
 
