@@ -24,8 +24,10 @@ LogConvergence::LogConvergence(const Attempt& attempt, Domain& domain)
       stall_timer_(attempt.GetContext().timers, [this] { OnExportStalled(); }) {}
 
 void LogConvergence::LimitLogs(uint64_t total_sent_bytes) {
-  if (total_sent_bytes < pass_end_bytes_) return;
   const uint64_t size_bytes = domain_.GetEndpoint().GetUnexportedLogBytes();
+  // Acknowledgments remove operations too, so the rest of a pass is at most `size_bytes`.
+  pass_end_bytes_ = std::min(pass_end_bytes_, total_sent_bytes + size_bytes);
+  if (total_sent_bytes < pass_end_bytes_) return;
   if (size_bytes <= kMaxUnlimitedLogBytes || HasPageBacklog()) return ResetPass();
   pass_end_bytes_ = total_sent_bytes + size_bytes;
   if (!HasShrunk(size_bytes, least_bytes_)) {

@@ -45,5 +45,19 @@ TEST(BusySenderTest, LogLimitDelaysNoCallBy20Ms) {
   }
 }
 
+// The first limit is above what FINAL can carry, and acknowledgments then remove most of the logs.
+// A pass of their former size would delay the next limit, and calls would wait for 180 ms.
+TEST(BusySenderTest, PassEndsEarlyIfAcknowledgmentsShrinkTheLogs) {
+  Scenario scenario = ParseScenario(kScenario, "busy-sender.toml").value();
+  scenario.cluster.round_trip = 5ms;
+  scenario.guests.front().per_host = 3;
+  scenario.guests.front().backend_channels = 4;
+  const Report report = Simulate(scenario, {}).value();
+  SCOPED_TRACE(RenderText(report, false));
+  EXPECT_EQ(report.migrations.completed, 1);
+  EXPECT_EQ(report.violations.GetTotal(), 0);
+  EXPECT_LT(report.peer_latency_ms.max, 160);
+}
+
 }  // namespace
 }  // namespace cutover::simulator
