@@ -61,7 +61,8 @@ void IoThreadPool::CountPacket(size_t size_bytes) {
   if (!is_candidate) candidate_start_ = end.time;
   // A loop without a backlog may serve requests in lockstep, whose rate the threads' latency
   // lowers.
-  const bool is_due = loop_.IsSaturated() || end.time - candidate_start_ >= kDeactivationWindow;
+  const bool has_backlog = loop_.IsSaturated() || loop_.GetBacklogTime() >= activation_window;
+  const bool is_due = has_backlog || end.time - candidate_start_ >= kDeactivationWindow;
   const bool should_move = IsActive() ? !has_load : is_candidate && is_due;
   // The caller may be delivering packets, which a move does too.
   if (should_move) {

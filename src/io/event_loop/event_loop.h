@@ -57,8 +57,10 @@ class EventLoop {
   // That of the current or last dispatch.
   WakeMode GetWakeMode() const { return mode_; }
 
-  // True if every wait has been only a poll for longer than a batch takes, so there is a backlog.
-  bool IsSaturated() const { return last_wake_time_ - last_sleep_end_ >= 10ms; }
+  // For how long every wait has been only a poll.
+  Duration GetBacklogTime() const { return last_wake_time_ - last_sleep_end_; }
+  // True if that is longer than a batch takes.
+  bool IsSaturated() const { return GetBacklogTime() >= 10ms; }
 
   Usage GetUsage() const { return {last_wake_time_, busy_time_}; }
 

@@ -213,6 +213,11 @@ TEST_F(IoThreadPoolTest, BulkTrafficStartsTheThreadsWithinMillisecondsUnlessTheL
   EXPECT_TRUE(pool_.IsActive());
 }
 
+TEST_F(IoThreadPoolTest, BulkBacklogStartsTheThreadsAtTheEndOfItsFirstWindow) {
+  RunWithoutSleep(3ms, 3ms, 5 << 20);
+  EXPECT_TRUE(pool_.IsActive());
+}
+
 TEST_F(IoThreadPoolTest, BackloggedLoopThatGetsHalfOfACoreEndsTheThreadsAfter200Milliseconds) {
   RunWithoutSleep(30ms, 30ms);
   for (int count = 1; count <= 20; ++count) {
