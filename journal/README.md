@@ -53,6 +53,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [placement](placement.md) | Packing, pairing and patched hosts |
 | [placement-groups](placement-groups.md) | Peers and affinity groups stay together, and plans make room |
 | [rollouts](rollouts.md) | Patching a fleet from one record, host by host |
+| [command-times](command-times.md) | Each new command through the CLI, the API and Python, in a fleet with many groups |
 | [late-binding](late-binding.md) | Fixed quotas on spare hosts. **Superseded** by [rack-scheduler](rack-scheduler.md) |
 | [destination-liveness](destination-liveness.md) | Placement probes the hosts that it depends on |
 | [drain-concurrency](drain-concurrency.md) | How many attempts a source runs at once |
@@ -103,7 +104,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [repeated-starts](repeated-starts.md) | One host at a time plans a drain |
 | [atomic-commands](atomic-commands.md) | A command for many hosts is one transaction |
 | [host-reports](host-reports.md) | A draining host reports only changes |
-| [recovery-storm](recovery-storm.md) | One voucher listens, and elections restart no watches |
+| [recovery-storm](recovery-storm.md) | One voucher listens, elections restart no watches, and a large drain yields |
 | [idle-hosts](idle-hosts.md) | Standby watches replace the poll of each second |
 | [bulk-claims](bulk-claims.md) | VMs are claimed in batches after a restart of etcd |
 | [attempt-pacing](attempt-pacing.md) | Attempts slow down when etcd does |
