@@ -1,4 +1,5 @@
 // What a rollout decides, on simulated hosts.
+#include <map>
 #include <ranges>
 
 #include "rollout_simulation/rollout_fixture.h"
@@ -40,6 +41,26 @@ TEST_F(RolloutPolicyTest, EndsInBalanceAndMovesNoVmBetweenOtherHosts) {
   EXPECT_FALSE(GetHost(0).GetCore().ListVms().empty());
   for (const auto& attempt : fleet_->GetTestbed().GetAttempts() | std::views::drop(earlier_count))
     EXPECT_TRUE(attempt.source() == "h0" || attempt.destination() == "h0");
+}
+
+TEST_F(RolloutPolicyTest, NextDrainStartsAsSoonAsAHostHasReturned) {
+  constexpr Duration kOutageDuration = 90s;
+  StartFleet(
+      2, {.patch_duration = 1s, .boot_duration = kOutageDuration - 1s, .has_health_command = true});
+  settings_.set_max_unavailable(1);
+  settings_.set_canary_count(0);
+  settings_.set_reboot_timeout_ms(2 * kOutageDuration / 1ms);
+  StartRollout({"h1", "h2", "h3", "h4", "h5"});
+  EXPECT_EQ(WaitUntilIdle(), v1::ROLLOUT_STATE_COMPLETED);
+  std::map<int64_t, int64_t> patch_times_by_drain_time;
+  for (uint32_t index = 1; index <= 5; ++index) {
+    const v1::RolloutHostTimes times = fleet_->ReadMember(index).times();
+    patch_times_by_drain_time[times.draining_unix_ms()] = times.patching_unix_ms();
+  }
+  for (auto host = patch_times_by_drain_time.begin();
+       std::next(host) != patch_times_by_drain_time.end(); ++host) {
+    EXPECT_LT((std::next(host)->first - host->second) * 1ms, kOutageDuration + 500ms);
+  }
 }
 
 TEST_F(RolloutPolicyTest, FreeMemoryLimitsTheHostsThatAreOutAtOnce) {

@@ -1,6 +1,5 @@
 #include "drain/agent/relocation_runner.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -17,8 +16,9 @@ constexpr Duration kMinAdvanceInterval = 10ms;
 constexpr Duration kReplyTimeout = 10s;
 // The second attempt fills the link while the first one cuts.
 constexpr int kMaxRunningPerHost = 2;
-// About as many as a rack's drain has in flight.
-constexpr int kMaxRunningCount = 128;
+// Bounds the burst of replies, and one pass's share of the loop. Repeats go first, so a relocation
+// starts only while the runner can follow all that are running.
+constexpr int kMaxRequestsPerPass = 64;
 
 }  // namespace
 
@@ -30,18 +30,22 @@ RelocationRunner::RelocationRunner(TimerQueue& timers, Random& random, LocalVms&
       may_start_(std::move(may_start)),
       on_end_(std::move(on_end)),
       has_new_end_(relocations.empty()) {
-  for (const Relocation& relocation : relocations)
+  for (const Relocation& relocation : relocations) {
     tasks_.push_back({relocation, relocation.id != 0 ? relocation.id : random.DrawBits()});
+    indexes_by_id_.emplace(tasks_.back().id, tasks_.size() - 1);
+  }
   timer_.StartAfter(0s);
 }
 
 void RelocationRunner::OnReply(const records::RelocationReply& reply) {
-  const auto task = std::ranges::find(tasks_, reply.id(), &Task::id);
-  if (task == tasks_.end() || task->state != State::kRunning) return;
-  task->reply_time = timers_.Now();
+  const auto index = indexes_by_id_.find(reply.id());
+  if (index == indexes_by_id_.end()) return;
+  Task& task = tasks_[index->second];
+  if (task.state != State::kRunning) return;
+  task.reply_time = timers_.Now();
   if (!reply.has_ended()) return;
-  task->state = State::kEnded;
-  task->failure_reason = reply.failure_reason();
+  task.state = State::kEnded;
+  task.failure_reason = reply.failure_reason();
   has_new_end_ = true;
   timer_.StartNoLaterThan(timers_.Now() + kMinAdvanceInterval);
 }
@@ -60,15 +64,17 @@ std::vector<std::string> RelocationRunner::ListFailureReasons() const {
 
 void RelocationRunner::Advance() {
   const TimePoint now = timers_.Now();
-  if (now >= repeat_time_) {
-    repeat_time_ = now + kRepeatInterval;
-    FailSilentSources(now);
-    for (const Task& task : tasks_) {
-      if (task.state == State::kRunning) SendRequest(task);
-    }
-  }
+  request_budget_ = kMaxRequestsPerPass;
+  FailSilentSources(now);
+  RepeatRequests(now);
   if (may_start_()) StartTasks(now);
-  if (!HaveAllEnded()) timer_.StartNoLaterThan(repeat_time_);
+  if (!HaveAllEnded()) {
+    const TimePoint repeat_time =
+        (request_queue_.empty() ? now : tasks_[request_queue_.front()].request_time) +
+        kRepeatInterval;
+    timer_.StartNoLaterThan(
+        std::max(now + kMinAdvanceInterval, request_budget_ == 0 ? now : repeat_time));
+  }
   if (!std::exchange(has_new_end_, false)) return;
   const std::function<void()> on_end = on_end_;
   on_end();
@@ -90,19 +96,26 @@ void RelocationRunner::FailSilentSources(TimePoint now) {
   }
 }
 
+void RelocationRunner::RepeatRequests(TimePoint now) {
+  while (!request_queue_.empty() && request_budget_ > 0) {
+    Task& task = tasks_[request_queue_.front()];
+    if (task.state == State::kRunning && now < task.request_time + kRepeatInterval) return;
+    request_queue_.pop_front();
+    if (task.state == State::kRunning) SendRequest(task, now);
+  }
+}
+
 void RelocationRunner::StartTasks(TimePoint now) {
   absl::flat_hash_map<std::string_view, int> counts_by_host;
-  int running_count = 0;
   const auto count_task = [&](const Task& task) {
     ++counts_by_host[task.relocation.source.name];
     ++counts_by_host[task.relocation.destination];
-    ++running_count;
   };
   for (const Task& task : tasks_) {
     if (task.state == State::kRunning) count_task(task);
   }
   for (Task& task : tasks_) {
-    if (running_count >= kMaxRunningCount) return;
+    if (request_budget_ == 0) return;
     if (task.state != State::kWaiting ||
         counts_by_host[task.relocation.source.name] >= kMaxRunningPerHost ||
         counts_by_host[task.relocation.destination] >= kMaxRunningPerHost) {
@@ -111,11 +124,14 @@ void RelocationRunner::StartTasks(TimePoint now) {
     task.state = State::kRunning;
     task.reply_time = now;
     count_task(task);
-    SendRequest(task);
+    SendRequest(task, now);
   }
 }
 
-void RelocationRunner::SendRequest(const Task& task) {
+void RelocationRunner::SendRequest(Task& task, TimePoint now) {
+  --request_budget_;
+  task.request_time = now;
+  request_queue_.push_back(&task - tasks_.data());
   records::SchedulerMessage message;
   records::RelocationRequest& request = *message.mutable_relocation_request();
   request.set_id(task.id);

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <string>
 #include <vector>
@@ -37,22 +40,28 @@ class RelocationRunner {
     Relocation relocation;
     uint64_t id = 0;
     State state = State::kWaiting;
+    TimePoint request_time;
     TimePoint reply_time;
     std::string failure_reason;
   };
 
   void Advance();
   void FailSilentSources(TimePoint now);
+  void RepeatRequests(TimePoint now);
   void StartTasks(TimePoint now);
-  void SendRequest(const Task& task);
+  void SendRequest(Task& task, TimePoint now);
 
   TimerQueue& timers_;
   LocalVms& vms_;
   std::function<bool()> may_start_;
   std::function<void()> on_end_;
   std::vector<Task> tasks_;
+  // Indexes into `tasks_`: by id, and of the running ones in the order of their last requests.
+  absl::flat_hash_map<uint64_t, size_t> indexes_by_id_;
+  std::deque<size_t> request_queue_;
+  // How many more requests the present pass may send.
+  int request_budget_ = 0;
   bool has_new_end_ = false;
-  TimePoint repeat_time_;
   Timer timer_{timers_, [this] { Advance(); }};
 };
 

@@ -113,6 +113,17 @@ TEST_F(PlacementClientTest, RebalanceKeepsEveryLinkBusyWithTwoMovesEach) {
   EXPECT_LT(fleet_.Now() - start_time, 7500ms);
 }
 
+TEST_F(PlacementClientTest, RebalanceOfALargeFleetUsesAllLinksAtOnce) {
+  constexpr int kHostsPerRack = 80;
+  for (const uint32_t rack : {0, 1}) fleet_.AddRack(rack, kHostsPerRack);
+  for (int index = 0; index < kHostsPerRack; ++index)
+    fleet_.CreateVms(fmt::format("r0h{}", index), 4, 64 * kMiB);
+  StartRebalance();
+  fleet_.RunFor(500ms);
+  EXPECT_EQ(fleet_.GetAttempts().size(), 2 * kHostsPerRack);
+  EXPECT_THAT(WaitForRebalance(), Each(""));
+}
+
 TEST_F(PlacementClientTest, AbandonedRebalanceStartsNoFurtherMove) {
   fleet_.AddRack(0, 2);
   fleet_.CreateVms("r0h0", 12, 64 * kMiB);

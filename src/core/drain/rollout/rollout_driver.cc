@@ -12,8 +12,9 @@ namespace cutover {
 namespace {
 
 constexpr Duration kCallTimeout = 3s;
-// A step reads every host, so its interval grows with the fleet. Reboots take minutes, so up to a
-// limit it is also a small part of the time since the last change.
+// No watch reports a host's silence or a timeout, so steps also repeat. A step reads every host, so
+// that interval grows with the fleet. Reboots take minutes, so up to a limit it is also a small
+// part of the time since the last change.
 constexpr Duration kMinStepInterval = 100ms;
 constexpr Duration kStepIntervalPerHost = 1ms;
 constexpr int kIdleTimePerStepInterval = 40;
@@ -52,10 +53,25 @@ RolloutDriver::RolloutDriver(const DrainEnvironment& environment, RolloutDriverO
 }
 
 void RolloutDriver::ScheduleStep(Duration delay) {
-  request_ = environment_.store.Schedule(delay, [this] {
-    request_ = ReadRolloutSnapshot(environment_.store, kCallTimeout,
-                                   std::bind_front(&RolloutDriver::OnSnapshot, this));
-  });
+  const TimePoint now = environment_.timers.Now();
+  // The changes of many hosts then share steps, and the directory is idle for half of the time.
+  min_step_time_ = now + (now - step_start_time_);
+  step_timer_.StartAfter(delay);
+  if (has_member_change_) OnMemberChange();
+}
+
+void RolloutDriver::OnMemberChange() {
+  has_member_change_ = true;
+  if (min_step_time_ != kNever)
+    step_timer_.StartNoLaterThan(std::max(min_step_time_, environment_.timers.Now()));
+}
+
+void RolloutDriver::StartStep() {
+  step_start_time_ = environment_.timers.Now();
+  min_step_time_ = kNever;
+  has_member_change_ = false;
+  request_ = ReadRolloutSnapshot(environment_.store, kCallTimeout,
+                                 std::bind_front(&RolloutDriver::OnSnapshot, this));
 }
 
 void RolloutDriver::OnSnapshot(absl::StatusOr<RolloutSnapshot> snapshot) {
@@ -73,6 +89,7 @@ void RolloutDriver::OnSnapshot(absl::StatusOr<RolloutSnapshot> snapshot) {
     return ScheduleStep(next_step_delay_);
   }
   snapshot_ = *std::move(snapshot);
+  watcher_.SetSnapshot(snapshot_);
   if (RestoreMembers()) return;
   const Attachment attachment = environment_.store.GetStore().GetAttachment();
   const bool is_generation_new =

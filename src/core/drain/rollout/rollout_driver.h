@@ -11,6 +11,7 @@
 #include "directory/records/fleet_directory.h"
 #include "drain/commands/drain_client.h"
 #include "drain/rollout/final_rebalance.h"
+#include "drain/rollout/member_watcher.h"
 #include "drain/rollout/rollout_policy.h"
 
 namespace cutover {
@@ -25,15 +26,17 @@ struct RolloutDriverOptions {
 };
 
 // Repeats one step of the rollout: it reads the records, probes the hosts, applies the policy,
-// writes what has changed in one transaction, and issues the drains and uncordons. Any host may
-// replace it at any point. It belongs to the thread of `environment`, whose `requester` is its
-// host.
+// writes what has changed in one transaction, and issues the drains and uncordons. A step follows
+// each change of a host in progress. Any host may replace it at any point. It belongs to the thread
+// of `environment`, whose `requester` is its host.
 class RolloutDriver {
  public:
   RolloutDriver(const DrainEnvironment& environment, RolloutDriverOptions options);
 
  private:
   void ScheduleStep(Duration delay);
+  void OnMemberChange();
+  void StartStep();
   void OnSnapshot(absl::StatusOr<RolloutSnapshot> snapshot);
   // Returns false if the directory has every record that this driver has seen.
   bool RestoreMembers();
@@ -58,6 +61,7 @@ class RolloutDriver {
   std::unique_ptr<DrainClient> drains_;
   FleetDirectory directory_;
   HostLiveness liveness_;
+  MemberWatcher watcher_{environment_.store.GetStore(), [this] { OnMemberChange(); }};
 
   // The newest copy of each member that it has seen.
   std::map<std::string, records::RolloutMember> known_members_;
@@ -77,6 +81,12 @@ class RolloutDriver {
   RolloutStep step_;
   TimePoint change_time_ = environment_.timers.Now();
   Duration next_step_delay_{};
+  TimePoint step_start_time_ = environment_.timers.Now();
+  // The earliest time for a step that a member's change starts. It is kNever during a step.
+  TimePoint min_step_time_ = kNever;
+  // A member has changed since the last step began.
+  bool has_member_change_ = false;
+  Timer step_timer_{environment_.timers, [this] { StartStep(); }};
   RequestHandle request_;
 };
 
