@@ -59,7 +59,7 @@ TEST_F(RolloutPolicyTest, NextDrainStartsAsSoonAsAHostHasReturned) {
   }
   for (auto host = patch_times_by_drain_time.begin();
        std::next(host) != patch_times_by_drain_time.end(); ++host) {
-    EXPECT_LT((std::next(host)->first - host->second) * 1ms, kOutageDuration + 500ms);
+    EXPECT_LT((std::next(host)->first - host->second) * 1ms, kOutageDuration + 250ms);
   }
 }
 

@@ -118,6 +118,16 @@ DestinationTable::Row* DestinationTable::FindGroupRow(const records::SourceRepor
   return found == group_hosts_.end() ? nullptr : FindRow(found->second);
 }
 
+std::set<std::optional<uint32_t>> DestinationTable::ListReceivingRacks(
+    const records::SourceReport& report) const {
+  std::set<std::optional<uint32_t>> racks;
+  for (const records::SourceReport::Path& path : report.paths()) {
+    const auto row = rows_.find(path.destination());
+    if (row != rows_.end() && path.attempt_count() > 0) racks.insert(row->second.candidate->rack);
+  }
+  return racks;
+}
+
 bool DestinationTable::MayMove(const records::SourceReport& report, const Vm& vm,
                                const Row& row) const {
   const std::string& name = row.GetName();

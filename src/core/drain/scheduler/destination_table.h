@@ -70,8 +70,8 @@ class DestinationTable {
   Row* SelectRow(const records::SourceReport& report, const Vm& vm, double goal_seconds,
                  const RowFilter& filter);
 
-  // The host to which MoveVm has taken another VM of the same group, or null.
-  Row* FindGroupRow(const records::SourceReport& report, const Vm& vm);
+  // The racks to which the source of `report` has an attempt.
+  std::set<std::optional<uint32_t>> ListReceivingRacks(const records::SourceReport& report) const;
 
   // Plans `vm` for `destination`. It frees the memory of its planned host unless it `has_attempt`.
   void MoveVm(const records::SourceReport& report, const Vm& vm, Row& destination,
@@ -81,6 +81,8 @@ class DestinationTable {
   void AddLoad(const RateModel::Source& source, bool is_active, TimePoint usage_time);
   void AssumeRates(double assumed_rate, double idle_rate, double goal_seconds);
   void AvoidSilentHosts(const RateModel& model);
+  // The host to which MoveVm has taken another VM of the same group, or null.
+  Row* FindGroupRow(const records::SourceReport& report, const Vm& vm);
   void ReserveGroup(Row& row, std::string_view group);
 
   std::map<std::string_view, Row> rows_;

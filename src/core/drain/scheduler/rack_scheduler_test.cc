@@ -128,6 +128,78 @@ TEST_P(RackSchedulerTest, SourceFillsItsLinkFromSeveralDestinations) {
   EXPECT_EQ(CountAborts(), 0);
 }
 
+TEST_P(RackSchedulerTest, LoneLargeVmLeavesASlowDestination) {
+  CreateFleet(0, 2);
+  fleet_.StartHost(sources_.emplace_back("r0h0"),
+                   {.bandwidth_bytes_per_second = 0, .link_bytes_per_second = 10 * kGigabit});
+  fleet_.CreateVms("r0h0", 1, 16 * kGiB);
+  fleet_.GetHost("r0h0").bottleneck = v1::BOTTLENECK_PATH;
+  SetLinkRate("r1h0", 2 * kGigabit);
+  fleet_.RunFor(1s);
+  // The links need 82 s and 16.4 s.
+  EXPECT_LT(RunDrain().back(), 21);
+  EXPECT_EQ(CountAborts(), 1);
+}
+
+TEST_P(RackSchedulerTest, LoneLargeVmOfASlowSourceIsCancelledOnceAtMost) {
+  CreateFleet(0, 4);
+  fleet_.StartHost(sources_.emplace_back("r0h0"),
+                   {.bandwidth_bytes_per_second = 0, .link_bytes_per_second = kGigabit / 2});
+  fleet_.CreateVms("r0h0", 1, 16 * kGiB);
+  fleet_.GetHost("r0h0").bottleneck = v1::BOTTLENECK_PATH;
+  fleet_.RunFor(1s);
+  // Its link needs 327 s.
+  EXPECT_LT(RunDrain().back(), 335);
+  EXPECT_LE(CountAborts(), 1);
+}
+
+TEST_P(RackSchedulerTest, SourceThatTakesASlowRackForItsOwnLinkTriesAnotherRack) {
+  CreateFleet(1, 4, kGigabit, 512 * kGiB);
+  fleet_.AddRack(2, 4,
+                 {.capacity_bytes = 256 * kGiB,
+                  .bandwidth_bytes_per_second = 0,
+                  .link_bytes_per_second = 10 * kGigabit});
+  SetLinkRate("r0h0", 10 * kGigabit);
+  fleet_.GetHost("r0h0").bottleneck = v1::BOTTLENECK_LINK;
+  fleet_.RunFor(1s);
+  // A host of rack 1 needs 51 s.
+  EXPECT_LT(RunDrain().back(), 12);
+}
+
+TEST_P(RackSchedulerTest, ShortDrainRisksNoTrialOnAnUnknownHost) {
+  CreateFleet(1, 2, 10 * kGigabit);
+  fleet_.StartHost("r0h0", {.bandwidth_bytes_per_second = 0, .link_bytes_per_second = kGigabit});
+  fleet_.CreateVms("r0h0", 8, 32 * kMiB);
+  SetLinkRate("r1h1", kGigabit / 20);
+  fleet_.RunFor(1s);
+  // The source's link needs 2.6 s, and one VM needs 6.4 s on r1h1.
+  EXPECT_LT(RunDrain().back(), 3);
+}
+
+TEST_P(RackSchedulerTest, PeersLeaveALateDestinationTogether) {
+  CreateFleet(4, 8);
+  std::vector<std::pair<VmId, VmId>> pairs;
+  for (const std::string& source : sources_) {
+    FakeFleet::Host& host = fleet_.GetHost(source);
+    // Chains of five VMs.
+    for (auto vm = host.vms.begin(); vm != host.vms.end(); ++vm) {
+      if (std::distance(host.vms.begin(), vm) % 5 == 0) continue;
+      host.local_peers.pairs.push_back({std::prev(vm)->first, vm->first, 100});
+      pairs.emplace_back(std::prev(vm)->first, vm->first);
+    }
+  }
+  fleet_.RunFor(1s);
+  SetLinkRate("r1h0", 4 * kGigabit);
+  // The sources' links need 5.1 s, and r1h0 would need 12.8 s for one source.
+  EXPECT_LT(RunDrain().back(), 8);
+  size_t separated_count = 0;
+  for (const auto& [name, host] : fleet_.GetHosts()) {
+    for (const auto& [first, second] : pairs)
+      separated_count += host->vms.contains(first) && !host->vms.contains(second) ? 1 : 0;
+  }
+  EXPECT_LE(separated_count, 1);
+}
+
 TEST_P(RackSchedulerTest, SlowSourceLinkCostsNoAbort) {
   CreateFleet(4, 8);
   SetLinkRate("r0h0", kGigabit);

@@ -1,6 +1,8 @@
 #include "drain/scheduler/rack_solver.h"
 
 #include <algorithm>
+#include <climits>
+#include <functional>
 #include <limits>
 #include <ranges>
 #include <utility>
@@ -10,11 +12,14 @@ namespace {
 
 // Measured rates are this uncertain, so a smaller excess over the goal moves no VM.
 constexpr double kGoalTolerance = 1.1;
+// A host that is chosen for a VM should end well within that.
+constexpr double kChoiceTolerance = (1 + kGoalTolerance) / 2;
+// A group that needs less than this share of the goal on a healthy host gains too little by a
+// split.
+constexpr double kMinSplitFraction = 0.5;
 // An attempt takes up to this long to start, so small VMs need more than one in the queue.
 constexpr double kAttemptStartSeconds = 0.1;
 
-// A destination may stall for this long and recover, so no trial cancels sooner or for less.
-constexpr Duration kCancelMargin = 2s;
 // The least gain for a cancel that is likely to be wasted.
 constexpr Duration kSpeculativeCancelMargin = 30s;
 
@@ -51,7 +56,25 @@ bool IsExcluded(const records::SourceReport& report, const std::string& destinat
   return std::ranges::count(report.excluded_hosts(), destination) > 0;
 }
 
+// The waiting VMs from the last, and then each path's newest attempt.
+std::vector<const records::SourceReport::Vm*> ListTrialVms(const records::SourceReport& report) {
+  std::vector<const records::SourceReport::Vm*> vms;
+  for (const auto& vm : std::views::reverse(report.waiting_vms())) vms.push_back(&vm);
+  for (const auto& path : report.paths()) {
+    if (!path.attempts().empty()) vms.push_back(&path.attempts(0));
+  }
+  return vms;
+}
+
 }  // namespace
+
+bool RackSolver::Context::IsMoved(const Vm& vm) const {
+  return std::ranges::count(plan.moves, &vm, &Move::vm) > 0;
+}
+
+WaitingGroup RackSolver::Context::GetGroup(const Vm& vm) const {
+  return {source.report, vm, std::bind_front(&Context::IsMoved, this)};
+}
 
 bool IsQueueShort(uint64_t in_flight_bytes, uint64_t vm_bytes, double rate) {
   return in_flight_bytes <= vm_bytes ||
@@ -175,54 +198,74 @@ void RackSolver::ChangePlan(Source& source, Plan& plan, double trial_rate,
   if (trial_rate > 0) StartTrial(context, trial_rate);
   CancelStraggler(context);
   if (source.trial) FeedTrial(context);
-  for (const Vm& vm : source.report.waiting_vms()) {
-    if (std::ranges::count(plan.moves, &vm, &Move::vm) == 0) MoveWaitingVm(context, vm);
-  }
+  MoveWaitingVms(context);
   plan.evicted_vm_ids.clear();
 }
 
-// It takes another host of the source's plan if that is no worse, since no VM must then leave its
-// peers.
+// Another host of the source's plan if that is no worse, or else one with room for a whole group,
+// since no VM must then leave its peers.
+const DestinationTable::Row* RackSolver::SelectTrialRow(Context& context,
+                                                        const DestinationTable::RowFilter& filter) {
+  const records::SourceReport& report = context.source.report;
+  DestinationTable& table = context.table;
+  for (const Vm& vm : report.waiting_vms()) {
+    const Row* planned = table.FindRow(vm.destination());
+    if (planned != nullptr && filter(*planned) && planned->rate > context.source.rate.GetRate())
+      return planned;
+  }
+  const Row* row = nullptr;
+  if (!report.waiting_vms().empty()) {
+    row = table.SelectRow(report, context.GetGroup(*report.waiting_vms().rbegin()).GetTotal(),
+                          /*goal_seconds=*/0, filter);
+  }
+  const std::vector<const Vm*> vms = ListTrialVms(report);
+  for (const Vm* vm : vms | std::views::take(kMaxSearchCount)) {
+    if (row == nullptr) row = table.SelectRow(report, *vm, /*goal_seconds=*/0, filter);
+  }
+  return row;
+}
+
+// If no source is faster, the limit may be a downlink, so it prefers another rack.
 void RackSolver::StartTrial(Context& context, double trial_rate) {
   Source& source = context.source;
   const records::SourceReport& report = source.report;
   const double rate = source.rate.GetRate();
   const double max_seconds = kSlowFraction * source.GetSeconds(rate);
+  const bool is_speculative = trial_rate > context.expected_rate;
   const auto is_idle = [&](const Row& row) {
     return FindPath(report, row.GetName()).attempt_count() == 0 &&
            row.rate >= kUnhealthyFraction * rate && row.GetFinishSeconds() < max_seconds &&
            !IsExcluded(report, row.GetName());
   };
-  const Row* row = nullptr;
-  std::vector<const Vm*> vms;
-  for (const Vm& vm : std::views::reverse(report.waiting_vms())) {
-    const Row* planned = context.table.FindRow(vm.destination());
-    if (planned != nullptr && is_idle(*planned) && planned->rate > rate) row = planned;
-    vms.push_back(&vm);
+  const auto used_racks = context.table.ListReceivingRacks(report);
+  const auto is_in_other_rack = [&](const Row& row) {
+    return is_idle(row) && !used_racks.contains(row.candidate->rack);
+  };
+  const Row* row = is_speculative ? SelectTrialRow(context, is_in_other_rack) : nullptr;
+  if (row == nullptr && is_speculative && source.limit_rate == 0 && source.proven_rate == 0 &&
+      model_.SeemsLimitedAtSource(source)) {
+    // Only another rack could refute the bottleneck that it names.
+    source.limit_rate = rate;
+    return;
   }
-  std::string slow_destination;
-  for (const Path& path : report.paths()) {
-    if (!path.attempts().empty()) vms.push_back(&path.attempts(0));
-    if (IsLimitedBeyondSource(path)) slow_destination = path.destination();
-  }
-  for (const Vm* vm : vms | std::views::take(kMaxSearchCount)) {
-    if (row == nullptr) row = context.table.SelectRow(report, *vm, /*goal_seconds=*/0, is_idle);
-  }
-  if (row == nullptr && !vms.empty()) row = FindFasterRow(context, *vms.front(), max_seconds);
-  if (row != nullptr && !is_idle(*row)) row = nullptr;
-  if (row == nullptr) {
+  if (row == nullptr) row = SelectTrialRow(context, is_idle);
+  if (const std::vector<const Vm*> vms = ListTrialVms(report); row == nullptr && !vms.empty())
+    row = FindFasterRow(context, *vms.front(), max_seconds);
+  if (row == nullptr || !is_idle(*row)) {
     source.next_trial_time = now_ + kSearchInterval;
     return;
   }
   source.trial = {.destination = row->GetName(),
-                  .slow_destination = slow_destination,
                   .target_rate = trial_rate,
                   .base_rate = rate,
-                  .is_speculative = trial_rate > context.expected_rate};
+                  .is_speculative = is_speculative};
+  for (const Path& path : report.paths()) {
+    if (IsLimitedBeyondSource(path)) source.trial->slow_destination = path.destination();
+  }
 }
 
-// A trial separates VMs from their peers, so it takes only as many as a measurement needs, and the
-// last of the queue first. It ends if its host has failed or is full.
+// A trial takes only as many VMs as a measurement needs, the last of the queue first, and with
+// their peers if possible. It ends if its host has failed or is full.
 void RackSolver::FeedTrial(Context& context) {
   const records::SourceReport& report = context.source.report;
   const RateModel::Trial& trial = *context.source.trial;
@@ -235,13 +278,17 @@ void RackSolver::FeedTrial(Context& context) {
   uint64_t queued_bytes = path.in_flight_bytes() + path.planned_bytes();
   for (const Vm& vm : std::views::reverse(report.waiting_vms())) {
     if (static_cast<double>(queued_bytes) > rate * ToSeconds(2 * kReportInterval)) break;
-    if (std::cmp_less(row->free_bytes, vm.spec().memory_bytes()) ||
+    if (context.IsMoved(vm) || std::cmp_less(row->free_bytes, vm.spec().memory_bytes()) ||
         (HasAffinity(vm) && !std::ranges::all_of(report.waiting_vms(), HasAffinity)) ||
         !context.table.MayMove(report, vm, *row)) {
       continue;
     }
-    AddMove(context, vm, *row, /*has_attempt=*/false);
-    queued_bytes += vm.copy_bytes();
+    const WaitingGroup group = context.GetGroup(vm);
+    const bool takes_peers = !group.HasStartedPeer() && group.FitsOn(context.table, *row);
+    for (const Vm* member : group.GetVms() | std::views::take(takes_peers ? INT_MAX : 1)) {
+      AddMove(context, *member, *row, /*has_attempt=*/false);
+      queued_bytes += member->copy_bytes();
+    }
   }
   if (queued_bytes == 0 && context.plan.moves.empty() && context.plan.straggler_time == kNever)
     context.source.trial.reset();
@@ -312,8 +359,11 @@ void RackSolver::CancelStraggler(Context& context) {
 void RackSolver::CancelWhenDue(Context& context, const Path& path, const Vm& vm, Row& row) {
   TimePoint& straggler_time = context.plan.straggler_time;
   straggler_time = std::min(straggler_time, now_);
-  const Duration repeat_time = FromSeconds(
-      static_cast<double>(vm.copy_bytes() - vm.remaining_bytes()) / context.expected_rate);
+  // Once a trial has gained nothing, no host is taken to be faster than the source has been.
+  const double new_rate =
+      std::max(context.expected_rate, context.source.limit_rate == 0 ? row.rate : 0);
+  const Duration repeat_time =
+      FromSeconds(static_cast<double>(vm.copy_bytes() - vm.remaining_bytes()) / new_rate);
   const RateModel::Destination& measured = model_.GetDestination(path.destination());
   const bool is_for_trial = NeedsCancelForTrial(context.source);
   const Duration min_time = measured.is_proven && measured.has_lost_trial ? 0s : kCancelMargin;
@@ -337,29 +387,82 @@ void RackSolver::Claim::AddTo(Row* row, int sign) const {
   row->load_bytes += sign * copy_bytes;
 }
 
-void RackSolver::MoveWaitingVm(Context& context, const Vm& vm) {
+std::optional<double> RackSolver::GetMaxMoveSeconds(Context& context, const Vm& vm) const {
+  const Row* planned = context.table.FindRow(vm.destination());
+  const std::optional<RateModel::Trial>& trial = context.source.trial;
+  if (planned == nullptr || (trial && trial->destination == vm.destination()) ||
+      !IsLate(context.source, vm.destination(), HasAffinity(vm) ? 0 : planned->load_bytes,
+              context.goal_seconds)) {
+    return std::nullopt;
+  }
+  // From an unhealthy host it moves even if that gains no time.
+  return std::max(planned->GetFinishSeconds() / kGoalTolerance,
+                  kGoalTolerance * context.goal_seconds);
+}
+
+// A late host first loses the VMs and the whole groups that leave no peer behind. Only if it is
+// still late does it lose the rest of a group that has started, or else single members.
+void RackSolver::MoveWaitingVms(Context& context) {
+  for (const bool may_split : {false, true}) {
+    std::set<std::pair<uint32_t, std::string_view>> visited_groups;
+    for (const Vm& vm : context.source.report.waiting_vms()) {
+      if (context.IsMoved(vm)) continue;
+      if (vm.group_id() == 0 || vm.is_unplaced() ||
+          context.plan.evicted_vm_ids.contains(vm.spec().id())) {
+        if (!may_split) MoveWaitingVm(context, vm);
+        continue;
+      }
+      if (visited_groups.emplace(vm.group_id(), vm.destination()).second)
+        MoveLateGroup(context, vm, may_split);
+    }
+  }
+}
+
+void RackSolver::MoveLateGroup(Context& context, const Vm& vm, bool may_split) {
+  const std::optional<double> max_seconds = GetMaxMoveSeconds(context, vm);
+  if (!max_seconds) return;
+  const WaitingGroup group = context.GetGroup(vm);
+  const Row& planned = *context.table.FindRow(vm.destination());
+  const double seconds = static_cast<double>(group.GetTotal().copy_bytes()) / planned.rate;
+  if (may_split && context.IsHealthy(planned) && seconds < kMinSplitFraction * context.goal_seconds)
+    return;
+  const bool has_moved =
+      group.HasStartedPeer() == may_split && MoveGroup(context, group, *max_seconds);
+  if (has_moved || !may_split) return;
+  for (const Vm* member : group.GetVms()) MoveWaitingVm(context, *member);
+}
+
+bool RackSolver::MoveGroup(Context& context, const WaitingGroup& group, double max_seconds) {
   const records::SourceReport& report = context.source.report;
   DestinationTable& table = context.table;
-  const double goal_seconds = kGoalTolerance * context.goal_seconds;
-  const Row* planned = table.FindRow(vm.destination());
+  const Vm& first = *group.GetVms().front();
+  // Any host beats an unhealthy one, so the group must do about as well as its members would apart.
+  if (!context.IsHealthy(*table.FindRow(first.destination()))) {
+    const Row* best = table.SelectRow(report, first, /*goal_seconds=*/0,
+                                      std::bind_front(&Context::IsHealthy, &context));
+    if (best == nullptr) return false;
+    max_seconds = std::min(max_seconds,
+                           kChoiceTolerance * std::max(context.goal_seconds,
+                                                       best->GetFinishSeconds(first.copy_bytes())));
+  }
+  Row* row = table.SelectRow(report, group.GetTotal(), context.goal_seconds, [&](const Row& other) {
+    return other.GetFinishSeconds(group.GetTotal().copy_bytes()) < max_seconds &&
+           context.IsHealthy(other) && group.FitsOn(table, other);
+  });
+  if (row == nullptr) return false;
+  for (const Vm* vm : group.GetVms()) AddMove(context, *vm, *row, /*has_attempt=*/false);
+  return true;
+}
+
+void RackSolver::MoveWaitingVm(Context& context, const Vm& vm) {
   Row* row = nullptr;
   if (vm.is_unplaced()) {
     row = FindFasterRow(context, vm, kNeverSeconds);
   } else if (context.plan.evicted_vm_ids.contains(vm.spec().id())) {
-    row = table.SelectRow(report, vm, context.goal_seconds, [](const Row&) { return true; });
-  } else if (planned == nullptr ||
-             (context.source.trial && context.source.trial->destination == vm.destination())) {
-    return;
-  } else if (IsLate(context.source, vm.destination(), HasAffinity(vm) ? 0 : planned->load_bytes,
-                    context.goal_seconds)) {
-    // From an unhealthy host it moves even if that gains no time.
-    row = FindFasterRow(context, vm,
-                        std::max(planned->GetFinishSeconds() / kGoalTolerance, goal_seconds));
-  } else if (const Row* peers = table.FindGroupRow(report, vm);
-             peers != nullptr && vm.group_id() != 0 && !context.source.trial) {
-    row = table.SelectRow(report, vm, goal_seconds, [&](const Row& other) {
-      return &other == peers && other.GetFinishSeconds(vm.copy_bytes()) <= goal_seconds;
-    });
+    row = context.table.SelectRow(context.source.report, vm, context.goal_seconds,
+                                  [](const Row&) { return true; });
+  } else if (const std::optional<double> max_seconds = GetMaxMoveSeconds(context, vm)) {
+    row = FindFasterRow(context, vm, *max_seconds);
   }
   if (row != nullptr) AddMove(context, vm, *row, /*has_attempt=*/false);
 }
@@ -375,12 +478,12 @@ DestinationTable::Row* RackSolver::FindFasterRow(Context& context, const Vm& vm,
                           table.MayMove(report, vm, *row) && row->GetFinishSeconds() < max_seconds;
     return is_ready ? row : nullptr;
   }
-  const double goal_seconds = (1 + kGoalTolerance) / 2 * context.goal_seconds;
+  const double goal_seconds = kChoiceTolerance * context.goal_seconds;
   const auto is_faster = [&](const Row& row) {
     return row.GetFinishSeconds(vm.copy_bytes()) < max_seconds;
   };
   Row* row = table.SelectRow(report, vm, goal_seconds, [&](const Row& other) {
-    return is_faster(other) && other.rate >= kUnhealthyFraction * context.expected_rate;
+    return is_faster(other) && context.IsHealthy(other);
   });
   if (row != nullptr) return row;
 
@@ -393,7 +496,7 @@ DestinationTable::Row* RackSolver::FindFasterRow(Context& context, const Vm& vm,
   const Row* best = row != nullptr ? row : planned;
   const double seconds =
       best == nullptr ? kNeverSeconds : static_cast<double>(vm.copy_bytes()) / best->rate;
-  lacks_room_ |= best == nullptr || best->rate < kUnhealthyFraction * context.expected_rate;
+  lacks_room_ |= best == nullptr || !context.IsHealthy(*best);
   if (seconds <= context.goal_seconds) return row;
   return MakeRoom(context, vm, std::min(max_seconds, kSlowFraction * seconds)) ? nullptr : row;
 }

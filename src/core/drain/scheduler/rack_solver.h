@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "drain/scheduler/destination_table.h"
 #include "drain/scheduler/rate_model.h"
+#include "drain/scheduler/waiting_group.h"
 
 namespace cutover {
 
@@ -20,10 +21,10 @@ bool IsQueueShort(uint64_t in_flight_bytes, uint64_t vm_bytes, double rate);
 // (journal/rack-scheduler.md). The sources hold the plans, so it rebuilds its state from a few
 // reports. It has no timers and does no I/O.
 //
-// - A VM leaves a host that is proven slow and would end late. An attempt is
-//   cancelled for that only if a new one gains clearly.
+// - A VM leaves a host that is proven slow and would end late, with its peers if possible. An
+//   attempt is cancelled for that only if a new one gains clearly.
 // - If no other host has room for it, or for a VM whose host has failed, smaller VMs that are
-// planned for one of them leave it.
+//   planned for one of them leave it.
 // - An answer changes only the plan of the source that asked, which then has no attempt that the
 //   solver does not know of.
 class RackSolver {
@@ -82,6 +83,10 @@ class RackSolver {
     double goal_seconds;
     DestinationTable table;
     bool has_straggler = false;
+
+    bool IsMoved(const Vm& vm) const;
+    bool IsHealthy(const Row& row) const { return row.rate >= kUnhealthyFraction * expected_rate; }
+    WaitingGroup GetGroup(const Vm& vm) const;
   };
 
   bool ArePlannedVmsStarted(uint64_t drain_id) const;
@@ -91,6 +96,7 @@ class RackSolver {
   bool HasLatePath(const Source& source) const;
   void ChangePlan(Source& source, Plan& plan, double trial_rate, const CandidateList& candidates);
 
+  static const Row* SelectTrialRow(Context& context, const DestinationTable::RowFilter& filter);
   void StartTrial(Context& context, double trial_rate);
   void FeedTrial(Context& context);
   void CancelStraggler(Context& context);
@@ -98,6 +104,12 @@ class RackSolver {
   std::optional<Duration> GetCancelMargin(const Source& source, const Path& path) const;
   void CancelWhenDue(Context& context, const Path& path, const Vm& vm, Row& row);
   void ClaimRoom(const Vm& vm, Row& row);
+  // If the planned host of `vm` is late, the time within which another must have received it.
+  std::optional<double> GetMaxMoveSeconds(Context& context, const Vm& vm) const;
+  void MoveWaitingVms(Context& context);
+  void MoveLateGroup(Context& context, const Vm& vm, bool may_split);
+  // Returns false if no host takes all of `group` in time.
+  bool MoveGroup(Context& context, const WaitingGroup& group, double max_seconds);
   void MoveWaitingVm(Context& context, const Vm& vm);
   // A host that would have received `vm` within `max_seconds`, or null. If `vm` alone would be late
   // on each host with room, it makes room for a later call.

@@ -17,6 +17,9 @@ constexpr double kTrialGain = 1.2;
 constexpr Duration kMinTrialTime = 1s;
 // A share of a full uplink may be far too low for this long, and its bottleneck unclear.
 constexpr Duration kShareSettlingTime = 2s;
+// A lone path takes a queue for its own link's if the probes of one other host share it, but that
+// host may be behind the same downlink. A source with this much time left checks by a trial.
+constexpr Duration kMinTimeForLinkTrial = 5 * kCancelMargin;
 // What pages get of 10 Gbit/s. It stands in for the typical rate where no source can show that.
 constexpr double kAssumedRate = 1e9;
 
@@ -141,6 +144,7 @@ RateModel::Source& RateModel::AddReport(const std::string& source_name,
 }
 
 void RateModel::RemoveDrain(uint64_t drain_id) {
+  peak_drain_rates_.erase(drain_id);
   std::erase_if(sources_,
                 [&](const auto& entry) { return entry.second.report.drain_id() == drain_id; });
   std::erase_if(destinations_,
@@ -189,9 +193,14 @@ void RateModel::RecordSourceRate(Source& source, Duration interval) {
   }
   // Sources that have finished count too, or the last and slowest would be typical.
   std::vector<double> rates;
+  double drain_rate = 0;
   for (const Source& other : std::views::values(sources_)) {
     if (other.IsMeasured()) rates.push_back(other.rate.GetRate());
+    if (IsActive(other) && other.report.drain_id() == report.drain_id())
+      drain_rate += other.rate.GetRate();
   }
+  double& peak_drain_rate = peak_drain_rates_[report.drain_id()];
+  peak_drain_rate = std::max(peak_drain_rate, drain_rate);
   measured_count_ = rates.size();
   typical_rate_ = GetQuantile(std::move(rates), 0.5);
 }
@@ -294,17 +303,20 @@ double RateModel::GetExpectedRate(const Source& source) const {
 }
 
 // A source need not end before three quarters of its drain's sources can. The slowest quarter does
-// not count, since a host that is empty sooner reboots sooner.
+// not count, since a host that is empty sooner reboots sooner. Nor need it end before the drain can
+// at its highest total rate, since on shared links it would only take from the others.
 double RateModel::GetGoalSeconds(const Source& source) const {
   const double own_seconds = source.GetSeconds(GetExpectedRate(source));
-  if (source.has_own_goal) return own_seconds;
+  const uint64_t drain_id = source.report.drain_id();
   std::vector<double> seconds = {own_seconds};
+  double drain_seconds = 0;
   for (const Source& other : std::views::values(sources_)) {
-    if (&other == &source || other.report.drain_id() != source.report.drain_id()) continue;
-    if (IsActive(other) && other.IsMeasured())
+    if (other.report.drain_id() != drain_id || !IsActive(other) || !other.IsMeasured()) continue;
+    drain_seconds += other.GetSeconds(std::max(peak_drain_rates_.at(drain_id), 1.0));
+    if (&other != &source && !source.has_own_goal)
       seconds.push_back(other.GetSeconds(std::max({other.rate.GetRate(), typical_rate_, 1.0})));
   }
-  return std::max(own_seconds, GetQuantile(std::move(seconds), kSlowFraction));
+  return std::max({own_seconds, drain_seconds, GetQuantile(std::move(seconds), kSlowFraction)});
 }
 
 // The sources of one uplink or destination share it by their remaining bytes, so that they end
@@ -347,10 +359,10 @@ double RateModel::GetTrialRate(const Source& source) const {
   if (source.trial || now_ < source.next_trial_time || GetFastestPathRate(source.report) == 0)
     return 0;
   const double rate = source.rate.GetRate();
-  const auto is_worth_trial = [&](double trial_rate, double goal_seconds) {
+  const auto is_worth_trial = [&](double trial_rate, double goal_seconds, Duration min_gain) {
     return rate < kSlowFraction * trial_rate * std::min(source.weight, 1.0) &&
            kSlowFraction * source.GetSeconds(rate) >
-               goal_seconds + ToSeconds(std::max(source.window, kMinTrialTime));
+               goal_seconds + ToSeconds(std::max(source.window, min_gain));
   };
   const double expected_rate = GetExpectedRate(source);
   // A trial would only take from the other sources, unless the rate stays far below any share.
@@ -358,12 +370,25 @@ double RateModel::GetTrialRate(const Source& source) const {
       !WasLimitedAtSource(source) || (rate < kUnhealthyFraction * expected_rate &&
                                       source.rate.GetMeasuredTime() >= kShareSettlingTime);
   if (may_compare && rate < kSlowFraction * expected_rate &&
-      is_worth_trial(expected_rate, GetGoalSeconds(source))) {
+      is_worth_trial(expected_rate, GetGoalSeconds(source), kMinTrialTime)) {
     return expected_rate;
   }
   const double trial_rate = GetSpeculativeRate(source);
-  return trial_rate > 0 && is_worth_trial(trial_rate, source.GetSeconds(trial_rate)) ? trial_rate
-                                                                                     : 0;
+  // A first guess is as likely to find a slower host, which keeps its attempt for kCancelMargin.
+  const Duration min_gain = source.proven_rate > 0 ? kMinTrialTime : kCancelMargin;
+  return trial_rate > 0 && is_worth_trial(trial_rate, source.GetSeconds(trial_rate), min_gain)
+             ? trial_rate
+             : 0;
+}
+
+// One source's paths may name the wrong bottleneck for seconds, but most of a rack's do not.
+bool RateModel::SeemsLimitedAtSource(const Source& source) const {
+  int limited_majority = 0;
+  for (const Source& other : std::views::values(sources_)) {
+    if (IsActive(other) && other.report.rack() == source.report.rack())
+      limited_majority += WasLimitedAtSource(other) ? 1 : -1;
+  }
+  return WasLimitedAtSource(source) || limited_majority > 0;
 }
 
 // All destinations may be equally slow. One source at a time finds that out, until one fails. After
@@ -373,15 +398,15 @@ double RateModel::GetSpeculativeRate(const Source& source) const {
   if (now_ < source.limit_expiry_time) return 0;
   const double rate = std::max(source.rate.GetRate(), 1.0);
   const auto& paths = source.report.paths();
-  // One source's paths may name the wrong bottleneck for seconds, but most of a rack's do not.
-  int limited_majority = 0;
-  for (const Source& other : std::views::values(sources_)) {
-    if (IsActive(other) && other.report.rack() == source.report.rack())
-      limited_majority += WasLimitedAtSource(other) ? 1 : -1;
-  }
   const bool was_limited = WasLimitedAtSource(source);
-  bool has_found_limit = was_limited || limited_majority > 0;
-  bool has_evidence = !has_found_limit && std::ranges::any_of(paths, IsLimitedBeyondSource);
+  const bool seems_limited = SeemsLimitedAtSource(source);
+  const bool doubts_limit =
+      source.GetSeconds(rate) > ToSeconds(kMinTimeForLinkTrial) &&
+      std::ranges::all_of(paths, [](const Path& path) {
+        return !IsLimitedAtSource(path) || path.bottleneck() == v1::BOTTLENECK_LINK;
+      });
+  bool has_found_limit = seems_limited && !doubts_limit;
+  bool has_evidence = !seems_limited && std::ranges::any_of(paths, IsLimitedBeyondSource);
   const bool has_max_weight =
       source.weight == kMaxWeight && source.rate.GetMeasuredTime() >= kShareSettlingTime;
   bool is_last = true;

@@ -16,6 +16,8 @@ namespace cutover {
 // A source reports this often, and counts as finished or dead after this long without a report.
 inline constexpr Duration kReportInterval = 100ms;
 inline constexpr Duration kReportTimeout = 1s;
+// A destination may stall for this long and recover, so no trial cancels sooner or for less.
+inline constexpr Duration kCancelMargin = 2s;
 // EgressScheduler serves this many paths at once.
 inline constexpr size_t kMaxActivePathCount = 4;
 // A lighter sender recovers too slowly from noise, and a heavier one overshoots into a queue.
@@ -110,6 +112,8 @@ class RateModel {
   double GetGoalSeconds(const Source& source) const;
   // The rate that a trial should reach, or 0 if the source needs none.
   double GetTrialRate(const Source& source) const;
+  // True if it, or most sources of its rack, have lately named a bottleneck of their own.
+  bool SeemsLimitedAtSource(const Source& source) const;
   // True if no source is likely to leave its plan.
   bool AreRatesEven() const;
 
@@ -128,6 +132,8 @@ class RateModel {
   // The median of the measured sources' rates, and their number.
   double typical_rate_ = 0;
   size_t measured_count_ = 0;
+  // By drain, the highest sum of its sources' rates.
+  std::map<uint64_t, double> peak_drain_rates_;
 };
 
 }  // namespace cutover
