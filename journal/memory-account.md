@@ -50,5 +50,4 @@ Limiting the reads in progress was rejected: each idle stream has one, so idle c
 ## Not covered
 
 - A FINAL within its budget of 128 KiB is not charged on the source. [A larger one is](bugs/bug-uncharged-final.md).
-- The stream that a peer's first frame creates is measured but never refused.
 - With `overcommit_memory`, guests that write their pages can still get the host killed.

@@ -61,6 +61,12 @@ void Endpoint::WriteDueFrames() {
   for (const auto& stream : streams_) stream->WriteFrames(UINT32_MAX, now);
 }
 
+bool Endpoint::AdmitPeer(VmId remote, MemoryUse use) const {
+  // Its stream, its route and a look-up.
+  constexpr uint64_t kPeerBytes = 2 << 10;
+  return FindStream(remote) != nullptr || context_.memory.Charge(kPeerBytes, use).ok();
+}
+
 const Stream* Endpoint::FindStream(VmId remote) const {
   const auto found = streams_by_remote_.find(remote);
   return found == streams_by_remote_.end() ? nullptr : found->second;

@@ -88,6 +88,9 @@ class Endpoint {
     return found != streams_by_remote_.end() ? *found->second : CreateStream(remote);
   }
 
+  // False if the stream toward `remote` does not exist, and the host has no memory for it.
+  bool AdmitPeer(VmId remote, MemoryUse use) const;
+
   const Stream* FindStream(VmId remote) const;
   void PrefetchStreamSlot(VmId remote) const { streams_by_remote_.prefetch(remote); }
   // A hint that the VM is about to call `remote`. Only the streams of a VM with many miss the

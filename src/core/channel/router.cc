@@ -123,6 +123,8 @@ bool Router::DispatchStreamFrame(Link& from, ByteSpan body, TimePoint now) {
 Stream* Router::Receive(Endpoint& endpoint, Link& from, const StreamFrame& frame, TimePoint now) {
   const StreamHeader& header = frame.header;
   if (endpoint.FindStream(header.sender) == nullptr) {
+    // The sender repeats the frame, like a lost one.
+    if (!endpoint.AdmitPeer(header.sender, MemoryUse::kEssential)) return nullptr;
     routes_.Update(routes_.GetRoute(header.sender), header.sender_epoch, from);
   }
   Stream& stream = endpoint.GetStream(header.sender);

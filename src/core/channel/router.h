@@ -66,7 +66,7 @@ class Router {
  private:
   bool DispatchPacket(Link& from, ByteSpan packet, TimePoint now);
   bool DispatchStreamFrame(Link& from, ByteSpan body, TimePoint now);
-  // Null if the frame is fenced.
+  // Null if the frame is fenced, or the host has no memory for its stream.
   Stream* Receive(Endpoint& endpoint, Link& from, const StreamFrame& frame, TimePoint now);
   bool DispatchControl(Link& from, ByteSpan body, TimePoint now);
   void OnMarker(Link& from, const wire::Announcement& marker);

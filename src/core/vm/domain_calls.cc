@@ -6,14 +6,11 @@ namespace cutover {
 namespace {
 
 constexpr size_t kEssentialPeerCount = 256;
-// Its stream, its route and a look-up.
-constexpr uint64_t kPeerBytes = 2 << 10;
 
 // A guest's program can name any id, and a stream lasts until the directory shows its VM as gone.
-bool AdmitPeer(const Endpoint& endpoint, VmId remote, MemoryAccount& account) {
-  if (endpoint.FindStream(remote) != nullptr) return true;
+bool AdmitPeer(const Endpoint& endpoint, VmId remote) {
   const bool is_essential = endpoint.GetStreams().size() < kEssentialPeerCount;
-  return account.Charge(kPeerBytes, is_essential ? MemoryUse::kEssential : MemoryUse::kState).ok();
+  return endpoint.AdmitPeer(remote, is_essential ? MemoryUse::kEssential : MemoryUse::kState);
 }
 
 CallResult ToAllocationResult(uint32_t index) {
@@ -23,7 +20,7 @@ CallResult ToAllocationResult(uint32_t index) {
 }  // namespace
 
 CallResult Domain::AllocatePort(VmId remote) {
-  if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
+  if (!AdmitPeer(endpoint_, remote)) return {ResultCode::kTableFull};
   // The stream makes `remote` a peer, which is told of migrations and watched for loss.
   if (endpoint_.GetStream(remote).GetRoute().is_gone) return {ResultCode::kRemoteGone};
   return ToAllocationResult(ports_.Allocate(remote, GetAccount()));
@@ -48,7 +45,7 @@ CallResult Domain::SetMasked(PortNumber port, bool is_masked) {
 
 CallResult Domain::Grant(VmId remote, PageIndex page, bool is_writable) {
   if (page >= memory_.GetPageCount()) return {ResultCode::kOutOfBounds};
-  if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
+  if (!AdmitPeer(endpoint_, remote)) return {ResultCode::kTableFull};
   if (endpoint_.GetStream(remote).GetRoute().is_gone) return {ResultCode::kRemoteGone};
   if (is_writable && page < peer_writable_pages_.GetSize()) peer_writable_pages_.Insert(page);
   using Access = GrantEntry::Access;
@@ -60,7 +57,7 @@ CallResult Domain::Grant(VmId remote, PageIndex page, bool is_writable) {
 }
 
 CallResult Domain::Bind(VmId remote, PortNumber remote_port, const Caller& caller) {
-  if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
+  if (!AdmitPeer(endpoint_, remote)) return {ResultCode::kTableFull};
   Stream& stream = endpoint_.GetStream(remote);
   if (const ResultCode code = stream.CheckWritable(); code != ResultCode::kOk) return {code};
   const CallResult port = ToAllocationResult(ports_.Allocate(remote, GetAccount()));
@@ -72,7 +69,7 @@ CallResult Domain::Rebind(PortNumber port, VmId remote, PortNumber remote_port,
                           const Caller& caller) {
   const Port* entry = ports_.Find(port);
   if (entry == nullptr || ports_.IsListening(port)) return {ResultCode::kInvalidPort};
-  if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
+  if (!AdmitPeer(endpoint_, remote)) return {ResultCode::kTableFull};
   Stream& stream = endpoint_.GetStream(remote);
   ResultCode code = stream.CheckWritable();
   if (code == ResultCode::kOk && entry->HasBinding()) {
@@ -130,7 +127,7 @@ CallResult Domain::CloseListener(PortNumber listener, const Caller& caller) {
 }
 
 CallResult Domain::Map(VmId remote, GrantRef ref, const Caller& caller) {
-  if (!AdmitPeer(endpoint_, remote, GetAccount())) return {ResultCode::kTableFull};
+  if (!AdmitPeer(endpoint_, remote)) return {ResultCode::kTableFull};
   Stream& stream = endpoint_.GetStream(remote);
   if (const ResultCode code = stream.CheckWritable(); code != ResultCode::kOk) return {code};
   const CallResult handle = ToAllocationResult(mappings_.Insert(

@@ -185,6 +185,18 @@ TEST_F(HostMemoryTest, PeersGrowOnlyWithinTheAccount) {
   EXPECT_THAT(Call(guest_, calls::AllocatePort(peer_)), Succeeded());
 }
 
+TEST_F(HostMemoryTest, FirstFrameOfAPeerWaitsForMemoryForItsStream) {
+  const VmId new_peer = CreateVm(kSpareHost, kPageCount);
+  RefuseCharges(kSource, MemoryUse::kEssential);
+  const auto bind = StartCall(new_peer, calls::Bind(guest_, 1000));
+  RunFor(1s);
+  EXPECT_FALSE(bind->has_value());
+  EXPECT_THAT(Call(peer_, calls::Notify(peer_port_)), Succeeded());
+
+  GetHost(kSource).SetChargeFilter(nullptr);
+  EXPECT_EQ(Await(bind).error(), "port_not_offered");
+}
+
 TEST_F(HostMemoryTest, SourceThatIsShortOfMemoryExportsOneSendLogInEachRound) {
   std::vector<uint32_t> handles;
   for (int count = 0; count < 4; ++count) handles.push_back(MapPageOf(CreateVm(kPeerHost)));
