@@ -46,9 +46,12 @@ uint32_t CallGuest(GuestSession& session, v1::GuestCall::Operation operation, ui
                    const std::string& remote = "") {
   v1::GuestCall call;
   call.set_operation(operation);
-  call.set_port(port);
   call.set_remote(remote);
-  call.set_remote_port(port);
+  if (operation == v1::GuestCall::BIND) {
+    call.set_remote_port(port);
+  } else {
+    call.set_port(port);
+  }
   const v1::GuestReply reply = session.Call(call).value();
   CUTOVER_CHECK(reply.error().empty());
   return reply.port();

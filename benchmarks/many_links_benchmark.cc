@@ -17,6 +17,7 @@
 #include "base/random.h"
 #include "daemon/batch_policy.h"
 #include "daemon/test_loopback_host.h"
+#include "datagram/udp_network.h"
 #include "socket/socket_address.h"
 #include "socket/test_sockets.h"
 #include "tls/self_handshake.h"
@@ -132,6 +133,10 @@ void RunPeerHosts(const std::stop_token& stop, LoopbackFleet& fleet, GuestProgra
                      .emplace_back(fleet, cluster, "peer" + std::to_string(link), &program,
                                    HostOptions(), /*runs_native_guests=*/false)
                      .GetHost();
+    // Each peer would take this polling thread's CPU time for its own, and start I/O threads.
+    static_cast<UdpNetwork&>(peers.back().GetNetwork()).GetIoThreads().SetCpuTimeSource([] {
+      return Duration::zero();
+    });
     host.CreateVm(CreateSpec(GetPeerVm(link), kPageSize, /*has_program=*/true), nullptr,
                   [&host, link](const absl::Status& status) {
                     CUTOVER_CHECK(status.ok());
@@ -168,7 +173,10 @@ nlohmann::ordered_json MeasureHost() {
   }
   all_bound.wait();
   signal_vms(PoissonProgram::kStart);
-  return MeasureThread(subject.Call([](Host& /*host*/) { return pthread_self(); }));
+  auto figures = MeasureThread(subject.Call([](Host& /*host*/) { return pthread_self(); }));
+  // A thread that still polls would keep the others' background threads from ending.
+  for (std::jthread& thread : threads) thread.request_stop();
+  return figures;
 }
 
 // One side of some links, on one socket, with one datagram for each operation or acknowledgment.

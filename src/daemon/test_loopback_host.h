@@ -93,6 +93,7 @@ class LoopbackStack final : private Admission, private MigrationObserver {
   }
 
   Host& GetHost() const { return *host_; }
+  Network& GetNetwork() const { return network_->GetNetwork(); }
   LinuxPlatform& GetPlatform() { return *platform_; }
   void ObserveMigrations(std::function<void(const MigrationEvent&)> callback) {
     on_migration_event_ = std::move(callback);
