@@ -130,7 +130,7 @@ void MeasureStream(ClusterClient& client, const std::vector<HostReport>& hosts, 
 
 void MeasureBareStream(size_t window, size_t batch_size) {
   const KeyPair authority = CreateCertificateAuthority("benchmark CA").value();
-  const Identity identity = {Role::kOperator, "benchmark"};
+  const Identity identity = {Role::kHost, "benchmark"};
   const KeyPair pair = IssueCertificate(authority, {identity, {"127.0.0.1"}}).value();
   const Credentials credentials = {authority.certificate_pem, pair.certificate_pem, pair.key_pem};
   const CredentialStore store({}, credentials);

@@ -52,6 +52,11 @@ MIN_JOBS_FOR_COSTLY_STAGES = 4
 SHELL_SCRIPTS = ("dev", ".ci/run", "packaging/build-packages", "packaging/debian/postinst",
                  "packaging/debian/prerm", "packaging/debian/postrm", "packaging/run-patch",
                  "packaging/start-patch")
+# The longest first.
+MODELS = {"restore-model": ["tools/check_restore_model.py"],
+          "handoff-model": ["tools/check_handoff_model.py", "--operations=1"],
+          "staged-writes": ["tools/check_staged_writes_model.py"],
+          "gate-window": ["tools/check_gate_window.py"]}
 PYTEST = (sys.executable, "-m", "pytest", "--durations=10", "--tb=short")
 
 Command = Sequence[str | Path]
@@ -277,11 +282,9 @@ class Checks:
             list(executor.map(self.run_fuzzer, find_files("*_fuzzer.cc", "src")))
 
     def check_model(self) -> None:
-        self.run_commands("handoff-model",
-                          [sys.executable, "tools/check_handoff_model.py", "--operations=1"])
-        self.run_commands("gate-window", [sys.executable, "tools/check_gate_window.py"])
-        self.run_commands("restore-model", [sys.executable, "tools/check_restore_model.py"])
-        self.run_commands("staged-writes", [sys.executable, "tools/check_staged_writes_model.py"])
+        with ThreadPoolExecutor(max(JOB_COUNT // CORES_PER_SUITE, 1)) as executor:
+            list(executor.map(lambda name: self.run_commands(name, [sys.executable, *MODELS[name]]),
+                              MODELS))
 
 
 def parse_object_path(compile_command: str) -> str:
