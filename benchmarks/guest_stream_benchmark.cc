@@ -130,10 +130,12 @@ void MeasureStream(ClusterClient& client, const std::vector<HostReport>& hosts, 
 
 void MeasureBareStream(size_t window, size_t batch_size) {
   const KeyPair authority = CreateCertificateAuthority("benchmark CA").value();
-  const Identity identity = {Role::kHost, "benchmark"};
-  const KeyPair pair = IssueCertificate(authority, {identity, {"127.0.0.1"}}).value();
-  const Credentials credentials = {authority.certificate_pem, pair.certificate_pem, pair.key_pem};
-  const CredentialStore store({}, credentials);
+  const auto issue_credentials = [&](Role role) {
+    const KeyPair pair = IssueCertificate(authority, {{role, "benchmark"}, {"127.0.0.1"}}).value();
+    return Credentials{authority.certificate_pem, pair.certificate_pem, pair.key_pem};
+  };
+  const CredentialStore store({}, issue_credentials(Role::kHost));
+  const Credentials credentials = issue_credentials(Role::kOperator);
   v1::GuestCallBatch calls;
   v1::GuestReplyBatch replies;
   for (size_t index = 0; index < batch_size; ++index) {
