@@ -30,3 +30,13 @@ def test_known_issues_are_the_tests_that_are_expected_to_fail():
         if any("expect_violation" in ast.unparse(item) for item in node.decorator_list)}
     page = (SOURCE_DIRECTORY / "docs/known-issues.md").read_text()
     assert set(re.findall(r'\[test\]\(\.\./(tests/\S+) "(\w+)"\)', page)) == marked_tests
+
+
+def test_known_issues_are_the_unit_tests_that_are_expected_to_fail():
+    marked_tests = {
+        (str(path.relative_to(SOURCE_DIRECTORY)), re.match(r"TEST\w*\(\s*\w+,\s*(\w+)", test)[1])
+        for path in SOURCE_DIRECTORY.glob("src/**/*_test.cc")
+        for test in re.split(r"(?m)^(?=TEST)", path.read_text())[1:]
+        if "EXPECT_NONFATAL_FAILURE" in test}
+    page = (SOURCE_DIRECTORY / "docs/known-issues.md").read_text()
+    assert set(re.findall(r'\[test\]\(\.\./(src/\S+) "(\w+)"\)', page)) == marked_tests
