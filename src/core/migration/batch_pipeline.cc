@@ -142,10 +142,11 @@ void BatchPipeline::StartCompression(PageBatch& batch) {
 }
 
 // Ready batches accumulate while the link is the limit, and unfinished ones while the cores are.
+// A lower level gives up much more than a higher one gains, so it waits until few batches are left.
 CompressionLevel BatchPipeline::ChooseLevel() const {
   const size_t ready_count = std::ranges::count_if(queue_, IsReady);
   if (3 * ready_count >= 2 * kMaxDepth) return CompressionLevel::kHigh;
-  return ready_count >= queue_.size() / 3 ? CompressionLevel::kMedium : CompressionLevel::kLow;
+  return ready_count >= queue_.size() / 8 ? CompressionLevel::kMedium : CompressionLevel::kLow;
 }
 
 void BatchPipeline::MarkSent(const PageBatch& batch) {

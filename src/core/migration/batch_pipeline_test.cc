@@ -112,6 +112,17 @@ TEST_F(BatchPipelineTest, UsesLz4AndSendsTheRestRawWhileTheCoresAreTheLimit) {
   EXPECT_GT(std::ranges::count(levels_, CompressionLevel::kLow), 0.9 * levels_.size());
 }
 
+TEST_F(BatchPipelineTest, KeepsZstdThroughAShortageOfCoresThatTheReadyBatchesCover) {
+  constexpr size_t kShortageStart = 100;
+  constexpr size_t kShortageEnd = kShortageStart + BatchPipeline::kMaxDepth - 4;
+  Start();
+  const std::set<PageIndex> pages = RunRound([this](size_t batch_count) {
+    if (batch_count < kShortageStart || batch_count >= kShortageEnd) FinishCompressions(SIZE_MAX);
+  });
+  EXPECT_EQ(pages.size(), kPageCount - kBatchPages);
+  EXPECT_EQ(std::ranges::count(levels_, CompressionLevel::kLow), 0);
+}
+
 TEST_F(BatchPipelineTest, RoundEndsThoughNoCompressionDoes) {
   Start();
   EXPECT_THAT(RunRound([](size_t /*count*/) {}), testing::IsEmpty());

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "system/yield.h"
 
 namespace cutover {
 namespace {
@@ -86,7 +87,7 @@ void EventLoop::Stop() {
 size_t EventLoop::PollForEvents(TimePoint deadline, std::span<epoll_event> events) {
   while (posted_tasks_.IsEmpty() && Now() < std::min(deadline, poll_end_)) {
     if (const size_t count = WaitForEvents(TimePoint(), events); count > 0) return count;
-    std::this_thread::yield();
+    TryYieldCore();
   }
   return 0;
 }

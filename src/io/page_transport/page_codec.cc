@@ -14,10 +14,10 @@
 namespace cutover {
 namespace {
 
-// Higher levels double the CPU time to save 3% of the bytes (journal/page-compression.md).
+// Level 3 takes half as much CPU time again to save 3% of the bytes (journal/page-compression.md).
 constexpr int kLz4Acceleration = 4;
 constexpr int kMediumZstdLevel = 1;
-constexpr int kHighZstdLevel = 3;
+constexpr int kHighZstdLevel = 2;
 // A smaller saving than this part is not worth the destination's CPU time.
 constexpr size_t kMinSavingDivisor = 16;
 constexpr size_t kSampleBytes = 64;

@@ -7,6 +7,7 @@
 #include "base/allowed_cores.h"
 #include "event_loop/create_thread.h"
 #include "memory/memory_limits.h"
+#include "system/yield.h"
 
 namespace cutover {
 namespace {
@@ -23,7 +24,7 @@ bool PageCompressor::Slot::TryRelease() {
 PageCompressor::PageCompressor(TimerQueue& timers, MemoryAccount& account)
     : account_(account), free_timer_(timers, [this] { FreeUnusedMemory(); }) {
   while (workers_.size() < std::min<size_t>(CountAllowedCores(), kMaxThreadCount)) {
-    workers_.push_back(std::make_unique<Worker>());
+    workers_.push_back(std::make_unique<Worker>(cores_));
   }
 }
 
@@ -37,6 +38,8 @@ PageCompressor::~PageCompressor() {
     ++worker->task_count;
     worker->task_count.notify_one();
     worker->thread.join();
+    // The thread may have stopped before it ran its last tasks.
+    while (--worker->task_count > 0) EndIdleWork();
   }
 }
 
@@ -79,7 +82,7 @@ bool PageCompressor::StartThread(Worker& worker) {
   if (worker.thread.joinable()) return true;
   if (!CheckAddressSpaceForThread().ok()) return false;
   try {
-    worker.thread = CreateThread("compress", ThreadPriority::kIdle, cores_,
+    worker.thread = CreateThread("compress", ThreadPriority::kIdle, worker.cores,
                                  [this, &worker] { RunThread(worker); });
     return true;
   } catch (const std::system_error&) {
@@ -87,11 +90,24 @@ bool PageCompressor::StartThread(Worker& worker) {
   }
 }
 
+// Linux takes a core that runs an idle thread for a free one. If every worker could use the host
+// thread's core, it would wake several of them there (journal/page-compression.md).
+void PageCompressor::AddWorkerOnHostCore() {
+  if (has_worker_on_host_core_ || workers_.size() == kMaxThreadCount) return;
+  const CoreSet host_cores = CoreSet::GetCurrent();
+  // Otherwise the host's thread has no core of its own, and the others may belong to other hosts.
+  if (host_cores.ListCores().size() != 1 || (host_cores - cores_).ListCores().empty()) return;
+  workers_.push_back(std::make_unique<Worker>(host_cores));
+  has_worker_on_host_core_ = true;
+}
+
 void PageCompressor::WakeWorker() {
+  if (workers_.back()->is_awake) AddWorkerOnHostCore();
   for (const std::unique_ptr<Worker>& worker : workers_) {
     if (worker->is_awake) continue;
     if (!PrepareWorker(*worker)) return;
     if (worker->is_awake.exchange(true)) continue;
+    BeginIdleWork();
     ++worker->task_count;
     worker->task_count.notify_one();
     return;
@@ -120,6 +136,7 @@ void PageCompressor::FreeUnusedMemory() {
 void PageCompressor::RunThread(Worker& worker) {
   for (worker.task_count.wait(0); !is_stopping_; worker.task_count.wait(0)) {
     RunWorker(worker);
+    EndIdleWork();
     --worker.task_count;
   }
 }

@@ -17,6 +17,8 @@ namespace cutover {
 // Runs compressions in order, on threads that get only idle cores. Such a thread may lose its core
 // for a long time, so it shares no lock with the host's thread, which makes every call and owns all
 // memory. That memory is charged to the account, and freed soon after the last compression.
+//
+// If the host's thread is pinned to a core of its own, one more thread uses that core's idle time.
 class PageCompressor {
  public:
   static constexpr size_t kSlotCount = 96;
@@ -44,6 +46,9 @@ class PageCompressor {
 
   // Its thread waits on `task_count`. An event loop would hold two descriptors even if never used.
   struct Worker {
+    explicit Worker(const CoreSet& allowed_cores) : cores(allowed_cores) {}
+
+    CoreSet cores;
     // It is the thread's while `task_count` is above 0.
     std::optional<PageEncoder> encoder;
     std::atomic<uint32_t> task_count = 0;
@@ -55,6 +60,7 @@ class PageCompressor {
   // Returns false if the account or the system refuses it what it needs.
   bool PrepareWorker(Worker& worker);
   bool StartThread(Worker& worker);
+  void AddWorkerOnHostCore();
   void WakeWorker();
   void FreeUnusedMemory();
 
@@ -65,6 +71,7 @@ class PageCompressor {
 
   MemoryAccount& account_;
   CoreSet cores_ = CoreSet::GetCurrent();
+  bool has_worker_on_host_core_ = false;
   std::atomic<bool> is_stopping_ = false;
   Timer free_timer_;
   std::array<Slot, kSlotCount> slots_;

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <fstream>
-#include <thread>
 #include <utility>
+
+#include "system/yield.h"
 
 namespace cutover {
 namespace {
@@ -35,7 +36,7 @@ void ContentionMonitor::AddSample(const SchedulerStatistics& statistics) {
 
 void ContentionMonitor::YieldUnlessContended() {
   Update(SteadyClock().Now());
-  if (!IsContended()) std::this_thread::yield();
+  if (!IsContended()) TryYieldCore();
 }
 
 }  // namespace cutover

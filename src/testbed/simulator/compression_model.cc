@@ -16,7 +16,7 @@ namespace {
 
 constexpr PageIndex kSampleBatchCount = 55;
 // By CompressionLevel.
-constexpr std::array kSecondsPerGib = {2.7, 5.8, 10.1};
+constexpr std::array kSecondsPerGib = {2.7, 5.8, 7.2};
 
 double MeasureRatio(const MemoryCorpus& corpus, CompressionLevel level) {
   const std::shared_ptr<GuestMemory> memory =
