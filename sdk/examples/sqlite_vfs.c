@@ -10,7 +10,9 @@
 
 // As an operating system does, it caches an open file's blocks, reads ahead, and keeps written
 // blocks until a sync. A disk on another host then costs one round trip for each batch of requests.
-#define DATABASE_CACHE_BLOCKS 512
+//
+// Twice SQLite's own cache, whose misses a smaller one would mostly repeat.
+#define DATABASE_CACHE_BLOCKS 1024
 #define JOURNAL_CACHE_BLOCKS 32
 
 typedef struct {

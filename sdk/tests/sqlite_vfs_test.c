@@ -8,7 +8,7 @@
 #include "block_frontend.h"
 #include "require.h"
 
-enum { DISK_BLOCK_COUNT = 4096, FILE_BLOCK_COUNT = 1200, MAX_ACCESS_BYTES = 3 * BLOCK_BYTES };
+enum { DISK_BLOCK_COUNT = 4096, FILE_BLOCK_COUNT = 1800, MAX_ACCESS_BYTES = 3 * BLOCK_BYTES };
 
 static block_page disk[DISK_BLOCK_COUNT], data_pages[SQLITE_BLOCK_DEPTH];
 static block_request requests[SQLITE_BLOCK_DEPTH];
