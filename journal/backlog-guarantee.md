@@ -67,6 +67,24 @@ On kernel queues, `tools/fabric.py` ran `rack_fault_test.cc`'s fleet with a drai
 | Half of the packets lost, two seeds | 4.3, 4.4 | 9.2, 17 | 385, 359 |
 | Loss of power, two seeds | 4.2, 4.3 | 20, 11 | the same |
 
+## After the pages learned to pause
+
+The same large case, seeds 1 to 20. The wait of 0.8 s under loss was gone before this work, probably since e88f435a stopped slowing a moving VM's peers for loss toward its destination.
+
+| in ms | untouched p99.9; seeds within 10 | untouched maximum; seeds within 50 | healthy maximum; seeds within 200 |
+| --- | --- | --- | --- |
+| Partition, at 62583d35 | 8.1 to 28; 11 | 20 to 86; 19 | 197 to 1,196; 2 |
+| With a [small first window](page-pacing.md#a-base-round-trip-inside-a-queue) | 7.5 to 22; 9 | 16 to 61; 19 | 193 to 742; 1 |
+| **And a [pause](page-pacing.md#a-pause-at-a-sudden-queue)** | 6.8 to 9.6; 20 | 16 to 40; 20 | 211 to 451; 0 |
+| Half of the packets lost, at 62583d35 | 4.5 to 12; 19 | 16 to 40; 20 | 128 to 1,505; 1 |
+| **With both** | 4.4 to 5.0; 20 | 16 to 40; 20 | 275 to 1,302; 0 |
+
+Fewer VMs had moved by the runs' end: 82 against 91 after the partition, and 85 against 97 under loss, with a range of 48 to 119 between seeds. Six further seeds of the loss moved 95 against 94, and 9.8 against 9.7 GiB, so that may be chance. I did not trace it.
+
+The last column is bound by the link. Whatever the order of service, the last stream ends its backlog after all backlogs' bytes over the link's rate, and a call that was issued at the partition's end waits that long in it.
+In the large case that is 1.2 GB, or 1 s. In `rack_fault_test.cc`, a count of each queue's bytes in three seeds showed the rack's downlink at 91 to 100% from the first 20 ms, and then the backend's own link, with no gap for the 600 ms that I examined.
+About 45 MB of that exceeded the ordinary load, which is 0.36 s of the link. The longest new call read 0.26 to 0.28 s, since the workload charges a deferred call to the oldest of its channel. Only a call that overtakes its stream could be faster.
+
 ## Twice a link's capacity
 
 Bursts of 1 s offer about twice a receiver's link to six VMs, from 2 to 8 backends, with buffers of 4 MiB. The figures are the same before and after, within a tenth, but for the quiet VMs' maximum.

@@ -228,3 +228,30 @@ A switchover at 25 ms takes about 110 ms by itself. With 32 sources of 1 Gbit/s 
 
 The cost is paid once for each path. On loopback, the first 256 MiB took 61 to 78 ms in place of 53 to 102 (medians 75 and 63, six alternating runs).
 With `--noise 500us` and `1ms`, six sources of 1 Gbit/s took 4.51 and 6.71 s in place of 4.32 and 6.20 (means of 32 seeds). With 60 ms of jitter a drain took 8.1 s in place of 7.7, and its longest send 252 ms in place of 312 (24 seeds).
+
+## A pause at a sudden queue
+
+When a rack returned from a partition, [untouched streams](backlog-guarantee.md#after-the-pages-learned-to-pause) missed their p99.9 in about half of the seeds. In the seed that was traced, all but 5 of the 9,874 slow operations ended within one interval of 20 ms.
+The returning traffic met pages on the drained rack's uplink, and the queue was full 17 ms later. By then the sources had lowered their rates by 30%, since the first three decreases do not compound and each takes a round.
+
+Pages now also stop for twice the queue's excess over the target plus 0.4 ms. The rate's rules are unchanged. Bursts of three times the channels' load meet a drain at 10 Gbit/s in the first column. The others are drains with no burst.
+Each cell is the median over four seeds of the longest send, in ms. The variants were measured on a prototype that charged the pause to the token bucket.
+
+| pause | bursts; their p99 | 12 sources of 1 Gbit/s behind as much | 16 of 200 Mbit/s behind 400 |
+| --- | --- | --- | --- |
+| None | 29; 14.6 | 12 | 47 |
+| Twice the excess, with each decrease | 20; 5.4 | 19 | 75 |
+| The excess, with each probe | 9; 3.4 | 51 | 110 |
+| Twice the excess, with each probe | 4; 3.1 | 68 | 116 |
+| The same, only in a queue's first 20 ms and with under 1 ms of noise | 4; 3.1 | 12 | 45 |
+| **As built, where a pause also ends by then** (six seeds) | 8; 3.2 | 12 | 46 |
+
+An unbounded pause probably hands the link to the sources whose base round trip includes the queue. The bound on noise keeps hosts that are often descheduled from pausing.
+At 1 Gbit/s no variant helped by much: bursts still wait 25 ms, and about 160 behind 400 KiB.
+
+The drain of the partition's fleet with no fault and fewer notifications took 12.4 s, against 12.3 before this section and the last (means of six seeds). On kernel queues, four sources moved 3 GiB in alternating runs:
+
+| s | before both sections | after |
+| --- | --- | --- |
+| Through an uplink of 10 Gbit/s | 3.23, 3.04, 3.02 | 3.07, 2.97, 3.06 |
+| On links of 2.5 Gbit/s | 2.99, 3.03 | 3.03, 3.01 |

@@ -18,6 +18,10 @@ constexpr Duration kDrainTime = 2ms;
 // Batches that are already queued keep their pace, and the probes lag behind them. So a queue may
 // outlast a sufficient decrease by this many rounds.
 constexpr int kResponseRounds = 3;
+// Senders that probe for capacity stay within this much of the target.
+constexpr Duration kMinPauseExcess = 400us;
+// A queue that pauses do not end in this time is held by senders that do not see it.
+constexpr Duration kMaxPauseTime = 20ms;
 // The share of a decrease that remains once the queue has drained.
 constexpr double kLastingShare = 0.57;
 // A round adds at least the geometric mean of this and the rate. Slower senders so gain more in
@@ -76,6 +80,7 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
   const bool competes = foreign_delay_ > kTargetDelay && rate_ < required_rate_ / kUsedFraction &&
                         !are_channels_congested;
   const bool has_queue = !competes && (signal.queue_delay > GetTargetDelay(signal) || has_loss);
+  if (has_queue) PauseForQueue(signal, now);
   if (signal.start_time < round_start_ && (!has_queue || episode_)) return false;
   recent_bytes_ += round_bytes_ - (recent_bytes_ / kAveragedRounds);
   recent_seconds_ += ToSeconds(now - round_start_) - (recent_seconds_ / kAveragedRounds);
@@ -127,6 +132,15 @@ void RateController::IncreaseRate(double weight) {
   const double surplus = std::max(rate_ - safe_rate_ / kUsedFraction, 0.0) / 4;
   const double step = std::sqrt(rate_ * weight * kIncreaseBytesPerSecond);
   rate_ += IsInSlowStart() ? rate_ : ((distance + surplus) * std::min(weight, 1.0)) + step;
+}
+
+// Channels that rise at once overflow a buffer before several decreases have made room for them.
+// They take a part of the link, so the queue needs more than its own delay to drain.
+void RateController::PauseForQueue(const QueueSignal& signal, TimePoint now) {
+  const Duration excess = signal.queue_delay - GetTargetDelay(signal) - kMinPauseExcess;
+  if (excess <= Duration::zero() || signal.noise > kMaxQuietNoise) return;
+  pause_end_ =
+      std::min(now + (2 * excess), (episode_ ? episode_->start_time : now) + kMaxPauseTime);
 }
 
 bool RateController::OnQueue(const QueueSignal& signal, bool are_channels_congested,

@@ -12,6 +12,7 @@ namespace cutover {
 //
 // - A lost probe, or a queue above the target, lowers the rate, unless that queue is already
 //   draining. Afterwards it returns to a little below what the busy path delivered.
+// - A sudden long queue on a quiet path also pauses the sender, since a decrease takes rounds.
 // - Otherwise a rate that was used grows: slowly near the rate that last caused a queue, and
 //   faster with its distance from that.
 // - A full window on an empty path means that a host has paused. The rate may then exceed what is
@@ -35,6 +36,8 @@ class RateController {
   bool IsLimiting() const;
   // How much of a queue it attributes to other senders.
   Duration GetForeignDelay() const { return foreign_delay_; }
+  // No paced batch should start before this time.
+  TimePoint GetPauseEnd() const { return pause_end_; }
 
   void AddDeliveredBytes(double size_bytes) { round_bytes_ += size_bytes; }
   // Notes that the path has not delivered what the rate allowed.
@@ -71,6 +74,7 @@ class RateController {
   double GetAverageDeliveryRate() const;
   double GetWeight(const QueueSignal& signal) const;
   void IncreaseRate(double weight);
+  void PauseForQueue(const QueueSignal& signal, TimePoint now);
   bool OnQueue(const QueueSignal& signal, bool are_channels_congested, TimePoint now);
   void DecreaseRate(const QueueSignal& signal, TimePoint now);
   void RaiseSafeRateToDelivered(TimePoint now);
@@ -92,6 +96,7 @@ class RateController {
   TimePoint round_start_;
   // A probe that was sent before this and lost calls for no further response.
   TimePoint last_response_time_;
+  TimePoint pause_end_ = TimePoint::min();
   double round_bytes_ = 0;
   // Decaying sums over the last rounds.
   double recent_bytes_ = 0;

@@ -170,6 +170,26 @@ TEST_F(RateControllerTest, AnotherSendersStandingQueueDoesNotStarveIt) {
   EXPECT_GT(RunFor(5s).utilization, 0.4);
 }
 
+TEST_F(RateControllerTest, SuddenQueuePausesTheSenderForALimitedTime) {
+  RunFor(1s);
+  const RateController& controller = senders_[0].controller;
+  EXPECT_LT(controller.GetPauseEnd(), now_ - 500ms);
+  foreign_delay_ = 3ms;
+  RunFor(5ms);
+  EXPECT_GT(controller.GetPauseEnd(), now_);
+  RunFor(20ms);
+  EXPECT_LE(controller.GetPauseEnd(), now_);
+}
+
+TEST_F(RateControllerTest, NoisyPathDoesNotPauseTheSender) {
+  jitter_ = 3ms;
+  RunFor(1s);
+  foreign_delay_ = 10ms;
+  RunFor(10ms);
+  EXPECT_TRUE(senders_[0].controller.HasQueue());
+  EXPECT_LT(senders_[0].controller.GetPauseEnd(), now_);
+}
+
 TEST_F(RateControllerTest, LongQueueMustStandLongerToCountAsForeign) {
   RunFor(1s);
   foreign_delay_ = 30ms;

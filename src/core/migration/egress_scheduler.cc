@@ -368,9 +368,11 @@ TimePoint EgressScheduler::GetBatchTime(Path& path, Duration window_time) {
     regulator_->OnWindowFull(path.controller);
     return kNever;
   }
-  return regulator_->GetSendTime({.host = host_.all_bytes.GetIdleTime(),
-                                  .path = path.all_bytes.GetIdleTime(),
-                                  .has_operator_limit = transport_.GetBandwidthLimit() > 0});
+  const TimePoint send_time =
+      regulator_->GetSendTime({.host = host_.all_bytes.GetIdleTime(),
+                               .path = path.all_bytes.GetIdleTime(),
+                               .has_operator_limit = transport_.GetBandwidthLimit() > 0});
+  return std::max({send_time, host_.controller.GetPauseEnd(), path.controller.GetPauseEnd()});
 }
 
 v1::Bottleneck EgressScheduler::FindBottleneck(const Flow& flow, TimePoint send_time) {

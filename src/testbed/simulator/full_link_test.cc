@@ -1,4 +1,5 @@
-// Channel traffic rises suddenly on a link of 1 Gbit/s. All times are virtual.
+// Channel traffic rises suddenly on a link. All times are virtual.
+#include <absl/strings/substitute.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -8,18 +9,18 @@
 namespace cutover::simulator {
 namespace {
 
-// Without the drain, no operation takes over 1 ms.
-constexpr std::string_view kBurstScenario = R"(
+// Without the drain, no operation takes over 1 ms at 1 Gbit/s.
+constexpr const char* kBurstScenario = R"(
 name = "burst"
 timeout = "60s"
 steps = [{ action = "drain", racks = [0] }]
-cluster = { racks = 2, hosts_per_rack = 4, backend_hosts = 2, round_trip = "300us", host_rate = "1Gbit/s", uplink_rate = "1Gbit/s" }
+cluster = { racks = 2, hosts_per_rack = 4, backend_hosts = 2, round_trip = "300us", host_rate = "$0Gbit/s", uplink_rate = "$0Gbit/s" }
 backends = { count = 2 }
 [[guests]]
 name = "moving"
 racks = [0]
 per_host = 2
-memory = "24MiB"
+memory = "$1MiB"
 backend_channels = 0
 sibling_channels = 0
 [[guests]]
@@ -30,7 +31,7 @@ memory = "1MiB"
 sibling_channels = 0
 [traffic]
 notifications_per_host = 2000
-grant_writes_per_host = 2000
+grant_writes_per_host = $2
 grant_write_bytes = [2048, 4096]
 ring_requests_per_host = 0
 rebinds_per_host = 0
@@ -82,9 +83,19 @@ Report SimulateScenario(std::string_view text) {
   return Simulate(ParseScenario(text, "full-link.toml").value(), {}).value();
 }
 
-// An open bug: the queue grows faster than the pages yield.
+Report SimulateBursts(int gigabits) {
+  return SimulateScenario(
+      absl::Substitute(kBurstScenario, gigabits, 24 * gigabits, 2000 * gigabits));
+}
+
+// The buffer holds 3.4 ms.
+TEST(FullLinkTest, PagesPauseBeforeABurstOverflowsTheBuffer) {
+  EXPECT_LT(SimulateBursts(10).peer_latency_ms.p99, 5);
+}
+
+// An open bug: on this slower link the queue still grows faster than the pages yield.
 TEST(FullLinkTest, BurstWaitsBehindPages) {
-  const double max_latency_ms = SimulateScenario(kBurstScenario).peer_latency_ms.max;
+  const double max_latency_ms = SimulateBursts(1).peer_latency_ms.max;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 10), "max_latency_ms");
   EXPECT_LT(max_latency_ms, 200);
 }
