@@ -151,6 +151,6 @@ Commit 94a2ea9b and 0.6.0 with LTO, in three alternating passes on 32 EPYC cores
 | `heavy-precopy` | 0.6.0 | 8.32, 8.13, 8.28 | 2.2, 1.7, 2.0 | 4.3, 2.5, 4.0 | 8.5, 7.9, 3.4 | 9, 9, 4 |
 | | new | 7.97, 8.00, 7.95 | 2.3, 1.7, 1.5 | 6.4, 4.0, 3.6 | 5.6, 3.1, 4.9 | 12, 4, 6 |
 
-`fabric-rack`'s median stall is still a quarter above 0.6.0's. Switching off compression, the I/O threads or the page controller's new rules, one at a time, did not show a cause within that machine's noise.
+`fabric-rack`'s median stall is still a quarter above 0.6.0's. Switching off compression, the I/O threads or the page controller's new rules, one at a time, did not show a cause within that machine's noise. [Smaller runs](page-pacing.md#the-queue-of-a-fuller-link) later traced a part of it to the fuller link.
 
 In the same passes SQLite made 3,864, 4,334 and 4,841 transactions a second beside its disk, and 1,021, 1,309 and 1,318 across loopback. That is 0.26 to 0.30, against an aim of a third.

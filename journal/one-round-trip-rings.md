@@ -64,3 +64,25 @@ With the same VFS the target of a third is missed: a request takes 22 µs across
 [One run](line-rate.md#synchronous-calls-on-a-shared-core) of the block example had half the rate of 0.6.0. With compilers on the same cores, six alternating runs gave 27,000 to 104,000 for 0.6.0 itself, and 30,000 to 50,000 for 202f3edd.
 The slow runs have a p99 of 4 to 9 ms, about one or two scheduler ticks, and undisturbed ones 0.4 ms: one of the four polling threads loses its core. Making the loop's `sched_yield` a no-op did not remove that tail.
 With the cores idle, six more gave 128,000 to 152,000 for 0.6.0 and 131,000 to 156,000 for 202f3edd. So there is no regression, and a disturbed run is the likely cause.
+
+## The round trips of a transaction
+
+SQLite kept 0.26 to 0.30 of its rate across loopback on EPYC. A mock disk counted the requests of a transaction, with its hundredth of the writer's check: 18 writes and 12.6 reads, in 16.4 round trips.
+Each read was a round trip of its own. Two read a block that the transaction or the one before had just written, and the others belonged to the check.
+
+A trace showed almost no wake-up to remove: both loops and both guests poll, and the backend's guest slept about 50 times in 0.2 s, under tracing. Apart from that polling, the loops' profile is copies and encryption.
+So the example's VFS got a cache, which a close empties, and reads 16 blocks at once. The check still reads every block from the disk. **That changes the workload, and not the path**: a lone request keeps 0.30 of its local rate, as before.
+
+| four alternating runs, `dev` preset | reads; round trips | across loopback, a second | ratio |
+| --- | --- | --- | --- |
+| No cache (three runs of another series) | 12.6; 16.4 | 1,809, 1,485, 1,752 | 0.35, 0.32, 0.35 |
+| 512 blocks | 9.5; 3.6 | 3,073, 2,769, 2,843, 3,066 | 0.37, 0.37, 0.37, 0.36 |
+| **1,024 blocks** | 5.7; 3.4 | 3,380, 3,474, 3,119, 3,436 | 0.42, 0.48, 0.40, 0.40 |
+| And a block is sent once it is complete ([patch](one-round-trip-rings-write-behind.patch) for 3d12ec9a) | the same | 3,392, 3,663, 3,965, 3,357 | 0.41, 0.42, 0.50, 0.41 |
+| 1,024 blocks, and the slice waits 20 µs for an answer | the same | 3,197, 3,162, 3,679, 3,148 | 0.40, 0.38, 0.37, 0.37 |
+
+The writer's database has 565 blocks, so it fits the chosen cache. A larger one would be nearer the second row.
+With the release build's daemon, three alternating runs gave 0.38, 0.44 and 0.42 at 3,131 to 4,018 a second, against 0.37, 0.35 and 0.38 at 2,022 to 2,165. EPYC was not measured again.
+
+I expected a ratio of 0.5, but the local rate rose by 60% too. With 512 blocks, a transaction across loopback spent 62 µs computing, 68 on the journal, 23 on its header, 60 on the database and 60 on reads; on one host the last four were 16, 7, 14 and 17.
+A further block in a batch costs about 5 µs against 1.3, because the sender copies, encrypts and sends a batch before the receiver starts on it. That is what stands in the way.

@@ -255,3 +255,32 @@ The drain of the partition's fleet with no fault and fewer notifications took 12
 | --- | --- | --- |
 | Through an uplink of 10 Gbit/s | 3.23, 3.04, 3.02 | 3.07, 2.97, 3.06 |
 | On links of 2.5 Gbit/s | 2.99, 3.03 | 3.03, 3.01 |
+
+## The queue of a fuller link
+
+At full size, `fabric-rack`'s stall p50 is 1.7 ms against 1.35 in 0.6.0, and its drain 5.7 s against 6.0. The stall is the longest operation up to 100 ms after the resume, so it also samples the queue of the next guest's copy.
+These smaller versions ran on 12 cores of a busy Xeon VM, with the release builds of 62583d35 and 0.6.0 alternating. Times are in ms.
+
+| version of the scenario | stall p50 | in 0.6.0 | blackout p50 | in 0.6.0 |
+| --- | --- | --- | --- | --- |
+| The simulator, all ten hosts, 16 guests a host | 0.99 | 1.04 | 0.26 | 0.26 |
+| All ten hosts, a core each, 1.5 Gbit/s | 1.20, 1.04, 1.09 | 1.03, 1.12, 1.16 | 0.52, 0.43, 0.50 | 0.46, 0.48, 0.52 |
+| **One source and one destination with three cores each, two backends, 10 Gbit/s** | 0.65, 0.76, 0.75, 0.76 | 0.66, 0.69, 0.63, 0.66 | 0.34, 0.38, 0.42, 0.43 | 0.39, 0.44, 0.36, 0.43 |
+| The same with `fabric-heavy-traffic`'s load | 1.03, 1.27, 1.18 | 1.06, 1.17, 1.22 | 0.30, 0.49, 0.48 | 0.46, 0.47, 0.51 |
+| `quarter-rack` with four sources, on loopback | 0.91, 0.90, 0.92 | 0.94, 0.94, 0.91 | 0.42, 0.44, 0.44 | 0.44, 0.44, 0.44 |
+
+Only the third row differs, by 0.1 ms, and not in its blackout. Both versions had as many attempts in flight. So the handoff, FINAL's size and the batch interval do not explain it.
+In that row, `tc -s qdisc` sampled the source's queue about 500 times a run, which the machine's noise disturbs much less than a stall. The last three rows, and two runs of the second, have the `dev` preset.
+
+| rule | runs | use of the link | samples with a queue | p90 of the queue, KiB |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | 4 | 0.74 to 0.89 | 11 to 14% | 66 |
+| 0.7.0 | 6 | 0.88 to 0.91 | 22 to 25% | 199 to 267 |
+| With 0.6.0's decrease of 14% | 2 | 0.82, 0.83 | 12, 11% | 66 |
+| With decreases that compound | 2 | 0.90, 0.84 | 19, 13% | 133 |
+| With both, and a safe rate that does not follow delivery | 2 | 0.81, 0.78 | 9, 10% | 0 |
+
+The [decrease of 4%](#a-fuller-link) is the cause of the queue: with 14%, both the queue and the use of the link are 0.6.0's. The 135 KiB more are 0.11 ms at 10 Gbit/s, which matches the stall's rise.
+It stays, since the drain took 3.8 s with it and 4.2 s without. Two runs did not resolve that switch's effect on the stall itself (0.66 and 0.63 against 0.59 and 0.68).
+
+This accounts for a third of the full-size difference. There, sources also share the destinations' queues, which may be the rest. That was not measured, and the longer blackout p99 was not reproduced.

@@ -39,3 +39,24 @@ The VM was not quiet: it waited for its host for 0.1 to 23 s in each pass, with 
 
 The warm-up pair of the first row took 530 and 3,659 ms. The median falls to a third, but the ranges overlap and no run meets the target of 20 ms: the backend's loop has little time to spare for a backlog.
 The median blackout is 2 to 4 ms longer, which is within the ranges.
+
+## Two further causes
+
+A trace of each round, and of the longest operation in each millisecond, on 12 Xeon cores of a busy VM.
+
+**The next limit came late.** The first limit is a quarter of the logs. From 8 MB on, that leaves more than FINAL can carry, so a second is needed. It waited for a pass of the logs' former size, at about 1 MB a round,
+although acknowledgments had removed most of them. A pass now ends once the current size has been sent. `BusySenderTest.PassEndsEarlyIfAcknowledgmentsShrinkTheLogs` takes 181 ms without that, and 135 with it.
+
+**The destination's I/O threads started late.** Their window of 3 ms for bulk traffic also needed 10 ms without a sleep. They now start 6 to 12 ms after the end of the paused round, against 13 to 16. The longest operation's gain from that alone was within the noise.
+
+| 12 alternating runs, all with the early threads | median, ms | runs with the limit for over two rounds | their rounds | their longest operation |
+| --- | --- | --- | --- | --- |
+| Before | 17 | 4 | 11 to 15 | 72 to 91 |
+| **The pass ends early** | 17 | 2 | 6 | 33, 45 |
+| Instead, pause for logs of up to four times what FINAL can carry (`DP_MODE` 2) | 11 | 4 | 3 | 25 to 52 |
+
+The pause is faster in the runs that meet the target anyway, and misses it as often. Its cost with a slow receiver is still unmeasured, so it was left out.
+In the simulator, the early end changed none of 18 cases with round trips up to 3 ms. At 5 ms, two cases gained a quarter and two lost 3%. Counting the limit as the size that a pass must improve on gained more in the first two, and lost 12%.
+
+With both fixes, 12 further runs took 8.9 to 24 ms with a median of 12, against 9.5 to 32 and 13 for the release build of 62583d35. Two of each missed 20 ms, and none of the old build's took 70.
+What stands in the way: the exports of 1 MB a round take the source's spare time, so its logs grow to 7 to 15 MB, and any limit then leaves the guest a backlog that it clears after the move.
