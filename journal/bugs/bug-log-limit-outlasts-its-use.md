@@ -47,7 +47,7 @@ A trace of each round, and of the longest operation in each millisecond, on 12 X
 **The next limit came late.** The first limit is a quarter of the logs. From 8 MB on, that leaves more than FINAL can carry, so a second is needed. It waited for a pass of the logs' former size, at about 1 MB a round,
 although acknowledgments had removed most of them. A pass now ends once the current size has been sent. `BusySenderTest.PassEndsEarlyIfAcknowledgmentsShrinkTheLogs` takes 181 ms without that, and 135 with it.
 
-**The destination's I/O threads started late.** Their window of 3 ms for bulk traffic also needed 10 ms without a sleep. They now start 6 to 12 ms after the end of the paused round, against 13 to 16. The longest operation's gain from that alone was within the noise.
+**The destination's I/O threads started late.** Their window of 3 ms for bulk traffic also needed 10 ms without a sleep. In four runs each, they started 6 to 10 ms after the end of the paused round, against 13 to 16 before. The longest operation's gain from that alone was within the noise.
 
 | 12 alternating runs, all with the early threads | median, ms | runs with the limit for over two rounds | their rounds | their longest operation |
 | --- | --- | --- | --- | --- |
