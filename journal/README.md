@@ -49,6 +49,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | --- | --- |
 | [rack-scheduler](rack-scheduler.md) | A drain's sources are scheduled from one view. Its solver is **superseded** by [plan-edits](plan-edits.md) |
 | [share-attribution](share-attribution.md) | Which bottleneck a queue or a loss belongs to, and which of the scheduler's rules matter |
+| [group-moves](group-moves.md) | The scheduler moves peers together, and finds a slow rack or a lone VM's slow host |
 | [plan-edits](plan-edits.md) | The scheduler edits the sources' plans, and makes room for large VMs; a dry run samples pages |
 | [placement](placement.md) | Packing, pairing and patched hosts |
 | [placement-groups](placement-groups.md) | Peers and affinity groups stay together, and plans make room |
