@@ -361,6 +361,19 @@ the last four cases are `tools/native_benchmark.py` under `cutoverd`.
 | block example across hosts: IOPS | 174,000 (164,000) | | 100,000: met |
 | its longest request across a move, 18 moves | 3.2 (9.4) | no move: 1.7 (4.2) | 10: met |
 
+### Against QEMU on loopback
+
+The rows `qemu-native` and `qemu-tls` ran with version 0.5.0, on an idle VM with 32 Intel Xeon cores and Linux 7.3.
+
+| `single-vm` | GiB/s | CPU s/GiB, both ends | blackout |
+| --- | --- | --- | --- |
+| native | 5.5 (5.4) | 1.48 (1.53) | 1.5 (2.2) |
+| tuned QEMU 10.0.2, with an emulated guest | 3.6 (3.5) | 3.45 (3.56) | 7.3 (8.6) |
+| the gain; each target is 3× | **1.5×** | **2.3×** | 4.8× |
+| in-loop (`qemu-tls`), which is the roofline | 8.8 (7.3) | 1.29 (1.49) | 0.46 (0.51) |
+
+The in-loop roofline is itself 2.3 times QEMU's speed, and spends about a sixth of its time in slow start.
+
 ### Fleets without locality
 
 Each row is one run on 240 machines with 4 to 8 cores, whose tunnelled network has an idle round trip of 3 ms.

@@ -51,7 +51,7 @@ healed link is still noticed within 40 ms. Handshakes use the same rule with the
 Idle links are not entirely silent. A watch on all host records would announce fences without packets, but not a VM that left unseen and was then
 lost. Checks in turn cover both at a constant rate, and the price is time: 47 s with 750 links.
 
-Connecting now costs about the same for each link from 100 to 800 hosts ([figures](../docs/performance.md#fleets-without-locality)).
+Connecting now costs about the same for each link from 100 to 800 hosts ([figures](baseline.md#cost-per-host)).
 
 ## Look-ups
 
