@@ -76,4 +76,6 @@ In the last row each cancel followed the opening, when every host reads its VMs'
 | Ten racks drained, over the limit of 40 s | 1.05 | 1.05 |
 | The busiest host, halfway: links, requests a second, packets a second | 106, 5, 1,291 | 103, 6, 1,226 |
 
+With the final scheduler, one run of the large fleet had its hosts ready in 12.8 s and its VMs created in 36.1 s, and drained in 42.1 s (1.05), with no failed attempt.
+
 Creation is bound by the directory's 12,500 transactions a second. That is 32 s for these VMs alone, and real etcd writes 13,000 to 20,000 such records a second, so a start in 30 s needs fewer keys for each VM. Batches that the simulator charges as one write would only hide that. The planning host alone reads the whole fleet.

@@ -39,7 +39,7 @@ Every command is in all three.
 
 | gap, in the large fleet | cause | change | after |
 | --- | --- | --- | --- |
-| `rollout start --dry-run` had not returned after two minutes, and filled the five cores | It planned 108 drains twice, and each plan copied every group of the fleet several times. No host acknowledged the call, so the CLI kept sending copies to more hosts | First fit on one copy of the fleet settles each host that plainly fits. Only the others get a drain's plan. Rollout and placement calls are [acknowledged](repeated-starts.md#the-host-acknowledges-the-call) | 0.3 s. The two changes were not measured apart |
+| `rollout start --dry-run` had not returned after 100 s, and filled the five cores | It planned 108 drains twice, and each plan copied every group of the fleet several times. No host acknowledged the call, so the CLI kept sending copies to more hosts | First fit on one copy of the fleet settles each host that plainly fits. Only the others get a drain's plan. Rollout and placement calls are [acknowledged](repeated-starts.md#the-host-acknowledges-the-call) | 0.3 s. The two changes were not measured apart |
 | Eight Python clients took about five minutes to create the VMs on named hosts | Past 64 channels a client dropped them all, so most calls began with two TLS handshakes | It keeps 256, and drops the least recently used | Under four minutes, by estimate from the whole run. It was not timed alone |
 
 A fleet too full for first fit still plans its drains twice, and that was not timed.
