@@ -229,6 +229,9 @@ A switchover at 25 ms takes about 110 ms by itself. With 32 sources of 1 Gbit/s 
 The cost is paid once for each path. On loopback, the first 256 MiB took 61 to 78 ms in place of 53 to 102 (medians 75 and 63, six alternating runs).
 With `--noise 500us` and `1ms`, six sources of 1 Gbit/s took 4.51 and 6.71 s in place of 4.32 and 6.20 (means of 32 seeds). With 60 ms of jitter a drain took 8.1 s in place of 7.7, and its longest send 252 ms in place of 312 (24 seeds).
 
+**Open:** with the pause below, and 30 further seeds of each, only the second column exceeded 200 ms, once. With 16 sources behind its 200 Mbit/s, 6 of 10 seeds did, by up to 104 ms.
+In the first case's trace, a source with a base of 17 ms kept 5 MB/s for a second while the others stayed at 1 MiB/s, so that they took its queue for foreign after all. There the first guess does apply. The older links were not tried on 16 such sources.
+
 ## A pause at a sudden queue
 
 When a rack returned from a partition, [untouched streams](backlog-guarantee.md#after-the-pages-learned-to-pause) missed their p99.9 in about half of the seeds. In the seed that was traced, all but 5 of the 9,874 slow operations ended within one interval of 20 ms.
@@ -284,3 +287,5 @@ The [decrease of 4%](#a-fuller-link) is the cause of the queue: with 14%, both t
 It stays, since the drain took 3.8 s with it and 4.2 s without. Two runs did not resolve that switch's effect on the stall itself (0.66 and 0.63 against 0.59 and 0.68).
 
 This accounts for a third of the full-size difference. There, sources also share the destinations' queues, which may be the rest. That was not measured, and the longer blackout p99 was not reproduced.
+
+In one simulated run each, before and after, `three-racks` took 24.8 and 25.0 s, with a longest send of 213 and 139 ms. A rack behind a saturated uplink took 140.2 s in both, and one with two slow destinations 8.8 and 8.7 s.

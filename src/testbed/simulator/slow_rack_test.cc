@@ -98,13 +98,26 @@ INSTANTIATE_TEST_SUITE_P(Racks, SlowRackTest,
                                          SlowRack{"LongPath", 6, 200, 400, 25, 200}),
                          [](const auto& info) { return info.param.name; });
 
-// An open bug: two senders' segments fill the buffer, and channels lose packets.
-TEST(ShallowBufferTest, PagesDelaySendsLongerThanTheBound) {
-  const SlowRack rack{"SixSources", 6, 200, 400, 0, 200};
+// Stops at the first seed that exceeds `rack.max_latency_ms`.
+double FindMaxLatencyMs(const SlowRack& rack, const FabricOptions& fabric = {}) {
   double max_latency_ms = 0;
   for (uint64_t seed = 1; seed <= 32 && max_latency_ms < rack.max_latency_ms; ++seed)
-    max_latency_ms = SimulateDrain(rack, seed, {.queue_bytes = 128 << 10}).peer_latency_ms.max;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, rack.max_latency_ms), "max_latency_ms");
+    max_latency_ms = SimulateDrain(rack, seed, fabric).peer_latency_ms.max;
+  return max_latency_ms;
+}
+
+// An open bug: a source whose base round trip includes the queue keeps that queue, and the others
+// take it for foreign traffic.
+TEST(NarrowUplinkTest, SourcesNearTheirLeastRateDelaySendsLongerThanTheBound) {
+  const double max_latency_ms = FindMaxLatencyMs({"SixteenSources", 16, 100, 200, 0, 200});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 200), "max_latency_ms");
+}
+
+// An open bug: two senders' segments fill the buffer, and channels lose packets.
+TEST(ShallowBufferTest, PagesDelaySendsLongerThanTheBound) {
+  const double max_latency_ms =
+      FindMaxLatencyMs({"SixSources", 6, 200, 400, 0, 200}, {.queue_bytes = 128 << 10});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 200), "max_latency_ms");
 }
 
 }  // namespace
