@@ -219,3 +219,8 @@ and the 94 are the fewest that give each host of the rack its own.
 - The report blamed a destination for the last source in both runs. Commit 496aa0ec changes that rule, and has not run on these machines.
 
 What stands in the way is the CPU of the source that loses half of it, of whose cores 11 to 20% were idle, and then the path's rate, which limits three quarters of the sending time.
+
+## The question for the second trace
+
+Why does a healthy source send at 0.6 to 0.8 of a bare copy: its rate, its window, its page threads, or the holds for handoffs? What does a bare copy reach with several partners, and on a source that
+loses CPU time, and what does it do to the round trip? One machine has neither the tunnel nor the noise. Twenty-four machines are enough: ten sources, ten destinations, three backend hosts and etcd.
