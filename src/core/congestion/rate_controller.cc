@@ -27,6 +27,8 @@ constexpr double kLastingShare = 0.57;
 // A round adds at least the geometric mean of this and the rate. Slower senders so gain more in
 // proportion, and all converge to their shares.
 constexpr double kIncreaseBytesPerSecond = 5000;
+// About how long a round lasts on a noisy path if the sender is on time.
+constexpr Duration kNoisyRoundTime = 20ms;
 // A rate counts as used from this share.
 constexpr double kUsedFraction = 0.75;
 // The same for a rate whose window was full: a host that runs half of the time needs twice the
@@ -91,7 +93,12 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
     if (signal.noise <= kMaxQuietNoise) RaiseSafeRateToDelivered(now);
   } else {
     episode_.reset();
-    if (WasRateUsed(signal, now)) IncreaseRate(GetWeight(signal));
+    const int64_t missed_round_count = signal.noise > kMaxQuietNoise && IsPathEmpty(signal)
+                                           ? round_lateness_ / kNoisyRoundTime
+                                           : 0;
+    for (int64_t step = 0; step <= missed_round_count && WasRateUsed(signal, now); ++step) {
+      IncreaseRate(GetWeight(signal));
+    }
   }
   if (has_loss || has_decreased) last_response_time_ = now;
   foreign_delay_ -= foreign_delay_ / kForeignDecayRounds;
@@ -108,8 +115,11 @@ bool RateController::OnSignal(const QueueSignal& signal, bool are_channels_conge
 bool RateController::WasRateUsed(const QueueSignal& signal, TimePoint now) const {
   if (!was_window_full_)
     return round_bytes_ >= kUsedFraction * rate_ * ToSeconds(now - round_start_);
-  return !signal.is_masked && signal.queue_delay <= GetTargetDelay(signal) / kEmptyPathDivisor &&
-         GetAverageDeliveryRate() >= kPausedUsedFraction * rate_;
+  return IsPathEmpty(signal) && GetAverageDeliveryRate() >= kPausedUsedFraction * rate_;
+}
+
+bool RateController::IsPathEmpty(const QueueSignal& signal) const {
+  return !signal.is_masked && signal.queue_delay <= GetTargetDelay(signal) / kEmptyPathDivisor;
 }
 
 bool RateController::IsLimiting() const {
@@ -234,6 +244,7 @@ Duration RateController::GetTargetDelay(const QueueSignal& signal) const {
 void RateController::StartRound(TimePoint now) {
   round_start_ = now;
   round_bytes_ = 0;
+  round_lateness_ = {};
   was_window_full_ = false;
 }
 

@@ -15,6 +15,8 @@ namespace cutover {
 // - A sudden long queue on a quiet path also pauses the sender, since a decrease takes rounds.
 // - Otherwise a rate that was used grows: slowly near the rate that last caused a queue, and
 //   faster with its distance from that.
+// - A late sender probes less, which lengthens its rounds. On a noisy path that is empty, each
+//   round then makes up for the increases of those that were missed.
 // - A full window on an empty path means that a host has paused. The rate may then exceed what is
 //   delivered, so that the pages make up for the pauses.
 // - Far below the capacity that it has found, a queue is more likely noise, and must last longer.
@@ -42,6 +44,8 @@ class RateController {
   void AddDeliveredBytes(double size_bytes) { round_bytes_ += size_bytes; }
   // Notes that the path has not delivered what the rate allowed.
   void OnWindowFull() { was_window_full_ = true; }
+  // Notes that the sender has run `lateness` after it was due.
+  void AddLateness(Duration lateness) { round_lateness_ += lateness; }
   // Ends slow start, because a queue that may be this bottleneck's has lowered another to `rate`.
   void OnPossibleQueue(double rate);
   // Other senders may have taken the capacity meanwhile.
@@ -71,6 +75,7 @@ class RateController {
   };
 
   bool WasRateUsed(const QueueSignal& signal, TimePoint now) const;
+  bool IsPathEmpty(const QueueSignal& signal) const;
   double GetAverageDeliveryRate() const;
   double GetWeight(const QueueSignal& signal) const;
   void IncreaseRate(double weight);
@@ -98,6 +103,7 @@ class RateController {
   TimePoint last_response_time_;
   TimePoint pause_end_ = TimePoint::min();
   double round_bytes_ = 0;
+  Duration round_lateness_{};
   // Decaying sums over the last rounds.
   double recent_bytes_ = 0;
   double recent_seconds_ = 0;

@@ -197,15 +197,20 @@ void EgressScheduler::Dispatch() {
   dispatch_timer_.StartAt(due_time_);
 }
 
-// A late loop was not idle, so its probes and rates stay valid.
+// A late loop was not idle, so its probes and rates stay valid, and the rates go on growing.
 void EgressScheduler::SkipLateness(TimePoint now) {
   if (now <= due_time_) return;
-  const auto postpone = [now, lateness = std::min(now - due_time_, kStallTime)](TimePoint& time) {
+  const Duration lateness = std::min(now - due_time_, kStallTime);
+  const auto postpone = [now, lateness](TimePoint& time) {
     time = std::min(time + lateness, std::max(time, now));
   };
   postpone(next_probe_time_);
   postpone(host_.last_use_time);
-  for (Path* path : probed_paths_) postpone(path->last_use_time);
+  host_.controller.AddLateness(lateness);
+  for (Path* path : probed_paths_) {
+    postpone(path->last_use_time);
+    path->controller.AddLateness(lateness);
+  }
 }
 
 // Acknowledgments also lag while this host does not run. So the time since the last Dispatch counts

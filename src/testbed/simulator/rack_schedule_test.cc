@@ -97,6 +97,25 @@ guests = [{ name = "idle", racks = [0], per_host = 8, memory = "128MiB", sibling
   EXPECT_EQ(report.migrations.aborted, 0);
 }
 
+TEST(RackScheduleTest, RateOfALateSourceKeepsGrowingOnANoisyPath) {
+  Scenario scenario = ParseScenario(std::string(R"(
+cluster = { racks = 2, hosts_per_rack = 1, backend_hosts = 0 }
+hosts = [{ hosts = ["r0h0"], stolen_fraction = 0.45 }]
+guests = [{ name = "idle", racks = [0], per_host = 8, memory = "256MiB", sibling_channels = 0 }])") +
+                                        kQuietDrainOfRackZero,
+                                    "test")
+                          .value();
+  constexpr uint64_t kSeedCount = 8;
+  double total_seconds = 0;
+  for (scenario.seed = 1; scenario.seed <= kSeedCount; ++scenario.seed) {
+    total_seconds += Simulate(scenario, {.fabric = {.host_rate = 5 * kGigabit / 2, .noise = 4ms}})
+                         .value()
+                         .drain_seconds;
+  }
+  // It is 22 s, and 34 s if a round that lateness has lengthened increases the rate only once.
+  EXPECT_LT(total_seconds / kSeedCount, 28);
+}
+
 TEST(RackScheduleTest, SourceOfASlowDestinationSpreadsOverTheOthers) {
   const Report report =
       SimulateDrain(R"(
