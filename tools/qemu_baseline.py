@@ -296,10 +296,9 @@ def create_hosts(host_rate: str | None) -> tuple[Host, Host]:
     if host_rate is None:
         return Host(), Host()
     fabric.isolate_process()
-    addresses = fabric.Fabric(argparse.Namespace(
-        host_rate=host_rate, uplink_rate=None, slow=[], buffer="4mb", mtu=1500,
-        congestion_control="cubic",
-    )).build_topology({"hosts_per_rack": 1, "backend_hosts": 0})
+    # The parser supplies the other options' defaults. The scenario is not read.
+    options = fabric.parse_options(["--host-rate", host_rate, os.devnull])
+    addresses = fabric.Fabric(options).build_topology({"hosts_per_rack": 1, "backend_hosts": 0})
     cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
     source, destination = (
         Host(addresses[name], ("ip", "netns", "exec", name, "taskset", "-c", ",".join(share)))
