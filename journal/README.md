@@ -39,6 +39,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [page-compression](page-compression.md) | First copies are compressed on idle cores, and untouched memory is skipped |
 | [changed-blocks](changed-blocks.md) | Later copies carry only the blocks whose hash has changed |
 | [page-pacing](page-pacing.md) | Pages are paced so that they build no queue, also on hosts that pause |
+| [late-hosts](late-hosts.md) | Why a source sends less than a bare copy on real machines, and how the rate of a host that loses CPU time grows |
 | [first-touch](first-touch.md) | The cost of a destination's first store to a page |
 | [copy-interference](copy-interference.md) | How a copy delays the host loop |
 | [cipher](cipher.md) | AES-GCM with vector instructions under Debian's OpenSSL |

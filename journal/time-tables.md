@@ -224,3 +224,12 @@ What stands in the way is the CPU of the source that loses half of it, of whose 
 
 Why does a healthy source send at 0.6 to 0.8 of a bare copy: its rate, its window, its page threads, or the holds for handoffs? What does a bare copy reach with several partners, and on a source that
 loses CPU time, and what does it do to the round trip? One machine has neither the tunnel nor the noise. Twenty-four machines are enough: ten sources, ten destinations, three backend hosts and etcd.
+
+[late-hosts.md](late-hosts.md) has the answer.
+
+## The questions for the final runs
+
+On the 94 machines: what is the final code's table with random bytes and with real memory, now that a late source's rate grows faster? Do P1 to P4 hold, and what does it cost, when a quarter of the destinations die at the peak?
+The 94 are the fewest that give each host of the rack its own.
+
+At full size: does the final code still leave a stream 41 s behind, as 202f3edd did, and what is its table? That backlog has appeared only on the 256 machines, which are the fewest that hold 3,200 GiB twice.
