@@ -91,13 +91,28 @@ Those rows have idle guests and no uplinks. The benchmark now has uplinks of 200
 | 2,000, before the fix below | 8 | 5.59 h | 3:05, 5:08, 5:28 | 198, 223, 1,273 s | 1.077 | 82 to 88% |
 | 2,000, after it | 8 | 5.58 h | 3:05, 4:56, 5:27 | 198, 220, 593 s | 1.076 | 75 to 89% |
 
-Each row is one run, and no run exceeded its budget. 2,000 hosts take 21 minutes on one core. They miss the target of 5.5 h. Of their attempts, 867 and 813 failed, most because the destination was full or had just been cordoned.
+Each row is one run, and no run exceeded its budget. 2,000 hosts take 21 minutes on one core. They missed the target of 5.5 h. Of their attempts, 867 and 813 failed, most because the destination was full or had just been cordoned.
 
 **The drain of 20 minutes.** In the first wave no host has returned, and the holes of a fleet that is 86% full hold no VM of 128 GiB. 24 sources lost the room that their plans had made, and searched for more.
 All searched the fleet's first 128 hosts, so they made the same room, one at a time, and 16 still waited after 15 minutes. A search now begins at the source's own name. Five then waited after 5 minutes, and none after 10.
 
-**What stands in the way of a margin.** The canary's 27 minutes, 16.7 waves of 198 + 840 s, and one copy to fill the last hosts come to 5.3 h. A wave also takes about 30 s more, by estimate four seconds of the driver's polling, which SPEEDUP multiplies by 8.
-The final rebalance takes 7 minutes in place of 3, probably because it runs at most 128 moves at once. Neither was changed.
+**Steps on changes.** A wave also lost about 30 s to the driver's polling, which SPEEDUP multiplies by 8, and the final rebalance ran at most 128 moves at once.
+The driver now watches the usage of each host in progress, and its member record during a health check. A step follows each change, after a pause as long as the last step took.
+The relocation runner is bounded by its requests, 64 in 10 ms, and by two moves on each link. Both changes were measured together, one run each:
+
+| hosts, seed | time (limit 4.59 h) | hosts patched: half, 90%, all | a drain: p50, p90, max | the final rebalance | moves a VM | memory in use at the end |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,000, seed 1, before the [group moves](group-moves.md) | 5.51 h | 3:01, 5:02, 5:22 | 189, 211, 3,289 s | 8 min | 1.076 | 70 to 100% |
+| 2,000, seed 2 | 5.44 h | 3:01, 4:51, 5:21 | 188, 211, 467 s | 5 min | 1.074 | 82 to 88% |
+| 300, seed 1 | 5.38 h | 3:00, 4:46, 5:19 | 188, 209, 298 s | 3 min | 1.076 | 75 to 88% |
+
+With seed 1 the last host returns 5 minutes sooner, which is the watches' gain. The rebalance took 8 minutes against 7, so the guess that the limit of 128 slowed it is not confirmed.
+Why it ended out of balance was not traced; moves that fail in all three plans would explain both.
+
+**What stands in the way of a margin.** The canary's 27 minutes, 16.7 waves of 189 + 840 s, and one copy to fill the last hosts come to 5.3 h. The rest is the partly filled last wave, and the rebalance's later plans.
+
+With seed 1, at least four sources of the first wave sent write-heavy guests to one host, and needed up to 55 minutes. Each had about 290 KB/s of its scaled link. The throttle was mostly off, or set to 348 KB/s, a quarter of the whole link.
+So it seems to take a burst for the path's rate. Its floor of 64 pages a second is also not scaled. Whether that can happen at full scale was not tested.
 
 **On real etcd.** Among 520 hosts with 80,000 VMs on five cores, with 30 hosts out and 6 of them draining, etcd served 625 requests and 1.4 MB a second on 1.6 cores, against 220, 0.14 MB and 0.75 when idle. That is one run, and includes the moves.
 `rollout status` took 0.08 s. `--dry-run` failed after 2 minutes, since it ran 30 drains' dry runs in turn while the client sent copies to other hosts. It now plans them all from one read, in under a second.
