@@ -15,6 +15,8 @@ at 2.06 times a raw link of 2.5 Gbit/s. The same QEMU fell to 0.57 at 10 Gbit/s,
 
 With cores that compress `c` bytes a second by a ratio `r`, a link carries its own rate plus `c (1 - 1/r)`, up to `r` times its rate. On the reference corpus, in batches of 256 KiB:
 
+The thresholds and the highest level [have since changed](#yields-the-loops-core-and-the-levels).
+
 | codec | ratio | CPU s/GiB to compress | GiB saved for each CPU second | used |
 | --- | --- | --- | --- | --- |
 | lz4 | 1.86 | 3.2 | 0.144 | While under a third of the batches ahead are ready, with [an acceleration of 4](#levels) |
@@ -152,6 +154,52 @@ So random bytes are 5 to 8% faster than in 0.6.0, for at most 4% more CPU time. 
 
 Compressed pages use 5 to 8 points less of the link than random ones, and I expected to close the gap by [filling it](page-pacing.md#decreases-that-compound). That gained 1 or 2 points and no time, since the share of
 raw batches rose as much. So the cores are the limit too: at 2.5 Gbit/s the pages leave at 0.38 to 0.39 of their size, where zstd 1 alone gives 0.35. Whether the compression threads could use the core that is reserved for the loop was not tried.
+
+## Yields, the loop's core and the levels
+
+At 2.5 Gbit/s, TCP carries 0.956 of the link and zstd 1 leaves 0.35 of the bytes, so the limit for 2 GiB is 2.52 s. Of the 3.19 s above, the ratio cost 0.22 s and the idle link 0.45.
+A trace of each batch showed a start of 20 ms before the first attempt, 20 ms of raw batches, and a tail of 3 ms. In a profile the codecs were over 90% of the compression threads' time, so no copy or hash mattered. There were three causes:
+
+1. **A yield passed the core to a compression thread.** Page threads yield between steps, and a polling loop does too. Linux 7.3 may then run a `SCHED_IDLE` thread until the next tick. In one copy, 115 yields of page threads took over 0.5 ms, with a mean of 3.4.
+   The late frames then left above the paced rate, and the controller saw a queue. Now no thread yields while its process has a runnable compression. A compression thread that yields every 0.2 ms also fixed a microbenchmark, but one call of lz4 takes over 1 ms.
+2. **The loop's core was three quarters idle**, and closed to compression. One more thread now runs there, and only there.
+3. **Short of cores, the levels oscillated.** With three cores, 20 to 30% of the bytes got lz4 while 15 to 20% got zstd 3. A CPU second per GiB saves 0.15 of the bytes between lz4 and zstd 1, 0.04 from there to zstd 2, and 0.007 on to zstd 3.
+   The highest level is now 2, and lz4 starts below an eighth of the queue, not a third.
+
+Each row adds to the one above. 32 EPYC cores, no LTO, three alternating runs. The rack's runs lost up to 31 CPU seconds to other tenants; the last of each cell lost under 2.
+
+| | one link of 2.5 Gbit/s, s | wire over guest bytes | link use | the rack through 10 Gbit/s, s | its stall's p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 3.00, 3.18, 3.42 | 0.38, 0.39, 0.42 | 0.86, 0.85, 0.85 | 5.91, 4.86, 4.74 | 24, 5.6, 5.3 |
+| No yields | 3.01, 3.00, 3.34 | 0.39, 0.39, 0.42 | 0.90, 0.89, 0.86 | 4.83, 5.39, 4.23 | 10, 14, 5.7 |
+| The levels | 2.83, 3.07, 2.80 | 0.37, 0.39, 0.36 | 0.90, 0.88, 0.90 | 5.21, 4.48, 4.45 | 7.4, 3.9, 5.9 |
+| **The loop's core** | 2.85, 2.90, 2.73 | 0.36, 0.36, 0.35 | 0.87, 0.86, 0.88 | 4.62, 4.52, 4.02 | 6.2, 6.1, 5.5 |
+
+The result with LTO, in three runs. The rows of one link alternated with QEMU, and those of the rack with random bytes.
+
+| | real memory, s | wire over guest bytes | link use | the other, s | gain | aim |
+| --- | --- | --- | --- | --- | --- | --- |
+| One link of 2.5 Gbit/s | 2.71, 2.81, 2.83 | 0.36 | 0.88 | 2.86, 2.98, 2.70 | 1.02 | 0.91 |
+| 10 Gbit/s | 1.62, 1.57, 1.63 | 0.72 | 0.76 | 2.39, 2.39, 2.81 | 1.47 | 1.3 |
+| The rack through 5 Gbit/s | 6.75, 6.59, 6.62 | 0.41 | 0.85 | 15.7, 15.7, 15.7 | 2.37 | 2.2 |
+| Through 10 Gbit/s | 4.48, 4.31, 4.48 | 0.52 | 0.80 | 7.90, 7.82, 7.98 | **1.76** | 1.8 |
+
+The racks' stall had a p99 of 3.7, 4.1 and 5.5 ms, and of 4.9, 6.4 and 4.7. With random bytes it was 2.4 to 5.1. Of 64 moves that is the longest, and I did not trace it.
+Through 10 Gbit/s the cores are still the limit: pages leave at 0.52 of their size, against 0.41 through 5. One link of 10 Gbit/s gained nothing that three runs show (1.53, 1.43 and 1.59 s on another instance), with 3.8 of its 4 cores busy.
+Each guest's pipeline also starts empty and ends with idle cores. Compressing the next guest's first batches meanwhile is untried.
+
+**Costs.** With cores to spare, zstd 2 sends 3 to 4% more bytes than zstd 3, for a third less CPU time. A loop that never sleeps gives the thread on its core one tick of 4 ms about every 1.3 s of a copy; that was measured only in a microbenchmark, on Linux 7.3.
+Another process's compression threads can still take a yielded core.
+
+[A patch](page-compression-cores.patch) for commit 62583d35 has the first three of these, behind environment variables.
+
+| rejected | measurement |
+| --- | --- |
+| Every compression thread may use the loop's core | One source with three cores used 2.2 to 2.3 of them, against 2.5 to 2.7. I infer that Linux wakes several threads on the waker's core |
+| One thread pinned to each core | As fast as the chosen design. Hosts that share cores would all start on the same one, and a host with busy guests could not find its idle cores |
+| A queue of 48 to 96 batches | In a replay of the corpus's sizes and times: 2 to 5% fewer bytes for 2 GiB, and up to 8% more for 128 MiB |
+| Four levels, with zstd 3 at a full queue | The same replay: 3% fewer bytes with eight cores on 1 Gbit/s, and no gain elsewhere |
+| zstd 1 with steps of 2 to 32 and Huffman literals | At most 0.025 of the bytes below a mix of lz4 and zstd 1 at the same CPU time |
 
 ## Untouched memory
 

@@ -25,3 +25,13 @@ def test_drain_through_a_slow_shallow_uplink_loses_nothing(tmp_path):
     assert_no_violation(report)
     assert report["migrations"]["completed"] == 8
     assert report["drain_limit_seconds"] == pytest.approx((8 << 20) / 12.5e6)
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or len(os.sched_getaffinity(0)) < 2,
+                    reason="the link needs root, and a core for each end")
+def test_qemu_baseline_builds_its_link(tmp_path):
+    script = tmp_path / "create_hosts.py"
+    script.write_text(f"import sys\nsys.path.insert(0, {str(FABRIC.parent)!r})\n"
+                      "import qemu_baseline\n"
+                      "print(*(host.address for host in qemu_baseline.create_hosts('100mbit')))\n")
+    assert run_program([sys.executable, script]).stdout.split() == ["198.18.0.2", "198.18.1.2"]
