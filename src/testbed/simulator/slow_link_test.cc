@@ -39,7 +39,7 @@ constexpr std::string_view kScenario = R"(
 )";
 
 // An open bug.
-TEST(SlowLinkTest, WriteHeavyGuestTakesOverThreeTimesItsLimit) {
+TEST(SlowLinkConvergenceTest, WriteHeavyGuestTakesOverThreeTimesItsLimit) {
   const Scenario scenario = ParseScenario(kScenario, "slow-link.toml").value();
   const double drain_seconds = Simulate(scenario, {}).value().drain_seconds;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(drain_seconds, 3 * 14), "drain_seconds");
