@@ -139,6 +139,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | --- | --- |
 | [simulator](simulator.md) | The simulator's design |
 | [checker-evidence](checker-evidence.md) | What the checkers record |
+| [promise-record](promise-record.md) | The promises of 0.7.0 against an independent record |
 | [notification-evidence](notification-evidence.md) | Evidence for each notification |
 | [workload-state](workload-state.md) | Where the workload keeps its state |
 | [benchmark-faults](benchmark-faults.md) | Faults that land in a phase |
