@@ -154,3 +154,105 @@ Commit 94a2ea9b and 0.6.0 with LTO, in three alternating passes on 32 EPYC cores
 `fabric-rack`'s median stall is still a quarter above 0.6.0's. Switching off compression, the I/O threads or the page controller's new rules, one at a time, did not show a cause within that machine's noise. [Smaller runs](page-pacing.md#the-queue-of-a-fuller-link) later traced a part of it to the fuller link.
 
 In the same passes SQLite made 3,864, 4,334 and 4,841 transactions a second beside its disk, and 1,021, 1,309 and 1,318 across loopback. That is 0.26 to 0.30, against an aim of a third.
+
+## The final code against 0.6.0
+
+Commit 0d223a33 and ea50159, by [the same method](#method), with LTO in the new build. **The VM was not quiet:** it waited 50, 267 and 15 CPU seconds for its host in 0.6.0's passes of about 130 s,
+and 126, 222 and 33 in the new commit's passes of about 205 s, which also ran the loads below. No run had a violation.
+
+| scenario | stall p50 | stall p99 | blackout p99 | longest healthy operation | drain, s |
+| --- | --- | --- | --- | --- | --- |
+| `rack-drain` | 39 (64) | **178** (1,182) | **63** (292) | **272** (1,774) | **18.3** (18.8) |
+| the same in 0.6.0 | 23 (42) | **45** (1,145) | **30** (265) | **94** (1,549) | **15.0** (24.1) |
+| `fabric-rack` | 2.3 (2.3) | **6.3** (11) | **2.4** (2.7) | 13 (23) | 5.6 (5.7) |
+| the same in 0.6.0 | 1.5 (1.7) | 4.7 (5.6) | 1.7 (2.1) | 7.3 (13) | 6.0 (6.1) |
+| `heavy-precopy` | 1.7 (2.0) | 4.8 (5.3) | 7.4 (9.3) | 7.7 (50) | 8.0 (8.0) |
+| the same in 0.6.0 | 1.5 (1.7) | 3.7 (9.1) | 9.7 (12) | 9.7 (16) | 8.0 (8.1) |
+| `backend-storm` | 2.1 (2.4) | 3.9 (5.8) | 2.2 (2.3) | 5.5 (6.8) | 0.34 (0.36) |
+| the same in 0.6.0 | 2.6 (3.7) | **6.3** (7.4) | 1.9 (4.9) | 7.9 (10) | 0.34 (0.51) |
+| `faults-at-peak` | 1.3 (3.3) | 3,038 (3,038) | 19 (30) | **132** (137) | 24.0 (24.1) |
+| the same in 0.6.0 | 1.2 (2.0) | 3,029 (3,029) | 20 (61) | **136** (220) | 24.8 (24.9) |
+| `single-vm` | 0.33 (0.49) | 0.33 (0.49) | 0.28 (0.28) | 2.3 (3.5) | 0.31 (0.33) |
+| the same in 0.6.0 | 0.34 (0.54) | 0.34 (0.54) | 0.23 (0.38) | 2.5 (3.8) | 0.29 (0.31) |
+| `fabric-heavy-traffic` | 4.9 (5.8) | **14** (34) | 2.9 (21) | 17 (40) | 8.2 (8.9) |
+| the same in 0.6.0 | 3.2 (6.1) | 6.2 (26) | 2.1 (7.4) | 9.2 (35) | 6.2 (7.5) |
+
+None of these regressions is traced:
+
+- **`fabric-heavy-traffic` drains a third later,** in 8.0 to 8.9 s against 6.1 to 7.5. Its median stall p99 has doubled, with overlapping ranges.
+- **`fabric-rack` stalls longer:** 1.8 to 2.3 ms at p50 against 1.5 to 1.7, with a blackout p99 of 2.3 to 2.7 against 1.7 to 2.1. It drains 7% sooner.
+- **`rack-drain` exceeded the 200 ms bound in two runs,** and 0.6.0 in one, all in the three passes with the longest wait for the host. In the last pair, the quietest, it drained in 11.7 s against 15.0, with stalls 1.4 to 1.7 times as long.
+  The noise hides how much of that is the code's: [commit 101e02e1](baseline.md#version-070-against-060) had a stall p99 of 44 against 40 on a quiet machine.
+
+`backend-storm` has a lower median stall p99. Its bystanders waited at most 3.2, 2.6 and 2.9 ms, against 4.8, 4.3 and 1.9. Both versions miss the 100 ms of `faults-at-peak`, whose stall includes its faults.
+
+Every run, in order within each scenario. Exit status 3 means an operation over 200 ms.
+
+| scenario | version | wait for the host, s | exit status | violations | aborted attempts | stall p50 | stall p99 | blackout p99 | longest healthy operation | drain, s | baseline p50 | baseline p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `rack-drain` | 0.6.0 | 50 | 0 | 0 | 0 | 19.9 | 37.5 | 20.4 | 59 | 14.7 | 6.91 | 11.4 |
+| | 0.7.0 | 126 | 3 | 0 | 0 | 39 | 178 | 62.8 | 272 | 18.3 | 20.5 | 44.7 |
+| | 0.6.0 | 267 | 3 | 0 | 70 | 42.2 | 1145 | 265 | 1549 | 24.1 | 13.4 | 99.9 |
+| | 0.7.0 | 222 | 3 | 0 | 19 | 64.3 | 1182 | 292 | 1774 | 18.8 | 10 | 17.1 |
+| | 0.6.0 | 15 | 0 | 0 | 0 | 23.4 | 45.3 | 29.5 | 94.2 | 15 | 8.15 | 13.4 |
+| | 0.7.0 | 33 | 0 | 0 | 0 | 32.8 | 75.9 | 47.1 | 146 | 11.7 | 9.62 | 14.8 |
+| `fabric-rack` | 0.6.0 | 50 | 0 | 0 | 0 | 1.53 | 5.58 | 1.66 | 12.6 | 6 | 1.01 | 1.26 |
+| | 0.7.0 | 126 | 0 | 0 | 0 | 1.82 | 5.31 | 2.44 | 7.62 | 5.55 | 1.04 | 2.77 |
+| | 0.6.0 | 267 | 0 | 0 | 0 | 1.69 | 3.9 | 2.09 | 7.27 | 5.94 | 1.05 | 2.65 |
+| | 0.7.0 | 222 | 0 | 0 | 0 | 2.26 | 10.7 | 2.33 | 23.1 | 5.71 | 1.05 | 4.12 |
+| | 0.6.0 | 15 | 0 | 0 | 0 | 1.5 | 4.71 | 1.69 | 6.65 | 6.08 | 1.01 | 1.63 |
+| | 0.7.0 | 33 | 0 | 0 | 0 | 2.34 | 6.35 | 2.69 | 12.7 | 5.56 | 1.06 | 4.74 |
+| `heavy-precopy` | 0.6.0 | 50 | 0 | 0 | 0 | 1.5 | 9.06 | 11.5 | 16.1 | 8.02 | 0.694 | 7.68 |
+| | 0.7.0 | 126 | 0 | 0 | 0 | 1.74 | 4.7 | 9.27 | 50.3 | 8 | 0.397 | 0.674 |
+| | 0.6.0 | 267 | 0 | 0 | 0 | 1.71 | 3.7 | 9.68 | 9.71 | 8.02 | 0.453 | 0.661 |
+| | 0.7.0 | 222 | 0 | 0 | 0 | 1.74 | 5.29 | 4.82 | 6.72 | 7.94 | 0.581 | 0.852 |
+| | 0.6.0 | 15 | 0 | 0 | 0 | 1.34 | 3 | 6.47 | 7.33 | 8.14 | 0.446 | 0.945 |
+| | 0.7.0 | 33 | 0 | 0 | 0 | 2 | 4.8 | 7.38 | 7.74 | 8.01 | 1.1 | 3.16 |
+| `backend-storm` | 0.6.0 | 50 | 0 | 0 | 0 | 2.65 | 6.31 | 1.9 | 10.2 | 0.506 | 1.07 | 1.6 |
+| | 0.7.0 | 126 | 0 | 0 | 0 | 1.97 | 3.73 | 1.97 | 5.55 | 0.359 | 1.07 | 1.71 |
+| | 0.6.0 | 267 | 0 | 0 | 0 | 3.66 | 7.4 | 4.91 | 7.91 | 0.344 | 1.05 | 1.35 |
+| | 0.7.0 | 222 | 0 | 0 | 0 | 2.09 | 3.87 | 2.33 | 5.41 | 0.336 | 1.06 | 1.55 |
+| | 0.6.0 | 15 | 0 | 0 | 0 | 1.82 | 5.51 | 1.72 | 6.11 | 0.332 | 1.03 | 2.52 |
+| | 0.7.0 | 33 | 0 | 0 | 0 | 2.44 | 5.83 | 2.2 | 6.84 | 0.34 | 1.09 | 2.59 |
+| `faults-at-peak` | 0.6.0 | 50 | 0 | 0 | 12 | 1.14 | 3029 | 17.8 | 136 | 24 | 1.07 | 1.55 |
+| | 0.7.0 | 126 | 0 | 0 | 10 | 1.27 | 3038 | 19.1 | 113 | 24 | 1.05 | 3.83 |
+| | 0.6.0 | 267 | 3 | 0 | 15 | 1.96 | 3029 | 61.2 | 220 | 24.9 | 1.4 | 7 |
+| | 0.7.0 | 222 | 0 | 0 | 10 | 3.29 | 3038 | 29.6 | 132 | 24.1 | 1.05 | 1.46 |
+| | 0.6.0 | 15 | 0 | 0 | 12 | 1.24 | 3026 | 20.1 | 119 | 24.8 | 1.06 | 2.1 |
+| | 0.7.0 | 33 | 0 | 0 | 11 | 1.27 | 3034 | 19.3 | 137 | 22.4 | 1.09 | 3.18 |
+| `single-vm` | 0.6.0 | 50 | 0 | 0 | 0 | 0.342 | 0.342 | 0.233 | 1.02 | 0.293 | 0.211 | 0.508 |
+| | 0.7.0 | 126 | 0 | 0 | 0 | 0.487 | 0.487 | 0.284 | 2.29 | 0.31 | 0.235 | 0.494 |
+| | 0.6.0 | 267 | 0 | 0 | 0 | 0.542 | 0.542 | 0.381 | 3.76 | 0.306 | 0.329 | 3.49 |
+| | 0.7.0 | 222 | 0 | 0 | 0 | 0.325 | 0.325 | 0.272 | 3.52 | 0.333 | 0.247 | 0.692 |
+| | 0.6.0 | 15 | 0 | 0 | 0 | 0.299 | 0.299 | 0.227 | 2.48 | 0.292 | 0.255 | 0.44 |
+| | 0.7.0 | 33 | 0 | 0 | 0 | 0.332 | 0.332 | 0.278 | 1.87 | 0.313 | 0.221 | 0.544 |
+| `fabric-heavy-traffic` | 0.6.0 | 50 | 0 | 0 | 0 | 6.07 | 25.8 | 7.43 | 35.3 | 7.5 | 1.49 | 2.42 |
+| | 0.7.0 | 126 | 0 | 0 | 0 | 5.82 | 34 | 20.7 | 40 | 7.98 | 1.46 | 1.87 |
+| | 0.6.0 | 267 | 0 | 0 | 0 | 3.09 | 5.68 | 2.09 | 7.88 | 6.23 | 1.55 | 3.26 |
+| | 0.7.0 | 222 | 0 | 0 | 0 | 4.62 | 10.4 | 2.86 | 14.9 | 8.9 | 1.4 | 1.92 |
+| | 0.6.0 | 15 | 0 | 0 | 0 | 3.24 | 6.21 | 1.84 | 9.24 | 6.13 | 1.46 | 2.45 |
+| | 0.7.0 | 33 | 0 | 0 | 0 | 4.94 | 13.9 | 2 | 16.9 | 8.24 | 1.4 | 1.98 |
+
+The channel loads ran only in the new commit's three passes. Two runs of the first pass exceeded 200 ms.
+
+| load | exit status | p50 | p99 | longest |
+| --- | --- | --- | --- | --- |
+| One backend sends 6 million notifications/s | 0, 0, 0 | 0.565, 0.614, 0.811 | 3.38, 3.05, 10.4 | 5.46, 9.49, 11.9 |
+| One backend sends 2 million notifications/s to 2,500 guests | 0, 0, 0 | 3.38, 3.18, 2.92 | 11.7, 9.04, 5.96 | 17.8, 12.3, 9.33 |
+| Bystanders of a tenant that receives 1.3 million notifications/s | 0, 0, 0 | 0.381, 0.356, 0.381 | 1.33, 1.16, 1.23 | 5.48, 6.42, 4.96 |
+| A backend with 130,000 channels makes 80,000 rebinds/s | 0, 0, 0 | 0.43, 0.406, 0.43 | 0.827, 0.745, 0.795 | 1.33, 1.7, 1.36 |
+| A native backend makes 12,000 rebinds/s and 50,000 notifications/s | 0, 0, 0 | 0.299, 0.315, 0.307 | 0.532, 0.631, 0.549 | 0.778, 5.02, 0.841 |
+| One stream carries 300 MB/s over a round trip of 1 ms | 0, 0, 0 | 1.23, 1.23, 1.26 | 1.39, 1.43, 1.49 | 1.73, 2.79, 1.63 |
+| `line-rate-out` | 0, 0, 0 | 1.75, 1.04, 0.86 | 55.1, 4.78, 5.31 | 59.9, 8.81, 15.5 |
+| `line-rate-in` | 3, 0, 0 | 1.06, 0.975, 1.04 | 31.2, 2.39, 2.65 | 406, 6.64, 6.23 |
+| `line-rate-notifications` | 0, 0, 0 | 0.795, 0.942, 1.04 | 2.65, 2.39, 2.65 | 4.37, 3.18, 6.42 |
+| `line-rate-native-in` | 0, 0, 0 | 0.549, 0.422, 0.446 | 2.52, 0.827, 0.909 | 8.01, 3.11, 3.24 |
+| `line-rate-native-out` | 3, 0, 0 | 0.713, 0.631, 0.582 | 457, 2.39, 1.01 | 695, 11.7, 1.63 |
+
+| `tools/native_benchmark.py rates`, a second | one host | across loopback |
+| --- | --- | --- |
+| depth 1 | 174,012, 122,445, 141,177 | 28,581, 28,205, 29,708 |
+| depth 32 | 792,352, 689,841, 615,140 | 115,551, 100,597, 95,520 |
+| SQLite | 7,221, 7,357, 7,198 | 2,219, 2,557, 2,275 |
+
+SQLite keeps 0.31, 0.35 and 0.32 of its rate across loopback, so the median misses the aim of a third.
