@@ -15,7 +15,7 @@ There are three causes, and one is repaired.
 | bare TCP from each of ten sources | MiB/s, mean | a ping on that path: median, ms | pings lost |
 | --- | --- | --- | --- |
 | Beside the channel traffic: one stream | 198 | 4 to 11 | |
-| Four streams to one host, which is how the limit is measured | 268 | 6 to 19 | over 5% on half of the paths |
+| Four streams to one host, which is how the limit is measured | 268 | 6 to 19 | over 5% on six paths |
 | One stream to each of four hosts | 400 | 9 to 23 | |
 | With no other traffic, into new memory: four streams | 341 | 7 to 19 | 0.3 to 13% |
 | The same, paced at 200 MiB/s | 196 | 2 to 6 | none on nine paths |
