@@ -233,3 +233,65 @@ On the 94 machines: what is the final code's table with random bytes and with re
 The 94 are the fewest that give each host of the rack its own.
 
 At full size: does the final code still leave a stream 41 s behind, as 202f3edd did, and what is its table? That backlog has appeared only on the 256 machines, which are the fewest that hold 3,200 GiB twice.
+
+## The final code on 94 machines
+
+`scenarios/rack-8gib.toml` at commit ae988532, with LTO and a warm-up of 40 s. The three runs used the same machines in the order of the columns, one run each. In the third, the hosts form eight racks of ten,
+and one of the four destination racks is killed 20 s into the drain, and fenced 1 s later. **P1 to P4 held** over 289, 253 and 256 million operations. P5 did not. It held before the first drain, and not before the others.
+
+| | random bytes | real memory | random bytes, and a rack dies |
+| --- | --- | --- | --- |
+| The drain, s | 86 | 71 | 73 |
+| The limit, s; bare MiB/s | 33; 10,008 | 37; 8,785 | 35; 9,294, with all racks |
+| The drain over its limit | **2.6** | **1.9** | **2.1** |
+| The slowest pair's 8 GiB at its own bare rate, s | 76 | 83 | 102 |
+| First attempt started: half / 90% / last, s | 0.1 / 0.2 / 0.2 | 0.1 / 0.2 / 0.5 | 0.2 / 0.3 / 0.4 |
+| Every page sent once | 52 / 60 / 86 | 34 / 38 / 71 | 58 / 69 / 73 |
+| Source empty: first / half / 90% / last, s | 30 / 52 / 60 / 86 | 25 / 34 / 38 / 71 | 44 / 58 / 69 / 73 |
+| Sources' time up to the 90%: first copies; waiting for other sources; all else | 86%; 13%; 0.7% | 86%; 13%; 1% | 83%; 15%; 1.6% |
+| Sending time that the path's rate limited; the link's | 52%; 42% | 55%; 36% | 68%; 29% |
+| Sources' cores: page threads, the rest of the daemon, tunnel and kernel, stolen, idle | 4, 9, 35, 5, 47% | 3, 30, 30, 9, 27% | 4, 9, 34, 5, 48% |
+| Disk | none | none | none |
+| The median source's wire rate over its bare copy's | 0.67 | 0.52 | 0.62 |
+| Wire bytes over guest bytes | 1.01 | 0.46 | 1.01 |
+| Attempts: completed; cancelled; other failures | 1,600; 8; 3 | 1,600; 0; 1 | 1,600; 7; 34, of which 32 met the dead rack |
+| An operation: p50 / p99 / longest, ms | 9 / 62 / 410 | 9 / 89 / 1,012 | 10 / 55 / 372 |
+| The same before the drain | 7 / 27 / 127 | 8 / 54 / 245 | 8 / 47 / 242 |
+| A ring's round trip: p50 / p99 / longest, ms | 21 / 121 / 2,551 | 21 / 162 / 7,018 | 23 / 102 / 460 |
+| Stall p50 / p99, ms; its baseline | 31 / 167; 18 / 54 | 43 / 232; 26 / 117 | 32 / 149; 20 / 109 |
+| Blackout: p50 / p99 / longest, ms | 9 / 71 / 184 | 10 / 95 / 316 | 11 / 69 / 204 |
+| Pairs of VMs that stayed on one host | 97% | 99% | 74% |
+| Why the last was last: its stolen CPU time; its wire rate and its bare copy's, MiB/s | A slower machine: 41%; 96 and 108 | A slower machine: 49%; 52 and 99 | A slow path: 4%; 113 and 102 |
+
+- **The drain misses 1.5 times its limit.** It is shorter than the last 109 and 87 s, but so is the limit. Single runs on different machines show no gain in the ratio.
+- **One machine is the tail in the first two runs.** The other 39 sources ended within 64 and 42 s. The last one sent 96 and 52 MiB/s, where the last runs' sent 76 and 45 with about as much stolen.
+- **With random bytes the median source alone takes 1.6 times the limit.** It sends 156 MiB/s, against 144 before, on machines whose bare copies are a third faster. [late-hosts.md](late-hosts.md) shows what holds it there.
+- **The dead rack cost the median source about 6 s,** and 3.3 GiB of copies. The 86 VMs that had already arrived there died with it, and were reported lost. No other VM was, none of them had a live copy,
+  and the 5.5 million operations that failed were all explained by the fault. That run was shorter than the first because it had no sick source.
+
+## The final code at full size
+
+`scenarios/rack-3200gib.toml` at commit ae988532, with LTO and random bytes. One run on 256 machines as before, with a timeout of 9 minutes in place of 30, to bound its cost. **That timeout ended the drain with one VM left.**
+These machines lost more CPU time than the last ones, and their bare copies carried 0.61 as much. **P1 to P4 held** over 1,288 million operations, and all 1,613 VMs ran at the end. P5 did not, as it did not before the drain.
+
+| | |
+| --- | --- |
+| The drain | 1,599 of 1,600 VMs after 540 s, which is **over 2.3** times its limit. Relay allows 1,800 |
+| The limit | 236 s: 3,200 GiB over the 13,890 MiB/s that bare TCP carried on the 115 pairs at once, beside the same traffic |
+| First attempt started: half / 90% / last | 0.8 / 1.6 / 3.5 s |
+| Source empty: first / half / 90% / second last | 159 / 250 / 361 / 465 s. So half ended at 1.06 times the limit, and 90% at 1.5 |
+| Sources' time up to the 90% | 70% first copies, 0.2% later rounds, 1.1% failed attempts, 29% waiting for other sources, 0.3% all else |
+| Sources' cores | 3% page threads, 4% the rest of the daemon, 14% the tunnel and kernel, 22% stolen, 58% idle. No disk |
+| The median source's rate | 0.97 of its bare copy's |
+| Attempts | 1,599 completed; 433 were cancelled, which had sent 23 GiB; 15 others failed, 12 of them after the whole copy, since a peer's host had not connected to the destination |
+| An operation: p50 / p99 / longest | 31 / 250 / **305,819** ms; before the drain, 35 / 224 / 573 |
+| A ring's round trip: p50 / p99 / longest | 66 / 457 / 327,038 ms |
+| Blackout: p50 / p99 / longest | 13 / 122 / 203 ms |
+| Pairs of VMs that stayed on one host | 48% |
+| Why the last were last | Slower machines: the last three lost 32, 23 and 51% of their CPU time. The last sent 50 MiB/s, and its bare copy 34. The fourth last had a slow destination |
+
+**The answer is yes: a stream still falls behind with no fault,** this time for 306 s. It ran from a backend to a guest that had moved about 20 s before the backlog began.
+
+- The figure is [how long the sender's queue stayed non-empty](long-waits.md#operations), and only bounds one call's wait. The backlog ended 0.3 s after the traffic stopped, so it was short by then. Its length before that is unknown.
+- The backend's host lost 2 to 12% of its CPU time, and its loop used a third of a core. It logged no unacknowledged operation older than 1 s. So the stream kept moving, at about the rate of its load.
+- The cause was **not traced**. The guest's new host reported a stall of 225 ms toward that backend after the move. The next step is to record that stream's window, log and late state, first in the simulator with a round trip of 35 ms and a p99 of 250.
