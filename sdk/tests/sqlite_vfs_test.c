@@ -77,9 +77,9 @@ static void test_random_accesses(int flags, uint32_t first_block) {
     REQUIRE(file->pMethods->xWrite(file, expected, BLOCK_BYTES, offset) == SQLITE_OK);
   }
   for (int step = 1; step <= 20000; ++step) {
-    const int size = 1 + rand() % MAX_ACCESS_BYTES;
-    const size_t offset = rand() % (sizeof(expected) - size + 1);
-    if (rand() % 2 == 0) {
+    const int size = 1 + (int)(random() % MAX_ACCESS_BYTES);
+    const size_t offset = random() % (sizeof(expected) - size + 1);
+    if (random() % 2 == 0) {
       memset(expected + offset, step, size);
       REQUIRE(file->pMethods->xWrite(file, expected + offset, size, offset) == SQLITE_OK);
     } else {
