@@ -18,3 +18,16 @@ The poll remains at 10 s, and moves an idle host away from a silent member. Its 
 | after | 230 | 0.72 | 0.56 |
 
 The rest are the poll, the audit of one claim, and two reads of the ring, each every 10 s. I expected the freed core to speed up `drain pause`. It did not: the drain's pacing takes whatever is free.
+
+## A change before the standby watch starts
+
+A standby watch starts 0.5 to 1.5 s after its key's watch, and at first reported only later changes. If the key's own member was paused in that time, the host waited for its poll.
+A `host cordon` right after the hosts' start then took 7 to 14 s, and had an unknown result in 5 of 58 runs. The full test run found it.
+
+| option | verdict |
+| --- | --- |
+| Start the standby watch at once | Every brief watch would cost three more. Not built |
+| Read the key from the member when its watch is created | It also covers a stream that reopens, but such reads take part in choosing the current member. Not built |
+| **Start at the watch's last revision, while the key is under 5 s old** | 1.3 to 4.5 s in 48 runs, with no failure. An older revision may be compacted, and makes etcd scan its history |
+
+A stream that reopens still misses the changes of its gap. That needs two faulty members at once, and the poll covers it.

@@ -44,8 +44,10 @@ KeyWatch::KeyWatch(CompletionLoop& loop, MemberSet& members, TransactionQueue& r
       standby_(standby),
       lag_timeout_(kMaxLag),
       lag_timer_(loop.GetTimers(), [this] { ReadKeyFromAheadMember(); }) {
-  if (standby_ != nullptr)
-    standby_id_ = standby_->AddKey(key_, std::bind_front(&KeyWatch::OnStandbyChange, this));
+  if (standby_ != nullptr) {
+    standby_id_ = standby_->AddKey(
+        key_, [this] { return revision_; }, std::bind_front(&KeyWatch::OnStandbyChange, this));
+  }
   ReadKey();
 }
 

@@ -14,6 +14,8 @@ namespace pb = etcdserverpb;
 
 // Brief watches end before it, and a fleet's streams reopen at different times.
 constexpr Duration kMeanUpdateDelay = 1s;
+// An older key's revision may be compacted or precede a restore, and etcd would scan much history.
+constexpr Duration kMaxReplayAge = 5 * kMeanUpdateDelay;
 
 }  // namespace
 
@@ -41,8 +43,10 @@ StandbyWatches::~StandbyWatches() {
   for (size_t index = 0; index < streams_.size(); ++index) CloseStream(index);
 }
 
-int64_t StandbyWatches::AddKey(std::string key, Callback on_change) {
-  keys_[next_id_] = {std::move(key), std::move(on_change)};
+int64_t StandbyWatches::AddKey(std::string key, std::function<Revision()> get_known_revision,
+                               Callback on_change) {
+  keys_[next_id_] = {std::move(key), loop_.GetTimers().Now(), std::move(get_known_revision),
+                     std::move(on_change)};
   ScheduleUpdate();
   return next_id_++;
 }
@@ -96,7 +100,12 @@ void StandbyWatches::WriteNextRequest(const StreamPointer& stream) {
   const auto removed = std::ranges::find_if(ids, [&](int64_t id) { return !keys_.contains(id); });
   pb::WatchRequest request;
   if (added != keys_.end()) {
-    request.mutable_create_request()->set_key(added->second.name);
+    const Key& key = added->second;
+    request.mutable_create_request()->set_key(key.name);
+    if (const Revision revision = key.get_known_revision();
+        revision > 0 && loop_.GetTimers().Now() - key.add_time < kMaxReplayAge) {
+      request.mutable_create_request()->set_start_revision(revision + 1);
+    }
     request.mutable_create_request()->set_watch_id(*ids.insert(added->first).first);
   } else if (removed != ids.end()) {
     request.mutable_cancel_request()->set_watch_id(ids.extract(removed).value());

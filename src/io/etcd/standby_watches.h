@@ -17,7 +17,7 @@ namespace cutover {
 
 // Watches keys on every member, with one stream for each. A member that is paused or whose disk
 // hangs leaves its watches silent, and this shows that without a poll (journal/idle-hosts.md). It
-// covers a key from about a second after AddKey, and belongs to the loop's thread.
+// belongs to the loop's thread.
 class StandbyWatches {
  public:
   // Takes a member's index, and the revision of a change that it has applied.
@@ -28,13 +28,16 @@ class StandbyWatches {
   StandbyWatches& operator=(const StandbyWatches&) = delete;
   ~StandbyWatches();
 
-  // Returns the id for RemoveKey.
-  int64_t AddKey(std::string key, Callback on_change);
+  // Returns the id for RemoveKey. The watches start about a second later, and then also report the
+  // changes after `get_known_revision()`, unless that is 0.
+  int64_t AddKey(std::string key, std::function<Revision()> get_known_revision, Callback on_change);
   void RemoveKey(int64_t id);
 
  private:
   struct Key {
     std::string name;
+    TimePoint add_time;
+    std::function<Revision()> get_known_revision;
     Callback on_change;
   };
   struct Stream;
