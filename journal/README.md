@@ -11,7 +11,7 @@ One file for each design decision: the problem, each option with its numbers, an
 | [drain-time](drain-time.md) | How the product measures a drain's limit and time |
 | [real-machines](real-machines.md) | What broke on real machines in 0.3.0 to 0.5.0 |
 | [baseline](baseline.md) | The first working version, what each later change gained, and the figures of earlier releases |
-| [first-comparison-with-060](first-comparison-with-060.md) | Five drains and eight channel loads in 0.7.0 and 0.6.0, and a regression of `rack-drain`. Its racks' figures are **superseded** by [baseline](baseline.md#version-070-against-060) |
+| [first-comparison-with-060](first-comparison-with-060.md) | Drains and channel loads in 0.7.0 and 0.6.0: an early regression of `rack-drain`, and [the final code](first-comparison-with-060.md#the-final-code-against-060), also against the first working version |
 | [fleet-scale](fleet-scale.md) | What one host pays for the size of the fleet |
 
 ## The cut and the handoff

@@ -2,7 +2,7 @@
 
 The question: what do the changes of 0.7.0 gain and cost together, on a machine that runs nothing else?
 
-Six of eight channel loads now meet their targets by the median, against none in 0.6.0. Four drains take about the same time as before. **`rack-drain` has regressed past the 200 ms bound.** [Its cause](io-threads.md#on-saturated-cores) was found and fixed afterwards.
+Six of eight channel loads now meet their targets by the median, against none in 0.6.0. Four drains take about the same time as before. **`rack-drain` has regressed past the 200 ms bound.** [Its cause](io-threads.md#on-saturated-cores) was found and fixed afterwards. [The final code](#the-final-code-against-060) has its own runs below.
 
 ## Method
 
@@ -164,7 +164,7 @@ and 126, 222 and 33 in the new commit's passes of about 205 s, which also ran th
 | --- | --- | --- | --- | --- | --- |
 | `rack-drain` | 39 (64) | **178** (1,182) | **63** (292) | **272** (1,774) | **18.3** (18.8) |
 | the same in 0.6.0 | 23 (42) | **45** (1,145) | **30** (265) | **94** (1,549) | **15.0** (24.1) |
-| `fabric-rack` | 2.3 (2.3) | **6.3** (11) | **2.4** (2.7) | 13 (23) | 5.6 (5.7) |
+| `fabric-rack` | 2.3 (2.3) | **6.4** (11) | **2.4** (2.7) | 13 (23) | 5.6 (5.7) |
 | the same in 0.6.0 | 1.5 (1.7) | 4.7 (5.6) | 1.7 (2.1) | 7.3 (13) | 6.0 (6.1) |
 | `heavy-precopy` | 1.7 (2.0) | 4.8 (5.3) | 7.4 (9.3) | 7.7 (50) | 8.0 (8.0) |
 | the same in 0.6.0 | 1.5 (1.7) | 3.7 (9.1) | 9.7 (12) | 9.7 (16) | 8.0 (8.1) |
@@ -256,3 +256,35 @@ The channel loads ran only in the new commit's three passes. Two runs of the fir
 | SQLite | 7,221, 7,357, 7,198 | 2,219, 2,557, 2,275 |
 
 SQLite keeps 0.31, 0.35 and 0.32 of its rate across loopback, so the median misses the aim of a third.
+
+## The final code against the first working version
+
+Commit 0d223a33 and 7503a09, by the same method, on a fresh and quieter VM of the same kind. The old commit [overstates the stall, and has no prefault](baseline.md), so part of the gain is the benchmark's.
+
+| scenario | version | wait for the host, s | exit status | violations | aborted attempts | stall p50 | stall p99 | blackout p99 | longest healthy operation | drain, s | baseline p50 | baseline p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `rack-drain` | 7503a09 | 33 | 0 | 0 | 1 | 63.1 | 154 | 62.3 | 181 | 19.8 | 8.7 | 12.3 |
+| | 0.7.0 | 8 | 0 | 0 | 0 | 28.7 | 58.3 | 40.2 | 124 | 11.4 | 8.23 | 12.6 |
+| | 7503a09 | 15 | 0 | 0 | 0 | 47.1 | 149 | 52.2 | 188 | 16.6 | 8.4 | 12.1 |
+| | 0.7.0 | 8 | 0 | 0 | 0 | 26.7 | 63.6 | 37.3 | 102 | 11.4 | 9.16 | 14 |
+| | 7503a09 | 2 | 3 | 0 | 1 | 44.1 | 136 | 44.5 | 204 | 15.6 | 8.18 | 11.6 |
+| | 0.7.0 | 3 | 0 | 0 | 0 | 24.6 | 51 | 29.3 | 83.9 | 11 | 6.81 | 12.2 |
+
+The drain takes 11.4 s against 16.6, and the longest operation 102 ms against 188. These runs keep the 200 ms bound, so the two above that broke it probably met the host's other tenants.
+But the stall p99 of 51 to 64 is above that of 101e02e1 (at most 47). Version 0.6.0 had 24 to 64 in passes with at most 15 s of waiting. Those did not alternate with these runs.
+
+The new commit's passes also ran `tools/performance_table.py`. Its timeout of 65 s ended it before `idle-host` and `api`.
+
+| row | figure | three runs |
+| --- | --- | --- |
+| `quarter-rack` | stall p50; p99 | 1.13, 1.13, 1.16; 3.34, 3.52, 4.63 |
+| | the baseline's p99; bare sockets' | 1.34, 1.33, 1.33; 1.06, 1.49, 1.21 |
+| | blackout p99; longest operation | 1.10, 1.22, 1.12; 5.66, 6.87, 6.01 |
+| | drain, s | 10.3, 10.3, 10.4 |
+| `host-pair` | million notifications per core and second | 6.92, 7.96, 7.28 |
+| | a lone notification, µs; bare UDP | 97, 75, 87; 101, 73, 75 |
+| | the same on one core | 46, 44, 43; 20, 19, 20 |
+| `many-links` | CPU per operation, µs | 7.84, 11.5, 7.65 |
+| | bare UDP; with DTLS | 6.36, 6.34, 6.55; 9.31, 8.57, 8.20 |
+
+`host-pair` had [11.5 million in 0.4.0](baseline.md#one-pair-of-hosts-and-the-api), on another VM.
