@@ -293,5 +293,28 @@ These machines lost more CPU time than the last ones, and their bare copies carr
 **The answer is yes: a stream still falls behind with no fault,** this time for 306 s. It ran from a backend to a guest that had moved about 20 s before the backlog began.
 
 - The figure is [how long the sender's queue stayed non-empty](long-waits.md#operations), and only bounds one call's wait. The backlog ended 0.3 s after the traffic stopped, so it was short by then. Its length before that is unknown.
-- The backend's host lost 2 to 12% of its CPU time, and its loop used a third of a core. It logged no unacknowledged operation older than 1 s. So the stream kept moving, at about the rate of its load.
-- The cause was **not traced**. The guest's new host reported a stall of 225 ms toward that backend after the move. The next step is to record that stream's window, log and late state, first in the simulator with a round trip of 35 ms and a p99 of 250.
+- The backend's host lost 2 to 12% of its CPU time, and its loop used a third of a core. A host logs an operation's age only when a stall starts, so the ages during this one are unknown.
+- The cause was **not traced**. The guest's new host reported a stall of 225 ms toward that backend after the move.
+
+### The backlog was not reproduced
+
+**Measured.** The backend's host, b8, had a send older than 200 ms toward the guest's new host in every sample, one a second, for 325 s. That stall began within 2 s of the move, on a stream to another guest.
+b8 had a second stall of 186 s toward another host, which began 51 s after the last VM arrived there. Both ended when the traffic stopped. The longest of the other 17,571 logged stalls took 16 s.
+Both paths were slow in the other direction too: b8 was the peer in 13 of the first host's 43 stalls, and in 36 of the second's 79. The logged age can be up to twice the real one.
+
+**Inferred.** The cause lies in a link's state or its path, and the second stall suggests that it needs no migration.
+
+**Tried.** The guess was that a late stream's guaranteed rate, which is fixed when the link's first stream becomes late, is too low after more VMs arrive. Two simulated hosts ran four open-loop streams of 0.5 to 2 MB/s each,
+with `HostNoise`, for 60 s after a delay of 0.4 or 2 s. In half of the runs the load quadrupled at that delay. Each of 800 drawn settings ran four times.
+
+| base round trip; loss each way | the longest series of stalled samples, s |
+| --- | --- |
+| 0.3 to 36 ms; up to 3% | 8 |
+| 4 to 30 ms; 5% | 6 |
+| 4 to 30 ms; 10% | 15 |
+| 4 to 30 ms; 15 or 20% | 48 |
+| 60 ms; 5% | 42 |
+| 60 ms; 10 to 20% | 60, the whole run |
+
+The rise in load made no clear difference. Without the limit on late streams, the run of 42 s stalled for 8 s, but seven of the eight worst settings still stalled throughout. So heavy loss on a long path gives a lasting stall,
+but nothing shows that the real paths had such loss. The runs had no migration, reads, rate limit or saturated receiver. The next real run should log each stalled link's loss, round trip, congestion limit and late streams' limit.
