@@ -330,6 +330,8 @@ class Recorder:
         self.is_ended.set()
         for thread in self.threads:
             thread.join()
+        # A killed host's VMs read `running` until its next incarnation has registered.
+        wait_until(lambda: all(map(self.fleet.is_host_ready, self.hosts)), "each host serves")
         self.audit_vms()
         self.retry_command("rollout", "report")
         self.add_event("final", hosts=self.retry_command("host", "list"),
