@@ -66,3 +66,8 @@ Each change to an existing test in those commits was read, and none hides a fail
 | --- | --- | --- |
 | `SlowRackTest` | Once it was expected to pass, it also got a lighter workload | The original scenario passes too: its longest send is 60 ms in 24 seeds, against 329 ms before the fix |
 | `test_command_may_end_with_an_orderly_reboot` | A command that never exits must now write `done` | The old case contradicted another test, and now fails its host, which is the safe result |
+
+## The repeat after the last fix
+
+The record ran again with new seeds on the release build of 0e5f086e. One rollout with kills ended in an error of the recorder: its last fault had crashed a host with VMs, and it listed them 50 ms before
+that host's next incarnation registered. They still read `running`, as a dead host's VMs do until it is fenced or restarts, and the audit's read then got `vm_lost`. The recorder now waits until each host serves.
