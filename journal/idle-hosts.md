@@ -31,3 +31,4 @@ A `host cordon` right after the hosts' start then took 7 to 14 s, and had an unk
 | **Start at the watch's last revision, while the key is under 5 s old** | 1.3 to 4.5 s in 48 runs, with no failure. An older revision may be compacted, and makes etcd scan its history |
 
 A stream that reopens still misses the changes of its gap. That needs two faulty members at once, and the poll covers it.
+A review found two more cases that fall back to the poll, by reading and not by a run: a compaction or a restore within those 5 s can leave that key's standby watches silent until their streams reopen.
